@@ -158,7 +158,7 @@ void bind_files(py::module_& module) {
     return to_python(without_gil([&] { return arrays::read_columns(path); }));
   });
   module.def("read_inputs", [](const std::string& path, const std::optional<std::string>& name, const Graph* graph) {
-    const arrays::Signature signature = graph != nullptr ? arrays::signature_of(*graph) : arrays::Signature{};
+    const arrays::InputSignature signature = graph != nullptr ? arrays::signature_of(*graph) : arrays::InputSignature{};
     return to_python(without_gil([&] { return arrays::read_inputs(path, name, signature); }));
   });
 }

@@ -153,7 +153,7 @@ coordinator::UploadedChunks Uploads::live_chunks() {
     if (has_expired(record, age) && final_age_of(record) + kDaySeconds < age) {
       // If it has just been added again, its chunks are within their grace.
       etcd_.commit({.when = {state::Compare::modified_at(entry.key, entry.modified)},
-                    .then = {state::Operation::erase(entry.key)}});
+                    .then = {state::TransactionOp::erase(entry.key)}});
       continue;
     }
     // An expired array is kept in case the clocks are wrong, and at nobody's cost.

@@ -13,7 +13,7 @@
 namespace loomsplit::api {
 namespace {
 
-using state::Operation;
+using state::TransactionOp;
 using store::ChunkRef;
 
 constexpr size_t kParallelPuts = 16;
@@ -75,8 +75,8 @@ Bytes UserChunks::secret() {
   if (!secret_.empty()) return secret_;
   const Bytes fresh = net::random_bytes(kSecretBytes);
   const state::Outcome outcome = etcd_.commit({.when = {state::Compare::modified_at(kSecretKey, 0)},
-                                               .then = {Operation::put(kSecretKey, fresh)},
-                                               .otherwise = {Operation::get(kSecretKey)}},
+                                               .then = {TransactionOp::put(kSecretKey, fresh)},
+                                               .otherwise = {TransactionOp::get(kSecretKey)}},
                                               deadline);
   return secret_ = outcome.succeeded ? fresh : outcome.reads.at(0).value().value;
 }

@@ -17,7 +17,7 @@ namespace {
 
 using coordinator::Caller;
 using coordinator::Write;
-using state::Operation;
+using state::TransactionOp;
 
 constexpr size_t kMaxNameBytes = 64;
 constexpr size_t kAccountBytes = 16;
@@ -91,8 +91,8 @@ void Users::expect_changeable(const std::string& name) const {
 /// Notes the values as those that `write` expects. The transaction counts as a write, since etcd before 3.4.42 can
 /// answer a read with old data, and a token that was overlooked would never be revoked.
 std::vector<std::optional<Bytes>> Users::read(const std::vector<Bytes>& keys, Write& write) {
-  state::Transaction transaction{.then = {Operation::erase(kUnusedKey)}};
-  for (const Bytes& key : keys) transaction.then.push_back(Operation::get(key));
+  state::Transaction transaction{.then = {TransactionOp::erase(kUnusedKey)}};
+  for (const Bytes& key : keys) transaction.then.push_back(TransactionOp::get(key));
   const state::Outcome outcome = etcd_.commit(transaction);
   std::vector<std::optional<Bytes>> values;
   for (size_t i = 0; i < keys.size(); ++i) {

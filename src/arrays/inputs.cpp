@@ -105,7 +105,7 @@ Arrays one_input(const std::string& name, Array array) {
   return inputs;
 }
 
-Arrays sparse_inputs(Sparse matrix, const std::string& prefix, const Signature& signature) {
+Arrays sparse_inputs(Sparse matrix, const std::string& prefix, const InputSignature& signature) {
   const InputTypes& types = signature.types;
   const int64_t count = std::ssize(matrix.column);
   const Wanted indptr = wanted_for(prefix + "indptr", types), indices = wanted_for(prefix + "indices", types);
@@ -152,8 +152,8 @@ Arrays read_columns(const fs::path& path) {
   });
 }
 
-Signature signature_of(const Graph& graph) {
-  Signature signature;
+InputSignature signature_of(const Graph& graph) {
+  InputSignature signature;
   for (const auto& [name, id] : graph.inputs) signature.types.emplace(name, graph[id].type);
   for (const MatrixInput& matrix : graph.matrices) signature.matrices.emplace(matrix.indices, matrix);
   // A matrix that was traced as three arrays is as wide as the vector that it multiplies.
@@ -165,7 +165,8 @@ Signature signature_of(const Graph& graph) {
   return signature;
 }
 
-Arrays read_inputs(const fs::path& path, const std::optional<std::string>& given_name, const Signature& signature) {
+Arrays read_inputs(const fs::path& path, const std::optional<std::string>& given_name,
+                   const InputSignature& signature) {
   const InputTypes& types = signature.types;
   const std::string name = given_name.value_or(input_name(path));
   const bool is_input = types.contains(name);

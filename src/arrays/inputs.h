@@ -16,17 +16,17 @@ Arrays read_columns(const std::filesystem::path& path);
 constexpr const char* kStructureOutput = "__structure__";
 
 /// What a graph asks of its inputs.
-struct Signature {
+struct InputSignature {
   InputTypes types;
   std::map<std::string, MatrixInput> matrices;  ///< By the name of their `indices`.
 };
 
-Signature signature_of(const Graph& graph);
+InputSignature signature_of(const Graph& graph);
 
 /// The inputs that a file gives: the graph's among an archive's arrays or a table's columns, a sparse matrix's, or else
 /// one. Without a `name`, the file's own is used.
 Arrays read_inputs(const std::filesystem::path& path, const std::optional<std::string>& name,
-                   const Signature& signature);
+                   const InputSignature& signature);
 
 /// The file's name, without extensions.
 std::string input_name(const std::filesystem::path& path);

@@ -53,7 +53,7 @@ Inputs read_inputs(const std::vector<std::string>& specifications, const Graph& 
     require(!inputs.arrays.contains(name) && !inputs.handles.contains(name), "the input `{}` is given twice", name);
     return name;
   };
-  const arrays::Signature signature = arrays::signature_of(graph);
+  const arrays::InputSignature signature = arrays::signature_of(graph);
   for (const std::string& text : specifications) {
     // A file's own name may hold a `=`, as in "dt=0.1.npz".
     const size_t equals = std::filesystem::exists(text) ? text.npos : text.find('=');

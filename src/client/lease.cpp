@@ -35,9 +35,10 @@ void LeaseKeeper::start_afresh() {
   lease_ = {.birth = lease_.birth + 1};
 }
 
-Change::Change(LeaseKeeper& leases) : leases_(leases), id_(absl::BytesToHexString(net::random_bytes(kIdBytes))) {}
+PendingChange::PendingChange(LeaseKeeper& leases)
+    : leases_(leases), id_(absl::BytesToHexString(net::random_bytes(kIdBytes))) {}
 
-net::HttpReply Change::send(net::HttpClient& http, net::HttpCall call) {
+net::HttpReply PendingChange::send(net::HttpClient& http, net::HttpCall call) {
   call.headers["Loomsplit-Request"] = id_;
   if (!first_lease_.empty()) call.headers["Loomsplit-First-Lease"] = first_lease_;
   const ByteView body = call.body;

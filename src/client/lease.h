@@ -31,9 +31,9 @@ class LeaseKeeper {
 };
 
 /// One changing request, over all its tries.
-class Change {
+class PendingChange {
  public:
-  explicit Change(LeaseKeeper& leases);
+  explicit PendingChange(LeaseKeeper& leases);
 
   /// Sends the call, and again at once for as long as it only lacks a fresh lease.
   net::HttpReply send(net::HttpClient& http, net::HttpCall call);

@@ -72,7 +72,7 @@ Bytes Session::exchange(const Request& request) {
 }
 
 Bytes Session::change(const Request& request) {
-  Change change(leases_);
+  PendingChange change(leases_);
   try {
     return repeat(request, &change);
   } catch (...) {
@@ -90,7 +90,8 @@ void Session::check_release(const std::stop_token& stop) {
   reference::require_same_bits(reference::this_release(), health.value("release", "0.1.0"));
 }
 
-std::optional<Bytes> Session::ask(size_t server, const net::HttpCall& call, Change* change, std::string& problem) {
+std::optional<Bytes> Session::ask(size_t server, const net::HttpCall& call, PendingChange* change,
+                                  std::string& problem) {
   bool answered = false, served = false;
   roster_.begin(server);
   const absl::Cleanup at_exit = [&] { roster_.end(server, served || call.stop.stop_requested()); };
@@ -119,7 +120,7 @@ std::optional<Bytes> Session::ask(size_t server, const net::HttpCall& call, Chan
   }
 }
 
-Bytes Session::repeat(const Request& request, Change* change) {
+Bytes Session::repeat(const Request& request, PendingChange* change) {
   net::HttpCall call{.method = request.method,
                      .target = request.target,
                      .headers = headers_,

@@ -78,9 +78,9 @@ class Session {
     std::unique_ptr<std::atomic<bool>> has_other_release = std::make_unique<std::atomic<bool>>();
   };
 
-  Bytes repeat(const Request& request, Change* change);
+  Bytes repeat(const Request& request, PendingChange* change);
   /// Gives nothing if it is worth trying again, and then may have put a better account in `problem`.
-  std::optional<Bytes> ask(size_t server, const net::HttpCall& call, Change* change, std::string& problem);
+  std::optional<Bytes> ask(size_t server, const net::HttpCall& call, PendingChange* change, std::string& problem);
 
   [[noreturn]] void give_up(const std::vector<std::string>& problems) const;
 

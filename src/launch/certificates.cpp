@@ -55,9 +55,9 @@ class Draft {
     check(extension && X509_add_ext(certificate_.get(), extension.get(), -1));
   }
 
-  Identity sign_itself() { return sign(certificate_.get(), key_.get()); }
+  CertifiedKey sign_itself() { return sign(certificate_.get(), key_.get()); }
 
-  Identity sign(X509* issuer, EVP_PKEY* issuer_key) {
+  CertifiedKey sign(X509* issuer, EVP_PKEY* issuer_key) {
     check(X509_set_issuer_name(certificate_.get(), X509_get_subject_name(issuer)));
     extend(NID_authority_key_identifier, "keyid:always", issuer);
     const Buffer certificate(BIO_new(BIO_s_mem())), key(BIO_new(BIO_s_mem()));
@@ -80,7 +80,7 @@ std::string permitted_name(const std::string& host) {
 
 }  // namespace
 
-Identity make_authority(const std::vector<CoordinatorRef>& coordinators) {
+CertifiedKey make_authority(const std::vector<CoordinatorRef>& coordinators) {
   Draft draft("Loomsplit cluster authority");
   draft.extend(NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
   draft.extend(NID_key_usage, "critical,keyCertSign,cRLSign");
@@ -91,7 +91,7 @@ Identity make_authority(const std::vector<CoordinatorRef>& coordinators) {
   return draft.sign_itself();
 }
 
-Identity issue(const Identity& authority, const std::string& name, const std::string& host) {
+CertifiedKey issue(const CertifiedKey& authority, const std::string& name, const std::string& host) {
   const Certificate issuer(PEM_read_bio_X509(reader(authority.certificate).get(), nullptr, nullptr, nullptr));
   const Key issuer_key(PEM_read_bio_PrivateKey(reader(authority.key).get(), nullptr, nullptr, nullptr));
   check(issuer && issuer_key && X509_check_private_key(issuer.get(), issuer_key.get()));
@@ -105,7 +105,7 @@ Identity issue(const Identity& authority, const std::string& name, const std::st
   return draft.sign(issuer.get(), issuer_key.get());
 }
 
-void write_tls_files(const net::TlsFiles& files, const Identity& authority, const Identity& machine) {
+void write_tls_files(const net::TlsFiles& files, const CertifiedKey& authority, const CertifiedKey& machine) {
   write_file_durably(files.ca, authority.certificate);
   write_file_durably(files.certificate, machine.certificate);
   write_file_durably(files.key, machine.key, 0600);

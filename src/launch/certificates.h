@@ -12,19 +12,19 @@ namespace loomsplit::launch {
 inline constexpr char kCoordinatorName[] = "coordinator.loomsplit.invalid";
 
 /// In PEM format.
-struct Identity {
+struct CertifiedKey {
   std::string certificate;
   std::string key;
 };
 
 /// It can vouch for no host but the coordinators', so a browser that trusts it can't be fooled about other sites.
-Identity make_authority(const std::vector<CoordinatorRef>& coordinators);
+CertifiedKey make_authority(const std::vector<CoordinatorRef>& coordinators);
 
 /// For both ends of a connection. A coordinator gives its `host`; a certificate without one can't pose as the API,
 /// and lacks the client usage that etcd and `TlsRole::coordinator` ask for.
-Identity issue(const Identity& authority, const std::string& name, const std::string& host = {});
+CertifiedKey issue(const CertifiedKey& authority, const std::string& name, const std::string& host = {});
 
 /// Writes the three files that a machine needs. The authority's key is not among them.
-void write_tls_files(const net::TlsFiles& files, const Identity& authority, const Identity& machine);
+void write_tls_files(const net::TlsFiles& files, const CertifiedKey& authority, const CertifiedKey& machine);
 
 }  // namespace loomsplit::launch

@@ -41,7 +41,7 @@ WorkersConfig workers_on(const Machine& machine, std::optional<uint32_t> count) 
 }
 
 struct Secrets {
-  Identity authority;
+  CertifiedKey authority;
   std::string shared;
 };
 
@@ -55,7 +55,7 @@ void require_absent(const fs::path& path) {
 
 fs::path write_machine(const fs::path& folder, const Config& config, const Secrets& secrets) {
   const CoordinatorRef* coordinator = config.own_coordinator();
-  const Identity identity = issue(secrets.authority, folder.filename(), coordinator ? coordinator->host : "");
+  const CertifiedKey identity = issue(secrets.authority, folder.filename(), coordinator ? coordinator->host : "");
   create_directories_durably(folder, 0700);
   write_tls_files({folder / config.tls.ca, folder / config.tls.certificate, folder / config.tls.key}, secrets.authority,
                   identity);

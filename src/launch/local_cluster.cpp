@@ -133,7 +133,7 @@ Config lay_out(const LocalOptions& options, const fs::path& directory, std::vect
 
 /// The secrets are new at each start: nothing stored depends on them, and only these processes need them.
 void start_all(Supervisor& supervisor, Config config, const fs::path& directory) {
-  const Identity authority = make_authority(config.coordinators);
+  const CertifiedKey authority = make_authority(config.coordinators);
   config.secret = directory / "secret";
   write_file_durably(config.secret, absl::BytesToHexString(net::random_bytes(32)), 0600);
   for (size_t i = 0; i < config.coordinators.size(); ++i) {

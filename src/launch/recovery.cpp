@@ -34,7 +34,7 @@ Config in_isolation(Config config, const fs::path& folder, const Ports& ports) {
   config.listen.clear();
   config.coordinators = {{config.name, kLoopback, ports}};
   config.tls = {folder / "ca.pem", folder / "certificate.pem", folder / "key.pem"};
-  const Identity authority = make_authority(config.coordinators);
+  const CertifiedKey authority = make_authority(config.coordinators);
   create_directories_durably(folder, 0700);
   write_tls_files(config.tls, authority, issue(authority, config.name, kLoopback));
   return config;
@@ -59,7 +59,7 @@ Recovery read_records(const Config& config, bool drop_damaged, const std::stop_t
   require(drop_damaged || damaged.empty(),
           "{} records are damaged: {:.1000}. Use another disk or a backup, or give them up with --drop-damaged",
           damaged.size(), absl::StrJoin(found.dropped, ", "));
-  for (const Bytes& key : damaged) etcd.commit({.then = {state::Operation::erase(key)}});
+  for (const Bytes& key : damaged) etcd.commit({.then = {state::TransactionOp::erase(key)}});
   coordinator::RecordTable table(etcd, /*fence=*/state::Compare::absent("keeper/nothing"), stop);
   found.runs = table.open().runs.size();
   return found;

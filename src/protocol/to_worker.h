@@ -84,8 +84,8 @@ struct StartAttempt {
   std::vector<ResumePoint> resumes;
   std::optional<Duration> checkpoint_every;
   bool timeline = false;
-  uint32_t seat = 0;  ///< Among the attempt's `seats` workers on this worker's machine.
-  uint32_t seats = 1;
+  uint32_t local_rank = 0;  ///< Among the attempt's `local_count` workers on this worker's machine.
+  uint32_t local_count = 1;
   bool logs = false;                     ///< Some worker logs values, so each keeps sending its frontier.
   std::map<LoopId, Duration> intervals;  ///< For loops that this worker leads, in place of `checkpoint_every`.
   std::set<NodeId> saves;                ///< This worker's `emit`s whose values go to the store.
@@ -95,8 +95,8 @@ struct StartAttempt {
   std::map<LoopId, Duration> exits;  ///< See `Executor::save_exits`.
 
   void serialize(auto& archive) {
-    archive(attempt, plan_key, plan, stored_plan, peers, inputs, resumes, checkpoint_every, timeline, seat, seats, logs,
-            intervals, charter, saves, max_logged_bytes, log_backlog_bytes, exits);
+    archive(attempt, plan_key, plan, stored_plan, peers, inputs, resumes, checkpoint_every, timeline, local_rank,
+            local_count, logs, intervals, charter, saves, max_logged_bytes, log_backlog_bytes, exits);
   }
 };
 

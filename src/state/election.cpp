@@ -85,7 +85,7 @@ std::optional<Term> Election::term() const {
 
 bool Election::hand_over(const Term& term, const std::string& name, const std::string& address) {
   const Transaction naming{.when = {term.fence},
-                           .then = {Operation::put(leader_key_, encode_leader(name, address, options_.build))}};
+                           .then = {TransactionOp::put(leader_key_, encode_leader(name, address, options_.build))}};
   return etcd_.commit(naming, Clock::now() + kCallTimeout).succeeded;
 }
 
@@ -107,7 +107,7 @@ std::optional<Term> Election::follow() {
   bool warned = false;
   do {
     try {
-      const Outcome seen = etcd_.commit({.then = {Operation::get(leader_key_), Operation::get(beat_key_)}},
+      const Outcome seen = etcd_.commit({.then = {TransactionOp::get(leader_key_), TransactionOp::get(beat_key_)}},
                                         Clock::now() + options_.stand_down_after);
       answered_at = Clock::now();
       const std::optional<Entry>& record = seen.reads.at(0);
@@ -135,16 +135,16 @@ std::optional<Term> Election::claim(Revision last_beat, Revision last_epoch) {
   // A beat that waits for a slow disk is ahead of this in etcd's log, and so defeats it.
   const Outcome outcome =
       etcd_.commit({.when = {Compare::modified_at(beat_key_, last_beat), Compare::modified_at(leader_key_, last_epoch)},
-                    .then = {Operation::put(leader_key_, record), Operation::put(beat_key_, "")}},
+                    .then = {TransactionOp::put(leader_key_, record), TransactionOp::put(beat_key_, "")}},
                    Clock::now() + options_.replace_after);
   if (!outcome.succeeded) return std::nullopt;
   return Term{static_cast<uint64_t>(outcome.revision), Compare::modified_at(leader_key_, outcome.revision)};
 }
 
 void Election::lead(const Term& term) {
-  const Transaction beat{.when = {term.fence}, .then = {Operation::put(beat_key_, "")}};
+  const Transaction beat{.when = {term.fence}, .then = {TransactionOp::put(beat_key_, "")}};
   // Without the read, one member would answer this alone, even when cut off from the majority.
-  const Transaction check{.when = {term.fence}, .then = {Operation::get(leader_key_)}};
+  const Transaction check{.when = {term.fence}, .then = {TransactionOp::get(leader_key_)}};
   Instant confirmed_at = Clock::now();
   Instant next_beat = confirmed_at + options_.beat_every;
   Duration beat_timeout = kCallTimeout;
@@ -171,7 +171,7 @@ void Election::lead(const Term& term) {
 
 void Election::resign(const Term& term) {
   try {
-    etcd_.commit({.when = {term.fence}, .then = {Operation::erase(leader_key_)}}, Clock::now() + kCallTimeout / 2);
+    etcd_.commit({.when = {term.fence}, .then = {TransactionOp::erase(leader_key_)}}, Clock::now() + kCallTimeout / 2);
   } catch (const Error& error) {
     spdlog::info("stopping without handing over: {}", error.what());
   }

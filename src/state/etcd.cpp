@@ -33,14 +33,14 @@ Json encode(const Compare& compare) {
           {"mod_revision", compare.revision}};
 }
 
-Json encode(const Operation& operation) {
+Json encode(const TransactionOp& operation) {
   const std::string key = absl::Base64Escape(operation.key);
   switch (operation.kind) {
-    case Operation::Kind::get:
+    case TransactionOp::Kind::get:
       return {{"request_range", {{"key", key}}}};
-    case Operation::Kind::erase:
+    case TransactionOp::Kind::erase:
       return {{"request_delete_range", {{"key", key}}}};
-    case Operation::Kind::put:
+    case TransactionOp::Kind::put:
       return {{"request_put",
                {{"key", key}, {"value", absl::Base64Escape(with_checksum(operation.key, operation.value))}}}};
   }
@@ -89,10 +89,10 @@ using Entries = std::map<Bytes, std::optional<Entry>>;
 Entries implied_by(const Transaction& transaction, const Outcome& outcome) {
   Entries entries;
   size_t reads = 0;
-  for (const Operation& step : outcome.succeeded ? transaction.then : transaction.otherwise) {
-    if (step.kind == Operation::Kind::get) entries.try_emplace(step.key, outcome.reads.at(reads++));
-    if (step.kind == Operation::Kind::put) entries[step.key] = Entry{step.key, step.value, outcome.revision};
-    if (step.kind == Operation::Kind::erase) entries[step.key] = std::nullopt;
+  for (const TransactionOp& step : outcome.succeeded ? transaction.then : transaction.otherwise) {
+    if (step.kind == TransactionOp::Kind::get) entries.try_emplace(step.key, outcome.reads.at(reads++));
+    if (step.kind == TransactionOp::Kind::put) entries[step.key] = Entry{step.key, step.value, outcome.revision};
+    if (step.kind == TransactionOp::Kind::erase) entries[step.key] = std::nullopt;
   }
   return entries;
 }
@@ -101,15 +101,16 @@ size_t size_of(const Transaction& transaction) {
   size_t bytes = 0;
   for (const Compare& compare : transaction.when) bytes += compare.key.size() + kFramingBytes;
   for (const auto* list : {&transaction.then, &transaction.otherwise}) {
-    for (const Operation& step : *list) {
+    for (const TransactionOp& step : *list) {
       bytes += step.key.size() + step.value.size() + checksum_bytes + kFramingBytes;
     }
   }
   return bytes;
 }
 
-bool only_reads(const std::vector<Operation>& operations) {
-  return std::ranges::all_of(operations, [](const Operation& step) { return step.kind == Operation::Kind::get; });
+bool only_reads(const std::vector<TransactionOp>& operations) {
+  return std::ranges::all_of(operations,
+                             [](const TransactionOp& step) { return step.kind == TransactionOp::Kind::get; });
 }
 
 }  // namespace
@@ -228,7 +229,7 @@ void Etcd::confirm(const Transaction& transaction, const Outcome& outcome, size_
 }
 
 Revision Etcd::put(Bytes key, Bytes value, Deadline deadline) {
-  return commit({.then = {Operation::put(std::move(key), std::move(value))}}, deadline).revision;
+  return commit({.then = {TransactionOp::put(std::move(key), std::move(value))}}, deadline).revision;
 }
 
 void Etcd::compact(Revision revision, Deadline deadline) {

@@ -28,7 +28,7 @@ std::optional<Entry> SharedReads::get(const Bytes& key) {
 void SharedReads::read(Round& round, Instant deadline) {
   try {
     Transaction transaction;
-    for (const auto& [key, entry] : round.entries) transaction.then.push_back(Operation::get(key));
+    for (const auto& [key, entry] : round.entries) transaction.then.push_back(TransactionOp::get(key));
     const Outcome outcome = etcd_.commit(transaction, deadline);
     for (size_t index = 0; auto& [key, entry] : round.entries) entry = outcome.reads.at(index++);
   } catch (const std::exception&) {

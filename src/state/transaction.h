@@ -43,22 +43,22 @@ struct Compare {
   static Compare absent(Bytes key) { return modified_at(std::move(key), 0); }
 };
 
-struct Operation {
+struct TransactionOp {
   enum class Kind : uint8_t { get, put, erase };
   Kind kind = Kind::get;
   Bytes key;
   Bytes value;
 
-  static Operation get(Bytes key) { return {Kind::get, std::move(key), {}}; }
-  static Operation put(Bytes key, Bytes value) { return {Kind::put, std::move(key), std::move(value)}; }
-  static Operation erase(Bytes key) { return {Kind::erase, std::move(key), {}}; }
+  static TransactionOp get(Bytes key) { return {Kind::get, std::move(key), {}}; }
+  static TransactionOp put(Bytes key, Bytes value) { return {Kind::put, std::move(key), std::move(value)}; }
+  static TransactionOp erase(Bytes key) { return {Kind::erase, std::move(key), {}}; }
 };
 
 /// Atomically does `then` if all of `when` hold, and `otherwise` if not. A list may write each key only once.
 struct Transaction {
   std::vector<Compare> when;
-  std::vector<Operation> then;
-  std::vector<Operation> otherwise;
+  std::vector<TransactionOp> then;
+  std::vector<TransactionOp> otherwise;
 };
 
 struct Outcome {

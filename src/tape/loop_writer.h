@@ -12,7 +12,7 @@ class LoopWriter {
  public:
   using TermId = uint16_t;
 
-  LoopWriter(Tape& tape, Memory& memory) : tape_(tape), memory_(memory) {}
+  LoopWriter(Tape& tape, MemoryPlanner& memory) : tape_(tape), memory_(memory) {}
 
   void begin(const Extents& shape);
   TermId load(DType dtype, View view);
@@ -72,7 +72,7 @@ class LoopWriter {
   uint32_t share_formula();
 
   Tape& tape_;
-  Memory& memory_;
+  MemoryPlanner& memory_;
   absl::flat_hash_map<size_t, uint32_t> formulas_by_hash_;
 
   // The group.

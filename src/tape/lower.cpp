@@ -399,7 +399,7 @@ class Lowering {
   std::deque<View> views_;
   uint32_t collection_ = 0;
   Tape tape_;
-  Memory memory_;
+  MemoryPlanner memory_;
   LoopWriter loops_{tape_, memory_};
 };
 

@@ -6,39 +6,39 @@
 
 namespace loomsplit::tape {
 
-StorageId Memory::add(const Storage& storage) {
+StorageId MemoryPlanner::add(const Storage& storage) {
   storages_.push_back(storage);
   return storages_.size() - 1;
 }
 
-StorageId Memory::add_input(uint64_t bytes, bool disposable) {
+StorageId MemoryPlanner::add_input(uint64_t bytes, bool disposable) {
   return add({.bytes = bytes, .location = Location{Location::kFirstBuffer + inputs_++}, .disposable = disposable});
 }
 
-StorageId Memory::add_output(uint64_t bytes) {
+StorageId MemoryPlanner::add_output(uint64_t bytes) {
   return add({bytes, Location{Location::kFirstBuffer + inputs_ + outputs_++}});
 }
 
-StorageId Memory::add_constant(ByteView data) {
+StorageId MemoryPlanner::add_constant(ByteView data) {
   const size_t first = constants_.size();
   constants_.resize(first + data.size() / sizeof(uint64_t) + 1);
   data.copy(reinterpret_cast<char*>(&constants_[first]), data.size());
   return add({data.size(), Location{Location::kConstants, first * sizeof(uint64_t)}});
 }
 
-StorageId Memory::add_temporary(uint64_t bytes) { return add({bytes}); }
+StorageId MemoryPlanner::add_temporary(uint64_t bytes) { return add({bytes}); }
 
-void Memory::write(StorageId id, StorageIds overwritable) {
+void MemoryPlanner::write(StorageId id, StorageIds overwritable) {
   storages_[id].last_stage = stage_;
   writes_.push_back({stage_, id, std::move(overwritable)});
 }
 
-bool Memory::is_worth_fetching(StorageId id, int64_t step) const {
+bool MemoryPlanner::is_worth_fetching(StorageId id, int64_t step) const {
   const Storage& storage = storages_[id];
   return step > 0 && std::max(storage.whole_bytes, step > 1 ? storage.bytes : 0) >= 2 * kLargeArrayBytes;
 }
 
-Memory::Storage* Memory::take_dying(const Write& write, auto suits) {
+MemoryPlanner::Storage* MemoryPlanner::take_dying(const Write& write, auto suits) {
   for (const StorageId id : write.overwritable) {
     Storage& other = storages_[id];
     if (other.last_stage != write.stage || other.taken || other.bytes != bytes(write.storage) || !suits(other))
@@ -50,7 +50,7 @@ Memory::Storage* Memory::take_dying(const Write& write, auto suits) {
 }
 
 /// Goes backwards, so that a whole chain of updates in place lives in its output, and that in its input.
-void Memory::place_in_outputs(Tape& tape) {
+void MemoryPlanner::place_in_outputs(Tape& tape) {
   tape.overwrites.resize(outputs_);
   tape.first_output = Location::kFirstBuffer + inputs_;
   for (auto write = writes_.rbegin(); write != writes_.rend(); ++write) {
@@ -65,7 +65,7 @@ void Memory::place_in_outputs(Tape& tape) {
 }
 
 /// A freed range serves the next value of its size, while it is still in the cache.
-void Memory::place_in_scratch(Tape& tape) {
+void MemoryPlanner::place_in_scratch(Tape& tape) {
   using Ending = std::pair<uint32_t, StorageId>;
   std::priority_queue<Ending, std::vector<Ending>, std::greater<>> live;
   std::map<uint64_t, std::vector<uint64_t>> unused_by_size;
@@ -91,7 +91,7 @@ void Memory::place_in_scratch(Tape& tape) {
   }
 }
 
-void Memory::place(Tape& tape) && {
+void MemoryPlanner::place(Tape& tape) && {
   place_in_outputs(tape);
   place_in_scratch(tape);
   for (Location& argument : tape.arguments) {

@@ -7,14 +7,14 @@
 
 namespace loomsplit::tape {
 
-/// The memory of one value, and of every view of it. Until `Memory::place`, a `Location::base` is one of these.
+/// The memory of one value, and of every view of it. Until `MemoryPlanner::place`, a `Location::base` is one of these.
 using StorageId = uint32_t;
 using StorageIds = absl::InlinedVector<StorageId, 4>;
 
 constexpr uint64_t cache_lines_of(uint64_t bytes) { return (bytes + 63) / 64 * 64; }
 
 /// A stage is the statements of one call or fused group, which are taken to read and write all at once.
-class Memory {
+class MemoryPlanner {
  public:
   /// The inputs come first, in order, then the outputs.
   StorageId add_input(uint64_t bytes, bool disposable);

@@ -33,7 +33,7 @@ Connector::Connector(Options options, Owner owner)
       wake_(make_event()),
       thread_([this](const std::stop_token& stop) { serve(stop); }) {}
 
-void Connector::dial(Destination destination) {
+void Connector::dial(PeerAddress destination) {
   const std::lock_guard lock(mutex_);
   requested_.push_back(std::move(destination));
   raise_event(wake_);
@@ -71,12 +71,12 @@ void Connector::wait_for_events() {
 }
 
 void Connector::start_dials() {
-  std::vector<Destination> requested;
+  std::vector<PeerAddress> requested;
   {
     const std::lock_guard lock(mutex_);
     requested.swap(requested_);
   }
-  for (const Destination& to : requested) {
+  for (const PeerAddress& to : requested) {
     if (dialing(to.incarnation) || owner_.is_connected(to.incarnation)) continue;
     try {
       Descriptor local = options_.shared_memory && to.same_machine ? dial_local(to.incarnation) : Descriptor();
@@ -107,13 +107,13 @@ void Connector::accept_all() {
 
 void Connector::add(Descriptor socket, Medium medium, Incarnation peer) {
   pending_.push_back(
-      {Handshake(std::move(socket), medium, options_.credentials, options_.key, options_.incarnation, peer),
+      {LinkHandshake(std::move(socket), medium, options_.credentials, options_.key, options_.incarnation, peer),
        Clock::now() + options_.handshake_timeout});
 }
 
 /// Returns whether the handshake goes on.
 bool Connector::advance(Pending& pending) {
-  Handshake& handshake = pending.handshake;
+  LinkHandshake& handshake = pending.handshake;
   if (pending.wait != net::Wait::none) return Clock::now() < pending.deadline;
   try {
     pending.wait = handshake.advance([this](Incarnation peer) {

@@ -12,7 +12,7 @@
 
 namespace loomsplit::transport {
 
-struct Destination {
+struct PeerAddress {
   Incarnation incarnation = 0;
   net::Address address;
   bool same_machine = false;
@@ -36,7 +36,7 @@ class Connector {
   /// Called on the connector's thread.
   struct Owner {
     std::function<bool(Incarnation)> is_connected;
-    std::function<void(Incarnation, std::unique_ptr<Stream>)> connected;
+    std::function<void(Incarnation, std::unique_ptr<ByteStream>)> connected;
     /// Not called for a dial that merely timed out, or that the peer declined.
     std::function<void(Incarnation, const std::string& why)> dial_failed;
   };
@@ -46,11 +46,11 @@ class Connector {
   const net::Address& address() const { return listener_.address; }
 
   /// Does nothing if that peer is connected, or being dialed.
-  void dial(Destination destination);
+  void dial(PeerAddress destination);
 
  private:
   struct Pending {
-    Handshake handshake;
+    LinkHandshake handshake;
     Instant deadline;
     net::Wait wait = net::Wait::none;  ///< None if it is worth advancing now.
   };
@@ -70,7 +70,7 @@ class Connector {
   Descriptor wake_;
   std::list<Pending> pending_;  ///< Oldest first.
   std::mutex mutex_;
-  std::vector<Destination> requested_;
+  std::vector<PeerAddress> requested_;
   std::jthread thread_;
 };
 

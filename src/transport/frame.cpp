@@ -67,7 +67,7 @@ void Backlog::append(const Gather& bytes) {
   chunks_.back().append(bytes.head).append(bytes.body);
 }
 
-bool Backlog::flush(Stream& stream) {
+bool Backlog::flush(ByteStream& stream) {
   bool moved = false;
   while (!chunks_.empty()) {
     Gather rest{.body = ByteView(chunks_.front()).substr(sent_)};

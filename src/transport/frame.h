@@ -72,7 +72,7 @@ class Backlog {
     sent_ = 0;
   }
   /// Returns whether any bytes left.
-  bool flush(Stream& stream);
+  bool flush(ByteStream& stream);
 
  private:
   std::deque<Bytes> chunks_;

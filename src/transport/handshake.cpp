@@ -38,8 +38,8 @@ Incarnation incarnation_for(const net::Credentials& credentials, const ProcessKe
   return incarnation_of(key.public_part(), credentials.own_name());
 }
 
-Handshake::Handshake(Descriptor socket, Medium medium, const net::Credentials& credentials, const ProcessKey& key,
-                     Incarnation self, Incarnation peer)
+LinkHandshake::LinkHandshake(Descriptor socket, Medium medium, const net::Credentials& credentials,
+                             const ProcessKey& key, Incarnation self, Incarnation peer)
     : credentials_(credentials),
       key_(key),
       medium_(medium),
@@ -50,7 +50,7 @@ Handshake::Handshake(Descriptor socket, Medium medium, const net::Credentials& c
       tls_(medium == Medium::tcp && credentials.member_context() != nullptr),
       socket_(std::move(socket), side_, tls_ ? credentials.member_context() : nullptr) {}
 
-Wait Handshake::advance(Admit admit) {
+Wait LinkHandshake::advance(Admit admit) {
   Wait wait = Wait::none;
   if (stage_ == Stage::connecting) wait = connect();
   if (stage_ == Stage::greeting) wait = hear_greeting();
@@ -59,7 +59,7 @@ Wait Handshake::advance(Admit admit) {
   return wait;
 }
 
-Wait Handshake::connect() {
+Wait LinkHandshake::connect() {
   if (medium_ == Medium::tcp) {
     if (const Wait wait = socket_.handshake(); wait != Wait::none) return wait;
   }
@@ -68,7 +68,7 @@ Wait Handshake::connect() {
   return Wait::none;
 }
 
-Wait Handshake::hear_greeting() {
+Wait LinkHandshake::hear_greeting() {
   Bytes& heard = greeting_of(other_side_);
   if (const Wait wait = hear(heard, sizeof(Greeting)); wait != Wait::none) return wait;
   Greeting greeting;
@@ -90,7 +90,7 @@ Wait Handshake::hear_greeting() {
   return Wait::none;
 }
 
-Wait Handshake::hear_proof(Admit admit) {
+Wait LinkHandshake::hear_proof(Admit admit) {
   if (const Wait wait = hear(proof_, net::kProofBytes); wait != Wait::none) return wait;
   if (!credentials_.accepts(proof_, other_side_, digest(connectors_ + binding_), digest(acceptors_))) {
     fail(ErrorKind::denied, "it doesn't know the cluster's secret");
@@ -111,7 +111,7 @@ Wait Handshake::hear_proof(Admit admit) {
   return Wait::none;
 }
 
-Wait Handshake::hear_verdict() {
+Wait LinkHandshake::hear_verdict() {
   if (medium_ == Medium::tcp) {
     if (const Wait wait = hear(verdict_, 1); wait != Wait::none) return wait;
   } else {
@@ -124,14 +124,14 @@ Wait Handshake::hear_verdict() {
   return Wait::none;
 }
 
-std::unique_ptr<Stream> Handshake::take_stream() {
+std::unique_ptr<ByteStream> LinkHandshake::take_stream() {
   if (verdict_[0] != kAdmitted) return nullptr;
   if (medium_ == Medium::tcp) return std::make_unique<SocketStream>(std::move(socket_), tls_);
   Descriptor bell(checked(fcntl(fd(), F_DUPFD_CLOEXEC, 0), "keep a local socket"));
   return std::make_unique<SharedStream>(std::move(bell), memory_, dialed());
 }
 
-Wait Handshake::hear(Bytes& into, size_t size) {
+Wait LinkHandshake::hear(Bytes& into, size_t size) {
   while (into.size() < size) {
     std::array<char, sizeof(Greeting)> buffer;
     const net::Transfer got = socket_.read_some({buffer.data(), size - into.size()});
@@ -142,13 +142,13 @@ Wait Handshake::hear(Bytes& into, size_t size) {
   return Wait::none;
 }
 
-void Handshake::greet() {
+void LinkHandshake::greet() {
   Greeting greeting{.medium = medium_, .from = self_, .to = peer_, .key = key_.public_part()};
   net::random_bytes(net::kNonceBytes).copy(greeting.nonce.data(), greeting.nonce.size());
   say(greeting_of(side_) = bytes_of(greeting));
 }
 
-void Handshake::say(ByteView bytes) {
+void LinkHandshake::say(ByteView bytes) {
   // The whole handshake is far smaller than a fresh socket's buffer.
   if (socket_.write_some(bytes).bytes != bytes.size()) fail(ErrorKind::unavailable, "the connection was closed");
 }

@@ -27,20 +27,20 @@ Incarnation incarnation_for(const net::Credentials& credentials, const ProcessKe
 
 enum class Medium : uint64_t { tcp, shared_memory };
 
-class Handshake {
+class LinkHandshake {
  public:
   /// Whether to take a connection from this proven member.
   using Admit = absl::FunctionRef<bool(Incarnation)>;
 
   /// A `peer` of zero means that this side accepted the connection.
-  Handshake(Descriptor socket, Medium medium, const net::Credentials& credentials, const ProcessKey& key,
-            Incarnation self, Incarnation peer);
+  LinkHandshake(Descriptor socket, Medium medium, const net::Credentials& credentials, const ProcessKey& key,
+                Incarnation self, Incarnation peer);
 
   /// Goes as far as it can, and returns what it waits for. Throws if the other side isn't the member it should be.
   net::Wait advance(Admit admit);
 
   /// Once nothing is waited for. Null if the acceptor declined.
-  std::unique_ptr<Stream> take_stream();
+  std::unique_ptr<ByteStream> take_stream();
 
   int fd() const { return socket_.fd(); }
   bool dialed() const { return side_ == net::Side::connector; }

@@ -14,7 +14,7 @@ constexpr size_t kGatherBytes = 16 << 10;
 
 }  // namespace
 
-void Link::connect(std::unique_ptr<Stream> stream) {
+void Link::connect(std::unique_ptr<ByteStream> stream) {
   stream_ = std::move(stream);
   rings_ = dynamic_cast<SharedStream*>(stream_.get());
   activity_.heard = true;

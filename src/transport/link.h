@@ -26,7 +26,7 @@ class Link {
   Link(int poller, uint64_t key) : poller_(poller), key_(key) {}
   ~Link() { close(); }
 
-  void connect(std::unique_ptr<Stream> stream);
+  void connect(std::unique_ptr<ByteStream> stream);
   /// Frees the connection and the buffers. Later frames are dropped.
   void close();
 
@@ -72,7 +72,7 @@ class Link {
 
   int poller_;
   uint64_t key_;
-  std::unique_ptr<Stream> stream_;
+  std::unique_ptr<ByteStream> stream_;
   SharedStream* rings_ = nullptr;
   FrameParser parser_;
   Bytes gathered_;

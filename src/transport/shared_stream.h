@@ -11,7 +11,7 @@ namespace loomsplit::transport {
 
 /// A stream through two shared rings. Its socket carries no data: it rings a bell for a side that isn't looking,
 /// passes descriptors, and closes when the peer dies.
-class SharedStream final : public Stream {
+class SharedStream final : public ByteStream {
  public:
   /// Has no name in any file system, so it goes away with the last process that maps it.
   static Descriptor make_memory();

@@ -6,7 +6,7 @@
 namespace loomsplit::transport {
 
 /// A stream over TCP, with or without TLS.
-class SocketStream final : public Stream {
+class SocketStream final : public ByteStream {
  public:
   SocketStream(net::Stream socket, bool tls);
 

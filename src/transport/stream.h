@@ -32,9 +32,9 @@ struct Gather {
   }
 };
 
-class Stream {
+class ByteStream {
  public:
-  virtual ~Stream() = default;
+  virtual ~ByteStream() = default;
 
   /// Becomes readable when there is input, or the stream has ended.
   virtual int fd() const = 0;

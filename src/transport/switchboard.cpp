@@ -156,7 +156,7 @@ const std::shared_ptr<Neighbour>& Switchboard::neighbour(Incarnation incarnation
   return found;
 }
 
-void Switchboard::connected(Incarnation incarnation, std::unique_ptr<Stream> stream) {
+void Switchboard::connected(Incarnation incarnation, std::unique_ptr<ByteStream> stream) {
   const Lock lock(mutex_);
   if (const auto old = neighbour(incarnation); old->link.connected()) drop(*old, false, "it lost the connection");
   const auto fresh = neighbour(incarnation);

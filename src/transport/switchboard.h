@@ -27,7 +27,7 @@ struct Neighbour {
   Neighbour(int poller, Incarnation incarnation) : link(poller, incarnation), destination{incarnation} {}
 
   Link link;
-  Destination destination;  ///< Only its incarnation is known until a communicator names the neighbour.
+  PeerAddress destination;  ///< Only its incarnation is known until a communicator names the neighbour.
   std::vector<User> users;  ///< A communicator leaves once the neighbour has said goodbye to it.
   uint32_t place = 0;
   int silent_ticks = 0;
@@ -82,7 +82,7 @@ class Switchboard {
   enum class Delivery : bool { hold, direct };
 
   const std::shared_ptr<Neighbour>& neighbour(Incarnation incarnation);
-  void connected(Incarnation incarnation, std::unique_ptr<Stream> stream);
+  void connected(Incarnation incarnation, std::unique_ptr<ByteStream> stream);
   void dial_failed(Incarnation incarnation, const std::string& why);
   void drop(Neighbour& neighbour, bool silent, const std::string& why);
   void list_busy_links();

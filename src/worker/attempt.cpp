@@ -25,7 +25,7 @@ Attempt::Attempt(worker::Host& host, Shelf& shelf, const Limits& limits, const p
     : host_(host),
       shelf_(shelf),
       id_(order.attempt),
-      local_rank_{order.seat, order.seats},
+      local_rank_{order.local_rank, order.local_count},
       logs_(order.logs),
       resumes_loaded_first_(limits.resumes_loaded_first),
       log_piece_bytes_(limits.log_piece_bytes),

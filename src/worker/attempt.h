@@ -140,7 +140,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   const std::shared_ptr<SlowdownMeter> slowdown_ = std::make_shared<SlowdownMeter>();
 
   std::shared_ptr<const runtime::LinkedPlan> plan_;
-  Inputs inputs_;
+  LoadedInputs inputs_;
   std::map<runtime::CheckpointName, protocol::ResumePoint> later_resumes_;
   std::unique_ptr<Timeline> timeline_;
   std::unique_ptr<runtime::Executor> executor_;

@@ -57,7 +57,7 @@ class AttemptHost {
 
 enum class Chore : uint8_t { load, store_saves, store_outputs, copy_to_partner, copy_to_store };
 
-struct Health {
+struct WorkerHealth {
   Watchdog::Verdict verdict = Watchdog::Verdict::well;
   transport::LinkTimes links;
 };
@@ -90,14 +90,14 @@ class Host {
   // Only inside `Worker::tick`.
 
   /// Once for each heartbeat.
-  virtual Health check_health() = 0;
+  virtual WorkerHealth check_health() = 0;
   virtual Duration measure_round_trip(size_t coordinator) = 0;
 
   // Only in the background: these block, and throw an `Error` if the store or the shelf fails. See `Loader`.
 
   virtual std::shared_ptr<const runtime::LinkedPlan> load_plan(const protocol::StartAttempt& order) = 0;
-  virtual Inputs load_inputs(const plan::WorkerPlan& plan, const protocol::StartAttempt& order,
-                             const std::atomic<bool>& abandoned) = 0;
+  virtual LoadedInputs load_inputs(const plan::WorkerPlan& plan, const protocol::StartAttempt& order,
+                                   const std::atomic<bool>& abandoned) = 0;
   virtual runtime::Resume load_checkpoint(const plan::WorkerPlan& plan, const protocol::ResumePoint& point,
                                           const std::atomic<bool>& abandoned) = 0;
   virtual std::vector<store::Blob> put(protocol::AttemptId attempt, std::span<const ByteView> values,

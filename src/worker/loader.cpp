@@ -128,8 +128,8 @@ std::shared_ptr<const runtime::LinkedPlan> Loader::plan(const protocol::StartAtt
   return plans_.insert(order.plan_key, linked, encoded.size() + kPlanOverheadBytes);
 }
 
-Inputs Loader::inputs(const plan::WorkerPlan& plan, const std::map<uint32_t, store::Excerpt>& arrays,
-                      const std::atomic<bool>& abandoned) {
+LoadedInputs Loader::inputs(const plan::WorkerPlan& plan, const std::map<uint32_t, store::Excerpt>& arrays,
+                            const std::atomic<bool>& abandoned) {
   const std::vector<Extent> extents = merge_ranges(plan.inputs);
   std::vector<InputCache::Key> keys;
   for (const Extent& extent : extents) {

@@ -28,7 +28,7 @@ struct Extent {
 /// Joins ranges that overlap or nearly touch, so that each extent costs one read. A cutout has an extent to itself.
 std::vector<Extent> merge_ranges(std::span<const plan::ArrayRange> ranges);
 
-struct Inputs {
+struct LoadedInputs {
   std::vector<ByteView> views;  ///< For each of `WorkerPlan::inputs`.
   std::unique_ptr<InputCache::Lease> lease;
 };
@@ -43,8 +43,8 @@ class Loader {
 
   /// Also keeps the cache out of the plan's memory, for as long as the result lives. Throws soon after `abandoned` is
   /// set.
-  Inputs inputs(const plan::WorkerPlan& plan, const std::map<uint32_t, store::Excerpt>& arrays,
-                const std::atomic<bool>& abandoned);
+  LoadedInputs inputs(const plan::WorkerPlan& plan, const std::map<uint32_t, store::Excerpt>& arrays,
+                      const std::atomic<bool>& abandoned);
 
   /// From the point's `parts`.
   runtime::Resume resume(const plan::WorkerPlan& plan, const protocol::ResumePoint& point,

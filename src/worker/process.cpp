@@ -196,7 +196,7 @@ class Process final : Host {
   void compute(std::shared_ptr<Attempt> attempt) override { compute_.adopt(std::move(attempt)); }
   void wake() override { compute_.interrupt(); }
 
-  Health check_health() override {
+  WorkerHealth check_health() override {
     const Watchdog::Verdict verdict = watchdog_.judge(vitals_.sample());
     if (verdict == Watchdog::Verdict::hopeless) {
       spdlog::critical("the compute thread is stuck, so this worker is exiting");
@@ -234,8 +234,8 @@ class Process final : Host {
     return loader_.plan(order);
   }
 
-  Inputs load_inputs(const plan::WorkerPlan& plan, const protocol::StartAttempt& order,
-                     const std::atomic<bool>& abandoned) override {
+  LoadedInputs load_inputs(const plan::WorkerPlan& plan, const protocol::StartAttempt& order,
+                           const std::atomic<bool>& abandoned) override {
     spares_.clear(/*keeping=*/true);
     return loader_.inputs(plan, order.inputs, abandoned);
   }

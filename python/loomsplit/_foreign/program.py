@@ -58,9 +58,9 @@ class Op:
 
 @dataclass(slots=True, eq=False)
 class Block:
-    """Its steps may use the values of the enclosing blocks."""
+    """Its statements may use the values of the enclosing blocks."""
 
-    steps: list[Step]
+    statements: list[Statement]
     results: list[Value]
 
 
@@ -91,42 +91,45 @@ class Branch:
         return self.if_true, self.if_false
 
 
-Step: TypeAlias = Op | Loop | Branch
-Needed: TypeAlias = set[Step | Value]
+Statement: TypeAlias = Op | Loop | Branch
+Needed: TypeAlias = set[Statement | Value]
 
 
-def walk(steps: Iterable[Step], never_run: Container[Block] = ()) -> Iterator[Step]:
-    """The steps, and all those inside them."""
-    for step in steps:
-        yield step
-        if not isinstance(step, Op):
-            for block in step.blocks():
-                yield from walk(() if block in never_run else block.steps, never_run)
+def walk(statements: Iterable[Statement], never_run: Container[Block] = ()) -> Iterator[Statement]:
+    """The statements, and all those inside them."""
+    for statement in statements:
+        yield statement
+        if not isinstance(statement, Op):
+            for block in statement.blocks():
+                yield from walk(() if block in never_run else block.statements, never_run)
 
 
-def has_effect(step: Step, never_run: Container[Block] = ()) -> bool:
-    return any(isinstance(each, Op) and each.has_effect for each in walk([step], never_run))
+def has_effect(statement: Statement, never_run: Container[Block] = ()) -> bool:
+    return any(isinstance(each, Op) and each.has_effect for each in walk([statement], never_run))
 
 
 def needed_by(program: Block, never_run: Container[Block]) -> Needed:
-    """The steps and values that the results and effects depend on. Each variable of a loop counts on its own."""
-    needs: dict[Step | Value, Sequence[Step | Value]] = {}
-    pending: list[Step | Value] = [*program.results]
-    for step in walk(program.steps, never_run):
-        if isinstance(step, Op):
-            needs[step] = step.inputs
-            for output in step.outputs:
-                needs[output] = (step,)
-        elif isinstance(step, Loop):
-            needs[step] = step.condition.results
-            for start, param, following, output in zip(step.inputs, step.params, step.body.results, step.outputs):
-                needs[output], needs[param] = (step, param), (start, start if step.body in never_run else following)
+    """The statements and values that the results and effects depend on. Each variable of a loop counts on its own."""
+    needs: dict[Statement | Value, Sequence[Statement | Value]] = {}
+    pending: list[Statement | Value] = [*program.results]
+    for statement in walk(program.statements, never_run):
+        if isinstance(statement, Op):
+            needs[statement] = statement.inputs
+            for output in statement.outputs:
+                needs[output] = (statement,)
+        elif isinstance(statement, Loop):
+            needs[statement] = statement.condition.results
+            body = statement.body
+            variables = zip(statement.inputs, statement.params, body.results, statement.outputs)
+            for start, param, following, output in variables:
+                needs[output], needs[param] = (statement, param), (start, start if body in never_run else following)
         else:
-            needs[step] = step.inputs
-            for output, *results in zip(step.outputs, *(arm.results for arm in step.blocks() if arm not in never_run)):
-                needs[output] = (step, *results)
-        if step.has_effect if isinstance(step, Op) else has_effect(step, never_run):
-            pending.append(step)
+            needs[statement] = statement.inputs
+            arms = (arm.results for arm in statement.blocks() if arm not in never_run)
+            for output, *results in zip(statement.outputs, *arms):
+                needs[output] = (statement, *results)
+        if statement.has_effect if isinstance(statement, Op) else has_effect(statement, never_run):
+            pending.append(statement)
     needed: Needed = set()
     while pending:
         if (item := pending.pop()) not in needed:

@@ -15,7 +15,7 @@ from .._dtypes import DType, NDArray
 from .._graph import trace_flat
 from .._tracing import current_trace
 from ..errors import Invalid, RunFailed
-from .program import Block, Branch, Declared, Loop, Op, Rule, Step, Value, has_effect, needed_by, refusal, walk
+from .program import Block, Branch, Declared, Loop, Op, Rule, Statement, Value, has_effect, needed_by, refusal, walk
 
 # Enough for any shape or list of axes. A larger array is cheaper to compute than to store in the graph.
 _FOLDED_ELEMENTS = 64
@@ -64,7 +64,7 @@ def to_graph(
     never_run: set[Block] = set()
     needed = needed_by(program, never_run)
     while True:
-        operations = [step for step in walk(program.steps) if isinstance(step, Op) and step in needed]
+        operations = [op for op in walk(program.statements) if isinstance(op, Op) and op in needed]
         replay = _Replay(needed, number_devices({op.device for op in operations} - {None}), never_run)
         try:
             return trace_flat(traced, {name: like for name, (_, like) in inputs.items()})
@@ -124,7 +124,7 @@ def _set_place(place: str) -> None:
 
 @contextlib.contextmanager
 def _blamed_on(kind: str, place: str) -> Iterator[None]:
-    """For control flow, which must leave the errors of the steps inside it as they are."""
+    """For control flow, which must leave the errors of the statements inside it as they are."""
     _set_place(place)
     try:
         yield
@@ -135,11 +135,11 @@ def _blamed_on(kind: str, place: str) -> Iterator[None]:
 
 
 class _StepError(Invalid):
-    """Already names its step."""
+    """Already names its statement."""
 
 
 class _Blocked(Exception):
-    """A step is unsupported, or depends on one that is. Its outputs then hold this class in place of data."""
+    """A statement is unsupported, or depends on one that is. Its outputs then hold this class in place of data."""
 
 
 def _data(values: Sequence[Value]) -> list[Any]:
@@ -149,19 +149,19 @@ def _data(values: Sequence[Value]) -> list[Any]:
 
 
 class _Replay:
-    def __init__(self, needed: set[Step | Value], devices: Mapping[Any, int], never_run: set[Block]) -> None:
+    def __init__(self, needed: set[Statement | Value], devices: Mapping[Any, int], never_run: set[Block]) -> None:
         """It adds to `never_run` the arms and bodies that constants rule out."""
         self.needed, self.devices, self.never_run = needed, devices, never_run
 
     def results(self, block: Block, positions: Sequence[int], place: str | None = None) -> list[Any]:
-        """It goes on after a blocked step, to find what later ones never run."""
+        """It goes on after a blocked statement, to find what later ones never run."""
         lacks_an_effect = False
-        for step in filter(self.needed.__contains__, block.steps):
+        for statement in filter(self.needed.__contains__, block.statements):
             try:
-                self.step(step)
+                self.statement(statement)
             except _Blocked:
-                lacks_an_effect |= has_effect(step, self.never_run)
-                for output in step.outputs:
+                lacks_an_effect |= has_effect(statement, self.never_run)
+                for output in statement.outputs:
                     output.data = _Blocked
         if lacks_an_effect:
             raise _Blocked
@@ -169,15 +169,15 @@ class _Replay:
             _set_place(place)
         return [_whole(data) for data in _data([block.results[i] for i in positions])]
 
-    def step(self, step: Step) -> None:
-        if isinstance(step, Op):
-            self.op(step)
-        elif isinstance(step, Loop):
-            with _blamed_on("the loop", step.place):
-                self.loop_if_it_runs(step)
+    def statement(self, statement: Statement) -> None:
+        if isinstance(statement, Op):
+            self.op(statement)
+        elif isinstance(statement, Loop):
+            with _blamed_on("the loop", statement.place):
+                self.loop_if_it_runs(statement)
         else:
-            with _blamed_on("the branch", step.place):
-                self.branch(step)
+            with _blamed_on("the branch", statement.place):
+                self.branch(statement)
 
     def op(self, op: Op) -> None:
         if op.rule is None:

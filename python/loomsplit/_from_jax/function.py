@@ -10,7 +10,7 @@ from .. import _namespace as ls
 from .._conversion import is_typed_key
 from .._dtypes import CODES, COMPLEX128, FLOAT64, PYTHON_SCALARS, DType
 from .._foreign.errors import as_invalid
-from .._foreign.program import Block, Op, Rule, Step, Value, values
+from .._foreign.program import Block, Op, Rule, Statement, Value, values
 from .._foreign.replay import collector_paused, to_graph
 from .._inputs import BINDING_ADVICE, argument_type, is_list_of_numbers, map_arguments
 from .._nest import map_leaves
@@ -93,24 +93,24 @@ def _example(value: Any, like: ls.ArrayType) -> Any:
 def _converted(
     traced: Any, examples: Mapping[str, Any], declared: Mapping[str, ls.ArrayType], names: list[str]
 ) -> ls.Graph:
-    steps: list[Step] = []
+    statements: list[Statement] = []
     inputs, arguments = {}, []
     for (name, example), seen, argument in zip(examples.items(), traced.in_avals, values(len(examples))):
         like = declared.get(name, ls.ArrayType((), seen.dtype))
         inputs[name] = argument, like
         if name.endswith(STATIC_SUFFIX):
             options = {"name": name.removesuffix(STATIC_SUFFIX), "traced": example}
-            steps.append(Op("input", Rule(_expect_static), [argument], [], "from_jax", options, has_effect=True))
+            statements.append(Op("input", Rule(_expect_static), [argument], [], "from_jax", options, has_effect=True))
         if like.dtype != seen.dtype:
             inputs[name] = (wide := Value()), like
             options = {"name": name, "dtype": seen.dtype}
-            steps.append(Op("input", Rule(_narrowed), [wide], [argument], f"input {name!r}", options))
-        arguments.append(hinted(argument, seen, getattr(example, "sharding", None), steps, f"input {name!r}"))
-    results = inline(traced, arguments, steps, Caller())
+            statements.append(Op("input", Rule(_narrowed), [wide], [argument], f"input {name!r}", options))
+        arguments.append(hinted(argument, seen, getattr(example, "sharding", None), statements, f"input {name!r}"))
+    results = inline(traced, arguments, statements, Caller())
     for name, seen, result in zip(names, traced.out_avals, results):
         if seen.dtype not in CODES:
-            steps.append(Op(f"output of {seen.dtype}", None, [result], [], repr(name), has_effect=True))
-    return to_graph(Block(steps, results), inputs, names, "JAX")
+            statements.append(Op(f"output of {seen.dtype}", None, [result], [], repr(name), has_effect=True))
+    return to_graph(Block(statements, results), inputs, names, "JAX")
 
 
 def _expect_static(given: ls.Array, name: str, traced: np.int32) -> list[ls.Array]:

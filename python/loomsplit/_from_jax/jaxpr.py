@@ -10,7 +10,7 @@ from jax.extend.core import Literal
 
 from .. import _namespace as ls
 from .._dtypes import CODES
-from .._foreign.program import DEFAULT_WINDOW, Block, Branch, Declared, Loop, Op, Rule, Step, Value, values
+from .._foreign.program import DEFAULT_WINDOW, Block, Branch, Declared, Loop, Op, Rule, Statement, Value, values
 from . import effects
 from .calls import callee, opened
 from .definitions import definition_of
@@ -21,7 +21,7 @@ from .products import vdot
 from .shard_map import as_whole_arrays, mesh_axes
 from .windows import rolled
 
-_RECENT_STEPS = 32
+_RECENT_STATEMENTS = 32
 _IDENTITIES = {"copy", "layout_constraint", "name", "optimization_barrier", "random_clone", "stop_gradient"}
 # The parameter that holds the sharding, or one for each operand.
 _ANNOTATIONS = {"device_put": "devices", "reshard": "dst_sharding", "sharding_constraint": "sharding"}
@@ -32,8 +32,8 @@ class Caller(NamedTuple):
     scope: str | None = None  # The innermost `jax.named_scope`, which names loops.
 
 
-def inline(function: Any, arguments: Sequence[Value], steps: list[Step], caller: Caller) -> list[Value]:
-    """Adds a jaxpr's equations to `steps`, and gives its results."""
+def inline(function: Any, arguments: Sequence[Value], statements: list[Statement], caller: Caller) -> list[Value]:
+    """Adds a jaxpr's equations to `statements`, and gives its results."""
     jaxpr, constants = opened(function)
     known = dict(zip(jaxpr.invars, arguments, strict=True))
     known.update((var, _constant(data, var)) for var, data in zip(jaxpr.constvars, constants, strict=True))
@@ -42,17 +42,17 @@ def inline(function: Any, arguments: Sequence[Value], steps: list[Step], caller:
         return [_constant(atom.val, atom) if isinstance(atom, Literal) else known[atom] for atom in atoms]
 
     for equation in jaxpr.eqns:
-        known.update(zip(equation.outvars, _Equation(equation, steps, caller).convert(read(equation.invars))))
+        known.update(zip(equation.outvars, _Equation(equation, statements, caller).convert(read(equation.invars))))
     return read(jaxpr.outvars)
 
 
-def hinted(value: Value, like: Any, sharding: Any, steps: list[Step], place: str) -> Value:
+def hinted(value: Value, like: Any, sharding: Any, statements: list[Statement], place: str) -> Value:
     """With a hint on the axes that a sharding or a `PartitionSpec` splits."""
     spec = sharding if isinstance(sharding, jax.P) else getattr(sharding, "spec", ())
     axes = [axis for axis, entry in enumerate(spec) if mesh_axes(entry)]
     if not axes or held_as(like.dtype) not in CODES:
         return value
-    steps.append(Op("sharding", Rule(ls.shard), [value], [output := Value()], place, {"axis": axes}))
+    statements.append(Op("sharding", Rule(ls.shard), [value], [output := Value()], place, {"axis": axes}))
     return output
 
 
@@ -66,8 +66,8 @@ def _declared(like: Any) -> Declared:
 
 
 class _Equation:
-    def __init__(self, equation: Any, steps: list[Step], caller: Caller) -> None:
-        self.equation, self.params, self.steps = equation, equation.params, steps
+    def __init__(self, equation: Any, statements: list[Statement], caller: Caller) -> None:
+        self.equation, self.params, self.statements = equation, equation.params, statements
         self.caller = Caller(caller.place, innermost_scope(equation) or caller.scope)
         self.place = caller.place or source_line(equation)
 
@@ -84,9 +84,9 @@ class _Equation:
             return self.hinted(results, self.equation.outvars, self.params["out_shardings"])
         if kind == "shard_map":
             inputs = self.hinted(inputs, self.equation.invars, self.params["in_specs"])
-            return inline(as_whole_arrays(self.equation), inputs, self.steps, self.caller)
+            return inline(as_whole_arrays(self.equation), inputs, self.statements, self.caller)
         if call := callee(self.equation, inputs):
-            return self.call(*call) if kind != "custom_linear_solve" else inline(*call, self.steps, self.caller)
+            return self.call(*call) if kind != "custom_linear_solve" else inline(*call, self.statements, self.caller)
         if kind == "while":
             return self.while_loop(inputs)
         if kind == "scan":
@@ -95,7 +95,7 @@ class _Equation:
             branches = self.params["branches"]
             if len(branches) == 2 and (failure := effects.failure_in(branches[1])):
                 return self.unless_failed(inputs[0], inputs[1:], failure)
-            return self.switch(inputs[0], inputs[1:], range(len(branches)), self.steps)
+            return self.switch(inputs[0], inputs[1:], range(len(branches)), self.statements)
         return self.primitive(inputs)
 
     def primitive(self, inputs: list[Value]) -> list[Value]:
@@ -106,7 +106,7 @@ class _Equation:
             except Exception as error:  # Any library's code may raise it. That matters only if the result is needed.
                 definition, kind = None, f"{kind} ({type(error).__name__}: {error})"
             if definition:
-                return inline(definition, inputs, self.steps, self.caller)
+                return inline(definition, inputs, self.statements, self.caller)
         outputs, has_effect = values(len(self.equation.outvars)), bool(self.equation.effects)
         options, types = options_for(self.equation), [_declared(var.aval) for var in self.equation.outvars]
         if rule and kind == "dot_general" and (arrays := self.before_flattening(inputs)):
@@ -116,48 +116,49 @@ class _Equation:
             rule, inputs, options = Rule(rolled), [joining.inputs[0], inputs[1 + axis]], {"axis": axis}
         if rule and kind == "sort" and len(inputs) == 2 and (counting := self.made_by("iota", inputs[1])):
             options["is_argsort"] = counting.options["dimension"] == options["dimension"]
-        self.steps.append(Op(kind, rule, inputs, outputs, self.place, options, has_effect=has_effect, types=types))
+        self.statements.append(Op(kind, rule, inputs, outputs, self.place, options, has_effect=has_effect, types=types))
         return outputs
 
     def hinted(self, arrays: list[Value], atoms: Sequence[Any], shardings: Sequence[Any]) -> list[Value]:
-        return [hinted(x, atom.aval, how, self.steps, self.place) for x, atom, how in zip(arrays, atoms, shardings)]
+        hints = zip(arrays, atoms, shardings)
+        return [hinted(x, atom.aval, how, self.statements, self.place) for x, atom, how in hints]
 
     def made_by(self, kind: str, value: Value) -> Op | None:
-        recent = (step for step in self.steps[-_RECENT_STEPS:] if isinstance(step, Op) and step.kind == kind)
-        return next((step for step in recent if step.outputs[0] is value), None)
+        recent = (op for op in self.statements[-_RECENT_STATEMENTS:] if isinstance(op, Op) and op.kind == kind)
+        return next((statement for statement in recent if statement.outputs[0] is value), None)
 
     def before_flattening(self, vectors: list[Value]) -> list[Value] | None:
         """For `vdot`, whose arrays can be split on any axis and fused with their stencils only if they keep a shape."""
         reshapes = [self.made_by("reshape", x) for x in vectors]
-        arrays = [step.inputs[0] for step in reshapes if step and step.options["dimensions"] is None]
+        arrays = [op.inputs[0] for op in reshapes if op and op.options["dimensions"] is None]
         is_dot = [var.aval.ndim for var in (*self.equation.invars, *self.equation.outvars)] == [1, 1, 0]
         return arrays if is_dot and len(arrays) == 2 else None
 
     def doubling(self, sliced: Value) -> Op | None:
         """`roll` by a computed shift slices half of two joined copies, which every worker would have to gather."""
-        if not (step := self.made_by("concatenate", sliced)) or list(step.inputs) != [step.inputs[0]] * 2:
+        if not (joined := self.made_by("concatenate", sliced)) or list(joined.inputs) != [joined.inputs[0]] * 2:
             return None
         half = list(self.equation.invars[0].aval.shape)
-        half[step.options["dimension"]] //= 2
-        return step if list(self.params["slice_sizes"]) == half and 0 not in half else None
+        half[joined.options["dimension"]] //= 2
+        return joined if list(self.params["slice_sizes"]) == half and 0 not in half else None
 
     def call(self, function: Any, inputs: list[Value]) -> list[Value]:
         # JAX caches the jaxprs of its own functions, such as `where`, with the lines of their first caller.
         is_cached = is_jax(getattr(function, "jaxpr", function).debug_info.func_filename or "")
         caller = self.caller._replace(place=self.place) if is_cached else self.caller
-        return inline(function, inputs, self.steps, caller)
+        return inline(function, inputs, self.statements, caller)
 
     def block(self, function: Any, arguments: list[Value]) -> Block:
-        steps: list[Step] = []
-        return Block(steps, inline(function, arguments, steps, self.caller))
+        statements: list[Statement] = []
+        return Block(statements, inline(function, arguments, statements, self.caller))
 
-    def add(self, steps: list[Step], function: Callable[..., Any], *inputs: Value) -> Value:
-        steps.append(Op(self.equation.primitive.name, Rule(function), inputs, [output := Value()], self.place))
+    def add(self, statements: list[Statement], function: Callable[..., Any], *inputs: Value) -> Value:
+        statements.append(Op(self.equation.primitive.name, Rule(function), inputs, [output := Value()], self.place))
         return output
 
     def loop(self, inputs: list[Value], params: list[Value], condition: Block, body: Block) -> list[Value]:
         name, outputs = self.caller.scope or self.equation.primitive.name, values(len(inputs))
-        self.steps.append(Loop(name, DEFAULT_WINDOW, self.place, inputs, params, outputs, condition, body))
+        self.statements.append(Loop(name, DEFAULT_WINDOW, self.place, inputs, params, outputs, condition, body))
         return outputs
 
     def while_loop(self, inputs: list[Value]) -> list[Value]:
@@ -166,9 +167,10 @@ class _Equation:
         condition = self.block(test, inputs[:tested] + params)
         body = self.block(self.params["body_jaxpr"], inputs[tested:first] + params)
         if test.out_avals[0].shape:  # Under vmap: it runs until all are done, and those that are stay as they were.
-            condition.results[0] = self.add(condition.steps, ls.any, *condition.results)
-            (active,) = inline(test, inputs[:tested] + params, body.steps, self.caller)
-            body.results[:] = [self.add(body.steps, _if_active, active, *pair) for pair in zip(body.results, params)]
+            condition.results[0] = self.add(condition.statements, ls.any, *condition.results)
+            (active,) = inline(test, inputs[:tested] + params, body.statements, self.caller)
+            pairs = zip(body.results, params)
+            body.results[:] = [self.add(body.statements, _if_active, active, *pair) for pair in pairs]
         return self.loop(inputs[first:], params, condition, body)
 
     def scan(self, inputs: list[Value]) -> list[Value]:
@@ -180,19 +182,19 @@ class _Equation:
             return carry + stacks
         counter, *params = values(1 + carried + len(stacks))
         condition, body = Block([], []), Block([], [])
-        condition.results.append(self.add(condition.steps, lambda i: i < length, counter))
-        row = self.add(body.steps, lambda i: length - 1 - i, counter) if self.params["reverse"] else counter
-        items = [self.add(body.steps, lambda x, i: x[i], sequence, row) for sequence in sequences]
+        condition.results.append(self.add(condition.statements, lambda i: i < length, counter))
+        row = self.add(body.statements, lambda i: length - 1 - i, counter) if self.params["reverse"] else counter
+        items = [self.add(body.statements, lambda x, i: x[i], sequence, row) for sequence in sequences]
         arguments = inputs[:captured] + params[:carried] + items
-        results = inline(self.params["jaxpr"], arguments, body.steps, self.caller)
-        filled = [self.add(body.steps, _with_row, *pair, row) for pair in zip(params[carried:], results[carried:])]
-        body.results.extend([self.add(body.steps, lambda i: i + 1, counter), *results[:carried], *filled])
+        results = inline(self.params["jaxpr"], arguments, body.statements, self.caller)
+        filled = [self.add(body.statements, _with_row, *pair, row) for pair in zip(params[carried:], results[carried:])]
+        body.results.extend([self.add(body.statements, lambda i: i + 1, counter), *results[:carried], *filled])
         return self.loop([Value(np.zeros((), np.int64)), *carry, *stacks], [counter, *params], condition, body)[1:]
 
     def zeros(self, like: Any) -> Value:
         kind, rule = ("scan", Rule(ls.zeros)) if held_as(like.dtype) in CODES else (f"scan on {like.dtype}", None)
         options = {"shape": like.shape, "dtype": held_as(like.dtype)}
-        self.steps.append(Op(kind, rule, [], [output := Value()], self.place, options))
+        self.statements.append(Op(kind, rule, [], [output := Value()], self.place, options))
         return output
 
     def unless_failed(self, happened: Value, operands: list[Value], failure: effects.Failure) -> list[Value]:
@@ -200,23 +202,24 @@ class _Equation:
         passing, failing = self.params["branches"]
         atom, known = failure.index, dict(zip(failing.jaxpr.invars, operands))
         index = _constant(atom.val, atom) if isinstance(atom, Literal) else known[atom]
-        checked = self.add(self.steps, functools.partial(effects.fail_if, messages=failure.messages), happened, index)
-        results = inline(passing, operands, self.steps, self.caller)
+        fail_if = functools.partial(effects.fail_if, messages=failure.messages)
+        checked = self.add(self.statements, fail_if, happened, index)
+        results = inline(passing, operands, self.statements, self.caller)
         outputs = values(len(results))
         for result, output in zip(results, outputs):
-            self.steps.append(Op("cond", Rule(lambda x, _: x, [0, 1]), [result, checked], [output], self.place))
+            self.statements.append(Op("cond", Rule(lambda x, _: x, [0, 1]), [result, checked], [output], self.place))
         return outputs
 
-    def switch(self, index: Value, operands: list[Value], cases: range, steps: list[Step]) -> list[Value]:
+    def switch(self, index: Value, operands: list[Value], cases: range, statements: list[Statement]) -> list[Value]:
         """A binary search over the branches."""
         if len(cases) == 1:
-            return inline(self.params["branches"][cases[0]], operands, steps, self.caller)
+            return inline(self.params["branches"][cases[0]], operands, statements, self.caller)
         upper, lower = Block([], []), Block([], [])
         middle = len(cases) // 2
-        upper.results.extend(self.switch(index, operands, cases[middle:], upper.steps))
-        lower.results.extend(self.switch(index, operands, cases[:middle], lower.steps))
-        predicate, outputs = self.add(steps, lambda i: i >= cases[middle], index), values(len(upper.results))
-        steps.append(Branch(self.place, [predicate], outputs, upper, lower))
+        upper.results.extend(self.switch(index, operands, cases[middle:], upper.statements))
+        lower.results.extend(self.switch(index, operands, cases[:middle], lower.statements))
+        predicate, outputs = self.add(statements, lambda i: i >= cases[middle], index), values(len(upper.results))
+        statements.append(Branch(self.place, [predicate], outputs, upper, lower))
         return outputs
 
 

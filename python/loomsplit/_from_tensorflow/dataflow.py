@@ -11,7 +11,7 @@ import tensorflow as tf
 
 from .. import _namespace as ls
 from .._dtypes import CODES
-from .._foreign.program import Block, Branch, Declared, Loop, Op, Rule, Step, Value, values
+from .._foreign.program import Block, Branch, Declared, Loop, Op, Rule, Statement, Value, values
 from ..errors import Invalid
 from .nodes import Library, Node, Tensor
 from .operations import rule_for
@@ -29,10 +29,10 @@ class Dataflow:
     """`caller` is the place and device of the node that calls this function, and `stack` names the calls so far."""
 
     def __init__(
-        self, library: Library, steps: list[Step], feeds: Mapping[Tensor, Value], caller: tuple[str, str] = ("", ""),
-        stack: tuple[str, ...] = (),
+        self, library: Library, statements: list[Statement], feeds: Mapping[Tensor, Value],
+        caller: tuple[str, str] = ("", ""), stack: tuple[str, ...] = (),
     ) -> None:
-        self.library, self.root, self.stack = library, Scope(None, steps), stack
+        self.library, self.root, self.stack = library, Scope(None, statements), stack
         self.prefix, self.device = caller
         self.tensors: dict[Tensor, tuple[Value, Scope]] = {name: (value, self.root) for name, value in feeds.items()}
         self.scopes: dict[str, Scope] = {}  # for control edges
@@ -91,7 +91,7 @@ class Dataflow:
         elif node.kind == "_SwitchN":
             self.switch_n(node, inputs[0], inputs[1], scope)
         else:
-            self.define(node, self.operation(node, inputs, scope.steps), scope)
+            self.define(node, self.operation(node, inputs, scope.statements), scope)
 
     # Switch, Merge, Enter and Exit.
 
@@ -135,7 +135,7 @@ class Dataflow:
         for case in range(last):
             if (scope, index, case) not in self.case_tests:
                 test = functools.partial(ls.equal, case)
-                self.case_tests[scope, index, case] = self.add(node, scope.steps, test, index)
+                self.case_tests[scope, index, case] = self.add(node, scope.statements, test, index)
             scope, taken = scope.arms(self.case_tests[scope, index, case])
             self.tensors[node.name, case] = data, taken
         self.tensors[node.name, last] = data, scope
@@ -145,7 +145,7 @@ class Dataflow:
         if not isinstance(frame, Frame) or scope is not frame.finished or param not in frame.output_of:
             raise Invalid(f"the Exit {node.name!r} must take a loop variable from the false side of a LoopCond")
         if not frame.is_placed:
-            frame.outer.steps.append(frame.loop)
+            frame.outer.statements.append(frame.loop)
             frame.is_placed = True
         self.define(node, [frame.output_of[param]], frame.outer)
 
@@ -157,7 +157,7 @@ class Dataflow:
             frame.loop.body.results.append(following)
         for frame in self.frames.values():
             # A body may use what the condition computed, which Loomsplit's loops compute again.
-            frame.loop.body.steps.extend(frame.steps + frame.body.steps)
+            frame.loop.body.statements.extend(frame.statements + frame.body.statements)
         for frame in self.frames.values():
             keep_needed(frame.loop.body)
 
@@ -181,9 +181,9 @@ class Dataflow:
                 if arm is None or arm.outer in alive:
                     raise Invalid(f"exactly one input of the Merge {merge.name!r} must be alive, whatever the data")
                 if arm not in branches:
-                    blocks = Block(list(arm.steps), []), Block(list(arm.opposite().steps), [])
+                    blocks = Block(list(arm.statements), []), Block(list(arm.opposite().statements), [])
                     branches[arm] = Branch(self.place(merge), [arm.predicate], [], *blocks)
-                    arm.outer.steps.append(branches[arm])
+                    arm.outer.statements.append(branches[arm])
                     self.arms += blocks
                 branches[arm].if_true.results.extend(alive.pop(arm))
                 branches[arm].if_false.results.extend(alive.pop(arm.opposite()))
@@ -194,7 +194,7 @@ class Dataflow:
 
     # Functions, and the control flow that is made of them.
 
-    def operation(self, node: Node, inputs: list[Value], steps: list[Step]) -> list[Value]:
+    def operation(self, node: Node, inputs: list[Value], statements: list[Statement]) -> list[Value]:
         kind = node.kind
         if kind in _IDENTITIES:
             return inputs
@@ -203,16 +203,16 @@ class Dataflow:
         if kind == "Const" and node["dtype"] in CODES:
             return [Value(np.asarray(tf.make_ndarray(node["value"])))]
         if kind in ("PartitionedCall", "StatefulPartitionedCall"):
-            return self.call(node, node["f"].name, inputs, steps)
+            return self.call(node, node["f"].name, inputs, statements)
         if kind in self.library:
-            return self.call(node, kind, inputs, steps)
+            return self.call(node, kind, inputs, statements)
         if kind in ("While", "StatelessWhile"):
-            return self.while_loop(node, inputs, steps)
+            return self.while_loop(node, inputs, statements)
         if kind in ("If", "StatelessIf"):
             if_true, if_false = (self.block(node, node[f"{arm}_branch"].name, inputs[1:]) for arm in ("then", "else"))
-            return self.branch(node, self.add(node, steps, _truth, inputs[0]), if_true, if_false, steps)
+            return self.branch(node, self.add(node, statements, _truth, inputs[0]), if_true, if_false, statements)
         if kind in ("Case", "StatelessCase"):
-            return self.case(node, inputs, range(len(node.attr("branches").list.func)), steps)
+            return self.case(node, inputs, range(len(node.attr("branches").list.func)), statements)
         description, rule = rule_for(node)
         # An Assert's other inputs only make up its message.
         inputs, outputs = inputs[:1] if kind == "Assert" else inputs, values(node.output_count)
@@ -221,15 +221,15 @@ class Dataflow:
         is_typed = rule is not None and not kind.startswith("TensorArray")
         types = [Declared(dtype if dtype in CODES else None) for dtype in node.output_dtypes()] if is_typed else []
         device, place = self.device_of(node) or None, self.place(node)
-        steps.append(Op(description, rule, inputs, outputs, place, {"node": node}, device, has_effect, types))
+        statements.append(Op(description, rule, inputs, outputs, place, {"node": node}, device, has_effect, types))
         return outputs
 
-    def add(self, node: Node, steps: list[Step], function: Callable[..., Any], operand: Value) -> Value:
+    def add(self, node: Node, statements: list[Statement], function: Callable[..., Any], operand: Value) -> Value:
         output, device = Value(), self.device_of(node) or None
-        steps.append(Op(node.kind, Rule(function), [operand], [output], self.place(node), device=device))
+        statements.append(Op(node.kind, Rule(function), [operand], [output], self.place(node), device=device))
         return output
 
-    def call(self, node: Node, name: str, arguments: list[Value], steps: list[Step]) -> list[Value]:
+    def call(self, node: Node, name: str, arguments: list[Value], statements: list[Statement]) -> list[Value]:
         function = self.library[name]
         if name in self.stack:
             raise Invalid(f"the function {name!r} calls itself; write it as a loop")
@@ -238,35 +238,37 @@ class Dataflow:
         # TensorFlow already starts the names in a loop's or cond's functions with that of the node.
         prefix = f"{self.place(node)}/" if node.kind.endswith("Call") else self.prefix
         feeds = dict(zip(function.params, arguments))
-        inner = Dataflow(self.library, steps, feeds, (prefix, self.device_of(node)), (*self.stack, name))
+        inner = Dataflow(self.library, statements, feeds, (prefix, self.device_of(node)), (*self.stack, name))
         return inner.convert(function.nodes, function.results)
 
     def block(self, node: Node, name: str, arguments: list[Value]) -> Block:
-        steps: list[Step] = []
-        return Block(steps, self.call(node, name, arguments, steps))
+        statements: list[Statement] = []
+        return Block(statements, self.call(node, name, arguments, statements))
 
-    def while_loop(self, node: Node, inputs: list[Value], steps: list[Step]) -> list[Value]:
+    def while_loop(self, node: Node, inputs: list[Value], statements: list[Statement]) -> list[Value]:
         params, outputs = values(len(inputs)), values(len(inputs))
         condition, body = (self.block(node, node[name].name, params) for name in ("cond", "body"))
-        condition.results[0] = self.add(node, condition.steps, _truth, condition.results[0])
+        condition.results[0] = self.add(node, condition.statements, _truth, condition.results[0])
         name = self.place(node).rpartition("/")[2]
-        steps.append(Loop(name, _window(node), self.place(node), inputs, params, outputs, condition, body))
+        statements.append(Loop(name, _window(node), self.place(node), inputs, params, outputs, condition, body))
         return outputs
 
-    def branch(self, node: Node, predicate: Value, if_true: Block, if_false: Block, steps: list[Step]) -> list[Value]:
+    def branch(
+        self, node: Node, predicate: Value, if_true: Block, if_false: Block, statements: list[Statement]
+    ) -> list[Value]:
         outputs = values(len(if_true.results))
-        steps.append(Branch(self.place(node), [predicate], outputs, if_true, if_false))
+        statements.append(Branch(self.place(node), [predicate], outputs, if_true, if_false))
         return outputs
 
-    def case(self, node: Node, inputs: list[Value], cases: range, steps: list[Step]) -> list[Value]:
+    def case(self, node: Node, inputs: list[Value], cases: range, statements: list[Statement]) -> list[Value]:
         """A binary search over the branches. Any index out of range takes the last."""
         if len(cases) == 1:
-            return self.call(node, node.attr("branches").list.func[cases[0]].name, inputs[1:], steps)
+            return self.call(node, node.attr("branches").list.func[cases[0]].name, inputs[1:], statements)
         lower, upper, middle = Block([], []), Block([], []), len(cases) // 2
-        lower.results.extend(self.case(node, inputs, cases[:middle], lower.steps))
-        upper.results.extend(self.case(node, inputs, cases[middle:], upper.steps))
-        predicate = self.add(node, steps, lambda i: (i >= 0) & (i < cases[middle]), inputs[0])
-        return self.branch(node, predicate, lower, upper, steps)
+        lower.results.extend(self.case(node, inputs, cases[:middle], lower.statements))
+        upper.results.extend(self.case(node, inputs, cases[middle:], upper.statements))
+        predicate = self.add(node, statements, lambda i: (i >= 0) & (i < cases[middle]), inputs[0])
+        return self.branch(node, predicate, lower, upper, statements)
 
 
 def _truth(x: ls.Array) -> Any:

@@ -8,7 +8,7 @@ import tensorflow as tf
 from .. import _namespace as ls
 from .._arguments import text
 from .._foreign.errors import as_invalid
-from .._foreign.program import Block, Step, Value
+from .._foreign.program import Block, Statement, Value
 from .._foreign.replay import collector_paused, to_graph
 from .._inputs import argument_type
 from ..errors import Invalid, InvalidType
@@ -32,10 +32,10 @@ def import_graph(
         raise Invalid("two inputs name the same tensor")
     typed = {name: (feeds[tensor], _input_type(name, protos[tensor[0]], types)) for name, tensor in fed.items()}
 
-    steps: list[Step] = []
+    statements: list[Statement] = []
     nodes = reachable(protos, list(fetched.values()), [], feeds, parse_tensor)
-    results = Dataflow(library, steps, feeds).convert(nodes, list(fetched.values()))
-    return to_graph(Block(steps, results), typed, list(fetched), "TensorFlow", _number_devices)
+    results = Dataflow(library, statements, feeds).convert(nodes, list(fetched.values()))
+    return to_graph(Block(statements, results), typed, list(fetched), "TensorFlow", _number_devices)
 
 
 def _tensors(names: Mapping[str, str], role: str, protos: Mapping[str, Any]) -> dict[str, Tensor]:

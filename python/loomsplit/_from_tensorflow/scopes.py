@@ -8,15 +8,15 @@ from __future__ import annotations
 
 from collections.abc import Iterator, Mapping
 
-from .._foreign.program import Block, Loop, Op, Step, Value, has_effect, walk
+from .._foreign.program import Block, Loop, Op, Statement, Value, has_effect, walk
 from ..errors import Invalid
 from .nodes import Node
 
 
 class Scope:
-    def __init__(self, parent: Scope | None, steps: list[Step] | None = None) -> None:
+    def __init__(self, parent: Scope | None, statements: list[Statement] | None = None) -> None:
         self.parent = parent
-        self.steps: list[Step] = [] if steps is None else steps
+        self.statements: list[Statement] = [] if statements is None else statements
         self._arms: dict[Value, tuple[Arm, Arm]] = {}
 
     def encloses(self, other: Scope) -> bool:
@@ -44,7 +44,7 @@ class Frame(Scope):
     def __init__(self, parent: Scope, name: str, window: int, place: str) -> None:
         super().__init__(parent)
         self.outer, self.body, self.finished = parent, Scope(self), Scope(self)
-        self.loop = Loop(name, window, place, [], [], [], Block(self.steps, []), Block([], []))
+        self.loop = Loop(name, window, place, [], [], [], Block(self.statements, []), Block([], []))
         self.output_of: dict[Value, Value] = {}  # by param
         self.is_placed = False
 
@@ -61,16 +61,16 @@ class Frame(Scope):
 
 
 def keep_needed(block: Block) -> None:
-    """For a block that was given all the steps of a scope. Several branches can share one predicate's arms."""
+    """For a block that was given all the statements of a scope. Several branches can share one predicate's arms."""
     used, kept = set(block.results), []
-    for step in reversed(block.steps):
-        if not used.isdisjoint(step.outputs) or has_effect(step):
-            kept.append(step)
-            for inner in walk([step]):
+    for statement in reversed(block.statements):
+        if not used.isdisjoint(statement.outputs) or has_effect(statement):
+            kept.append(statement)
+            for inner in walk([statement]):
                 used.update(inner.inputs)
                 for part in () if isinstance(inner, Op) else inner.blocks():
                     used.update(part.results)
-    block.steps[:] = reversed(kept)
+    block.statements[:] = reversed(kept)
 
 
 def is_loop_merge(node: Node, nodes: Mapping[str, Node]) -> bool:
@@ -81,7 +81,7 @@ def in_order(nodes: Mapping[str, Node]) -> Iterator[list[Node]]:
     """Batches in an order that can run: single nodes, or the Merges of conds that wait for nothing else.
 
     Merges are held back for as long as possible, so that those of one cond come together. A loop's Exits come after
-    all of its Enters, since the loop is one step.
+    all of its Enters, since the loop is one statement.
     """
     waits: dict[object, int] = {}
     followers: dict[object, list[object]] = {}

@@ -33,9 +33,9 @@ constexpr Duration kKeptIdleFor = 5s;
 constexpr int kMostCrowding = 3;
 constexpr size_t kHelperThreads = 4;
 
-Access access_to(const std::vector<store::NodeRef>& storage_nodes, const std::string& machine,
-                 const net::Credentials& credentials) {
-  Access access{storage_nodes, machine, credentials.secret()};
+StoreAccess access_to(const std::vector<store::NodeRef>& storage_nodes, const std::string& machine,
+                      const net::Credentials& credentials) {
+  StoreAccess access{storage_nodes, machine, credentials.secret()};
   if (const auto& tls = credentials.tls()) access.tls = {tls->ca, tls->certificate, tls->key};
   return access;
 }
@@ -63,7 +63,7 @@ struct Child {
 
 class Compilers::Impl {
  public:
-  Impl(Command command, Access access, const Policy& policy)
+  Impl(Command command, StoreAccess access, const Policy& policy)
       : command_(std::move(command)),
         access_(std::move(access)),
         time_limit_(policy.compile_time_limit),
@@ -227,7 +227,7 @@ class Compilers::Impl {
   }
 
   const Command command_;
-  const Access access_;
+  const StoreAccess access_;
   const Duration time_limit_;
   const uint64_t memory_bytes_;
   const Descriptor alarm_{eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};

@@ -26,13 +26,13 @@ size_t missing_bytes(ByteView start) {
   return length - start.size();
 }
 
-template Bytes to_message(const Access&);
+template Bytes to_message(const StoreAccess&);
 template Bytes to_message(const Job&);
 template Bytes to_message(const Result<Check::Answer>&);
 template Bytes to_message(const Result<Survey::Answer>&);
 template Bytes to_message(const Result<Compile::Answer>&);
 template Bytes to_message(const Result<ListStates::Answer>&);
-template Access from_message(ByteView);
+template StoreAccess from_message(ByteView);
 template Job from_message(ByteView);
 template Result<Check::Answer> from_message(ByteView);
 template Result<Survey::Answer> from_message(ByteView);

@@ -10,7 +10,7 @@
 namespace loomsplit::coordinator::compiler {
 
 /// The first message, which has no answer.
-struct Access {
+struct StoreAccess {
   std::vector<store::NodeRef> storage_nodes;
   std::string machine;
   std::string secret;
@@ -58,7 +58,7 @@ using Job = std::variant<Check, Survey, Compile, ListStates>;
 
 using Length = uint64_t;
 
-/// For `Access`, `Job`, and each job's `Result<Answer>`. The message that this gives starts with its length.
+/// For `StoreAccess`, `Job`, and each job's `Result<Answer>`. The message that this gives starts with its length.
 template <class T>
 Bytes to_message(const T& value);
 template <class T>

@@ -9,7 +9,7 @@
 
 namespace loomsplit::coordinator::compiler {
 
-Line::Line(Command command, const Access& access) : outgoing_(to_message(access)) {
+Line::Line(Command command, const StoreAccess& access) : outgoing_(to_message(access)) {
   int ends[2];
   if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends) != 0) fail_with_errno("make a socket for a compiler");
   socket_ = Descriptor(ends[0]);

@@ -10,7 +10,7 @@ namespace loomsplit::coordinator::compiler {
 /// A compiler's process, from the coordinator's side. Only destroying it blocks.
 class Line {
  public:
-  Line(Command command, const Access& access);
+  Line(Command command, const StoreAccess& access);
 
   void send(ByteView message) { outgoing_ += message; }
   pollfd to_poll() const { return {socket_.get(), static_cast<short>(POLLIN | (outgoing_.empty() ? 0 : POLLOUT))}; }

@@ -47,7 +47,7 @@ class OpenGraph {
   std::optional<Graph> written_, pruned_;
 };
 
-net::Credentials credentials_of(const Access& access) {
+net::Credentials credentials_of(const StoreAccess& access) {
   if (!access.tls) return net::Credentials(access.secret);
   const auto& [ca, certificate, key] = *access.tls;
   return net::Credentials(access.secret, net::TlsFiles{ca, certificate, key});
@@ -56,7 +56,7 @@ net::Credentials credentials_of(const Access& access) {
 /// Keeps the last graph and its indices, since one run brings several jobs.
 class Workshop {
  public:
-  explicit Workshop(const Access& access)
+  explicit Workshop(const StoreAccess& access)
       : store_(access.storage_nodes, credentials_of(access), {.near = access.machine}) {}
 
   template <class Kind>
@@ -153,7 +153,7 @@ void serve(int socket) {
   std::ofstream("/proc/self/oom_score_adj") << 1000;
   const std::optional<Bytes> access = receive(socket);
   if (!access) return;
-  Workshop workshop(from_message<Access>(*access));
+  Workshop workshop(from_message<StoreAccess>(*access));
   while (const std::optional<Bytes> job = receive(socket)) {
     std::visit([&](const auto& kind) { send_all(socket, workshop.answer(kind)); }, from_message<Job>(*job));
   }

@@ -127,8 +127,8 @@ void Attempt::send_start(plan::Rank rank, bool with_plan) {
   const auto is_beside = [&](const Member& other) {
     return other.worker->hello.machine == members_[rank].worker->hello.machine;
   };
-  start.seat = std::count_if(members_.begin(), members_.begin() + rank, is_beside);
-  start.seats = std::ranges::count_if(members_, is_beside);
+  start.local_rank = std::count_if(members_.begin(), members_.begin() + rank, is_beside);
+  start.local_count = std::ranges::count_if(members_, is_beside);
   start.checkpoint_every = checkpoints_->every;
   for (const auto& [loop, interval] : checkpoints_->intervals) {
     if (plan_->loops[loop].leader == rank) start.intervals[loop] = interval;

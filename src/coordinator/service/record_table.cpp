@@ -14,7 +14,7 @@ namespace loomsplit::coordinator {
 namespace {
 
 using state::Compare;
-using state::Operation;
+using state::TransactionOp;
 
 const Bytes kSequenceKey = "scheduler/sequence";
 const Bytes kClusterKey = "scheduler/cluster";
@@ -37,31 +37,32 @@ Bytes key_of(const RequestId& request) { return kRequestsPrefix + store::to_hex(
 
 static_assert(kMaxRequestsInCommit * (1 + kMaxKeysInWrite) + 2 <= state::max_transaction_operations);
 
-size_t bytes_of(const Operation& operation) { return operation.key.size() + operation.value.size(); }
+size_t bytes_of(const TransactionOp& operation) { return operation.key.size() + operation.value.size(); }
 
 /// The operations of a commit, by when they may become durable.
 struct Steps {
-  std::vector<Operation> before, at_once, after;
+  std::vector<TransactionOp> before, at_once, after;
 };
 
 Steps steps_of(const Changes& changes) {
   Steps steps;
   std::set<RunId> named;
-  if (changes.cluster) steps.at_once.push_back(Operation::put(kClusterKey, to_stored(*changes.cluster)));
+  if (changes.cluster) steps.at_once.push_back(TransactionOp::put(kClusterKey, to_stored(*changes.cluster)));
   for (const RequestRecord& request : changes.requests) {
-    steps.at_once.push_back(Operation::put(key_of(request.id), to_stored(request)));
+    steps.at_once.push_back(TransactionOp::put(key_of(request.id), to_stored(request)));
     named.insert(request.run);
   }
   for (const auto& [key, value] : changes.writes) {
-    steps.at_once.push_back(value ? Operation::put(key, *value) : Operation::erase(key));
+    steps.at_once.push_back(value ? TransactionOp::put(key, *value) : TransactionOp::erase(key));
   }
   for (const RunRecord& run : changes.runs) {
-    (named.contains(run.id) ? steps.at_once : steps.before).push_back(Operation::put(key_of(run.id), to_stored(run)));
+    (named.contains(run.id) ? steps.at_once : steps.before)
+        .push_back(TransactionOp::put(key_of(run.id), to_stored(run)));
   }
   for (const RunId run : changes.erased) {
-    (named.contains(run) ? steps.at_once : steps.after).push_back(Operation::erase(key_of(run)));
+    (named.contains(run) ? steps.at_once : steps.after).push_back(TransactionOp::erase(key_of(run)));
   }
-  for (const RequestId& request : changes.forgotten) steps.after.push_back(Operation::erase(key_of(request)));
+  for (const RequestId& request : changes.forgotten) steps.after.push_back(TransactionOp::erase(key_of(request)));
   return steps;
 }
 
@@ -145,31 +146,31 @@ std::vector<RequestRecord> RecordTable::read_requests() {
 
 void RecordTable::commit(const Changes& changes) {
   Steps steps = steps_of(changes);
-  std::vector<Operation> batch;
+  std::vector<TransactionOp> batch;
   size_t bytes = 0;
-  const auto add_together = [&](std::span<Operation> operations) {
+  const auto add_together = [&](std::span<TransactionOp> operations) {
     if (batch.size() + operations.size() >= state::max_transaction_operations || bytes > kMaxBatchBytes) {
       write(std::exchange(batch, {}));
       bytes = 0;
     }
-    for (Operation& operation : operations) {
+    for (TransactionOp& operation : operations) {
       bytes += bytes_of(operation);
       batch.push_back(std::move(operation));
     }
   };
-  for (Operation& operation : steps.before) add_together({&operation, 1});
+  for (TransactionOp& operation : steps.before) add_together({&operation, 1});
   if (!steps.at_once.empty()) add_together(steps.at_once);
-  for (Operation& operation : steps.after) add_together({&operation, 1});
+  for (TransactionOp& operation : steps.after) add_together({&operation, 1});
   if (batch.empty()) return confirm_fence();
   write(std::move(batch));
 }
 
-void RecordTable::write(std::vector<Operation> operations) {
+void RecordTable::write(std::vector<TransactionOp> operations) {
   const Bytes token = net::random_bytes(kTokenBytes);
-  operations.push_back(Operation::put(kSequenceKey, token));
+  operations.push_back(TransactionOp::put(kSequenceKey, token));
   const state::Transaction transaction{.when = {fence_, Compare::modified_at(kSequenceKey, sequence_)},
                                        .then = std::move(operations),
-                                       .otherwise = {Operation::get(kSequenceKey)}};
+                                       .otherwise = {TransactionOp::get(kSequenceKey)}};
   Duration patience = kTryFor;
   const state::Outcome outcome = persist([&] {
     return etcd_.commit(transaction, Clock::now() + std::exchange(patience, std::min(patience + kTryFor, 5 * kTryFor)));
@@ -185,7 +186,7 @@ void RecordTable::write(std::vector<Operation> operations) {
 
 /// The read is what makes etcd ask a majority: a member answers a transaction with no operations by itself.
 void RecordTable::confirm_fence() {
-  const state::Transaction transaction{.when = {fence_}, .then = {Operation::get(kSequenceKey)}};
+  const state::Transaction transaction{.when = {fence_}, .then = {TransactionOp::get(kSequenceKey)}};
   if (!persist([&] { return etcd_.commit(transaction, Clock::now() + kTryFor); }).succeeded) deposed();
 }
 

@@ -26,7 +26,7 @@ class RecordTable {
  private:
   std::vector<RunRecord> read_runs();
   std::vector<RequestRecord> read_requests();
-  void write(std::vector<state::Operation> operations);
+  void write(std::vector<state::TransactionOp> operations);
   void confirm_fence();
   template <class Action>
   auto persist(const Action& action);

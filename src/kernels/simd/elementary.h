@@ -157,8 +157,8 @@ template <class T>
 /// A positive x as 2^k (1 + f), with 1 + f between the roots of 1/2 and 2. With s = f / (2 + f), its logarithm is
 /// k log(2) + 2 atanh(s).
 template <class T>
-struct Split {
-  [[gnu::always_inline]] explicit Split(Vector<T> x) {
+struct SplitNumber {
+  [[gnu::always_inline]] explicit SplitNumber(Vector<T> x) {
     using F = Format<T>;
     const auto subnormal = x < F::kLeastNormal;
     const Bits<T> bits = (Bits<T>)(subnormal ? x * T(0x1p60) : x), one = (Bits<T>)splat(T{1});
@@ -175,7 +175,7 @@ struct Split {
 template <class T>
 [[gnu::always_inline]] inline Vector<T> corrected_log(Vector<T> x, Vector<T> correction) {
   using F = Format<T>;
-  const auto [k, f] = Split<T>(x);
+  const auto [k, f] = SplitNumber<T>(x);
   const Vector<T> s = f / (2 + f), square = s * s, half_square = T(0.5) * f * f;
   const Vector<T> tail = s * (half_square + square * polynomial(square, F::kLog)) + (k * F::kLn2[1] + correction);
   const Vector<T> y = k * F::kLn2[0] + (f - (half_square - tail));
@@ -209,7 +209,7 @@ struct TwoParts {
   using F = Format<double>;
   using V = Vector<double>;
   constexpr double kTwoThirds[] = {0x1.555555p-1, 0x1.5555555555555p-27};
-  const auto [k, f] = Split<double>(x);
+  const auto [k, f] = SplitNumber<double>(x);
   const V inverse = 1 / (2 + f), s = f * inverse, square = s * s;
   const V divisor = leading<26>(2 + f), s_high = leading<17>(s), square_high = s_high * s_high;
   const V s_low = inverse * ((f - s_high * divisor) - s_high * (f - (divisor - 2)));

@@ -49,13 +49,13 @@ Forest::Forest(RowLists& lists, Owners owners, const std::vector<Party>& readers
 }
 
 /// A part that is already there needs no copy if it is kept whole.
-IndexRun Forest::kept_of(const Reach& named, size_t owner, Rank rank) const {
+IndexRun Forest::kept_of(const IndexSpan& named, size_t owner, Rank rank) const {
   const IndexRun whole = part_of(owners_.cuts, owner);
   const bool is_own = owners_.for_reader(owner, rank) == rank && lists_.is_dense(named.count, whole.size(), rank, rank);
   return parts_ == Parts::whole_or_listed || is_own ? whole : named.span;
 }
 
-bool Forest::is_listed(const Reach& named, size_t owner, Rank rank) const {
+bool Forest::is_listed(const IndexSpan& named, size_t owner, Rank rank) const {
   return !lists_.is_dense(named.count, kept_of(named, owner, rank).size(), owners_.for_reader(owner, rank), rank);
 }
 
@@ -66,7 +66,7 @@ std::vector<size_t> Forest::askers_of(size_t owner, IndexRun readers) const {
   // The routes already take one value to a machine once.
   bool all_read_all = parts_ == Parts::exact;
   for (int64_t reader = readers.begin; reader < readers.end; ++reader) {
-    const Reach& named = named_[reader][owner];
+    const IndexSpan& named = named_[reader][owner];
     if (named.count == 0) continue;
     askers.push_back(reader);
     all_read_all &= named.span == part_of(owners_.cuts, owner) && !is_listed(named, owner, ranks_[reader]);
@@ -103,7 +103,7 @@ RowTable Forest::table_for(NodeId indices, const Reaches& named, Rank rank, cons
   return table;
 }
 
-void Forest::add_relay(size_t owner, const Reach& named, const std::vector<size_t>& askers) {
+void Forest::add_relay(size_t owner, const IndexSpan& named, const std::vector<size_t>& askers) {
   const Rank rank = ranks_[askers[owner % askers.size()]];
   std::vector<RowTable::Part*> parts;
   Operands lists;

@@ -48,11 +48,11 @@ class Forest {
   NodeId fill(const RowTable& table, NodeId value, size_t axis, const Box& box) const;
 
  private:
-  bool is_listed(const Reach& named, size_t owner, Rank rank) const;
-  IndexRun kept_of(const Reach& named, size_t owner, Rank rank) const;
+  bool is_listed(const IndexSpan& named, size_t owner, Rank rank) const;
+  IndexRun kept_of(const IndexSpan& named, size_t owner, Rank rank) const;
   std::vector<size_t> askers_of(size_t owner, IndexRun readers) const;
   RowTable table_for(NodeId indices, const Reaches& named, Rank rank, const std::vector<bool>& is_relayed) const;
-  void add_relay(size_t owner, const Reach& named, const std::vector<size_t>& askers);
+  void add_relay(size_t owner, const IndexSpan& named, const std::vector<size_t>& askers);
 
   RowLists& lists_;
   Owners owners_;

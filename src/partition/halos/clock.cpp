@@ -6,7 +6,7 @@
 
 namespace loomsplit::partition::halos {
 
-Clock::Clock(const Copies& copies, const Participants& participants, const Hardware& hardware, bool waits_for_go)
+HopClock::HopClock(const Copies& copies, const Participants& participants, const Hardware& hardware, bool waits_for_go)
     : copies_(copies),
       survey_(copies.survey()),
       graph_(survey_.graph()),
@@ -18,13 +18,13 @@ Clock::Clock(const Copies& copies, const Participants& participants, const Hardw
   number_copies(survey_.loop());
 }
 
-double Clock::iterate() {
+double HopClock::iterate() {
   carry(survey_.loop(), 0);
   run_once(survey_.loop(), go_);
   return latest_;
 }
 
-void Clock::number_copies(const Loop& loop) {
+void HopClock::number_copies(const Loop& loop) {
   for (const RegionId region : {loop.condition, loop.body}) {
     for (const NodeId id : graph_.regions[region].nodes) {
       first_copy_[survey_.index_of(id)] = ready_.size();
@@ -34,12 +34,12 @@ void Clock::number_copies(const Loop& loop) {
   }
 }
 
-size_t Clock::place_of(NodeId value, Rank rank) const {
+size_t HopClock::place_of(NodeId value, Rank rank) const {
   const auto copies = copies_.of(value);
   return first_copy_[survey_.index_of(value)] + (std::ranges::find(copies, rank, &Copy::rank) - copies.begin());
 }
 
-double Clock::arrival(const Copy::Input& input, Rank rank) const {
+double HopClock::arrival(const Copy::Input& input, Rank rank) const {
   if (input.is_copy) return ready_[place_of(input.value, rank)];
   if (!survey_.covers(input.value)) return 0;
   const Node& value = graph_[input.value];
@@ -47,7 +47,7 @@ double Clock::arrival(const Copy::Input& input, Rank rank) const {
   return ready(input.value) + hardware_.passage(value.rank, rank, bytes).flight();
 }
 
-double Clock::operands_arrive(const Entry& entry) const {
+double HopClock::operands_arrive(const SurveyedNode& entry) const {
   double time = 0;
   for (size_t read = entry.first_own; read < entry.end_own; ++read) {
     time = std::max(time, ready_[survey_.own_reads()[read]]);
@@ -58,9 +58,9 @@ double Clock::operands_arrive(const Entry& entry) const {
   return time;
 }
 
-void Clock::set(size_t place, double time) { latest_ = std::max(latest_, ready_[place] = time); }
+void HopClock::set(size_t place, double time) { latest_ = std::max(latest_, ready_[place] = time); }
 
-void Clock::carry(const Loop& loop, size_t which) {
+void HopClock::carry(const Loop& loop, size_t which) {
   std::vector<std::pair<size_t, double>> updates;
   for (const NodeId param : loop.params) {
     updates.emplace_back(survey_.index_of(param), arrival({sources_of(graph_, param)[which]}, graph_[param].rank));
@@ -72,14 +72,14 @@ void Clock::carry(const Loop& loop, size_t which) {
   for (const auto& [place, time] : updates) set(place, time);
 }
 
-void Clock::run_once(const Loop& loop, double& go) {
+void HopClock::run_once(const Loop& loop, double& go) {
   const Rank leader = participants_.leaders[loop_id_of(graph_[loop.node])];
   visit(loop.condition, leader, std::nullopt);
   go = std::max(go, arrival({predicate_of(graph_, loop)}, leader));
   visit(loop.body, leader, waits_for_go_ ? std::optional(go) : std::nullopt);
 }
 
-void Clock::run_short_loop(NodeId id) {
+void HopClock::run_short_loop(NodeId id) {
   const Loop& loop = loop_at(graph_, id);
   carry(loop, 1);
   double go = latest_;
@@ -89,12 +89,12 @@ void Clock::run_short_loop(NodeId id) {
   }
 }
 
-void Clock::visit(RegionId region, Rank leader, std::optional<double> go) {
+void HopClock::visit(RegionId region, Rank leader, std::optional<double> go) {
   std::vector<double> opening(hardware_.workers());
   for (Rank rank = 0; go && rank < opening.size(); ++rank)
     opening[rank] = *go + hardware_.passage(leader, rank, 0).flight();
   for (const NodeId id : graph_.regions[region].nodes) {
-    const Entry& entry = survey_.entry_of(id);
+    const SurveyedNode& entry = survey_.entry_of(id);
     if (entry.op == Op::param || entry.op == Op::emit) continue;
     double time = latest_;  // Any other loop or branch is taken to wait for everything.
     if (entry.trips > 0) {

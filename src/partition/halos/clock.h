@@ -8,10 +8,10 @@
 namespace loomsplit::partition::halos {
 
 /// When each value of a surveyed loop, and each copy, would be there if only hops took time. In nanoseconds.
-class Clock {
+class HopClock {
  public:
   /// With `waits_for_go`, a body starts on each worker only once the decision has come.
-  Clock(const Copies& copies, const Participants& participants, const Hardware& hardware, bool waits_for_go);
+  HopClock(const Copies& copies, const Participants& participants, const Hardware& hardware, bool waits_for_go);
 
   /// Plays one more iteration, and returns when its last value is there.
   double iterate();
@@ -22,7 +22,7 @@ class Clock {
   void number_copies(const Loop& loop);
   size_t place_of(NodeId value, Rank rank) const;
   double arrival(const Copy::Input& input, Rank rank) const;
-  double operands_arrive(const Entry& entry) const;
+  double operands_arrive(const SurveyedNode& entry) const;
   void set(size_t place, double time);
   /// `which` is 0 for the next values, and 1 for the initial ones.
   void carry(const Loop& loop, size_t which);
@@ -31,7 +31,7 @@ class Clock {
   void visit(RegionId region, Rank leader, std::optional<double> go);
 
   const Copies& copies_;
-  const Survey& survey_;
+  const LoopSurvey& survey_;
   const Graph& graph_;
   const Participants& participants_;
   const Hardware& hardware_;

@@ -20,7 +20,8 @@ constexpr size_t kSpareCopies = 30'000;
 
 }  // namespace
 
-Copies::Copies(const Survey& survey, const Participants& participants, const Target& target, const Policy& policy)
+Copies::Copies(const LoopSurvey& survey, const Participants& participants, const Target& target,
+               const CopyPolicy& policy)
     : survey_(&survey),
       graph_(&survey.graph()),
       participants_(&participants),
@@ -52,7 +53,7 @@ bool Copies::decays(const Loop& loop) const {
 
 // What to copy.
 
-Source Copies::behind_slices(NodeId value, Box box) const {
+Supplier Copies::behind_slices(NodeId value, Box box) const {
   const auto is_covered = [&](NodeId slice) { return survey_->covers(slice); };
   auto [array, part] = partition::behind_slices(*graph_, value, std::move(box), is_covered);
   return {array, std::move(part)};
@@ -96,10 +97,12 @@ bool Copies::is_cut(NodeId reader, Rank rank, NodeId value) const {
   // A worker that gathers an array would repeat the work of all the others.
   const bool gathers = graph[reader].op == Op::concatenate && graph[reader].operands.size() > kMostNeighbours + 1;
   if (gathers && graph[reader].type.bytes() > policy_.least_distinct_bytes) return true;
-  const Role &late = survey_->role_of(reader), &early = survey_->role_of(value);
+  const ExchangeRole &late = survey_->role_of(reader), &early = survey_->role_of(value);
   if (early.epoch == late.epoch) {
     const std::vector<uint32_t>& bands = bands_[late.epoch];
-    const auto band_of = [&](const Role& role) { return bands[std::min<size_t>(role.level, bands.size() - 1)]; };
+    const auto band_of = [&](const ExchangeRole& role) {
+      return bands[std::min<size_t>(role.level, bands.size() - 1)];
+    };
     if (band_of(early) != band_of(late)) return true;
   }
   if (graph[value].op != Op::param) return is_sent_beside_a_sum(early.epoch, late.epoch);
@@ -111,14 +114,14 @@ bool Copies::is_cut(NodeId reader, Rank rank, NodeId value) const {
   return is_sent_beside_a_sum(0, late.epoch) || is_sent_beside_a_sum(updated, survey_->last_epoch());
 }
 
-Source Copies::source_for(NodeId reader, Rank rank, NodeId value, Box box) const {
-  Source source = behind_slices(value, std::move(box));
+Supplier Copies::source_for(NodeId reader, Rank rank, NodeId value, Box box) const {
+  Supplier source = behind_slices(value, std::move(box));
   source.is_copy = !source.box.empty() && may_copy(source.value, rank) && !is_cut(reader, rank, source.value);
   return source;
 }
 
-Source Copies::source_of_next(NodeId param, Rank rank, const Box& box) const {
-  Source source = behind_slices(sources_of(*graph_, param).front(), box);
+Supplier Copies::source_of_next(NodeId param, Rank rank, const Box& box) const {
+  Supplier source = behind_slices(sources_of(*graph_, param).front(), box);
   source.is_copy = may_copy(source.value, rank);
   return source;
 }
@@ -148,7 +151,7 @@ bool Copies::is_affordable() const {
   return !gave_up_ && nanoseconds() <= budget_ && count_ <= kSpareCopies + kMostCopiesANode * survey_->size();
 }
 
-Copy::Input Copies::ask(const Source& source, Rank rank) {
+Copy::Input Copies::ask(const Supplier& source, Rank rank) {
   const auto& [value, box, is_copy] = source;
   if (is_copy) {
     std::vector<Copy>& copies = copies_[survey_->index_of(value)];
@@ -170,7 +173,7 @@ void Copies::ask_for_crossings(const Loop& loop) {
     const auto [reader, value] = survey_->crossings()[crossing];
     const Node& node = (*graph_)[reader];
     if (!is_directly_in(node, loop)) continue;
-    Source source{value, Box::whole((*graph_)[value].type.shape)};
+    Supplier source{value, Box::whole((*graph_)[value].type.shape)};
     if (node.region == loop.body) source = source_for(reader, node.rank, value, source.box);
     crossings_[crossing] = ask(source, node.rank);
   }
@@ -219,11 +222,11 @@ void Copies::charge(Copy& copy, double nanoseconds) {
 
 /// One param's next value may be another param, whose mirror must not take two steps in one round.
 void Copies::step_mirrors(const Loop& loop) {
-  std::vector<std::pair<Source, Rank>> wanted;
+  std::vector<std::pair<Supplier, Rank>> wanted;
   for (const NodeId param : loop.params) {
     for (Copy& mirror : copies_[survey_->index_of(param)]) {
       mirror.derived = mirror.box;
-      const Source& next = wanted.emplace_back(source_of_next(param, mirror.rank, mirror.box), mirror.rank).first;
+      const Supplier& next = wanted.emplace_back(source_of_next(param, mirror.rank, mirror.box), mirror.rank).first;
       mirror.inputs = {{next.value, next.is_copy, next.box.elements()}};
       charge(mirror, kStartingATask * survey_->repeats_of(param));
     }

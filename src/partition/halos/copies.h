@@ -12,7 +12,7 @@
 namespace loomsplit::partition::halos {
 
 /// Which values a worker works out itself. Any policy gives the same bits.
-struct Policy {
+struct CopyPolicy {
   bool within_machines = false;  ///< It does so for its own machine's workers too.
   uint32_t depth = kNone;        ///< How many exchanges of an epoch become one, if not all. 0 leaves all as they are.
   /// Exchanges of unlike sizes stay apart, as those of a fine grid and a coarse one, unless both are below this.
@@ -27,7 +27,7 @@ struct Policy {
 };
 
 /// Where a worker gets a box from: its own copy of the value, or the value's home.
-struct Source {
+struct Supplier {
   NodeId value = 0;
   Box box;
   bool is_copy = false;
@@ -57,13 +57,13 @@ class Copies {
  public:
   using Receipts = std::map<std::pair<NodeId, Rank>, SentBoxes>;
 
-  Copies(const Survey& survey, const Participants& participants, const Target& target, const Policy& policy);
+  Copies(const LoopSurvey& survey, const Participants& participants, const Target& target, const CopyPolicy& policy);
 
   /// Returns false if mirrors grow without end, or once `nanoseconds` passes the budget.
   bool find(double budget);
 
-  const Survey& survey() const { return *survey_; }
-  const Policy& policy() const { return policy_; }
+  const LoopSurvey& survey() const { return *survey_; }
+  const CopyPolicy& policy() const { return policy_; }
   std::span<const Copy> of(NodeId id) const { return copies_[survey_->index_of(id)]; }
   /// What becomes of each of the survey's crossings.
   const Copy::Input& input_for(size_t crossing) const { return crossings_[crossing]; }
@@ -82,18 +82,18 @@ class Copies {
   }
 
   /// For `reader`, or its copy on `rank`. A param reads its initial value.
-  Source source_for(NodeId reader, Rank rank, NodeId value, Box box) const;
-  Source source_of_next(NodeId param, Rank rank, const Box& box) const;
+  Supplier source_for(NodeId reader, Rank rank, NodeId value, Box box) const;
+  Supplier source_of_next(NodeId param, Rank rank, const Box& box) const;
 
  private:
-  Source behind_slices(NodeId value, Box box) const;
+  Supplier behind_slices(NodeId value, Box box) const;
   bool may_copy(NodeId value, Rank rank) const;
   bool is_at_hand(NodeId scalar, Rank rank, int depth) const;
   bool is_cut(NodeId reader, Rank rank, NodeId value) const;
   bool is_sent_beside_a_sum(uint32_t after_epoch, uint32_t up_to_epoch) const;
 
   bool is_affordable() const;
-  Copy::Input ask(const Source& source, Rank rank);
+  Copy::Input ask(const Supplier& source, Rank rank);
   void ask_for_crossings(const Loop& loop);
   void sweep(const Loop& loop);
   void derive(NodeId operation, size_t index);
@@ -102,11 +102,11 @@ class Copies {
   void sweep_short_loop(NodeId id, std::span<const NodeId> following);
   void charge(Copy& copy, double nanoseconds);
 
-  const Survey* survey_;
+  const LoopSurvey* survey_;
   const Graph* graph_;
   const Participants* participants_;
   const Target* target_;
-  Policy policy_;
+  CopyPolicy policy_;
   std::vector<std::vector<uint32_t>> bands_;  ///< By epoch and level. An exchange lies between one and the next.
   std::vector<std::vector<Copy>> copies_;
   std::vector<Copy::Input> crossings_;

@@ -16,7 +16,7 @@ constexpr uint32_t kDepths[] = {1, 2, 3, 4, 6, 8, 12, 16, 24, 32};
 
 class Chooser {
  public:
-  Chooser(const Survey& survey, const Participants& participants, const Target& target)
+  Chooser(const LoopSurvey& survey, const Participants& participants, const Target& target)
       : survey_(survey), participants_(participants), target_(target) {}
 
   Copies run() && {
@@ -27,7 +27,7 @@ class Chooser {
     const auto [first, last] = std::ranges::minmax(machines);
     if (first != last) consider_all(false);
     if (last - first + 1 == machines.size()) return std::move(*best_);
-    Policy alike = best_->policy();
+    CopyPolicy alike = best_->policy();
     alike.within_machines = true;
     alike.depth == 0 || alike.period > 1 ? consider_all(true) : void(consider(alike));
     return std::move(*best_);
@@ -35,7 +35,7 @@ class Chooser {
 
  private:
   /// Returns its price, if it has one.
-  std::optional<double> consider(const Policy& policy) {
+  std::optional<double> consider(const CopyPolicy& policy) {
     Copies copies(survey_, participants_, target_, policy);
     if (!copies.find(least_)) return std::nullopt;
     if (best_ && copies.empty()) return unchanged_;
@@ -93,7 +93,7 @@ class Chooser {
     if (target_.machine_count() > 1) refresh(true);
   }
 
-  const Survey& survey_;
+  const LoopSurvey& survey_;
   const Participants& participants_;
   const Target& target_;
   std::optional<Copies> best_;
@@ -110,7 +110,7 @@ void deepen_halos(Graph& graph, const Target& target) {
   for_each_node(graph, [&](NodeId id) {
     if (graph[id].op == Op::loop) inner_first.push_back(loop_id_of(graph[id]));
   });
-  halos::Survey survey(graph);
+  halos::LoopSurvey survey(graph);
   Editor editor(graph);
   std::vector<bool> is_done(graph.loops.size());
   for (const LoopId loop : inner_first | std::views::reverse) {

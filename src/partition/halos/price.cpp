@@ -93,10 +93,10 @@ double add_refreshes(const Copies& copies, const Participants& participants, con
 
 double price(const Copies& copies, const Participants& participants, const Target& target) {
   if (!copies.empty() && !fits_in_memory(copies, target)) return std::numeric_limits<double>::infinity();
-  const Survey& survey = copies.survey();
+  const LoopSurvey& survey = copies.survey();
   const Graph& graph = survey.graph();
   const Hardware hardware(target);
-  Clock clock(copies, participants, hardware, /*waits_for_go=*/true);
+  HopClock clock(copies, participants, hardware, /*waits_for_go=*/true);
   const double first = clock.iterate();
   clock.iterate();
   double waiting = (clock.iterate() - first) / 2;

@@ -60,7 +60,7 @@ class Rewriter {
   }
 
   /// What the worker gets of the value itself.
-  Held send(const Source& source, Place place) {
+  Held send(const Supplier& source, Place place) {
     const Node& node = graph_[source.value];
     Held whole{source.value, Box::whole(node.type.shape)};
     if (is_ambient(node) || node.rank == place.rank) return whole;
@@ -68,7 +68,7 @@ class Rewriter {
     return cut(whole, box, place);
   }
 
-  NodeId fetch(const Source& source, const Place& place) {
+  NodeId fetch(const Supplier& source, const Place& place) {
     if (const auto bundle = bundle_of_.find({source.value, place.rank}); source.is_copy && bundle != bundle_of_.end()) {
       run_bundle(BundleKey(bundle->second), place);
     }
@@ -76,7 +76,7 @@ class Rewriter {
     return cut(held, source.box, place).node;
   }
 
-  Box travelling_box(const Source& source, Rank rank) const {
+  Box travelling_box(const Supplier& source, Rank rank) const {
     const auto receipt = copies_.receipts().find({source.value, rank});
     return receipt == copies_.receipts().end() ? source.box : receipt->second.around(source.box);
   }
@@ -102,7 +102,7 @@ class Rewriter {
   }
 
   NodeId add_mirror(NodeId original, const Copy& copy) {
-    const Source start = copies_.source_for(original, copy.rank, sources_of(graph_, original).back(), copy.box);
+    const Supplier start = copies_.source_for(original, copy.rank, sources_of(graph_, original).back(), copy.box);
     const NodeId initial = fetch(start, copier_.before(loop_at(graph_, original).node, copy.rank));
     const NodeId mirror = copier_.mirror(original, copy.box, copy.rank, initial);
     made_[{original, copy.rank}] = {mirror, copy.box};
@@ -129,7 +129,7 @@ class Rewriter {
     Operands operands = graph_[reader].operands;
     for (NodeId& operand : operands) {
       if (graph_[operand].rank == rank || !survey_.covers(operand)) continue;
-      const Source source = copies_.source_for(reader, rank, operand, Box::whole(graph_[operand].type.shape));
+      const Supplier source = copies_.source_for(reader, rank, operand, Box::whole(graph_[operand].type.shape));
       if (!source.is_copy && survey_.is_in_short_loop(reader)) continue;
       // What travels is cut where it was before, which may be ahead of an update of its array.
       if (!source.is_copy && source.value != operand) send(source, copier_.before(operand, rank));
@@ -152,7 +152,7 @@ class Rewriter {
     Operands scalars;
     for (const NodeId input : chain.inputs) {
       const bool is_scalar = graph_[input].type.shape.empty();
-      const Source source = copies_.source_for(last, copy.rank, input, is_scalar ? Box() : copy.box);
+      const Supplier source = copies_.source_for(last, copy.rank, input, is_scalar ? Box() : copy.box);
       link.inputs.push_back(fetch(source, copier_.before(last, copy.rank)));
       if (is_scalar) scalars.push_back(link.inputs.back());
     }
@@ -247,7 +247,7 @@ class Rewriter {
   Editor& editor_;
   Copier copier_;
   const Copies& copies_;
-  const Survey& survey_;
+  const LoopSurvey& survey_;
   absl::flat_hash_map<std::pair<NodeId, Rank>, Held> made_;
   absl::flat_hash_map<std::tuple<NodeId, Box, Rank>, NodeId> slices_;
   absl::flat_hash_map<BundleKey, std::vector<Link>> bundles_;

@@ -23,7 +23,7 @@ bool sums_up(const Node& node, const Node& operand) {
 
 }  // namespace
 
-void Survey::take(LoopId loop) {
+void LoopSurvey::take(LoopId loop) {
   for (const NodeId id : std::exchange(nodes_, {})) index_[id] = kNone;
   entries_.clear();
   own_reads_.clear();
@@ -37,7 +37,7 @@ void Survey::take(LoopId loop) {
   assign_levels();
 }
 
-void Survey::cover(const Loop& loop) {
+void LoopSurvey::cover(const Loop& loop) {
   for (const RegionId region : {loop.condition, loop.body}) {
     for (const NodeId id : graph_.regions[region].nodes) {
       index_[id] = nodes_.size();
@@ -53,9 +53,9 @@ void Survey::cover(const Loop& loop) {
   }
 }
 
-Entry Survey::list_reads(NodeId id) {
+SurveyedNode LoopSurvey::list_reads(NodeId id) {
   const Node& node = graph_[id];
-  Entry entry{.op = node.op, .rank = node.rank};
+  SurveyedNode entry{.op = node.op, .rank = node.rank};
   entry.first_own = own_reads_.size();
   entry.first_crossing = crossings_.size();
   for (const NodeId operand : node.operands) {
@@ -67,19 +67,19 @@ Entry Survey::list_reads(NodeId id) {
   return entry;
 }
 
-bool Survey::is_in_short_loop(NodeId id) const { return !is_directly_in(graph_[id], loop()); }
+bool LoopSurvey::is_in_short_loop(NodeId id) const { return !is_directly_in(graph_[id], loop()); }
 
-uint32_t Survey::repeats_of(NodeId id) const {
+uint32_t LoopSurvey::repeats_of(NodeId id) const {
   return is_in_short_loop(id) ? trips_of(graph_.regions[graph_[id].region].owner) : 1;
 }
 
-const Chain* Survey::chain_of(NodeId id) const {
+const Chain* LoopSurvey::chain_of(NodeId id) const {
   if (!chains_) chains_ = find_chains(graph_, loop());
   const auto found = chains_->find(id);
   return found == chains_->end() ? nullptr : &found->second;
 }
 
-bool Survey::waits_for_a_sum() const {
+bool LoopSurvey::waits_for_a_sum() const {
   const auto is_late = [&](NodeId value) {
     if (covers(value) && graph_[value].op == Op::param) value = sources_of(graph_, value).front();
     return covers(value) && role_of(value).epoch > 0;
@@ -90,7 +90,7 @@ bool Survey::waits_for_a_sum() const {
          std::ranges::any_of(graph_.regions[loop().condition].nodes, reads_late);
 }
 
-void Survey::assign_roles(const Loop& loop) {
+void LoopSurvey::assign_roles(const Loop& loop) {
   for (const RegionId region : {loop.condition, loop.body}) {
     for (const NodeId id : graph_.regions[region].nodes) {
       if (graph_[id].op == Op::loop && trips_of(id) > 0) {
@@ -103,10 +103,10 @@ void Survey::assign_roles(const Loop& loop) {
   }
 }
 
-Role Survey::derive_role(NodeId id) const {
+ExchangeRole LoopSurvey::derive_role(NodeId id) const {
   const Node& node = graph_[id];
   const auto epoch_of = [&](NodeId value) { return covers(value) ? role_of(value).epoch : 0; };
-  Role role{.is_field = node.type.elements() > 1};
+  ExchangeRole role{.is_field = node.type.elements() > 1};
   if (is_control(node)) return {.epoch = latest_epoch_ + (trips_of(id) > 0 ? 0 : 1)};
   if (node.op == Op::result && trips_of(node.operands[0]) == 0) {
     role.epoch = epoch_of(node.operands[0]);
@@ -128,7 +128,7 @@ Role Survey::derive_role(NodeId id) const {
   return role;
 }
 
-void Survey::find_anchor(const Node& node, Role& role) const {
+void LoopSurvey::find_anchor(const Node& node, ExchangeRole& role) const {
   for (const NodeId operand : node.operands) {
     if (!covers(operand) || !role_of(operand).is_field || role_of(operand).epoch != role.epoch) continue;
     const bool is_own = graph_[operand].rank == node.rank;
@@ -138,16 +138,16 @@ void Survey::find_anchor(const Node& node, Role& role) const {
   role.is_anchored |= !can_copy(graph_, node);
 }
 
-void Survey::assign_levels() {
+void LoopSurvey::assign_levels() {
   exchanges_.assign(latest_epoch_ + 1, 0);
   sizes_.clear();
   for (const NodeId id : nodes_ | std::views::reverse) {
-    const Role role = role_of(id);
+    const ExchangeRole role = role_of(id);
     if (!role.is_field) continue;
     exchanges_[role.epoch] = std::max(exchanges_[role.epoch], role.level * repeats_of(id));
     for (const NodeId operand : graph_[id].operands) {
       if (!covers(operand)) continue;
-      Role& earlier = roles_[index_[operand]];
+      ExchangeRole& earlier = roles_[index_[operand]];
       const uint32_t level = role.level + (earlier.is_field && graph_[operand].rank != graph_[id].rank ? 1 : 0);
       if (earlier.epoch == role.epoch) earlier.level = std::max(earlier.level, level);
       if (level == role.level) continue;
@@ -157,7 +157,7 @@ void Survey::assign_levels() {
   }
 }
 
-bool Survey::changes_size(uint32_t epoch, uint32_t level, int64_t least) const {
+bool LoopSurvey::changes_size(uint32_t epoch, uint32_t level, int64_t least) const {
   const auto size = [&](uint32_t at) {
     return std::max(sizes_.contains({epoch, at}) ? sizes_.at({epoch, at}) : 0, least);
   };
@@ -165,7 +165,7 @@ bool Survey::changes_size(uint32_t epoch, uint32_t level, int64_t least) const {
   return larger - smaller > smaller / 2;
 }
 
-bool Survey::has_unlike_exchanges() const {
+bool LoopSurvey::has_unlike_exchanges() const {
   return std::ranges::any_of(sizes_ | std::views::keys,
                              [&](const auto& at) { return at.second > 0 && changes_size(at.first, at.second, 0); });
 }

@@ -10,7 +10,7 @@
 
 namespace loomsplit::partition::halos {
 
-struct Role {
+struct ExchangeRole {
   /// A part of an array, as opposed to a scalar or to what a sum makes of an array.
   bool is_field = false;
   uint32_t epoch = 0;      ///< How many sums, one after another, come before it in an iteration.
@@ -28,19 +28,19 @@ struct Crossing {
 };
 
 /// A node, in the little memory that makes a walk over a large loop quick.
-struct Entry {
+struct SurveyedNode {
   Op op = Op::constant;
   uint8_t trips = 0;  ///< Of a short loop.
   Rank rank = 0;
-  uint32_t first_own = 0, end_own = 0;            ///< In `Survey::own_reads`.
-  uint32_t first_crossing = 0, end_crossing = 0;  ///< In `Survey::crossings`.
+  uint32_t first_own = 0, end_own = 0;            ///< In `LoopSurvey::own_reads`.
+  uint32_t first_crossing = 0, end_crossing = 0;  ///< In `LoopSurvey::crossings`.
 };
 
 /// Where one loop's sums and exchanges lie. It covers the nodes directly in the loop, and those of its *short loops*:
 /// the inner loops that count a few iterations between constants.
-class Survey {
+class LoopSurvey {
  public:
-  explicit Survey(const Graph& graph) : graph_(graph), repeats_(graph), index_(graph.nodes.size(), kNone) {}
+  explicit LoopSurvey(const Graph& graph) : graph_(graph), repeats_(graph), index_(graph.nodes.size(), kNone) {}
 
   /// Forgets the previous loop.
   void take(LoopId loop);
@@ -56,8 +56,8 @@ class Survey {
   size_t size() const { return nodes_.size(); }
   bool covers(NodeId id) const { return index_[id] != kNone; }
   uint32_t index_of(NodeId id) const { return index_[id]; }
-  const Entry& entry_of(NodeId id) const { return entries_[index_[id]]; }
-  const Role& role_of(NodeId id) const { return roles_[index_[id]]; }
+  const SurveyedNode& entry_of(NodeId id) const { return entries_[index_[id]]; }
+  const ExchangeRole& role_of(NodeId id) const { return roles_[index_[id]]; }
   bool is_field(NodeId id) const { return covers(id) ? role_of(id).is_field : graph_[id].type.elements() > 1; }
 
   /// The covered operands of covered operations: the numbers of those on the same worker, and the others.
@@ -86,10 +86,10 @@ class Survey {
 
  private:
   void cover(const Loop& loop);
-  Entry list_reads(NodeId id);
+  SurveyedNode list_reads(NodeId id);
   void assign_roles(const Loop& loop);
-  Role derive_role(NodeId id) const;
-  void find_anchor(const Node& node, Role& role) const;
+  ExchangeRole derive_role(NodeId id) const;
+  void find_anchor(const Node& node, ExchangeRole& role) const;
   void assign_levels();
 
   const Graph& graph_;
@@ -97,8 +97,8 @@ class Survey {
   LoopId loop_ = 0;
   std::vector<NodeId> nodes_;  ///< In program order.
   std::vector<uint32_t> index_;
-  std::vector<Role> roles_;
-  std::vector<Entry> entries_;
+  std::vector<ExchangeRole> roles_;
+  std::vector<SurveyedNode> entries_;
   std::vector<uint32_t> own_reads_;
   std::vector<Crossing> crossings_;
   std::vector<uint32_t> exchanges_;

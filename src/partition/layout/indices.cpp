@@ -17,7 +17,7 @@ class RowSet {
   Reaches by_owner(const Cuts& owners) const {
     Reaches reaches(owners.size() - 1);
     for (size_t owner = 0; owner < reaches.size(); ++owner) {
-      Reach& reach = reaches[owner];
+      IndexSpan& reach = reaches[owner];
       const auto [begin, end] = part_of(owners, owner);
       for (int64_t first = begin - begin % 64; first < end; first += 64) {
         uint64_t bits = words_[first / 64];
@@ -82,9 +82,9 @@ Signs<Index> signs_of(std::span<const Index> all, Index size) {
   return {indices, steps, margins};
 }
 
-Reach overlap(IndexRun a, IndexRun b) {
+IndexSpan overlap(IndexRun a, IndexRun b) {
   const IndexRun both{std::max(a.begin, b.begin), std::min(a.end, b.end)};
-  return both.size() > 0 ? Reach{both, both.size()} : Reach{};
+  return both.size() > 0 ? IndexSpan{both, both.size()} : IndexSpan{};
 }
 
 }  // namespace
@@ -158,7 +158,7 @@ const Reaches& Indices::entries_naming(IndexRun entries, const Cuts& owners) con
   if (bands_) return reaches;
   const PartFinder owner_of(owners);
   for_each(entries, [&](int64_t entry, int64_t row) {
-    Reach& reach = reaches[owner_of(row)];
+    IndexSpan& reach = reaches[owner_of(row)];
     if (reach.count++ == 0) reach.span.begin = entry;
     reach.span.end = entry + 1;
   });

@@ -28,12 +28,12 @@ struct IndexRun {
 inline IndexRun part_of(const Cuts& cuts, size_t part) { return {cuts[part], cuts[part + 1]}; }
 
 /// So many things, from the first of which to the last is `span`.
-struct Reach {
+struct IndexSpan {
   IndexRun span;
   int64_t count = 0;
 };
 /// One for each part of some cuts.
-using Reaches = std::vector<Reach>;
+using Reaches = std::vector<IndexSpan>;
 
 /// An array of indices into an axis, each of which is an *entry*. It only refers to the data.
 class Indices {

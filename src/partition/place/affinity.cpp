@@ -18,7 +18,7 @@ struct Edge {
 
 }  // namespace
 
-Affinity::Affinity(const Graph& graph) : starts_(graph.nodes.size() + 1) {
+AffinityGraph::AffinityGraph(const Graph& graph) : starts_(graph.nodes.size() + 1) {
   std::vector<Edge> edges;
   std::vector<uint32_t> readers(graph.nodes.size());
   const auto add_edges = [&](NodeId reader, const auto& values) {

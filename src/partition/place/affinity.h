@@ -10,14 +10,14 @@ namespace loomsplit::partition {
 
 /// A graph as placement sees it: how much work each node is, and what it costs to put two nodes apart.
 /// Both count for more in deeper loops. Two pinned nodes have no tie, since nothing can move them.
-class Affinity {
+class AffinityGraph {
  public:
   struct Tie {
     NodeId node = 0;
     double weight = 0;
   };
 
-  explicit Affinity(const Graph& graph);
+  explicit AffinityGraph(const Graph& graph);
 
   /// The nodes that get a worker, params and results included, in program order.
   const std::vector<NodeId>& nodes() const { return nodes_; }

@@ -41,7 +41,7 @@ struct Survey {
 /// Grows the placed nodes outward, always along the strongest tie.
 class Attacher {
  public:
-  Attacher(Graph& graph, const Affinity& affinity) : graph_(graph), affinity_(affinity) {}
+  Attacher(Graph& graph, const AffinityGraph& affinity) : graph_(graph), affinity_(affinity) {}
 
   void run() {
     for (const NodeId id : affinity_.nodes()) offer_best_tie(id);
@@ -85,7 +85,7 @@ class Attacher {
 
   void offer_neighbours(NodeId id) {
     if (graph_[id].rank == kUnplaced) return;
-    for (const Affinity::Tie& tie : affinity_.ties(id)) {
+    for (const AffinityGraph::Tie& tie : affinity_.ties(id)) {
       if (graph_[tie.node].rank == kUnplaced) offers_.push({tie.weight, graph_[id].rank, tie.node});
     }
   }
@@ -93,7 +93,7 @@ class Attacher {
   void offer_best_tie(NodeId id) {
     if (graph_[id].rank != kUnplaced) return;
     std::optional<Offer> best;
-    for (const Affinity::Tie& tie : affinity_.ties(id)) {
+    for (const AffinityGraph::Tie& tie : affinity_.ties(id)) {
       const Offer offer{tie.weight, graph_[tie.node].rank, id};
       if (offer.rank != kUnplaced && (!best || *best < offer)) best = offer;
     }
@@ -111,7 +111,7 @@ class Attacher {
   }
 
   Graph& graph_;
-  const Affinity& affinity_;
+  const AffinityGraph& affinity_;
   std::priority_queue<Offer> offers_;
 };
 
@@ -158,7 +158,7 @@ void fold_devices(Graph& graph, uint32_t workers) {
 
 void place(Graph& graph, const Target& target) {
   const Survey found(graph, &Node::rank, kUnplaced);
-  const Affinity affinity(graph);
+  const AffinityGraph affinity(graph);
   // Free work that is too little to balance stays beside its neighbours.
   const bool balances = found.free_work > found.fixed_work / 4;
   const size_t free_workers = balances ? useful_workers(graph, target.use_every_worker && found.fixed.empty()) : 1;

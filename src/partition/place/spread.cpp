@@ -18,7 +18,7 @@ struct Vertices {
   std::vector<std::vector<NodeId>> members;
 };
 
-Vertices number_vertices(const Graph& graph, const Affinity& affinity, uint32_t workers) {
+Vertices number_vertices(const Graph& graph, const AffinityGraph& affinity, uint32_t workers) {
   Vertices vertices{std::vector<int32_t>(graph.nodes.size()), std::vector<std::vector<NodeId>>(workers)};
   for (const NodeId id : affinity.nodes()) {
     const bool placed = graph[id].rank != kUnplaced;
@@ -29,7 +29,7 @@ Vertices number_vertices(const Graph& graph, const Affinity& affinity, uint32_t 
   return vertices;
 }
 
-std::vector<int32_t> cut(const Graph& graph, const Affinity& affinity, const Vertices& vertices, int32_t parts) {
+std::vector<int32_t> cut(const Graph& graph, const AffinityGraph& affinity, const Vertices& vertices, int32_t parts) {
   auto count = static_cast<int32_t>(vertices.members.size());
   const Repeats repeats(graph);
   WeightedGraph weighted;
@@ -39,7 +39,7 @@ std::vector<int32_t> cut(const Graph& graph, const Affinity& affinity, const Ver
     work.push_back(0);
     for (const NodeId id : vertices.members[vertex]) {
       work.back() += repeats.work(id);
-      for (const Affinity::Tie& tie : affinity.ties(id)) {
+      for (const AffinityGraph::Tie& tie : affinity.ties(id)) {
         const int32_t other = vertices.of_node[tie.node];
         if (other == vertex) continue;
         size_t& at = listed_at[other];
@@ -68,7 +68,7 @@ uint32_t useful_workers(const Graph& graph, bool at_any_cost) {
   return static_cast<uint32_t>(std::min<double>(most, kMaxWorkers));
 }
 
-void spread(Graph& graph, const Affinity& affinity, uint32_t workers) {
+void spread(Graph& graph, const AffinityGraph& affinity, uint32_t workers) {
   const Vertices vertices = number_vertices(graph, affinity, workers);
   const std::vector<int32_t> part = cut(graph, affinity, vertices, static_cast<int32_t>(workers));
 

@@ -11,6 +11,6 @@ namespace loomsplit::partition {
 uint32_t useful_workers(const Graph& graph, bool at_any_cost);
 
 /// Deals the unpinned nodes out to ranks below `workers`, evening out the work while cutting few ties.
-void spread(Graph& graph, const Affinity& affinity, uint32_t workers);
+void spread(Graph& graph, const AffinityGraph& affinity, uint32_t workers);
 
 }  // namespace loomsplit::partition

@@ -32,12 +32,12 @@ class Rewriter {
   }
 
  private:
-  Reader reader_at(NodeId id) const {
+  Consumer reader_at(NodeId id) const {
     return {graph_[id].region, graph_[id].rank, graph_[id].source, blocks_.keys[id]};
   }
 
   /// For a use that isn't an operation's, in `region`. Each value keeps its home.
-  Reader home_of(NodeId value, RegionId region) const {
+  Consumer home_of(NodeId value, RegionId region) const {
     const Node& node = graph_[value];
     return {node.op == Op::param ? region : node.region, node.rank, node.source};
   }
@@ -88,7 +88,7 @@ class Rewriter {
   }
 
   void rewrite_single(NodeId id) {
-    const Reader reader = reader_at(id);
+    const Consumer reader = reader_at(id);
     Operands operands = graph_[id].operands;
     if (!joins_runs(graph_, batches_, graph_[id])) {
       for (NodeId& operand : operands) operand = stacker_.single(reader, operand);
@@ -104,7 +104,7 @@ class Rewriter {
     list(id);
   }
 
-  NodeId end_to_end(const Reader& reader, const BatchRun& run) {
+  NodeId end_to_end(const Consumer& reader, const BatchRun& run) {
     if (run.count == 1) return stacker_.single(reader, run.first);
     Shape shape = graph_[run.first].type.shape;
     shape[0] *= run.count;
@@ -114,7 +114,7 @@ class Rewriter {
   void rewrite_batch(BatchId batch) {
     const std::span<const NodeId> members = batches_.members(batch);
     const Node first = graph_[members[0]];
-    const Reader reader = reader_at(members[0]);
+    const Consumer reader = reader_at(members[0]);
     const auto rows = std::ssize(members);
     Operands operands(first.operands.size());
     bool has_rows = false;
@@ -126,7 +126,7 @@ class Rewriter {
         continue;
       }
       has_rows = true;
-      Reader gatherer = reader;
+      Consumer gatherer = reader;
       if (!are_few(runs, values.size())) gatherer.region = region_for_stacking(graph_, values, reader.region);
       operands[position] = stacker_.stack(gatherer, values);
       if (is_elementwise(first.op) || first.op == Op::broadcast || first.op == Op::matmul) {

@@ -11,7 +11,7 @@
 namespace loomsplit::partition {
 
 /// Where values are wanted. Each block gets views of its own, which it then reads through and never stores.
-struct Reader {
+struct Consumer {
   RegionId region = kRootRegion;
   Rank rank = 0;
   uint32_t source = 0;
@@ -23,18 +23,18 @@ class Stacker {
  public:
   Stacker(Graph& graph, const Batches& batches) : graph_(graph), batches_(batches), stacks_(batches.size()) {}
 
-  NodeId add(const Reader& reader, Op op, Operands operands, Attrs attrs);
-  NodeId reshape(const Reader& reader, NodeId value, const Shape& shape);
+  NodeId add(const Consumer& reader, Op op, Operands operands, Attrs attrs);
+  NodeId reshape(const Consumer& reader, NodeId value, const Shape& shape);
 
   /// Names the node that stands for a batch, or for the results of a batch of params.
   void set_stack(const Row& row, NodeId stack) { stacks_[row.batch][row.is_final ? 1 : 0] = stack; }
 
-  NodeId single(const Reader& reader, NodeId value);
-  NodeId stack(const Reader& reader, const BatchRun& run);
-  NodeId stack(const Reader& reader, std::span<const NodeId> values);
+  NodeId single(const Consumer& reader, NodeId value);
+  NodeId stack(const Consumer& reader, const BatchRun& run);
+  NodeId stack(const Consumer& reader, std::span<const NodeId> values);
 
  private:
-  NodeId rows(const Reader& reader, const Row& first, int64_t count);
+  NodeId rows(const Consumer& reader, const Row& first, int64_t count);
   NodeId load(NodeId first, int64_t count);
 
   Graph& graph_;

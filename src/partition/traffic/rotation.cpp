@@ -62,7 +62,7 @@ class Rotator {
     survey_.take(id);
     halos::Copies none(survey_, participants_, target_, {.depth = 0});
     none.find(std::numeric_limits<double>::infinity());
-    halos::Clock clock(none, participants_, hardware_, /*waits_for_go=*/false);
+    halos::HopClock clock(none, participants_, hardware_, /*waits_for_go=*/false);
     clock.iterate();
     clock.iterate();
     for (const RegionId region : regions_of(graph_, graph_.loops[id].node)) {
@@ -130,7 +130,7 @@ class Rotator {
   Graph& graph_;
   const Target& target_;
   const Hardware hardware_;
-  halos::Survey survey_;
+  halos::LoopSurvey survey_;
   const Participants participants_;
   std::vector<double> ready_;  ///< For each node, in nanoseconds, as are the next two.
   double hop_ = 0;             ///< From the leader to the furthest participant.

@@ -107,7 +107,7 @@ void Node::wake() {
   for (const auto& part : all_parts_) part->wake();
 }
 
-worker::Health Node::check_health() {
+worker::WorkerHealth Node::check_health() {
   for (const auto& [id, part] : parts_) part->count_silence();
   vitals_.computing = std::ranges::any_of(parts_, [](const auto& entry) { return entry.second->is_busy(); });
   if (stalls_ == 0) vitals_.processor_time += 1ms;

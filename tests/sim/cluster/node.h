@@ -59,11 +59,11 @@ class Node final : worker::Host {
   void on_compute_thread(worker::Job job) override;
   void compute(std::shared_ptr<worker::Attempt> attempt) override;
   void wake() override;
-  worker::Health check_health() override;
+  worker::WorkerHealth check_health() override;
   Duration measure_round_trip(size_t /*coordinator*/) override { return {}; }
   std::shared_ptr<const runtime::LinkedPlan> load_plan(const protocol::StartAttempt& order) override;
-  worker::Inputs load_inputs(const plan::WorkerPlan& plan, const protocol::StartAttempt& order,
-                             const std::atomic<bool>& abandoned) override;
+  worker::LoadedInputs load_inputs(const plan::WorkerPlan& plan, const protocol::StartAttempt& order,
+                                   const std::atomic<bool>& abandoned) override;
   runtime::Resume load_checkpoint(const plan::WorkerPlan& plan, const protocol::ResumePoint& point,
                                   const std::atomic<bool>& abandoned) override;
   std::vector<store::Blob> put(protocol::AttemptId attempt, std::span<const ByteView> values,

@@ -50,10 +50,10 @@ std::shared_ptr<const runtime::LinkedPlan> Node::load_plan(const protocol::Start
   return nullptr;
 }
 
-worker::Inputs Node::load_inputs(const plan::WorkerPlan& plan, const protocol::StartAttempt& order,
-                                 const std::atomic<bool>& /*abandoned*/) {
+worker::LoadedInputs Node::load_inputs(const plan::WorkerPlan& plan, const protocol::StartAttempt& order,
+                                       const std::atomic<bool>& /*abandoned*/) {
   need_store();
-  worker::Inputs inputs;
+  worker::LoadedInputs inputs;
   for (const plan::ArrayRange& range : plan.inputs) {
     const store::Excerpt array = range.bytes > 0 ? order.inputs.at(range.array) : store::Excerpt{.from = range.offset};
     const Bytes rest = stage_.store.read(array).substr(range.offset - array.from);

@@ -30,7 +30,7 @@ class UploadsTest : public testing::Test {
 
   Json apply(const coordinator::Write& write) {
     for (const auto& [key, value] : write.values) {
-      etcd.commit({.then = {value ? state::Operation::put(key, *value) : state::Operation::erase(key)}});
+      etcd.commit({.then = {value ? state::TransactionOp::put(key, *value) : state::TransactionOp::erase(key)}});
     }
     return parse_object(write.answer);
   }

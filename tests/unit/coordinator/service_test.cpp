@@ -231,7 +231,7 @@ TEST_F(Janitors, ReportOnTheStoreOnlyForThisTerm) {
   ASSERT_TRUE(eventually([&] { return janitor.last_report().has_value(); }));
 
   janitor.set_extra_roots({});  // Passes now fail.
-  const state::Revision deposed_at = etcd.commit({.then = {state::Operation::erase("election/leader")}}).revision;
+  const state::Revision deposed_at = etcd.commit({.then = {state::TransactionOp::erase("election/leader")}}).revision;
   ASSERT_TRUE(eventually([&] { return std::cmp_greater(election.term().value_or(state::Term{}).epoch, deposed_at); }));
   EXPECT_FALSE(janitor.last_report());
   janitor.set_extra_roots(no_uploads);

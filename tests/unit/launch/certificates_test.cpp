@@ -26,7 +26,7 @@ class Certificates : public testing::Test {
   ScratchDirectory scratch_;
 
  private:
-  Identity authority_ = make_authority({{"a", "127.0.0.1"}, {"b", "Node_1.example"}, {"c", "fd00::1"}});
+  CertifiedKey authority_ = make_authority({{"a", "127.0.0.1"}, {"b", "Node_1.example"}, {"c", "fd00::1"}});
 };
 
 TEST_F(Certificates, LetAWorkerReachMembersButNotThePortsBetweenCoordinators) {

@@ -67,7 +67,7 @@ TEST_F(VanishedRecord, IsOutvotedInReadsAndConditions) {
   EXPECT_EQ(audit(options).kind, Finding::sound);
 
   Etcd etcd(server.options());
-  const Transaction create{.when = {Compare::absent("precious")}, .then = {Operation::put("precious", "a lie")}};
+  const Transaction create{.when = {Compare::absent("precious")}, .then = {TransactionOp::put("precious", "a lie")}};
   EXPECT_THROW(etcd.commit(create), OutcomeUnknown);
   EXPECT_EQ(etcd.get("precious").value().value, "the truth");
   EXPECT_FALSE(etcd.commit(create).succeeded);

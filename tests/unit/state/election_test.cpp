@@ -28,7 +28,7 @@ ElectionOptions patient_candidate(const std::string& name) {
 }
 
 bool may_write(Etcd& etcd, const Term& term) {
-  return etcd.commit({.when = {term.fence}, .then = {Operation::put("record", "x")}}).succeeded;
+  return etcd.commit({.when = {term.fence}, .then = {TransactionOp::put("record", "x")}}).succeeded;
 }
 
 TEST(Election, EverybodyLearnsTheLeaderAndAResignationHandsOver) {

@@ -51,8 +51,8 @@ TEST_F(EtcdTest, SharedReadsGiveEachItsOwnKeyAndNeverAnOldValue) {
 
 TEST_F(EtcdTest, TransactionTakesOneBranch) {
   const Transaction create{.when = {Compare::absent("a")},
-                           .then = {Operation::put("a", "1")},
-                           .otherwise = {Operation::get("a"), Operation::get("b")}};
+                           .then = {TransactionOp::put("a", "1")},
+                           .otherwise = {TransactionOp::get("a"), TransactionOp::get("b")}};
   const Outcome first = etcd.commit(create);
   const Outcome second = etcd.commit(create);
   EXPECT_TRUE(first.succeeded);
@@ -63,14 +63,14 @@ TEST_F(EtcdTest, TransactionTakesOneBranch) {
   EXPECT_FALSE(etcd.commit({.when = {Compare::modified_at("b", first.revision)}}).succeeded);
   EXPECT_FALSE(etcd.commit({.when = {Compare::modified_at("a", first.revision + 1)}}).succeeded);
   etcd.commit(
-      {.when = {Compare::absent("b"), Compare::modified_at("a", first.revision)}, .then = {Operation::erase("a")}});
+      {.when = {Compare::absent("b"), Compare::modified_at("a", first.revision)}, .then = {TransactionOp::erase("a")}});
   EXPECT_FALSE(etcd.get("a"));
 }
 
 TEST_F(EtcdTest, ReadsLongRangesInPagesWhileHistoryIsCompacted) {
   for (int batch = 0; batch < 5; ++batch) {
     Transaction fill;
-    for (int i = 0; i < 500; ++i) fill.then.push_back(Operation::put(fmt::format("r/{:04}", batch * 500 + i), "v"));
+    for (int i = 0; i < 500; ++i) fill.then.push_back(TransactionOp::put(fmt::format("r/{:04}", batch * 500 + i), "v"));
     etcd.commit(fill);
   }
   etcd.put("r0", "outside");
@@ -117,7 +117,7 @@ TEST_F(EtcdTest, ThreadsLoseNoUpdate) {
     for (int added = 0; added < 10;) {
       const Entry old = etcd.get("n").value();
       added += etcd.commit({.when = {Compare::modified_at("n", old.modified)},
-                            .then = {Operation::put("n", std::to_string(std::stoi(old.value) + 1))}})
+                            .then = {TransactionOp::put("n", std::to_string(std::stoi(old.value) + 1))}})
                    .succeeded;
     }
   };

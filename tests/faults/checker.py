@@ -14,33 +14,37 @@ import itertools
 import json
 import sys
 from collections import Counter, defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
 import loomsplit as ls
 from programs import CHECK_MESSAGE, Job
-from record import describe_logs, describe_outputs, read_record
+from record import describe_logs, describe_outputs, describe_saved, read_record
 
 # The stated timeouts, in seconds.
 WORKER_TIMEOUT, SCHEDULER_TIMEOUT, ERROR_TIMEOUT = 5, 10, 30
 ANSWER_TIMEOUT = SCHEDULER_TIMEOUT + 5  # With a majority. A client may wait for 5 s on a silent coordinator.
-REQUESTS_IN_CALL = {"submit": 3, "sweep": 3, "upload": 3, "result": 3, "download": 3, "logs": 2}
+REQUESTS_IN_CALL = {"submit": 3, "sweep": 3, "upload": 3, "result": 3, "download": 3, "logs": 2, "saved": 5, "state": 3}
 
 
 class Answer(NamedTuple):
     outputs: dict | None  # None if the run fails.
     logs: dict
+    saved: list
     iterations: dict
+    error: str | None = None
 
 
 @functools.cache
 def reference(job):
-    logged = []
+    logged, saved = [], []
+    hooks = {"on_log": lambda *entry: logged.append(entry), "on_save": lambda _, *entry: saved.append(entry)}
     try:
-        outputs = ls.run_local(job.graph, job.inputs, on_log=lambda *entry: logged.append(entry))
-    except ls.RunFailed:
-        return Answer(None, {}, {})
+        outputs = ls.run_local(job.graph, job.inputs, **hooks)
+    except ls.RunFailed as error:
+        return Answer(None, describe_logs(logged), describe_saved(saved), {}, str(error))
     counts = {name: int(array) for name, array in outputs.items() if array.ndim == 0}
-    return Answer(describe_outputs(outputs), describe_logs(logged), counts)
+    return Answer(describe_outputs(outputs), describe_logs(logged), describe_saved(saved), counts)
 
 
 class History:
@@ -68,6 +72,11 @@ class History:
         """The calls that showed the run's state, in order."""
         return [e for e in self.by_run[run] if e["op"] in ("status", "report", "cancel") and "got" in e]
 
+    def was_complete(self, run, before):
+        """Whether it had been seen to succeed, or to fail for good."""
+        statuses = (view["got"] for view in self.views(run) if view["end"] <= before)
+        return any(status["state"] in ("succeeded", "failed") and not status["resumable"] for status in statuses)
+
     def sent(self, op, run, before):
         return any(event["op"] == op and event["start"] < before for event in self.by_run[run])
 
@@ -77,6 +86,10 @@ class History:
             fault["scope"] in scopes and fault["start"] <= end and start <= fault["end"] + SCHEDULER_TIMEOUT
             for fault in self.faults
         )
+
+
+def is_iterating(status):
+    return "queue" not in status and any(loop["iterations"] for loop in status["loops"].values())
 
 
 def exact(history):
@@ -89,10 +102,54 @@ def logged_once(history):
     for event in history.answered("logs"):
         run, got = event["run"], event["got"]
         answer = reference(history.job(run))
-        whole = any(e["got"]["state"] == "succeeded" and e["end"] <= event["start"] for e in history.views(run))
+        whole = history.was_complete(run, event["start"])
         expected = answer.logs if whole else {name: answer.logs.get(name, [])[: len(got[name])] for name in got}
         if got != expected:
             yield f"run {run} logged other values than the single-machine run"
+
+
+def saved_once(history):
+    for event in history.answered("saved"):
+        run, got = event["run"], event["got"]
+        expected = reference(history.job(run)).saved
+        if got != (expected if history.was_complete(run, event["start"]) else expected[: len(got)]):
+            yield f"run {run} saved other values than the single-machine run: {got}"
+
+
+def true_state(history):
+    """The state after a stage is the value that the stage saved."""
+    for event in history.answered("state"):
+        run, done = event["run"], event["got"]["iteration"]
+        if done and f"[{done - 1}] {event['got']['x']}" not in reference(history.job(run)).saved:
+            yield f"run {run} has a checkpoint after {done} stages that the single-machine run never reached"
+
+
+def keeps_progress(history):
+    """What was shown as durable is shown from then on, and no later attempt starts before it."""
+
+    def steps(point):
+        return [(step["loop"], step["iteration"]) for step in [*point["path"], point]]
+
+    def covers(start, checkpoint):
+        (*outer, (loop, iteration)), saved = steps(start), steps(checkpoint)
+        if len(saved) <= len(outer) or saved[: len(outer)] != outer or saved[len(outer)][0] != loop:
+            return False
+        return iteration >= saved[len(outer)][1] + (len(saved) > len(outer) + 1)
+
+    for run in history.submissions:
+        durable = {}
+        for status in (view["got"] for view in history.views(run) if view["op"] == "status"):
+            if status["state"] == "succeeded" or (status["state"] == "running" and is_iterating(status)):
+                for checkpoint in (each for each in durable.values() if each["attempt"] < status["attempts"]):
+                    if not any(covers(start, checkpoint) for start in status["resumed_from"]):
+                        yield f"run {run} had saved {steps(checkpoint)}, and started again before that"
+            for checkpoint in status.get("checkpoints", []):
+                if checkpoint["durable"]:
+                    durable[tuple(steps(checkpoint))] = checkpoint
+        for op, count in [("logs", lambda got: sum(map(len, got.values()))), ("saved", len)]:
+            counts = [count(e["got"]) for e in history.by_run[run] if e["op"] == op and "got" in e]
+            if counts != sorted(counts):
+                yield f"the {op} values of run {run} became fewer: {counts}"
 
 
 def agreement(history):
@@ -115,8 +172,8 @@ def agreement(history):
 
 def window(history):
     for event in history.answered("report"):
-        bound = history.job(event["run"]).window
         for name, loop in event["got"]["loops"].items():
+            bound = min(history.job(event["run"]).window, loop["window"])
             if loop["max_in_flight"] > bound:
                 yield f"run {event['run']} had {loop['max_in_flight']} iterations of {name} in flight, over {bound}"
 
@@ -146,9 +203,10 @@ def durable(history):
     listed = {run["id"] for event in history.answered("list") for run in event["got"]}
     for run in history.submissions.keys() - {event["run"] for event in history.of("delete")}:
         last = {event["op"]: event["got"] for event in history.by_run[run] if event.get("last") and "got" in event}
+        parts = {"result", "report", "logs"} | ({"saved"} if history.job(run).has_stages else set())
         if run not in listed or "status" not in last:
             yield f"run {run} was acknowledged, and wasn't found at the end"
-        elif last["status"]["state"] == "succeeded" and not {"result", "report", "logs"} <= last.keys():
+        elif last["status"]["state"] == "succeeded" and not parts <= last.keys():
             yield f"run {run} succeeded, and couldn't be read at the end"
     read = {(event["user"], event["array"]): event["got"] for event in history.answered("download")}
     for event in history.answered("upload"):
@@ -193,7 +251,7 @@ def ends_rightly(history):
         if status["state"] == "cancelled":
             return history.sent("cancel", run, event["end"])
         if CHECK_MESSAGE in status["error"]:
-            return reference(history.job(run)).outputs is None
+            return status["error"] == reference(history.job(run)).error
         if "time limit" in status["error"]:
             return status["resumable"] and "time_limit" in submission["options"]
         return status["resumable"] and history.under(["majority", "space"], submission["start"], event["end"])
@@ -229,8 +287,7 @@ def stalls(history, run):
             return None
         if any(move["set_aside"] and move["attempt"] == status["attempts"] for move in status.get("moves", [])):
             return None  # It waits for its turn, like a queued run.
-        iterating = "queue" not in status and any(loop["iterations"] for loop in status["loops"].values())
-        return (status["attempts"], status["loops"]) if iterating else "starting"
+        return (status["attempts"], status["loops"]) if is_iterating(status) else "starting"
 
     for key, group in itertools.groupby((e for e in history.by_run[run] if e["op"] == "status"), position):
         if key is not None:
@@ -324,12 +381,15 @@ def heals(history):
             yield f"{fault['kind']} at {fault['start']:.1f}: {problem}"
 
 
-CHECKS = [exact, logged_once, agreement, window, width, one_run_per_key, durable, stays_deleted, no_going_back]
-CHECKS += [never_late, ends_rightly, resumes, no_hang, explicit_errors, isolated, heals]
+CHECKS = [exact, logged_once, saved_once, true_state, agreement, window, width, one_run_per_key, durable]
+CHECKS += [keeps_progress, stays_deleted, no_going_back, never_late, ends_rightly, resumes, no_hang, explicit_errors]
+CHECKS += [isolated, heals]
 
 
 def violations(events):
     history = History(events)
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(reference, set(map(history.job, history.submissions))))
     return [(check.__name__, text) for check in CHECKS for text in dict.fromkeys(check(history))]
 
 
@@ -377,6 +437,9 @@ def summary(events):
         "scheduler_faults": scheduler_faults_met(history),
         "restarted": sum(bool(report["failures"]) for report in reports),
         "resumed_from_checkpoints": sum(bool(report["resumed_from"]) for report in reports),
+        "restarted_shapes": dict(Counter(history.job(report["id"]).shape for report in reports if report["failures"])),
+        "moves": dict(Counter("set aside" if m["set_aside"] else "moved" for r in reports for m in r["moves"])),
+        "states_read": len(history.answered("state")),
         "uploads": len(history.answered("upload")),
         "sweeps": len(history.answered("sweep")),
         "deletions": len({event["run"] for event in history.answered("delete")}),

@@ -7,6 +7,7 @@ administrator's LOOMSPLIT_URL, LOOMSPLIT_CA and LOOMSPLIT_TOKEN. SIGTERM makes i
 
 import argparse
 import contextlib
+import functools
 import itertools
 import os
 import random
@@ -19,15 +20,15 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import loomsplit as ls
 from loomsplit._session import Session
 from loomsplit.cluster import find_program
-from programs import draw_job, draw_whole_array_job
-from record import Recorder, describe_array, describe_logs, describe_outputs, read_record
+from programs import SAVED, STAGES, Job, draw_job, draw_whole_array_job
+from record import Recorder, describe_array, describe_logs, describe_outputs, describe_saved, read_record
 from relay import Relay
 
 ENDED = ("succeeded", "failed", "cancelled")
 POLL_SECONDS = 0.2
 FINISHING_SECONDS = 180  # What hasn't ended this long after the load stops is left for the checker to report.
 # These light graphs span machines only if they ask for a number of workers.
-WIDTHS, LONG_WIDTHS = [None, 256, 256, 1, 2, 4, 8, 8], [8, 256, 8]
+WIDTHS = [None, 256, 256, 1, 2, 4, 8, 8]
 LIMITED_USER, LIMITED_QUEUE = "limited", 2
 
 
@@ -75,6 +76,7 @@ class Person:
         self.rng = random.Random(f"{options.seed}/{name}")
         self.keys = (f"{name}/{number}" for number in itertools.count())
         self.recorder = Recorder(options.record, name)
+        self.staged = set()  # The runs that save values.
         self.client, self.second_client = connect(tokens[user], self.rng), connect(tokens[user], self.rng)
         self.strangers = {
             "NotFound": connect(tokens[self.rng.choice(sorted(tokens.keys() - {user}))], self.rng),
@@ -96,6 +98,8 @@ class Person:
             return (client or self.client).submit(job.graph, inputs, key=key, **options).id
 
         run_id = self.insist("submit", send, key=key, job=job, options=options)
+        if job.has_stages:
+            self.staged.add(run_id)
         return run_id and self.client.run(run_id)
 
     def watch(self, run, seconds=float("inf")):
@@ -108,6 +112,7 @@ class Person:
 
     def finish(self, run):
         while (status := self.watch(run)) and status["resumable"]:
+            self.glance(run)
             self.insist("resume", lambda: run.resume(time_limit=3600).id, run=run.id)
             self.ending.pause(POLL_SECONDS)
         self.collect(run)
@@ -116,6 +121,28 @@ class Person:
         self.insist("result", lambda: describe_outputs(run.result(timeout=0)), run=run.id, **marks)
         self.insist("report", run.report, run=run.id, **marks)
         self.insist("logs", lambda: describe_logs(run.logs(follow=True)), run=run.id, **marks)
+        self.read_saved(run, **marks)
+
+    def read_saved(self, run, **marks):
+        def read():
+            values = run.saved(SAVED)
+            return describe_saved(zip(values, values.iterations))
+
+        if run.id in self.staged:
+            self.insist("saved", read, run=run.id, **marks)
+
+    def glance(self, run):
+        """Reads what a run that has been stopped has to show so far."""
+
+        def read_state():
+            state = run.state(STAGES)
+            return {"iteration": state.iteration, "x": describe_array(state.value[1])}
+
+        self.insist("logs", lambda: describe_logs(run.logs()), run=run.id)
+        self.read_saved(run)
+        status = self.insist("status", run.status, run=run.id)
+        if status and any(each["loop"] == STAGES and each["durable"] for each in status["checkpoints"]):
+            self.insist("state", read_state, run=run.id)
 
     def plain(self, job, **options):
         if run := self.submit(job, next(self.keys), **options):
@@ -243,19 +270,21 @@ class Person:
         for run in filter(None, [self.submit(each, next(self.keys), **options) for each in jobs]):
             self.finish(run)
 
-    def work(self, long, think_seconds, widths, draw=draw_job):
+    def work(self, long, think_seconds, widths, draw):
         habits = [self.plain] * 4 + [self.repeated_key, self.cancelled, self.timed_out, self.uploaded, self.spied_on]
         habits += [] if long else [self.swept, self.deleted, self.revoked]
         habits += [self.cancelled_late] + ([] if long else [self.submitted_late, self.deleted_late, self.replaced_late])
         while not self.ending.asked.wait(0 if long else self.rng.uniform(0, 2 * think_seconds)):
             habit = self.burst if self.user == LIMITED_USER else self.rng.choice(habits)
-            job, workers = draw(self.rng, long), self.rng.choice(widths)
+            job, workers = draw(self.rng), self.rng.choice(widths)
             habit(job, workers=workers, checkpoint_every=self.rng.choice([None, 0.3, 0.3, 0.05]))
 
     def read_back(self, events):
         self.insist("list", lambda: self.client.runs(limit=None))
         mine = [event for event in events if event.get("user") == self.user and "got" in event]
-        for run in map(self.client.run, {event["got"] for event in mine if event["op"] == "submit"}):
+        jobs = {event["got"]: Job(*event["job"]) for event in mine if event["op"] == "submit"}
+        self.staged.update(run_id for run_id, job in jobs.items() if job.has_stages)
+        for run in map(self.client.run, jobs):
             status = self.insist("status", run.status, run=run.id, last=True)
             if status and status["state"] in ENDED:
                 self.collect(run, last=True)
@@ -286,7 +315,12 @@ def main():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--users", type=int, default=4)
     parser.add_argument("--clients", type=int, default=8, help="clients with short runs")
-    parser.add_argument("--long-clients", type=int, default=3, help="clients with runs of several seconds")
+    parser.add_argument("--long-widths", type=int, nargs="+", default=[8, 256, 8], metavar="WORKERS",
+                        help="a client with long runs for each; 0 leaves the width open")
+    parser.add_argument("--array-widths", type=int, nargs="+", default=[8, 256], metavar="WORKERS",
+                        help="the same, with programs on whole arrays")
+    parser.add_argument("--long-trips", type=int, default=16000, help="the size of the longest runs")
+    parser.add_argument("--long-devices", type=int, default=8, help="the most devices that a long run is pinned to")
     parser.add_argument("--think", type=float, default=3, help="a client's mean pause between short runs, in seconds")
     options = parser.parse_args()
     ending = Ending()
@@ -295,15 +329,18 @@ def main():
     users = [f"user{number}" for number in range(options.users)]
     tokens = {user: add_user(user) for user in users}
     tokens[LIMITED_USER] = add_user(LIMITED_USER, "--max-queued", str(LIMITED_QUEUE))
-    tasks = [(Person("bursts", LIMITED_USER, tokens, options, ending).work, False, 3 * options.think, WIDTHS)]
-    for number in range(options.long_clients + options.clients):
-        person = Person(f"client{number}", users[number % len(users)], tokens, options, ending)
-        long = number < options.long_clients
-        widths = [LONG_WIDTHS[number % len(LONG_WIDTHS)]] if long else WIDTHS
-        tasks.append((person.work, long, options.think, widths))
-    for name, long, widths in [("long-arrays", True, [8]), ("arrays", False, WIDTHS)]:
-        person = Person(name, users[-1], tokens, options, ending)
-        tasks.append((person.work, long, options.think, widths, draw_whole_array_job))
+    roles = {f"client{n}": (False, options.think, WIDTHS, draw_job) for n in range(options.clients)}
+    roles["arrays"] = (False, options.think, WIDTHS, draw_whole_array_job)
+    for n, width in enumerate(options.long_widths):
+        devices = min(max(width, 8), options.long_devices)
+        draw = functools.partial(draw_job, long_trips=options.long_trips, long_devices=devices)
+        roles[f"long{n}"] = (True, 0, [width or None], draw)
+    for n, width in enumerate(options.array_widths):
+        draw = functools.partial(draw_whole_array_job, long_trips=options.long_trips)
+        roles[f"long-arrays{n}"] = (True, 0, [width or None], draw)
+    tasks = [(Person("bursts", LIMITED_USER, tokens, options, ending).work, False, 3 * options.think, WIDTHS, draw_job)]
+    for (name, role), user in zip(roles.items(), itertools.cycle(users)):
+        tasks.append((Person(name, user, tokens, options, ending).work, *role))
     print("loading", flush=True)
     all_at_once(tasks)
 

@@ -14,7 +14,9 @@ import loomsplit as ls
 
 WIDTH = 64
 WIDENING = 32  # Whole-array programs make this many elements of each one in their input.
+LARGE, TABLE = 1 << 19, 1 << 20
 CHECK_MESSAGE = "the planned failure"
+STAGES, SAVED = "stages", "stage"
 
 
 def each(parts, function):
@@ -121,26 +123,118 @@ def doomed(parts, trips, window):
     """Fails in its last iteration, and must never give a result."""
 
     def body(i, parts):
+        ls.log("corner", parts[-1][0])
         ls.check(i < trips - 1, CHECK_MESSAGE)
         return stir(parts)
 
     return ls.fori_loop(0, trips, body, parts, window=window, name="doomed"), {}
 
 
-def stencil(x, trips, window):
-    """Counted sweeps with no sum between them, which may share a deep halo."""
+def in_stages(step, x, trips, window, rest=()):
+    """Counted sweeps of `step(x, *rest)`. Each stage saves its `x`, so the state of their loop is known too."""
 
     def sweep(_, state):
-        x = state[1]
-        return state[0] + 1, chaos(0.9 * x + 0.05 * (ls.roll(x, 1) + ls.roll(x, -1)))
+        return state[0] + 1, *step(*state[1:])
 
     def stage(_, state):
         state = ls.fori_loop(0, trips, sweep, state, window=window, name="sweeps")
         ls.log("level", ls.mean(state[1]))
+        ls.save(SAVED, state[1])
         return state
 
-    count, x = ls.fori_loop(0, 4, stage, (0, x), window=window, name="stages")
+    count, x, *_ = ls.fori_loop(0, 4, stage, (0, x, *rest), window=window, name=STAGES)
     return x, {"sweeps": count}
+
+
+def digits(x, below):
+    """Integers that depend on the low bits of `x`."""
+    return (x * 2.0**40).astype(np.int64) % below
+
+
+def stencil(x, trips, window):
+    """No sum lies between the sweeps, so they may share a deep halo."""
+    return in_stages(lambda x: [chaos(0.9 * x + 0.05 * (ls.roll(x, 1) + ls.roll(x, -1)))], x, trips, window)
+
+
+def solves(x, trips, window):
+    """The library's solvers, whose last bits the map makes large."""
+    size, solvers = x.shape[0], ls.solvers
+    matrix = ls.csr_matrix(scipy.sparse.diags([-0.5, -1, 4, -1, -0.5], [-WIDTH, -1, 0, 1, WIDTH], (size, size)))
+    methods = [
+        functools.partial(solvers.cg, M=solvers.ilu(matrix, blocks=8)),
+        functools.partial(solvers.gmres, restart=4),
+        functools.partial(solvers.bicgstab, M=solvers.jacobi(matrix)),
+        functools.partial(solvers.minres, M=solvers.chebyshev(matrix)),
+        functools.partial(solvers.cg, variant="pipelined"),
+    ]
+
+    def step(x):
+        for method in methods:
+            x = chaos(0.9 * x + 0.09 * method(matrix, x, rtol=1e-4)[0])
+        return [x]
+
+    return in_stages(step, x, trips // 1000 + 1, window)
+
+
+def narrow(x, trips, window):
+    """Its checkpoints and halos hold small integers, halves and complex numbers."""
+    dtypes = [ls.int8, ls.uint16, ls.uint64, ls.float16, ls.bfloat16, ls.complex64]
+
+    def step(x, *rest):
+        byte, short, long, half, brain, wave = (ls.roll(each, 1) for each in rest)
+        new = digits(x, 100)
+        byte, short, long = (each * 31 + new.astype(each.dtype) for each in (byte, short, long))
+        half, brain = (0.5 * each + 0.5 * x.astype(each.dtype) for each in (half, brain))
+        wave = wave * 0.5j + x.astype(ls.float32) + ls.mean(wave) * 0.25
+        terms = [each.astype(ls.float64) % 7 for each in (byte, short, long >> 40, half, brain, abs(wave))]
+        return chaos(0.9 * x + 0.002 * ls.add_n(terms)), byte, short, long, half, brain, wave
+
+    return in_stages(step, x, trips // 100 + 1, window, [digits(x, 2).astype(dtype) for dtype in dtypes])
+
+
+def through_large(function):
+    """A sweep that applies `function` to about `LARGE` integers. A small array would just be gathered."""
+
+    def step(x):
+        copies = ls.arange(1, LARGE // x.shape[0] + 1)
+        large = function(ls.reshape(ls.reshape(digits(x, 1 << 20), (-1, 1)) * copies % 999983, (-1,)))
+        return [chaos(0.9 * x + 0.09 * (ls.sum(ls.reshape(large, (x.shape[0], -1)), axis=1) % 97) / 97)]
+
+    return step
+
+
+def indexed(x, trips, window):
+    """A gather and two scatters, whose indices change in every sweep."""
+
+    def scramble(large):
+        places = large % large.size
+        sums = ls.zeros(large.size).at[places].add(large / 7)
+        return large[places] + digits(sums / 1e9, 1000) + ls.sum(ls.segment_max(large, places % 16, 16))
+
+    return in_stages(through_large(scramble), x, trips // 1000 + 1, window)
+
+
+def sorts(x, trips, window):
+    return in_stages(through_large(lambda a: ls.sort(a) + ls.cumsum(ls.argsort(a))), x, trips // 4000 + 1, window)
+
+
+def labels(x, trips, window):
+    """Maxima spread over a random graph, so only their changes cross between machines."""
+    size = LARGE // x.size * x.size
+    links = np.random.default_rng(0).integers(0, size, (2, size))
+
+    def spread(_, marks):
+        return ls.maximum(marks, ls.maximum(marks[links[0]], marks[links[1]]))
+
+    def settle(marks):
+        return ls.fori_loop(0, 10, spread, marks, window=window, name="spread")
+
+    return in_stages(through_large(settle), x, trips // 4000 + 1, window)
+
+
+def lookup(x, trips, window, table):
+    """Every worker needs all of an input of several chunks."""
+    return in_stages(lambda x: [chaos(0.9 * x + 0.1 * table[digits(x, TABLE)])], x, trips // 20 + 1, window)
 
 
 def sparse(x, trips, window):
@@ -162,7 +256,9 @@ def sparse(x, trips, window):
 
 
 SHAPES = {shape.__name__: shape for shape in (nested, pipeline, search, doomed)}
-WHOLE_ARRAY_SHAPES = {shape.__name__: shape for shape in (stencil, sparse)}
+WHOLE_ARRAY_SHAPES = {
+    shape.__name__: shape for shape in (stencil, sparse, solves, narrow, indexed, sorts, labels, lookup)
+}
 
 
 @functools.cache
@@ -171,12 +267,17 @@ def graph_of(shape, devices, window):
         parts, counts = SHAPES[shape](each(range(devices), lambda d, _: x[d]), trips, window)
         return {"x": ls.stack(parts), "first": parts[0], "last": parts[-1], **counts}
 
-    def whole_array_program(x, trips):
+    def whole_array_program(x, trips, **more):
         wide = ls.reshape(ls.reshape(x, (-1, 1)) * np.linspace(0.5, 1, WIDENING), (-1,))
-        x, counts = WHOLE_ARRAY_SHAPES[shape](ls.shard(wide), trips, window)
+        x, counts = WHOLE_ARRAY_SHAPES[shape](ls.shard(wide), trips, window, **more)
         return {"x": x, **counts}
 
-    return ls.trace(program if shape in SHAPES else whole_array_program, x=np.zeros((devices, WIDTH)), trips=0)
+    return ls.trace(program if shape in SHAPES else whole_array_program, **Job(shape, devices, window, 0, 0).inputs)
+
+
+@functools.cache
+def table_of(seed):
+    return np.random.default_rng(seed).uniform(0.1, 0.9, TABLE)
 
 
 class Job(NamedTuple):
@@ -191,18 +292,25 @@ class Job(NamedTuple):
         return graph_of(self.shape, self.devices, self.window)
 
     @property
+    def has_stages(self):
+        return self.shape in WHOLE_ARRAY_SHAPES.keys() - {"sparse"}
+
+    @property
     def inputs(self):
-        return {"x": np.random.default_rng(self.seed).uniform(0.1, 0.9, (self.devices, WIDTH)), "trips": self.trips}
+        x = np.random.default_rng(self.seed).uniform(0.1, 0.9, (self.devices, WIDTH))
+        return {"x": x, "trips": self.trips, **({"table": table_of(self.seed % 5)} if self.shape == "lookup" else {})}
 
 
-def draw_job(rng, long):
-    if long:
-        shape, devices, trips = rng.choice(["nested", "nested", "pipeline", "search"]), 8, rng.randrange(4000, 16000)
+def draw_job(rng, long_trips=None, long_devices=8):
+    if long_trips:
+        shape = rng.choice(["nested", "nested", "pipeline", "search"])
+        devices, trips = long_devices, rng.randrange(long_trips // 4, long_trips)
     else:
         shape = rng.choices(list(SHAPES), weights=[4, 3, 3, 1])[0]
         devices, trips = rng.choice([2, 3, 5, 8]), rng.randrange(1, 400)
     return Job(shape, devices, rng.choice([1, 4, 32, 32]), trips, rng.getrandbits(48))
 
 
-def draw_whole_array_job(rng, long):
-    return draw_job(rng, long)._replace(shape=rng.choice(list(WHOLE_ARRAY_SHAPES)))
+def draw_whole_array_job(rng, long_trips=None):
+    job = draw_job(rng, long_trips)._replace(shape=rng.choice(list(WHOLE_ARRAY_SHAPES)))
+    return job._replace(window=32) if job.shape == "solves" else job  # The window of the library's loops.

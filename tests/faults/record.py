@@ -27,6 +27,10 @@ def describe_logs(entries):
     return dict(by_name)
 
 
+def describe_saved(entries):
+    return [f"{list(iterations.values())} {describe_array(value)}" for value, iterations in entries]
+
+
 class Recorder:
     """Writes one file, from one thread."""
 

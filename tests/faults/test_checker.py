@@ -3,9 +3,9 @@
 import pytest
 
 from checker import CHECKS, reference, violations
-from programs import CHECK_MESSAGE, Job
+from programs import Job
 
-JOB, DOOMED = Job("nested", 2, 4, 60, 1), Job("doomed", 2, 4, 5, 2)
+JOB, DOOMED, STAGED = Job("nested", 2, 4, 60, 1), Job("doomed", 2, 4, 5, 2), Job("stencil", 2, 4, 3, 3)
 
 
 def status(state, attempts=1, error=None, **more):
@@ -15,6 +15,7 @@ def status(state, attempts=1, error=None, **more):
 def report():
     loops = {
         name: {
+            "window": 4,
             "max_in_flight": 4,
             "workers": {worker: {"instances": 5, "iterations": count, "digest": "ab"} for worker in ("w0", "w1")},
         }
@@ -23,10 +24,15 @@ def report():
     return status("succeeded", loops=loops, workers=["w0", "w1"])
 
 
+def point(*iterations):
+    *path, last = [{"loop": loop, "iteration": i} for loop, i in zip(["outer", "middle", "inner"], iterations)]
+    return {**last, "path": path}
+
+
 def true_record():
     """Named events, one a second, in this order."""
-    answer = reference(JOB)
-    first, second = {"user": "ann", "run": "1"}, {"user": "ann", "run": "2"}
+    answer, doomed, saved = reference(JOB), reference(DOOMED), reference(STAGED).saved
+    first, second, third = ({"user": "ann", "run": run} for run in "124")
     submit = {"op": "submit", "user": "ann", "key": "a", "job": list(JOB), "options": {}}
     events = {
         "submit": {**submit, "got": "1"},
@@ -38,14 +44,20 @@ def true_record():
         "pry": {"op": "pry", "what": "read run 1", "expected": "NotFound", "error": "NotFound", "message": "no run"},
         "upload": {"op": "upload", "user": "ann", "sent": "digest", "got": "u"},
         "doomed": {**submit, "key": "b", "job": list(DOOMED), "got": "2"},
-        "list": {"op": "list", "user": "ann", "got": [{"id": "1", "user": "ann"}, {"id": "2", "user": "ann"}]},
+        "list": {"op": "list", "user": "ann", "got": [{"id": run, "user": "ann"} for run in "124"]},
         "last": {"op": "status", **first, "last": True, "got": status("succeeded")},
         "result": {"op": "result", **first, "last": True, "got": dict(answer.outputs)},
         "report": {"op": "report", **first, "last": True, "got": report()},
         "logs": {"op": "logs", **first, "last": True, "got": {"level": list(answer.logs["level"])}},
-        "failed": {"op": "status", **second, "last": True, "got": status("failed", error=CHECK_MESSAGE)},
+        "failed": {"op": "status", **second, "last": True, "got": status("failed", error=doomed.error)},
         "download": {"op": "download", "user": "ann", "array": "u", "got": "digest"},
         "fault": {"op": "fault", "kind": "worker_pause", "scope": "worker", "problems": []},
+        "last words": {"op": "logs", **second, "got": {"corner": list(doomed.logs["corner"])}},
+        "staged": {**submit, "key": "d", "job": list(STAGED), "options": {"time_limit": 1}, "got": "4"},
+        "stopped": {"op": "status", **third, "last": True, "got": status("failed", error="time limit", resumable=True)},
+        "saved": {"op": "saved", **third, "got": saved[:2]},
+        "saved again": {"op": "saved", **third, "got": saved[:2]},
+        "state": {"op": "state", **third, "got": {"iteration": 2, "x": saved[1].removeprefix("[1] ")}},
     }
     return {name: {**event, "start": 100 + i, "end": 100.5 + i} for i, (name, event) in enumerate(events.items())}
 
@@ -93,17 +105,29 @@ def mix_iterations(record):
     record["result"]["got"]["last"] = reference(JOB._replace(trips=110)).outputs["last"]
 
 
+def restart(record, saved, *starts):
+    record["further"]["got"]["checkpoints"] = [{**saved, "attempt": 1, "durable": True}]
+    for name in ("ended", "last", "report"):
+        record[name]["got"].update(attempts=2, resumed_from=list(starts))
+
+
 DOCTORINGS = {
     "mixed result": ("exact", mix_iterations),
     "partial result": ("exact", lambda r: r["result"]["got"].pop("first")),
     "result of a failed run": ("exact", lambda r: r["result"].update(run="2")),
     "value logged twice": ("logged_once", lambda r: r["logs"]["got"]["level"].append(r["logs"]["got"]["level"][-1])),
     "logged value lost": ("logged_once", lambda r: r["logs"]["got"]["level"].pop()),
+    "failed run's log cut short": ("logged_once", lambda r: r["last words"]["got"]["corner"].pop()),
+    "saved value skipped": ("saved_once", lambda r: r["saved again"].update(got=reference(STAGED).saved[1:])),
+    "saved value lost": ("keeps_progress", lambda r: r["saved again"]["got"].pop()),
+    "checkpoint lost": ("keeps_progress", lambda r: restart(r, point(2))),
+    "state of another iteration": ("true_state", lambda r: r["state"]["got"].update(iteration=3)),
     "unequal digests": ("agreement", lambda r: inner(r)["workers"]["w1"].update(digest="cd")),
     "one worker too far": ("agreement", lambda r: one_more_iteration(inner(r)["workers"]["w1"])),
     "all workers too far": ("agreement", lambda r: one_more_iteration(*inner(r)["workers"].values())),
     "loop unreported": ("agreement", lambda r: r["report"]["got"]["loops"].clear()),
     "window exceeded": ("window", lambda r: inner(r).update(max_in_flight=5)),
+    "shrunken window exceeded": ("window", lambda r: inner(r).update(window=2)),
     "too many workers": ("width", lambda r: r["submit"].update(options={"workers": 1})),
     "key used for other contents": ("one_run_per_key", lambda r: r["doomed"].update(key="a")),
     "retry makes a run": ("one_run_per_key", lambda r: r["retry"].update(got="3")),
@@ -120,6 +144,7 @@ DOCTORINGS = {
     "attempts rolled back": ("no_going_back", lambda r: r["running"]["got"].update(attempts=2)),
     "cancelled by no one": ("ends_rightly", lambda r: r["failed"]["got"].update(state="cancelled")),
     "failed by a fault": ("ends_rightly", lambda r: r["failed"]["got"].update(error="a worker died")),
+    "another error": ("ends_rightly", lambda r: r["failed"]["got"].update(error=reference(DOOMED).error + "!")),
     "doomed run succeeds": ("ends_rightly", lambda r: r["failed"]["got"].update(state="succeeded")),
     "cancelled for good": ("resumes", lambda r: r["failed"]["got"].update(state="cancelled")),
     "resume does nothing": ("resumes", resume_in_vain),
@@ -148,6 +173,15 @@ def test_a_doctored_record_fails(name):
     check, doctor = DOCTORINGS[name]
     doctor(record := true_record())
     assert check in broken_checks(record)
+
+
+@pytest.mark.parametrize(
+    "start, passes",
+    [((2, 5), True), ((2, 6), True), ((3,), True), ((2, 4), False), ((2,), False), ((3, 5), False), ((2, 5, 1), False)],
+)
+def test_a_restart_skips_all_that_was_saved(start, passes):
+    restart(record := true_record(), point(2, 5), point(*start))
+    assert broken_checks(record) == (set() if passes else {"keeps_progress"})
 
 
 def test_every_check_has_a_doctoring():

@@ -133,9 +133,9 @@ class Machine:
 
 
 class Cluster:
-    """Three coordinators, and worker machines with the given numbers of workers. All settings are the defaults."""
+    """Three coordinators, and worker machines with the given numbers of workers. `settings` are flags of `init`."""
 
-    def __init__(self, root, workers):
+    def __init__(self, root, workers, settings=()):
         assert INSIDE in os.environ, "this would change the real network"
         self.root = Path(root).resolve()
         run("mount", "-t", "tmpfs", "run", "/run")
@@ -146,7 +146,8 @@ class Cluster:
         self.coordinators = [Machine(self.root, number, 0) for number in (1, 2, 3)]
         self.worker_machines, self._known_crashes = [], set()
         folder = self.root / "cluster"
-        run(find_program(), "init", folder, "--coordinators", ",".join(each.host for each in self.coordinators))
+        hosts = ",".join(each.host for each in self.coordinators)
+        run(find_program(), "init", folder, "--coordinators", hosts, *settings)
         os.environ["LOOMSPLIT_URL"] = ",".join(f"https://{each.host}:7070" for each in self.coordinators)
         os.environ["LOOMSPLIT_CA"] = str(folder / "ca.pem")
         os.environ["LOOMSPLIT_TOKEN"] = (folder / "admin" / "token").read_text().strip()

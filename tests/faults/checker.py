@@ -278,7 +278,7 @@ def resumes(history):
 def stalls(history, run):
     """Yields the times between which a running run was seen at the same iterations, or at none.
 
-    Starting one attempt after another is a stall too.
+    Starting one attempt after another is a stall too, and it goes on from the standstill that came before.
     """
 
     def position(event):
@@ -289,11 +289,16 @@ def stalls(history, run):
             return None  # It waits for its turn, like a queued run.
         return (status["attempts"], status["loops"]) if is_iterating(status) else "starting"
 
+    since = None
     for key, group in itertools.groupby((e for e in history.by_run[run] if e["op"] == "status"), position):
-        if key is not None:
-            events = list(group)
+        events = list(group)
+        if key == "starting":
             # The call that first shows a restart has waited out the failover, which is part of the timeout.
-            yield events[0]["start" if key == "starting" else "end"], events[-1]["start"]
+            since = since or events[0]["start"]
+        else:
+            since = key and events[0]["end"]
+        if since:
+            yield since, events[-1]["start"]
 
 
 def stall_deadline(history, run, start):

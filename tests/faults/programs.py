@@ -156,24 +156,12 @@ def stencil(x, trips, window):
     return in_stages(lambda x: [chaos(0.9 * x + 0.05 * (ls.roll(x, 1) + ls.roll(x, -1)))], x, trips, window)
 
 
-def solves(x, trips, window):
-    """The library's solvers, whose last bits the map makes large."""
-    size, solvers = x.shape[0], ls.solvers
+def solves(method, x, trips, window):
+    """One of the library's solvers, whose last bits the map makes large."""
+    size = x.shape[0]
     matrix = ls.csr_matrix(scipy.sparse.diags([-0.5, -1, 4, -1, -0.5], [-WIDTH, -1, 0, 1, WIDTH], (size, size)))
-    methods = [
-        functools.partial(solvers.cg, M=solvers.ilu(matrix, blocks=8)),
-        functools.partial(solvers.gmres, restart=4),
-        functools.partial(solvers.bicgstab, M=solvers.jacobi(matrix)),
-        functools.partial(solvers.minres, M=solvers.chebyshev(matrix)),
-        functools.partial(solvers.cg, variant="pipelined"),
-    ]
-
-    def step(x):
-        for method in methods:
-            x = chaos(0.9 * x + 0.09 * method(matrix, x, rtol=1e-4)[0])
-        return [x]
-
-    return in_stages(step, x, trips // 1000 + 1, window)
+    solve = method(matrix)
+    return in_stages(lambda x: [chaos(0.9 * x + 0.09 * solve(matrix, x, rtol=1e-4)[0])], x, trips // 300 + 1, window)
 
 
 def narrow(x, trips, window):
@@ -256,9 +244,15 @@ def sparse(x, trips, window):
 
 
 SHAPES = {shape.__name__: shape for shape in (nested, pipeline, search, doomed)}
-WHOLE_ARRAY_SHAPES = {
-    shape.__name__: shape for shape in (stencil, sparse, solves, narrow, indexed, sorts, labels, lookup)
+SOLVERS = {
+    "cg": lambda matrix: functools.partial(ls.solvers.cg, M=ls.solvers.ilu(matrix, blocks=8)),
+    "pipelined": lambda _: functools.partial(ls.solvers.cg, variant="pipelined"),
+    "gmres": lambda _: functools.partial(ls.solvers.gmres, restart=4),
+    "bicgstab": lambda matrix: functools.partial(ls.solvers.bicgstab, M=ls.solvers.jacobi(matrix)),
+    "minres": lambda matrix: functools.partial(ls.solvers.minres, M=ls.solvers.chebyshev(matrix)),
 }
+WHOLE_ARRAY_SHAPES = {shape.__name__: shape for shape in (stencil, sparse, narrow, indexed, sorts, labels, lookup)}
+WHOLE_ARRAY_SHAPES |= {name: functools.partial(solves, method) for name, method in SOLVERS.items()}
 
 
 @functools.cache
@@ -313,4 +307,4 @@ def draw_job(rng, long_trips=None, long_devices=8):
 
 def draw_whole_array_job(rng, long_trips=None):
     job = draw_job(rng, long_trips)._replace(shape=rng.choice(list(WHOLE_ARRAY_SHAPES)))
-    return job._replace(window=32) if job.shape == "solves" else job  # The window of the library's loops.
+    return job._replace(window=32) if job.shape in SOLVERS else job  # The window of the library's loops.

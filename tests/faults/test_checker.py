@@ -82,6 +82,11 @@ def restart_for_long(record, reason="no worker is available"):
     record["further"]["got"] = status("running", loops={}, queue={"reason": reason})
 
 
+def restart_after_a_standstill(record):
+    stall(record, 5.1)
+    record["further"]["got"] = status("running", loops={})
+
+
 def resume_in_vain(record):
     record["failed"]["got"].update(state="cancelled", resumable=True)
     record["resume"] = {**record["doomed"], "op": "resume", "run": "2"}
@@ -153,6 +158,7 @@ DOCTORINGS = {
     "endless run": ("no_hang", lambda r: r["failed"]["got"].update(state="queued")),
     "stall": ("no_hang", lambda r: stall(r, 5.1)),
     "slow restart": ("no_hang", restart_for_long),
+    "slow to notice and restart": ("no_hang", restart_after_a_standstill),
     "restart waits for a slot": ("no_hang", lambda r: restart_for_long(r, "it needs a free slot on 2 workers")),
     "unavailable with a majority": ("explicit_errors", lambda r: fail(r["retry"], "Unavailable")),
     "retry refused": ("explicit_errors", lambda r: fail(r["retry"], "Refused", "the key belongs to run 1")),

@@ -120,7 +120,7 @@ std::vector<QuickCheckpoint> CheckpointKeeper::latest_quick() {
 double CheckpointKeeper::forget_lost() {
   const Duration before = skipped_time(detail());
   std::erase_if(detail().quick_checkpoints,
-                [&](const QuickCheckpoint& quick) { return !find_holders(context_, run_, quick); });
+                [&](const QuickCheckpoint& quick) { return !find_sources(context_, run_, quick); });
   drop_unwanted();
   return to_seconds(before - skipped_time(detail()));
 }
@@ -130,7 +130,7 @@ std::vector<Resumption> CheckpointKeeper::choose_resumes() {
   std::vector<Resumption> resumes;
   for (const QuickCheckpoint& quick : latest) {
     Resumption& resume = resumes.emplace_back(Resumption{.name = quick.name, .quick = quick});
-    Holders holders = find_holders(context_, run_, quick).value();
+    Holders holders = find_sources(context_, run_, quick).value();
     for (auto& [rank, workers] : holders) {
       // One that was left out of the attempt may be cut off from those in it.
       std::ranges::stable_partition(workers, [&](const Worker* worker) { return worker->assignments.contains(run_); });

@@ -42,7 +42,8 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   /// For the attempt's state to reach its partners, and then other workers.
   Duration time_to_carry() const;
 
-  /// Call it before `begin_attempt`. Forgets those, and returns the seconds of the last attempt that only they skipped.
+  /// Call it before `begin_attempt`. Forgets the quick checkpoints that it couldn't read, and returns the seconds of
+  /// the last attempt that only they skipped.
   double forget_lost();
   /// The workers outlive the attempt.
   CheckpointOrders begin_attempt(uint32_t number, PlanPtr plan, std::vector<Worker*> workers);

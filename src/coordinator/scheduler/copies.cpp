@@ -62,6 +62,16 @@ std::optional<Holders> find_holders(Context& context, RunId run, const QuickChec
   return holders;
 }
 
+std::optional<Holders> find_sources(Context& context, RunId run, const QuickCheckpoint& checkpoint) {
+  std::optional<Holders> holders = find_holders(context, run, checkpoint);
+  if (!holders) return std::nullopt;
+  for (auto& [rank, workers] : *holders) {
+    std::erase_if(workers, [&](const Worker* worker) { return context.pool.cuts().shuns(worker->hello); });
+    if (workers.empty()) return std::nullopt;
+  }
+  return holders;
+}
+
 std::optional<std::vector<Worker*>> choose_partners(Context& context, RunId run, const runtime::CheckpointName& name,
                                                     const std::vector<Sender>& senders) {
   const std::vector<Worker*> usable = context.pool.usable(context.now());

@@ -12,6 +12,8 @@ protocol::CopyId copy_id(RunId run, const QuickCheckpoint& checkpoint, plan::Ran
 
 /// Nothing if some rank's copy has no holder. Of each, the worker that took it comes first while that is known.
 std::optional<Holders> find_holders(Context& context, RunId run, const QuickCheckpoint& checkpoint);
+/// The same for a new attempt to read from, which may not reach those that sit out for a cut.
+std::optional<Holders> find_sources(Context& context, RunId run, const QuickCheckpoint& checkpoint);
 
 struct Sender {
   Worker* worker = nullptr;

@@ -57,6 +57,27 @@ TEST_F(Levels, TheDurableOneServesWhenAMachineAndItsPartnerDie) {
   EXPECT_THAT(resume().parts, SizeIs(1));
 }
 
+TEST_F(Levels, ARestartWaitsForNoHolderBeyondACut) {
+  submit();
+  world_.pass(300s);
+  for (const int iteration : {1, 2}) world_.checkpoint(run_, outer(iteration));
+  world_.complain(run_, 0, 1);
+  world_.complain(run_, 3, 2);
+  world_.pass(600ms);
+  EXPECT_THAT(world_.crew(run_), ElementsAre(0, 3));
+  EXPECT_EQ(resume().name, outer(1));
+  EXPECT_THAT(resume().held, IsEmpty());
+}
+
+TEST_F(Levels, AQuickCheckpointSurvivesACutOfOneMachine) {
+  submit();
+  world_.checkpoint(run_, outer(1));
+  world_.complain(run_, 0, 1);
+  world_.pass(600ms);
+  EXPECT_THAT(world_.crew(run_), ElementsAre(0, 2, 3));
+  EXPECT_EQ(resume().name, outer(1));
+}
+
 TEST_F(Levels, ACopyCountsOnlyWhereItWasTakenOrSent) {
   submit();
   world_.checkpoint(run_, outer(1));

@@ -73,7 +73,7 @@ The load doesn't exercise these while faults are injected. Names without a folde
 
 - Counts and `max_in_flight` are the system's own, and cover the last attempt. The simulator observes
   both from outside, with packets reordered and repeated.
-- The load's arrays are small, and its workers share no machine with the store. So no run takes turns, and no worker
+- The load's arrays have at most 8 MiB, and its workers share no machine with the store. So no worker
   reads a chunk's file itself.
 - Stalls are seen by polling, so their lengths are lower bounds.
 - Killing processes keeps the system's cache, so the suite can't tell whether a write was synced. That takes real power

@@ -27,8 +27,6 @@ from relay import Relay
 ENDED = ("succeeded", "failed", "cancelled")
 POLL_SECONDS = 0.2
 FINISHING_SECONDS = 180  # What hasn't ended this long after the load stops is left for the checker to report.
-# These light graphs span machines only if they ask for a number of workers.
-WIDTHS = [None, 256, 256, 1, 2, 4, 8, 8]
 LIMITED_USER, LIMITED_QUEUE = "limited", 2
 
 
@@ -276,7 +274,7 @@ class Person:
         habits += [self.cancelled_late] + ([] if long else [self.submitted_late, self.deleted_late, self.replaced_late])
         while not self.ending.asked.wait(0 if long else self.rng.uniform(0, 2 * think_seconds)):
             habit = self.burst if self.user == LIMITED_USER else self.rng.choice(habits)
-            job, workers = draw(self.rng), self.rng.choice(widths)
+            job, workers = draw(self.rng), self.rng.choice(widths) or None
             habit(job, workers=workers, checkpoint_every=self.rng.choice([None, 0.3, 0.3, 0.05]))
 
     def read_back(self, events):
@@ -315,8 +313,11 @@ def main():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--users", type=int, default=4)
     parser.add_argument("--clients", type=int, default=8, help="clients with short runs")
+    # These light graphs span machines only if they ask for a number of workers.
+    parser.add_argument("--widths", type=int, nargs="+", default=[0, 256, 256, 1, 2, 4, 8, 8], metavar="WORKERS",
+                        help="for short runs to choose from; 0 leaves it open")
     parser.add_argument("--long-widths", type=int, nargs="+", default=[8, 256, 8], metavar="WORKERS",
-                        help="a client with long runs for each; 0 leaves the width open")
+                        help="a client with long runs for each")
     parser.add_argument("--array-widths", type=int, nargs="+", default=[8, 256], metavar="WORKERS",
                         help="the same, with programs on whole arrays")
     parser.add_argument("--long-trips", type=int, default=16000, help="the size of the longest runs")
@@ -329,16 +330,17 @@ def main():
     users = [f"user{number}" for number in range(options.users)]
     tokens = {user: add_user(user) for user in users}
     tokens[LIMITED_USER] = add_user(LIMITED_USER, "--max-queued", str(LIMITED_QUEUE))
-    roles = {f"client{n}": (False, options.think, WIDTHS, draw_job) for n in range(options.clients)}
-    roles["arrays"] = (False, options.think, WIDTHS, draw_whole_array_job)
+    widths = options.widths
+    roles = {f"client{n}": (False, options.think, widths, draw_job) for n in range(options.clients)}
+    roles["arrays"] = (False, options.think, widths, draw_whole_array_job)
     for n, width in enumerate(options.long_widths):
         devices = min(max(width, 8), options.long_devices)
         draw = functools.partial(draw_job, long_trips=options.long_trips, long_devices=devices)
-        roles[f"long{n}"] = (True, 0, [width or None], draw)
+        roles[f"long{n}"] = (True, 0, [width], draw)
     for n, width in enumerate(options.array_widths):
         draw = functools.partial(draw_whole_array_job, long_trips=options.long_trips)
-        roles[f"long-arrays{n}"] = (True, 0, [width or None], draw)
-    tasks = [(Person("bursts", LIMITED_USER, tokens, options, ending).work, False, 3 * options.think, WIDTHS, draw_job)]
+        roles[f"long-arrays{n}"] = (True, 0, [width], draw)
+    tasks = [(Person("bursts", LIMITED_USER, tokens, options, ending).work, False, 3 * options.think, widths, draw_job)]
     for (name, role), user in zip(roles.items(), itertools.cycle(users)):
         tasks.append((Person(name, user, tokens, options, ending).work, *role))
     print("loading", flush=True)

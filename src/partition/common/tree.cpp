@@ -73,6 +73,10 @@ std::vector<Rank> ranks_in(const RankSet& set) {
   return ranks;
 }
 
+size_t totals_a_scan(int64_t bytes) {
+  return std::max<int64_t>(2, kLeastSaving * kMediumBytes / std::max<int64_t>(bytes, 1));
+}
+
 Tree star(Rank root, RankSet members) {
   Tree tree;
   for (const Rank member : ranks_in(members.reset(root))) tree.push_back({root, member});

@@ -30,6 +30,9 @@ enum class Traffic : uint8_t {
 };
 Fan quickest_fan(Traffic traffic, size_t members, const LinkCost& link, int64_t bytes);
 
+/// How many totals of this size one worker runs through, in an integer `cumsum`. More take a tree of such groups.
+size_t totals_a_scan(int64_t bytes);
+
 struct Hop {
   plan::Rank from = 0;
   plan::Rank to = 0;

@@ -8,6 +8,7 @@
 #include "graph/scatter_form.h"
 #include "graph/sum_order.h"
 #include "partition/common/scales.h"
+#include "partition/common/tree.h"
 #include "partition/expand/checks.h"
 #include "partition/expand/computed_indices.h"
 #include "partition/expand/known_indices.h"
@@ -158,7 +159,31 @@ class Divider {
     return edge;
   }
 
-  /// The first cell of each line runs through the totals of all.
+  /// The first worker of each group runs through its totals, and adds the sum of the groups before.
+  Operands running_totals(const Operands& totals, size_t axis) {
+    const size_t fan = totals_a_scan(graph_[totals[0]].type.bytes());
+    Box row = Box::whole(shape_of(totals[0]));
+    const auto row_of = [&](NodeId sums, int64_t index) {
+      row.start[axis] = index;
+      return emitter_.slice(sums, row, graph_[sums].rank);
+    };
+    Operands groups, lasts, running;
+    for (auto first = totals.begin(); first != totals.end();) {
+      const Operands group(first, first + std::min<size_t>(fan, totals.end() - first));
+      const Rank rank = graph_[group[0]].rank;
+      groups.push_back(emitter_.add(Op::cumsum, {emitter_.concatenate(group, axis, rank)}, node_.attrs, rank));
+      lasts.push_back(row_of(groups.back(), std::ssize(group) - 1));
+      first += std::ssize(group);
+    }
+    const Operands through = groups.size() > 1 ? running_totals(lasts, axis) : lasts;
+    for (size_t group = 0; group < groups.size(); ++group) {
+      NodeId sums = groups[group];
+      if (group > 0) sums = emitter_.add(Op::add, {sums, through[group - 1]}, {}, graph_[sums].rank);
+      for (int64_t index = 0; index < shape_of(sums)[axis]; ++index) running.push_back(row_of(sums, index));
+    }
+    return running;
+  }
+
   SumsSoFar sums_ahead(Cells cells, size_t axis) {
     SumsSoFar so_far;
     for (const Cell& first : cells) {
@@ -175,12 +200,7 @@ class Divider {
         const NodeId total = emitter_.add(Op::sum, fetch_operands(cell), node_.attrs, cell.rank);
         totals.push_back(emitter_.reshape(total, row.size, cell.rank));
       }
-      const NodeId sums =
-          emitter_.add(Op::cumsum, {emitter_.concatenate(totals, axis, first.rank)}, node_.attrs, first.rank);
-      for (const Box& edge : edges) {
-        so_far[edge] = emitter_.slice(sums, row, first.rank);
-        ++row.start[axis];
-      }
+      for (size_t index = 0; const NodeId sums : running_totals(totals, axis)) so_far[edges[index++]] = sums;
     }
     return so_far;
   }

@@ -8,6 +8,7 @@
 #include "partition/common/hardware.h"
 #include "partition/common/scales.h"
 #include "partition/common/structure.h"
+#include "partition/common/tree.h"
 #include "partition/layout/layout.h"
 #include "partition/layout/views.h"
 
@@ -181,7 +182,9 @@ double Prices::combining(const Site& site, const Split& split) const {
     if (site.factors[axis.factor].in_turn) {
       const int64_t rows = node.op == Op::cumsum ? site.factors[axis.factor].extent : 1;
       const double carried = site.bytes / static_cast<double>(rows) * axis.parts / pieces_of(split);
-      const double passing = site.factors[axis.factor].is_exact ? 2 * (hop_ + axis.parts * byte_ * carried)
+      const double fan = std::min<double>(axis.parts, totals_a_scan(static_cast<int64_t>(carried)));
+      const double levels = fan < axis.parts ? std::ceil(std::log(axis.parts) / std::log(fan)) : 1;
+      const double passing = site.factors[axis.factor].is_exact ? 2 * levels * (hop_ + fan * byte_ * carried)
                                                                 : machines_ * (hop_ + byte_ * carried);
       return passing + axis.parts * message_;
     }

@@ -2,12 +2,17 @@
 
 import numpy as np
 
-from . import Row, on_a_square, on_each_shape
+from . import Row, along_each_axis, on_a_square, on_each_shape
 
 
 def scrambled(xp, x, i):
     bits = x.view("uint64") * 0x9E3779B97F4A7C15
     return (bits >> 40).astype("uint16") % bits.max().astype("uint8")
+
+
+def running(xp, x, i, axis):
+    bits = x.view("uint64") * 0x9E3779B97F4A7C15
+    return xp.cumsum((bits >> 40).astype("uint16"), axis, "uint16") % bits.max().astype("uint8")
 
 
 def embedded(xp, x, i, table):
@@ -28,6 +33,7 @@ def zeros(shape, dtype):
 
 ROWS = [
     *on_each_shape("unsigned", scrambled),
+    *along_each_axis("unsigned cumsum", running),
     on_a_square("halves", lambda xp, x, i: xp.softmax(x.astype("bfloat16")) + x.astype("float16").T),
     Row("embedding", embedded, lambda n: (n, 8), lambda n: {"table": zeros((n, 8), "float16")}, n=1 << 23),
     Row("weights", lambda xp, x, i, w: w @ x[:, 0].astype("float16"), lambda n: (n, n),

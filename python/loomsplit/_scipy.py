@@ -74,6 +74,8 @@ def count_repeats(matrix: Any, csr: Any) -> int:
             "a bool COO matrix repeats an entry, which SciPy counts twice in a product but once in tocsr(); "
             "call sum_duplicates() to count it once, or give the matrix numbers"
         )
+    if repeats and csr.dtype.kind in "iu" and csr.dtype.itemsize < 8 and (as_csr(matrix, INT64).data != csr.data).any():
+        raise Invalid(f"the repeated entries of a COO matrix add up to more than {csr.dtype} holds; widen its data")
     return repeats
 
 

@@ -288,3 +288,22 @@ def test_what_scipy_drops_or_reorders_gives_its_value_or_an_error(matrix, closed
             except (ls.Invalid, ls.RunFailed) as error:
                 assert re.search(CAUSES, str(error))
     assert answers > 0
+
+
+@pytest.mark.parametrize("closed_over", ["", "ABC"])
+@pytest.mark.parametrize("matrix", ["A - B", "A * 40", "(A * 3).power(2)"])
+def test_small_integers_wrap_as_in_scipy(matrix, closed_over):
+    for seed in SEEDS:
+        compare(matrix, ["M @ x", "M.toarray()"], *random_case(seed, ["csr"], False, ["uint8", "int8"]), closed_over)
+
+
+def test_repeats_that_would_wrap_when_they_are_merged_are_refused():
+    A = scipy.sparse.coo_matrix((np.ones(300, "uint8"), (np.zeros(300, int),) * 2))
+    with pytest.raises(ls.Invalid, match="add up to more than uint8"):
+        local(lambda A: A @ np.ones(1), A=A)
+
+
+def test_scipy_would_sort_a_product_by_an_array():
+    A = scipy.sparse.csr_matrix(([1.0, 2], [1, 0], [0, 2]))
+    with pytest.raises(ls.RunFailed, match="SciPy would reorder"):
+        local(lambda A: A.multiply(np.ones((1, 2))).tocsr().data, A=A)

@@ -7,7 +7,6 @@ import sys
 from collections.abc import Callable
 from typing import Any
 
-import numpy as np
 import numpy.typing as npt
 
 from .._arguments import Ints, integer, integers, one_axis
@@ -59,7 +58,6 @@ class SparseMatrix(Sparse):
         self._is_hinted = False
         self._gaps: Gaps | None = None
         self.dtype: DType = data.dtype
-        self._given_dtype = self.dtype  # Small integers are stored widened, but multiply as what they were.
 
     @property
     def shape(self) -> tuple[int, int]:
@@ -149,7 +147,7 @@ class SparseMatrix(Sparse):
         return self.with_stored(data)
 
     def with_stored(self, values: Operand) -> SparseMatrix:
-        return self._with(_entries=Entries(values), dtype=values.dtype, _given_dtype=values.dtype, _gaps=None)
+        return self._with(_entries=Entries(values), dtype=values.dtype, _gaps=None)
 
     def passed_on(self, values: Array) -> SparseMatrix:
         """As a loop or a branch gives it. Those carry only the entries, so any zero may be a gap."""
@@ -176,7 +174,7 @@ class SparseMatrix(Sparse):
         if supported(dtype) == BOOL != self.dtype:
             return self._mapped_by_cell(Array.astype, dtype)
         converted = self._mapped(Array.astype, dtype)
-        return converted if supported(dtype) == self._given_dtype else converted._tidied()
+        return converted if supported(dtype) == self.dtype else converted._tidied()
 
     def tocsr(self) -> SparseMatrix:
         """Stored by rows. For a transpose that costs a sort before the loops, and makes each product quicker."""
@@ -236,7 +234,9 @@ class SparseMatrix(Sparse):
             return data * factor.ravel().take(rows if width == 1 else columns + rows * width if height > 1 else columns)
 
         product = self._scaled(scale, self._rows(), self.T._rows(), asarray(factor))
-        return product._sorted(by_columns=False) if self._listing.format == "coo" else product
+        if self._listing.format == "coo":
+            return product._sorted(by_columns=False)
+        return product._tidied()  # SciPy gives a COO matrix, which its `tocsr` sorts.
 
     def power(self, exponent: ArrayLike) -> SparseMatrix:
         """Of each entry."""
@@ -252,7 +252,7 @@ class SparseMatrix(Sparse):
 
     def __truediv__(self, scalar: ArrayLike) -> SparseMatrix:
         quotient = self._scaled(divide, _scalar(scalar))
-        return quotient if self._given_dtype == FLOAT64 else quotient._tidied()  # SciPy calls `astype` first.
+        return quotient if self.dtype == FLOAT64 else quotient._tidied()  # SciPy calls `astype` first.
 
     def __imul__(self, scalar: ArrayLike) -> SparseMatrix:
         return self._replaced_by(self * scalar, "*=")
@@ -405,7 +405,7 @@ class SparseMatrix(Sparse):
         return self.with_stored(_derived(function, self.stored, *others))._with(_gaps=self._gaps)
 
     def _promoted(self, other: DType) -> SparseMatrix:
-        dtype = _widened(promote_pair(self._given_dtype, other))
+        dtype = promote_pair(self.dtype, other)
         return self if dtype == self.dtype else self._mapped(Array.astype, dtype)
 
     def _scaled(self, function: Callable[..., Array], *others: Operand) -> SparseMatrix:
@@ -483,11 +483,11 @@ def as_matrix(source: Any) -> SparseMatrix:
     """Unlike `csr_matrix`, it keeps the order of the entries."""
     if isinstance(source, SparseMatrix):
         return source
-    csr, format = as_csr(source, _widened(source.dtype)), listed_format(source)
+    csr, format = as_csr(source), listed_format(source)
     repeats = count_repeats(source, csr)
     places = None if format == "csr" or repeats else entry_places(source)
     listing = Listing(format, lambda: None if places is None else asarray(places), repeats)
-    return _of_csr(csr)._with(_listing=listing, _given_dtype=source.dtype)
+    return _of_csr(csr)._with(_listing=listing)
 
 
 def csr_matrix(source: Any, shape: Ints | None = None) -> SparseMatrix:
@@ -495,7 +495,7 @@ def csr_matrix(source: Any, shape: Ints | None = None) -> SparseMatrix:
     if isinstance(source, SparseMatrix):
         return source.tocsr()
     if is_scipy_sparse(source):
-        return _of_csr(as_csr(source, _widened(source.dtype)))._with(_given_dtype=source.dtype)
+        return _of_csr(as_csr(source))
     if not isinstance(source, tuple) or len(source) != 3 or shape is None:
         raise InvalidType("ls.csr_matrix needs a sparse matrix, or (data, indices, indptr) and a shape")
     sizes, (data, indices, indptr) = integers(shape, "a size"), map(asarray, source)
@@ -505,11 +505,6 @@ def csr_matrix(source: Any, shape: Ints | None = None) -> SparseMatrix:
         raise InvalidType(f"the indices {indices!r} and the indptr {indptr!r} must be integers")
     indptr, indices = (x if x.dtype in (INT32, INT64) else _derived(Array.astype, x, INT64) for x in (indptr, indices))
     return SparseMatrix(Pattern.of_user(indptr, indices, (sizes[0], sizes[1])), data).with_data(data)
-
-
-def _widened(dtype: DType) -> DType:
-    """Matrices of graphs often have small integers."""
-    return supported(np.promote_types(dtype, np.int32) if dtype.kind in "iu" and dtype.itemsize < 8 else dtype)
 
 
 def sparse_product(a: Any, b: Any) -> Array:
@@ -523,7 +518,7 @@ def sparse_product(a: Any, b: Any) -> Array:
         matrix, x = matrix.T, x.T
     if x.ndim not in (1, 2) or matrix.shape[1] != x.shape[0]:
         raise Invalid(f"matmul can't multiply a sparse matrix of shape {matrix.shape} by {x!r}")
-    product: Array = matrix._times(x).astype(promote_pair(matrix._given_dtype, x.dtype))
+    product: Array = matrix._times(x)
     return product if is_sparse(a) else product.T
 
 
@@ -538,7 +533,7 @@ def _combined(function: Callable[[Any, Any], Array], a: Any, b: Any) -> SparseMa
     a, b = as_matrix(a), as_matrix(b)
     if a.shape != b.shape:
         raise Invalid(f"{a!r} and {b!r} must have the same shape")
-    by_columns, (a, b) = a._compression() == "csc", (a._promoted(b._given_dtype), b._promoted(a._given_dtype))
+    by_columns, (a, b) = a._compression() == "csc", (a._promoted(b.dtype), b._promoted(a.dtype))
     # SciPy lists the sum in the order of its cells only if both terms are listed so.
     listing = a._listing.given(*b._listing.conditions, a._expect_canonical, b._expect_canonical)
     if a._by_columns != b._by_columns:

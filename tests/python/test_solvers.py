@@ -365,3 +365,13 @@ def test_lobpcg_with_a_preconditioner_and_constraints():
 def test_a_mistake_is_named(mistake, cause):
     with pytest.raises(ls.Invalid, match=cause):
         run(mistake, poisson(2), np.ones(4))
+
+
+@pytest.mark.parametrize("scale, dtype", [(1e-9, "float64"), (1e9, "float64"), (1, "float32")])
+@pytest.mark.parametrize("is_singular", [False, True])
+def test_lobpcgs_default_tolerance_suits_any_scale(scale, dtype, is_singular):
+    A = poisson(30)
+    A = A - sp.diags(A @ np.ones(900)) if is_singular else A
+    values = run(lambda A, X: solvers.lobpcg(A, X, largest=False)[0], (scale * A).astype(dtype),
+                 noise(900, 2).astype(dtype))
+    np.testing.assert_allclose(values / scale, np.linalg.eigvalsh(A.toarray())[:2], 1e-3, 1e-6)

@@ -5,15 +5,18 @@ from __future__ import annotations
 import functools
 from typing import Any
 
+import numpy as np
+
 from .._array import Array, ArrayLike
-from .._elementwise import equal, maximum
+from .._elementwise import abs, equal, maximum, sqrt
 from .._shapes import zeros_like
 from ._operators import inner, ratio, vdot
 from ._restarts import Cycle, Info, Progress, choose, solve
 
 
+
 def _bicgstab(cycle: Cycle, merges_sums: bool) -> tuple[Array, Progress]:
-    shadow = cycle.r
+    shadow, lost = cycle.r, float(np.finfo(cycle.r.dtype).eps) / 100
 
     def step(state: Any) -> tuple[Any, Array, Array]:
         x, r, p, rho = state
@@ -32,7 +35,9 @@ def _bicgstab(cycle: Cycle, merges_sums: bool) -> tuple[Array, Progress]:
         else:
             rho_next, squared_residual = vdot(shadow, r), inner(r, r)
         beta = ratio(rho_next, rho) * ratio(alpha, omega)
-        return (x + alpha * y + omega * z, r, r + beta * (p - omega * v), rho_next), squared_residual, equal(beta, 0)
+        # Once `r` is orthogonal to the shadow as far as rounding can tell, only a new shadow helps.
+        is_stuck = equal(beta, 0) | (abs(rho_next) < lost * sqrt(squared_residual))
+        return (x + alpha * y + omega * z, r, r + beta * (p - omega * v), rho_next), squared_residual, is_stuck
 
     state, progress = cycle.iterate(step, (zeros_like(shadow), shadow, shadow, vdot(shadow, shadow)))
     return state[0], progress
@@ -45,4 +50,4 @@ def bicgstab(
 ) -> tuple[Array, Info]:
     """Solves `A @ x = b` for any square `A`. An iteration has two products. See docs/researchers/solvers.md."""
     method = functools.partial(_bicgstab, merges_sums=choose({"classic": False, "single": True}, variant, "bicgstab"))
-    return solve(method, "bicgstab", A, b, x0, rtol, atol, maxiter, M, throw, log)
+    return solve(method, "bicgstab", A, b, x0, rtol, atol, maxiter, M, throw, log, outlives_breakdowns=True)

@@ -10,13 +10,14 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from .. import random
 from .._array import Array, ArrayLike, asarray
 from .._composed.decompositions import eigh
 from .._composed.matrices import diag, diagonal
 from .._control import while_loop
 from .._dtypes import INT64
 from .._effects import check, log
-from .._elementwise import abs, add_n, isfinite, sqrt, where
+from .._elementwise import abs, add_n, isfinite, maximum, sqrt, where
 from .._products import matmul
 from .._reductions import max, sum
 from .._shapes import concatenate, full, stack, zeros, zeros_like
@@ -48,6 +49,7 @@ class _Pairs(NamedTuple):
     vectors: _Block
     residuals: Array
     worst: Array  # The greatest norm of a residual.
+    converged: Array
 
 
 def _on_columns(operator: Any, what: str) -> Map:
@@ -55,6 +57,10 @@ def _on_columns(operator: Any, what: str) -> Map:
     if callable(operator) and not isinstance(operator, Preconditioner):
         return lambda x: stack([apply(column) for column in x.T], 1)
     return apply
+
+
+def _norms(columns: Array) -> Array:
+    return sqrt(sum(columns * columns, 0))
 
 
 def _orthonormalizer(gram: Array) -> Array:
@@ -68,9 +74,15 @@ def _orthonormalizer(gram: Array) -> Array:
 class _Problem:
     """It seeks the least eigenvalues of `sign * A`."""
 
-    def __init__(self, A: Any, B: Any, M: Any, constraints: Array | None, sign: int) -> None:
+    def __init__(
+        self, A: Any, B: Any, M: Any, constraints: Array | None, sign: int, tolerance: Array | None, like: Array
+    ) -> None:
         self._A, self._M, self._sign = _on_columns(A, "lobpcg's A"), _on_columns(M, "lobpcg's M"), sign
         self._B = None if B is None else _on_columns(B, "lobpcg's B")
+        self._tolerance, self._eps = tolerance, float(np.finfo(like.dtype).eps)
+        if tolerance is None:
+            probe = random.uniform(random.key(0), (len(like), 1), like.dtype, -1, 1)
+            self._rounding = 100 * self._eps * _norms(self._A(probe)) / _norms(probe)
         self._constraints: list[_Block] = []
         if constraints is not None:
             self._constraints.append(self._orthonormal(constraints, []))
@@ -98,7 +110,16 @@ class _Problem:
         residuals = vectors.by_a - values * vectors.weighted
         for constraint in self._constraints:
             residuals = residuals - constraint.weighted @ (constraint.plain.T @ residuals)
-        return _Pairs(values, vectors, residuals, sqrt(max(sum(residuals * residuals, 0))))
+        norms = _norms(residuals)
+        converged = (norms <= self._allowed(values, vectors)) & isfinite(norms)
+        return _Pairs(values, vectors, residuals, max(norms), converged.all())
+
+    def _allowed(self, values: Array, vectors: _Block) -> Array:
+        """SciPy's default grows with the rows and ignores the scale of A, so it can pass the guess itself."""
+        if self._tolerance is not None:
+            return self._tolerance
+        relative = self._eps ** (1 / 3) * abs(values) * _norms(vectors.weighted)
+        return maximum(relative, self._rounding * _norms(vectors.plain))
 
     def refreshed(self, columns: Array) -> tuple[_Pairs, Array]:
         """From new products, with no recurrence. Also whether the columns are independent."""
@@ -149,11 +170,10 @@ def lobpcg(
         raise Invalid(f"lobpcg needs an X of shape [n, k], with k from 1 to n, but got {guess!r}")
     if constraints is not None and (constraints.ndim != 2 or len(constraints) != len(guess) or not constraints.size):
         raise Invalid(f"lobpcg needs a Y of shape [{len(guess)}, k], but got {constraints!r}")
-    default = len(guess) * float(np.finfo(guess.dtype).eps) ** 0.5
-    tolerance = scalar(default if tol is None else tol, "tol")
+    problem = _Problem(A, B, M, constraints, -1 if largest else 1, None if tol is None else scalar(tol, "tol"), guess)
     limit = scalar(1000 if maxiter is None else maxiter, "maxiter", "i")
-    pairs, iterations = _solve(_Problem(A, B, M, constraints, -1 if largest else 1), guess, tolerance, limit, log)
-    converged = pairs.worst <= tolerance
+    pairs, iterations = _solve(problem, guess, limit, log)
+    converged = pairs.converged
     if throw:
         check(converged | isfinite(pairs.worst), "lobpcg met a NaN or an infinity")
         check(converged | (iterations < limit), "lobpcg didn't converge in maxiter iterations")
@@ -162,11 +182,11 @@ def lobpcg(
     return (*found, Info(iterations, pairs.worst, converged)) if return_info else found
 
 
-def _solve(problem: _Problem, guess: Array, tolerance: Array, limit: Array, name: str | None) -> tuple[_Pairs, Array]:
+def _solve(problem: _Problem, guess: Array, limit: Array, name: str | None) -> tuple[_Pairs, Array]:
     """As for the linear solvers, only residuals from new products count."""
 
     def goes_on(state: Any) -> Array:
-        going: Array = (state[0].worst > tolerance) & (state[1] < limit)
+        going: Array = ~state[0].converged & isfinite(state[0].worst) & (state[1] < limit)
         return going
 
     def step(state: Any) -> Any:
@@ -180,7 +200,7 @@ def _solve(problem: _Problem, guess: Array, tolerance: Array, limit: Array, name
         directions = old.vectors.each(zeros_like)
         pairs, iterations, _ = while_loop(goes_on, step, (old, iterations, directions), name="lobpcg")
         pairs, is_independent = problem.refreshed(pairs.vectors.plain)
-        pairs = pairs._replace(worst=where(is_independent, pairs.worst, np.nan))
+        pairs = pairs._replace(worst=where(is_independent, pairs.worst, np.nan), converged=pairs.converged & is_independent)
         return pairs, iterations, pairs.worst < old.worst
 
     def improves(state: Any) -> Array:

@@ -112,7 +112,7 @@ def _expect_convergence(name: str, state: _State, converged: Array, limit: Array
 
 def solve(
     method: Method, name: str, A: Any, b: ArrayLike, x0: ArrayLike | None, rtol: ArrayLike, atol: ArrayLike,
-    maxiter: ArrayLike | None, M: Any, throw: bool, log_name: str | None,
+    maxiter: ArrayLike | None, M: Any, throw: bool, log_name: str | None, outlives_breakdowns: bool = False,
 ) -> tuple[Array, Info]:
     if A is None:
         raise InvalidType(f"{name} needs a matrix or a function, but A is None")
@@ -155,7 +155,10 @@ def solve(
         better = state.x + (state.size * unit) * correction
         r, size = measured(side - product(better))
         left = where(progress.squared_residual <= goal * goal, 0, progress.squared_residual)
-        return _State(better, r, size, size < state.size, progress._replace(squared_residual=left))
+        improves = size < state.size
+        if outlives_breakdowns:  # Its residual rises and falls, and only a first step would break down again.
+            improves = improves | (progress.is_stuck & (progress.iterations > state.progress.iterations + 1))
+        return _State(better, r, size, improves, progress._replace(squared_residual=left))
 
     start = _State(x, r, size, isfinite(size), Progress(zeros((), INT64), ones((), real), zeros((), bool)))
     end = while_loop(goes_on, restart, start, name=f"{name}_restarts")

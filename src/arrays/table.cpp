@@ -21,6 +21,11 @@ constexpr std::string_view kPandasIndex = "Unnamed: 0";
 bool is_label(std::string_view cell) { return !is_number(cell) && !is_missing(cell); }
 bool has(std::string_view cell, char letter) { return cell.find(letter) != cell.npos; }
 
+bool marks_decimals(char mark, std::string_view cell) {
+  static const std::regex grouped(R"([-+]?[1-9]\d{0,2}([,.]\d{3})+)");
+  return has(cell, mark) && (cell.size() > 32 || !std::regex_match(cell.begin(), cell.end(), grouped));
+}
+
 void expect_one_column(size_t count, std::string_view name) {
   require(count == 1, "several columns are named {}", excerpt(name));
 }
@@ -130,18 +135,14 @@ class Table {
             "line {} may be data, or the columns' numbers as pandas writes them; give the shape", rows_[0].line);
   }
 
-  /// A comma in a cell is a decimal comma only if it can't be a separator of thousands.
-  void expect_plain_commas() const {
+  /// A comma or a point marks decimals only if it can't be a separator of thousands.
+  void expect_no_thousands() const {
     std::string_view example;
-    if (!any_cell([&](auto cell) { return has(example = cell, ','); })) return;
+    if (!any_cell([&](auto cell) { return has(example = cell, ','); })) return expect_decimal_points();
     require(!any_cell([](auto cell) { return has(cell, '.'); }),
             "it has numbers with points, and with commas as in {}; save it without separators of thousands",
             excerpt(example));
-    const std::regex grouped(R"([-+]?[1-9]\d{0,2}(,\d{3})+)");
-    const auto is_decimal = [&](std::string_view cell) {
-      return has(cell, ',') && (cell.size() > 32 || !std::regex_match(cell.begin(), cell.end(), grouped));
-    };
-    require(cells_.delimiter() == ';' || any_cell(is_decimal),
+    require(cells_.delimiter() == ';' || any_cell([](auto cell) { return marks_decimals(',', cell); }),
             "the comma in {} may mark decimals or thousands; save it with decimal points and no other separators",
             excerpt(example));
   }
@@ -188,6 +189,19 @@ class Table {
   std::string_view cell(const Row& row, size_t column) const { return cells_.at(row, column); }
   int64_t columns() const { return static_cast<int64_t>(end_ - first_); }
 
+  /// Where semicolons part the cells, points often group thousands. Any column of numbers may show that they don't.
+  void expect_decimal_points() const {
+    std::string_view example;
+    const auto is_in_doubt = [&](auto cell) { return has(example = cell, '.') && !marks_decimals('.', cell); };
+    if (cells_.delimiter() != ';' || !any_cell(is_in_doubt)) return;
+    Table all = *this;
+    all.first_ = 0, all.end_ = rows_[0].size;
+    require(all.any_cell([](auto cell) { return marks_decimals('.', cell) && is_number(cell); }),
+            "the point in {} may mark decimals or thousands; save it without separators of thousands, and with commas "
+            "between the cells",
+            excerpt(example));
+  }
+
   size_t filled(const Row& row) const {
     size_t size = row.size;
     while (size > 0 && cell(row, size - 1).empty()) --size;
@@ -228,12 +242,13 @@ class Table {
     return first != text.end() && absl::ascii_isdigit(*first);
   }
 
-  /// An empty row that comes between the header and the numbers stays: that is how pandas writes a row of NaN.
+  /// An empty row that follows a header, and not a mere title, stays: that is how pandas writes a row of NaN.
   void drop_headings() {
     const std::span<const Row> all = rows_;
     for (size_t i = 0; i < all.size() && (filled(all[i]) == 0 || is_heading(all[i])); ++i) {
       if (filled(all[i]) > 0) header_ = &all[i];
-      if (header_ == nullptr ? is_padding(all[i]) : header_ == &all[i]) rows_ = all.subspan(i + 1);
+      const bool has_names = header_ != nullptr && !(filled(*header_) == 1 && header_->size > 1);
+      if (header_ == &all[i] || (!has_names && is_padding(all[i]))) rows_ = all.subspan(i + 1);
     }
   }
 
@@ -279,7 +294,7 @@ Array read_column(const Table& column, const Wanted& wanted) {
   const std::string extents = wanted.shape ? fmt::to_string(fmt::join(*wanted.shape, ",")) : "";
   require(column.shape(wanted).has_value(), "its column {} has {} rows, but the shape must be [{}]",
           excerpt(wanted.name), column.rows(), extents);
-  column.expect_plain_commas();
+  column.expect_no_thousands();
   return column.read(wanted);
 }
 
@@ -297,7 +312,7 @@ Array parse_with(std::string_view text, char delimiter, const Wanted& wanted) {
     if (const auto column = table.column(wanted.name)) return read_column(*column, wanted);
   }
   wanted.shape ? table.fit(wanted) : table.expect_clear_start();
-  table.expect_plain_commas();
+  table.expect_no_thousands();
   return table.read(wanted);
 }
 

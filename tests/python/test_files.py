@@ -71,6 +71,8 @@ def test_every_spelling_of_one_table(file, text, shape):
         ("3\n4\n5\n0,05\n", (4, 1), [[3], [4], [5], [0.05]]),
         ('Report\n""\nx\n1\n2\n', None, [1, 2]),
         ("3,5\n", (2,), [3, 5]),
+        ("Report,,\n,,\n4,5,6\n7,8,9\n", None, [[4, 5, 6], [7, 8, 9]]),
+        ("2.000;0.125\n", None, [2, 0.125]),
         ("tolerance\n1e-8\n", (), 1e-8),
     ],
 )
@@ -119,6 +121,7 @@ def test_text_takes_a_dtype_that_loses_nothing(file):
         ("a,b\n1,2\nTotal,2\n", None, 'line 3, column 1: "Total"'),
         ('1,2\n"3,4\n5,6\n', None, "line 2: a quote is never closed"),
         ('"1,234",5\n"2,000",6\n', None, "decimals or thousands"),
+        ("1;2.000\n4;16.500\n", None, 'the point in "2.000" may mark decimals or thousands'),
         ("1.234;0,5\n", None, "separators of thousands"),
         ("0,1\n2.5,3.5\n", None, "pandas"),
         ("0,5\n1,7\n", (2,), "an index and a value, or decimal commas"),

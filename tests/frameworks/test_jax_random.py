@@ -95,3 +95,12 @@ def test_each_worker_draws_its_own_part(name, make, tmp_path):
 def test_other_generators_are_refused():
     with pytest.raises(ls.Invalid, match="random_bits on key<rbg>"):
         ls.from_jax(lambda key: {"y": random.uniform(key)}, key=random.key(0, impl="rbg"))
+
+
+@pytest.mark.parametrize("method", ["svd", "eigh"])
+def test_draws_that_depend_on_an_eigenvectors_sign_are_refused(method):
+    def draw(key):
+        return {"y": random.multivariate_normal(key, jnp.ones(2), jnp.eye(2) + 1, method=method)}
+
+    with pytest.raises(ls.Invalid, match="multivariate_normal by svd or eigh"):
+        ls.from_jax(draw, key=random.key(0))

@@ -108,3 +108,14 @@ def test_parameters_come_back_as_they_went_in():
     got, wanted = ls.run_local(ls.from_jax(train, params=params), {"params": params}), jax.jit(train)(params)
     assert jax.tree.structure(got) == jax.tree.structure(wanted)
     assert_close(*(dict(enumerate(jax.tree.leaves(tree))) for tree in (got, wanted)))
+
+
+def test_zeros_have_jaxs_signs_and_sides_of_a_cut():
+    def fn(x, z):
+        zeros = [lax.sign(x), lax.round(x), lax.rem(x, jnp.float32(2))]
+        cuts = [function(z) for function in (lax.sqrt, lax.asin, lax.acos, lax.asinh, lax.acosh, lax.log, lax.atanh)]
+        return [jnp.signbit(zero) for zero in zeros], cuts
+
+    z = np.array([complex(-2, -0.0), complex(-0.0, 2), complex(-2, 0), complex(2, -0.0)], "complex64")
+    inputs = {"x": np.array([-0.0, 0, -0.25, -4], "float32"), "z": z}
+    assert_close(ls.run_local(ls.from_jax(leaves_of(fn), **inputs), inputs), jax.jit(leaves_of(fn))(**inputs))

@@ -37,7 +37,7 @@ def truncated_divide(a: Array, b: Array) -> Array:
 def truncated_remainder(a: Array, b: Array) -> Array:
     """C's `%` and `fmod`."""
     if is_inexact(a.dtype):
-        return abs(a) % abs(b) * ls.sign(a)
+        return ls.copysign(abs(a) % abs(b), a)
     remainder = a % b
     return remainder if a.dtype.kind == "u" else ls.where(_rounded_down(a, b, remainder), remainder - b, remainder)
 

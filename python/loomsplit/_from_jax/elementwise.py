@@ -62,7 +62,7 @@ def _round(x: Array, rounding_method: Any) -> Array:
     if rounding_method.name == "TO_NEAREST_EVEN":
         return ls.round(x)
     whole = ls.floor(abs(x))
-    return ls.sign(x) * ls.where(abs(x) - whole >= 0.5, whole + 1, whole)
+    return ls.copysign(ls.where(abs(x) - whole >= 0.5, whole + 1, whole), x)
 
 
 def _shift_right(kind: str, x: Array, count: Array) -> Array:
@@ -78,13 +78,20 @@ def _select_n(which: Array, *cases: Array) -> Array:
     return result
 
 
+def _with_one_zero(function: Callable[[Array], Array]) -> Callable[[Array], Array]:
+    """On the branch cuts of these complex functions, XLA takes -0 for +0."""
+    return lambda x: function(x + 0 if x.dtype.kind == "c" else x)
+
+
 def _sorts_before(a: Array, b: Array) -> Array:
     return (a < b) | (ls.isnan(b) & ~ls.isnan(a))
 
 
 _FUNCTIONS: dict[str, Callable[..., Array]] = {
     **arithmetic.FUNCTIONS,
+    **{name: _with_one_zero(arithmetic.FUNCTIONS[name]) for name in ("sqrt", "asin", "acos", "asinh", "acosh")},
     "add": ls.add, "add_any": ls.add, "sub": ls.subtract, "mul": ls.multiply, "div": _divide, "rem": _remainder,
+    "sign": lambda x: ls.where(x == 0, x, ls.sign(x)),
     "neg": ls.negative, "max": ls.maximum, "min": ls.minimum, "is_finite": ls.isfinite, "cbrt": ls.cbrt,
     "pow": lambda a, b: ls.power(a, b.astype(a.dtype)), "exp2": lambda x: ls.power(2.0, x),
     "clamp": lambda low, x, high: ls.clip(x, low, high),

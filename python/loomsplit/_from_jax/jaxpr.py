@@ -14,7 +14,7 @@ from .._foreign.program import DEFAULT_WINDOW, Block, Branch, Declared, Loop, Op
 from . import effects
 from .calls import callee, opened
 from .definitions import definition_of
-from .keys import constant, held_as
+from .keys import constant, draws_by_eigenvectors, held_as
 from .places import innermost_scope, is_jax, source_line
 from .primitives import options_for, rule_for
 from .products import vdot
@@ -78,6 +78,8 @@ class _Equation:
         if kind in _ANNOTATIONS:
             shardings = self.params[_ANNOTATIONS[kind]]
             return self.hinted(inputs, self.equation.invars, shardings if kind == "device_put" else [shardings])
+        if draws_by_eigenvectors(self.equation):
+            return self.primitive(inputs)
         if kind == "jit":
             inputs = self.hinted(inputs, self.equation.invars, self.params["in_shardings"])
             results = self.call(self.params["jaxpr"], inputs)

@@ -21,6 +21,13 @@ def held_as(dtype: Any) -> Any:
     return INT64 if is_threefry(dtype) else dtype
 
 
+def draws_by_eigenvectors(equation: Any) -> bool:
+    """Their signs are arbitrary, so such samples wouldn't be JAX's."""
+    if equation.primitive.name != "jit" or equation.params["name"] != "_multivariate_normal":
+        return False
+    return any(inner.params.get("name") in ("svd", "eigh") for inner in equation.params["jaxpr"].eqns)
+
+
 def _joined(high: Any, low: Any) -> Any:
     return high.astype(INT64) << 32 | low.astype(INT64)
 

@@ -195,6 +195,8 @@ def rule_for(equation: Any) -> tuple[str, Rule | None]:
         return f"{kind} on {others[0]}", None
     if kind == "scatter" and equation.params["update_jaxpr"] is not None:
         return "x.at[...].apply", None
+    if keys.draws_by_eigenvectors(equation):
+        return "multivariate_normal by svd or eigh (use cholesky, or multiply normal draws by your own factor)", None
     if kind == "qr" and equation.params["pivoting"]:
         return "qr with pivoting", None
     return kind, _RULES[kind] if _has_rule(kind, equation.params, types) else None

@@ -341,7 +341,11 @@ def convert(value: Operand, dtype: DType) -> Array:
         real, imag = parts(value) if is_complex else (value, None)
         part = real_dtype(dtype)
         return from_parts(convert(real, part), None if is_known_real(value) else convert(imag, part))
-    return _call("not_equal", value, 0) if is_complex else add_node("cast", [value], [CODES[dtype]])
+    result = _call("not_equal", value, 0) if is_complex else add_node("cast", [value], [CODES[dtype]])
+    if value.weak and value.dtype.kind == "i" and dtype.kind in "iu":
+        message = f"a counter or Python integer is out of range for {dtype}; widen the array, or wrap it with astype"
+        trace.here().check(node_of(_call("equal", result, value), trace), message)
+    return result
 
 
 def asarray(x: ArrayLike, dtype: npt.DTypeLike = None) -> Array:

@@ -15,7 +15,7 @@ from ._in_place import as_view
 from ._shapes import full, zeros_like
 from .errors import Invalid, InvalidType
 
-_MOST_MULTIPLIED_POWER = 100  # As in NumPy.
+_MULTIPLIED_POWERS = range(-99, 100)  # Of complex numbers, as in NumPy.
 
 
 def _binary(op: str, a: ArrayLike, b: ArrayLike) -> Array:
@@ -94,8 +94,9 @@ def power(a: ArrayLike, b: ArrayLike) -> Array:
         base = operand(a)
         x = convert(base, common_dtype([base, b]))
         return x * x if b == 2 else sqrt(x)
-    if type(b) is int and -_MOST_MULTIPLIED_POWER < b < _MOST_MULTIPLIED_POWER and dtype_of(operand(a)).kind == "c":
-        return _multiplied_out(asarray(a), b) if b >= 0 else 1 / _multiplied_out(asarray(a), -b)
+    if isinstance(b, int | float) and b in _MULTIPLIED_POWERS and dtype_of(operand(a)).kind == "c":
+        z = promoted((a, b))[0]
+        return _multiplied_out(z, int(b)) if b >= 0 else 1 / _multiplied_out(z, -int(b))
     return _on_numbers("pow", a, b)
 
 

@@ -9,18 +9,19 @@ from typing import Any
 import numpy as np
 
 from ._arguments import Ints, many_axes
-from ._array import Array, ArrayLike, apply, asarray, promoted, rounded_once
+from ._array import Array, ArrayLike, apply, asarray, hoisted, promoted, rounded_once
 from ._composed.decompositions import eigh, eigvalsh, lstsq, matrix_rank, pinv, qr, svd, svdvals
 from ._composed.elementwise import linalg_floats, squared_size
 from ._composed.matrices import diagonal, eye, triu
 from ._composed.movement import moveaxis, swapaxes
 from ._composed.reductions import prod
 from ._dtypes import INT64, inexact, promote_pair, real_dtype
-from ._elementwise import abs, conj, logarithm, sign, sqrt
+from ._effects import check
+from ._elementwise import abs, conj, exp, isfinite, logarithm, sign, sqrt, where
 from ._indexing import take, take_along_axis
 from ._reductions import max, min, sum
 from ._scipy import is_sparse
-from ._shapes import broadcast_to, expand_dims, squeeze
+from ._shapes import arange, broadcast_to, expand_dims, squeeze
 from ._sparse.factors import solve_sparse_triangle
 from ._sparse.matrix import as_matrix
 from ._storage.complex_numbers import as_real_matrix, as_real_rows, from_real_rows
@@ -30,6 +31,8 @@ __all__ = [
     "cho_solve", "cholesky", "det", "eigh", "eigvalsh", "inv", "lstsq", "lu_factor", "lu_solve", "matrix_rank", "norm",
     "pinv", "qr", "slogdet", "solve", "solve_triangular", "svd", "svdvals",
 ]
+
+_NOT_AN_ORDER = "lu_solve needs the order of the rows, and not SciPy's list of swaps; factor with ls.linalg.lu_factor"
 
 
 @rounded_once()
@@ -117,7 +120,18 @@ def lu_factor(a: ArrayLike) -> tuple[Array, Array]:
 
 def lu_solve(lu_and_order: tuple[ArrayLike, ArrayLike], b: ArrayLike) -> Array:
     """`lu_solve(lu_factor(a), b)` solves `a @ x = b`."""
-    lu, order = lu_and_order
+    lu, order = lu_and_order[0], asarray(lu_and_order[1])
+
+    def expect_an_order() -> None:
+        """A list of swaps never goes back, and the only such order is the one that swaps nothing."""
+        rows = arange(order.shape[-1] if order.ndim else 0)
+        check((order < rows).any(-1) | (order <= rows).all(-1), _NOT_AN_ORDER)
+
+    hoisted(expect_an_order, order)
+    return _lu_solve(lu, order, b)
+
+
+def _lu_solve(lu: ArrayLike, order: Array, b: ArrayLike) -> Array:
     lu, columns, is_vector = _system("lu_solve", lu, b)
     if lu.ndim == 2:
         columns = take(columns, order, 0)
@@ -134,14 +148,14 @@ def solve(a: ArrayLike, b: ArrayLike) -> Array:
     if matrix.dtype.kind == "c":
         x = from_real_rows(solve(as_real_matrix(square), as_real_rows(columns)))
         return squeeze(x, -1) if is_vector else x
-    return lu_solve(lu_factor(matrix), sides)
+    return _lu_solve(*lu_factor(matrix), sides)
 
 
 def inv(a: ArrayLike) -> Array:
     if (matrix := asarray(a)).dtype.kind == "c" and matrix.ndim > 1:
         return solve(matrix, eye(matrix.shape[-1], dtype=matrix.dtype))
     lu, order = lu_factor(matrix)
-    return lu_solve((lu, order), eye(lu.shape[-1], dtype=lu.dtype))
+    return _lu_solve(lu, order, eye(lu.shape[-1], dtype=lu.dtype))
 
 
 def _pivots(a: ArrayLike) -> tuple[Array, Array]:
@@ -153,7 +167,10 @@ def _pivots(a: ArrayLike) -> tuple[Array, Array]:
 
 def det(a: ArrayLike) -> Array:
     pivots, parity = _pivots(a)
-    return parity * prod(pivots, -1)
+    product = prod(pivots, -1)
+    by_logarithms = prod(sign(pivots), -1) * exp(sum(logarithm(abs(pivots)), -1))
+    stayed_in_range = isfinite(product) & (product != 0)
+    return parity * where(stayed_in_range, product, by_logarithms)
 
 
 def slogdet(a: ArrayLike) -> tuple[Array, Array]:

@@ -237,3 +237,32 @@ def test_a_part_is_a_view():
 
     with pytest.raises(ls.Invalid, match="would change this Array"):
         run(program, normal(3))
+
+
+@pytest.mark.parametrize("dtype", DTYPES)
+@pytest.mark.parametrize("name", "exp tan tanh arcsin arccos arctan arcsinh arccosh arctanh".split())
+def test_limits_at_infinity(name, dtype):
+    info = np.finfo(dtype)
+    sizes = [0.0, 1.0, np.inf] + [float(info.max), float(info.smallest_subnormal)] * ("arc" in name)
+    z = grid(sizes + [-size for size in sizes], dtype)
+    with np.errstate(all="ignore"):
+        want = getattr(np, name)(z)
+    got, known = run(getattr(ls, name), z), ~np.isnan(want)
+    for part in (np.real, np.imag):
+        np.testing.assert_allclose(part(got[known]), part(want[known]), 1e-6, 1e-30)
+
+
+def test_signs_of_extreme_sizes_and_whole_powers():
+    z = np.array([complex(1.7e308, -1.7e308), complex(5e-324, 5e-324), complex(-np.inf, 1)])
+    np.testing.assert_allclose(run(ls.sign, z), [(1 - 1j) / 2**0.5, (1 + 1j) / 2**0.5, -1], 1e-15)
+    agree(lambda _, z: z**3.0, np.array([2 + 1j, -3 + 0j]))
+
+
+@pytest.mark.parametrize("variant", ["classic", "single"])
+def test_bicgstab_starts_again_after_a_breakdown(variant):
+    """SciPy's stops here, with a residual above the first."""
+    line = scipy.sparse.diags([-1, 2, -1], [-1, 0, 1], (30, 30))
+    a = (scipy.sparse.kronsum(line, line) - (4 - 0.08j) * scipy.sparse.eye(900)).tocsr()
+    b = np.eye(1, 900, 465)[0]
+    x = run(lambda a, b: ls.solvers.bicgstab(a, b, rtol=1e-6, maxiter=50_000, variant=variant)[0], a, b)
+    assert np.linalg.norm(a @ x - b) <= 1e-6

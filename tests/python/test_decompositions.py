@@ -117,3 +117,14 @@ def test_a_reduction_takes_a_dtype(name, given_as, wanted):
     x = np.arange(8).reshape(2, 4).astype(given_as)
     agree(lambda _, x: getattr(np, name)(x, axis=1, dtype=wanted), x, ulps=2)
     agree(lambda _, x: getattr(x, name)(1, wanted), x, ulps=2)
+
+
+def test_a_negative_rcond_means_the_precision():
+    a, b = np.diag([2.0, 0]), np.ones(2)
+    assert_same(run(lambda a, b: ls.linalg.lstsq(a, b, rcond=-1)[0], a, b), np.linalg.lstsq(a, b, rcond=-1)[0])
+
+
+def test_lgamma_overflows_no_sooner_than_its_value():
+    x = np.array([4.03e36, 4.04e36, 4.08e36, 4.09e36, np.inf, 0, -3], "float32")
+    with np.errstate(over="ignore"):
+        assert_same(run(ls.lgamma, x), scipy.special.gammaln(x.astype(float)).astype("float32"), ulps=2)

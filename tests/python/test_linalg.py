@@ -95,3 +95,16 @@ def test_norm(dtype, keepdims):
         agree(lambda m, x: m.linalg.norm(x, ord, axis, keepdims), x, ulps=4)
     with pytest.raises(ls.Invalid, match="no norm of order 3"):
         run(lambda x: ls.norm(x[0], 3), x)
+
+
+def test_scipys_list_of_swaps_is_refused():
+    a, b = np.array([[1.0, 2, 0], [3, 1, 1], [0, 9, 4]]), np.ones(3)
+    with pytest.raises(ls.RunFailed, match="list of swaps"):
+        run(lambda b: ls.linalg.lu_solve(scipy.linalg.lu_factor(a), b), b)
+    assert_same(run(lambda b: ls.linalg.lu_solve(scipy.linalg.lu_factor(2 * np.eye(3)), b), b), b / 2)
+
+
+def test_a_determinant_may_leave_the_range_midway():
+    diagonals = [[1e200, -1e200, 1e-300], [1e-200, 1e-200, 1e300], [1e200, 1e200, 0], [1, 0, 2]]
+    a = np.array([np.diag(diagonal) for diagonal in diagonals])
+    np.testing.assert_allclose(run(ls.linalg.det, a), [-1e100, 1e-100, 0, 0], 1e-12)

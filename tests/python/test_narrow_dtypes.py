@@ -252,3 +252,16 @@ def test_random_numbers(dtype):
     else:
         x = run(lambda: ls.random.uniform(ls.random.key(1), 4000, dtype).astype(float))
         assert 0 <= x.min() < 0.01 and 0.99 < x.max() < 1
+
+
+@pytest.mark.parametrize("dtype, first, stop", [
+    ("int8", -128, 128), ("uint8", 0, 256), ("int32", 2**31 - 3, 2**31), ("uint64", 0, 9),
+])
+@pytest.mark.parametrize("step", [ls.maximum, lambda i, x: x.at[0].set(i), lambda i, x: x * 0 + i])
+def test_a_counter_that_doesnt_fit_an_array_fails_the_run(dtype, first, stop, step):
+    def last(first, stop):
+        return run(lambda x: ls.fori_loop(first, stop, step, x), np.zeros(1, dtype))
+
+    assert last(first, stop) == stop - 1
+    with pytest.raises(ls.RunFailed, match=f"out of range for {dtype}"):
+        last(-1, stop) if dtype == "uint64" else last(first, stop + 1)

@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from .._array import Array, ArrayLike, apply, promoted
-from .._elementwise import where
+from .._elementwise import less, where
 from .._reductions import sum
 from .._shapes import pad
 from ..errors import Invalid
@@ -86,8 +86,9 @@ def svdvals(a: ArrayLike) -> Array:
 
 
 def _is_significant(matrix: Array, values: Array, rcond: ArrayLike | None) -> Array:
-    """NaN counts, so that it shows in the result."""
-    share = float(np.finfo(matrix.dtype).eps) * max(matrix.shape[-2:]) if rcond is None else rcond
+    """NaN counts, so that it shows in the result. As in LAPACK, a negative `rcond` means `eps`."""
+    eps = float(np.finfo(matrix.dtype).eps)
+    share = eps * max(matrix.shape[-2:]) if rcond is None else where(less(rcond, 0), eps, rcond).astype(matrix.dtype)
     return ~(values <= values[..., :1] * share)
 
 

@@ -23,6 +23,7 @@ _LINEAR = {
 }
 # Sums of products of their last two operands.
 _PRODUCTS = {"matmul", "spmv", "spmv_transposed"}
+_FAR = 2.0**40  # From here on, the inverse functions have their limiting forms.
 
 
 def _on_each_part(op: str, operands: Sequence[Array], attrs: Sequence[int]) -> Array:
@@ -63,8 +64,11 @@ def _divide(x: Array, y: Array) -> Array:
 
 
 def _sign(z: Array) -> Array:
-    size = abs(z)
-    return where(size == 0, 0, from_parts(*(part / size for part in parts(z))))
+    """Scaled first, since the magnitude may overflow, or be a subnormal number with few digits."""
+    long = maximum(*map(abs, parts(z)))
+    a, b = (where(isinf(part), copysign(1, part), part / long) for part in parts(z))
+    size = sqrt(a * a + b * b)
+    return where(long == 0, 0, from_parts(a / size, b / size))
 
 
 def _times_unless_zero(factor: Array, wave: Array) -> Array:
@@ -74,7 +78,7 @@ def _times_unless_zero(factor: Array, wave: Array) -> Array:
 
 def _exp(z: Array) -> Array:
     a, b = parts(z)
-    size = exp(a)
+    size, b = exp(a), where((a == -math.inf) & ~isfinite(b), 0, b)
     return from_parts(size * cos(b), _times_unless_zero(size, sin(b)))
 
 
@@ -126,7 +130,7 @@ def _cos(z: Array) -> Array:
 def _tanh(z: Array) -> Array:
     """Divided through by the square of `cosh(a)`, which may overflow."""
     a, b = parts(z)
-    t, shrink = tanh(a), 1 / cosh(a)
+    t, shrink, b = tanh(a), 1 / cosh(a), where(isinf(a) & ~isfinite(b), 0, b)
     size = t * t + (cos(b) * shrink) ** 2
     return from_parts(t / size, sin(b) * cos(b) * shrink * shrink / size)
 
@@ -138,23 +142,24 @@ def _roots_beside_one(z: Array) -> tuple[Array, Array]:
 
 
 def _arcsin(z: Array) -> Array:
-    less, more = _roots_beside_one(z)
-    return from_parts(arctan2(parts(z)[0], parts(less * more)[0]), arcsinh(parts(conj(less) * more)[1]))
+    (a, b), (less, more) = parts(z), _roots_beside_one(z)
+    near = from_parts(arctan2(a, parts(less * more)[0]), arcsinh(parts(conj(less) * more)[1]))
+    return where(abs(z) > _FAR, from_parts(arctan2(a, abs(b)), copysign(parts(_log(z))[0] + math.log(2), b)), near)
 
 
 def _arccos(z: Array) -> Array:
-    less, more = _roots_beside_one(z)
-    return from_parts(2 * arctan2(parts(less)[0], parts(more)[0]), -parts(arcsin(z))[1])
+    (a, b), (less, more) = parts(z), _roots_beside_one(z)
+    angle = where(abs(z) > _FAR, arctan2(abs(b), a), 2 * arctan2(parts(less)[0], parts(more)[0]))
+    return from_parts(angle, -parts(arcsin(z))[1])
 
 
 def _arctan(z: Array) -> Array:
     a, b = parts(z)
     size, distance = abs(b), hypot(1 - abs(b), a)
-    is_far = distance > 2.0**40
+    is_far = (distance > _FAR) & ~isnan(a)
     real = where(is_far, copysign(math.pi / 2, a), arctan2(2 * a, (1 - size) * (1 + size) - a * a) / 2)
-    is_near = distance < 0.5
-    imag = where(is_near, logarithm(hypot(1 + size, a) / distance) / 2, log1p(size / distance * 4 / distance) / 4)
-    return from_parts(real, copysign(imag, b))
+    near, elsewhere = logarithm(hypot(1 + size, a)) - logarithm(distance), log1p(size / distance * 4 / distance) / 2
+    return from_parts(real, copysign(where(distance < 0.5, near, where(isinf(distance), 0, elsewhere)) / 2, b))
 
 
 def as_real_rows(z: Array) -> Array:

@@ -1,4 +1,5 @@
-// SLEEF's `cinz` functions give the same bits on every processor. Its `pow` overflows early, which is mended here.
+// SLEEF's `cinz` functions give the same bits on every processor. Its `pow` and `lgamma` overflow early, which is
+// mended here.
 #pragma once
 
 #include <sleef.h>
@@ -52,7 +53,7 @@ LOOMSPLIT_UNARY(atan, atan, u10)
 LOOMSPLIT_UNARY(cbrt, cbrt, u10)
 LOOMSPLIT_UNARY(erf, erf, u10)
 LOOMSPLIT_UNARY(erfc, erfc, u15)
-LOOMSPLIT_UNARY(lgamma, lgamma, u10)
+LOOMSPLIT_UNARY(sleef_lgamma, lgamma, u10)
 
 template <class T>
 Vector<T> atan2(Vector<T> y, Vector<T> x) {
@@ -81,6 +82,14 @@ Vector<T> pow(Vector<T> x, Vector<T> y) {
     z = z == kGreatest<T> ? square : z == kLeast<T> ? -square : z;
   }
   return y == 2 ? x * x : y == 1 ? x : z;
+}
+
+template <class T>
+Vector<T> lgamma(Vector<T> x) {
+  const Vector<T> y = sleef_lgamma<T>(x);
+  if (!any_infinite<T>(y)) return y;
+  // So far out, the rest of Stirling's series is below the last digit.
+  return (y == kGreatest<T>)&(x > 1) ? x * (log<T>(x) - 1) : y;
 }
 
 }  // namespace vector

@@ -119,3 +119,14 @@ def test_zeros_have_jaxs_signs_and_sides_of_a_cut():
     z = np.array([complex(-2, -0.0), complex(-0.0, 2), complex(-2, 0), complex(2, -0.0)], "complex64")
     inputs = {"x": np.array([-0.0, 0, -0.25, -4], "float32"), "z": z}
     assert_close(ls.run_local(ls.from_jax(leaves_of(fn), **inputs), inputs), jax.jit(leaves_of(fn))(**inputs))
+
+
+@pytest.mark.parametrize("dtype", ["int8", "int16", "int32", "int64", "uint8", "uint32", "uint64"])
+def test_pools_of_integers_start_from_their_own_limits(dtype):
+    def fn(x):
+        starts = {lax.max: np.iinfo(dtype).min, lax.min: np.iinfo(dtype).max}
+        return [lax.reduce_window(x, np.array(start, dtype), op, [2], [1], [(2, 1)]) for op, start in starts.items()]
+
+    x = np.array([-3, -5, 2, 7, 1]).astype(dtype)
+    with jax.enable_x64():
+        assert_close(ls.run_local(ls.from_jax(leaves_of(fn), x=x), {"x": x}), jax.jit(leaves_of(fn))(x=x))

@@ -21,9 +21,9 @@ def floats(x: ArrayLike) -> Array:
 
 
 def linalg_floats(x: ArrayLike) -> Array:
-    """NumPy's linear algebra takes even small integers as `float64`."""
+    """NumPy's linear algebra takes even bools and small integers as `float64`."""
     array = asarray(x)
-    return array.astype(FLOAT64) if array.dtype.kind in "iu" else floats(array)
+    return array.astype(FLOAT64) if array.dtype.kind in "biu" else floats(array)
 
 
 def squared_size(x: Array) -> Array:

@@ -10,6 +10,8 @@ import jax.numpy as jnp
 import numpy as np
 from jax import lax
 
+from .windows import neutral
+
 _Combine: TypeAlias = Callable[..., Sequence[Any]]  # Takes the arrays of one side, and then those of the other.
 
 # Up to here a window's taps are written out, so that a stencil fuses and exchanges halos. A larger one is a loop.
@@ -93,8 +95,8 @@ def _general_window(*operands: Any, jaxpr: Any, consts: Sequence[Any], **window:
     return _slide(_elementwise(jaxpr, consts, operands[0].ndim), operands[:count], operands[count:], True, **window)
 
 
-def _pool(function: Callable[..., Any], start: float, x: Any, **window: Any) -> Any:
-    fill = start > 0 if x.dtype == bool else lax.convert_element_type(start, x.dtype)
+def _pool(function: Callable[..., Any], method: str, x: Any, **window: Any) -> Any:
+    fill = np.zeros((), x.dtype) if method == "add" else neutral(method, x)
     return _slide(lambda a, b: [function(a, b)], [x], [fill], False, **window)
 
 
@@ -103,7 +105,7 @@ def _max_pool_gradient(
 ) -> Any:
     """Each window's term goes to the first of its best elements."""
     sign, dense = 1 if select_prim is lax.ge_p else -1, [1] * x.ndim
-    padded = _padded(x, lax.convert_element_type(-sign * math.inf, x.dtype), padding, dense)
+    padded = _padded(x, neutral("max" if sign > 0 else "min", x), padding, dense)
     window = _Window(padded, window_dimensions, window_strides, dense)
     best = (jnp.argmax if sign > 0 else jnp.argmin)(jnp.stack([window.tap(padded, i) for i in range(window.taps)]), 0)
     spans, total = [(count - 1) * stride + 1 for count, stride in zip(source.shape, window_strides)], jnp.zeros_like(x)
@@ -153,9 +155,9 @@ DEFINITIONS: dict[str, Callable[..., Any]] = {
     "reduce_or": functools.partial(_bitwise_reduce, lax.bitwise_or, 0),
     "reduce_xor": functools.partial(_bitwise_reduce, lax.bitwise_xor, 0),
     "reduce_window": _general_window,
-    "reduce_window_sum": functools.partial(_pool, jnp.add, 0),
-    "reduce_window_max": functools.partial(_pool, lax.max, -math.inf),
-    "reduce_window_min": functools.partial(_pool, lax.min, math.inf),
+    "reduce_window_sum": functools.partial(_pool, jnp.add, "add"),
+    "reduce_window_max": functools.partial(_pool, lax.max, "max"),
+    "reduce_window_min": functools.partial(_pool, lax.min, "min"),
     "select_and_scatter_add": _max_pool_gradient,
     "conv_general_dilated": _convolve,
 }

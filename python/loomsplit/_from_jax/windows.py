@@ -167,7 +167,7 @@ def _without_dropped(rows: Array, places: Array, blocks: Array, inside: Array) -
     return places, ls.where(last_kept >= 0, blocks, rows[places])
 
 
-def neutral(method: str, x: Array) -> Any:
+def neutral(method: str, x: Any) -> Any:
     """The update that changes nothing."""
     if method in ("add", "multiply"):
         return np.asarray(-0.0 if method == "add" else 1, x.dtype)

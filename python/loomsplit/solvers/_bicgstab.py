@@ -14,7 +14,6 @@ from ._operators import inner, ratio, vdot
 from ._restarts import Cycle, Info, Progress, choose, solve
 
 
-
 def _bicgstab(cycle: Cycle, merges_sums: bool) -> tuple[Array, Progress]:
     shadow, lost = cycle.r, float(np.finfo(cycle.r.dtype).eps) / 100
 

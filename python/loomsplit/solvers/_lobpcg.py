@@ -200,7 +200,8 @@ def _solve(problem: _Problem, guess: Array, limit: Array, name: str | None) -> t
         directions = old.vectors.each(zeros_like)
         pairs, iterations, _ = while_loop(goes_on, step, (old, iterations, directions), name="lobpcg")
         pairs, is_independent = problem.refreshed(pairs.vectors.plain)
-        pairs = pairs._replace(worst=where(is_independent, pairs.worst, np.nan), converged=pairs.converged & is_independent)
+        worst = where(is_independent, pairs.worst, np.nan)
+        pairs = pairs._replace(worst=worst, converged=pairs.converged & is_independent)
         return pairs, iterations, pairs.worst < old.worst
 
     def improves(state: Any) -> Array:

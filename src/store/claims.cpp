@@ -20,6 +20,7 @@ void Claims::add_use(const Digest& digest, Claim claim) {
   const auto chunk = chunks_.find(digest);
   if (chunk == chunks_.end()) return;
   if (claim != kNoClaim) {
+    if (std::ranges::count(released_, claim) > 0) return;
     chunk->second.claims.insert(claim);
     by_claim_[claim].insert(digest);
     return;

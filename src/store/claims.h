@@ -17,7 +17,7 @@ class Claims {
  public:
   /// Returns false, and does nothing, if the claim is released already.
   bool add_new(const ChunkRef& chunk, Claim claim);
-  /// For a chunk that was here before. With no claim it is forgotten.
+  /// For a chunk that was here before. With no claim it is forgotten, and a released one doesn't count.
   void add_use(const Digest& digest, Claim claim);
   void forget(const Digest& digest) { add_use(digest, kNoClaim); }
   void forget_all();

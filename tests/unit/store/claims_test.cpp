@@ -25,6 +25,14 @@ TEST_F(Claimed, AChunkGoesWithItsLastClaim) {
   EXPECT_THROW(put("late", 2), Error);
 }
 
+TEST_F(Claimed, AUseThatArrivesAfterItsReleaseHoldsNothing) {
+  const ChunkRef chunk = put("piece", 1);
+  client_.release(2);
+  client_.missing({&chunk, 1}, Grace::brief, 2);
+  client_.release(1);
+  EXPECT_FALSE(is_here(chunk));
+}
+
 TEST_F(Claimed, AChunkWithAnyOtherUseStays) {
   const std::vector chunks{client_.put_chunk("input"), put("result", 1), put("upload", 1)};
   put("input", 1);

@@ -17,11 +17,13 @@ from time import perf_counter
 import loomsplit as ls
 
 from ..reference import digest
+from .everyday import EVERYDAY
 from .form import SCALES, Outputs
 from .held_out import HELD_OUT
 from .programs import PROGRAMS
 
-SOLVERS = PROGRAMS | HELD_OUT
+SOLVERS = PROGRAMS | EVERYDAY | HELD_OUT
+GROUPS = {"everyday": EVERYDAY, "held-out": HELD_OUT}
 
 
 def timed_run(client: ls.Client, graph: ls.Graph, inputs: Outputs, width: str) -> tuple[Outputs, str]:
@@ -71,6 +73,7 @@ def main(argv: list[str]) -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("names", nargs="*", default=PROGRAMS,
                         help=f"some of {', '.join(PROGRAMS)}, which run by default,"
+                             f" of {', '.join(EVERYDAY)}, which `everyday` stands for,"
                              f" or of {', '.join(HELD_OUT)}, which `held-out` stands for")
     parser.add_argument("--scale", choices=SCALES, default="full")
     parser.add_argument("--widths", default="default", help="numbers of workers or `default`, separated by commas")
@@ -80,7 +83,7 @@ def main(argv: list[str]) -> int:
     parser.add_argument("--workers", type=int, default=8, help="of the local cluster")
     parser.add_argument("--jax", metavar="PYTHON", help="a Python with JAX, to run `jax.jit` by turns")
     arguments = parser.parse_args(argv)
-    names = [name for word in arguments.names for name in (HELD_OUT if word == "held-out" else [word])]
+    names = [name for word in arguments.names for name in GROUPS.get(word, [word])]
     if unknown := set(names) - set(SOLVERS):
         parser.error(f"no solver is called {min(unknown)}")
     with ls.connect(arguments.url) if arguments.url else ls.LocalCluster(workers=arguments.workers) as client:

@@ -11,6 +11,7 @@ import numpy as np
 import scipy.sparse as sp
 from jax.experimental.sparse import BCSR
 
+from .everyday import EVERYDAY
 from .form import Array
 from .held_out import HELD_OUT
 from .programs import PROGRAMS
@@ -20,7 +21,8 @@ class Namespace:
     """jax.numpy, with the loops and what else it lacks under Loomsplit's names."""
 
     def __getattr__(self, name: str) -> Any:
-        return getattr(jax.lax if name in ("while_loop", "fori_loop", "scan", "cond", "top_k") else jnp, name)
+        in_lax = name in ("while_loop", "fori_loop", "scan", "cond", "top_k", "dynamic_slice")
+        return getattr(jax.lax if in_lax else jnp, name)
 
     segment_sum = staticmethod(jax.ops.segment_sum)
     logsumexp = staticmethod(jax.nn.logsumexp)
@@ -62,7 +64,7 @@ def to_jax(a: Array) -> Array:
 def main(name: str, scale: str, seed: str) -> None:
     jax.config.update("jax_enable_x64", True)
     jax.tree_util.register_dataclass(Matrix, ["data", "columns", "starts", "rows", "transposed"], ["shape"])
-    fn, inputs, check = (PROGRAMS | HELD_OUT)[name](Namespace(), scale, int(seed))
+    fn, inputs, check = (PROGRAMS | EVERYDAY | HELD_OUT)[name](Namespace(), scale, int(seed))
     inputs = jax.block_until_ready({key: to_jax(a) for key, a in inputs.items()})
     compiled = jax.jit(fn).lower(**inputs).compile()
     start = perf_counter()

@@ -63,11 +63,12 @@ T rounded(const Accumulator& sum) {
     total |= rest != 0;  // This far down, it can only break a tie.
     exponent += kBits;
   }
-  const __uint128_t size = total < 0 ? -total : total;
+  const auto sign = static_cast<int64_t>(total >> 127);  // A branch on it would be missed half the time.
+  const __uint128_t size = (total ^ sign) - sign;
   const auto high = static_cast<uint64_t>(size >> 62);
-  const int dropped = high == 0 ? 0 : 64 - __builtin_clzll(high);
+  const int dropped = 63 - __builtin_clzll(2 * high + 1);
   const int64_t leading = static_cast<int64_t>(size >> dropped) | (size >> dropped << dropped != size);
-  const double nearest = static_cast<T>(total < 0 ? -leading : leading);
+  const double nearest = static_cast<T>((leading ^ sign) - sign);
   exponent += dropped;
   // Scaling rounds nothing: like its terms, a subnormal sum is a multiple of the least subnormal.
   return static_cast<T>(nearest * power_of_two(exponent / 2) * power_of_two(exponent - exponent / 2));

@@ -158,15 +158,19 @@ KernelPtr make_ravel_index(const Signature& signature) {
   const Shape sizes(signature.attrs.begin(), signature.attrs.begin() + std::ssize(signature.operands));
   const bool from_end = !is_segments(checked_by(signature, sizes.size()));
   return kernel_from([=, count = signature.result.elements()](void* result, Operands in, void*) {
-    for (int64_t i = 0; i < count; ++i) {
-      int64_t place = 0;
-      for (size_t axis = 0; axis < sizes.size(); ++axis) {
-        const int64_t index = static_cast<const int64_t*>(in[axis])[i];
-        place = place * sizes[axis] +
-                (from_end ? checked_from_either_end(index, sizes[axis]) : checked(index, sizes[axis]));
+    // Copies that no store can change, and for the usual ranks a loop that is unrolled.
+    const auto ravel = [out = static_cast<int64_t*>(result), in, count, from_end](const auto extents) {
+      for (int64_t i = 0; i < count; ++i) {
+        int64_t place = 0;
+        for (size_t axis = 0; axis < extents.size(); ++axis) {
+          const int64_t index = static_cast<const int64_t*>(in[axis])[i], size = extents[axis];
+          place = place * size + (from_end ? checked_from_either_end(index, size) : checked(index, size));
+        }
+        out[i] = place;
       }
-      static_cast<int64_t*>(result)[i] = place;
-    }
+    };
+    if (sizes.size() == 1) return ravel(std::array{sizes[0]});
+    sizes.size() == 2 ? ravel(std::array{sizes[0], sizes[1]}) : ravel(std::span(sizes));
   });
 }
 

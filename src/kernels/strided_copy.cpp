@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "graph/elements.h"
 
@@ -37,15 +38,51 @@ void copy_elements(char* to, const char* from, const Axis& rows_in, const Axis& 
   }
 }
 
-/// For a transposition: a tile writes whole cache lines, and reads a few long runs.
+/// Transposes as many rows as a vector has elements, by interleaving their halves again and again.
+template <class T, size_t... kLanes>
+void copy_square(char* to, const char* from, int64_t to_stride, int64_t from_stride, std::index_sequence<kLanes...>) {
+  constexpr int kSide = sizeof...(kLanes);
+  using Lane = std::conditional_t<kSide == 1, uint64_t, T>;
+  using Row [[gnu::vector_size(kSide * sizeof(T))]] = Lane;
+  Row rows[kSide];
+  for (int r = 0; r < kSide; ++r) std::memcpy(rows + r, from + r * from_stride, sizeof(Row));
+  if constexpr (kSide > 1) {
+    for (int run = 1; run < kSide; run *= 2) {
+      Row mixed[kSide];
+      for (int r = 0; r < kSide / 2; ++r) {
+        const Row upper = rows[r], lower = rows[r + kSide / 2];
+        mixed[2 * r] = __builtin_shufflevector(upper, lower, (kLanes / 2 + kLanes % 2 * kSide)...);
+        mixed[2 * r + 1] = __builtin_shufflevector(upper, lower, (kSide / 2 + kLanes / 2 + kLanes % 2 * kSide)...);
+      }
+      std::memcpy(rows, mixed, sizeof rows);
+    }
+  }
+  for (int r = 0; r < kSide; ++r) std::memcpy(to + r * to_stride, rows + r, sizeof(Row));
+}
+
+/// For a transposition: a tile writes a few whole cache lines of each row, and reads a few long runs.
 template <class T>
 void copy_tiles(char* to, const char* from, const Axis& rows, const Axis& columns) {
-  constexpr int64_t kRows = 256, kColumns = 64 / sizeof(T);
-  for (int64_t r = 0; r < rows.extent; r += kRows) {
-    for (int64_t c = 0; c < columns.extent; c += kColumns) {
-      copy_elements<T>(
-          to + r * rows.strides[0] + c * columns.strides[0], from + r * rows.strides[1] + c * columns.strides[1],
-          {std::min(kRows, rows.extent - r), rows.strides}, {std::min(kColumns, columns.extent - c), columns.strides});
+  constexpr int64_t kSide = 16 / sizeof(T), kRows = 2048 / sizeof(T), kColumns = 256 / sizeof(T);
+  const int64_t to_stride = rows.strides[0], from_stride = columns.strides[1];
+  const int64_t height = columns.strides[0] == sizeof(T) ? rows.extent / kSide * kSide : 0;
+  const int64_t width = columns.extent / kSide * kSide;
+  const auto copy_rest = [&](int64_t r, int64_t c, int64_t row_end, int64_t column_end) {
+    copy_elements<T>(to + r * to_stride + c * columns.strides[0], from + r * sizeof(T) + c * from_stride,
+                     {row_end - r, rows.strides}, {column_end - c, columns.strides});
+  };
+  for (int64_t top = 0; top < rows.extent; top += kRows) {
+    const int64_t bottom = std::min(top + kRows, rows.extent), squared = std::clamp(height, top, bottom);
+    for (int64_t left = 0; left < columns.extent; left += kColumns) {
+      const int64_t right = std::min(left + kColumns, columns.extent), end = std::min(right, width);
+      for (int64_t r = top; r < squared; r += kSide) {
+        for (int64_t c = left; c < end; c += kSide) {
+          copy_square<T>(to + r * to_stride + c * sizeof(T), from + r * sizeof(T) + c * from_stride, to_stride,
+                         from_stride, std::make_index_sequence<kSide>());
+        }
+      }
+      if (end < right) copy_rest(top, end, squared, right);
+      if (squared < bottom) copy_rest(squared, left, bottom, right);
     }
   }
 }

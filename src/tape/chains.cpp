@@ -7,7 +7,6 @@
 #include <set>
 
 #include "graph/attributes.h"
-#include "tape/row_cut.h"
 
 namespace loomsplit::tape {
 namespace {
@@ -16,7 +15,7 @@ constexpr int64_t kFewestStrips = 4;
 /// Where strips have that many parts, this fills the strides of generated loops, and keeps their vectors aligned.
 constexpr int64_t kRoundParts = 64;
 /// A strip may be this many times as large as is best, if its rows or leaves are.
-constexpr int64_t kMostExcess = 4;
+constexpr int64_t kMostExcess = 16;
 /// A wide matrix stands for this many arrays, so that each of its rows is read in long bursts.
 constexpr int64_t kArraysOfAWideMatrix = 8;
 /// Bounds the recursion through views of views.
@@ -45,8 +44,8 @@ struct Link {
 
 class Finder {
  public:
-  Finder(const Listing& listing, const Thresholds& thresholds)
-      : listing_(listing), thresholds_(thresholds), groups_(listing), waits_for_(listing.size()) {}
+  Finder(const Listing& listing, const RowAxes& axes, const Thresholds& thresholds)
+      : listing_(listing), axes_(axes), thresholds_(thresholds), groups_(listing), waits_for_(listing.size()) {}
 
   std::vector<RowChain> run() && {
     for (ValueId value = 0; value < listing_.size(); ++value) {
@@ -91,7 +90,7 @@ class Finder {
       const bool is_start = k++ == 0 && cut.joining == RowCut::Joining::in_place;
       if (is_cut && (link.members.contains(operand) || link.views.contains(operand))) continue;
       if (is_cut && groups_[operand].role == Role::view && depth < kMostViews) {
-        if (const std::optional<RowCut> own = row_cut_of(listing_, operand)) {
+        if (const std::optional<RowCut> own = row_cut_of(listing_, axes_, operand)) {
           link.views.insert(operand);
           if (!add_reads(link, operand, *own, may_copy, depth + 1)) return false;
           continue;
@@ -116,7 +115,7 @@ class Finder {
     Link link{.ends_a_sweep =
                   is_call || groups_[root].ending == Ending::reduction || listing_.type(root).shape.size() == 1};
     groups_.for_each_member(root, [&](ValueId member) {
-      const std::optional<RowCut> cut = can_cut ? row_cut_of(listing_, member) : std::nullopt;
+      const std::optional<RowCut> cut = can_cut ? row_cut_of(listing_, axes_, member) : std::nullopt;
       can_cut = cut && add_reads(link, member, *cut, is_call);
       link.members.insert(member);
     });
@@ -142,7 +141,7 @@ class Finder {
     return parts_in_a_strip(sizes) > 0 && std::ranges::none_of(link.inputs, [&](const RowChain::Input& input) {
              if (!waits(input.value)) return false;
              return !input.is_cut || groups_[input.value].role == Role::view ||
-                    row_cut_of(listing_, input.value)->joining != RowCut::Joining::rows;
+                    row_cut_of(listing_, axes_, input.value)->joining != RowCut::Joining::rows;
            });
   }
 
@@ -213,6 +212,7 @@ class Finder {
   }
 
   const Listing& listing_;
+  const RowAxes& axes_;
   const Thresholds& thresholds_;
   const Grouping groups_;
   std::vector<RowChain> chains_;
@@ -225,11 +225,8 @@ class Finder {
 
 }  // namespace
 
-std::vector<RowChain> find_chains(const Listing& listing, const Thresholds& thresholds) {
-  for (ValueId value = 0; value < listing.size(); ++value) {
-    if (listing.type(value).bytes() >= thresholds.large_bytes) return Finder(listing, thresholds).run();
-  }
-  return {};
+std::vector<RowChain> find_chains(const Listing& listing, const RowAxes& axes, const Thresholds& thresholds) {
+  return Finder(listing, axes, thresholds).run();
 }
 
 }  // namespace loomsplit::tape

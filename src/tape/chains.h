@@ -2,6 +2,7 @@
 #pragma once
 
 #include "tape/grouping.h"
+#include "tape/row_cut.h"
 
 namespace loomsplit::tape {
 
@@ -22,6 +23,6 @@ struct RowChain {
   int64_t parts_in_a_strip = 0;
 };
 
-std::vector<RowChain> find_chains(const Listing& listing, const Thresholds& thresholds);
+std::vector<RowChain> find_chains(const Listing& listing, const RowAxes& axes, const Thresholds& thresholds);
 
 }  // namespace loomsplit::tape

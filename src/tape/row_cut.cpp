@@ -25,21 +25,24 @@ constexpr int64_t kMostRowsOfAWideMatrix = 128;
 
 class Cutter {
  public:
-  Cutter(const Listing& listing, ValueId value)
+  Cutter(const Listing& listing, const RowAxes& axes, ValueId value)
       : listing_(listing),
+        axes_(axes),
         node_(listing.node(value)),
         form_(listing[value].form),
         operands_(listing.operands(value)),
-        axis_(outermost_axis(node_.type.shape)) {
+        axis_(axes.of(value)) {
     cut_.cuts_operand.resize(operands_.size());
   }
 
   std::optional<RowCut> run() && {
     const auto is_empty = [&](ValueId operand) { return listing_.type(operand).elements() == 0; };
     if (node_.type.elements() == 0 || std::ranges::any_of(operands_, is_empty) || !choose()) return std::nullopt;
-    if (cut_.joining == Joining::rows && !has_rows(node_.type.shape)) return std::nullopt;
+    if (cut_.joining == Joining::rows && !has_rows(node_.type.shape, axis_)) return std::nullopt;
     for (size_t k = 0; k < operands_.size(); ++k) {
-      if (cut_.cuts_operand[k] && !has_rows(shape_of(k))) return std::nullopt;
+      if (!cut_.cuts_operand[k]) continue;
+      if (!has_rows(shape_of(k), axes_.of(operands_[k])) || (axes_.is_inner(operands_[k]) && !takes_inner_rows()))
+        return std::nullopt;
     }
     return std::move(cut_);
   }
@@ -48,16 +51,20 @@ class Cutter {
   const Shape& shape_of(size_t operand) const { return listing_.type(operands_[operand]).shape; }
   size_t rank() const { return node_.type.shape.size(); }
 
-  bool has_rows(const Shape& shape) {
-    if (outermost_axis(shape) == shape.size()) return false;
-    cut_.parts = std::gcd(cut_.parts, shape[outermost_axis(shape)]);
+  bool has_rows(const Shape& shape, size_t axis) {
+    if (axis == shape.size()) return false;
+    cut_.parts = std::gcd(cut_.parts, shape[axis]);
     return true;
   }
 
-  /// Cuts an operand along this axis, if that has its rows.
-  bool cut(size_t operand, size_t axis) {
-    return cut_.cuts_operand[operand] = outermost_axis(shape_of(operand)) == axis;
+  bool takes_inner_rows() const {
+    const Op op = node_.op;
+    return form_ == Form::node && !cut_.wide_operand &&
+           (is_elementwise(op) || op == Op::transpose || op == Op::matmul || op == Op::partial_matmul);
   }
+
+  /// Cuts an operand along this axis, if that has its rows.
+  bool cut(size_t operand, size_t axis) { return cut_.cuts_operand[operand] = axes_.of(operands_[operand]) == axis; }
   bool cut(size_t operand) { return cut_.cuts_operand[operand] = true; }
 
   /// Cuts the operands that aren't broadcast along the result's rows.
@@ -99,11 +106,13 @@ class Cutter {
     return is_reduction(node_.op) && cut(0);
   }
 
-  /// A long row times a matrix.
-  bool cut_inner_axis() {
+  /// Each strip adds to all the result's accumulators, which a short side of it keeps cheap.
+  bool cut_inner_axis(bool is_transposed = false) {
+    const size_t a_axis = shape_of(0).size() - (is_transposed ? 2 : 1), b_axis = shape_of(1).size() - 2;
+    const int64_t rows = shape_of(0)[is_transposed ? a_axis + 1 : a_axis - 1];
     cut_.joining = Joining::merging;
     cut_.granule = kLeafLength;
-    return cut(0, shape_of(0).size() - 1) && cut(1, shape_of(1).size() - 2);
+    return 2 * std::min(rows, shape_of(1).back()) <= kRowsOfAProduct && cut(0, a_axis) && cut(1, b_axis);
   }
 
   bool lies_in_an_input(ValueId value) const {
@@ -130,12 +139,20 @@ class Cutter {
     return wide == 1 || cut(1);
   }
 
+  bool is_long_product(const Shape& a) const { return is_float(node_.type.dtype) && leaf_of_product(a, shape_of(1)); }
+
   bool cut_product() {
-    const bool is_long = is_float(node_.type.dtype) && leaf_of_product(shape_of(0), shape_of(1));
-    if (is_long && axis_ + 1 >= rank()) return cut_inner_axis();
+    const bool has_inner_rows = axes_.of(operands_[0]) + 1 == shape_of(0).size();
+    if (is_long_product(shape_of(0)) && has_inner_rows) return cut_inner_axis();
     if (axis_ + 2 < rank()) return cut_aligned();
     if (node_.type.shape.back() > 1) cut_.granule = kRowsOfAProduct;
-    return axis_ + 2 == rank() && cut(0);
+    return axis_ + 2 == rank() && cut(0, shape_of(0).size() - 2);
+  }
+
+  bool cut_lean_product() {
+    const LeanProduct form = LeanProduct::from(node_.attrs);
+    return form.is_transposed && form.filling == LeanProduct::neither &&
+           (form.is_partial || is_long_product({shape_of(0)[0]})) && cut_inner_axis(true);
   }
 
   bool cut_take() {
@@ -185,7 +202,7 @@ class Cutter {
       case Op::matmul:
         return cut_columns() || cut_product();
       case Op::lean_matmul:
-        return cut_columns();
+        return cut_columns() || cut_lean_product();
       case Op::tally:
       case Op::partial_tally:
         cut_.joining = Joining::merging;
@@ -204,6 +221,7 @@ class Cutter {
   }
 
   const Listing& listing_;
+  const RowAxes& axes_;
   const Node& node_;
   Form form_;
   std::span<const ValueId> operands_;
@@ -213,6 +231,30 @@ class Cutter {
 
 }  // namespace
 
-std::optional<RowCut> row_cut_of(const Listing& listing, ValueId value) { return Cutter(listing, value).run(); }
+RowAxes::RowAxes(const Listing& listing, const std::vector<bool>& fixed) : listing_(listing) {
+  for (ValueId value = 0; value < listing.size(); ++value) {
+    const bool may_move = !fixed[value] && !listing.is_input(value) && listing[value].form == Form::node;
+    axes_.push_back((may_move ? follow(value) : std::nullopt).value_or(outermost_axis(listing.type(value).shape)));
+  }
+}
+
+std::optional<size_t> RowAxes::follow(ValueId value) const {
+  const Node& node = listing_.node(value);
+  const size_t rank = node.type.shape.size();
+  for (const ValueId operand : listing_.operands(value)) {
+    const Shape& shape = listing_.type(operand).shape;
+    const size_t axis = of(operand);
+    if (node.op == Op::transpose && axis < rank && shape[axis] == std::ranges::max(shape))
+      return std::ranges::find(permutation_of(node), axis) - permutation_of(node).begin();
+    if (is_inner(operand) && (is_elementwise(node.op) || (node.op == Op::matmul && axis + 2 == shape.size())))
+      return axis + rank - shape.size();
+    if (!is_elementwise(node.op)) break;
+  }
+  return std::nullopt;
+}
+
+std::optional<RowCut> row_cut_of(const Listing& listing, const RowAxes& axes, ValueId value) {
+  return Cutter(listing, axes, value).run();
+}
 
 }  // namespace loomsplit::tape

@@ -1,10 +1,27 @@
-// How an operation can be done for some rows at a time. An array's rows lie along its `outermost_axis`.
+// How an operation can be done for some rows at a time.
 #pragma once
 
 #include "graph/factors.h"
 #include "tape/listing.h"
 
 namespace loomsplit::tape {
+
+/// The axis along which each value's rows lie. That is its `outermost_axis`, unless a transposition has moved a long
+/// one inwards. Such a value can't enter or leave strips.
+class RowAxes {
+ public:
+  /// The values that are `fixed` keep the outermost.
+  RowAxes(const Listing& listing, const std::vector<bool>& fixed);
+
+  size_t of(ValueId value) const { return axes_[value]; }
+  bool is_inner(ValueId value) const { return axes_[value] != outermost_axis(listing_.type(value).shape); }
+
+ private:
+  std::optional<size_t> follow(ValueId value) const;
+
+  const Listing& listing_;
+  std::vector<uint8_t> axes_;
+};
 
 struct RowCut {
   /// How the strips' results make the whole.
@@ -24,6 +41,6 @@ struct RowCut {
 };
 
 /// Nothing if strips would change its bits, or which failure comes first.
-std::optional<RowCut> row_cut_of(const Listing& listing, ValueId value);
+std::optional<RowCut> row_cut_of(const Listing& listing, const RowAxes& axes, ValueId value);
 
 }  // namespace loomsplit::tape

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "graph/attributes.h"
 #include "graph/sum_order.h"
@@ -32,13 +33,13 @@ Type accumulators_for(const Node& sum) {
 /// Writes a chain for one strip. Its inputs are the chain's, and then one for each carried output.
 class BodyWriter {
  public:
-  BodyWriter(const Listing& old, const RowChain& chain, int64_t parts)
-      : old_(old), chain_(chain), parts_(parts), body_(old.graph()) {}
+  BodyWriter(const Listing& old, const RowAxes& axes, const RowChain& chain, int64_t parts)
+      : old_(old), axes_(axes), chain_(chain), parts_(parts), body_(old.graph()) {}
 
   Listing run(const std::vector<Output>& outputs, const std::vector<bool>& disposable) && {
     for (size_t k = 0; const auto [value, is_cut, is_start, is_wide] : chain_.inputs) {
       const Type& type = old_.type(value);
-      values(is_cut, is_wide)[value] = body_.add_input(is_cut ? strip_of(type) : type, disposable[k++]);
+      values(is_cut, is_wide)[value] = body_.add_input(is_cut ? strip_of(value) : type, disposable[k++]);
     }
     for (const Output& output : outputs) {
       const Node& node = old_.node(output.value);
@@ -57,8 +58,9 @@ class BodyWriter {
 
   Values& values(bool is_cut, bool is_wide) { return is_cut ? rows_ : is_wide ? columns_ : wholes_; }
 
-  Type strip_of(Type type) const {
-    int64_t& rows = type.shape[outermost_axis(type.shape)];
+  Type strip_of(ValueId value) const {
+    Type type = old_.type(value);
+    int64_t& rows = type.shape[axes_.of(value)];
     rows = rows / chain_.parts * parts_;
     return type;
   }
@@ -73,7 +75,7 @@ class BodyWriter {
 
   ValueId add(ValueId value) {
     const Node& node = old_.node(value);
-    const RowCut cut = *row_cut_of(old_, value);
+    const RowCut cut = *row_cut_of(old_, axes_, value);
     ValueIds operands;
     if (cut.joining == Joining::in_place) operands.push_back(carried_.at(value));
     for (size_t k = operands.size(); k < cut.cuts_operand.size(); ++k)
@@ -82,7 +84,7 @@ class BodyWriter {
       return body_.make(old_[value], Op::merge_sums, accumulators_for(node),
                         {carried_.at(value), add_piece(value, operands)});
     if (cut.joining != Joining::rows) return body_.add(old_[value], operands);
-    const Type type = strip_of(node.type);
+    const Type type = strip_of(value);
     Attrs attrs = node.op == Op::reshape || node.op == Op::broadcast ? type.shape : node.attrs;
     if (node.op == Op::slice) {
       Progressions taken = progressions_of(node);
@@ -93,6 +95,7 @@ class BodyWriter {
   }
 
   const Listing& old_;
+  const RowAxes& axes_;
   const RowChain& chain_;
   int64_t parts_;
   Listing body_;
@@ -101,11 +104,24 @@ class BodyWriter {
 
 class Rewriter {
  public:
-  Rewriter(const Listing& old, std::vector<RowChain> chains)
-      : old_(old), chains_(std::move(chains)), new_(old.graph()), states_(old.size()) {}
-
-  Listing run() && {
+  Rewriter(const Listing& old, const RowAxes& axes, std::vector<RowChain> chains)
+      : old_(old), axes_(axes), chains_(std::move(chains)), new_(old.graph()), states_(old.size()) {
     find_readers();
+  }
+
+  /// Marks the values with inner rows that would be stored, and those that they follow. Gives whether there are any.
+  bool fix_stored_values(std::vector<bool>& fixed) const {
+    bool found = false;
+    for (ValueId value = old_.size(); value-- > 0;) {
+      if (!axes_.is_inner(value) || !(fixed[value] || states_[value].is_read)) continue;
+      found = fixed[value] = true;
+      for (const ValueId operand : old_.operands(value)) fixed[operand] = fixed[operand] || axes_.is_inner(operand);
+    }
+    return found;
+  }
+
+  std::optional<Listing> run() && {
+    if (chains_.empty()) return std::nullopt;
     new_.disposable = old_.disposable;
     for (ValueId value = 0; value < old_.size(); ++value) {
       const RowChain* chain = states_[value].chain;
@@ -162,7 +178,7 @@ class Rewriter {
   void add_strips(const RowChain& chain) {
     std::vector<Output> outputs;
     for (const ValueId member : chain.members) {
-      const Joining joining = row_cut_of(old_, member)->joining;
+      const Joining joining = row_cut_of(old_, axes_, member)->joining;
       if (states_[member].is_read || joining != Joining::rows) outputs.push_back({member, joining});
     }
     Strips strips{.full_strips = chain.parts / chain.parts_in_a_strip};
@@ -189,7 +205,7 @@ class Rewriter {
                                                                : 0);
     }
     for (const int64_t parts : {chain.parts_in_a_strip, chain.parts % chain.parts_in_a_strip}) {
-      if (parts > 0) strips.bodies.push_back(BodyWriter(old_, chain, parts).run(outputs, disposable));
+      if (parts > 0) strips.bodies.push_back(BodyWriter(old_, axes_, chain, parts).run(outputs, disposable));
     }
     const ValueId all =
         new_.make(old_[chain.members.back()], Op::loop, {}, operands, {std::ssize(new_.strips)}, Form::strips);
@@ -213,6 +229,7 @@ class Rewriter {
   }
 
   const Listing& old_;
+  const RowAxes& axes_;
   const std::vector<RowChain> chains_;
   Listing new_;
   std::vector<State> states_;
@@ -222,9 +239,15 @@ class Rewriter {
 }  // namespace
 
 std::optional<Listing> cut_into_strips(const Listing& listing, const Thresholds& thresholds) {
-  std::vector<RowChain> chains = find_chains(listing, thresholds);
-  if (chains.empty()) return std::nullopt;
-  return Rewriter(listing, std::move(chains)).run();
+  const auto is_large = [&](ValueId value) { return listing.type(value).bytes() >= thresholds.large_bytes; };
+  if (std::ranges::none_of(std::views::iota(ValueId{0}, listing.size()), is_large)) return std::nullopt;
+  std::vector<bool> fixed(listing.size());
+  for (bool is_first = true;; is_first = false) {
+    const RowAxes axes(listing, fixed);
+    Rewriter rewriter(listing, axes, find_chains(listing, axes, thresholds));
+    if (!rewriter.fix_stored_values(fixed)) return std::move(rewriter).run();
+    if (!is_first) fixed.assign(fixed.size(), true);
+  }
 }
 
 }  // namespace loomsplit::tape

@@ -341,6 +341,21 @@ TEST_F(Lowered, InStripsTheFirstOperationToFailCountsAndEarlierValuesAreRight) {
   EXPECT_TRUE(std::ranges::equal(out, late, {}, std::negate{}));
 }
 
+TEST_F(Lowered, StripsFollowALongAxisThroughTransposesAndProducts) {
+  const NodeId points = input({20'100, 1, 12});
+  const NodeId offsets = op(Op::sub, {points, input({10, 12})}), by_kind = op(Op::transpose, {offsets}, {1, 0, 2});
+  const NodeId turned = op(Op::transpose, {op(Op::matmul, {by_kind, input({10, 12, 12})})}, {1, 0, 2});
+  const NodeId weighted = op(Op::transpose, {op(Op::mul, {turned, offsets})}, {1, 2, 0});
+  const Tape tape = finish({op(Op::matmul, {weighted, by_kind})});
+  EXPECT_LT(tape.scratch_bytes, graph_[offsets].type.bytes() / 4);
+  expect_right(tape);
+}
+
+TEST_F(Lowered, ATransposedArrayThatLeavesTheBlockIsMadeWhole) {
+  const NodeId x = op(Op::abs, {op(Op::sort, {input({20'100, 9})}, {1})}), turned = op(Op::transpose, {x}, {1, 0});
+  expect_right(finish({op(Op::matmul, {turned, x}), op(Op::neg, {turned})}));
+}
+
 TEST_F(Lowered, AFailureNamesItsOperation) {
   const NodeId index = op(Op::add, {input({}, DType::int64), builder_.scalar(int64_t{5})});
   const NodeId taken = op(Op::take, {input({3}), index}, {0});

@@ -226,6 +226,23 @@ class RandomBlock {
     is_left ? op(Op::matmul, {x, like(other)}) : op(Op::matmul, {like(other), x});
   }
 
+  /// As `einsum` multiplies: the first axis is moved among the last two, and is then kept or summed.
+  void contract(NodeId x, const Type& type) {
+    if (type.shape.size() < 2) return;
+    Attrs rows(type.shape.size()), back;
+    std::iota(rows.begin(), rows.end(), 0);
+    back = rows;
+    std::rotate(rows.begin(), rows.begin() + 1, rows.end() - 1);
+    std::rotate(back.begin(), back.end() - 2, back.end() - 1);
+    const NodeId moved = op(Op::transpose, {x}, rows);
+    if (type.shape.back() > 40 || random_.one_in(2)) {
+      const NodeId product = op(Op::matmul, {moved, like({type.dtype, {type.shape.back(), random_.between(1, 5)}})});
+      return void(op(Op::transpose, {op(Op::abs, {product})}, back));
+    }
+    std::swap(rows[rows.size() - 2], rows.back());
+    op(Op::matmul, {op(Op::transpose, {op(Op::maximum, {x, like(type)})}, rows), moved});
+  }
+
   /// Operations that are mostly left to their kernels, some of which work in place.
   void call(NodeId x, const Type& type) {
     const int64_t choice = type.shape.empty() || type.shape[0] == 0 ? 0 : random_.between(0, 9);
@@ -250,7 +267,7 @@ class RandomBlock {
       }
       op(random_.pick({Op::sum, Op::sum, Op::max, Op::min, Op::any, Op::all}), {x}, axes);
     } else if (choice < 8) {
-      multiply(x, type);
+      random_.one_in(3) ? contract(x, type) : multiply(x, type);
     } else {
       op(random_.pick({Op::scatter, Op::scatter_add, Op::scatter_max}),
          {x, indices({type.shape[0]}, type.shape[0]), like(type)}, {1});

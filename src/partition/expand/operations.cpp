@@ -267,40 +267,51 @@ class Divider {
     }
   }
 
-  /// The total is at the first cell's worker. But of a large one each machine totals a slice, so that no link carries
-  /// more than one term's bytes.
+  /// The total is at the first cell's worker. But of a large one the workers of a machine total a share each, and of
+  /// each share the machines total a slice each. So no core and no link carries more than one term's bytes.
   Tiles all_reduce(Cells cells, Op combiner, auto partial) {
     const auto total = [&](const Operands& terms, Rank rank) {
       return emitter_.add(Op::all_reduce, terms, all_reduce_attrs(combiner), rank);
     };
     Operands terms;
-    std::map<uint32_t, std::pair<Rank, Operands>> heads;  // With their machines' terms.
+    std::map<uint32_t, std::pair<std::vector<Rank>, Operands>> by_machine;
     for (const Cell& cell : cells) {
-      auto& head = heads.try_emplace(pieces_.target().machines[cell.rank], cell.rank, Operands()).first->second;
-      head.second.push_back(terms.emplace_back(partial(cell)));
+      auto& [ranks, own] = by_machine[pieces_.target().machines[cell.rank]];
+      if (std::ranges::count(ranks, cell.rank) == 0) ranks.push_back(cell.rank);
+      own.push_back(terms.emplace_back(partial(cell)));
     }
     const Box result = result_box(cells[0]);
-    const Type type = graph_[terms[0]].type;
+    const int64_t bytes = graph_[terms[0]].type.bytes(), machines = std::ssize(by_machine);
     // A smaller slice would be routed as if it were alone on the links, with every machine sending it to every other.
-    const int64_t least_bytes = pieces_.target().between_machines.bytes_in_flight() / 4;
-    if (!is_one_tile_ || axes_ == 0 || heads.size() == 1 || type.bytes() <= 2 * least_bytes)
-      return {{result, total(terms, cells[0].rank)}};
-    const auto is_long = [&](int64_t extent) {
-      return extent >= std::min(std::ssize(heads), std::ranges::max(result.size));
-    };
+    const int64_t least_share = kLeastSaving * kMediumBytes;
+    const int64_t least_bytes = machines == 1 ? least_share : pieces_.target().between_machines.bytes_in_flight() / 4;
+    if (!is_one_tile_ || axes_ == 0 || bytes <= 2 * least_bytes) return {{result, total(terms, cells[0].rank)}};
+    const int64_t workers = std::ssize(by_machine.begin()->second.first), ways = std::max(machines, workers);
+    const auto is_long = [&](int64_t extent) { return extent >= std::min(ways, std::ranges::max(result.size)); };
     const size_t axis = std::ranges::find_if(result.size, is_long) - result.size.begin();
-    const int64_t least_rows = least_bytes / (type.bytes() / result.size[axis]) + 1;
-    const Cuts cuts =
-        even_cuts(result.size[axis], std::clamp<int64_t>(result.size[axis] / least_rows, 1, heads.size()));
-    terms.clear();
-    for (const auto& [rank, own] : heads | std::views::values) terms.push_back(total(own, rank));
+    const int64_t extent = result.size[axis], row_bytes = bytes / extent;
+    const int64_t slices = std::clamp<int64_t>(extent / (least_bytes / row_bytes + 1), 1, machines);
+    const int64_t share_rows = slices * (std::max(least_bytes, least_share) / row_bytes + 1);
+    const int64_t shares = std::clamp<int64_t>(extent / share_rows, 1, workers);
+    const Cuts cuts = even_cuts(extent, shares * slices);
+    const auto rows_of = [&](Operands values, int64_t begin, int64_t end) {
+      Box part = Box::whole(shape_of(values[0]));
+      part.set(axis, begin, end);
+      for (NodeId& value : values) value = emitter_.slice(value, part, graph_[value].rank);
+      return values;
+    };
     Tiles totals;
-    for (auto head = heads.begin(); totals.size() + 1 < cuts.size(); ++head) {
-      Box box = result, part = Box::whole(type.shape);
-      for (Box* some : {&box, &part}) some->set(axis, cuts[totals.size()], cuts[totals.size() + 1]);
-      Operands slices;
-      for (const NodeId term : terms) slices.push_back(emitter_.slice(term, part, graph_[term].rank));
-      totals.push_back({box, total(slices, head->second.first)});
+    for (int64_t share = 0; share < shares; ++share) {
+      const auto own_cuts = std::span(cuts).subspan(share * slices, slices + 1);
+      Operands shared;
+      for (const auto& [ranks, own] : by_machine | std::views::values)
+        shared.push_back(total(rows_of(own, own_cuts[0], own_cuts[slices]), ranks[share % ranks.size()]));
+      for (int64_t slice = 0; slice < slices; ++slice) {
+        Box box = result;
+        box.set(axis, own_cuts[slice], own_cuts[slice + 1]);
+        const Operands parts = rows_of(shared, own_cuts[slice] - own_cuts[0], own_cuts[slice + 1] - own_cuts[0]);
+        totals.push_back({box, machines == 1 ? parts[0] : total(parts, graph_[shared[slice]].rank)});
+      }
     }
     return totals;
   }

@@ -171,7 +171,8 @@ double Prices::halos(const Site& site, const Split& split) const {
   return time;
 }
 
-/// Partial results go up a tree, and what is made of them mostly comes down again.
+/// Partial results go up a tree, and what is made of them mostly comes down again. That hop isn't counted, since an
+/// operation that gathers its terms would need it too.
 double Prices::combining(const Site& site, const Split& split) const {
   const Node& node = graph_[site.node];
   const bool accumulates =
@@ -197,11 +198,13 @@ double Prices::combining(const Site& site, const Split& split) const {
     }
   }
   if (parts == 1 || node.op == Op::check) return 0;
-  const double within = std::log2(parts / machines) * (near_hop_ + near_byte_ * bytes);
+  // A machine's workers total a share each of a single tile.
+  const double levels = std::log2(parts / machines);
+  const double within = levels * near_hop_ + (tiles == 1 ? std::min(levels, 1.0) : levels) * near_byte_ * bytes;
   if (machines == 1) return 2 * within;
   // Machines total a slice each of a single tile. Otherwise all the tiles of a machine share its port.
   const double terms = tiles == 1 && machines_ > 1 ? 1 : std::log2(machines) * tiles * machines / machines_of(split);
-  return 2 * (within + hop_ + std::log2(machines) * message_ + terms * byte_ * bytes);
+  return hop_ + 2 * (within + std::log2(machines) * message_ + terms * byte_ * bytes);
 }
 
 /// Once a plan hasn't fitted, a piece that holds too much of an array costs more than any way of dividing it.

@@ -29,10 +29,12 @@ class Search {
 
   std::vector<Split> run(uint32_t pieces) && {
     const std::vector<Grid> grids = list_grids(pieces);
+    const Offers slabs = slabs_in_order(grids);
     bool improved = true;
     for (int sweep = 0; improved && sweep < int{kMostRounds}; ++sweep) {
       improved = false;
       for (const Grid& grid : grids) improved |= move(offers_of(grid));
+      improved |= move(slabs);
       Offers whole;
       for (SiteId site = 0; site < splits_.size(); ++site) whole.emplace_hint(whole.end(), site, Split{});
       improved |= move(std::move(whole));
@@ -110,6 +112,35 @@ class Search {
       }
     }
     return offers;
+  }
+
+  /// Each site in turn takes the slabs that are cheapest, given those of its operands. Where arrays are transposed,
+  /// dividing one dimension pays only if the next is divided too, which no grid offers.
+  Offers slabs_in_order(const std::vector<Grid>& grids) const {
+    std::vector<std::vector<Split>> options(splits_.size());
+    for (const Grid& grid : grids) {
+      if (grid.size() > 1 || grid[0].lap != HUGE_VAL) continue;
+      for (auto& [site, split] : offers_of(grid)) options[site].push_back(std::move(split));
+    }
+    Offers chosen;
+    const auto choose = [&](SiteId site) {
+      const auto price = [&](const Split& split) {
+        double total = prices_.of_site(site, split);
+        for (const uint32_t index : sites_.sites[site].edges) {
+          const auto from = chosen.find(sites_.edges[index].from);
+          if (from != chosen.end()) total += prices_.of_edge(sites_.edges[index], from->second, split);
+        }
+        return total;
+      };
+      if (!options[site].empty() && !chosen.contains(site)) chosen.emplace(site, std::ranges::min(options[site], {}, price));
+    };
+    for (SiteId site = 0; site < splits_.size(); ++site) {
+      choose(site);
+      for (const uint32_t index : sites_.sites[site].edges) {
+        if (sites_.sites[sites_.edges[index].to].is_hub) choose(sites_.edges[index].to);
+      }
+    }
+    return chosen;
   }
 
   /// Returns whether any site took its offer.

@@ -62,4 +62,10 @@ absl::InlinedVector<NodeId*, 2> reads_of(Graph& graph, NodeId id) {
   return reads;
 }
 
+const Node* array_behind_range(const Graph& graph, const Node& node) {
+  if (node.op != Op::reshape && node.op != Op::slice) return is_ambient(node) ? &node : nullptr;
+  const Node& whole = graph[node.operands[0]];
+  return node.op == Op::reshape || contiguous_offset(whole.type, node) ? array_behind_range(graph, whole) : nullptr;
+}
+
 }  // namespace loomsplit::partition

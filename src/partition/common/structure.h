@@ -72,6 +72,9 @@ std::pair<NodeId, Box> behind_slices(const Graph& graph, NodeId value, Box box, 
 /// Where a slice starts in its operand, in bytes, if it is one unbroken range.
 std::optional<uint64_t> contiguous_offset(const Type& whole, const Node& slice);
 
+/// The input or constant of which the node is one unbroken range, in any shape.
+const Node* array_behind_range(const Graph& graph, const Node& node);
+
 /// This brings the whole constant into memory, so it is for indices: see `Constant::bytes`.
 inline ByteView constant_bytes(const Graph& graph, const Node& constant) {
   return graph.constants[array_of(constant)].bytes().substr(load_offset(constant), constant.type.bytes());

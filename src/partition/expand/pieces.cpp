@@ -77,7 +77,10 @@ const Node& Pieces::original(NodeId value) const {
 
 NodeId Pieces::make(NodeId value, const Box& box, Rank rank) {
   if (!values_[value].tiles.empty()) return pick(value, progressions_of(box), rank);
-  if (values_[value].views > 0) return move_box(*this, value, box, rank);
+  // A reshaped range becomes an input of its own, of which a worker can load any box.
+  const bool is_loaded =
+      graph_[value].op == Op::reshape && !is_replaced(value) && array_behind_range(graph_, graph_[value]) != nullptr;
+  if (values_[value].views > 0 && !is_loaded) return move_box(*this, value, box, rank);
   return emitter_.outside_loops(value, [&] {
     const Tiles slabs = rank == kUnplaced ? Tiles() : slabs_for(value, box);
     return slabs.empty() ? emitter_.slice(value, box, rank) : assemble(slabs, 0, progressions_of(box), rank);
@@ -87,7 +90,8 @@ NodeId Pieces::make(NodeId value, const Box& box, Rank rank) {
 /// To load a box that lies in short runs, a machine fetches all that lies between them. Where that is much more than
 /// its share, each worker loads a slab instead, and passes the others their parts.
 Tiles Pieces::slabs_for(NodeId value, const Box& box) {
-  if (!is_stored(graph_, graph_[value]) || target_.machine_count() == 1) return {};
+  const Node* array = array_behind_range(graph_, graph_[value]);
+  if (array == nullptr || !is_stored(graph_, *array) || target_.machine_count() == 1) return {};
   const Type type = graph_[value].type;
   const int64_t workers = std::ssize(target_.machines);
   const auto is_long = [&](int64_t extent) { return extent >= workers; };

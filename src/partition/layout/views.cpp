@@ -23,7 +23,7 @@ bool is_view(const Graph& graph, const Node& node) {
       // Any other reshape of a box with a halo would copy it, once for each of a stencil's slices.
       const auto long_axes = std::views::filter([](int64_t extent) { return extent != 1; });
       const Node& from = graph[node.operands[0]];
-      return is_ambient(from.op == Op::shard ? graph[from.operands[0]] : from) ||
+      return array_behind_range(graph, from.op == Op::shard ? graph[from.operands[0]] : from) != nullptr ||
              std::ranges::equal(from.type.shape | long_axes, node.type.shape | long_axes);
     }
     default:

@@ -9,6 +9,8 @@
 #include "graph/scatter_form.h"
 #include "graph/window.h"
 #include "partition/common/failures.h"
+#include "partition/common/structure.h"
+#include "partition/simplify/divisors.h"
 #include "partition/simplify/lattice.h"
 
 namespace loomsplit::partition {
@@ -123,18 +125,50 @@ class Rewriter {
     Operands operands = node_.operands;
     const size_t rank = node_.type.shape.size();
     for (NodeId& start : std::span(operands).last(rank)) {
-      if (const auto value = graph_[start].op == Op::constant ? std::nullopt : known(start))
-        start = make_.integer(*value);
+      if (graph_[start].op == Op::constant) continue;
+      if (const auto value = divisor_of(graph_, start) == 0 ? 0 : known(start)) start = make_.integer(*value);
     }
     if (operands != node_.operands) return add(node_.op, operands, node_.attrs);
     if (node_.op != Op::dynamic_slice) return std::nullopt;
     Progressions axes;
     for (const WindowAxis& along : window_of(graph_, node_)) {
       const std::optional<int64_t> start = constant_start(graph_, node_, axes.size());
-      if (!start) return std::nullopt;
+      if (!start) return batch();
       axes.push_back({*start, along.step, node_.type.shape[axes.size()]});
     }
     return add(Op::slice, {operands[0]}, slice_attrs(axes));
+  }
+
+  /// A large window that moves by its own length through an array from outside its loop is one index of a new axis.
+  /// Then each worker can hold its part of every such batch.
+  std::optional<NodeId> batch() {
+    const Node array = graph_[node_.operands[0]];
+    const Shape &whole = array.type.shape, &size = node_.type.shape;
+    const auto axis = static_cast<size_t>(std::ranges::mismatch(size, whole).in1 - size.begin());
+    if (axis == size.size() || size[axis] <= kMostLaps || node_.type.bytes() < kMediumBytes ||
+        size.size() == limits::kMaxRank || node_.pin != kUnpinned || has_window(node_.op, node_.attrs, size.size()) ||
+        frame_of_region(graph_, array.region) == frame_of_region(graph_, node_.region) ||
+        constant_start(graph_, node_, axis) || divisor_of(graph_, start_of(node_, axis)) % size[axis] != 0) {
+      return std::nullopt;
+    }
+    // A window over a single element fails just as this one would.
+    const Shape ones(size.size(), 1);
+    Operands operands = node_.operands;
+    operands[0] = reshape(make_.integer(0), ones);
+    add(node_.op, operands, window_attrs(node_.op, window_of(graph_, node_), ones, ones));
+
+    const int64_t batches = whole[axis] / size[axis];
+    Box used = Box::whole(whole);
+    used.size[axis] = batches * size[axis];
+    Shape stacked = whole, one = size;
+    stacked[axis] = size[axis];
+    stacked.insert(stacked.begin() + axis, batches);
+    one.insert(one.begin() + axis, 1);
+    const NodeId index = add(Op::floor_div, {start_of(node_, axis), make_.integer(size[axis])});
+    operands[0] = reshape(add(Op::slice, {node_.operands[0]}, slice_attrs(used)), stacked);
+    operands[1 + axis] = make_.integer(0);
+    operands.insert(operands.begin() + 1 + axis, index);
+    return reshape(add(node_.op, operands, one), size);
   }
 
   /// The scalar that a value is made of, if it is the same throughout.

@@ -13,6 +13,7 @@
 #include "partition/simplify/constants.h"
 #include "partition/simplify/invariants.h"
 #include "partition/simplify/movement.h"
+#include "partition/simplify/products.h"
 
 namespace loomsplit::partition {
 namespace {
@@ -45,14 +46,20 @@ class Canonicalizer {
       }
       if (!has_kernel(graph_[id].op)) return;
       for (NodeId& operand : graph_[id].operands) operand = editor_.current(operand);
-      const NodeId plain = simplify(id);
-      if (plain != id) editor_.replace(id, plain);
+      settle(id);
     });
     editor_.finish();
     if (bypassed_) unlist_unread(graph_);
   }
 
  private:
+  /// An operation that can fail stays in the graph unless it is replaced, though nothing reads it.
+  NodeId settle(NodeId id) {
+    const NodeId plain = simplify(id);
+    if (plain != id) editor_.replace(id, plain);
+    return plain;
+  }
+
   /// The node that stands for an operation whose operands are canonical.
   NodeId simplify(NodeId id) {
     const Node& node = graph_[id];
@@ -61,7 +68,7 @@ class Canonicalizer {
       return node.operands[0];
     }
     if (auto value = evaluate(graph_, id)) return constant(node.type, std::move(*value));
-    if (const auto plainer = with_boxes(id)) return *plainer;
+    if (const auto plainer = rewritten(id)) return *plainer;
     if (moves_a_filled_array(node))
       return add(id, id, Op::broadcast, graph_[node.operands[0]].operands, node.type.shape);
     if (repeats_its_operand(node)) return merge_with_operand(id);
@@ -75,7 +82,7 @@ class Canonicalizer {
     node.type = infer_type(graph_, op, operands, attrs);
     node.operands = std::move(operands);
     node.attrs = std::move(attrs);
-    return simplify(editor_.insert_before(before, std::move(node)));
+    return settle(editor_.insert_before(before, std::move(node)));
   }
 
   NodeId constant(const Type& type, Bytes value) {
@@ -93,14 +100,15 @@ class Canonicalizer {
     return node.op == Op::broadcast || can_fail(node.op, node.type.dtype) ? id : *operations_.insert(id).first;
   }
 
-  std::optional<NodeId> with_boxes(NodeId id) {
+  std::optional<NodeId> rewritten(NodeId id) {
     const auto operation = [&](Op op, Operands operands, Attrs attrs) {
       return add(id, id, op, std::move(operands), std::move(attrs));
     };
     const auto integer = [&](int64_t value) {
       return constant({DType::int64, {}}, Bytes(reinterpret_cast<const char*>(&value), sizeof value));
     };
-    return with_plain_boxes(graph_, id, {operation, integer});
+    const std::optional<NodeId> plainer = with_plain_boxes(graph_, id, {operation, integer});
+    return plainer ? plainer : with_plain_product(graph_, id, {operation, integer}, target_.machines.size());
   }
 
   bool moves_a_filled_array(const Node& node) const {

@@ -57,6 +57,17 @@ def minibatch(xp, data, i):
     return batch.T @ ((hidden - hidden.mean(axis=0)) * (1 - hidden**2))
 
 
+def batch_by_its_start(xp, x, i, data):
+    """The batch is as large as the state, so no part of it may travel."""
+    return x + xp.dynamic_slice(data, (i % 40 * len(x), 0 * i), x.shape)
+
+
+def fit_to_history(xp, x, i):
+    """The scan wants its batch split, and the product sums over its steps too."""
+    history = xp.scan(lambda h, _: (xp.tanh(h), h), x[::40], length=40)[1]
+    return xp.einsum("tbi,tbj->ij", history - history.mean(axis=(0, 1)), history)
+
+
 def mixture(xp, points, i):
     centres = points[:6]
     offsets = points[:, None] - centres
@@ -156,6 +167,9 @@ ROWS = [
     on_a_square("factorise", factorise)._replace(small_factor=True),
     on_a_square("sinkhorn", sinkhorn),
     Row("minibatch", minibatch, lambda n: (n // 4, 64)),
+    Row("batch by its start", batch_by_its_start, lambda n: (n, 3), n=10**6,
+        inputs=lambda n: {"data": np.broadcast_to(0.0, (40 * n + 7, 3))}),
+    Row("fit to history", fit_to_history, lambda n: (n, 8), n=40 << 15),
     Row("mixture", mixture, lambda n: (n, 3)),
     on_a_square("all shortest paths", all_shortest_paths),
     on_a_square("eliminate", eliminate),

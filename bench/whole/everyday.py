@@ -55,7 +55,7 @@ def recurrent_scan(xp: Any, scale: str, seed: int) -> Program:
     rng = np.random.default_rng(seed)
     inputs = {"series": rng.standard_normal((steps, batch, 2), np.float32)}
     for name, shape in {"w": (2, 3 * width), "u": (width, 3 * width), "v": (width,)}.items():
-        inputs[name] = np.float32(rng.normal(size=shape) / np.sqrt(shape[0]))
+        inputs[name] = rng.standard_normal(shape, np.float32) / shape[0] ** 0.5
 
     def cell(xp: Any, h: Array, x: Array, w: Array, u: Array) -> Array:
         a, b = x @ w, h @ u
@@ -142,7 +142,7 @@ def nmf(xp: Any, scale: str, seed: int) -> Program:
     m, n, steps = pick(scale, (200, 150, 10), (6000, 3000, 40), (40_000, 6000, 40))
     rng = np.random.default_rng(seed)
     w, h = np.float32(rng.random((m, 32))), np.float32(rng.random((32, n)))
-    counts = np.float32(rng.random((m, 8)) ** 4) @ np.float32(rng.random((8, n)) ** 4)
+    counts = rng.random((m, 8), np.float32) ** 4 @ rng.random((8, n), np.float32) ** 4
 
     def fn(counts: Array, w: Array, h: Array) -> Outputs:
         def step(_: Array, state: State) -> State:
@@ -320,7 +320,7 @@ def transformer(xp: Any, scale: str, seed: int) -> Program:
     rng = np.random.default_rng(seed)
     inputs = {"x": rng.standard_normal((batch, length, width), np.float32)}
     for name, (a, b) in {"qkv": (1, 3), "out": (1, 1), "up": (1, 4), "down": (4, 1)}.items():
-        inputs[name] = np.float32(rng.normal(size=(layers, a * width, b * width)) / np.sqrt(a * width))
+        inputs[name] = rng.standard_normal((layers, a * width, b * width), np.float32) / (a * width) ** 0.5
 
     def layer(xp: Any, x: Array, qkv: Array, out: Array, up: Array, down: Array) -> Array:
         def norm(x: Array) -> Array:
@@ -446,7 +446,7 @@ def deconvolution(xp: Any, scale: str, seed: int) -> Program:
     """Richardson and Lucy's method on a colour image, with a blur of 5 x 5 points."""
     n, steps = pick(scale, (48, 10), (1536, 50), (8192, 30))
     rng = np.random.default_rng(seed)
-    sharp, blur = np.float32(0.1 + rng.random((n, n, 3)) ** 8), np.float32(rng.random((5, 5)) ** 4)
+    sharp, blur = 0.1 + rng.random((n, n, 3), np.float32) ** 8, rng.random((5, 5), np.float32) ** 4
     blur /= blur.sum()
     seen = scipy.ndimage.correlate(sharp, blur[:, :, None], mode="wrap")
 

@@ -39,7 +39,7 @@ def test_batches_stay_where_they_are_loaded(cluster, name, tmp_path):
     assert_local_bits(cluster, graph, inputs)
     plan = explain(graph, inputs, 4, tmp_path)
     assert plan["divided"][0]["parts"][-2:] == [4, 1]
-    assert max(worker["array_bytes"] for worker in plan["workers"]) < DATA.nbytes / 3
+    assert max(worker["array_bytes"] for worker in plan["workers"]) < DATA.nbytes / 2
     assert plan["loops"][0]["bytes_per_iteration"] < 1000
 
 

@@ -132,7 +132,8 @@ class Search {
         }
         return total;
       };
-      if (!options[site].empty() && !chosen.contains(site)) chosen.emplace(site, std::ranges::min(options[site], {}, price));
+      if (!options[site].empty() && !chosen.contains(site))
+        chosen.emplace(site, std::ranges::min(options[site], {}, price));
     };
     for (SiteId site = 0; site < splits_.size(); ++site) {
       choose(site);

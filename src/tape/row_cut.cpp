@@ -1,6 +1,7 @@
 #include "tape/row_cut.h"
 
 #include <algorithm>
+#include <bit>
 #include <numeric>
 
 #include "graph/attributes.h"
@@ -60,7 +61,8 @@ class Cutter {
   bool takes_inner_rows() const {
     const Op op = node_.op;
     return form_ == Form::node && !cut_.wide_operand &&
-           (is_elementwise(op) || op == Op::transpose || op == Op::matmul || op == Op::partial_matmul);
+           (is_elementwise(op) || op == Op::transpose || op == Op::slice || op == Op::matmul ||
+            op == Op::partial_matmul);
   }
 
   /// Cuts an operand along this axis, if that has its rows.
@@ -146,6 +148,8 @@ class Cutter {
     if (is_long_product(shape_of(0)) && has_inner_rows) return cut_inner_axis();
     if (axis_ + 2 < rank()) return cut_aligned();
     if (node_.type.shape.back() > 1) cut_.granule = kRowsOfAProduct;
+    // A last strip of one column would be a dot product, which has another order.
+    if (axis_ + 1 == rank()) return node_.type.shape.back() % kRowsOfAProduct != 1 && cut(1, shape_of(1).size() - 1);
     return axis_ + 2 == rank() && cut(0, shape_of(0).size() - 2);
   }
 
@@ -233,7 +237,7 @@ class Cutter {
 
 RowAxes::RowAxes(const Listing& listing, const std::vector<bool>& fixed) : listing_(listing) {
   for (ValueId value = 0; value < listing.size(); ++value) {
-    const bool may_move = !fixed[value] && !listing.is_input(value) && listing[value].form == Form::node;
+    const bool may_move = !fixed[value] && !listing.is_input(value);
     axes_.push_back((may_move ? follow(value) : std::nullopt).value_or(outermost_axis(listing.type(value).shape)));
   }
 }
@@ -241,14 +245,20 @@ RowAxes::RowAxes(const Listing& listing, const std::vector<bool>& fixed) : listi
 std::optional<size_t> RowAxes::follow(ValueId value) const {
   const Node& node = listing_.node(value);
   const size_t rank = node.type.shape.size();
-  for (const ValueId operand : listing_.operands(value)) {
+  if (listing_[value].form == Form::stack) {
+    const auto first_long = static_cast<size_t>(std::countr_one<uint64_t>(node.attrs[0]));
+    return first_long < rank && node.type.shape[first_long] > 1 ? std::optional(first_long) : std::nullopt;
+  }
+  if (listing_[value].form != Form::node) return std::nullopt;
+  for (size_t k = 0; const ValueId operand : listing_.operands(value)) {
     const Shape& shape = listing_.type(operand).shape;
-    const size_t axis = of(operand);
+    const size_t axis = of(operand), kept_by_a_product = shape.size() + k++ - 2;
     if (node.op == Op::transpose && axis < rank && shape[axis] == std::ranges::max(shape))
       return std::ranges::find(permutation_of(node), axis) - permutation_of(node).begin();
-    if (is_inner(operand) && (is_elementwise(node.op) || (node.op == Op::matmul && axis + 2 == shape.size())))
+    const bool is_kept =
+        is_elementwise(node.op) || node.op == Op::slice || (node.op == Op::matmul && axis == kept_by_a_product);
+    if (is_inner(operand) && is_kept && node.type.shape[axis + rank - shape.size()] == shape[axis])
       return axis + rank - shape.size();
-    if (!is_elementwise(node.op)) break;
   }
   return std::nullopt;
 }

@@ -6,8 +6,8 @@
 
 namespace loomsplit::tape {
 
-/// The axis along which each value's rows lie. That is its `outermost_axis`, unless a transposition has moved a long
-/// one inwards. Such a value can't enter or leave strips.
+/// The axis along which each value's rows lie. That is its `outermost_axis`, unless a transposition or a stack has
+/// moved a long one inwards. Such a value can't enter or leave strips.
 class RowAxes {
  public:
   /// The values that are `fixed` keep the outermost.

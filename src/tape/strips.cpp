@@ -88,7 +88,7 @@ class BodyWriter {
     Attrs attrs = node.op == Op::reshape || node.op == Op::broadcast ? type.shape : node.attrs;
     if (node.op == Op::slice) {
       Progressions taken = progressions_of(node);
-      taken[outermost_axis(node.type.shape)].count = type.shape[outermost_axis(node.type.shape)];
+      taken[axes_.of(value)].count = type.shape[axes_.of(value)];
       attrs = slice_attrs(taken);
     }
     return body_.make(old_[value], node.op, type, operands, attrs, old_[value].form);

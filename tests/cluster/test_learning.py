@@ -43,6 +43,18 @@ def test_batches_stay_where_they_are_loaded(cluster, name, tmp_path):
     assert plan["loops"][0]["bytes_per_iteration"] < 1000
 
 
+def test_a_start_may_be_carried(cluster, tmp_path):
+    def fn(data):
+        def step(_, state):
+            return state[0] + BATCH, state[1] / 2 + ls.dynamic_slice(data, (state[0], 0), (BATCH, 2))
+
+        return {"y": ls.fori_loop(0, 8, step, (0, ls.zeros((BATCH, 2))))[1]}
+
+    graph, inputs = ls.trace(fn, data=DATA), {"data": DATA}
+    assert_local_bits(cluster, graph, inputs)
+    assert explain(graph, inputs, 4, tmp_path)["loops"][0]["bytes_per_iteration"] < 1000
+
+
 @pytest.mark.parametrize("start", [
     lambda i: i * BATCH + 1,
     lambda i: i * (BATCH // 2),

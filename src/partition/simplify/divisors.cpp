@@ -1,5 +1,7 @@
 #include "partition/simplify/divisors.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <numeric>
 
@@ -40,10 +42,13 @@ class Finder {
   Multiples of(NodeId value) {
     const DType dtype = graph_[value].type.dtype;
     if (!is_index(dtype)) return {};
+    if (const auto [known, is_new] = found_.try_emplace(value); !is_new) return known->second;
     const int64_t most = dtype == DType::int32 ? INT32_MAX : INT64_MAX;
-    const Multiples found = ++steps_ > kMostTraced ? Multiples{} : derive(value);
-    if (found.least >= -most - 1 && found.greatest <= most) return found;
-    return {-most - 1, most, std::gcd(found.divisor, most / 2 + 1)};  // Powers of two outlast an overflow.
+    Multiples found = found_.size() > kMostTraced ? Multiples{} : derive(value);
+    // Only powers of two outlast an overflow.
+    if (found.least < -most - 1 || found.greatest > most)
+      found = {-most - 1, most, std::gcd(found.divisor, most / 2 + 1)};
+    return found_[value] = found;
   }
 
  private:
@@ -91,20 +96,33 @@ class Finder {
     }
   }
 
-  /// A param that grows for as long as it is below a bound.
-  Multiples counter(NodeId param) {
+  struct Growth {
+    Multiples first, step;
+  };
+
+  std::optional<Growth> growth_of(NodeId param) {
     const auto sources = sources_of(graph_, param);
     const Node& next = graph_[sources.front()];
+    if (next.op != Op::add || next.operands[0] != param) return std::nullopt;
+    const Growth growth{of(sources.back()), of(next.operands[1])};
+    return growth.step.least > 0 ? std::optional(growth) : std::nullopt;
+  }
+
+  /// A param that grows, in a loop that ends when one of its params has counted up to a bound.
+  Multiples counter(NodeId param) {
     const Node& test = graph_[predicate_of(graph_, graph_.loops[loop_id_of(graph_[param])])];
-    if (next.op != Op::add || next.operands[0] != param || test.op != Op::less || test.operands[0] != param) return {};
-    const Multiples first = of(sources.back()), step = of(next.operands[1]), bound = of(test.operands[1]);
-    if (step.least < 0) return {};
-    return {first.least, std::max(first.greatest, bound.greatest - 1 + step.greatest),
-            std::gcd(first.divisor, step.divisor)};
+    if (test.op != Op::less || graph_[test.operands[0]].op != Op::param ||
+        graph_[test.operands[0]].region != graph_[param].region)
+      return {};
+    const std::optional<Growth> own = growth_of(param), count = growth_of(test.operands[0]);
+    if (!own || !count || count->step.greatest != 1) return {};
+    const __int128_t trips = std::max<__int128_t>(of(test.operands[1]).greatest - count->first.least, 0);
+    return {own->first.least, own->first.greatest + trips * own->step.greatest,
+            std::gcd(own->first.divisor, own->step.divisor)};
   }
 
   const Graph& graph_;
-  size_t steps_ = 0;
+  absl::flat_hash_map<NodeId, Multiples> found_;
 };
 
 }  // namespace

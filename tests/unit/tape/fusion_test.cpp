@@ -351,6 +351,11 @@ TEST_F(Lowered, StripsFollowALongAxisThroughTransposesAndProducts) {
   expect_right(tape);
 }
 
+TEST_F(Lowered, NoStripOfAProductHasASingleColumn) {
+  const NodeId columns = op(Op::transpose, {op(Op::abs, {input({64 * 400 + 1, 128})})}, {1, 0});
+  expect_right(finish({op(Op::transpose, {op(Op::matmul, {input({40, 128}), columns})}, {1, 0})}));
+}
+
 TEST_F(Lowered, ATransposedArrayThatLeavesTheBlockIsMadeWhole) {
   const NodeId x = op(Op::abs, {op(Op::sort, {input({20'100, 9})}, {1})}), turned = op(Op::transpose, {x}, {1, 0});
   expect_right(finish({op(Op::matmul, {turned, x}), op(Op::neg, {turned})}));

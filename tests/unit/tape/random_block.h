@@ -240,7 +240,12 @@ class RandomBlock {
       return void(op(Op::transpose, {op(Op::abs, {product})}, back));
     }
     std::swap(rows[rows.size() - 2], rows.back());
-    op(Op::matmul, {op(Op::transpose, {op(Op::maximum, {x, like(type)})}, rows), moved});
+    const NodeId columns = op(Op::transpose, {op(Op::maximum, {x, like(type)})}, rows);
+    if (random_.one_in(2)) return void(op(Op::matmul, {columns, moved}));
+    const NodeId product = op(Op::matmul, {like({type.dtype, {random_.between(1, 9), type.shape.back()}}), columns});
+    std::iota(back.begin(), back.end(), 0);
+    std::ranges::rotate(back, back.end() - 1);
+    op(Op::transpose, {product}, back);
   }
 
   /// Operations that are mostly left to their kernels, some of which work in place.

@@ -73,5 +73,5 @@ conjugates in their products they take 190 and 166.
 ## The earlier functions
 
 Checked on 500,000 values of all sizes, against libm and SciPy: inverse trigonometry, `tan` and `cbrt` are within 1 ULP, `erf` within 2,
-and `erfc` and `lgamma` within 3 (of 1, near its zeros). `lgamma` in `float32` overflows 1% early. On Hilbert's, graded, singular, huge
+and `erfc` and `lgamma` within 3 (of 1, near its zeros). On Hilbert's, graded, singular, huge
 and tiny matrices of up to 100 columns, `qr`, `svd`, `eigh` and `lstsq` leave residuals of at most 22 epsilons.

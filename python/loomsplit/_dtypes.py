@@ -67,6 +67,11 @@ def is_half(dtype: DType) -> bool:
     return dtype in (FLOAT16, BFLOAT16)
 
 
+def expect_real(dtype: DType, function: str) -> None:
+    if dtype.kind == "c":
+        raise InvalidType(f"{function} doesn't take complex numbers; give it x.real, x.imag or abs(x)")
+
+
 def real_dtype(dtype: DType) -> DType:
     return FLOAT64 if dtype == COMPLEX128 else FLOAT32 if dtype == COMPLEX64 else dtype
 

@@ -135,3 +135,10 @@ def test_what_fails_in_tensorflow_fails_the_run(fn):
     graph = model.imported()
     with pytest.raises(ls.RunFailed):
         ls.run_local(graph, inputs)
+
+
+@pytest.mark.parametrize("gradient", [tf.raw_ops.SqrtGrad, tf.raw_ops.RsqrtGrad, tf.raw_ops.ReciprocalGrad])
+def test_a_zero_gradient_stays_zero_on_an_infinite_slope(gradient):
+    inputs = {"y": np.array([0, np.inf, 2]), "dy": np.array([0.0, 0, 3])}
+    model = Model(lambda y, dy: gradient(y=y, dy=dy), "functional", **inputs)
+    assert_close(ls.run_local(model.imported(), inputs), model.run(**inputs))

@@ -266,3 +266,15 @@ def test_bicgstab_starts_again_after_a_breakdown(variant):
     b = np.eye(1, 900, 465)[0]
     x = run(lambda a, b: ls.solvers.bicgstab(a, b, rtol=1e-6, maxiter=50_000, variant=variant)[0], a, b)
     assert np.linalg.norm(a @ x - b) <= 1e-6
+
+
+@pytest.mark.parametrize("name", ["ssor", "ilu", "lobpcg", "solve_triangular"])
+def test_a_solver_that_needs_a_real_matrix_says_so(name):
+    solver, others = getattr(ls.solvers, name, ls.solve_triangular), [np.ones((3, 1))] * (name not in ("ssor", "ilu"))
+    with pytest.raises(ls.InvalidType, match=f"{name} doesn't take complex"):
+        run(lambda a: solver(a, *others), scipy.sparse.eye(3, dtype=complex))
+
+
+def test_a_real_triangle_takes_a_complex_side():
+    a, b = scipy.sparse.diags([2.0, 1], [0, 1], (5, 5)).tocsr(), normal(5)
+    np.testing.assert_allclose(a @ run(ls.solve_triangular, a, b), b, 1e-14)

@@ -126,7 +126,7 @@ def test_ilu_of_an_indefinite_matrix_is_not_shifted_for_gmres():
 
 def test_a_failure_says_what_to_try():
     with pytest.raises(ls.RunFailed, match=r"maxiter iterations \(10,000\): A must be symmetric.*throw=False"):
-        solve("cg", public("olm1000"), noise(1000))
+        solve("cg", public("utm300"), noise(300))
     with pytest.raises(ls.InvalidType, match="cg's M: a LinearOperator"):
         solve("cg", poisson(3), noise(9), lambda _: scipy.sparse.linalg.aslinearoperator(poisson(3)))
 

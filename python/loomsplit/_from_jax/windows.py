@@ -171,9 +171,9 @@ def neutral(method: str, x: Any) -> Any:
     """The update that changes nothing."""
     if method in ("add", "multiply"):
         return np.asarray(-0.0 if method == "add" else 1, x.dtype)
-    least, most = {"f": (-math.inf, math.inf), "b": (False, True)}.get(kind_of(x.dtype)) or (
-        np.iinfo(x.dtype).min, np.iinfo(x.dtype).max
-    )
+    if kind_of(x.dtype) in "iu":
+        return np.asarray(np.iinfo(x.dtype).max if method == "min" else np.iinfo(x.dtype).min, x.dtype)
+    least, most = (False, True) if x.dtype == bool else (-math.inf, math.inf)
     return np.asarray(most if method == "min" else least, x.dtype)
 
 

@@ -5,6 +5,7 @@ import numpy as np
 from .. import _namespace as ls
 from .._array import Array, Operand
 from .._dtypes import NDArray
+from .._foreign.arithmetic import Combine
 from .._foreign.program import Rule
 from .._foreign.replay import static
 from .indexing import static_subscript
@@ -31,15 +32,20 @@ def _strided_slice(shape: Operand, begin: Operand, end: Operand, strides: Operan
     return ls.zeros(static(shape), dy.dtype).at[static_subscript(begin, end, strides, node)].set(dy)
 
 
+def _zero_with_dy(gradient: Combine) -> Rule:
+    """As in TensorFlow, also where the slope is infinite."""
+    return Rule(lambda y, dy, node: ls.where(dy == 0, 0, gradient(y, dy)))
+
+
 RULES: dict[str, Rule] = {
     "BroadcastGradientArgs": Rule(_broadcast_axes, EVERY),
     "ConcatOffset": Rule(_concat_offsets, EVERY),
     "InvertPermutation": Rule(lambda order, node: ls.argsort(order).astype(order.dtype)),
     "StridedSliceGrad": Rule(_strided_slice, range(4)),
-    "ReciprocalGrad": Rule(lambda y, dy, node: -dy * ls.conj(y * y)),
-    "ReluGrad": Rule(lambda dy, x, node: ls.where(x > 0, dy, 0)),
-    "RsqrtGrad": Rule(lambda y, dy, node: -0.5 * dy * ls.conj(y * y * y)),
+    "ReciprocalGrad": _zero_with_dy(lambda y, dy: -dy * ls.conj(y * y)),
+    "ReluGrad": Rule(lambda dy, x, node: dy * (x > 0)),
+    "RsqrtGrad": _zero_with_dy(lambda y, dy: -0.5 * dy * ls.conj(y * y * y)),
     "SigmoidGrad": Rule(lambda y, dy, node: dy * y * (1 - y)),
-    "SqrtGrad": Rule(lambda y, dy, node: 0.5 * dy / ls.conj(y)),
+    "SqrtGrad": _zero_with_dy(lambda y, dy: 0.5 * dy / ls.conj(y)),
     "TanhGrad": Rule(lambda y, dy, node: dy * (1 - y * y)),
 }

@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from .._array import Array, apply, asarray, from_parts, hoisted, parts
-from .._dtypes import INT32
+from .._dtypes import INT32, expect_real, real_dtype
 from .._effects import check
 from .._elementwise import clip, minimum, not_equal, where
 from .._shapes import arange, concatenate, full, pad
@@ -96,6 +96,7 @@ class Factors:
 
 def solve_sparse_triangle(matrix: SparseMatrix, b: Array, lower: bool | None, unit_diagonal: bool) -> Array:
     """`b` has the result's dtype. Without `lower`, the matrix may be either triangle."""
+    expect_real(matrix.dtype, "a sparse solve_triangular")
     if not b.size:
         return b.copy()
     matrix = matrix.tocsr()
@@ -106,7 +107,7 @@ def solve_sparse_triangle(matrix: SparseMatrix, b: Array, lower: bool | None, un
             held = pattern.without_spares(not_equal(data, 0) & not_equal(pattern.rows(), pattern.columns()))
             is_triangle = ~((held & pattern.is_below()).any() & (held & ~pattern.is_below()).any())
             check(is_triangle, "the matrix isn't triangular; give lower=True or lower=False to read one triangle")
-        stored = matrix.astype(b.dtype).diagonal()  # It also checks the indices.
+        stored = matrix.astype(real_dtype(b.dtype)).diagonal()  # It also checks the indices.
         return where(full((), unit_diagonal), 1, stored)
 
     pivots = hoisted(diagonal, data, asarray(pattern.indptr), asarray(pattern.indices))

@@ -15,7 +15,7 @@ from .._array import Array, ArrayLike, asarray
 from .._composed.decompositions import eigh
 from .._composed.matrices import diag, diagonal
 from .._control import while_loop
-from .._dtypes import INT64
+from .._dtypes import INT64, expect_real
 from .._effects import check, log
 from .._elementwise import abs, add_n, isfinite, maximum, sqrt, where
 from .._products import matmul
@@ -165,6 +165,7 @@ def lobpcg(
         raise InvalidType("lobpcg needs a matrix or a function, but A is None")
     A, B, M = (as_operator(x, "lobpcg") for x in (A, B, definite(M)))
     guess = asarray(X).astype(float_dtype(A, B, asarray(X)))
+    expect_real(guess.dtype, "lobpcg")
     constraints = None if Y is None else asarray(Y).astype(guess.dtype)
     if guess.ndim != 2 or not 0 < guess.shape[1] <= len(guess):
         raise Invalid(f"lobpcg needs an X of shape [n, k], with k from 1 to n, but got {guess!r}")

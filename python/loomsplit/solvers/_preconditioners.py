@@ -13,7 +13,7 @@ from .._composed.decompositions import eigvalsh
 from .._composed.elementwise import isinf
 from .._composed.matrices import diag
 from .._effects import check
-from .._dtypes import real_dtype
+from .._dtypes import expect_real, real_dtype
 from .._elementwise import abs, equal, sqrt, where
 from .._reductions import argmax
 from .._scan import scan
@@ -151,6 +151,7 @@ def _factored(name: str, matrix: Matrix, diagonal: Array, blocks: int | None, ki
 def ssor(A: Any, blocks: int | None = None, *, omega: ArrayLike = 1.0, shift: ArrayLike = 0.0) -> Preconditioner:
     """A forward and a backward sweep within each of `blocks` runs of rows. `shift` is added to the diagonal."""
     matrix = square_matrix(A, "ssor")
+    expect_real(matrix.dtype, "ssor")
     dtype = float_dtype(matrix)
     weight = asarray(omega).astype(dtype)
     check((weight > 0) & (weight < 2), "ssor needs an omega between 0 and 2")
@@ -167,6 +168,7 @@ def ilu(A: Any, blocks: int | None = None, *, shift: ArrayLike = 0.0) -> Precond
     diagonal is enlarged until no pivot changes its sign.
     """
     matrix = square_matrix(A, "ilu")
+    expect_real(matrix.dtype, "ilu")
     diagonal = _diagonal(matrix) + asarray(shift).astype(float_dtype(matrix))
     kinds = Factorization.ILU, Factorization.DEFINITE_ILU
     return Preconditioner(len(diagonal), *(_factored("ilu", matrix, diagonal, blocks, kind) for kind in kinds))

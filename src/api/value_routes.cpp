@@ -7,6 +7,7 @@
 
 #include "api/routes.h"
 #include "base/codec.h"
+#include "base/rounding.h"
 #include "store/digest.h"
 
 namespace loomsplit::api {
@@ -34,7 +35,7 @@ T given(std::optional<T> parameter, std::string_view name) {
 /// As `reply_with_chunks`, where every chunk but the last has the greatest size.
 net::HttpResponse reply_with_array(const Call& call, std::shared_ptr<const Arrays> arrays, size_t which) {
   static constexpr uint64_t kPart = store::kMaxChunkBytes;
-  const uint64_t total = (*arrays)[which].type.bytes(), parts = (total + kPart - 1) / kPart;
+  const uint64_t total = (*arrays)[which].type.bytes(), parts = divide_up(total, kPart);
   const uint64_t first = call.number("first").value_or(0), count = call.number("count").value_or(parts - first);
   require(first <= parts && count <= parts - first, "there are only {} parts", parts);
   const auto read = [&store = call.services.store, arrays = std::move(arrays), which, total](uint64_t part) {

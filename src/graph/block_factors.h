@@ -8,6 +8,8 @@
 
 #include <cstdint>
 
+#include "base/rounding.h"
+
 namespace loomsplit {
 
 /// Of a block's rows, and of its room for entries. All that is counted from them must fit in 32 bits.
@@ -26,7 +28,7 @@ struct BlockSize {
 
   /// The bounds of the lines; their columns; for each of the matrix's entries its place among those, or -1; and a byte
   /// for each line, which counts its row within the window.
-  int64_t pattern_words() const { return 2 * rows + 1 + 2 * room + (2 * rows + 3) / 4; }
+  int64_t pattern_words() const { return 2 * rows + 1 + 2 * room + divide_up(2 * rows, 4); }
   /// The reciprocals of the pivots, and the lines' entries. The lower factor has a unit diagonal.
   int64_t factor_elements() const { return rows + room; }
 };

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 
+#include "base/rounding.h"
 #include "graph/op.h"
 
 namespace loomsplit {
@@ -23,7 +24,7 @@ struct PackedColumns {
   Attrs attrs() const { return {own_begin, own_end, count}; }
 };
 
-constexpr int64_t slices_of(int64_t rows) { return (rows + kSliceRows - 1) / kSliceRows; }
+constexpr int64_t slices_of(int64_t rows) { return divide_up(rows, kSliceRows); }
 
 /// Room for any pattern, in 32-bit words. Most leave much of it untouched.
 constexpr int64_t packed_pattern_words(int64_t rows, int64_t entries) {

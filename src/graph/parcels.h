@@ -5,13 +5,14 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/rounding.h"
 #include "graph/attributes.h"
 
 namespace loomsplit {
 
 constexpr int64_t kParcelHeaderBytes = 8;
 
-constexpr int64_t parcel_words(int64_t room) { return (kParcelHeaderBytes + room + 7) / 8; }
+constexpr int64_t parcel_words(int64_t room) { return divide_up(kParcelHeaderBytes + room, 8); }
 
 /// The start of a parcel that matters, with its header.
 inline ByteView used_part(ByteView parcel) {
@@ -38,7 +39,9 @@ struct RowParcel {
 };
 
 /// In a parcel of changes, each 64 elements have a word of bits, and then those of them whose bit is set.
-inline Attrs changes_attrs(const Type& type) { return {parcel_words(type.bytes() + (type.elements() + 63) / 64 * 8)}; }
+inline Attrs changes_attrs(const Type& type) {
+  return {parcel_words(type.bytes() + divide_up(type.elements(), 64) * 8)};
+}
 
 /// In a parcel of terms, each follows this. They are sorted by owner, and then by turn.
 struct TermLabel {

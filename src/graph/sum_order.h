@@ -11,6 +11,7 @@
 #include <span>
 #include <utility>
 
+#include "base/rounding.h"
 #include "graph/op.h"
 
 namespace loomsplit {
@@ -31,7 +32,7 @@ constexpr int64_t kLeafMultiple = 64;
 /// The last extent of an array of accumulators.
 constexpr int64_t kAccumulatorWords = 5;
 
-constexpr int64_t leaves_of(int64_t length, int64_t leaf) { return (length + leaf - 1) / leaf; }
+constexpr int64_t leaves_of(int64_t length, int64_t leaf) { return divide_up(length, leaf); }
 
 /// Given the trailing axes that a short sum reduces, the length of the rows that it sums first. The rows' sums are
 /// then summed as a run. Keeping long rows apart lets a fused stencil sum each row as it goes.

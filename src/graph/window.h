@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "base/rounding.h"
 #include "graph/graph.h"
 
 namespace loomsplit {
@@ -24,7 +25,7 @@ struct WindowAxis {
   int64_t last_start() const { return whole - span; }
   /// The first index of the part that lies at or after `place` of the array.
   int64_t first_from(int64_t start, int64_t place) const {
-    return (std::max<int64_t>(place - start + shift, 0) + step - 1) / step;
+    return divide_up(std::max<int64_t>(place - start + shift, 0), step);
   }
   bool operator==(const WindowAxis&) const = default;
 };

@@ -1,6 +1,7 @@
 // The terms of an `all_reduce` that are on one worker. The combiner's own kernel does the arithmetic.
 #include <cstring>
 
+#include "base/rounding.h"
 #include "kernels/families.h"
 
 namespace loomsplit::kernels {
@@ -18,7 +19,7 @@ Signature combining(const Signature& signature) {
 
 size_t bytes_of_rows(const Signature& signature) {
   const size_t total = is_reduction(combiner_of(signature)) ? signature.result.bytes() * signature.operands.size() : 0;
-  return (total + kWorkspaceAlignment - 1) / kWorkspaceAlignment * kWorkspaceAlignment;
+  return round_up(total, kWorkspaceAlignment);
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include <limits>
 #include <numeric>
 
+#include "base/rounding.h"
 #include "graph/block_factors.h"
 #include "kernels/families.h"
 
@@ -57,7 +58,7 @@ class PatternWriter {
 
   void run() const {
     std::fill_n(out_.places, out_.room, kNowhere);
-    std::fill_n(out_.turns, (2 * int64_t{out_.rows} + 3) / 4 * 4, 0);
+    std::fill_n(out_.turns, round_up(2 * int64_t{out_.rows}, 4), 0);
     for (const bool upper : {false, true}) {
       for (int32_t first = 0; first < out_.rows; first += kRowsOfAWindow) order_window(upper, first);
     }

@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "base/rounding.h"
 #include "plan/plan.h"
 
 namespace loomsplit::runtime::wire {
@@ -45,7 +46,7 @@ struct Progress {
   uint64_t finished = 0;  ///< Iterations, over all instances, that the sender and all below it have finished.
 };
 
-constexpr uint64_t padded(uint64_t bytes) { return (bytes + 7) & ~uint64_t{7}; }
+constexpr uint64_t padded(uint64_t bytes) { return round_up(bytes, 8); }
 
 template <class Record>
 void append(Bytes& packet, const Record& record) {

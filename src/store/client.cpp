@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/parallel.h"
+#include "base/rounding.h"
 #include "net/spare_buffers.h"
 #include "store/batches.h"
 #include "store/replicas.h"
@@ -48,7 +49,7 @@ ChunkRef Client::put_chunk(ByteView bytes, Grace grace, Claim claim) {
 Blob Client::put(ByteView bytes, Grace grace, Claim claim) {
   const Instant start = Clock::now();
   Blob blob;
-  blob.chunks.resize((bytes.size() + kMaxChunkBytes - 1) / kMaxChunkBytes);
+  blob.chunks.resize(divide_up(bytes.size(), kMaxChunkBytes));
   const auto put_one = [&](size_t i) {
     const ByteView chunk = bytes.substr(i * kMaxChunkBytes, kMaxChunkBytes);
     if (chunk.size() < kLargeBytes) return put_chunk(chunk, grace, claim);

@@ -6,6 +6,7 @@
 #include <numeric>
 #include <set>
 
+#include "base/rounding.h"
 #include "graph/attributes.h"
 
 namespace loomsplit::tape {
@@ -127,7 +128,7 @@ class Finder {
     const int64_t part_bytes = link.widest_bytes / link.parts;
     const int64_t best = std::max<int64_t>(thresholds_.strip_bytes / part_bytes, 1);
     const int64_t multiple = best < kRoundParts ? link.granule : std::lcm(link.granule, kRoundParts);
-    const int64_t parts = (best + multiple - 1) / multiple * multiple;
+    const int64_t parts = round_up(best, multiple);
     const bool suits =
         parts * part_bytes <= kMostExcess * thresholds_.strip_bytes && kFewestStrips * parts <= link.parts;
     return suits ? parts : 0;

@@ -3,6 +3,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "base/rounding.h"
 #include "tape/tape.h"
 
 namespace loomsplit::tape {
@@ -11,7 +12,7 @@ namespace loomsplit::tape {
 using StorageId = uint32_t;
 using StorageIds = absl::InlinedVector<StorageId, 4>;
 
-constexpr uint64_t cache_lines_of(uint64_t bytes) { return (bytes + 63) / 64 * 64; }
+constexpr uint64_t cache_lines_of(uint64_t bytes) { return round_up(bytes, 64); }
 
 /// A stage is the statements of one call or fused group, which are taken to read and write all at once.
 class MemoryPlanner {

@@ -8,6 +8,7 @@
 #include <numeric>
 #include <span>
 
+#include "base/rounding.h"
 #include "graph/sum_order.h"
 #include "kernels/loops.h"
 #include "tape/tape.h"
@@ -123,7 +124,8 @@ class Generator : X86Vectors {
       emit_strides(column, end);
       column = end;
     }
-    if (formula_.reduces() && !(formula_.has_leaves() && round_up(formula_.length) % formula_.leaf == 0)) finish_leaf();
+    if (formula_.reduces() && !(formula_.has_leaves() && whole_strides(formula_.length) % formula_.leaf == 0))
+      finish_leaf();
   }
 
   void advance_arguments() {
@@ -140,7 +142,7 @@ class Generator : X86Vectors {
 
   Xbyak::Address argument(int index) const { return ptr[rdi + index * sizeof(char*)]; }
   Vector accumulator(int index) const { return vector(kSpareRegisters + index); }
-  int64_t round_up(int64_t columns) const { return (columns + stride_ - 1) / stride_ * stride_; }
+  int64_t whole_strides(int64_t columns) const { return round_up(columns, stride_); }
 
   // After the homes come a call's narrow operands and result, the accumulators, and six general registers.
   Place home(int reg, int chain) const { return rsp + (reg * chains_ + chain) * vector_bytes(); }
@@ -219,7 +221,7 @@ class Generator : X86Vectors {
   }
 
   void emit_chains(int64_t column) {
-    const int chains = std::min<int64_t>(chains_, (formula_.length - column + width() - 1) / width());
+    const int chains = std::min<int64_t>(chains_, divide_up(formula_.length - column, width()));
     for (std::span rest(formula_.instructions); !rest.empty(); rest = rest.subspan(1)) {
       const Instruction& step = rest[0];
       if (column + chains * width() <= formula_.length && are_interleaved(rest)) {

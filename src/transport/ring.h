@@ -12,6 +12,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/rounding.h"
 #include "transport/stream.h"
 
 namespace loomsplit::transport {
@@ -26,7 +27,7 @@ struct Ring {
   /// Beyond this, the processor sees a stream by itself.
   static constexpr size_t kMostPrefetched = 2 << 10;
 
-  static constexpr size_t footprint(size_t length) { return (kWord + length + kLine - 1) / kLine * kLine; }
+  static constexpr size_t footprint(size_t length) { return round_up(kWord + length, kLine); }
   std::atomic_ref<uint64_t> length_at(uint64_t position) { return std::atomic_ref(words[position % kBytes / kWord]); }
   char* payload_at(uint64_t position) { return reinterpret_cast<char*>(words) + position % kBytes + kWord; }
 

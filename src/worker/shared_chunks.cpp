@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/rounding.h"
 #include "base/time.h"
 #include "store/digest.h"
 
@@ -47,8 +48,7 @@ uint64_t fingerprint_of(const store::ChunkRef& chunk) {
 }
 
 Range pages_at(uint64_t position, uint64_t bytes) {
-  return {static_cast<off_t>(kIndexBytes + position),
-          static_cast<off_t>((bytes + kPageBytes - 1) / kPageBytes * kPageBytes)};
+  return {static_cast<off_t>(kIndexBytes + position), static_cast<off_t>(round_up(bytes, kPageBytes))};
 }
 
 /// Locks belong to the opening of a file, and not to its descriptor. If this fails, so do they.

@@ -358,7 +358,7 @@ MUTANTS = [
         "ahead, step, most_requested": "ahead + 1, step, most_requested"}, arrays=True),
     Mutant("one_reader_asks", COMPUTED, {"Op::bit_or": "Op::bit_and"}, arrays=True),
     Mutant("turns_start_late", COMPUTED, {"lists_.slice(before,": "lists_.slice(through,"}, arrays=True),
-    Mutant("no_room_for_dealt_terms", COMPUTED, {"direct + rounded_up(turns_, std::ssize(senders_))": "direct"},
+    Mutant("no_room_for_dealt_terms", COMPUTED, {"direct + divide_up(turns_, std::ssize(senders_))": "direct"},
            arrays=True),
     Mutant("own_terms_are_dealt", "kernels/parcels.cpp", {"owner == form.owner || ": ""}, arrays=True),
     Mutant("parcels_are_cut_short", "runtime/frame_dataflow.cpp", {

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "base/rounding.h"
 #include "store/blob.h"
 
 namespace loomsplit::coordinator {
@@ -12,7 +13,7 @@ namespace loomsplit::coordinator {
 /// What a chunk counts for in a quota: its file's whole blocks.
 constexpr uint64_t disk_bytes(const store::ChunkRef& chunk) {
   constexpr uint64_t kBlock = 4096;
-  return (chunk.bytes + kBlock - 1) / kBlock * kBlock;
+  return round_up(chunk.bytes, kBlock);
 }
 
 /// The chunks that one user's stored bytes include already, so that saving one again costs nothing.

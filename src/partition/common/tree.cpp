@@ -6,6 +6,7 @@
 #include <map>
 #include <span>
 
+#include "base/rounding.h"
 #include "partition/common/scales.h"
 
 namespace loomsplit::partition {
@@ -55,7 +56,7 @@ Fan quickest_fan(Traffic traffic, size_t members, const LinkCost& link, int64_t 
   for (size_t radix = 2; radix <= (traffic == Traffic::butterfly ? kWidestButterfly : kWidestTree); radix *= 2) {
     double total = 0;
     for (size_t left = members, groups = 0; left > 1; left = groups) {
-      groups = (left + radix - 1) / radix;
+      groups = divide_up(left, radix);
       const size_t others = std::min(left, radix) - 1;
       const size_t packets = traffic == Traffic::butterfly ? members * others : left - groups;
       total += hops * link.latency_us * (1 + spread * std::log(packets)) + member_us * static_cast<double>(others);

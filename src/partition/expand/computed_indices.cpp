@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/rounding.h"
 #include "graph/parcels.h"
 #include "graph/scatter_form.h"
 #include "partition/expand/neutral.h"
@@ -14,8 +15,6 @@ namespace {
 int64_t longest_of(const std::vector<Party>& parties) {
   return std::ranges::max(parties, {}, [](const Party& party) { return party.run.size(); }).run.size();
 }
-
-constexpr int64_t rounded_up(int64_t dividend, int64_t divisor) { return (dividend + divisor - 1) / divisor; }
 
 class Exchange : protected IndexedCell {
  public:
@@ -83,7 +82,7 @@ class Lookups : Exchange {
 
     // Readers that name more than a share of the table take more rounds rather than hold it twice.
     const int64_t named = std::min(longest_of(readers_) * pattern_.width, longest_of(owners_));
-    const int64_t step = rounded_up(round_for(named, row_bytes_), std::ssize(owners_));
+    const int64_t step = divide_up(round_for(named, row_bytes_), std::ssize(owners_));
     // Between machines it pays to give the first round parcels of its own, since it needs no decision.
     const int64_t ahead = target_.machine_count() > 1 ? step : 0;
     std::vector<Request> at_once, repeated;
@@ -115,7 +114,7 @@ class Lookups : Exchange {
     int64_t most = 0;  ///< Rows in a parcel.
   };
 
-  static IndexRun words_of(IndexRun rows) { return {rows.begin / 64, rounded_up(rows.end, 64)}; }
+  static IndexRun words_of(IndexRun rows) { return {rows.begin / 64, divide_up(rows.end, 64)}; }
 
   int64_t rows_named_by(size_t reader) const {
     return std::min(readers_[reader].run.size() * pattern_.width, pattern_.size);
@@ -308,7 +307,7 @@ class Terms : Exchange {
     Operands operands{owner.value, count_at(owner.rank)};
     for (size_t from = 0; const Party& sender : senders_) {
       const int64_t direct = sender.rank == owner.rank ? terms_of(sender) : std::min(direct_, terms_of(sender));
-      const int64_t most = std::min(turns_, direct + rounded_up(turns_, std::ssize(senders_)));
+      const int64_t most = std::min(turns_, direct + divide_up(turns_, std::ssize(senders_)));
       operands.push_back(emitter_.add(Op::forward_terms, {cuts_, sender.value, dealt[from++], count_at(sender.rank)},
                                       TermParcel{row_bytes_, static_cast<int64_t>(index), direct, turns_}.attrs(most),
                                       sender.rank));
@@ -329,7 +328,7 @@ class Terms : Exchange {
       std::min(pattern_.entries(),
                round_for(std::max(longest_of(senders_) * pattern_.width, pattern_.entries() / std::ssize(peers_)),
                          TermParcel{row_bytes_}.term_bytes()));
-  const int64_t direct_ = rounded_up(turns_, std::ssize(senders_));
+  const int64_t direct_ = divide_up(turns_, std::ssize(senders_));
 };
 
 }  // namespace

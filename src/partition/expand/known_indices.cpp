@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/rounding.h"
 #include "graph/scatter_form.h"
 #include "partition/common/scales.h"
 #include "partition/common/structure.h"
@@ -201,8 +202,7 @@ class Exchange : IndexedCell {
       const auto [span, count] = pattern_.indices->entries_naming(whole, places)[&owner - parties_.data()];
       if (count == 0) continue;
       const bool is_own = senders[sender] == owner.rank && lists_.is_dense(count, whole.size(), owner.rank, owner.rank);
-      const IndexRun run =
-          is_own ? whole : IndexRun{span.begin / width * width, (span.end + width - 1) / width * width};
+      const IndexRun run = is_own ? whole : IndexRun{span.begin / width * width, round_up(span.end, width)};
       const bool is_dense = lists_.is_dense(count, run.size(), senders[sender], owner.rank);
       all.push_back({is_dense ? run : whole, count, is_dense ? owner.rank : senders[sender], is_dense});
     }

@@ -5,6 +5,7 @@
 #include <array>
 #include <map>
 
+#include "base/rounding.h"
 #include "partition/common/scales.h"
 #include "partition/explain.h"
 
@@ -111,7 +112,7 @@ std::string placement_text(const std::vector<WorkerFigures>& workers) {
   const WorkerTable exact = placement_table(workers, 1);
   if (exact.size() <= kMostListed) return "Placement, for each worker\n" + exact.text();
   return "Placement, the most for one worker of each row\n" +
-         placement_table(workers, (workers.size() + kMostListed - 1) / kMostListed).text();
+         placement_table(workers, divide_up(workers.size(), kMostListed)).text();
 }
 
 std::string time_text(double seconds) {

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "base/rounding.h"
 #include "graph/attributes.h"
 #include "kernels/scalar.h"
 #include "partition/common/editor.h"
@@ -115,7 +116,7 @@ class ColumnSort {
       Type{.shape = {sort_.type.shape.begin(), sort_.type.shape.begin() + axis_of(sort_)}}.elements();
   const int64_t inner_ = sort_.type.elements() / outer_ / length_;
   const int64_t reach_ = columns_ * columns_;
-  const int64_t share_ = (length_ + reach_ - 1) / reach_;
+  const int64_t share_ = divide_up(length_, reach_);
   const int64_t height_ = columns_ * share_;
   const Shape shape_{outer_, columns_, height_, inner_};
 };

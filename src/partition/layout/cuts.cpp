@@ -5,6 +5,7 @@
 #include <ranges>
 #include <span>
 
+#include "base/rounding.h"
 #include "partition/common/structure.h"
 
 namespace loomsplit::partition {
@@ -185,10 +186,10 @@ class Cutter {
 }  // namespace
 
 Cuts even_cuts(int64_t extent, uint32_t parts, int64_t granule) {
-  const int64_t granules = (extent + granule - 1) / granule;
+  const int64_t granules = divide_up(extent, granule);
   Cuts cuts;
   for (int64_t part = 0; part <= parts; ++part) {
-    cuts.push_back(std::min(extent, (granules * part + parts - 1) / parts * granule));
+    cuts.push_back(std::min(extent, divide_up(granules * part, parts) * granule));
   }
   return cuts;
 }

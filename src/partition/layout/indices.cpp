@@ -5,6 +5,8 @@
 #include <limits>
 #include <ranges>
 
+#include "base/rounding.h"
+
 namespace loomsplit::partition {
 namespace {
 
@@ -137,7 +139,7 @@ const Reaches& Indices::rows_named(IndexRun entries, const Cuts& owners) const {
   if (!added) return found->second;
   if (bands_) {
     const auto [width, first, rows] = *bands_;
-    const IndexRun named{first + entries.begin / width * rows, first + (entries.end + width - 1) / width * rows};
+    const IndexRun named{first + entries.begin / width * rows, first + divide_up(entries.end, width) * rows};
     for (size_t owner = 0; owner + 1 < owners.size(); ++owner)
       found->second.push_back(overlap(named, part_of(owners, owner)));
     return found->second;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/rounding.h"
 #include "graph/sum_order.h"
 #include "partition/common/cost.h"
 #include "partition/common/hardware.h"
@@ -72,7 +73,7 @@ Prices::Prices(const Graph& graph, const Sites& sites, const Target& target, dou
 
 /// The parts of an axis that differ in their machine. On a single machine every worker counts as one.
 uint32_t Prices::machines_along(const Split::Axis* axis) const {
-  return axis == nullptr ? 1 : std::min(axis->parts, (axis->parts * axis->stride + neighbours_ - 1) / neighbours_);
+  return axis == nullptr ? 1 : std::min(axis->parts, divide_up(axis->parts * axis->stride, neighbours_));
 }
 
 uint32_t Prices::machines_of(const Split& split) const {

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "base/rounding.h"
 #include "graph/factors.h"
 #include "partition/layout/pattern.h"
 
@@ -23,7 +24,7 @@ struct Measure {
   int64_t granule = 1;
 
   int64_t granule_for(int64_t extent, uint32_t parts) const {
-    const int64_t largest = (extent + granule * parts - 1) / (granule * parts) * granule;
+    const int64_t largest = divide_up(extent, granule * parts) * granule;
     if (static_cast<double>(largest * parts) <= kMostImbalance * static_cast<double>(extent)) return granule;
     // Parts much smaller than a sum's leaves ignore them, and the sum gathers.
     return leaf * parts <= 2 * extent ? leaf : 1;

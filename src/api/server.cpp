@@ -113,7 +113,7 @@ struct Server::Parts {
                  .store = owner.store(),
                  .users = Users(owner.etcd(), owner.runs(), normal_hash(options.admin_token_hash)),
                  .chunks = UserChunks(owner.store(), owner.etcd()),
-                 .uploads = Uploads(owner.store(), owner.etcd(), options.upload_retention),
+                 .uploads = Uploads(owner.store(), owner.etcd(), kUploadRetention),
                  .graphs = GraphChecker(owner)},
         http(http_options(options), [this](net::HttpRequest& request) { return *serve(request, Stage::whole); }) {}
 

@@ -23,8 +23,6 @@ struct ServerOptions {
   /// `hash_token` of the token of the user "admin". Without it there are no tokens: only this process's Unix user is
   /// served, under any name that it gives.
   std::string admin_token_hash;
-  /// How long an uploaded array is kept, unless its owner asks for another time.
-  std::chrono::seconds upload_retention = std::chrono::hours(30 * 24);
 };
 
 /// Serves from its own threads, from construction until destruction. The coordinator must outlive it.

@@ -12,6 +12,9 @@
 
 namespace loomsplit::api {
 
+/// How long an uploaded array is kept, unless its owner asks for another time.
+constexpr std::chrono::hours kUploadRetention{30 * 24};
+
 /// Well below `JanitorOptions::max_etcd_bytes`, so that arrays can't leave etcd without room for runs.
 constexpr uint64_t kMaxEtcdBytesForUploads = uint64_t{2} << 30;
 

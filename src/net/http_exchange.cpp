@@ -16,6 +16,8 @@ namespace {
 
 namespace http = boost::beast::http;
 
+constexpr uint32_t kMaxHeaderBytes = 16 << 10;
+
 void parse_target(const std::string& target, HttpRequest& request) {
   require(target.starts_with('/'), "the URL must start with a slash");
   std::pair<std::string, std::string> parts = absl::StrSplit(target, absl::MaxSplits('?', 1));
@@ -68,7 +70,7 @@ bool HttpExchange::has_known_end() const {
 }
 
 void HttpExchange::read_head() {
-  parser_.header_limit(static_cast<uint32_t>(options_.max_header_bytes));
+  parser_.header_limit(kMaxHeaderBytes);
   parser_.body_limit(std::numeric_limits<uint64_t>::max());  // The screen comes first.
   try {
     connection_.set_timeout(options_.io_timeout);

@@ -42,7 +42,6 @@ struct HttpResponse {
 struct HttpServerOptions {
   Address address;              ///< Port 0 picks a free one. Beyond loopback, `tls` is required.
   std::optional<TlsFiles> tls;  ///< The certificate and key.
-  size_t max_header_bytes = size_t{16} << 10;
   size_t max_body_bytes = size_t{64} << 20;
   size_t max_buffered_bytes = size_t{2} << 30;  ///< All request bodies together. Past it, the answer is 503.
   size_t max_connections = 2048;                ///< Past it, the one that has waited longest for a request is closed.

@@ -11,6 +11,13 @@ using namespace std::chrono_literals;
 
 constexpr int kRecordVersion = 1;
 constexpr Duration kPollPeriod = 100ms;
+constexpr Duration kBeatEvery = 500ms;
+/// A leader that can't confirm its place for this long stands down. With one etcd member nobody can be on the other
+/// side of a cut, so it then sits out a stall of four times this.
+constexpr Duration kStandDownAfter = 5s;
+
+constexpr const char* kLeaderKey = "election/leader";
+constexpr const char* kBeatKey = "election/beat";
 constexpr Duration kCallTimeout = 1s;
 
 /// The epoch is the revision that wrote the record, so it needs no counter and survives a resignation.
@@ -34,11 +41,11 @@ class SilenceWatch {
   bool silent_for_too_long(Revision beat, Instant now) {
     if (beat != beat_) unchanged_since_ = now;
     // While etcd was out of reach, or this machine stalled, the leader may have been unable to write as well.
-    if (now - last_poll_ > options_.beat_every + kPollPeriod) in_touch_since_ = now;
+    if (now - last_poll_ > kBeatEvery + kPollPeriod) in_touch_since_ = now;
     beat_ = beat;
     last_poll_ = now;
     const Duration silence = now - unchanged_since_;
-    const bool had_a_chance = now - in_touch_since_ >= 2 * options_.beat_every;
+    const bool had_a_chance = now - in_touch_since_ >= 2 * kBeatEvery;
     // If etcd is slow for good, every poll looks like a stall, and a dead leader must still be replaced.
     polls_ = silence >= options_.replace_after ? polls_ + 1 : 0;
     return polls_ > 0 && (had_a_chance || polls_ > kMostPolls);
@@ -55,11 +62,7 @@ class SilenceWatch {
 
 }  // namespace
 
-Election::Election(Etcd& etcd, ElectionOptions options)
-    : etcd_(etcd),
-      options_(std::move(options)),
-      leader_key_(options_.prefix + "leader"),
-      beat_key_(options_.prefix + "beat") {
+Election::Election(Etcd& etcd, ElectionOptions options) : etcd_(etcd), options_(std::move(options)) {
   require(!options_.name.empty(), "a candidate needs a name");
   thread_ = std::thread([this] { campaign(); });
 }
@@ -85,7 +88,7 @@ std::optional<Term> Election::term() const {
 
 bool Election::hand_over(const Term& term, const std::string& name, const std::string& address) {
   const Transaction naming{.when = {term.fence},
-                           .then = {TransactionOp::put(leader_key_, encode_leader(name, address, options_.build))}};
+                           .then = {TransactionOp::put(kLeaderKey, encode_leader(name, address, options_.build))}};
   return etcd_.commit(naming, Clock::now() + kCallTimeout).succeeded;
 }
 
@@ -107,8 +110,8 @@ std::optional<Term> Election::follow() {
   bool warned = false;
   do {
     try {
-      const Outcome seen = etcd_.commit({.then = {TransactionOp::get(leader_key_), TransactionOp::get(beat_key_)}},
-                                        Clock::now() + options_.stand_down_after);
+      const Outcome seen = etcd_.commit({.then = {TransactionOp::get(kLeaderKey), TransactionOp::get(kBeatKey)}},
+                                        Clock::now() + kStandDownAfter);
       answered_at = Clock::now();
       const std::optional<Entry>& record = seen.reads.at(0);
       const Revision beat = modified(seen.reads.at(1));
@@ -134,25 +137,25 @@ std::optional<Term> Election::claim(Revision last_beat, Revision last_epoch) {
   const Bytes record = encode_leader(options_.name, options_.address, options_.build);
   // A beat that waits for a slow disk is ahead of this in etcd's log, and so defeats it.
   const Outcome outcome =
-      etcd_.commit({.when = {Compare::modified_at(beat_key_, last_beat), Compare::modified_at(leader_key_, last_epoch)},
-                    .then = {TransactionOp::put(leader_key_, record), TransactionOp::put(beat_key_, "")}},
+      etcd_.commit({.when = {Compare::modified_at(kBeatKey, last_beat), Compare::modified_at(kLeaderKey, last_epoch)},
+                    .then = {TransactionOp::put(kLeaderKey, record), TransactionOp::put(kBeatKey, "")}},
                    Clock::now() + options_.replace_after);
   if (!outcome.succeeded) return std::nullopt;
-  return Term{static_cast<uint64_t>(outcome.revision), Compare::modified_at(leader_key_, outcome.revision)};
+  return Term{static_cast<uint64_t>(outcome.revision), Compare::modified_at(kLeaderKey, outcome.revision)};
 }
 
 void Election::lead(const Term& term) {
-  const Transaction beat{.when = {term.fence}, .then = {TransactionOp::put(beat_key_, "")}};
+  const Transaction beat{.when = {term.fence}, .then = {TransactionOp::put(kBeatKey, "")}};
   // Without the read, one member would answer this alone, even when cut off from the majority.
-  const Transaction check{.when = {term.fence}, .then = {TransactionOp::get(leader_key_)}};
+  const Transaction check{.when = {term.fence}, .then = {TransactionOp::get(kLeaderKey)}};
   Instant confirmed_at = Clock::now();
-  Instant next_beat = confirmed_at + options_.beat_every;
+  Instant next_beat = confirmed_at + kBeatEvery;
   Duration beat_timeout = kCallTimeout;
   bool beat_failed = false;
   while (sleep_until(next_beat)) {
     const Instant now = Clock::now();
     // After a pause of this process, one call shows whether the place was kept.
-    const Instant limit = std::max(confirmed_at + patience(), now + options_.beat_every);
+    const Instant limit = std::max(confirmed_at + patience(), now + kBeatEvery);
     try {
       // On a slow disk beats land after their timeout. A read, which needs no disk, then confirms the place.
       const bool kept = beat_failed ? etcd_.commit(check, limit).succeeded
@@ -160,7 +163,7 @@ void Election::lead(const Term& term) {
       if (!kept) return spdlog::warn("another coordinator has taken over as the scheduler");
       confirmed_at = Clock::now();
       beat_timeout = std::max(kCallTimeout, 3 * (confirmed_at - now));
-      next_beat = now + (std::exchange(beat_failed, false) ? kPollPeriod : options_.beat_every);
+      next_beat = now + (std::exchange(beat_failed, false) ? kPollPeriod : kBeatEvery);
     } catch (const std::exception& error) {
       if (Clock::now() >= confirmed_at + patience()) return spdlog::warn("standing down: {}", error.what());
       beat_failed = true;
@@ -171,7 +174,7 @@ void Election::lead(const Term& term) {
 
 void Election::resign(const Term& term) {
   try {
-    etcd_.commit({.when = {term.fence}, .then = {TransactionOp::erase(leader_key_)}}, Clock::now() + kCallTimeout / 2);
+    etcd_.commit({.when = {term.fence}, .then = {TransactionOp::erase(kLeaderKey)}}, Clock::now() + kCallTimeout / 2);
   } catch (const Error& error) {
     spdlog::info("stopping without handing over: {}", error.what());
   }
@@ -183,9 +186,7 @@ void Election::publish(const std::optional<ElectedMember>& leader, const std::op
   leader_ = leader;
 }
 
-Duration Election::patience() const {
-  return options_.stand_down_after * (etcd_.options().endpoints.size() == 1 ? 4 : 1);
-}
+Duration Election::patience() const { return kStandDownAfter * (etcd_.options().endpoints.size() == 1 ? 4 : 1); }
 
 bool Election::sleep_until(Instant time) {
   std::unique_lock lock(mutex_);

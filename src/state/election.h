@@ -34,18 +34,13 @@ struct Term {
 };
 
 struct ElectionOptions {
-  std::string prefix = "election/";
   /// Unique among running candidates, and the same after a restart: a candidate succeeds its own name at once.
   std::string name;
   std::string address;  ///< Passed on to the others as it is.
   std::string build;
   /// Is asked while a leader has another build. If so, this candidate takes its place.
   std::function<bool()> most_have_this_build = [] { return false; };
-  Duration beat_every = std::chrono::milliseconds(500);
   Duration replace_after = std::chrono::seconds(3);  ///< A leader that is silent for this long is replaced.
-  /// A leader that can't confirm its place for this long stands down. With one etcd member nobody can be on the other
-  /// side of a cut, so it then sits out a stall of four times this.
-  Duration stand_down_after = std::chrono::seconds(5);
 
   /// These are called one at a time from the election's thread, and must return quickly.
   std::function<void(const Term&)> on_elected;
@@ -59,7 +54,7 @@ class Election {
   /// Gives up the place, so that a successor needn't wait.
   ~Election();
 
-  /// Who leads, as last seen; nobody if etcd has been out of reach for `stand_down_after`.
+  /// Who leads, as last seen; nobody if etcd has been out of reach for some seconds.
   std::optional<ElectedMember> leader() const;
   /// Set while this process leads.
   std::optional<Term> term() const;
@@ -81,8 +76,6 @@ class Election {
 
   Etcd& etcd_;
   const ElectionOptions options_;
-  const Bytes leader_key_;
-  const Bytes beat_key_;
 
   mutable std::mutex mutex_;
   std::condition_variable wake_;

@@ -21,6 +21,9 @@ namespace fs = std::filesystem;
 constexpr std::string_view kFormat = "loomsplit store 1\n";
 constexpr mode_t kPrivateDirectory = 0700;
 constexpr mode_t kPrivateFile = 0600;
+/// Writes are refused once they would leave less than this free, or a tenth of the disk if that is less. Small
+/// chunks may use half of it, so that runs can still be recorded, and small ones run.
+constexpr uint64_t kReservedBytes = uint64_t{2} << 30;
 constexpr uint64_t kReservedInodes = 4096;
 
 /// Empty if there is no such directory.
@@ -100,7 +103,7 @@ struct statvfs ChunkFiles::examine_disk() const {
 }
 
 uint64_t ChunkFiles::reserve_of(const struct statvfs& disk) const {
-  return std::min<uint64_t>(options_.reserve_bytes, disk.f_blocks * disk.f_frsize / 10);
+  return std::min<uint64_t>(kReservedBytes, disk.f_blocks * disk.f_frsize / 10);
 }
 
 bool ChunkFiles::is_short_of_room() const {

@@ -22,6 +22,7 @@ constexpr size_t kThreads = 64;
 constexpr size_t kListingChunks = 100'000;
 /// What opening a file costs the scrubber, in bytes.
 constexpr uint64_t kScrubOverheadBytes = uint64_t{64} << 10;
+constexpr double kScrubBytesPerSecond = 4 << 20;
 
 /// What has happened since the node started, or was last asked to want repair.
 struct Repair {
@@ -169,7 +170,7 @@ class StoreNode::Impl {
   void scrub(const std::stop_token& stop) {
     // From a random shard, so that a node that restarts often still covers them all.
     const uint32_t first = std::random_device()() % kShards;
-    while (options_.scrub_bytes_per_second > 0 && sleep_for(options_.scrub_pause, stop)) {
+    while (sleep_for(options_.scrub_pause, stop)) {
       for (uint32_t i = 0; i < kShards && !stop.stop_requested(); ++i) scrub_shard((first + i) % kShards, stop);
     }
   }
@@ -178,7 +179,7 @@ class StoreNode::Impl {
     try {
       for (const Digest& digest : store_.list(shard)) {
         const auto cost = static_cast<double>(store_.scrub(digest) + kScrubOverheadBytes);
-        if (!sleep_for(from_seconds(cost / static_cast<double>(options_.scrub_bytes_per_second)), stop)) return;
+        if (!sleep_for(from_seconds(cost / kScrubBytesPerSecond), stop)) return;
       }
     } catch (const std::exception& error) {
       spdlog::warn("can't scrub the store: {}", error.what());

@@ -17,13 +17,9 @@ struct NodeOptions {
   /// Filling the system's cache costs more than sending a chunk. It pays if workers on this machine read the files.
   Caching large_chunks = Caching::use;
 
-  /// Writes are refused once they would leave less than this free, or a tenth of the disk if that is less. Small
-  /// chunks may use half of it, so that runs can still be recorded, and small ones run.
-  uint64_t reserve_bytes = uint64_t{2} << 30;
-  /// If not 0, writes are also refused once the chunks would take more than this.
+  /// If not 0, writes are refused once the chunks would take more than this.
   uint64_t capacity_bytes = 0;
-  uint64_t cache_bytes = uint64_t{128} << 20;  ///< Verified chunks kept in memory, for reads of ranges.
-  uint64_t scrub_bytes_per_second = uint64_t{4} << 20;
+  uint64_t cache_bytes = uint64_t{128} << 20;       ///< Verified chunks kept in memory, for reads of ranges.
   Duration scrub_pause = std::chrono::minutes(10);  ///< Before each pass of the scrubber.
   Duration brief_grace = std::chrono::minutes(1);
   Duration named_grace = std::chrono::seconds(3);  ///< Longer than the API trusts what it was told.

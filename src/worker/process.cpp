@@ -91,7 +91,7 @@ class Process final : Host {
         shelves_(options.credentials),
         compute_(mesh_, scoreboard_, vitals_, *background_) {
     require(!options.coordinators.empty(), "a worker needs at least one coordinator");
-    shelf_server_.emplace(net::RpcServerOptions{.address = {options.listen.host, options.shelf_port},
+    shelf_server_.emplace(net::RpcServerOptions{.address = {options.listen.host, /*any port*/ 0},
                                                 .credentials = options.credentials,
                                                 .max_threads = kShelfThreads},
                           [this](ByteView request) { return serve_shelf(request); });

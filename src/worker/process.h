@@ -21,7 +21,6 @@ struct Options {
   std::vector<net::Address> coordinators;     ///< Where each takes workers' channels.
   std::vector<store::NodeRef> storage_nodes;  ///< The same list on every member of the cluster.
   net::Address listen{"127.0.0.1", 0};        ///< Where peers reach this worker. Port 0 picks a free one.
-  uint16_t shelf_port = 0;                    ///< The same for copies of checkpoints.
   uint64_t memory_bytes = 0;                  ///< What the scheduler may plan to use.
   bool shared_memory = true;                  ///< False sends packets over TCP within a machine too.
   uint32_t index = 0;                         ///< Among the `count` workers of this machine.

@@ -103,11 +103,6 @@ void expect_block(Op op, const Attrs& attrs, const Type& whole, const Shape& siz
   }
 }
 
-Type accumulators_for(Shape sums) {
-  sums.push_back(kAccumulatorWords);
-  return {DType::int64, sums};
-}
-
 void expect_accumulators(const Type& type) {
   require(!type.shape.empty() && type.shape.back() == kAccumulatorWords, "an accumulator has {} words",
           kAccumulatorWords);

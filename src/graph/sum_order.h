@@ -32,6 +32,11 @@ constexpr int64_t kLeafMultiple = 64;
 /// The last extent of an array of accumulators.
 constexpr int64_t kAccumulatorWords = 5;
 
+inline Type accumulators_for(Shape sums) {
+  sums.push_back(kAccumulatorWords);
+  return {DType::int64, sums};
+}
+
 constexpr int64_t leaves_of(int64_t length, int64_t leaf) { return divide_up(length, leaf); }
 
 /// Given the trailing axes that a short sum reduces, the length of the rows that it sums first. The rows' sums are

@@ -23,11 +23,8 @@ struct Output {
   bool is_carried() const { return joining == Joining::in_place || joining == Joining::merging; }
 };
 
-Type accumulators_for(const Node& sum) {
-  if (!is_float(sum.type.dtype)) return sum.type;
-  Type type{DType::int64, sum.type.shape};
-  type.shape.push_back(kAccumulatorWords);
-  return type;
+Type partial_sum_type(const Node& sum) {
+  return is_float(sum.type.dtype) ? accumulators_for(sum.type.shape) : sum.type;
 }
 
 /// Writes a chain for one strip. Its inputs are the chain's, and then one for each carried output.
@@ -44,7 +41,7 @@ class BodyWriter {
     for (const Output& output : outputs) {
       const Node& node = old_.node(output.value);
       if (output.is_carried())
-        carried_[output.value] = body_.add_input(is_scatter(node.op) ? node.type : accumulators_for(node), true);
+        carried_[output.value] = body_.add_input(is_scatter(node.op) ? node.type : partial_sum_type(node), true);
     }
     std::vector<ValueId> in_order;
     std::ranges::merge(chain_.members, chain_.views, std::back_inserter(in_order));
@@ -70,7 +67,7 @@ class BodyWriter {
     const Node& node = old_.node(value);
     const auto whole = [&](size_t operand) -> const Shape& { return old_.type(old_.operands(value)[operand]).shape; };
     const auto [op, attrs] = partial_of(node.op, node.attrs, whole(0), whole(old_.operands(value).size() - 1));
-    return body_.make(old_[value], op, accumulators_for(node), operands, attrs);
+    return body_.make(old_[value], op, partial_sum_type(node), operands, attrs);
   }
 
   ValueId add(ValueId value) {
@@ -81,7 +78,7 @@ class BodyWriter {
     for (size_t k = operands.size(); k < cut.cuts_operand.size(); ++k)
       operands.push_back(values(cut.cuts_operand[k], cut.wide_operand == k).at(old_.operands(value)[k]));
     if (cut.joining == Joining::merging)
-      return body_.make(old_[value], Op::merge_sums, accumulators_for(node),
+      return body_.make(old_[value], Op::merge_sums, partial_sum_type(node),
                         {carried_.at(value), add_piece(value, operands)});
     if (cut.joining != Joining::rows) return body_.add(old_[value], operands);
     const Type type = strip_of(value);
@@ -170,7 +167,7 @@ class Rewriter {
   ValueId start_of(const Output& output) {
     if (output.joining == Joining::in_place) return states_[old_.operands(output.value)[0]].made;
     const Operation& sum = old_[output.value];
-    const Type type = accumulators_for(*sum.node);
+    const Type type = partial_sum_type(*sum.node);
     const ValueId zero = new_.make(sum, Op::constant, {DType::int64, {}}, {}, {0}, Form::literal);
     return new_.make(sum, Op::broadcast, type, {zero}, type.shape);
   }
@@ -215,7 +212,7 @@ class Rewriter {
 
   void add_results(ValueId strips, const std::vector<Output>& outputs, int64_t count) {
     for (const auto [value, joining] : outputs) {
-      Type type = joining == Joining::merging ? accumulators_for(old_.node(value)) : old_.type(value);
+      Type type = joining == Joining::merging ? partial_sum_type(old_.node(value)) : old_.type(value);
       if (joining == Joining::reducing) type.shape.insert(type.shape.begin(), count);
       states_[value].made = new_.make(old_[value], Op::result, type, {strips});
     }

@@ -33,18 +33,11 @@ using Ints = std::vector<int64_t>;
 
 template <class T = double>
 std::vector<T> compute(Op op, const std::vector<Array>& arrays, const Attrs& attrs = {}, Isa isa = best_isa()) {
-  Signature signature{op, attrs};
-  std::vector<const Type*> types;
-  std::vector<Bytes> operands;
-  for (const Array& array : arrays) {
-    signature.operands.push_back(array.type);
-    types.push_back(&array.type);
-    operands.push_back(array.data);
-  }
-  signature.result = infer_type(op, types, attrs);
-  const Bytes result = testing::run_kernel(signature, operands, isa);
-  const T* values = reinterpret_cast<const T*>(result.data());
-  return {values, values + signature.result.elements()};
+  std::vector<testing::Array> operands;
+  for (const Array& array : arrays) operands.push_back({array.type, array.data});
+  const testing::Array result = testing::run(isa, op, operands, attrs);
+  const T* values = reinterpret_cast<const T*>(result.data.data());
+  return {values, values + result.type.elements()};
 }
 
 Doubles noise(int64_t count) {

@@ -61,6 +61,8 @@ inline Bytes run_kernel(const kernels::Signature& signature, const std::vector<B
 struct Array {
   Type type;
   Bytes data;
+
+  bool operator==(const Array&) const = default;
 };
 
 inline Array run(kernels::Isa isa, Op op, const std::vector<Array>& operands, const Attrs& attrs = {}) {

@@ -8,27 +8,13 @@
 namespace loomsplit::kernels {
 namespace {
 
-struct Array {
-  Type type;
-  Bytes data;
-
-  bool operator==(const Array&) const = default;
-};
+using testing::Array;
 
 class Pieces : public ::testing::Test {
  protected:
   /// On any instruction set.
   Array compute(Op op, const std::vector<Array>& arrays, const Attrs& attrs = {}) {
-    Signature signature{op, attrs};
-    std::vector<const Type*> types;
-    std::vector<Bytes> operands;
-    for (const Array& array : arrays) {
-      signature.operands.push_back(array.type);
-      types.push_back(&array.type);
-      operands.push_back(array.data);
-    }
-    signature.result = infer_type(op, types, attrs);
-    return {signature.result, testing::run_kernel(signature, operands, random_.pick(supported_isas()))};
+    return testing::run(random_.pick(supported_isas()), op, arrays, attrs);
   }
 
   /// Some have corner cases, some terms of all sizes, and some mostly zeros of both signs.

@@ -1,4 +1,4 @@
-// NIST's Matrix Market format, for real matrices.
+// NIST's Matrix Market format.
 #pragma once
 
 #include "arrays/sparse.h"

@@ -1,3 +1,4 @@
+// The steady clock that all timeouts use, and conversions to and from seconds.
 #pragma once
 
 #include <chrono>

@@ -1,3 +1,4 @@
+// The bytes of the messages between the scheduler and workers.
 #pragma once
 
 #include "protocol/to_scheduler.h"

@@ -15,7 +15,7 @@ constexpr size_t kLookAhead = 4;
 /// Time enough for a run that has moved to have its new workers.
 constexpr Duration kBetweenMoves = std::chrono::seconds(1);
 constexpr Duration kReviewEvery = std::chrono::milliseconds(250);
-/// No run can be cancelled to end such a compile.
+/// Bounds a compile that began before its submission, since there is no run to cancel.
 constexpr Duration kForeseenFor = std::chrono::minutes(1);
 
 std::string in_words(Shortage shortage, const Demand& demand) {
@@ -50,25 +50,40 @@ void Admission::pass(const std::vector<Run*>& restarts) {
     if (result.outcome == Outcome::waits_for_room) placement.reserve(result.demand);
   }
 
-  std::set<Turn> turns;
-  for (const std::string& user : context_.queue.waiting_users()) turns.insert(turn_of(user));
-  // Or one of the user's later runs would take its place.
-  for (const Run* run : restarts) {
-    if (run->is_being_set_aside())
-      std::erase_if(turns, [&](const Turn& turn) { return turn.user == run->record().user; });
-  }
   promote_overdue(now);
-  std::optional<Reservation> earlier = std::exchange(reservation_, std::nullopt);
-  if (earlier && context_.queue.head(earlier->user) != earlier->run &&
-      (earlier->firm || !context_.queue.head(earlier->user)))
-    earlier.reset();
   std::erase_if(set_aside_, [&](const auto& entry) {
     const RunRecord* record = context_.registry.find(entry.first);
     return record == nullptr || !context_.queue.contains(*record);
   });
+  take_turns(waiting_turns(restarts), placement, now);
+  if (reservation_) start_behind_reservation(placement);
+}
+
+std::set<Admission::Turn> Admission::waiting_turns(const std::vector<Run*>& restarts) const {
+  std::set<Turn> turns;
+  for (const std::string& user : context_.queue.waiting_users()) turns.insert(turn_of(user));
+  // A user whose run is being set aside gets no turn, or their next run would take the room that it frees.
+  for (const Run* run : restarts) {
+    if (run->is_being_set_aside())
+      std::erase_if(turns, [&](const Turn& turn) { return turn.user == run->record().user; });
+  }
+  return turns;
+}
+
+/// Each pass makes the reservation anew. The last one still counts while its run heads its user's queue, or, unless it
+/// is firm, while that user has any run waiting.
+std::optional<Admission::Reservation> Admission::take_reservation() {
+  std::optional<Reservation> earlier = std::exchange(reservation_, std::nullopt);
+  if (!earlier) return std::nullopt;
+  const auto head = context_.queue.head(earlier->user);
+  return head == earlier->run || (head && !earlier->firm) ? earlier : std::nullopt;
+}
+
+/// Starts users' first runs in turn. The first that has waited long enough for room gets the reservation.
+void Admission::take_turns(std::set<Turn> turns, Placement& placement, Instant now) {
+  std::optional<Reservation> earlier = take_reservation();
   blocked_.clear();
   is_patient_ = false;
-
   while (!turns.empty()) {
     Turn turn = *turns.begin();
     std::optional<Reservation> held;
@@ -93,9 +108,11 @@ void Admission::pass(const std::vector<Run*>& restarts) {
     reservation_->width = result.demand.width;
     placement.reserve(result.demand);
   }
-  if (!reservation_) return;
+}
+
+void Admission::start_behind_reservation(Placement& placement) {
   for (const RunId id : context_.queue.first(reservation_->user, 1 + kLookAhead)) {
-    // They add to its user's usage, which mustn't cost it its turn.
+    // These runs add to their user's usage, which mustn't cost the reserved run its turn.
     if (id != reservation_->run && try_to_start(run_(id), placement).outcome == Outcome::left_queue) {
       reservation_->firm = true;
     }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "coordinator/scheduler/calls.h"
 #include "coordinator/scheduler/setting_aside.h"
@@ -46,6 +47,10 @@ class Admission {
     bool firm = false;  ///< No run can take it, whoever's turn it is.
   };
 
+  std::set<Turn> waiting_turns(const std::vector<Run*>& restarts) const;
+  std::optional<Reservation> take_reservation();
+  void take_turns(std::set<Turn> turns, Placement& placement, Instant now);
+  void start_behind_reservation(Placement& placement);
   Turn turn_of(const std::string& user) const;
   void promote_overdue(Instant now);
   Try try_to_start(Run& run, Placement& placement);
@@ -58,9 +63,9 @@ class Admission {
   Context& context_;
   std::function<Run&(RunId)> run_;
   std::optional<Reservation> reservation_;
-  std::vector<Blocked> blocked_;       ///< In the last pass, in turn.
-  std::map<RunId, Demand> set_aside_;  ///< Those that lack room.
-  bool is_patient_ = false;            ///< Some run lacks room, and isn't yet among those.
+  std::vector<Blocked> blocked_;       ///< The runs that lacked room in the last pass, in turn.
+  std::map<RunId, Demand> set_aside_;  ///< Runs that were set aside, and lack room to go on.
+  bool is_patient_ = false;            ///< Some run lacks room, but not for long enough to be blocked.
   std::map<std::string, std::pair<CancelScope, Instant>> foreseen_;  ///< By user, and until when.
   Instant promoted_, moved_, next_review_;
   std::shared_ptr<const partition::Target> cluster_;  ///< The usable workers. It is replaced only when it differs.

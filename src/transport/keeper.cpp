@@ -72,6 +72,9 @@ void Switchboard::tick() {
   pump_for_compute_thread();
   for (CommunicatorState* communicator : communicators_)
     communicator->receiving_ticks = std::max(communicator->receiving_ticks - 1, 0);
+  if (doubted_.exchange(false)) {
+    for (const auto& [incarnation, other] : neighbours_) other->in_doubt |= other->link.rings() == nullptr;
+  }
   for (auto next = neighbours_.begin(); next != neighbours_.end();) check(*std::shared_ptr((next++)->second));
   early_.expire(Clock::now() - options_.early_packet_timeout);
   publish_link_times();
@@ -79,7 +82,9 @@ void Switchboard::tick() {
 
 void Switchboard::check(Neighbour& other) {
   const Link::Activity activity = other.link.take_activity();
-  const bool watched = !other.users.empty() || other.link.has_backlog();
+  // A peer that gives up during a cut can't say so. If this end stopped watching, it would keep a dead link.
+  const bool watched = !other.users.empty() || other.link.has_backlog() || (other.in_doubt && !activity.heard);
+  other.in_doubt = watched && !activity.heard;
   if (!other.link.connected() && other.users.empty()) return drop(other, false, {});
   other.silent_ticks = activity.heard || !watched ? 0 : other.silent_ticks + 1;
   // The last byte came up to a tick before the count began.

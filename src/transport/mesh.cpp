@@ -37,6 +37,7 @@ void Mesh::begin_batch() { switchboard_->begin_batch(); }
 void Mesh::end_batch() { switchboard_->end_batch(); }
 bool Mesh::uses_only_rings() const { return switchboard_->uses_only_rings(); }
 void Mesh::wake() { switchboard_->wake(); }
+void Mesh::doubt_links() { switchboard_->doubt_links(); }
 LinkTimes Mesh::link_times() const { return switchboard_->link_times(); }
 
 }  // namespace loomsplit::transport

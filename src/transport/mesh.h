@@ -134,6 +134,9 @@ class Mesh {
   /// Any thread. Ends the current `sleep`, or else the next. Takes no lock.
   void wake();
 
+  /// Any thread. This machine may be cut off, so idle connections are dropped unless they answer. Takes no lock.
+  void doubt_links();
+
   /// The medians over connected peers on other machines. Takes no lock.
   LinkTimes link_times() const;
 

@@ -31,6 +31,7 @@ struct Neighbour {
   std::vector<User> users;  ///< A communicator leaves once the neighbour has said goodbye to it.
   uint32_t place = 0;
   int silent_ticks = 0;
+  bool in_doubt = false;  ///< It is watched until it answers, even with no users.
 };
 
 struct CommunicatorState {
@@ -70,6 +71,7 @@ class Switchboard {
   void end_batch();
   bool uses_only_rings() const { return !busy_sockets_.load(std::memory_order_relaxed); }
   void wake();
+  void doubt_links() { doubted_ = true; }
   LinkTimes link_times() const { return {round_trip_, message_time_}; }
 
  private:
@@ -116,6 +118,7 @@ class Switchboard {
   Descriptor poller_;
   Descriptor wake_event_;
   std::atomic<bool> woken_ = false;
+  std::atomic<bool> doubted_ = false;
   std::atomic<Duration> round_trip_{}, message_time_{};
 
   std::recursive_mutex mutex_;  ///< Receivers send while it is held.

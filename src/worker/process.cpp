@@ -137,6 +137,7 @@ class Process final : Host {
   Instant now() override { return Clock::now(); }
 
   std::shared_ptr<Channel> call(size_t coordinator) override {
+    mesh_.doubt_links();  // Only a worker that misses its scheduler calls.
     const auto on_message = [=, this](const Bytes& bytes) {
       worker_->receive(coordinator, protocol::decode_to_worker(bytes));
     };

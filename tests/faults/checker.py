@@ -125,27 +125,27 @@ def true_state(history):
 
 
 def keeps_progress(history):
-    """What was shown as durable is shown from then on, and no later attempt starts before it."""
+    """Values that were shown stay. An attempt that starts after a checkpoint was shown as durable skips that work."""
 
     def steps(point):
-        return [(step["loop"], step["iteration"]) for step in [*point["path"], point]]
+        return tuple((step["loop"], step["iteration"]) for step in [*point["path"], point])
 
-    def covers(start, checkpoint):
-        (*outer, (loop, iteration)), saved = steps(start), steps(checkpoint)
-        if len(saved) <= len(outer) or saved[: len(outer)] != outer or saved[len(outer)][0] != loop:
+    def covers(start, saved):
+        *outer, (loop, iteration) = steps(start)
+        if len(saved) <= len(outer) or list(saved[: len(outer)]) != outer or saved[len(outer)][0] != loop:
             return False
         return iteration >= saved[len(outer)][1] + (len(saved) > len(outer) + 1)
 
     for run in history.submissions:
-        durable = {}
+        shown_in = {}
         for status in (view["got"] for view in history.views(run) if view["op"] == "status"):
             if status["state"] == "succeeded" or (status["state"] == "running" and is_iterating(status)):
-                for checkpoint in (each for each in durable.values() if each["attempt"] < status["attempts"]):
-                    if not any(covers(start, checkpoint) for start in status["resumed_from"]):
-                        yield f"run {run} had saved {steps(checkpoint)}, and started again before that"
+                for saved in (each for each, attempt in shown_in.items() if attempt < status["attempts"]):
+                    if not any(covers(start, saved) for start in status["resumed_from"]):
+                        yield f"run {run} had saved {saved}, and started again before that"
             for checkpoint in status.get("checkpoints", []):
                 if checkpoint["durable"]:
-                    durable[tuple(steps(checkpoint))] = checkpoint
+                    shown_in.setdefault(steps(checkpoint), status["attempts"])
         for op, count in [("logs", lambda got: sum(map(len, got.values()))), ("saved", len)]:
             counts = [count(e["got"]) for e in history.by_run[run] if e["op"] == op and "got" in e]
             if counts != sorted(counts):

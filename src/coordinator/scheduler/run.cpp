@@ -79,8 +79,8 @@ const Forecast* Run::forecast(const std::shared_ptr<const partition::Target>& cl
   // One that has just come is used even if it is out of date, or a cluster that keeps changing would start nothing.
   if (std::exchange(in<phase::Waiting>()->has_new_forecast, false)) return forecast_.get();
   if (forecast_ && forecast_for_ == std::pair(cluster, width)) return forecast_.get();
-  // A run that has lost a few of its workers needs one plan, and no new search.
-  const bool lost_a_few = width < forecast_for_.second && 4 * width >= 3 * forecast_for_.second;
+  // A run that has lost a few of its workers needs one plan at most, and no new search.
+  const bool lost_a_few = width <= forecast_for_.second && 4 * width >= 3 * forecast_for_.second;
   if (forecast_ && lost_a_few && restarting() && !record().has_just_moved()) return forecast_.get();
   forecast_.reset();
   forecast_for_ = {cluster, width};

@@ -29,6 +29,14 @@ TEST(Failure, ACrashDuringTheCompileCostsNoAttempt) {
   EXPECT_EQ(world.record(run).attempts, 1);
 }
 
+TEST(Failure, ARunThatKeepsItsWidthRestartsWithNoNewSearch) {
+  World world(3, {}, /*per_machine=*/2);
+  const RunId run = world.submit({.devices = 2});
+  world.hold_compiles = true;
+  world.crash(0);
+  EXPECT_EQ(world.view(run).waiting->reason, "it is being compiled for 2 workers");
+}
+
 TEST(Failure, SilenceIsNoticedAtTheTimeoutAndTheRestartAvoidsOtherSilentWorkers) {
   World world(4);
   const RunId run = world.submit({.devices = 4});

@@ -238,6 +238,38 @@ TEST_F(Relayed, NoticesACutDuringALongKernel) {
   EXPECT_TRUE(a_.failures.take().silent);
 }
 
+/// The relay hides that the other end has given up, as a cut does.
+class AfterACut : public Relayed {
+ protected:
+  void cut() { relay_.forward_bytes = relay_.backward_bytes = 0; }
+
+  void expect_the_next_attempt_to_work() {
+    EXPECT_TRUE(a_.failures.take().silent);
+    std::this_thread::sleep_for(kTimeout);
+    constexpr AttemptKey kNext{kAttempt.run, kAttempt.attempt + 1};
+    Endpoint b{high_, kNext, {low_.as_peer(0)}}, a{low_, kNext, {high_.as_peer(1)}};
+    a.communicator->send(1, "again");
+    EXPECT_EQ(b.packets.take().second, "again");
+    EXPECT_FALSE(a.failed || b.failed);
+  }
+};
+
+TEST_F(AfterACut, NoDeadLinkIsLeftByAnAttemptThatEndedBeforeItsSilenceWasJudged) {
+  cut();
+  std::this_thread::sleep_for(kTimeout / 2);
+  b_.communicator->close();
+  expect_the_next_attempt_to_work();
+}
+
+TEST_F(AfterACut, NorByAWorkerThatWasIdleAndMissedItsScheduler) {
+  b_.communicator->close();
+  std::this_thread::sleep_for(kTimeout / 2);
+  cut();
+  std::this_thread::sleep_for(kTimeout / 4);
+  high_.mesh.doubt_links();
+  expect_the_next_attempt_to_work();
+}
+
 TEST_F(Relayed, TakesASlowTransferForWork) {
   relay_.forward_bytes = 100;
   a_.communicator->send(1, pattern(kBeyondAnyBuffer));

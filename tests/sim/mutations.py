@@ -309,7 +309,7 @@ MUTANTS = [
     Mutant("points_are_written_to_a_whole_grid", EXPAND + "points.cpp", {
         "{operands[0], places, operands[2]}": "{operands[0], operands[1], operands[2]}"}, arrays=True),
     Mutant("machines_total_the_first_slice", EXPAND + "operations.cpp", {
-        "emitter_.slice(term, part,": "emitter_.slice(term, Box::whole(part.size),"}, arrays=True),
+        "emitter_.slice(value, part,": "emitter_.slice(value, Box::whole(part.size),"}, arrays=True),
     Mutant("every_slab_is_the_first", EXPAND + "pieces.cpp", {
         "emitter_.slice(value, slab.box,": "emitter_.slice(value, Box::whole(slab.box.size),"}, arrays=True),
     Mutant("joined_halo_is_cut_at_its_start", TRAFFIC + "slices.cpp", {

@@ -33,16 +33,16 @@ inline Vector<int64_t> greater_magnitude(Vector<int64_t> most, Doubles terms) {
 inline constexpr int64_t kInfiniteMagnitude = int64_t{0x7ff} << 52;
 inline constexpr int kBitsBelowTopBin = (Accumulator::kBins - 1) * Accumulator::kDigitBits;
 
-/// The lowest place of the first bin at which this magnitude has no digit above the last bin.
-inline uint64_t place_for(int64_t magnitude) {
-  const int64_t bits_above_least = (magnitude >> 52) + 52;
-  return bits_above_least < kBitsBelowTopBin ? 0 : (bits_above_least - kBitsBelowTopBin) / Accumulator::kDigitBits;
+/// The lowest place of the first bin at which each magnitude has no digit above the last bin.
+inline Words places_for(Vector<int64_t> magnitudes) {
+  static_assert(Accumulator::kDigitBits == 30);
+  const Vector<int64_t> bits = (magnitudes >> 52) + (52 - kBitsBelowTopBin);
+  return (Words)(bits < 0 ? 0 : bits) * 2185 >> 16;  // For all exponents, this divides by 30.
 }
 
-/// The factor that makes the last bin count ones.
-inline double scale_for(uint64_t place) {
-  return power_of_two(-Accumulator::kLeastExponent - kBitsBelowTopBin -
-                      static_cast<int64_t>(place) * Accumulator::kDigitBits);
+/// The factors that make the last bin count ones.
+inline Doubles scales_for(Words places) {
+  return (Doubles)((1023 - Accumulator::kLeastExponent - kBitsBelowTopBin - places * Accumulator::kDigitBits) << 52);
 }
 
 /// The bins of each lane.
@@ -90,9 +90,10 @@ Accumulator binned(const T* terms, int64_t count) {
   for_each([&](Doubles some) { most = greater_magnitude(most, some); });
   const auto magnitude = fold<int64_t>(most, [](auto a, auto b) { return a > b ? a : b; });
   if (magnitude >= kInfiniteMagnitude) return not_finite_among(terms, count, 1);
-  Accumulator sum{place_for(magnitude), {}};
+  const Words places = places_for(splat(magnitude));
+  Accumulator sum{places[0], {}};
   LaneBins lanes;
-  for_each([&, scale = scale_for(sum.place)](Doubles some) { lanes.add(some * scale); });
+  for_each([&, scale = scales_for(places)](Doubles some) { lanes.add(some * scale); });
   lanes.remove_rounders((count + kDoubles - 1) / kDoubles);
   for (int i = 0; i < Accumulator::kBins; ++i) {
     sum.bins[i] = fold<uint64_t>(lanes.bins[i], [](auto a, auto b) { return a + b; });
@@ -102,19 +103,31 @@ Accumulator binned(const T* terms, int64_t count) {
 
 /// Takes no more columns than a vector has lanes.
 template <class T>
-void bin_strip(Accumulator* sums, const T* terms, int64_t rows, int64_t columns, int64_t stride) {
+[[gnu::always_inline]] inline void bin_strip(Accumulator* sums, const T* terms, int64_t rows, int64_t columns,
+                                             int64_t stride) {
   Vector<int64_t> most{};
   for (int64_t row = 0; row < rows; ++row)
     most = greater_magnitude(most, load_doubles(terms + row * stride, 0, columns));
-  Doubles scales{};
-  for (int j = 0; j < kDoubles; ++j) scales[j] = scale_for(place_for(most[j]));
+  // Digits go straight to the bins that their accumulator keeps.
+  Words held{};
+  for (int j = 0; j < kDoubles; ++j) held[j] = sums[j < columns ? j : 0].place % Accumulator::kPlusInfinity;
+  const Words own = places_for(most), places = own > held ? own : held;
+  const Doubles scales = scales_for(places);
   LaneBins lanes;
   for (int64_t row = 0; row < rows; ++row) lanes.add(load_doubles(terms + row * stride, 0, columns) * scales);
   lanes.remove_rounders(rows);
   for (int j = 0; j < columns; ++j) {
-    Accumulator sum{place_for(most[j]), {}};
-    for (int i = 0; i < Accumulator::kBins; ++i) sum.bins[i] = lanes.bins[i][j];
-    merge(sums[j], most[j] < kInfiniteMagnitude ? sum : not_finite_among(terms + j, rows, stride));
+    Accumulator& sum = sums[j];
+    if (most[j] >= kInfiniteMagnitude) {
+      merge(sum, not_finite_among(terms + j, rows, stride));
+    } else if (sum.place == places[j]) {
+      for (int i = 0; i < Accumulator::kBins; ++i) sum.bins[i] += lanes.bins[i][j];
+    } else if (sum.place + Accumulator::kBins <= places[j]) {
+      sum.place = places[j];
+      for (int i = 0; i < Accumulator::kBins; ++i) sum.bins[i] = lanes.bins[i][j];
+    } else {
+      merge(sum, {places[j], {lanes.bins[0][j], lanes.bins[1][j], lanes.bins[2][j], lanes.bins[3][j]}});
+    }
   }
 }
 
@@ -129,9 +142,9 @@ void bin_columns(Accumulator* sums, const void* in, int64_t rows, int64_t column
       merge(*sums, binned(terms, count));
       continue;
     }
-    for (int64_t j = 0; j < columns; j += kDoubles) {
-      bin_strip(sums + j, terms + j, count, lesser(kDoubles, columns - j), columns);
-    }
+    int64_t j = 0;
+    for (; j + kDoubles <= columns; j += kDoubles) bin_strip(sums + j, terms + j, count, kDoubles, columns);
+    if (j < columns) bin_strip(sums + j, terms + j, count, columns - j, columns);
   }
 }
 

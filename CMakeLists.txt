@@ -19,7 +19,10 @@ set(LOOMSPLIT_SANITIZE "" CACHE STRING "Sanitizers to build with, such as addres
 add_compile_options(-Wall -Wextra -Werror=switch -Wno-missing-field-initializers -ffp-contract=off)
 if(LOOMSPLIT_SANITIZE)
   add_compile_options(-fsanitize=${LOOMSPLIT_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer -g1)
-  add_link_options(-fsanitize=${LOOMSPLIT_SANITIZE})
+  # Warnings are for the release build to give: instrumented code brings false ones.
+  add_compile_options(-O1 -w)
+  # With GCC's shared runtimes, only one of two sanitizers heeds its log_path.
+  add_link_options(-fsanitize=${LOOMSPLIT_SANITIZE} "$<$<CXX_COMPILER_ID:GNU>:-static-libasan;-static-libubsan>")
 endif()
 
 include(cmake/Library.cmake)

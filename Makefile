@@ -112,12 +112,11 @@ sanitize: sanitize-address sanitize-thread
 sanitize-address sanitize-thread: sanitize-%: all sanitized-%
 	JOBS=$(JOBS) tools/run-sanitized build/$*
 
-# Warnings are for the release build to give: instrumented code brings false ones.
 sanitized-programs: sanitized-address sanitized-thread
 sanitized-address: SANITIZERS := address,undefined
 sanitized-thread: SANITIZERS := thread
 sanitized-address sanitized-thread: sanitized-%: packages
-	cmake -S . -B build/$* $(CMAKE_FLAGS) -DLOOMSPLIT_SANITIZE=$(SANITIZERS) -DCMAKE_CXX_FLAGS_RELEASE="-O1 -w"
+	cmake -S . -B build/$* $(CMAKE_FLAGS) -DLOOMSPLIT_SANITIZE=$(SANITIZERS)
 	cmake --build build/$* -j $(JOBS)
 
 fuzz: packages

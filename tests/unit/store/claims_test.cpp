@@ -43,6 +43,9 @@ TEST_F(Claimed, AChunkWithAnyOtherUseStays) {
 }
 
 TEST_F(Claimed, AFileThatCouldNotBeReadForAMomentStays) {
+#ifdef __SANITIZE_ADDRESS__
+  GTEST_SKIP() << "the sanitizer opens a pipe to check a virtual call, and calls the object invalid if it can't";
+#endif
   const ChunkRef chunk = client_.put_chunk("result");
   cluster_.stop(0);
   LocalStore store({.directory = cluster_.directory(0)});

@@ -30,8 +30,8 @@ set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION science)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS adduser)
-# Only coordinators need it.
-set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "etcd-server (>= 3.4.21)")
+# Only coordinators need it. apt would install a recommended package, and so start its server with no authentication.
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-server (>= 3.4.21)")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA postinst prerm postrm)
 list(TRANSFORM CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA PREPEND ${PROJECT_SOURCE_DIR}/deploy/debian/)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)

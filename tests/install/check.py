@@ -73,4 +73,5 @@ def test_the_deb_has_a_working_program_its_service_and_its_dependencies(tmp_path
         assert os.access(tmp_path / "deb/DEBIAN" / script, os.X_OK)
         run("sh", "-n", tmp_path / "deb/DEBIAN" / script)
     assert all(name in run("dpkg-deb", "--field", deb, "Depends") for name in ("adduser", "libmetis5", "libssl3"))
-    assert "etcd-server" in run("dpkg-deb", "--field", deb, "Recommends")
+    assert "etcd-server" in run("dpkg-deb", "--field", deb, "Suggests")
+    assert "etcd" not in run("dpkg-deb", "--field", deb, "Depends", "Recommends")

@@ -35,6 +35,7 @@ TEST(Damage, ALoneMemberNamesTheRecord) {
   etcd.put("sound", "value");
   etcd.put("precious", "the truth");
   server.damage(0, "the truth", "the trash");
+  EXPECT_EQ(etcd.get("sound", Clock::now() + 60s).value().value, "value");
   EXPECT_THAT([&] { etcd.get("precious"); }, says("the record precious is damaged"));
   EXPECT_THAT([&] { etcd.range(KeyRange::with_prefix("")); }, says("is damaged"));
   EXPECT_THAT(etcd.damaged_keys(), testing::ElementsAre("precious"));
@@ -45,10 +46,7 @@ class VanishedRecord : public testing::Test {
  protected:
   VanishedRecord() {
     Etcd(options).put("precious", "the truth");
-    server.damage(0, "precious", "precious");
-    server.kill(0);
     server.damage(0, "precious", "qrecious");
-    server.start(0);
     ensure(!Etcd({.endpoints = {options.endpoints[0]}, .timeout = 60s}).get("precious"), "the record is still there");
   }
 

@@ -75,18 +75,20 @@ class EtcdServer {
     if (status != SIGKILL) fmt::print("etcd had ended with status {}:\n{}", status, read_file(directory_ / "etcd.log"));
   }
 
-  /// Changes bytes in place, wherever they are in a member's database. It needn't be running.
+  /// Changes bytes in place, wherever they are in a member's database. It restarts, or it might serve its cache.
   void damage(size_t member, ByteView from, ByteView to) {
     const std::filesystem::path path = directory_ / fmt::format("m{}/member/snap/db", member);
     Bytes contents;
     // etcd writes its database in batches.
     while ((contents = read_file(path)).find(from) == Bytes::npos) usleep(20'000);
     usleep(300'000);
+    kill(member);
     contents = read_file(path);
     const Descriptor file = open_file(path, O_WRONLY);
     for (size_t at = 0; (at = contents.find(from, at)) != Bytes::npos; ++at) {
       ensure(pwrite(file.get(), to.data(), to.size(), static_cast<off_t>(at)) > 0, "can't damage the database");
     }
+    start(member);
   }
 
   /// Starts a killed member again, with its data.

@@ -17,9 +17,10 @@ class Parser {
   MatrixMarket parse(std::optional<DType> dtype) {
     try {
       read_banner();
-      entries_.data.type.dtype = dtype.value_or(field_ == "integer"   ? DType::int64
-                                                : field_ == "complex" ? DType::complex128
-                                                                      : DType::float64);
+      entries_.data.type.dtype = dtype.value_or(field_ == "integer"            ? DType::int64
+                                                : field_ == "unsigned-integer" ? DType::uint64
+                                                : field_ == "complex"          ? DType::complex128
+                                                                               : DType::float64);
       require(field_ != "complex" || is_complex(entries_.data.type.dtype), "{} can't hold the file's complex numbers",
               name_of(entries_.data.type.dtype));
       const int64_t count = read_size();
@@ -87,7 +88,7 @@ class Parser {
     keyword("the first word", {"%%matrixmarket", "%matrixmarket"});
     keyword("the object", {"matrix"});
     dense_ = keyword("the storage", {"coordinate", "array"}) == "array";
-    field_ = keyword("the kind of number", {"real", "double", "integer", "complex", "pattern"});
+    field_ = keyword("the kind of number", {"real", "double", "integer", "unsigned-integer", "complex", "pattern"});
     const std::string symmetry = keyword("the symmetry", {"general", "symmetric", "skew-symmetric", "hermitian"});
     mirrored_ = symmetry != "general";
     skew_ = symmetry == "skew-symmetric";

@@ -344,3 +344,9 @@ def test_text_takes_a_storage_dtype_that_loses_nothing(tmp_path, dtype, cells, r
         path.write_text(f"1\n{cell}\n")
         with pytest.raises(ls.Invalid, match="line 2"):
             ls.read_array(path, dtype)
+
+
+def test_scipys_unsigned_matrix_market_files(tmp_path):
+    want = np.array([[0, 2**64 - 1], [3, 0]], "uint64")
+    scipy.io.mmwrite(tmp_path / "A.mtx", scipy.sparse.coo_matrix(want))
+    assert_same(ls.read_array(tmp_path / "A.mtx"), want)

@@ -14,7 +14,7 @@ from record import Recorder
 from testbed import Cluster, enter_namespaces, wait_until
 
 HERE = Path(__file__).parent
-WORKERS = [2, 2, 2, 1, 1]
+WORKERS = [3, 2, 1, 1, 1]  # It takes three on a machine to share a bulletin.
 HEALING_SECONDS = 60
 CROWDED_SETTINGS, CROWDED_LOAD = ["--runs-per-worker=2", "--express-workers=0"], ["--users=14", "--long-trips=60000"]
 
@@ -44,20 +44,20 @@ def inject(scene, recorder, name, seconds):
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = argparse.ArgumentParser(description=__doc__, epilog="Other options go to load.py.")
     parser.add_argument("folder", type=Path, help="a new folder for the record and the logs")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--faults", type=int, help="how many (default: each kind once)")
     parser.add_argument("--kinds", nargs="+", choices=KINDS, default=list(KINDS), metavar="KIND")
     parser.add_argument("--crowded", action="store_true", help="few slots, so that runs are set aside")
-    options = parser.parse_args()
+    options, load_options = parser.parse_known_args()
     enter_namespaces()
 
     rng, record = random.Random(options.seed), options.folder / "record"
     scene = Scene(Cluster(options.folder, WORKERS, CROWDED_SETTINGS if options.crowded else []), rng)
     recorder = Recorder(record, "faults")
     command = [sys.executable, HERE / "load.py", record, "--seed", str(options.seed)]
-    command += CROWDED_LOAD if options.crowded else []
+    command += (CROWDED_LOAD if options.crowded else []) + load_options
     load = subprocess.Popen(command, stdout=subprocess.PIPE)
     load.stdout.readline()
     for name, seconds in list(itertools.islice(schedule(rng, options.kinds), options.faults or len(options.kinds))):

@@ -393,7 +393,7 @@ CHECKS += [isolated, heals]
 
 def violations(events):
     history = History(events)
-    with ThreadPoolExecutor(4) as pool:
+    with ThreadPoolExecutor() as pool:
         list(pool.map(reference, set(map(history.job, history.submissions))))
     return [(check.__name__, text) for check in CHECKS for text in dict.fromkeys(check(history))]
 

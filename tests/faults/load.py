@@ -316,11 +316,12 @@ def main():
     # These light graphs span machines only if they ask for a number of workers.
     parser.add_argument("--widths", type=int, nargs="+", default=[0, 256, 256, 1, 2, 4, 8, 8], metavar="WORKERS",
                         help="for short runs to choose from; 0 leaves it open")
-    parser.add_argument("--long-widths", type=int, nargs="+", default=[8, 256, 8], metavar="WORKERS",
+    parser.add_argument("--long-widths", type=int, nargs="+", default=[8, 256, 3], metavar="WORKERS",
                         help="a client with long runs for each")
     parser.add_argument("--array-widths", type=int, nargs="+", default=[8, 256], metavar="WORKERS",
                         help="the same, with programs on whole arrays")
     parser.add_argument("--long-trips", type=int, default=16000, help="the size of the longest runs")
+    parser.add_argument("--open-trips", type=int, default=100000, help="the same for open widths, which may move")
     parser.add_argument("--long-devices", type=int, default=8, help="the most devices that a long run is pinned to")
     parser.add_argument("--think", type=float, default=3, help="a client's mean pause between short runs, in seconds")
     options = parser.parse_args()
@@ -330,15 +331,19 @@ def main():
     users = [f"user{number}" for number in range(options.users)]
     tokens = {user: add_user(user) for user in users}
     tokens[LIMITED_USER] = add_user(LIMITED_USER, "--max-queued", str(LIMITED_QUEUE))
+
+    def trips_on(width):
+        return options.long_trips if width else options.open_trips
+
     widths = options.widths
     roles = {f"client{n}": (False, options.think, widths, draw_job) for n in range(options.clients)}
     roles["arrays"] = (False, options.think, widths, draw_whole_array_job)
     for n, width in enumerate(options.long_widths):
         devices = min(max(width, 8), options.long_devices)
-        draw = functools.partial(draw_job, long_trips=options.long_trips, long_devices=devices)
+        draw = functools.partial(draw_job, long_trips=trips_on(width), long_devices=devices)
         roles[f"long{n}"] = (True, 0, [width], draw)
     for n, width in enumerate(options.array_widths):
-        draw = functools.partial(draw_whole_array_job, long_trips=options.long_trips)
+        draw = functools.partial(draw_whole_array_job, long_trips=trips_on(width))
         roles[f"long-arrays{n}"] = (True, 0, [width], draw)
     tasks = [(Person("bursts", LIMITED_USER, tokens, options, ending).work, False, 3 * options.think, widths, draw_job)]
     for (name, role), user in zip(roles.items(), itertools.cycle(users)):

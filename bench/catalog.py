@@ -6,7 +6,8 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field, replace
 from typing import Any
 
-from . import held_out, sharded, solvers, solves, workloads
+from . import workloads
+from .more_workloads import held_out, held_out_solvers, overlapping, sharded
 from .workloads import Data, Workload, checksum
 
 FULL_DEVICES = 64
@@ -54,12 +55,12 @@ SHARDED = {
     "matrix-cg": Entry(sharded.matrix_cg, {"n": 32}, {"iterations": 1504}, 609182576.913),
 }
 SOLVERS = {
-    "multigrid": Entry(solvers.multigrid, {"levels": 5}, {"iterations": 13}, 9681950131.53),
-    "admm": Entry(solvers.admm, {"agents": 4, "features": 8, "limit": 20}, {"iterations": 86}, 4.93476998843),
-    "lanczos": Entry(solvers.lanczos, {"n": 16, "limit": 12}, {"iterations": 100}, 489.782979698),
-    "wave": Entry(solvers.wave, {"lines": 4, "width": 16, "end": 5.0}, {"iterations": 1636}, -25379.4127757),
+    "multigrid": Entry(held_out_solvers.multigrid, {"levels": 5}, {"iterations": 13}, 9681950131.53),
+    "admm": Entry(held_out_solvers.admm, {"agents": 4, "features": 8, "limit": 20}, {"iterations": 86}, 4.93476998843),
+    "lanczos": Entry(held_out_solvers.lanczos, {"n": 16, "limit": 12}, {"iterations": 100}, 489.782979698),
+    "wave": Entry(held_out_solvers.wave, {"lines": 4, "width": 16, "end": 5.0}, {"iterations": 1636}, -25379.4127757),
 }
-OTHERS = {"solves": Entry(solves.solves, {"width": 4, "count": 10}, {"iterations": 948}, 165464.325585)}
+OTHERS = {"solves": Entry(overlapping.solves, {"width": 4, "count": 10}, {"iterations": 948}, 165464.325585)}
 ALL = MAIN | HELD_OUT | SHARDED | SOLVERS | OTHERS
 
 

@@ -71,7 +71,7 @@ rules. It is the one pass whose output grows with the data, so it stops at 32 mi
 
 ## Many terms for each place
 
-Nanoseconds a term for 4 million float64 terms on one core of a quiet EPYC, by `python -m bench.tallies`: the median of three. The
+Nanoseconds a term for 4 million float64 terms on one core of a quiet EPYC, by `python journal/alternatives/tally_orders.py`: the median of three. The
 in-order figures ranged from 0.4 to 2.2, so differences under a third mean little.
 
 | Places | In index order | Leaves of 1 term a place | Of 4 | Of 16 |

@@ -5,7 +5,7 @@ from typing import Any
 
 import numpy as np
 
-from .. import held_out
+from ..more_workloads import held_out
 from ..workloads import Array, Blocks, Outputs, Workload, counted, uniform
 from .fitted import Program, iterate
 

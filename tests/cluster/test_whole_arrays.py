@@ -7,7 +7,7 @@ from whole_programs import PROGRAMS
 
 import loomsplit as ls
 from bench.reference import digest
-from bench.sharded import shuffled_poisson
+from bench.more_workloads.sharded import shuffled_poisson
 from bench.workloads import cg, uniform
 
 MATRIX = shuffled_poisson(30)

@@ -7,7 +7,7 @@ from typing import Any
 
 import numpy as np
 
-from .workloads import Array, Data, Outputs, Workload, uniform
+from ..workloads import Array, Data, Outputs, Workload, uniform
 
 
 def _poisson(ls: Any, p: Array) -> Array:

@@ -1,6 +1,6 @@
 """Times the orders in which a float sum into places could add its terms, on one core.
 
-    python -m bench.tallies
+    python journal/alternatives/tally_orders.py
 
 Each figure is nanoseconds a term.
 """

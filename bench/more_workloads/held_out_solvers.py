@@ -8,7 +8,7 @@ from typing import Any
 
 import numpy as np
 
-from .workloads import Array, Blocks, Outputs, Workload, uniform
+from ..workloads import Array, Blocks, Outputs, Workload, uniform
 
 
 def multigrid(

@@ -4,7 +4,7 @@ from typing import Any
 
 import numpy as np
 
-from .workloads import Array, Blocks, Data, Outputs, Workload, counted, uniform
+from ..workloads import Array, Blocks, Data, Outputs, Workload, counted, uniform
 
 
 def _below(bound: int, fractions: Data) -> Data:

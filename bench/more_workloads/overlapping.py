@@ -4,7 +4,7 @@ from typing import Any
 
 import numpy as np
 
-from .workloads import Array, Blocks, Outputs, Workload, counted, solve, uniform
+from ..workloads import Array, Blocks, Outputs, Workload, counted, solve, uniform
 
 
 def solves(

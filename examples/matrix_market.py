@@ -43,4 +43,4 @@ with ls.LocalCluster(workers=options.workers) as cluster:
 
 assert out["x"].tobytes() == ls.run_local(graph, {"A": A})["x"].tobytes()
 print(f"{name} left a relative residual of {out['residual']:.1e} after {out['iterations']} iterations.")
-print(f"The greatest error is {abs(out['x'] - 1).max():.1e}, and x has run_local's bits.")
+print(f"The greatest error is {abs(out['x'] - 1).max():.1e}, with run_local's bits.")

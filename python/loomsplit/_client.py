@@ -2,46 +2,31 @@
 
 from __future__ import annotations
 
-import base64
 import hashlib
 import os
 import secrets
-from collections.abc import Iterable, Iterator, Mapping
-from contextlib import closing, contextmanager
+from collections.abc import Iterable
+from contextlib import closing
 from typing import Any, TypeVar
 
-import numpy as np
 from numpy.typing import ArrayLike
 
 from ._conversion import to_numpy
-from ._dtypes import name_of, supported
+from ._dtypes import supported
 from ._graph import Graph
-from ._handles import RunOutput, UploadedArray
+from ._handles import UploadedArray
 from ._run import Run
 from ._scipy import is_scipy_sparse
-from ._session import Json, Session, segment
+from ._session import Session, segment
+from ._submissions import (
+    Inputs, checked_key, describe_inputs, describe_sweep, post_sweep, refusing, request_for, runs_of,
+)
 from ._sweep_cases import checked_cases
 from ._transfers import Upload
-from .errors import Denied, Invalid, InvalidType, LoomsplitError, Refused, Unavailable
+from .errors import Denied, InvalidType
 
 DEFAULT_URL = "http://127.0.0.1:7070"
-_RUNS_PER_REQUEST = 100
-# A run's small inputs travel in its submission, which saves two round trips. Each counts as at least the least.
-_ENCLOSED_BYTES = 64 << 10
-_LEAST_ENCLOSED_BYTES = 512
-
-Inputs = Mapping[str, Any]
 Self = TypeVar("Self", bound="Client")
-
-
-class InvalidSubmission(Refused, Invalid):
-    """A submission is refused because its inputs or options are wrong."""
-
-
-class SweepRefused(Refused):
-    """Some runs of a sweep were refused. `runs` holds the others, which go on, with `None` in place of these."""
-
-    runs: list[Run | None]
 
 
 class Client:
@@ -77,10 +62,10 @@ class Client:
         cluster's default. The same `key` gives the same run. Of one user's runs, a higher `priority` goes first.
         """
         upload = Upload(self._session, progress)
-        with _refusing():
-            body = _request(upload, graph, workers, checkpoint_every, time_limit, priority, timeline)
-            body["inputs"] = _describe(upload, graph.check_inputs({} if inputs is None else inputs))
-            body["key"] = _checked_key(key)
+        with refusing():
+            body = request_for(upload, graph, workers, checkpoint_every, time_limit, priority, timeline)
+            body["inputs"] = describe_inputs(upload, graph.check_inputs({} if inputs is None else inputs))
+            body["key"] = checked_key(key)
             self._session.check_release()
             return Run(self._session, upload.post("/v1/runs", body)["id"])
 
@@ -103,27 +88,12 @@ class Client:
         Calling it again with the same `key` submits only those that are missing.
         """
         upload = Upload(self._session, progress)
-        with _refusing():
-            body = _request(upload, graph, workers, checkpoint_every, time_limit, priority, False)
-            checked = checked_cases(graph, shared or {}, cases)
-            common = {name: value for name, value in checked[0].items() if _is_shared(name, checked)} if checked else {}
-            body["inputs"] = _describe(upload, common)
-            prefix = _checked_key(key) or f"sweep_{secrets.token_hex(8)}"
-            runs = [
-                {"key": f"{prefix}/{index}", "inputs": _describe(upload, case, skip=common)}
-                for index, case in enumerate(checked)
-            ]
+        with refusing():
+            body = request_for(upload, graph, workers, checkpoint_every, time_limit, priority, False)
+            body["inputs"], runs = describe_sweep(upload, checked_cases(graph, shared or {}, cases), key)
             self._session.check_release()
-            receipts = _post_sweep(upload, body, runs)
-        return self._runs_of(receipts)
-
-    def _runs_of(self, receipts: list[Json]) -> list[Run]:
-        reasons = [receipt["error"]["message"] for receipt in receipts if "error" in receipt]
-        if not reasons:
-            return [self.run(receipt["id"]) for receipt in receipts]
-        error = SweepRefused(f"{len(reasons)} of {len(receipts)} runs were refused: {reasons[0]}")
-        error.runs = [self.run(receipt["id"]) if "id" in receipt else None for receipt in receipts]
-        raise error
+            receipts = post_sweep(upload, body, runs)
+        return runs_of(self._session, receipts)
 
     def upload(
         self, array: ArrayLike, *, name: str | None = None, keep_for: float | None = None, progress: bool | None = None
@@ -251,78 +221,3 @@ def connect(
         ca=ca or os.environ.get("LOOMSPLIT_CA") or None,
         user=user or os.environ.get("LOOMSPLIT_USER") or None,
     )
-
-
-@contextmanager
-def _refusing() -> Iterator[None]:
-    try:
-        yield
-    except Invalid as error:
-        raise InvalidSubmission(str(error)) from None
-
-
-def _checked_key(key: str | None) -> str | None:
-    if key == "":
-        raise Invalid("a key can't be empty")
-    return key
-
-
-def _request(
-    upload: Upload,
-    graph: Graph,
-    workers: int | None,
-    checkpoint_every: float | None,
-    time_limit: float | None,
-    priority: int,
-    timeline: bool,
-) -> Json:
-    if not isinstance(graph, Graph):
-        raise InvalidType(f"a run needs a Graph from ls.trace or ls.load, not {type(graph).__name__}")
-    return {
-        "graph": upload.add_graph(graph),
-        "workers": workers,
-        "checkpoint_every": checkpoint_every,
-        "time_limit": time_limit,
-        "priority": priority,
-        "timeline": timeline,
-    }
-
-
-def _describe(upload: Upload, inputs: Inputs, skip: Iterable[str] = ()) -> Json:
-    described, room = {}, _ENCLOSED_BYTES
-    for name in sorted(inputs.keys() - skip):
-        value = inputs[name]
-        if isinstance(value, (UploadedArray, RunOutput)):
-            described[name] = value._as_input(upload.session)
-        elif isinstance(value, np.ndarray) and (cost := max(value.nbytes, _LEAST_ENCLOSED_BYTES)) <= room:
-            data = base64.b64encode(value.tobytes()).decode()
-            described[name], room = {"dtype": name_of(value.dtype), "shape": value.shape, "data": data}, room - cost
-        elif isinstance(value, np.ndarray):
-            described[name] = upload.add_array(value)
-        else:
-            raise InvalidType(f"a run needs the data of the input {name!r}, but got {type(value).__name__}")
-    return described
-
-
-def _post_sweep(upload: Upload, body: Json, runs: list[Json]) -> list[Json]:
-    """Gives an id or an error for each run. No exception may hide the runs that earlier requests have started."""
-    receipts: list[Json] = []
-    for first in range(0, len(runs), _RUNS_PER_REQUEST):
-        batch = runs[first : first + _RUNS_PER_REQUEST]
-        try:
-            receipts += upload.post("/v1/sweeps", {**body, "runs": batch})["runs"]
-        except LoomsplitError as error:
-            accepted = sum("id" in receipt for receipt in receipts)
-            if isinstance(error, Unavailable):
-                key = batch[0]["key"].rpartition("/")[0]
-                raise Unavailable(
-                    f"{error}; {accepted} of {len(runs)} runs are known to exist, and key={key!r} submits only the rest"
-                ) from None
-            if not accepted and not isinstance(error, Refused):
-                raise
-            receipts += [{"error": {"message": str(error)}}] * len(batch)
-    return receipts
-
-
-def _is_shared(name: str, cases: list[Inputs]) -> bool:
-    return all(case[name] is cases[0][name] for case in cases)

@@ -1,0 +1,126 @@
+"""The requests that submit a run or a sweep, and their answers."""
+
+import base64
+import secrets
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import contextmanager
+from typing import Any
+
+import numpy as np
+
+from ._dtypes import name_of
+from ._graph import Graph
+from ._handles import RunOutput, UploadedArray
+from ._run import Run
+from ._session import Json, Session
+from ._transfers import Upload
+from .errors import Invalid, InvalidType, LoomsplitError, Refused, Unavailable
+
+_RUNS_PER_REQUEST = 100
+# A run's small inputs travel in its submission, which saves two round trips. Each counts as at least the least.
+_ENCLOSED_BYTES = 64 << 10
+_LEAST_ENCLOSED_BYTES = 512
+
+Inputs = Mapping[str, Any]
+
+
+class InvalidSubmission(Refused, Invalid):
+    """A submission is refused because its inputs or options are wrong."""
+
+
+class SweepRefused(Refused):
+    """Some runs of a sweep were refused. `runs` holds the others, which go on, with `None` in place of these."""
+
+    runs: list[Run | None]
+
+
+@contextmanager
+def refusing() -> Iterator[None]:
+    try:
+        yield
+    except Invalid as error:
+        raise InvalidSubmission(str(error)) from None
+
+
+def checked_key(key: str | None) -> str | None:
+    if key == "":
+        raise Invalid("a key can't be empty")
+    return key
+
+
+def request_for(
+    upload: Upload,
+    graph: Graph,
+    workers: int | None,
+    checkpoint_every: float | None,
+    time_limit: float | None,
+    priority: int,
+    timeline: bool,
+) -> Json:
+    if not isinstance(graph, Graph):
+        raise InvalidType(f"a run needs a Graph from ls.trace or ls.load, not {type(graph).__name__}")
+    return {
+        "graph": upload.add_graph(graph),
+        "workers": workers,
+        "checkpoint_every": checkpoint_every,
+        "time_limit": time_limit,
+        "priority": priority,
+        "timeline": timeline,
+    }
+
+
+def describe_inputs(upload: Upload, inputs: Inputs, skip: Iterable[str] = ()) -> Json:
+    described, room = {}, _ENCLOSED_BYTES
+    for name in sorted(inputs.keys() - skip):
+        value = inputs[name]
+        if isinstance(value, (UploadedArray, RunOutput)):
+            described[name] = value._as_input(upload.session)
+        elif isinstance(value, np.ndarray) and (cost := max(value.nbytes, _LEAST_ENCLOSED_BYTES)) <= room:
+            data = base64.b64encode(value.tobytes()).decode()
+            described[name], room = {"dtype": name_of(value.dtype), "shape": value.shape, "data": data}, room - cost
+        elif isinstance(value, np.ndarray):
+            described[name] = upload.add_array(value)
+        else:
+            raise InvalidType(f"a run needs the data of the input {name!r}, but got {type(value).__name__}")
+    return described
+
+
+def describe_sweep(upload: Upload, cases: list[Inputs], key: str | None) -> tuple[Json, list[Json]]:
+    """The inputs that all cases share, and each run's key and other inputs."""
+    common = {name: value for name, value in cases[0].items() if _is_shared(name, cases)} if cases else {}
+    shared, prefix = describe_inputs(upload, common), checked_key(key) or f"sweep_{secrets.token_hex(8)}"
+    runs = [{"key": f"{prefix}/{i}", "inputs": describe_inputs(upload, case, common)} for i, case in enumerate(cases)]
+    return shared, runs
+
+
+def post_sweep(upload: Upload, body: Json, runs: list[Json]) -> list[Json]:
+    """Gives an id or an error for each run. No exception may hide the runs that earlier requests have started."""
+    receipts: list[Json] = []
+    for first in range(0, len(runs), _RUNS_PER_REQUEST):
+        batch = runs[first : first + _RUNS_PER_REQUEST]
+        try:
+            receipts += upload.post("/v1/sweeps", {**body, "runs": batch})["runs"]
+        except LoomsplitError as error:
+            accepted = sum("id" in receipt for receipt in receipts)
+            if isinstance(error, Unavailable):
+                key = batch[0]["key"].rpartition("/")[0]
+                raise Unavailable(
+                    f"{error}; {accepted} of {len(runs)} runs are known to exist, and key={key!r} submits only the rest"
+                ) from None
+            if not accepted and not isinstance(error, Refused):
+                raise
+            receipts += [{"error": {"message": str(error)}}] * len(batch)
+    return receipts
+
+
+def _is_shared(name: str, cases: list[Inputs]) -> bool:
+    return all(case[name] is cases[0][name] for case in cases)
+
+
+def runs_of(session: Session, receipts: list[Json]) -> list[Run]:
+    runs = [Run(session, str(receipt["id"])) if "id" in receipt else None for receipt in receipts]
+    if reasons := [receipt["error"]["message"] for receipt in receipts if "error" in receipt]:
+        error = SweepRefused(f"{len(reasons)} of {len(receipts)} runs were refused: {reasons[0]}")
+        error.runs = runs
+        raise error
+    return [run for run in runs if run is not None]

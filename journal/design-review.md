@@ -115,3 +115,40 @@ These were found by reading, and not measured unless a figure is given.
   arrays, so a generator must not refill one buffer. A weak counter wraps when it meets `int32`.
 - `Op` is listed in both `op.h` and `op.cpp`, tied by a `static_assert`. `url_encode` is by hand: Boost 1.74 and Abseil have
   none. The ARM branch of `simd/transcendental.h` was read, but not compiled.
+
+## The third: a search and a sample, before 0.2.0
+
+A model that had written none of it searched `src/`, `python/` and `bench/`, about 100,000 lines: for duplicates, names defined twice or
+never used, options that nothing sets, hand-written plumbing, long functions and tests with no assertion. It read about 5,000 lines
+whole, and the opening comments of the services' headers. So it can't speak for the comments inside most files.
+
+The search found little. Nearly all duplicates were tables or constants of like shape. Each of the 15 tests with no assertion of its own hands its work to a helper; the six that
+I opened do check. The longest source file had 570 lines, and the longest function, a table of costs, 80.
+
+### Mended
+
+| Finding | Now |
+| --- | --- |
+| Rounding an integer up was spelt out about 30 times. | `base/rounding.h`. The files of `kernels/simd/` keep theirs, since each is compiled for several processors. |
+| Eight options that nothing set, in the election, the storage node, the worker and the HTTP and API servers | Constants beside their use |
+| `Admission::pass` did five things in 59 lines, with comments that named no subject. | Four named steps |
+| `_client.py` held both the client and the bodies of its submissions. | `_submissions.py` |
+| The type of an array of accumulators was made in two places, and three tests each ran one kernel in their own way. | One of each |
+| `bench/` mixed commands with workloads, among them `solves.py` beside `solvers.py`, and held a finished experiment. | `bench/more_workloads/`; `alternatives/tally_orders.py` |
+
+### Pruning stays in two places
+
+The importers' `needed_by` looks like `graph/prune.cpp`. I took it out, and 3 of 103 tests of imported programs failed. An Equinox `error_if` whose result nothing needs failed
+the run, since it traces to a `check`, which the graph never drops. The other two concern unsupported operations, which have no node to prune. One
+pass could serve only if the graph had nodes for those, and checks that die with their value. That is more than the 25 lines that it would save.
+
+### Left
+
+- `_sparse/matrix.py` has 570 lines in and around one class. It mixes arithmetic with imitating the order of SciPy's entries, and its operators reach into its private
+  members, so a split needs a new design.
+- `trace_loop` in `_control.py` keeps five flags on whether to trace a body again. Its comments are plainer, but it is still the hardest function that I read.
+- Many comments are so short that they need the glossary.
+- `arrays/npz.cpp` still repeats the write, sync and rename of `write_file_durably`.
+- `cut_box`, `GraphBuilder::unpin`, `MappedBlob::copied_bytes` and `Worker::holds_copies` serve only tests.
+- The benchmark commands each declare `--url`, and `--widths` takes commas in some and spaces in another.
+- A worker's port for copies of checkpoints is always a free one, so a firewall between workers can't be narrowed to fixed ports.

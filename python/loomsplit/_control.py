@@ -153,7 +153,8 @@ def trace_loop(
 ) -> tuple[Any, list[Array]]:
     """`cond` and `body` take the counter, if there is one, and the state. The counter goes up by one.
 
-    `body` gives the next state, and the next values of what it has added by `new_state`. So does the loop, of the last.
+    `body` gives the next state, and the next values of what it has added by `new_state`. The result is the same pair,
+    after the last iteration. The loop is traced again for as long as its state's types change.
     """
     trace = current_trace()
     window, name = integer(window, "a loop's window"), "loop" if name is None else text(name, "a loop's name")
@@ -184,7 +185,8 @@ def trace_loop(
             nodes = trace.here().end_loop(nodes)
             break
         trace.builder.abandon()
-        # Or else each level of a nest would double the time. What a scan stacks may still depend on the new dtypes.
+        # An enclosing loop that may be traced again needs only the results' types, so zeros stand in for this one.
+        # Tracing it again now would double the time with each level. A scan's stacks may still change their dtypes.
         if settled and trace.on_trial and not (added and changes):
             trace.stand_ins += 1
             nodes = [node for slot in all_slots for node in slot.stand_ins()]

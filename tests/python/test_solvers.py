@@ -124,6 +124,15 @@ def test_ilu_of_an_indefinite_matrix_is_not_shifted_for_gmres():
     assert solve("gmres", A, noise(100), solvers.ilu)[1].iterations == 1
 
 
+def test_a_zero_pivot_is_found_though_the_loop_that_first_used_the_factors_is_traced_again():
+    def fn(A):
+        M = solvers.ilu(A)
+        return ls.fori_loop(0, 2, lambda _, total: total + M(ls.ones(2, np.float32) * total).sum(), 0)
+
+    with pytest.raises(ls.RunFailed, match="ilu met a zero pivot"):
+        run(fn, sp.csr_matrix(np.ones((2, 2), np.float32)))
+
+
 def test_a_failure_says_what_to_try():
     with pytest.raises(ls.RunFailed, match=r"maxiter iterations \(10,000\): A must be symmetric.*throw=False"):
         solve("cg", public("utm300"), noise(300))

@@ -109,7 +109,10 @@ def has_effect(statement: Statement, never_run: Container[Block] = ()) -> bool:
 
 
 def needed_by(program: Block, never_run: Container[Block]) -> Needed:
-    """The statements and values that the results and effects depend on. Each variable of a loop counts on its own."""
+    """The statements and values that the results and effects depend on. Each variable of a loop counts on its own.
+
+    The graph's own pruning comes too late: an unneeded statement may be unsupported, or trace to a check, which stays.
+    """
     needs: dict[Statement | Value, Sequence[Statement | Value]] = {}
     pending: list[Statement | Value] = [*program.results]
     for statement in walk(program.statements, never_run):

@@ -10,6 +10,7 @@ from loomsplit import solvers
 SIDE = 97
 LINE = sp.diags([-1.0, 2.01, -1.0], [-1, 0, 1], (SIDE, SIDE))
 A, B = sp.kronsum(LINE, LINE, "csr"), np.random.default_rng(0).normal(size=SIDE**2)
+CUBED = A @ A @ A  # Its incomplete factors need a shift to stay definite.
 
 
 def _levels():
@@ -27,6 +28,7 @@ PROGRAMS = {
     "bicgstab": lambda A, b, levels: solvers.bicgstab(A, b, M=solvers.chebyshev(A)),
     "minres": lambda A, b, levels: solvers.minres(A, b, M=solvers.multigrid(levels)),
     "lobpcg": lambda A, b, levels: solvers.lobpcg(A, b[:, None] ** np.arange(3), M=solvers.ilu(A, 3), largest=False),
+    "shifted_ilu": lambda A, b, levels: solvers.cg(CUBED, b, M=solvers.ilu(CUBED, 4), maxiter=50, throw=False),
     "triangle": lambda A, b, levels: ls.solve_triangular(A, b, lower=True),
 }
 

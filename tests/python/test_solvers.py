@@ -119,6 +119,13 @@ def test_ilu_stays_definite_for_the_solvers_that_need_it(sign, name):
     assert result[1].iterations < 0.25 * solve(name, A, b, solvers.jacobi, rtol=1e-8)[1].iterations
 
 
+@pytest.mark.parametrize("name", ["cg", "minres"])
+def test_ilu_serves_a_public_stiffness_matrix(name):
+    A = public("bcsstk24")
+    b = A @ noise(A.shape[0])
+    assert_solved(A, b, solve(name, A, b, solvers.ilu, rtol=1e-10), 1e-10)
+
+
 def test_ilu_of_an_indefinite_matrix_is_not_shifted_for_gmres():
     A = sp.diags([-1.0, 1.9, -1.0], [-1, 0, 1], (100, 100))
     assert solve("gmres", A, noise(100), solvers.ilu)[1].iterations == 1

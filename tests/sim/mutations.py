@@ -314,7 +314,7 @@ MUTANTS = [
         "emitter_.slice(value, slab.box,": "emitter_.slice(value, Box::whole(slab.box.size),"}, arrays=True),
     Mutant("joined_halo_is_cut_at_its_start", TRAFFIC + "slices.cpp", {
         "box.within(joined)": "Box::whole(box.size)"}, halos=True),
-    Mutant("totals_ahead_stand_still", EXPAND + "operations.cpp", {"++row.start[axis];": ""}, arrays=True),
+    Mutant("totals_ahead_stand_still", EXPAND + "operations.cpp", {"row.start[axis] = index;": ""}, arrays=True),
     Mutant("early_halo_starts_at_the_corner", TRAFFIC + "early_halos.cpp", {
         ".back()}, slice_attrs(own))": ".back()}, slice_attrs(Box::whole(own.size)))"}, halos=True),
     Mutant("early_halo_stands_still", TRAFFIC + "early_halos.cpp", {

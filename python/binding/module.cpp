@@ -5,6 +5,7 @@
 
 #include "arrays/inputs.h"
 #include "base/error.h"
+#include "base/file.h"
 #include "base/float_environment.h"
 #include "base/time.h"
 #include "client.h"
@@ -153,6 +154,15 @@ void bind_files(py::module_& module) {
   module.def("read_array", [](const std::string& path, std::optional<uint8_t> dtype, std::optional<Shape> shape) {
     const arrays::Wanted wanted{dtype ? std::optional(DType{*dtype}) : std::nullopt, std::move(shape)};
     return to_python(without_gil([&] { return arrays::read_array(path, wanted); }));
+  });
+  module.def("save_file", [](const std::string& path, ByteView contents) {
+    try {
+      without_gil([&] { save_file(path, contents); });
+    } catch (const FileError& error) {
+      errno = error.error_number;
+      PyErr_SetFromErrnoWithFilename(PyExc_OSError, path.c_str());
+      throw py::error_already_set();
+    }
   });
   module.def("read_columns", [](const std::string& path) {
     return to_python(without_gil([&] { return arrays::read_columns(path); }));

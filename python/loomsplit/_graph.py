@@ -60,7 +60,7 @@ class Graph:
         return graph
 
     def save(self, path: str | os.PathLike[str]) -> None:
-        Path(path).write_bytes(self.to_bytes())
+        _core.save_file(os.fsencode(path), self.to_bytes())
 
     def check_inputs(self, inputs: Mapping[str, Any]) -> dict[str, Any]:
         """The inputs as C-contiguous arrays in this machine's byte order, or `Invalid` if they don't fit the graph.

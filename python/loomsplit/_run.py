@@ -8,14 +8,13 @@ import os
 import time
 import warnings
 from collections.abc import Iterator
-from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from ._arguments import text
-from ._core import POLL_SECONDS
+from ._core import POLL_SECONDS, save_file
 from ._dtypes import supported
 from ._handles import RunOutput
 from ._outputs import nested_outputs
@@ -111,7 +110,7 @@ class Run:
     def save_timeline(self, path: str | os.PathLike[str]) -> None:
         """Waits for a run that was submitted with `timeline=True`, and writes its trace in Chrome's format."""
         self.wait()
-        Path(path).write_bytes(self._session.read(f"{self._path}/timeline"))
+        save_file(os.fsencode(path), self._session.read(f"{self._path}/timeline"))
 
     def cancel(self) -> dict[str, Any]:
         """Does nothing to a run that has ended. Gives the status."""

@@ -8,7 +8,6 @@
 
 #include <deque>
 #include <memory>
-#include <random>
 
 #include "base/error.h"
 #include "base/file.h"
@@ -122,19 +121,18 @@ void check_can_save(const fs::path& path) {
   const fs::file_status status = fs::status(path, ignored);
   require(path.has_filename() && (!fs::exists(status) || fs::is_regular_file(status)),
           "can't save to {}: it is not a regular file", path.string());
+  if (fs::exists(status) && ::access(path.c_str(), W_OK) != 0) fail_on_file("write", path);
   if (::access(directory_of(path).c_str(), W_OK | X_OK) != 0) fail_on_file("write in", directory_of(path));
 }
 
 void save_npz(const fs::path& path, const Arrays& arrays) {
   check_can_save(path);
   // libzip won't write an archive with no members: that is only the record that ends one.
-  if (arrays.empty()) return write_file_durably(path, "PK\5\6" + Bytes(18, '\0'));
-  const fs::path unfinished = fmt::format("{}.{:08x}{}", path.string(), std::random_device()(), kUnfinishedSuffix);
-  const absl::Cleanup tidy = [&] { ::unlink(unfinished.c_str()); };
-  write_archive(unfinished, arrays, path);
-  if (::fsync(open_file(unfinished, O_RDONLY).get()) != 0) fail_on_file("write", path);
-  if (::rename(unfinished.c_str(), path.c_str()) != 0) fail_on_file("write", path);
-  sync_directory(directory_of(path));
+  if (arrays.empty()) return save_file(path, "PK\5\6" + Bytes(18, '\0'));
+  save_file(path, [&](const fs::path& unfinished) {
+    write_archive(unfinished, arrays, path);
+    if (::fsync(open_file(unfinished, O_RDONLY).get()) != 0) fail_on_file("write", path);
+  });
 }
 
 }  // namespace loomsplit::arrays

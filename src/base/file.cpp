@@ -1,5 +1,6 @@
 #include "base/file.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
@@ -8,6 +9,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <memory>
+#include <optional>
 #include <random>
 #include <system_error>
 
@@ -81,6 +83,35 @@ class DirectAccess {
   const std::unique_ptr<Stage> stage_ = std::make_unique_for_overwrite<Stage>();
 };
 
+void replace_file(const fs::path& path, const FileWriter& write) {
+  constexpr size_t kLongestStem = 200;  // Leaves room for the rest, and for a writer's own suffix.
+  thread_local std::mt19937_64 random(std::random_device{}());
+  const fs::path unfinished =
+      path.parent_path() /
+      fmt::format("{}.{:x}{}", path.filename().string().substr(0, kLongestStem), random(), kUnfinishedSuffix);
+  absl::Cleanup tidy = [&] { ::unlink(unfinished.c_str()); };
+  write(unfinished);
+  if (::rename(unfinished.c_str(), path.c_str()) != 0) fail_on_file("replace", path);
+  std::move(tidy).Cancel();
+  sync_directory(directory_of(path));
+}
+
+void write_new_file(const fs::path& unfinished, const fs::path& path, ByteView contents, mode_t mode, Caching caching) {
+  const Descriptor file(::open(unfinished.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
+  if (!file) fail_on_file("create", path);
+  if (caching == Caching::bypass) DirectAccess(file).write(contents);
+  write_all(file, contents, path);
+  if (::fsync(file.get()) != 0) fail_on_file("sync", path);
+}
+
+/// Nothing if there is no such file yet.
+std::optional<mode_t> mode_of(const fs::path& path) {
+  struct stat status {};
+  if (::stat(path.c_str(), &status) == 0) return status.st_mode;
+  if (errno != ENOENT) fail_on_file("write", path);
+  return std::nullopt;
+}
+
 }  // namespace
 
 Descriptor::~Descriptor() {
@@ -89,7 +120,8 @@ Descriptor::~Descriptor() {
 
 void fail_on_file(std::string_view action, const fs::path& path) {
   const int error_number = errno;
-  fail(kind_of(error_number), "can't {} {}: {}", action, path.string(), std::generic_category().message(error_number));
+  const std::string cause = std::generic_category().message(error_number);
+  throw FileError{{kind_of(error_number), fmt::format("can't {} {}: {}", action, path.string(), cause)}, error_number};
 }
 
 Descriptor open_file(const fs::path& path, int flags, mode_t mode) {
@@ -120,20 +152,26 @@ Bytes read_file(const fs::path& path, Caching caching, Bytes buffer) {
 }
 
 void write_file_durably(const fs::path& path, ByteView contents, mode_t mode, Caching caching) {
-  thread_local std::mt19937_64 random(std::random_device{}());
-  const std::string unfinished = fmt::format("{}.{:x}{}", path.string(), random(), kUnfinishedSuffix);
-  const Descriptor file(::open(unfinished.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
-  if (!file) fail_on_file("create", path);
-  try {
-    if (caching == Caching::bypass) DirectAccess(file).write(contents);
-    write_all(file, contents, path);
-    if (::fsync(file.get()) != 0) fail_on_file("sync", path);
-    if (::rename(unfinished.c_str(), path.c_str()) != 0) fail_on_file("replace", path);
-  } catch (const Error&) {
-    ::unlink(unfinished.c_str());
-    throw;
-  }
-  sync_directory(directory_of(path));
+  replace_file(path, [&](const fs::path& unfinished) { write_new_file(unfinished, path, contents, mode, caching); });
+}
+
+void save_file(const fs::path& path, ByteView contents) {
+  const mode_t mode = mode_of(path).value_or(S_IFREG | 0666);
+  if (!S_ISREG(mode)) return write_all(open_file(path, O_WRONLY), contents, path);
+  save_file(path, [&](const fs::path& unfinished) {
+    write_new_file(unfinished, path, contents, mode & ACCESSPERMS, Caching::use);
+  });
+}
+
+void save_file(const fs::path& path, const FileWriter& write) {
+  const std::optional<mode_t> mode = mode_of(path);  // This also refuses links that go in a circle.
+  if (mode && ::access(path.c_str(), W_OK) != 0) fail_on_file("write", path);
+  fs::path target = path;
+  while (fs::is_symlink(target)) target = target.parent_path() / fs::read_symlink(target);
+  replace_file(target, [&](const fs::path& unfinished) {
+    write(unfinished);
+    if (mode) ::chmod(unfinished.c_str(), *mode & ACCESSPERMS);  // Not every file system has permissions.
+  });
 }
 
 void create_directories_durably(const fs::path& path, mode_t mode) {
@@ -148,7 +186,8 @@ void create_directories_durably(const fs::path& path, mode_t mode) {
 
 void sync_directory(const fs::path& path) {
   const Descriptor directory = open_file(path, O_RDONLY | O_DIRECTORY);
-  if (::fsync(directory.get()) != 0) fail_on_file("sync", path);
+  // Some network file systems, whose servers keep names safe by themselves, have no such call.
+  if (::fsync(directory.get()) != 0 && errno != EINVAL) fail_on_file("sync", path);
 }
 
 Descriptor lock_directory(const fs::path& path) {

@@ -5,10 +5,12 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <functional>
 #include <string_view>
 #include <utility>
 
 #include "base/bytes.h"
+#include "base/error.h"
 
 namespace loomsplit {
 
@@ -30,7 +32,12 @@ class Descriptor {
   int fd_;
 };
 
-/// Throws "can't <action> <path>: <what errno says>".
+struct FileError : Error {
+  FileError(const Error& error, int number) : Error(error), error_number(number) {}
+  int error_number;
+};
+
+/// Throws a `FileError`: "can't <action> <path>: <what errno says>".
 [[noreturn]] void fail_on_file(std::string_view action, const std::filesystem::path& path);
 
 /// `open(2)`, close-on-exec.
@@ -47,6 +54,13 @@ Bytes read_file(const std::filesystem::path& path, Caching caching = Caching::us
 /// once this returns, the new ones. Pass a `mode` of 0600 for secrets.
 void write_file_durably(const std::filesystem::path& path, ByteView contents, mode_t mode = 0644,
                         Caching caching = Caching::use);
+
+/// The same for a file that a user named. A link is followed, a file that is there keeps its permissions, and a pipe or
+/// device is just written to.
+void save_file(const std::filesystem::path& path, ByteView contents);
+/// `write` makes and syncs a new file of the name that it is given. `path` is no pipe or device.
+using FileWriter = std::function<void(const std::filesystem::path& unfinished)>;
+void save_file(const std::filesystem::path& path, const FileWriter& write);
 
 /// Creates a directory and its missing parents, so that they survive a power cut. It may exist already.
 void create_directories_durably(const std::filesystem::path& path, mode_t mode = 0755);

@@ -63,7 +63,7 @@ void timeline(const Context& context, const Arguments& arguments) {
   arrays::check_can_save(arguments.out);
   wait_for_run(context.session, arguments.run, std::nullopt, {});
   const client::Request request{.target = arguments.path("/timeline"), .extra_time = kTimelineTime};
-  write_file_durably(arguments.out, context.session.exchange(request));
+  save_file(arguments.out, context.session.exchange(request));
   context.print({{"out", arguments.out.string()}}, [&](const Json&) {
     return fmt::format("saved {}; open it in Perfetto or chrome://tracing\n", arguments.out.string());
   });

@@ -89,7 +89,7 @@ void saved(const Context& context, const Arguments& arguments) {
     const std::string target = arguments.path("/saved/data?index=" + cell(values[number].at("index")));
     arrays::Array array = client::download_array(context.session, target, api::type_from(values[number]));
     const std::filesystem::path file = arguments.out / fmt::format("{:06}.npy", number);
-    write_file_durably(file, array.data.insert(0, arrays::npy_header(array.type)));
+    save_file(file, array.data.insert(0, arrays::npy_header(array.type)));
     values[number]["out"] = file.string();
   }
   context.print(values, format_saved);

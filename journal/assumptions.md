@@ -93,6 +93,30 @@ This too is by a model that had written none of the code.
 | A joining worker threw out the one of its name, so two machines of one name did that for ever. | It waits until the other has closed its connection, or has been silent for 2 s. `health` warns. | Tying names to certificates would break `--name` and shared folders. |
 | Machines that share a folder could pose as each other in the mesh. | An incarnation is a hash of a key that its process draws. The handshake proves that key, over the TLS connection's own keys. | A pass from the scheduler for each pair would add to every order. |
 
+### Against the sources
+
+A third reading, by a model too. "Recalled" means that I had no source at hand, and ran nothing.
+
+| Assumption | Checked against | Verdict |
+| --- | --- | --- |
+| Beast's `header_limit` bounds a head. | `basic_parser.ipp` and `read.hpp` of 1.74; ran | **Wrong.** It bounds what is yet to be parsed. If each piece ends just inside a field's name, the head grows until the timeout, before any token is checked. The connection now counts the bytes. |
+| Beast's limits on bodies. | The same | Right: chunks count down, and both sides read the head first. Its blocking calls have no timeouts, and the connection's own cover them. |
+| Every `Expect: 100-continue` gets an answer. | HTTP's rule, recalled; ran | **Wrong** for HTTP/1.0, which has no interim replies. Fixed. |
+| Asio needs no word of a fork. | Read our uses | Right: the client uses only its buffers, and polls by itself. |
+| Reading ahead hides no bytes from `poll`. | `SSL_pending.pod`; OpenSSL's discussion of `SSL_MODE_AUTO_RETRY` | Right: every reader waits only after `WANT_READ`. `SSL_has_pending` may count half a record, and is used only to refuse an idle connection. |
+| `MSG_MORE` holds nothing back for long. | Excerpts of `tcp_sendmsg` | Right: a write's last record goes without it, and a full socket pushes without it. |
+| The order of ciphers. | Recalled | The client's order decides, so it holds among our own programs. It replaces the system's list for TLS 1.3. |
+| `O_DIRECT` on other file systems, or with sectors of 4 KiB. | Read our code; reports on OpenZFS | Right whatever they do: all is aligned to 4 KiB, a refusal or a short count goes on through the cache, and `fsync` follows. I ran neither ZFS nor NFS. |
+| A failed `fsync` loses nothing that was promised. | Read our code | Right: the file is removed, and never synced again. A directory that can't be synced at all (`EINVAL`) failed every write, and now passes. |
+| A full control group refuses shared pages. | Recalled | **Wrong:** it ends a process. The machine's shared chunks kept 256 MiB that no plan counts, which is all the spare room in a container of 1 GiB. They now keep a sixteenth of the limit at most. Not run in such a container. |
+| Pages have 4 KiB. | Recalled: `mremap` rounds up | **Wrong** on some ARM systems, where a shared chunk could have been mapped over its neighbour. The system is now asked. Not run there. |
+| `MADV_POPULATE_READ` exists. | Recalled | From Linux 5.14. Before that, nothing is mapped or shared, and loads are only slower. |
+| An edge-triggered `eventfd` that nobody reads wakes each time. | `fs/eventfd.c`, of an older kernel | Right: every write wakes all waiters, and the count can't fill in a lifetime. |
+| A transaction of 1,024 reads is allowed, and linearizable. | `checkTxnRequest`; `Txn` in `v3_server.go` of 3.6 | Right. The shared reads of tokens are the only new kind of request. I ran only 3.4.23. |
+
+**Users' files.** `graph.save` and `save_timeline` wrote in place. They and `--out` now share `save_file`, which renames a whole file over the old one. A plain rename would
+have replaced links and reset permissions, so it follows and keeps those. It needs a folder that can be written, and other hard links keep the old contents.
+
 ## Not fixed, or not checked
 
 - Nothing defragments etcd, or clears its alarm at the 8 GiB quota. The cluster now stays below that: it refuses new arrays
@@ -102,7 +126,4 @@ This too is by a model that had written none of the code.
 - A machine that has joined is trusted with the runs that it is given, and can spoil those.
 - A user's own hung compiles hold up that user's slow ones, until they are cancelled or time out. Taking turns there too would
   make a queue of honest slow graphs throw away about half of its work.
-- Loops in a row save their exits only if each earns that. 24 loops of 0.16 s with 4 MiB of state, on one worker, saved none, and a crash
-  redid 2.5 s, as `work_at_risk` had said. Saving each would cost a quarter of the time by the budget's price. A cure needs restarts that skip finished loops.
-- Python's `graph.save` writes in place, as `numpy.save` does.
 - I read the importers from what I know of the frameworks, not beside their source. I cut no power, and ran nothing on ARM.

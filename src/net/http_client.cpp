@@ -116,11 +116,10 @@ class HttpClient::Impl {
   bool read_reply(HttpConnection& connection, const HttpCall& call, HttpReply& reply) const {
     while (true) {
       http::response_parser<http::string_body> parser;
-      parser.header_limit(kMaxHeadBytes);
       parser.body_limit(options_.max_body_bytes);
       parser.skip(call.method == "HEAD");
       // Reading both at once, Beast 1.74 would overlook an announced length above the limit.
-      http::read_header(connection, connection.input(), parser);
+      connection.read_head(parser, kMaxHeadBytes);
       reply = {static_cast<int>(parser.get().result_int()), headers_of(parser.get())};
       if (reply.status == 200 && !call.into.empty() && parser.content_length() == call.into.size()) {
         http::response_parser<http::span_body<char>> in_place(std::move(parser), call.into.data(), call.into.size());

@@ -70,7 +70,11 @@ bool HttpConnection::has_hung_up() const { return has_event(stream_.fd(), POLLRD
 void HttpConnection::cut() const { ::shutdown(stream_.fd(), SHUT_RDWR); }
 
 size_t HttpConnection::read(std::span<char> buffer) {
-  return finish([&] { return stream_.read_some(buffer); });
+  if (room_for_head_ == 0) throw boost::beast::system_error(boost::beast::http::error::header_limit);
+  buffer = buffer.first(std::min(buffer.size(), room_for_head_.value_or(SIZE_MAX)));
+  const size_t bytes = finish([&] { return stream_.read_some(buffer); });
+  if (room_for_head_) *room_for_head_ -= bytes;
+  return bytes;
 }
 
 size_t HttpConnection::write(ByteView bytes) {

@@ -1,11 +1,15 @@
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
 #include <array>
 #include <boost/asio/error.hpp>
 #include <boost/beast/core/buffers_range.hpp>
 #include <boost/beast/core/error.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http/fields.hpp>
+#include <boost/beast/http/read.hpp>
+#include <optional>
 
 #include "net/http.h"
 #include "net/socket.h"
@@ -26,6 +30,14 @@ class HttpConnection {
   void handshake();
   /// Waits for the first byte of a message. Returns false if the other side hangs up instead.
   bool await_message();
+  /// Beast's own limit counts only what it has yet to parse, so a head that comes in pieces could grow without end.
+  template <bool IsRequest>
+  void read_head(boost::beast::http::basic_parser<IsRequest>& parser, size_t max_bytes) {
+    parser.header_limit(static_cast<uint32_t>(max_bytes));
+    room_for_head_ = max_bytes - std::min(max_bytes, input_.size());
+    const absl::Cleanup lift = [this] { room_for_head_.reset(); };
+    boost::beast::http::read_header(*this, input_, parser);
+  }
   /// Ends this side's stream and discards the other's, since closing with bytes unread would destroy the reply too.
   void drain();
 
@@ -77,6 +89,7 @@ class HttpConnection {
   Duration timeout_{};
   Instant deadline_;
   bool is_patient_ = false;
+  std::optional<size_t> room_for_head_;
   boost::beast::flat_buffer input_{size_t{1} << 20};  ///< No head, chunk header or trailer is longer.
 };
 

@@ -70,11 +70,10 @@ bool HttpExchange::has_known_end() const {
 }
 
 void HttpExchange::read_head() {
-  parser_.header_limit(kMaxHeaderBytes);
   parser_.body_limit(std::numeric_limits<uint64_t>::max());  // The screen comes first.
   try {
     connection_.set_timeout(options_.io_timeout);
-    http::read_header(connection_, connection_.input(), parser_);
+    connection_.read_head(parser_, kMaxHeaderBytes);
     require(has_known_end(), "malformed HTTP: the only Transfer-Encoding is chunked");
     const Stream& stream = connection_.stream();
     request_ = {.method = std::string(parser_.get().method_string()),
@@ -99,7 +98,8 @@ void HttpExchange::read_body() {
   Bytes& body = parser_.get().body() = take_buffer(parser_.content_length().value_or(0));
   try {
     connection_.set_patience(options_.io_timeout);
-    if (boost::beast::iequals(parser_.get()[http::field::expect], "100-continue")) {
+    // HTTP/1.0 has no interim replies, and its clients would take this for the last.
+    if (parser_.get().version() >= 11 && boost::beast::iequals(parser_.get()[http::field::expect], "100-continue")) {
       http::write(connection_, http::response<http::string_body>(http::status::continue_, 11));
     }
     while (!parser_.is_done()) {

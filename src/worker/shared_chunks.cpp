@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <bit>
 #include <cstring>
 #include <optional>
 #include <thread>
@@ -13,16 +14,22 @@
 
 #include "base/error.h"
 #include "base/rounding.h"
+#include "base/system.h"
 #include "base/time.h"
 #include "store/digest.h"
 
 namespace loomsplit::worker {
 namespace {
 
-/// Of the latest chunks. Older ones stay only while a worker has them mapped.
-constexpr uint64_t kKeptBytes = 256 << 20;
+/// Of the latest chunks. Older ones stay only while a worker has them mapped. No plan counts them, and a full control
+/// group ends a process where it could have refused the pages.
+uint64_t kept_bytes() {
+  static const uint64_t bytes = std::bit_floor(std::min<uint64_t>(256 << 20, memory_limit() / 16));
+  return bytes;
+}
 constexpr uint64_t kIndexBytes = 1 << 20;
-constexpr uint64_t kPageBytes = 4096;
+/// A mapping replaces whole pages, which on ARM may have 16 or 64 KiB.
+const auto kPageBytes = static_cast<uint64_t>(sysconf(_SC_PAGESIZE));
 constexpr size_t kEntries = 1 << 15;
 /// Fewer than a load has threads, so that the workers share the fetching among their connections.
 constexpr ptrdiff_t kFetchesAtOnce = 6;
@@ -152,7 +159,7 @@ void SharedChunks::tidy(const Descriptor& memory) {
   const bool is_idle = try_lock(file, F_WRLCK, kUsers);
   uint64_t head = 0;
   if (pread(file.get(), &head, sizeof head, 0) != sizeof head) return;
-  if (free_unused(file, pages_at(0, is_idle ? head : head - std::min(head, kKeptBytes))) && is_idle) {
+  if (free_unused(file, pages_at(0, is_idle ? head : head - std::min(head, kept_bytes()))) && is_idle) {
     free_pages(file, {0, kIndexBytes});
   }
 }
@@ -203,7 +210,7 @@ bool SharedChunks::take(const store::ChunkRef& chunk, std::span<char> out, bool 
 
 void SharedChunks::offer(const store::ChunkRef& chunk, std::span<const char> bytes) {
   const uint64_t size = pages_at(0, bytes.size()).bytes, position = index_->head.fetch_add(size);
-  if (position >= kKeptBytes) free_unused(file_, pages_at(position - kKeptBytes, size));
+  if (position >= kept_bytes()) free_unused(file_, pages_at(position - kept_bytes(), size));
   if (!write_pages(file_, pages_at(position, size), bytes)) return;
   Index::Entry& entry = index_->entries[fingerprint_of(chunk) % kEntries];
   entry.position = position;

@@ -177,6 +177,23 @@ TEST_F(HttpTest, EnforcesItsLimits) {
               testing::AnyOf(StartsWith("HTTP/1.1 413"), StartsWith("HTTP/1.1 503")));
 }
 
+TEST_F(HttpTest, LimitsAHeadThatComesInPieces) {
+  RawPeer peer(start());
+  peer.send("GET / HTTP/1.1\r\nConnection: close\r\nx");
+  for (int piece = 0; piece < 40; ++piece) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(2));
+    peer.send(": " + Bytes(1000, 'x') + "\r\nx");
+  }
+  peer.send(": x\r\n\r\n");
+  EXPECT_THAT(peer.read_to_end(), StartsWith("HTTP/1.1 431"));
+}
+
+TEST_F(HttpTest, SendsNoInterimReplyInTheOldProtocol) {
+  start();
+  EXPECT_THAT(answer_to("PUT / HTTP/1.0\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\nx"),
+              StartsWith("HTTP/1.1 200"));
+}
+
 TEST_F(HttpTest, ARejectedUploadHoldsNoBufferWhileItsClientLingers) {
   HttpClient client({.address = start({.max_buffered_bytes = 1000})});
   RawPeer lingering(client.address());

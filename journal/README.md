@@ -84,6 +84,7 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [scheduler.md](scheduler.md) | Durable answers, turns and restarts |
 | [placement.md](placement.md) | Predicting a run's time by playing its plan, and how far off that is |
 | [compilers.md](compilers.md) | Compiling in processes of their own, with limits and turns |
+| [groups.md](groups.md) | One checkpoint for a row of loops, by wrapping them in loops of one iteration |
 | [work-at-risk.md](work-at-risk.md) | One figure for what a restart would redo, and stopping only when work is safe |
 | [moves.md](moves.md) | Reservations, setting long runs aside, and moving runs to quicker workers |
 | [adoption.md](adoption.md) | Attempts that outlive their scheduler |

@@ -33,6 +33,8 @@ An exit can't be marked while its loop's last checkpoint is on its way. The simu
 saves of 120 ms and a leader whose early entry made it mark too often. The exit now waits for that checkpoint, for 1 s at most, so that a lost scheduler stalls
 nothing for long. A second open checkpoint would need no wait, but a second copy in every plan. The simulator holds a row to one interval again.
 
+Loops that are each too short to earn an exit are saved in [groups](groups.md).
+
 ## Runs that can't move
 
 A run without checkpoints could have borrowed room, and lost its work when the lender came back. It evicts nobody instead, unless its time limit is short.

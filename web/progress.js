@@ -5,13 +5,15 @@ import { percent, whole } from "./format.js";
 
 const RATE_SECONDS = 4;
 
-/** Each loop, followed by those inside it. */
-function nested(loops) {
+/** Each of the user's loops, followed by those inside it. The compiler's own loops aren't in the report. */
+function nested(loops, report) {
   const inside = Map.groupBy(loops, (loop) => loop.parent);
   const from = (parent, depth) => {
     const children = inside.get(parent) ?? [];
     inside.delete(parent);
-    return children.flatMap((loop) => [{ ...loop, depth }, ...from(loop.name, depth + 1)]);
+    return children.flatMap((loop) =>
+      Object.hasOwn(report.loops, loop.name) ? [{ ...loop, depth }, ...from(loop.name, depth + 1)] : from(loop.name, depth),
+    );
   };
   return from(null, 0);
 }
@@ -55,7 +57,7 @@ export class LoopTable {
     if (!layout.workers.length) return empty("The run hasn't started.");
     if (!layout.loops.length) return empty("This graph has no loops.");
     const label = (loop) => h("strong", { style: `padding-left: ${loop.depth}em` }, loop.name);
-    const loops = nested(layout.loops).filter(({ name }) => Object.hasOwn(report.loops, name));
+    const loops = nested(layout.loops, report);
     const note = loops.some(({ depth }) => depth > 0) && [
       status.resumed_from.length > 0 && empty("Inner loops are counted from where this attempt resumed."),
       hasFailedForGood(status) && empty("Inner loops are counted until the workers stopped, a little past the failure."),

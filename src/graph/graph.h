@@ -60,6 +60,9 @@ struct Loop {
   /// Only the partitioner makes such a loop, for the rounds of one exchange, and after all others. Another width has
   /// other ones, so it takes no checkpoints and no report shows it.
   bool is_rounds = false;
+  /// Only the partitioner makes such a loop too, of one iteration, around others: see simplify/groups.h. Groups come
+  /// after the user's loops, and are the same at every width. No path that a user sees names one.
+  bool is_group = false;
 };
 
 struct Branch {

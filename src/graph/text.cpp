@@ -139,7 +139,9 @@ std::string describe(const Graph& graph, NodeId id) {
 
 static std::vector<std::pair<std::string, int64_t>> named(const Graph& graph, const Path& path) {
   std::vector<std::pair<std::string, int64_t>> place;
-  for (const auto& [loop, iteration] : path) place.emplace_back(graph.loops.at(loop).name, iteration);
+  for (const auto& [loop, iteration] : path) {
+    if (!graph.loops.at(loop).is_group) place.emplace_back(graph.loops[loop].name, iteration);
+  }
   return place;
 }
 

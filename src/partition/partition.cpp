@@ -30,6 +30,7 @@
 #include "partition/predict/depths.h"
 #include "partition/reroll/reroll.h"
 #include "partition/simplify/canonicalize.h"
+#include "partition/simplify/groups.h"
 #include "partition/simplify/invariants.h"
 #include "partition/simplify/loads.h"
 #include "partition/simplify/outputs.h"
@@ -149,6 +150,7 @@ plan::Memory fullest(const plan::Plan& plan) {
 }  // namespace
 
 plan::Plan partition(const Graph& source, const Target& target, const KnownInputs& known, const PassWatcher& watcher) {
+  if (const std::optional<Graph> grouped = group_loops(source)) return partition(*grouped, target, known, watcher);
   plan::Plan plan = compile(source, target, known, watcher);
   const plan::Memory needed = fullest(plan);
   if (needed.total() <= target.memory_bytes || needed.inputs > target.memory_bytes || target.minimizes_memory())

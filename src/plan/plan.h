@@ -169,10 +169,11 @@ struct Frame {
   std::vector<Carried> carried;
   Control control;
   bool is_rounds = false;  ///< See `Loop::is_rounds`.
+  bool is_group = false;
 
   void serialize(auto& archive) {
     archive(id, parent, window, tracks, depth, max_steps, scopes, strands, slots, tasks, branches, carried, control,
-            is_rounds);
+            is_rounds, is_group);
   }
 };
 
@@ -243,10 +244,12 @@ struct LoopSummary {
   uint32_t tracks = 1;
   uint32_t depth = 1;
   bool is_rounds = false;  ///< See `Loop::is_rounds`.
+  bool is_group = false;
 
+  bool is_users() const { return !is_rounds && !is_group; }
   void serialize(auto& archive) {
-    auto& [a, b, c, d, e, f] = *this;  // So that a new field can't be left out.
-    archive(a, b, c, d, e, f);
+    auto& [a, b, c, d, e, f, g] = *this;  // So that a new field can't be left out.
+    archive(a, b, c, d, e, f, g);
   }
 };
 

@@ -133,7 +133,7 @@ Step& FrameRunner::reach(Tag tag, Instance& instance) {
 }
 
 void FrameRunner::lead() {
-  if (*verdict_ && !leader_->may_release(control_.progress())) return;
+  if ((*verdict_ || leader_->exit_awaits_progress()) && !leader_->may_release(control_.progress())) return;
   if (!*verdict_ && leader_->holds_exit(context_.host.now())) {
     if (std::ranges::count(context_.holding_exits, this) == 0) context_.holding_exits.push_back(this);
     return;

@@ -18,6 +18,7 @@ Leader::Leader(const plan::Frame& frame, Marking& marking)
     : window_(frame.window / frame.tracks),
       least_limit_(std::min(std::max(frame.depth, frame.control.least_in_flight), window_)),
       reserve_(frame.control.reserve),
+      is_group_(frame.is_group),
       marking_(marking),
       decision_{.frame = frame.id},
       limit_(marking.every ? least_limit_ : window_) {}
@@ -36,6 +37,11 @@ void Leader::enter(Tag first, bool resumed, Instant now) {
   begin(first);
   older_ = newer_ = {now, earlier_gos};
   comes_round_soon_ = entered_at_ && marking_.every && now - *entered_at_ < *marking_.every;
+  if (is_group_) {
+    // Waiting for its work would empty a pipeline, and gain nothing where the loop around it is saved soon enough.
+    is_timed_group_ = marking_.every && !comes_round_soon_ && least_limit_ == 1;
+    limit_ = is_timed_group_ ? 1 : window_;
+  }
   entered_at_ = saved_at_ = now;
   saved_iteration_ = first.iteration;
   has_saved_ = resumed;
@@ -51,7 +57,10 @@ bool Leader::holds_exit(Instant now) {
 }
 
 const wire::Decision& Leader::decide(bool predicate, uint64_t progress, Instant now) {
-  if (marking_.every) {
+  if (is_timed_group_) {
+    iteration_time_ = now - saved_at_;
+    mark_if_due(!predicate, now);
+  } else if (marking_.every && !is_group_) {
     mark_if_due(!predicate, now);
     pace(progress, now);
   }

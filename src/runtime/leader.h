@@ -40,6 +40,9 @@ class Leader {
   /// Whether a `go` would keep within the window, given how many iterations all participants have finished.
   bool may_release(uint64_t progress) const { return progress >= decision_.wanted; }
 
+  /// Whether an `exit` waits for that too. A group's would otherwise be decided before its work, and its time unknown.
+  bool exit_awaits_progress() const { return is_timed_group_; }
+
   /// Whether an `exit` should wait for the instance's last checkpoint to be settled, so that it can be marked too.
   bool holds_exit(Instant now);
 
@@ -57,6 +60,7 @@ class Leader {
   uint32_t window_;
   uint32_t least_limit_;
   uint32_t reserve_;
+  bool is_group_;
   Marking& marking_;
   wire::Decision decision_;
   std::optional<uint64_t> begun_;  ///< The instance that `decision_` is about.
@@ -73,6 +77,7 @@ class Leader {
 
   std::optional<Instant> entered_at_;
   bool comes_round_soon_ = false;  ///< So the loop around it has iterations shorter than an interval.
+  bool is_timed_group_ = false;
   Instant saved_at_;
   int64_t saved_iteration_ = 0;
   bool has_saved_ = false;

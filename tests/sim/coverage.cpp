@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "graph/text.h"
 #include "partition/common/relay.h"
 #include "partition/common/structure.h"
 
@@ -137,6 +138,13 @@ void note_relays(const Graph& graph, const partition::Target& target, Coverage& 
   });
 }
 
+bool has_group(const Graph& graph, const Loop& loop) {
+  const auto is_group = [&](NodeId id) {
+    return graph[id].op == Op::loop && graph.loops[loop_id_of(graph[id])].is_group;
+  };
+  return std::ranges::any_of(graph.regions[loop.body].nodes, is_group);
+}
+
 }  // namespace
 
 void note_graph(const Graph& graph, Coverage& coverage) {
@@ -210,6 +218,10 @@ void note_instances(const plan::Plan& plan, const Truth& truth, Coverage& covera
       resumed_frames.insert(plan::frame_of(loop));
       coverage.note(resumed);
       coverage.note(resumed_nested, !instance.path.empty());
+      coverage.note(group_skipped, plan.loops[loop].is_group);
+      coverage.note(inner_group_skipped, plan.loops[loop].is_group && !describe(plan.graph, instance.path).empty());
+      coverage.note(groups_skipped_together,
+                    plan.loops[loop].is_group && has_group(plan.graph, plan.graph.loops[loop]));
       coverage.note(resumed_at_exit, instance.first == instance.trips);
     }
   }

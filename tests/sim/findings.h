@@ -58,7 +58,7 @@ void expect(bool ok, fmt::format_string<Args...> format, Args&&... args) {
   X(zero_trips) X(logged) X(fault) X(repeated_packet) X(window_full) X(wide_window_full) X(over_window_plus_one)     \
   X(checkpoint) X(failed_save) X(crash) X(resumed) X(resumed_nested) X(resumed_at_exit) X(resumed_mirror)       \
   X(earlier_fault) X(fault_in_tracks) X(fault_after_resume) X(checkpoint_past_fault) X(logged_past_fault)    \
-  X(resumed_rotated) X(rotated_without_trips)
+  X(resumed_rotated) X(rotated_without_trips) X(group_skipped) X(inner_group_skipped) X(groups_skipped_together)
 
 #define LOOMSPLIT_SIM_ARRAY_FEATURES(X)                                                                              \
   X(divided_state) X(divided_on_two_axes) X(long_sum_in_pieces) X(long_product_in_pieces) X(resumed_divided)     \
@@ -87,7 +87,8 @@ void expect(bool ok, fmt::format_string<Args...> format, Args&&... args) {
   X(adopted_in_term) X(adopted_finished) X(adopted_fault) X(adopted_checkpoint) X(adopted_resumed) X(not_adopted) \
   X(log_held_back) X(log_dropped) X(let_go) X(partner_elsewhere) X(partner_lost) X(restarted_quick) X(released) \
   X(set_aside) X(took_turns) X(risk_was_true) X(culprit_failed) X(widened) X(left_straggler) X(fault_in_move) \
-  X(struck_while_spreading) X(machine_lost) X(partner_lost_too) X(power_lost) X(saved_on_cancel) X(logged_in_pieces)
+  X(struck_while_spreading) X(machine_lost) X(partner_lost_too) X(power_lost) X(saved_on_cancel) X(logged_in_pieces) \
+  X(row_skipped)
 // clang-format on
 
 #define LOOMSPLIT_SIM_ENUMERATOR(name) name,

@@ -24,6 +24,7 @@ REROLL = "partition/reroll/"
 TRAFFIC = "partition/traffic/"
 RULES = "graph/layout_rules.cpp"
 COPIER = "partition/common/copier.cpp"
+GROUPS = "partition/simplify/groups.cpp"
 HALOS = "partition/halos/"
 ORDER = "runtime/frame_order.cpp"
 SCHEDULER = "coordinator/scheduler/"
@@ -223,6 +224,15 @@ MUTANTS = [
     Mutant("stop_at_any_checkpoint", SCHEDULER + "run_stops.cpp", {
         "redo > kNegligibleRedo &&": "false &&", "gathered.span.to >= kStintsAMove * redo": "true"}, cluster=True),
     Mutant("short_loops_save_nothing", LEADER, {"unsaved >= marking_.exit_after": "false"}, cluster=True),
+    Mutant("rows_get_no_groups", "partition/partition.cpp", {"= group_loops(source)": "= std::nullopt"}, cluster=True,
+           seed=185),
+    Mutant("group_exits_before_its_work", LIFECYCLE, {" || leader_->exit_awaits_progress()": ""}, cluster=True,
+           seed=185),
+    Mutant("groups_show_in_paths", SCHEDULER + "compiled.cpp", {"if (!loops.at(loop).is_group) ": ""}, cluster=True,
+           seed=185),
+    Mutant("group_loses_late_values", GROUPS, {"{ return values_[id].last_read >= cut; }":
+                                               "{ return values_[id].last_read == cut; }"}),
+    Mutant("failure_goes_ahead_of_group", GROUPS, {" && !may_fail(graph_, node)": ""}),
     Mutant("risk_restarts_on_adoption", SCHEDULER + "attempt.cpp", {" - pulse.age": ""}, cluster=True),
     Mutant("make_way_for_ever", SCHEDULER + "setting_aside.cpp", {"waiter.stays_put || ": ""}, cluster=True),
     Mutant("set_aside_until_election", SCHEDULER + "run_adoption.cpp", {"return wait_again();": "return;"},

@@ -6,6 +6,7 @@
 
 #include "graph/text.h"
 #include "partition/explain.h"
+#include "partition/simplify/groups.h"
 #include "partition/verify.h"
 #include "sim/arrays/any_layout.h"
 #include "sim/arrays/author.h"
@@ -45,11 +46,13 @@ class Trial {
         random_(world_.random()),
         routes_(seed),
         hazardous_(subject == Subject::loops && seed % 5 == 0),
-        endless_(hazardous_ && seed % 10 == 0) {}
+        endless_(hazardous_ && seed % 10 == 0),
+        is_grouped_(seed % 7 == 3 || seed % 7 == 4) {}
 
   Outcome run(const GivenProgram* given = nullptr) && {
     try {
       given != nullptr ? adopt(*given) : choose_program();
+      group_program();
       if (subject_ == Subject::arrays || subject_ == Subject::idle)
         arrays::check_any_layout(program_, truth_, random_, outcome_.coverage);
       const uint64_t events = run_attempt({}, std::nullopt);
@@ -87,6 +90,24 @@ class Trial {
     program_ = given.program;
     program_.devices = random_.between(2, kMostGivenDevices);
     truth_ = given.truth;
+  }
+
+  /// These programs' rows are short, so some get groups of single loops. The truth is then that of the grouped graph,
+  /// once a user couldn't tell it from the other.
+  void group_program() {
+    const partition::Grouping eager{.loops = 0.5, .loop_nanoseconds = 1e-3};
+    std::optional<Graph> grouped = partition::group_loops(program_.graph, is_grouped_ ? eager : partition::Grouping{});
+    if (!grouped) return;
+    program_.graph = *std::move(grouped);
+    const Truth written = std::exchange(truth_, *find_truth(program_, UINT64_MAX));
+    const auto seen = [&](const Truth& truth) {
+      std::vector<std::string> texts{truth.fault ? truth.fault->error : ""};
+      for (const auto& [name, array] : truth.outputs) texts.push_back(name + array.data);
+      for (const auto& [name, path, data] : truth.logs)
+        texts.push_back(program_.graph.strings[name] + describe(program_.graph, path) + data);
+      return texts;
+    };
+    expect(seen(truth_) == seen(written), "groups: they change the program's outputs, log or failure");
   }
 
   partition::Target random_target() {
@@ -179,6 +200,7 @@ class Trial {
   Random routes_;
   const bool hazardous_;
   const bool endless_;
+  const bool is_grouped_;
   Program program_;
   Truth truth_;
   std::shared_ptr<const plan::Plan> plan_;

@@ -75,7 +75,7 @@ std::vector<CarriedValue> values_of(const Graph& graph, const Loop& loop, const 
   }
   fail(ErrorKind::not_found,
        "loop '{}' has no durable checkpoint: it hasn't run for long enough, `checkpoint_every` is 0, or a checkpoint "
-       "of a loop around it has taken its place",
+       "of a loop around it, or of a row of loops, has taken its place",
        loop);
 }
 
@@ -87,14 +87,16 @@ std::vector<LoopState> loop_states(const Graph& written, const RunDetail& detail
   const std::vector<bool> live = find_live_nodes(written);
   std::vector<Checkpoint> checkpoints = detail.checkpoints;
   std::ranges::sort(checkpoints, std::greater{}, &Checkpoint::name);
+  const auto is_group = [&](LoopId id) { return id >= pruned.loops.size(); };
   std::vector<LoopState> states;
   for (const Checkpoint& checkpoint : checkpoints) {
+    if (is_group(checkpoint.name.loop)) continue;
     const std::string& name = pruned.loops.at(checkpoint.name.loop).name;
     if (name != loop.value_or(name)) continue;
     const Loop& own = *std::ranges::find(written.loops, name, &Loop::name);
     LoopState& state = states.emplace_back(LoopState{.loop = name, .iteration = checkpoint.name.iteration});
     for (const auto& [outer, iteration] : checkpoint.name.path) {
-      state.path.emplace_back(pruned.loops.at(outer).name, iteration);
+      if (!is_group(outer)) state.path.emplace_back(pruned.loops.at(outer).name, iteration);
     }
     state.structure = own.structure;
     state.values = values_of(written, own, live, checkpoint, *detail.submission);

@@ -299,7 +299,7 @@ std::vector<LoopId> Attempt::outermost_loops_under_way() const {
   for (const Member& member : members_) {
     for (const runtime::LoopStats& stats : member.stats->loops) {
       const bool is_outermost =
-          stats.loop < plan_->users_loops() && plan_->layout.loops[stats.loop].parent == plan::kRootFrame;
+          stats.loop < plan_->users_loops() && plan_->users_parent(stats.loop) == plan::kRootFrame;
       if (is_outermost && stats.iterations > 0 && stats.instances == 0) loops.push_back(stats.loop);
     }
   }
@@ -324,7 +324,7 @@ NamedPath Attempt::last_position_of(const Member& member) const {
   for (plan::FrameId frame = plan::kRootFrame;; frame = plan::frame_of(path.back().loop)) {
     const runtime::LoopStats* found = nullptr;
     for (const runtime::LoopStats& stats : member.stats->loops) {
-      const bool is_here = stats.loop < plan_->users_loops() && plan_->layout.loops[stats.loop].parent == frame;
+      const bool is_here = stats.loop < plan_->users_loops() && plan_->users_parent(stats.loop) == frame;
       if (is_here && stats.iteration > 0 && (!found || stats.instances < found->instances)) found = &stats;
     }
     if (!found) return plan_->named(path);

@@ -19,7 +19,7 @@ std::vector<LoopId> followed_loops(const CompiledPlan& plan) {
   const auto place = [&](LoopId loop) { return plan.order.start_of({{loop, 0}}); };
   std::map<plan::FrameId, LoopId> last;
   std::vector<LoopId> followed;
-  for (LoopId loop = 0; loop < plan.users_loops(); ++loop) {
+  for (LoopId loop = 0; loop < plan.saved_loops(); ++loop) {
     const auto [entry, is_first] = last.try_emplace(plan.layout.loops[loop].parent, loop);
     if (!is_first) followed.push_back(place(loop) < place(entry->second) ? loop : std::exchange(entry->second, loop));
   }
@@ -52,7 +52,7 @@ CheckpointOrders CheckpointKeeper::begin_attempt(uint32_t number, PlanPtr plan, 
   orders.every = interval_;
   // Faults that come sooner than the first checkpoint would otherwise keep the run where it is.
   const int haste = 1 << std::min(context_.registry.at(run_).strikes, kMostHalvings);
-  for (LoopId loop = 0; loop < attempt_->plan->users_loops(); ++loop) {
+  for (LoopId loop = 0; loop < attempt_->plan->saved_loops(); ++loop) {
     const Duration usual = budget_->interval(loop, next_level({loop}), now, time_between_faults());
     const Duration first = std::max(usual / haste, std::min(usual, interval_));
     if (first != interval_) orders.intervals[loop] = first;
@@ -74,7 +74,7 @@ void CheckpointKeeper::begin_budget() {
   const Instant now = context_.now();
   if (!budget_) budget_.emplace(interval_, detail().submission->options.checkpoint_every.has_value(), now);
   budget_->begin_attempt(now);
-  for (LoopId loop = 0; loop < attempt_->plan->users_loops(); ++loop) estimate_costs(loop);
+  for (LoopId loop = 0; loop < attempt_->plan->saved_loops(); ++loop) estimate_costs(loop);
 }
 
 void CheckpointKeeper::mark_planned(plan::Rank rank, const CheckpointName& name) {

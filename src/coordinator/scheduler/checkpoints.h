@@ -42,9 +42,6 @@ class CheckpointLedger {
   std::set<runtime::CheckpointName> dismissed_;
 };
 
-inline LoopId outermost_loop(const runtime::CheckpointName& name) {
-  return name.path.empty() ? name.loop : name.path[0].loop;
-}
 bool same_instance(const runtime::CheckpointName& left, const runtime::CheckpointName& right);
 /// Whether resuming from `newer` skips the place of `older`.
 bool supersedes(const runtime::CheckpointName& newer, const runtime::CheckpointName& older);

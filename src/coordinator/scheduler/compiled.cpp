@@ -135,9 +135,23 @@ uint64_t CompiledPlan::most_memory_bytes() const {
   return std::ranges::max_element(ranks, {}, &RankPlan::memory_bytes)->memory_bytes;
 }
 
+plan::FrameId CompiledPlan::users_parent(LoopId loop) const {
+  const plan::FrameId parent = layout.loops[loop].parent;
+  return parent != plan::kRootFrame && loops[plan::loop_of(parent)].is_group ? users_parent(plan::loop_of(parent))
+                                                                             : parent;
+}
+
+LoopId CompiledPlan::outermost_loop(const runtime::CheckpointName& checkpoint) const {
+  const auto step =
+      std::ranges::find_if(checkpoint.path, [&](const auto& one) { return !loops.at(one.loop).is_group; });
+  return step == checkpoint.path.end() ? checkpoint.loop : step->loop;
+}
+
 NamedPath CompiledPlan::named(const Path& path) const {
   NamedPath steps;
-  for (const auto& [loop, iteration] : path) steps.emplace_back(names.loops.at(loop), iteration);
+  for (const auto& [loop, iteration] : path) {
+    if (!loops.at(loop).is_group) steps.emplace_back(names.loops[loop], iteration);
+  }
   return steps;
 }
 

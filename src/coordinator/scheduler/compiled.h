@@ -108,9 +108,13 @@ struct CompiledPlan {
   store::Blob annex;
   uint64_t footprint = 0;
 
-  /// How many there are. The rounds of exchanges follow them.
-  size_t users_loops() const { return std::ranges::count(loops, false, &plan::LoopSummary::is_rounds); }
+  /// How many there are. Their groups follow them, and then the rounds of exchanges, which take no checkpoints.
+  size_t users_loops() const { return std::ranges::count_if(loops, &plan::LoopSummary::is_users); }
+  size_t saved_loops() const { return std::ranges::count(loops, false, &plan::LoopSummary::is_rounds); }
   uint64_t most_memory_bytes() const;
+  /// These three pass over groups, unless the checkpoint is of a group that lies in no other loop.
+  plan::FrameId users_parent(LoopId loop) const;
+  LoopId outermost_loop(const runtime::CheckpointName& checkpoint) const;
   NamedPath named(const Path& path) const;
   /// Where the iterations before a checkpoint begin and end.
   std::pair<plan::Moment, plan::Moment> skipped_by(const runtime::CheckpointName& checkpoint) const;

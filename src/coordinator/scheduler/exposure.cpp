@@ -106,10 +106,10 @@ bool is_reached_by_jumps(const RunDetail& detail, const CheckpointLedger::Gather
   return redone_after(detail, next) - set_up <= slack;
 }
 
-std::set<LoopId> loops_saved_since(const RunDetail& detail, Duration age) {
+std::set<LoopId> loops_saved_since(const RunDetail& detail, const CompiledPlan& plan, Duration age) {
   std::set<LoopId> loops;
   for (const auto& [name, span] : detail.exposure.spans) {
-    if (span.to >= age) loops.insert(outermost_loop(name));
+    if (span.to >= age) loops.insert(plan.outermost_loop(name));
   }
   return loops;
 }

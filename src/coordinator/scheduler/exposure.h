@@ -7,6 +7,7 @@
 
 #include "coordinator/scheduler/calls.h"
 #include "coordinator/scheduler/checkpoints.h"
+#include "coordinator/scheduler/compiled.h"
 
 namespace loomsplit::coordinator {
 
@@ -27,6 +28,6 @@ bool is_reached_directly(const RunDetail& detail, const runtime::CheckpointName&
 /// Whether it repeats no more than `slack` on the way, as the inner loops of those iterations have checkpoints.
 bool is_reached_by_jumps(const RunDetail& detail, const CheckpointLedger::Gathered& next, Duration slack);
 /// The outermost loops that have had a checkpoint, at any depth, since then.
-std::set<LoopId> loops_saved_since(const RunDetail& detail, Duration age);
+std::set<LoopId> loops_saved_since(const RunDetail& detail, const CompiledPlan& plan, Duration age);
 
 }  // namespace loomsplit::coordinator

@@ -87,8 +87,8 @@ bool Run::weigh_checkpoint(const CheckpointLedger::Gathered& gathered) {
 
   // Loops can run side by side. One that seems to be under way may have exited since the last pulse.
   const Duration asked_at = gathered.span.to - (context_.now() - stopping->stop.began);
-  std::set<LoopId> saved = loops_saved_since(detail, asked_at - protocol::kHeartbeatPeriod);
-  saved.insert(outermost_loop(gathered.name));
+  std::set<LoopId> saved = loops_saved_since(detail, attempt().plan(), asked_at - protocol::kHeartbeatPeriod);
+  saved.insert(attempt().plan().outermost_loop(gathered.name));
   const auto is_saved = [&](LoopId loop) { return saved.contains(loop); };
   if (!std::ranges::all_of(attempt().outermost_loops_under_way(), is_saved)) return false;
 

@@ -29,8 +29,14 @@ plan::FrameId frame_of_region(const Graph& graph, RegionId region) {
   return plan::kRootFrame;
 }
 
-uint32_t loop_depth(const Graph& graph, RegionId region) {
+plan::FrameId users_frame_of(const Graph& graph, RegionId region) {
   const plan::FrameId frame = frame_of_region(graph, region);
+  if (frame == plan::kRootFrame || !graph.loops[plan::loop_of(frame)].is_group) return frame;
+  return users_frame_of(graph, graph[graph.loops[plan::loop_of(frame)].node].region);
+}
+
+uint32_t loop_depth(const Graph& graph, RegionId region) {
+  const plan::FrameId frame = users_frame_of(graph, region);
   return frame == plan::kRootFrame ? 0 : 1 + loop_depth(graph, graph[graph.loops[plan::loop_of(frame)].node].region);
 }
 

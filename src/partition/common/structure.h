@@ -57,6 +57,8 @@ void for_each_node(const Graph& graph, auto&& visit, RegionId region = kRootRegi
 
 /// The innermost loop around a region.
 plan::FrameId frame_of_region(const Graph& graph, RegionId region);
+/// Groups don't count in these two.
+plan::FrameId users_frame_of(const Graph& graph, RegionId region);
 uint32_t loop_depth(const Graph& graph, RegionId region);
 
 /// The same elements as a box of what the value is cut from, going back through the slices that `is_passed` allows.

@@ -110,12 +110,10 @@ constexpr double kFurtherRounds = 0.01;
 
 class Estimator {
  public:
-  Estimator(const Graph& graph, const Loop& loop)
-      : graph_(graph),
-        loop_(loop),
-        guess_(loop_depth(graph, graph[loop.node].region) == 0 ? kOutermostTrips : kNestedTrips) {}
+  Estimator(const Graph& graph, const Loop& loop, double guess) : graph_(graph), loop_(loop), guess_(guess) {}
 
   double trips() && {
+    if (loop_.is_group) return 1;
     if (loop_.is_rounds) return line_of(graph_[loop_.node].operands[0]).start == 0 ? 1 : kFurtherRounds;
     const double trips = first_time(predicate_of(graph_, loop_), false);
     return trips == HUGE_VAL ? guess_ : std::clamp(trips, 1.0, kMostTrips);
@@ -207,7 +205,12 @@ std::optional<int64_t> exact_trips(const Graph& graph, const Loop& loop, int64_t
   return Evaluator(graph, loop).first_time(predicate_of(graph, loop), false, most);
 }
 
-double expected_trips(const Graph& graph, const Loop& loop) { return Estimator(graph, loop).trips(); }
+double expected_trips(const Graph& graph, const Loop& loop) {
+  return Estimator(graph, loop, loop_depth(graph, graph[loop.node].region) == 0 ? kOutermostTrips : kNestedTrips)
+      .trips();
+}
+
+double most_trips(const Graph& graph, const Loop& loop) { return Estimator(graph, loop, kMostTrips).trips(); }
 
 Repeats::Repeats(const Graph& graph) : graph_(graph), times_(graph.regions.size()) {
   times_[kRootRegion] = 1;

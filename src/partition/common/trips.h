@@ -15,6 +15,8 @@ std::optional<int64_t> exact_trips(const Graph& graph, const Loop& loop, int64_t
 /// The iterations of one instance, at least 1 for a user's loop. A part of the condition that compares evenly changing
 /// numbers is solved, any other is run as far as it can be, and the rest is a guess. No result may depend on it.
 double expected_trips(const Graph& graph, const Loop& loop);
+/// The same, with no guess: what it can't tell counts as very many.
+double most_trips(const Graph& graph, const Loop& loop);
 
 /// How often each region is expected to run in a whole run. Both arms of a branch count in full.
 class Repeats {

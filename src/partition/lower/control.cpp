@@ -219,7 +219,8 @@ void add_control(const Graph& graph, const Participants& participants, const Blo
     if (!counted && members.count() > 1) workers[leader].frame(id).control.least_in_flight = 2;
 
     const plan::FrameId outer = frame_of_region(graph, graph[node].region);
-    if (counted && outer != plan::kRootFrame && graph.loops[plan::loop_of(outer)].body == graph[node].region) {
+    const bool is_foreseeable = counted && !graph.loops[loop].is_group;  // A group's exit may wait for its work.
+    if (is_foreseeable && outer != plan::kRootFrame && graph.loops[plan::loop_of(outer)].body == graph[node].region) {
       const std::optional<int64_t> trips = exact_trips(graph, graph.loops[loop], kMostForeseenTrips);
       for (const Rank rank : ranks_in(members)) workers[rank].frame(id).control.trips = trips;
     }

@@ -145,7 +145,7 @@ uint64_t logging_bytes(const plan::Plan& plan, const plan::WorkerPlan& worker, c
       const uint64_t bytes = plan.graph[plan.graph[task.target].operands[0]].type.bytes();
       const uint64_t copied = kBytesABuffer + (bytes <= target.max_logged_bytes ? bytes : 0);
       largest = std::max(largest, copied);
-      all += frame.id == plan::kRootFrame ? copied : copied + backlog;
+      all += loop_depth(plan.graph, plan.graph[task.target].region) == 0 ? copied : copied + backlog;
     }
   }
   return std::min(all, largest + backlog) + std::min(2 * all, kBytesOnTheirWay);
@@ -190,6 +190,7 @@ uint64_t apply_windows(plan::Plan& plan, const Target& target, uint64_t spare_by
       frame.window = loop.window;
       frame.tracks = loop.tracks;
       frame.is_rounds = loop.is_rounds;
+      frame.is_group = loop.is_group;
       frame.depth = std::min(loop.depth, loop.window);
       frame.max_steps = max_steps(plan, plan::loop_of(frame.id));
     }

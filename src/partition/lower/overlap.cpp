@@ -34,6 +34,7 @@ std::vector<plan::LoopSummary> summarize_loops(const Graph& graph, const Partici
   for (LoopId id = 0; id < graph.loops.size(); ++id) {
     loops.push_back({participants.leaders[id], ranks_in(participants.of_loop[id]), graph.loops[id].window});
     loops.back().is_rounds = graph.loops[id].is_rounds;
+    loops.back().is_group = graph.loops[id].is_group;
     if (loops.back().participants.size() > 1) loops.back().tracks = count_tracks(graph, blocks, id);
   }
   return loops;

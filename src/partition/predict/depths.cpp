@@ -45,6 +45,13 @@ void find_depths(plan::Plan& plan, const Target& target, const std::vector<bool>
     plan.loops[id].depth = std::clamp<double>(std::round(time.first / time.period), 1, plan.loops[id].window);
     choose_reserve(plan, index, hardware, id, time.period);
   }
+  // A group's instances overlap only as far as the iterations around them do.
+  for (LoopId id = 0; id < plan.loops.size(); ++id) {
+    if (!plan.loops[id].is_group) continue;
+    const plan::FrameId outer = users_frame_of(plan.graph, plan.graph[plan.graph.loops[id].node].region);
+    if (outer != plan::kRootFrame)
+      plan.loops[id].depth = std::min(plan.loops[id].depth, plan.loops[plan::loop_of(outer)].depth);
+  }
   // Mirrors save hops only if the iterations between two refreshes are released together.
   for (const Branch& branch : plan.graph.branches) {
     if (branch.period == 1) continue;

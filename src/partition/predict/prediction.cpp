@@ -130,7 +130,7 @@ Prediction predict(const plan::Plan& plan, const Target& target) {
     iterations[*frame] = iterations[index.parts_of(*frame).front()->parent] * time.instances * time.trips;
     const double work = iterations[*frame] * work_of(time);
     prediction.work += kSecondsANanosecond * work;
-    const bool is_users = *frame != plan::kRootFrame && !plan.loops[plan::loop_of(*frame)].is_rounds;
+    const bool is_users = *frame != plan::kRootFrame && plan.loops[plan::loop_of(*frame)].is_users();
     if (is_users && work > most_work) std::tie(heaviest, most_work) = std::pair(*frame, work);
   }
   const double period = times[heaviest].instance() / times[heaviest].trips;

@@ -46,14 +46,34 @@ bool is_load(const Graph& graph, const Node& node) {
   return is_load(graph, graph[node.operands[0]]);
 }
 
+/// With the groups in it.
+bool is_within(const Graph& graph, const Node& node, const Loop& loop) {
+  if (is_directly_in(node, loop) || node.region == kRootRegion) return node.region != kRootRegion;
+  const NodeId owner = graph.regions[node.region].owner;
+  return graph[owner].op == Op::loop && loop_at(graph, owner).is_group && is_within(graph, graph[owner], loop);
+}
+
 bool is_worth_hoisting(const Graph& graph, const Node& node, const Loop& loop, const Target& target) {
   if (!has_kernel(node.op) || (target.minimizes_memory() && !is_tiny(node) && !is_load(graph, node))) return false;
+  if (loop.is_group && !is_load(graph, node)) return false;  // It would run no less often, and be kept for longer.
   int64_t operand_elements = 0;
   for (const NodeId operand : node.operands) {
-    if (is_directly_in(graph[operand], loop)) return false;
+    if (is_within(graph, graph[operand], loop)) return false;
     operand_elements += graph[operand].type.elements();
   }
   return node.type.elements() <= operand_elements && !may_fail(graph, node);
+}
+
+/// Moves what it can of a region of the loop, and of the groups there, to the end of `nodes`.
+void hoist_from(Graph& graph, RegionId inner, const Loop& loop, const Target& target, std::vector<NodeId>& nodes) {
+  for (const NodeId id : graph.regions[inner].nodes) {
+    if (graph[id].op == Op::loop && loop_at(graph, id).is_group)
+      hoist_from(graph, loop_at(graph, id).body, loop, target, nodes);
+    if (!is_worth_hoisting(graph, graph[id], loop, target)) continue;
+    graph[id].region = graph[loop.node].region;
+    nodes.push_back(id);
+  }
+  std::erase_if(graph.regions[inner].nodes, [&](NodeId node) { return graph[node].region != inner; });
 }
 
 void hoist_within(Graph& graph, RegionId region, const Target& target) {
@@ -62,13 +82,7 @@ void hoist_within(Graph& graph, RegionId region, const Target& target) {
     if (is_control(graph[id])) {
       for (const RegionId inner : regions_of(graph, id)) {
         hoist_within(graph, inner, target);
-        if (graph[id].op != Op::loop) continue;
-        for (const NodeId candidate : graph.regions[inner].nodes) {
-          if (!is_worth_hoisting(graph, graph[candidate], loop_at(graph, id), target)) continue;
-          graph[candidate].region = region;
-          nodes.push_back(candidate);
-        }
-        std::erase_if(graph.regions[inner].nodes, [&](NodeId node) { return graph[node].region != inner; });
+        if (graph[id].op == Op::loop) hoist_from(graph, inner, loop_at(graph, id), target, nodes);
       }
     }
     nodes.push_back(id);

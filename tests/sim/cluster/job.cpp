@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <span>
 
 #include "graph/builder.h"
@@ -113,6 +114,52 @@ Job awkward_job(Random& random) {
   if (random.chance(0.4)) return strips_job(random, std::array<int64_t, 1>{10}, kIteration, 3, 2, /*stages=*/60);
   const auto trips = random.among<std::vector<int64_t>>({{12, 50}, {6, 4, 25}, {600}});
   return strips_job(random, trips, kIteration, 3, random.among({2.0, 20.0, 100.0}));
+}
+
+Job row_job(Random& random) {
+  constexpr int kLoops = 150;
+  const Type integer{DType::int64, {}};
+  const int64_t trips = 2;
+  const std::array<double, 5> data{random.fraction(), random.fraction(), 1, 2, 3};
+  GraphBuilder builder;
+  const NodeId limit = builder.input("trips", integer), start = builder.input("x", kStripType);
+  const int counter_device = random.among({0, 2});
+  const auto repeat = [&](NodeId times, Values state, const std::function<Values(Values)>& body) {
+    state.push_back(builder.scalar(int64_t{0}));
+    state = builder.begin_loop(state);
+    const NodeId count = state.back();
+    state.pop_back();
+    builder.set_device(counter_device);
+    builder.begin_body(builder.op(Op::less, {count, times}));
+    const NodeId next_count = builder.op(Op::add, {count, builder.scalar(int64_t{1})});
+    state = body(state);
+    state.push_back(next_count);
+    state = builder.end_loop(state);
+    state.pop_back();
+    return state;
+  };
+  const auto row = [&](Values state) {
+    Values sums{state.back()};
+    state.pop_back();
+    for (int loop = 0; loop < kLoops; ++loop) {
+      state = repeat(limit, state, [&](const Values& strips) { return mix(builder, strips); });
+      sums.push_back(builder.op(Op::sum, {state.back()}, {0}));
+    }
+    state.push_back(builder.op(Op::add_n, {sums.begin(), sums.end()}));
+    return state;
+  };
+  const Values initial{start, start, builder.scalar(0.0)};
+  const Values end = random.chance(0.5) ? row(initial) : repeat(builder.scalar(int64_t{2}), initial, row);
+  for (size_t index = 0; index < end.size(); ++index) builder.output(fmt::format("y{}", index), end[index]);
+
+  Job job{.program = {.graph = prune(builder.finish())},
+          .options = {.workers = partition::kMaxWorkers, .checkpoint_every = 1},
+          .task_time = std::chrono::microseconds(20),
+          .iteration_time = std::chrono::milliseconds(15)};
+  job.program.inputs["trips"] = {integer, Bytes(reinterpret_cast<const char*>(&trips), sizeof trips)};
+  job.program.inputs["x"] = {kStripType, Bytes(reinterpret_cast<const char*>(data.data()), sizeof data)};
+  job.truth = find_truth(job.program, UINT64_MAX).value();
+  return job;
 }
 
 Job solves_job() {

@@ -38,6 +38,9 @@ Job long_job(Random& random);
 /// The same, with loops too short for a checkpoint of their own in a row, or with long intervals and long inner loops.
 Job awkward_job(Random& random);
 
+/// A row of loops that are each too short to save, by itself or in a loop. A value from each is an output.
+Job row_job(Random& random);
+
 /// A counted loop of independent solves that log, which overlap in tracks. Random programs hardly ever are.
 Job solves_job();
 /// A loop that saves a divided array, and a view of it, in each iteration.

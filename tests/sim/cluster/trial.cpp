@@ -44,6 +44,8 @@ class Trial {
         seed_ % 128 == 25 ? turns() : exposure();
       } else if (seed_ % 256 == 57) {
         poisoning();
+      } else if (seed_ % 256 == 185) {
+        long_row();
       } else if (seed_ % 16 == 9) {
         moving();
       } else if (seed_ % 16 == 10) {
@@ -322,6 +324,21 @@ class Trial {
     expect(!is_a_row || redone <= *job.options.checkpoint_every, "rework: {:.1f} s of short loops are done twice",
            redone);
     outcome_.coverage.note(risk_was_true);
+  }
+
+  /// A crash late in a row of loops costs an interval, though none of them is worth a checkpoint.
+  void long_row() {
+    Cluster cluster(stage_, random_.between(2, 4), /*tight=*/true);
+    stage_.round_trip_us = 0;
+    cluster.submit(row_job(random_), 0s);
+    const Job& job = stage_.jobs[0];
+    for (const size_t done = random_.between(150, 270); job.first_done.size() < done; pass(10ms))
+      expect(stage_.world.now() < Instant() + kPatience, "hang: a run doesn't end");
+    cluster.inflict(worker_crash, random_edge(std::nullopt).first, 0, 1s);
+    finish(cluster);
+    const double redone = to_seconds(job.iteration_time * std::ssize(job.redone));
+    expect(redone <= *job.options.checkpoint_every, "rework: {:.1f} s of a row of loops are done twice", redone);
+    outcome_.coverage.note(row_skipped, job.iterating > 1);
   }
 
   /// One run crashes the worker that it shares with another, which waits no longer than is stated and doesn't fail,

@@ -63,6 +63,26 @@ TEST(Leader, AnExitThatIsToBeSavedWaitsForTheLastCheckpointButNotForLong) {
   }
 }
 
+TEST(Leader, AGroupWaitsForItsWorkOnlyWhereItsExitMayBeSaved) {
+  for (const uint32_t depth : {1, 4}) {
+    Marking marking{.every = 2s, .exit_after = 50ms};
+    Leader leader({.window = 32, .depth = depth, .is_group = true}, marking);
+    Instant now;
+    uint64_t instance = 0;
+    const auto waits = [&](Duration after) {
+      leader.enter({instance, 0}, /*resumed=*/false, now += after);
+      leader.decide(true, instance, now);
+      const bool is_held = leader.exit_awaits_progress() && !leader.may_release(instance);
+      leader.decide(false, ++instance, now += 100ms);
+      EXPECT_EQ(std::exchange(marking.open, false), is_held);
+      return is_held;
+    };
+    EXPECT_EQ(waits(0s), depth == 1);
+    EXPECT_FALSE(waits(500ms));
+    EXPECT_EQ(waits(3s), depth == 1);
+  }
+}
+
 TEST(Leader, OnlyAFewLoopsOfAWorkerHaveUnsettledCheckpoints) {
   std::vector<Marking> loops(plan::kMostOpenCheckpoints + 1, {.every = 1s});
   const auto marks = [](Marking& marking) {

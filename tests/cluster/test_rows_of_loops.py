@@ -1,0 +1,88 @@
+"""Long rows of loops, which the compiler wraps in groups so that one checkpoint skips many."""
+
+import numpy as np
+import pytest
+import scipy.sparse
+from operating_support import eventually
+from traffic import explain
+
+import loomsplit as ls
+
+STAGES = 18
+X = np.random.default_rng(0).uniform(0.1, 0.9, 1 << 17)
+
+
+def stages(x, trips, limit, count=STAGES):
+    sums = []
+    for stage in range(count):
+        x = ls.fori_loop(0, trips[stage], lambda _, x: 3.9 * x * (1 - x), x, name=f"stage{stage}")
+        sums.append(x.sum())
+        ls.log("sum", sums[-1])
+        ls.save("corner", x[:3])
+        ls.check(stage < limit, "too far")
+    return {"x": x, "sums": ls.stack(sums)}
+
+
+def inputs_for(**changes):
+    return {"x": X, "trips": np.full(STAGES, 20), "limit": np.int64(STAGES), **changes}
+
+
+GRAPH = ls.trace(stages, **inputs_for())
+
+
+def groups_of(graph, inputs, folder):
+    return [loop["name"] for loop in explain(graph, inputs, 1, folder)["loops"] if " to " in loop["name"]]
+
+
+def test_a_restart_on_another_width_skips_the_row_and_keeps_all_that_it_made():
+    trips = np.full(STAGES, 20)
+    trips[16] = 60_000
+    inputs = inputs_for(trips=trips)
+    with ls.LocalCluster(workers=3) as cluster:
+        run = cluster.submit(GRAPH, inputs, workers=3, checkpoint_every=0.001)
+        eventually(lambda: any(point["loop"] == "stage16" for point in run.status().get("checkpoints", [])))
+        run.cancel()
+        eventually(lambda: run.status()["checkpoints"][-1]["durable"])
+        assert run.state("stage16").iterations == {}
+        cluster.drain(cluster.workers()[0]["id"])
+        run.resume()
+        result, status = run.result(), run.status()
+        assert len(run.report()["workers"]) == 2
+        assert [point["loop"] for point in status["resumed_from"]] == ["stage16", "stage0 to stage15"]
+        whole = cluster.submit(GRAPH, inputs, checkpoint_every=0).result()
+        assert {name: value.tobytes() for name, value in result.items()} == {n: v.tobytes() for n, v in whole.items()}
+        assert [(entry.value, entry.iterations) for entry in run.logs()] == [(total, {}) for total in whole["sums"]]
+        assert len(run.saved("corner")) == STAGES
+
+
+def test_a_failure_and_a_report_name_no_group(cluster):
+    inputs = inputs_for(limit=np.int64(6))
+    with pytest.raises(ls.RunFailed) as local:
+        ls.run_local(GRAPH, inputs)
+    run = cluster.submit(GRAPH, inputs)
+    with pytest.raises(ls.RunFailed):
+        run.result()
+    assert run.status()["error"] == str(local.value)
+    assert set(run.report()["loops"]) == {f"stage{stage}" for stage in range(STAGES)}
+
+
+def test_only_long_rows_of_loops_that_may_be_long_get_groups(tmp_path):
+    assert sorted(groups_of(GRAPH, inputs_for(), tmp_path)) == [
+        "stage0 to stage15", "stage0 to stage3", "stage0 to stage7", "stage8 to stage11"]
+    few = ls.trace(lambda **inputs: stages(**inputs, count=8), **inputs_for())
+    assert not groups_of(few, inputs_for(), tmp_path)
+    brief = ls.trace(lambda x: stages(x, [3] * STAGES, ls.asarray(STAGES)), x=X)
+    assert not groups_of(brief, {"x": X}, tmp_path)
+
+
+def test_a_matrix_that_loops_hand_on_stays_known(tmp_path):
+    def powers(matrix, x, trips):
+        state = matrix, x
+        for _ in range(12):
+            state = ls.fori_loop(0, trips, lambda _, state: (state[0], state[0] @ state[1]), state)
+        return {"x": state[1]}
+
+    matrix = scipy.sparse.diags([0.25, 0.5, 0.25], [-1, 0, 1], (len(X), len(X)), format="csr")
+    inputs = {"matrix": matrix, "x": X, "trips": np.int64(5)}
+    loops = explain(ls.trace(powers, **inputs), inputs, 4, tmp_path)["loops"]
+    assert len(loops) == 14 and max(loop["bytes_per_iteration"] for loop in loops) < 1000

@@ -27,6 +27,8 @@ needed nothing new. Groups are numbered after the user's loops, so older checkpo
 - **Timing.** A leader would decide both `go` and `exit` at once, having seen no time pass. The exit now waits for the group's work, unless the loop around it is
   a pipeline or comes round within an interval. A predicate that waits for the results would need no such rule, but would always empty pipelines.
   A leader that holds only the predicate would also enter too soon, so the predicate reads one element of the group's latest input.
+- **Pipelines.** The time model held all of an inner loop's workers until it ended, so it saw no pipeline through a group. A slow pipeline of 12 loops on 6 workers
+  then had one iteration in flight instead of six, and took three times as long. A group now holds each core only as long as its loops do.
 - **Other programs.** A row of up to 8 loops gets no groups, and a loop known to take under 0.5 s counts as that share of one. So a multigrid cycle keeps its plan.
 - **Memory.** With zeros as initial values, the row of 240 held 16 arrays where it had held 2. The array that a group consumes now serves as the initial value.
 - **Known indices.** A matrix that loops hand on unchanged, and values that need no loop, stay outside the groups.

@@ -86,3 +86,39 @@ def test_a_matrix_that_loops_hand_on_stays_known(tmp_path):
     inputs = {"matrix": matrix, "x": X, "trips": np.int64(5)}
     loops = explain(ls.trace(powers, **inputs), inputs, 4, tmp_path)["loops"]
     assert len(loops) == 14 and max(loop["bytes_per_iteration"] for loop in loops) < 1000
+
+
+def test_a_failure_that_needs_no_loop_still_comes_in_its_turn(cluster):
+    def late_lookup(x, trips, at):
+        for stage in range(12):
+            x = ls.fori_loop(0, trips, lambda _, x: ls.sin(x), x)
+            ls.log("stage", stage)
+            if stage == 1:
+                found = ls.arange(3.0)[at]
+        return {"x": x + found}
+
+    inputs = {"x": X, "trips": np.int64(2), "at": np.array([3])}
+    run = cluster.submit(ls.trace(late_lookup, **inputs), inputs)
+    with pytest.raises(ls.RunFailed, match="out of range"):
+        run.result()
+    assert [entry.value for entry in run.logs()] == [0, 1]
+
+
+def test_groups_leave_a_pipeline_of_loops_full():
+    def pipeline(x, trips):
+        def case(i, total):
+            y = x + i
+            for stage in range(12):
+                with ls.device(stage // 3):
+                    y = ls.fori_loop(0, trips, lambda _, y: ls.sin(y), y)
+            with ls.device(3):
+                return total + y.sum()
+
+        return {"total": ls.fori_loop(0, 6, case, 0.0, name="cases")}
+
+    inputs = {"x": X[:20_000], "trips": np.int64(100)}
+    with ls.LocalCluster(workers=4) as cluster:
+        # With so short an interval, a leader releases no more than the plan says will fill the pipeline.
+        run = cluster.submit(ls.trace(pipeline, **inputs), inputs, workers=4, checkpoint_every=0.001)
+        run.result()
+        assert run.report()["loops"]["cases"]["max_in_flight"] >= 3

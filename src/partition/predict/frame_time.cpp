@@ -157,8 +157,10 @@ class FrameModel {
           task.kind == TaskKind::enter ? add_inner_loop(part.rank, task) : add_work(part.rank, task, member.costs[id]);
       member.starts.push_back(start);
       member.ends.push_back(end);
-      deliver(part.rank, outputs_of(part.rank, task), {end, task.kind == TaskKind::carry ? 1U : 0U},
-              likelihood(*part.frame, task.scope));
+      Source source{end, 0};
+      // Each round of a group stands for another instance, which needs nothing of the last.
+      if (task.kind == TaskKind::carry) source = {plan_.loops[plan::loop_of(id_)].is_group ? member.go : end, 1};
+      deliver(part.rank, outputs_of(part.rank, task), source, likelihood(*part.frame, task.scope));
     }
   }
 
@@ -204,7 +206,11 @@ class FrameModel {
     if (is_first_on_core) {
       const double whole = inner.instances * inner.instance();
       const double busy = inner.instances * inner.trips * inner.loads[core].total();
-      const double held = std::max(busy, whole / plan_.loops[plan::loop_of(task.target)].tracks);
+      // A group holds a core only while the loops in it do, so it may be part of a pipeline.
+      const plan::LoopSummary& loop = plan_.loops[plan::loop_of(task.target)];
+      const double held =
+          loop.is_group ? busy + inner.instances * inner.loads[core].inner_waits : std::max(busy, whole / loop.tracks);
+      time_.loads[core].inner_waits += held - busy;
       time_.loads[core].inner_loops += busy;
       const JobId holding = table_.add(core, held, Timetable::Priority::normal);
       job->second = table_.add();

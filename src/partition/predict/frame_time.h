@@ -14,6 +14,7 @@ struct Load {
   double memory = 0;
   double messages = 0;
   double inner_loops = 0;
+  double inner_waits = 0;  ///< An inner loop holds the core, idle. This is no part of the total.
 
   double computing() const { return arithmetic + memory; }
   double total() const { return computing() + messages + inner_loops; }

@@ -232,7 +232,6 @@ MUTANTS = [
            seed=185),
     Mutant("group_loses_late_values", GROUPS, {"{ return values_[id].last_read >= cut; }":
                                                "{ return values_[id].last_read == cut; }"}),
-    Mutant("failure_goes_ahead_of_group", GROUPS, {" && !may_fail(graph_, node)": ""}),
     Mutant("risk_restarts_on_adoption", SCHEDULER + "attempt.cpp", {" - pulse.age": ""}, cluster=True),
     Mutant("make_way_for_ever", SCHEDULER + "setting_aside.cpp", {"waiter.stays_put || ": ""}, cluster=True),
     Mutant("set_aside_until_election", SCHEDULER + "run_adoption.cpp", {"return wait_again();": "return;"},

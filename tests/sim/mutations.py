@@ -143,7 +143,8 @@ MUTANTS = [
     Mutant("frontier_of_any_track", ORDER, {" || step.instance->parent != parent": ""}),
     Mutant("skip_the_failing_step", ORDER, {"failure[first.size() - 1]": "1"}),
     Mutant("failed_block_stays_silent", DATAFLOW, {"if (failure) report_": "if (failure) return report_"}),
-    Mutant("tape_stops_at_a_failure", "tape/program.cpp", {"outcome.failure = std::make_exception_ptr(": "throw ("}),
+    Mutant("tape_stops_at_a_failure", "tape/program.cpp", {"outcome.failure = std::make_exception_ptr(": "throw ("},
+           seed=588),
     Mutant("quick_tasks_starve_slow_ones", "runtime/executor.cpp", {"passed_over_ > kMostPassedOver": "false"}),
     # The partitioner.
     Mutant("hoist_what_can_fail", "partition/simplify/invariants.cpp", {"!may_fail(graph, node)": "true"}),
@@ -218,7 +219,8 @@ MUTANTS = [
            cluster=True),
     Mutant("plans_are_no_roots", SCHEDULER + "plan_cache.cpp", {"coordinator::append_chunks(plan.annex, chunks);": ""},
            cluster=True),
-    Mutant("set_aside_unsaved", SCHEDULER + "run_stops.cpp", {"set_aside ? Level::durable :": ""}, cluster=True),
+    Mutant("set_aside_unsaved", SCHEDULER + "run_stops.cpp", {"set_aside ? Level::durable :": ""}, cluster=True,
+           seed=761),
     Mutant("set_aside_and_forgotten", SCHEDULER + "run_stops.cpp", {"wait_again();": "enter(phase::Waiting{});"},
            cluster=True),
     Mutant("stop_at_any_checkpoint", SCHEDULER + "run_stops.cpp", {
@@ -247,7 +249,8 @@ MUTANTS = [
     Mutant("wait_for_claims_for_ever", ADOPTION, {"if (is_whole()) return false;": "return false;"}, cluster=True),
     Mutant("blame_workers_for_own_pause", SCHEDULER + "scheduler.cpp", {"context_.clock.has_just_woken()": "false"},
            cluster=True),
-    Mutant("release_finishers_early", SCHEDULER + "run.cpp", {"attempt().has_finished()": "false"}, cluster=True),
+    Mutant("release_finishers_early", SCHEDULER + "run.cpp", {"attempt().has_finished()": "false"}, cluster=True,
+           seed=605),
     Mutant("acknowledge_unsaved_log", SCHEDULER + "run_messages.cpp", {
         "!detail_->has_saved(pending->entries, pending->truncated)": "(pending->entries = 0)"},
         cluster=True),
@@ -259,7 +262,8 @@ MUTANTS = [
     Mutant("replay_forgets_result", REPLAY, {"messages.emplace_back(*std::exchange(finished_, {}));": "{}"},
            cluster=True),
     Mutant("replay_keeps_its_frontier", REPLAY, {"std::exchange(frontier_, {})": "frontier_"}, cluster=True),
-    Mutant("collect_during_replay", SCHEDULER + "attempt.cpp", {"replaying_.insert(rank);": ""}, cluster=True),
+    Mutant("collect_during_replay", SCHEDULER + "attempt.cpp", {"replaying_.insert(rank);": ""}, cluster=True,
+           seed=791),
     # The worker.
     Mutant("replay_follows_unsent_messages", LINE, {"unsent_.insert(unsent_.begin(),": "unsent_.insert(unsent_.end(),"},
            cluster=True),
@@ -274,7 +278,7 @@ MUTANTS = [
         "Entry{copy, call.bytes}": "Entry{copy, bytes.size()}"}, cluster=True),
     Mutant("checkpoint_overtakes_log", WORKER + "attempt.cpp", {"if (!log_.empty()) flush_log();": ""}, cluster=True),
     Mutant("finisher_hides_frontier", WORKER + "attempt.cpp", {" || (finished_ && (logs_ || failure_))": ""},
-           cluster=True),
+           cluster=True, seed=1535),
     Mutant("wait_for_a_silent_scheduler", WORKER + "scheduler_link.cpp", {
         "kPeriodsUntilSearch = 3": "kPeriodsUntilSearch = 300", ">= kPeriodsUntilLost": ">= 300"}, cluster=True),
     Mutant("release_whole_window", LEADER, {"std::ceil(iterations)": "window_"}, cluster=True),
@@ -301,7 +305,8 @@ MUTANTS = [
     Mutant("update_moves_earlier", "partition/lower/blocks.cpp", {
         "blocks_.keys[other].stage > key.stage": "blocks_.keys[other].stage < key.stage"}, rows=True),
     # Whole arrays.
-    Mutant("cut_inside_a_leaf", "partition/layout/cuts.cpp", {"cut -= cut % factor.granule;": "{}"}, arrays=True),
+    Mutant("cut_inside_a_leaf", "partition/layout/cuts.cpp", {"cut -= cut % factor.granule;": "{}"}, arrays=True,
+           seed=579),
     Mutant("piece_of_one_column", RULES, {"factors.factors[rank - 1].least = 2;": ""}, arrays=True),
     Mutant("summed_column_becomes_row", RULES, {"rounds && kept < axis": "false"}, arrays=True),
     Mutant("halo_from_wrong_place", EXPAND + "pieces.cpp", {"part.within(sent)": "Box::whole(part.size)"}, arrays=True),
@@ -358,7 +363,7 @@ MUTANTS = [
     Mutant("offers_out_of_turn", EXPAND + "known_indices.cpp", {
         "{so_far, offer.rows}": "{offer.rows, so_far}"}, arrays=True),
     Mutant("tables_out_of_turn", EXPAND + "operations.cpp", {
-        "{tables[first], tables[next]}": "{tables[next], tables[first]}"}, arrays=True),
+        "{tables[first], tables[next]}": "{tables[next], tables[first]}"}, arrays=True, seed=4674),
     Mutant("bands_start_at_zero", "partition/layout/pattern.cpp", {"leading->base * (size / extent)": "0"},
            arrays=True),
     Mutant("cut_inside_a_tally_leaf", RULES, {"granule = tally_of(node).leaf": "granule = 1"}, arrays=True),

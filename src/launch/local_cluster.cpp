@@ -13,6 +13,8 @@
 #include "launch/host.h"
 #include "launch/machine.h"
 #include "net/http_client.h"
+#include "store/client.h"
+#include "store/digest.h"
 
 namespace loomsplit::launch {
 namespace {
@@ -132,7 +134,7 @@ Config lay_out(const LocalOptions& options, const fs::path& directory, std::vect
 }
 
 /// The secrets are new at each start: nothing stored depends on them, and only these processes need them.
-void start_all(Supervisor& supervisor, Config config, const fs::path& directory) {
+net::Credentials start_all(Supervisor& supervisor, Config config, const fs::path& directory) {
   const CertifiedKey authority = make_authority(config.coordinators);
   config.secret = directory / "secret";
   write_file_durably(config.secret, absl::BytesToHexString(net::random_bytes(32)), 0600);
@@ -149,13 +151,15 @@ void start_all(Supervisor& supervisor, Config config, const fs::path& directory)
   config.name = "local";
   config.data = directory / "workers";
   start_machine(supervisor, config, "", ShutdownOrder::coordinators_first);
+  return config.member_credentials();
 }
 
 /// What keeps a coordinator from being ready, or nothing.
-std::string obstacle(net::HttpClient& api, uint32_t workers) {
+std::string obstacle(net::HttpClient& api, store::Client& store, uint32_t workers) {
   try {
     const net::HttpReply reply = api.call({.target = "/v1/health", .timeout = 500ms});
     if (reply.status != 200) return reply.body;
+    store.missing(std::array{store::chunk_of("")});  // It throws unless a majority of the nodes answer.
     const size_t joined = nlohmann::json::parse(reply.body).at("workers");
     return joined >= workers ? "" : fmt::format("only {} of {} workers have joined", joined, workers);
   } catch (const Error& error) {
@@ -164,11 +168,12 @@ std::string obstacle(net::HttpClient& api, uint32_t workers) {
 }
 
 /// Returns false if it is told to stop first.
-bool wait_until_ready(Supervisor& supervisor, const std::vector<net::Url>& urls, uint32_t workers) {
+bool wait_until_ready(Supervisor& supervisor, const std::vector<net::Url>& urls, store::Client& store,
+                      uint32_t workers) {
   const Instant deadline = Clock::now() + kReadyTimeout;
   for (const net::Url& url : urls) {
     net::HttpClient api({.address = url.address});
-    for (std::string cause; !(cause = obstacle(api, workers)).empty();) {
+    for (std::string cause; !(cause = obstacle(api, store, workers)).empty();) {
       if (!supervisor.tend()) return false;
       supervisor.check_health();
       if (Clock::now() > deadline) fail(ErrorKind::unavailable, "the cluster didn't become ready: {}", cause);
@@ -189,11 +194,11 @@ void run_local_cluster(const LocalOptions& options, const OnReady& on_ready) {
   if (options.until_input_closes) supervisor.stop_when_input_closes();
   std::vector<PortReservation> ports;
   const Config config = lay_out(options, directory, ports);
-  start_all(supervisor, config, directory);
+  store::Client store(config.storage_nodes(), start_all(supervisor, config, directory), {.timeout = 500ms});
 
   std::vector<net::Url> urls;
   for (const CoordinatorRef& each : config.coordinators) urls.push_back({.address = {kLoopback, each.ports.api}});
-  if (!wait_until_ready(supervisor, urls, *options.workers.count)) return;
+  if (!wait_until_ready(supervisor, urls, store, *options.workers.count)) return;
   on_ready(absl::StrJoin(urls, ",", [](std::string* out, const net::Url& url) { *out += net::to_string(url); }),
            directory);
   while (supervisor.tend()) {

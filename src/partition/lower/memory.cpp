@@ -26,7 +26,7 @@ constexpr uint64_t kBytesAFrame = 8192;
 /// The most that the store's client has under way. It holds each byte in a request and in a connection's queue.
 constexpr uint64_t kBytesBeingStored = 32 << 20;
 /// Threads' stacks, pages of the program that hadn't run yet, and the requests that carry a quick checkpoint.
-constexpr uint64_t kBytesARun = 2 << 20;
+constexpr uint64_t kBytesARun = 3 << 20;
 /// Beyond this, overhead keeps no other run out: runs share the rings, and quick checkpoints give way to them.
 constexpr uint64_t kMostOverheadBytes = 16 << 20;
 /// A worker with little memory has less than `Target::spare_bytes` to spare: this share of it.

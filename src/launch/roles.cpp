@@ -40,7 +40,11 @@ void wait_for_termination() {
 }
 
 /// Each of the allocator's arenas keeps the most that it ever held, and by default there are 8 for each core.
-void limit_arenas() { mallopt(M_ARENA_MAX, 4); }
+void limit_arenas() {
+  mallopt(M_ARENA_MAX, 4);
+  mallopt(M_MMAP_THRESHOLD, 17 << 20);  // Only a request's body, of up to 16 MiB, is worth keeping for the next.
+  mallopt(M_TRIM_THRESHOLD, 64 << 20);  // Setting the one above would fix this at 128 KiB.
+}
 
 void run_store(const Config& config) {
   limit_arenas();

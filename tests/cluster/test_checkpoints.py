@@ -48,8 +48,10 @@ def test_a_run_restarts_from_partners_with_the_same_bits():
         run = cluster.submit(GRAPH, inputs, workers=DEVICES, checkpoint_every=0.05)
         eventually(lambda: run.status()["checkpoints"])
         os.kill(cluster.workers()[1]["pid"], signal.SIGKILL)
-        result = run.result()
-        status = run.status()
+        status = eventually(lambda: (now := run.status())["resumed_from"] and now)
+        result, report = run.result(), run.report()
+        # On a slow machine the run lasts long enough to move back to three workers.
+        assert len(report["failures"]) == 1 and report["attempts"] == 2 + len(report["moves"])
         assert status["attempts"] == 2 and status["resumed_from"][0]["iteration"] > 0
         assert not any(checkpoint["durable"] for checkpoint in status["checkpoints"] if checkpoint["attempt"] == 1)
         assert result["sums"].tobytes() == cluster.submit(GRAPH, inputs, checkpoint_every=0).result()["sums"].tobytes()

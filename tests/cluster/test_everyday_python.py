@@ -76,8 +76,16 @@ def test_a_local_cluster_ends_with_a_killed_owner_that_has_forked():
         eventually(lambda: not supervisor.is_running() or supervisor.status() == psutil.STATUS_ZOMBIE)
 
 
+@pytest.fixture
+def interruptible():
+    """A script's background jobs begin with SIGINT ignored."""
+    before = signal.signal(signal.SIGINT, signal.default_int_handler)
+    yield
+    signal.signal(signal.SIGINT, before)
+
+
 @pytest.mark.parametrize("stalled", ["/v1/chunks", "/v1/runs", "?wait=", "/data"])
-def test_ctrl_c_does_not_wait_for_an_answer(cluster, stalled):
+def test_ctrl_c_does_not_wait_for_an_answer(cluster, stalled, interruptible):
     x = np.random.default_rng().random(2 << 20)
     graph, once, released, waits = ls.trace(lambda x: {"y": -x}, x=x), threading.Lock(), threading.Event(), []
 

@@ -299,12 +299,13 @@ def test_loops_counts_hold_for_failed_and_resumed_runs(browser, cluster):
     for attempt in (1, 2):
         browser.until(lambda: any(taken["attempt"] == attempt for taken in resumed.resume().status()["checkpoints"]))
         resumed.cancel()
-    skipped = max((point["path"] or [point])[0]["iteration"] for point in resumed.status()["resumed_from"])
+    points = [(point["path"] or [point])[0]["iteration"] for point in resumed.status()["resumed_from"]]
     (own,) = resumed.report()["loops"][name]["workers"].values()
     browser.get(f"{cluster.url}/#/runs/{resumed.id}")
     browser.find(".loops td", "≥")
-    assert skipped > 0
-    assert int(browser.find(".loops td:nth-child(2)").text.replace(",", "")) >= skipped + own["iterations"]
+    shown = int(browser.find(".loops td:nth-child(2)").text.replace(",", ""))
+    # A worker counts from the outer loop's own checkpoint, though the inner loop's may be later.
+    assert shown >= max(points) > 0 and shown >= min(points) + own["iterations"]
 
 
 def test_a_move_is_in_the_history(browser, job):

@@ -40,6 +40,7 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [rounds.md](rounds.md) | Computed indices, in rounds |
 | [relays.md](relays.md) | Known indices between machines |
 | [changes-and-columns.md](changes-and-columns.md) | Sending only changes, sorting in columns, and nineteen solvers against their limits |
+| [everyday.md](everyday.md) | Sixteen programs of other shapes: strips through transposes, batches, and products over a scan's steps |
 | [sparse-products.md](sparse-products.md) | Packed matrices, shuffled ones, and how near PETSc the solvers come |
 | [blocks.md](blocks.md) | Cutting a worker's operations into blocks by hop count, over pooled buffers |
 | [memory.md](memory.md) | Plans that claim about what a run uses |

@@ -67,6 +67,7 @@ for each `float32`, and each worker has only one leaf. Sending the leaves' sums 
 - **`votes.at[known, computed].add`** is exchanged as if all its places were computed, so `label_propagation` gains nothing from more machines.
 - **`x[start + arange(size)]`** is still a gather, for which every worker loads all of `x`. A batch of an array that the loop changes still travels.
 - **`matmul` at 2,048³** made 53 to 71 GFLOP/s on a busy machine, and 57 to 84 at 2,000³. Packing `a`, or blocks of half the rows, gained nothing that showed. Neither was kept.
+- **Rows too long for a strip** are still stored whole: `n_body` at `large` needs 3.1 GiB on each of 8 workers.
 - Sparse matrices of 3 x 3 blocks weren't looked at.
 
 ## Passes and constants

@@ -308,3 +308,43 @@ fault that strikes before it has run out. In one way that is stricter than befor
 - The checker is as strict as at a8f4a36, except that a run that was set aside may wait for any time, if it ends. Default settings set none aside. With few slots, that happened 38 times.
 - In the long run, faults restarted 154 stencils and 88 sparse loops that spanned machines, and 283 runs were seen to hold a quick checkpoint.
 - Reading the earlier fixes found that `(A + B) * inf` gave NaN, which 6733fae fixed. For `astype` of repeated entries, SciPy 1.10 and 1.17 disagree with each other.
+
+## The check for release 0.2.0
+
+A checker who had written none of it read the brief and the docs, and held the suite against each promise.
+
+| The suite would have passed | Now |
+| --- | --- |
+| A restart of up to 5 s *after* the 3 s that it takes to notice a fault. The two were timed apart. | They are one stall. |
+| Any fault in `ls.save` or `run.state`, which the load never used. | `saved_once`, `true_state` |
+| A restart that ignores its durable checkpoints, or logged values that are shown, lost and made again. | `keeps_progress` |
+| A failed run with another error or a shorter log than `run_local`'s. | Both are compared. |
+| Any fault in the library's solvers, small dtypes, computed indices, long sorts, sending only changes, or inputs that workers share. | Ten more programs. `explain` showed that their plans have the rounds, the split sort and the packed changes, which need arrays of 4 MiB. |
+| Any fault in the bulletin, which takes three workers on a machine. The testbed had two. | One machine has three, and a client keeps to it. |
+| Setting aside, which default settings never cause. | `--crowded` |
+
+### What it found
+
+All three were found on separate machines. None gave a wrong answer or lost data.
+
+| Seen | Cause | Now |
+| --- | --- | --- |
+| A run stood still for 7.8 s after a cut between two groups of workers. | Its restart read a quick checkpoint from workers beyond the cut, and waited 3 s for each holder. | Workers that sit out for a cut aren't read from. If a piece then has no holder, an older checkpoint serves. |
+| After a cut had *ended*, a run lost five attempts in 5 s, and healthy machines sat out. Earlier checks saw this, and blamed TCP's back-off. | The scheduler ended an attempt just before its workers judged the silence, so they stopped watching the link. The other end gave it up, and its close was lost in the cut. | A silent link stays watched until it answers, and a worker that misses its scheduler tries its idle links. Over 21 cuts on one machine, attempts lost outside a cut fell from 20 to 1. |
+| A stall of 5.2 s, with two compiles in it. | A restart at the same width searched all placements again, though a narrower one didn't. | It doesn't. |
+
+Two changes made the suite ask for less than my first version did, though for more than before:
+
+- My first solver program had five solvers in one graph. Compiling it again took 2 to 3 s on a saturated coordinator of 2 cores, and two stalls reached 5.0 and 5.3 s.
+  The limit only ever included a compile of the main job's size, and the docs say so again. Each solver now has its own graph, and the checker excuses no compile.
+  So the workload changed after a failure, and nothing holds such a graph to the 5 s. A second reader accepted that only as a stated limit of the promise.
+- `keeps_progress` at first blamed two restarts for ignoring a checkpoint that became durable 0.14 s after a drain, when the next attempt had begun. It now counts from when a checkpoint was shown.
+
+| Before the final check | Commit | Faults | Runs | On several machines | Restarted | Set aside | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| One machine: seed 601, the old suite | 1466ad0 | 36 | 818 | 491 | 84 | 0 | 0 |
+| Seeds 603 and 604 | 1466ad0 | 72 | 1,074 | 537 | 113 | 51 | 0 |
+| 12 workers' machines: seeds 611 and 612 | 1466ad0 | 32 | 2,749 | 906 | 94 | 50 | 2, and 1 more with stalls joined |
+| 36 workers' machines: seed 613 | After the first fix | 13 | 777 | 675 | 114 | 0 | 2 |
+| One machine: seeds 605 and 606 | The same | 180 | 2,715 | 1,502 | 297 | 75 | 0; 2 by the first `keeps_progress` |
+| Seeds 607 to 609 | After all three | 129 | 2,864 | 1,041 | 354 | 0 | 0 |

@@ -75,6 +75,7 @@ The load doesn't exercise these while faults are injected. Names without a folde
   both from outside, with packets reordered and repeated.
 - The load's arrays have at most 8 MiB, and its workers share no machine with the store. So no worker
   reads a chunk's file itself.
+- The load's graphs compile in about a second or less. One that takes 2 s to compile again [misses the 5 s](fault-tests.md#the-check-for-release-020), so the promise leaves that time out.
 - Stalls are seen by polling, so their lengths are lower bounds.
 - Killing processes keeps the system's cache, so the suite can't tell whether a write was synced. That takes real power
   cuts, with the same load and checker on separate machines.

@@ -16,6 +16,7 @@ compared on generated programs and edge values with NumPy 2.4, SciPy 1.10 and 1.
 | `multivariate_normal` by `svd` or `eigh` gave other samples than JAX's. | Refused. The signs are those of LAPACK's iterations. |
 | Imported from JAX, `sqrt(-1-0j)` and four inverse functions took the other side of the cut. | XLA ignores that zero's sign, so the importer does. |
 | TensorFlow's gradients of `sqrt`, `rsqrt` and `reciprocal` gave NaN for a zero on an infinite slope. | Zero. |
+| A long row of loops in a storage dtype didn't compile, since its groups compared an element with itself. | They cast it. |
 | Complex functions gave NaN at infinity, `det` and `lgamma` overflowed early, and `lstsq` took `rcond=-1` literally. | Each has NumPy's value. |
 
 **BiCGStab** stopped at a breakdown if its residual was above the last start's. Of 564 solves (Helmholtz, convection and three public matrices,
@@ -43,4 +44,8 @@ that row of the cliff test merely kept its rows split. Totals now go along a tre
 | Gathers, scatters, convolutions, FFTs, linear algebra, distributions and sparse products with JAX, also under `vmap` and `grad` | 3,100 |
 | Programs in all 15 dtypes with `run_local`, in the simulator: any widths, machines, routes and restarts | 3,000 |
 | The same with up to a million elements, on 1 to 9 workers of three machines that share a host | 550, on two widths each |
+| Many sums, solvers and failing programs, for bits and errors, on 12 workers of one machine and on nine machines of one | 400 |
+| Batches, products over a scan's steps and strips through transposes, in the simulator and on two machines | 1,700 |
+| Rows of 10 to 37 loops with logs and checks, likewise; on the machines also with saves | 450 |
+| Long sums of columns in any order of their leaves, and against exact sums | 3,000 |
 | Tables and Matrix Market files as spreadsheets and editors save them | 190 forms. The others were read rightly, or refused with their cause. |

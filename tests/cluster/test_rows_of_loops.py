@@ -122,3 +122,17 @@ def test_groups_leave_a_pipeline_of_loops_full():
         run = cluster.submit(ls.trace(pipeline, **inputs), inputs, workers=4, checkpoint_every=0.001)
         run.result()
         assert run.report()["loops"]["cases"]["max_in_flight"] >= 3
+
+
+@pytest.mark.parametrize("dtype", ["float16", "uint16", "complex64", "bool"])
+def test_a_row_may_hold_any_dtype(cluster, dtype):
+    def fn(x, trips):
+        for _ in range(20):
+            x = ls.fori_loop(0, trips, lambda _, x: ls.roll(x, 1) * x[::-1], x)
+            ls.log("corner", x[:2])
+        return {"x": x}
+
+    inputs = {"x": (np.arange(300) % 3 == 0).astype(dtype), "trips": 1}
+    graph = ls.trace(fn, **inputs)
+    result = cluster.submit(graph, inputs, workers=2).result()
+    assert result["x"].tobytes() == ls.run_local(graph, inputs)["x"].tobytes()

@@ -298,7 +298,9 @@ class Grouper {
       element = add_operation(latest, Op::slice, {element}, slice_attrs(Box::whole(Shape(rank, 1))));
       element = add_operation(latest, Op::reshape, {element}, {});
     }
-    return add_operation(latest, Op::bit_or, {add_operation(latest, Op::equal, {element, element}, {}), yes}, {});
+    if (is_complex(graph_[element].type.dtype)) element = add_operation(latest, Op::real, {element}, {});
+    element = add_operation(latest, Op::cast, {element}, {static_cast<int64_t>(DType::boolean)});
+    return add_operation(latest, Op::bit_or, {element, yes}, {});
   }
 
   /// Whether the row's region sees the value.

@@ -13,9 +13,8 @@ These are CPU seconds on a machine with three to five runnable processes a core,
 | 192 mutants | 2,050 | Over 200 s, for one that only seed 5,740 catches |
 | Python's tests, but for the next two | 2,100 | `test_no_cliffs.py`, then `test_launch_disks.py`, each in one of four processes |
 | The fault campaign | 1,770 | 36 faults in a row, which take 360 s with their healing |
-| The full workloads on 64 workers | 1,150 | They slow down without limit beside anything else |
+| The full workloads on 64 workers | 1,150 | Beside other work, `nested` passed its limit of 240 s |
 | clang-tidy | 3,400 | |
-| Both sanitized builds, at `-O2` | About 11,000 | |
 
 ## What changed
 

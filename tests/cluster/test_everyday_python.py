@@ -14,7 +14,7 @@ from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 import numpy as np
 import psutil
 import pytest
-from launch_support import eventually
+from launch_support import eventually, alive
 from test_client_failover import proxy
 
 import loomsplit as ls
@@ -73,7 +73,7 @@ def test_a_local_cluster_ends_with_a_killed_owner_that_has_forked():
     with subprocess.Popen([sys.executable, "-c", source], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as owner:
         supervisor = psutil.Process(int(owner.stdout.readline()))
         owner.kill()
-        eventually(lambda: not supervisor.is_running() or supervisor.status() == psutil.STATUS_ZOMBIE)
+        eventually(lambda: not alive([supervisor]))
 
 
 @pytest.fixture

@@ -89,7 +89,7 @@ Vector<T> lgamma(Vector<T> x) {
   const Vector<T> y = sleef_lgamma<T>(x);
   if (!any_infinite<T>(y)) return y;
   // So far out, the rest of Stirling's series is below the last digit.
-  return (y == kGreatest<T>)&(x > 1) ? x * (log<T>(x) - 1) : y;
+  return ((y == kGreatest<T>)&(x > 1)) ? x * (log<T>(x) - 1) : y;
 }
 
 }  // namespace vector

@@ -348,3 +348,37 @@ Two changes made the suite ask for less than my first version did, though for mo
 | 36 workers' machines: seed 613 | After the first fix | 13 | 777 | 675 | 114 | 0 | 2 |
 | One machine: seeds 605 and 606 | The same | 180 | 2,715 | 1,502 | 297 | 75 | 0; 2 by the first `keeps_progress` |
 | Seeds 607 to 609 | After all three | 129 | 2,864 | 1,041 | 354 | 0 | 0 |
+
+### The final check
+
+It ran once, on 55740ab. **No answer was wrong and nothing acknowledged was lost. Three stalls passed the 5 s, by up to 0.6 s.**
+
+| Run | Faults | Runs | On several machines | Restarted | Set aside, and moved | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| One machine: seeds 701 to 703 with `--faults 108`, and 704 with `--faults 72 --crowded` | 396 | 7,011 | 3,516 | 871 | 56, and 1 | **1** |
+| 64 workers' machines: `load.py --seed 721`, 17 minutes | 61 | 5,248 | 3,039 | 559 | 37, and 12 | **2** |
+
+The four clusters on one machine had every kind of fault, and ran beside a build and a test suite, at a load average of up to 370.
+The separate machines were virtual: three coordinators of 8 cores, four machines of 4 workers, and 60 of one, all about 95% busy. 38 clients asked for up to 76 workers,
+and 22 runs ended on all 64 machines. 584 held-up requests were delivered late. For the last 3 minutes each worker had three slots. A watcher asked twice a second whether each coordinator
+answered and voted, and counted the workers. The cluster was whole within 22 s of each fault's end, and no process ended by itself. At the end, `await-repair` found no chunk short of a copy.
+
+| Faults on separate machines | Number | Longest stall |
+| --- | --- | --- |
+| Power cuts on 4 to 28 workers' machines, which drop unsynced writes | 18 | **5.6 s** |
+| Workers killed on 4 to 8 machines; such machines paused for 7 s | 10; 6 | 2.7 s; 4.4 s |
+| Four machines cut off, deaf, mute, or parted from the other workers, for 7 s | 6 | 3.8 s |
+| Lost, reordered and repeated packets; a slow link; slow disks | 3 | 1.6 s |
+| A coordinator: power cut, paused, mute, or parted from coordinators or workers, for 11 to 15 s | 11 | 6.6 s |
+| A coordinator's disk: 200 s old; with etcd's log removed and two thirds of its chunks damaged; empty | 3 | 5.1 s |
+| Power cut on all coordinators for 4 s, twice; on all machines for 12 s; all coordinators parted for 13.5 s | 4 | 14.6 s; 19.1 s; 16.8 s |
+
+| Open | What is known |
+| --- | --- |
+| Two stalls of 5.1 and 5.6 s, in one episode | Both runs had restarted within 1 s of a power cut. Then one healthy worker heard nothing from one other for 3 s, which cost six runs an attempt. The other direction worked. I injected no such fault, and don't know whether the tunnel or the mesh held those bytes. |
+| A stall of 5.5 s on one machine | Compiling a small solver for 7 workers took 4.4 s on the overloaded machine. |
+| The log said once that a chunk in use had no copy left | The run that it named was taking checkpoints, and succeeded with the right bits. That loop's state is the same in every run of its graph. So I suppose that the chunk was released, found missing, and stored again before the pass listed the live chunks a second time. I didn't reproduce it. Looking for it once more after that list would settle it. |
+| Attempts still end in "lost contact" in the 3 s after a one-way cut heals | 19 did, after two such cuts. None stalled for 5 s. |
+
+`recovery.py` wasn't repeated, so the 1 s for a crash wasn't checked; under this load a crash cost up to 2.7 s. The separate machines had no wrong clocks or full disks, and none was destroyed.
+A row of 20 loops, which gets groups, was tried only in a copy of the suite. Its 29 restarted runs had the right bits and skipped all that was saved. `keeps_progress` doesn't know groups, and gave 568 false alarms there.

@@ -359,8 +359,8 @@ It ran once, on 55740ab. **No answer was wrong and nothing acknowledged was lost
 | 64 workers' machines: `load.py --seed 721`, 17 minutes | 61 | 5,248 | 3,039 | 559 | 37, and 12 | **2** |
 
 The four clusters on one machine had every kind of fault, and ran beside a build and a test suite, at a load average of up to 370.
-The separate machines were virtual: three coordinators of 8 cores, four machines of 4 workers, and 60 of one, all about 95% busy. 38 clients asked for up to 76 workers,
-and 22 runs ended on all 64 machines. 584 held-up requests were delivered late. For the last 3 minutes each worker had three slots. A watcher asked twice a second whether each coordinator
+The separate machines were virtual: three coordinators of 8 cores, four machines of 4 workers, and 60 of one. The median machine was 95% busy. 38 clients asked for up to 76 workers,
+and 22 runs ended on all 64 machines. 584 held-up requests were delivered late. For the last 3 minutes of faults each worker had three slots. A watcher asked twice a second whether each coordinator
 answered and voted, and counted the workers. The cluster was whole within 22 s of each fault's end, and no process ended by itself. At the end, `await-repair` found no chunk short of a copy.
 
 | Faults on separate machines | Number | Longest stall |
@@ -378,7 +378,7 @@ answered and voted, and counted the workers. The cluster was whole within 22 s o
 | Two stalls of 5.1 and 5.6 s, in one episode | Both runs had restarted within 1 s of a power cut. Then one healthy worker heard nothing from one other for 3 s, which cost six runs an attempt. The other direction worked. I injected no such fault, and don't know whether the tunnel or the mesh held those bytes. |
 | A stall of 5.5 s on one machine | Compiling a small solver for 7 workers took 4.4 s on the overloaded machine. |
 | The log said once that a chunk in use had no copy left | The run that it named was taking checkpoints, and succeeded with the right bits. That loop's state is the same in every run of its graph. So I suppose that the chunk was released, found missing, and stored again before the pass listed the live chunks a second time. I didn't reproduce it. Looking for it once more after that list would settle it. |
-| Attempts still end in "lost contact" in the 3 s after a one-way cut heals | 19 did, after two such cuts. None stalled for 5 s. |
+| Attempts still end in "lost contact" in the 3 s after a one-way cut heals | 13 did, after two such cuts. None stalled for 5 s. |
 
 `recovery.py` wasn't repeated, so the 1 s for a crash wasn't checked; under this load a crash cost up to 2.7 s. The separate machines had no wrong clocks or full disks, and none was destroyed.
 A row of 20 loops, which gets groups, was tried only in a copy of the suite. Its 29 restarted runs had the right bits and skipped all that was saved. `keeps_progress` doesn't know groups, and gave 568 false alarms there.

@@ -68,3 +68,33 @@ The likely cause, not confirmed: the MPI code makes two passes, the second backw
 cache. Ours makes four, all forwards, which is the worst order for a cache that drops the least recently used. Reversing the order
 of independent rows in every other block, and moving the update of x into the pass that updates p, were tried later, and
 gained nothing clear: see [stalls.md](stalls.md).
+
+## One home, and what still earns its place
+
+Runs now mostly get one worker a core, so each mechanism was switched off in turn before it moved to `src/cores/`. Seconds for the main job,
+as ranges over three turns on a quiet machine of 32 cores. The busy loops are other programs on the same machine.
+
+| Switched off | Default | `workers=64` | 4 busy loops | Verdict |
+| --- | --- | --- | --- | --- |
+| Nothing | 0.26 | 0.47–0.54 | 0.53–0.60 | |
+| The scoreboard | 0.26 | 0.55–0.59 | 0.51–0.58 | Kept |
+| Leaving lost cores | | | 3.1–3.7 | Kept |
+| Binding | 0.26–0.37 | 0.79–0.83 | 0.47–0.51 | Kept |
+| Shorter polling where workers outnumber cores | No loss | No loss | No loss | Deleted |
+| Turns among runs | 0.23–0.25 | 0.43–0.46 | 0.52–0.68 | Kept for 16 runs a worker, which wasn't timed again: [sharing.md](sharing.md) |
+
+Two backoffs became one. That change showed no difference. Binding lost whenever other programs were busy, and my first guess was that a worker
+went on spinning after it had left its core. Stopping that gained nothing clear. The likelier cause is the workers that stay bound, which make way only for their mates.
+So now all of a machine's workers unbind when one loses its core. Medians of seen graphs, in three alternating turns of `python -m bench.submit`. The later build
+also has other changes, none of them aimed at this.
+
+| Busy loops | Each unbinds alone | All together |
+| --- | --- | --- |
+| 0 | 0.30, 0.29, 0.27 | 0.29, 0.28, 0.27 |
+| 0, with `workers=64` | 0.61, 0.56, 0.53 | 0.56, 0.51, 0.52 |
+| 4 | 0.62, 0.60, 0.56 | 0.57, 0.51, 0.48 |
+| 12 | 0.98, 0.94, 0.85 | 0.81, 0.69, 0.69 |
+| 24 | 6.1, 5.3, 5.2 | 3.8, 2.5, 4.0; one first run took 17.7 |
+
+With 24 the times fall into a quick group near 2 s and a slow one, and I didn't find why. The switches in `alternatives/core-knobs.patch` gave these medians there:
+never binding 3.5, 1.7 and 1.7; polling for only 1 ms 8.2, 8.0 and 8.7; always sleeping once most cores are lost 2.8, 4.0 and 3.3; never sleeping 7.1, 3.0 and 2.7.

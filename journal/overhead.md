@@ -85,3 +85,9 @@ Milliseconds of CPU for 64 devices and few trips, against `bench/peers/numpy_pee
 `cg` wrote its three new vectors to buffers of their own and then copied them over the old ones, all outside the cache. A
 loop's next value is now computed in its param's buffer if nothing later reads the param. Huge pages gave 371 and 544 ms
 against 457 and 458, so they went. I didn't try views: the goal is met without them, and the interpreter stays plainer.
+
+## Link-time optimisation
+
+The passes call many tiny functions in other files, so I expected `-flto` to help. From file to verified plan for 32 workers, the main thread used 214 and 234 ms
+with it, against 202 and 208 without; each is the sum of the passes' best of seven, on a busy machine. It was dropped. `reroll` takes about 50 ms, in ten steps of which
+none passes 13, and the passes seem to wait for memory.

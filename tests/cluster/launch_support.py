@@ -181,7 +181,8 @@ class Machine:
 @contextlib.contextmanager
 def machines(root, coordinators, workers=0, storage=0, program=PROGRAM):
     """Yields the coordinators, worker machines and storage nodes, not yet started. Those added to the list end too."""
-    network = f"127.{random.SystemRandom().randrange(1, 255)}.{random.SystemRandom().randrange(256)}"
+    # Processes that test side by side have nearby ids, so they get different networks.
+    network = f"127.{1 + os.getpid() % 254}.{random.SystemRandom().randrange(256)}"
     hosts, flags = [], ["--workers-per-machine", 2]
     for flag, count in {"--coordinators": coordinators, "--workers": workers, "--storage": storage}.items():
         group = [f"{network}.{len(hosts) + i + 1}" for i in range(count)]

@@ -19,18 +19,6 @@ constexpr size_t kPutsAtOnce = 8;
 constexpr size_t kReadsAtOnce = 2;
 /// A blob that takes longer than this to store has used a good part of its first chunks' grace.
 constexpr auto kLongPut = std::chrono::seconds(10);
-constexpr auto kPatienceWithNearNode = std::chrono::seconds(4);
-
-/// Nothing if there is no near node, or if it fails or is in trouble.
-std::optional<Bytes> ask_near_node(NodeSet& nodes, ByteView request) {
-  const size_t near = std::ranges::find(nodes.refs(), nodes.options().near, &NodeRef::name) - nodes.refs().begin();
-  if (near == nodes.refs().size() || nodes.avoids(near)) return std::nullopt;
-  Inquiry inquiry(nodes);
-  inquiry.ask(near, request);
-  std::optional<Answer> answer = inquiry.next(Clock::now() + kPatienceWithNearNode);
-  if (!answer) nodes.avoid(near);
-  return answer && !answer->error ? std::optional(std::move(answer->reply)) : std::nullopt;
-}
 
 }  // namespace
 
@@ -139,14 +127,6 @@ std::vector<std::string> Client::directories() {
     deadline = std::min(deadline, Clock::now() + nodes_->options().hedge_after);
   }
   return directories;
-}
-
-std::optional<std::string> Client::near_directory() {
-  return ask_near_node(*nodes_, encode_request(DirectoryRequest{}));
-}
-
-bool Client::give_to_near_node(const Digest& digest, ByteView bytes) {
-  return ask_near_node(*nodes_, encode_request(PutRequest{digest, Grace::brief}, bytes)).has_value();
 }
 
 const std::vector<NodeRef>& Client::nodes() const { return nodes_->refs(); }

@@ -67,11 +67,6 @@ class Client {
   /// The directories, each on its own machine, of the nodes that answer within `hedge_after` of the first.
   std::vector<std::string> directories();
 
-  /// That of the node on this machine, if there is one and it answers.
-  std::optional<std::string> near_directory();
-  /// A copy for that node, whether or not it is a home. Returns whether it took it.
-  bool give_to_near_node(const Digest& digest, ByteView bytes);
-
   const std::vector<NodeRef>& nodes() const;
 
  private:

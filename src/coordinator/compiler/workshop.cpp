@@ -9,7 +9,6 @@
 #include "coordinator/compiler/warm_heap.h"
 #include "graph/file.h"
 #include "graph/prune.h"
-#include "store/mapped_blob.h"
 
 namespace loomsplit::coordinator::compiler {
 namespace {
@@ -90,7 +89,8 @@ class Workshop {
   }
 
   CompiledPlan carry_out(const Compile& job) {
-    return compile_graph(graph_->pruned(), job.graph, read_indices(job.indices), job.target,
+    read_indices(job.indices);
+    return compile_graph(graph_->pruned(), graph_->blob(), indices_, job.target,
                          std::bind_front(&Workshop::put_annex, this));
   }
 
@@ -98,16 +98,16 @@ class Workshop {
     return loop_states(graph_->written(), from_stored<RunDetail>(job.detail), job.loop);
   }
 
-  partition::KnownInputs read_indices(const IndexInputs& inputs) {
-    if (inputs != indices_from_) {
-      indices_from_.clear();
-      indices_.clear();
-      for (const auto& [input, blob] : inputs) indices_.try_emplace(input, store_, blob);
-      indices_from_ = inputs;
+  /// Each array keeps its own name, so a failed read leaves nothing that could pass for another job's. They are copies:
+  /// a mapped file could change after its hash was checked.
+  void read_indices(const IndexInputs& inputs) {
+    std::erase_if(indices_, [&](const auto& held) {
+      const auto wanted = inputs.find(held.first);
+      return wanted == inputs.end() || wanted->second != held.second.blob;
+    });
+    for (const auto& [input, blob] : inputs) {
+      if (!indices_.contains(input)) indices_.emplace(input, IndexData{blob, store_.read(blob)});
     }
-    partition::KnownInputs known;
-    for (const auto& [input, blob] : indices_) known[input] = blob.bytes();
-    return known;
   }
 
   /// A full store is no fault of the run's, which waits for room.
@@ -122,8 +122,7 @@ class Workshop {
   store::Client store_;
   std::optional<OpenGraph> graph_;
   std::vector<std::jthread> warming_;
-  IndexInputs indices_from_;
-  std::map<uint32_t, store::MappedBlob> indices_;
+  std::map<uint32_t, IndexData> indices_;
 };
 
 std::optional<Bytes> receive(int socket) {

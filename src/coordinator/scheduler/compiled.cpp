@@ -6,6 +6,7 @@
 #include "base/parallel.h"
 #include "graph/attributes.h"
 #include "partition/common/structure.h"
+#include "partition/known_inputs.h"
 #include "partition/partition.h"
 #include "store/digest.h"
 
@@ -188,11 +189,17 @@ GraphSurvey survey_graph(const Graph& graph) {
   return survey;
 }
 
-CompiledPlan compile_graph(const Graph& graph, const store::Blob& file, const partition::KnownInputs& known,
+CompiledPlan compile_graph(const Graph& graph, const store::Blob& file, const std::map<uint32_t, IndexData>& indices,
                            const partition::Target& target, const std::function<store::Blob(ByteView)>& put,
                            uint64_t most_sent_bytes) {
+  Source source{file};
+  partition::KnownInputs known;
+  for (const auto& [input, data] : indices) {
+    source.indices[input] = data.blob;
+    known[input] = data.bytes;
+  }
   plan::Plan plan = partition::partition(graph, target, known);
-  CompiledPlan compiled{.names = PlanNames::of(plan.graph), .loops = plan.loops};
+  CompiledPlan compiled{.source = std::move(source), .names = PlanNames::of(plan.graph), .loops = plan.loops};
   compiled.order = plan::ProgramOrder(plan.graph);
   compiled.saved_pieces = saved_nodes(plan.graph);
   compiled.logged = logged_nodes(plan.graph, compiled.saved_pieces);

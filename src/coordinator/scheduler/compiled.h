@@ -10,7 +10,6 @@
 #include "coordinator/scheduler/async.h"
 #include "coordinator/scheduler/stored.h"
 #include "graph/text.h"
-#include "partition/known_inputs.h"
 #include "partition/placement_report.h"
 #include "plan/plan.h"
 #include "store/excerpt.h"
@@ -36,6 +35,13 @@ struct Source {
 
   static Source of(const Submission& submission, const GraphSurvey& survey);
   bool operator==(const Source&) const = default;
+  void serialize(auto& archive) { archive(graph, indices); }
+};
+
+/// One of the `IndexInputs`, read from the store.
+struct IndexData {
+  store::Blob blob;
+  Bytes bytes;
 };
 
 /// From the first to the last byte that a worker reads of an array.
@@ -95,6 +101,7 @@ struct PlanNames {
 };
 
 struct CompiledPlan {
+  Source source;  ///< What the compiler read. With anything else, the plan would give wrong outputs.
   PlanNames names;
   std::vector<plan::LoopSummary> loops;
   std::vector<RankPlan> ranks;
@@ -119,8 +126,8 @@ struct CompiledPlan {
   /// Where the iterations before a checkpoint begin and end.
   std::pair<plan::Moment, plan::Moment> skipped_by(const runtime::CheckpointName& checkpoint) const;
   void serialize(auto& archive) {
-    auto& [a, b, c, d, e, f, g, h, i, j, k] = *this;
-    archive(a, b, c, d, e, f, g, h, i, j, k);
+    auto& [a, b, c, d, e, f, g, h, i, j, k, l] = *this;
+    archive(a, b, c, d, e, f, g, h, i, j, k, l);
     archive(placement.chosen.prediction.loading);
   }
 };
@@ -135,7 +142,7 @@ constexpr uint64_t kMostSentPlanBytes = uint64_t{8} << 20;
 /// The graph of these two is valid and pruned.
 GraphSurvey survey_graph(const Graph& graph);
 /// `file` is that of the graph. `put` stores the annex, if one is needed.
-CompiledPlan compile_graph(const Graph& graph, const store::Blob& file, const partition::KnownInputs& known,
+CompiledPlan compile_graph(const Graph& graph, const store::Blob& file, const std::map<uint32_t, IndexData>& indices,
                            const partition::Target& target, const std::function<store::Blob(ByteView)>& put,
                            uint64_t most_sent_bytes = kMostSentPlanBytes);
 

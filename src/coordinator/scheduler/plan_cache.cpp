@@ -31,11 +31,18 @@ void PlanCache::survey(const store::Blob& graph, const Requester& requester, Don
 
 void PlanCache::plan(const Source& source, const partition::Target& target, const Requester& requester,
                      Done<PlanPtr> done) {
-  plans_.get({source, target}, requester, std::move(done), [&](Requester shared, Done<PlanPtr> made) {
+  // One worker divides nothing, so its indices needn't be read.
+  const Source needed = target.machines.size() == 1 ? Source{source.graph} : source;
+  const auto check = [this, needed, done = std::move(done)](const Result<PlanPtr>& result) {
+    const auto* plan = std::get_if<PlanPtr>(&result);
+    if (plan == nullptr || (*plan)->source == needed) return done(result);
+    plans_.forget(*plan);
+    done(Problem{ErrorKind::internal,
+                 "the plan was made for another graph or other inputs: that is a bug in Loomsplit"});
+  };
+  plans_.get({source, target}, requester, check, [&](Requester shared, Done<PlanPtr> made) {
     ++compiles_;
-    // One worker divides nothing, so its indices needn't be read.
-    host_.compile(target.machines.size() == 1 ? Source{source.graph} : source, target, std::move(shared),
-                  std::move(made));
+    host_.compile(needed, target, std::move(shared), std::move(made));
   });
 }
 

@@ -188,12 +188,12 @@ void Term::survey(store::Blob graph, Requester /*requester*/, Done<SurveyPtr> do
 
 void Term::compile(Source source, partition::Target target, Requester requester, Done<PlanPtr> done) {
   const auto work = [=, this] {
-    std::map<uint32_t, Bytes> indices;
-    for (const auto& [input, blob] : source.indices) indices[input] = stage_.store.read(blob);
+    std::map<uint32_t, IndexData> indices;
+    for (const auto& [input, blob] : source.indices) indices[input] = {blob, stage_.store.read(blob)};
     // These plans are all small, so for some graphs they count as large.
     const bool through_store = source.graph.chunks.at(0).digest[0] % 3 == 0;
     CompiledPlan plan = compile_graph(
-        prune(load_graph(stage_.store.read(source.graph))), source.graph, {indices.begin(), indices.end()}, target,
+        prune(load_graph(stage_.store.read(source.graph))), source.graph, indices, target,
         [&](ByteView annex) { return stage_.store.put(annex); }, through_store ? 0 : kMostSentPlanBytes);
     if (stage_.work_divides) {
       partition::Prediction& time = plan.placement.chosen.prediction;

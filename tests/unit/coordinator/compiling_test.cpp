@@ -198,6 +198,17 @@ TEST(Compiling, ForARestartHasItsOwnPool) {
   EXPECT_TRUE(world.requesters.back().is_restart);
 }
 
+TEST(Compiling, APlanForOtherInputsIsNeitherStartedNorKept) {
+  World world(2);
+  world.compiler_confused = true;
+  const RunId misled = world.submit();
+  EXPECT_THAT(world.record(misled).error, HasSubstr("other inputs"));
+  EXPECT_TRUE(world.record(misled).resumable);
+  EXPECT_EQ(world.record(misled).attempts, 0);
+  world.compiler_confused = false;
+  EXPECT_TRUE(world.executing(world.submit()));
+}
+
 TEST(FatalRuns, AreThoseInHandAtTwoDeaths) {
   const Descriptor memory = BlackBox::make_memory();
   const auto die_holding = [&](RunId run) {

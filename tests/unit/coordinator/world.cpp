@@ -320,6 +320,8 @@ void World::compile(Source source, partition::Target target, Requester requester
     const Job& job = jobs_.at(source.graph.chunks[0].digest);
     const auto plan = fake_plan(target.machines.size(), job.bytes);
     for (RankPlan& rank : plan->ranks) rank.state_bytes = {{kOuter, copy_bytes}, {kInner, copy_bytes}};
+    plan->source = source;
+    if (compiler_confused) plan->source.indices[0] = blob_of("another run's indices");
     plan->target = target;
     plan->placement.chosen = fake_option(job, target);
     done(plan);

@@ -116,6 +116,7 @@ class World : public Host {
   Duration quick_cost{}, durable_cost{};
   std::set<store::Claim> claims;  ///< Those that have chunks in the store.
   bool compiler_broken = false;
+  bool compiler_confused = false;  ///< Its plans assume inputs that it wasn't given.
 
  private:
   Instant now() override { return now_; }

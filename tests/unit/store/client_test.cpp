@@ -4,7 +4,6 @@
 #include <thread>
 
 #include "net/rpc.h"
-#include "store/mapped_blob.h"
 #include "store/placement.h"
 #include "store/requests.h"
 #include "unit/store/test_cluster.h"
@@ -58,29 +57,6 @@ TEST(Client, ReadsBackBlobsAndRanges) {
     EXPECT_EQ(error_of([&] { client.read(joined, all.size() - 99, out); }), ErrorKind::invalid);
     EXPECT_EQ(client.read_chunk(client.put_chunk("")), "");
   }
-}
-
-TEST(MappedBlob, CopiesOnlyWhatTheNearNodeCannotHoldInPlace) {
-  TestCluster cluster(4);
-  Client far(cluster.refs, cluster.credentials), near(cluster.refs, cluster.credentials, {.near = "node0"});
-  const Bytes bytes = net::random_bytes(3 * kMaxChunkBytes + kLargeBytes + 5);
-  const Blob blob = far.put(bytes);
-  const auto copied = [](Client& client, const Blob& stored, ByteView expected) {
-    const MappedBlob mapped(client, stored);
-    EXPECT_TRUE(mapped.bytes() == expected);
-    return mapped.copied_bytes();
-  };
-  EXPECT_EQ(copied(far, blob, bytes), bytes.size());
-  EXPECT_EQ(copied(near, blob, bytes), 0);
-  cluster.corrupt(0, blob.chunks[0]);
-  std::filesystem::resize_file(cluster.file(0, blob.chunks[1]), 10);
-  EXPECT_EQ(copied(near, blob, bytes), 0);
-
-  const Bytes uneven = bytes.substr(3 * kMaxChunkBytes) + bytes.substr(0, kMaxChunkBytes);
-  EXPECT_EQ(copied(near, {{blob.chunks[3], blob.chunks[0]}}, uneven), uneven.size());
-  EXPECT_EQ(copied(near, {}, ""), 0);
-  cluster.stop(0);
-  EXPECT_EQ(copied(near, blob, bytes), bytes.size());
 }
 
 TEST(Client, RejectsBadArguments) {

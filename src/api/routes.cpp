@@ -3,6 +3,8 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include "api/body_digest.h"
+
 namespace loomsplit::api {
 namespace {
 
@@ -62,10 +64,10 @@ const HttpRoute& find_route(const net::HttpRequest& request, std::string& name) 
 }
 
 net::HttpResponse reply_with_text(std::string body, std::string content_type) {
-  return {.headers = {{"Content-Type", std::move(content_type)},
-                      {"X-Content-Type-Options", "nosniff"},
-                      {"Cache-Control", "no-store"}},
-          .body = std::move(body)};
+  net::HttpHeaders headers{
+      {"Content-Type", std::move(content_type)}, {"X-Content-Type-Options", "nosniff"}, {"Cache-Control", "no-store"}};
+  if (!body.empty()) add_body_digest(headers, body);
+  return {.headers = std::move(headers), .body = std::move(body)};
 }
 
 net::HttpResponse reply_with_chunks(const Call& call, const store::Blob& blob) {

@@ -49,10 +49,12 @@ const HttpRoute& find_route(const net::HttpRequest& request, std::string& name);
 /// Throws `MissingChunks` if some have yet to be uploaded, or `refused` if the caller's quota has no room for those.
 void verify(const Call& call, const NamedChunks& claim);
 
+/// Vouches for the body, unless it is empty and so may yet be given.
 net::HttpResponse reply_with_text(std::string body, std::string content_type = "application/json");
 inline net::HttpResponse reply(const Json& body) { return reply_with_text(to_text(body)); }
 
-/// Streams those chunks of `blob` that the parameters `first` and `count` select: by default all.
+/// Streams those chunks of `blob` that the parameters `first` and `count` select: by default all. The client has
+/// their hashes already.
 net::HttpResponse reply_with_chunks(const Call& call, const store::Blob& blob);
 
 /// Throws `not_found` unless `text` could be a run's id.

@@ -1,6 +1,7 @@
 // What can be asked of a run that has been submitted. The coordinator decides who may see it.
 #include <absl/strings/escaping.h>
 
+#include "api/body_digest.h"
 #include "api/change.h"
 
 namespace loomsplit::api {
@@ -99,6 +100,7 @@ net::HttpResponse timeline(const Call& call) {
     for (const store::ChunkRef& chunk : events.chunks) sink(store.read_chunk(chunk));
     sink(kClosing);
   };
+  add_body_digest(response.headers, response.stream);
   return response;
 }
 

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include "api/body_digest.h"
 #include "api/browser_guard.h"
 #include "api/change.h"
 #include "coordinator/coordinator.h"
@@ -152,6 +153,7 @@ struct Server::Parts {
       if (stage == Stage::headers) return std::nullopt;
       if (request.method != "GET") services.runs.check_build();
       restore_body(call, request);
+      check_body_digest(request.headers, request.body);
       response = route.handle(call);
     } catch (const std::exception&) {
       response = answer_current_exception(!call.caller.user.empty());

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/escaping.h>
 
+#include "api/body_digest.h"
 #include "coordinator/ticket.h"
 #include "net/credentials.h"
 
@@ -10,6 +11,7 @@ namespace loomsplit::client {
 namespace {
 
 constexpr size_t kIdBytes = 16;
+constexpr int kMissingChunks = 409;
 constexpr int kStaleLease = 412;
 constexpr int kMostLeases = 8;
 /// Leaves the request time to arrive, and to be repeated while the cluster still remembers it.
@@ -42,6 +44,7 @@ net::HttpReply PendingChange::send(net::HttpClient& http, net::HttpCall call) {
   call.headers["Loomsplit-Request"] = id_;
   if (!first_lease_.empty()) call.headers["Loomsplit-First-Lease"] = first_lease_;
   const ByteView body = call.body;
+  api::add_body_digest(call.headers, body);
   for (int tries = 1;; ++tries) {
     const LeaseKeeper::Lease lease = leases_.get();
     call.headers["Loomsplit-Lease"] = lease.text;
@@ -51,8 +54,11 @@ net::HttpReply PendingChange::send(net::HttpClient& http, net::HttpCall call) {
       leases_.start_afresh();
     };
     net::HttpReply reply = http.call(call);
+    api::check_body_digest(reply.headers, reply.body);
     if (reply.status >= 500) return reply;
     std::move(unless_answered).Cancel();
+    // The cluster asks for chunks only once it knows that no lost try has taken effect, or will.
+    if (reply.status == kMissingChunks) first_lease_.clear();
     if (const auto next = reply.headers.find("loomsplit-lease"); next != reply.headers.end()) {
       leases_.renew(lease, next->second);
     }

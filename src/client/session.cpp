@@ -4,6 +4,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 
+#include "api/body_digest.h"
 #include "base/sleep.h"
 #include "reference/release.h"
 #include "store/digest.h"
@@ -23,6 +24,11 @@ std::string header_word(std::string_view what, const std::string& text) {
   require(!word.empty() && std::ranges::all_of(word, absl::ascii_isgraph),
           "the {} is empty, or has spaces or characters that are not ASCII", what);
   return word;
+}
+
+net::HttpReply checked(net::HttpReply reply) {
+  api::check_body_digest(reply.headers, reply.body);
+  return reply;
 }
 
 [[noreturn]] void throw_failure(const std::string& url, const net::HttpReply& reply) {
@@ -71,13 +77,19 @@ Bytes Session::exchange(const Request& request) {
   return repeat(request, nullptr);
 }
 
-Bytes Session::change(const Request& request) {
+Bytes Session::change(const Request& request, const std::function<void(const ChunksWanted&)>& send_chunks) {
+  // All rounds have one id: once the chunks are there, a copy of a try that lacked them can take effect.
   PendingChange change(leases_);
-  try {
-    return repeat(request, &change);
-  } catch (...) {
-    if (change.may_arrive_late()) ++given_up_;
-    throw;
+  while (true) {
+    try {
+      return repeat(request, &change);
+    } catch (const ChunksWanted& wanted) {
+      if (!send_chunks) throw;
+      send_chunks(wanted);
+    } catch (...) {
+      if (change.may_arrive_late()) ++given_up_;
+      throw;
+    }
   }
 }
 
@@ -97,7 +109,7 @@ std::optional<Bytes> Session::ask(size_t server, const net::HttpCall& call, Pend
   const absl::Cleanup at_exit = [&] { roster_.end(server, served || call.stop.stop_requested()); };
   try {
     net::HttpClient& http = *servers_[server].http;
-    net::HttpReply reply = change != nullptr ? change->send(http, call) : http.call(call);
+    net::HttpReply reply = change != nullptr ? change->send(http, call) : checked(http.call(call));
     answered = true;
     served = reply.status < 500;
     if (reply.status == 400) {

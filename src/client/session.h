@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <stop_token>
 #include <string>
@@ -64,7 +65,8 @@ class Session {
   Bytes exchange(const Request& request);
   Json get(const std::string& target) { return api::parse_object(exchange({.target = target})); }
   /// Each change takes effect at most once, and never after a later one has been answered.
-  Bytes change(const Request& request);
+  /// `send_chunks` is called whenever the cluster lacks some, and the same change is then tried again.
+  Bytes change(const Request& request, const std::function<void(const ChunksWanted&)>& send_chunks = {});
   Json send(const std::string& method, const std::string& target, const Json& body = Json::object());
 
   /// Throws `refused` if the cluster's arithmetic isn't this client's. It checks submissions too, unless it is of

@@ -92,15 +92,13 @@ Json Upload::add(const arrays::Array& array) {
 }
 
 Bytes Upload::post(Session& session, const Request& request, const TransferOptions& options) const {
-  for (int round = 0; round < kUploadRounds; ++round) {
+  if (options.stop.stop_requested()) throw Stopped();
+  int rounds = 0;
+  return session.change(request, [&](const ChunksWanted& wanted) {
+    if (++rounds == kUploadRounds) fail(ErrorKind::unavailable, "the cluster keeps losing what was uploaded to it");
+    send_chunks(session, wanted.digests, options);
     if (options.stop.stop_requested()) throw Stopped();
-    try {
-      return session.change(request);
-    } catch (const ChunksWanted& wanted) {
-      send_chunks(session, wanted.digests, options);
-    }
-  }
-  fail(ErrorKind::unavailable, "the cluster keeps losing what was uploaded to it");
+  });
 }
 
 Json Upload::post(Session& session, const std::string& target, const Json& body, const TransferOptions& options) const {

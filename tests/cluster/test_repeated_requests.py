@@ -131,6 +131,22 @@ def test_a_late_try_undoes_no_later_call(admin, relay, job, pair, gives_up):
     assert second_holds()
 
 
+def test_a_copy_of_the_try_that_lacked_chunks_is_no_second_submission(admin, relay, job):
+    x, tries = np.random.default_rng().random(10_000), []
+    admin.submit(job.graph, job.inputs).wait()
+    before = len(admin.runs(limit=None))
+
+    def forward(request, forward=relay.forward):
+        tries.append(request)
+        return forward(request)
+
+    relay.forward = forward
+    run = admin.submit(ls.trace(lambda x: {"y": x.sum()}, x=x), {"x": x})
+    assert 409 in relay.statuses[-len(tries) :]
+    assert run.id.encode() in relay.forward(tries[0])[2]
+    assert len(admin.runs(limit=None)) == before + 1
+
+
 def test_a_change_that_was_given_up_does_not_land_after_a_read(admin, relay, job):
     admin.submit(job.graph, job.inputs).wait()
     relay.hold_next()

@@ -37,7 +37,7 @@ net::HttpResponse queue(const Call& call) { return reply_with_text(call.services
 
 auto result_key(const Call& call) { return std::tuple(call.account, call.caller.admin, run_of(call)); }
 
-std::shared_ptr<const store::Blob> remember_result(const Call& call, const coordinator::NamedArrays& arrays) {
+std::shared_ptr<const store::Blob> remember_result(const Call& call, const coordinator::Outputs& arrays) {
   const auto all = std::make_shared<store::Blob>();
   for (const auto& [name, array] : arrays) std::ranges::copy(array.blob.chunks, std::back_inserter(all->chunks));
   call.services.results.add(result_key(call), all);
@@ -45,7 +45,7 @@ std::shared_ptr<const store::Blob> remember_result(const Call& call, const coord
 }
 
 net::HttpResponse outputs(const Call& call) {
-  const coordinator::NamedArrays arrays = call.services.runs.outputs(call.caller, run_of(call));
+  const coordinator::Outputs arrays = call.services.runs.outputs(call.caller, run_of(call));
   remember_result(call, arrays);
   Json list = Json::array();
   for (const auto& [name, array] : arrays) {

@@ -173,7 +173,10 @@ class Batch {
     }
     if (const auto run = optional_field<std::string>(input, "run")) {
       const auto name = field<std::string>(input, "output");
-      if (!outputs_.contains(*run)) outputs_[*run] = services_.runs.outputs(call_.caller, parse_run_id(*run));
+      if (!outputs_.contains(*run)) {
+        const coordinator::Outputs listed = services_.runs.outputs(call_.caller, parse_run_id(*run));
+        outputs_[*run] = {listed.begin(), listed.end()};
+      }
       const NamedArrays& outputs = outputs_[*run];
       const auto output = outputs.find(name);
       if (output == outputs.end()) fail(ErrorKind::not_found, "run {} has no output `{:.256}`", *run, name);

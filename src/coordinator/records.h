@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/bytes.h"
@@ -38,6 +39,8 @@ struct StoredArray {
 };
 
 using NamedArrays = std::map<std::string, StoredArray>;
+/// In the graph's order, which is that of the dict that its function returned.
+using Outputs = std::vector<std::pair<std::string, StoredArray>>;
 
 /// What is not set takes the cluster's default. Times are in seconds.
 struct RunOptions {

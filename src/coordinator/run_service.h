@@ -65,7 +65,7 @@ class RunService {
   virtual JsonText queue(const Caller& caller) = 0;
 
   /// Throws `run_failed` with the cause if the run failed or was cancelled, and `invalid` if it hasn't ended.
-  virtual NamedArrays outputs(const Caller& caller, RunId run) = 0;
+  virtual Outputs outputs(const Caller& caller, RunId run) = 0;
 
   /// Logged values from position `from` on. If there are none yet, waits for some, or for the run's end. They are those
   /// of `build`, or else of the run's latest.

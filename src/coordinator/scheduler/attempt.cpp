@@ -410,7 +410,7 @@ void Attempt::check_agreement() const {
       });
 }
 
-NamedArrays Attempt::assemble_outputs() const {
+Outputs Attempt::assemble_outputs() const {
   const PlanNames& names = plan_->names;
   std::vector<std::map<uint64_t, const store::Blob*>> ranges(names.outputs.size());
   for (size_t rank = 0; rank < members_.size(); ++rank) {
@@ -421,10 +421,10 @@ NamedArrays Attempt::assemble_outputs() const {
       if (planned[i].bytes > 0) ranges[planned[i].array][planned[i].offset] = &blobs[i];
     }
   }
-  NamedArrays outputs;
+  Outputs outputs;
   for (size_t index = 0; index < names.outputs.size(); ++index) {
     const auto& [name, type] = names.outputs[index];
-    StoredArray& array = outputs[name] = {.type = type};
+    StoredArray& array = outputs.emplace_back(name, StoredArray{.type = type}).second;
     uint64_t filled = 0;
     for (const auto& [offset, blob] : ranges[index]) {
       ensure(offset == filled, "the parts of output '{}' don't fit together", name);

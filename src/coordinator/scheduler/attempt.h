@@ -109,7 +109,7 @@ class Attempt {
   NamedPath last_position_of(const Member& member) const;
   std::vector<Shared<runtime::Stats>> all_stats() const;
   void check_agreement() const;
-  NamedArrays assemble_outputs() const;
+  Outputs assemble_outputs() const;
 
   Context& context_;
   protocol::AttemptId id_;

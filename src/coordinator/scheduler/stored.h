@@ -186,7 +186,7 @@ struct RunDetail {
   std::vector<Checkpoint> checkpoints;
   Log log;
   Report report;
-  NamedArrays outputs;
+  Outputs outputs;
   store::Blob timeline;
   RunLayout layout;   ///< Of the same attempt as `report`.
   std::string build;  ///< The one that wrote `checkpoints` and `log`.

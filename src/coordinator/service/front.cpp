@@ -71,7 +71,7 @@ JsonText Front::partition(const Caller& caller, RunId run) {
 
 JsonText Front::queue(const Caller& caller) { return to_json(router_.call(caller, call::Queue{})); }
 
-NamedArrays Front::outputs(const Caller& caller, RunId run) {
+Outputs Front::outputs(const Caller& caller, RunId run) {
   const RunRecord record = router_.call(caller, call::Watch{run}).record;
   require(has_ended(record.state), "run {} has no result yet: it is {}", run, name_of(record.state));
   if (record.state != RunState::succeeded) fail(ErrorKind::run_failed, "run {} has no result: {}", run, record.error);

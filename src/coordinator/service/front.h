@@ -21,7 +21,7 @@ class Front : public RunService {
   JsonText report(const Caller& caller, RunId run) override;
   JsonText partition(const Caller& caller, RunId run) override;
   JsonText queue(const Caller& caller) override;
-  NamedArrays outputs(const Caller& caller, RunId run) override;
+  Outputs outputs(const Caller& caller, RunId run) override;
   LogPage logged(const Caller& caller, RunId run, uint64_t from, Duration wait,
                  const std::optional<std::string>& build) override;
   std::vector<LogSample> log_samples(const Caller& caller, RunId run) override;

@@ -104,7 +104,7 @@ size_t audit_saved(const Stage& stage, const Job& job, const coordinator::Log& s
   return most_tiles;
 }
 
-void audit_outputs(const Stage& stage, const Job& job, const coordinator::NamedArrays& outputs) {
+void audit_outputs(const Stage& stage, const Job& job, const coordinator::Outputs& outputs) {
   if (job.truth.fault) expect(false, "fault: the run succeeds, but the reference says: {}", job.truth.fault->error);
   reference::Arrays arrays;
   for (const auto& [name, array] : outputs) arrays[name] = {array.type, stage.store.read(array.blob)};

@@ -140,7 +140,8 @@ TEST(Result, JoinsTheOutputsByOffsetAndReports) {
   world.finish(run);
   EXPECT_FALSE(world.executing(run));
   const RunDetail detail = world.durable_detail(run);
-  EXPECT_THAT(detail.outputs.at("y").blob.chunks,
+  EXPECT_EQ(detail.outputs.at(0).first, "y");
+  EXPECT_THAT(detail.outputs.at(0).second.blob.chunks,
               ElementsAre(blob_of({"\1", 1}).chunks[0], blob_of({"\0", 1}).chunks[0]));
 
   RunView view = world.view(run);

@@ -67,7 +67,7 @@ class Client:
             body["inputs"] = describe_inputs(upload, graph.check_inputs({} if inputs is None else inputs))
             body["key"] = checked_key(key)
             self._session.check_release()
-            return Run(self._session, upload.post("/v1/runs", body)["id"])
+            return Run(self._session, upload.post("/v1/runs", body)["id"], graph._classes)
 
     def sweep(
         self,
@@ -93,7 +93,7 @@ class Client:
             body["inputs"], runs = describe_sweep(upload, checked_cases(graph, shared or {}, cases), key)
             self._session.check_release()
             receipts = post_sweep(upload, body, runs)
-        return runs_of(self._session, receipts)
+        return runs_of(self._session, receipts, graph)
 
     def upload(
         self, array: ArrayLike, *, name: str | None = None, keep_for: float | None = None, progress: bool | None = None

@@ -166,7 +166,7 @@ def trace_loop(
     while True:
         nodes = _nodes(initial, slots)
         params = _values(trace, trace.here().begin_loop(nodes, name, window), slots)
-        trace.builder.describe_state(describe_state(counters > 0, rebuild(init, params[counters:])))
+        trace.builder.describe_state(describe_state(counters > 0, rebuild(init, params[counters:]), trace.classes))
         narrowings, stand_ins, index, state = trace.narrowings, trace.stand_ins, params[:counters], params[counters:]
         with _abandoned_on_error(trace):
             with trace.inner_scope(), _on_trial(trace, on_trial):

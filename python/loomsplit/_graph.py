@@ -17,15 +17,15 @@ from ._outputs import STRUCTURE, flat_outputs, nested_outputs
 from ._scipy import is_scipy_sparse
 from ._sparse.argument import SparseArgument
 from ._sparse.matrix import SparseMatrix
-from ._tracing import current_trace, new_trace
+from ._tracing import Classes, current_trace, new_trace
 from .errors import Invalid, InvalidType
 
 
 class Graph:
     """A traced program. It comes from `ls.trace` or `ls.load`, and never changes."""
 
-    def __init__(self, core: _core.Graph) -> None:
-        self._core = core
+    def __init__(self, core: _core.Graph, classes: Classes | None = None) -> None:
+        self._core, self._classes = core, classes or Classes()
 
     @property
     def num_ops(self) -> int:
@@ -129,7 +129,7 @@ def trace(fn: Callable[..., Any], /, *unnamed: NoReturn, **arrays: Any) -> Graph
     """
     if unnamed:
         raise InvalidType("inputs need names: write ls.trace(fn, x=x), or ls.trace(fn, **inputs)")
-    return trace_flat(lambda **symbols: flat_outputs(fn(**symbols)), arrays)
+    return trace_flat(lambda **symbols: flat_outputs(fn(**symbols), current_trace().classes), arrays)
 
 
 def trace_flat(fn: Callable[..., Mapping[str, Any]], arguments: Mapping[str, Any]) -> Graph:
@@ -143,7 +143,7 @@ def trace_flat(fn: Callable[..., Mapping[str, Any]], arguments: Mapping[str, Any
                 raise type(error)(f"the output {name!r}: {error}") from None
         for argument in matrices:
             tracing.builder.describe_matrix(argument.indices_name, argument.matrix.shape[1], argument.order_matters)
-        return Graph(tracing.builder.finish())
+        return Graph(tracing.builder.finish(), tracing.classes)
 
 
 def load(path: str | os.PathLike[str]) -> Graph:
@@ -178,4 +178,4 @@ def run_local(
 
     typed = {name: (_core_type(array), as_buffer(array)) for name, array in arrays.items()}
     outputs = graph._core.run(typed, *(None if to is None else forward(to) for to in (on_log, on_save)))
-    return nested_outputs({name: _to_numpy(array) for name, array in outputs.items()})
+    return nested_outputs({name: _to_numpy(array) for name, array in outputs.items()}, graph._classes)

@@ -13,7 +13,7 @@ from ._conversion import holds_only_numbers, refuse_numpy_matrix, to_numpy
 from ._dtypes import PYTHON_SCALARS, ArrayType, converted, promote, supported
 from ._hierarchy import is_hierarchy, levels_of
 from ._nest import map_leaves
-from ._pytrees import STATIC_SUFFIX, is_pytree, map_data, static_hash
+from ._pytrees import STATIC_SUFFIX, hash_of_names, is_pytree, map_data, static_hash
 from ._scipy import (
     ORDER_SUFFIX, REPEATS_HAVE_NO_PLACE, as_csr, count_repeats, csr_inputs, entry_places, is_scipy_sparse,
     listed_format,
@@ -134,7 +134,8 @@ def flat_inputs(arguments: Mapping[str, Any], types: Mapping[str, ArrayType], ma
             if not is_pytree(value):
                 raise InvalidType(f"the input {name!r} must be a pytree like the one that was imported")
             map_data(add, value, name)
-            name, value = name + STATIC_SUFFIX, static_hash(value)
+            name += STATIC_SUFFIX
+            value = static_hash(value) if types[name].shape else hash_of_names(value)
         if f"{name}_indices" in matrices and name not in types and not is_scipy_sparse(value):
             raise InvalidType(f"the input {name!r} must be a SciPy sparse matrix, but is {type(value).__name__}")
         parts = _sparse_inputs(name, value, types, matrices) if is_scipy_sparse(value) else {name: value}

@@ -9,7 +9,6 @@ import collections
 import dataclasses
 import functools
 import json
-import sys
 import weakref
 from collections.abc import Callable, Mapping
 from typing import Any
@@ -18,9 +17,11 @@ import numpy as np
 
 from . import _core
 from ._dtypes import NDArray
+from ._fingerprint import find_by_name, fingerprint
 from ._inputs import is_list_of_numbers
 from ._nest import build, child_name, children, is_record, map_leaves, plain_key
 from ._pytrees import TreeData, restore_tree
+from ._tracing import Classes
 from .errors import Invalid, InvalidType
 
 STRUCTURE = _core.STRUCTURE_OUTPUT
@@ -39,8 +40,10 @@ _CONTAINERS: dict[str, type] = {
     "dict": dict,
 }
 
-# A class that is defined in a function can't be found by its name.
-_traced_classes: weakref.WeakValueDictionary[tuple[str, str, tuple[str, ...]], type] = weakref.WeakValueDictionary()
+# A record's module, name and fields, and its fingerprint if the name doesn't lead to it, as when a function defines it.
+_ClassKey = tuple[str, str, tuple[str, ...], str | None]
+
+_traced_classes: weakref.WeakValueDictionary[_ClassKey, type] = weakref.WeakValueDictionary()
 
 
 def _literal(key: Any, is_strict: bool) -> str:
@@ -54,7 +57,16 @@ def _literal(key: Any, is_strict: bool) -> str:
     return text
 
 
-def describe_nest(whole: Any, is_leaf: Callable[[Any], bool], is_strict: bool = True) -> tuple[dict[str, Any], Any]:
+def _describe_class(kind: type, fields: tuple[str, ...], classes: Classes) -> dict[str, str]:
+    module, name = kind.__module__, kind.__qualname__
+    mark = None if find_by_name(module, name) is kind else fingerprint(kind).hex()
+    classes[module, name, fields, mark] = _traced_classes[module, name, fields, mark] = kind
+    return {"module": module, "class": name} | ({"fingerprint": mark} if mark else {})
+
+
+def describe_nest(
+    whole: Any, classes: Classes, is_leaf: Callable[[Any], bool], is_strict: bool = True
+) -> tuple[dict[str, Any], Any]:
     """Its leaves by name, and its structure. Unless it is strict, odd keys become text, and names unique."""
     outputs: dict[str, Any] = {}
 
@@ -70,29 +82,29 @@ def describe_nest(whole: Any, is_leaf: Callable[[Any], bool], is_strict: bool = 
         kind = type(nest)
         parts = [[_literal(key, is_strict), describe(child_name(name, key), x)] for key, x in items.items()]
         if isinstance(nest, TreeData):
+            classes[nest.hash] = nest.statics
             return {"kind": "dict", "items": parts, "pytree": nest.hash}
         if not is_record(kind):
             base = next((word for word, container in _CONTAINERS.items() if isinstance(nest, container)), "dict")
             return {"kind": base, "items": parts}
-        _traced_classes[kind.__module__, kind.__qualname__, tuple(items)] = kind
         base = "namedtuple" if isinstance(nest, tuple) else "dataclass"
-        return {"kind": base, "items": parts, "module": kind.__module__, "class": kind.__qualname__}
+        return {"kind": base, "items": parts, **_describe_class(kind, tuple(items), classes)}
 
     return outputs, describe("", whole)
 
 
-def describe_state(counted: bool, state: Any) -> str:
+def describe_state(counted: bool, state: Any, classes: Classes) -> str:
     """The structure of what a loop carries."""
     state = map_leaves(lambda _, leaf: _Complex() if leaf.dtype.kind == "c" else leaf, state)
     carried = {"counter": 0, "state": state} if counted else {"state": state}
-    return json.dumps(describe_nest(carried, lambda _: False, is_strict=False)[1], separators=(",", ":"))
+    return json.dumps(describe_nest(carried, classes, lambda _: False, is_strict=False)[1], separators=(",", ":"))
 
 
-def flat_outputs(result: Any) -> dict[str, Any]:
+def flat_outputs(result: Any, classes: Classes) -> dict[str, Any]:
     """The outputs by name."""
     if result is None:
         raise InvalidType("a traced function must return an array, a dict of outputs or another nest, not None")
-    outputs, structure = describe_nest(result, lambda nest: nest is not result and is_list_of_numbers(nest))
+    outputs, structure = describe_nest(result, classes, lambda nest: nest is not result and is_list_of_numbers(nest))
     if isinstance(structure, str):
         outputs, structure = {_LONE_OUTPUT: result}, _LONE_OUTPUT
     if structure != {"kind": "dict", "items": [[repr(name), name] for name in outputs]}:
@@ -102,9 +114,11 @@ def flat_outputs(result: Any) -> dict[str, Any]:
 
 
 @functools.cache
-def _stand_in(kind: str, module: str, name: str, fields: tuple[str, ...]) -> type:
+def _stand_in(kind: str, key: _ClassKey) -> type:
+    module, name, fields, mark = key
+
     def reduce(record: Any) -> Any:
-        return _unpickle_record, (kind, module, name, {field: getattr(record, field) for field in fields})
+        return _unpickle_record, (kind, module, name, {field: getattr(record, field) for field in fields}, mark)
 
     make: Any = collections.namedtuple if kind == "namedtuple" else dataclasses.make_dataclass
     stand_in: type = make(name.rpartition(".")[2], fields)
@@ -112,44 +126,45 @@ def _stand_in(kind: str, module: str, name: str, fields: tuple[str, ...]) -> typ
     return stand_in
 
 
-def _unpickle_record(kind: str, module: str, name: str, items: dict[str, Any]) -> Any:
-    return build(_record_class(kind, module, name, tuple(items)), items)
+def _unpickle_record(kind: str, module: str, name: str, items: dict[str, Any], mark: str | None = None) -> Any:
+    return build(_record_class(kind, (module, name, tuple(items), mark)), items)
 
 
-def _record_class(kind: str, module: str, name: str, fields: tuple[str, ...]) -> type:
+def _record_class(kind: str, key: _ClassKey) -> type:
     """The class itself, if this process has it. A graph may come from anyone, so nothing is imported or called."""
-    if traced := _traced_classes.get((module, name, fields)):
+    if traced := _traced_classes.get(key):
         return traced
-    found: Any = sys.modules.get(module)
-    for part in name.split("."):
-        found = getattr(found, "__dict__", {}).get(part)
-    if isinstance(found, type) and is_record(found):
+    module, name, fields, mark = key
+    found = find_by_name(module, name)
+    if isinstance(found, type) and is_record(found) and (mark is None or mark == fingerprint(found).hex()):
         declared = getattr(found, "_fields", None) or tuple(field.name for field in dataclasses.fields(found))
         if declared == (fields if issubclass(found, tuple) else fields[: len(declared)]):
             return found
-    return _stand_in(kind, module, name, fields)
+    return _stand_in(kind, key)
 
 
-def restore_nest(part: Any, leaves: Mapping[str, Any]) -> Any:
+def restore_nest(part: Any, leaves: Mapping[str, Any], classes: Classes) -> Any:
     """The inverse of `describe_nest`."""
     if isinstance(part, str):
         return leaves[part]
-    items = {ast.literal_eval(key): restore_nest(item, leaves) for key, item in part["items"]}
+    items = {ast.literal_eval(key): restore_nest(item, leaves, classes) for key, item in part["items"]}
     if part["kind"] == "complex":
         real, imag = items["real"], items["imag"]
         is_missing = real is None or imag is None
         return None if is_missing else np.stack([real, imag], -1).view(f"c{2 * real.itemsize}")[..., 0]
     if "pytree" in part:
-        return restore_tree(part["pytree"], items)
-    kind = _CONTAINERS.get(part["kind"]) or _record_class(part["kind"], part["module"], part["class"], tuple(items))
-    return build(kind, items)
+        return restore_tree(part["pytree"], items, classes.get(part["pytree"]))
+    if part["kind"] in _CONTAINERS:
+        return build(_CONTAINERS[part["kind"]], items)
+    key = part["module"], part["class"], tuple(items), part.get("fingerprint")
+    return build(classes.get(key) or _record_class(part["kind"], key), items)
 
 
-def nested_outputs(outputs: Mapping[str, NDArray]) -> Any:
+def nested_outputs(outputs: Mapping[str, NDArray], classes: Classes) -> Any:
     """What the traced function returned, with these arrays as its leaves."""
     if STRUCTURE not in outputs:
         return outputs
     try:
-        return restore_nest(json.loads(outputs[STRUCTURE].tobytes()), outputs)
+        return restore_nest(json.loads(outputs[STRUCTURE].tobytes()), outputs, classes)
     except (ValueError, TypeError, KeyError, SyntaxError, AttributeError, RecursionError) as error:
         raise Invalid(f"the output {STRUCTURE} doesn't describe the others: {error!r}") from None

@@ -12,13 +12,15 @@ from typing import Any
 
 import numpy as np
 
-from ._dtypes import PYTHON_SCALARS
+from ._dtypes import PYTHON_SCALARS, NDArray
+from ._fingerprint import fingerprint
 from ._nest import children
 
 STATIC_SUFFIX = ".__static__"
 
-# The structure and the static leaves of the results that this process has traced, by hash.
-_results: dict[int, tuple[Any, list[Any]]] = {}
+Statics = tuple[Any, list[Any]]  # A tree's structure, and its leaves with `None` for the data.
+
+_results: dict[int, Statics] = {}  # Of the results that this process has traced, by hash.
 
 
 def _is_module(value: Any) -> bool:
@@ -53,26 +55,36 @@ def map_data(change: Callable[[str, Any], Any], tree: Any, name: str) -> Any:
     )
 
 
-def static_hash(tree: Any) -> np.int32:
-    """A function counts by its name, so that another process has the same hash."""
+def _statics(tree: Any) -> Statics:
     leaves, structure = sys.modules["jax"].tree_util.tree_flatten(tree)
-    static = [None if _is_data(leaf, tree) else getattr(leaf, "__qualname__", leaf) for leaf in leaves]
-    return np.int32(zlib.crc32(re.sub(" at 0x[0-9a-f]+", "", f"{structure}{static}").encode()) >> 1)
+    return structure, [None if _is_data(leaf, tree) else leaf for leaf in leaves]
+
+
+def static_hash(tree: Any) -> NDArray:
+    return np.frombuffer(fingerprint(_statics(tree)), np.int32)
+
+
+def hash_of_names(tree: Any) -> np.int32:
+    """What the graph files of release 0.2.0 check."""
+    structure, leaves = _statics(tree)
+    names = [getattr(leaf, "__qualname__", leaf) for leaf in leaves]
+    return np.int32(zlib.crc32(re.sub(" at 0x[0-9a-f]+", "", f"{structure}{names}").encode()) >> 1)
 
 
 class TreeData(dict[str, Any]):
     """A result's arrays by path."""
 
     def __init__(self, tree: Any) -> None:
-        pairs, structure = sys.modules["jax"].tree_util.tree_flatten_with_path(tree)
+        pairs = sys.modules["jax"].tree_util.tree_leaves_with_path(tree)
         super().__init__((_name(path), leaf) for path, leaf in pairs if _is_data(leaf, tree))
-        self.hash = int(static_hash(tree))
-        _results[self.hash] = structure, [None if _is_data(leaf, tree) else leaf for _, leaf in pairs]
+        self.statics = _statics(tree)
+        self.hash = int.from_bytes(fingerprint(self.statics), "little")
+        _results[self.hash] = self.statics
 
 
-def restore_tree(known_as: int, data: dict[str, Any]) -> Any:
-    """A process that hasn't traced it lacks the static parts, and gets the dict."""
-    if known_as not in _results:
+def restore_tree(known_as: int, data: dict[str, Any], statics: Statics | None) -> Any:
+    """`statics` are the graph's own, if it has them. A process that hasn't traced like ones gets the dict."""
+    if (statics := statics or _results.get(known_as)) is None:
         return data
-    (structure, static), arrays = _results[known_as], iter(data.values())
+    (structure, static), arrays = statics, iter(data.values())
     return structure.unflatten([next(arrays, None) if leaf is None else leaf for leaf in static])

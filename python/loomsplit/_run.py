@@ -20,6 +20,7 @@ from ._handles import RunOutput
 from ._outputs import nested_outputs
 from ._progress import is_shown, run_bar
 from ._session import Json, Session, segment
+from ._tracing import Classes
 from ._transfers import download
 from ._values import LoopState, SavedValues, list_saved, read_state
 
@@ -36,8 +37,9 @@ class LoggedValue(NamedTuple):
 class Run:
     """A submitted run. It goes on whether or not this object, or this process, does."""
 
-    def __init__(self, session: Session, run_id: str) -> None:
+    def __init__(self, session: Session, run_id: str, classes: Classes | None = None) -> None:
         self.id = run_id
+        self._classes = classes or Classes()
         self._session = session
         self._path = f"/v1/runs/{segment(run_id)}"
         self._has_succeeded = False
@@ -66,7 +68,8 @@ class Run:
         """Waits as `wait` does, and gives the outputs. Raises `RunFailed` if the run failed or was cancelled."""
         outputs = self._outputs(timeout, progress)
         arrays = download(self._session, f"{self._path}/outputs/data", outputs, progress=progress)
-        return nested_outputs({output["name"]: array for output, array in zip(outputs, arrays)})
+        pairs = sorted(zip(outputs, arrays), key=lambda pair: pair[0].get("position", 0))  # Release 0.2.0 gives none.
+        return nested_outputs({output["name"]: array for output, array in pairs}, self._classes)
 
     def output(self, name: str) -> RunOutput:
         """A handle that stands for this output in another run, with no download."""
@@ -105,7 +108,7 @@ class Run:
 
     def state(self, loop: str) -> LoopState:
         """The state of the loop of this name at its latest durable checkpoint, unless the run has succeeded."""
-        return read_state(self._session, self._path, text(loop, "a loop's name"))
+        return read_state(self._session, self._path, text(loop, "a loop's name"), self._classes)
 
     def save_timeline(self, path: str | os.PathLike[str]) -> None:
         """Waits for a run that was submitted with `timeline=True`, and writes its trace in Chrome's format."""

@@ -117,8 +117,8 @@ def _is_shared(name: str, cases: list[Inputs]) -> bool:
     return all(case[name] is cases[0][name] for case in cases)
 
 
-def runs_of(session: Session, receipts: list[Json]) -> list[Run]:
-    runs = [Run(session, str(receipt["id"])) if "id" in receipt else None for receipt in receipts]
+def runs_of(session: Session, receipts: list[Json], graph: Graph) -> list[Run]:
+    runs = [Run(session, str(receipt["id"]), graph._classes) if "id" in receipt else None for receipt in receipts]
     if reasons := [receipt["error"]["message"] for receipt in receipts if "error" in receipt]:
         error = SweepRefused(f"{len(reasons)} of {len(receipts)} runs were refused: {reasons[0]}")
         error.runs = runs

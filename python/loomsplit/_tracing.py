@@ -24,9 +24,17 @@ _trace: ContextVar["Trace | None"] = ContextVar("loomsplit.trace", default=None)
 _device: ContextVar[int] = ContextVar("loomsplit.device", default=_UNPINNED)
 
 
+class Classes(dict[Hashable, Any]):
+    """The very classes and static parts that one graph was traced with. Its file only describes them."""
+
+    def __reduce__(self) -> tuple[type, tuple[()]]:
+        return Classes, ()
+
+
 class Trace:
     def __init__(self) -> None:
         self.builder = _core.Builder()
+        self.classes = Classes()
         self.narrowings = 0  # how often a weak array has given way to a narrower dtype
         self.memo: dict[Hashable, Any] = {}  # what has been worked out from sparse patterns
         self.on_trial = False  # whether an open loop may yet be traced again

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from ._outputs import restore_nest
 from ._session import Json, Session
+from ._tracing import Classes
 from ._transfers import download_parts
 from .errors import NotFound
 
@@ -73,21 +74,22 @@ class LoopState:
     missing: dict[str, str]  # Why each leaf of `value` that is None isn't there.
 
 
-def _download_state(session: Session, path: str, state: Json) -> LoopState:
+def _download_state(session: Session, path: str, state: Json, classes: Classes) -> LoopState:
     arrays: dict[str, NDArray[Any] | None] = {}
     for position, value in enumerate(state["values"]):
         query = {"checkpoint": state["checkpoint"], "position": position}
         arrays[value["name"]] = None if value["missing"] else download_parts(session, path, query, value)
-    nest = restore_nest(json.loads(state["structure"]), arrays)["state"] if state["structure"] else (*arrays.values(),)
+    structure = state["structure"]
+    nest = restore_nest(json.loads(structure), arrays, classes)["state"] if structure else (*arrays.values(),)
     missing = {value["name"]: value["missing"] for value in state["values"] if value["missing"]}
     return LoopState(state["iteration"], nest, _iterations(state), missing)
 
 
-def read_state(session: Session, path: str, loop: str) -> LoopState:
+def read_state(session: Session, path: str, loop: str, classes: Classes) -> LoopState:
     for _ in range(_STATE_TRIES):
         (state,) = session.call("GET", f"{path}/state", loop=loop)["loops"]
         try:
-            return _download_state(session, f"{path}/state/data", state)
+            return _download_state(session, f"{path}/state/data", state, classes)
         except NotFound as error:
             cause = error
     raise NotFound(f"{cause}; cancel the run, read its state, and resume it")

@@ -1,6 +1,8 @@
 // What can be asked of a run that has been submitted. The coordinator decides who may see it.
 #include <absl/strings/escaping.h>
 
+#include <map>
+
 #include "api/body_digest.h"
 #include "api/change.h"
 
@@ -37,9 +39,18 @@ net::HttpResponse queue(const Call& call) { return reply_with_text(call.services
 
 auto result_key(const Call& call) { return std::tuple(call.account, call.caller.admin, run_of(call)); }
 
+/// Outputs are listed, and their chunks numbered, in the order of their names.
+std::map<std::string_view, size_t> positions_by_name(const coordinator::Outputs& arrays) {
+  std::map<std::string_view, size_t> positions;
+  for (size_t position = 0; position < arrays.size(); ++position) positions[arrays[position].first] = position;
+  return positions;
+}
+
 std::shared_ptr<const store::Blob> remember_result(const Call& call, const coordinator::Outputs& arrays) {
   const auto all = std::make_shared<store::Blob>();
-  for (const auto& [name, array] : arrays) std::ranges::copy(array.blob.chunks, std::back_inserter(all->chunks));
+  for (const auto& [name, position] : positions_by_name(arrays)) {
+    std::ranges::copy(arrays[position].second.blob.chunks, std::back_inserter(all->chunks));
+  }
   call.services.results.add(result_key(call), all);
   return all;
 }
@@ -48,9 +59,9 @@ net::HttpResponse outputs(const Call& call) {
   const coordinator::Outputs arrays = call.services.runs.outputs(call.caller, run_of(call));
   remember_result(call, arrays);
   Json list = Json::array();
-  for (const auto& [name, array] : arrays) {
-    list.push_back(to_json(array));
-    list.back()["name"] = name;
+  for (const auto& [name, position] : positions_by_name(arrays)) {
+    list.push_back(to_json(arrays[position].second));
+    list.back().update({{"name", name}, {"position", position}});
   }
   return reply({{"outputs", std::move(list)}});
 }

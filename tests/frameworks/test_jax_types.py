@@ -91,6 +91,7 @@ def test_a_pytree_of_another_kind_is_an_input_and_an_output(monkeypatch):
     graph = ls.from_jax(lambda a: {"twice": a.T * 2}, a=matrix)
     np.testing.assert_array_equal(ls.run_local(graph, {"a": -matrix})["twice"].todense(), -2 * MATRIX.T)
     monkeypatch.setattr(_pytrees, "_results", {})
+    graph = ls.Graph.from_bytes(graph.to_bytes())
     np.testing.assert_array_equal(ls.run_local(graph, {"a": matrix})["twice"]["0"], 2 * matrix.data)
 
 
@@ -130,3 +131,30 @@ def test_pools_of_integers_start_from_their_own_limits(dtype):
     x = np.array([-3, -5, 2, 7, 1]).astype(dtype)
     with jax.enable_x64():
         assert_close(ls.run_local(ls.from_jax(leaves_of(fn), x=x), {"x": x}), jax.jit(leaves_of(fn))(x=x))
+
+
+@pytest.mark.parametrize("wrap", [jnp.asarray, lambda c: jnp.full(2, c), lambda c: [c, c]])
+@pytest.mark.parametrize("x, c", [(np.uint8([200, 1]), 100), (np.float16([1, 2]), 0.1), (np.bool_([1, 0]), True)])
+def test_a_weak_argument_stays_weak(x, c, wrap):
+    @leaves_of
+    def fn(x, c):
+        return lax.fori_loop(0, 3, lambda i, x: x + (c[0] if isinstance(c, list) or c.ndim else c), x)
+
+    inputs = {"x": x, "c": wrap(c)}
+    assert_close(ls.run_local(ls.from_jax(fn, **inputs), inputs), jax.jit(fn)(**inputs))
+
+
+@pytest.mark.parametrize("x", [0.1, (0.1, 1.0), [0.1, 1.0], [[0.1], [1e300]], [0.1j]])
+def test_pythons_floats_leave_the_random_numbers_alone(x):
+    @leaves_of
+    def fn(x):
+        return jnp.asarray(x), jax.random.normal(jax.random.key(0), 3)
+
+    assert_close(ls.run_local(ls.from_jax(fn, x=x), {"x": x}), jax.jit(fn)(x=x))
+
+
+def test_a_float64_array_gives_what_jax_does_with_x64():
+    fn, x = leaves_of(lambda x: x + jax.random.normal(jax.random.key(0), 3)), np.ones(3)
+    found = ls.run_local(ls.from_jax(fn, x=x), {"x": x})
+    with jax.enable_x64():
+        assert_close(found, jax.jit(fn)(x=x))

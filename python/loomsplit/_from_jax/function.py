@@ -8,7 +8,7 @@ import numpy as np
 
 from .. import _namespace as ls
 from .._conversion import is_typed_key
-from .._dtypes import CODES, COMPLEX128, FLOAT64, PYTHON_SCALARS, DType
+from .._dtypes import CODES, COMPLEX128, FLOAT64, PYTHON_SCALARS, DType, NDArray, is_inexact
 from .._foreign.errors import as_invalid
 from .._foreign.program import Block, Op, Rule, Statement, Value, values
 from .._foreign.replay import collector_paused, to_graph
@@ -17,6 +17,7 @@ from .._nest import map_leaves
 from .._outputs import flat_outputs
 from .._pytrees import STATIC_SUFFIX, TreeData, is_pytree, map_data, static_hash
 from .._scipy import is_sparse
+from .._tracing import Classes
 from ..errors import Invalid, InvalidType
 from .definitions import without_refs
 from .jaxpr import Caller, hinted, inline
@@ -40,6 +41,8 @@ def _plain(result: Any) -> Any:
 
 
 def _map_leaves(change: Callable[[str, Any], Any], arguments: Mapping[str, Any]) -> Any:
+    """A pytree has one more leaf, for its static parts."""
+
     def visit(name: str, value: Any) -> Any:
         if not is_pytree(value):
             return change(name, value)
@@ -59,6 +62,7 @@ def import_function(fn: Callable[..., Any], arguments: Mapping[str, Any]) -> ls.
     arrays: dict[str, Any] = {}
     declared: dict[str, ls.ArrayType] = {}
     names: list[str] = []
+    classes = Classes()
 
     def declare(name: str, value: Any) -> None:
         if is_sparse(value):
@@ -71,22 +75,41 @@ def import_function(fn: Callable[..., Any], arguments: Mapping[str, Any]) -> ls.
 
     def flat(*tracers: Any) -> list[Any]:
         by_name = {name: _as_given(tracer, arrays[name]) for name, tracer in zip(arrays, tracers)}
-        outputs = flat_outputs(_plain(fn(**_map_leaves(lambda name, _: by_name[name], arguments))))
+        outputs = flat_outputs(_plain(fn(**_map_leaves(lambda name, _: by_name[name], arguments))), classes)
         names.extend(outputs)
         return [_as_output(name, value) for name, value in outputs.items()]
 
+    def accept_as_traced(name: str, value: Any) -> None:
+        """Tracing may have filled caches in the static parts. A run can have them either way."""
+        if name.endswith(STATIC_SUFFIX):
+            arrays[name] = np.stack([arrays[name], value])
+
     _map_leaves(declare, arguments)
-    is_double = any(like.dtype in (FLOAT64, COMPLEX128) for like in declared.values())
+    is_double = any(x.dtype in (FLOAT64, COMPLEX128) and not _is_pythons(arrays[name]) for name, x in declared.items())
     with jax.enable_x64(jax.config.jax_enable_x64 or is_double):
         examples = [_example(x, declared[name]) if name in declared else x for name, x in arrays.items()]
-        return _converted(without_refs(jax.make_jaxpr(flat)(*examples)), dict(zip(arrays, examples)), declared, names)
+        traced = without_refs(jax.make_jaxpr(flat)(*examples))
+        _map_leaves(accept_as_traced, arguments)
+        graph = _converted(traced, arrays, declared, names)
+    graph._classes.update(classes)
+    return graph
+
+
+def _sharding(value: Any) -> Any:
+    sharding = getattr(value, "sharding", None)
+    return sharding if isinstance(sharding, jax.NamedSharding) else None
+
+
+def _is_pythons(value: Any) -> bool:
+    """Python's own numbers have no precision, so they give way to arrays and leave JAX's mode alone."""
+    return all(map(_is_pythons, value)) if isinstance(value, list) else type(value) in PYTHON_SCALARS
 
 
 def _example(value: Any, like: ls.ArrayType) -> Any:
     if isinstance(value, np.generic):
         return value
-    sharding = getattr(value, "sharding", None)
-    return jax.ShapeDtypeStruct(*like, sharding=sharding if isinstance(sharding, jax.NamedSharding) else None)
+    is_weak = like.dtype != bool and (_is_pythons(value) or getattr(value, "weak_type", False))
+    return jax.ShapeDtypeStruct(*like, sharding=_sharding(value), weak_type=is_weak)
 
 
 @collector_paused()
@@ -105,7 +128,7 @@ def _converted(
             inputs[name] = (wide := Value()), like
             options = {"name": name, "dtype": seen.dtype}
             statements.append(Op("input", Rule(_narrowed), [wide], [argument], f"input {name!r}", options))
-        arguments.append(hinted(argument, seen, getattr(example, "sharding", None), statements, f"input {name!r}"))
+        arguments.append(hinted(argument, seen, _sharding(example), statements, f"input {name!r}"))
     results = inline(traced, arguments, statements, Caller())
     for name, seen, result in zip(names, traced.out_avals, results):
         if seen.dtype not in CODES:
@@ -113,12 +136,14 @@ def _converted(
     return to_graph(Block(statements, results), inputs, names, "JAX")
 
 
-def _expect_static(given: ls.Array, name: str, traced: np.int32) -> list[ls.Array]:
-    ls.check(ls.equal(given, traced), f"the static parts of the input {name!r} differ from those that were imported")
+def _expect_static(given: ls.Array, name: str, traced: NDArray) -> list[ls.Array]:
+    is_same = ls.equal(given, traced).all(-1).any()
+    ls.check(is_same, f"the static parts of the input {name!r} differ from those that were imported")
     return []
 
 
 def _narrowed(x: ls.Array, name: str, dtype: DType) -> ls.Array:
     narrow = x.astype(dtype)
-    ls.check(ls.equal(narrow, x), f"the input {name!r} doesn't fit the {dtype} of JAX; turn on jax_enable_x64")
+    if not is_inexact(dtype):
+        ls.check(ls.equal(narrow, x), f"the input {name!r} doesn't fit the {dtype} of JAX; turn on jax_enable_x64")
     return narrow

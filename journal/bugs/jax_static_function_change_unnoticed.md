@@ -1,0 +1,9 @@
+# Other static parts passed an imported graph's check
+
+- **Found by** an independent tester (a model), with `jax_static_function_change_unnoticed`.
+- **Symptom.** A module with another closure, lambda, object or long NumPy array passed, and the run computed with the imported one. A result got the static parts of the last like import. A frozenset failed the check in another process.
+- **Cause.** The hash was of names and `repr`.
+- **Fix.** `_fingerprint.py` hashes by value: code, closures, global settings, classes' members and what `pickle` would save. An object that shows nothing equals only itself. A graph holds its results' static parts.
+- **Test.** `tests/frameworks/test_equinox_statics.py`.
+- **Cost.** `NAME.__static__` is four `int32` in place of one. Each submission hashes the arrays that static parts close over. A user's function differs between minor versions of Python. Graph files of 0.2.0 hold only the old hash, and keep the old check.
+- **Failed attempts.** A hash from before tracing refused an object whose cache tracing had filled, and one from after it refused a fresh object, so the graph takes both.

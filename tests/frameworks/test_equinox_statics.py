@@ -1,0 +1,169 @@
+"""A run computes with the static parts that were imported, so it must be given the same ones."""
+
+import functools
+import os
+import pickle
+import subprocess
+import sys
+import threading
+from pathlib import Path
+
+import equinox as eqx
+import jax
+import jax.numpy as jnp
+import numpy as np
+import pytest
+
+import loomsplit as ls
+
+X = np.float32([1, 2, 3])
+GAIN = 2.0
+
+
+class Leaf(eqx.Module):
+    w: jax.Array
+    force: object
+
+
+class Field(eqx.Module):
+    w: jax.Array
+    force: object = eqx.field(static=True)
+
+
+class Spring:
+    def __init__(self, k):
+        self.k = k
+
+    def __call__(self, x):
+        return self.k * x
+
+
+class Table:
+    def __init__(self, k):
+        self.values, self.names = np.ones(5000), frozenset("abcdefgh")
+        self.values[2500] = k
+
+    def __repr__(self):
+        return f"Table({self.values}, {self.names})"
+
+    def __call__(self, x):
+        return self.middle * x
+
+    @functools.cached_property
+    def middle(self):
+        return self.values[2500]
+
+
+def local_class(k):
+    class Local:
+        def __call__(self, x):
+            return k * x
+
+    return Local()
+
+
+def recursive(k):
+    def force(x, depth=1):
+        return k * force(x, depth - 1) if depth else x
+
+    return force
+
+
+FORCES = {
+    "closure": lambda k: lambda x: k * x,
+    "default": lambda k: lambda x, k=k: k * x,
+    "code": lambda k: (lambda x: 2 * x) if k == 2 else (lambda x: x**2),
+    "object": Spring,
+    "method": lambda k: Spring(k).__call__,
+    "long array and set": Table,
+    "class": local_class,
+    "partial": lambda k: functools.partial(jnp.multiply, k),
+    "jit": lambda k: jax.jit(lambda x: k * x),
+    "vmap": lambda k: jax.vmap(lambda x: k * x),
+    "custom_jvp": lambda k: with_derivative(jax.custom_jvp(lambda x: k * x)),
+    "JAX array": lambda k: Spring(jnp.full(3, k)),
+    "library": lambda k: jax.nn.relu if k == 2 else jnp.tanh,
+    "recursive": recursive,
+}
+
+
+def with_derivative(function):
+    function.defjvps(lambda tangent, *_: tangent)
+    return function
+
+
+def apply(model, x):
+    return model.force(model.w * x)
+
+
+def imported(model):
+    return ls.from_jax(apply, model=model, x=X)
+
+
+def assert_runs(graph, model):
+    np.testing.assert_allclose(ls.run_local(graph, {"model": model, "x": X}), apply(model, X), rtol=1e-6)
+
+
+def assert_refused(graph, model):
+    with pytest.raises(ls.RunFailed, match="static parts of the input 'model' differ"):
+        ls.run_local(graph, {"model": model, "x": X})
+
+
+@pytest.mark.parametrize("kind", [Leaf, Field])
+@pytest.mark.parametrize("name", FORCES)
+def test_a_like_part_passes_and_another_fails(name, kind):
+    model = kind(X, FORCES[name](2.0))
+    graph = imported(model)
+    assert_runs(graph, model)
+    assert_runs(graph, kind(-X, FORCES[name](2.0)))
+    assert_refused(graph, kind(X, FORCES[name](3.0)))
+
+
+def test_a_part_that_has_changed_since_fails(monkeypatch):
+    spring, scaled = Leaf(X, Spring(2.0)), Leaf(X, lambda x: GAIN * x)
+    graphs = imported(spring), imported(scaled)
+    spring.force.k = 3.0
+    monkeypatch.setitem(globals(), "GAIN", 3.0)
+    assert_refused(graphs[0], spring)
+    assert_refused(graphs[1], scaled)
+
+
+def test_a_part_that_shows_nothing_passes_only_as_itself():
+    def locked():
+        lock = threading.Lock()
+        return Leaf(X, lambda x: lock.locked() + x)
+
+    graph = imported(model := locked())
+    assert_runs(graph, model)
+    assert_refused(graph, locked())
+
+
+def models():
+    mlp = eqx.nn.MLP(3, 3, 4, 1, jax.nn.gelu, key=jax.random.key(0))
+    return [Field(X, force(2.0)) for force in FORCES.values()] + [Leaf(X, mlp)]
+
+
+def test_another_process_has_the_same_parts(tmp_path):
+    (tmp_path / "graphs").write_bytes(pickle.dumps([imported(model) for model in models()]))
+    source = f"""if True:
+        from {Path(__file__).stem} import *
+        for graph, model in zip(pickle.loads(Path(sys.argv[1]).read_bytes()), models(), strict=True):
+            assert_runs(graph, model)
+    """
+    variables = {**os.environ, "PYTHONPATH": os.pathsep.join(sys.path), "PYTHONHASHSEED": "1"}
+    subprocess.run([sys.executable, "-c", source, tmp_path / "graphs"], env=variables, check=True)
+
+
+def test_a_result_has_its_own_graphs_parts():
+    models = [Leaf(X, FORCES["closure"](k)) for k in (2.0, 3.0, 2.0)]
+    graphs = [ls.from_jax(lambda model: Leaf(model.w + 1, model.force), model=model) for model in models]
+    for graph, model in zip(graphs, models):
+        assert ls.run_local(graph, {"model": model}).force is model.force
+        assert ls.run_local(ls.Graph.from_bytes(graph.to_bytes()), {"model": model}).force(1) == model.force(1)
+
+
+def test_a_graph_of_an_earlier_release_still_runs():
+    graph = ls.load(Path(__file__).with_name("mlp_0.2.0.graph"))
+    model, other = (eqx.nn.MLP(3, 2, 4, 1, f, key=jax.random.key(0)) for f in (jax.nn.relu, jnp.tanh))
+    np.testing.assert_allclose(ls.run_local(graph, {"model": model, "x": X}), model(X), rtol=1e-5)
+    assert_refused(graph, other)

@@ -1,6 +1,6 @@
 """Norms, and dense solvers for small square matrices, which may have leading batch axes.
 
-As in JAX, nothing here fails a run: a singular matrix gives infinities or NaN, and an indefinite one NaN.
+As in JAX, nothing here fails a run: a pivot of zero gives infinities or NaN, and an indefinite matrix NaN.
 """
 
 import math
@@ -15,11 +15,11 @@ from ._composed.elementwise import linalg_floats, squared_size
 from ._composed.matrices import diagonal, eye, triu
 from ._composed.movement import moveaxis, swapaxes
 from ._composed.reductions import prod
-from ._dtypes import INT64, inexact, promote_pair, real_dtype
+from ._dtypes import FLOAT64, INT64, inexact, promote_pair, real_dtype
 from ._effects import check
 from ._elementwise import abs, conj, exp, isfinite, logarithm, sign, sqrt, where
 from ._indexing import take, take_along_axis
-from ._reductions import max, min, sum
+from ._reductions import cumsum, max, min, sum
 from ._scipy import is_sparse
 from ._shapes import arange, broadcast_to, expand_dims, squeeze
 from ._sparse.factors import solve_sparse_triangle
@@ -167,9 +167,10 @@ def _pivots(a: ArrayLike) -> tuple[Array, Array]:
 
 def det(a: ArrayLike) -> Array:
     pivots, parity = _pivots(a)
-    product = prod(pivots, -1)
-    by_logarithms = prod(sign(pivots), -1) * exp(sum(logarithm(abs(pivots)), -1))
-    stayed_in_range = isfinite(product) & (product != 0)
+    product, logarithms = prod(pivots, -1), logarithm(abs(pivots).astype(FLOAT64))
+    by_logarithms = prod(sign(pivots), -1) * exp(sum(logarithms, -1)).astype(pivots.dtype)
+    kept_its_digits = (cumsum(logarithms, -1) > math.log(np.finfo(pivots.dtype).tiny)).all(-1)
+    stayed_in_range = isfinite(product) & kept_its_digits
     return parity * where(stayed_in_range, product, by_logarithms)
 
 

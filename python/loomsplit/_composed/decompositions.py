@@ -1,4 +1,8 @@
-"""QR, eigenvalues and singular values of small matrices, which may have leading batch axes."""
+"""QR, eigenvalues and singular values of small matrices, which may have leading batch axes.
+
+As in NumPy, all work is in `float64`, and a `float32` result is rounded last. The kernels add in index order, and in
+`float32` a long column's sum would drift.
+"""
 
 from __future__ import annotations
 
@@ -6,8 +10,9 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from .._array import Array, ArrayLike, apply, promoted
-from .._elementwise import less, where
+from .._array import Array, ArrayLike, apply, asarray, promoted
+from .._dtypes import FLOAT64, DType, promote_pair
+from .._elementwise import abs, maximum, minimum, sqrt, where
 from .._reductions import sum
 from .._shapes import pad
 from ..errors import Invalid
@@ -31,31 +36,35 @@ class SVDResult(NamedTuple):
     Vh: Array
 
 
-def _matrices(function: str, a: ArrayLike) -> Array:
+_EPS = float(np.finfo(FLOAT64).eps)
+
+
+def _matrices(function: str, a: ArrayLike) -> tuple[Array, DType]:
+    """In `float64`, and the dtype of the results."""
     array = linalg_floats(a)
     if array.ndim < 2:
         raise Invalid(f"{function} needs a matrix, but got {array!r}")
-    return array
+    return array.astype(promote_pair(array.dtype, FLOAT64)), array.dtype
 
 
 def qr(a: ArrayLike, mode: str = "reduced") -> Any:
     """As NumPy's, with LAPACK's signs. The mode `"r"` gives only `R`."""
-    matrix = _matrices("qr", a)
+    matrix, dtype = _matrices("qr", a)
     if mode not in ("reduced", "complete", "r"):
         raise Invalid(f"the mode of qr must be 'reduced', 'complete' or 'r', but is {mode!r}")
     inner = matrix.shape[-2] if mode == "complete" else min(matrix.shape[-2:])
     width = 0 if mode == "r" else inner
-    both = apply("qr", [matrix], [width])
+    both = apply("qr", [matrix], [width]).astype(dtype)
     r = both[..., :inner, width:].copy()
     return r if mode == "r" else QRResult(both[..., :width].copy(), r)
 
 
 def eigh(a: ArrayLike, UPLO: str = "L") -> EighResult:
     """The eigenvalues of a symmetric matrix, rising, and its eigenvectors as columns. Only one triangle is read."""
-    matrix = _matrices("eigh", a)
+    matrix, dtype = _matrices("eigh", a)
     if UPLO not in ("L", "U"):
         raise Invalid(f"UPLO must be 'L' or 'U', but is {UPLO!r}")
-    both = apply("eigh", [matrix if UPLO == "L" else matrix.mT])
+    both = apply("eigh", [matrix if UPLO == "L" else matrix.mT]).astype(dtype)
     return EighResult(both[..., -1].copy(), both[..., :-1].mT.copy())
 
 
@@ -63,21 +72,24 @@ def eigvalsh(a: ArrayLike, UPLO: str = "L") -> Array:
     return eigh(a, UPLO).eigenvalues
 
 
-def svd(a: ArrayLike, full_matrices: bool = True, compute_uv: bool = True) -> Any:
-    """As NumPy's: `a = U @ diag(S) @ Vh`, with `S` falling."""
-    matrix = _matrices("svd", a)
+def _svd(matrix: Array, full_matrices: bool) -> SVDResult:
     rows, columns = matrix.shape[-2:]
     if rows < columns:
-        turned = svd(matrix.mT, full_matrices, compute_uv)
-        return SVDResult(turned.Vh.mT, turned.S, turned.U.mT) if compute_uv else turned
+        turned = _svd(matrix.mT, full_matrices)
+        return SVDResult(turned.Vh.mT, turned.S, turned.U.mT)
     both = apply("svd", [qr(matrix, "r") if rows > columns else matrix])
-    values, right = both[..., -1].copy(), both[..., :-1].copy()
-    if not compute_uv:
-        return values
+    values, right = both[..., -1], both[..., :-1]
     # Dividing by the values would give no vector for those that are zero.
     left, r = qr(matrix @ right.mT, "complete" if full_matrices else "reduced")
     flips = pad(diagonal(r, 0, -2, -1) < 0, [(0, 0)] * (matrix.ndim - 2) + [(0, left.shape[-1] - columns)])
     return SVDResult(where(flips[..., None, :], -left, left), values, right)
+
+
+def svd(a: ArrayLike, full_matrices: bool = True, compute_uv: bool = True) -> Any:
+    """As NumPy's: `a = U @ diag(S) @ Vh`, with `S` falling."""
+    matrix, dtype = _matrices("svd", a)
+    result = SVDResult._make(part.astype(dtype) for part in _svd(matrix, full_matrices and compute_uv))
+    return result if compute_uv else result.S
 
 
 def svdvals(a: ArrayLike) -> Array:
@@ -85,29 +97,50 @@ def svdvals(a: ArrayLike) -> Array:
     return values
 
 
-def _is_significant(matrix: Array, values: Array, rcond: ArrayLike | None) -> Array:
-    """NaN counts, so that it shows in the result. As in LAPACK, a negative `rcond` means `eps`."""
-    eps = float(np.finfo(matrix.dtype).eps)
-    share = eps * max(matrix.shape[-2:]) if rcond is None else where(less(rcond, 0), eps, rcond).astype(matrix.dtype)
+def _exceeds(values: Array, share: ArrayLike) -> Array:
+    """That share of the greatest. NaN counts, so that it shows in the result."""
     return ~(values <= values[..., :1] * share)
 
 
-def _truncated(matrix: Array, rcond: ArrayLike | None) -> tuple[Array, Array, Array]:
-    """Two factors of the pseudoinverse, and the singular values."""
-    left, values, right = svd(matrix, full_matrices=False)
-    inverses = where(_is_significant(matrix, values, rcond), 1 / values, 0).astype(matrix.dtype)
-    return right.mT * inverses[..., None, :], left.mT, values
+def _given_share(rcond: ArrayLike) -> Array:
+    """One for each matrix, or for all. As in LAPACK, a negative one means `eps`."""
+    share = asarray(rcond).astype(FLOAT64)[..., None]
+    return where(share < 0, _EPS, share)
+
+
+def _rounding(parts: SVDResult, dtype: DType) -> Array:
+    """As a share of the greatest singular value, how much of each may come from rounding the matrix and its factors.
+
+    That goes by the sizes of the columns that it is made of (of rows, in a wide matrix), so their units don't matter.
+    """
+    rows, columns = parts.U.shape[-2], parts.Vh.shape[-1]
+    vectors, shares = parts.Vh if rows >= columns else parts.U.mT, where(parts.S > 0, parts.S / parts.S[..., :1], 0)
+    sizes = sqrt(sum((shares[..., None] * vectors) ** 2, -2, keepdims=True))
+    share = sum(abs(vectors) * sizes, -1) * max(float(np.finfo(dtype).eps), _EPS * max(rows, columns))
+    return minimum(share, float(np.finfo(dtype).eps) * max(rows, columns))
+
+
+def _truncated(matrix: Array, dtype: DType, rcond: ArrayLike | None, default: float) -> tuple[Array, ...]:
+    """Two factors of the pseudoinverse, the singular values, and which of them count."""
+    left, values, right = parts = _svd(matrix, full_matrices=False)
+    counts = _exceeds(values, maximum(_rounding(parts, dtype), default) if rcond is None else _given_share(rcond))
+    return right.mT * where(counts, 1 / values, 0)[..., None, :], left.mT, values, counts
 
 
 def pinv(a: ArrayLike, rcond: ArrayLike | None = None) -> Array:
-    """Singular values up to `rcond` times the greatest count as zero. By default that is `eps * max(m, n)`."""
-    outer, inner, _ = _truncated(_matrices("pinv", a), rcond)
-    return outer @ inner
+    """Singular values up to `rcond` times the greatest count as zero.
+
+    By default those do that are under NumPy's 1e-15, or that rounding alone could have made.
+    """
+    matrix, dtype = _matrices("pinv", a)
+    outer, inner, *_ = _truncated(matrix, dtype, rcond, 1e-15)
+    return (outer @ inner).astype(dtype)
 
 
 def matrix_rank(a: ArrayLike, *, rtol: ArrayLike | None = None) -> Array:
-    matrix = _matrices("matrix_rank", a)
-    return sum(_is_significant(matrix, svdvals(matrix), rtol), -1)
+    matrix, dtype = _matrices("matrix_rank", a)
+    share = _given_share(float(np.finfo(dtype).eps) * max(matrix.shape[-2:]) if rtol is None else rtol)
+    return sum(_exceeds(svdvals(matrix), share), -1)
 
 
 def lstsq(a: ArrayLike, b: ArrayLike, rcond: ArrayLike | None = None) -> tuple[Array, Array, Array, Array]:
@@ -115,10 +148,11 @@ def lstsq(a: ArrayLike, b: ArrayLike, rcond: ArrayLike | None = None) -> tuple[A
 
     As in JAX, the residuals are given whatever the rank.
     """
-    matrix, sides = map(linalg_floats, promoted((a, b)))
-    if matrix.ndim != 2 or sides.ndim not in (1, 2) or len(sides) != len(matrix):
-        raise Invalid(f"lstsq needs shapes [m, n] and [m] or [m, k], but got {matrix!r} and {sides!r}")
-    outer, inner, values = _truncated(matrix, rcond)
+    given, sides = map(linalg_floats, promoted((a, b)))
+    if given.ndim != 2 or sides.ndim not in (1, 2) or len(sides) != len(given):
+        raise Invalid(f"lstsq needs shapes [m, n] and [m] or [m, k], but got {given!r} and {sides!r}")
+    matrix, dtype = _matrices("lstsq", given)
+    outer, inner, values, counts = _truncated(matrix, dtype, rcond, _EPS * max(matrix.shape))
     x = outer @ (inner @ sides)
     residuals = sum((sides - matrix @ x) ** 2, 0, keepdims=sides.ndim == 1)
-    return x, residuals, sum(_is_significant(matrix, values, rcond)), values
+    return x.astype(dtype), residuals.astype(dtype), sum(counts), values.astype(dtype)

@@ -1,0 +1,10 @@
+# `float32` least squares dropped a column, and long columns drifted
+
+- **Found by** an independent tester (a model). Scripts: `lstsq_float32_drops_a_column.py`, the `norm(A, 2)` of `long_float32_sums_drift.py`, and `pinv` and `det` in `small_differences_from_numpy.py`.
+- **How it showed.** A line through 100,000 `float32` points lost its intercept. `norm(A, 2)` of 30 million ones was 25% off. A batch's `rcond` went to the wrong axis. `det` was 7% off.
+- **Cause.** Singular values were cut at `float32`'s `eps` times the rows. The kernels add in index order, in the matrix's dtype. `det` trusted a product that had passed through subnormal numbers.
+- **Fix.** `qr`, `eigh`, `svd`, `lstsq` and `pinv` work in `float64`, as NumPy's do, and cut where NumPy's do. They also drop a value that rounding alone could have made, judged by the columns that it is made of.
+  `rcond` gets its axis. `det` uses logarithms once the running product leaves the normal range.
+- **Test.** `tests/python/test_linalg_scales.py`.
+- **Cost.** For `float32`, these take twice the memory and their last bits change, as do those of `float32` `gmres` and `lobpcg`. Saved graphs keep their bits, and the fault, until they are traced again.
+- **Not chosen.** NumPy's cut alone would keep the noise of a rank-deficient `float32` matrix, and give huge answers where they were right before.

@@ -1,0 +1,79 @@
+"""Dense linear algebra at any length and in any units, against NumPy."""
+
+import re
+from pathlib import Path
+
+import numpy as np
+import pytest
+from numpy_oracle import FLOATS, run
+
+import loomsplit as ls
+
+FITS = {"lstsq": lambda a, y: np.linalg.lstsq(a, y, rcond=None)[0], "pinv": lambda a, y: np.linalg.pinv(a) @ y}
+every_fit = pytest.mark.parametrize("fit", FITS.values(), ids=FITS)
+
+
+@every_fit
+@pytest.mark.parametrize("rows, end, degree", [(100_000, 100, 1), (50, 1e9, 1), (1000, 1e4, 2), (3000, 1, 5)])
+def test_a_float32_fit_keeps_every_column(fit, rows, end, degree):
+    a = np.vander(np.linspace(0, end, rows), degree + 1).astype("float32")
+    y = (a @ (5 / a.max(0))).astype("float32")
+    got = run(fit, a, y)
+    assert got.dtype == np.float32
+    np.testing.assert_allclose(got, fit(a, y), rtol=1e-2)
+
+
+def test_pinv_keeps_the_intercept_beside_timestamps():
+    a = np.stack([np.ones(100_000), 1.7e9 + 10 * np.arange(100_000)], 1)
+    np.testing.assert_allclose(run(FITS["pinv"], a, a @ [5, 1e-6]), [5, 1e-6], rtol=1e-3)
+
+
+@every_fit
+@pytest.mark.parametrize("dtype", FLOATS)
+@pytest.mark.parametrize("rows", [2, 9, 5000])
+def test_a_column_that_only_rounding_sets_apart_is_dropped(fit, dtype, rows):
+    for seed in range(5):
+        a = np.random.default_rng(seed).normal(size=(rows, 2)) @ [[1, 0, 0.3], [0, 1, 0.7]]
+        for a in (a, a.T):
+            y = a.sum(1)
+            want = np.linalg.lstsq(a, y, rcond=1e-10)[0]
+            np.testing.assert_allclose(run(fit, a.astype(dtype), y.astype(dtype)), want, atol=1e-4)
+
+
+def test_each_matrix_of_a_batch_has_its_own_rcond():
+    a, rcond = np.stack([np.diag([1, 0.1])] * 2), np.array([0.5, 0.01])
+    np.testing.assert_allclose(run(np.linalg.pinv, a, rcond), np.linalg.pinv(a, rcond))
+    assert run(lambda a, rtol: ls.linalg.matrix_rank(a, rtol=rtol), a, rcond).tolist() == [1, 2]
+
+
+def test_a_long_float32_column_does_not_drift():
+    a = np.full((1_000_000, 1), 0.7, "float32")
+    got = run(lambda a: [ls.norm(a, 2), ls.norm(a.T, "nuc"), ls.linalg.qr(a).R[0, 0], 1 / ls.linalg.qr(a).Q[-1, 0]], a)
+    np.testing.assert_allclose(got, [700, 700, -700, -1000], rtol=1e-6)
+
+
+@pytest.mark.parametrize("dtype, small", [("float32", 1e-22), ("float64", 1e-161), ("float32", 1e30)])
+def test_det_keeps_its_digits_where_the_running_product_leaves_the_range(dtype, small):
+    a = np.diag([small, -0.3 * small, 1 / small, 1 / small]).astype(dtype)
+    np.testing.assert_allclose(run(np.linalg.det, a), -0.3, rtol=1e-6)
+
+
+@pytest.mark.parametrize("dtype", FLOATS)
+def test_the_manuals_check_stops_every_singular_solve(dtype):
+    """Elimination alone can't: NumPy's also gives finite numbers for some of these."""
+    page = (Path(__file__).parents[2] / "docs/researchers/solvers.md").read_text()
+    advice = re.search(r'`(ls\.check\(.*?"singular"\))`', page)[1]
+
+    def checked(a, b):
+        x = ls.solve(a, b)
+        eval(advice, {"ls": ls, "a": a, "b": b, "x": x, "eps": np.finfo(dtype).eps})
+        return {"x": x}
+
+    b, matrices = np.ones(3, dtype), np.random.default_rng(0).integers(-9, 10, (300, 3, 3)).astype(dtype)
+    graph = ls.trace(checked, a=matrices[0], b=b)
+    for a in matrices:
+        if round(np.linalg.det(a)):
+            np.testing.assert_allclose(a @ ls.run_local(graph, {"a": a, "b": b})["x"], b, atol=1e-3)
+        a[2] = a[0] - 2 * a[1]
+        with pytest.raises(ls.RunFailed, match="singular"):
+            ls.run_local(graph, {"a": a, "b": b})

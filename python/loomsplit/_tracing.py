@@ -54,7 +54,11 @@ class Trace:
     def outside(self, depth: int, make: Callable[[], Made]) -> Made:
         """Traces `make` before all but the outermost `depth` open loops and branches."""
         made: list[Made] = []
-        self.builder.add_outside(lambda: made.append(make()), depth)
+        on_trial, self.on_trial = self.on_trial, False  # It outlasts a trial, so no zeros may stand in for its loops.
+        try:
+            self.builder.add_outside(lambda: made.append(make()), depth)
+        finally:
+            self.on_trial = on_trial
         return made[0]
 
     def here(self) -> _core.Builder:

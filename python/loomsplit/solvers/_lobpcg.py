@@ -15,15 +15,19 @@ from .._array import Array, ArrayLike, asarray
 from .._composed.decompositions import eigh
 from .._composed.matrices import diag, diagonal
 from .._control import while_loop
-from .._dtypes import INT64, expect_real
+from .._dtypes import FLOAT64, INT64, expect_real
 from .._effects import check, log
 from .._elementwise import abs, add_n, isfinite, maximum, sqrt, where
 from .._products import matmul
 from .._reductions import max, sum
-from .._shapes import concatenate, full, stack, zeros, zeros_like
+from .._shapes import broadcast_to, concatenate, full, stack, zeros, zeros_like
 from ..errors import Invalid, InvalidType
 from ._operators import Map, Preconditioner, as_map, as_operator, definite, float_dtype, ratio
 from ._restarts import Info, scalar
+from ._scales import length, shrinker
+
+# As multiples of what rounding is expected to leave: what the iteration aims for, and the most that it may leave.
+_AIM, _SLACK = 4, 100
 
 
 class _Block(NamedTuple):
@@ -48,8 +52,23 @@ class _Pairs(NamedTuple):
     values: Array
     vectors: _Block
     residuals: Array
-    worst: Array  # The greatest norm of a residual.
+    norms: Array  # Of the residuals.
+    allowed: Array  # By the tolerance.
+
+
+class _State(NamedTuple):
+    """After a cycle, with new products."""
+
+    pairs: _Pairs
+    rounding: Array  # What that alone would leave of each residual.
     converged: Array
+    iterations: Array
+    improves: Array
+
+
+def _within(pairs: _Pairs, floor: Array) -> Array:
+    """For each, whether its residual is within the tolerance or the floor."""
+    return (pairs.norms <= maximum(pairs.allowed, floor)) & isfinite(pairs.norms) & isfinite(floor)
 
 
 def _on_columns(operator: Any, what: str) -> Map:
@@ -57,10 +76,6 @@ def _on_columns(operator: Any, what: str) -> Map:
     if callable(operator) and not isinstance(operator, Preconditioner):
         return lambda x: stack([apply(column) for column in x.T], 1)
     return apply
-
-
-def _norms(columns: Array) -> Array:
-    return sqrt(sum(columns * columns, 0))
 
 
 def _orthonormalizer(gram: Array) -> Array:
@@ -80,15 +95,15 @@ class _Problem:
         self._A, self._M, self._sign = _on_columns(A, "lobpcg's A"), _on_columns(M, "lobpcg's M"), sign
         self._B = None if B is None else _on_columns(B, "lobpcg's B")
         self._tolerance, self._eps = tolerance, float(np.finfo(like.dtype).eps)
-        if tolerance is None:
-            probe = random.uniform(random.key(0), (len(like), 1), like.dtype, -1, 1)
-            self._rounding = 100 * self._eps * _norms(self._A(probe)) / _norms(probe)
+        self._noise = random.uniform(random.key(0), (len(like), 1), like.dtype, -1, 1)
+        self._row_sizes, self._has_preconditioner = abs(self._A(self._noise)), M is not None
         self._constraints: list[_Block] = []
         if constraints is not None:
             self._constraints.append(self._orthonormal(constraints, []))
 
     def _orthonormal(self, columns: Array, others: list[_Block]) -> _Block:
         """Twice, since what is left of nearly dependent columns is mostly rounding."""
+        columns = columns * shrinker(columns, 0)
         for is_last in (False, True):
             overlaps = [(other.plain, other.weighted.T @ columns) for other in self._constraints + others]
             for other, overlap in overlaps:
@@ -110,16 +125,48 @@ class _Problem:
         residuals = vectors.by_a - values * vectors.weighted
         for constraint in self._constraints:
             residuals = residuals - constraint.weighted @ (constraint.plain.T @ residuals)
-        norms = _norms(residuals)
-        converged = (norms <= self._allowed(values, vectors)) & isfinite(norms)
-        return _Pairs(values, vectors, residuals, max(norms), converged.all())
+        return _Pairs(values, vectors, residuals, length(residuals, 0), self._allowed(values, vectors))
 
     def _allowed(self, values: Array, vectors: _Block) -> Array:
         """SciPy's default grows with the rows and ignores the scale of A, so it can pass the guess itself."""
         if self._tolerance is not None:
-            return self._tolerance
-        relative = self._eps ** (1 / 3) * abs(values) * _norms(vectors.weighted)
-        return maximum(relative, self._rounding * _norms(vectors.plain))
+            return broadcast_to(self._tolerance, values.shape).astype(values.dtype)
+        relative: Array = self._eps ** (1 / 3) * abs(values) * length(vectors.weighted, 0)
+        return relative
+
+    def rounding(self, pairs: _Pairs) -> Array:
+        """The residuals that an error in each element's last bit makes. Large entries count only where a vector is."""
+        if self._tolerance is not None:
+            return zeros_like(pairs.norms)
+        x = pairs.vectors.plain
+        # A vector may lie in empty rows. The harmonic mean of the others is one that penalties don't move.
+        sizes = self._row_sizes.astype(FLOAT64)
+        usual = ratio(sum(sizes > 0), sum(ratio(1, sizes))).astype(x.dtype)
+        return maximum(length(self._A(self._noise * x), 0), usual * length(x, 0)) * self._eps
+
+    def goals(self, start: _State) -> Array:
+        """Of a cycle. Its recurrences keep the rounding of their first residuals, and can't go far below that."""
+        return maximum(_AIM * start.rounding, _SLACK * self._eps * start.pairs.norms)
+
+    def can_improve(self, pairs: _Pairs, goals: Array) -> Array:
+        """A speck in a penalty's row can make a large residual, but too little of the eigenvalue for a step to see."""
+        if self._has_preconditioner:
+            speck = self._eps / _SLACK * length(pairs.vectors.plain, 0) / len(self._noise) ** 0.5
+            seen = where(abs(pairs.residuals) < self._row_sizes * speck, 0, pairs.residuals)
+            pairs = pairs._replace(norms=length(seen, 0))
+        return ~_within(pairs, goals).all()
+
+    def without_specks(self, pairs: _Pairs, goals: Array) -> Array:
+        """The vectors that have missed their goals take the step that most shortens their residuals."""
+        if not self._has_preconditioner:
+            return pairs.vectors.plain
+        scale = shrinker(pairs.residuals, 0)
+        step = self._M(pairs.residuals * scale)
+        step = step * shrinker(step, 0)
+        change = self._A(step) - pairs.values * (step if self._B is None else self._B(step))
+        change = change * (factor := shrinker(change, 0))
+        weights = ratio(sum(change * (pairs.residuals * scale), 0), sum(change * change, 0)) * (factor / scale)
+        return pairs.vectors.plain - where(_within(pairs, goals) | ~isfinite(weights), 0, weights * step)
 
     def refreshed(self, columns: Array) -> tuple[_Pairs, Array]:
         """From new products, with no recurrence. Also whether the columns are independent."""
@@ -130,7 +177,8 @@ class _Problem:
 
     def improved(self, pairs: _Pairs, directions: _Block) -> tuple[_Pairs, _Block]:
         count = len(pairs.values)
-        blocks = [pairs.vectors, directions, self._basis(self._M(pairs.residuals), [pairs.vectors, directions])]
+        corrections = self._M(pairs.residuals * shrinker(pairs.residuals, 0))
+        blocks = [pairs.vectors, directions, self._basis(corrections, [pairs.vectors, directions])]
         absent = zeros((count, count), pairs.values.dtype)
         lower = self._sign * concatenate([
             concatenate([a.plain.T @ b.by_a if j <= i else absent for j, b in enumerate(blocks)], 1)
@@ -138,7 +186,7 @@ class _Problem:
         ])
         # A column of zeros gets an eigenvalue above all others.
         lengths = concatenate([full(count, 1, absent.dtype), *(sum(x.plain * x.weighted, 0) for x in blocks[1:])])
-        values, weights = eigh(lower + diag(where(lengths < 0.5, 4 * sum(abs(lower)) + 1, 0)))
+        values, weights = eigh(lower + diag(where(lengths < 0.5, 4 * sum(abs(lower)) + np.finfo(lower.dtype).tiny, 0)))
         best, rest = weights[:, :count], weights[:, count:]
         steps = rest @ rest[:count].T  # The part of the old vectors that the new ones leave out.
         for _ in range(2):
@@ -172,44 +220,49 @@ def lobpcg(
     if constraints is not None and (constraints.ndim != 2 or len(constraints) != len(guess) or not constraints.size):
         raise Invalid(f"lobpcg needs a Y of shape [{len(guess)}, k], but got {constraints!r}")
     problem = _Problem(A, B, M, constraints, -1 if largest else 1, None if tol is None else scalar(tol, "tol"), guess)
-    limit = scalar(1000 if maxiter is None else maxiter, "maxiter", "i")
-    pairs, iterations = _solve(problem, guess, limit, log)
-    converged = pairs.converged
+    limit = scalar(10_000 if maxiter is None else maxiter, "maxiter", "i")
+    pairs, _, converged, iterations, _ = _solve(problem, guess, limit, log)
+    worst = max(pairs.norms)
     if throw:
-        check(converged | isfinite(pairs.worst), "lobpcg met a NaN or an infinity")
+        check(converged | isfinite(worst), "lobpcg met a NaN or an infinity")
         check(converged | (iterations < limit), "lobpcg didn't converge in maxiter iterations")
         check(converged, "lobpcg didn't converge: its residual stopped falling before it reached the tolerance")
     found = pairs.values, pairs.vectors.plain
-    return (*found, Info(iterations, pairs.worst, converged)) if return_info else found
+    return (*found, Info(iterations, worst, converged)) if return_info else found
 
 
-def _solve(problem: _Problem, guess: Array, limit: Array, name: str | None) -> tuple[_Pairs, Array]:
+def _solve(problem: _Problem, guess: Array, limit: Array, name: str | None) -> _State:
     """As for the linear solvers, only residuals from new products count."""
 
-    def goes_on(state: Any) -> Array:
-        going: Array = ~state[0].converged & isfinite(state[0].worst) & (state[1] < limit)
-        return going
+    def may_go_on(pairs: _Pairs, iterations: Array) -> Array:
+        return isfinite(pairs.norms).all() & (iterations < limit)
 
     def step(state: Any) -> Any:
         pairs, directions = problem.improved(state[0], state[2])
         if name is not None:
-            log(name, pairs.worst)
+            log(name, max(pairs.norms))
         return pairs, state[1] + 1, directions
 
-    def restart(state: Any) -> Any:
-        old, iterations, _ = state
-        directions = old.vectors.each(zeros_like)
-        pairs, iterations, _ = while_loop(goes_on, step, (old, iterations, directions), name="lobpcg")
-        pairs, is_independent = problem.refreshed(pairs.vectors.plain)
-        worst = where(is_independent, pairs.worst, np.nan)
-        pairs = pairs._replace(worst=worst, converged=pairs.converged & is_independent)
-        return pairs, iterations, pairs.worst < old.worst
+    def restart(old: _State) -> _State:
+        goals, directions = problem.goals(old), old.pairs.vectors.each(zeros_like)
+        reached, iterations, _ = while_loop(
+            lambda state: problem.can_improve(state[0], goals) & may_go_on(*state[:2]), step,
+            (old.pairs, old.iterations, directions), name="lobpcg")
+        pairs, is_independent = problem.refreshed(problem.without_specks(reached, goals))
+        pairs = pairs._replace(norms=where(is_independent, pairs.norms, np.nan))
+        rounding = problem.rounding(pairs)
+        # More rounding is excused only where the recurrences show that nothing else is left.
+        is_spent = _within(reached, 2 * _AIM * rounding)
+        converged = _within(pairs, where(is_spent, _SLACK * rounding, _AIM * rounding)).all()
+        improves = (pairs.norms < old.pairs.norms) & ~_within(old.pairs, _AIM * old.rounding)
+        return _State(pairs, rounding, converged, maximum(iterations, old.iterations + 1), improves.any())
 
-    def improves(state: Any) -> Array:
-        return goes_on(state) & asarray(state[2])
+    def goes_on(state: _State) -> Array:
+        return ~state.converged & state.improves & may_go_on(state.pairs, state.iterations)
 
     first, is_independent = problem.refreshed(guess)
     check(is_independent, "lobpcg needs the columns of X, and of Y, to be linearly independent")
-    start = first, zeros((), INT64), full((), True)
-    pairs, iterations, _ = while_loop(improves, restart, start, name="lobpcg_restarts")
-    return pairs, iterations
+    rounding = problem.rounding(first)
+    start = _State(first, rounding, _within(first, _AIM * rounding).all(), zeros((), INT64), full((), True))
+    end: _State = while_loop(goes_on, restart, start, name="lobpcg_restarts")
+    return end

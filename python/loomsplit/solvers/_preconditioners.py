@@ -23,6 +23,7 @@ from .._sparse.matrix import SparseMatrix, csr_matrix
 from .._tracing import current_trace
 from ..errors import Invalid
 from ._operators import Map, Matrix, Preconditioner, as_map, by_rows, float_dtype, inner, ratio, square_matrix
+from ._scales import length
 
 _LANCZOS_STEPS = 10
 _MARGIN = 1.1  # Those steps come within a few percent of the greatest eigenvalue, from below.
@@ -51,7 +52,7 @@ def _greatest_eigenvalue(product: Map, like: Array) -> Array:
         w = product(v) - beta * before
         alpha = inner(v, w)
         w = w - alpha * v
-        beta = sqrt(inner(w, w))
+        beta = length(w)
         return (v, w * ratio(1, beta), beta), (alpha, beta)
 
     v = random.uniform(random.key(0), like.shape, real_dtype(like.dtype), -1, 1).astype(like.dtype)

@@ -3,20 +3,23 @@
 from __future__ import annotations
 
 import builtins
+import functools
 from collections.abc import Callable, Mapping
 from typing import Any, NamedTuple, TypeAlias
 
 from .._array import Array, ArrayLike, asarray
 from .._control import while_loop
-from .._dtypes import INT64, real_dtype
+from .._dtypes import FLOAT64, INT64, real_dtype
 from .._effects import check, log
-from .._elementwise import abs, equal, isfinite, maximum, sqrt, where
+from .._elementwise import abs, equal, isfinite, maximum, minimum, sqrt, where
 from .._reductions import max
 from .._shapes import ones, zeros, zeros_like
 from ..errors import Invalid, InvalidType
 from ._operators import Map, as_map, as_operator, float_dtype, inner, ratio
+from ._scales import limits, shrinker
 
 _NEEDS = {"cg": "A must be symmetric and definite", "minres": "A must be symmetric"}
+_MOST_SETBACKS = 3  # A residual may rise for a while, though the error falls.
 
 
 class Info(NamedTuple):
@@ -36,7 +39,10 @@ Step: TypeAlias = Callable[[Any], tuple[Any, Array, Array]]
 
 
 class Cycle(NamedTuple):
-    """A method's task: to solve `A @ x = r` from zero. `r` has length 1, so no product of two vectors underflows."""
+    """A method's task: to solve `A @ x = r` from zero.
+
+    `r` has length 1, and `A` and `M` are scaled to keep it near that, so that products of two vectors stay in range.
+    """
 
     A: Map
     M: Map
@@ -75,9 +81,10 @@ Method: TypeAlias = Callable[[Cycle], tuple[Array, Progress]]
 
 class _State(NamedTuple):
     x: Array
-    r: Array
-    size: Array  # Of `r`. Both count in units of `b`'s greatest element.
-    improves: Array
+    r: Array  # The residual over its length.
+    size: Array  # That length.
+    least: Array  # Of the sizes so far.
+    setbacks: Array  # The cycles since that one.
     progress: Progress
 
 
@@ -110,6 +117,15 @@ def _expect_convergence(name: str, state: _State, converged: Array, limit: Array
            f"{state.x.dtype}; {advice}")
 
 
+def _near_one(M: Map | None, r: Array) -> tuple[Map, Array]:
+    """`M` times the factor that brings `M(r)` near 1, and that factor. With penalties it differs for each residual."""
+    if M is None:
+        return lambda v: v, ones((), FLOAT64)
+    apply, first = M, M(r)
+    factor = shrinker(first)
+    return lambda v: factor * (first if v is r else apply(v)), factor.astype(FLOAT64)
+
+
 def solve(
     method: Method, name: str, A: Any, b: ArrayLike, x0: ArrayLike | None, rtol: ArrayLike, atol: ArrayLike,
     maxiter: ArrayLike | None, M: Any, throw: bool, log_name: str | None, outlives_breakdowns: bool = False,
@@ -123,46 +139,61 @@ def solve(
     real = real_dtype(side.dtype)
     maxiter = builtins.max(10 * side.size, 10_000) if maxiter is None else maxiter
     limit = scalar(maxiter, "maxiter", "i").astype(INT64)
+    # Sizes are in float64. Their unit has the digits of b's greatest element, and is near 1 unless they would overflow.
     greatest = max(abs(side)) if side.size else zeros((), real)
-    unit = where(equal(greatest, 0), 1, greatest)
+    digits = where(equal(greatest, 0), 1, greatest * shrinker(greatest))
+    headroom = where(greatest.astype(FLOAT64) > 2.0**900, 2.0**64, 1.0)
+    unit = digits * headroom
 
     def measured(r: Array) -> tuple[Array, Array]:
-        scaled = r / unit
-        return scaled, sqrt(inner(scaled, scaled))
+        """Each residual is scaled by itself, since it may be so far below `b` that its squares would vanish."""
+        factor = shrinker(r)
+        scaled = factor * r / digits
+        size = sqrt(inner(scaled, scaled))
+        return scaled * ratio(1, size), size / headroom / factor
 
     x, (r, size) = zeros_like(side), measured(side)
-    tolerance = maximum(scalar(rtol, "rtol").astype(real) * size, scalar(atol, "atol").astype(real) / unit)
+    tolerance = maximum(scalar(rtol, "rtol").astype(FLOAT64) * size, scalar(atol, "atol").astype(FLOAT64) / unit)
     if x0 is not None:
         if (guess := asarray(x0)).shape != side.shape:
             raise Invalid(f"{name} needs an x0 of the shape of b, {side.shape}, but got {guess!r}")
-        x = where(equal(greatest, 0), 0, guess.astype(x.dtype))
+        x = where(equal(size, 0), 0, guess.astype(x.dtype))
         r, size = measured(side - product(x))
+    near_one = functools.partial(_near_one, None if M is None else as_map(M, f"{name}'s M"))
+    first_m, first_factor = near_one(r)
+    both_factors = first_factor * shrinker(product(first_m(r)))
 
     def goes_on(state: _State) -> Array:
-        return (state.size > tolerance) & state.improves & (state.progress.iterations < limit)
+        has_hope = isfinite(state.size) & (state.setbacks < _MOST_SETBACKS)
+        return (state.size > tolerance) & has_hope & (state.progress.iterations < limit)
 
     def restart(state: _State) -> _State:
         def report(squared_residual: Array) -> None:
             if log_name is not None:
-                log(log_name, sqrt(squared_residual) * (state.size * unit))
+                log(log_name, (sqrt(squared_residual) * state.size * unit).astype(real))
 
         # A method that has wrongly thought itself done is given a margin for its rounding.
-        goal = tolerance / state.size * where(equal(state.progress.squared_residual, 0), 0.5, 1).astype(real)
+        goal = tolerance / state.size * where(equal(state.progress.squared_residual, 0), 0.5, 1)
+        goal = maximum(goal, float(limits(real).eps)).astype(real)  # Below that, a recurrence follows only rounding.
+        scaled_m, m_factor = near_one(state.r)
+        factor = (both_factors / m_factor).astype(real)
         correction, progress = method(Cycle(
-            product, as_map(M, f"{name}'s M"), M is not None, state.r * ratio(1, state.size), goal,
-            state.progress.iterations, limit, name, report,
+            lambda v: factor * product(v), scaled_m, M is not None, state.r, goal, state.progress.iterations, limit,
+            name, report,
         ))
-        better = state.x + (state.size * unit) * correction
+        better = state.x + (state.size * factor * unit).astype(real) * correction
         r, size = measured(side - product(better))
         left = where(progress.squared_residual <= goal * goal, 0, progress.squared_residual)
-        improves = size < state.size
+        improves = size < state.least
         if outlives_breakdowns:  # Its residual rises and falls, and only a first step would break down again.
             improves = improves | (progress.is_stuck & (progress.iterations > state.progress.iterations + 1))
-        return _State(better, r, size, improves, progress._replace(squared_residual=left))
+        setbacks = where(improves, 0, state.setbacks + 1)
+        return _State(better, r, size, minimum(size, state.least), setbacks, progress._replace(squared_residual=left))
 
-    start = _State(x, r, size, isfinite(size), Progress(zeros((), INT64), ones((), real), zeros((), bool)))
+    none = zeros((), INT64)
+    start = _State(x, r, size, size, none, Progress(none, ones((), real), zeros((), bool)))
     end = while_loop(goes_on, restart, start, name=f"{name}_restarts")
     converged = (end.size <= tolerance) & isfinite(end.size)
     if throw:
         _expect_convergence(name, end, converged, limit, maxiter)
-    return end.x, Info(end.progress.iterations, end.size * unit, converged)
+    return end.x, Info(end.progress.iterations, (end.size * unit).astype(real), converged)

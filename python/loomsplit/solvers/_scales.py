@@ -1,0 +1,36 @@
+"""Lengths and scales that neither overflow nor underflow, whatever units a problem is in."""
+
+from typing import Any
+
+import numpy as np
+
+from .._array import Array
+from .._composed.elementwise import squared_size
+from .._dtypes import BFLOAT16, FLOAT32, FLOAT64, INT64, DType, real_dtype
+from .._elementwise import abs, clip, equal, sqrt, where
+from .._reductions import max, sum
+from .._shapes import ones
+
+_EXPONENT_BITS = 0x7FF << 52
+
+
+def limits(dtype: DType) -> Any:
+    """NumPy knows no `bfloat16`, which has the range of `float32`."""
+    return np.finfo(FLOAT32 if dtype == BFLOAT16 else dtype)
+
+
+def shrinker(x: Array, axis: int | None = None) -> Array:
+    """The power of two that brings the greatest element near 1. Multiplying by it rounds nothing."""
+    real = real_dtype(x.dtype)
+    if not x.size:
+        return ones((), real)
+    least = float(limits(real).tiny)
+    greatest = max(abs(x), axis).astype(FLOAT64)
+    power = (greatest.view(INT64) & _EXPONENT_BITS).view(FLOAT64)
+    return where(equal(greatest, 0), 1, 1 / clip(power, least, 1 / least)).astype(real)
+
+
+def length(x: Array, axis: int | None = None) -> Array:
+    """Of all elements, or with `axis=0` of each column."""
+    factor = shrinker(x, axis)
+    return sqrt(sum(squared_size(factor * x), axis)) / factor

@@ -1,0 +1,162 @@
+"""Every solver over units, penalties and both precisions. A wider type judges what they report."""
+
+import numpy as np
+import pytest
+import scipy.sparse as sp
+from numpy_oracle import FLOATS, run
+from test_solvers import every_form, noise, poisson
+
+import loomsplit as ls
+from loomsplit import solvers
+
+SIDE = 10
+GRID, SIZE = poisson(SIDE), SIDE**2
+INSIDE = np.arange(SIZE).reshape(SIDE, SIDE)[1:-1, 1:-1].ravel()
+EDGE = np.setdiff1d(np.arange(SIZE), INSIDE)
+SCALES = {"float32": [1e-30, 1e-22, 1, 3e18, 1e30], "float64": [1e-290, 1e-170, 1, 1e170, 1e290]}
+PENALTIES = {"float32": [1e10, 1e20, 1e30], "float64": [1e20, 1e30, 1e200]}
+PRECONDITIONERS = {"none": lambda A: None, "jacobi": solvers.jacobi, "ilu": solvers.ilu}
+both_precisions = pytest.mark.parametrize("dtype", FLOATS)
+
+
+def penalized(penalty):
+    A = GRID.copy()
+    A[EDGE, EDGE] = penalty
+    return A
+
+
+def wide_length(x, axis=None):
+    """In fractions of the greatest, since `longdouble` is no wider on some processors."""
+    x = np.abs(x).astype(np.longdouble)
+    greatest = x.max() or 1
+    return greatest * np.sqrt(((x / greatest) ** 2).sum(axis))
+
+
+def linear_solver(name, variant, dtype, M):
+    def fn(A, b, rtol, atol):
+        return getattr(solvers, name)(A, b, rtol=rtol, atol=atol, M=PRECONDITIONERS[M](A), variant=variant, throw=False)
+
+    graph = ls.trace(fn, A=GRID.astype(dtype), b=np.ones(SIZE, dtype), rtol=0.0, atol=0.0)
+
+    def solve(A, b, rtol=0.0, atol=0.0):
+        A, b = A.astype(dtype), b.astype(dtype)
+        x, info = ls.run_local(graph, {"A": A, "b": b, "rtol": rtol, "atol": atol})
+        residual = wide_length(b - A @ x)
+        np.testing.assert_allclose(info.residual, float(residual), rtol=1e-4)
+        assert info.converged == (residual <= max(rtol * wide_length(b), atol))
+        return x, info
+
+    return solve
+
+
+@every_form
+@both_precisions
+@pytest.mark.parametrize("M", ["none", "jacobi"])
+def test_any_units_converge(name, variant, dtype, M):
+    solve, b, rtol = linear_solver(name, variant, dtype, M), noise(SIZE), float(np.finfo(dtype).eps) ** 0.6
+    want = np.linalg.solve(GRID.toarray(), b)
+    for scale in SCALES[dtype]:
+        for unit in (scale, scale**0.5, 1):
+            x, info = solve(scale * GRID, unit * b, rtol)
+            assert info.converged, (scale, unit)
+            assert wide_length(x.astype(float) * (scale / unit) - want) <= 100 * rtol * wide_length(want)
+
+
+@every_form
+@both_precisions
+@pytest.mark.parametrize("M", PRECONDITIONERS)
+def test_a_penalty_hides_no_residual(name, variant, dtype, M):
+    solve, atol = linear_solver(name, variant, dtype, M), float(np.finfo(dtype).eps) ** 0.4
+    for penalty in PENALTIES[dtype]:
+        for held in (0, 1):
+            b = noise(SIZE)
+            b[EDGE] = held * penalty
+            if M == "none" and penalty > 1e10:
+                continue  # No method gets far, and the products overflow.
+            x, info = solve(penalized(penalty), b, atol=atol)
+            if M != "none":
+                want = np.linalg.solve(GRID[INSIDE][:, INSIDE].toarray(), (b - held * GRID[:, EDGE].sum(1).A1)[INSIDE])
+                assert info.converged, (penalty, held)
+                np.testing.assert_allclose(x[INSIDE], want, atol=10 * atol)
+
+
+@pytest.mark.parametrize("b, atol", [([1e300, 1e-300], 1e-305), ([1e308, 1e308], 1e300), ([1e-320, 0], 0.0)])
+def test_the_ends_of_the_range(b, atol):
+    x, info = run(lambda b: solvers.cg(np.diag([1.0, 2]), b, rtol=0, atol=atol), np.array(b))
+    np.testing.assert_allclose(x, np.array(b) / [1, 2], rtol=1e-5)
+
+
+@both_precisions
+def test_chebyshev_bounds_a_function_in_any_units(dtype):
+    A, b = GRID.astype(dtype), noise(SIZE).astype(dtype)
+    graph = ls.trace(lambda A, b: {"y": solvers.chebyshev(lambda v: A @ v)(b)}, A=A, b=b)
+    want = ls.run_local(graph, {"A": A, "b": b})["y"]
+    for scale in SCALES[dtype]:
+        np.testing.assert_allclose(ls.run_local(graph, {"A": A * scale, "b": b})["y"] * scale, want, atol=1e-4)
+
+
+def test_chebyshev_keeps_nothing_from_a_trial_tracing():
+    def fn(b):
+        def A(v):
+            return GRID @ v + ls.fori_loop(0, 2, lambda _, total: total + v[0], 0) * np.eye(SIZE)[0]
+
+        M = solvers.chebyshev(A)
+        return ls.while_loop(lambda s: s[0] < 1, lambda s: (s[0] + 1, M(s[1])), (0, b))[1], solvers.chebyshev(A)(b)
+
+    inside, outside = run(fn, noise(SIZE))
+    assert np.isfinite(outside).all() and np.array_equal(inside, outside)
+
+
+def eigensolver(dtype, like, count=3, M="none", **options):
+    def fn(A, B, X):
+        return solvers.lobpcg(A, X, B, PRECONDITIONERS[M](A), largest=False, **options)
+
+    size = like.shape[0]
+    inputs = {"B": sp.eye(size, dtype=dtype).tocsr(), "X": noise(size, count).astype(dtype)}
+    graph = ls.trace(fn, A=like.astype(dtype), **inputs)
+    return lambda A, **more: ls.run_local(
+        graph, {**inputs, **{name: x.astype(dtype) for name, x in {"A": A, **more}.items()}})
+
+
+@both_precisions
+@pytest.mark.parametrize("M", ["none", "jacobi"])
+def test_lobpcg_in_any_units(dtype, M):
+    solve, want, B = eigensolver(dtype, GRID, M=M), np.linalg.eigvalsh(GRID.toarray())[:3], sp.eye(SIZE).tocsr()
+    for scale in SCALES[dtype]:
+        np.testing.assert_allclose(solve(scale * GRID)[0], scale * want, rtol=1e-3)
+        np.testing.assert_allclose(solve(scale * GRID, B=scale * B)[0], want, rtol=1e-3)
+        np.testing.assert_allclose(solve(GRID, X=scale * noise(SIZE, 3))[0], want, rtol=1e-3)
+
+
+@both_precisions
+@pytest.mark.parametrize("M", ["jacobi", "ilu"])
+@pytest.mark.parametrize("tol", [None, 1e-4])
+def test_lobpcg_with_a_penalty(dtype, M, tol):
+    solve, want = eigensolver(dtype, GRID, M=M, tol=tol), np.linalg.eigvalsh(GRID[INSIDE][:, INSIDE].toarray())[:3]
+    for penalty in [1e5, 1e10, 1e14, 1e20] + [1e30] * (dtype == "float64"):
+        for on_the_edge in (0, 1):
+            X, A = noise(SIZE, 3), penalized(penalty)
+            X[EDGE] *= on_the_edge
+            values, vectors = solve(A, X=X)
+            np.testing.assert_allclose(values, want, rtol=1e-3)
+            allowed = tol or np.finfo(dtype).eps ** (1 / 3) * values
+            assert (wide_length(A @ vectors - values * vectors, 0) <= 1.05 * allowed).all()
+
+
+@both_precisions
+def test_lobpcg_fails_where_a_penalty_defeats_it(dtype):
+    with pytest.raises(ls.RunFailed, match="didn't converge"):
+        eigensolver(dtype, GRID, maxiter=20)(penalized(1e18), X=noise(SIZE, 3) * np.isin(range(SIZE), INSIDE)[:, None])
+
+
+def test_lobpcg_passes_no_smooth_guess():
+    """Its residual is only some tens of times what rounding leaves."""
+    A, t = sp.diags([-1.0, 2, -1], [-1, 0, 1], (1000, 1000), "csr"), np.pi * np.arange(1, 1001)[:, None] / 1001
+    values, _ = eigensolver("float32", A, 1)(A, X=np.sin(t) + np.sin(2 * t))
+    np.testing.assert_allclose(values, 2 - 2 * np.cos(t[0]), rtol=1e-2)
+
+
+@both_precisions
+def test_lobpcg_finds_the_zero_of_an_empty_row(dtype):
+    for A in (sp.block_diag([GRID, sp.csr_matrix((1, 1))], "csr"), sp.diags(np.arange(50.0)).tocsr(), 0 * GRID):
+        np.testing.assert_allclose(eigensolver(dtype, A)(A)[0], np.linalg.eigvalsh(A.toarray())[:3], 1e-3, 1e-6)

@@ -68,7 +68,7 @@ class Run:
         """Waits as `wait` does, and gives the outputs. Raises `RunFailed` if the run failed or was cancelled."""
         outputs = self._outputs(timeout, progress)
         arrays = download(self._session, f"{self._path}/outputs/data", outputs, progress=progress)
-        pairs = sorted(zip(outputs, arrays), key=lambda pair: pair[0].get("position", 0))  # Release 0.2.0 gives none.
+        pairs = sorted(zip(outputs, arrays), key=lambda pair: int(pair[0].get("position", 0)))  # 0.2.0 gives none.
         return nested_outputs({output["name"]: array for output, array in pairs}, self._classes)
 
     def output(self, name: str) -> RunOutput:

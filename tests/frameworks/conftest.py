@@ -8,5 +8,5 @@ os.environ.setdefault("JAX_PLATFORMS", "cpu")
 os.environ.setdefault("JAX_NUM_CPU_DEVICES", "4")
 
 collect_ignore_glob = [
-    f"test_{name}*.py" for name in ("equinox", "jax", "tensorflow") if importlib.util.find_spec(name) is None
+    f"test*_{name}*.py" for name in ("equinox", "jax", "tensorflow") if importlib.util.find_spec(name) is None
 ]

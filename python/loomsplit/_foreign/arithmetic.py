@@ -1,6 +1,7 @@
 """Functions that both frameworks have as operations, and that Loomsplit composes from others."""
 
 import functools
+import math
 from collections.abc import Callable, Sequence
 from typing import Any, TypeAlias
 
@@ -9,9 +10,13 @@ import numpy as np
 from .. import _array
 from .. import _namespace as ls
 from .._array import Array
-from .._dtypes import is_inexact
+from .._dtypes import FLOAT64, is_inexact, promote_pair
 
 Combine: TypeAlias = Callable[[Array, Array], Array]
+Running: TypeAlias = Callable[[Array, int], Array]  # along an axis
+
+_LONG = 2048  # From so many terms on, rounding in index order adds up.
+_BLOCK = 128
 
 
 def along(x: Array, axis: int, start: int | None, stop: int | None = None, step: int = 1) -> Array:
@@ -53,21 +58,67 @@ def from_parts(real: Array, imag: Array) -> Array:
     return _array.from_parts(ls.broadcast_to(real, shape), ls.broadcast_to(imag, shape))
 
 
+def _widened(x: Array) -> Array:
+    return x.astype(promote_pair(x.dtype, FLOAT64))
+
+
 def product(x: Array, axes: Sequence[int]) -> Array:
-    return ls.prod(x, axes, x.dtype)
+    """A long one would drift in index order, where the frameworks multiply in a tree or in lanes."""
+    is_long = is_inexact(x.dtype) and math.prod(x.shape[axis] for axis in axes) > _LONG
+    return ls.prod(_widened(x), axes).astype(x.dtype) if is_long else ls.prod(x, axes, x.dtype)
 
 
-def running(combine: Combine, x: Array, axis: int, reverse: bool) -> Array:
+def in_either_direction(function: Running) -> Callable[..., Any]:
+    def run(x: Array, axis: int, reverse: bool) -> Array:
+        return ls.flip(function(ls.flip(x, axis), axis), axis) if reverse else function(x, axis)
+
+    return rounded_once(run)
+
+
+def running(combine: Combine, x: Array, axis: int) -> Array:
     """As `cumsum`, for any associative function: each step doubles the distance that the elements have looked back."""
-    if reverse:
-        return ls.flip(running(combine, ls.flip(x, axis), axis, False), axis)
-    if combine is ls.add:
-        return ls.cumsum(x, axis, x.dtype)
     distance = 1
     while distance < x.shape[axis]:
         later = combine(along(x, axis, 0, -distance), along(x, axis, distance))
         x, distance = ls.concatenate([along(x, axis, 0, distance), later], axis), 2 * distance
     return x
+
+
+def running_sum(x: Array, axis: int) -> Array:
+    """As accurate as a sum in a tree. Singles are added as doubles, and doubles in blocks."""
+    size = x.shape[axis]
+    if not is_inexact(x.dtype) or size <= _BLOCK:
+        return ls.cumsum(x, axis, x.dtype)
+    if (wide := _widened(x)).dtype != x.dtype or size <= _LONG:
+        return ls.cumsum(wide, axis).astype(x.dtype)
+    before, count, after = math.prod(x.shape[:axis]), -(-size // _BLOCK), math.prod(x.shape[axis + 1 :])
+    padded = ls.pad(x.reshape(before, size, after), [(0, 0), (0, count * _BLOCK - size), (0, 0)])
+    within = ls.cumsum(padded.reshape(before, count, _BLOCK, after), 2)
+    starts = ls.pad(running_sum(within[:, :-1, -1], 1), [(0, 0), (1, 0), (0, 0)])
+    return (within + starts[:, :, None]).reshape(padded.shape)[:, :size].reshape(x.shape)
+
+
+def running_product(x: Array, axis: int) -> Array:
+    """Doubling multiplies stretches from the middle. Those can't leave the range of floats while all products from the
+    start are well within its square root. Otherwise a loop multiplies in index order."""
+    products = running(ls.multiply, x, axis)
+    if not is_inexact(x.dtype) or x.shape[axis] <= 2 or not x.size:
+        return products
+
+    def in_order() -> Array:
+        rows = ls.moveaxis(x, axis, 0)
+        later = ls.scan(lambda so_far, row: (so_far * row,) * 2, rows[0], rows[1:], name="cumprod")[1]
+        return ls.moveaxis(ls.concatenate([rows[:1], later]), 0, axis)
+
+    sizes, most = abs(products), 2.0 ** (np.finfo(x.dtype).maxexp // 2 - 4)
+    return ls.asarray(ls.cond(ls.all((sizes > 1 / most) & (sizes < most)), lambda: products, in_order))
+
+
+def expect_rankable(x: Array, reason: str) -> None:
+    """For `top_k` along the last axis."""
+    if is_inexact(x.dtype):
+        is_nan = ls.isnan(x)
+        ls.check(is_nan.all(-1) | ~is_nan.any(-1), f"top_k or a sort met NaN, and {reason}; replace NaN first")
 
 
 def positions(shape: Sequence[int], axis: int) -> Array:

@@ -81,8 +81,9 @@ def _reduce_precision(x: Any, exponent_bits: int, mantissa_bits: int) -> Any:
 
 
 def _approximate_top_k(x: Any, k: int, reduction_dimension: int, is_max_k: bool, **_: Any) -> Any:
-    best, indices = lax.top_k(x if is_max_k else -x, k, axis=reduction_dimension)
-    return best if is_max_k else -best, indices
+    """For the least, the two zeros tie."""
+    indices = lax.top_k(x if is_max_k else 0 - x, k, axis=reduction_dimension)[1]
+    return jnp.take_along_axis(x, indices, reduction_dimension), indices
 
 
 def _csr_product(data: Any, indices: Any, indptr: Any, dense: Any, lhs_spinfo: Any, **options: Any) -> Any:

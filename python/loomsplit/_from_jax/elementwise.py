@@ -27,6 +27,22 @@ def _remainder(a: Array, b: Array) -> Array:
     return remainder if is_inexact(a.dtype) else ls.where(b == 0, a, remainder)
 
 
+def maximum(a: Array, b: Array) -> Array:
+    """+0 is above -0."""
+    larger = ls.maximum(a, b)
+    return ls.where((a == 0) & (b == 0), a + b, larger) if is_inexact(a.dtype) else larger
+
+
+def minimum(a: Array, b: Array) -> Array:
+    return -maximum(-a, -b) if is_inexact(a.dtype) else ls.minimum(a, b)
+
+
+def _zeta(x: Array, offset: Array) -> Array:
+    """XLA takes no limits at infinity, and has its poles for any even order."""
+    result = ls.where((x == np.inf) | ((offset == np.inf) & (x != 1)), np.nan, special.zeta(x, offset))
+    return ls.where((offset <= 0) & ls.equal(offset, ls.floor(offset)) & (x % 2 == 0), np.inf, result)
+
+
 def convert(x: Array, new_dtype: DType, **_: Any) -> Array:
     """From float to integer it saturates, and NaN gives 0."""
     if x.dtype.kind == "c" and new_dtype.kind != "c":
@@ -92,16 +108,16 @@ _FUNCTIONS: dict[str, Callable[..., Array]] = {
     **{name: _with_one_zero(arithmetic.FUNCTIONS[name]) for name in ("sqrt", "asin", "acos", "asinh", "acosh")},
     "add": ls.add, "add_any": ls.add, "sub": ls.subtract, "mul": ls.multiply, "div": _divide, "rem": _remainder,
     "sign": lambda x: ls.where(x == 0, x, ls.sign(x)),
-    "neg": ls.negative, "max": ls.maximum, "min": ls.minimum, "is_finite": ls.isfinite, "cbrt": ls.cbrt,
+    "neg": ls.negative, "max": maximum, "min": minimum, "is_finite": ls.isfinite, "cbrt": ls.cbrt,
     "pow": lambda a, b: ls.power(a, b.astype(a.dtype)), "exp2": lambda x: ls.power(2.0, x),
-    "clamp": lambda low, x, high: ls.clip(x, low, high),
+    "clamp": lambda low, x, high: minimum(maximum(x, low), high),
     "and": ls.bitwise_and, "or": ls.bitwise_or, "xor": ls.bitwise_xor, "not": ls.invert,
     "shift_left": ls.left_shift, "shift_right_arithmetic": functools.partial(_shift_right, "i"),
     "shift_right_logical": functools.partial(_shift_right, "u"),
     "real": ls.real, "imag": ls.imag, "complex": arithmetic.from_parts,
     "conj": lambda x: ls.conj(x if x.dtype.kind == "c" else x + 0j),
     "eq": ls.equal, "ne": ls.not_equal, "lt": ls.less, "le": ls.less_equal, "gt": ls.greater, "ge": ls.greater_equal,
-    "erf_inv": special.erf_inv, "digamma": special.digamma, "polygamma": special.polygamma, "zeta": special.zeta,
+    "erf_inv": special.erf_inv, "digamma": special.digamma, "polygamma": special.polygamma, "zeta": _zeta,
     "bessel_i1e": special.bessel_i1e, "eq_to": lambda a, b: ls.equal(a, b) | (ls.isnan(a) & ls.isnan(b)),
     "lt_to": _sorts_before, "le_to": lambda a, b: ~_sorts_before(b, a),
 }

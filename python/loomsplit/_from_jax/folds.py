@@ -103,11 +103,14 @@ def _pool(function: Callable[..., Any], method: str, x: Any, **window: Any) -> A
 def _max_pool_gradient(
     source: Any, x: Any, select_prim: Any, padding: Any, window_dimensions: Any, window_strides: Any
 ) -> Any:
-    """Each window's term goes to the first of its best elements."""
-    sign, dense = 1 if select_prim is lax.ge_p else -1, [1] * x.ndim
-    padded = _padded(x, neutral("max" if sign > 0 else "min", x), padding, dense)
+    """Each window's term goes to the first of its best elements. A NaN takes over, and loses to the next element."""
+    dense = [1] * x.ndim
+    padded = _padded(x, neutral("max" if select_prim is lax.ge_p else "min", x), padding, dense)
     window = _Window(padded, window_dimensions, window_strides, dense)
-    best = (jnp.argmax if sign > 0 else jnp.argmin)(jnp.stack([window.tap(padded, i) for i in range(window.taps)]), 0)
+    chosen, best = window.tap(padded, 0), jnp.zeros(source.shape, "int32")
+    for i in range(1, window.taps):
+        stays = select_prim.bind(chosen, seen := window.tap(padded, i))
+        chosen, best = jnp.where(stays, chosen, seen), jnp.where(stays, best, i)
     spans, total = [(count - 1) * stride + 1 for count, stride in zip(source.shape, window_strides)], jnp.zeros_like(x)
     for i, tap in enumerate(np.ndindex(*window_dimensions)):
         lows = [offset - low for offset, (low, _) in zip(tap, padding)]

@@ -10,7 +10,7 @@ import numpy as np
 
 from .. import _namespace as ls
 from .._array import Array
-from .._dtypes import CODES, DType
+from .._dtypes import CODES, DType, kind_of
 from .._foreign import arithmetic
 from .._foreign.arithmetic import along, positions
 from .._foreign.program import Rule
@@ -30,8 +30,8 @@ def _extreme(function: Callable[[Array, Sequence[int]], Array], method: str) -> 
     return _reduction(reduce)
 
 
-def _running(combine: arithmetic.Combine) -> Rule:
-    return Rule(arithmetic.rounded_once(functools.partial(arithmetic.running, combine)))
+def _running(function: arithmetic.Running) -> Rule:
+    return Rule(arithmetic.in_either_direction(function))
 
 
 def _broadcast_in_dim(x: Array, shape: Sequence[int], broadcast_dimensions: Sequence[int], **_: Any) -> Array:
@@ -80,7 +80,14 @@ def _sort(*operands: Array, dimension: int, num_keys: int, is_argsort: bool = Fa
 
 
 def _top_k(x: Array, k: int, axis: int = -1) -> list[Array]:
-    best, indices = ls.top_k(ls.swapaxes(x, axis, -1), k)
+    """XLA orders floats by their bits, and so puts +0 above -0."""
+    x = ranks = ls.swapaxes(x, axis, -1)
+    if kind_of(x.dtype) == "f":
+        arithmetic.expect_rankable(x, "JAX ranks NaN by its sign, which Loomsplit doesn't keep")
+        bits = x.view(f"int{8 * x.dtype.itemsize}")
+        ranks = ls.where(bits < 0, bits ^ int(np.iinfo(bits.dtype).max), bits)
+    indices = ls.top_k(ranks, k)[1]
+    best = ls.take_along_axis(x, indices, -1)
     return [ls.swapaxes(best, axis, -1), ls.swapaxes(indices.astype(np.int32), axis, -1)]
 
 
@@ -129,10 +136,10 @@ _RULES: dict[str, Rule] = {
     "reduce_or": _reduction(ls.any),
     "argmax": Rule(lambda x, axes, index_dtype: ls.argmax(x, axes[0]).astype(index_dtype)),
     "argmin": Rule(lambda x, axes, index_dtype: ls.argmin(x, axes[0]).astype(index_dtype)),
-    "cumsum": _running(ls.add),
-    "cumprod": _running(ls.multiply),
-    "cummax": _running(ls.maximum),
-    "cummin": _running(ls.minimum),
+    "cumsum": _running(arithmetic.running_sum),
+    "cumprod": _running(arithmetic.running_product),
+    "cummax": _running(functools.partial(arithmetic.running, elementwise.maximum)),
+    "cummin": _running(functools.partial(arithmetic.running, elementwise.minimum)),
     "broadcast_in_dim": Rule(_broadcast_in_dim),
     "reshape": Rule(_reshape),
     "squeeze": Rule(lambda x, dimensions: ls.squeeze(x, dimensions)),

@@ -12,6 +12,7 @@ from .._array import Array, Operand, apply
 from .._dtypes import kind_of
 from .._foreign.arithmetic import Combine, flat_index, positions
 from .._foreign.program import Rule
+from .elementwise import maximum, minimum
 
 
 def _clamped(start: Operand, most: int) -> Operand:
@@ -155,6 +156,11 @@ def _scatter(
     elif windows.inside is not None:
         places, blocks = _without_dropped(rows, places, blocks, windows.inside)
     updated: Array = getattr(rows.at[places], method)(blocks)
+    if method in ("min", "max") and kind_of(x.dtype) == "f":
+        # A tie goes to the later update, so the zero that XLA prefers is applied once more.
+        best = combine(rows[places], blocks)
+        wins = ls.equal(1 / best, math.inf if method == "max" else -math.inf)
+        updated = getattr(updated.at[places], method)(ls.where(wins, best, neutral(method, x)))
     return updated.reshape(x.shape)
 
 
@@ -191,6 +197,6 @@ RULES: dict[str, Rule] = {
     "scatter-add": Rule(functools.partial(_scatter, "add", ls.add), [1]),
     "scatter-sub": Rule(_scatter_sub, [1]),
     "scatter-mul": Rule(functools.partial(_scatter, "multiply", ls.multiply), [1]),
-    "scatter-min": Rule(functools.partial(_scatter, "min", ls.minimum), [1]),
-    "scatter-max": Rule(functools.partial(_scatter, "max", ls.maximum), [1]),
+    "scatter-min": Rule(functools.partial(_scatter, "min", minimum), [1]),
+    "scatter-max": Rule(functools.partial(_scatter, "max", maximum), [1]),
 }

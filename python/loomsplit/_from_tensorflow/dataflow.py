@@ -216,7 +216,7 @@ class Dataflow:
         description, rule = rule_for(node)
         # An Assert's other inputs only make up its message.
         inputs, outputs = inputs[:1] if kind == "Assert" else inputs, values(node.output_count)
-        has_effect = kind == "Assert" or (rule is None and node.is_awaited and node.is_stateful)
+        has_effect = kind in ("Assert", "CheckNumerics") or (rule is None and node.is_awaited and node.is_stateful)
         # Such an operation's handle and flow both stand for its stack here.
         is_typed = rule is not None and not kind.startswith("TensorArray")
         types = [Declared(dtype if dtype in CODES else None) for dtype in node.output_dtypes()] if is_typed else []

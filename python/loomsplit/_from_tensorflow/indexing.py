@@ -10,6 +10,8 @@ import tensorflow as tf
 
 from .. import _namespace as ls
 from .._array import Array, Operand
+from .._dtypes import is_inexact
+from .._foreign.arithmetic import positions
 from .._foreign.program import Rule
 from .._foreign.replay import static
 from ..errors import Invalid
@@ -104,8 +106,24 @@ def _scatter(method: str, x: Array, indices: Array, updates: Array, node: Node) 
     return updated
 
 
+def _scatter_extreme(method: str, x: Array, indices: Array, updates: Array, node: Node) -> Array:
+    """An update counts only if it beats what is there, which a NaN never does."""
+    if is_inexact(x.dtype):
+        old = _gather_nd(x, indices, node)
+        beats, neutral = (updates > old, -math.inf) if method == "max" else (updates < old, math.inf)
+        updates = ls.where(beats, updates, neutral)
+    return _scatter(method, x, indices, updates, node)
+
+
 def _scatter_nd(indices: Array, updates: Array, shape: Operand, node: Node) -> Array:
     return _scatter("add", ls.zeros(static(shape), updates.dtype), indices, updates, node)
+
+
+def _after_the_last_nan(rows: Array, ids: Array, present: Array, count: int) -> Array:
+    """In TensorFlow a NaN replaces a segment's maximum so far, and the next row replaces the NaN."""
+    own = positions(rows.shape, 0)
+    last_nan, last = (ls.segment_max(ls.where(x, own, -1), ids, count) for x in (present & ls.isnan(rows), present))
+    return own >= ls.minimum(last_nan + 1, last)[ids]
 
 
 def _segments(data: Array, ids: Array, count: Operand, node: Node) -> Array:
@@ -114,6 +132,8 @@ def _segments(data: Array, ids: Array, count: Operand, node: Node) -> Array:
     present = (flat >= 0).reshape([ids.size, *[1] * (rows.ndim - 1)])
     if node.kind == "UnsortedSegmentSum":
         return ls.segment_sum(ls.where(present, rows, 0), ls.maximum(flat, 0), static(count))
+    if is_inexact(data.dtype):
+        present = present & _after_the_last_nan(rows, ls.maximum(flat, 0), present, static(count))
     least = np.asarray(tf.as_dtype(data.dtype).min, data.dtype)
     return ls.maximum(ls.segment_max(ls.where(present, rows, least), ls.maximum(flat, 0), static(count)), least)
 
@@ -128,8 +148,8 @@ RULES: dict[str, Rule] = {
     "TensorScatterUpdate": Rule(functools.partial(_scatter, "set")),
     "TensorScatterAdd": Rule(functools.partial(_scatter, "add")),
     "TensorScatterSub": Rule(lambda x, indices, updates, node: _scatter("add", x, indices, -updates, node)),
-    "TensorScatterMin": Rule(functools.partial(_scatter, "min")),
-    "TensorScatterMax": Rule(functools.partial(_scatter, "max")),
+    "TensorScatterMin": Rule(functools.partial(_scatter_extreme, "min")),
+    "TensorScatterMax": Rule(functools.partial(_scatter_extreme, "max")),
     "UnsortedSegmentSum": Rule(_segments, [2]),
     "UnsortedSegmentMax": Rule(_segments, [2]),
 }

@@ -3,11 +3,12 @@
 from collections.abc import Callable, Sequence
 
 import numpy as np
+import tensorflow as tf
 
 from .. import _namespace as ls
 from .._arguments import one_axis
 from .._array import Array, Operand
-from .._dtypes import CODES, is_inexact
+from .._dtypes import CODES, is_inexact, kind_of
 from .._foreign import arithmetic, special
 from .._foreign.arithmetic import along
 from .._foreign.program import Rule
@@ -63,6 +64,12 @@ def _select(condition: Array, x: Array, y: Array) -> Array:
     return ls.where(ls.expand_dims(condition, range(1, x.ndim)) if condition.ndim == 1 else condition, x, y)
 
 
+def _clip(x: Array, low: Array, high: Array) -> Array:
+    """A bound that is NaN does nothing."""
+    x = ls.where(high < x, high, x)
+    return ls.where(x < low, low, x)
+
+
 def _division(function: arithmetic.Combine) -> Rule:
     """As in TensorFlow, an integer division by zero fails."""
 
@@ -90,18 +97,28 @@ def _mean(x: Array, axes: Sequence[int]) -> Array:
     return arithmetic.truncated_divide(total, count.astype(total.dtype)).astype(x.dtype)
 
 
-def _locating(function: Callable[[Array, int], Array]) -> Rule:
-    return Rule(lambda x, axis, node: function(x, static(axis)).astype(node["output_type"]), [1])
+def _locating(function: Callable[[Array, int], Array], beats: arithmetic.Combine, limit: str) -> Rule:
+    """TensorFlow starts from the finite `limit` at index 0, which no NaN beats."""
+
+    def locate(x: Array, axis: Operand, node: Node) -> Array:
+        if kind_of(x.dtype) == "f":
+            start = ls.asarray(getattr(tf.as_dtype(x.dtype), limit), x.dtype)
+            x = ls.where(beats(x, start), x, start)
+        return function(x, static(axis)).astype(node["output_type"])
+
+    return Rule(locate, [1])
 
 
-def _running(combine: arithmetic.Combine, identity: int) -> Rule:
+def _running(function: arithmetic.Running, identity: int) -> Rule:
+    accumulate = arithmetic.in_either_direction(function)
+
     def run(x: Array, axis: Operand, node: Node) -> Array:
         number, reverse = one_axis(static(axis), x.ndim), node["reverse"]
         if node["exclusive"]:
             widths = [((0, 1) if reverse else (1, 0)) if i == number else (0, 0) for i in range(x.ndim)]
             padded = ls.pad(x, widths, constant_values=identity)
             x = along(padded, number, 1) if reverse else along(padded, number, 0, -1)
-        return arithmetic.running(combine, x, number, reverse)
+        return ls.asarray(accumulate(x, axis=number, reverse=reverse))
 
     return Rule(run, [1])
 
@@ -118,6 +135,7 @@ def _matmul(turn: Callable[[Array], Array], *flags: str) -> Rule:
 
 
 def _top_k(x: Array, k: Operand, node: Node) -> list[Array]:
+    arithmetic.expect_rankable(x, "TensorFlow's order of NaN among numbers is undefined")
     best, indices = ls.top_k(x, static(k))
     return [best, indices.astype(node["index_type"])]
 
@@ -126,17 +144,11 @@ def _triangular_solve(a: Array, b: Array, node: Node) -> Array:
     return ls.solve_triangular(_adjoint(a) if node["adjoint"] else a, b, lower=node["lower"] != node["adjoint"])
 
 
-def _inverting(function: Callable[..., Array]) -> Rule:
-    """As in TensorFlow, a singular matrix fails. It shows as a result that isn't finite, although the operands are."""
-
-    def invert(a: Array, *others: Array, node: Node) -> Array:
-        fine = ls.all(ls.isfinite(result := function(_adjoint(a) if node["adjoint"] else a, *others)))
-        for operand in (a, *others):
-            fine = fine | ls.any(~ls.isfinite(operand))
-        ls.check(fine, "the matrix is not invertible")
-        return ls.asarray(result, a.dtype)
-
-    return Rule(invert)
+def _solve(a: Array, b: Array, node: Node) -> Array:
+    """As in TensorFlow, a zero pivot fails. It shows as NaN in a column of zeros, which nothing else makes overflow."""
+    both = ls.solve(_adjoint(a) if node["adjoint"] else a, ls.pad(b, [(0, 0)] * (b.ndim - 1) + [(0, 1)]))
+    ls.check(ls.isfinite(both[..., -1]).all(-1) | ~ls.isfinite(a).all((-2, -1)), "the matrix is not invertible")
+    return both[..., :-1].astype(a.dtype)
 
 
 def _check_numerics(x: Array, node: Node) -> Array:
@@ -159,8 +171,9 @@ _ELEMENTWISE: dict[str, Callable[..., Array]] = {
     "SquaredDifference": lambda a, b: ls.multiply(ls.conj(a - b), a - b),
     "DivNoNan": lambda a, b: ls.where(b == 0, 0, a / b),
     "MulNoNan": lambda a, b: ls.where(b == 0, 0, a * b), "Xlogy": lambda a, b: ls.where(a == 0, 0, a * ls.log(b)),
-    "Maximum": ls.maximum, "Minimum": ls.minimum,
-    "ClipByValue": lambda x, low, high: ls.maximum(ls.minimum(x, high), low),
+    # Of two zeros, TensorFlow's scalar code gives the first.
+    "Maximum": lambda a, b: ls.maximum(b, a), "Minimum": lambda a, b: ls.minimum(b, a),
+    "ClipByValue": _clip,
     "Round": ls.round, "Rint": ls.round,
     "Sigmoid": ls.sigmoid, "Relu": ls.relu, "Relu6": lambda x: ls.clip(x, 0, 6),
     "Softplus": lambda x: ls.logaddexp(x, 0.0), "Softmax": ls.softmax, "LogSoftmax": ls.log_softmax,
@@ -193,16 +206,16 @@ _RULES: dict[str, Rule] = {
     "Min": _reduction(ls.min),
     "All": _reduction(ls.all),
     "Any": _reduction(ls.any),
-    "ArgMax": _locating(ls.argmax),
-    "ArgMin": _locating(ls.argmin),
-    "Cumsum": _running(ls.add, 0),
-    "Cumprod": _running(ls.multiply, 1),
+    "ArgMax": _locating(ls.argmax, ls.greater, "min"),
+    "ArgMin": _locating(ls.argmin, ls.less, "max"),
+    "Cumsum": _running(lambda x, axis: ls.cumsum(x, axis, x.dtype), 0),
+    "Cumprod": _running(arithmetic.running_product, 1),
     "TopKV2": Rule(_top_k, [1]),
     "MatMul": _matmul(lambda a: a.mT, "transpose_a", "transpose_b"),
     **dict.fromkeys(["BatchMatMul", "BatchMatMulV2"], _matmul(_adjoint, "adj_x", "adj_y")),
     "Einsum": Rule(lambda *operands, node: ls.einsum(node["equation"].decode(), *operands)),
-    "MatrixSolve": _inverting(ls.solve),
-    "MatrixInverse": _inverting(ls.linalg.inv),
+    "MatrixSolve": Rule(_solve),
+    "MatrixInverse": Rule(lambda a, node: _solve(a, ls.eye(a.shape[-1], dtype=a.dtype), node)),
     "MatrixTriangularSolve": Rule(_triangular_solve),
     "CheckNumerics": Rule(_check_numerics),
     "Assert": Rule(_assert),

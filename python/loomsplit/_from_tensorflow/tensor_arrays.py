@@ -16,6 +16,8 @@ from ..errors import Invalid
 from .indexing import not_wrapped
 from .nodes import Node
 
+_CANNOT_GROW = "a TensorArray with dynamic_size can't grow; give it a size that holds all its elements"
+
 
 def _is_known(shape: Any) -> bool:
     """`shape` is a list, in which an unknown size is -1, or else isn't known at all."""
@@ -55,6 +57,15 @@ def _write(stack: Operand, index: Array, row: Array) -> Array:
     return ls.dynamic_update_slice(array, row[None], [index, *[0] * row.ndim])
 
 
+def _set_item(stack: Operand, index: Array, row: Array, node: Node) -> Array:
+    """The check stays even if only the array's size is needed, and the write is pruned."""
+    if node["resize_if_index_out_of_bounds"]:
+        if not (rows := int(_length(stack))):
+            raise Invalid(_CANNOT_GROW)
+        ls.check(index < rows, _CANNOT_GROW)
+    return _write(stack, index, row)
+
+
 def _is_all_rows(indices: Operand, array: Array) -> bool:
     return isinstance(indices, np.ndarray) and np.array_equal(indices, np.arange(len(array)))
 
@@ -75,7 +86,7 @@ RULES: dict[str, Rule] = {
     "TensorListLength": Rule(lambda stack, node: _length(stack), [0]),
     "TensorListGetItem": Rule(lambda stack, i, shape, node: _read(stack, i, static(shape)), [0, 1, 2]),
     "TensorListGather": Rule(lambda stack, i, shape, node: _read(stack, i, static(shape)), [0, 1, 2]),
-    "TensorListSetItem": Rule(lambda stack, i, row, node: _write(stack, i, row), [0]),
+    "TensorListSetItem": Rule(_set_item, [0]),
     "TensorArrayV3": Rule(_old_new, [0]),
     "TensorArraySizeV3": Rule(lambda handle, flow, node: _length(flow), [0, 1]),
     "TensorArrayReadV3": Rule(lambda handle, i, flow, node: _read(flow, i, None), [0, 1, 2]),

@@ -1,0 +1,151 @@
+"""NaN, zeros, long and extreme terms, and checks: an import does what its framework does, or fails and says why."""
+
+import itertools
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+import pytest
+import tensorflow as tf
+from agreement import assert_close, leaves_of, run_on
+from jax import lax
+from tensorflow_support import STYLES, Model
+
+import loomsplit as ls
+
+ROWS = np.float32(list(itertools.product([np.nan, np.inf, -np.inf, 0.0, -0.0, 1, -2], repeat=3)))
+NUMBERS = ROWS[~np.isnan(ROWS).any(1)]
+TWICE = np.tile(np.arange(len(ROWS)), 2)
+
+
+def from_jax(fn, **inputs):
+    fn = leaves_of(fn)
+    return ls.run_local(ls.from_jax(fn, **inputs), inputs), jax.jit(fn)(**inputs)
+
+
+def from_tensorflow(fn, **inputs):
+    model = Model(fn, "tf.function", **inputs)
+    return ls.run_local(model.imported(), inputs), model.run(**inputs)
+
+
+def pooled(x):
+    return lax.reduce_window(x, -np.inf, lax.max, (1, 2), (1, 1), "SAME")
+
+
+JAX_ORDERINGS = {
+    "maximum": lambda x: 1 / jnp.maximum(x[:, 0], x[:, 1]),
+    "minimum": lambda x: 1 / jnp.minimum(x[:, 0], x[:, 1]),
+    "clamp": lambda x: 1 / lax.clamp(*x.T),
+    "running": lambda x: (1 / lax.cummax(x, 1), 1 / lax.cummin(x, 1, reverse=True)),
+    "one place": lambda x: jax.lax.map(lambda row: 1 / row.at[row.size - 1].max(row[0]), x),
+    "scatter max": lambda x: 1 / x[:, 0].at[TWICE].max(x[:, 1:].T.ravel()),
+    "scatter min": lambda x: 1 / x[:, 0].at[TWICE].min(x[:, 1:].T.ravel()),
+    "pool's gradient": lambda x: jax.grad(lambda x: pooled(x).sum())(x),
+    "zeta": lambda x: jax.scipy.special.zeta(x[:, 0] + 1, x[:, 1]),
+}
+TENSORFLOW_ORDERINGS = {
+    "argmax": lambda x: (tf.argmax(x, 1), tf.argmin(x, 1), tf.argmax(tf.cast(x, tf.float16), 1)),
+    "scatter max": lambda x: tf.tensor_scatter_nd_max(x[:, 0], TWICE[:, None], tf.concat([x[:, 1], x[:, 2]], 0)),
+    "scatter min": lambda x: tf.tensor_scatter_nd_min(x[:, 0], TWICE[:, None], tf.concat([x[:, 1], x[:, 2]], 0)),
+    "segments": lambda x: tf.math.unsorted_segment_max(tf.maximum(x, -9), np.indices(ROWS.shape)[0] - 3, len(ROWS)),
+    "clip": lambda x: tf.raw_ops.ClipByValue(t=x[:, 0], clip_value_min=x[:, 1], clip_value_max=x[:, 2]),
+    "two zeros": lambda x: [1 / f(x[i, 2], x[7 - i, 2]) for f in (tf.maximum, tf.minimum) for i in (3, 4)],
+}
+
+
+@pytest.mark.parametrize("name", JAX_ORDERINGS)
+def test_jax_orders_nan_and_zeros(name):
+    assert_close(*from_jax(JAX_ORDERINGS[name], x=ROWS))
+
+
+@pytest.mark.parametrize("name", TENSORFLOW_ORDERINGS)
+def test_tensorflow_orders_nan_and_zeros(name):
+    assert_close(*from_tensorflow(TENSORFLOW_ORDERINGS[name], x=ROWS))
+
+
+@pytest.mark.parametrize("dtype", ["float32", "float16", "bfloat16"])
+def test_jaxs_top_k_tells_the_zeros_apart(dtype):
+    assert_close(*from_jax(lambda x: (lax.top_k(x, 2), lax.approx_min_k(x, 2)), x=NUMBERS.astype(dtype)))
+
+
+@pytest.mark.parametrize("run, top_k", [(from_jax, lax.top_k), (from_tensorflow, tf.math.top_k)])
+def test_nan_among_numbers_has_no_rank(run, top_k):
+    assert_close(*run(lambda x: list(top_k(x, 2)), x=np.float32([[np.nan] * 3, [1, 3, 2]])))
+    with pytest.raises(ls.RunFailed, match="met NaN"):
+        run(lambda x: list(top_k(x, 2)), x=np.float32([1, 3, 2, np.nan]))
+
+
+@pytest.mark.parametrize("dtype", ["float32", "complex64", "float64"])
+@pytest.mark.parametrize("shape", [(300_001,), (2, 2500, 3), (100,)])
+def test_jaxs_long_running_sums_dont_drift(shape, dtype, cluster):
+    axis, x = len(shape) // 2, np.full(shape, 0.1, dtype)
+    graph = ls.from_jax(lambda x: {"up": lax.cumsum(x, axis), "down": lax.cumsum(x, axis, reverse=True)}, x=x)
+    found, exact = run_on(cluster, graph, {"x": x})[0], (np.indices(shape)[axis] + 1) * x
+    for sums in (found["up"], np.flip(found["down"], axis)):
+        np.testing.assert_allclose(sums, exact, rtol=50 * np.finfo(dtype).eps)
+
+
+def test_a_long_product_doesnt_drift():
+    x = np.full(3_000_000, 1 + 3e-7, "float32")
+    np.testing.assert_allclose(from_jax(lambda x: x.prod(), x=x)[0]["00"], float(x[0]) ** len(x), rtol=1e-6)
+
+
+@pytest.mark.parametrize("x", [
+    [0] + [1e5] * 11, [1e-5] * 5 + [1e5] * 9, [1e5] * 6 + [1e-5] * 9 + [1e15], [1e30, 1e30, 1e-30, 0], [2, -3, 0.5, 4],
+])
+def test_running_products_overflow_only_where_the_frameworks_do(x, cluster):
+    def scaled(products):
+        return products, products * 1e25
+
+    x = np.float32([x, np.sign(x)])
+    assert_close(*from_jax(lambda x: scaled(jnp.cumprod(x, 1)), x=x))
+    assert_close(*from_tensorflow(lambda x: scaled(tf.math.cumprod(x, 1, True, True)), x=x[:, ::-1]))
+    run_on(cluster, ls.from_jax(lambda x: {"y": jnp.cumprod(x, 1)}, x=x), {"x": x})
+
+
+def finite_or_fail(x):
+    with tf.control_dependencies([tf.debugging.check_numerics(tf.sqrt(x), "diverged")]):
+        return x - 1
+
+
+@pytest.mark.parametrize("style", STYLES)
+@pytest.mark.parametrize("fn", [
+    finite_or_fail,
+    lambda x: tf.debugging.assert_all_finite(tf.sqrt(x), "diverged") + 1,
+    lambda x: tf.while_loop(lambda k, x: k < 3, lambda k, x: (k + 1, finite_or_fail(x)), [0, x])[1],
+    lambda x: tf.cond(x < 9, lambda: finite_or_fail(x), lambda: x),
+])
+def test_a_check_of_numbers_runs_though_nothing_reads_it(fn, style):
+    model = Model(fn, style, x=np.float64(5))
+    graph = model.imported()
+    assert_close(ls.run_local(graph, {"x": 5.0}), model.run(x=5.0))
+    with pytest.raises(tf.errors.InvalidArgumentError):
+        model.run(x=-1.0)
+    with pytest.raises(ls.RunFailed, match="diverged"):
+        ls.run_local(graph, {"x": -1.0})
+
+
+@pytest.mark.parametrize("measure", [lambda array: array.size(), lambda array: tf.shape(array.stack())])
+def test_a_tensor_array_cant_grow_unnoticed(measure):
+    def filled(n, size=3):
+        array = tf.TensorArray(tf.int32, size, dynamic_size=True, element_shape=())
+        return measure(tf.while_loop(lambda k, _: k < n, lambda k, a: (k + 1, a.write(k, k)), [0, array])[1])
+
+    assert_close(*from_tensorflow(filled, n=np.int32(3)))
+    with pytest.raises(ls.RunFailed, match="dynamic_size can't grow"):
+        from_tensorflow(filled, n=np.int32(4))
+    with pytest.raises(ls.Invalid, match="dynamic_size can't grow"):
+        from_tensorflow(lambda n: filled(n, 0), n=np.int32(4))
+
+
+@pytest.mark.parametrize("dtype", ["float32", "complex128"])
+def test_only_a_matrixs_own_pivots_decide_whether_it_is_singular(dtype):
+    a, b = np.array([[[1, np.nan], [0, 1]], [[1, 2], [2, 4]]], dtype), np.full((2, 2, 1), np.nan, dtype)
+    for fn in (lambda a, b: tf.linalg.solve(a, b), lambda a, b: tf.linalg.inv(a)):
+        with pytest.raises(ls.RunFailed, match="not invertible"):
+            ls.run_local(Model(fn, "tf.function", a=a, b=b).imported(), {"a": a, "b": b})
+
+
+def test_a_solution_may_overflow():
+    a, b = np.float32([[1e-30, 0], [0, 1]]), np.float32([[1e20], [1]])
+    assert_close(*from_tensorflow(lambda a, b: tf.linalg.solve(a, b), a=a, b=b))

@@ -21,8 +21,8 @@ It also links BLAS, LAPACK and OpenMP. So the banner and the entries are parsed 
 
 ## Guessing
 
-A file is read in one way or refused. The graph's shape settles most doubts: whether `0,1,2` is a header, whether the first
-column is an index, whether `3,5` is one number or two.
+A file is read in one way or refused. The graph's shape settled most doubts at first: whether `0,1,2` is a header, whether the first
+column is an index, whether `3,5` is one number or two. It no longer drops numbers: see [bugs/table_is_trimmed_to_fit.md](bugs/table_is_trimmed_to_fit.md).
 
 My first version misread two kinds of file with no warning, both when no shape was given:
 

@@ -1,4 +1,4 @@
-"""A cluster on this machine that lives as long as its client."""
+"""A cluster on this machine that lives until it is closed, or until this process ends."""
 
 from __future__ import annotations
 
@@ -89,7 +89,8 @@ class LocalCluster(Client):
             start_new_session=True,
         )
         _lifelines.add(self._process.stdin)
-        self._stop = weakref.finalize(self, _stop, self._process, self._messages, os.getpid())
+        # It watches the process, which it also holds, so it waits for a call or the exit: runs outlive their client.
+        self._stop = weakref.finalize(self._process, _stop, self._process, self._messages, os.getpid())
         try:
             ready = self._wait_until_ready()
         except BaseException:

@@ -1,6 +1,7 @@
 #include "arrays/cells.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
 #include <csv.h>
 
 #include <algorithm>
@@ -11,12 +12,19 @@
 namespace loomsplit::arrays {
 namespace {
 
-constexpr std::array<std::string_view, 13> kMissing{"NA",   "N/A",     "NULL",  "None",  "<NA>",   "missing", "\\N",
-                                                    "#N/A", "#DIV/0!", "#NUM!", "#REF!", "#NAME?", "#VALUE!"};
+constexpr std::array<std::string_view, 7> kMissing{"NA", "N/A", "NULL", "None", "<NA>", "missing", "\\N"};
 
-bool is_comment(std::string_view line) {
-  line = trimmed(line);
-  return line.starts_with('#') && std::ranges::none_of(kMissing, [&](auto mark) { return line.starts_with(mark); });
+/// Such as #N/A, #DIV/0! or #WERT!, in any language.
+bool is_spreadsheet_error(std::string_view cell) {
+  const auto is_of_prose = [](char letter) { return absl::ascii_islower(letter) || letter == ' '; };
+  return cell.size() > 2 && cell[0] == '#' && (absl::ascii_isupper(cell[1]) || !absl::ascii_isascii(cell[1])) &&
+         std::ranges::none_of(cell, is_of_prose);
+}
+
+/// Whether a label may be cells that another delimiter would part, as in "a;1" of "a;1,5".
+bool may_be_several(std::string_view label) {
+  const bool is_numbers = label.find_first_not_of("0123456789.,+- ") == label.npos;
+  return label.find_first_of(is_numbers ? " " : "\t;|") != label.npos;
 }
 
 /// The first cell may be a label.
@@ -25,12 +33,12 @@ bool is_numeric(const Cells& cells, const Cells::Row& row) {
   for (size_t column = 1; column < row.size; ++column) {
     if (!is_number(cells.at(row, column)) && !is_missing(cells.at(row, column))) return false;
   }
-  return row.size > 1;
+  return row.size > 1 && (row.is_quoted || !may_be_several(cells.at(row, 0)));
 }
 
 }  // namespace
 
-Cells::Cells(std::string_view text, char delimiter, size_t most_rows) : delimiter_(delimiter) {
+Cells::Cells(std::string_view text, char delimiter, size_t most_rows, bool skips_comments) : delimiter_(delimiter) {
   csv_parser parser{};
   csv_init(&parser, 0);
   const absl::Cleanup release = [&] { csv_free(&parser); };
@@ -57,8 +65,14 @@ Cells::Cells(std::string_view text, char delimiter, size_t most_rows) : delimite
   for (size_t number = 1; !text.empty() && rows_.size() < most_rows; ++number) {
     const std::string_view line = take_line(text);
     if (progress.row.line == 0) {
-      if (line.find_first_not_of(delimiter == '\t' ? " " : " \t") == line.npos || is_comment(line)) continue;
+      if (line.find_first_not_of(delimiter == '\t' ? " " : " \t") == line.npos) continue;
+      const std::string_view start = trimmed(line);
+      if (skips_comments && start.starts_with('#')) {
+        comments_.push_back({number, line.substr(line.find('#'))});
+        continue;
+      }
       progress.row.line = number;
+      progress.row.is_quoted = start.starts_with('"');
     }
     for (const std::string_view piece : {line, std::string_view("\n")}) {
       if (csv_parse(&parser, piece.data(), piece.size(), on_cell, on_row, &progress) != piece.size()) {
@@ -87,7 +101,8 @@ char find_delimiter(std::string_view text) {
 }
 
 bool is_missing(std::string_view cell) {
-  return cell.empty() || std::ranges::any_of(kMissing, [&](auto mark) { return equal_ignoring_case(cell, mark); });
+  return cell.empty() || is_spreadsheet_error(cell) ||
+         std::ranges::any_of(kMissing, [&](auto mark) { return equal_ignoring_case(cell, mark); });
 }
 
 }  // namespace loomsplit::arrays

@@ -14,12 +14,18 @@ class Cells {
  public:
   struct Row {
     size_t line = 0, first = 0, size = 0;
+    bool is_quoted = false;  ///< Its first cell.
+  };
+  struct Comment {
+    size_t line = 0;
+    std::string_view text;  ///< From the `#` on.
   };
 
-  /// Leaves out blank lines and comments. Several spaces count as one delimiter.
-  Cells(std::string_view text, char delimiter, size_t most_rows = SIZE_MAX);
+  /// Leaves out blank lines. Several spaces count as one delimiter. The text must outlast the comments.
+  Cells(std::string_view text, char delimiter, size_t most_rows = SIZE_MAX, bool skips_comments = true);
 
   const std::vector<Row>& rows() const { return rows_; }
+  const std::vector<Comment>& comments() const { return comments_; }
   std::string_view at(const Row& row, size_t column) const {
     const size_t start = bounds_[row.first + column];
     return {contents_.data() + start, bounds_[row.first + column + 1] - start};
@@ -33,6 +39,7 @@ class Cells {
   std::string contents_;
   std::vector<size_t> bounds_{0};
   std::vector<Row> rows_;
+  std::vector<Comment> comments_;
   size_t unclosed_line_ = 0;
 };
 

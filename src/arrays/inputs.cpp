@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <ranges>
 #include <variant>
 
@@ -115,14 +116,19 @@ Arrays sparse_inputs(Sparse matrix, const std::string& prefix, const InputSignat
   const int64_t rows = length(indptr, matrix.rows + 1) - 1, entries = length(indices, count);
   require(rows == matrix.rows && entries == count,
           "its matrix has {} rows and {} entries, but the graph's has {} and {}", matrix.rows, count, rows, entries);
+  const auto described = signature.matrices.find(prefix + "indices");
+  const MatrixInput traced =
+      described != signature.matrices.end() ? described->second : MatrixInput{{}, matrix.columns};
   // SciPy leaves out empty columns at the end, unless it is given a shape.
-  if (const auto traced = signature.matrices.find(prefix + "indices"); traced != signature.matrices.end()) {
-    require(matrix.columns <= traced->second.columns, "its matrix has {} columns, but the graph's has {}",
-            matrix.columns, traced->second.columns);
-  }
+  require(matrix.columns <= traced.columns, "its matrix has {} columns, but the graph's has {}", matrix.columns,
+          traced.columns);
   const bool has_order = types.contains(prefix + kOrderSuffix);
-  require(matrix.listed.size() <= matrix.column.size() || !(has_order || matrix.data.type.dtype == DType::boolean),
+  require(matrix.listed.size() <= matrix.column.size() ||
+              !(has_order || traced.order_matters || matrix.data.type.dtype == DType::boolean),
           "its matrix has repeated entries, whose sum would give other values here; save it after sum_duplicates()");
+  require(has_order || !traced.order_matters || std::ranges::is_sorted(matrix.listed),
+          "the graph takes the entries row by row, but this file lists them in another order; save the matrix's "
+          "tocsr(), or trace with the file's format");
   Arrays inputs = one_input(prefix + "indptr", row_starts(matrix, indptr.dtype));
   inputs[prefix + "indices"] = column_indices(matrix, indices.dtype);
   if (has_order) inputs[prefix + kOrderSuffix] = places_as_listed(matrix);

@@ -172,7 +172,7 @@ class Parser {
   bool dense_ = false, pattern_ = false, mirrored_ = false, skew_ = false, hermitian_ = false;
   bool below_ = false, above_ = false;
   int64_t next_row_ = 0, next_column_ = 0;
-  Entries entries_;
+  Entries entries_{.has_own_dtype = false};
 };
 
 }  // namespace

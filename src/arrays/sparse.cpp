@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 #include <numeric>
 #include <ranges>
 #include <span>
@@ -47,6 +48,20 @@ T sum_of(T a, T b) {
   }
 }
 
+/// Whether `sum_of(a, b)` wraps around or overflows.
+template <class T>
+bool passes_range(T a, T b) {
+  if constexpr (std::is_integral_v<T>) {
+    const __int128_t sum = __int128_t{a} + b;
+    return sum < kernels::kLeast<T> || sum > kernels::kGreatest<T>;
+  } else if constexpr (Half<T> || std::is_same_v<T, float>) {
+    const double sum = static_cast<double>(static_cast<float>(a)) + static_cast<float>(b);
+    return std::isfinite(sum) && std::isinf(static_cast<float>(sum_of(a, b)));
+  } else {
+    return false;
+  }
+}
+
 template <class T>
 bool is_zero(T value) {
   using Comparable = std::conditional_t<Half<T>, float, T>;
@@ -85,6 +100,9 @@ Sparse compress_as(const Entries& entries) {
   matrix.column.reserve(entries.row.size());
   for (int64_t last = -1; const auto& [place, value] : sorted<T>(entries)) {
     if (std::exchange(last, place) == place) {
+      require(entries.has_own_dtype || !passes_range(data.back(), value),
+              "{} can't hold the sum of the entries at ({}, {})", name_of(entries.data.type.dtype), (place >> 32) + 1,
+              static_cast<int32_t>(place) + 1);
       data.back() = sum_of(data.back(), value);
     } else {
       matrix.row.push_back(static_cast<int32_t>(place >> 32));

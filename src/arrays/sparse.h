@@ -21,6 +21,7 @@ struct Entries {
   int64_t rows = 0, columns = 0;
   std::vector<int64_t> row, column;
   Array data;
+  bool has_own_dtype = true;  ///< Repeats then add up as in SciPy. Text has none, so its sums must fit.
 };
 
 /// Throws `invalid` for a size that no graph could take.

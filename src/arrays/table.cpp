@@ -4,11 +4,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <regex>
+#include <functional>
 #include <set>
 #include <span>
 
 #include "arrays/cells.h"
+#include "arrays/separators.h"
 #include "base/error.h"
 
 namespace loomsplit::arrays {
@@ -16,15 +17,10 @@ namespace {
 
 using Row = Cells::Row;
 
-constexpr std::string_view kPandasIndex = "Unnamed: 0";
+constexpr std::string_view kPandasIndex = "Unnamed: 0";  // Saved again, it gains a ".1".
 
 bool is_label(std::string_view cell) { return !is_number(cell) && !is_missing(cell); }
 bool has(std::string_view cell, char letter) { return cell.find(letter) != cell.npos; }
-
-bool marks_decimals(char mark, std::string_view cell) {
-  static const std::regex grouped(R"([-+]?[1-9]\d{0,2}([,.]\d{3})+)");
-  return has(cell, mark) && (cell.size() > 32 || !std::regex_match(cell.begin(), cell.end(), grouped));
-}
 
 void expect_one_column(size_t count, std::string_view name) {
   require(count == 1, "several columns are named {}", excerpt(name));
@@ -33,7 +29,7 @@ void expect_one_column(size_t count, std::string_view name) {
 /// The block of cells that holds the numbers. It shrinks as headers and an index are recognised.
 class Table {
  public:
-  Table(const Cells& cells, std::string_view text) : cells_(cells), text_(text), rows_(cells.rows()) {
+  explicit Table(const Cells& cells) : cells_(cells), rows_(cells.rows()) {
     require(cells.unclosed_line() == 0, "line {}: a quote is never closed", cells.unclosed_line());
     while (!rows_.empty() && is_padding(rows_.back())) rows_ = rows_.first(rows_.size() - 1);
     drop_headings();
@@ -60,11 +56,72 @@ class Table {
       if (rest.first_column_is_index() || counts_columns(1)) drop_header();
     }
     if (header_ == nullptr || end_ == 1) return;
-    const std::string_view corner = cells_.at(*header_, 0);
-    const bool unnamed = header_->size >= end_ && (corner.empty() || corner == kPandasIndex);
-    const bool as_in_r = header_->size + 1 == end_ && cells_.delimiter() != ',' && first_column_is_index();
-    const bool title_only = filled(*header_) == 1 && end_ > 2;
-    if (unnamed || (as_in_r && !title_only) || first_column_is_labels()) first_ = 1;
+    const bool is_unnamed = filled(*header_) == end_ && has_no_name(0);
+    if (is_unnamed || (lacks_one_name() && first_column_is_index()) || first_column_is_labels()) first_ = 1;
+  }
+
+  /// A line that was left out must not be a row of data, whatever shape is wanted.
+  void expect_no_lost_row() const {
+    for (const auto& [line, text] : cells_.comments()) {
+      require(!may_be_row(text), "line {}, column 1: the value is missing, or has a `#`; start a comment with `# `",
+              line);
+    }
+    if (header_ == nullptr) return;
+    const bool has_values = header_->size == rows_[0].size && count_from(1, *header_, is_label) + 1 < end_;
+    require(!has_values || header_above() == nullptr, "line {}: a value is missing; write nan for NaN", header_->line);
+    const bool ends_empty = end_ < rows_[0].size && header_->size + 1 == rows_[0].size && filled(*header_) == end_;
+    require(!ends_empty || !(rows_[0].is_quoted || first_column_is_index()),
+            "line {} has a cell more than its header, and an empty one last: it may have a delimiter too many, or "
+            "a row's name and a missing value",
+            rows_[0].line);
+  }
+
+  /// With no shape to count the rows against, the first and the last must be beyond doubt.
+  void expect_clear_rows() const {
+    const Row *first = rows_.data(), *end = first + rows_.size();
+    const bool is_padded_above = header_ == nullptr && first != cells_.rows().data();
+    if (is_padded_above || end != cells_.rows().data() + cells_.rows().size()) {
+      fail(ErrorKind::invalid, "line {} may be padding or a row of missing values; delete it, or write nan for NaN",
+           is_padded_above ? first[-1].line : end->line);
+    }
+    if (header_ == nullptr || header_->size != rows_[0].size) return;
+    const Row* above = header_above();
+    require(above == nullptr || above->line + 1 < header_->line,
+            "line {}: {} may be a second header or a damaged number; delete that line, or give the shape",
+            header_->line, excerpt(cell(*header_, 0)));
+    require(first_ == 0 || !is_label(cell(*header_, 0)) || count_from(1, *header_, is_label) > 0,
+            "line {} may be a title or a row of missing values; write nan for NaN, or give the shape", header_->line);
+  }
+
+  /// The same for the columns.
+  void expect_clear_columns() const {
+    if (header_ == nullptr) {
+      if (rows_.size() == 1 || !counts_columns(0)) return;
+      Table rest = *this;
+      rest.drop_header();
+      return require(rest.any_cell([](auto cell) { return parse_integer(cell).has_value(); }),
+                     "line {} may be data, or the columns' numbers as pandas writes them; name the columns, or give "
+                     "the shape",
+                     rows_[0].line);
+    }
+    const size_t count = filled(*header_);
+    if (count == end_ || (first_ == 1 && count + 1 == end_)) return;
+    const auto is_whole = [&](size_t column) {
+      return !column_at(column).any_cell([](auto cell) { return !parse_integer(cell); });
+    };
+    // The first column may be rows' names, or the second the decimals of the first.
+    const bool may_be_one_less = header_->size + 1 == end_ && (is_whole(0) || (end_ == 2 && is_whole(1)));
+    require(
+        may_be_title() && !may_be_one_less,
+        "line {} has {} names, but line {} has {} cells; name each column, start a title with `# `, or give the shape",
+        header_->line, count, rows_[0].line, end_);
+  }
+
+  void expect_one_index() const {
+    if (header_ == nullptr || first_ == 0 || end_ < 3 || filled(*header_) != end_) return;
+    require(!has_no_name(1),
+            "line {}: the first two columns have no name, so both may be an index; name them, or leave them out",
+            header_->line);
   }
 
   /// One for each column, or none if the header is only a title.
@@ -102,49 +159,10 @@ class Table {
     return !any_cell([](auto cell) { return is_number(cell); }) && any_cell(is_label);
   }
 
-  /// Drops a row or a column that only counts, if that gives the wanted shape.
-  void fit(const Wanted& wanted) {
-    for (const bool header : {false, true}) {
-      for (const bool index : {false, true}) {
-        Table smaller = *this;
-        if (header && (header_ != nullptr || rows_.size() == 1 || !counts_columns(0))) continue;
-        if (header) smaller.drop_header();
-        if (index && (first_ > 0 || end_ == 1 || !smaller.first_column_is_index())) continue;
-        smaller.first_ += index;
-        if (!smaller.shape(wanted)) continue;
-        rows_ = smaller.rows_, first_ = smaller.first_;
-        return;
-      }
-    }
+  void expect_shape(const Wanted& wanted) const {
+    if (shape(wanted)) return;
     fail(ErrorKind::invalid, "it has {} rows and {} columns of numbers, but the shape must be [{}]", rows_.size(),
          columns(), fmt::join(*wanted.shape, ","));
-  }
-
-  /// With no shape to count the rows against, the first of them must be beyond doubt.
-  void expect_clear_start() const {
-    if (end_ == 1 && header_ != nullptr && header_ != cells_.rows().data()) {
-      const Row& before = header_[-1];
-      require(filled(before) == 0 || before.line + 1 < header_->line,
-              "line {}: {} may be a second header or a damaged number; give the shape", header_->line,
-              excerpt(cell(*header_, 0)));
-    }
-    if (header_ != nullptr || rows_.size() == 1 || !counts_columns(0)) return;
-    Table rest = *this;
-    rest.drop_header();
-    require(rest.any_cell([](auto cell) { return parse_integer(cell).has_value(); }),
-            "line {} may be data, or the columns' numbers as pandas writes them; give the shape", rows_[0].line);
-  }
-
-  /// A comma or a point marks decimals only if it can't be a separator of thousands.
-  void expect_no_thousands() const {
-    std::string_view example;
-    if (!any_cell([&](auto cell) { return has(example = cell, ','); })) return expect_decimal_points();
-    require(!any_cell([](auto cell) { return has(cell, '.'); }),
-            "it has numbers with points, and with commas as in {}; save it without separators of thousands",
-            excerpt(example));
-    require(cells_.delimiter() == ';' || any_cell([](auto cell) { return marks_decimals(',', cell); }),
-            "the comma in {} may mark decimals or thousands; save it with decimal points and no other separators",
-            excerpt(example));
   }
 
   /// Whether these may be lines such as "1,5", each of which is one number.
@@ -155,7 +173,7 @@ class Table {
       return parse_integer(cell(row, 0)) && !fraction.empty() && absl::ascii_isdigit(fraction[0]) &&
              !has(fraction, '.');
     };
-    return cells_.delimiter() == ',' && end_ == 2 && (header_ == nullptr || header_->size == 1) &&
+    return cells_.delimiter() == ',' && end_ == 2 && (header_ == nullptr ? names().empty() : header_->size == 1) &&
            std::ranges::all_of(rows_, is_decimal);
   }
 
@@ -170,6 +188,7 @@ class Table {
   std::optional<Shape> shape(const Wanted& wanted) const { return fitting_shape(rows(), columns(), wanted); }
 
   Array read(const Wanted& wanted) const {
+    expect_no_thousands(cells_, rows_, first_, end_);
     Array array{{wanted.dtype ? *wanted.dtype : natural_dtype(), *shape(wanted)}};
     array.data.reserve(array.type.bytes());
     for (const Row& row : rows_) {
@@ -189,17 +208,45 @@ class Table {
   std::string_view cell(const Row& row, size_t column) const { return cells_.at(row, column); }
   int64_t columns() const { return static_cast<int64_t>(end_ - first_); }
 
-  /// Where semicolons part the cells, points often group thousands. Any column of numbers may show that they don't.
-  void expect_decimal_points() const {
-    std::string_view example;
-    const auto is_in_doubt = [&](auto cell) { return has(example = cell, '.') && !marks_decimals('.', cell); };
-    if (cells_.delimiter() != ';' || !any_cell(is_in_doubt)) return;
-    Table all = *this;
-    all.first_ = 0, all.end_ = rows_[0].size;
-    require(all.any_cell([](auto cell) { return marks_decimals('.', cell) && is_number(cell); }),
-            "the point in {} may mark decimals or thousands; save it without separators of thousands, and with commas "
-            "between the cells",
-            excerpt(example));
+  size_t count_from(size_t first, const Row& row, const auto& test) const {
+    size_t count = 0;
+    for (size_t column = first; column < row.size; ++column) count += test(cell(row, column));
+    return count;
+  }
+
+  bool has_no_name(size_t column) const {
+    return cell(*header_, column).empty() || cell(*header_, column).starts_with(kPandasIndex);
+  }
+
+  /// Spaces cut up a title, but R quotes its names.
+  bool may_be_title() const {
+    if (header_->is_quoted && rows_[0].is_quoted) return filled(*header_) == 1 && header_->size + 1 != end_;
+    return cells_.delimiter() == ' ' ||
+           count_from(0, *header_, std::mem_fn(&std::string_view::empty)) + 1 == header_->size;
+  }
+
+  /// As R marks the names of rows.
+  bool lacks_one_name() const { return header_->size + 1 == end_ && !may_be_title(); }
+
+  /// An earlier line that names the columns. `header_` may then be a row of data.
+  const Row* header_above() const {
+    const std::span<const Row> before(cells_.rows().data(), header_);
+    const auto names_columns = [&](const Row& row) {
+      return filled(row) == end_ || (filled(row) + 1 == end_ && row.size + 1 == end_ && (row.is_quoted || end_ > 2));
+    };
+    const auto found = std::find_if(before.rbegin(), before.rend(), names_columns);
+    return found == before.rend() ? nullptr : &*found;
+  }
+
+  /// A spreadsheet's error, or a label such as #1, starts a row as it would a comment.
+  bool may_be_row(std::string_view comment) const {
+    if (comment.size() == 1 || absl::ascii_isspace(comment[1])) return false;
+    const Cells line(comment, cells_.delimiter(), 1, /*skips_comments=*/false);
+    if (line.rows().empty() || line.rows()[0].size != rows_[0].size) return false;
+    const Row& row = line.rows()[0];
+    bool has_value = row.size == 1;
+    for (size_t column = 1; column < row.size; ++column) has_value |= !is_word(line.at(row, column));
+    return has_value && (is_missing(line.at(row, 0)) || (end_ > 1 && is_label(cell(rows_[0], 0))));
   }
 
   size_t filled(const Row& row) const {
@@ -210,10 +257,9 @@ class Table {
 
   /// `numpy.savetxt` writes its header as a comment, just above the numbers.
   std::vector<std::string> names_in_comment() const {
-    std::string_view rest = text_, above;
-    for (size_t line = 1; line < rows_[0].line; ++line) above = trimmed(take_line(rest));
-    if (!above.starts_with('#')) return {};
-    const Cells comment(trimmed(above.substr(1)), cells_.delimiter());
+    const auto above = std::ranges::find(cells_.comments(), rows_[0].line - 1, &Cells::Comment::line);
+    if (above == cells_.comments().end()) return {};
+    const Cells comment(trimmed(above->text.substr(1)), cells_.delimiter());
     std::vector<std::string> names;
     if (comment.rows().empty() || comment.rows()[0].size != end_) return names;
     for (size_t column = 0; column < end_; ++column) names.emplace_back(comment.at(comment.rows()[0], column));
@@ -231,15 +277,17 @@ class Table {
       if (is_number(text) && !(cells_.delimiter() == ' ' && column > 0 && !is_number(cell(row, row.size - 1)))) {
         return false;
       }
-      worded = worded || (is_label(text) && !has("0123456789+-.", text[0]) && !has_digit_after_symbol(text));
+      worded = worded || is_word(text);
     }
     return worded;
   }
 
-  /// As in "$5", or "-5" with a typeset minus.
-  static bool has_digit_after_symbol(std::string_view text) {
+  /// Unlike "?", "1.5x", "$5", or "-5" with a typeset minus.
+  static bool is_word(std::string_view text) {
+    if (!is_label(text)) return false;
     const auto first = std::ranges::find_if(text, absl::ascii_isalnum);
-    return first != text.end() && absl::ascii_isdigit(*first);
+    if (first == text.end()) return !std::ranges::all_of(text, absl::ascii_isascii);
+    return !absl::ascii_isdigit(*first) && !has("+-.", text[0]);
   }
 
   /// An empty row that follows a header, and not a mere title, stays: that is how pandas writes a row of NaN.
@@ -284,7 +332,6 @@ class Table {
   }
 
   const Cells& cells_;
-  std::string_view text_;
   std::span<const Row> rows_;
   const Row* header_ = nullptr;  ///< The last line before the numbers.
   size_t first_ = 0, end_ = 0;   ///< Columns.
@@ -294,13 +341,12 @@ Array read_column(const Table& column, const Wanted& wanted) {
   const std::string extents = wanted.shape ? fmt::to_string(fmt::join(*wanted.shape, ",")) : "";
   require(column.shape(wanted).has_value(), "its column {} has {} rows, but the shape must be [{}]",
           excerpt(wanted.name), column.rows(), extents);
-  column.expect_no_thousands();
   return column.read(wanted);
 }
 
 Array parse_with(std::string_view text, char delimiter, const Wanted& wanted) {
   const Cells cells(text, delimiter);
-  Table table(cells, text);
+  Table table(cells);
   const bool wants_floats = wanted.shape && is_inexact(wanted.dtype.value_or(DType::float64));
   if (wants_floats && fitting_shape(table.rows(), 1, wanted) && table.may_be_decimals()) {
     require(!table.first_column_is_index(), "its lines may be an index and a value, or decimal commas; add a header");
@@ -308,11 +354,16 @@ Array parse_with(std::string_view text, char delimiter, const Wanted& wanted) {
   }
   table.expect_rectangle();
   table.drop_names();
+  table.expect_no_lost_row();
   if (wanted.shape && !table.shape(wanted) && fitting_shape(table.rows(), 1, wanted)) {
     if (const auto column = table.column(wanted.name)) return read_column(*column, wanted);
   }
-  wanted.shape ? table.fit(wanted) : table.expect_clear_start();
-  table.expect_no_thousands();
+  table.expect_one_index();
+  if (!wanted.shape) {
+    table.expect_clear_rows();
+    table.expect_clear_columns();
+  }
+  table.expect_shape(wanted);
   return table.read(wanted);
 }
 
@@ -324,9 +375,11 @@ Array parse_table(std::string_view text, const Wanted& wanted) {
 
 Arrays parse_columns(std::string_view text, const InputTypes& types) {
   const Cells cells(text, find_delimiter(text));
-  Table table(cells, text);
+  Table table(cells);
   table.expect_rectangle();
   table.drop_names();
+  table.expect_no_lost_row();
+  if (types.empty()) table.expect_clear_rows();
   const std::vector<std::string> names = table.names();
   const std::multiset<std::string_view> sorted_names(names.begin(), names.end());
   Arrays columns;

@@ -80,6 +80,12 @@ bool hides_fraction(std::string_view cell) {
   return decimals > (digits == cell ? 0 : parse_integer(cell.substr(digits.size() + 1)).value_or(0));
 }
 
+/// Whether the cell is written as an integer, of any length, and `real` is another. Neither is zero.
+bool is_rounded_integer(std::string_view cell, double real) {
+  const std::string_view digits = cell.substr(cell.find_first_not_of("+-0"));
+  return std::ranges::all_of(digits, absl::ascii_isdigit) && digits != fmt::format("{:.0f}", std::abs(real));
+}
+
 template <class T>
 bool append(Array& array, T value) {
   array.data.append(reinterpret_cast<const char*>(&value), sizeof value);
@@ -97,8 +103,7 @@ bool append_exactly(Array& array, std::string_view cell, double real) {
     const __int128_t whole = small ? static_cast<__int128_t>(real) : large;
     return whole >= kernels::kLeast<T> && whole <= kernels::kGreatest<T> && append(array, static_cast<T>(whole));
   } else if constexpr (std::is_same_v<T, double>) {
-    const std::optional<int64_t> large = small ? std::nullopt : parse_integer(cell);
-    return (!large || static_cast<__int128_t>(real) == *large) && append(array, real);
+    return (small || !is_rounded_integer(cell, real)) && append(array, real);
   } else {
     float single = 0;
     return parse_float(cell, single) == std::errc{} && prints_as(T(single), real) && append(array, T(single));

@@ -2,16 +2,18 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
+#include <linux/limits.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
 #include <memory>
 #include <optional>
-#include <random>
 #include <system_error>
+#include <tuple>
 
 #include "base/error.h"
 
@@ -83,16 +85,17 @@ class DirectAccess {
   const std::unique_ptr<Stage> stage_ = std::make_unique_for_overwrite<Stage>();
 };
 
-void replace_file(const fs::path& path, const FileWriter& write) {
-  constexpr size_t kLongestStem = 200;  // Leaves room for the rest, and for a writer's own suffix.
-  thread_local std::mt19937_64 random(std::random_device{}());
-  const fs::path unfinished =
-      path.parent_path() /
-      fmt::format("{}.{:x}{}", path.filename().string().substr(0, kLongestStem), random(), kUnfinishedSuffix);
-  absl::Cleanup tidy = [&] { ::unlink(unfinished.c_str()); };
-  write(unfinished);
+/// Drawn anew each time, since a forked process would repeat a generator's numbers.
+fs::path unfinished_name(const fs::path& path) {
+  constexpr size_t kLongestStem = 200;  // Leaves room for the rest.
+  uint64_t random = 0;
+  if (::getentropy(&random, sizeof random) != 0) fail_on_file("create", path);
+  return path.parent_path() /
+         fmt::format("{}.{:x}{}", path.filename().string().substr(0, kLongestStem), random, kUnfinishedSuffix);
+}
+
+void put_in_place(const fs::path& unfinished, const fs::path& path) {
   if (::rename(unfinished.c_str(), path.c_str()) != 0) fail_on_file("replace", path);
-  std::move(tidy).Cancel();
   sync_directory(directory_of(path));
 }
 
@@ -105,11 +108,25 @@ void write_new_file(const fs::path& unfinished, const fs::path& path, ByteView c
 }
 
 /// Nothing if there is no such file yet.
-std::optional<mode_t> mode_of(const fs::path& path) {
+std::optional<struct stat> status_of(const fs::path& path) {
   struct stat status {};
-  if (::stat(path.c_str(), &status) == 0) return status.st_mode;
+  if (::stat(path.c_str(), &status) == 0) return status;
   if (errno != ENOENT) fail_on_file("write", path);
   return std::nullopt;
+}
+
+/// Gives `file` the readers and writers of `old`, and never more. Not every file system has owners or permissions.
+void copy_access(const fs::path& old, const struct stat& status, const fs::path& file) {
+  constexpr const char* kAccessList = "system.posix_acl_access";
+  Bytes list(XATTR_SIZE_MAX, '\0');
+  const ssize_t size = ::getxattr(old.c_str(), kAccessList, list.data(), list.size());
+  ::removexattr(file.c_str(), kAccessList);
+  const bool keeps_list = size <= 0 || ::setxattr(file.c_str(), kAccessList, list.data(), size, 0) == 0;
+  const bool keeps_group = ::chown(file.c_str(), -1, status.st_gid) == 0;
+  const mode_t for_all = status.st_mode & (status.st_mode >> 3) & S_IRWXO;
+  const mode_t for_others = keeps_list && keeps_group ? status.st_mode & (S_IRWXG | S_IRWXO) : for_all << 3 | for_all;
+  ::chmod(file.c_str(), (status.st_mode & S_IRWXU) | for_others);
+  std::ignore = ::chown(file.c_str(), status.st_uid, -1);  // Only root may.
 }
 
 }  // namespace
@@ -152,26 +169,34 @@ Bytes read_file(const fs::path& path, Caching caching, Bytes buffer) {
 }
 
 void write_file_durably(const fs::path& path, ByteView contents, mode_t mode, Caching caching) {
-  replace_file(path, [&](const fs::path& unfinished) { write_new_file(unfinished, path, contents, mode, caching); });
+  const fs::path unfinished = unfinished_name(path);
+  absl::Cleanup tidy = [&] { ::unlink(unfinished.c_str()); };
+  write_new_file(unfinished, path, contents, mode, caching);
+  put_in_place(unfinished, path);
+  std::move(tidy).Cancel();
 }
 
 void save_file(const fs::path& path, ByteView contents) {
-  const mode_t mode = mode_of(path).value_or(S_IFREG | 0666);
-  if (!S_ISREG(mode)) return write_all(open_file(path, O_WRONLY), contents, path);
-  save_file(path, [&](const fs::path& unfinished) {
-    write_new_file(unfinished, path, contents, mode & ACCESSPERMS, Caching::use);
-  });
+  if (const auto old = status_of(path); old && !S_ISREG(old->st_mode))
+    return write_all(open_file(path, O_WRONLY), contents, path);
+  save_file(path, [&](const fs::path& unfinished) { write_new_file(unfinished, path, contents, 0666, Caching::use); });
 }
 
 void save_file(const fs::path& path, const FileWriter& write) {
-  const std::optional<mode_t> mode = mode_of(path);  // This also refuses links that go in a circle.
-  if (mode && ::access(path.c_str(), W_OK) != 0) fail_on_file("write", path);
+  const std::optional<struct stat> old = status_of(path);  // This also refuses links that go in a circle.
+  if (old && ::access(path.c_str(), W_OK) != 0) fail_on_file("write", path);
   fs::path target = path;
   while (fs::is_symlink(target)) target = target.parent_path() / fs::read_symlink(target);
-  replace_file(target, [&](const fs::path& unfinished) {
-    write(unfinished);
-    if (mode) ::chmod(unfinished.c_str(), *mode & ACCESSPERMS);  // Not every file system has permissions.
-  });
+  // Whatever mode the writer gives its files, nobody else can open them in here.
+  const fs::path hideout = unfinished_name(target), unfinished = hideout / "contents";
+  if (::mkdir(hideout.c_str(), S_IRWXU) != 0) fail_on_file("create", path);
+  const absl::Cleanup tidy = [&] {
+    std::error_code ignored;
+    fs::remove_all(hideout, ignored);
+  };
+  write(unfinished);
+  if (old) copy_access(target, *old, unfinished);
+  put_in_place(unfinished, target);
 }
 
 void create_directories_durably(const fs::path& path, mode_t mode) {

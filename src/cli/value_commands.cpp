@@ -1,5 +1,6 @@
 // The subcommands that fetch a run's saved values and its loops' states.
 #include "arrays/npz.h"
+#include "arrays/text.h"
 #include "base/file.h"
 #include "cli/run_display.h"
 #include "cli/run_files.h"
@@ -75,6 +76,20 @@ std::string format_saved(const Json& values) {
   return format_table(rows);
 }
 
+std::filesystem::path file_of_value(const std::filesystem::path& folder, size_t number) {
+  return folder / fmt::format("{:06}.npy", number);
+}
+
+/// Files past the end of this series would read as part of it.
+void expect_no_longer_series(const std::filesystem::path& folder, size_t count) {
+  for (const std::filesystem::path& file : std::filesystem::directory_iterator(folder)) {
+    const std::optional<int64_t> number = arrays::parse_integer(file.stem().string());
+    require(!number || std::cmp_less(*number, count) || file != file_of_value(folder, *number),
+            "{} is left from a longer series than these {} values; remove those files, or choose another folder",
+            file.string(), count);
+  }
+}
+
 void saved(const Context& context, const Arguments& arguments) {
   if (!arguments.out.empty()) std::filesystem::create_directories(arguments.out);
   std::string filter = arguments.name.empty() ? "" : "&name=" + net::url_encode(arguments.name);
@@ -85,10 +100,11 @@ void saved(const Context& context, const Arguments& arguments) {
     for (const Json& value : page.at("values")) values.push_back(value);
     next = page.at("next");
   }
+  if (!arguments.out.empty()) expect_no_longer_series(arguments.out, values.size());
   for (size_t number = 0; number < values.size() && !arguments.out.empty(); ++number) {
     const std::string target = arguments.path("/saved/data?index=" + cell(values[number].at("index")));
     arrays::Array array = client::download_array(context.session, target, api::type_from(values[number]));
-    const std::filesystem::path file = arguments.out / fmt::format("{:06}.npy", number);
+    const std::filesystem::path file = file_of_value(arguments.out, number);
     save_file(file, array.data.insert(0, arrays::npy_header(array.type)));
     values[number]["out"] = file.string();
   }

@@ -38,7 +38,7 @@ def file(tmp_path_factory):
         "1.5,-2,3e-5\n4,0.25,6000",
         "\ufeff1.5,-2,3e-5\r\n4,0.25,6000\r\n\r\n",
         "a,b,c\r1.5, -2 ,3E-05\r+4,.25,6000.\r",
-        "sep=;\na;b;c\n1,5;-2;3e-5\n4;0,25;6000\n;;\n",
+        "sep=;\na;b;c\n1,5;-2;3e-5\n4;0,25;6000\n",
         "a b\tc\td\n1,5\t-2\t3e-5\t\n4\t0,25\t6000\t\n",
         "# made by savetxt, 2 rows\n  1.5  -2.0  3D-5\n  4     0.25 6.0d3\n# end\n",
         "1,5 -2 3e-5\n4 0,25 6000\n",
@@ -49,6 +49,9 @@ def file(tmp_path_factory):
         ",a,b,c\n17,1.5,-2,3e-5\n3,4,0.25,6000\n",
         ",2020,2021,2022\nnorth,1.5,-2,3e-5\nsouth,4,0.25,6000\n",
         '"V1" "V2" "V3"\n"1" 1.5 -2 3e-5\n"2" 4 0.25 6000\n',
+        '"a","b","c"\n"1",1.5,-2,3e-5\n"2",4,0.25,6000\n',
+        "a,b,c\n0,1.5,-2,3e-5\n1,4,0.25,6000\n",
+        ",Results,\n1.5,-2,3e-5\n#1,2,3\n4,0.25,6000\n",
         "day,a,b,c\n2024-01-01,1.5,-2,3e-5\n2024-01-02,4,0.25,6000\n",
         "Größe,b,c\n1.5,-2,3e-5\n4,0.25,6000\n".encode("cp1252"),
         gzip.compress(b"1.5,-2,3e-5\n4,0.25,6000\n", mtime=0),
@@ -63,9 +66,9 @@ def test_every_spelling_of_one_table(file, text, shape):
 @pytest.mark.parametrize(
     "text, shape, want",
     [
-        ("0,1\n2.5,3.5\n", (2,), [2.5, 3.5]),
+        ("a;b\n1,5;2\n;\n", (2,), [1.5, 2]),
+        ("t,x\ns,m\n1,2\n3,4\n", (2, 2), [[1, 2], [3, 4]]),
         ("0,1\n2.5,3.5\n", (2, 2), [[0, 1], [2.5, 3.5]]),
-        ("id,x\n1,5\n2,7\n", (2,), [5, 7]),
         ("id,x\n1,5\n2,7\n", (2, 2), [[1, 5], [2, 7]]),
         ("x\n3,5\n-2\n0,25\n", (3,), [3.5, -2, 0.25]),
         ("3\n4\n5\n0,05\n", (4, 1), [[3], [4], [5], [0.05]]),
@@ -124,6 +127,26 @@ def test_text_takes_a_dtype_that_loses_nothing(file):
         ("1;2.000\n4;16.500\n", None, 'the point in "2.000" may mark decimals or thousands'),
         ("1.234;0,5\n", None, "separators of thousands"),
         ("0,1\n2.5,3.5\n", None, "pandas"),
+        ("0,1\n2.5,3.5\n", (2,), "2 rows and 2 columns"),
+        ("id,x\n1,5\n2,7\n", (2,), "2 rows and 2 columns"),
+        ("0\n0.25\n0.5\n", (2,), "3 rows and 1 columns"),
+        (",x,y\na,,\nb,1,2\n", (1, 2), "line 2: a value is missing"),
+        ('"x" "y"\n"a" 1.5 NA\n"b" 2.5 1\n', None, "line 2: a value is missing"),
+        ("a,NA,NA\nb,1,2\n", None, "line 1 may be a title or a row of missing values"),
+        ("x,y\n1,2\n,\n", None, "line 3 may be padding or a row of missing values"),
+        (",\n1,2\n", None, "line 1 may be padding"),
+        ("?,?\n1,2\n", None, 'line 1, column 1: "\\?"'),
+        ("x,y\nnd,nd\n1,2\n", None, "line 2: .* a second header"),
+        ("x;y\n1,5;2\n#NV;3\n", (1, 2), "line 3, column 1: the value is missing"),
+        ("x\n1\n#ДЕЛ/0!\n", None, "line 3, column 1: the value is missing"),
+        ("id,x\n#1,1.5\nlast,2\n", None, "line 2, column 1: .* has a `#`"),
+        ('"x" "y"\n"2" 1.5 0.25\n"5" 2.5 0.5\n', None, "line 1 has 2 names, but line 2 has 3 cells"),
+        ("x\n7,5\n2,25\n", None, "line 1 has 1 names"),
+        ("My results\n1 0.5 7\n2 1.5 8\n", None, "line 1 has 2 names"),
+        ("x,y\n1,5,2,25\n", None, "line 1 has 2 names, but line 2 has 4 cells"),
+        (",,x,y\n0,0,1.5,2\n0,1,2.5,3\n", (2, 3), "both may be an index"),
+        ("x\n12.500\n987\n", None, 'line 2: the point in "12.500"'),
+        (f"{2**63 + 1}\n1\n", None, "float64 can't hold"),
         ("0,5\n1,7\n", (2,), "an index and a value, or decimal commas"),
         ("5,6,7\n8,9,10\n", (3, 2), r"2 rows and 3 columns of numbers, but the shape must be \[3,2\]"),
         ("5,6,7\n8,9,10\n", (2, 2), "2 rows and 3 columns"),
@@ -241,6 +264,31 @@ def test_scipys_own_files(tmp_path, format):
         ls.read_array(tmp_path / "B.npz")
 
 
+def test_a_file_in_another_order_than_the_graph_takes_is_refused(tmp_path):
+    matrix, path = scipy.sparse.csr_matrix([[1.0, 2], [3, 0]]), tmp_path / "A.npz"
+    graph = ls.trace(lambda A: A.data, A=matrix)
+    scipy.sparse.save_npz(path, matrix.tocoo())
+    assert_same(ls.run_local(graph, ls.read_inputs(graph, path)), matrix.data)
+    repeated = scipy.sparse.coo_matrix(([1.0, 1, 1, 3], ([0, 0, 0, 1], [0, 1, 1, 0])))
+    for other, cause in [(matrix.tocsc(), "another order"), (repeated, "repeated entries")]:
+        scipy.sparse.save_npz(path, other)
+        with pytest.raises(ls.Invalid, match=cause):
+            ls.read_inputs(graph, path)
+
+
+def test_savetxts_header_tells_two_columns_from_decimal_commas(file):
+    graph = ls.trace(lambda x: x, x=np.ones(2))
+    assert ls.read_inputs(graph, x=file("# node,x\n10,5\n20,7\n"))["x"].tolist() == [5, 7]
+
+
+@pytest.mark.parametrize("dtype, first, second", [("int8", 100, 100), ("uint8", 255, 1), ("float16", 6e4, 6e4)])
+def test_repeats_whose_sum_the_dtype_cant_hold_are_refused(file, dtype, first, second):
+    path = file(f"{BANNER}coordinate real general\n1 1 2\n1 1 {first}\n1 1 {second}\n", "A.mtx")
+    assert ls.read_array(path) == first + second
+    with pytest.raises(ls.Invalid, match=f"{dtype} can't hold the sum of the entries at \\(1, 1\\)"):
+        ls.read_array(path, dtype)
+
+
 def test_numpys_files(file, tmp_path):
     x = np.asfortranarray(TABLE, ">f4")
     np.save(tmp_path / "x.npy", x)
@@ -291,6 +339,9 @@ def test_a_name_picks_a_column_only_for_a_vector(file):
         ("x,y\n1,2\n", "has 1 rows, but the shape must be"),
         ("x,y\n1,2\n,4\n", "line 3, column 1: the value is missing"),
         ("a,b\n1,2\n3,4\n", "named after an input"),
+        ("x\ty\n1.234\t5,5\n987\t0,25\n", "decimals or thousands"),
+        ("x;y\n1,234;5.5\n987;0.25\n", "decimals or thousands"),
+        ('"x"\t"y"\t"note"\n"1"\t0.5\t7\t\n"2"\t1.5\t8\t\n', "a row's name and a missing value"),
     ],
 )
 def test_a_bad_column_names_the_cause(file, text, cause):

@@ -4,6 +4,7 @@ import errno
 import os
 import resource
 import stat
+import struct
 
 import numpy as np
 import pytest
@@ -35,6 +36,25 @@ def test_a_save_follows_links_and_keeps_permissions(tmp_path):
     LARGE.save(link)
     assert link.is_symlink() and file.read_bytes() == LARGE.to_bytes()
     assert stat.S_IMODE(file.stat().st_mode) == 0o660
+
+
+def test_a_save_keeps_the_owner_the_group_and_the_access_list(tmp_path):
+    if os.geteuid() != 0:
+        pytest.skip("only root can give a file away")
+    file, name = tmp_path / "graph", "system.posix_acl_access"
+    # The owner, one more user, the group, the mask and others.
+    entries = [(1, 6, -1), (2, 4, 61002), (4, 0, -1), (16, 4, -1), (32, 0, -1)]
+    SMALL.save(file)
+    os.chown(file, 61001, 61010)
+    LARGE.save(file)
+    assert (file.stat().st_uid, file.stat().st_gid) == (61001, 61010)
+    access = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)
+    try:
+        os.setxattr(file, name, access)
+    except OSError:
+        return  # This file system has no such lists.
+    SMALL.save(file)
+    assert os.getxattr(file, name) == access
 
 
 def test_a_pipe_is_written_to():

@@ -1,6 +1,11 @@
 #include "base/file.h"
 
+#include <fcntl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
 #include <algorithm>
+#include <fstream>
 
 #include "unit/net/helpers.h"
 
@@ -36,6 +41,34 @@ TEST(File, HasTheSameContentsWithOrWithoutTheCache) {
   }
   EXPECT_TRUE(read_file("/proc/self/status", Caching::bypass).starts_with("Name:"));
   EXPECT_EQ(error_of([&] { read_file(scratch.path(), Caching::bypass); }), ErrorKind::invalid);
+}
+
+TEST(File, IsOutOfOthersReachUntilItIsSaved) {
+  const ScratchDirectory scratch;
+  save_file(scratch.path() / "file", [&](const fs::path& unfinished) {
+    open_file(unfinished, O_WRONLY | O_CREAT, 0666);
+    EXPECT_NE(unfinished.parent_path(), scratch.path());
+    EXPECT_EQ(fs::status(unfinished.parent_path()).permissions(), fs::perms::owner_all);
+  });
+  EXPECT_EQ(std::ranges::distance(fs::recursive_directory_iterator(scratch.path())), 1);
+}
+
+TEST(File, HasAnotherUnfinishedNameInAForkedProcess) {
+  const ScratchDirectory scratch;
+  const auto save_own_name = [&] {
+    save_file(scratch.path() / "file",
+              [](const fs::path& unfinished) { std::ofstream(unfinished) << unfinished.string(); });
+  };
+  save_own_name();
+  if (const pid_t child = fork(); child != 0) {
+    waitpid(child, nullptr, 0);
+  } else {
+    save_own_name();
+    _exit(0);
+  }
+  const Bytes in_child = read_file(scratch.path() / "file");
+  save_own_name();
+  EXPECT_NE(read_file(scratch.path() / "file"), in_child);
 }
 
 TEST(File, ReadsAFileThatReportsNoSize) { EXPECT_TRUE(read_file("/proc/self/status").starts_with("Name:")); }

@@ -1,0 +1,15 @@
+# A table's index was read as data
+
+**Found by** an independent tester (a model). Script: `table_index_read_as_data`.
+
+**How it showed.** R's and pandas' names of rows became a first column, and one column with decimal commas became two.
+
+**Cause.** A header with one name too few was taken for a title unless the rows counted up and the delimiter wasn't a comma.
+
+**Fix.** Such a header marks an index with any delimiter, if it can't be a title and the first column counts up. Otherwise a header of another width needs a shape, unless it can only be a title. Two unnamed columns are refused.
+
+**Test.** `tests/python/test_files.py` has each case, and `test_written_tables.py` reads back what pandas and `savetxt` write in five locales.
+
+**Cost.** An unquoted header that lacks a name, with spaces between cells, is refused, since it may be a title.
+
+**What can't be told.** One name over three or more columns is a title, and also pandas' text for one column under two levels of index with `index_label=False`. It is read as a title.

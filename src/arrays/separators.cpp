@@ -1,0 +1,85 @@
+#include "arrays/separators.h"
+
+#include <algorithm>
+#include <regex>
+
+#include "arrays/text.h"
+#include "base/error.h"
+
+namespace loomsplit::arrays {
+namespace {
+
+bool has(std::string_view cell, char mark) { return cell.find(mark) != cell.npos; }
+
+bool may_group_thousands(char mark, std::string_view cell) {
+  static const std::regex grouped(R"([-+]?[1-9]\d{0,2}([,.]\d{3})+)");
+  return has(cell, mark) && cell.size() <= 32 && std::regex_match(cell.begin(), cell.end(), grouped);
+}
+
+/// Some columns of the rows.
+struct Block {
+  struct Found {
+    size_t line;
+    std::string_view cell;
+  };
+
+  std::optional<Found> find(const auto& test) const {
+    for (const Cells::Row& row : rows) {
+      for (size_t column = first; column < std::min(end, row.size); ++column) {
+        if (test(cells.at(row, column))) return Found{row.line, cells.at(row, column)};
+      }
+    }
+    return std::nullopt;
+  }
+
+  bool shows_decimals(char mark) const {
+    return find([&](auto cell) { return has(cell, mark) && !may_group_thousands(mark, cell) && is_number(cell); })
+        .has_value();
+  }
+
+  /// A format that keeps the zeros of 12.500 would write 987 as 987.000.
+  bool shows_thousands(char mark) const {
+    for (size_t column = first; column < end; ++column) {
+      const Block one{cells, rows, column, column + 1};
+      if (one.find([&](auto cell) { return has(cell, mark) && cell.ends_with('0'); }) &&
+          one.find([](auto cell) { return parse_integer(cell).has_value(); }))
+        return true;
+    }
+    return false;
+  }
+
+  const Cells& cells;
+  std::span<const Cells::Row> rows;
+  size_t first, end;
+};
+
+}  // namespace
+
+void expect_no_thousands(const Cells& cells, std::span<const Cells::Row> rows, size_t first, size_t end) {
+  const Block own{cells, rows, first, end}, all{cells, rows, 0, SIZE_MAX};
+  const auto comma = own.find([](auto cell) { return has(cell, ','); });
+  const auto point = own.find([](auto cell) { return has(cell, '.'); });
+  if (comma && point) {
+    fail(ErrorKind::invalid,
+         "line {}: it has numbers with points, and with commas as in {}; save it without separators of thousands",
+         comma->line, excerpt(comma->cell));
+  }
+  const char mark = comma ? ',' : '.', other = comma ? '.' : ',';
+  if ((!comma && !point) || own.shows_decimals(mark)) return;
+  const auto doubtful = own.find([&](auto cell) { return may_group_thousands(mark, cell); });
+  if (!doubtful) return;
+  const bool has_other = all.find([&](auto cell) {
+                              const bool has_both =
+                                  has(cell, mark) && cell.find_first_not_of("+-0123456789.,") == cell.npos;
+                              return has(cell, other) && (has_both || is_number(cell));
+                            })
+                             .has_value();
+  // Where semicolons part the cells, commas usually mark decimals. Elsewhere, points do.
+  const bool is_usual = (mark == ',') == (cells.delimiter() == ';');
+  require(!has_other && (all.shows_decimals(mark) || (is_usual && !own.shows_thousands(mark))),
+          "line {}: the {} in {} may mark decimals or thousands; save it with commas between the cells, decimal "
+          "points, and no separators of thousands",
+          doubtful->line, comma ? "comma" : "point", excerpt(doubtful->cell));
+}
+
+}  // namespace loomsplit::arrays

@@ -1,0 +1,95 @@
+"""Tables as pandas, NumPy and R write them, in several locales, are read back as they were or refused."""
+
+import csv
+import itertools
+
+import numpy as np
+import pandas as pd
+import pytest
+
+import loomsplit as ls
+
+LOCALES = [(",", "."), (";", ","), ("\t", "."), ("\t", ","), ("|", ".")]
+INDICES = {
+    "counting": lambda rows: pd.RangeIndex(rows),
+    "a subset": lambda rows: pd.Index(np.arange(rows) * 3 + 2),
+    "labels": lambda rows: pd.Index([f"row{i}" for i in range(rows)]),
+    "numbered labels": lambda rows: pd.Index(["#1", *(f"row{i}" for i in range(1, rows))]),
+    "two levels": lambda rows: pd.MultiIndex.from_arrays([np.arange(rows) // 2, np.arange(rows) % 2]),
+}
+
+
+def frames(seed):
+    rng = np.random.default_rng(seed)
+    for columns in (1, 2, 4):
+        shape = (rng.integers(3, 7), columns)
+        for values in (rng.normal(size=shape), rng.integers(2, 30_000, shape), rng.integers(16, 4000, shape) / 8):
+            yield pd.DataFrame(values, columns=list("xyzw"[:columns]))
+
+
+def outcomes(path, frame):
+    """Reads in each way, and gives whether each was accepted. What is accepted must be the frame."""
+    graph = ls.trace(lambda x: x, x=np.zeros(len(frame)))
+    ways = [
+        (lambda: ls.read_array(path), frame.to_numpy().squeeze()),
+        (lambda: ls.read_array(path, float, frame.shape), frame.to_numpy()),
+        (lambda: ls.read_columns(path)["x"], frame["x"].to_numpy()),
+        (lambda: ls.read_inputs(graph, x=path)["x"], frame["x"].to_numpy()),
+    ]
+    accepted = []
+    for read, want in ways:
+        try:
+            got = read()
+        except ls.Invalid:
+            accepted.append(False)
+            continue
+        assert got.shape == want.shape and np.array_equal(got, want, equal_nan=True), path.read_text()
+        accepted.append(True)
+    return accepted
+
+
+@pytest.mark.parametrize("sep, decimal", LOCALES)
+@pytest.mark.parametrize("index", [None, "counting", "a subset", "labels"])
+def test_ordinary_frames_are_read(tmp_path, sep, decimal, index):
+    rng = np.random.default_rng(0)
+    for values in (rng.normal(size=(5, 3)), rng.integers(2, 9999, (5, 3))):
+        frame = pd.DataFrame(values, INDICES[index or "counting"](5), list("xyz"))
+        frame.to_csv(tmp_path / "table.csv", sep=sep, decimal=decimal, index=bool(index))
+        assert all(outcomes(tmp_path / "table.csv", frame))
+
+
+@pytest.mark.parametrize("sep, decimal", LOCALES)
+@pytest.mark.parametrize("index", [None, *INDICES])
+def test_no_frame_is_misread_wherever_values_are_missing(tmp_path, sep, decimal, index):
+    forms = [{}, {"na_rep": "NA"}, {"na_rep": "#NV"}, {"na_rep": "?"}, {"index_label": False}]
+    forms += [{"index_label": False, "quoting": csv.QUOTE_NONNUMERIC}] * (decimal == ".")
+    for frame, gap, form in itertools.product(frames(1), [None, 0, 1, -1], forms):
+        if "index_label" in form and frame.shape[1] == 1 and index in ("a subset", "two levels"):
+            continue  # The very same text is a column with decimal commas, or a matrix under a title.
+        if index:
+            frame = frame.set_axis(INDICES[index](len(frame)))
+        if gap is not None:
+            frame = frame.astype(float)
+            frame.iloc[gap] = np.nan
+        frame.to_csv(tmp_path / "table.csv", sep=sep, decimal=decimal, index=bool(index), **form)
+        outcomes(tmp_path / "table.csv", frame)
+
+
+@pytest.mark.parametrize("delimiter", [" ", ",", "\t", ";"])
+@pytest.mark.parametrize("comments", ["# ", "#", ""])
+def test_savetxt_is_never_misread(tmp_path, delimiter, comments):
+    for frame in frames(2):
+        form = "%d" if frame["x"].dtype.kind == "i" else "%.18e"
+        np.savetxt(tmp_path / "table.txt", frame, form, delimiter, header=delimiter.join(frame), comments=comments)
+        assert all(outcomes(tmp_path / "table.txt", frame))
+
+
+@pytest.mark.parametrize("sep", [";", "\t", "|"])
+@pytest.mark.parametrize("thousands, decimal", [(".", ","), (",", "."), (" ", ","), ("'", ".")])
+def test_separators_of_thousands_are_never_taken_for_decimals(tmp_path, sep, thousands, decimal):
+    rng, marks = np.random.default_rng(3), str.maketrans(",.", thousands + decimal)
+    for _ in range(20):
+        frame = pd.DataFrame({"x": rng.integers(1, 3000, 4), "y": rng.integers(1, 9000, 4) / 4})
+        lines = [f"{x:,}{sep}{y:,.2f}".translate(marks) for x, y in zip(frame["x"], frame["y"])]
+        (tmp_path / "table.csv").write_text("\n".join([f"x{sep}y", *lines]))
+        outcomes(tmp_path / "table.csv", frame)

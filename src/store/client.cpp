@@ -2,10 +2,13 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <set>
+
 #include "base/parallel.h"
 #include "base/rounding.h"
 #include "net/spare_buffers.h"
 #include "store/batches.h"
+#include "store/renewal.h"
 #include "store/replicas.h"
 #include "store/requests.h"
 
@@ -17,8 +20,9 @@ static_assert(kMaxChunkBytes < net::kSpareBufferBytes);
 constexpr size_t kPutsAtOnce = 8;
 /// A run's workers all read at the same moment, and a node holds each answer until the network has taken it.
 constexpr size_t kReadsAtOnce = 2;
-/// A blob that takes longer than this to store has used a good part of its first chunks' grace.
-constexpr auto kLongPut = std::chrono::seconds(10);
+constexpr int kMostRounds = 5;
+/// That leaves half of the briefest grace for recording the chunks.
+constexpr int kRenewalsInABriefRound = 3;
 
 }  // namespace
 
@@ -35,23 +39,41 @@ ChunkRef Client::put_chunk(ByteView bytes, Grace grace, Claim claim) {
 }
 
 Blob Client::put(ByteView bytes, Grace grace, Claim claim) {
-  const Instant start = Clock::now();
-  Blob blob;
-  blob.chunks.resize(divide_up(bytes.size(), kMaxChunkBytes));
-  const auto put_one = [&](size_t i) {
-    const ByteView chunk = bytes.substr(i * kMaxChunkBytes, kMaxChunkBytes);
-    if (chunk.size() < kLargeBytes) return put_chunk(chunk, grace, claim);
+  return std::move(put_all({&bytes, 1}, grace, claim).front());
+}
+
+std::vector<Blob> Client::put_all(std::span<const ByteView> values, Grace grace, Claim claim,
+                                  const std::function<void()>& before_chunk) {
+  std::vector<Blob> blobs(values.size());
+  std::vector<std::pair<ByteView, ChunkRef*>> parts;
+  for (size_t value = 0; value < values.size(); ++value) {
+    blobs[value].chunks.resize(divide_up(values[value].size(), kMaxChunkBytes));
+    for (size_t i = 0; i < blobs[value].chunks.size(); ++i)
+      parts.emplace_back(values[value].substr(i * kMaxChunkBytes, kMaxChunkBytes), &blobs[value].chunks[i]);
+  }
+  const auto put_one = [&](ByteView bytes) {
+    if (before_chunk) before_chunk();
+    if (bytes.size() < kLargeBytes) return put_chunk(bytes, grace, claim);
     large_puts_.acquire();
     const absl::Cleanup release = [this] { large_puts_.release(); };
-    return put_chunk(chunk, grace, claim);
+    return put_chunk(bytes, grace, claim);
   };
-  parallel_for(blob.chunks.size(), kPutsAtOnce, [&](size_t i) { blob.chunks[i] = put_one(i); });
-  if (Clock::now() - start > kLongPut) {
-    for (const ChunkRef& chunk : missing(blob.chunks, grace, claim)) {
-      put_one(static_cast<size_t>(std::ranges::find(blob.chunks, chunk) - blob.chunks.begin()));
-    }
+  // Renewals can fail or come late, as in a pause. So it ends with a brief round in which each chunk is put or found.
+  std::vector<ChunkRef> stored;
+  for (int round = 0; round < kMostRounds; ++round) {
+    const Instant began = Clock::now();
+    const std::vector<ChunkRef> gone = missing(stored, grace, claim);
+    const std::set<ChunkRef> is_gone(gone.begin(), gone.end());
+    Renewal renewal(*nodes_, grace, claim, std::move(stored), /*in_background=*/parts.size() > 1);
+    parallel_for(parts.size(), kPutsAtOnce, [&](size_t i) {
+      const auto [bytes, chunk] = parts[i];
+      if (round == 0) renewal.add(*chunk = put_one(bytes));
+      if (is_gone.contains(*chunk)) put_one(bytes);
+    });
+    stored = renewal.finish();
+    if (Clock::now() - began <= kRenewalsInABriefRound * nodes_->options().renew_every) return blobs;
   }
-  return blob;
+  fail(ErrorKind::unavailable, "the store answers too slowly to keep {} chunks until they are recorded", parts.size());
 }
 
 Bytes Client::read_chunk(const ChunkRef& chunk) { return read_any_copy(*nodes_, chunk, 0, chunk.bytes); }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <semaphore>
@@ -29,6 +30,8 @@ struct ClientOptions {
   Duration hedge_after = std::chrono::milliseconds(50);  ///< When a read also asks the next node.
   /// Of large replies from one node. It holds each until the network has taken it, even if another node was quicker.
   uint64_t max_awaited_bytes = uint64_t{64} << 20;
+  /// A put that takes longer starts its chunks' grace again this often. It must be a small part of the briefest.
+  Duration renew_every = std::chrono::seconds(10);
   std::string near;  ///< The node on this machine, if any. It comes first among a chunk's homes.
 };
 
@@ -45,8 +48,12 @@ class Client {
 
   /// Stores up to `kMaxChunkBytes`, and returns once a majority of the chunk's homes hold it durably.
   ChunkRef put_chunk(ByteView bytes, Grace grace = Grace::lasting, Claim claim = kNoClaim);
-  /// Cuts the bytes into chunks, and stores several at a time. No bytes make no chunks.
+  /// Cuts the bytes into chunks, and stores several at a time. No bytes make no chunks. However long that takes, all
+  /// are there when it returns, with most of their grace to come.
   Blob put(ByteView bytes, Grace grace = Grace::lasting, Claim claim = kNoClaim);
+  /// The same for values that are recorded together. `before_chunk` may throw, to give up.
+  std::vector<Blob> put_all(std::span<const ByteView> values, Grace grace, Claim claim,
+                            const std::function<void()>& before_chunk = {});
 
   Bytes read_chunk(const ChunkRef& chunk);
   Bytes read(const Blob& blob);

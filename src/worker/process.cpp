@@ -15,7 +15,7 @@
 #include <csignal>
 #include <cstdlib>
 
-#include "base/parallel.h"
+#include "base/system.h"
 #include "protocol/encoding.h"
 #include "transport/handshake.h"
 #include "transport/ring.h"
@@ -248,13 +248,9 @@ class Process final : Host {
 
   std::vector<store::Blob> put(protocol::AttemptId attempt, std::span<const ByteView> values,
                                const std::atomic<bool>& abandoned) override {
-    std::vector<store::Blob> blobs(values.size());
-    parallel_for(blobs.size(), kStoreCallsAtOnce, [&](size_t index) {
+    return store_.put_all(values, store::Grace::of_attempt, store::holder_for(attempt.run, attempt.number), [&] {
       if (abandoned) fail(ErrorKind::unavailable, "the attempt has ended");
-      blobs[index] =
-          store_.put(values[index], store::Grace::of_attempt, store::holder_for(attempt.run, attempt.number));
     });
-    return blobs;
   }
 
   store::Blob put_checkpoint(ByteView pieces, store::Claim claim) override {

@@ -194,8 +194,8 @@ struct AttemptFinished {
 enum class FailureKind : uint8_t {
   peer_closed,            ///< See `peer`.
   peer_silent,            ///< See `peer`.
-  checkpoint_unreadable,  ///< See `checkpoint`.
-  store,                  ///< Inputs couldn't be read, or outputs written.
+  checkpoint_unreadable,  ///< See `checkpoint`. The store has lost it, or no holder of a quick one gave it.
+  store,                  ///< Inputs or a checkpoint couldn't be read, or outputs written.
   internal,
   not_adoptable,  ///< The answer to `Adopt`, if the worker can't repeat all that the scheduler has missed.
   store_full,

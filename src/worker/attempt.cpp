@@ -109,7 +109,13 @@ runtime::Resume Attempt::load_resume(const protocol::ResumePoint& point) {
   const plan::WorkerPlan& plan = runtime::plan_of(*plan_);
   runtime::Resume resume;
   guarded({.kind = FailureKind::checkpoint_unreadable, .checkpoint = point.name}, [&] {
-    resume = point.held.empty() ? host_.load_checkpoint(plan, point, over_) : shelf_.resume(plan, point, over_);
+    try {
+      resume = point.held.empty() ? host_.load_checkpoint(plan, point, over_) : shelf_.resume(plan, point, over_);
+    } catch (const Error& error) {
+      // The scheduler deletes a durable checkpoint that is unreadable, so that takes proof.
+      if (!point.held.empty() || error.kind() == ErrorKind::not_found || error.kind() == ErrorKind::invalid) throw;
+      fail_attempt({.kind = FailureKind::store, .message = error.what()});
+    }
   });
   return resume;
 }

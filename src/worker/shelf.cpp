@@ -164,13 +164,14 @@ void Shelf::accept(const Call& call, ByteView bytes) {
     announce(call.copy, entry->second);
   } else if (const auto entry = entries_.find(call.copy); entry != entries_.end()) {
     copy = entry->second.copy;
-    require(call.offset == copy->view().size() - entry->second.missing_bytes, "a write is out of order");
+    require(call.offset == entry->second.begun_bytes, "a write is out of order");
   }
-  lock.unlock();
   require(copy != nullptr, "the checkpoint is no longer wanted");
   const std::span<char> whole = copy->span();
   require(call.offset <= whole.size() && bytes.size() <= whole.size() - call.offset,
           "a write lies outside the checkpoint");
+  entries_.at(call.copy).begun_bytes += bytes.size();
+  lock.unlock();
   std::ranges::copy(bytes, whole.subspan(call.offset).begin());
   lock.lock();
   const auto entry = entries_.find(call.copy);

@@ -35,6 +35,7 @@ class Shelf {
   struct Entry {
     std::shared_ptr<CheckpointCopy> copy;
     uint64_t missing_bytes = 0;
+    uint64_t begun_bytes = 0;  ///< Those that a write has taken on, so that no other is counted for them.
   };
   struct Call;
 

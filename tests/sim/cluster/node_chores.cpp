@@ -73,6 +73,7 @@ worker::LoadedInputs Node::load_inputs(const plan::WorkerPlan& plan, const proto
 
 runtime::Resume Node::load_checkpoint(const plan::WorkerPlan& plan, const protocol::ResumePoint& point,
                                       const std::atomic<bool>& /*abandoned*/) {
+  need_store();
   runtime::Resume resume{point.name};
   std::vector<std::vector<runtime::SavedPiece>> pieces;
   for (const protocol::SavedPieces& part : point.parts) pieces.push_back(part.pieces);

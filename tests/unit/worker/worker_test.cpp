@@ -4,8 +4,11 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "base/codec.h"
+#include "base/parallel.h"
 #include "graph/builder.h"
 #include "graph/prune.h"
+#include "net/rpc.h"
 #include "unit/worker/stage.h"
 
 namespace loomsplit::worker {
@@ -141,6 +144,49 @@ TEST_F(Workers, ResumeFromTheCheckpointThatTheySaved) {
   const auto failed = lines_[0]->next<AttemptFailed>();
   EXPECT_EQ(failed.kind, FailureKind::checkpoint_unreadable);
   EXPECT_EQ(failed.checkpoint, point.name);
+}
+
+TEST_F(Workers, BlameTheStoreAndNotTheCheckpointIfNoNodeAnswers) {
+  add_workers(1);
+  const plan::Plan plan = plan_for(counting_graph(1));
+  const int64_t limit = kEndless;
+  const store::Blob input = store_.put({reinterpret_cast<const char*>(&limit), sizeof limit});
+  start(plan, {1, 1}, limit, [](StartAttempt& order) { order.checkpoint_every = 20ms; });
+  const auto part = lines_[0]->next<CheckpointPart>();
+  StartAttempt order = order_for(plan.workers[0], {1, 2});
+  order.inputs[0] = store::Excerpt::whole(input);
+  order.resumes = {{part.name, {{lines_[0]->spread(part, 0).blob, part.pieces}}}};
+  node_.reset();
+  lines_[0]->say(order);
+  const auto failed = lines_[0]->next<AttemptFailed>();
+  EXPECT_THAT(failed.message, testing::HasSubstr(store::to_hex(order.resumes[0].parts[0].blob.chunks.at(0).digest)));
+  EXPECT_EQ(failed.kind, FailureKind::store);
+}
+
+TEST_F(Workers, CountAPieceOfACopyOnceThoughTwoSendersWriteIt) {
+  constexpr uint64_t kPiece = 4 << 20;
+  add_workers(1);
+  const Hello& keeper = lines_[0]->hello;
+  std::array<net::RpcClient, 2> senders{
+      {{keeper.shelf, credentials().towards(keeper.holder)}, {keeper.shelf, credentials().towards(keeper.holder)}}};
+  for (int64_t iteration = 0; iteration < 20; ++iteration) {
+    const CopyId copy{{1, 1}, {.iteration = iteration}};
+    const auto write = [&](size_t sender, uint64_t offset) {
+      const Bytes call = codec::encode(ShelfUse::write) + codec::encode(copy) + codec::encode(offset) +
+                         codec::encode(3 * kPiece) + codec::encode(pass_to(keeper, ShelfUse::write, copy).seal);
+      senders[sender].call(call + Bytes(kPiece, 'x'), kPatience);
+    };
+    write(0, 0);
+    std::atomic<int> taken = 0;
+    parallel_for(2, 2, [&](size_t sender) {
+      error_of([&] {
+        write(sender, kPiece);
+        ++taken;
+      });
+    });
+    ASSERT_EQ(taken, 1);
+    lines_[0]->say(DropCopy{copy});
+  }
 }
 
 TEST_F(Workers, ResumeFromAPartnerWithoutTheStoreHavingThePieces) {

@@ -72,6 +72,7 @@ void LogOrder::overflow_at(plan::Moment moment) {
   for (auto held = held_.lower_bound(overflow_); held != held_.end(); held = held_.erase(held)) {
     Held& dropped = held->second;
     held_bytes_ -= dropped.bytes;
+    if (dropped.kept) kept_beyond_.push_back({dropped.stream, dropped.place, dropped.entry.data});
     if (can_sample(dropped.entry.type, dropped.entry.data))
       sampler_->add(held->first, dropped.stream, std::move(dropped.place), std::move(dropped.entry));
   }
@@ -120,7 +121,8 @@ std::vector<EarlyValue> LogOrder::keep(const runtime::CheckpointName& checkpoint
   for (auto skipped = held_.lower_bound(first); skipped != held_.end() && skipped->first < end; ++skipped) {
     skipped->second.kept = true;
   }
-  std::vector<EarlyValue> values;
+  if (log_.truncated) kept_beyond_.clear();
+  std::vector<EarlyValue> values = kept_beyond_;
   for (const auto& [moment, held] : held_) {
     if (held.kept) values.push_back({held.stream, held.place, held.entry.data});
   }
@@ -135,6 +137,10 @@ void LogOrder::restore(const std::vector<EarlyValue>& values) {
     add({nodes.at({stream, place.back().loop}), Path(place.begin(), place.end() - 1), data});
   }
   for (auto& [moment, held] : held_) held.kept = true;
+  for (const EarlyValue& value : values) {
+    const NodeId node = nodes.at({value.stream, value.place.back().loop});
+    if (!has(node, Path(value.place.begin(), value.place.end() - 1))) kept_beyond_.push_back(value);
+  }
 }
 
 }  // namespace loomsplit::coordinator

@@ -60,6 +60,8 @@ class LogOrder {
   std::optional<LogSampler> sampler_;
   std::map<plan::Moment, Held> held_;
   uint64_t held_bytes_ = 0;
+  /// Kept values for which the log has no room. No attempt computes them again, and each must find that they don't fit.
+  std::vector<EarlyValue> kept_beyond_;
   protocol::LogMarks marks_;
   plan::Moment overflow_ = plan::end_of_run();  ///< Of the first value that is known not to fit.
 };

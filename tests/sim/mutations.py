@@ -221,8 +221,8 @@ MUTANTS = [
            cluster=True),
     Mutant("set_aside_unsaved", SCHEDULER + "run_stops.cpp", {"set_aside ? Level::durable :": ""}, cluster=True,
            seed=761),
-    Mutant("set_aside_and_forgotten", SCHEDULER + "run_stops.cpp", {"wait_again();": "enter(phase::Waiting{});"},
-           cluster=True),
+    Mutant("set_aside_and_forgotten", SCHEDULER + "run_stops.cpp", {
+        "reason));\n    wait_again();": "reason));\n    enter(phase::Waiting{});"}, cluster=True),
     Mutant("stop_at_any_checkpoint", SCHEDULER + "run_stops.cpp", {
         "redo > kNegligibleRedo &&": "false &&", "gathered.span.to >= kStintsAMove * redo": "true"}, cluster=True),
     Mutant("short_loops_save_nothing", LEADER, {"unsaved >= marking_.exit_after": "false"}, cluster=True),

@@ -1,7 +1,8 @@
 // Why a new scheduler may adopt a running attempt. Executors hear from a scheduler only to mark checkpoints and to skip
 // work after a failure, so losing one changes no value. Its successor must learn every logged value, failure and
 // checkpoint part that isn't durable, before anything that vouches for it:
-// - Only the last attempt on record is adopted, and not once its end is on record (`Run::inherit`).
+// - Only the last attempt on record is adopted, and not once its end is on record (`Run::inherit`). That of a cancelled
+//   run ends with `RunRecord::crew`.
 // - Each claim names the plan that compiling gives again, checkpoints that the record covers, and no more saved values
 //   than the record has (`Adoption::fits`). So moments mean the same to both sides, and the log has no gap.
 // - A worker tells of an attempt only the scheduler that started or adopted it (`AttemptLine`), so no scheduler hears
@@ -36,6 +37,7 @@ class Adoption {
   /// The worker is lost, and may come back.
   void withdraw(Worker& worker);
 
+  Duration age() const { return context_.now() - began_; }
   bool has_claims() const { return !members_.empty(); }
   bool is_whole() const { return members_.size() == width_; }
   /// A part has failed, or the missing ones are no longer expected. `stranded` says that most workers are known to be

@@ -110,6 +110,11 @@ void Attempt::adopt() {
   }
 }
 
+bool Attempt::resumes_from_memory(const runtime::CheckpointName& name) const {
+  return std::ranges::any_of(checkpoints_->resumes,
+                             [&](const Resumption& resume) { return resume.name == name && resume.quick; });
+}
+
 void Attempt::send_start(plan::Rank rank, bool with_plan) {
   const RankPlan& part = plan_->ranks[rank];
   const Submission& submission = *detail_.submission;
@@ -194,10 +199,14 @@ void Attempt::add_part(plan::Rank rank, protocol::CheckpointPart part) {
   ledger_.add(loop, rank, std::move(part));
 }
 
+bool Attempt::follows_fault(const runtime::CheckpointName& name) const {
+  return fault_ && fault_->moment < plan_->skipped_by(name).second;
+}
+
 std::optional<CheckpointLedger::Gathered> Attempt::take_checkpoint() {
+  if (!replaying_.empty()) return std::nullopt;  // A worker may yet repeat a failure.
   auto gathered = ledger_.take([&](const runtime::CheckpointName& name) {
-    const bool follows_fault = fault_ && fault_->moment < plan_->skipped_by(name).second;
-    return !follows_fault && log_.can_keep(name) && saves_.whole().can_keep(name);
+    return !follows_fault(name) && log_.can_keep(name) && saves_.whole().can_keep(name);
   });
   if (gathered) detail_.early_values = log_.keep(gathered->name);
   if (gathered) detail_.early_saves = saves_.whole().keep(gathered->name);

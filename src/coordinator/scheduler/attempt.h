@@ -40,6 +40,8 @@ class Attempt {
   void end_replay(plan::Rank rank) { replaying_.erase(rank); }
   /// That of an adopted attempt is unknown until a worker has told it.
   std::optional<Duration> age() const { return began_ ? std::optional(context_.now() - *began_) : std::nullopt; }
+  /// Whether it was told to resume from a quick checkpoint of that name. An adopted one doesn't know.
+  bool resumes_from_memory(const runtime::CheckpointName& name) const;
   bool has_finished() const { return finished_ == members_.size(); }
 
   void send_start(plan::Rank rank, bool with_plan);
@@ -59,6 +61,8 @@ class Attempt {
   uint64_t add_logged(plan::Rank rank, protocol::Logged logged);
   uint64_t held_log_bytes() const { return log_.held_bytes(); }
   void add_fault(runtime::Fault fault);
+  /// Whether an operation has failed before the interpreter would come to that state.
+  bool follows_fault(const runtime::CheckpointName& name) const;
   void complain(plan::Rank rank, plan::Rank peer, bool closed);
   /// Returns whether all have now finished.
   bool finish(plan::Rank rank, protocol::AttemptFinished finished);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "coordinator/scheduler/exposure.h"
 #include "protocol/passes.h"
 
 namespace loomsplit::coordinator {
@@ -102,6 +101,17 @@ bool CheckpointKeeper::lacks_holders() const {
   return std::ranges::any_of(detail().quick_checkpoints, [&](const QuickCheckpoint& quick) {
     return quick.counts && !find_holders(context_, run_, quick);
   });
+}
+
+Weakened CheckpointKeeper::weakened() const {
+  Weakened weakened;
+  for (const QuickCheckpoint& quick : detail().quick_checkpoints) {
+    const std::optional<Holders> holders = find_holders(context_, run_, quick);
+    if (!holders) weakened.lost.insert(quick.name);
+    if (!holders || std::ranges::any_of(*holders, [](const auto& rank) { return rank.second.size() < 2; }))
+      weakened.exposed.insert(quick.name);
+  }
+  return weakened;
 }
 
 /// Those that can be read now, and that no other checkpoint supersedes.
@@ -251,34 +261,8 @@ void CheckpointKeeper::want_checkpoints() {
   }
 }
 
-void CheckpointKeeper::secure(Level level, std::function<void(bool)> done) {
-  securing_ = {level, std::move(done)};
-  carry_on();
-}
-
-/// After a transfer has ended.
-void CheckpointKeeper::carry_on() {
-  context_.touched.insert(run_);
-  if (attempt_ && budget_) promote_if_due();
-  if (!securing_) return;
-  bool all_count = true;
-  bool busy = false;
-  for (const QuickCheckpoint& quick : latest_quick()) {
-    if (covers(detail().checkpoints, quick.name) || (securing_->level == Level::quick && quick.counts)) continue;
-    all_count = false;
-    if (!is_in_transfer(copy_id(run_, quick, 0)) && securing_->tried.insert(quick.name).second) {
-      if (securing_->level == Level::durable || !start(quick, Level::quick)) start(quick, Level::durable);
-    }
-    busy = busy || is_in_transfer(copy_id(run_, quick, 0));
-  }
-  const auto is_being_recorded = [](const auto& entry) { return entry.second.awaited.empty(); };
-  if (busy || std::ranges::any_of(transfers_, is_being_recorded)) return;
-  std::exchange(securing_, std::nullopt)->done(all_count);
-}
-
-bool CheckpointKeeper::forget_quick(const CheckpointName& name) {
-  return std::erase_if(detail().quick_checkpoints, [&](const QuickCheckpoint& quick) { return quick.name == name; }) >
-         0;
+void CheckpointKeeper::forget_quick(const CheckpointName& name) {
+  std::erase_if(detail().quick_checkpoints, [&](const QuickCheckpoint& quick) { return quick.name == name; });
 }
 
 void CheckpointKeeper::forget_durable(const CheckpointName& name) {

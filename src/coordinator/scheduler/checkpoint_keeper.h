@@ -4,6 +4,7 @@
 #include "coordinator/scheduler/checkpoint_budget.h"
 #include "coordinator/scheduler/copies.h"
 #include "coordinator/scheduler/detail_keeper.h"
+#include "coordinator/scheduler/exposure.h"
 
 namespace loomsplit::coordinator {
 
@@ -29,15 +30,19 @@ struct CheckpointOrders {
 ///     taken ─▶ spread to partners ─▶ recorded as quick ─▶ now and then: stored ─▶ recorded as durable
 ///        └───▶ stored, if that is cheap or there is no room ─▶ recorded as durable
 ///
-/// checkpoint_keeper.cpp chooses what to do, and checkpoint_transfers.cpp sees each transfer through.
+/// checkpoint_keeper.cpp chooses what to do while an attempt runs, and checkpoint_securing.cpp between attempts.
+/// checkpoint_transfers.cpp sees each transfer through.
 class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
  public:
   CheckpointKeeper(Context& context, RunId run, std::shared_ptr<DetailKeeper> detail);
 
   bool is_on() const { return interval_ > Duration::zero(); }
-  bool at_rest() const { return transfers_.empty(); }
+  /// Between the tries of `preserve` too, unless the run has ended for good: its detail then changes no more.
+  bool at_rest() const { return transfers_.empty() && (!securing_ || context_.registry.at(run_).may_execute()); }
   /// Whether a quick checkpoint has pieces that no worker is known to hold.
   bool lacks_holders() const;
+  /// The quick checkpoints whose copies have gone from some workers, with those workers or to make room.
+  Weakened weakened() const;
 
   /// For the attempt's state to reach its partners, and then other workers.
   Duration time_to_carry() const;
@@ -63,13 +68,23 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   /// Between attempts: brings the latest checkpoints to that level, or a higher one. `done` is told whether they all
   /// count, perhaps at once. It is dropped if another attempt or `secure` comes first.
   void secure(Level level, std::function<void(bool)> done);
+  /// For a run that won't start soon: brings them to the store, and tries again for as long as it may be resumed.
+  void preserve();
+  bool is_preserving() const { return securing_ && !securing_->done; }
+  /// It has tried each holder, and goes on trying.
+  bool is_in_trouble() const { return securing_ && securing_->failed_rounds > 1; }
+  /// Settles which of the run's copies other runs must leave room for.
+  void review_room();
+  /// `done` waits until the run's record is durable too. Only then can what it no longer names be released.
+  void save(std::function<void(bool)> done);
   void abandon_transfers();
   /// The run has succeeded.
   void free_all();
 
-  /// Returns whether there was one.
-  bool forget_quick(const runtime::CheckpointName& name);
+  void forget_quick(const runtime::CheckpointName& name);
   void forget_durable(const runtime::CheckpointName& name);
+  /// At both levels, and on their way to either.
+  void discard(const std::function<bool(const runtime::CheckpointName&)>& goes);
 
   bool wants(const protocol::CopyId& id, const HeldCopy& copy) const;
   void append_chunks(std::vector<store::ChunkRef>& chunks) const;
@@ -105,8 +120,12 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
 
   struct Securing {
     Level level = Level::quick;
-    std::function<void(bool)> done;
-    std::set<runtime::CheckpointName> tried;
+    std::function<void(bool)> done;  ///< Not set by `preserve`.
+    Instant began;
+    std::set<runtime::CheckpointName> tried;  ///< In this round.
+    uint32_t failed_rounds = 0;
+    Instant next_round;
+    bool has_work = false;
   };
 
   RunDetail& detail() const { return detail_->get(); }
@@ -121,6 +140,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   void settle(const QuickCheckpoint& checkpoint, Level level, const Open& open);
   void promote_if_due();
   void carry_on();
+  void end_round(bool all_count);
   void drop_unwanted();
 
   /// Returns false if the checkpoint lacks a holder, or partners.
@@ -129,11 +149,12 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   void fail(store::Claim claim);
   /// Those that have only just begun, of checkpoints that this one supersedes.
   void call_off_transfers_before(const runtime::CheckpointName& newer);
+  /// Those that are being recorded go on.
+  void call_off(const std::function<bool(const Transfer&)>& goes);
   void record(store::Claim claim);
   void count(store::Claim claim, bool saved);
   void note(const Transfer& transfer);
   void keep_durable(std::vector<Checkpoint> checkpoints);
-  void save(std::function<void(bool)> done);
 
   Context& context_;
   const RunId run_;
@@ -145,6 +166,8 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   std::optional<Securing> securing_;
   std::vector<store::Claim> replaced_;  ///< Of checkpoints that the run's durable record may still name.
   uint64_t transfers_begun_ = 0;
+  std::map<std::string, uint32_t>
+      failed_writes_;  ///< By worker and by machine, since the store last took a checkpoint.
 };
 
 }  // namespace loomsplit::coordinator

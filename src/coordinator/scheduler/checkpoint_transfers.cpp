@@ -17,10 +17,14 @@ constexpr Duration kJustBegun = std::chrono::milliseconds(250);
 }  // namespace
 
 bool CheckpointKeeper::start(const QuickCheckpoint& checkpoint, Level level, std::optional<Open> open) {
-  const std::optional<Holders> holders = find_holders(context_, run_, checkpoint);
+  std::optional<Holders> holders = find_holders(context_, run_, checkpoint);
   if (!holders) return false;
+  const auto failures = [&](const Worker* worker) {
+    return std::pair(failed_writes_[worker->hello.machine], failed_writes_[worker->hello.id]);
+  };
   std::vector<Sender> senders;
-  for (const auto& [rank, workers] : *holders) {
+  for (auto& [rank, workers] : *holders) {
+    if (level == Level::durable) std::ranges::stable_sort(workers, {}, failures);
     senders.push_back({workers.front(), workers.front()->copies.at(copy_id(run_, checkpoint, rank)).bytes});
   }
   const auto partners =
@@ -72,6 +76,10 @@ void CheckpointKeeper::hear(const Worker& sender, protocol::CopySpread spread) {
     keep_durable(resume_list(detail().checkpoints));
     save([](bool /*saved*/) {});
   }
+  if (spread.outcome == failed && transfer.level == Level::durable) {
+    ++failed_writes_[sender.hello.machine];
+    ++failed_writes_[sender.hello.id];
+  }
   if (spread.outcome != done) return fail(spread.claim);
   transfer.blobs[spread.copy.rank] = std::move(spread.blob);
   if (transfer.awaited.empty()) record(spread.claim);
@@ -84,17 +92,12 @@ void CheckpointKeeper::tick() {
   };
   if (const auto lost = std::ranges::find_if(transfers_, has_lost_a_sender); lost != transfers_.end())
     fail(lost->first);
+  if (is_preserving() && securing_->next_round != Instant() && context_.now() >= securing_->next_round) carry_on();
 }
 
 CheckpointKeeper::Transfer CheckpointKeeper::take_out(store::Claim claim) {
   Transfer transfer = std::move(transfers_.extract(claim).mapped());
-  for (auto& [name, worker] : context_.pool.all()) {
-    for (auto& [id, copy] : worker.copies) {
-      if (id.attempt.run != run_ || !copy.spreading || is_in_transfer(id)) continue;
-      copy.spreading = false;
-      context_.admission_due = context_.admission_due || !copy.planned;
-    }
-  }
+  review_room();
   if (transfer.open) transfer.open->cost += transfer.cost;
   if (!transfer.open && transfer.level == Level::durable && budget_) {
     budget_->pay_for_promotion(transfer.cost, context_.now());
@@ -116,16 +119,19 @@ void CheckpointKeeper::fail(store::Claim claim) {
 }
 
 void CheckpointKeeper::call_off_transfers_before(const runtime::CheckpointName& newer) {
-  const auto is_needless = [&](const auto& entry) {
-    const Transfer& transfer = entry.second;
+  call_off([&](const Transfer& transfer) {
     return transfer.open && context_.now() - transfer.open->taken < kJustBegun && transfer.blobs.empty() &&
-           !transfer.awaited.empty() && supersedes(newer, transfer.checkpoint.name);
-  };
+           supersedes(newer, transfer.checkpoint.name);
+  });
+}
+
+void CheckpointKeeper::call_off(const std::function<bool(const Transfer&)>& goes) {
+  const auto is_needless = [&](const auto& entry) { return !entry.second.awaited.empty() && goes(entry.second); };
   for (auto found = transfers_.end(); (found = std::ranges::find_if(transfers_, is_needless)) != transfers_.end();) {
     const store::Claim claim = found->first;
     const Transfer transfer = take_out(claim);
     if (transfer.level == Level::durable) context_.host.release(claim);
-    settle(transfer.checkpoint, transfer.level, *transfer.open);
+    if (transfer.open) settle(transfer.checkpoint, transfer.level, *transfer.open);
   }
 }
 
@@ -136,6 +142,16 @@ void CheckpointKeeper::abandon_transfers() {
     if (!transfer.awaited.empty()) under_way.push_back(claim);
   }
   for (const store::Claim claim : under_way) fail(claim);
+  review_room();
+}
+
+void CheckpointKeeper::discard(const std::function<bool(const runtime::CheckpointName&)>& goes) {
+  call_off([&](const Transfer& transfer) { return goes(transfer.checkpoint.name); });
+  const auto is_picked = [&](const auto& checkpoint) { return goes(checkpoint.name); };
+  std::vector<Checkpoint> rest = detail().checkpoints;
+  if (std::erase_if(rest, is_picked) + std::erase_if(detail().quick_checkpoints, is_picked) == 0) return;
+  keep_durable(std::move(rest));
+  save([](bool /*saved*/) {});
 }
 
 void CheckpointKeeper::free_all() {
@@ -155,6 +171,7 @@ void CheckpointKeeper::record(store::Claim claim) {
   if (budget_ && attempt_ && attempt_->number == checkpoint.attempt)
     budget_->measure(checkpoint.name.loop, transfer.level, transfer.cost);
   if (transfer.level == Level::durable) {
+    failed_writes_.clear();
     std::vector<protocol::SavedPieces> parts;
     for (auto& [rank, blob] : std::exchange(transfer.blobs, {}))
       parts.push_back({std::move(blob), checkpoint.pieces->at(rank)});
@@ -205,7 +222,6 @@ void CheckpointKeeper::keep_durable(std::vector<Checkpoint> checkpoints) {
   }
 }
 
-/// `done` waits until the run's record is durable too. Only then can what it no longer names be released.
 void CheckpointKeeper::save(std::function<void(bool)> done) {
   const bool may_be_read = attempt_ && attempt_->may_be_loading;
   std::vector<store::Claim> claims = may_be_read ? std::vector<store::Claim>() : std::exchange(replaced_, {});

@@ -19,8 +19,10 @@ std::set<CheckpointName> listed(const RunDetail& detail, Least least) {
   return names;
 }
 
-Duration uncovered(const RunDetail& detail, Least least, Duration age, std::vector<Span> spans = {}) {
+Duration uncovered(const RunDetail& detail, Least least, Duration age, std::vector<Span> spans = {},
+                   const std::set<CheckpointName>& left_out = {}) {
   for (const CheckpointName& name : listed(detail, least)) {
+    if (left_out.contains(name) && std::ranges::count(detail.checkpoints, name, &Checkpoint::name) == 0) continue;
     if (const auto span = detail.exposure.spans.find(name); span != detail.exposure.spans.end())
       spans.push_back(span->second);
   }
@@ -68,8 +70,17 @@ Duration skipped_time(const RunDetail& detail) {
   return last - uncovered(detail, Least::taken, last);
 }
 
-WorkAtRisk work_at_risk(const RunDetail& detail, Duration age) {
-  return {to_seconds(uncovered(detail, Least::quick, age)),
+WorkAtRisk work_at_risk(const RunDetail& detail, Duration age, const Weakened& weakened) {
+  const bool loses_earlier_work = std::ranges::any_of(detail.exposure.inherited, [&](const CheckpointName& inherited) {
+    const auto holds_it = [&](const QuickCheckpoint& quick) {
+      return quick.name == inherited
+                 ? !weakened.lost.contains(quick.name)
+                 : quick.counts && supersedes(quick.name, inherited) && !weakened.exposed.contains(quick.name);
+    };
+    return !covers(detail.checkpoints, inherited) && std::ranges::none_of(detail.quick_checkpoints, holds_it);
+  });
+  return {to_seconds(uncovered(detail, Least::quick, age, {}, weakened.exposed)) +
+              (loses_earlier_work ? only_in_memory(detail) : 0),
           to_seconds(uncovered(detail, Least::durable, age)) + only_in_memory(detail)};
 }
 

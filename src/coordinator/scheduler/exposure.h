@@ -11,6 +11,12 @@
 
 namespace loomsplit::coordinator {
 
+/// Quick checkpoints that have lost copies.
+struct Weakened {
+  std::set<runtime::CheckpointName> exposed;  ///< Some piece is on one worker, or none.
+  std::set<runtime::CheckpointName> lost;     ///< On none.
+};
+
 /// An adopted attempt keeps what it has noted.
 void begin_exposure(RunDetail& detail, uint32_t attempt);
 void note_span(RunDetail& detail, const runtime::CheckpointName& name, protocol::Span span);
@@ -20,7 +26,7 @@ double end_exposure(RunDetail& detail, Duration age);
 /// Of the attempt, by all checkpoints that have been taken.
 Duration skipped_time(const RunDetail& detail);
 /// By the checkpoints that count.
-WorkAtRisk work_at_risk(const RunDetail& detail, Duration age);
+WorkAtRisk work_at_risk(const RunDetail& detail, Duration age, const Weakened& weakened = {});
 /// If all that have been taken came to count, with this one.
 Duration redone_after(const RunDetail& detail, const CheckpointLedger::Gathered& next);
 /// Whether a restart reaches this checkpoint without repeating an iteration of a loop around it.

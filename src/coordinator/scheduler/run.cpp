@@ -15,7 +15,8 @@ constexpr size_t kFailuresKept = 8;
 constexpr size_t kMaxCauseBytes = 300;
 /// With a tick on top, a cancelled run still frees its workers within a second.
 constexpr Duration kLastCheckpointWait = std::chrono::milliseconds(600);
-constexpr Duration kRetryFetchAfter = std::chrono::seconds(1);
+/// A worker tells of its copies just after it has joined.
+constexpr Duration kForNewsOfCopies = std::chrono::milliseconds(500);
 
 /// The first few restarts are immediate. A fault that lasts shouldn't use up the rest in a moment.
 Duration back_off(uint32_t strikes) {
@@ -117,15 +118,19 @@ void Run::fetch_detail() {
   const auto keep = [this](const Result<RunDetail>& result) {
     end_fetch();
     if (const auto* problem = std::get_if<Problem>(&result)) return stumble(*problem, "reading the submission");
-    detail_ = std::make_shared<DetailKeeper>(context_, id_, std::get<RunDetail>(result));
-    checkpoints_ = std::make_shared<CheckpointKeeper>(context_, id_, detail_);
-    detail_->get().pass_to(protocol::this_build());
-    if (record().state == RunState::running) forget_last_attempt(detail_->get());
+    keep_detail(std::get<RunDetail>(result));
   };
   const Document& document = record().detail;
   if (document.is_inline()) return keep(from_stored<RunDetail>(document.text));
   await(Awaited::document, "its submission is being read");
   context_.host.load_detail(document, in_this_phase(keep));
+}
+
+void Run::keep_detail(const RunDetail& detail) {
+  detail_ = std::make_shared<DetailKeeper>(context_, id_, detail);
+  checkpoints_ = std::make_shared<CheckpointKeeper>(context_, id_, detail_);
+  detail_->get().pass_to(protocol::this_build());
+  if (record().state == RunState::running) forget_last_attempt(detail_->get());
 }
 
 void Run::fetch_graph() {
@@ -143,9 +148,10 @@ void Run::fetch_graph() {
 
 void Run::stumble(const Problem& problem, std::string_view doing) {
   const std::string message = fmt::format("{} failed: {}", doing, problem.message);
-  // A lack of memory, or a bug that only some sets of workers meet, mustn't cost the run its checkpoints.
-  const bool resumable = problem.kind == ErrorKind::internal;
-  if (problem.kind != ErrorKind::unavailable) return end(RunState::failed, message, resumable);
+  // Only a fault of the graph itself is for good: memory can be added, and a lost input sent again.
+  const bool resumable = problem.kind != ErrorKind::invalid || record().attempts > 0;
+  if (problem.kind != ErrorKind::unavailable)
+    return is_winding_down() ? let_go() : end(RunState::failed, message, resumable);
   if (!in<phase::Adopting>()) wait_again();
   *in<phase::Preparing>() = {.not_before = context_.now() + kRetryFetchAfter,
                              .reason = message + "; it will be tried again"};
@@ -196,6 +202,12 @@ void Run::use_plan(const PlanPtr& plan) {
   if (would_lose_copies || !booking.resize(plan->ranks)) {
     known_needs_[workers.size()] = plan->most_memory_bytes();
     return wait_again();
+  }
+  if (const Instant heard = context_.pool.last_arrival() + kForNewsOfCopies;
+      context_.now() < heard && lacks_holders()) {
+    wait_again();
+    *in<phase::Preparing>() = {.not_before = heard, .reason = "workers are still joining"};
+    return;
   }
   note_redone(checkpoints_->forget_lost());
   if (std::ranges::any_of(workers, [&](const Worker* worker) { return would_drop_copies_too_soon(*worker, id_); })) {
@@ -276,7 +288,7 @@ void Run::wait_again() {
 }
 
 void Run::set_back(const Setback& setback) {
-  if (has_ended(record().state)) return finish_stop();
+  if (is_winding_down()) return let_go();
   const bool had_begun = !in<phase::Compiling>();
   Setback placed = setback;
   if (in<phase::Working>()) placed.cause += attempt().whereabouts_of(setback.worker);
@@ -313,11 +325,12 @@ void Run::tick() {
   if (detail_) detail_->tick();
   if (detail_) checkpoints_->tick();
   tend_stop();
-  if (has_ended(record().state)) return;
+  tend_new_copies();
   if (auto* preparing = in<phase::Preparing>(); preparing && preparing->not_before && now >= *preparing->not_before) {
     preparing->not_before.reset();
     context_.admission_due = true;
   }
+  if (has_ended(record().state) || is_winding_down()) return;
   if (!(restarting() || in<phase::Adopting>()) || context_.pool.connected() > 0) workers_seen_ = now;
   if (in<phase::Working>()) acknowledge_log();
 
@@ -333,7 +346,7 @@ void Run::tick() {
 
 /// The run ends in the same change of its record that names the detail with the outputs and the whole log.
 void Run::store_outcome(RunState state, std::string error) {
-  if (has_ended(record().state)) return finish_stop();
+  if (is_winding_down()) return let_go();
   if (!in<phase::Storing>()) {
     phase::Storing storing;
     if (attempt().has_finished()) {
@@ -358,16 +371,18 @@ void Run::end(RunState state, std::string error, bool resumable) {
   std::vector<ChannelId> finishers = storing ? storing->finishers : std::vector<ChannelId>();
   if (resumable && can_checkpoint() && stint() >= kTick) {
     begin_stop(phase::Stop::Purpose::ended, "", kLastCheckpointWait);
-  } else {
+  } else if (!resumable || !in<phase::Adopting>()) {
     dismiss_workers();
     enter(phase::Ended{});
+    context_.registry.edit(id_).crew = 0;
   }
   record_end(state, std::move(error), resumable);
   if (detail_ && record().attempts > 0 && state != RunState::succeeded) detail_->save();
   if (state == RunState::succeeded) {
+    has_new_copies_ = false;
     checkpoints_->free_all();
   } else if (detail_ && in<phase::Ended>()) {
-    checkpoints_->secure(Level::durable, [](bool /*counts*/) {});
+    preserve_checkpoints();
   }
   if (finishers.empty()) return;
   context_.registry.when_durable(
@@ -394,13 +409,14 @@ void Run::record_end(RunState state, std::string error, bool resumable) {
 }
 
 void Run::stop_saving() {
-  if (in<phase::Stopping>()) finish_stop();
+  if (is_winding_down()) let_go();
+  has_new_copies_ = false;
+  context_.touched.insert(id_);
   if (detail_) checkpoints_->abandon_transfers();
   if (detail_) detail_->give_up();
 }
 
 void Run::resume(std::optional<double> time_limit) {
-  if (in<phase::Stopping>()) finish_stop();
   RunRecord& record = context_.registry.reopen(id_);
   lacks_room_since_.reset();
   record.error.clear();
@@ -408,7 +424,8 @@ void Run::resume(std::optional<double> time_limit) {
   record.strikes = 0;
   record.limit_from = record.seconds.execute;
   record.time_limit = time_limit.value_or(record.time_limit);
-  wait_again();
+  if (detail_) checkpoints_->review_room();
+  if (!is_winding_down()) wait_again();
 }
 
 Report Run::attempt_report() const {
@@ -427,7 +444,7 @@ void Run::describe(RunView& view) const {
     view.report = Report{};
   }
   if (const auto age = is_executing() ? attempt().age() : std::nullopt)
-    view.work_at_risk = work_at_risk(detail_->get(), *age);
+    view.work_at_risk = work_at_risk(detail_->get(), *age, checkpoints_->weakened());
   if (std::string reason = reason_for_waiting(); !reason.empty()) view.waiting = Waiting{.reason = std::move(reason)};
 }
 
@@ -436,7 +453,10 @@ std::string Run::reason_for_waiting() const {
     return "its result can't be stored yet: " + detail_->trouble();
   if (has_ended(record().state) && detail_ && !detail_->trouble().empty())
     return "its last values can't be stored yet: " + detail_->trouble();
-  if (in<phase::Securing>()) return "its checkpoint is being saved";
+  if (has_ended(record().state) && detail_ && checkpoints_->is_in_trouble())
+    return "its last checkpoint can't be stored yet";
+  if (has_ended(record().state)) return "";
+  if (in<phase::Securing>() || is_winding_down()) return "its checkpoint is being saved";
   if (const auto* adopting = in<phase::Adopting>(); adopting && !adopting->not_before) {
     if (context_.pool.connected() == 0) return "no worker is available";
     return adopting->adoption->is_whole() ? "the scheduler is taking over its attempt" : "workers are still joining";

@@ -14,6 +14,7 @@ namespace loomsplit::coordinator {
 constexpr Duration kWorkerWait = std::chrono::minutes(5);
 /// An attempt gets at least this long before it is moved or set aside.
 constexpr Duration kShortestStint = std::chrono::seconds(3);
+constexpr Duration kRetryFetchAfter = std::chrono::seconds(1);
 
 /// The life of one run, from when it reaches the head of its user's queue until it is at rest. See run_phases.h.
 class Run {
@@ -23,7 +24,11 @@ class Run {
   const RunRecord& record() const { return context_.registry.at(id_); }
   /// It has run before, and wants workers again without waiting for its turn.
   bool restarting() const { return (in<phase::Waiting>() || in<phase::Securing>()) && !record().takes_turns(); }
-  bool at_rest() const { return in<phase::Ended>() && (!detail_ || (detail_->at_rest() && checkpoints_->at_rest())); }
+  bool at_rest() const {
+    return in<phase::Ended>() && !has_new_copies_ && (!detail_ || (detail_->at_rest() && checkpoints_->at_rest()));
+  }
+  /// It is at rest, and won't try again to store a checkpoint.
+  bool may_retire() const { return at_rest() && !(detail_ && checkpoints_->is_preserving()); }
 
   /// Fetches what is needed to say how many workers the run could use. Gives nothing while that, or a back-off, lasts.
   std::optional<uint32_t> most_workers();
@@ -53,18 +58,21 @@ class Run {
   void receive(plan::Rank rank, const protocol::NeedPlan& request);
   void receive(plan::Rank rank, protocol::CheckpointPart part);
   void receive(plan::Rank rank, const protocol::SettledBefore& settled);
-  void receive(plan::Rank rank, const protocol::ReplayDone& /*done*/) { attempt().end_replay(rank); }
+  void receive(plan::Rank rank, const protocol::ReplayDone& done);
   void receive(plan::Rank rank, protocol::Logged logged);
   void receive(plan::Rank rank, protocol::AttemptFinished finished);
   void receive(plan::Rank rank, const protocol::AttemptFailed& failed);
   void receive(plan::Rank rank, protocol::OperationFailed failed);
-  bool is_executing() const { return in<phase::Working>() && !has_ended(record().state); }
+  bool is_working() const { return in<phase::Working>() != nullptr; }
+  bool is_executing() const { return is_working() && !is_winding_down(); }
   LogTurns::Unsaved unsaved_log() const {
     return {in<phase::Attempting>() ? attempt().held_log_bytes() : 0, detail_ ? detail_->unsaved_log_bytes() : 0};
   }
   bool is_executing(const protocol::AttemptId& id) const { return in<phase::Working>() && attempt().id() == id; }
-  /// These outlast attempts.
+
+  // These are in run_copies.cpp.
   bool lacks_holders() const { return checkpoints_->lacks_holders(); }
+  void hear_of_copy() { has_new_copies_ = true; }
   void receive(const Worker& sender, protocol::CopySpread spread);
   bool wants(const protocol::CopyId& id, const HeldCopy& copy) const;
 
@@ -116,6 +124,8 @@ class Run {
   void stop_saving();
 
   // These are in run_adoption.cpp.
+  /// Whether the last scheduler may have left the run with an attempt.
+  static bool may_have_attempt(const Context& context, const RunRecord& record);
   /// The last scheduler is gone. The attempt that it started may not be.
   void inherit();
   /// The scheduler is about to drop all its workers, through no fault of theirs.
@@ -179,10 +189,16 @@ class Run {
     return {record().user, cancel_scope_.token(), !in<phase::Working>() && !record().takes_turns()};
   }
 
+  /// The run was ended, and may have been resumed since. Its attempt goes on only for a last checkpoint.
+  bool is_winding_down() const {
+    return record().state != RunState::running && (in<phase::Working>() || in<phase::Adopting>());
+  }
+
   void count_time();
   void await(phase::Preparing::Awaited what, std::string reason);
   void end_fetch();
   void fetch_detail();
+  void keep_detail(const RunDetail& detail);
   void fetch_graph();
   void stumble(const Problem& problem, std::string_view doing);
   void use_plan(const PlanPtr& plan);
@@ -199,8 +215,14 @@ class Run {
 
   // These are in run_messages.cpp.
   void draw_conclusions();
+  void do_without(const runtime::CheckpointName& name, const Setback& setback);
   void if_store_works(std::function<void()> action);
   void acknowledge_log();
+
+  // These are in run_copies.cpp.
+  void preserve_checkpoints();
+  void tend_new_copies();
+  void fetch_ended_detail();
 
   // These are in run_moves.cpp.
   void recall_experience();
@@ -213,7 +235,9 @@ class Run {
   void tend_stop();
   void reach_time_limit();
   bool weigh_checkpoint(const CheckpointLedger::Gathered& gathered);
+  void stop_at_checkpoint();
   void finish_stop();
+  void let_go();
   void secure_for(phase::Stop stop);
 
   // These are in run_adoption.cpp.
@@ -227,6 +251,7 @@ class Run {
   Instant counted_until_;
   Instant workers_seen_;
   Instant assigned_at_;
+  bool has_new_copies_ = false;  ///< Workers have told of some since its checkpoints were last preserved.
 
   // What has been fetched.
   std::shared_ptr<DetailKeeper> detail_;

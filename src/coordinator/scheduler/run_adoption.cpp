@@ -2,17 +2,32 @@
 #include "coordinator/scheduler/run.h"
 
 namespace loomsplit::coordinator {
+namespace {
+
+/// A run that has ended waits this long for its attempt to be adopted, and then so long for a last checkpoint.
+constexpr Duration kLongestLastAdoption = std::chrono::seconds(10);
+constexpr Duration kLastCheckpointAfterAdoption = std::chrono::seconds(2);
+
+}  // namespace
+
+bool Run::may_have_attempt(const Context& context, const RunRecord& record) {
+  if (!has_ended(record.state)) return record.state == RunState::running;
+  // Earlier releases never cleared `crew`.
+  return record.resumable && record.crew != 0 &&
+         context.registry.age() - record.ended_age < to_seconds(protocol::kOrphanTimeout);
+}
 
 /// An attempt whose end is on record stays ended: its chunks may have been collected since.
 void Run::inherit() {
   const RunRecord& record = this->record();
-  if (record.has_just_moved()) return wait_again();
-  if (!record.failures.empty() && record.failures.back().attempt == record.attempts) return;
+  if (!has_ended(record.state) && record.has_just_moved()) return wait_again();
+  if (record.has_just_moved() || (!record.failures.empty() && record.failures.back().attempt == record.attempts))
+    return;
   await_claims({.cause = "the scheduler changed", .strikes = 0});
 }
 
 void Run::orphan(const Setback& if_given_up) {
-  if (!is_executing()) return;
+  if (!is_working()) return;
   close_attempt();
   await_claims(if_given_up);
 }
@@ -39,6 +54,10 @@ void Run::pursue_adoption(bool stranded) {
   if (!in<phase::Adopting>()) return;
   const Adoption& adoption = *in<phase::Adopting>()->adoption;
   if (adoption.is_hopeless(stranded)) return set_back(Setback(adoption.if_given_up()));
+  if (is_winding_down()) {
+    if (adoption.age() > kLongestLastAdoption || (detail_ && !checkpoints_->is_on())) return let_go();
+    if (!adoption.has_claims()) return;  // Its detail may be another build's, which must stay as it is.
+  }
   if (!most_workers() || !adoption.is_whole()) return;
   // Compiling gives the same plan again, so none is stored.
   await(phase::Preparing::Awaited::plan, "");
@@ -62,6 +81,8 @@ void Run::adopt(const PlanPtr& plan) {
   enter(phase::Executing{{{std::move(booking), std::move(adopted)}, {context_.now()}}});
   attempt().adopt();
   ++context_.counters.attempts_adopted;
+  if (!is_winding_down()) return;
+  can_checkpoint() ? begin_stop(phase::Stop::Purpose::ended, "", kLastCheckpointAfterAdoption) : let_go();
 }
 
 }  // namespace loomsplit::coordinator

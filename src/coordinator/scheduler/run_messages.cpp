@@ -24,7 +24,7 @@ void Run::receive(plan::Rank rank, protocol::Logged logged) {
   if (const uint64_t saved = attempt().add_logged(rank, std::move(logged)); saved > 0) {
     const std::string& user = record().user;
     const uint64_t quota = context_.limits_of(user).max_bytes.value();
-    if ((context_.stored_bytes[user] += saved) > quota && !has_ended(record().state)) {
+    if ((context_.stored_bytes[user] += saved) > quota && is_executing()) {
       return end(RunState::failed,
                  fmt::format("its saved values have filled the quota of user '{}', {}: make room, and resume it", user,
                              in_mebibytes(quota)),
@@ -36,6 +36,12 @@ void Run::receive(plan::Rank rank, protocol::Logged logged) {
 
 void Run::receive(plan::Rank /*rank*/, protocol::OperationFailed failed) {
   attempt().add_fault(std::move(failed.fault));
+  checkpoints_->discard([this](const runtime::CheckpointName& name) { return attempt().follows_fault(name); });
+}
+
+void Run::receive(plan::Rank rank, const protocol::ReplayDone& /*done*/) {
+  attempt().end_replay(rank);
+  draw_conclusions();
 }
 
 void Run::receive(plan::Rank rank, protocol::CheckpointPart part) {
@@ -62,22 +68,13 @@ void Run::draw_conclusions() {
   while (auto gathered = attempt().take_checkpoint()) {
     const bool is_last = weigh_checkpoint(*gathered);
     checkpoints_->add(std::move(*gathered), is_last);
-    if (is_last) return finish_stop();
+    if (is_last) return stop_at_checkpoint();
   }
-}
-
-void Run::receive(const Worker& sender, protocol::CopySpread spread) {
-  if (detail_) checkpoints_->hear(sender, std::move(spread));
-}
-
-/// Until the detail is read and the attempt is adopted, any copy may be of use.
-bool Run::wants(const protocol::CopyId& id, const HeldCopy& copy) const {
-  return !detail_ || in<phase::Adopting>() || checkpoints_->wants(id, copy);
 }
 
 void Run::receive(plan::Rank rank, protocol::AttemptFinished finished) {
   if (!attempt().finish(rank, std::move(finished)) || attempt().error()) return draw_conclusions();
-  if (has_ended(record().state)) return finish_stop();
+  if (is_winding_down()) return let_go();
   try {
     attempt().collect_result();
   } catch (const Error& error) {
@@ -97,9 +94,7 @@ void Run::receive(plan::Rank rank, const protocol::AttemptFailed& failed) {
       if (const std::optional<Setback> setback = attempt().judge()) set_back(*setback);
       return;
     case FailureKind::checkpoint_unreadable:
-      set_back({reporter, "couldn't read a checkpoint: " + failed.message});
-      if (checkpoints_->forget_quick(failed.checkpoint)) return;
-      return if_store_works([this, name = failed.checkpoint] { checkpoints_->forget_durable(name); });
+      return do_without(failed.checkpoint, {reporter, "couldn't read a checkpoint: " + failed.message});
     case FailureKind::store:
       attempt().doubt_plan();
       set_back({reporter, "couldn't use the store: " + failed.message});
@@ -111,6 +106,20 @@ void Run::receive(plan::Rank rank, const protocol::AttemptFailed& failed) {
     default:
       return set_back({reporter, "had an internal error: " + failed.message, strikes_for_a_bug(context_.policy)});
   }
+}
+
+/// Holders that one worker can't reach may still reach the store, so a quick checkpoint goes only after they have
+/// tried.
+void Run::do_without(const runtime::CheckpointName& name, const Setback& setback) {
+  const bool is_known = !attempt().was_adopted(), is_quick = attempt().resumes_from_memory(name);
+  set_back(setback);
+  if (!is_known || !in<phase::Waiting>()) return;
+  if (!is_quick) return if_store_works([this, name] { checkpoints_->forget_durable(name); });
+  await(phase::Preparing::Awaited::store_check, "its checkpoint is being saved");
+  checkpoints_->secure(Level::durable, in_this_phase([this, name](bool /*counts*/) {
+                         checkpoints_->forget_quick(name);
+                         end_fetch();
+                       }));
 }
 
 /// An outage of the whole store says nothing against one checkpoint or one worker. The next attempt waits to know.

@@ -85,7 +85,8 @@ struct Stop {
   bool is_voluntary() const { return purpose <= Purpose::set_aside; }
 };
 
-/// It computes on until a checkpoint leaves nothing unsaved. A cancelled run is on record as ended meanwhile.
+/// It computes on until a checkpoint leaves nothing unsaved. A cancelled run is on record as ended meanwhile, or as
+/// queued if it has been resumed. Its attempt can still be adopted, for the sake of that checkpoint.
 struct Stopping : Working {
   Stop stop;
 };
@@ -100,7 +101,9 @@ struct Storing {
   std::vector<ChannelId> finishers;  ///< Workers that keep their finished parts until the result is durable.
 };
 
-struct Ended {};
+struct Ended {
+  Instant next_fetch;  ///< Of its detail, which it needs only if workers turn out to hold its checkpoints.
+};
 
 }  // namespace phase
 

@@ -97,14 +97,34 @@ bool Run::weigh_checkpoint(const CheckpointLedger::Gathered& gathered) {
   return false;
 }
 
+/// The attempt lasts until the checkpoint is on record, so the next scheduler finds one or the other.
+void Run::stop_at_checkpoint() {
+  if (in<phase::Stopping>()->stop.is_voluntary()) return finish_stop();
+  checkpoints_->save(in_this_phase([this](bool /*saved*/) { finish_stop(); }));
+}
+
 void Run::finish_stop() {
+  if (is_winding_down()) return let_go();
   phase::Stop stop = std::move(in<phase::Stopping>()->stop);
   dismiss_workers(/*returning=*/stop.is_voluntary());
   if (stop.is_voluntary()) return secure_for(std::move(stop));
   enter(phase::Ended{});
-  if (stop.purpose == Purpose::time_limit) return end(RunState::failed, std::move(stop.reason), /*resumable=*/true);
-  detail_->save();
-  checkpoints_->secure(Level::durable, [](bool /*counts*/) {});
+  end(RunState::failed, std::move(stop.reason), /*resumable=*/true);
+}
+
+/// Of an attempt that is winding down.
+void Run::let_go() {
+  const bool was_working = is_working();
+  if (has_ended(record().state)) {
+    dismiss_workers();
+    enter(phase::Ended{});
+  } else {
+    wait_again();
+  }
+  context_.registry.edit(id_).crew = 0;
+  context_.touched.insert(id_);
+  if (was_working) detail_->save();
+  if (detail_) preserve_checkpoints();
 }
 
 void Run::secure_for(phase::Stop stop) {

@@ -46,7 +46,7 @@ Scheduler::Scheduler(Host& host, const Policy& policy, uint64_t epoch, Snapshot 
                   /*resumable=*/true);
     }
     if (record.state == RunState::queued) context_.queue.add(record);
-    if (record.state == RunState::running) run(id).inherit();
+    if (Run::may_have_attempt(context_, record) && !fatal_runs_.contains(id)) run(id).inherit();
   }
 }
 
@@ -144,6 +144,8 @@ void Scheduler::hear(Worker& worker, const protocol::CopyHeld& held) {
   using enum protocol::CopyHeld::State;
   worker.copies[held.copy] = {held.bytes, held.state != arriving, held.state == taken, held.state == taken};
   if (context_.pool.gathering()) context_.admission_due = true;
+  const RunRecord* record = context_.registry.find(held.copy.attempt.run);
+  if (record != nullptr && record->may_execute() && !fatal_runs_.contains(record->id)) run(record->id).hear_of_copy();
 }
 
 void Scheduler::tend_copies(Worker& worker) {
@@ -173,8 +175,8 @@ void Scheduler::lose(Worker& worker, const std::string& cause) {
   context_.host.note(fmt::format("worker {} {}", worker.hello.id, cause));
   ++context_.counters.workers_lost;
   const Setback setback = failure_of(worker, cause);
-  const auto is_executing = [&](const auto& assignment) { return run(assignment.first).is_executing(); };
-  if (std::ranges::none_of(worker.assignments, is_executing) || !is_out_of_touch()) {
+  const auto is_working = [&](const auto& assignment) { return run(assignment.first).is_working(); };
+  if (std::ranges::none_of(worker.assignments, is_working) || !is_out_of_touch()) {
     // It may still hear, and would otherwise compute on in the hope of being adopted.
     for (const auto& [id, assignment] : worker.assignments) {
       if (!run(id).is_executing()) continue;
@@ -225,7 +227,7 @@ void Scheduler::advance() {
   while (std::exchange(context_.admission_due, false)) admit();
   for (const RunId id : std::exchange(context_.touched, {})) {
     answer_watchers(id);
-    if (is_at_rest(id) && runs_.contains(id)) runs_.extract(id).mapped()->retire();
+    if (runs_.contains(id) && run(id).may_retire()) runs_.extract(id).mapped()->retire();
   }
   context_.registry.flush();
 }

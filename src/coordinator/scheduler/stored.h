@@ -295,7 +295,7 @@ struct RunRecord {
   std::vector<Move> moves;
   std::vector<Pause> pauses;
   SmallInputs small_inputs;
-  ProcessMark crew = 0;  ///< Of the latest attempt.
+  ProcessMark crew = 0;  ///< Of the latest attempt, until a run that has ended has let go of it.
 
   bool may_execute() const { return !has_ended(state) || resumable; }
   bool has_just_moved() const { return !moves.empty() && moves.back().attempt == attempts; }

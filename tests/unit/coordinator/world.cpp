@@ -214,8 +214,10 @@ void World::spread(ChannelId channel, const protocol::SpreadCopy& order) {
     result.cost = quick_cost;
     partner.copies.insert(order.copy);
     scheduler_->receive(partner.channel, protocol::CopyHeld{order.copy, copy_bytes});
-  } else if (store_down || store_full) {
-    result.outcome = store_down ? failed : no_room;
+  } else if (store_down || cut_from_store.contains(channel)) {
+    result.outcome = failed;
+  } else if (store_full) {
+    result.outcome = no_room;
   } else {
     result.cost = durable_cost;
     result.blob = blob_of(fmt::format("piece {} at {}", order.copy.rank, order.copy.name.iteration));
@@ -316,6 +318,7 @@ void World::compile(Source source, partition::Target target, Requester requester
   compiled.push_back(target);
   requesters.push_back(std::move(requester));
   compiles_.emplace_back([=, this] {
+    if (compile_error) return done(Problem{*compile_error, "an input can't be read"});
     if (compiler_broken) return done(Problem{ErrorKind::internal, "out of memory"});
     const Job& job = jobs_.at(source.graph.chunks[0].digest);
     const auto plan = fake_plan(target.machines.size(), job.bytes);

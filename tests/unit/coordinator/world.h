@@ -109,7 +109,9 @@ class World : public Host {
   double round_trip_us = 0;  ///< What heartbeats report.
   bool hold_commits = false;
   bool hold_compiles = false;
+  std::optional<ErrorKind> compile_error;
   bool store_down = false;
+  std::set<ChannelId> cut_from_store;
   bool store_full = false;  ///< For checkpoints.
   uint64_t copy_bytes = 1;  ///< Of each worker's pieces of a checkpoint.
   Duration entered{};       ///< When, in its attempt, a checkpoint's instance began.

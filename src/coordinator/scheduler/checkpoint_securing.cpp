@@ -1,0 +1,78 @@
+// The last checkpoints of a run that has left its workers, on their way to where they count.
+#include <algorithm>
+
+#include "coordinator/scheduler/checkpoint_keeper.h"
+
+namespace loomsplit::coordinator {
+namespace {
+
+constexpr Duration kFirstPause = std::chrono::milliseconds(500);
+constexpr uint32_t kMostDoublings = 6;
+/// For a worker that is paused or cut off, and alone holds a piece.
+constexpr Duration kWaitForHolders = std::chrono::minutes(10);
+/// One that has failed for good has its checkpoints only to show, and its readers wait meanwhile.
+constexpr Duration kTriesForAFailedRun = std::chrono::seconds(10);
+/// After this, other runs may take the memory of an ended run's copies between its tries.
+constexpr Duration kRoomKeptFor = std::chrono::minutes(2);
+
+}  // namespace
+
+void CheckpointKeeper::secure(Level level, std::function<void(bool)> done) {
+  securing_ = {level, std::move(done), context_.now()};
+  carry_on();
+}
+
+void CheckpointKeeper::preserve() { secure(Level::durable, nullptr); }
+
+/// After a transfer has ended, and when a round is due.
+void CheckpointKeeper::carry_on() {
+  context_.touched.insert(run_);
+  if (attempt_ && budget_) promote_if_due();
+  if (!securing_ || context_.now() < securing_->next_round) return;
+  securing_->next_round = {};
+  bool all_count = true;
+  bool busy = false;
+  for (const QuickCheckpoint& quick : latest_quick()) {
+    if (covers(detail().checkpoints, quick.name) || (securing_->level == Level::quick && quick.counts)) continue;
+    all_count = false;
+    if (!is_in_transfer(copy_id(run_, quick, 0)) && securing_->tried.insert(quick.name).second) {
+      if (securing_->level == Level::durable || !start(quick, Level::quick)) start(quick, Level::durable);
+    }
+    busy = busy || is_in_transfer(copy_id(run_, quick, 0));
+  }
+  securing_->has_work = !all_count;
+  const auto is_being_recorded = [](const auto& entry) { return entry.second.awaited.empty(); };
+  if (!busy && std::ranges::none_of(transfers_, is_being_recorded)) end_round(all_count);
+  review_room();
+}
+
+void CheckpointKeeper::end_round(bool all_count) {
+  if (!is_preserving()) return std::exchange(securing_, std::nullopt)->done(all_count);
+  const RunRecord& record = context_.registry.at(run_);
+  const Instant now = context_.now();
+  const auto is_durable = [&](const QuickCheckpoint& quick) { return covers(detail().checkpoints, quick.name); };
+  const bool awaits_holders = record.may_execute() && now - securing_->began < kWaitForHolders &&
+                              !std::ranges::all_of(detail().quick_checkpoints, is_durable);
+  const Duration patience = record.resumable ? context_.policy.retention : kTriesForAFailedRun;
+  const bool has_expired = has_ended(record.state) && context_.registry.age() - record.ended_age > to_seconds(patience);
+  if (has_expired || (all_count && !awaits_holders)) return securing_.reset();
+
+  securing_->tried.clear();
+  const uint32_t failed = securing_->failed_rounds = all_count ? 0 : securing_->failed_rounds + 1;
+  if (failed == 1) return carry_on();  // Other holders may do better.
+  securing_->next_round = now + kFirstPause * (1 << std::min(failed / 2, kMostDoublings));
+}
+
+void CheckpointKeeper::review_room() {
+  const bool keeps_all = is_preserving() && securing_->has_work && has_ended(context_.registry.at(run_).state) &&
+                         context_.now() - securing_->began < kRoomKeptFor;
+  for (auto& [name, worker] : context_.pool.all()) {
+    for (auto& [id, copy] : worker.copies) {
+      if (id.attempt.run != run_) continue;
+      const bool keeps = keeps_all || (copy.spreading && is_in_transfer(id));
+      if (std::exchange(copy.spreading, keeps) && !keeps && !copy.planned) context_.admission_due = true;
+    }
+  }
+}
+
+}  // namespace loomsplit::coordinator

@@ -1,0 +1,45 @@
+// What a run does about the copies of its checkpoints in workers' memory, which outlast attempts and schedulers.
+#include "coordinator/scheduler/run.h"
+
+namespace loomsplit::coordinator {
+
+void Run::receive(const Worker& sender, protocol::CopySpread spread) {
+  if (detail_) checkpoints_->hear(sender, std::move(spread));
+}
+
+/// Until the detail is read and the attempt is adopted, any copy may be of use.
+bool Run::wants(const protocol::CopyId& id, const HeldCopy& copy) const {
+  return !detail_ || in<phase::Adopting>() || checkpoints_->wants(id, copy);
+}
+
+void Run::preserve_checkpoints() {
+  has_new_copies_ = false;
+  checkpoints_->preserve();
+}
+
+/// No attempt is about to use them, and an earlier scheduler may have died before they were in the store.
+void Run::tend_new_copies() {
+  const bool is_in_queue = in<phase::Waiting>() && record().takes_turns();
+  if (!has_new_copies_ || !(is_in_queue || in<phase::Ended>())) return;
+  if (detail_) return preserve_checkpoints();
+  if (!is_in_queue) return fetch_ended_detail();
+  if (in<phase::Waiting>()->is_ready()) fetch_detail();
+}
+
+void Run::fetch_ended_detail() {
+  const auto give_up = [this] {
+    has_new_copies_ = false;
+    context_.touched.insert(id_);
+  };
+  if (record().detail.is_inline()) return give_up();  // It has never been saved, so it lists no checkpoint.
+  if (context_.now() < in<phase::Ended>()->next_fetch) return;
+  in<phase::Ended>()->next_fetch = Instant::max();
+  context_.host.load_detail(record().detail, in_this_phase([this, give_up](const Result<RunDetail>& result) {
+                              const auto* problem = std::get_if<Problem>(&result);
+                              if (problem == nullptr) return keep_detail(std::get<RunDetail>(result));
+                              in<phase::Ended>()->next_fetch = context_.now() + kRetryFetchAfter;
+                              if (problem->kind != ErrorKind::unavailable) give_up();
+                            }));
+}
+
+}  // namespace loomsplit::coordinator

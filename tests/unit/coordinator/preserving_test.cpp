@@ -1,0 +1,213 @@
+// A run that can be resumed keeps its copies until one is durable, and only proof of loss deletes a checkpoint.
+#include "protocol/replay_buffer.h"
+#include "unit/coordinator/world.h"
+
+namespace loomsplit::coordinator {
+namespace {
+
+using runtime::CheckpointName;
+using ::testing::SizeIs;
+
+CheckpointName outer(int64_t iteration) { return {kOuter, {}, iteration}; }
+
+/// Four machines with a worker each, and a run whose only checkpoint is a quick one.
+class Preserving : public testing::Test {
+ protected:
+  Preserving() {
+    world_.copy_bytes = 50 << 20;
+    world_.quick_cost = 100ms;
+    world_.durable_cost = 2s;
+    run_ = world_.submit({.devices = 4});
+    world_.pass(1s);
+    world_.checkpoint(run_, outer(1));
+  }
+
+  /// No last checkpoint comes in time.
+  void cancel() {
+    world_.ask(call::Cancel{run_});
+    world_.pass(700ms);
+  }
+
+  void set_spreading(bool spreads) {
+    for (FakeWorker& worker : world_.workers) worker.spreads = spreads;
+  }
+
+  /// The workers keep whatever attempt they have, and claim it when they join.
+  void replace_scheduler() {
+    parts_.clear();
+    for (FakeWorker& worker : world_.workers) {
+      worker.hello.claims.clear();
+      for (const auto& [run, order] : worker.attempts)
+        worker.hello.claims.push_back(protocol::ReplayBuffer(order).claim());
+      parts_.push_back(worker.attempts);
+    }
+    world_.replace_scheduler();
+  }
+
+  void rejoin() {
+    for (size_t worker = 0; worker < 4; ++worker) {
+      world_.join(worker);
+      world_.workers[worker].attempts = parts_.at(worker);
+    }
+    world_.pass(5 * kTick);
+  }
+
+  int64_t durable() {
+    const std::vector<Checkpoint> latest = resume_list(world_.durable_detail(run_).checkpoints);
+    return latest.empty() ? 0 : latest[0].name.iteration;
+  }
+
+  void expect_rest_at(int64_t iteration) {
+    world_.pass(1s);
+    EXPECT_EQ(durable(), iteration);
+    EXPECT_TRUE(world_.view(run_).at_rest);
+    for (const FakeWorker& worker : world_.workers) {
+      EXPECT_TRUE(worker.channel == 0 || worker.copies.empty());
+      EXPECT_THAT(worker.attempts, IsEmpty());
+    }
+  }
+
+  World world_{4, {}, /*per_machine=*/1};
+  RunId run_ = 0;
+  std::vector<std::map<RunId, protocol::StartAttempt>> parts_;
+};
+
+TEST_F(Preserving, OutlastsAStoreThatIsDownOrFull) {
+  world_.store_down = world_.store_full = true;
+  cancel();
+  world_.pass(1min);
+  world_.store_down = false;
+  world_.pass(1h);
+  EXPECT_THAT(world_.view(run_).waiting.value().reason, HasSubstr("can't be stored yet"));
+  world_.store_full = false;
+  world_.pass(1min);
+  expect_rest_at(1);
+}
+
+TEST_F(Preserving, EndsWhenTheRunIsDeleted) {
+  world_.store_full = true;
+  cancel();
+  world_.start_call({{"ann"}, call::Erase{run_}});
+  world_.ask(call::Erase{run_});
+  world_.pass(kTick);
+  for (const FakeWorker& worker : world_.workers) EXPECT_THAT(worker.copies, IsEmpty());
+}
+
+TEST_F(Preserving, AsksThePartnerOfAWorkerThatPauses) {
+  world_.workers[3].spreads = world_.workers[3].beating = false;
+  cancel();
+  world_.pass(3s);
+  expect_rest_at(1);
+}
+
+TEST_F(Preserving, AsksThePartnerOfAWorkerThatCannotReachTheStore) {
+  world_.cut_from_store = {world_.workers[2].channel};
+  cancel();
+  expect_rest_at(1);
+}
+
+TEST_F(Preserving, WaitsForTheOnlyHolderOfALastCheckpoint) {
+  world_.workers[3].spreads = false;
+  world_.ask(call::Cancel{run_});
+  world_.checkpoint(run_, outer(2));
+  world_.workers[3].beating = false;
+  world_.pass(1min);
+  EXPECT_EQ(durable(), 1);
+  world_.join(3);
+  expect_rest_at(2);
+}
+
+TEST_F(Preserving, KeepsItsRoomFromOtherRunsBetweenTries) {
+  world_.store_full = true;
+  cancel();
+  const RunId other = world_.submit({.devices = 4, .bytes = 4 * kWorkerMemory});
+  world_.pass(10s);
+  world_.store_full = false;
+  world_.pass(20s);
+  EXPECT_EQ(durable(), 1);
+  EXPECT_TRUE(world_.executing(other));
+}
+
+TEST_F(Preserving, IsTakenUpByTheNextScheduler) {
+  set_spreading(false);
+  cancel();
+  replace_scheduler();
+  world_.pass(1min);
+  rejoin();
+  expect_rest_at(1);
+}
+
+TEST_F(Preserving, IsTakenUpByTheNextSchedulerForARunThatWaitsInTheQueue) {
+  set_spreading(false);
+  cancel();
+  replace_scheduler();
+  world_.hold_compiles = true;
+  world_.submit({.devices = 3});
+  world_.ask(call::Resume{run_});
+  world_.records.at(run_).priority = -1;
+  replace_scheduler();
+  rejoin();
+  EXPECT_EQ(durable(), 1);
+}
+
+TEST_F(Preserving, ACancelBeforeTheWorkersHaveJoinedGetsALastCheckpoint) {
+  replace_scheduler();
+  EXPECT_EQ(world_.ask(call::Cancel{run_}).record.state, RunState::cancelled);
+  rejoin();
+  ASSERT_THAT(world_.workers[0].stopping, ElementsAre(run_));
+  world_.checkpoint(run_, outer(2));
+  expect_rest_at(2);
+}
+
+TEST_F(Preserving, ACancelJustBeforeTheSchedulerDiesGetsALastCheckpoint) {
+  world_.ask(call::Cancel{run_});
+  world_.hold_commits = true;
+  world_.checkpoint(run_, outer(2));
+  ASSERT_TRUE(world_.executing(run_)) << "the checkpoint is not on record yet";
+  replace_scheduler();
+  world_.hold_commits = false;
+  rejoin();
+  ASSERT_THAT(world_.workers[0].stopping, ElementsAre(run_));
+  world_.checkpoint(run_, outer(2));
+  expect_rest_at(2);
+}
+
+TEST_F(Preserving, AnAttemptThatWasLetGoIsNotAdopted) {
+  const protocol::AttemptClaim claim = protocol::ReplayBuffer(world_.order(run_)).claim();
+  cancel();
+  replace_scheduler();
+  EXPECT_FALSE(world_.ask(call::FindRoots{}).partial);
+  world_.workers[0].hello.claims = {claim};
+  rejoin();
+  EXPECT_EQ(world_.ask(call::Workers{}).at(0).state, "idle");
+}
+
+TEST_F(Preserving, ResumingAtOnceStillGetsALastCheckpoint) {
+  world_.ask(call::Cancel{run_});
+  EXPECT_EQ(world_.ask(call::Resume{run_}).record.state, RunState::queued);
+  ASSERT_EQ(world_.order(run_).attempt.number, 1);
+  world_.checkpoint(run_, outer(2));
+  EXPECT_EQ(world_.order(run_).attempt.number, 2);
+  EXPECT_EQ(world_.order(run_).resumes.at(0).name, outer(2));
+}
+
+TEST_F(Preserving, HoldersThatAReaderCannotReachStoreTheCheckpoint) {
+  world_.crash(1);
+  world_.say(0, protocol::AttemptFailed{.attempt = world_.order(run_).attempt,
+                                        .kind = protocol::FailureKind::checkpoint_unreadable,
+                                        .checkpoint = outer(1)});
+  ASSERT_THAT(world_.order(run_).resumes, SizeIs(1));
+  EXPECT_EQ(world_.order(run_).resumes[0].name, outer(1));
+  EXPECT_THAT(world_.order(run_).resumes[0].held, IsEmpty());
+}
+
+TEST_F(Preserving, WorkIsAtRiskOnceItsCopiesHaveMadeRoom) {
+  world_.pass(9s);
+  world_.checkpoint(run_, outer(2));
+  EXPECT_LT(world_.view(run_).work_at_risk->any, 1);
+  ASSERT_TRUE(world_.executing(world_.submit({.devices = 4, .bytes = 4 * kWorkerMemory})));
+  EXPECT_GT(world_.view(run_).work_at_risk->any, 9);
+}
+
+}  // namespace
+}  // namespace loomsplit::coordinator

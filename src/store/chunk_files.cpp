@@ -80,16 +80,17 @@ void ChunkFiles::recover(uint32_t shard) {
 }
 
 void ChunkFiles::write(const Digest& digest, ByteView bytes, uint64_t room_to_leave) {
-  const std::optional<uint64_t> replaced = size(digest);
+  const bool is_new = is_absent(digest);
+  const uint64_t replaced = is_new ? 0 : size(digest).value_or(0);
   begin_write(digest, bytes.size(), room_to_leave);
   try {
     write_file_durably(path_of(digest), bytes, kPrivateFile, caching_for(bytes.size()));
   } catch (const Error&) {
-    if (!replaced) ::unlink(path_of(digest).c_str());  // It may have its name without being durable.
+    if (is_new) ::unlink(path_of(digest).c_str());  // It may have its name without being durable.
     end_write(bytes.size(), bytes.size());
     throw;
   }
-  end_write(bytes.size(), replaced.value_or(0));
+  end_write(bytes.size(), replaced);
 }
 
 Caching ChunkFiles::caching_for(uint64_t bytes) const {
@@ -145,10 +146,21 @@ Bytes ChunkFiles::read(const Digest& digest) const {
   return read_file(path_of(digest), caching_for(bytes), net::take_buffer(bytes + 1));
 }
 
-std::optional<uint64_t> ChunkFiles::size(const Digest& digest) const {
+std::optional<FileVersion> ChunkFiles::version(const Digest& digest) const {
   struct stat status {};
   if (::stat(path_of(digest).c_str(), &status) != 0) return std::nullopt;
-  return status.st_size;
+  return FileVersion{static_cast<uint64_t>(status.st_size),
+                     std::chrono::seconds(status.st_ctim.tv_sec) + std::chrono::nanoseconds(status.st_ctim.tv_nsec)};
+}
+
+std::optional<uint64_t> ChunkFiles::size(const Digest& digest) const {
+  const std::optional<FileVersion> found = version(digest);
+  return found ? std::optional(found->bytes) : std::nullopt;
+}
+
+bool ChunkFiles::is_absent(const Digest& digest) const {
+  std::error_code error;
+  return fs::status(path_of(digest), error).type() == fs::file_type::not_found;
 }
 
 bool ChunkFiles::remove(const Digest& digest) {

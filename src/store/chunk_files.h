@@ -14,6 +14,14 @@ namespace loomsplit::store {
 /// Where the node with that directory keeps the chunk.
 std::filesystem::path chunk_path(const std::filesystem::path& directory, const Digest& digest);
 
+/// Any write to a file gives it another.
+struct FileVersion {
+  uint64_t bytes = 0;
+  std::chrono::nanoseconds changed{};
+
+  bool operator==(const FileVersion&) const = default;
+};
+
 /// A node's directory: `FORMAT`, and a file `chunks/<first two digits>/<digest>` for each chunk. It doesn't verify
 /// contents. Thread-safe, except that calls about one chunk must not overlap.
 class ChunkFiles {
@@ -21,14 +29,18 @@ class ChunkFiles {
   /// Afterwards every chunk in the directory is durable, whatever a crash interrupted.
   explicit ChunkFiles(const NodeOptions& options);
 
-  /// Durably, or not at all. The chunk must have no file. Throws `refused` if the disk is too full, or would have
-  /// less than `room_to_leave` for other chunks.
+  /// Durably, in place of any file. If it throws, a file that is there may not be durable. Throws `refused` if the disk
+  /// is too full, or would have less than `room_to_leave` for other chunks.
   void write(const Digest& digest, ByteView bytes, uint64_t room_to_leave = 0);
   /// Whether it refuses large chunks, or soon will.
   bool is_short_of_room() const;
   /// Throws `not_found` if there is no file.
   Bytes read(const Digest& digest) const;
+  /// These two give nothing also if the file can't be examined just now.
+  std::optional<FileVersion> version(const Digest& digest) const;
   std::optional<uint64_t> size(const Digest& digest) const;
+  /// Only if the system says that there is no file.
+  bool is_absent(const Digest& digest) const;
   bool remove(const Digest& digest);
   /// Sorted.
   std::vector<Digest> list(uint32_t shard) const;

@@ -6,13 +6,13 @@ namespace loomsplit::store {
 
 constexpr size_t kReleasesRemembered = 1024;
 
-bool Claims::add_new(const ChunkRef& chunk, Claim claim) {
+void Claims::add_new(const ChunkRef& chunk, Claim claim) {
   const std::lock_guard lock(mutex_);
-  if (std::ranges::count(released_, claim) > 0) return false;
-  chunks_[chunk.digest] = {chunk.bytes, {claim}};
-  by_claim_[claim].insert(chunk.digest);
+  Chunk& added = chunks_[chunk.digest] = {.bytes = chunk.bytes, .has_no_other_use = is_alone_ || is_repaired_};
   bytes_ += chunk.bytes;
-  return true;
+  if (std::ranges::count(released_, claim) > 0) return;
+  added.claims.insert(claim);
+  by_claim_[claim].insert(chunk.digest);
 }
 
 void Claims::add_use(const Digest& digest, Claim claim) {
@@ -40,6 +40,24 @@ void Claims::forget_all() {
   bytes_ = 0;
 }
 
+void Claims::doubt() {
+  if (is_alone_) return;
+  const std::lock_guard lock(mutex_);
+  is_repaired_ = false;
+  sweep_.reset();
+  for (auto& [digest, chunk] : chunks_) chunk.has_no_other_use = false;
+}
+
+void Claims::begin_sweep(uint64_t sweep) {
+  const std::lock_guard lock(mutex_);
+  sweep_ = sweep;
+}
+
+void Claims::note_repair(uint64_t sweep) {
+  const std::lock_guard lock(mutex_);
+  is_repaired_ |= sweep_ == sweep;
+}
+
 std::vector<Digest> Claims::release(Claim claim) {
   const std::lock_guard lock(mutex_);
   released_.push_back(claim);
@@ -55,10 +73,12 @@ bool Claims::is_released(Claim claim) const {
   return std::ranges::count(released_, claim) > 0;
 }
 
-bool Claims::is_garbage(const Digest& digest) const {
+bool Claims::forget_if_unclaimed(const Digest& digest) {
   const std::lock_guard lock(mutex_);
   const auto chunk = chunks_.find(digest);
-  return chunk != chunks_.end() && chunk->second.claims.empty();
+  if (chunk == chunks_.end() || !chunk->second.claims.empty()) return false;
+  bytes_ -= chunk->second.bytes;
+  return chunks_.extract(chunk).mapped().has_no_other_use;
 }
 
 uint64_t Claims::bytes() const {

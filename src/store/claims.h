@@ -5,6 +5,7 @@
 
 #include <deque>
 #include <mutex>
+#include <optional>
 
 #include "store/blob.h"
 #include "store/grace.h"
@@ -13,33 +14,48 @@ namespace loomsplit::store {
 
 /// The chunks of one node that only checkpoints are known to need: each was made by a put with a claim, and every
 /// later put or keep had one too. Any other chunk is left to collection, so forgetting is always safe. Thread-safe.
+///
+/// A node that lacks chunks can't know what else needs a new one. So from its start, and from any doubt, until a whole
+/// repair, claims still count bytes but make no garbage.
 class Claims {
  public:
-  /// Returns false, and does nothing, if the claim is released already.
-  bool add_new(const ChunkRef& chunk, Claim claim);
+  /// No repair can bring anything to a node that is alone.
+  explicit Claims(bool is_alone) : is_alone_(is_alone) {}
+
+  /// If the claim is released already, the chunk is unclaimed at once.
+  void add_new(const ChunkRef& chunk, Claim claim);
   /// For a chunk that was here before. With no claim it is forgotten, and a released one doesn't count.
   void add_use(const Digest& digest, Claim claim);
   void forget(const Digest& digest) { add_use(digest, kNoClaim); }
   void forget_all();
 
+  void doubt();
+  void begin_sweep(uint64_t sweep);
+  /// Counts only if the sweep began after the last doubt.
+  void note_repair(uint64_t sweep);
+
   /// Returns the claim's chunks.
   std::vector<Digest> release(Claim claim);
   bool is_released(Claim claim) const;
-  /// Whether all of the chunk's claims are released.
-  bool is_garbage(const Digest& digest) const;
+  /// Forgets the chunk if all its claims are released. Returns whether it is then garbage.
+  bool forget_if_unclaimed(const Digest& digest);
   uint64_t bytes() const;
 
  private:
   struct Chunk {
     uint64_t bytes = 0;
     absl::flat_hash_set<Claim> claims;
+    bool has_no_other_use = false;
   };
 
+  const bool is_alone_;
   mutable std::mutex mutex_;
   absl::flat_hash_map<Digest, Chunk> chunks_;
   absl::flat_hash_map<Claim, absl::flat_hash_set<Digest>> by_claim_;
   std::deque<Claim> released_;  ///< The latest, whose puts may still be on their way.
   uint64_t bytes_ = 0;
+  bool is_repaired_ = false;
+  std::optional<uint64_t> sweep_;
 };
 
 }  // namespace loomsplit::store

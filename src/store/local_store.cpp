@@ -31,7 +31,11 @@ class LocalStore::Turn {
 };
 
 LocalStore::LocalStore(const NodeOptions& options)
-    : options_(options), files_(options), hold_(options.directory), cache_(options.cache_bytes) {
+    : options_(options),
+      files_(options),
+      hold_(options.directory),
+      cache_(options.cache_bytes),
+      claims_(/*is_alone=*/options.peers.size() <= 1) {
   // The graces that the last process granted are forgotten, so assume the longest that safety rests on.
   protect_all({Clock::now() + options.lasting_grace, Clock::now() + options.brief_grace, SweepGuard::kEarlierHolders});
   if (hold_.until() > Clock::now()) protect_all({hold_.until()});
@@ -42,32 +46,51 @@ void LocalStore::put(const Digest& digest, ByteView bytes, Grace grace, Claim cl
   const bool claimed = checkpoint_of(grace, claim) != kNoClaim;
   if (claimed && claims_.is_released(claim)) fail(ErrorKind::unavailable, "the checkpoint is no longer wanted");
   const Turn turn(*this, digest);
-  if (has_good_copy(digest)) {
+  if (!is_unsynced(digest) && has_good_copy(digest)) {
     claims_.add_use(digest, checkpoint_of(grace, claim));
   } else {
     // A file that can't be read just now may be good, and others may count on it. So only a new one takes its place.
-    const bool is_new = !files_.size(digest);
+    const bool is_new = files_.is_absent(digest);
     if (is_new) claims_.forget(digest);
     // Checkpoints leave as much room as they take.
-    files_.write(digest, bytes, /*room_to_leave=*/claimed ? claims_.bytes() + bytes.size() : 0);
-    set_unreadable(digest, false);
+    write(digest, bytes, /*room_to_leave=*/claimed ? claims_.bytes() + bytes.size() : 0);
     if (!is_new) claims_.add_use(digest, checkpoint_of(grace, claim));
-    if (is_new && claimed && !claims_.add_new({digest, bytes.size()}, claim)) erase(digest);
+    if (is_new && claimed) {
+      claims_.add_new({digest, bytes.size()}, claim);
+      if (claims_.forget_if_unclaimed(digest)) erase(digest);
+    }
   }
+  set_checked(digest, files_.version(digest));
   if (grace == Grace::sent) guard_.expect_more_from(claim, Clock::now() + options_.brief_grace);
   protect(digest, grace, claim);
+}
+
+void LocalStore::write(const Digest& digest, ByteView bytes, uint64_t room_to_leave) {
+  const std::optional<FileVersion> before = files_.version(digest);
+  try {
+    files_.write(digest, bytes, room_to_leave);
+  } catch (const Error&) {
+    const bool is_untouched = files_.is_absent(digest) || (before && files_.version(digest) == before);
+    const std::lock_guard lock(mutex_);
+    if (!is_untouched) unsynced_.insert(digest);
+    throw;
+  }
+  const std::lock_guard lock(mutex_);
+  unreadable_.erase(digest);
+  unsynced_.erase(digest);
 }
 
 void LocalStore::release(Claim claim) {
   for (const Digest& digest : claims_.release(claim)) {
     const Turn turn(*this, digest);
-    if (claims_.is_garbage(digest)) erase(digest);
+    if (claims_.forget_if_unclaimed(digest)) erase(digest);
   }
 }
 
 bool LocalStore::erase(const Digest& digest) {
   claims_.forget(digest);
   cache_.erase(digest);
+  set_checked(digest, std::nullopt);
   return files_.remove(digest);
 }
 
@@ -83,12 +106,19 @@ SharedBytes LocalStore::read(const ChunkRef& chunk) {
   return bytes;
 }
 
-bool LocalStore::keep(const ChunkRef& chunk, Grace grace, Claim claim) {
+bool LocalStore::keep(const ChunkRef& chunk, Grace grace, Claim claim, Instant check_until) {
   const Turn turn(*this, chunk.digest);
-  if (files_.size(chunk.digest) != chunk.bytes || is_unreadable(chunk.digest)) return false;
+  const std::optional<FileVersion> version = files_.version(chunk.digest);
+  if (!version || version->bytes != chunk.bytes || counts_as_missing(chunk.digest)) return false;
+  bool is_good = is_checked(chunk.digest, *version);
+  if (!is_good && Clock::now() < check_until) {
+    is_good = has_good_copy(chunk.digest);
+    if (!is_good) return false;
+  }
+  if (is_good) set_checked(chunk.digest, version);
   claims_.add_use(chunk.digest, checkpoint_of(grace, claim));
   protect(chunk.digest, grace, claim);
-  return true;
+  return is_good || claim == kNoClaim;
 }
 
 void LocalStore::hold(Duration time) {
@@ -99,12 +129,17 @@ void LocalStore::hold(Duration time) {
 
 uint64_t LocalStore::begin_sweep() {
   hold_.age();
-  return guard_.begin_sweep(Clock::now());
+  const Instant now = Clock::now();
+  const uint64_t sweep = guard_.begin_sweep(now);
+  claims_.begin_sweep(sweep);
+  const std::lock_guard lock(mutex_);
+  absl::erase_if(checked_, [&](const auto& entry) { return entry.second.last_used + options_.lasting_grace <= now; });
+  return sweep;
 }
 
 std::vector<Digest> LocalStore::list(uint32_t shard) {
   std::vector<Digest> digests = files_.list(shard);
-  std::erase_if(digests, [this](const Digest& digest) { return is_unreadable(digest); });
+  std::erase_if(digests, [this](const Digest& digest) { return counts_as_missing(digest); });
   return digests;
 }
 
@@ -136,6 +171,7 @@ SharedBytes LocalStore::load(const Digest& digest) {
   set_unreadable(digest, false);
   if (digest_of(*bytes) == digest) return bytes;
   spdlog::warn("the store in {} had a damaged copy of {}, and removed it", options_.directory.string(), to_hex(digest));
+  claims_.doubt();
   set_unreadable(digest, !files_.remove(digest));
   return nullptr;
 }
@@ -181,9 +217,29 @@ void LocalStore::set_unreadable(const Digest& digest, bool unreadable) {
   }
 }
 
-bool LocalStore::is_unreadable(const Digest& digest) {
+bool LocalStore::is_unsynced(const Digest& digest) {
   const std::lock_guard lock(mutex_);
-  return unreadable_.contains(digest);
+  return unsynced_.contains(digest);
+}
+
+bool LocalStore::counts_as_missing(const Digest& digest) {
+  const std::lock_guard lock(mutex_);
+  return unreadable_.contains(digest) || unsynced_.contains(digest);
+}
+
+void LocalStore::set_checked(const Digest& digest, const std::optional<FileVersion>& version) {
+  const std::lock_guard lock(mutex_);
+  if (version) {
+    checked_[digest] = {*version, Clock::now()};
+  } else {
+    checked_.erase(digest);
+  }
+}
+
+bool LocalStore::is_checked(const Digest& digest, const FileVersion& version) {
+  const std::lock_guard lock(mutex_);
+  const auto found = checked_.find(digest);
+  return found != checked_.end() && found->second.version == version;
 }
 
 }  // namespace loomsplit::store

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <condition_variable>
@@ -23,8 +24,8 @@ class LocalStore {
   void put(const Digest& digest, ByteView bytes, Grace grace, Claim claim = kNoClaim);
   /// Verified. Throws `not_found` if there is no good copy.
   SharedBytes read(const ChunkRef& chunk);
-  /// Restarts the chunk's grace, if it is here.
-  bool keep(const ChunkRef& chunk, Grace grace, Claim claim = kNoClaim);
+  /// See `KeepRequest`. After `check_until` it hashes nothing.
+  bool keep(const ChunkRef& chunk, Grace grace, Claim claim = kNoClaim, Instant check_until = Instant::max());
   /// See `ReleaseRequest`.
   void release(Claim claim);
   /// See `HoldRequest`.
@@ -32,6 +33,9 @@ class LocalStore {
 
   std::vector<Digest> list(uint32_t shard);
   uint64_t begin_sweep();
+  /// See `Claims`.
+  void note_repair(uint64_t sweep) { claims_.note_repair(sweep); }
+  void want_repair() { claims_.doubt(); }
   bool is_short_of_room() const { return files_.is_short_of_room(); }
   void hurry(uint64_t sweep, std::span<const Claim> attempts) {
     guard_.hurry(sweep, {attempts.begin(), attempts.end()});
@@ -43,15 +47,23 @@ class LocalStore {
 
  private:
   class Turn;
+  struct Checked {
+    FileVersion version;
+    Instant last_used;
+  };
 
   /// Null if there is no file, or there was a damaged one, which is now removed. Throws if the file can't be read.
   SharedBytes load(const Digest& digest);
   bool has_good_copy(const Digest& digest);
+  void write(const Digest& digest, ByteView bytes, uint64_t room_to_leave);
   bool erase(const Digest& digest);
+  void set_checked(const Digest& digest, const std::optional<FileVersion>& version);
+  bool is_checked(const Digest& digest, const FileVersion& version);
   void protect(const Digest& digest, Grace grace, Claim claim);
   void protect_all(const SweepGuard::Protection& protection);
   void set_unreadable(const Digest& digest, bool unreadable);
-  bool is_unreadable(const Digest& digest);
+  bool is_unsynced(const Digest& digest);
+  bool counts_as_missing(const Digest& digest);
 
   const NodeOptions options_;
   ChunkFiles files_;
@@ -66,6 +78,10 @@ class LocalStore {
   absl::flat_hash_set<Digest> in_use_;
   /// Files whose last read failed. They count as missing, so that they are replaced, but the failure may pass.
   absl::flat_hash_set<Digest> unreadable_;
+  /// Files that a failed write may have left. They count as missing until another succeeds, however well they read.
+  absl::flat_hash_set<Digest> unsynced_;
+  /// Files that were good when they were first put or kept, and have been put or kept within each lasting grace since.
+  absl::flat_hash_map<Digest, Checked> checked_;
 };
 
 }  // namespace loomsplit::store

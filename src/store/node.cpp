@@ -20,6 +20,8 @@ namespace {
 /// Enough writers at once for the file system to commit their syncs together.
 constexpr size_t kThreads = 64;
 constexpr size_t kListingChunks = 100'000;
+/// For the hashing of one `KeepRequest`, which a client may be waiting for.
+constexpr Duration kCheckingTime = std::chrono::milliseconds(500);
 /// What opening a file costs the scrubber, in bytes.
 constexpr uint64_t kScrubOverheadBytes = uint64_t{64} << 10;
 constexpr double kScrubBytesPerSecond = 4 << 20;
@@ -90,9 +92,10 @@ class StoreNode::Impl {
   }
 
   Bytes answer(const KeepRequest& request, ByteView) {
+    const Instant check_until = Clock::now() + kCheckingTime;
     Bytes held;
     for (const ChunkRef& chunk : request.chunks)
-      held.push_back(store_.keep(chunk, request.grace, request.claim) ? 1 : 0);
+      held.push_back(store_.keep(chunk, request.grace, request.claim, check_until) ? 1 : 0);
     return held;
   }
 
@@ -123,6 +126,7 @@ class StoreNode::Impl {
   Bytes answer(const DirectoryRequest&, ByteView) { return std::filesystem::absolute(options_.directory); }
 
   Bytes answer(const RepairedRequest& request, ByteView) {
+    store_.note_repair(request.sweep);
     const std::lock_guard lock(repair_mutex_);
     if (repair_.sweep == request.sweep) repair_.loss = request.loss;
     return {};
@@ -135,6 +139,7 @@ class StoreNode::Impl {
 
   Bytes answer(const WantRepairRequest&, ByteView) {
     const std::lock_guard lock(repair_mutex_);
+    store_.want_repair();
     repair_ = {};
     return {};
   }

@@ -37,6 +37,9 @@ struct ReadRequest {
 };
 
 /// Restarts the grace of the chunks that are held durably. The reply has a byte for each chunk: 1 if it is held.
+///
+/// The node first hashes those that are not in steady use. If time runs out, the rest count as held only without a
+/// claim: whoever has one has the bytes too, and puts them again.
 struct KeepRequest {
   std::vector<ChunkRef> chunks;
   Grace grace{};

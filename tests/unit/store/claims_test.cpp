@@ -84,5 +84,66 @@ TEST_F(Claimed, OneThatIsReleasedDuringAPassIsNoLoss) {
   EXPECT_EQ(report.short_of_copies, 0);
 }
 
+/// One of three nodes has lost its copy of a result, and a checkpoint brings the same chunk before repair does.
+class SharedWithACheckpoint : public testing::Test {
+ protected:
+  SharedWithACheckpoint() {
+    cluster_.introduce();
+    result_ = cluster_.put_everywhere(*client_);
+    bytes_ = client_->read_chunk(result_);
+    repair();
+  }
+
+  Client& reconnect() {
+    return client_.emplace(cluster_.refs, cluster_.credentials, ClientOptions{.hedge_after = 10s});
+  }
+  void repair() {
+    EXPECT_EQ(Maintenance(reconnect()).run([&] { return std::vector{result_}; }).short_of_copies, 0);
+  }
+  Client first_node() const { return {{cluster_.refs[0]}, cluster_.credentials, {.hedge_after = 10s}}; }
+
+  size_t copies_after_checkpoint(const std::function<void()>& meanwhile) {
+    first_node().put_chunk(bytes_, Grace::brief, 1);
+    meanwhile();
+    first_node().release(1);
+    return cluster_.good_copies(result_);
+  }
+
+  TestCluster cluster_{3, {.cache_bytes = 0}};
+  std::optional<Client> client_{std::in_place, cluster_.refs, cluster_.credentials};
+  ChunkRef result_;
+  Bytes bytes_;
+};
+
+TEST_F(SharedWithACheckpoint, StaysOnANewDisk) {
+  cluster_.restart_empty(0);
+  EXPECT_EQ(copies_after_checkpoint([&] { repair(); }), 3);
+}
+
+TEST_F(SharedWithACheckpoint, StaysWhereItReplacedADamagedCopy) {
+  cluster_.corrupt(0, result_);
+  EXPECT_EQ(copies_after_checkpoint([&] { repair(); }), 3);
+}
+
+TEST_F(SharedWithACheckpoint, StaysOnceRepairIsWanted) {
+  std::filesystem::remove(cluster_.file(0, result_));
+  EXPECT_EQ(copies_after_checkpoint([&] { Maintenance(reconnect()).want_repair(0); }), 3);
+}
+
+TEST_F(SharedWithACheckpoint, StaysIfTheRepairBeganBeforeTheDamageWasFound) {
+  Maintenance(reconnect()).run([&] {
+    cluster_.corrupt(0, result_);
+    Maintenance(*client_).scrub(0, Instant::max());
+    return std::vector<ChunkRef>();
+  });
+  EXPECT_EQ(copies_after_checkpoint([] {}), 3);
+}
+
+TEST_F(SharedWithACheckpoint, AnotherStillGoesAtOnceFromARepairedNode) {
+  const ChunkRef piece = first_node().put_chunk("piece", Grace::brief, 1);
+  first_node().release(1);
+  EXPECT_EQ(cluster_.good_copies(piece), 0);
+}
+
 }  // namespace
 }  // namespace loomsplit::store

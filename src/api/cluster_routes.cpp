@@ -53,9 +53,7 @@ net::HttpResponse list_users(const Call& call) {
 /// The user's stored bytes wouldn't do, since they are as old as the last pass over the store.
 bool has_data(const Call& call) {
   // An expired array would lend a newcomer its label, and come back if the date did.
-  for (const std::string& id : call.services.uploads.expired_ids(call.name)) {
-    call.services.runs.write({call.caller}, [&] { return call.services.uploads.removal_if_expired(call.name, id); });
-  }
+  call.services.erase_expired_uploads(call.name);
   const Json page = parse_object(call.services.runs.list(call.caller, {.user = call.name, .limit = 1}));
   return !page.at("runs").empty() || call.services.uploads.count(call.name) > 0;
 }

@@ -8,6 +8,7 @@
 #include "api/browser_guard.h"
 #include "api/change.h"
 #include "coordinator/coordinator.h"
+#include "coordinator/scheduler/leases.h"
 #include "reference/release.h"
 
 namespace loomsplit::api {
@@ -17,6 +18,8 @@ namespace {
 constexpr size_t kMaxBodyBytes = size_t{16} << 20;
 /// A longer body is read only once its sender is known.
 constexpr size_t kTrustedBodyBytes = size_t{64} << 10;
+/// Keeps a backlog of expired uploads from delaying the store's repair.
+constexpr size_t kMostErasedInAPass = 1024;
 
 int status_of(ErrorKind kind, bool authenticated) {
   switch (kind) {
@@ -114,7 +117,9 @@ struct Server::Parts {
                  .store = owner.store(),
                  .users = Users(owner.etcd(), owner.runs(), normal_hash(options.admin_token_hash)),
                  .chunks = UserChunks(owner.store(), owner.etcd()),
-                 .uploads = Uploads(owner.store(), owner.etcd(), kUploadRetention),
+                 .uploads = Uploads(
+                     owner.store(), owner.etcd(),
+                     [&owner] { return coordinator::seconds_of(owner.runs().renew({}).issued); }, kUploadRetention),
                  .graphs = GraphChecker(owner)},
         http(http_options(options), [this](net::HttpRequest& request) { return *serve(request, Stage::whole); }) {}
 
@@ -184,7 +189,10 @@ Server::Server(const ServerOptions& options, coordinator::Coordinator& coordinat
   check_is_safe(options);
   parts_ = std::make_unique<Parts>(options, coordinator);
   coordinator.set_extra_roots(
-      [&uploads = parts_->services.uploads] { return uploads.live_chunks(); },
+      [&services = parts_->services] {
+        services.erase_expired_uploads(std::nullopt, kMostErasedInAPass);
+        return services.uploads.live_chunks();
+      },
       [&uploads = parts_->services.uploads](const auto& lost) { return uploads.holders_of(lost); });
 }
 

@@ -27,6 +27,9 @@ struct Services {
   Recent<std::tuple<std::string, bool, coordinator::RunId, std::string>,
          std::shared_ptr<const std::vector<coordinator::TiledArray>>>
       values{kRecently};
+
+  /// As `Uploads::expired` lists them. The scheduler erases them, since it checks later writes against its own.
+  void erase_expired_uploads(const std::optional<std::string>& user, size_t most = SIZE_MAX);
 };
 
 }  // namespace loomsplit::api

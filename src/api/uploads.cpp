@@ -1,7 +1,8 @@
 #include "api/uploads.h"
 
+#include <cmath>
+
 #include "api/stored_record.h"
-#include "coordinator/service/record_table.h"
 #include "graph/validate.h"
 
 namespace loomsplit::api {
@@ -10,6 +11,8 @@ namespace {
 constexpr size_t kMaxArraysPerUser = 10'000;
 constexpr double kDaySeconds = 24 * 3600;
 constexpr double kMaxKeepSeconds = 3650 * kDaySeconds;
+/// An array is kept a little longer than was asked, so that many jobs which upload it at once change its record once.
+constexpr double kSpareShare = 0.01, kMostSpareSeconds = 60;
 constexpr size_t kCacheBytes = size_t{64} << 20;
 constexpr size_t kCacheEntryBytes = 256;
 constexpr size_t kIdDigits = 32;
@@ -23,13 +26,11 @@ double now() { return std::chrono::duration<double>(std::chrono::system_clock::n
 
 double expiry_of(const Json& record) { return field<double>(record, "expires_at"); }
 
-/// The cluster's age by which it expires, give or take how stale the recorded age is.
+/// The cluster's age by which it expires.
 double final_age_of(const Json& record) { return field<double>(record, "final_age"); }
 
 /// The date is exact if the clocks are right. The cluster's age keeps a wrong one from ending an array early.
-bool has_expired(const Json& record, double age) {
-  return expiry_of(record) <= now() && final_age_of(record) <= age + to_seconds(coordinator::kAgeSavedEvery);
-}
+bool has_expired(const Json& record, double age) { return expiry_of(record) <= now() && final_age_of(record) <= age; }
 
 Json description_of(Json record) {
   record.erase("final_age");
@@ -39,10 +40,11 @@ Json description_of(Json record) {
 
 }  // namespace
 
-Uploads::Uploads(store::Client& store, state::Etcd& etcd, std::chrono::seconds default_retention,
-                 uint64_t max_etcd_bytes)
+Uploads::Uploads(store::Client& store, state::Etcd& etcd, std::function<double()> age,
+                 std::chrono::seconds default_retention, uint64_t max_etcd_bytes)
     : store_(store),
       etcd_(etcd),
+      age_(std::move(age)),
       default_retention_(default_retention),
       max_etcd_bytes_(max_etcd_bytes),
       chunk_lists_(kCacheBytes) {}
@@ -70,14 +72,13 @@ coordinator::Write Uploads::addition(const std::string& user, const coordinator:
   if (!old) check_room_for_another(user);
 
   Json record = to_json(array.type);
-  record.update({{"id", id}, {"name", name}, {"bytes", array.type.bytes()}, {"expires_at", now() + keep}});
-  record["final_age"] = coordinator::recorded_age(etcd_) + keep;
+  record.update({{"id", id}, {"name", name}, {"bytes", array.type.bytes()}});
   record["chunk_list"] = to_json(store_.put(contents));
-  if (old) {
-    const Json before = decode_record(old->value);
-    record["expires_at"] = std::max(expiry_of(record), expiry_of(before));
-    record["final_age"] = std::max(final_age_of(record), final_age_of(before));
-    if (name.empty()) record["name"] = before.at("name");
+  const Json before = old ? decode_record(old->value) : Json::object();
+  if (old && name.empty()) record["name"] = before.at("name");
+  for (const auto& [end, start] : {std::pair("expires_at", now()), std::pair("final_age", age_())}) {
+    const double granted = optional_field<double>(before, end).value_or(-HUGE_VAL);
+    record[end] = granted >= start + keep ? granted : start + keep + std::min(kSpareShare * keep, kMostSpareSeconds);
   }
   return {.expected = {{key_of(user, id), old ? std::optional(old->value) : std::nullopt}},
           .values = {{key_of(user, id), encode_record(record)}},
@@ -91,7 +92,7 @@ coordinator::Write Uploads::removal(const std::string& user, const std::string& 
 
 coordinator::Write Uploads::removal_if_expired(const std::string& user, const std::string& id) {
   const auto old = etcd_.get(key_of(user, id));
-  if (!old || !has_expired(decode_record(old->value), coordinator::recorded_age(etcd_))) return {};
+  if (!old || !has_expired(decode_record(old->value), age_())) return {};
   return {.expected = {{old->key, old->value}}, .values = {{old->key, std::nullopt}}};
 }
 
@@ -99,7 +100,7 @@ Json Uploads::find(const std::string& user, const std::string& id) {
   if (const auto entry = id.size() == kIdDigits ? etcd_.get(key_of(user, id)) : std::nullopt) {
     Json record = decode_record(entry->value);
     // The date alone usually settles it, which saves a round trip.
-    if (expiry_of(record) > now() || !has_expired(record, coordinator::recorded_age(etcd_))) return record;
+    if (expiry_of(record) > now() || !has_expired(record, age_())) return record;
   }
   fail(ErrorKind::not_found, "there is no uploaded array `{:.64}`: it may have expired or been deleted", id);
 }
@@ -125,7 +126,7 @@ coordinator::StoredArray Uploads::get(const std::string& user, const std::string
 
 Json Uploads::list(const std::string& user) {
   Json arrays = Json::array();
-  const double age = coordinator::recorded_age(etcd_);
+  const double age = age_();
   for (const state::Entry& entry : etcd_.range(state::KeyRange::with_prefix(key_of(user, "")))) {
     Json record = decode_record(entry.value);
     if (!has_expired(record, age)) arrays.push_back(description_of(std::move(record)));
@@ -135,29 +136,23 @@ Json Uploads::list(const std::string& user) {
 
 size_t Uploads::count(const std::string& user) { return etcd_.count(state::KeyRange::with_prefix(key_of(user, ""))); }
 
-std::vector<std::string> Uploads::expired_ids(const std::string& user) {
-  std::vector<std::string> ids;
-  const double age = coordinator::recorded_age(etcd_);
-  for (const state::Entry& entry : etcd_.range(state::KeyRange::with_prefix(key_of(user, "")))) {
+std::vector<std::pair<std::string, std::string>> Uploads::expired(const std::optional<std::string>& user, size_t most) {
+  std::vector<std::pair<std::string, std::string>> arrays;
+  const double age = age_();
+  for (const state::Entry& entry :
+       etcd_.range(state::KeyRange::with_prefix(user ? key_of(*user, "") : Bytes(kPrefix)))) {
+    if (arrays.size() == most) break;
     const Json record = decode_record(entry.value);
-    if (has_expired(record, age)) ids.push_back(field<std::string>(record, "id"));
+    if (has_expired(record, age)) arrays.emplace_back(user_in(entry.key), field<std::string>(record, "id"));
   }
-  return ids;
+  return arrays;
 }
 
 coordinator::UploadedChunks Uploads::live_chunks() {
   coordinator::UploadedChunks found;
-  const double age = coordinator::recorded_age(etcd_);
   for (const state::Entry& entry : etcd_.range(state::KeyRange::with_prefix(Bytes(kPrefix)))) {
     const Json record = decode_record(entry.value);
-    if (has_expired(record, age) && final_age_of(record) + kDaySeconds < age) {
-      // If it has just been added again, its chunks are within their grace.
-      etcd_.commit({.when = {state::Compare::modified_at(entry.key, entry.modified)},
-                    .then = {state::TransactionOp::erase(entry.key)}});
-      continue;
-    }
-    // An expired array is kept in case the clocks are wrong, and at nobody's cost.
-    std::vector<store::ChunkRef>& live = found.by_user[has_expired(record, age) ? "" : user_in(entry.key)];
+    std::vector<store::ChunkRef>& live = found.by_user[user_in(entry.key)];
     std::ranges::copy(blob_from(list_field(record, "chunk_list")).chunks, std::back_inserter(live));
     try {
       std::ranges::copy(chunks_of(record)->chunks, std::back_inserter(live));

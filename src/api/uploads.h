@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -22,8 +23,8 @@ constexpr uint64_t kMaxEtcdBytesForUploads = uint64_t{2} << 30;
 /// Descriptions are {id, name, dtype, shape, bytes, expires_at}.
 class Uploads {
  public:
-  /// New arrays are refused while etcd has `max_etcd_bytes` in use.
-  Uploads(store::Client& store, state::Etcd& etcd, std::chrono::seconds default_retention,
+  /// `age` gives the cluster's age in seconds. New arrays are refused while etcd has `max_etcd_bytes` in use.
+  Uploads(store::Client& store, state::Etcd& etcd, std::function<double()> age, std::chrono::seconds default_retention,
           uint64_t max_etcd_bytes = kMaxEtcdBytesForUploads);
 
   /// The array's chunks must be within their grace. Its id follows from its contents, so adding it again gives the same
@@ -41,9 +42,11 @@ class Uploads {
   Json list(const std::string& user);
   /// Expired arrays count until they are erased.
   size_t count(const std::string& user);
-  std::vector<std::string> expired_ids(const std::string& user);
+  /// Up to `most` arrays that have expired, as users and ids. They are everyone's if no user is given.
+  std::vector<std::pair<std::string, std::string>> expired(const std::optional<std::string>& user,
+                                                           size_t most = SIZE_MAX);
 
-  /// For the store's collector. It also forgets what has expired.
+  /// For the store's collector. An array keeps its chunks until it is erased, since a wrong clock could show it again.
   coordinator::UploadedChunks live_chunks();
   /// See `coordinator::NameHolders`.
   std::vector<std::string> holders_of(const std::vector<store::ChunkRef>& lost);
@@ -55,6 +58,7 @@ class Uploads {
 
   store::Client& store_;
   state::Etcd& etcd_;
+  const std::function<double()> age_;
   const std::chrono::seconds default_retention_;
   const uint64_t max_etcd_bytes_;
   LruCache<std::vector<store::ChunkRef>, store::Blob> chunk_lists_;

@@ -61,6 +61,7 @@ void Leases::void_all(const std::string& user) { users_[user].floor = next_stamp
 
 void Leases::forget_old() {
   const uint64_t time = now();
+  changes_.forget(time - std::min(time, microseconds(kLeaseLasts)));
   for (auto& [name, user] : users_) {
     std::erase_if(user.awaited, [&](const auto& entry) { return entry.second.until <= time; });
   }

@@ -3,13 +3,15 @@
 
 #include <map>
 
+#include "coordinator/scheduler/latest_changes.h"
 #include "coordinator/ticket.h"
 
 namespace loomsplit::coordinator {
 
 /// Using a lease voids those that were issued to the same user before its holder was born. A client that gives up on a
 /// try is born again, and a new process is born after the last has ended, so either voids the tries that were left
-/// behind. A client that is still there renews its lease and carries on.
+/// behind. A client that is still there renews its lease and carries on. Whoever makes a change, it also voids all
+/// earlier leases for undoing it.
 class Leases {
  public:
   /// `scheduler` is no other scheduler's. `age` gives the cluster's age in seconds.
@@ -21,6 +23,11 @@ class Leases {
   bool use(const std::string& user, const Ticket& ticket);
   /// Whether using it now would void a client that keeps being overtaken, and which gets a moment to come back.
   bool must_yield(const std::string& user, const std::optional<Lease>& lease) const;
+  /// Whether the try would undo a change that was made after its lease was issued.
+  bool is_overtaken(const Lease& lease, std::span<const Aim> aims) const {
+    return changes_.undoes_any(aims, lease.issued);
+  }
+  void note_change(std::span<const Aim> aims) { changes_.add(aims, next_stamp()); }
 
   Lease renew(const std::optional<Lease>& lease);
   /// For a try that `use` has refused.
@@ -48,6 +55,7 @@ class Leases {
   uint64_t floor_ = 0;  ///< For all users.
   std::map<std::string, User> users_;
   std::map<RequestId, uint64_t> repeated_;  ///< The floors of single requests.
+  LatestChanges changes_;
 };
 
 inline double seconds_of(uint64_t stamp) {

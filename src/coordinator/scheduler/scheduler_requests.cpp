@@ -1,6 +1,7 @@
 // How the scheduler makes each changing request take effect at most once, and never late.
 #include <algorithm>
 
+#include "base/codec.h"
 #include "coordinator/scheduler/scheduler.h"
 
 namespace loomsplit::coordinator {
@@ -13,6 +14,73 @@ RunId run_changed_by(const Request& request) {
         return 0;
       },
       request.call);
+}
+
+/// Lists what a request changes. A run that its caller may not see is no part of that.
+struct AimsOf {
+  Context& context;
+  const Caller& caller;
+  using Aims = std::vector<Aim>;
+
+  static Aim at_run(RunId run, Bytes outcome) { return {fmt::format("run {}", run), std::move(outcome)}; }
+  static Bytes key_of(const std::string& user, const std::string& key) { return fmt::format("key {} {}", user, key); }
+  static Aim at_limits(const std::string& user, const UserLimits& limits) {
+    return {"limits " + user, codec::encode(limits)};
+  }
+
+  Aims if_visible(RunId run, Bytes outcome) const {
+    const RunRecord* record = context.registry.find(run);
+    if (record == nullptr || !(caller.admin || record->user == caller.user)) return {};
+    return {at_run(run, std::move(outcome))};
+  }
+
+  Aims operator()(const call::Cancel& cancel) const { return if_visible(cancel.run, "cancelled"); }
+  Aims operator()(const call::Resume& resume) const { return if_visible(resume.run, "resumed"); }
+
+  Aims operator()(const call::Erase& erase) const {
+    Aims aims = if_visible(erase.run, "erased");
+    if (aims.empty()) return aims;
+    const RunRecord& record = context.registry.at(erase.run);
+    aims.push_back({key_of(record.user, record.key), "freed"});
+    return aims;
+  }
+
+  Aims operator()(const call::Submit& submit) const {
+    Aims aims;
+    for (const NewRun& run : submit.runs) {
+      const RunRecord* earlier = context.registry.find(caller.user, run.key);
+      aims.push_back(earlier != nullptr ? at_run(earlier->id, "submitted") : Aim{key_of(caller.user, run.key)});
+    }
+    return aims;
+  }
+
+  /// Undraining a machine undrains its workers too.
+  Aims operator()(const call::Drain& drain) const {
+    const Worker* worker = context.pool.find(drain.name);
+    return {
+        {"machine " + (worker != nullptr ? worker->hello.machine : drain.name), drain.drained ? "drained" : "in use"}};
+  }
+
+  Aims operator()(const call::Limits& limits) const {
+    return limits.replacement ? Aims{at_limits(limits.user, *limits.replacement)} : Aims{};
+  }
+
+  /// A key that is already as the request wants it is only expected.
+  Aims operator()(const call::Apply& apply) const {
+    auto outcomes = apply.write.values;
+    outcomes.insert(apply.write.expected.begin(), apply.write.expected.end());
+    Aims aims;
+    for (const auto& [key, value] : outcomes) aims.push_back({"record " + key, codec::encode(value)});
+    if (apply.write.newcomer) aims.push_back(at_limits(*apply.write.newcomer, {}));
+    return aims;
+  }
+
+  Aims operator()(const auto& /*call*/) const { return {}; }
+};
+
+/// An answer is saved with its effect, and the figures of each loop on each worker could outgrow any transaction.
+void leave_out_loops(Reply& reply) {
+  if (auto* view = std::get_if<RunView>(&reply); view != nullptr && view->report) view->report->loops = {};
 }
 
 /// An earlier scheduler's lease can be ahead of this one's age, which starts from the last that was saved.
@@ -46,7 +114,12 @@ void Scheduler::settle(Request request, Respond respond) {
   if (std::holds_alternative<call::Recall>(request.call)) return conclude(encode(std::monostate{}));
   if (ledger.is_full(user)) return conclude(try_later(fmt::format("user '{}' makes changes too quickly", user)));
 
-  const Reply outcome = carry_out(request);
+  const std::vector<Aim> aims = std::visit(AimsOf{context_, request.caller}, request.call);
+  if (leases_.is_overtaken(*ticket.lease, aims)) return respond(Settled{.lease = leases_.renew(ticket.lease)});
+
+  Reply outcome = carry_out(request);
+  if (!std::holds_alternative<Problem>(outcome)) leases_.note_change(aims);
+  leave_out_loops(outcome);
   Bytes answer = encode(outcome);
   // A refusal is remembered too, or a second copy of this try could succeed.
   if (const auto* problem = std::get_if<Problem>(&outcome); !problem || problem->kind != ErrorKind::unavailable) {

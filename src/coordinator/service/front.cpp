@@ -92,7 +92,10 @@ JsonText Front::cancel(const Change& change, RunId run) {
 }
 
 JsonText Front::resume(const Change& change, RunId run, std::optional<double> time_limit) {
-  return status_json(with_report(router_.change(change, call::Resume{run, time_limit})));
+  RunView view = router_.change(change, call::Resume{run, time_limit});
+  // The answer to a change has no loops, and the status of a run that was running already does.
+  return view.record.state == RunState::running ? status(change.caller, run, {})
+                                                : status_json(with_report(std::move(view)));
 }
 
 void Front::erase(const Change& change, RunId run) { router_.change(change, call::Erase{run}); }

@@ -85,6 +85,8 @@ auto RecordTable::persist(const Action& action) {
     try {
       return action();
     } catch (const Error& error) {
+      // Such as a transaction that is too large. The scheduler then starts again from what is durable.
+      if (error.kind() == ErrorKind::invalid) throw;
       if (first) spdlog::warn("scheduler: etcd failed, and will be tried again: {}", error.what());
     }
     if (!sleep_for(kRetryAfter, stop_)) deposed();
@@ -188,11 +190,6 @@ void RecordTable::write(std::vector<TransactionOp> operations) {
 void RecordTable::confirm_fence() {
   const state::Transaction transaction{.when = {fence_}, .then = {TransactionOp::get(kSequenceKey)}};
   if (!persist([&] { return etcd_.commit(transaction, Clock::now() + kTryFor); }).succeeded) deposed();
-}
-
-double recorded_age(state::Etcd& etcd) {
-  const std::optional<state::Entry> cluster = etcd.get(kClusterKey);
-  return cluster ? from_stored<ClusterRecord>(cluster->value).age : 0;
 }
 
 }  // namespace loomsplit::coordinator

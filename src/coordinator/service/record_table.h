@@ -12,7 +12,8 @@ namespace loomsplit::coordinator {
 /// Every transaction carries the election's fence. Every write also compares and replaces one sequence key, so a
 /// write whose answer was lost can be sent again: at most one copy takes effect, and never after a later write.
 ///
-/// Calls keep trying while etcd is out of reach. They throw `unavailable` once the fence has failed, or on `stop`.
+/// Calls keep trying while etcd is out of reach. They throw `unavailable` once the fence has failed, or on `stop`,
+/// and `invalid` for what etcd will never take.
 class RecordTable {
  public:
   RecordTable(state::Etcd& etcd, state::Compare fence, std::stop_token stop)
@@ -36,8 +37,5 @@ class RecordTable {
   const std::stop_token stop_;
   state::Revision sequence_ = 0;
 };
-
-/// Reads `ClusterRecord::age`, on any coordinator.
-double recorded_age(state::Etcd& etcd);
 
 }  // namespace loomsplit::coordinator

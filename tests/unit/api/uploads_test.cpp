@@ -43,7 +43,7 @@ class UploadsTest : public testing::Test {
   void collect() {
     store::Maintenance(store).run([&] {
       std::vector<store::ChunkRef> live;
-      for (const auto& [user, own] : Uploads(store, etcd, {}).live_chunks().by_user)
+      for (const auto& [user, own] : Uploads(store, etcd, clock, {}).live_chunks().by_user)
         live.insert(live.end(), own.begin(), own.end());
       return live;
     });
@@ -54,7 +54,9 @@ class UploadsTest : public testing::Test {
   store::TestCluster nodes{1, {.lasting_grace = {}}};
   store::Client store{nodes.refs, nodes.credentials};
   UserChunks chunks{store, etcd};
-  Uploads uploads{store, etcd, std::chrono::hours(1)};
+  double age = 1000;
+  const std::function<double()> clock = [this] { return age; };
+  Uploads uploads{store, etcd, clock, std::chrono::hours(1)};
 };
 
 TEST_F(UploadsTest, OnlyTheSenderMayNameAChunkAndOnlyWhileItIsThere) {
@@ -101,7 +103,7 @@ TEST_F(UploadsTest, SendingChunksAddsNothingToEtcdAndAnUploadsOwnerIsRemembered)
 TEST_F(UploadsTest, AnArrayWhoseListOfChunksIsLostIsNamed) {
   const std::string id = add(uploads, "ada", send("ada", "abcd"), "", {}).at("id");
   store::Maintenance(store).run([] { return std::vector<store::ChunkRef>(); });
-  EXPECT_THAT(Uploads(store, etcd, {}).live_chunks().unreadable, testing::ElementsAre("ada/" + id));
+  EXPECT_THAT(Uploads(store, etcd, clock, {}).live_chunks().unreadable, testing::ElementsAre("ada/" + id));
 }
 
 TEST_F(UploadsTest, WhatTheStoreHasJustConfirmedForAUserIsNotAskedAgain) {
@@ -184,7 +186,7 @@ TEST_F(UploadsTest, AChunkThatIsGoneIsNotRememberedAsThere) {
 TEST_F(UploadsTest, ACrowdedEtcdTakesNoNewArray) {
   const auto old = send("ada", "abcd"), fresh = send("ada", "efgh");
   const std::string id = add(uploads, "ada", old, "", {}).at("id");
-  Uploads crowded(store, etcd, std::chrono::hours(1), /*max_etcd_bytes=*/1);
+  Uploads crowded(store, etcd, clock, std::chrono::hours(1), /*max_etcd_bytes=*/1);
   EXPECT_THAT([&] { add(crowded, "ada", fresh, "", {}); },
               testing::Throws<Error>(testing::Property(&Error::kind, ErrorKind::refused)));
   EXPECT_EQ(add(crowded, "ada", old, "", {}).at("id"), id);
@@ -198,34 +200,54 @@ TEST_F(UploadsTest, AnArraySurvivesCollectionUntilItsLastOwnerDeletesIt) {
   add(uploads, "grace", send("grace", "abcd"), "", {});
   apply(Uploads::removal("ada", id));
   collect();
-  EXPECT_EQ(store.read(Uploads(store, etcd, {}).get("grace", id).blob), "abcd");
+  EXPECT_EQ(store.read(Uploads(store, etcd, clock, {}).get("grace", id).blob), "abcd");
   apply(Uploads::removal("grace", id));
   collect();
   EXPECT_THROW(store.read(array.blob), Error);
 }
 
 TEST_F(UploadsTest, AWrongDateEndsNoArray) {
-  const std::string id = add(uploads, "ada", send("ada", "abcd"), "", {}).at("id"), key = "api/arrays/ada/" + id;
+  const std::string id = add(uploads, "ada", send("ada", "abcd"), "", 60).at("id"), key = "api/arrays/ada/" + id;
   Json record = decode_record(etcd.get(key).value().value);
   record["expires_at"] = 3600.0;  // As a coordinator would write it whose clock says 1970.
   etcd.put(key, encode_record(record));
+  age += 60;
+  EXPECT_THAT(uploads.expired(std::nullopt), testing::IsEmpty());
+  apply(uploads.removal_if_expired("ada", id));
   collect();
   EXPECT_EQ(store.read(uploads.get("ada", id).blob), "abcd");
+  age += 1;
+  EXPECT_THROW(uploads.get("ada", id), Error);
 }
 
-TEST_F(UploadsTest, AnExpiredArrayIsHiddenAtOnceAndCollectedADayLater) {
+TEST_F(UploadsTest, AnExpiredArrayIsHiddenAtOnceAndCountsAsItsOwnersUntilItIsErased) {
   const auto array = send("ada", "abcd");
-  const std::string key = "api/arrays/ada/" + add(uploads, "ada", array, "", 1e-6).at("id").get<std::string>();
+  const std::string id = add(uploads, "ada", array, "", 1e-6).at("id");
+  age += 1;
   collect();
   EXPECT_TRUE(uploads.list("ada").empty());
+  EXPECT_THAT(uploads.live_chunks().by_user, testing::ElementsAre(testing::Key("ada")));
   EXPECT_EQ(store.read(array.blob), "abcd");
 
-  Json record = decode_record(etcd.get(key).value().value);
-  record["final_age"] = field<double>(record, "final_age") - 25 * 3600;
-  etcd.put(key, encode_record(record));
+  EXPECT_THAT(uploads.expired("grace"), testing::IsEmpty());
+  EXPECT_THAT(uploads.expired(std::nullopt), testing::ElementsAre(testing::Pair("ada", id)));
+  apply(uploads.removal_if_expired("ada", id));
   collect();
-  EXPECT_FALSE(etcd.get(key));
   EXPECT_THROW(store.read(array.blob), Error);
+}
+
+TEST_F(UploadsTest, AnArrayThatIsAddedAgainAtOnceKeepsItsRecord) {
+  const auto array = send("ada", "abcd");
+  const auto changes_record = [&] {
+    const coordinator::Write write = uploads.addition("ada", array, "mesh", 100'000);
+    apply(write);
+    return write.values != write.expected;
+  };
+  EXPECT_TRUE(changes_record());
+  age += 59;
+  EXPECT_FALSE(changes_record());
+  age += 2;
+  EXPECT_TRUE(changes_record());
 }
 
 }  // namespace

@@ -238,5 +238,77 @@ TEST_F(Requests, ANewcomerHasNoLimitsOrUsageOfTheNamesLastHolder) {
   EXPECT_EQ(world.ask(call::Storage{"ann"}), 0);
 }
 
+/// The later change comes from an older client, or from another user, and so voids no lease.
+class LateRequests : public Requests {
+ protected:
+  Request write(std::optional<Bytes> value) {
+    return {root, call::Apply{{.values = {{"key", std::move(value)}}}, old}};
+  }
+  Settled send_as_old_client(Request request) {
+    request.ticket = Ticket{.lease = world.ask(call::Renew{old})};
+    return send(request);
+  }
+  bool gets_through_after(Request late, const std::vector<Request>& later) {
+    late = ticketed(std::move(late));
+    for (const Request& request : later) EXPECT_TRUE(send_as_old_client(request).answer);
+    world.pass(1s);
+    return send(late).answer.has_value();
+  }
+
+  const Lease old = new_lease();
+};
+
+TEST_F(LateRequests, UndoNoChangeToARun) {
+  const RunId run = world.submit();
+  const Caller owner{world.record(run).user};
+  const Request cancel{owner, call::Cancel{run}}, resume{owner, call::Resume{run}};
+  EXPECT_FALSE(gets_through_after({root, call::Cancel{run}}, {cancel, resume}));
+  EXPECT_FALSE(has_ended(world.record(run).state));
+  EXPECT_FALSE(gets_through_after({root, call::Resume{run}}, {cancel}));
+  EXPECT_FALSE(gets_through_after({root, call::Erase{run}}, {resume, cancel}));
+  EXPECT_TRUE(gets_through_after({root, call::Cancel{run}}, {cancel, {{"stranger"}, call::Erase{run}}}));
+}
+
+TEST_F(LateRequests, NeitherBringBackADeletedKeyNorDeleteOneThatWasSubmittedAgain) {
+  const Request submit = world.submission({.key = "study"});
+  send_as_old_client(submit);
+  const RunId run = world.records.begin()->first;
+  world.finish(run);
+  EXPECT_FALSE(gets_through_after({root, call::Erase{run}}, {submit}));
+  EXPECT_FALSE(gets_through_after(submit, {{root, call::Erase{run}}}));
+  EXPECT_THAT(world.records, IsEmpty());
+}
+
+TEST_F(LateRequests, UndoNoChangeToARecordALimitOrADrain) {
+  EXPECT_FALSE(gets_through_after(write(std::nullopt), {write(std::nullopt), write("upload")}));
+  EXPECT_FALSE(gets_through_after(write("upload"), {write(std::nullopt), write("upload")}));
+  EXPECT_FALSE(gets_through_after(write(std::nullopt), {write("upload")}));
+  EXPECT_FALSE(gets_through_after(write("user"), {{root, call::Apply{{.expected = {{"key", "upload"}}}, old}}}));
+  EXPECT_TRUE(gets_through_after(write("upload"), {write("upload")}));
+  EXPECT_FALSE(gets_through_after(limit_to(1), {limit_to(2)}));
+  const WorkerView worker = world.ask(call::Workers{}).front();
+  EXPECT_FALSE(gets_through_after({root, call::Drain{worker.id}}, {{root, call::Drain{worker.machine, false}}}));
+}
+
+TEST_F(LateRequests, GetThroughUnderTheLeaseOfTheirRefusal) {
+  Request late = limit_to(1);
+  send_as_old_client(limit_to(2));
+  late.ticket->lease = send(late).lease;
+  EXPECT_EQ(limit(), 2);
+  EXPECT_TRUE(send(late).answer);
+  EXPECT_EQ(limit(), 1);
+}
+
+TEST_F(Requests, TheSavedAnswerOfACancelOrResumeDoesNotGrowWithTheRunsLoops) {
+  const RunId run = world.submit();
+  ASSERT_THAT(*world.view(run).report.value().loops, testing::Not(IsEmpty()));
+  send(ticketed({root, call::Resume{run}}));
+  send(ticketed({root, call::Cancel{run}}));
+  ASSERT_EQ(world.requests.size(), 2);
+  for (const auto& [id, record] : world.requests) {
+    EXPECT_THAT(*std::get<RunView>(decode_reply(record.answer)).report.value().loops, IsEmpty());
+  }
+}
+
 }  // namespace
 }  // namespace loomsplit::coordinator

@@ -97,6 +97,13 @@ TEST_F(Records, AWriteWhoseAnswerIsLostTakesEffectOnce) {
   EXPECT_EQ(new_term().open().runs.at(0).attempts, 2);
 }
 
+TEST_F(Records, GiveUpWhatNoTransactionHolds) {
+  RecordTable table = new_term();
+  table.open();
+  const RequestRecord request{.id = random_request_id(), .answer = Bytes(state::max_transaction_bytes, 'x')};
+  EXPECT_EQ(kind_thrown([&] { table.commit({.requests = {request}}); }), ErrorKind::invalid);
+}
+
 TEST_F(Records, GiveUpOnceTheyAreToldTo) {
   RecordTable table = new_term();
   table.open();

@@ -1,0 +1,15 @@
+#include "api/services.h"
+
+#include "base/parallel.h"
+
+namespace loomsplit::api {
+
+void Services::erase_expired_uploads(const std::optional<std::string>& user, size_t most) {
+  constexpr size_t kAtOnce = 16;
+  const auto expired = uploads.expired(user, most);
+  parallel_for(expired.size(), kAtOnce, [&](size_t i) {
+    runs.write({}, [&] { return uploads.removal_if_expired(expired[i].first, expired[i].second); });
+  });
+}
+
+}  // namespace loomsplit::api

@@ -1,0 +1,40 @@
+// Tells a try that would undo a later change to the same thing, whoever made that.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <optional>
+#include <span>
+
+#include "base/bytes.h"
+
+namespace loomsplit::coordinator {
+
+/// One thing that a request changes, such as a run.
+struct Aim {
+  Bytes subject;
+  /// What it is to become. Changes with equal outcomes can't undo each other. With none, the request undoes whatever
+  /// happened to the subject, and nothing undoes the request by way of it.
+  std::optional<Bytes> outcome;
+};
+
+/// Times are those of leases.
+class LatestChanges {
+ public:
+  bool undoes_any(std::span<const Aim> aims, uint64_t since) const;
+  void add(std::span<const Aim> aims, uint64_t time);
+  void forget(uint64_t before);
+
+ private:
+  struct Latest {
+    Bytes outcome;
+    uint64_t time = 0;
+    uint64_t time_of_other_outcome = 0;
+  };
+
+  std::map<Bytes, Latest> by_subject_;
+  std::deque<std::pair<uint64_t, Bytes>> by_time_;
+};
+
+}  // namespace loomsplit::coordinator

@@ -1,6 +1,6 @@
 # The store misread failed system calls
 
-- **Found by** an independent tester (a model), by reading. It had no script.
+- **Found by** an independent tester (a model), at first by reading. Scripts: failed_stat_erases_upload.py, failed_stat_deletes_stored_data.py.
 - **Showed**, once errors were injected, in three ways. After a failed `stat`, a failed write removed the good copy. After a failed `stat`, a checkpoint's release erased a result's chunk.
   After a failed sync of the directory and a failed `unlink`, the next put acknowledged the file without any sync.
 - **Cause.** Any failure of `stat` meant "absent", and any file that read well counted as durable.

@@ -121,15 +121,16 @@ void ChunkFiles::begin_write(const Digest& digest, uint64_t bytes, uint64_t room
   const struct statvfs disk = examine_disk();
   const uint64_t reserve = reserve_of(disk) / (bytes < kLargeBytes ? 2 : 1);
   const uint64_t free = disk.f_bavail * disk.f_frsize;
-  const uint64_t needed = writing_bytes_ + bytes + room_to_leave;
-  if (free < reserve + needed) {
+  const uint64_t needed = writing_bytes_ + bytes;
+  const uint64_t kept = reserve + std::min(room_to_leave, reserve_of(disk));  // No more than `health` warns of.
+  if (free < kept + needed) {
     fail(ErrorKind::refused, "the store's disk is full: {} MiB are free, and {} MiB are kept in reserve", free >> 20,
-         (reserve + room_to_leave) >> 20);
+         kept >> 20);
   }
   if (disk.f_favail < std::min<uint64_t>(kReservedInodes, disk.f_files / 10)) {
     fail(ErrorKind::refused, "the store's disk is full: it has too many files");
   }
-  if (options_.capacity_bytes != 0 && stored_bytes_ + needed > options_.capacity_bytes) {
+  if (options_.capacity_bytes != 0 && stored_bytes_ + needed + room_to_leave > options_.capacity_bytes) {
     fail(ErrorKind::refused, "the store is full: its capacity is {} bytes", options_.capacity_bytes);
   }
   writing_bytes_ += bytes;

@@ -30,7 +30,7 @@ class ChunkFiles {
   explicit ChunkFiles(const NodeOptions& options);
 
   /// Durably, in place of any file. If it throws, a file that is there may not be durable. Throws `refused` if the disk
-  /// is too full, or would have less than `room_to_leave` for other chunks.
+  /// is too full, or would have less than `room_to_leave` for other chunks and be short of room.
   void write(const Digest& digest, ByteView bytes, uint64_t room_to_leave = 0);
   /// Whether it refuses large chunks, or soon will.
   bool is_short_of_room() const;

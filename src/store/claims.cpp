@@ -8,11 +8,11 @@ constexpr size_t kReleasesRemembered = 1024;
 
 void Claims::add_new(const ChunkRef& chunk, Claim claim) {
   const std::lock_guard lock(mutex_);
-  Chunk& added = chunks_[chunk.digest] = {.bytes = chunk.bytes, .has_no_other_use = is_alone_ || is_repaired_};
-  bytes_ += chunk.bytes;
+  Chunk& added = chunks_[chunk.digest] = {.has_no_other_use = is_alone_ || is_repaired_};
   if (std::ranges::count(released_, claim) > 0) return;
   added.claims.insert(claim);
-  by_claim_[claim].insert(chunk.digest);
+  by_claim_[claim].digests.insert(chunk.digest);
+  by_claim_[claim].added_bytes += chunk.bytes;
 }
 
 void Claims::add_use(const Digest& digest, Claim claim) {
@@ -22,14 +22,13 @@ void Claims::add_use(const Digest& digest, Claim claim) {
   if (claim != kNoClaim) {
     if (std::ranges::count(released_, claim) > 0) return;
     chunk->second.claims.insert(claim);
-    by_claim_[claim].insert(digest);
+    by_claim_[claim].digests.insert(digest);
     return;
   }
   for (const Claim held : chunk->second.claims) {
-    by_claim_[held].erase(digest);
-    if (by_claim_[held].empty()) by_claim_.erase(held);
+    by_claim_[held].digests.erase(digest);
+    if (by_claim_[held].digests.empty()) by_claim_.erase(held);
   }
-  bytes_ -= chunk->second.bytes;
   chunks_.erase(chunk);
 }
 
@@ -37,7 +36,6 @@ void Claims::forget_all() {
   const std::lock_guard lock(mutex_);
   chunks_.clear();
   by_claim_.clear();
-  bytes_ = 0;
 }
 
 void Claims::doubt() {
@@ -64,8 +62,9 @@ std::vector<Digest> Claims::release(Claim claim) {
   if (released_.size() > kReleasesRemembered) released_.pop_front();
   const auto held = by_claim_.extract(claim);
   if (!held) return {};
-  for (const Digest& digest : held.mapped()) chunks_.at(digest).claims.erase(claim);
-  return {held.mapped().begin(), held.mapped().end()};
+  const auto& digests = held.mapped().digests;
+  for (const Digest& digest : digests) chunks_.at(digest).claims.erase(claim);
+  return {digests.begin(), digests.end()};
 }
 
 bool Claims::is_released(Claim claim) const {
@@ -77,13 +76,13 @@ bool Claims::forget_if_unclaimed(const Digest& digest) {
   const std::lock_guard lock(mutex_);
   const auto chunk = chunks_.find(digest);
   if (chunk == chunks_.end() || !chunk->second.claims.empty()) return false;
-  bytes_ -= chunk->second.bytes;
   return chunks_.extract(chunk).mapped().has_no_other_use;
 }
 
-uint64_t Claims::bytes() const {
+uint64_t Claims::bytes_added_by(Claim claim) const {
   const std::lock_guard lock(mutex_);
-  return bytes_;
+  const auto held = by_claim_.find(claim);
+  return held == by_claim_.end() ? 0 : held->second.added_bytes;
 }
 
 }  // namespace loomsplit::store

@@ -39,21 +39,24 @@ class Claims {
   bool is_released(Claim claim) const;
   /// Forgets the chunk if all its claims are released. Returns whether it is then garbage.
   bool forget_if_unclaimed(const Digest& digest);
-  uint64_t bytes() const;
+  /// Of the chunks that were new with this claim.
+  uint64_t bytes_added_by(Claim claim) const;
 
  private:
   struct Chunk {
-    uint64_t bytes = 0;
     absl::flat_hash_set<Claim> claims;
     bool has_no_other_use = false;
+  };
+  struct Held {
+    absl::flat_hash_set<Digest> digests;
+    uint64_t added_bytes = 0;
   };
 
   const bool is_alone_;
   mutable std::mutex mutex_;
   absl::flat_hash_map<Digest, Chunk> chunks_;
-  absl::flat_hash_map<Claim, absl::flat_hash_set<Digest>> by_claim_;
+  absl::flat_hash_map<Claim, Held> by_claim_;
   std::deque<Claim> released_;  ///< The latest, whose puts may still be on their way.
-  uint64_t bytes_ = 0;
   bool is_repaired_ = false;
   std::optional<uint64_t> sweep_;
 };

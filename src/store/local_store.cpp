@@ -52,8 +52,8 @@ void LocalStore::put(const Digest& digest, ByteView bytes, Grace grace, Claim cl
     // A file that can't be read just now may be good, and others may count on it. So only a new one takes its place.
     const bool is_new = files_.is_absent(digest);
     if (is_new) claims_.forget(digest);
-    // Checkpoints leave as much room as they take.
-    write(digest, bytes, /*room_to_leave=*/claimed ? claims_.bytes() + bytes.size() : 0);
+    // A checkpoint leaves as much room as it takes, for its run's outputs.
+    write(digest, bytes, /*room_to_leave=*/claimed ? claims_.bytes_added_by(claim) + bytes.size() : 0);
     if (!is_new) claims_.add_use(digest, checkpoint_of(grace, claim));
     if (is_new && claimed) {
       claims_.add_new({digest, bytes.size()}, claim);

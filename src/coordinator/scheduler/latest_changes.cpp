@@ -4,21 +4,20 @@
 
 namespace loomsplit::coordinator {
 
-bool LatestChanges::undoes_any(std::span<const Aim> aims, uint64_t since) const {
+bool LatestChanges::undoes_any(std::span<const Aim> aims, const Lease& lease) const {
   return std::ranges::any_of(aims, [&](const Aim& aim) {
     const auto found = by_subject_.find(aim.subject);
     if (found == by_subject_.end()) return false;
-    const Latest& latest = found->second;
-    return since < (aim.outcome == latest.outcome ? latest.time_of_other_outcome : latest.time);
+    return lease.issued < std::min(found->second.last_unlike(aim), found->second.last_not_under(lease));
   });
 }
 
-void LatestChanges::add(std::span<const Aim> aims, uint64_t time) {
-  for (const auto& [subject, outcome] : aims) {
-    if (!outcome) continue;
-    Latest& latest = by_subject_[subject];
-    latest = {*outcome, time, *outcome == latest.outcome ? latest.time_of_other_outcome : latest.time};
-    by_time_.emplace_back(time, subject);
+void LatestChanges::add(std::span<const Aim> aims, const Lease& lease, uint64_t time) {
+  for (const Aim& aim : aims) {
+    if (!aim.outcome) continue;
+    Latest& latest = by_subject_[aim.subject];
+    latest = {*aim.outcome, lease.born, time, latest.last_unlike(aim), latest.last_not_under(lease)};
+    by_time_.emplace_back(time, aim.subject);
   }
 }
 

@@ -7,7 +7,7 @@
 #include <optional>
 #include <span>
 
-#include "base/bytes.h"
+#include "coordinator/ticket.h"
 
 namespace loomsplit::coordinator {
 
@@ -19,18 +19,24 @@ struct Aim {
   std::optional<Bytes> outcome;
 };
 
-/// Times are those of leases.
+/// Times are those of leases. A client that gives up on a try drops its lease, so one holder's changes overtake nothing
+/// of its own.
 class LatestChanges {
  public:
-  bool undoes_any(std::span<const Aim> aims, uint64_t since) const;
-  void add(std::span<const Aim> aims, uint64_t time);
+  bool undoes_any(std::span<const Aim> aims, const Lease& lease) const;
+  void add(std::span<const Aim> aims, const Lease& lease, uint64_t time);
   void forget(uint64_t before);
 
  private:
   struct Latest {
     Bytes outcome;
+    uint64_t holder = 0;  ///< By its birth.
     uint64_t time = 0;
     uint64_t time_of_other_outcome = 0;
+    uint64_t time_of_other_holder = 0;
+
+    uint64_t last_unlike(const Aim& aim) const { return aim.outcome == outcome ? time_of_other_outcome : time; }
+    uint64_t last_not_under(const Lease& lease) const { return lease.born == holder ? time_of_other_holder : time; }
   };
 
   std::map<Bytes, Latest> by_subject_;

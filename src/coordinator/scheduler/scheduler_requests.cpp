@@ -118,7 +118,7 @@ void Scheduler::settle(Request request, Respond respond) {
   if (leases_.is_overtaken(*ticket.lease, aims)) return respond(Settled{.lease = leases_.renew(ticket.lease)});
 
   Reply outcome = carry_out(request);
-  if (!std::holds_alternative<Problem>(outcome)) leases_.note_change(aims);
+  if (!std::holds_alternative<Problem>(outcome)) leases_.note_change(*ticket.lease, aims);
   leave_out_loops(outcome);
   Bytes answer = encode(outcome);
   // A refusal is remembered too, or a second copy of this try could succeed.

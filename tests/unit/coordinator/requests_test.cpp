@@ -17,7 +17,9 @@ class Requests : public ::testing::Test {
     request.ticket = Ticket{.lease = new_lease()};
     return request;
   }
-  Request limit_to(uint32_t runs) { return ticketed({root, call::Limits{"ann", UserLimits{.max_queued = runs}}}); }
+  Request limit_to(uint32_t runs, const std::string& user = "ann") {
+    return ticketed({root, call::Limits{user, UserLimits{.max_queued = runs}}});
+  }
   uint32_t limit() { return world.ask(call::Limits{"ann"}).max_queued.value(); }
 
   static Request repeat_of(Request request) {
@@ -78,7 +80,7 @@ TEST_F(Requests, ClientsThatAreBothThereStopVoidingEachOther) {
 
 TEST_F(Requests, AClientThatKeepsBeingOvertakenIsWaitedForBriefly) {
   for (const bool comes_back : {true, false}) {
-    Request slow = limit_to(1);
+    Request slow = limit_to(1, "bob");
     for (int round = 0; round < 2; ++round) {
       send(limit_to(2));
       slow.ticket->lease = send(slow).lease;
@@ -98,7 +100,7 @@ TEST_F(Requests, AClientThatKeepsBeingOvertakenIsWaitedForBriefly) {
 TEST_F(Requests, AThousandClientsThatStartTogetherAllGetThroughAndALateTryDoesNot) {
   const Request late = limit_to(1);
   std::vector<Request> waiting;
-  for (uint32_t client = 0; client < 1000; ++client) waiting.push_back(limit_to(2 + client));
+  for (uint32_t client = 0; client < 1000; ++client) waiting.push_back(limit_to(2, std::to_string(client)));
   std::ranges::reverse(waiting);  // The youngest voids all others.
   for (int round = 0; round < 2; ++round) {
     std::erase_if(waiting, [&](Request& request) {

@@ -67,11 +67,12 @@ TEST_F(Claimed, ABackupKeepsThem) {
   EXPECT_TRUE(is_here(before) && is_here(after));
 }
 
-TEST_F(Claimed, CheckpointsLeaveAsMuchRoomAsTheyTake) {
+TEST_F(Claimed, ACheckpointLeavesAsMuchRoomAsItTakesAndNoneForOthers) {
   cluster_.start(0, /*capacity_bytes=*/10'000);
   for (int count = 0; count < 5; ++count) put(net::random_bytes(1000), 1);
-  EXPECT_THROW(put(net::random_bytes(1000), 2), Error);
-  client_.put_chunk(net::random_bytes(5000));
+  EXPECT_THROW(put(net::random_bytes(1000), 1), Error);
+  put(net::random_bytes(1000), 2);
+  client_.put_chunk(net::random_bytes(4000));
 }
 
 TEST_F(Claimed, OneThatIsReleasedDuringAPassIsNoLoss) {

@@ -113,6 +113,7 @@ struct Server::Parts {
   Parts(const ServerOptions& options, coordinator::Coordinator& owner)
       : coordinator(owner),
         has_tokens(!options.admin_token_hash.empty()),
+        check_may_change(options.check_may_change),
         services{.runs = owner.runs(),
                  .store = owner.store(),
                  .users = Users(owner.etcd(), owner.runs(), normal_hash(options.admin_token_hash)),
@@ -156,7 +157,10 @@ struct Server::Parts {
       }
       if (route.access == Access::admin && !call.caller.admin) fail(ErrorKind::denied, "only an admin may do this");
       if (stage == Stage::headers) return std::nullopt;
-      if (request.method != "GET") services.runs.check_build();
+      if (request.method != "GET") {
+        services.runs.check_build();
+        check_may_change();
+      }
       restore_body(call, request);
       check_body_digest(request.headers, request.body);
       response = route.handle(call);
@@ -181,6 +185,7 @@ struct Server::Parts {
 
   coordinator::Coordinator& coordinator;
   const bool has_tokens;
+  const std::function<void()> check_may_change;
   Services services;
   net::HttpServer http;
 };

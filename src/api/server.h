@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -23,6 +24,8 @@ struct ServerOptions {
   /// `hash_token` of the token of the user "admin". Without it there are no tokens: only this process's Unix user is
   /// served, under any name that it gives.
   std::string admin_token_hash;
+  /// Throws to turn away a request that could change something.
+  std::function<void()> check_may_change = [] {};
 };
 
 /// Serves from its own threads, from construction until destruction. The coordinator must outlive it.

@@ -5,12 +5,17 @@
 
 namespace loomsplit::coordinator {
 
+/// Followed by a coordinator's name, the key in etcd of its objection to collecting the store: it has other records,
+/// which may yet be chosen, or the present ones may yet be given up.
+inline constexpr char kCollectionHolds[] = "keeper/holds/";
+
 /// What is known of all coordinators' machines, this one included, without etcd.
 struct CoordinatorsHealth {
   std::vector<std::string> troubles;  ///< For an operator, such as why one waits.
   bool most_have_this_build = false;
+  std::string against_changes;  ///< Why none may be acknowledged just now, if so.
 
-  void serialize(auto& archive) { archive(troubles, most_have_this_build); }
+  void serialize(auto& archive) { archive(troubles, most_have_this_build, against_changes); }
 };
 
 }  // namespace loomsplit::coordinator

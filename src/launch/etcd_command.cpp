@@ -21,6 +21,8 @@ fs::path etcd_data(const Config& config) { return config.data / "etcd" / "data";
 
 fs::path etcd_log_folder(const Config& config) { return etcd_data(config) / "member" / "wal"; }
 
+fs::path revision_file(const Config& config) { return config.data / "etcd" / "revision"; }
+
 /// The same test as etcd's own.
 bool has_log(const Config& config) {
   std::error_code missing;

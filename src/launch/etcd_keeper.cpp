@@ -4,10 +4,9 @@
 #include <absl/strings/str_join.h>
 #include <spdlog/spdlog.h>
 
-#include <ctime>
-
 #include "base/file.h"
-#include "state/membership.h"
+#include "launch/kept_data.h"
+#include "launch/store_probe.h"
 
 namespace loomsplit::launch {
 namespace {
@@ -20,6 +19,7 @@ constexpr Duration kSealCheckPeriod = 20s;
 constexpr Duration kWitnessGrace = 3s;
 constexpr Duration kStopGrace = 1s;  // Enough to hand over etcd's leadership. Killing it loses nothing.
 constexpr Duration kSettledAge = 30s;
+constexpr Duration kTimeToCatchUp = 10min;
 constexpr int kHopelessCrashes = 3;
 
 state::EtcdOptions keeper_options(const Config& config, const std::vector<CoordinatorRef>& members) {
@@ -28,24 +28,31 @@ state::EtcdOptions keeper_options(const Config& config, const std::vector<Coordi
   return options;
 }
 
-/// Data that differed from the others' may hold the only copy of a change, so no later replacement removes it.
-fs::path differing_data(const Config& config) { return config.data / "etcd" / "differed"; }
-
-/// Keeps the last data of its kind for an operator's eyes.
-void set_aside(const fs::path& data, const fs::path& place) {
-  if (!fs::exists(data)) return;
-  fs::remove_all(place);
-  fs::rename(data, place);
-  sync_directory(data.parent_path());
+const CoordinatorRef& coordinator_of(const Config& config, const state::Member& member) {
+  const auto found = std::ranges::find(config.coordinators, member.peer_url, etcd_peer_url);
+  require(found != config.coordinators.end(), "etcd has the member {}, which isn't configured", member.peer_url);
+  return *found;
 }
 
-bool answers(const Config& config) {
-  try {
-    state::Etcd(keeper_options(config, {*config.own_coordinator()})).size(Clock::now() + kTickPeriod / 4);
-    return true;
-  } catch (const Error&) {
-    return false;
-  }
+/// etcd's leader sends its whole database to a member that joins, so it must be one of the `intact`.
+void make_intact_member_lead(const Config& config, const std::vector<net::Address>& intact) {
+  state::Membership own(keeper_options(config, {*config.own_coordinator()}));
+  const std::vector<state::Member> members = own.list();
+  const auto is_intact = [&](const state::Member& member) {
+    return !member.learner && std::ranges::count(intact, coordinator_of(config, member).at(&Ports::etcd)) > 0;
+  };
+  const auto leader = std::ranges::find(members, own.leader(), &state::Member::id);
+  const auto successor = std::ranges::find_if(members, is_intact);
+  require(leader != members.end() && successor != members.end(), "etcd has no leader with intact records");
+  if (is_intact(*leader)) return;
+  state::Membership(keeper_options(config, {coordinator_of(config, *leader)})).hand_leadership_to(successor->id);
+}
+
+bool a_silent_one_runs(const Config& config, std::span<const MemberState> peers) {
+  return std::ranges::any_of(config.coordinators, [&](const CoordinatorRef& other) {
+    const bool is_silent = other.name != config.name && std::ranges::count(peers, other.name, &MemberState::name) == 0;
+    return is_silent && store_answers(config, other);
+  });
 }
 
 uint64_t highest_mark(const std::string& name, const MemberState& self, std::span<const MemberState> peers) {
@@ -65,6 +72,15 @@ bool commits(const Config& config, const std::vector<CoordinatorRef>& members) {
   }
 }
 
+bool answers(const Config& config) {
+  try {
+    state::Etcd(keeper_options(config, {*config.own_coordinator()})).size(Clock::now() + kTickPeriod / 4);
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
 EtcdKeeper::EtcdKeeper(EtcdProgram program, const Config& config, fs::path log)
     : program_(std::move(program)),
       config_(config),
@@ -78,6 +94,7 @@ void EtcdKeeper::run(const std::stop_token& stop) {
       action();
     } catch (const std::exception& error) {
       report(error.what());
+      if (!etcd_) witness_.set_trouble(fmt::format("can't start its etcd: {}", absl::CEscape(error.what())));
     }
   };
   while (!stop.stop_requested()) {
@@ -104,16 +121,17 @@ void EtcdKeeper::try_to_start() {
               .proposer = config_.name == std::ranges::min(config_.coordinators, {}, &CoordinatorRef::name).name,
               .waited = waited,
               .keeps_crashing = crashes_ >= kHopelessCrashes,
-              .others_commit = [&] { return commits(config_, others(peers)); }});
-  const bool is_stuck = decision.action == StartDecision::wait && waited;
-  witness_.set_trouble(is_stuck ? "waits: " + decision.reason : "");
+              .others_commit = [&] { return commits(config_, others(peers)); },
+              .a_silent_one_runs = [&] { return a_silent_one_runs(config_, peers); }});
   switch (decision.action) {
     case StartDecision::wait:
-      witness_.remember();
-      if (is_stuck) report("waiting: " + decision.reason);
-      return;
+      if (waited) {
+        witness_.set_trouble("waits: " + decision.reason);
+        report("waiting: " + decision.reason);
+      }
+      return witness_.remember();
     case StartDecision::found:
-      return found(decision);
+      return found(decision, peers);
     case StartDecision::resume:
       check_seal();
       // The witnesses hear of this start before it can promise anything.
@@ -121,48 +139,48 @@ void EtcdKeeper::try_to_start() {
       if (!witness_.state().old) launch({.members = config_.coordinators, .exists = true});
       return;
     case StartDecision::rejoin:
-      report(decision.reason + "; joining afresh");
-      return rejoin(decision, peers);
+      if (!std::exchange(said_it_rejoins_, true)) report(decision.reason + "; joining afresh");
+      return rejoin(peers);
     case StartDecision::recover:
       report(decision.reason);
       return recover(peers);
   }
 }
 
-void EtcdKeeper::found(const StartDecision& decision) {
+void EtcdKeeper::found(const StartDecision& decision, std::span<const MemberState> peers) {
+  if (std::ranges::all_of(peers, [](const MemberState& peer) { return peer.founders.empty(); }))
+    require_empty_store(config_);
   witness_.update([&](MemberState& self) { self.founders = decision.founders; });
   launch({.members = config_.coordinators, .token = absl::StrJoin(decision.founders, "-", absl::PairFormatter("-"))});
 }
 
 // Every step may be cut short and done again. The old member goes first, which never costs the others their majority.
-void EtcdKeeper::rejoin(const StartDecision& decision, std::span<const MemberState> peers) {
+void EtcdKeeper::rejoin(std::span<const MemberState> peers) {
+  const MemberState member = current_members(witness_.state(), peers).at(0);
   // etcd also gives up on a sound log that contradicts the leader's.
   differs_ = differs_ || (crashes_ >= kHopelessCrashes && !witness_.state().old);
   witness_.update([](MemberState& self) { self.old = true; });
   const std::string own_url = etcd_peer_url(*config_.own_coordinator());
   state::Membership membership(keeper_options(config_, others(peers)));
-  for (const state::Member& member : membership.list()) {
-    if (member.peer_url == own_url) membership.remove(member.id);
-  }
-  set_aside(etcd_data(config_), differs_ && !fs::exists(differing_data(config_)) ? differing_data(config_)
-                                                                                 : config_.data / "etcd" / "replaced");
-  differs_ = false;
+  make_way(membership, peers);
+  set_data_aside(member, peers);
 
   InitialCluster initial{.exists = true};
   uint64_t learner = 0;
-  for (const state::Member& member : membership.add_learner(own_url)) {
-    const auto known = std::ranges::find(config_.coordinators, member.peer_url, etcd_peer_url);
-    require(known != config_.coordinators.end(), "etcd has the member {}, which isn't configured", member.peer_url);
-    initial.members.push_back(*known);
-    if (member.peer_url == own_url) learner = member.id;
+  for (const state::Member& each : membership.add_learner(own_url)) {
+    initial.members.push_back(coordinator_of(config_, each));
+    if (each.peer_url == own_url) learner = each.id;
   }
   witness_.update([&](MemberState& self) {
     const uint64_t mark = highest_mark(self.name, self, peers) + kRejoinLeap;
     self = {.name = self.name,
             .disk = self.disk,
-            .founders = decision.founders,
+            .founders = member.founders,
             .learner = learner,
             .etcd = self.etcd,
+            .history = joined_by(self, member),
+            .worked_at = self.now,
+            .now = self.now,
             .build = self.build};
     self.marks[self.name] = mark;
   });
@@ -170,14 +188,50 @@ void EtcdKeeper::rejoin(const StartDecision& decision, std::span<const MemberSta
   launch(initial);
 }
 
-void EtcdKeeper::recover(std::span<const MemberState> peers) {
-  // A backup knows nothing of the recoveries since it was taken, and the other disks do. Only the date can outrank
-  // them. If it is wrong, those disks stay the cluster's, and this one joins them.
-  const uint64_t least = std::clamp<int64_t>(std::time(nullptr), 0, UINT32_MAX) * kRecoveryMarksPerSecond;
-  witness_.update([&](MemberState& self) {
-    for (const CoordinatorRef& member : config_.coordinators) {
-      self.marks[member.name] = std::max(highest_mark(member.name, self, peers) + kRecoveryLeap, least);
+/// Removes this coordinator's old member. etcd allows one learner, so another that gets nowhere must go too. Its keeper
+/// begins again when it notices.
+void EtcdKeeper::make_way(state::Membership& membership, std::span<const MemberState> peers) {
+  const std::vector<state::Member> members = membership.list();
+  const auto is_own = [&](const state::Member& one) { return coordinator_of(config_, one).name == config_.name; };
+  for (const state::Member& member : members) {
+    if (!member.learner || is_own(member)) continue;
+    auto& [id, since] = learner_in_the_way_;
+    if (std::exchange(id, member.id) != member.id) since = Clock::now();
+    const bool runs =
+        std::ranges::any_of(peers, [&](const MemberState& peer) { return peer.running && peer.learner == member.id; });
+    if (Clock::now() < since + (runs ? kTimeToCatchUp : kWitnessGrace)) {
+      fail(ErrorKind::refused, "{} is catching up, and only one may at a time", coordinator_of(config_, member).name);
     }
+    membership.remove(member.id);
+  }
+  if (const auto own = std::ranges::find_if(members, is_own); own != members.end()) membership.remove(own->id);
+}
+
+void EtcdKeeper::set_data_aside(const MemberState& member, std::span<const MemberState> peers) {
+  const MemberState self = witness_.state();
+  if (self.learner != 0 && share_history(self, member)) {
+    fs::remove_all(etcd_data(config_));  // Only a part of the others' data, which must not displace what was kept.
+  } else if (self.has_log && (differs_ || would_lose_work(self, member))) {
+    state::Etcd etcd(keeper_options(config_, others(peers)));
+    forbid_collection(config_, etcd);
+    set_aside_differing(config_);
+  } else {
+    set_aside_replaced(config_);
+  }
+  differs_ = false;
+}
+
+void EtcdKeeper::recover(std::span<const MemberState> peers) {
+  commit_every_entry(etcd_log_folder(config_));
+  witness_.update([&](MemberState& self) {
+    // A backup knows nothing of the marks since it was taken, so the date sets a least one.
+    uint64_t mark = std::clamp<int64_t>(self.now / 1000, 0, UINT32_MAX) * kRecoveryMarksPerSecond;
+    for (const CoordinatorRef& member : config_.coordinators) {
+      mark = std::max(mark, highest_mark(member.name, self, peers) + kRecoveryLeap);
+    }
+    for (const CoordinatorRef& member : config_.coordinators) self.marks[member.name] = mark;
+    self.history.first_mark = mark;
+    self.worked_at = self.now;
     self.old = false;
     self.learner = 0;
   });
@@ -190,7 +244,9 @@ void EtcdKeeper::launch(const InitialCluster& initial, bool force_new_cluster) {
   Command command = etcd_command(program_, config_, initial, log_);
   if (force_new_cluster) command.arguments.push_back("--force-new-cluster");
   etcd_.emplace(command);
-  has_opened_log_ = false;
+  has_opened_log_ = said_it_rejoins_ = false;
+  forbids_collection_.reset();
+  witness_.set_trouble("");
   // Nobody may join before the recovery is recorded as done, since doing it again would expel them.
   witness_.set_running(!force_new_cluster);
   next_tick_ = Clock::now() + kTickPeriod / 4;
@@ -219,7 +275,9 @@ void EtcdKeeper::watch() {
     spdlog::warn("{}: the disk has turned out to be out of date or damaged; stopping etcd", config_.name);
     return end_etcd();
   }
-  if (etcd_) finish_joining(self, peers);
+  if (!etcd_) return;
+  finish_joining(self, peers);
+  tend_collection(peers);
 }
 
 void EtcdKeeper::look_for_damage(std::span<const MemberState> peers) {
@@ -229,23 +287,42 @@ void EtcdKeeper::look_for_damage(std::span<const MemberState> peers) {
   if (!auditor_) auditor_.emplace(config_);
   const state::Finding finding = auditor_->verdict();
   differs_ = finding.kind == state::Finding::outvoted;
-  if (finding.kind == state::Finding::wrong || differs_) condemn(finding.detail);
   std::string trouble;
   if (finding.kind == state::Finding::disputed) {
     trouble = fmt::format("finds that {}, and no majority shows which copy is right", finding.detail);
-  } else if (fs::exists(differing_data(config_))) {
+  } else if (finding.kind == state::Finding::wrong) {
+    trouble = fmt::format("finds that {}, and takes the others' copy once they can do without it", finding.detail);
+  } else if (const std::optional<fs::path> kept = differing_data(config_)) {
     trouble = fmt::format(
         "had other records than the majority, and took theirs. If runs or uploads are missing, `loomsplit recover` can "
-        "go back to {}; otherwise delete that",
-        absl::CEscape(differing_data(config_).string()));
+        "go back to {}; otherwise delete that, since the store frees no room meanwhile",
+        absl::CEscape(kept->string()));
   }
   if (!trouble.empty()) report(trouble);
   witness_.set_trouble(trouble);
+  if (differs_ || may_leave(finding)) condemn(finding.detail);
   if (finding.kind == state::Finding::silent) {
     spdlog::warn("{}: etcd doesn't answer, though the others do: {}", config_.name, finding.detail);
     crashes_ = kHopelessCrashes;
     end_etcd();
   }
+}
+
+/// Members with damaged records leave one at a time, since each can come back only through a majority. Of two that say
+/// so at once, at least one hears the other, and the earlier name goes first.
+bool EtcdKeeper::may_leave(const state::Finding& finding) {
+  witness_.set_leaving(finding.kind == state::Finding::wrong);
+  if (finding.kind != state::Finding::wrong) return false;
+  const std::vector<MemberState> peers = witness_.exchange();
+  const auto goes_first = [&](const MemberState& peer) { return peer.leaving && peer.name < config_.name; };
+  if (fellow_voters(witness_.state(), peers) <= config_.coordinators.size() / 2 ||
+      std::ranges::any_of(peers, goes_first)) {
+    witness_.set_leaving(false);
+    return false;
+  }
+  if (std::ranges::any_of(peers, &MemberState::leaving)) return false;
+  make_intact_member_lead(config_, finding.intact);
+  return true;
 }
 
 void EtcdKeeper::check_seal() {
@@ -267,7 +344,30 @@ std::vector<MemberState> EtcdKeeper::tick() {
   });
   // A slow disk is needed for better things.
   next_tick_ = std::max(next_tick_, start + 10 * (Clock::now() - start));
-  return witness_.exchange();
+  std::vector<MemberState> peers = witness_.exchange();
+  if (works_with(peers)) {
+    witness_.note_work();
+    if (witness_.state().history.tentative) {
+      witness_.update([](MemberState& self) { self.history.tentative = false; });
+      peers = witness_.exchange();
+    }
+  }
+  return peers;
+}
+
+bool EtcdKeeper::works_with(std::span<const MemberState> peers) const {
+  const MemberState self = witness_.state();
+  return self.running && self.learner == 0 && !self.old &&
+         fellow_voters(self, peers) >= config_.coordinators.size() / 2;
+}
+
+/// `loomsplit recover` forbids it too, which this ends once a majority has joined.
+void EtcdKeeper::tend_collection(std::span<const MemberState> peers) {
+  const bool forbid = differing_data(config_).has_value();
+  if (forbids_collection_ == forbid || !works_with(peers) || witness_.state().history.tentative) return;
+  state::Etcd etcd(keeper_options(config_, {*config_.own_coordinator()}));
+  forbid ? forbid_collection(config_, etcd) : allow_collection(config_, etcd);
+  forbids_collection_ = forbid;
 }
 
 void EtcdKeeper::finish_joining(const MemberState& self, std::span<const MemberState> peers) {
@@ -277,29 +377,34 @@ void EtcdKeeper::finish_joining(const MemberState& self, std::span<const MemberS
     witness_.set_running(true);
     spdlog::info("{}: recovered; the other coordinators can now join", config_.name);
   }
-  if (self.learner == 0 || std::ranges::none_of(peers, &MemberState::running)) return;
+  if (self.learner == 0 || others(peers).empty()) return;
   state::Membership membership(keeper_options(config_, others(peers)));
   const std::vector<state::Member> members = membership.list();
   const auto own = std::ranges::find(members, self.learner, &state::Member::id);
-  if (own == members.end()) return;
+  if (own == members.end()) {
+    if (etcd_->age() > kWitnessGrace) witness_.update([](MemberState& next) { next.old = true; });  // See `make_way`.
+    return;
+  }
   if (own->learner) membership.promote(self.learner);
   // etcd saves its commit index only along with a later entry. Until then, a restart would undo the promotion.
   if (!commits(config_, others(peers))) return;
   witness_.update([](MemberState& next) { next.learner = 0; });
   spdlog::info("{}: etcd has caught up, and votes again", config_.name);
+  next_tick_ = Clock::now();
 }
 
 void EtcdKeeper::end_etcd() {
   etcd_.reset();
   auditor_.reset();
   witness_.set_running(false);
+  witness_.set_leaving(false);
 }
 
 std::vector<CoordinatorRef> EtcdKeeper::others(std::span<const MemberState> peers) const {
+  const std::vector<MemberState> current = current_members(witness_.state(), peers);
   std::vector<CoordinatorRef> members;
   std::ranges::copy_if(config_.coordinators, std::back_inserter(members), [&](const CoordinatorRef& member) {
-    return std::ranges::any_of(peers,
-                               [&](const MemberState& peer) { return peer.name == member.name && peer.running; });
+    return std::ranges::count(current, member.name, &MemberState::name) > 0;
   });
   return members;
 }

@@ -6,11 +6,14 @@
 #include "launch/auditor.h"
 #include "launch/etcd_command.h"
 #include "launch/witness.h"
+#include "state/membership.h"
 
 namespace loomsplit::launch {
 
 /// Whether a write through one of `members` succeeds within a few seconds. A learner takes none.
 bool commits(const Config& config, const std::vector<CoordinatorRef>& members);
+/// Whether this coordinator's etcd serves clients, with or without a majority.
+bool answers(const Config& config);
 
 /// Works on its own thread from construction to destruction. `member_state.h` has the rules; this carries them out.
 class EtcdKeeper {
@@ -22,19 +25,24 @@ class EtcdKeeper {
  private:
   void run(const std::stop_token& stop);
   void try_to_start();
-  void found(const StartDecision& decision);
-  void rejoin(const StartDecision& decision, std::span<const MemberState> peers);
+  void found(const StartDecision& decision, std::span<const MemberState> peers);
+  void rejoin(std::span<const MemberState> peers);
+  void make_way(state::Membership& membership, std::span<const MemberState> peers);
+  void set_data_aside(const MemberState& member, std::span<const MemberState> peers);
   void recover(std::span<const MemberState> peers);
   void launch(const InitialCluster& initial, bool force_new_cluster = false);
   void watch();
   void look_for_damage(std::span<const MemberState> peers);
+  bool may_leave(const state::Finding& finding);
   void check_seal();
   void condemn(const std::string& cause);
   std::vector<MemberState> tick();
   void finish_joining(const MemberState& self, std::span<const MemberState> peers);
+  void tend_collection(std::span<const MemberState> peers);
+  bool works_with(std::span<const MemberState> peers) const;
   void end_etcd();
 
-  /// The running members among `peers`.
+  /// The `current_members` among `peers`.
   std::vector<CoordinatorRef> others(std::span<const MemberState> peers) const;
   void report(const std::string& message);
 
@@ -45,10 +53,13 @@ class EtcdKeeper {
   Witness witness_;
   std::optional<Process> etcd_;
   bool has_opened_log_ = false;
+  bool said_it_rejoins_ = false;
   std::optional<Auditor> auditor_;
   Backoff backoff_;
   int crashes_ = 0;
-  bool differs_ = false;  ///< The data is given up, though no checksum has failed.
+  bool differs_ = false;                             ///< The data is given up, though no checksum has failed.
+  std::optional<bool> forbids_collection_;           ///< As last written to this etcd.
+  std::pair<uint64_t, Instant> learner_in_the_way_;  ///< Its id, and since when.
   Instant next_tick_;
   Instant next_seal_check_;
   std::string last_report_;

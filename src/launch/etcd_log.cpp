@@ -5,11 +5,15 @@
 #include <unistd.h>
 #include <zlib.h>
 
+#include <algorithm>
+#include <boost/crc.hpp>
 #include <fstream>
 #include <optional>
+#include <ranges>
 #include <set>
 
 #include "base/file.h"
+#include "state/transaction.h"
 
 namespace loomsplit::launch {
 namespace {
@@ -26,11 +30,15 @@ auto files_in(const fs::path& folder) {
   return names;
 }
 
+/// Protobuf's tags.
+enum Tag : char { first = 0x08, second = 0x10, third = 0x18, third_as_bytes = 0x1a };
+/// A record is {type, crc, data}. An entry's data begins with {type, term, index}, a state's is {term, vote, commit},
+/// and a snapshot's begins with {index, term}.
+enum RecordType : uint8_t { entry_record = 2, state_record = 3, crc_record = 4, snapshot_record = 5 };
+
 /// A record follows a word with its length and, in the top byte, its padding. Zeros fill the rest of the file.
-uint64_t padded_length(uint64_t word) {
-  word = le64toh(word);
-  return (word & ((uint64_t{1} << 56) - 1)) + ((word >> 56) & 7);
-}
+uint64_t length(uint64_t word) { return le64toh(word) & ((uint64_t{1} << 56) - 1); }
+uint64_t padded_length(uint64_t word) { return length(word) + ((le64toh(word) >> 56) & 7); }
 
 uint64_t frame_bytes(const Descriptor& log, uint64_t offset) {
   uint64_t word = 0;
@@ -52,13 +60,83 @@ uint64_t take_field(ByteView& message, char tag) {
   return value;
 }
 
-/// A record is {type, crc, data}, and an entry's data begins with {type, term, index}.
+Bytes field(Tag tag, uint64_t value) {
+  Bytes bytes(1, tag);
+  for (; value >= 0x80; value >>= 7) bytes.push_back(static_cast<char>(value | 0x80));
+  return bytes + static_cast<char>(value);
+}
+
 std::optional<LogPosition> position_in(ByteView record) {
-  enum : char { first = 0x08, second = 0x10, third = 0x18, third_as_bytes = 0x1a };
-  constexpr uint64_t kEntry = 2;
-  if (take_field(record, first) != kEntry) return std::nullopt;
+  if (take_field(record, first) != entry_record) return std::nullopt;
   for (const char skipped : {second, third_as_bytes, first}) take_field(record, skipped);
   return LogPosition{take_field(record, second), take_field(record, third)};
+}
+
+/// Each record's CRC-32C goes on from the last one's.
+uint32_t chained(uint32_t crc, ByteView data) {
+  uint32_t remainder = 0;  // Boost takes it in the other order of bits.
+  for (int bit = 0; bit < 32; ++bit) remainder = remainder << 1 | (~crc >> bit & 1);
+  boost::crc_optimal<32, 0x1EDC6F41, ~0U, ~0U, true, true> sum(remainder);
+  sum.process_bytes(data.data(), data.size());
+  return sum.checksum();
+}
+
+/// As etcd judges it: the record's part of some sector is all zeros.
+bool is_torn(ByteView record, size_t offset) {
+  constexpr size_t kSector = 512;
+  for (size_t bytes = kSector - offset % kSector; !record.empty(); bytes = kSector) {
+    if (record.substr(0, bytes).find_first_not_of('\0') == ByteView::npos) return true;
+    record.remove_prefix(std::min(bytes, record.size()));
+  }
+  return false;
+}
+
+/// Follows the records as etcd does when it starts.
+struct Replay {
+  LogPosition last;
+  uint64_t term = 0, vote = 0, commit = 0;
+  uint32_t crc = 0;
+  size_t end = 0;  ///< Of the whole records in the latest file.
+
+  /// Returns false if etcd would refuse the file as damaged.
+  bool read(ByteView file) {
+    uint64_t word = 0;
+    for (end = 0; file.copy(reinterpret_cast<char*>(&word), sizeof word, end) == sizeof word && word != 0;) {
+      const ByteView padded = file.substr(end + sizeof word, padded_length(word));
+      if (padded.size() < padded_length(word)) return padded_length(word) <= 2 * state::max_transaction_bytes;
+      if (!take(padded.substr(0, length(word)))) return is_torn(padded, end + sizeof word);
+      end += sizeof word + padded.size();
+    }
+    return true;
+  }
+
+  bool take(ByteView record) {
+    ByteView data = record;
+    const uint64_t type = take_field(data, first), sum = take_field(data, second);
+    if (type == 0 || take_field(data, third_as_bytes) != data.size()) return false;
+    if (type != crc_record && sum != chained(crc, data)) return false;
+    crc = sum;
+    last = position_in(record).value_or(last);
+    if (type == state_record) {
+      term = take_field(data, first);
+      vote = take_field(data, second);
+      commit = take_field(data, third);
+    } else if (type == snapshot_record) {
+      // One from a later leader voids the entries that were here.
+      take_field(data, first);
+      if (take_field(data, second) > last.term) last = {};
+    }
+    return true;
+  }
+};
+
+/// Carries `crc` on.
+Bytes framed(RecordType type, ByteView data, uint32_t& crc) {
+  crc = chained(crc, data);
+  const Bytes record = field(first, type) + field(second, crc) + field(third_as_bytes, data.size()).append(data);
+  const uint64_t padding = -record.size() % 8;
+  const uint64_t word = htole64(record.size() | (padding == 0 ? 0 : (0x80 | padding) << 56));
+  return Bytes(reinterpret_cast<const char*>(&word), sizeof word) + record + Bytes(padding, '\0');
 }
 
 /// The last record is left out, since it may be only partly written.
@@ -97,6 +175,32 @@ LogPosition last_entry(const fs::path& folder) {
     if (last) return *last;
   }
   return {};
+}
+
+void commit_every_entry(const fs::path& folder, uint64_t blank_entries) {
+  const auto names = files_in(folder);
+  Replay log;
+  bool is_whole = false;
+  // Only the last file's verdict counts: etcd may not need the others, and each begins with the state and the CRC.
+  for (const std::string& name : std::views::reverse(names)) is_whole = log.read(read_file(folder / name));
+  uint64_t index = std::max(log.last.index, log.commit);
+  if (!is_whole || log.end == 0 || index + blank_entries == log.commit) return;
+  const uint64_t term = std::max(log.term, log.last.term);
+  Bytes records;
+  for (uint64_t i = 0; i < blank_entries; ++i) {
+    records += framed(entry_record, field(first, 0) + field(second, term) + field(third, ++index), log.crc);
+  }
+  const Bytes state = field(first, term) + field(second, term > log.term ? 0 : log.vote) + field(third, index);
+  records += framed(state_record, state, log.crc);
+  const fs::path newest = folder / *names.begin();
+  const Descriptor file = open_file(newest, O_WRONLY);
+  const auto size = static_cast<off_t>(std::max<size_t>(fs::file_size(newest), log.end + records.size()));
+  const auto end = static_cast<off_t>(log.end);
+  // What was torn turns into zeros first.
+  if (ftruncate(file.get(), end) != 0 || ftruncate(file.get(), size) != 0 || fsync(file.get()) != 0 ||
+      pwrite(file.get(), records.data(), records.size(), end) != std::ssize(records) || fsync(file.get()) != 0) {
+    fail_on_file("write", newest);
+  }
 }
 
 LogSeal LogSeal::extended(const fs::path& folder) const {

@@ -1,4 +1,4 @@
-// What the keeper reads from etcd's write-ahead log, given its folder.
+// etcd's write-ahead log, given its folder.
 #pragma once
 
 #include <filesystem>
@@ -16,6 +16,11 @@ struct LogPosition {
 
 /// Zero if there is no entry. A torn or damaged one may count.
 LogPosition last_entry(const std::filesystem::path& folder);
+
+/// A forced start drops the entries beyond the commit index on disk, which lags behind what was acknowledged. This
+/// raises it to the last whole entry. etcd must be stopped. A log that etcd would refuse as damaged is left as it is.
+/// `blank_entries` are appended first.
+void commit_every_entry(const std::filesystem::path& folder, uint64_t blank_entries = 0);
 
 /// A checksum of the start of the log's newest file. etcd notices damage to the earlier files. But it takes a shortened
 /// or zeroed end for a write that a power cut tore, and then votes as if it had never confirmed those entries.

@@ -2,11 +2,14 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_join.h>
+#include <grp.h>
+#include <pwd.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <nlohmann/json.hpp>
 #include <random>
+#include <regex>
 
 #include "launch/certificates.h"
 #include "launch/config_file.h"
@@ -24,6 +27,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kReadyTimeout = 100s;
 constexpr char kLoopback[] = "127.0.0.1";
+constexpr char kRecord[] = "cluster.toml";
 constexpr char kTemporaryPrefix[] = "loomsplit-temporary-";
 
 fs::path default_directory() {
@@ -70,12 +74,37 @@ class TemporaryDirectory {
   fs::path path_;
 };
 
+/// Many systems give each user a group of their own, and let it write to every new folder.
+bool is_own_group(gid_t id) {
+  const passwd* user = getpwuid(geteuid());
+  const group* found = getgrgid(id);
+  return user && found && user->pw_gid == id && std::string_view(found->gr_name) == user->pw_name && !*found->gr_mem;
+}
+
 /// They could put folders and secrets of their own in place of the cluster's. The supervisor closes an empty one.
 void check_others_cannot_write(const fs::path& directory) {
   struct stat status {};
-  if (stat(directory.c_str(), &status) != 0 || (status.st_mode & S_IWOTH) == 0) return;
-  require(status.st_uid == geteuid() && fs::is_empty(directory),
-          "every user may write to {}: give --dir a folder of your own", directory.string());
+  if (stat(directory.c_str(), &status) != 0 || (status.st_uid == geteuid() && fs::is_empty(directory))) return;
+  const auto refuse_if = [&](bool may_write, const char* who) {
+    require(!may_write, "{} may write to {}: give --dir a folder of your own", who, directory.string());
+  };
+  refuse_if((status.st_mode & S_IWOTH) != 0, "every user");
+  refuse_if(status.st_uid != geteuid(), "another user, its owner,");
+  refuse_if((status.st_mode & S_IWGRP) != 0 && !is_own_group(status.st_gid), "other users of its group");
+}
+
+/// The folder may hold other things, but none under a name that a new cluster would write to.
+void check_names_are_free(const fs::path& directory) {
+  if (fs::exists(directory / kRecord)) return;
+  const auto check = [](const fs::path& folder, const char* names) {
+    std::error_code missing;
+    for (const fs::path& path : fs::directory_iterator(folder, missing)) {
+      require(!std::regex_match(path.filename().string(), std::regex(names)) || fs::is_empty(path),
+              "{} is in the way of a new cluster's files: give --dir another folder", path.string());
+    }
+  };
+  check(directory, R"(workers|coordinator-\d)");
+  check(directory / "logs", R"((supervisor|(etcd|store|coordinator|worker)-\d+)\.log(\.1)?)");
 }
 
 /// etcd's members remember each other's addresses, so those must be free again at every start. Each cluster of several
@@ -105,7 +134,7 @@ PortReservation reserve_api_port(std::optional<uint16_t> first, size_t index) {
 
 /// Chooses the addresses, and records those that must last.
 Config lay_out(const LocalOptions& options, const fs::path& directory, std::vector<PortReservation>& ports) {
-  const fs::path record = directory / "cluster.toml";
+  const fs::path record = directory / kRecord;
   const bool exists = fs::exists(record);
   Config config{.encrypt = false, .workers = options.workers, .settings = options.settings};
   config.coordinators = exists ? read_config(record).coordinators : new_coordinators(options.coordinators.value_or(1));
@@ -136,7 +165,9 @@ Config lay_out(const LocalOptions& options, const fs::path& directory, std::vect
 /// The secrets are new at each start: nothing stored depends on them, and only these processes need them.
 net::Credentials start_all(Supervisor& supervisor, Config config, const fs::path& directory) {
   const CertifiedKey authority = make_authority(config.coordinators);
-  config.secret = directory / "secret";
+  config.data = directory / "workers";
+  config.secret = config.data / "secret";
+  create_directories_durably(config.data, 0700);
   write_file_durably(config.secret, absl::BytesToHexString(net::random_bytes(32)), 0600);
   for (size_t i = 0; i < config.coordinators.size(); ++i) {
     Config machine = config;
@@ -149,7 +180,6 @@ net::Credentials start_all(Supervisor& supervisor, Config config, const fs::path
     start_machine(supervisor, machine, fmt::format("-{}", i), ShutdownOrder::coordinators_first);
   }
   config.name = "local";
-  config.data = directory / "workers";
   start_machine(supervisor, config, "", ShutdownOrder::coordinators_first);
   return config.member_credentials();
 }
@@ -190,6 +220,7 @@ void run_local_cluster(const LocalOptions& options, const OnReady& on_ready) {
   directory = fs::weakly_canonical(fs::absolute(directory.empty() ? default_directory() : directory));
 
   check_others_cannot_write(directory);
+  check_names_are_free(directory);
   Supervisor supervisor(directory);
   if (options.until_input_closes) supervisor.stop_when_input_closes();
   std::vector<PortReservation> ports;

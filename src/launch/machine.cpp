@@ -10,7 +10,10 @@
 #include "launch/config_file.h"
 #include "launch/etcd_upgrade.h"
 #include "launch/host.h"
+#include "launch/kept_data.h"
 #include "launch/roles.h"
+#include "launch/store_probe.h"
+#include "state/revision_floor.h"
 #include "worker/shared_chunks.h"
 
 namespace loomsplit::launch {
@@ -58,13 +61,46 @@ void require_first_start_can_be_noted(const Config& config) {
       config.data.string(), config.started_note.string());
 }
 
-void start_etcd(Supervisor& supervisor, const Config& config, const std::string& name) {
+/// Returns false if it is told to stop first.
+bool wait_for_empty_store(Supervisor& supervisor, const Config& config) {
+  for (Instant next_word = Clock::now() + 3s; supervisor.tend(); supervisor.check_health()) {
+    try {
+      require_empty_store(config);
+      return true;
+    } catch (const Error& error) {
+      if (error.kind() != ErrorKind::unavailable) throw;
+      if (Clock::now() < next_word) continue;
+      spdlog::warn("{}: waiting: {}", config.name, error.what());
+      next_word = Clock::now() + 1min;
+    }
+  }
+  return false;
+}
+
+/// For a lone coordinator. Returns false if it is told to stop first.
+bool prepare_first_start(Supervisor& supervisor, const Config& config) {
+  // A first start that was cut short can leave a log that names no member.
+  const bool never_answered = state::RevisionFloor::is_untouched(revision_file(config));
+  if (has_log(config) && !never_answered) return true;
+  require(never_answered || !fs::exists(config.started_note), "{}: {}", config.data.string(), kAllDataIsGone);
+  if (!wait_for_empty_store(supervisor, config)) return false;
+  set_aside_replaced(config);
+  state::RevisionFloor::create(revision_file(config));
+  return true;
+}
+
+/// Returns false if it is told to stop first.
+bool start_etcd(Supervisor& supervisor, const Config& config, const std::string& name) {
   require_first_start_can_be_noted(config);
   const EtcdProgram etcd = admit_etcd(config);
-  const Command alone = etcd_command(etcd, config, {.members = config.coordinators}, supervisor.log_of(name));
-  if (config.coordinators.size() > 1) return supervisor.adopt(std::make_unique<EtcdKeeper>(etcd, config, alone.log));
-  require(has_log(config) || !fs::exists(config.started_note), "{}: {}", config.data.string(), kAllDataIsGone);
+  const Command alone = etcd_command(etcd, config, {.members = config.coordinators}, supervisor.add_log(name));
+  if (config.coordinators.size() > 1) {
+    supervisor.adopt(std::make_unique<EtcdKeeper>(etcd, config, alone.log));
+    return true;
+  }
+  if (!prepare_first_start(supervisor, config)) return false;
   supervisor.start({name, alone, agreement, [etcd] { check_not_replaced(etcd); }});
+  return true;
 }
 
 /// Returns false while there is no data yet.
@@ -103,15 +139,15 @@ void start_machine(Supervisor& supervisor, Config config, const std::string& suf
     // Through /proc, a restarted child is the same version as its siblings, even if the file has been replaced.
     const Command command{"/proc/self/exe",
                           {program_invocation_name, kRoleCommand, role, config.running_file(), std::to_string(index)},
-                          supervisor.log_of(name),
+                          supervisor.add_log(name),
                           true,
                           role == "coordinator" ? black_box : scoreboard,
                           role == "worker" ? shared_chunks : nullptr};
     supervisor.start({name, command, order, mend_file});
   };
   const bool workers_first = leaving == ShutdownOrder::workers_first;
-  if (config.own_coordinator()) start_etcd(supervisor, config, "etcd" + suffix);
   if (config.own_storage_node()) start("store", "store" + suffix, storage);
+  if (config.own_coordinator() && !start_etcd(supervisor, config, "etcd" + suffix)) return;
   if (config.own_coordinator()) start("coordinator", "coordinator" + suffix, workers_first ? second : first);
   for (uint32_t index = 0; index < *config.workers.count; ++index) {
     start("worker", fmt::format("worker-{}", index), workers_first ? first : second, index);
@@ -122,7 +158,7 @@ void run_node(const Config& config) {
   Supervisor supervisor(config.data);
   const std::vector<PortReservation> ports = reserve_ports(config);
   start_machine(supervisor, config, "", ShutdownOrder::workers_first);
-  spdlog::info("{} has started; its logs are in {}", config.name, supervisor.log_of("any").parent_path().string());
+  spdlog::info("{} has started; its logs are in {}", config.name, supervisor.logs().string());
   bool noted = !config.own_coordinator();
   // Later on, a process that keeps dying is no reason to take the others down.
   for (const Instant started = Clock::now(); supervisor.tend();) {

@@ -12,8 +12,10 @@ namespace loomsplit::launch {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogPosition, term, index)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogSeal, file, bytes, crc)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, id, ancestors, first_mark, tentative, commanded_at)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberState, name, disk, founders, marks, old, learner, recovering, etcd, seal,
-                                   has_log, running, has_started, has_voted, failing, log_end, build, trouble)
+                                   history, worked_at, has_log, running, has_started, has_voted, failing, leaving, now,
+                                   log_end, build, trouble)
 
 namespace {
 
@@ -33,14 +35,19 @@ bool is_blank(const MemberState& state) { return state.founders.empty() && !stat
 bool all_answer(const Situation& now) { return now.peers.size() + 1 == now.coordinators; }
 
 bool others_work(const Situation& now, size_t at_least) {
-  return count(now.peers, &MemberState::running) >= at_least && now.others_commit();
+  return current_members(now.self, now.peers).size() >= at_least && now.others_commit();
 }
 
-StartDecision rejoin(const Situation& now, std::string reason) {
-  const auto supporters = [&](const MemberState& one) {
-    return count(now.peers, [&](const MemberState& other) { return other.running && other.founders == one.founders; });
-  };
-  return {StartDecision::rejoin, std::move(reason), std::ranges::max(now.peers, {}, supporters).founders};
+const MemberState* rival_of(const MemberState& self, std::span<const MemberState> peers) {
+  const auto found = std::ranges::find_if(peers, [&](const MemberState& peer) { return outranks(peer, self); });
+  return found == peers.end() ? nullptr : &*found;
+}
+
+StartDecision wait_for(const MemberState& rival) {
+  return {StartDecision::wait,
+          fmt::format("{} has other records, which were {} later, and this disk joins those once they are served. To "
+                      "use this disk instead, stop all machines, and see `loomsplit recover --help`",
+                      rival.name, rival.history.tentative ? "recovered" : "in use")};
 }
 
 /// The founders of a cluster that counts on this very disk, which has never voted, and whose members are as at first.
@@ -73,7 +80,7 @@ std::optional<Founders> founders_to_start_with(const Situation& now) {
 bool others_go_first(const Situation& now) {
   const MemberState& self = now.self;
   const auto is_ahead = [&](const MemberState& peer) {
-    if (!peer.has_log || peer.old || peer.failing || peer.learner != 0 || peer.founders != self.founders) return false;
+    if (!peer.has_log || peer.old || peer.failing || peer.learner != 0 || !share_history(peer, self)) return false;
     return peer.has_voted || std::tie(peer.log_end, peer.name) > std::tie(self.log_end, self.name);
   };
   return count(now.peers, is_ahead) > now.coordinators / 2;
@@ -92,10 +99,20 @@ StartDecision decide_without_usable_data(const Situation& now) {
                         now.coordinators, now.peers.size() + 1)};
   }
   const std::string cause = now.self.has_log ? "this disk is out of date or damaged" : "this disk is empty";
-  if (others_work(now, 1)) return rejoin(now, cause);
+  if (others_work(now, 1)) return {StartDecision::rejoin, cause};
+  if (const MemberState* rival = rival_of(now.self, now.peers); rival && now.self.has_log) return wait_for(*rival);
   return {StartDecision::wait, cause +
                                    ", and it can catch up only from a majority of the others. If their disks are lost "
                                    "for good, see `loomsplit recover --help`"};
+}
+
+StartDecision decide_on_recovery(const Situation& now) {
+  if (others_work(now, 1)) return {StartDecision::rejoin, "there is nothing to recover, since the others work"};
+  if (const MemberState* rival = rival_of(now.self, now.peers)) return wait_for(*rival);
+  if (!all_answer(now) && (!now.waited || now.a_silent_one_runs())) {
+    return {StartDecision::wait, "a recovery must first hear from each coordinator whose machine runs"};
+  }
+  return {StartDecision::recover, "making this disk the cluster's only source"};
 }
 
 }  // namespace
@@ -106,7 +123,9 @@ uint64_t MemberState::mark_of(const std::string& coordinator) const {
 }
 
 void MemberState::hear(const MemberState& witness) {
-  if (founders.empty() || witness.founders != founders) return;
+  if (founders.empty() || !share_history(*this, witness)) return;
+  if (history.id.empty()) history = joined_by(*this, witness);
+  if (history.id == witness.history.id) history.tentative &= witness.history.tentative;
   for (const auto& [coordinator, mark] : witness.marks) {
     if (mark <= mark_of(coordinator)) continue;
     if (coordinator == name) {
@@ -147,7 +166,7 @@ bool is_informed(const MemberState& self, std::span<const MemberState> peers, si
   const size_t majority = coordinators / 2 + 1;
   if (peers.size() + 1 == coordinators) return true;
   const auto count_own = [&](auto predicate) {
-    return count(peers, [&](const MemberState& peer) { return peer.founders == self.founders && predicate(peer); });
+    return count(peers, [&](const MemberState& peer) { return share_history(peer, self) && predicate(peer); });
   };
   // Every majority has a member among these, whose memory can't have been rolled back.
   if (count_own([](const MemberState& peer) { return peer.has_voted || peer.running; }) + self.has_voted >= majority)
@@ -159,27 +178,61 @@ bool is_informed(const MemberState& self, std::span<const MemberState> peers, si
   return count_own(is_current) > coordinators - majority;
 }
 
+std::vector<MemberState> current_members(const MemberState& self, std::span<const MemberState> peers) {
+  std::vector<MemberState> running;
+  std::ranges::copy_if(peers, std::back_inserter(running), [&](const MemberState& peer) {
+    // A recovery never overrides members that work.
+    const auto overrides = [&](const MemberState& other) {
+      return (peer.history.tentative || !other.history.tentative) && outranks(other, peer);
+    };
+    return peer.running && !overrides(self) && count(peers, overrides) == 0;
+  });
+  std::vector<MemberState> members;
+  std::ranges::copy_if(running, std::back_inserter(members), [&](const MemberState& one) {
+    return count(running, std::bind_front(share_history, std::cref(one))) > running.size() / 2;
+  });
+  return members;
+}
+
+size_t fellow_voters(const MemberState& self, std::span<const MemberState> peers) {
+  return count(peers, [&](const MemberState& peer) {
+    return peer.running && peer.learner == 0 && !peer.old && share_history(self, peer);
+  });
+}
+
+std::string objection_to_changes(const MemberState& self, std::span<const MemberState> peers) {
+  if (is_blank(self) && count(peers, is_blank) == peers.size()) return "no coordinator that answers has any records";
+  const auto is_being_tried = [&](const MemberState& one) {
+    const auto settles = [&](const MemberState& other) {
+      return !other.history.tentative && (share_history(other, one) || outranks(other, one));
+    };
+    return one.history.tentative && !one.old && !settles(self) && count(peers, settles) == 0;
+  };
+  if (!is_being_tried(self) && count(peers, is_being_tried) == 0) return "";
+  return "after a recovery, changes wait until a majority of the coordinators has joined. Start them, even with empty "
+         "disks";
+}
+
 bool is_superseded(const MemberState& self, std::span<const MemberState> peers, size_t coordinators) {
   const auto foreign = [&](const MemberState& peer) {
-    return !peer.founders.empty() && peer.founders != self.founders;
+    return !peer.founders.empty() && !share_history(peer, self) && !outranks(self, peer);
   };
-  return self.old || count(peers, foreign) > coordinators / 2;
+  return self.old || rival_of(self, peers) || count(peers, foreign) > coordinators / 2;
 }
 
 StartDecision decide(const Situation& now) {
   const MemberState& self = now.self;
   const size_t majority = now.coordinators / 2 + 1;
-  if (self.recovering && self.has_log) {
-    if (others_work(now, 1)) return rejoin(now, "there is nothing to recover, since the others work");
-    if (all_answer(now) || now.waited) return {StartDecision::recover, "making this disk the cluster's only source"};
-    return {StartDecision::wait, "asking the other coordinators before a recovery"};
-  }
+  if (self.recovering && self.has_log) return decide_on_recovery(now);
   if (!self.has_log || is_superseded(self, now.peers, now.coordinators)) return decide_without_usable_data(now);
+  // It may have lost its place to another learner meanwhile.
+  if (self.learner != 0 && others_work(now, 1)) return {StartDecision::rejoin, "this disk hadn't caught up"};
 
   // After a write without this member, a majority holds all that it ever promised. That makes it safe even if it has
   // forgotten its last moments, of which no witness had heard yet.
   if (others_work(now, majority)) {
-    return now.keeps_crashing ? rejoin(now, "etcd keeps failing on this data") : StartDecision{StartDecision::resume};
+    return now.keeps_crashing ? StartDecision{StartDecision::rejoin, "etcd keeps failing on this data"}
+                              : StartDecision{StartDecision::resume};
   }
   if (self.has_voted) return {StartDecision::resume};
   if (!is_informed(self, now.peers, now.coordinators)) {

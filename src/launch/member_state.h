@@ -14,21 +14,24 @@
 #include <map>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "launch/etcd_log.h"
+#include "launch/history.h"
 
 namespace loomsplit::launch {
 
 /// Added to a mark when its member is replaced, to pass whatever a witness that is out of reach may have heard.
 constexpr uint64_t kRejoinLeap = uint64_t{1} << 20;
-/// Added to all marks in a recovery, so that all other disks become old.
+/// Added to all marks in a recovery, so that other disks become old even where release 0.2.0 ignores the `History`.
 constexpr uint64_t kRecoveryLeap = uint64_t{1} << 40;
 /// Far more than marks can grow in a second.
 constexpr int64_t kRecoveryMarksPerSecond = int64_t{1} << 31;
 
 inline constexpr char kAllDataIsGone[] =
     "this cluster has run before, but no coordinator that answers has data. Are the disks mounted? To begin again with "
-    "nothing, delete the .started file beside each coordinator's configuration";
+    "nothing, empty every storage node's data directory, and delete the .started file beside each coordinator's "
+    "configuration";
 
 /// What a coordinator keeps beside its etcd data, and tells the others.
 struct MemberState {
@@ -42,18 +45,22 @@ struct MemberState {
   bool recovering = false;  ///< An operator has declared this the only data left.
   std::string etcd;         ///< The release that may open the data.
   LogSeal seal;
+  History history;
+  int64_t worked_at = 0;  ///< When it last ran with a majority, in milliseconds by this machine's clock.
 
   bool has_log = false;  ///< These describe the moment.
   bool running = false;
   bool has_started = false;  ///< The machine has had data, on whatever disk.
   bool has_voted = false;    ///< This process has run etcd, so its memory vouches for the disk.
   bool failing = false;      ///< Its etcd has just ended with an error. A hang doesn't count: a cut looks the same.
+  bool leaving = false;      ///< It is about to give up its damaged data, so no other may.
+  int64_t now = 0;           ///< By the same clock as `worked_at`.
   LogPosition log_end;       ///< When this process started.
   std::string build;
   std::string trouble;  ///< What an operator should know.
 
   uint64_t mark_of(const std::string& coordinator) const;
-  /// Takes over a witness's marks for the others, and learns from it whether this disk is old.
+  /// Takes over the marks that a witness of the same history has for the others, and learns whether this disk is old.
   void hear(const MemberState& witness);
 };
 
@@ -65,6 +72,13 @@ MemberState member_state_from_json(std::string_view text);
 /// Whether `self` and `peers` together know how far each coordinator has come.
 bool is_informed(const MemberState& self, std::span<const MemberState> peers, size_t coordinators);
 
+/// The running peers that a member may join: those of one history, which no other that is known outranks.
+std::vector<MemberState> current_members(const MemberState& self, std::span<const MemberState> peers);
+/// How many of `peers` run as voters in the history of `self`.
+size_t fellow_voters(const MemberState& self, std::span<const MemberState> peers);
+/// Why a coordinator may acknowledge no change, or nothing.
+std::string objection_to_changes(const MemberState& self, std::span<const MemberState> peers);
+
 struct Situation {
   const MemberState& self;             ///< Having heard `peers`.
   std::span<const MemberState> peers;  ///< Those that answer.
@@ -72,20 +86,22 @@ struct Situation {
   bool proposer = false;  ///< Only one coordinator may name the founders.
   bool waited = false;    ///< Others that are starting at the same time have had their chance to object to a recovery.
   bool keeps_crashing = false;
-  std::function<bool()> others_commit;  ///< Tries a write without this member. It may take seconds.
+  std::function<bool()> others_commit;  ///< Tries a write through the `current_members`. It may take seconds.
+  /// Whether the machine of some coordinator that isn't among `peers` gives another sign of life.
+  std::function<bool()> a_silent_one_runs = [] { return false; };
 };
 
 struct StartDecision {
   enum Action : uint8_t { wait, found, resume, rejoin, recover };
   Action action = wait;
   std::string reason;
-  std::map<std::string, std::string> founders;  ///< For `found` and `rejoin`.
+  std::map<std::string, std::string> founders;  ///< For `found`.
 };
 
 /// What to do about a member that isn't running.
 StartDecision decide(const Situation& situation);
 
-/// Whether the data must not vote: it is old, or from another cluster than the majority's.
+/// Whether the data must not vote: it is old or outranked, or the majority has another history.
 bool is_superseded(const MemberState& self, std::span<const MemberState> peers, size_t coordinators);
 
 }  // namespace loomsplit::launch

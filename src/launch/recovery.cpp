@@ -12,6 +12,7 @@
 #include "launch/etcd_keeper.h"
 #include "launch/etcd_upgrade.h"
 #include "launch/host.h"
+#include "launch/kept_data.h"
 
 namespace loomsplit::launch {
 namespace {
@@ -40,12 +41,22 @@ Config in_isolation(Config config, const fs::path& folder, const Ports& ports) {
   return config;
 }
 
-void wait_until_it_commits(Process& etcd, const Config& config) {
-  while (!commits(config, config.coordinators)) {
-    if (const std::optional<Exit>& exit = etcd.exit()) {
+/// etcd ignores new entries until its log is as long as its database remembers. So if it answers but takes no write, it
+/// is started again with a longer log.
+void start_until_it_commits(std::optional<Process>& etcd, const Command& command, const Config& config) {
+  constexpr uint64_t kBlankEntries = 10'000;
+  const Instant deadline = Clock::now() + kPatience;
+  commit_every_entry(etcd_log_folder(config));
+  etcd.emplace(command);
+  for (bool answered = false; !commits(config, config.coordinators); answered = answers(config)) {
+    if (const std::optional<Exit>& exit = etcd->exit()) {
       fail(ErrorKind::invalid, "etcd can't use {}. It {}", etcd_data(config).string(), exit->description);
     }
-    if (etcd.age() > kPatience) fail(ErrorKind::unavailable, "etcd didn't start on {}", etcd_data(config).string());
+    if (Clock::now() > deadline) fail(ErrorKind::unavailable, "etcd didn't start on {}", etcd_data(config).string());
+    if (!answered) continue;
+    etcd.reset();
+    commit_every_entry(etcd_log_folder(config), kBlankEntries);
+    etcd.emplace(command);
   }
 }
 
@@ -84,11 +95,11 @@ Recovery prepare_data(const EtcdProgram& program, const Config& config, bool dro
   const Config alone = in_isolation(config, scratch, {.etcd = clients.port(), .etcd_peers = peers.port()});
   Command command = etcd_command(program, alone, {.members = alone.coordinators}, scratch / "etcd.log");
   command.arguments.push_back("--force-new-cluster");
-  Process etcd(command);
-  wait_until_it_commits(etcd, alone);
-  const Recovery found = while_it_runs(etcd, std::bind_front(read_records, alone, drop_damaged));
-  // etcd saves its commit index only along with a later entry, and a recovery drops what lies beyond that index.
-  wait_until_it_commits(etcd, alone);
+  std::optional<Process> etcd;
+  start_until_it_commits(etcd, command, alone);
+  const Recovery found = while_it_runs(*etcd, std::bind_front(read_records, alone, drop_damaged));
+  state::Etcd records(alone.etcd_options(alone.coordinators));
+  if (config.coordinators.size() > 1) forbid_collection(config, records);
   fs::remove_all(scratch);
   return found;
 }
@@ -106,7 +117,12 @@ Descriptor lock_stopped_coordinator(const Config& config) {
 Recovery recover(const Config& config, bool drop_damaged) {
   const Descriptor lock = lock_stopped_coordinator(config);
   const EtcdProgram program = admit_etcd(config);
-  if (config.coordinators.size() == 1) return prepare_data(program, config, drop_damaged);
+  if (config.coordinators.size() == 1) {
+    const Recovery found = prepare_data(program, config, drop_damaged);
+    fs::remove(revision_file(config));
+    sync_directory(revision_file(config).parent_path());
+    return found;
+  }
 
   // Data that has dropped its fellow members must never resume among them. Nor may it outrank their disks before it
   // has proved usable.
@@ -114,8 +130,10 @@ Recovery recover(const Config& config, bool drop_damaged) {
     self.old = true;
     self.recovering = false;
   });
+  finish_going_back(config);
   const Recovery found = prepare_data(program, config, drop_damaged);
   edit_member_state(config, [](MemberState& self) {
+    self.history = recovered_from(self);
     self.recovering = true;
     self.seal = {};
     if (self.founders.empty()) self.founders[self.name] = self.disk;

@@ -15,8 +15,10 @@
 #include "coordinator/compiler/workshop.h"
 #include "coordinator/coordinator.h"
 #include "launch/config_file.h"
+#include "launch/etcd_command.h"
 #include "launch/host.h"
 #include "launch/witness.h"
+#include "state/revision_floor.h"
 #include "store/node.h"
 #include "worker/process.h"
 
@@ -81,8 +83,18 @@ void run_coordinator(const Config& config) {
   const CoordinatorRef* self = config.own_coordinator();
   require(self != nullptr, "{} is not a coordinator", config.name);
   WitnessAsker witness(config);
+  state::EtcdOptions etcd = config.etcd_options(config.coordinators);
+  api::ServerOptions api = api_options(config);
+  if (config.coordinators.size() > 1) {
+    api.check_may_change = [&] { witness.check_may_change(); };
+  } else {
+    etcd.floor = std::make_shared<state::RevisionFloor>(revision_file(config));
+  }
   const auto coordinators_health = [&] {
-    return config.coordinators.size() > 1 ? witness.ask() : coordinator::CoordinatorsHealth();
+    if (!etcd.floor) return witness.ask();
+    coordinator::CoordinatorsHealth health;
+    if (const std::optional<std::string> loss = etcd.floor->loss()) health.troubles.push_back(*loss);
+    return health;
   };
   coordinator::Coordinator coordinator(
       {.name = self->name,
@@ -90,13 +102,13 @@ void run_coordinator(const Config& config) {
        .listen = config.listen_address(self->at(&Ports::workers)),
        .peer_listen = config.listen_address(self->at(&Ports::coordinators)),
        .advertised_host = self->host,
-       .etcd = config.etcd_options(config.coordinators),
+       .etcd = etcd,
        .storage_nodes = config.storage_nodes(),
        .policy = make_policy(config.settings),
        .coordinators_health = coordinators_health,
        .compiler = {"/proc/self/exe", {program_invocation_name, kRoleCommand, "compiler"}},
        .black_box = Descriptor(STDIN_FILENO)});
-  const api::Server server(api_options(config), coordinator);
+  const api::Server server(api, coordinator);
   wait_for_termination();
 }
 

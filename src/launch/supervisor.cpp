@@ -9,7 +9,6 @@
 #include <unistd.h>
 
 #include <csignal>
-#include <set>
 #include <thread>
 
 #include "base/system.h"
@@ -62,7 +61,7 @@ Supervisor::Supervisor(const fs::path& directory) : signals_(take_stop_signals()
   create_directories_durably(logs_, 0700);
   raise_descriptor_limit();
   const spdlog::sinks_init_list sinks = {std::make_shared<spdlog::sinks::stderr_sink_mt>(),
-                                         std::make_shared<spdlog::sinks::basic_file_sink_mt>(log_of("supervisor"))};
+                                         std::make_shared<spdlog::sinks::basic_file_sink_mt>(add_log("supervisor"))};
   spdlog::set_default_logger(std::make_shared<spdlog::logger>("", sinks));
   spdlog::flush_on(spdlog::level::info);
 }
@@ -76,20 +75,20 @@ Supervisor::~Supervisor() {
   for (const auto& keeper : keepers_) keeper->request_stop();
 }
 
+fs::path Supervisor::add_log(const std::string& service) { return *own_logs_.insert(logs_ / (service + ".log")).first; }
+
 void Supervisor::start(Service service) {
   Child& child = children_.emplace_back(std::move(service));
   child.process.emplace(child.service.command);
 }
 
 bool Supervisor::tend() {
-  if (told_to_stop(20ms)) return false;
+  stopping_ = stopping_ || told_to_stop(20ms);
+  if (stopping_) return false;
   for (Child& child : children_) tend(child);
   if (Clock::now() >= next_rotation_) {
     next_rotation_ = Clock::now() + 2s;
-    std::error_code gone;
-    for (const fs::path& file : fs::directory_iterator(logs_, gone)) {
-      if (file.extension() == ".log") rotate_if_large(file, kMaxLogBytes);
-    }
+    for (const fs::path& log : own_logs_) rotate_if_large(log, kMaxLogBytes);
   }
   return true;
 }

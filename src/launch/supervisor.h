@@ -4,6 +4,7 @@
 #include <functional>
 #include <list>
 #include <memory>
+#include <set>
 
 #include "base/file.h"
 #include "base/process.h"
@@ -26,13 +27,15 @@ class Supervisor {
   /// Stops all services, and then all keepers. A further signal cuts their grace short.
   ~Supervisor();
 
-  std::filesystem::path log_of(const std::string& service) const { return logs_ / (service + ".log"); }
+  const std::filesystem::path& logs() const { return logs_; }
+  /// Names a log, which is rotated from then on. The folder's other files are left alone.
+  std::filesystem::path add_log(const std::string& service);
 
   void start(Service service);
   void adopt(std::unique_ptr<EtcdKeeper> keeper) { keepers_.push_back(std::move(keeper)); }
   void stop_when_input_closes() { watch_input_ = true; }
 
-  /// Waits briefly, and restarts what has died. Returns false once it is told to stop.
+  /// Waits briefly, and restarts what has died. Returns false once it has been told to stop.
   bool tend();
   /// Throws if a service keeps dying as it starts.
   void check_health() const;
@@ -52,9 +55,11 @@ class Supervisor {
   Descriptor signals_;
   Descriptor lock_;
   std::filesystem::path logs_;
+  std::set<std::filesystem::path> own_logs_;
   std::list<Child> children_;
   std::vector<std::unique_ptr<EtcdKeeper>> keepers_;
   bool watch_input_ = false;
+  bool stopping_ = false;
   Instant next_rotation_;
 };
 

@@ -19,6 +19,16 @@ constexpr Duration kLongestScrub = 60s;
 /// However short the timeout, a cluster in which nothing is wrong gets this long to show it.
 constexpr Duration kLeastForAPass = 10s;
 
+constexpr Duration kTimeToCatchUp = 15s;
+
+/// Nothing if the coordinator has every change that was acknowledged before this call, and the same records as others.
+std::optional<std::string> doubt_about(const Config& config, const CoordinatorRef& coordinator) {
+  if (!commits(config, {coordinator})) return fmt::format("the coordinator {} doesn't vote", coordinator.name);
+  const state::Finding copy = audit_copy(config, coordinator);
+  if (copy.kind == state::Finding::sound) return std::nullopt;
+  return fmt::format("the records on {} are in doubt: {}", coordinator.name, copy.detail);
+}
+
 /// Takes the store through one scrub and one pass.
 class RepairCheck {
  public:
@@ -28,10 +38,7 @@ class RepairCheck {
   /// Throws `not_found` if chunks are lost.
   std::optional<std::string> obstacle() {
     for (const CoordinatorRef& coordinator : config_.coordinators) {
-      if (!commits(config_, {coordinator})) return fmt::format("the coordinator {} doesn't vote", coordinator.name);
-      if (const state::Finding copy = audit_copy(config_, coordinator); copy.kind != state::Finding::sound) {
-        return fmt::format("the records on {} are in doubt: {}", coordinator.name, copy.detail);
-      }
+      if (std::optional<std::string> doubt = doubt_about(config_, coordinator)) return doubt;
     }
     std::vector<std::optional<std::string>> losses;
     try {
@@ -92,6 +99,14 @@ double await_repair(const Config& config, Duration timeout, const std::function<
 void hold_store(const Config& config, uint32_t seconds) {
   store::Client store = coordinators_client(config, /*timeout=*/60s);
   store::Maintenance(store).hold(seconds);
+  const Instant deadline = Clock::now() + kTimeToCatchUp;
+  while (const std::optional<std::string> doubt = doubt_about(config, *config.own_coordinator())) {
+    if (Clock::now() >= deadline) {
+      fail(ErrorKind::unavailable, "the store is held, but a backup of this coordinator could lack changes: {}",
+           *doubt);
+    }
+    std::this_thread::sleep_for(500ms);
+  }
 }
 
 }  // namespace loomsplit::launch

@@ -13,7 +13,7 @@ namespace loomsplit::launch {
 /// after `timeout`. Throws `not_found`, and names what is affected, if chunks are lost.
 double await_repair(const Config& config, Duration timeout, const std::function<void(const std::string&)>& on_wait);
 
-/// See `store::Maintenance::hold`.
+/// See `store::Maintenance::hold`. Throws `unavailable` unless this coordinator's records are current and sound.
 void hold_store(const Config& config, uint32_t seconds);
 
 }  // namespace loomsplit::launch

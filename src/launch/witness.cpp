@@ -17,9 +17,15 @@ namespace fs = std::filesystem;
 
 constexpr std::chrono::milliseconds kAnswerTimeout{700};
 constexpr std::chrono::seconds kNewsHoldsFor{10};
+/// Less than passes between the news of a recovery and its first answer.
+constexpr std::chrono::milliseconds kPermissionHoldsFor{200};
 const net::ChannelLimits kLimits{.max_message_bytes = 64 << 10, .max_queued_bytes = 1 << 20};
 
 fs::path state_file(const Config& config) { return config.data / "etcd" / "standing.json"; }
+
+int64_t wall_time() {
+  return std::chrono::floor<std::chrono::milliseconds>(std::chrono::system_clock::now()).time_since_epoch().count();
+}
 
 Bytes read_saved(const Config& config) {
   return fs::exists(state_file(config)) ? read_file(state_file(config)) : Bytes();
@@ -27,7 +33,8 @@ Bytes read_saved(const Config& config) {
 
 /// Leaves out what describes the moment, so that a start needs no write, which a full disk would refuse.
 MemberState lasting_part(MemberState state) {
-  state.has_log = state.running = state.has_started = state.has_voted = state.failing = false;
+  state.has_log = state.running = state.has_started = state.has_voted = state.failing = state.leaving = false;
+  state.now = 0;
   state.trouble.clear();
   state.build.clear();
   state.log_end = {};
@@ -47,6 +54,11 @@ MemberState load(const Config& config, ByteView saved) {
   }
   require(!has_peers || state.name == config.name, "{} holds the data of the coordinator {}, not of {}",
           config.data.string(), state.name, config.name);
+  // Release 0.2.0 noted neither the recovery's id nor its time.
+  if (state.recovering && !state.history.tentative) {
+    state.now = wall_time();
+    state.history = recovered_from(state);
+  }
   return lasting_part(std::move(state));
 }
 
@@ -90,6 +102,7 @@ MemberState Witness::state() const {
   MemberState state = state_;
   state.has_log = log;
   state.has_started = started;
+  state.now = wall_time();
   return state;
 }
 
@@ -129,6 +142,16 @@ void Witness::set_failing(bool failing) {
   state_.failing = failing;
 }
 
+void Witness::set_leaving(bool leaving) {
+  const std::lock_guard lock(mutex_);
+  state_.leaving = leaving;
+}
+
+void Witness::note_work() {
+  const std::lock_guard lock(mutex_);
+  state_.worked_at = wall_time();
+}
+
 void Witness::set_trouble(std::string trouble) {
   const std::lock_guard lock(mutex_);
   state_.trouble = std::move(trouble);
@@ -136,13 +159,17 @@ void Witness::set_trouble(std::string trouble) {
 
 coordinator::CoordinatorsHealth Witness::coordinators_health() const {
   const std::lock_guard lock(mutex_);
+  MemberState self = state_;
+  self.now = wall_time();
   auto all = heard_;
-  all[state_.name] = {state_, Clock::now()};
+  all[self.name] = {self, Clock::now()};
+  std::vector<MemberState> peers;
   coordinator::CoordinatorsHealth coordinators_health;
   size_t alike = 0;
   for (const auto& [name, news] : all) {
     const auto& [state, heard_at] = news;
     if (Clock::now() - heard_at > kNewsHoldsFor) continue;
+    if (name != self.name) peers.push_back(state);
     if (!state.trouble.empty())
       coordinators_health.troubles.push_back(fmt::format("the coordinator {} {}", name, state.trouble));
     if (state.build == protocol::this_build()) {
@@ -152,12 +179,17 @@ coordinator::CoordinatorsHealth Witness::coordinators_health() const {
     }
   }
   coordinators_health.most_have_this_build = alike > config_.coordinators.size() / 2;
+  coordinators_health.against_changes = objection_to_changes(self, peers);
+  if (self.history.tentative && !coordinators_health.against_changes.empty()) {
+    coordinators_health.troubles.push_back(coordinators_health.against_changes);
+  }
   return coordinators_health;
 }
 
 MemberState Witness::hear(ByteView message) {
   MemberState peer = member_state_from_json(message);
   const std::lock_guard lock(mutex_);
+  state_.now = wall_time();
   state_.hear(peer);
   heard_[peer.name] = {peer, Clock::now()};
   return peer;
@@ -181,17 +213,32 @@ WitnessAsker::WitnessAsker(const Config& config)
 
 coordinator::CoordinatorsHealth WitnessAsker::ask() {
   try {
-    return codec::decode<coordinator::CoordinatorsHealth>(witness_.call({}, kAnswerTimeout / 2));
+    const auto health = codec::decode<coordinator::CoordinatorsHealth>(witness_.call({}, kAnswerTimeout / 2));
+    const std::lock_guard lock(mutex_);
+    against_changes_ = health.against_changes;
+    return health;
   } catch (const Error&) {
     return {};
   }
 }
 
+void WitnessAsker::check_may_change() {
+  std::unique_lock lock(mutex_);
+  if (!against_changes_.empty() || Clock::now() >= allowed_until_) {
+    lock.unlock();
+    ask();
+    lock.lock();
+    allowed_until_ = Clock::now() + kPermissionHoldsFor;
+  }
+  if (!against_changes_.empty()) fail(ErrorKind::unavailable, "{}", against_changes_);
+}
+
 void edit_member_state(const Config& config, const std::function<void(MemberState&)>& change) {
   const Bytes saved = read_saved(config);
   MemberState state = load(config, saved);
+  state.now = wall_time();
   change(state);
-  if (const Bytes text = to_json(state); text != saved) write_state(config, text);
+  if (const Bytes text = to_json(lasting_part(state)); text != saved) write_state(config, text);
 }
 
 }  // namespace loomsplit::launch

@@ -26,6 +26,9 @@ class Witness {
   }
   void set_running(bool running);
   void set_failing(bool failing);
+  void set_leaving(bool leaving);
+  /// Sets `worked_at`, which the next update saves.
+  void note_work();
   void set_trouble(std::string trouble);
 
   /// Tells all others, and returns the state of those that answer promptly.
@@ -53,9 +56,14 @@ class WitnessAsker {
 
   /// Nothing is known if the witness doesn't answer at once.
   coordinator::CoordinatorsHealth ask();
+  /// Throws `unavailable` unless the witness's latest word allows changes.
+  void check_may_change();
 
  private:
   net::RpcClient witness_;
+  std::mutex mutex_;
+  std::string against_changes_ = "this coordinator is starting";
+  Instant allowed_until_;
 };
 
 /// For a coordinator that is stopped. The caller holds its directory's lock.

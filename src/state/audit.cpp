@@ -67,19 +67,43 @@ class Audit {
     return copies;
   }
 
+  /// A copy with damage anywhere has no say, even on its intact records: its transactions may have gone another way.
   Finding judge(const KeyRange& keys, const Page& page) {
-    const Entries& own = page.entries;
-    const auto damaged =
-        std::ranges::find_if(own, [](const Entry& one) { return !without_checksum(one.key, one.value); });
-    const bool intact = damaged == own.end();
-    const std::vector<Entries> copies = others_copies(keys, page.revision, intact ? &own : nullptr);
-    const auto holders = [&](const Entries& copy) { return static_cast<size_t>(std::ranges::count(copies, copy)); };
-    if (!intact) {
-      return {holders(own) < copies.size() ? Finding::wrong : Finding::disputed,
-              fmt::format("the record {} is damaged", absl::CEscape(damaged->key))};
+    const auto is_intact = [](const Entry& one) { return without_checksum(one.key, one.value).has_value(); };
+    const auto damaged = std::ranges::find_if_not(page.entries, is_intact);
+    if (damaged != page.entries.end()) return judge_damage(damaged->key);
+    if (Finding first = compare(keys, page); first.kind == Finding::sound || first.kind == Finding::unknown) {
+      return first;
     }
+    if (const std::vector<Bytes> own = own_.damaged_keys(); !own.empty()) return judge_damage(own.front());
+    leave_out_damaged();
+    return compare(keys, page);
+  }
+
+  Finding judge_damage(const Bytes& key) {
+    leave_out_damaged();
+    Finding finding{others_.empty() ? Finding::disputed : Finding::wrong,
+                    fmt::format("the record {} is damaged", absl::CEscape(key))};
+    for (const Etcd& member : others_) finding.intact.push_back(member.options().endpoints.front());
+    return finding;
+  }
+
+  void leave_out_damaged() {
+    others_.remove_if([](Etcd& member) {
+      try {
+        return !member.damaged_keys().empty();
+      } catch (const Error&) {
+        return true;
+      }
+    });
+  }
+
+  Finding compare(const KeyRange& keys, const Page& page) {
+    const Entries& own = page.entries;
+    const std::vector<Entries> copies = others_copies(keys, page.revision, &own);
+    const auto holders = [&](const Entries& copy) { return static_cast<size_t>(std::ranges::count(copies, copy)); };
     if (holders(own) + 1 >= majority_) return {};
-    Finding finding{Finding::unknown, "too few of the others answer"};
+    Finding finding{Finding::unknown, "too few of the others answer with intact records"};
     for (const Entries& copy : copies) {
       if (copy == own) continue;
       finding = {holders(copy) >= majority_ ? Finding::outvoted : Finding::disputed,

@@ -20,6 +20,7 @@ class Credentials;
 namespace loomsplit::state {
 
 class Gateway;
+class RevisionFloor;
 
 /// A write was sent and no answer came. It may have happened, or may yet happen. Any other error from a write means
 /// that it didn't and won't.
@@ -33,6 +34,7 @@ struct EtcdOptions {
   std::shared_ptr<const net::Credentials> credentials;  ///< For mutual TLS. Null means plain HTTP.
   Duration timeout = std::chrono::seconds(10);          ///< For each call that is given no deadline.
   std::stop_token stop;                                 ///< Makes reads fail at once.
+  std::shared_ptr<RevisionFloor> floor;                 ///< For a member that has no others.
 };
 
 struct DatabaseSize {

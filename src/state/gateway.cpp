@@ -6,6 +6,7 @@
 
 #include "net/credentials.h"
 #include "state/ballot.h"
+#include "state/revision_floor.h"
 
 namespace loomsplit::state {
 namespace {
@@ -42,7 +43,8 @@ ErrorKind kind_of(int grpc_code, const std::string& message) {
 
 uint64_t integer_at(const Json& object, const char* name) { return std::stoull(object.value(name, "0")); }
 
-Gateway::Gateway(const EtcdOptions& options) : stop_(options.stop), order_(options.endpoints.size()) {
+Gateway::Gateway(const EtcdOptions& options)
+    : stop_(options.stop), floor_(options.floor), order_(options.endpoints.size()) {
   require(!options.endpoints.empty(), "no etcd endpoints are given");
   std::iota(order_.begin(), order_.end(), 0);
   for (const net::Address& address : options.endpoints) {
@@ -150,6 +152,7 @@ std::pair<size_t, std::stop_token> Gateway::member_for_write(Instant deadline) {
 
 Json Gateway::call(size_t member, const char* path, const Json& request, Duration timeout, std::stop_token stop) {
   const std::string body = request.dump();
+  const Revision floor = floor_ ? floor_->current() : 0;
   try {
     const net::HttpReply reply = members_[member].client.call(
         {.method = "POST", .target = path, .body = body, .timeout = timeout, .stop = std::move(stop)});
@@ -159,7 +162,11 @@ Json Gateway::call(size_t member, const char* path, const Json& request, Duratio
       const std::string message = answer.value("message", "no cause given");
       throw Error(kind_of(answer.value("code", 0), message), message);
     }
-    note_answer(member, integer_at(answer.value("header", Json::object()), "raft_term"));
+    const Json header = answer.value("header", Json::object());
+    if (floor_ && std::string_view(path).starts_with("/v3/kv/")) {
+      floor_->admit(floor, static_cast<Revision>(integer_at(header, "revision")));
+    }
+    note_answer(member, integer_at(header, "raft_term"));
     return answer;
   } catch (const Error& error) {
     if (error.kind() == ErrorKind::unavailable) note_failure(member);

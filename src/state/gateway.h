@@ -62,6 +62,7 @@ class Gateway {
   void note_failure(size_t member);
 
   const std::stop_token stop_;
+  const std::shared_ptr<RevisionFloor> floor_;
   std::mutex mutex_;
   std::deque<Member> members_;
   std::vector<size_t> order_;  ///< In which to ask. Those that gave the last result come first.

@@ -37,4 +37,12 @@ void Membership::remove(uint64_t id) {
   gateway_->write("/v3/cluster/member/remove", {{"ID", std::to_string(id)}}, Clock::now() + timeout_);
 }
 
+uint64_t Membership::leader() {
+  return integer_at(gateway_->read("/v3/maintenance/status", Json::object(), Clock::now() + timeout_), "leader");
+}
+
+void Membership::hand_leadership_to(uint64_t id) {
+  gateway_->write("/v3/maintenance/transfer-leadership", {{"targetID", std::to_string(id)}}, Clock::now() + timeout_);
+}
+
 }  // namespace loomsplit::state

@@ -29,6 +29,11 @@ class Membership {
   void promote(uint64_t id);
   void remove(uint64_t id);
 
+  /// As one member knows it. 0 if there is none.
+  uint64_t leader();
+  /// The only endpoint must be the leader's.
+  void hand_leadership_to(uint64_t id);
+
  private:
   Duration timeout_;
   std::unique_ptr<Gateway> gateway_;

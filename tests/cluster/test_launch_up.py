@@ -200,6 +200,32 @@ def test_its_etcd_needs_a_certificate_and_its_files_are_private(up, tmp_path):
     assert "every user may write" in run_program("up", "--port", 0, "--dir", tmp_path).stderr
 
 
+def test_other_files_in_its_directory_are_left_alone(up, tmp_path):
+    files = {"secret": b"my key", "logs/training.log": bytes(9 << 20), "logs/training.log.1": b"yesterday"}
+    (tmp_path / "logs").mkdir()
+    for name, contents in files.items():
+        (tmp_path / name).write_bytes(contents)
+    up("--dir", tmp_path)
+    assert [name for name, contents in files.items() if (tmp_path / name).read_bytes() != contents] == []
+
+
+@pytest.mark.parametrize("name", ["logs/worker-0.log", "workers/secret", "coordinator-0/key.pem"])
+def test_a_new_cluster_takes_no_name_that_is_in_use(tmp_path, name):
+    (tmp_path / name).parent.mkdir()
+    (tmp_path / name).write_text("mine")
+    assert "is in the way" in run_program("up", "--port", 0, "--dir", tmp_path).stderr
+    assert (tmp_path / name).read_text() == "mine"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a folder away")
+@pytest.mark.parametrize("owner, mode", [({"user": "nobody"}, 0o755), ({"group": "nogroup"}, 0o775)])
+def test_a_directory_that_another_user_may_write_to_is_refused(tmp_path, owner, mode):
+    (tmp_path / "notes").touch()
+    shutil.chown(tmp_path, **owner)
+    tmp_path.chmod(mode)
+    assert "may write to" in run_program("up", "--port", 0, "--dir", tmp_path).stderr
+
+
 def test_a_directory_serves_one_cluster_of_one_size(up, tmp_path):
     cluster = up("--dir", tmp_path / "d")
     again = ["up", "--workers", 1, "--port", 0, "--dir", cluster.dir]

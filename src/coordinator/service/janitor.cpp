@@ -5,8 +5,11 @@
 #include <malloc.h>
 #include <spdlog/spdlog.h>
 
+#include <cstring>
+
 #include "base/parallel.h"
 #include "base/sleep.h"
+#include "coordinator/coordinators_health.h"
 #include "coordinator/service/documents.h"
 
 namespace loomsplit::coordinator {
@@ -177,11 +180,13 @@ std::vector<store::ChunkRef> Janitor::live_chunks(const std::stop_token& stop) {
 
 /// What a root refers to must outlast a doubt about it, since the root may yet be restored.
 bool Janitor::may_collect() {
-  // A damaged key hides its record, and a lone member has no other to contradict it.
-  if (etcd_.options().endpoints.size() == 1) {
-    for (const Bytes& key : etcd_.damaged_keys()) {
-      doubts_.push_back(fmt::format("the record {} is damaged", absl::CEscape(key)));
-    }
+  // A damaged key hides its record. A lone member has no other to contradict it, and one member can pass it to another.
+  for (const Bytes& key : etcd_.damaged_keys()) {
+    doubts_.push_back(fmt::format("the record {} is damaged", absl::CEscape(key)));
+  }
+  for (const state::Entry& hold : etcd_.range(state::KeyRange::with_prefix(kCollectionHolds))) {
+    doubts_.push_back(fmt::format("the coordinator {} has records that differ, or is being recovered",
+                                  hold.key.substr(std::strlen(kCollectionHolds))));
   }
   if (!doubts_.empty()) spdlog::error("nothing is collected: {} ({} such in all)", doubts_.front(), doubts_.size());
   return doubts_.empty() && !roots_are_partial_;

@@ -138,6 +138,89 @@ TEST(MemberState, ARecoveryNeverOverridesAWorkingCluster) {
             StartDecision::rejoin);
 }
 
+constexpr int64_t kHour = 3'600'000;
+
+/// Its clock says `now`, and it last worked so long before.
+MemberState idle(MemberState state, int64_t for_ms, int64_t now = 100 * kHour) {
+  state.now = now;
+  state.worked_at = now - for_ms;
+  return state;
+}
+
+/// After `loomsplit recover`, so long ago.
+MemberState commanded(MemberState state, int64_t ago_ms) {
+  state.now -= ago_ms;
+  state.history = recovered_from(state);
+  state.now += ago_ms;
+  state.recovering = state.old = true;
+  return state;
+}
+
+MemberState joined(MemberState state, const MemberState& source) {
+  state.history = joined_by(state, source);
+  state.history.tentative = false;
+  return state;
+}
+
+TEST(History, ARecoveryOutranksOnlyWorkFromBeforeItsCommandWhateverTheClocksSay) {
+  for (const int64_t clock : {50 * kHour, 100 * kHour, 150 * kHour}) {
+    const MemberState self = commanded(idle(member("a", 9), 3 * kHour, clock), 2 * kHour);
+    const MemberState stopped = idle(member("b", 9), 3 * kHour), went_on = idle(member("b", 9), kHour);
+    EXPECT_EQ(action(self, {stopped, emptied("c")}), StartDecision::recover);
+    EXPECT_EQ(action(stopped, {self, emptied("c")}), StartDecision::wait);
+    EXPECT_EQ(action(self, {went_on, emptied("c")}), StartDecision::wait);
+    EXPECT_EQ(action(went_on, {self, emptied("c")}), StartDecision::resume);
+    EXPECT_FALSE(would_lose_work(stopped, self));
+    EXPECT_TRUE(would_lose_work(went_on, self));
+    EXPECT_TRUE(would_lose_work(self, went_on));
+  }
+}
+
+TEST(History, ACommandFromTheFutureOutranksNothing) {
+  const MemberState self = commanded(idle(member("a", 9), 0), -kHour);
+  EXPECT_EQ(action(self, {idle(member("b", 9), 3 * kHour), emptied("c")}), StartDecision::wait);
+}
+
+TEST(History, OfTwoRecoveriesExactlyOneGoesAhead) {
+  const MemberState a = commanded(idle(member("a", 9), kHour), 0), b = commanded(idle(member("b", 9), kHour), 0);
+  EXPECT_NE(action(a, {b, emptied("c")}), action(b, {a, emptied("c")}));
+  EXPECT_NE(outranks(a, b), outranks(b, a));
+}
+
+TEST(History, ADiskThatMissedARestoreCondemnsNobodyThoughItsMarksAndClockWereAhead) {
+  const MemberState earlier = commanded(idle(member("a", 9), 0, 124 * kHour), 0);
+  const MemberState restore = commanded(idle(member("a", 9), 9 * kHour), kHour);
+  const MemberState a = joined(idle(member("a", 20), 0), restore), b = joined(idle(member("b", 20), 0), restore);
+  for (const int64_t idle_ms : {2 * kHour, -24 * kHour}) {
+    const MemberState missed = joined(idle(member("c", kRecoveryLeap), idle_ms), earlier);
+    EXPECT_EQ(action(a, {b, missed}), StartDecision::resume);
+    EXPECT_EQ(action(missed, {running(a), running(b)}, {.majority_works = true}), StartDecision::rejoin);
+    EXPECT_TRUE(would_lose_work(missed, a));
+  }
+}
+
+TEST(History, DisksThatWereRolledBackToBeforeARecoveryWait) {
+  const MemberState c = joined(idle(member("c", 9), kHour), commanded(idle(member("a", 9), 3 * kHour), 2 * kHour));
+  EXPECT_EQ(action(idle(member("a", 9), 0), {idle(member("b", 9), 0), c}), StartDecision::wait);
+}
+
+TEST(History, AMemberOfTheLastReleaseIsKnownByItsMarks) {
+  MemberState source = joined(member("a", kRecoveryLeap), commanded(member("a", 9), 0));
+  source.history.first_mark = kRecoveryLeap;
+  EXPECT_TRUE(share_history(member("b", kRecoveryLeap + kRejoinLeap), source));
+  EXPECT_TRUE(outranks(source, member("b", 9)));
+}
+
+TEST(History, ChangesWaitUntilARecoveryHasAMajority) {
+  MemberState source = running(commanded(idle(member("a", 9), kHour), 0));
+  source.old = source.recovering = false;
+  const MemberState before = idle(member("b", 9), kHour);
+  EXPECT_NE(objection_to_changes(source, {}), "");
+  EXPECT_NE(objection_to_changes(before, std::array{source}), "");
+  EXPECT_EQ(objection_to_changes(source, std::array{joined(before, source)}), "");
+  EXPECT_EQ(objection_to_changes(running(idle(before, 0)), std::array{source}), "");
+}
+
 TEST(MemberState, RefusesANewerOrDamagedRecord) {
   EXPECT_EQ(member_state_from_json(to_json(member("a", 9))).marks, member("a", 9).marks);
   EXPECT_THROW(member_state_from_json(R"({"version": 2})"), Error);

@@ -2,6 +2,8 @@
 
 #include "state/audit.h"
 #include "state/checksum.h"
+#include "state/revision_floor.h"
+#include "unit/net/helpers.h"
 #include "unit/state/etcd_server.h"
 
 namespace loomsplit::state {
@@ -76,6 +78,44 @@ TEST_F(VanishedRecord, IsNotDecidedByOneAgainstOne) {
   Etcd etcd(options);
   etcd.get("another", Clock::now() + 60s);
   EXPECT_THAT([&] { etcd.get("precious", Clock::now() + 2s); }, says("copies of a record differ"));
+}
+
+TEST(Damage, TwoDamagedCopiesDontOutvoteTheGoodOne) {
+  EtcdServer server(3);
+  EtcdOptions options = server.options();
+  options.timeout = 60s;
+  Etcd(options).put("precious", "the truth");
+  for (const size_t member : {1, 2}) server.damage(member, "the truth", "the trash");
+  EXPECT_EQ(audit(options).kind, Finding::unknown);
+  std::swap(options.endpoints[0], options.endpoints[1]);
+  const Finding finding = audit(options);
+  EXPECT_EQ(finding.kind, Finding::wrong);
+  EXPECT_THAT(finding.intact, testing::ElementsAre(options.endpoints[1]));
+}
+
+TEST(RevisionFloor, ALossIsRememberedHoweverFarTheMemberGetsLater) {
+  const ScratchDirectory scratch;
+  const std::filesystem::path file = scratch.path() / "revision";
+  RevisionFloor::create(file);
+  EXPECT_TRUE(RevisionFloor::is_untouched(file));
+  RevisionFloor(file).admit(0, 7);
+  EXPECT_FALSE(RevisionFloor::is_untouched(file));
+  RevisionFloor floor(file);
+  EXPECT_EQ(floor.current(), 7);
+  floor.admit(5, 6);  // It was asked before the last answer came.
+  EXPECT_THAT([&] { floor.admit(7, 6); }, says("lost changes"));
+  EXPECT_THAT([&] { RevisionFloor(file).admit(7, 100); }, says("lost changes"));
+}
+
+TEST(RevisionFloor, ADamagedFileNeverPassesForAFirstStart) {
+  const ScratchDirectory scratch;
+  const std::filesystem::path file = scratch.path() / "revision";
+  for (const Bytes& text : {Bytes(), Bytes(31, '\0'), Bytes(31, '0')}) {
+    write_file_durably(file, text);
+    EXPECT_FALSE(RevisionFloor::is_untouched(file));
+    EXPECT_EQ(RevisionFloor(file).current(), 1);
+    EXPECT_FALSE(RevisionFloor::is_untouched(file));
+  }
 }
 
 }  // namespace

@@ -1,0 +1,83 @@
+#include "launch/history.h"
+
+#include <fmt/format.h>
+
+#include "launch/member_state.h"
+
+namespace loomsplit::launch {
+namespace {
+
+/// Two machines tell their ages at slightly different moments.
+constexpr int64_t kMarginMs = 2000;
+/// A member notes its work about once a second.
+constexpr int64_t kStillWorkingMs = 5000;
+
+int64_t idle_for(const MemberState& state) { return state.now - state.worked_at; }
+int64_t command_age(const MemberState& state) { return state.now - state.history.commanded_at; }
+
+bool descends_from(const MemberState& one, const MemberState& other) {
+  return one.history.ancestors.contains(other.history.id);
+}
+
+/// A date in the future tells nothing, so it counts against the recovery.
+bool worked_since_command(const MemberState& one, const MemberState& recovered) {
+  return command_age(recovered) < -kMarginMs || idle_for(one) + kMarginMs < command_age(recovered);
+}
+
+/// Whether a history that a majority has joined shows a tentative recovery to be abandoned or needless.
+bool overtakes(const MemberState& one, const MemberState& recovered) {
+  const bool works = one.running && idle_for(one) < kStillWorkingMs;
+  return works || descends_from(one, recovered) || worked_since_command(one, recovered);
+}
+
+/// Release 0.2.0 takes no id along when it joins a recovery, so only its marks show that.
+bool joined_without_id(const MemberState& one, const History& history) {
+  const uint64_t mark = one.mark_of(one.name);
+  return one.history.id.empty() && history.first_mark != 0 && mark >= history.first_mark &&
+         mark - history.first_mark < kRecoveryMarksPerSecond;
+}
+
+}  // namespace
+
+History recovered_from(const MemberState& self) {
+  History next{.id = fmt::format("{:016x}-{}", self.now, self.name),
+               .ancestors = self.history.ancestors,
+               .tentative = true,
+               .commanded_at = self.now};
+  next.ancestors.insert(self.history.id);
+  return next;
+}
+
+History joined_by(const MemberState& self, const MemberState& member) {
+  History history = member.history;
+  if (!history.id.empty()) history.commanded_at = self.now - command_age(member);
+  return history;
+}
+
+bool share_history(const MemberState& one, const MemberState& other) {
+  return one.founders == other.founders &&
+         (one.history.id == other.history.id || joined_without_id(one, other.history) ||
+          joined_without_id(other, one.history));
+}
+
+bool outranks(const MemberState& one, const MemberState& other) {
+  if (one.founders != other.founders || share_history(one, other)) return false;
+  if (!one.history.tentative) {
+    if (other.history.tentative) return overtakes(one, other);
+    if (descends_from(other, one)) return false;
+    return descends_from(one, other) || (idle_for(one) > -kMarginMs && idle_for(one) + kMarginMs < idle_for(other));
+  }
+  const bool is_usable = one.has_log && (one.recovering || !one.old);
+  if (!is_usable) return false;
+  if (!other.history.tentative) return !overtakes(other, one);
+  // Neither has taken work, so what matters is that both reach the same verdict. Ids begin with the date.
+  return descends_from(one, other) || (!descends_from(other, one) && one.history.id > other.history.id);
+}
+
+bool would_lose_work(const MemberState& self, const MemberState& member) {
+  if (self.founders.empty() || share_history(self, member)) return false;
+  if (self.founders != member.founders || !descends_from(member, self)) return true;
+  return !self.history.tentative && worked_since_command(self, member);
+}
+
+}  // namespace loomsplit::launch

@@ -1,0 +1,36 @@
+// Orders the histories into which recoveries divide a cluster's records. No I/O.
+//
+// A recovery is *tentative* until a majority of the coordinators has joined it. Until then it acknowledges no change
+// and collects nothing, so two recoveries can never both take work, and giving one up loses none.
+//
+// Clocks needn't agree: times are compared only as ages, each by the clock that noted it.
+#pragma once
+
+#include <set>
+#include <string>
+
+namespace loomsplit::launch {
+
+struct MemberState;
+
+/// What the records have been through. All members of one history have the same id.
+struct History {
+  std::string id;                   ///< Of the last recovery. Empty if there was none, or none that is known.
+  std::set<std::string> ancestors;  ///< The ids that the recovered disk had before.
+  uint64_t first_mark = 0;          ///< Where the recovery set all marks.
+  bool tentative = false;
+  int64_t commanded_at = 0;  ///< When `loomsplit recover` ran, in milliseconds by this machine's clock.
+};
+
+/// The history that a recovery from `self`'s disk begins, now.
+History recovered_from(const MemberState& self);
+/// `member`'s history, by the clock of `self`, which joins it.
+History joined_by(const MemberState& self, const MemberState& member);
+
+bool share_history(const MemberState& one, const MemberState& other);
+/// Whether the two hold different histories of one cluster, and `other`'s must give way. Perhaps neither must.
+bool outranks(const MemberState& one, const MemberState& other);
+/// Whether `self` may have changes that `member`'s history lacks, and that no operator has knowingly given up.
+bool would_lose_work(const MemberState& self, const MemberState& member);
+
+}  // namespace loomsplit::launch

@@ -1,0 +1,45 @@
+#include "launch/store_probe.h"
+
+#include "base/codec.h"
+#include "store/node_set.h"
+#include "store/requests.h"
+
+namespace loomsplit::launch {
+namespace {
+
+Bytes ask(const Config& config, const store::NodeRef& node, const store::Request& request) {
+  store::NodeSet nodes({node}, config.member_credentials(), {.timeout = std::chrono::seconds(2)});
+  return store::call(nodes, 0, store::encode_request(request), {});
+}
+
+store::ChunkListing first_chunks(const Config& config, const store::NodeRef& node) {
+  try {
+    return codec::decode<store::ChunkListing>(ask(config, node, store::ListRequest{}));
+  } catch (const Error& error) {
+    fail(ErrorKind::unavailable,
+         "a new cluster starts once all storage nodes answer, since a silent one may hold data: {}", error.what());
+  }
+}
+
+}  // namespace
+
+void require_empty_store(const Config& config) {
+  for (const store::NodeRef& node : config.storage_nodes()) {
+    if (first_chunks(config, node).digests.empty()) continue;
+    fail(ErrorKind::refused,
+         "the storage node {} holds data, but no coordinator has its records. Are the disks mounted? To begin again "
+         "with nothing, empty the data directory of every coordinator and storage node",
+         node.name);
+  }
+}
+
+bool store_answers(const Config& config, const CoordinatorRef& coordinator) {
+  try {
+    ask(config, {coordinator.name, coordinator.at(&Ports::store)}, store::PingRequest{});
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+}  // namespace loomsplit::launch

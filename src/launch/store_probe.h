@@ -1,0 +1,14 @@
+// What the storage nodes can tell a coordinator that has no records to go by.
+#pragma once
+
+#include "launch/config.h"
+
+namespace loomsplit::launch {
+
+/// A new cluster would collect whatever the store holds, so it begins only once every node has shown that it is empty.
+/// Throws `unavailable` if one doesn't answer, and `refused` if one holds chunks.
+void require_empty_store(const Config& config);
+
+bool store_answers(const Config& config, const CoordinatorRef& coordinator);
+
+}  // namespace loomsplit::launch

@@ -1,0 +1,41 @@
+// A lone member has no other to show that it has forgotten changes, and etcd takes a damaged end of its log for a write
+// that a power cut tore. So its client keeps, in a file, the highest revision that it has passed on.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+
+#include "base/file.h"
+#include "state/transaction.h"
+
+namespace loomsplit::state {
+
+/// Thread-safe.
+class RevisionFloor {
+ public:
+  /// For a member that is about to begin.
+  static void create(const std::filesystem::path& file);
+  /// Whether the file proves that no answer has been passed on since `create`.
+  static bool is_untouched(const std::filesystem::path& file);
+
+  /// A file that is missing or damaged sets no floor.
+  explicit RevisionFloor(std::filesystem::path file);
+
+  /// Call this before a request, and `admit` with its answer.
+  Revision current() const { return durable_; }
+  /// Raises the floor, durably. Throws `unavailable` if the member has ever been seen below it.
+  void admit(Revision floor, Revision answered);
+  /// Says so, if it has.
+  std::optional<std::string> loss() const;
+
+ private:
+  void raise(Revision revision);
+
+  const std::filesystem::path path_;
+  std::mutex mutex_;
+  Descriptor file_;
+  std::atomic<Revision> wanted_ = 0;
+  std::atomic<Revision> durable_ = 0;
+};
+
+}  // namespace loomsplit::state

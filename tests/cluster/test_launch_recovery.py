@@ -1,0 +1,302 @@
+"""Recoveries that are abandoned or compete, and disks that know less than the store."""
+
+import json
+import os
+import shutil
+import signal
+
+import numpy as np
+import pytest
+from launch_support import API_PORT, admin_login, encode, eventually, http, machines, paused, run_program
+from operating_support import site_in_use
+
+import loomsplit as ls
+from tests.faults.damage import FILES, SECTOR_BYTES
+
+
+def start(*group):
+    for machine in group:
+        machine.start()
+
+
+def kill(*group):
+    for machine in group:
+        machine.kill()
+
+
+def tool(name, machine):
+    return run_program(name, "--config", machine.folder / "node.toml")
+
+
+def recover(machine):
+    done = tool("recover", machine)
+    assert done.returncode == 0, done.stderr
+
+
+def etcd_of(machine):
+    return [child for child in machine.children() if child.name() == "etcd"]
+
+
+def says_nothing_is_collected(cause, *group):
+    logs = "".join((machine.data / "logs/coordinator.log").read_text() for machine in group)
+    return f"nothing is collected: {cause}" in logs
+
+
+def wait_for_ticks(machine, count):
+    mark = machine.marks()[machine.host]
+    eventually(lambda: machine.marks()[machine.host] >= mark + count)
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with machines(tmp_path, 3) as group:
+        start(*group)
+        for machine in group:
+            machine.put("first")
+        yield group
+
+
+@pytest.mark.parametrize("coordinators", [1, 3])
+def test_no_cluster_begins_over_a_store_that_is_silent_or_holds_data(tmp_path, coordinators):
+    with site_in_use(tmp_path, coordinators) as site:
+        site.await_repair()
+        site.stop()
+        (node,) = site.storage
+        for machine in site.coordinators:
+            machine.data.rename(machine.folder / "copy")
+            (machine.folder / "node.started").unlink()
+        start(*site.coordinators)
+        eventually(lambda: any(each.said("once all storage nodes answer") for each in site.coordinators))
+        node.start()
+        eventually(lambda: any(each.said(f"{node.host} holds data") for each in site.coordinators))
+        assert not any(list(machine.data.rglob("*.wal")) for machine in site.coordinators)
+        for machine in site.coordinators:
+            machine.put_old_disk_back()
+        start(*site.coordinators, *site.workers)
+        site.assert_nothing_is_lost()
+
+
+@pytest.mark.parametrize("how", ["recovered", "resumed"])
+def test_an_abandoned_recovery_yields_to_later_work(cluster, how):
+    a, b, c = cluster
+    kill(*cluster if how == "recovered" else [a])
+    recover(a)
+    if how == "recovered":
+        recover(b)
+        start(b, c)
+        eventually(lambda: c.said("votes again"))
+    wait_for_ticks(b, 4)
+    b.put("later")
+    kill(b, c)
+    start(b, c, a)
+    assert all(machine.has("later") for machine in cluster)
+    eventually(lambda: f"{a.host} had other records" in "".join(b.health()["warnings"]))
+
+
+def test_a_recovery_takes_no_change_and_collects_nothing_until_a_majority_has_joined(tmp_path, cluster):
+    a, b, _ = cluster
+    kill(*cluster)
+    recover(a)
+    a.start()
+    assert "a majority of the coordinators" in "".join(eventually(a.health)["warnings"])
+    login = admin_login(tmp_path, f"{a.host}:{API_PORT}")
+    reply = http("PUT", login["url"] + "/v1/users/ada", timeout=30, verify=login["ca"], json={},
+                 headers={"Authorization": f"Bearer {login['token']}"})
+    assert reply.status_code == 503 and "a majority of the coordinators" in reply.text
+    eventually(lambda: says_nothing_is_collected(f"the coordinator {a.host}", a))
+    b.start()
+    assert ls.connect(**login).add_user("ada")
+    eventually(lambda: not a.has(f"keeper/holds/{a.host}"))
+
+
+def test_recoveries_of_all_coordinators_become_one(cluster):
+    kill(*cluster)
+    for machine in cluster:
+        recover(machine)
+    start(*cluster)
+    eventually(lambda: sum(machine.said("votes again") for machine in cluster) == 2)
+    assert [machine.said("only source") for machine in cluster] == [False, False, True]
+    assert all(machine.has("first") for machine in cluster)
+
+
+def test_a_recovery_waits_for_a_machine_that_runs_unheard(cluster):
+    a, b, _ = cluster
+    kill(*cluster)
+    recover(a)
+    b.start()
+    eventually(lambda: b.said("waiting"))
+    b.process.send_signal(signal.SIGSTOP)  # Its storage node goes on.
+    a.start()
+    eventually(lambda: a.said("whose machine runs"))
+    assert not a.runs_etcd()
+    b.process.send_signal(signal.SIGCONT)
+    assert b.has("first")
+
+
+def test_a_machine_that_missed_a_restore_joins_it_and_keeps_its_records(cluster):
+    a, b, c = cluster
+    kill(*cluster)
+    shutil.copytree(a.data, a.folder / "copy")
+    for number in (1, 2):
+        recover(a)
+        start(*cluster)
+        eventually(lambda: all((m.folder / "output").read_text().count("votes again") == number for m in (b, c)))
+        kill(*cluster)
+    a.put_old_disk_back()
+    b.empty_disk()
+    recover(a)
+    start(a, b)
+    b.put("after the restore")
+    c.start()
+    assert c.has("after the restore")
+    assert (c.data / "etcd/differed").exists()
+
+
+def test_recover_keeps_the_last_write(tmp_path):
+    """Only a later entry makes etcd save that the last one was committed."""
+    with machines(tmp_path, 3) as group:
+        start(*group)
+        group[0].put("first")
+        coordinators = [child for each in group for child in each.children() if "coordinator" in child.cmdline()]
+        for process in coordinators:
+            process.suspend()
+        for machine in group:
+            wait_for_ticks(machine, 2)
+        group[0].put("the very last")
+        kill(*group)
+        source = next(each for each in group if b"the very last" in next(each.data.glob(FILES["log"])).read_bytes())
+        recover(source)
+        source.start()
+        assert source.has("the very last")
+
+
+def test_a_learner_that_is_gone_makes_way_and_joins_later(cluster):
+    a, b, c = cluster
+    kill(*cluster)
+    recover(a)
+    a.start()
+    eventually(lambda: a.said("can now join"))
+    a.etcd("cluster/member/add", peerURLs=[f"https://{b.host}:7075"], isLearner=True)
+    c.start()
+    eventually(lambda: c.said("votes again"))
+    b.start()
+    eventually(lambda: b.said("votes again"))
+
+
+def test_a_backup_is_refused_where_etcd_lags(cluster):
+    a = cluster[0]
+    eventually(a.health)
+    with paused(etcd_of(a)):
+        done = tool("hold-store", a)
+    assert done.returncode == 1 and "could lack changes" in done.stderr
+    assert tool("hold-store", a).returncode == 0
+
+
+def test_differing_records_stop_collection_and_a_plain_move_goes_back_to_them(cluster):
+    a, b, c = cluster
+    a.put("only in the kept records")
+    a.kill()
+    shutil.copytree(a.data / "etcd/data", a.data / "etcd/differed")
+    a.start()
+    eventually(lambda: b.etcd("kv/deleterange", key=encode("only in the kept records")))
+    assert not a.has("only in the kept records")
+    eventually(lambda: says_nothing_is_collected(f"the coordinator {a.host}", *cluster))
+    kill(*cluster)
+    shutil.move(a.data / "etcd/differed", a.data / "etcd/data")
+    recover(a)
+    start(*cluster)
+    assert c.has("only in the kept records")
+    eventually(lambda: not c.has(f"keeper/holds/{a.host}"))
+
+
+def test_one_good_database_heals_two_damaged_ones(tmp_path):
+    with site_in_use(tmp_path, storage=0) as site:
+        upload = site.user().upload(np.arange(5), name="needle-in-a-record")
+        good, *damaged = sorted(site.coordinators, key=leads)
+        for machine in site.coordinators:
+            eventually(lambda: b"needle-in-a-record" in (machine.data / FILES["database"]).read_bytes())
+        with paused([process for machine in damaged for process in etcd_of(machine)]):
+            for machine in damaged:
+                overwrite(machine.data / FILES["database"], b"needle-in-a-record", b"o")
+        eventually(lambda: all(machine.said("votes again") for machine in damaged), seconds=150)
+        assert not good.said("afresh")
+        assert np.array_equal(site.user().uploaded(upload.id).read(), np.arange(5))
+
+
+def leads(machine):
+    status = eventually(lambda: machine.etcd("maintenance/status"))
+    return status.get("leader") == status["header"]["member_id"]
+
+
+def overwrite(path, marker, replacement):
+    with open(path, "r+b") as file:
+        contents, at = file.read(), 0
+        while (at := contents.find(marker, at + 1)) > 0:
+            file.seek(at)
+            file.write(replacement)
+
+
+def health_error(machine):
+    reply = http("GET", f"https://{machine.host}:{API_PORT}/v1/health", timeout=30, verify=machine.folder / "ca.pem")
+    return json.dumps(reply.json().get("error"))
+
+
+def test_the_only_coordinator_serves_nothing_after_its_log_has_lost_an_answer(tmp_path):
+    with machines(tmp_path, 1) as (only,):
+        only.start()
+        eventually(only.health)
+        with ls.connect(**admin_login(tmp_path, f"{only.host}:{API_PORT}")) as client:
+            only.copy_disk()
+            for number in range(20):
+                client.add_user(f"user{number}")
+        only.kill()
+        shutil.rmtree(only.data / "etcd/data")  # The same as a log without its end, and a database that is no further.
+        (only.folder / "copy/etcd/data").rename(only.data / "etcd/data")
+        only.start()
+        eventually(lambda: "lost changes that were acknowledged" in health_error(only))
+        only.kill()
+        recover(only)
+        only.start()
+        eventually(only.health)
+
+
+def test_recover_mends_a_log_that_is_far_behind_its_database(tmp_path):
+    with machines(tmp_path, 1) as (only,):
+        only.start()
+        eventually(only.health)
+        only.put("the log ends here")
+        for number in range(200):
+            only.put(f"later {number}")
+        only.stop()
+        with open(next(only.data.glob(FILES["log"])), "r+b") as log:
+            log.seek((log.read(1 << 20).index(b"the log ends here") // SECTOR_BYTES + 1) * SECTOR_BYTES)
+            log.write(bytes(SECTOR_BYTES))
+        recover(only)
+        only.start()
+        assert only.has("later 199")
+
+
+def cut_log_before_its_members(machine):
+    """Leaves the three records that etcd writes as it makes the file."""
+    with open(next(machine.data.glob(FILES["log"])), "r+b") as log:
+        for _ in range(3):
+            word = int.from_bytes(log.read(8), "little")
+            log.seek(word % 2**56 + (word >> 56) % 8, os.SEEK_CUR)
+        log.truncate()
+    shutil.rmtree(machine.data / "etcd/data/member/snap")
+
+
+def test_a_first_start_that_was_cut_short_is_made_again(tmp_path, monkeypatch):
+    with machines(tmp_path, 1) as (only,):
+        unreachable = tmp_path / "etcd"
+        etcd = shutil.which("etcd")
+        unreachable.write_text(f'#!/bin/sh\nexec {etcd} "$@" --listen-client-urls=https://{only.host}:0\n')
+        unreachable.chmod(0o700)
+        with monkeypatch.context() as patch:
+            patch.setenv("PATH", str(tmp_path), prepend=os.pathsep)
+            only.start()
+        eventually((only.folder / "node.started").exists)
+        only.kill()
+        cut_log_before_its_members(only)
+        only.start()
+        eventually(only.health)

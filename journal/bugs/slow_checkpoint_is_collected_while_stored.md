@@ -1,6 +1,6 @@
 # A slow checkpoint was collected while it was stored
 
-Found by an independent tester (a model). Scripts: `slow_checkpoint_is_collected_while_stored`.
+Found by an independent tester (a model). Scripts: `slow_checkpoint_is_collected_while_stored`, `slow_result_loses_its_small_outputs`.
 
 **How it showed.** With no fault, 640 MiB over 32 Mbit/s were listed as a durable checkpoint, and couldn't be read.
 

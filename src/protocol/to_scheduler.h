@@ -207,8 +207,9 @@ struct AttemptFailed {
   std::string message;
   plan::Rank peer = 0;
   runtime::CheckpointName checkpoint;
+  bool is_lost = false;  ///< Every storage node has answered that it lacks a chunk.
 
-  void serialize(auto& archive) { archive(attempt, kind, message, peer, checkpoint); }
+  void serialize(auto& archive) { archive(attempt, kind, message, peer, checkpoint, is_lost); }
 };
 
 /// The answer to `EndAttempt`, once the attempt computes no more and its memory is free.

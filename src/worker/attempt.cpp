@@ -47,7 +47,8 @@ bool Attempt::guarded(const AttemptFailed& failure, const Work& work) noexcept {
     const bool is_full = failure.kind == FailureKind::store && error.kind() == ErrorKind::refused;
     fail_attempt({.kind = is_full ? FailureKind::store_full : failure.kind,
                   .message = error.what(),
-                  .checkpoint = failure.checkpoint});
+                  .checkpoint = failure.checkpoint,
+                  .is_lost = error.kind() == ErrorKind::not_found});
   } catch (const std::bad_alloc&) {
     fail_attempt({.message = "out of memory"});
   } catch (const std::exception& error) {

@@ -363,14 +363,14 @@ Report Attempt::report() const {
 Reading Attempt::reading() const {
   Reading reading;
   for (const Member& member : members_) reading.efforts.push_back(member.effort.total());
-  for (LoopId loop = 0; loop < plan_->loops.size(); ++loop) {
-    const Member& leader = members_[plan_->loops[loop].leader];
-    const auto stats = std::ranges::find(leader.stats->loops, loop, &runtime::LoopStats::loop);
-    if (stats == leader.stats->loops.end()) continue;
-    reading.all_iterations += stats->iterations;
-    if (plan_->names.loops[loop] != plan_->placement.chosen.prediction.loop) continue;
-    reading.iterations += stats->iterations;
-    reading.elapsed = leader.effort.total().elapsed;
+  for (size_t rank = 0; rank < members_.size(); ++rank) {
+    for (const runtime::LoopStats& stats : members_[rank].stats->loops) {
+      if (stats.loop >= plan_->loops.size() || plan_->loops[stats.loop].leader != rank) continue;
+      reading.all_iterations += stats.iterations;
+      if (plan_->names.loops[stats.loop] != plan_->placement.chosen.prediction.loop) continue;
+      reading.iterations += stats.iterations;
+      reading.elapsed = members_[rank].effort.total().elapsed;
+    }
   }
   return reading;
 }

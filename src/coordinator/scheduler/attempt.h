@@ -59,7 +59,7 @@ class Attempt {
   bool has_dismissed(const runtime::CheckpointName& name) const { return ledger_.has_dismissed(name); }
   /// Gives the size of the saved values that are new.
   uint64_t add_logged(plan::Rank rank, protocol::Logged logged);
-  uint64_t held_log_bytes() const { return log_.held_bytes(); }
+  const LogOrder& log() const { return log_; }
   void add_fault(runtime::Fault fault);
   /// Whether an operation has failed before the interpreter would come to that state.
   bool follows_fault(const runtime::CheckpointName& name) const;

@@ -73,6 +73,8 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   bool is_preserving() const { return securing_ && !securing_->done; }
   /// It has tried each holder, and goes on trying.
   bool is_in_trouble() const { return securing_ && securing_->failed_rounds > 1; }
+  /// Stores the quick checkpoints that aren't durable, with two tries each. Returns whether any is still on its way.
+  bool evacuate();
   /// Settles which of the run's copies other runs must leave room for.
   void review_room();
   /// `done` waits until the run's record is durable too. Only then can what it no longer names be released.
@@ -166,6 +168,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   std::optional<Securing> securing_;
   std::vector<store::Claim> replaced_;  ///< Of checkpoints that the run's durable record may still name.
   uint64_t transfers_begun_ = 0;
+  std::map<runtime::CheckpointName, int> evacuations_;
   std::map<std::string, uint32_t>
       failed_writes_;  ///< By worker and by machine, since the store last took a checkpoint.
 };

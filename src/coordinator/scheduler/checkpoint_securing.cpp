@@ -63,6 +63,20 @@ void CheckpointKeeper::end_round(bool all_count) {
   securing_->next_round = now + kFirstPause * (1 << std::min(failed / 2, kMostDoublings));
 }
 
+bool CheckpointKeeper::evacuate() {
+  constexpr int kTries = 2;
+  std::map<runtime::CheckpointName, int> tries;
+  for (const QuickCheckpoint& quick : std::vector(detail().quick_checkpoints)) {
+    if (covers(detail().checkpoints, quick.name) || (attempt_ && !quick.counts)) continue;
+    int& tried = tries[quick.name] = evacuations_[quick.name];
+    if (tried < kTries && !is_in_transfer(copy_id(run_, quick, 0)) && start(quick, Level::durable)) ++tried;
+  }
+  evacuations_ = std::move(tries);
+  // One that goes straight to the store has its room in its own plan, and another may always follow it.
+  return std::ranges::any_of(
+      transfers_, [](const auto& entry) { return entry.second.level == Level::quick || !entry.second.open; });
+}
+
 void CheckpointKeeper::review_room() {
   const bool keeps_all = is_preserving() && securing_->has_work && has_ended(context_.registry.at(run_).state) &&
                          context_.now() - securing_->began < kRoomKeptFor;

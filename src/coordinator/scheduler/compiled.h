@@ -116,8 +116,12 @@ struct CompiledPlan {
   uint64_t footprint = 0;
 
   /// How many there are. Their groups follow them, and then the rounds of exchanges, which take no checkpoints.
-  size_t users_loops() const { return std::ranges::count_if(loops, &plan::LoopSummary::is_users); }
-  size_t saved_loops() const { return std::ranges::count(loops, false, &plan::LoopSummary::is_rounds); }
+  size_t users_loops() const {
+    return std::ranges::partition_point(loops, &plan::LoopSummary::is_users) - loops.begin();
+  }
+  size_t saved_loops() const {
+    return std::ranges::partition_point(loops, std::logical_not(), &plan::LoopSummary::is_rounds) - loops.begin();
+  }
   uint64_t most_memory_bytes() const;
   /// These three pass over groups, unless the checkpoint is of a group that lies in no other loop.
   plan::FrameId users_parent(LoopId loop) const;

@@ -119,6 +119,8 @@ struct Context {
   /// By user, as of the last pass over the store in this term, with the values that runs have saved since.
   std::map<std::string, uint64_t> stored_bytes;
   std::map<std::string, CountedChunks> counted_chunks;
+  /// See `Run::evacuate`.
+  std::function<bool(RunId)> evacuate;
   /// Something has happened that may let a waiting run start.
   bool admission_due = true;
   /// Runs whose watchers may now have their answer, or which may have come to rest.

@@ -128,6 +128,18 @@ uint64_t bytes_of_copies(const Worker& worker, RunId run) {
   return bytes;
 }
 
+std::set<RunId> runs_without_room(const Worker& worker, RunId starting) {
+  std::set<RunId> runs;
+  uint64_t without_others = worker.planned_bytes();
+  if (without_others + worker.spare_bytes() <= worker.hello.memory_bytes) return runs;
+  for (const auto& [id, copy] : worker.copies) {
+    runs.insert(id.attempt.run);
+    if (id.attempt.run == starting && copy.spare()) without_others += copy.bytes;
+  }
+  if (without_others <= worker.hello.memory_bytes) runs.erase(starting);
+  return runs;
+}
+
 void make_room(Context& context, Worker& worker, RunId starting) {
   uint64_t needed = worker.planned_bytes() + worker.spare_bytes();
   for (const RunId spared : {starting, RunId{0}}) {

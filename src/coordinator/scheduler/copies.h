@@ -37,6 +37,8 @@ bool would_drop_copies_too_soon(const Worker& worker, RunId run);
 /// Of the run's, beyond the one that its plan has room for.
 uint64_t bytes_of_copies(const Worker& worker, RunId run);
 
+/// Those whose copies `make_room` may drop.
+std::set<RunId> runs_without_room(const Worker& worker, RunId starting);
 /// Drops spare copies until those that are left fit beside the worker's plans. Those of a `starting` run go last.
 void make_room(Context& context, Worker& worker, RunId starting = 0);
 

@@ -54,6 +54,7 @@ void LogOrder::add(protocol::LoggedValue value) {
     if (held == held_.end() || held->second.entry.data.size() != value.offset) return;
     held->second.entry.data.reserve(size);  // Its pages are touched as the pieces come.
     held->second.entry.data.append(value.data);
+    missing_bytes_ -= value.data.size();
     return;
   }
   const uint64_t missing = size - value.data.size();
@@ -62,6 +63,7 @@ void LogOrder::add(protocol::LoggedValue value) {
   if (held_.try_emplace(std::move(moment), Held{value.node, stream, std::move(place), std::move(entry), bytes})
           .second) {
     held_bytes_ += bytes;
+    missing_bytes_ += missing;
   }
   // The latest go, so that where the log ends doesn't depend on the order of arrival.
   while (!held_.empty() && log_.bytes + held_bytes_ > max_bytes_) overflow_at(held_.rbegin()->first);
@@ -72,6 +74,7 @@ void LogOrder::overflow_at(plan::Moment moment) {
   for (auto held = held_.lower_bound(overflow_); held != held_.end(); held = held_.erase(held)) {
     Held& dropped = held->second;
     held_bytes_ -= dropped.bytes;
+    missing_bytes_ -= dropped.bytes - footprint_of(dropped.entry);
     if (dropped.kept) kept_beyond_.push_back({dropped.stream, dropped.place, dropped.entry.data});
     if (can_sample(dropped.entry.type, dropped.entry.data))
       sampler_->add(held->first, dropped.stream, std::move(dropped.place), std::move(dropped.entry));

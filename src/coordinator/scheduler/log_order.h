@@ -23,6 +23,7 @@ class LogOrder {
   /// Whether that value is in the log, or waits for it.
   bool has(NodeId node, const Path& path) const;
   uint64_t held_bytes() const { return held_bytes_; }
+  bool awaits_pieces() const { return missing_bytes_ > 0; }
   void for_each_held(const auto& visit) const {
     for (const auto& [moment, held] : held_) visit(held.entry);
   }
@@ -60,6 +61,7 @@ class LogOrder {
   std::optional<LogSampler> sampler_;
   std::map<plan::Moment, Held> held_;
   uint64_t held_bytes_ = 0;
+  uint64_t missing_bytes_ = 0;  ///< Of those.
   /// Kept values for which the log has no room. No attempt computes them again, and each must find that they don't fit.
   std::vector<EarlyValue> kept_beyond_;
   protocol::LogMarks marks_;

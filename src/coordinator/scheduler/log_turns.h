@@ -13,13 +13,14 @@ class LogTurns {
  public:
   static constexpr uint64_t kLittleBytes = 4 << 20;
   static constexpr size_t kRunsAtOnce = 2;
-  /// Values may wait for hours for an earlier loop, so a run that has sent no full batch for this long gives up its
-  /// turn.
-  static constexpr Duration kQuiet = std::chrono::seconds(2);
+  /// Values may wait for hours for an earlier loop, while more are sent and dropped. So a turn ends after this long,
+  /// unless a large value is coming in.
+  static constexpr Duration kTurn = std::chrono::seconds(2);
 
   struct Unsaved {
     uint64_t held = 0;     ///< Not yet in the log.
     uint64_t storing = 0;  ///< In it, and on their way to the store.
+    bool awaits_pieces = false;
   };
 
   void owe(ChannelId channel, const protocol::LogHeard& answer) { owed_.emplace_back(channel, answer); }
@@ -29,17 +30,17 @@ class LogTurns {
     const auto is_little = [](const Unsaved& bytes) { return bytes.held + bytes.storing <= kLittleBytes; };
     std::erase_if(turns_, [&](const auto& turn) {
       const Unsaved bytes = unsaved_of(turn.first);
-      return is_little(bytes) || (now - turn.second > kQuiet && bytes.storing <= kLittleBytes);
+      return is_little(bytes) || (now - turn.second > kTurn && bytes.storing <= kLittleBytes);
     });
     for (const auto& [channel, heard] : std::exchange(owed_, {})) {
       const RunId run = heard.attempt.run;
-      if (!is_little(unsaved_of(run))) {
+      if (const Unsaved bytes = unsaved_of(run); !is_little(bytes)) {
         if (!turns_.contains(run) && turns_.size() == kRunsAtOnce) {
           owe(channel, heard);
           continue;
         }
         Instant& busy = turns_.try_emplace(run, now).first->second;
-        if (heard.bytes >= protocol::kLogPieceBytes) busy = now;
+        if (bytes.awaits_pieces && heard.bytes >= protocol::kLogPieceBytes) busy = now;
       }
       host.send(channel, heard);
     }
@@ -47,7 +48,7 @@ class LogTurns {
 
  private:
   std::deque<std::pair<ChannelId, protocol::LogHeard>> owed_;
-  std::map<RunId, Instant> turns_;  ///< When each last sent a full batch.
+  std::map<RunId, Instant> turns_;  ///< When each began, or last got a full piece of a large value.
 };
 
 }  // namespace loomsplit::coordinator

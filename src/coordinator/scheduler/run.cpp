@@ -216,6 +216,14 @@ void Run::use_plan(const PlanPtr& plan) {
     return;
   }
   lacks_room_since_.reset();
+  in<phase::Compiling>()->plan = plan;
+  start_if_clear();
+}
+
+void Run::begin_attempt() {
+  const PlanPtr plan = in<phase::Compiling>()->plan;
+  Slots::Booking& booking = in<phase::Compiling>()->booking;
+  const std::vector<Worker*>& workers = booking.workers();
   RunRecord& record = context_.registry.start(id_);
   record.workers = workers.size();
   record.crew = mark_of(workers);
@@ -326,6 +334,7 @@ void Run::tick() {
   if (detail_) checkpoints_->tick();
   tend_stop();
   tend_new_copies();
+  start_if_clear();
   if (auto* preparing = in<phase::Preparing>(); preparing && preparing->not_before && now >= *preparing->not_before) {
     preparing->not_before.reset();
     context_.admission_due = true;
@@ -462,8 +471,10 @@ std::string Run::reason_for_waiting() const {
     return adopting->adoption->is_whole() ? "the scheduler is taking over its attempt" : "workers are still joining";
   }
   std::string reason = in<phase::Preparing>() ? in<phase::Preparing>()->reason : "";
-  if (const auto* compiling = in<phase::Compiling>())
-    reason = fmt::format("it is being compiled for {} workers", compiling->booking.workers().size());
+  if (const auto* compiling = in<phase::Compiling>()) {
+    reason = compiling->plan ? "checkpoints are being stored, to make room for it"
+                             : fmt::format("it is being compiled for {} workers", compiling->booking.workers().size());
+  }
   const bool is_aside = record().state == RunState::running && record().takes_turns();
   return is_aside && !reason.empty() ? "it was set aside, and " + reason : reason;
 }

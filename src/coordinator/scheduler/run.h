@@ -66,12 +66,20 @@ class Run {
   bool is_working() const { return in<phase::Working>() != nullptr; }
   bool is_executing() const { return is_working() && !is_winding_down(); }
   LogTurns::Unsaved unsaved_log() const {
-    return {in<phase::Attempting>() ? attempt().held_log_bytes() : 0, detail_ ? detail_->unsaved_log_bytes() : 0};
+    const bool has_attempt = in<phase::Attempting>() != nullptr;
+    return {has_attempt ? attempt().log().held_bytes() : 0, detail_ ? detail_->unsaved_log_bytes() : 0,
+            has_attempt && attempt().log().awaits_pieces()};
   }
   bool is_executing(const protocol::AttemptId& id) const { return in<phase::Working>() && attempt().id() == id; }
 
   // These are in run_copies.cpp.
   bool lacks_holders() const { return checkpoints_->lacks_holders(); }
+  /// Its copies are about to make room for a run. Returns whether that should wait while they go to the store.
+  bool evacuate() { return !detail_ || in<phase::Adopting>() || checkpoints_->evacuate(); }
+  /// It has its workers, and uses none of their memory yet.
+  bool is_about_to_start() const { return in<phase::Compiling>() != nullptr; }
+  /// If it has its plan, and the copies that are in its way may go.
+  void start_if_clear();
   void hear_of_copy() { has_new_copies_ = true; }
   void receive(const Worker& sender, protocol::CopySpread spread);
   bool wants(const protocol::CopyId& id, const HeldCopy& copy) const;
@@ -202,6 +210,7 @@ class Run {
   void fetch_graph();
   void stumble(const Problem& problem, std::string_view doing);
   void use_plan(const PlanPtr& plan);
+  void begin_attempt();
   void compile_standby();
   Report attempt_report() const;
   std::string reason_for_waiting() const;

@@ -12,6 +12,20 @@ bool Run::wants(const protocol::CopyId& id, const HeldCopy& copy) const {
   return !detail_ || in<phase::Adopting>() || checkpoints_->wants(id, copy);
 }
 
+/// Its booking stays meanwhile, so the others' next checkpoints find no room at partners, and go to the store.
+void Run::start_if_clear() {
+  const auto* compiling = in<phase::Compiling>();
+  if (compiling == nullptr || !compiling->plan) return;
+  std::set<RunId> in_the_way;
+  bool waits = false;
+  for (const Worker* worker : compiling->booking.workers()) {
+    in_the_way.merge(runs_without_room(*worker, id_));
+    waits |= worker->planned_bytes() > worker->hello.memory_bytes;
+  }
+  for (const RunId run : in_the_way) waits |= context_.evacuate(run);
+  if (!waits) begin_attempt();
+}
+
 void Run::preserve_checkpoints() {
   has_new_copies_ = false;
   checkpoints_->preserve();

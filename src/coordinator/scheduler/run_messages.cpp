@@ -97,6 +97,7 @@ void Run::receive(plan::Rank rank, const protocol::AttemptFailed& failed) {
       return do_without(failed.checkpoint, {reporter, "couldn't read a checkpoint: " + failed.message});
     case FailureKind::store:
       attempt().doubt_plan();
+      if (failed.is_lost) return set_back({.cause = "an input or a plan is lost: " + failed.message});
       set_back({reporter, "couldn't use the store: " + failed.message});
       return if_store_works([this, reporter] { context_.pool.bench(reporter, context_.now()); });
     case FailureKind::store_full:

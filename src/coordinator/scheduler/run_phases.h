@@ -51,9 +51,10 @@ struct Adopting : Preparing {
   std::unique_ptr<Adoption> adoption;
 };
 
-/// It has workers, and waits for their plan.
+/// It has workers, and waits for their plan. Then it may wait while the checkpoints that it pushes out are stored.
 struct Compiling {
   Slots::Booking booking;
+  PlanPtr plan;
 };
 
 /// The phases that have an attempt.

@@ -38,6 +38,7 @@ Scheduler::Scheduler(Host& host, const Policy& policy, uint64_t epoch, Snapshot 
       epoch_(epoch),
       admission_(context_, [this](RunId id) -> Run& { return run(id); }) {
   context_.pool.set_drained(context_.registry.cluster().drained);
+  context_.evacuate = [this](RunId id) { return runs_.contains(id) && run(id).evacuate(); };
   recall_faults(context_);
   for (const auto& [id, record] : context_.registry.runs()) {
     if (fatal_runs_.contains(id) && !has_ended(record.state)) {
@@ -153,10 +154,8 @@ void Scheduler::tend_copies(Worker& worker) {
     const auto live = runs_.find(id.attempt.run);
     return live == runs_.end() || !live->second->wants(id, copy);
   });
-  const auto is_about_to_restart = [&](const auto& assignment) {
-    return run(assignment.first).crew().empty() && would_drop_copies_too_soon(worker, assignment.first);
-  };
-  if (std::ranges::none_of(worker.assignments, is_about_to_restart)) make_room(context_, worker);
+  const auto is_about_to_start = [&](const auto& assignment) { return run(assignment.first).is_about_to_start(); };
+  if (std::ranges::none_of(worker.assignments, is_about_to_start)) make_room(context_, worker);
 }
 
 /// Whatever belongs to an attempt that is over, or to one that this worker has no part in, is dropped.
@@ -289,6 +288,7 @@ void Scheduler::admit() {
   context_.pool.cuts().update(context_.now());
   std::vector<Run*> restarts;
   for (const auto& [id, run] : runs_) {
+    run->start_if_clear();
     if (run->restarting()) restarts.push_back(run.get());
   }
   if (!restarts.empty() || context_.queue.size() > 0) admission_.pass(restarts);

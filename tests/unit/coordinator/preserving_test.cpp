@@ -201,7 +201,19 @@ TEST_F(Preserving, HoldersThatAReaderCannotReachStoreTheCheckpoint) {
   EXPECT_THAT(world_.order(run_).resumes[0].held, IsEmpty());
 }
 
+TEST_F(Preserving, AQuickCheckpointIsStoredBeforeItMakesRoom) {
+  world_.hold_commits = true;
+  const auto receipt = world_.start_call(world_.submission({.devices = 4, .bytes = 4 * kWorkerMemory}));
+  world_.pass(1s);
+  for (const FakeWorker& worker : world_.workers) EXPECT_THAT(worker.copies, SizeIs(2)) << "it is not on record yet";
+  world_.hold_commits = false;
+  world_.settle();
+  EXPECT_TRUE(world_.executing(std::get<std::vector<Receipt>>(receipt->value()).at(0).run));
+  EXPECT_EQ(durable(), 1);
+}
+
 TEST_F(Preserving, WorkIsAtRiskOnceItsCopiesHaveMadeRoom) {
+  world_.store_full = true;
   world_.pass(9s);
   world_.checkpoint(run_, outer(2));
   EXPECT_LT(world_.view(run_).work_at_risk->any, 1);

@@ -72,5 +72,14 @@ TEST(LostIndexInput, EndsARunResumablyWithItsCheckpoints) {
   EXPECT_EQ(world.order(run).resumes.at(0).name.iteration, 4);
 }
 
+TEST(LostInput, IsNoWorkersFault) {
+  World world(3);
+  const RunId run = world.submit({.devices = 3});
+  world.say(1, protocol::AttemptFailed{
+                   .attempt = world.order(run).attempt, .kind = protocol::FailureKind::store, .is_lost = true});
+  EXPECT_THAT(world.crew(run), ElementsAre(0, 1, 2));
+  EXPECT_THAT(world.record(run).failures.at(0).worker, IsEmpty());
+}
+
 }  // namespace
 }  // namespace loomsplit::coordinator

@@ -324,7 +324,9 @@ TEST_F(Workers, FailOnlyTheAttemptThatHasABadPlanOrInputOrNoMemory) {
   start(plan, {1, 1}, 1, [](StartAttempt& order) { order.plan.resize(10); });
   EXPECT_EQ(lines_[0]->next<AttemptFailed>().kind, FailureKind::internal);
   start(plan, {2, 1}, 1, [](StartAttempt& order) { order.inputs[0].blob.chunks[0].digest = {}; });
-  EXPECT_EQ(lines_[0]->next<AttemptFailed>().kind, FailureKind::store);
+  const auto lost = lines_[0]->next<AttemptFailed>();
+  EXPECT_EQ(lost.kind, FailureKind::store);
+  EXPECT_TRUE(lost.is_lost);
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)  // These abort instead of throwing.
   plan::Plan vast = plan;
   vast.workers[0].inputs[0].bytes = kEndless;

@@ -18,7 +18,8 @@ from ._dtypes import (
     CODES, COMPLEX64, COMPUTED, DTYPES, FLOAT32, PYTHON_SCALARS, DType, NDArray, as_buffer, converted, is_half, kind_of,
     name_of, order_of, promote, promote_pair, real_dtype, supported,
 )
-from ._in_place import View, expect_unchanged, record_write
+from ._in_place import View, as_view, expect_unchanged, record_write
+from ._matrix_class import AsMatrix, inherit
 from ._tracing import Trace, current_trace
 from .errors import Invalid, InvalidType
 
@@ -87,12 +88,14 @@ class Array:
     A `weak` array stands for a Python scalar, such as a loop's counter, and gives way to other dtypes as one does.
     """
 
-    __slots__ = ("trace", "node", "dtype", "_shape", "weak", "is_scalar", "scope", "viewed", "writes")
+    __slots__ = ("trace", "node", "dtype", "_shape", "weak", "is_scalar", "scope", "viewed", "writes", "as_matrix")
+    __class__ = property(_scipy.class_unless_compared)  # type: ignore[assignment]
     __pandas_priority__ = 5000  # pandas then leaves `series * x` to this class.
 
     def __init__(self, trace: Trace, node: int | Parts, dtype: DType, shape: Shape, weak: bool = False) -> None:
         self.trace, self.node, self.dtype, self._shape, self.weak = trace, node, dtype, shape, weak
         self.is_scalar = not shape  # NumPy also has arrays without axes, which `+=` changes in place.
+        self.as_matrix: AsMatrix | None = None
         self.own_memory()
 
     def own_memory(self) -> None:
@@ -103,7 +106,12 @@ class Array:
 
     def copy(self) -> Array:
         self.expect_trace(current_trace())
-        return Array(self.trace, self.node, self.dtype, self.shape)
+        return Array(self.trace, self.node, self.dtype, self.shape).standing_for(self.as_matrix)
+
+    def standing_for(self, as_matrix: AsMatrix | None) -> Array:
+        """Notes in a new array what kind of `np.matrix` SciPy would have in its place."""
+        self.as_matrix = as_matrix
+        return self
 
     def __copy__(self) -> Array:
         return self.copy().with_weakness(self.weak)
@@ -138,6 +146,8 @@ class Array:
 
     @property
     def T(self) -> Array:
+        if self.as_matrix is not None and self.ndim == 1:
+            return as_view(self.copy().standing_for(self.as_matrix.transposed), self)
         return _call("transpose", self)
 
     @property
@@ -421,14 +431,22 @@ def add_node(op: str, operands: Sequence[Array], attrs: Sequence[int] = ()) -> A
     trace = current_trace()
     nodes = [node_of(array, trace) for array in operands]
     node, (code, shape) = trace.here().op(op, nodes, attrs)
-    return Array(trace, node, DTYPES[code], shape)
+    return _of_operands(Array(trace, node, DTYPES[code], shape), op, operands, attrs)
+
+
+def _of_operands(result: Array, op: str, operands: Sequence[Array], attrs: Sequence[int]) -> Array:
+    for array in operands:
+        if array.as_matrix is not None:
+            inherit(result, op, operands, attrs)
+            break
+    return result
 
 
 def apply(op: str, operands: Sequence[Array], attrs: Sequence[int] = ()) -> Array:
     """As `add_node`, but for any dtype."""
     for array in operands:
         if array.dtype not in COMPUTED:
-            return _call("spell_out", op, operands, attrs)
+            return _of_operands(_call("spell_out", op, operands, attrs), op, operands, attrs)
     return add_node(op, operands, attrs)
 
 

@@ -48,29 +48,29 @@ class _Slot(NamedTuple):
 
     def join(self, other: "_Slot", path: str) -> "_Slot":
         """The type that holds both. Only a weak side may give way."""
-        if (self.matrix or other.matrix) and not _have_one_pattern(self.matrix, other.matrix):
+        if (is_sparse(self.matrix) or is_sparse(other.matrix)) and not _have_one_pattern(self.matrix, other.matrix):
             raise InvalidType(f"{path} must keep its sparse pattern; to change the entries, use A.with_data(values)")
         dtype = promote([(self.dtype, self.weak), (other.dtype, other.weak)])
         if self.shape != other.shape or any(not side.weak and side.dtype != dtype for side in (self, other)):
             first, second = type_name(self.dtype, self.shape), type_name(other.dtype, other.shape)
             raise InvalidType(f"{path} must keep its shape and dtype, but is {first} and then {second}")
-        matrix = self.matrix and other.matrix and self.matrix.either(other.matrix)
+        matrix = None if self.matrix is None or other.matrix is None else self.matrix.either(other.matrix)
         return _Slot(dtype, self.shape, self.weak and other.weak, matrix)
 
     @property
     def traits(self) -> tuple[DType, tuple[bool, ...]]:
         """What a function that was traced with it has relied on, besides its weakness."""
-        return self.dtype, self.matrix.doubts if self.matrix else ()
+        return self.dtype, () if self.matrix is None else self.matrix.doubts
 
     def nodes(self, value: Operand) -> list[int]:
-        return _carried(convert(value.stored if self.matrix else value, self.dtype))
+        return _carried(convert(value if self.matrix is None else value.stored, self.dtype))
 
     def stand_ins(self) -> list[int]:
-        return _carried(zeros(self.matrix.stored_count if self.matrix else self.shape, self.dtype))
+        return _carried(zeros(self.shape if self.matrix is None else self.matrix.stored_count, self.dtype))
 
     def value(self, trace: Trace, nodes: Iterator[int]) -> Any:
         node: int | Parts = Parts(next(nodes), next(nodes)) if self.dtype.kind == "c" else next(nodes)
-        if self.matrix:
+        if self.matrix is not None:
             return self.matrix.passed_on(Array(trace, node, self.dtype, (self.matrix.stored_count,)))
         return Array(trace, node, self.dtype, self.shape, self.weak)
 

@@ -142,7 +142,8 @@ def trace_flat(fn: Callable[..., Mapping[str, Any]], arguments: Mapping[str, Any
             except Invalid as error:
                 raise type(error)(f"the output {name!r}: {error}") from None
         for argument in matrices:
-            tracing.builder.describe_matrix(argument.indices_name, argument.matrix.shape[1], argument.order_matters)
+            for description in argument.descriptions():
+                tracing.builder.describe_matrix(*description)
         return Graph(tracing.builder.finish(), tracing.classes)
 
 

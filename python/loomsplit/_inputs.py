@@ -18,11 +18,13 @@ from ._scipy import (
     ORDER_SUFFIX, REPEATS_HAVE_NO_PLACE, as_csr, count_repeats, csr_inputs, entry_places, is_scipy_sparse,
     listed_format,
 )
+from ._sparse.origin import fitted
 from .errors import Invalid, InvalidType
 
 BINDING_ADVICE = "every argument becomes an input, so bind sizes and options with functools.partial"
 
-Matrices = Mapping[str, tuple[int, bool]]  # By the name of its indices: its columns, and whether its order matters.
+# By the name of a matrix's indices: its columns, and whether its order matters. By the name of a note: its number.
+Matrices = Mapping[str, tuple[int, bool]]
 
 
 @contextlib.contextmanager
@@ -95,20 +97,21 @@ def _sparse_inputs(name: str, matrix: Any, types: Mapping[str, ArrayType], matri
     if name not in types and f"{name}_data" not in types:
         raise Invalid(f"the graph has no input {name!r}; to make a sparse matrix one, pass it to ls.trace")
     with blamed_on_input(name):
-        csr = as_csr(matrix)
         if name in types:
-            if csr.shape != types[name].shape:
+            if (csr := as_csr(matrix)).shape != types[name].shape:
                 raise Invalid(f"its shape must be {types[name].shape}, but is {csr.shape}")
             return {name: csr.toarray()}
+        entries = math.prod(types[f"{name}_data"].shape)
+        csr, spares = fitted(name, matrix, entries, {key: number for key, (number, _) in matrices.items()})
         columns, order_matters = matrices.get(f"{name}_indices", (csr.shape[1], False))
         if csr.shape[1] > columns:  # Without a shape, SciPy leaves out empty columns at the end.
             raise Invalid(f"its matrix has {csr.shape[1]} columns, but the graph's has {columns}")
-        if {f"{name}_indptr", f"{name}_data"} <= types.keys():
-            rows, entries = math.prod(types[f"{name}_indptr"].shape) - 1, math.prod(types[f"{name}_data"].shape)
-            if (csr.shape[0], csr.nnz) != (rows, entries):
+        if f"{name}_indptr" in types:
+            rows = math.prod(types[f"{name}_indptr"].shape) - 1
+            if (csr.shape[0], csr.nnz + spares) != (rows, entries):
                 found = f"{csr.shape[0]} rows and {csr.nnz} entries"
                 raise Invalid(f"its matrix has {found}, but the graph's has {rows} and {entries}")
-        inputs = csr_inputs(name, csr, {part: like.dtype for part, like in types.items()})
+        inputs = csr_inputs(name, csr, {part: like.dtype for part, like in types.items()}, spares)
         if count_repeats(matrix, csr) and order_matters:
             raise Invalid(REPEATS_HAVE_NO_PLACE)
         if not order_matters:

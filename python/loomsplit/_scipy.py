@@ -14,8 +14,8 @@ import numpy as np
 
 from ._arguments import Shape
 from ._conversion import to_numpy
-from ._dtypes import BOOL, INT32, INT64, DType, NDArray, supported
-from .errors import Invalid
+from ._dtypes import BOOL, FLOAT64, INT32, INT64, DType, NDArray, supported
+from .errors import Invalid, InvalidType
 
 ORDER_SUFFIX = "_data.order"  # After a matrix's name, it names the input that holds its `entry_places`.
 REPEATS_HAVE_NO_PLACE = "the COO matrix repeats an entry, so they can't be used one by one; call sum_duplicates()"
@@ -34,6 +34,11 @@ def is_sparse(value: Any) -> bool:
     return isinstance(value, Sparse) or is_scipy_sparse(value)
 
 
+def is_array_class(matrix: Any) -> bool:
+    """As `csr_array` is, and `csr_matrix` isn't. Their bases differ among SciPy's releases."""
+    return any(base.__name__ == f"{matrix.format}_array" for base in type(matrix).__mro__)
+
+
 def opaque_operand(frame: FrameType | None) -> NDArray | None:
     """What NumPy must make of a traced `x`, if `frame` is at work on a sparse operator, for SciPy to leave it to `x`.
 
@@ -45,6 +50,19 @@ def opaque_operand(frame: FrameType | None) -> NDArray | None:
                 return np.empty(0 if method == "dot" else (), object)
         frame = frame.f_back
     return None
+
+
+def class_unless_compared(value: object) -> type:
+    """For `__class__`, which `isinstance` reads.
+
+    Some releases of SciPy answer `A == x` with `False` if they don't know `x`, and ask it nothing but that.
+    """
+    asker = sys._getframe(1)
+    if asker.f_code.co_name == "isdense" and (caller := asker.f_back) is not None:
+        compares = caller.f_code.co_name in ("__eq__", "__ne__", "_inequality")
+        if compares and is_scipy_sparse(caller.f_locals.get("self")):
+            raise InvalidType("a comparison can't take a sparse matrix; use A.data or A.toarray()")
+    return type(value)
 
 
 def as_csr(matrix: Any, dtype: DType | None = None) -> Any:
@@ -79,6 +97,24 @@ def count_repeats(matrix: Any, csr: Any) -> int:
     return repeats
 
 
+def has_cancelling_repeats(matrix: Any) -> bool:
+    """Whether a cell of a COO matrix has entries of two signs. Times an infinity they give NaN, unlike their sum."""
+    signed = _rebuilt(matrix, None)
+    signs = np.sign(signed.data.astype(FLOAT64)) if signed.dtype.kind != "c" else np.zeros(signed.nnz)
+    signed.data = signs + 1j
+    sums = signed.tocsr().data
+    return bool(((sums.imag > 1) & (abs(sums.real) != sums.imag)).any())
+
+
+def with_its_zeros(matrix: Any) -> Any:
+    """As `as_csr` of a DIA matrix, which would drop the zeros that its `nnz` counts."""
+    numbered = _rebuilt(matrix, None)
+    data, numbered.data = numbered.data, np.arange(1, numbered.data.size + 1).reshape(numbered.data.shape)
+    csr = numbered.tocsr()
+    csr.data = data.ravel()[csr.data - 1]
+    return csr
+
+
 def entry_places(matrix: Any) -> NDArray:
     """For each entry of a CSC matrix, or of a COO matrix without repeats, its place in `as_csr(matrix)`."""
     numbered = _rebuilt(matrix, BOOL)
@@ -87,13 +123,18 @@ def entry_places(matrix: Any) -> NDArray:
     return places
 
 
-def csr_inputs(name: str, csr: Any, dtypes: Mapping[str, DType]) -> dict[str, NDArray]:
-    """Named as a Matrix Market file's are. Indices take the graph's dtype, if there is one that holds them."""
-    inputs = {}
-    for part in ("indptr", "indices"):
-        dtype = INT32 if max(csr.nnz, csr.shape[1]) < 2**31 and dtypes.get(f"{name}_{part}") != INT64 else INT64
-        inputs[f"{name}_{part}"] = np.asarray(getattr(csr, part), dtype)
-    return {**inputs, f"{name}_data": csr.data}
+def csr_inputs(name: str, csr: Any, dtypes: Mapping[str, DType], spares: int = 0) -> dict[str, NDArray]:
+    """Named as a Matrix Market file's are. Indices take the graph's dtype, if there is one that holds them.
+
+    Spares follow the last row, as zeros in the last column.
+    """
+    inputs, indices, data = {}, csr.indices, csr.data
+    if spares:
+        indices, data = np.pad(indices, (0, spares), constant_values=csr.shape[1] - 1), np.pad(data, (0, spares))
+    for part, numbers in (("indptr", csr.indptr), ("indices", indices)):
+        dtype = INT32 if max(len(data), csr.shape[1]) < 2**31 and dtypes.get(f"{name}_{part}") != INT64 else INT64
+        inputs[f"{name}_{part}"] = np.asarray(numbers, dtype)
+    return {**inputs, f"{name}_data": data}
 
 
 def _expect(condition: Any, otherwise: str) -> None:

@@ -64,7 +64,9 @@ def reshape(x: ArrayLike, shape: Ints) -> Array:
         if sizes.count(-1) > 1 or known <= 0 or array.size % known != 0:
             raise Invalid(f"{array!r} can't be reshaped to {sizes}")
         sizes = tuple(array.size // known if size == -1 else size for size in sizes)
-    return array if sizes == array.shape else as_view(apply("reshape", [array], sizes), array)
+    if sizes == array.shape:
+        return array if array.as_matrix is None or array.ndim > 1 else as_view(array.copy().standing_for(None), array)
+    return as_view(apply("reshape", [array], sizes), array)
 
 
 def ravel(x: ArrayLike) -> Array:

@@ -106,6 +106,26 @@ Arrays one_input(const std::string& name, Array array) {
   return inputs;
 }
 
+/// The number of one of the graph's notes on a matrix. python/loomsplit/_sparse/origin.py writes them.
+std::optional<int64_t> note(const InputSignature& signature, const std::string& prefix, std::string_view name) {
+  const auto found = signature.matrices.find(fmt::format("{}data.{}", prefix, name));
+  return found == signature.matrices.end() ? std::nullopt : std::optional(found->second.columns);
+}
+
+void expect_notes(const Sparse& matrix, const std::string& prefix, const InputSignature& signature) {
+  const auto excludes = [&](const std::string& trait) { return note(signature, prefix, "not_" + trait).has_value(); };
+  const int64_t nnz = std::max(std::ssize(matrix.listed), std::ssize(matrix.column));
+  const int64_t traced_nnz = note(signature, prefix, "nnz").value_or(nnz);
+  require(!excludes(matrix.format), "the graph would not give SciPy's result for a matrix in the format {}; {}",
+          matrix.format, "trace with the file's format");
+  const bool is_unsorted = matrix.format == "csc" && !has_rising_columns(matrix);
+  const bool repeats = nnz > std::ssize(matrix.column);
+  require(!(is_unsorted && excludes("unsorted")) && !(repeats && (excludes("repeats") || excludes("cancelling"))),
+          "its matrix has unsorted or repeated entries, which would give other values here; save it after "
+          "sum_duplicates()");
+  require(nnz == traced_nnz, "the graph takes the traced matrix's nnz, {}, but this one's is {}", traced_nnz, nnz);
+}
+
 Arrays sparse_inputs(Sparse matrix, const std::string& prefix, const InputSignature& signature) {
   const InputTypes& types = signature.types;
   const int64_t count = std::ssize(matrix.column);
@@ -114,7 +134,8 @@ Arrays sparse_inputs(Sparse matrix, const std::string& prefix, const InputSignat
     return wanted.shape ? Type{{}, *wanted.shape}.elements() : found;
   };
   const int64_t rows = length(indptr, matrix.rows + 1) - 1, entries = length(indices, count);
-  require(rows == matrix.rows && entries == count,
+  const bool has_spares = entries > count && note(signature, prefix, "spares");
+  require(rows == matrix.rows && (entries == count || has_spares),
           "its matrix has {} rows and {} entries, but the graph's has {} and {}", matrix.rows, count, rows, entries);
   const auto described = signature.matrices.find(prefix + "indices");
   const MatrixInput traced =
@@ -129,6 +150,8 @@ Arrays sparse_inputs(Sparse matrix, const std::string& prefix, const InputSignat
   require(has_order || !traced.order_matters || std::ranges::is_sorted(matrix.listed),
           "the graph takes the entries row by row, but this file lists them in another order; save the matrix's "
           "tocsr(), or trace with the file's format");
+  expect_notes(matrix, prefix, signature);
+  if (has_spares) add_spares(matrix, entries);
   Arrays inputs = one_input(prefix + "indptr", row_starts(matrix, indptr.dtype));
   inputs[prefix + "indices"] = column_indices(matrix, indices.dtype);
   if (has_order) inputs[prefix + kOrderSuffix] = places_as_listed(matrix);

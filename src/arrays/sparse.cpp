@@ -178,8 +178,22 @@ Sparse from_scipy(std::string_view format, const Arrays& arrays) {
           "its `indptr` must rise from 0 to {}", count);
   std::vector<int64_t> lines;
   for (int64_t line = 0; line < size[!by_rows]; ++line) lines.resize(indptr[line + 1], line);
-  if (by_rows) return {rows, columns, {lines.begin(), lines.end()}, {indices.begin(), indices.end()}, data};
-  return compress({rows, columns, std::move(indices), std::move(lines), data});
+  if (by_rows) return {rows, columns, {lines.begin(), lines.end()}, {indices.begin(), indices.end()}, data, {}, "csr"};
+  Sparse matrix = compress({rows, columns, std::move(indices), std::move(lines), data});
+  matrix.format = "csc";
+  return matrix;
+}
+
+bool has_rising_columns(const Sparse& matrix) {
+  const auto by_columns = [](int64_t cell) { return std::rotl(static_cast<uint64_t>(cell), 32); };
+  return std::ranges::adjacent_find(matrix.listed, std::greater_equal{}, by_columns) == matrix.listed.end();
+}
+
+void add_spares(Sparse& matrix, int64_t entries) {
+  matrix.column.resize(entries, static_cast<int32_t>(matrix.columns - 1));
+  Array data = zeros({matrix.data.type.dtype, {entries}});
+  std::ranges::copy(matrix.data.data, data.data.begin());
+  matrix.data = std::move(data);
 }
 
 Sparse without_zeros(const Array& dense) {

@@ -1,6 +1,7 @@
 // Sparse matrices on their way from a file to a graph's inputs.
 #pragma once
 
+#include <string>
 #include <vector>
 
 #include "arrays/text.h"
@@ -14,6 +15,7 @@ struct Sparse {
   Array data;
   /// If they were sorted: the cell of each entry in the file's order, as its row and then its column in 32 bits each.
   std::vector<int64_t> listed;
+  std::string format = "coo";  ///< As SciPy would read the file.
 };
 
 /// Entries in any order, counted from 0 and within the matrix.
@@ -32,6 +34,11 @@ Sparse compress(Entries entries);
 
 /// From the arrays that `scipy.sparse.save_npz` wrote in this format. CSR stays exactly as it is.
 Sparse from_scipy(std::string_view format, const Arrays& arrays);
+
+/// Whether the file went by columns, with each one's rows rising.
+bool has_rising_columns(const Sparse& matrix);
+/// Fills `column` and `data` up to so many entries, with zeros that belong to no row.
+void add_spares(Sparse& matrix, int64_t entries);
 
 Sparse without_zeros(const Array& matrix);
 Array to_dense(const Sparse& matrix, const Wanted& wanted);

@@ -10,6 +10,7 @@ from .._inputs import blamed_on_input, type_of
 from .._scipy import ORDER_SUFFIX, as_csr, count_repeats, csr_inputs, listed_format
 from .entries import Listing
 from .matrix import SparseMatrix
+from .origin import Origin, note_name
 from .pattern import Pattern
 
 
@@ -20,15 +21,23 @@ class SparseArgument:
         with blamed_on_input(name):
             csr = as_csr(example)
             format, repeats = listed_format(example), count_repeats(example, csr)
-        parts = csr_inputs(name, csr, {})
+        self._name, self._origin, self._order_matters = name, Origin(example, csr), False
+        # A later DIA matrix with this one's `nnz` may have numbers in place of its zeros.
+        if spares := self._origin.nnz - csr.nnz - repeats:
+            self._origin.notes["spares"] = 0
+        parts = csr_inputs(name, csr, {}, spares)
         indptr, indices, data = (new_input(part, type_of(array)) for part, array in parts.items())
-        self.indices_name, self.order_matters = f"{name}_indices", False
 
         @functools.cache
         def places() -> Array | None:
-            self.order_matters = True
+            self._order_matters = True
             return None if format == "csr" else new_input(name + ORDER_SUFFIX, ArrayType(data.shape, INT64))
 
-        pattern = Pattern(indptr, indices, csr.shape)
+        pattern = Pattern(indptr, indices, csr.shape, has_spares=spares > 0)
         pattern.like(lambda: Pattern(csr.indptr, csr.indices, csr.shape).example_cells())
-        self.matrix = SparseMatrix(pattern, data, Listing(format, places, repeats))
+        self.matrix = SparseMatrix(pattern, data, Listing.of(self._origin, format, places, repeats)).of_class(example)
+
+    def descriptions(self) -> list[tuple[str, int, bool]]:
+        """For the graph's list of sparse arguments, once the program is traced."""
+        notes = [(note_name(self._name, note), number, False) for note, number in sorted(self._origin.notes.items())]
+        return [(f"{self._name}_indices", self.matrix.shape[1], self._order_matters), *notes]

@@ -1,13 +1,17 @@
 """A sparse matrix's entries: the vector that holds them, and the order in which the user sees them."""
 
 from collections.abc import Callable
-from typing import NamedTuple
+from typing import NamedTuple, TypeAlias
 
 import numpy as np
 
 from .._array import Array, Operand, asarray
 from .._in_place import expect_unchanged
 from .._tracing import current_scope, current_trace
+from .origin import Origin
+
+# Expects what SciPy's count of the entries goes by, and if it is given `True`, what their order does.
+Tie: TypeAlias = Callable[[bool], None]
 
 
 class Entries:
@@ -18,6 +22,7 @@ class Entries:
         self._values = values
         self._array: Array | None = None if self.constant is not None else values
         self._scope = current_scope()
+        self.ties: tuple[Tie, ...] = ()  # For where SciPy has since sorted and merged them in place.
 
     def array(self) -> Array:
         """A constant may serve several traces."""
@@ -48,6 +53,36 @@ class Listing(NamedTuple):
     repeats: int = 0  # How many entries have been added to others of their cell.
     refusal: str = ""  # Why SciPy's order can't be known.
     conditions: tuple[Callable[[], None], ...] = ()  # Each checks something without which SciPy would have another.
+    ties: tuple[Tie, ...] = ()  # Unlike the conditions, they no longer matter once the entries are put in a new order.
+    kind: str = ""  # SciPy's format, unless that is CSR or CSC.
+    origin: Origin | None = None  # For as long as the matrix has the format of one that the program was given.
+    is_merged: bool = False  # SciPy has added up the origin's repeats.
+
+    @staticmethod
+    def of(origin: Origin, format: str, places: Callable[[], Array | None], repeats: int) -> "Listing":
+        kind = "" if origin.format in ("csr", "csc") else origin.format
+        return Listing(format, places, repeats, kind=kind, origin=origin)
+
+    def tied(self, *ties: Tie) -> "Listing":
+        return self._replace(ties=tuple(dict.fromkeys(self.ties + ties)))
+
+    def keeping(self, aspect: Callable[[str], object]) -> "Listing":
+        """Its order holds only for the formats that are like the origin's in that."""
+
+        def tie(in_order: bool) -> None:
+            if in_order and self.origin is not None:
+                self.origin.keep(aspect)
+
+        return self if self.origin is None else self.tied(tie)
+
+    def ties_without(self, *traits: str) -> tuple[Tie, ...]:
+        """For an order that isn't known if the origin has one of them."""
+        why = "the order in which SciPy lists this result of a BSR or DIA matrix isn't known; start from A.tocsr()"
+        return () if self.origin is None else (lambda in_order: self.exclude(*traits * in_order, why=why),)
+
+    def exclude(self, *traits: str, **why: str) -> None:
+        if self.origin is not None:
+            self.origin.exclude(*traits, **why)
 
     def given(self, *conditions: Callable[[], None]) -> "Listing":
         return self._replace(conditions=tuple(dict.fromkeys(self.conditions + conditions)))

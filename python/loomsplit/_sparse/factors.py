@@ -107,7 +107,7 @@ def solve_sparse_triangle(matrix: SparseMatrix, b: Array, lower: bool | None, un
             held = pattern.without_spares(not_equal(data, 0) & not_equal(pattern.rows(), pattern.columns()))
             is_triangle = ~((held & pattern.is_below()).any() & (held & ~pattern.is_below()).any())
             check(is_triangle, "the matrix isn't triangular; give lower=True or lower=False to read one triangle")
-        stored = matrix.astype(real_dtype(b.dtype)).diagonal()  # It also checks the indices.
+        stored = matrix.with_stored(data.astype(real_dtype(b.dtype))).diagonal()  # It also checks the indices.
         return where(full((), unit_diagonal), 1, stored)
 
     pivots = hoisted(diagonal, data, asarray(pattern.indptr), asarray(pattern.indices))

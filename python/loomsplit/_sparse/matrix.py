@@ -3,17 +3,17 @@
 from __future__ import annotations
 
 import copy
+import math
 import sys
 from collections.abc import Callable
 from typing import Any
 
+import numpy as np
 import numpy.typing as npt
 
 from .._arguments import Ints, integer, integers, one_axis
 from .._array import Array, ArrayLike, Operand, apply, asarray, hoisted, is_weak, operand, shape_of, snapshot
-from .._dtypes import (
-    BOOL, FLOAT64, INT32, INT64, DType, inexact, is_half, is_inexact, order_of, promote_pair, supported,
-)
+from .._dtypes import BOOL, FLOAT64, INT32, INT64, DType, inexact, is_half, is_inexact, order_of, promote_pair
 from .._effects import check
 from .._elementwise import (
     abs, add, conj, divide, equal, imag, invert, isfinite, less_equal, multiply, negative, not_equal, power, real,
@@ -21,15 +21,19 @@ from .._elementwise import (
 )
 from .._in_place import as_view, record_write
 from .._indexing import segment_sum, spmv, spmv_transposed
+from .._matrix_class import AsMatrix, expect_no_column
 from .._reductions import accumulable
 from .._scipy import (
-    REPEATS_HAVE_NO_PLACE, Sparse, as_csr, count_repeats, entry_places, is_scipy_sparse, is_sparse, listed_format,
+    REPEATS_HAVE_NO_PLACE, as_csr, count_repeats, entry_places, is_array_class, is_scipy_sparse, is_sparse,
+    listed_format,
 )
 from .._shapes import arange, broadcast_to, ones, pad, zeros
 from .._tracing import user_operator
 from ..errors import Invalid, InvalidType
-from .entries import Entries, Gaps, Listing
+from .entries import Entries, Gaps, Listing, Tie
+from .origin import Origin, sorts_coo_by_columns, stays_dia
 from .pattern import Pattern, rises, union
+from .protocols import Protocols, refuse
 
 _MEETS_A_GAP = (
     "an infinity or NaN meets a cell that has cancelled or been merged, which SciPy would drop; "
@@ -39,9 +43,19 @@ _REORDERED = (
     "the graph takes the entries of a matrix that SciPy would reorder, since it comes from one with unsorted or "
     "repeated entries; call sum_duplicates() on that one"
 )
+_SORTED_IN_PLACE = (
+    "the graph takes the entries of a matrix that SciPy would reorder in place, in an earlier abs, power or astype; "
+    "call sum_duplicates() on it first, or those on a copy()"
+)
+_CANCELS = (
+    "an infinity meets a COO matrix that repeats an entry with another sign, for which SciPy may give NaN; "
+    "call sum_duplicates() on it"
+)
+_CAST_OF_REPEATS = "SciPy's releases differ in whether astype adds up repeated entries first"
+_NO_VECTOR = "SciPy keeps a BSR or DIA matrix's entries in blocks or diagonals; use A.tocsr()"
 
 
-class SparseMatrix(Sparse):
+class SparseMatrix(Protocols):
     """A pattern and its entries, with the names of SciPy's matrices. It never changes.
 
     See docs/researchers/sharding.md.
@@ -49,13 +63,13 @@ class SparseMatrix(Sparse):
     It comes from `ls.csr_matrix`, or from a SciPy matrix that is an argument of `ls.trace` or meets a traced value.
     """
 
-    __array_ufunc__ = None  # NumPy then leaves `array @ matrix` to this class.
     ndim = 2
 
     def __init__(self, pattern: Pattern, data: Operand, listing: Listing = Listing()) -> None:
-        self._pattern, self._entries, self._listing = pattern, Entries(data), listing
+        self._pattern, self._entries, self._own_listing = pattern, Entries(data), listing
         self._by_columns = False  # It is the transpose of what the pattern says.
         self._is_hinted = False
+        self._is_array_class = False
         self._gaps: Gaps | None = None
         self.dtype: DType = data.dtype
 
@@ -65,10 +79,17 @@ class SparseMatrix(Sparse):
 
     @property
     def nnz(self) -> int:
-        return self._count() + self._listing.repeats
+        origin = self._listing.origin
+        if origin is not None and (origin.format == "dia" or not self._listing.is_merged):
+            self._expect_scipys_cells(in_order=False)
+            self._listing.exclude(*["repeats"] * self._listing.is_merged)
+            return origin.count()
+        self._listing.exclude("zeros")
+        return self._count(in_order=False)
 
     @property
     def data(self) -> Array:
+        self._listing.exclude("bsr", "dia", why=_NO_VECTOR)
         return as_view(self._listed(self.stored), self.stored)
 
     @data.setter
@@ -138,11 +159,11 @@ class SparseMatrix(Sparse):
     def with_data(self, values: ArrayLike) -> SparseMatrix:
         """The same pattern with other entries, in the order of `data`."""
         data, places = snapshot(values), self._places()
-        if shape_of(data) != (self.nnz,):
-            raise Invalid(f"{self!r} needs values of shape ({self.nnz},), but got {shape_of(data)}")
+        if shape_of(data) != (count := self._count(),):
+            raise Invalid(f"{self!r} needs values of shape ({count},), but got {shape_of(data)}")
         if places is not None:
             data = _derived(lambda x, at: zeros(self.stored_count, x.dtype).at[at].set(x), asarray(data), places)
-        elif spares := self.stored_count - self.nnz:
+        elif spares := self.stored_count - count:
             data = _derived(lambda x: pad(x, (0, spares)), asarray(data))
         return self.with_stored(data)
 
@@ -156,8 +177,10 @@ class SparseMatrix(Sparse):
 
     def either(self, other: SparseMatrix) -> SparseMatrix:
         """Has the doubts of both, for a loop or a branch that may give the one or the other."""
-        listing = self._listing.given(*other._listing.conditions)
-        if other._listing.refusal or other._listing.format != listing.format:
+        listing = self._listing.given(*other._listing.conditions).tied(*other._listing.ties)
+        if (listing.origin, listing.is_merged) != (other._listing.origin, other._listing.is_merged):
+            listing = listing.tied(self._expect_plain, other._expect_plain)._replace(origin=None)
+        if other._listing.refusal or (other._listing.format, other._sorter()) != (listing.format, self._sorter()):
             mixed = "a loop or branch gives this matrix in two formats, whose entries have two orders; use tocsr()"
             listing = listing._replace(refusal=other._listing.refusal or mixed)
         return self._with(_listing=listing, _gaps=self._gaps or other._gaps)
@@ -165,24 +188,28 @@ class SparseMatrix(Sparse):
     @property
     def doubts(self) -> tuple[bool, ...]:
         """What is traced for this matrix, and not for a plain one."""
-        return self._gaps is not None, bool(self._listing.conditions), bool(self._listing.refusal)
+        listing = self._listing
+        return self._gaps is not None, bool(listing.conditions), bool(listing.ties), bool(listing.refusal)
 
     def copy(self) -> SparseMatrix:
         return self._with(_entries=Entries(self.stored.copy()))
 
     def astype(self, dtype: npt.DTypeLike) -> SparseMatrix:
-        if supported(dtype) == BOOL != self.dtype:
-            return self._mapped_by_cell(Array.astype, dtype)
         converted = self._mapped(Array.astype, dtype)
-        return converted if supported(dtype) == self.dtype else converted._tidied()
+        if converted.dtype == self.dtype:
+            return converted
+        self._expect_cast_of_sums(converted)
+        return self._sorted_by(self._mapped_by_cell(Array.astype, dtype) if converted.dtype == BOOL else converted)
 
     def tocsr(self) -> SparseMatrix:
         """Stored by rows. For a transpose that costs a sort before the loops, and makes each product quicker."""
-        listing = Listing(conditions=self._listing.conditions)
+        listing, own = self._new_listing(), self._listing
         if not self._by_columns:
-            return (self if self._listing.format == "csr" else self.copy())._with(_listing=listing)
-        if self._listing.format == "csc":  # SciPy keeps its order.
+            is_csr = own.format == "csr" and not own.kind
+            return (self if is_csr else self.copy())._with(_listing=listing)
+        if own.format == "csc":  # SciPy keeps its order.
             listing = listing.given(self._expect_canonical)
+        listing = listing.tied(*own.ties_without("dia", *["unsorted"] * (own.format != "csc")))
         pattern, order = self._pattern.transposed()
         entries = Entries(_derived(Array.take, self.stored, order))
         gaps = self._gaps and self._gaps.changed(lambda mask: _derived(Array.take, mask, order))
@@ -215,16 +242,17 @@ class SparseMatrix(Sparse):
         """Along an axis it gives a vector, as SciPy's sparse arrays do."""
         if axis is None:
             return self._values().sum()
-        if one_axis(axis, 2) == 0:
-            return self.T.sum(1)
-        height = self.shape[0]
-        return _derived(lambda x, rows: segment_sum(accumulable(x, None), rows, height), self._values(), self._rows())
+        lines, kind = (self, AsMatrix.COLUMN) if one_axis(axis, 2) else (self.T, AsMatrix.ROW)
+        count = lines.shape[0]
+        sums = _derived(lambda x, rows: segment_sum(accumulable(x, None), rows, count), self._values(), lines._rows())
+        return self._as_matrix(sums, kind)
 
     def multiply(self, other: ArrayLike) -> SparseMatrix:
         """Entry by entry, by an array that broadcasts to the matrix's shape."""
         factor = operand(other)
         if not shape_of(factor):
             return self._scaled(multiply, factor)
+        expect_no_column(factor)
         broadcast_to(factor, self.shape)
 
         def scale(data: Array, rows: Array, columns: Array, factor: Array) -> Array:
@@ -233,10 +261,15 @@ class SparseMatrix(Sparse):
                 return data * factor.ravel()
             return data * factor.ravel().take(rows if width == 1 else columns + rows * width if height > 1 else columns)
 
-        product = self._scaled(scale, self._rows(), self.T._rows(), asarray(factor))
-        if self._listing.format == "coo":
-            return product._sorted(by_columns=False)
-        return product._tidied()  # SciPy gives a COO matrix, which its `tocsr` sorts.
+        product = self._scaled(scale, self._rows(), self.T._rows(), asarray(factor).copy().standing_for(None))
+        # SciPy gives a COO matrix, which its `tocsr` sorts.
+        listing = self._listing.keeping(self._compression_of).given(self._expect_canonical)
+        listing = listing.tied(*listing.ties_without("bsr", *["dia"] * self._by_columns))
+        if listing.origin is not None and stays_dia(lambda A: A.multiply(np.ones(A.shape))):
+            listing = listing.tied(*self._ties_of_dia())
+        if self._listing.kind:
+            listing = product._sorted(by_columns=False)._listing.given(*listing.conditions).tied(*listing.ties)
+        return product._with(_listing=listing.given(*self._new_listing().conditions)._replace(kind="coo", origin=None))
 
     def power(self, exponent: ArrayLike) -> SparseMatrix:
         """Of each entry."""
@@ -245,14 +278,14 @@ class SparseMatrix(Sparse):
             # SciPy drops the entries that cancel in a sum, so whether it would give an infinity can't be known.
             zeros_held = _derived(Array.any, self._mapped_by_cell(equal, 0)._values())
             check(~zeros_held | (p > 0), "a sparse matrix that stores a zero needs a positive power")
-        return self._mapped_by_cell(power, p)
+        return self._sorted_by(self._mapped_by_cell(power, p))
 
     def __mul__(self, scalar: ArrayLike) -> SparseMatrix:
         return self._scaled(multiply, _scalar(scalar))
 
     def __truediv__(self, scalar: ArrayLike) -> SparseMatrix:
         quotient = self._scaled(divide, _scalar(scalar))
-        return quotient if self.dtype == FLOAT64 else quotient._tidied()  # SciPy calls `astype` first.
+        return quotient if self.dtype == FLOAT64 else self._sorted_by(quotient)  # SciPy calls `astype` first.
 
     def __imul__(self, scalar: ArrayLike) -> SparseMatrix:
         return self._replaced_by(self * scalar, "*=")
@@ -264,7 +297,7 @@ class SparseMatrix(Sparse):
         return self._mapped(negative)
 
     def __abs__(self) -> SparseMatrix:
-        return self._mapped_by_cell(abs)
+        return self._sorted_by(self._mapped_by_cell(abs))
 
     def __add__(self, other: Any) -> Any:
         return _combined(add, self, other)
@@ -293,13 +326,17 @@ class SparseMatrix(Sparse):
         """Its products carry a hint on their rows."""
         return self._with(_is_hinted=True)
 
+    def of_class(self, example: Any) -> SparseMatrix:
+        """One of SciPy's array classes, if the example is."""
+        return self._with(_is_array_class=is_array_class(example))
+
     def has_pattern_of(self, other: SparseMatrix) -> bool:
         return self._by_columns == other._by_columns and self._pattern.key() == other._pattern.key()
 
     def as_argument(self, declare: Callable[[Any], SparseMatrix]) -> SparseMatrix:
         """For an example that was made outside a trace. `declare` makes inputs of a SciPy matrix."""
         example, format = self._to_scipy(), "coo" if self._listing.format == "coo" else self._compression()
-        matrix = declare(example.asformat(format))
+        matrix = declare(example.asformat(format))._with(_is_array_class=self._is_array_class)
         return matrix.hinted() if self._is_hinted else matrix
 
     def _to_scipy(self) -> Any:
@@ -307,10 +344,17 @@ class SparseMatrix(Sparse):
         matrix = sys.modules["scipy.sparse"].csr_matrix(arrays, self._pattern.shape)
         return matrix.T if self._by_columns else matrix
 
-    def _with(self, **members: Any) -> SparseMatrix:
+    @property
+    def _listing(self) -> Listing:
+        return self._own_listing.tied(*self._entries.ties)
+
+    def _with(self, _listing: Listing | None = None, **members: Any) -> SparseMatrix:
         changed = copy.copy(self)
-        vars(changed).update(members)
+        vars(changed).update(members, _own_listing=self._listing if _listing is None else _listing)
         return changed
+
+    def _as_matrix(self, result: Array, kind: AsMatrix) -> Array:
+        return result if self._is_array_class else result.copy().standing_for(kind)
 
     def _values(self) -> Array:
         """In the stored order, as are `_rows`. Spares are zero."""
@@ -324,35 +368,84 @@ class SparseMatrix(Sparse):
             raise Invalid(REPEATS_HAVE_NO_PLACE)
         if self._listing.refusal:
             raise Invalid(self._listing.refusal)
+        self._listing.exclude("filled")
         places = self._listing.places()
         return places if places is None else self._first_of(places)
 
-    def _expect_scipys_cells(self) -> None:
+    def _new_listing(self) -> Listing:
+        """For the entries in a new order. SciPy drops a DIA matrix's zeros on the way."""
+        own = self._listing
+        return Listing().given(*own.conditions, *[] if own.origin is None else [own.origin.exclude_filled])
+
+    def _expect_scipys_cells(self, in_order: bool = True) -> None:
         for expect in self._listing.conditions:
             expect()
+        for tie in self._listing.ties:
+            tie(in_order)
         if self._gaps is not None:
             none_cancel = _derived(lambda gaps: invert(gaps.any()), self._gaps.mask())
             check(none_cancel, "the graph takes the entries of a sum of matrices, but some of them are zero")
 
-    def _expect_canonical(self) -> None:
-        """A COO matrix always is, once SciPy has compressed it."""
-        if self._pattern.is_merged or self._listing.format == "coo":
+    def _expect_canonical(self, otherwise: str = _REORDERED) -> None:
+        """A COO matrix is once SciPy has compressed it, but a run's matrix may have another format."""
+        if self._pattern.is_merged:
             return
-        places = self._listing.places() if self._listing.format == "csc" else None
-        if places is None:
-            return check(self._pattern.is_canonical(), _REORDERED)
+        if self._listing.format == "csc":
+            return check(self._is_listed_by(columns=not self._by_columns), otherwise)
+        self._listing.exclude("unsorted")
+        check(self._pattern.is_canonical(), otherwise)
 
-        def by_columns(rows: Array, columns: Array, places: Array) -> Array:
-            return rises((columns * self._pattern.shape[0] + rows).take(places))
+    def _is_listed_by(self, columns: bool) -> Array:
+        """Whether the entries go by columns, or else by rows, and no cell has two."""
+        lines, others = (self.T, self) if columns else (self, self.T)
+        places, width = self._listing.places(), lines.shape[1]
 
-        return check(_derived(by_columns, self._pattern.rows(), self._pattern.columns(), places), _REORDERED)
+        def in_order(line: Array, other: Array, *places: Array) -> Array:
+            cells = self._pattern.without_spares(line * width + other, math.prod(self.shape) + arange(len(line)))
+            return rises(cells.take(*places) if places else cells)
+
+        return _derived(in_order, lines._rows(), others._rows(), *[] if places is None else [places])
+
+    def _expect_plain(self, in_order: bool) -> None:
+        """What a loop or a branch needs of an origin that only one of its matrices has."""
+        self._listing.exclude("repeats", "zeros")
+        if in_order and self._listing.origin is not None:
+            self._listing.origin.keep(lambda format: format)
 
     def _tidied(self) -> SparseMatrix:
         """SciPy has called `sum_duplicates` on it."""
-        if self._listing.format != "coo":
-            return self._with(_listing=self._listing.given(self._expect_canonical))
+        listing = self._listing.given(self._expect_canonical).keeping("coo".__eq__)._replace(is_merged=True)
         unknown = "SciPy's releases differ in how abs, power and a new dtype order a COO matrix; call tocsr() first"
-        return self._with(_listing=self._listing._replace(repeats=0, refusal=unknown))
+        return self._with(_listing=listing._replace(repeats=0, refusal=unknown) if listing.kind == "coo" else listing)
+
+    def _sorted_by(self, result: SparseMatrix) -> SparseMatrix:
+        """Gives the `result` of an operation for which SciPy calls `sum_duplicates` on this matrix itself."""
+        self._entries.ties += (self._expect_unmoved,)
+        return result._tidied()
+
+    def _expect_unmoved(self, in_order: bool) -> None:
+        listing = self._listing
+        listing.exclude("repeats", why="SciPy would have merged the entries in place, in an abs, power or astype")
+        if not in_order:
+            if (firsts := self._pattern.firsts()) is not None:
+                check(_derived(invert, self._merged(firsts)), _SORTED_IN_PLACE)
+            return
+        if listing.origin is not None:
+            listing.origin.keep("coo".__eq__)
+        if listing.kind == "coo":
+            check(self._is_listed_by(columns=sorts_coo_by_columns()), _SORTED_IN_PLACE)
+        else:
+            self._expect_canonical(_SORTED_IN_PLACE)
+
+    def _expect_cast_of_sums(self, converted: SparseMatrix) -> None:
+        """Where more than rounding depends on whether a cell's entries are added before or after the cast."""
+        truncates = converted.dtype == BOOL or (is_inexact(self.dtype) and not is_inexact(converted.dtype))
+        if truncates and not self._listing.is_merged:
+            trait = "cancelling" if converted.dtype == BOOL else "repeats"
+            self._listing.exclude(trait, why=_CAST_OF_REPEATS)
+        if (truncates or self.dtype.kind in "biu" and self.dtype.itemsize < 4) and self._pattern.firsts() is not None:
+            before, after = self._mapped_by_cell(Array.astype, converted.dtype), converted._mapped_by_cell(asarray)
+            check(_derived(equal, before._values(), after._values()), f"{_CAST_OF_REPEATS}; call sum_duplicates()")
 
     def _with_gaps_at_zeros(self, is_exact: bool) -> SparseMatrix:
         """A cell with several entries may have cancelled though none is zero."""
@@ -364,8 +457,8 @@ class SparseMatrix(Sparse):
         gaps = Gaps(lambda: _derived(mask, stored, pattern.is_canonical()), is_exact and pattern.is_merged)
         return self._with(_gaps=gaps)
 
-    def _count(self) -> int:
-        self._expect_scipys_cells()
+    def _count(self, in_order: bool = True) -> int:
+        self._expect_scipys_cells(in_order)
         return self._pattern.count()
 
     def _first_of(self, stored: Array) -> Array:
@@ -379,12 +472,33 @@ class SparseMatrix(Sparse):
 
     def _compression(self) -> str:
         """The format of SciPy's sum of this matrix and another."""
-        return "csc" if self._listing.format == ("csr" if self._by_columns else "csc") else "csr"
+        return self._compression_of(self._listing.kind or self._listing.format)
+
+    def _compression_of(self, format: str) -> str:
+        """If it came in that format."""
+        return "csc" if format == ("csr" if self._by_columns else "csc") else "csr"
+
+    def _sorter(self) -> str:
+        """The format that decides how SciPy sorts it."""
+        return "coo" if self._listing.kind == "coo" else self._compression()
+
+    def _ties_of_sum(self) -> tuple[Tie, ...]:
+        """SciPy's sum takes its format from its first term."""
+        if self._listing.origin is None:
+            return self._own_listing.ties
+        listing = Listing(origin=self._listing.origin).keeping(self._compression_of)
+        return *listing.ties, lambda _: listing.exclude("bsr", why=_NO_VECTOR)
+
+    def _ties_of_dia(self) -> tuple[Tie, ...]:
+        """For a result that SciPy keeps as a DIA matrix, with its zeros."""
+        return *self._listing.ties_without("dia"), lambda _: self._listing.exclude("zeros")
 
     def _compressed_format(self) -> str:
         """Of the listing, for those who ask for `indptr` or `indices`."""
         if self._listing.format == "coo":
             raise InvalidType("a COO matrix has no indptr and indices; use A.row and A.col, or A.tocsr()")
+        self._listing.exclude("bsr", why=_NO_VECTOR)
+        self._listing.exclude("csr" if self._listing.format == "csc" else "csc")
         if self._listing.format == "csc":
             is_sorted = _derived(_ascends, self._listed(self._pattern.columns()))
             check(is_sorted, "the graph takes a CSC matrix's indptr and indices, but the matrix has another format")
@@ -412,6 +526,7 @@ class SparseMatrix(Sparse):
         """The factor comes last. SciPy drops what cancels in a sum, so that stays zero even times an infinity."""
         matrix = self if is_weak(others[-1]) else self._promoted(others[-1].dtype)
         scaled = matrix._mapped(function, *others)
+        self._expect_finite_if_it_cancels(scaled.stored)
         if self._gaps is None or not is_inexact(scaled.dtype):
             return scaled
         if self._gaps.is_exact:
@@ -421,18 +536,28 @@ class SparseMatrix(Sparse):
 
     def _mapped_by_cell(self, function: Callable[..., Array], *others: Operand) -> SparseMatrix:
         """For a function that isn't linear: it gets the sum of a cell's entries, in the place of the first."""
-        if self._listing.format == "coo" or (firsts := self._pattern.firsts()) is None:
-            return self._mapped(function, *others)._tidied()
+        if (firsts := self._pattern.firsts()) is None:
+            return self._mapped(function, *others)
 
         def of_sums(data: Array, firsts: Array, *others: Operand) -> Array:
             sums = zeros(len(data), data.dtype).at[firsts].add(data)
             return where(equal(firsts, arange(len(data))), function(sums, *others), False)
 
-        merged = _derived(lambda firsts: not_equal(firsts, arange(len(firsts))), firsts)
+        merged = self._merged(firsts)
         gaps = Gaps(lambda: merged, is_exact=True)
         if self._gaps is not None:
             gaps = self._gaps.changed(lambda mask: _derived(Array.__or__, merged, mask))
-        return self._mapped(of_sums, firsts, *others)._with(_gaps=gaps)._tidied()
+        return self._mapped(of_sums, firsts, *others)._with(_gaps=gaps)
+
+    def _merged(self, firsts: Array) -> Array:
+        """For each entry, whether an earlier one has its cell."""
+        return _derived(lambda firsts: self._pattern.without_spares(not_equal(firsts, arange(len(firsts)))), firsts)
+
+    def _expect_finite_if_it_cancels(self, products: Array) -> None:
+        """The repeats of a COO matrix were added as it came in, but SciPy multiplies them one by one."""
+        origin = self._listing.origin
+        if origin and "cancelling" in origin.traits and not self._listing.is_merged and is_inexact(products.dtype):
+            check(_derived(lambda x: not_equal(abs(x), math.inf), products), _CANCELS)
 
     def _times(self, x: Array) -> Array:
         """Each row's products are added in their stored order, whichever of these ways is taken."""
@@ -446,6 +571,7 @@ class SparseMatrix(Sparse):
             product = spmv(self._pattern.indptr, self._pattern.indices, data, x)
         else:
             product = spmv_transposed(self._pattern.indptr, self._pattern.indices, data, x, self.shape[0])
+        self._expect_finite_if_it_cancels(product)
         return apply("shard", [product], [0]) if self._is_hinted else product
 
     def _columns_without(self, gaps: Gaps) -> Array:
@@ -486,8 +612,8 @@ def as_matrix(source: Any) -> SparseMatrix:
     csr, format = as_csr(source), listed_format(source)
     repeats = count_repeats(source, csr)
     places = None if format == "csr" or repeats else entry_places(source)
-    listing = Listing(format, lambda: None if places is None else asarray(places), repeats)
-    return _of_csr(csr)._with(_listing=listing)
+    listing = Listing.of(Origin(source, csr), format, lambda: None if places is None else asarray(places), repeats)
+    return _of_csr(csr)._with(_listing=listing).of_class(source)
 
 
 def csr_matrix(source: Any, shape: Ints | None = None) -> SparseMatrix:
@@ -495,7 +621,7 @@ def csr_matrix(source: Any, shape: Ints | None = None) -> SparseMatrix:
     if isinstance(source, SparseMatrix):
         return source.tocsr()
     if is_scipy_sparse(source):
-        return _of_csr(as_csr(source))
+        return _of_csr(as_csr(source)).of_class(source)
     if not isinstance(source, tuple) or len(source) != 3 or shape is None:
         raise InvalidType("ls.csr_matrix needs a sparse matrix, or (data, indices, indptr) and a shape")
     sizes, (data, indices, indptr) = integers(shape, "a size"), map(asarray, source)
@@ -513,12 +639,14 @@ def sparse_product(a: Any, b: Any) -> Array:
     matrix, x = (a, asarray(b)) if is_sparse(a) else (b, asarray(a))
     if is_scipy_sparse(matrix):
         dtype = promote_pair(matrix.dtype, inexact(x.dtype) if is_half(x.dtype) else x.dtype)
-        matrix = _of_csr(as_csr(matrix, dtype)) if is_sparse(a) else _of_csr(as_csr(matrix, dtype).T.tocsr()).T
+        csr = as_csr(matrix, dtype)
+        listing = Listing(origin=Origin(matrix, csr))
+        matrix = (_of_csr(csr) if is_sparse(a) else _of_csr(csr.T.tocsr()).T)._with(_listing=listing)
     if not is_sparse(a):
         matrix, x = matrix.T, x.T
     if x.ndim not in (1, 2) or matrix.shape[1] != x.shape[0]:
         raise Invalid(f"matmul can't multiply a sparse matrix of shape {matrix.shape} by {x!r}")
-    product: Array = matrix._times(x)
+    product: Array = matrix._times(x).standing_for(x.as_matrix)
     return product if is_sparse(a) else product.T
 
 
@@ -529,13 +657,19 @@ def _combined(function: Callable[[Any, Any], Array], a: Any, b: Any) -> SparseMa
             return -matrix if function is subtract and is_sparse(b) else matrix.copy()
         if shape_of(operand(other)) != matrix.shape:
             raise InvalidType("broadcasting would fill a sparse matrix; add a sparse one, or use A.toarray()")
-        return function(matrix.toarray(), b) if is_sparse(a) else function(a, matrix.toarray())
+        dense = function(matrix.toarray(), b) if is_sparse(a) else function(a, matrix.toarray())
+        return matrix._as_matrix(dense, AsMatrix.WHOLE)
     a, b = as_matrix(a), as_matrix(b)
     if a.shape != b.shape:
         raise Invalid(f"{a!r} and {b!r} must have the same shape")
     by_columns, (a, b) = a._compression() == "csc", (a._promoted(b.dtype), b._promoted(a.dtype))
     # SciPy lists the sum in the order of its cells only if both terms are listed so.
     listing = a._listing.given(*b._listing.conditions, a._expect_canonical, b._expect_canonical)
+    ties = a._ties_of_sum()
+    for term, other in ((a, b), (b, a)):
+        if other._listing.kind == "dia" and stays_dia(lambda A: A + A):
+            ties += term._ties_of_dia()
+        ties += term._listing.ties_without("dia") if by_columns or term._by_columns else ()
     if a._by_columns != b._by_columns:
         a, b = a.tocsr(), b.tocsr()
     pattern, *places = union(a._pattern, b._pattern)
@@ -546,7 +680,8 @@ def _combined(function: Callable[[Any, Any], Array], a: Any, b: Any) -> SparseMa
     parts = [x.stored if at is None else _derived(spread, x.stored, at) for x, at in zip((a, b), places)]
     total: SparseMatrix = a.with_stored(_derived(function, *parts))
     total = total._with(_pattern=pattern, _is_hinted=a._is_hinted or b._is_hinted, _listing=listing)
-    return total._with_gaps_at_zeros(is_exact=True)._sorted(by_columns)
+    total = total._with_gaps_at_zeros(is_exact=True)._sorted(by_columns)
+    return total._with(_listing=total._listing.tied(*ties))
 
 
 def sparse_operator(function: str, a: Any, b: Any) -> SparseMatrix | Array:
@@ -562,4 +697,4 @@ def sparse_operator(function: str, a: Any, b: Any) -> SparseMatrix | Array:
         return as_matrix(matrix)._scaled(multiply, _scalar(scalar))
     if function == "divide" and is_sparse(a):
         return as_matrix(a).__truediv__(b)
-    raise InvalidType(f"{function} can't take a sparse matrix; use A.data or A.toarray()")
+    refuse(function)

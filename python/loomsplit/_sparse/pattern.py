@@ -26,10 +26,10 @@ class Pattern:
     """In compressed rows. The arrays are both NumPy's, or else traced. A row may be in any order, and have repeats."""
 
     def __init__(self, indptr: Operand, indices: Operand, shape: tuple[int, int], has_spares: bool = False) -> None:
-        """Spares fill the room of a sum after `indptr[-1]`, where products don't look. They may hold any value."""
+        """Spares fill the room after `indptr[-1]`, where products don't look. They may hold any value."""
         self.indptr, self.indices, self.shape, self.nnz = indptr, indices, shape, len(indices)
         self.has_spares, self._is_trusted = has_spares, True
-        self.is_merged = has_spares  # It is known that each row's columns rise.
+        self.is_merged = False  # It is known that each row's columns rise.
 
     @staticmethod
     def of_user(indptr: Array, indices: Array, shape: tuple[int, int]) -> Pattern:
@@ -70,7 +70,7 @@ class Pattern:
 
         def checked() -> int:
             count = len(self.example_cells())
-            message = f"the graph takes the {count} entries of a sum of matrices, but this sum has another number"
+            message = f"the graph takes the {count} entries of a sum or a DIA matrix, but this one has another number"
             check(equal(asarray(self.indptr)[-1], count), message)
             return count
 
@@ -87,7 +87,7 @@ class Pattern:
 
         return once("rows", traced, self)
 
-    def without_spares(self, values: Array, fill: int = False) -> Array:
+    def without_spares(self, values: Array, fill: Operand = False) -> Array:
         """`values` has an element for each entry."""
         if not self.has_spares:
             return values
@@ -106,7 +106,11 @@ class Pattern:
 
     def is_canonical(self) -> Array:
         """Whether each row's columns rise, which leaves SciPy nothing to sort or merge."""
-        return asarray(True) if self.is_merged else once("canonical", lambda: rises(self.cells()), self)
+
+        def traced() -> Array:
+            return rises(self.without_spares(self.cells(), _spare_cell(self.shape) + arange(self.nnz)))
+
+        return asarray(True) if self.is_merged else once("canonical", traced, self)
 
     def firsts(self) -> Array | None:
         """For each entry, the place of the first entry of its cell. `None` if it is known that no cell has two."""
@@ -132,7 +136,9 @@ class Pattern:
         def traced() -> tuple[Pattern, Array]:
             columns = self.without_spares(self.columns(), self.shape[1])
             order, indptr = argsort(columns), _traced_starts(columns, self.shape[1])
-            return Pattern(indptr, self.rows().take(order), self.shape[::-1], self.has_spares).like(mirrored), order
+            pattern = Pattern(indptr, self.rows().take(order), self.shape[::-1], self.has_spares)
+            pattern.is_merged = self.is_merged
+            return pattern.like(mirrored), order
 
         def mirrored() -> NDArray:
             rows, columns = np.divmod(self.example_cells(), max(self.shape[1], 1))
@@ -186,6 +192,7 @@ def _merge(first: Pattern, second: Pattern) -> Union:
     rows, columns = divmod(full(count, _spare_cell(first.shape)).at[groups].min(ordered), max(width, 1))
     dtype = INT32 if max(count, width) < 2**31 else INT64
     pattern = Pattern(_traced_starts(rows, height).astype(dtype), columns.astype(dtype), first.shape, has_spares=True)
+    pattern.is_merged = True
     pattern.like(lambda: np.union1d(first.example_cells(), second.example_cells()))
     return Union(pattern, places[:first.nnz], places[first.nnz:])
 

@@ -1,0 +1,10 @@
+# A `csr_matrix`'s row sums scaled its columns
+
+- **Found by** an independent tester (a model). Script: `sparse_matrix_row_sums_broadcast_by_columns.py`.
+- **How it showed.** `A.multiply(1 / A.sum(axis=1))` scaled the columns, so a PageRank succeeded with other ranks. `(A + X) * X` went element by element.
+- **Cause.** SciPy's matrix classes give an `np.matrix` there, and its array classes a plain array. The class was forgotten.
+- **Fix.** Such a result remembers, through elementwise operations, what it would be in SciPy (`_matrix_class.py`). A use that an `np.matrix` would change is refused, with the spelling for each meaning.
+- **Test.** The last two tests of `tests/python/test_sparse_protocols.py`.
+- **Cost.** Programs that meant the plain array in those uses need `ravel()`, `np.multiply` or a `csr_array`.
+- **Not chosen.** Returning a column would silently turn `x / A.sum(1)` into a square in programs that work today. That stays a vector, as the manual says.
+- **Limit.** The mark isn't carried through a loop's state, a branch's result or a subscript.

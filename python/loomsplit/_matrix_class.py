@@ -1,0 +1,65 @@
+"""Arrays that SciPy's matrix classes would give as an `np.matrix`: sums along an axis, and `A + dense`.
+
+Here they are plain arrays, as with SciPy's array classes. A use that means something else for an `np.matrix` is
+refused, so an array remembers what it would be through the operations that keep its shape.
+"""
+
+from __future__ import annotations
+
+import enum
+from collections.abc import Sequence
+from typing import TYPE_CHECKING
+
+from ._tracing import user_operator
+from .errors import InvalidType
+
+if TYPE_CHECKING:
+    from ._array import Array
+
+_REDUCTIONS = "sum", "prod", "max", "min", "any", "all", "argmax", "argmin"
+_BROADCASTING = {
+    "add", "sub", "mul", "div", "floor_div", "mod", "pow", "minimum", "maximum", "bit_and", "bit_or", "bit_xor",
+    "shift_left", "shift_right", "atan2", "less", "less_equal", "greater", "greater_equal", "equal",
+    "not_equal", "where",
+}
+_ADVICE = "or pass a sparse array, such as csr_array(A)"
+
+
+class AsMatrix(enum.Enum):
+    ROW, COLUMN, WHOLE = range(3)
+
+    @property
+    def transposed(self) -> AsMatrix:
+        return {AsMatrix.ROW: AsMatrix.COLUMN, AsMatrix.COLUMN: AsMatrix.ROW}.get(self, self)
+
+
+def expect_no_column(array: object) -> None:
+    """Of an operand that is about to be broadcast along a matrix's rows."""
+    if getattr(array, "as_matrix", None) is AsMatrix.COLUMN:
+        raise InvalidType(
+            "a sparse matrix's row sums are a vector here, but a column in SciPy's matrix classes; "
+            f"write s.reshape(-1, 1) for a column or s.ravel() for a vector, {_ADVICE}"
+        )
+
+
+def inherit(result: Array, op: str, operands: Sequence[Array], attrs: Sequence[int]) -> None:
+    """For an operation of which some operand would be an `np.matrix`."""
+    kinds = {x.as_matrix for x in operands} - {None}
+    if op in _REDUCTIONS and AsMatrix.WHOLE in kinds and result.ndim == 1:
+        result.as_matrix = AsMatrix.COLUMN if attrs[0] == 1 else AsMatrix.ROW
+    if op not in _BROADCASTING and [x.shape for x in operands] != [result.shape]:
+        return
+    symbol, sides = user_operator().rstrip("="), [x for x in operands if x.shape]
+    is_product = symbol == "*" and len(sides) > 1 and (result.ndim > 1 or len(kinds) > 1)
+    if is_product or (symbol == "**" and AsMatrix.WHOLE in kinds):
+        raise InvalidType(
+            f"SciPy's matrix classes would give an np.matrix here, whose {symbol} multiplies matrices; "
+            f"write @, np.multiply or np.power, {_ADVICE}"
+        )
+    if result.ndim > 1:
+        for array in operands:
+            expect_no_column(array)
+    if result.ndim == 2:
+        result.as_matrix = AsMatrix.WHOLE
+    elif result.ndim == 1:
+        result.as_matrix = AsMatrix.COLUMN if AsMatrix.COLUMN in kinds else AsMatrix.ROW

@@ -1,0 +1,99 @@
+"""What a program relies on in a SciPy matrix, beyond the compressed rows that it becomes.
+
+A run may have another matrix than the traced one. Where SciPy's answer would go by something that the conversion
+loses, such as the format, the graph has a note on it, and a matrix that doesn't fit is refused.
+See docs/contributors/graph-format.md. src/arrays/inputs.cpp holds files to the same notes.
+"""
+
+import sys
+from collections.abc import Callable, Iterable, Mapping
+from typing import Any
+
+import numpy as np
+
+from .._scipy import as_csr, has_cancelling_repeats, with_its_zeros
+from ..errors import Invalid
+
+FORMATS = "csr", "csc", "coo", "bsr", "dia", "lil", "dok"
+_TRAITS = {
+    **{format: f"is in another format, {format.upper()}; convert it to the traced one" for format in FORMATS},
+    "unsorted": "has unsorted or repeated entries; call sum_duplicates() on it",
+    "repeats": "repeats an entry; call sum_duplicates() on it",
+    "cancelling": "repeats an entry with another sign; call sum_duplicates() on it",
+    "zeros": "stores zeros on its diagonals; pass its tocsr()",
+    "filled": "has the graph's number of entries only with the zeros on its diagonals; trace the graph with it",
+}
+
+
+def note_name(matrix: str, note: str) -> str:
+    return f"{matrix}_data.{note}"
+
+
+class Origin:
+    """A SciPy matrix that a program was given, as an argument or a constant."""
+
+    def __init__(self, matrix: Any, csr: Any) -> None:
+        self.format: str = matrix.format
+        self.nnz: int = max(matrix.nnz, csr.nnz) if self.format in ("coo", "dia") else csr.nnz
+        self.traits, self.notes = {self.format}, dict[str, int]()
+        if self.nnz > csr.nnz:
+            self.traits.add("zeros" if self.format == "dia" else "repeats")
+        if "repeats" in self.traits and has_cancelling_repeats(matrix):
+            self.traits.add("cancelling")
+        if self.format == "csc" and not np.array_equal(csr.tocsc().indices, matrix.indices[:csr.nnz]):
+            self.traits.add("unsorted")
+
+    def exclude(self, *traits: str, why: str = "SciPy's result would differ") -> None:
+        """From this matrix, and from those of runs."""
+        for trait in sorted(self.traits.intersection(traits)):
+            raise Invalid(why if trait in FORMATS else f"{why}, since the matrix {_TRAITS[trait]}")
+        self.notes.update({f"not_{trait}": 0 for trait in traits})
+
+    def exclude_filled(self) -> None:
+        self.exclude("filled")
+
+    def keep(self, aspect: Callable[[str], object]) -> None:
+        """Excludes the formats that differ in it from this matrix's."""
+        self.exclude(*(format for format in FORMATS if aspect(format) != aspect(self.format)))
+
+    def count(self) -> int:
+        """SciPy's `nnz`, which every run's matrix must then have."""
+        self.notes["nnz"] = self.nnz
+        return self.nnz
+
+
+def _expect_notes(origin: Origin, traits: Iterable[str], note: Callable[[str], int | None]) -> None:
+    for trait in sorted(traits):
+        if note(f"not_{trait}") is not None:
+            raise Invalid(f"the graph would not give SciPy's result, since the matrix {_TRAITS[trait]}")
+    if note("nnz") not in (None, origin.nnz):
+        raise Invalid(f"the graph takes the traced matrix's nnz, {note('nnz')}, but this one's is {origin.nnz}")
+
+
+def fitted(name: str, matrix: Any, entries: int, notes: Mapping[str, int]) -> tuple[Any, int]:
+    """A run's matrix in compressed rows, for a graph with that many entries, and how many spares must follow."""
+
+    def note(note: str) -> int | None:
+        return notes.get(note_name(name, note))
+
+    csr, traits = as_csr(matrix), set()
+    has_spares = note("spares") is not None
+    if matrix.format == "dia" and csr.nnz != entries and not has_spares:
+        if (filled := with_its_zeros(matrix)).nnz == entries:
+            traits.add("filled")
+    if any(key.startswith(note_name(name, "")) for key in notes):
+        origin = Origin(matrix, csr)
+        _expect_notes(origin, origin.traits | traits, note)
+    return filled if traits else csr, max(entries - csr.nnz, 0) if has_spares else 0
+
+
+def stays_dia(operation: Callable[[Any], Any]) -> bool:
+    """Whether it makes a DIA matrix of one. SciPy's releases differ."""
+    return bool(operation(sys.modules["scipy.sparse"].dia_matrix(np.eye(2))).format == "dia")
+
+
+def sorts_coo_by_columns() -> bool:
+    """In `sum_duplicates`. SciPy's releases differ."""
+    probe = sys.modules["scipy.sparse"].coo_matrix(([1, 1], ([0, 1], [1, 0])))
+    probe.sum_duplicates()
+    return bool(probe.row[0])

@@ -1,0 +1,139 @@
+"""A graph that was traced with one format and is run with another gives SciPy's value for that one, or an error."""
+
+import numpy as np
+import pytest
+import scipy.io
+import scipy.sparse as sp
+from test_sparse_against_scipy import HELPERS, local
+
+import loomsplit as ls
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+ROWS, COLUMNS, DATA = [2, 0, 1, 0, 2, 1], [0, 2, 1, 0, 1, 0], [1.5, -2.5, 3.5, 0.75, -4.5, 6.0]
+B = sp.csr_matrix(np.array([[0, 8.0, 8], [0, 0, 8], [0, 0, 8]]))
+
+
+def compressed(format, rows, columns, data):
+    """In the given order within each line."""
+    lines, others = (rows, columns) if format == "csr" else (columns, rows)
+    order = np.argsort(lines, kind="stable")
+    arrays = np.take(data, order), np.take(others, order), np.searchsorted(np.sort(lines), range(4))
+    return getattr(sp, f"{format}_matrix")(arrays, (3, 3))
+
+
+def matrices():
+    """Each is stored as six entries."""
+    coo = sp.coo_matrix((DATA, (ROWS, COLUMNS)))
+    twice = [0, *ROWS[1:]], COLUMNS, DATA
+    return {
+        **{format: coo.tocsr().asformat(format) for format in ("csr", "csc", "lil", "dia")},
+        "bsr": sp.csr_matrix(np.array([[1.0, 2, 0], [3, 4, 0], [5, 6, 0]])).tobsr((3, 1)),
+        "coo": coo, "coo by rows": coo.tocsr().tocoo(),
+        **{f"unsorted {format}": compressed(format, ROWS, COLUMNS, DATA) for format in ("csr", "csc")},
+        **{f"repeats in {format}": compressed(format, *twice) for format in ("csr", "csc")},
+        "repeats in coo": sp.coo_matrix((DATA + [0.75], (ROWS + [0], COLUMNS + [0]))),
+        "cancels in coo": sp.coo_matrix((DATA + [-1.5], (ROWS + [2], COLUMNS + [0]))),
+        "full dia": sp.diags([[1.0, 2, 3], [4.0, 5], [6.0]], [0, -1, 2]),
+        "dia with a zero": sp.diags([[1.0, 2, 3], [0.0, 5], [6.0]], [0, -1, 2]),
+    }
+
+
+def evaluate(expression, A):
+    arrays = {"x": np.arange(1.0, 4), "D": np.arange(1.0, 10).reshape(3, 3)}
+    return eval(expression, {**HELPERS, **arrays, "A": A, "B": B.copy()})
+
+
+def answers(expression, give=lambda graph, A: {"A": A}):
+    """The pairs of traced and later matrices that give a value. It must be SciPy's."""
+    wanted, found = {}, set()
+    for name, A in matrices().items():
+        try:
+            wanted[name] = evaluate(expression, A)
+        except (AttributeError, TypeError):
+            wanted[name] = None  # That format has no such name, or no numbers under it.
+    later = matrices()
+    for traced, example in later.items():
+        try:
+            graph = ls.trace(lambda A: {"y": evaluate(expression, A)}, A=example)
+        except ls.Invalid:
+            continue
+        for name, A in later.items():
+            try:
+                got = ls.run_local(graph, give(graph, A))["y"]
+            except (ls.Invalid, ls.RunFailed):
+                continue
+            found.add((traced, name))
+            if wanted[name] is not None and np.asarray(wanted[name]).dtype != object:
+                np.testing.assert_allclose(got, wanted[name], err_msg=f"traced with {traced}, run with {name}")
+    return found
+
+
+EXPRESSIONS = [
+    "abs(A).toarray()", "A.power(2).toarray()", "A.astype(int).toarray()", "A.astype(bool).toarray()", "A.nnz",
+    "(2 * A.T).nnz", "abs(A).nnz", "A.tocsr().nnz", "(A + B).nnz", "A.multiply(D).nnz", "A.astype('float32').nnz",
+    "A.data", "A.indptr", "A.T.indices", "A.tocsr().data", "A.T.tocsr().data", "abs(A).data", "abs(A).tocsr().data",
+    "(A + B).data", "(B + A).data", "(A.T + B).data", "(B + A.T).data", "(B.T + A).data", "(A + B + B).indices",
+    "(abs(A) + B).data", "(A + A).tocsr().data", "(A.T.multiply(D) + B).data", "A.multiply(D).tocsr().data",
+    "A.multiply(D).data", "A.T.multiply(D).data", "abs(A.multiply(D)).tocsr().data",
+    "abs(A).sum() + A.data", "abs(A).sum() + A.nnz", "A.power(2).sum() + (2 * A).data", "abs(A.T).sum() + A.data",
+    "branched(A, 2 * A).nnz", "branched(A, A + A).nnz", "looped(lambda M: 2 * M, A).data", "looped(abs, A).nnz",
+]
+
+
+@pytest.mark.parametrize("expression", EXPRESSIONS)
+def test_any_format_for_any_other(expression):
+    assert ("csr", "csr") in answers(expression)
+
+
+@pytest.mark.parametrize("expression", ["A @ x", "abs(A) @ x", "(A + B).toarray()", "A.diagonal()", "A.T.tocsr() @ x"])
+def test_values_take_every_matrix_of_as_many_entries(expression):
+    names = set(matrices()) - {"dia"}
+    assert answers(expression) >= {(traced, later) for traced in names for later in names}
+
+
+@pytest.mark.parametrize("expression", ["A @ x", "A.nnz", "A.astype(int).toarray()", "(A + B).data", "(B + A.T).data"])
+def test_a_file_is_held_to_the_same(expression, tmp_path):
+    def from_file(graph, A):
+        if A.format not in ("csr", "csc", "coo"):
+            raise ls.Invalid("it has no file")
+        if id(A) not in paths:
+            sp.save_npz(paths.setdefault(id(A), tmp_path / f"{len(paths)}.npz"), A, compressed=False)
+        return ls.read_inputs(graph, A=paths[id(A)])
+
+    paths = {}
+    assert ("csr", "csr") in answers(expression, from_file)
+
+
+def test_a_dia_matrix_with_zeros_still_takes_its_nonzeros(tmp_path):
+    def fn(A):
+        return {"y": ls.solvers.gmres(A, x, M=ls.solvers.ilu(A), rtol=1e-12)[0], "z": A.tocsr().data}
+
+    A, x = sp.diags([[0.0, 5], [1.0, 2, 3], [6.0]], [-1, 0, 2]), np.arange(1.0, 4)
+    graph = ls.trace(fn, A=A)
+    scipy.io.mmwrite(tmp_path / "A.mtx", A.tocsr())
+    for inputs in ({"A": A}, {"A": A.tocsr()}, ls.read_inputs(graph, tmp_path / "A.mtx")):
+        got = ls.run_local(graph, inputs)
+        np.testing.assert_allclose(A @ got["y"], x)
+        np.testing.assert_array_equal(got["z"], A.tocsr().data)
+
+
+@pytest.mark.parametrize("closed_over", [False, True])
+@pytest.mark.parametrize("use", [lambda A, x: A @ x, lambda A, x: x @ A, lambda A, x: (A * x[0]).toarray()])
+def test_an_infinity_times_repeats_of_two_signs(closed_over, use):
+    def product(data, x):
+        A = sp.coo_matrix((data, ([0, 0, 1], [0, 0, 1])))
+        return (local(lambda x: use(A, x), x=x) if closed_over else local(use, A=A, x=x)), use(A, x)
+
+    np.testing.assert_array_equal(*product([2.0, 1, 1], np.array([np.inf, 1])))
+    np.testing.assert_array_equal(*product([2.0, -1, 1], np.array([3.0, 1])))
+    with pytest.raises(ls.RunFailed, match="another sign"):
+        product([2.0, -1, 1], np.array([np.inf, 1]))
+
+
+def test_the_advice_works_after_scipy_would_have_sorted_in_place():
+    for name in ("coo", "unsorted csr", "unsorted csc", "repeats in coo"):
+        A = matrices()[name]
+        local(lambda A: abs(A.copy()).sum() + A.nnz, A=A)
+        A.sum_duplicates()
+        np.testing.assert_array_equal(local(lambda A: abs(A).sum() + A.data, A=A), abs(A).sum() + A.data)

@@ -1,0 +1,136 @@
+"""Whatever Python or NumPy does with a traced sparse matrix gives SciPy's value, or is refused."""
+
+import math
+import operator
+
+import numpy as np
+import pytest
+import scipy.sparse as sp
+from numpy_oracle import run
+
+import loomsplit as ls
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+DENSE = np.array([[1.0, 2, 0], [0, -3, 4], [5, 0, 6]])
+ARRAYS = {"x": np.array([1.0, 2, 3]), "D": DENSE.T + 1, "s": np.float64(2)}
+OPERANDS = ["0", "2", "s", "x", "D", "B", "own_s", "own_x", "own_D", "own_B"]  # The last are NumPy's and SciPy's own.
+BINARY = [
+    *(f"{{}} {symbol} {{}}" for symbol in "+ - * / // % ** @ & | ^ << >> == != < <= > >=".split()), "divmod({}, {})",
+    *(f"operator.{name}(copy({{}}), {{}})" for name in "iadd isub imul itruediv ipow imatmul".split()),
+]
+UNARY = [
+    "-A", "+A", "~A", "abs(A)", "not A", "len(A)", "list(A)", "list(reversed(A))", "A[0]", "A[0, 1]", "1 in A",
+    "int(A)", "float(A)", "complex(A)", "round(A)", "math.floor(A)", "math.trunc(A)", "range(A)", "max(A, B)", "any(A)",
+    "operator.setitem(A, 0, 1)", "A == None", "own_B.multiply(A)", "own_B.dot(A)",
+    "np.array(A)", "np.asarray([A, B])", "np.transpose(A, (0, 1))", "np.size(A, 0)", "np.add.reduce(A)",
+    "own_B == D", "own_B != s", "own_B > s",
+]
+
+
+def plain(value):
+    return value.toarray() if hasattr(value, "toarray") else value
+
+
+def outcome(expression, kind=sp.csr_matrix, **names):
+    """Whether it gives a value, which must be SciPy's."""
+    inputs = {"A": kind(DENSE), "B": kind(np.eye(3)), **ARRAYS}
+
+    def evaluate(values):
+        own = {f"own_{name}": value.copy() for name, value in inputs.items()}
+        helpers = {"np": np, "math": math, "operator": operator, "copy": lambda x: x.copy() if np.ndim(x) else x}
+        return plain(eval(expression, {**helpers, **names, **own, **values}))
+
+    def fn(**symbols):
+        results.append(evaluate(symbols))
+        return {"y": results[0] if isinstance(results[0], ls.Array) else 0}
+
+    results = []
+    try:
+        graph = ls.trace(fn, **inputs)
+    except ls.Invalid:
+        return False
+    got = ls.run_local(graph, inputs)["y"] if isinstance(results[0], ls.Array) else results[0]
+    want = evaluate({name: value.copy() for name, value in inputs.items()})
+    np.testing.assert_allclose(np.squeeze(got), np.squeeze(np.asarray(want)), err_msg=expression)
+    return True
+
+
+@pytest.mark.parametrize("kind", [sp.csr_matrix, sp.coo_array])
+@pytest.mark.parametrize("form", BINARY)
+def test_every_binary_operator(form, kind):
+    for other in OPERANDS:
+        if not (other == "0" and "/" in form.replace("truediv", "/")):
+            outcome(form.format("A", other), kind)
+        # NumPy would write into its array, and SciPy raises its own error for a power.
+        if not ("operator" in form and other[-1] in "xD" or other == "own_B" and ("**" in form or "pow" in form)):
+            outcome(form.format(other, "A"), kind)
+
+
+@pytest.mark.parametrize("expression", UNARY)
+def test_every_other_protocol(expression):
+    outcome(expression)
+
+
+@pytest.mark.parametrize("module", [np, np.linalg, np.fft])
+def test_every_numpy_function(module, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    functions = {name: f for name, f in vars(module).items() if isinstance(f, np.ufunc | type(np.sum))}
+    dispatched = {name: f for name, f in functions.items() if isinstance(f, np.ufunc) or hasattr(f, "_implementation")}
+    assert len(dispatched) > 10
+    for name, f in dispatched.items():
+        if name in ("dot", "matmul", "multiply", "add", "subtract", "result_type", "common_type"):
+            continue  # SciPy's own matrices give no number here. See below.
+        for call in ("f(A)", "f(A, B)"):
+            try:
+                outcome(call, f=f)
+            except (TypeError, ValueError):  # Then the call must be wrong for dense arrays too.
+                with pytest.raises((TypeError, ValueError, IndexError)):
+                    eval(call, {"f": f, "A": DENSE.copy(), "B": DENSE.copy()})
+
+
+@pytest.mark.parametrize("expression", [
+    "np.transpose(A)", "np.size(A)", "np.shape(A)", "np.ndim(A)", "np.real(A)", "np.imag(A)", "np.iscomplexobj(A)",
+    "np.result_type(A, np.float32).itemsize", "np.dot(A, 2.0)", "own_x @ A", "own_s * A", "own_D - A", "own_B + A",
+    "{A: 1}[A] if hasattr(A, 'with_data') else 1",
+])
+def test_what_has_a_value(expression):
+    assert outcome(expression)
+
+
+def test_numpys_functions_of_operators_mean_the_operators():
+    def fn(A, x):
+        return [np.dot(A, x), np.matmul(A, x), np.dot(A, ARRAYS["x"]), np.add(A, np.multiply(0, A)) @ x]
+
+    np.testing.assert_array_equal(run(fn, sp.csr_matrix(DENSE), ARRAYS["x"]), [DENSE @ ARRAYS["x"]] * 4)
+
+
+@pytest.mark.parametrize("expression", [
+    "A.multiply(1 / A.sum(axis=1))", "A.multiply(np.sqrt(abs(A).sum(1)).astype('float32'))", "D / A.sum(1)",
+    "A.multiply(A.sum(0).T)", "np.multiply(D, (A + D).sum(1))", "A.multiply(B @ A.sum(-1))", "(A + D) * D",
+    "own_D * (D - A)", "(2 * (A + D)) ** 2", "(A + D).T * D", "A.sum(0) * D", "A.multiply((1j * A).sum(1) + 1)",
+])
+def test_what_an_np_matrix_would_change_is_refused(expression):
+    assert not outcome(expression) and (outcome(expression, sp.csr_array) or "sum" not in expression)
+
+
+@pytest.mark.parametrize("expression", [
+    "A.multiply(1 / A.sum(1).reshape(-1, 1))", "A.multiply(1 / A.sum(1).ravel())", "A.multiply(A.sum(0))",
+    "A.multiply(A.sum(1).T)", "D / A.sum(0)", "2 * A.sum(1) + B.sum(1)", "np.multiply(A + D, D)", "(A + D) @ D * 2",
+])
+def test_what_it_would_not_change_is_kept(expression):
+    assert outcome(expression)
+
+
+def test_such_results_serve_the_library_as_any_array_does():
+    def fn(A, D):
+        s, M = abs(A).sum(1), A + D
+        return [
+            ls.diag(s), ls.outer(s, s), ls.stack([s, s]), D.at[0].set(s), D.at[:, 1].add(s), ls.solve(M, s), M @ s,
+            ls.solvers.gmres(M, s, s, M=ls.solvers.jacobi(M))[0], ls.solvers.lobpcg(M @ M.T, M[:, :1])[0], ls.tril(M),
+            ls.softmax(M, 1), ls.var(M, 1), ls.linalg.det(M), ls.linalg.pinv(M), ls.linalg.lstsq(M, s)[0],
+            ls.einsum("i,ij->j", s, M), ls.norm(M, axis=1), ls.logsumexp(M, 1), ls.linalg.inv(M), M.sum(1) @ D,
+        ]
+
+    for got, want in zip(*(run(fn, kind(DENSE), ARRAYS["D"]) for kind in (sp.csr_matrix, sp.csr_array))):
+        np.testing.assert_array_equal(got, want)

@@ -391,3 +391,38 @@ def test_lobpcgs_default_tolerance_suits_any_scale(scale, dtype, is_singular):
     values = run(lambda A, X: solvers.lobpcg(A, X, largest=False)[0], (scale * A).astype(dtype),
                  noise(900, 2).astype(dtype))
     np.testing.assert_allclose(values / scale, np.linalg.eigvalsh(A.toarray())[:2], 1e-3, 1e-6)
+
+
+@pytest.mark.parametrize("M", [solvers.ilu, solvers.ssor])
+@pytest.mark.parametrize("transposed", [False, True])
+def test_blocks_of_a_sum_with_a_computed_pattern(M, transposed):
+    def fn(A, u):
+        J = A + ls.csr_matrix((3 * u * u, np.arange(64), np.arange(65)), (64, 64))
+        J = J.T if transposed else J
+        return solvers.gmres(J, J @ u, M=M(J, blocks=2), rtol=1e-10)[0]
+
+    np.testing.assert_allclose(run(fn, poisson(8), noise(64)), noise(64), atol=1e-8)
+
+
+@pytest.mark.parametrize("sign", [1, -1])
+@pytest.mark.parametrize("corner", [-0.01, 0])
+@pytest.mark.parametrize("variant", ["classic", "single"])
+def test_ilu_is_positive_for_minres_at_a_saddle_point(sign, corner, variant):
+    constraints = 3 * sp.eye(5, 400) - sp.eye(5, 400, 7)
+    A, b = sign * sp.bmat([[poisson(20), constraints.T], [constraints, corner * sp.eye(5)]], "csr"), noise(405)
+    result = solve("minres", A, b, solvers.ilu, rtol=1e-8, variant=variant)
+    assert_solved(A, b, result, 1e-8)
+    assert result[1].iterations < solve("minres", A, b, rtol=1e-8, variant=variant)[1].iterations
+
+
+@pytest.mark.parametrize("dtype", ["complex64", "complex128"])
+def test_multigrid_takes_complex_levels(dtype):
+    A, b = sp.diags([-np.exp(0.1j), 2.1, -np.exp(-0.1j)], [-1, 0, 1], (16, 16), "csr", dtype), noise(16).astype(dtype)
+    np.testing.assert_allclose(A @ run(lambda A, b: solvers.multigrid([{"A": A}])(b), A, b), b, atol=1e-4)
+
+
+@pytest.mark.parametrize("sign", [1, -1])
+@pytest.mark.parametrize("size, decades", [(40, 10), (60, 10), (100, 8)])
+def test_pipelined_cg_hands_over_where_it_drifts_too_fast(sign, size, decades):
+    A, b = sign * sp.diags(np.logspace(0, decades, size)), np.ones(size)
+    assert_solved(A, b, solve("cg", A, b, variant="pipelined"), 1e-5)

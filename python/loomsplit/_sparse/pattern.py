@@ -56,7 +56,7 @@ class Pattern:
         return self
 
     def has_example(self) -> bool:
-        return ("example", self.key()) in current_trace().memo
+        return self.is_constant or ("example", self.key()) in current_trace().memo
 
     def example_cells(self) -> NDArray:
         if self.is_constant:
@@ -138,7 +138,7 @@ class Pattern:
             order, indptr = argsort(columns), _traced_starts(columns, self.shape[1])
             pattern = Pattern(indptr, self.rows().take(order), self.shape[::-1], self.has_spares)
             pattern.is_merged = self.is_merged
-            return pattern.like(mirrored), order
+            return pattern.like(mirrored) if self.has_example() else pattern, order
 
         def mirrored() -> NDArray:
             rows, columns = np.divmod(self.example_cells(), max(self.shape[1], 1))
@@ -193,7 +193,8 @@ def _merge(first: Pattern, second: Pattern) -> Union:
     dtype = INT32 if max(count, width) < 2**31 else INT64
     pattern = Pattern(_traced_starts(rows, height).astype(dtype), columns.astype(dtype), first.shape, has_spares=True)
     pattern.is_merged = True
-    pattern.like(lambda: np.union1d(first.example_cells(), second.example_cells()))
+    if first.has_example() and second.has_example():
+        pattern.like(lambda: np.union1d(first.example_cells(), second.example_cells()))
     return Union(pattern, places[:first.nnz], places[first.nnz:])
 
 

@@ -100,4 +100,5 @@ def cg(
     See docs/researchers/solvers.md.
     """
     method = choose({"classic": _classic, "single": _single, "pipelined": _pipelined}, variant, "cg")
-    return solve(method, "cg", A, b, x0, rtol, atol, maxiter, definite(M), throw, log)
+    fallback = _classic if method is _pipelined else None  # For where its recurrences drift faster than it gains.
+    return solve(method, "cg", A, b, x0, rtol, atol, maxiter, definite(M), throw, log, fallback=fallback)

@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 from .._array import Array, ArrayLike
 from .._elementwise import equal, maximum, sqrt
 from .._shapes import zeros_like
-from ._operators import definite, inner, ratio
+from ._operators import inner, positive, ratio
 from ._restarts import Cycle, Info, Progress, choose, solve
 
 
@@ -76,4 +76,4 @@ def minres(
 ) -> tuple[Array, Info]:
     """Solves `A @ x = b` for a symmetric `A`, which may be indefinite. `M` is positive definite."""
     method = functools.partial(_minres, merges_sums=choose({"classic": False, "single": True}, variant, "minres"))
-    return solve(method, "minres", A, b, x0, rtol, atol, maxiter, definite(M), throw, log)
+    return solve(method, "minres", A, b, x0, rtol, atol, maxiter, positive(M), throw, log)

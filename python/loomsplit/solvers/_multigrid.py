@@ -8,6 +8,7 @@ from .._composed.decompositions import pinv
 from .._hierarchy import is_hierarchy, levels_of
 from .._scipy import is_sparse
 from .._sparse.matrix import SparseMatrix, as_matrix
+from .._storage.complex_numbers import as_real_matrix, from_real_rows
 from ..errors import Invalid, InvalidType
 from ..linalg import inv
 from ._operators import Map, Matrix, Preconditioner, square_matrix
@@ -17,14 +18,19 @@ from ._preconditioners import chebyshev
 _MOST_FOR_PINV, _MOST_FOR_INV = 200, 2000
 
 
+def _pseudoinverse(dense: Array) -> Array:
+    if dense.dtype.kind == "c":
+        return from_real_rows(_pseudoinverse(as_real_matrix(dense))[:, ::2])
+    # Rounding on the finer levels leaves a singular matrix's zero well above its own rounding.
+    return pinv(dense, 1e-12 if dense.dtype.itemsize == 8 else 1e-6)
+
+
 def _coarsest(matrix: Matrix) -> Map:
     size = matrix.shape[0]
     if size > _MOST_FOR_INV:
         raise Invalid(f"the coarsest level has {size} rows, but can have {_MOST_FOR_INV} at most; add levels")
     dense = matrix.toarray() if isinstance(matrix, SparseMatrix) else matrix
-    # Rounding on the finer levels leaves a singular matrix's zero well above its own rounding.
-    inverse = pinv(dense, 1e-12 if dense.dtype.itemsize == 8 else 1e-6) if size <= _MOST_FOR_PINV else inv(dense)
-    return inverse.__matmul__
+    return (_pseudoinverse(dense) if size <= _MOST_FOR_PINV else inv(dense)).__matmul__
 
 
 def _cycle(levels: Sequence[Mapping[str, Any]], smoother: Callable[[Any], Map]) -> Map:

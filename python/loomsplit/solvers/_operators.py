@@ -18,8 +18,11 @@ Matrix: TypeAlias = SparseMatrix | Array
 class Preconditioner:
     """`M(r)`, or `M @ r`, is an approximate solution for the vector `r`, or for each column of a matrix."""
 
-    def __init__(self, size: int, solve: Map, solve_definite: Map | None = None) -> None:
+    def __init__(
+        self, size: int, solve: Map, solve_definite: Map | None = None, solve_positive: Map | None = None
+    ) -> None:
         self.shape, self._solve, self._solve_definite = (size, size), solve, solve_definite or solve
+        self._solve_positive = solve_positive or self._solve_definite
 
     def __call__(self, r: ArrayLike) -> Array:
         array = asarray(r)
@@ -33,6 +36,11 @@ class Preconditioner:
 def definite(M: Any) -> Any:
     """The form of a preconditioner that stays definite, if it has one."""
     return Preconditioner(M.shape[0], M._solve_definite) if type(M) is Preconditioner else M
+
+
+def positive(M: Any) -> Any:
+    """The form that is positive definite even for an indefinite matrix, if it has one."""
+    return Preconditioner(M.shape[0], M._solve_positive) if type(M) is Preconditioner else M
 
 
 def square_matrix(value: Any, what: str) -> Matrix:

@@ -2,22 +2,23 @@
 
 import functools
 import math
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
 
 from .. import random
 from .._arguments import integer
-from .._array import Array, ArrayLike, asarray
+from .._array import Array, ArrayLike, Made, asarray
 from .._composed.decompositions import eigvalsh
 from .._composed.elementwise import isinf
 from .._composed.matrices import diag
 from .._effects import check
 from .._dtypes import expect_real, real_dtype
-from .._elementwise import abs, equal, sqrt, where
+from .._elementwise import abs, equal, minimum, not_equal, sign, sqrt, where
 from .._reductions import argmax
 from .._scan import scan
-from .._shapes import zeros, zeros_like
+from .._shapes import ones, zeros, zeros_like
 from .._sparse.factors import Factorization, Factors
 from .._sparse.matrix import SparseMatrix, csr_matrix
 from .._tracing import current_trace
@@ -128,6 +129,14 @@ def _by_rows(matrix: Matrix) -> SparseMatrix:
     return csr_matrix((matrix.ravel(), np.tile(np.arange(size), size), np.arange(size + 1) * size), matrix.shape)
 
 
+def _at_first_use(make: Callable[[], Made]) -> Callable[[], Made]:
+    """Traces `make` only if it is called, but then before the loops that have been opened since."""
+    trace = current_trace()
+    depth = trace.builder.depth()
+    made: Callable[[], Any] = functools.cache(lambda: trace.outside(depth, make))
+    return made
+
+
 def _factored(name: str, matrix: Matrix, diagonal: Array, blocks: int | None, kind: Factorization) -> Map:
     size = len(diagonal)
     # A power of two, so that they go evenly into most widths: 2 from 40,000 rows, 8 from 640,000, 64 from 41 million.
@@ -137,16 +146,28 @@ def _factored(name: str, matrix: Matrix, diagonal: Array, blocks: int | None, ki
     if not size:
         return asarray
     factors = Factors(_by_rows(matrix), diagonal, count, kind)
-    trace = current_trace()
-    depth, advice = trace.builder.depth(), f"{name} met a zero pivot; reorder the matrix, or give a shift"
 
-    @functools.cache
+    @_at_first_use
     def checked() -> Factors:
-        """Only at the first use, since a check would keep unused factors from being pruned."""
-        trace.outside(depth, lambda: check(~isinf(factors.inverse_pivots()), advice))
+        """A check would keep unused factors from being pruned."""
+        check(~isinf(factors.inverse_pivots()), f"{name} met a zero pivot; reorder the matrix, or give a shift")
         return factors
 
     return lambda r: checked().solve(r)
+
+
+def _positive(matrix: Matrix, diagonal: Array) -> tuple[SparseMatrix, Array]:
+    """For a saddle point's matrix: its positive part, and its negative part negated, each alone.
+
+    A row that isn't positive gains the diagonal of the Schur complement, since its own may be tiny or zero.
+    """
+    rows = _by_rows(matrix)
+    signs, pattern = sign(diagonal), rows.pattern
+    own, other = signs.take(minimum(pattern.rows(), len(signs) - 1)), signs.take(pattern.columns())
+    coupling = where(not_equal(own, other) & (own <= 0), rows.stored, 0).astype(diagonal.dtype)
+    shares = coupling * ratio(coupling, abs(diagonal).take(pattern.columns()))
+    schur = rows.with_stored(shares) @ ones(len(signs), diagonal.dtype)
+    return rows.with_stored(where(equal(own, other), own * rows.stored, 0)), abs(diagonal) + schur
 
 
 def ssor(A: Any, blocks: int | None = None, *, omega: ArrayLike = 1.0, shift: ArrayLike = 0.0) -> Preconditioner:
@@ -171,5 +192,7 @@ def ilu(A: Any, blocks: int | None = None, *, shift: ArrayLike = 0.0) -> Precond
     matrix = square_matrix(A, "ilu")
     expect_real(matrix.dtype, "ilu")
     diagonal = _diagonal(matrix) + asarray(shift).astype(float_dtype(matrix))
-    kinds = Factorization.ILU, Factorization.DEFINITE_ILU
-    return Preconditioner(len(diagonal), *(_factored("ilu", matrix, diagonal, blocks, kind) for kind in kinds))
+    plain, definite = (
+        _factored("ilu", matrix, diagonal, blocks, kind) for kind in (Factorization.ILU, Factorization.DEFINITE_ILU))
+    positive = _at_first_use(lambda: _factored("ilu", *_positive(matrix, diagonal), blocks, Factorization.DEFINITE_ILU))
+    return Preconditioner(len(diagonal), plain, definite, lambda r: positive()(r))

@@ -129,6 +129,7 @@ def _near_one(M: Map | None, r: Array) -> tuple[Map, Array]:
 def solve(
     method: Method, name: str, A: Any, b: ArrayLike, x0: ArrayLike | None, rtol: ArrayLike, atol: ArrayLike,
     maxiter: ArrayLike | None, M: Any, throw: bool, log_name: str | None, outlives_breakdowns: bool = False,
+    fallback: Method | None = None,
 ) -> tuple[Array, Info]:
     if A is None:
         raise InvalidType(f"{name} needs a matrix or a function, but A is None")
@@ -163,11 +164,11 @@ def solve(
     first_m, first_factor = near_one(r)
     both_factors = first_factor * shrinker(product(first_m(r)))
 
-    def goes_on(state: _State) -> Array:
+    def goes_on(limit: Array, state: _State) -> Array:
         has_hope = isfinite(state.size) & (state.setbacks < _MOST_SETBACKS)
         return (state.size > tolerance) & has_hope & (state.progress.iterations < limit)
 
-    def restart(state: _State) -> _State:
+    def restart(method: Method, limit: Array, state: _State) -> _State:
         def report(squared_residual: Array) -> None:
             if log_name is not None:
                 log(log_name, (sqrt(squared_residual) * state.size * unit).astype(real))
@@ -190,9 +191,17 @@ def solve(
         setbacks = where(improves, 0, state.setbacks + 1)
         return _State(better, r, size, minimum(size, state.least), setbacks, progress._replace(squared_residual=left))
 
+    def cycles(method: Method, limit: Array, start: _State) -> _State:
+        condition, body = functools.partial(goes_on, limit), functools.partial(restart, method, limit)
+        end: _State = while_loop(condition, body, start, name=f"{name}_restarts")
+        return end
+
     none = zeros((), INT64)
-    start = _State(x, r, size, size, none, Progress(none, ones((), real), zeros((), bool)))
-    end = while_loop(goes_on, restart, start, name=f"{name}_restarts")
+    state = _State(x, r, size, size, none, Progress(none, ones((), real), zeros((), bool)))
+    if fallback is not None:  # Without rounding, as many iterations as there are unknowns would do.
+        state = cycles(method, minimum(limit, 2 * side.size + 1000), state)
+        method, state = fallback, state._replace(least=state.size, setbacks=none)
+    end = cycles(method, limit, state)
     converged = (end.size <= tolerance) & isfinite(end.size)
     if throw:
         _expect_convergence(name, end, converged, limit, maxiter)

@@ -6,7 +6,7 @@ Suspected by an independent tester (a model), from reading.
 
 **Cause.** The figure came from the run's list of checkpoints, which `make_room` and the loss of a partner don't change.
 
-**Fix.** A quick checkpoint of the current attempt counts only while two workers hold each piece. One that the attempt began with counts while one does.
+**Fix.** A quick checkpoint counts only while two workers hold each piece.
 
 **Test.** `Preserving.WorkIsAtRiskOnceItsCopiesHaveMadeRoom`.
 

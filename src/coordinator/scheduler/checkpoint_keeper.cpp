@@ -107,9 +107,8 @@ Weakened CheckpointKeeper::weakened() const {
   Weakened weakened;
   for (const QuickCheckpoint& quick : detail().quick_checkpoints) {
     const std::optional<Holders> holders = find_holders(context_, run_, quick);
-    if (!holders) weakened.lost.insert(quick.name);
-    if (!holders || std::ranges::any_of(*holders, [](const auto& rank) { return rank.second.size() < 2; }))
-      weakened.exposed.insert(quick.name);
+    const auto is_thin = [](const auto& rank) { return std::ranges::count(rank.second, false, &Worker::drained) < 2; };
+    if (!holders || std::ranges::any_of(*holders, is_thin)) weakened.insert(quick.name);
   }
   return weakened;
 }
@@ -280,6 +279,10 @@ bool CheckpointKeeper::wants(const protocol::CopyId& id, const HeldCopy& copy) c
   const bool is_current = attempt_ && id.attempt.number == attempt_->number;
   if (is_current && (copy.planned || context_.now() < attempt_->replaying_until)) return true;
   return is_in_transfer(id) || std::ranges::any_of(detail().quick_checkpoints, std::bind_front(is_copy_of, id));
+}
+
+bool CheckpointKeeper::depends_on(const protocol::CopyId& id) const {
+  return is_in_transfer(id) || !covers(detail().checkpoints, id.name);
 }
 
 void CheckpointKeeper::drop_unwanted() {

@@ -30,7 +30,8 @@ struct CheckpointOrders {
 ///     taken ─▶ spread to partners ─▶ recorded as quick ─▶ now and then: stored ─▶ recorded as durable
 ///        └───▶ stored, if that is cheap or there is no room ─▶ recorded as durable
 ///
-/// checkpoint_keeper.cpp chooses what to do while an attempt runs, and checkpoint_securing.cpp between attempts.
+/// checkpoint_keeper.cpp chooses what to do while an attempt runs, and checkpoint_securing.cpp when copies are in
+/// danger.
 /// checkpoint_transfers.cpp sees each transfer through.
 class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
  public:
@@ -41,7 +42,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   bool at_rest() const { return transfers_.empty() && (!securing_ || context_.registry.at(run_).may_execute()); }
   /// Whether a quick checkpoint has pieces that no worker is known to hold.
   bool lacks_holders() const;
-  /// The quick checkpoints whose copies have gone from some workers, with those workers or to make room.
+  /// The quick checkpoints with a piece that fewer than two workers hold, beside those that are drained.
   Weakened weakened() const;
 
   /// For the attempt's state to reach its partners, and then other workers.
@@ -89,6 +90,8 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   void discard(const std::function<bool(const runtime::CheckpointName&)>& goes);
 
   bool wants(const protocol::CopyId& id, const HeldCopy& copy) const;
+  /// Whether the store has yet to take that copy's checkpoint, or a later one.
+  bool depends_on(const protocol::CopyId& id) const;
   void append_chunks(std::vector<store::ChunkRef>& chunks) const;
 
  private:
@@ -143,6 +146,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   void promote_if_due();
   void carry_on();
   void end_round(bool all_count);
+  void store_if_weakened();
   void drop_unwanted();
 
   /// Returns false if the checkpoint lacks a holder, or partners.
@@ -168,6 +172,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   std::optional<Securing> securing_;
   std::vector<store::Claim> replaced_;  ///< Of checkpoints that the run's durable record may still name.
   uint64_t transfers_begun_ = 0;
+  std::optional<Instant> store_weakened_at_;
   std::map<runtime::CheckpointName, int> evacuations_;
   std::map<std::string, uint32_t>
       failed_writes_;  ///< By worker and by machine, since the store last took a checkpoint.

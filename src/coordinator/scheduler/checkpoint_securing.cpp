@@ -1,4 +1,4 @@
-// The last checkpoints of a run that has left its workers, on their way to where they count.
+// Quick checkpoints that must not stay as they are: the run has left its workers, or their copies are in danger.
 #include <algorithm>
 
 #include "coordinator/scheduler/checkpoint_keeper.h"
@@ -12,6 +12,9 @@ constexpr uint32_t kMostDoublings = 6;
 constexpr Duration kWaitForHolders = std::chrono::minutes(10);
 /// One that has failed for good has its checkpoints only to show, and its readers wait meanwhile.
 constexpr Duration kTriesForAFailedRun = std::chrono::seconds(10);
+/// A restart loads first, and its next checkpoint may come sooner.
+constexpr Duration kWeakenedFor = std::chrono::seconds(3);
+constexpr Duration kStoreWeakenedEvery = std::chrono::seconds(10);
 /// After this, other runs may take the memory of an ended run's copies between its tries.
 constexpr Duration kRoomKeptFor = std::chrono::minutes(2);
 
@@ -61,6 +64,24 @@ void CheckpointKeeper::end_round(bool all_count) {
   const uint32_t failed = securing_->failed_rounds = all_count ? 0 : securing_->failed_rounds + 1;
   if (failed == 1) return carry_on();  // Other holders may do better.
   securing_->next_round = now + kFirstPause * (1 << std::min(failed / 2, kMostDoublings));
+}
+
+/// All together, as in `promote_if_due`.
+void CheckpointKeeper::store_if_weakened() {
+  std::vector<QuickCheckpoint> due;
+  std::ranges::copy_if(detail().quick_checkpoints, std::back_inserter(due), [&](const QuickCheckpoint& quick) {
+    const bool is_inherited = attempt_ && quick.attempt != attempt_->number;
+    return (quick.counts || is_inherited) && !covers(detail().checkpoints, quick.name);
+  });
+  const Weakened weak = due.empty() ? Weakened() : weakened();
+  if (std::ranges::none_of(due, [&](const QuickCheckpoint& quick) { return weak.contains(quick.name); }))
+    return store_weakened_at_.reset();
+  if (!store_weakened_at_) store_weakened_at_ = context_.now() + kWeakenedFor;
+  if (context_.now() < *store_weakened_at_) return;
+  store_weakened_at_ = context_.now() + kStoreWeakenedEvery;
+  for (const QuickCheckpoint& quick : due) {
+    if (!is_in_transfer(copy_id(run_, quick, 0))) start(quick, Level::durable);
+  }
 }
 
 bool CheckpointKeeper::evacuate() {

@@ -93,6 +93,7 @@ void CheckpointKeeper::tick() {
   if (const auto lost = std::ranges::find_if(transfers_, has_lost_a_sender); lost != transfers_.end())
     fail(lost->first);
   if (is_preserving() && securing_->next_round != Instant() && context_.now() >= securing_->next_round) carry_on();
+  if (!securing_) store_if_weakened();
 }
 
 CheckpointKeeper::Transfer CheckpointKeeper::take_out(store::Claim claim) {

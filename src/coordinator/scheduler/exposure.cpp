@@ -73,13 +73,12 @@ Duration skipped_time(const RunDetail& detail) {
 WorkAtRisk work_at_risk(const RunDetail& detail, Duration age, const Weakened& weakened) {
   const bool loses_earlier_work = std::ranges::any_of(detail.exposure.inherited, [&](const CheckpointName& inherited) {
     const auto holds_it = [&](const QuickCheckpoint& quick) {
-      return quick.name == inherited
-                 ? !weakened.lost.contains(quick.name)
-                 : quick.counts && supersedes(quick.name, inherited) && !weakened.exposed.contains(quick.name);
+      return !weakened.contains(quick.name) &&
+             (quick.name == inherited || (quick.counts && supersedes(quick.name, inherited)));
     };
     return !covers(detail.checkpoints, inherited) && std::ranges::none_of(detail.quick_checkpoints, holds_it);
   });
-  return {to_seconds(uncovered(detail, Least::quick, age, {}, weakened.exposed)) +
+  return {to_seconds(uncovered(detail, Least::quick, age, {}, weakened)) +
               (loses_earlier_work ? only_in_memory(detail) : 0),
           to_seconds(uncovered(detail, Least::durable, age)) + only_in_memory(detail)};
 }

@@ -11,11 +11,8 @@
 
 namespace loomsplit::coordinator {
 
-/// Quick checkpoints that have lost copies.
-struct Weakened {
-  std::set<runtime::CheckpointName> exposed;  ///< Some piece is on one worker, or none.
-  std::set<runtime::CheckpointName> lost;     ///< On none.
-};
+/// Quick checkpoints that one more fault could take, or that are lost already.
+using Weakened = std::set<runtime::CheckpointName>;
 
 /// An adopted attempt keeps what it has noted.
 void begin_exposure(RunDetail& detail, uint32_t attempt);

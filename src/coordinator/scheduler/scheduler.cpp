@@ -154,6 +154,9 @@ void Scheduler::tend_copies(Worker& worker) {
     const auto live = runs_.find(id.attempt.run);
     return live == runs_.end() || !live->second->wants(id, copy);
   });
+  if (worker.drained) {
+    for (auto& [id, copy] : worker.copies) copy.is_stored = !run(id.attempt.run).depends_on(id);
+  }
   const auto is_about_to_start = [&](const auto& assignment) { return run(assignment.first).is_about_to_start(); };
   if (std::ranges::none_of(worker.assignments, is_about_to_start)) make_room(context_, worker);
 }

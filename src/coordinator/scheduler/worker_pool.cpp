@@ -66,7 +66,8 @@ uint64_t Worker::spare_bytes() const {
 std::string_view Worker::state() const {
   if (!connected() || stuck) return "lost";
   const bool free = assignments.empty() && leaving.empty();
-  if (drained) return free ? "drained" : "draining";
+  const auto is_stored = [](const auto& entry) { return entry.second.is_stored; };
+  if (drained) return free && std::ranges::all_of(copies, is_stored) ? "drained" : "draining";
   return free ? "idle" : "busy";
 }
 

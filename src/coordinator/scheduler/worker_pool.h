@@ -41,6 +41,7 @@ struct HeldCopy {
   bool own = false;      ///< The worker is known to have taken it, and so to be no partner.
   bool planned = false;  ///< Its attempt's plan allows for it, until its checkpoint is settled.
   bool spreading = false;
+  bool is_stored = false;  ///< Its run could do without it. This is worked out only on a drained worker.
 
   bool spare() const { return !planned && !spreading; }
 };

@@ -201,6 +201,30 @@ TEST_F(Preserving, HoldersThatAReaderCannotReachStoreTheCheckpoint) {
   EXPECT_THAT(world_.order(run_).resumes[0].held, IsEmpty());
 }
 
+TEST_F(Preserving, AQuickCheckpointThatHasLostAHolderIsAtRiskUntilItIsStored) {
+  world_.pass(20s);
+  world_.checkpoint(run_, outer(2));
+  world_.crash(0);
+  world_.pass(1s);
+  EXPECT_GT(world_.view(run_).work_at_risk->any, 20);
+  world_.pass(3s);
+  EXPECT_LT(world_.view(run_).work_at_risk->any, 5);
+  world_.crash(1);
+  EXPECT_EQ(world_.order(run_).resumes.at(0).name, outer(2));
+}
+
+TEST_F(Preserving, AWorkerIsDrainedOnlyOnceNoRunDependsOnItsCopies) {
+  const auto state = [&] { return world_.ask(call::Workers{}).at(3).state; };
+  world_.store_full = true;
+  world_.ask(call::Drain{"m3", true});
+  world_.pass(1min);
+  EXPECT_EQ(state(), "draining");
+  world_.store_full = false;
+  world_.pass(11s);
+  EXPECT_EQ(state(), "drained");
+  EXPECT_EQ(durable(), 1);
+}
+
 TEST_F(Preserving, AQuickCheckpointIsStoredBeforeItMakesRoom) {
   world_.hold_commits = true;
   const auto receipt = world_.start_call(world_.submission({.devices = 4, .bytes = 4 * kWorkerMemory}));

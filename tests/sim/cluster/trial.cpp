@@ -54,6 +54,8 @@ class Trial {
         long_replays();
       } else if (seed_ % 32 == 7) {
         cancellation();
+      } else if (seed_ % 64 == 47) {
+        troubled_cancellation();
       } else {
         random_.chance(0.3) ? drill() : storm();
       }
@@ -428,6 +430,25 @@ class Trial {
     finish(cluster);
   }
 
+  /// One fault, just before or after a cancel, costs no more work than at any other time.
+  void troubled_cancellation() {
+    Cluster cluster(stage_, random_.between(3, 5));
+    cluster.submit(timed_job(random_), 0s);
+    pass(4s + up_to(8s));
+    const Feature fault = random_.among(
+        {worker_crash, worker_pause, full_cut, store_outage, scheduler_crash, scheduler_pause, scheduler_deposed});
+    const Party victim = random_edge(std::nullopt).first;
+    const Instant struck = stage_.world.now();
+    cluster.inflict(cancel_asked, 0, 0, 0s);
+    if (random_.chance(0.7)) {
+      while (stage_.etcd.runs.at(1).state == coordinator::RunState::running) pass(1ms);
+      pass(up_to(random_.among<Duration>({20ms, 300ms, 1s})));
+    }
+    cluster.inflict(fault, victim, 0, 8s);
+    finish(cluster);
+    check_undone(stage_.jobs[0], struck);
+  }
+
   /// A run gets the first workers that join, which may be any.
   std::string second_busy_machine() const {
     std::vector<std::string> machines;
@@ -480,19 +501,30 @@ class Trial {
     return random_.among(edges);
   }
 
+  static double allowed_intervals(const Job& job) {
+    return job.program.graph.loops.size() * *job.options.checkpoint_every * kIntervalsPerLevel;
+  }
+
+  static void limit_redone(const Job& job, std::string_view check, size_t iterations, double allowed) {
+    const double iteration = to_seconds(job.iteration_time);
+    expect(iterations * iteration <= allowed,
+           "{}: {:.2f} s is done twice, with {} levels, iterations of {:.2f} s and an interval of {} s", check,
+           iterations * iteration, job.program.graph.loops.size(), iteration, *job.options.checkpoint_every);
+  }
+
+  /// However long an iteration is, the run may have to do one again.
+  static void check_undone(const Job& job, Instant struck) {
+    const auto was_before_fault = [&](const Path& path) { return job.first_done.at(path) <= struck; };
+    limit_redone(job, "undone", std::ranges::count_if(job.redone, was_before_fault),
+                 std::max(allowed_intervals(job), to_seconds(job.iteration_time)));
+  }
+
   void check_rework(const Job& job, Feature fault, Instant struck, const std::optional<Path>& under_way = {}) {
     const size_t depth = job.program.graph.loops.size();
     const double interval = *job.options.checkpoint_every;
     const double iteration = to_seconds(job.iteration_time);
-    const double intervals = depth * interval * kIntervalsPerLevel;
-    const auto limit = [&](std::string_view check, size_t iterations, double allowed) {
-      expect(iterations * iteration <= allowed,
-             "{}: {:.2f} s is done twice, with {} levels, iterations of {:.2f} s and an interval of {} s", check,
-             iterations * iteration, depth, iteration, interval);
-    };
-    // However long an iteration is, the run may have to do one again.
-    const auto was_before_fault = [&](const Path& path) { return job.first_done.at(path) <= struck; };
-    limit("undone", std::ranges::count_if(job.redone, was_before_fault), std::max(intervals, iteration));
+    const double intervals = allowed_intervals(job);
+    check_undone(job, struck);
 
     // A worker that goes silent as it saves looks like a slow store, for which a loop must not wait. So the others may
     // finish the iteration after that checkpoint, as well as the one before it, where iterations are so long that
@@ -501,7 +533,7 @@ class Trial {
     const auto is_redone = [&](const std::optional<Path>& path) { return std::ranges::count(job.redone, path) > 0; };
     const bool excused = worker_silent && ((iteration > intervals && is_redone(job.unsettled)) ||
                                            (fault != pair_cut && iteration > depth * interval && is_redone(under_way)));
-    limit("rework", job.redone.size() - (excused ? 1 : 0), intervals + iteration);
+    limit_redone(job, "rework", job.redone.size() - (excused ? 1 : 0), intervals + iteration);
     const double outer_trips = job.truth.instances[0].at(0).trips;
     outcome_.coverage.note(long_flat_loop, depth == 1 && iteration > interval);
     outcome_.coverage.note(long_outer_loop, depth > 1 && outer_trips <= 5);

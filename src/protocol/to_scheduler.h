@@ -60,6 +60,7 @@ struct Effort {
   void serialize(auto& archive) { archive(computing, elapsed); }
 };
 
+/// In each heartbeat, and by itself once a restarted attempt iterates.
 struct AttemptPulse {
   AttemptId attempt;
   /// It is loading, storing, in a kernel that uses the processor, or moving bytes to or from a peer.
@@ -81,8 +82,11 @@ struct WorkerHeartbeat {
   /// The typical round trip to workers on other machines or, before it has met any, to the scheduler.
   double round_trip_us = 0;
   double message_us = 0;  ///< What one more message to or from another machine adds. Zero until measured.
+  /// These two foretell a fault, which may not come. The peers are named by their incarnations.
+  bool falters = false;
+  std::vector<uint64_t> quiet_peers;
 
-  void serialize(auto& archive) { archive(attempts, stuck, round_trip_us, message_us); }
+  void serialize(auto& archive) { archive(attempts, stuck, round_trip_us, message_us, falters, quiet_peers); }
 };
 
 struct NeedPlan {
@@ -232,7 +236,7 @@ struct RoutesTimed {
 
 using ToScheduler = std::variant<Hello, WorkerHeartbeat, NeedPlan, CheckpointPart, Logged, AttemptFinished,
                                  AttemptFailed, OperationFailed, AttemptGone, ProbeHeard, CopyHeld, CopySpread,
-                                 SettledBefore, ReplayDone, RoutesTimed>;
+                                 SettledBefore, ReplayDone, RoutesTimed, AttemptPulse>;
 
 /// Of the logged values in a message.
 inline size_t logged_bytes(const ToScheduler& message) {

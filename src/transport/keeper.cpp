@@ -78,6 +78,7 @@ void Switchboard::tick() {
   for (auto next = neighbours_.begin(); next != neighbours_.end();) check(*std::shared_ptr((next++)->second));
   early_.expire(Clock::now() - options_.early_packet_timeout);
   publish_link_times();
+  publish_quiet_peers();
 }
 
 void Switchboard::check(Neighbour& other) {
@@ -114,6 +115,19 @@ void Switchboard::publish_link_times() {
   }
   publish_median(std::move(trips), round_trip_);
   publish_median(std::move(messages), message_time_);
+}
+
+void Switchboard::publish_quiet_peers() {
+  const std::lock_guard lock(quiet_mutex_);
+  quiet_peers_.clear();
+  for (const auto& [incarnation, other] : neighbours_) {
+    if (other->silent_ticks >= kTicksPerTimeout / 3) quiet_peers_.push_back(incarnation);
+  }
+}
+
+std::vector<Incarnation> Switchboard::quiet_peers() const {
+  const std::lock_guard lock(quiet_mutex_);
+  return quiet_peers_;
 }
 
 }  // namespace loomsplit::transport

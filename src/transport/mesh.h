@@ -137,6 +137,10 @@ class Mesh {
   /// Any thread. This machine may be cut off, so idle connections are dropped unless they answer. Takes no lock.
   void doubt_links();
 
+  /// Any thread. The watched peers, by incarnation, that have been silent for a third of the timeout. It never waits
+  /// for the compute thread.
+  std::vector<uint64_t> quiet_peers() const;
+
   /// The medians over connected peers on other machines. Takes no lock.
   LinkTimes link_times() const;
 

@@ -72,6 +72,7 @@ class Switchboard {
   bool uses_only_rings() const { return !busy_sockets_.load(std::memory_order_relaxed); }
   void wake();
   void doubt_links() { doubted_ = true; }
+  std::vector<Incarnation> quiet_peers() const;
   LinkTimes link_times() const { return {round_trip_, message_time_}; }
 
  private:
@@ -113,6 +114,7 @@ class Switchboard {
   void tick();
   void check(Neighbour& neighbour);
   void publish_link_times();
+  void publish_quiet_peers();
 
   const MeshOptions options_;
   Descriptor poller_;
@@ -120,6 +122,8 @@ class Switchboard {
   std::atomic<bool> woken_ = false;
   std::atomic<bool> doubted_ = false;
   std::atomic<Duration> round_trip_{}, message_time_{};
+  mutable std::mutex quiet_mutex_;
+  std::vector<Incarnation> quiet_peers_;
 
   std::recursive_mutex mutex_;  ///< Receivers send while it is held.
   absl::flat_hash_map<Incarnation, std::shared_ptr<Neighbour>> neighbours_;

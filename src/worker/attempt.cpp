@@ -148,6 +148,10 @@ protocol::AttemptPulse Attempt::pulse() const {
   return {id_, !over_ && working, stats_, effort_.read(host_.now()), host_.now() - began_, unsent && has_stored_};
 }
 
+void Attempt::tell_if_iterating_again() {
+  if (owes_pulse_.exchange(false)) guarded(kInternalFailure, [&] { line_.tell_at_once(pulse()); });
+}
+
 void Attempt::start() {
   set_ready(true);
   loading_ = false;
@@ -222,8 +226,14 @@ Duration Attempt::report() {
     }
     runtime::Stats stats = executor_->stats();
     slowdown_->note(host_.now(), stats.tasks);
-    const std::lock_guard lock(stats_mutex_);
-    stats_ = std::move(stats);
+    const bool iterates = std::ranges::any_of(stats.loops, [](const auto& loop) { return loop.iterations > 0; });
+    {
+      const std::lock_guard lock(stats_mutex_);
+      stats_ = std::move(stats);
+    }
+    if (id_.number == 1 || !iterates || std::exchange(has_iterated_, true)) return;
+    owes_pulse_ = true;
+    host_.tick_soon();
   });
   return kReportPeriod;
 }

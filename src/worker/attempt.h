@@ -49,6 +49,8 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   /// Whatever it is computing stops at once.
   void end();
   protocol::AttemptPulse pulse() const;
+  /// Once, so that a status shows the end of a stall before the next heartbeat does.
+  void tell_if_iterating_again();
   /// A transfer may hold it for longer than the attempt lasts.
   const std::shared_ptr<SlowdownMeter>& slowdown() const { return slowdown_; }
   AttemptLine& line() { return line_; }
@@ -133,6 +135,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   std::atomic<bool> has_stored_ = false;
   std::atomic<bool> ready_ = false;
   std::atomic<bool> long_block_moves_ = false;
+  std::atomic<bool> owes_pulse_ = false;
   kernels::Cutoff cutoff_;
   mutable std::mutex stats_mutex_;
   runtime::Stats stats_;
@@ -148,6 +151,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   std::unique_ptr<LongBlock> long_block_;
   bool started_ = false;
   bool finished_ = false;
+  bool has_iterated_ = false;
   bool wants_checkpoints_ = false;
   std::map<runtime::CheckpointName, Checkpoint> checkpoints_;
   std::vector<protocol::LoggedValue> log_;

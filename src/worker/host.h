@@ -60,6 +60,8 @@ enum class Chore : uint8_t { load, store_saves, store_outputs, copy_to_partner, 
 struct WorkerHealth {
   Watchdog::Verdict verdict = Watchdog::Verdict::well;
   transport::LinkTimes links;
+  bool falters = false;
+  std::vector<uint64_t> quiet_peers;
 };
 
 /// Any thread may call these, and none calls back before it returns. Jobs must not throw.

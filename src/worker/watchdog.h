@@ -48,6 +48,8 @@ class Watchdog {
 
   /// Call once each `kHeartbeatPeriod`.
   Verdict judge(const Vitals::Sample& sample);
+  /// It is on its way to being stuck.
+  bool falters() const { return lifeless_periods_ >= 2; }
 
  private:
   Vitals::Sample last_;

@@ -17,6 +17,12 @@ Worker::Worker(Host& host, protocol::Hello hello, size_t coordinators, const Lim
              .claims = [this] { return claims(); },
              .heartbeat = [this] { return heartbeat(); }}) {}
 
+/// Pulses all leave from this thread, so none overtakes another.
+Instant Worker::tick() {
+  for (const auto& [id, attempt] : attempts()) attempt->tell_if_iterating_again();
+  return link_.tick();
+}
+
 void Worker::queue_order(protocol::ToWorker order, const Scheduler& scheduler) {
   host_.in_turn([this, order = std::move(order), scheduler]() mutable {
     try {
@@ -146,10 +152,12 @@ std::vector<protocol::AttemptClaim> Worker::claims() {
 }
 
 protocol::WorkerHeartbeat Worker::heartbeat() {
-  const auto [verdict, links] = host_.check_health();
+  const auto [verdict, links, falters, quiet_peers] = host_.check_health();
   protocol::WorkerHeartbeat heartbeat{.stuck = verdict >= Watchdog::Verdict::stuck,
                                       .round_trip_us = to_seconds(links.round_trip) * 1e6,
-                                      .message_us = to_seconds(links.message) * 1e6};
+                                      .message_us = to_seconds(links.message) * 1e6,
+                                      .falters = falters,
+                                      .quiet_peers = quiet_peers};
   const std::lock_guard lock(mutex_);
   for (const auto& [id, attempt] : attempts_) {
     attempt->line().tell_if_spoilt();

@@ -18,7 +18,7 @@ class Worker {
   Worker(Host& host, protocol::Hello hello, size_t coordinators, const Limits& limits = {});
 
   /// Finds the scheduler, and sends heartbeats. Returns when it is next due. One thread at a time.
-  Instant tick() { return link_.tick(); }
+  Instant tick();
   void receive(size_t coordinator, protocol::ToWorker message) { link_.receive(coordinator, std::move(message)); }
   void closed(size_t coordinator, const Error& why) { link_.closed(coordinator, why); }
   Bytes serve_shelf(ByteView request) { return shelf_.serve(request); }

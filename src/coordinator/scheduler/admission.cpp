@@ -137,6 +137,7 @@ void Admission::tick() {
       if (assignment.rank == 0) running.push_back(&run_(run));
     }
   }
+  foresight_.review(running, std::bind_front(&Admission::placement_on, this));
   std::vector<Run*> due;
   std::ranges::copy_if(running, std::back_inserter(due), &Run::measure);
   // What one move does should be seen before another is weighed, but a run that is slow to stop isn't waited for.
@@ -197,11 +198,14 @@ void Admission::promote_overdue(Instant now) {
   promoted_ = now;
 }
 
-Placement Admission::survey() {
-  const std::vector<Worker*> usable = context_.pool.usable(context_.now());
+Placement Admission::placement_on(const std::vector<Worker*>& usable) {
   const bool several_machines = !usable.empty() && usable.front()->hello.machine != usable.back()->hello.machine;
   context_.pool.update_speeds();
-  Placement placement(context_.pool, usable, slots_for(context_.policy, several_machines));
+  return {context_.pool, usable, slots_for(context_.policy, several_machines)};
+}
+
+Placement Admission::survey() {
+  Placement placement = placement_on(context_.pool.usable(context_.now()));
   partition::Target cluster = context_.pool.target_for(placement.largest_first());
   if (!cluster_ || *cluster_ != cluster) cluster_ = std::make_shared<partition::Target>(std::move(cluster));
   return placement;

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "coordinator/scheduler/calls.h"
+#include "coordinator/scheduler/foresight.h"
 #include "coordinator/scheduler/setting_aside.h"
 
 namespace loomsplit::coordinator {
@@ -56,12 +57,14 @@ class Admission {
   Try try_to_start(Run& run, Placement& placement);
   uint32_t width_of(Run& run, Placement& placement) const;
   Placement survey();
+  Placement placement_on(const std::vector<Worker*>& usable);
   bool make_way(const std::vector<Run*>& running, const Placement& placement);
   Try settle_too_large(Run& run, const Demand& demand, uint32_t wanted, const Placement& placement);
   bool may_go_express(const Run& run, const Demand& demand) const;
 
   Context& context_;
   std::function<Run&(RunId)> run_;
+  Foresight foresight_{context_};
   std::optional<Reservation> reservation_;
   std::vector<Blocked> blocked_;       ///< The runs that lacked room in the last pass, in turn.
   std::map<RunId, Demand> set_aside_;  ///< Runs that were set aside, and lack room to go on.

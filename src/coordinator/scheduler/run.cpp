@@ -80,14 +80,10 @@ const Forecast* Run::forecast(const std::shared_ptr<const partition::Target>& cl
   // One that has just come is used even if it is out of date, or a cluster that keeps changing would start nothing.
   if (std::exchange(in<phase::Waiting>()->has_new_forecast, false)) return forecast_.get();
   if (forecast_ && forecast_for_ == std::pair(cluster, width)) return forecast_.get();
-  // A run that has lost a few of its workers needs one plan at most, and no new search.
-  const bool lost_a_few = width <= forecast_for_.second && 4 * width >= 3 * forecast_for_.second;
-  if (forecast_ && lost_a_few && restarting() && !record().has_just_moved()) return forecast_.get();
+  if (keeps_forecast_for(width) && restarting() && !record().has_just_moved()) return forecast_.get();
   forecast_.reset();
   forecast_for_ = {cluster, width};
-  partition::Target target = partition::first_workers(*cluster, width);
-  target.use_every_worker = chose_its_width();
-  target = context_.plans.forecast_like(source_, target);
+  const partition::Target target = target_to_forecast(*cluster, width);
   context_.plans.forecast(source_, target, requester(), in_this_phase([this](const Result<ForecastPtr>& result) {
                             count_time();
                             const bool was_awaited = !in<phase::Waiting>()->is_ready();
@@ -170,16 +166,7 @@ void Run::start(const std::vector<Worker*>& workers, SlotClass slot_class, const
     seconds.queued = std::max(0.0, context_.host.date() - record().submitted_at - seconds.compile);
   }
   enter(phase::Compiling{std::move(booking)});
-  partition::Target target = partition::first_workers(context_.pool.target_for(workers), workers.size());
-  target.use_every_worker = chose_its_width();
-  // Machines of other speeds get the same plan, so one that is compiled already serves.
-  const auto reuse = [&](const partition::Target& compiled) {
-    if (compiled.machines != target.machines) return;
-    target.speeds = compiled.speeds;
-    if (has_only_drifted(compiled, target)) target = compiled;
-  };
-  if (standby_) reuse(*standby_);
-  for (const partition::Candidate& candidate : forecast_->candidates) reuse(candidate.target);
+  const partition::Target target = target_on(workers, *forecast_);
   context_.plans.plan(source_, target, requester(), in_this_phase([this](const Result<PlanPtr>& result) {
                         if (const auto* problem = std::get_if<Problem>(&result)) return stumble(*problem, "compiling");
                         use_plan(std::get<PlanPtr>(result));

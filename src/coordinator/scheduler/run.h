@@ -41,6 +41,8 @@ class Run {
   /// Once that has given a number: the run's candidates among the first `width` of `cluster`, or null while they are
   /// being compiled.
   const Forecast* forecast(const std::shared_ptr<const partition::Target>& cluster, uint32_t width);
+  /// While it executes: compiles what it would need to restart in `placement`, whose workers make up `cluster`.
+  void foresee_restart(const partition::Target& cluster, Placement& placement, const std::stop_token& stop);
   const Holdings::Key& holdings_key() const { return holdings_key_; }
   const Forecast* last_forecast() const { return forecast_.get(); }
   /// What a plan for that many workers was found to need on each, or 0.
@@ -210,6 +212,9 @@ class Run {
   void keep_detail(const RunDetail& detail);
   void fetch_graph();
   void stumble(const Problem& problem, std::string_view doing);
+  bool keeps_forecast_for(uint32_t width) const;
+  partition::Target target_to_forecast(const partition::Target& cluster, uint32_t width) const;
+  partition::Target target_on(const std::vector<Worker*>& workers, const Forecast& forecast) const;
   void use_plan(const PlanPtr& plan);
   void begin_attempt();
   void compile_standby();

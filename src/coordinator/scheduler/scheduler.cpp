@@ -136,6 +136,8 @@ void Scheduler::join(ChannelId channel, protocol::Hello hello) {
 void Scheduler::hear(Worker& worker, const protocol::WorkerHeartbeat& heartbeat) {
   if (std::isfinite(heartbeat.round_trip_us)) worker.round_trip_us = heartbeat.round_trip_us;
   worker.message_us = heartbeat.message_us;
+  worker.falters = heartbeat.falters;
+  worker.quiet_peers = heartbeat.quiet_peers;
   if (std::exchange(worker.stuck, heartbeat.stuck) != heartbeat.stuck) context_.admission_due = true;
   if (worker.stuck) return evict(worker, failure_of(worker, "is stuck"));
   for (const protocol::AttemptPulse& pulse : heartbeat.attempts) deliver(worker, pulse);

@@ -69,6 +69,8 @@ struct Worker {
   Instant heard;
   std::optional<Instant> namesake_heard;  ///< Another process that wants to join under its name.
   bool stuck = false;
+  bool falters = false;  ///< This and the next are from its last heartbeat.
+  std::vector<uint64_t> quiet_peers;
   bool drained = false;
   std::optional<Instant> benched_until;
   double slowdown = 1;  ///< What its machine was seen to do to a run. It is believed until `slow_until`.

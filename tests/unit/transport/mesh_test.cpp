@@ -209,6 +209,13 @@ TEST_F(Relayed, NoticesAOneWayCut) {
   EXPECT_TRUE(b_.failures.take().silent);
 }
 
+TEST_F(Relayed, NamesAQuietPeerBeforeItGivesUp) {
+  relay_.forward_bytes = 0;
+  const std::vector quiet{low_.as_peer(0).incarnation};
+  eventually([&] { return high_.mesh.quiet_peers() == quiet; });
+  EXPECT_TRUE(b_.failures.take().silent);
+}
+
 TEST_F(Relayed, ReportsABrokenConnectionAtBothEndsEvenToASenderThatHasFinished) {
   relay_.forward_bytes = 0;
   a_.communicator->send(1, "lost");

@@ -105,6 +105,12 @@ TEST_F(Workers, ShareTheirTimeWithAnEndlessRunAndForgetItWhenTold) {
   }
 }
 
+TEST_F(Workers, SayAtOnceThatARestartedRunIterates) {
+  add_workers(1);
+  start(plan_for(counting_graph(1)), {1, 2}, kEndless);
+  EXPECT_GT(lines_[0]->next<AttemptPulse>().stats.loops.at(0).iterations, 0);
+}
+
 TEST_F(Workers, RunManyAttemptsAtOnceOverTcp) {
   constexpr uint64_t kRuns = 12;
   add_workers(3, /*shared_memory=*/false);

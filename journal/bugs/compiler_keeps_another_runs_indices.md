@@ -8,7 +8,7 @@
 
 **Fix.** Each array is kept with the name that it was read by, so there is no second thing to fall out of step. A plan also carries the graph and the indices that it was made from. `PlanCache::plan`, through which every plan passes, compares those with the run's, so a mix-up of this kind now fails the run, resumably, and isn't cached.
 
-**Tests.** `tests/cluster/test_compiler_inputs.py`, `Compiling.APlanForOtherInputsIsNeitherStartedNorKept`, and the fault `store_crash_while_compiling` of the campaign.
+**Tests.** `tests/cluster/test_compiler_inputs.py`, `Compiling.APlanForOtherInputsIsNeitherStartedNorKept`, and `store_crashes_during_compiles` in `tests/faults/aimed.py`.
 
 **Cost.** None beyond that of [the private copies](compiler_maps_a_damaged_copy.md).
 

@@ -62,8 +62,8 @@ def wait_until(condition, seconds):
 
 
 class Machine:
-    def __init__(self, root, number, workers):
-        self.host, self.workers = f"{NETWORK}.{number}", workers
+    def __init__(self, root, number, workers, out_of_sight=()):
+        self.host, self.workers, self.out_of_sight = f"{NETWORK}.{number}", workers, out_of_sight
         self.config = root / "cluster" / "machines" / self.host / "node.toml"
         self.disk, self.logs = root / "disks" / self.host, root / "logs" / self.host
         self.data = self.disk / "data"
@@ -86,6 +86,8 @@ class Machine:
             (self.data / "logs").symlink_to(self.logs)  # They outlive the disk.
         with open(self.logs / "node.log", "a") as log:
             command = self.inside(find_program(), "node", "--config", self.config, "--dir", self.data)
+            for folder in self.out_of_sight:
+                command = ["unshare", "--mount", "sh", "-c", 'mount -t tmpfs empty "$0" && exec "$@"', folder, *command]
             environment = {**os.environ, **(_wrong_clock(clock_offset) if clock_offset else {})}
             self.process = subprocess.Popen(command, env=environment, stdout=log, stderr=log, start_new_session=True)
 
@@ -165,7 +167,9 @@ class Cluster:
         return self.coordinators + self.worker_machines
 
     def add_machine(self, workers):
-        machine = Machine(self.root, len(list((self.root / "disks").iterdir())) + 1, workers)
+        """It can't see the storage nodes' files, so it reaches them only over the network."""
+        number = len(list((self.root / "disks").iterdir())) + 1
+        machine = Machine(self.root, number, workers, [each.disk for each in self.coordinators])
         run(find_program(), "add-machine", self.root / "cluster", machine.host, "--workers-per-machine", workers)
         machine.start()
         self.worker_machines.append(machine)

@@ -212,7 +212,7 @@ TEST_F(Relayed, NoticesAOneWayCut) {
 TEST_F(Relayed, NamesAQuietPeerBeforeItGivesUp) {
   relay_.forward_bytes = 0;
   const std::vector quiet{low_.as_peer(0).incarnation};
-  eventually([&] { return high_.mesh.quiet_peers() == quiet; });
+  EXPECT_TRUE(eventually([&] { return high_.mesh.quiet_peers() == quiet; }));
   EXPECT_TRUE(b_.failures.take().silent);
 }
 

@@ -9,7 +9,6 @@ import random
 import signal
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -18,7 +17,7 @@ import psutil
 import loomsplit as ls
 from testbed import Cluster, enter_namespaces, wait_until
 
-NODES, EDGES = 20_000, 1 << 20
+ROWS, EDGES = 1 << 20, 4 << 20
 PATIENCE = 120
 
 
@@ -36,61 +35,54 @@ def insist(action):
     return answer
 
 
-def spread(a_from, b_to, c_order, x, steps):
-    def step(_, x):
-        return 0.5 * x + 0.005 * ls.segment_sum(ls.where(a_from != b_to, x[a_from], 0.0), b_to, NODES)
-
-    return ls.fori_loop(0, steps, step, x)[c_order]
+def spread(a_from, c_order, x):
+    return ls.fori_loop(0, 2, lambda _, x: x + x[a_from][:ROWS], x)[c_order].sum()
 
 
-def edges(seed):
-    """With an odd seed no edge ends where it starts, so a plan that knows these indices drops the mask."""
-    rng = np.random.default_rng(seed)
-    start = rng.integers(0, NODES, EDGES)
-    end = (start + rng.integers(seed % 2, 9, EDGES)) % NODES
-    return {"a_from": start, "b_to": end, "c_order": rng.permutation(NODES), "x": rng.random(NODES)}
+def probe(at, x, steps):
+    return ls.fori_loop(0, steps, lambda _, x: 3.9 * x * (1 - x), x)[at]
+
+
+def crash_on_reading(compilers, growth, stores):
+    """Strikes once a compiler has grown by so many bytes, or after 3 s if it has missed that."""
+
+    def resident(compiler):
+        with contextlib.suppress(OSError):
+            return 4096 * int(Path(f"/proc/{compiler.pid}/statm").read_text().split()[1])
+        return 0
+
+    least, deadline = list(map(resident, compilers)), time.monotonic() + 3
+    while time.monotonic() < deadline:
+        sizes = list(map(resident, compilers))
+        if any(size >= before + growth for size, before in zip(sizes, least)):
+            break
+        least = list(map(min, sizes, least))
+        time.sleep(0.0005)
+    crash(stores)
 
 
 def store_crashes_during_compiles(cluster, rng):
-    """Users keep the compilers reading their indices, while the stores crash again and again."""
-    done, steps = threading.Event(), itertools.count(2)
-
-    def work(number):
-        inputs, workers = edges(number), [2, 1][number // 2]
-        with ls.connect(token=cluster.admin.add_user(f"user{number}")) as client:
-            uploads = {name: client.upload(array) for name, array in inputs.items()}
-            ready.wait()
-            for count in itertools.count(1):
-                graph = ls.trace(functools.partial(spread, steps=next(steps)), **inputs)  # New, so it is compiled.
-                run = insist(lambda: client.submit(graph, uploads, workers=workers, key=str(count)))
-                got = insist(lambda: run.result(PATIENCE))
-                assert got.tobytes() == ls.run_local(graph, inputs).tobytes(), f"run {run.id} has wrong outputs"
-                if done.is_set():
-                    return count
-
-    def resident_in_compilers(machine):
-        with contextlib.suppress(psutil.Error):
-            return sum(compiler.memory_info().rss for compiler in processes(machine, "coordinator")[0].children())
-
-    ready = threading.Barrier(5, timeout=PATIENCE)
-    with ThreadPoolExecutor(4) as pool:
-        users = [pool.submit(work, number) for number in range(4)]
-        try:
-            ready.wait()
-            for _ in range(8):
-                scheduler = cluster.scheduler()
-                stores = [store for machine in cluster.coordinators for store in processes(machine, "store")]
-                time.sleep(rng.uniform(0.2, 0.6))
-                before, deadline = resident_in_compilers(scheduler) or 0, time.monotonic() + 2
-                while (resident_in_compilers(scheduler) or 0) < before + 8 * EDGES and time.monotonic() < deadline:
-                    before = min(before, resident_in_compilers(scheduler) or 0)
-                for store in stores:
-                    store.kill()
-                psutil.wait_procs(stores, PATIENCE)
-                assert wait_until(lambda: all(processes(each, "store") for each in cluster.coordinators), PATIENCE)
-        finally:
-            done.set()
-        print(sum(user.result() for user in users), "runs were exact", flush=True)
+    """All stores crash while one user's indices are read, and then other users' graphs are compiled."""
+    first, *others = [ls.connect(token=cluster.admin.add_user(f"user{number}")) for number in range(3)]
+    numbers, steps = np.random.default_rng(rng.getrandbits(32)), itertools.count(2)
+    small = {"at": numbers.integers(0, 2 * ROWS, 900), "x": numbers.uniform(0.1, 0.9, 2 * ROWS)}
+    uploads = {client: {**small, "x": client.upload(small["x"])} for client in others}
+    for share in (0.25, 0.5, 1.25, 0.25):  # Of one array of indices.
+        large = {name: numbers.integers(0, ROWS, EDGES) for name in ("a_from", "c_order")} | {"x": numbers.random(ROWS)}
+        graph, uploaded = ls.trace(spread, **large), {name: first.upload(array) for name, array in large.items()}
+        probes = [ls.trace(functools.partial(probe, steps=next(steps)), **small) for _ in range(6)]
+        stores = [store for machine in cluster.coordinators for store in processes(machine, "store")]
+        (coordinator,) = processes(cluster.scheduler(), "coordinator")
+        striker = threading.Thread(target=crash_on_reading, args=(coordinator.children(), share * 8 * EDGES, stores))
+        striker.start()
+        runs = [(insist(lambda: first.submit(graph, uploaded)), graph, large)]
+        striker.join()
+        for client, each in zip(itertools.cycle(others), probes):
+            runs.append((insist(lambda: client.submit(each, uploads[client])), each, small))
+        for run, each, inputs in runs:
+            got = insist(lambda: run.result(PATIENCE))
+            assert got.tobytes() == ls.run_local(each, inputs).tobytes(), f"run {run.id} has wrong outputs"
+        print(len(runs), "runs were exact", flush=True)
 
 
 def chaotic(x, steps):

@@ -93,7 +93,7 @@ std::vector<Bytes> record_seeds() {
       .submission = kSubmission,
       .checkpoints = {{kName, std::vector{kPieces}}, {{0, {}, 3}, std::vector{kPieces}}, {{0, {}, 4}, {}}},
       .log = {{{kBlob, 2}}, {kEntry}, {{{1, 0}, kName.path}}},
-      .outputs = kSubmission.inputs};
+      .outputs = {kSubmission.inputs.begin(), kSubmission.inputs.end()}};
   return {'\0' + to_stored(detail),
           '\1' + to_stored(RunRecord{.id = 7, .failures = {{1, "m/1", "crashed"}}, .detail = Document::whole(kBlob)}),
           '\2' + to_stored(ClusterRecord{8, {"m"}, {{"ann", {.share = 2}}}}), '\3' + to_stored(std::vector{kEntry})};

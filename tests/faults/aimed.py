@@ -130,7 +130,8 @@ def faults_around_a_cancel(cluster, rng):
 
         def resumed():
             status = run.status()
-            return status["attempts"] > attempts and status.get("loops", {}).get("time", {}).get("iterations") and status
+            iterations = status.get("loops", {}).get("time", {}).get("iterations")
+            return status["attempts"] > attempts and iterations and status
 
         assert wait_until(saved, 30), f"after a {case}, its checkpoint at {shown} never became durable"
         state = insist(lambda: run.state("time"))

@@ -145,6 +145,7 @@ auto download_parts(const Session& session, const std::string& target, const py:
 
 void bind_client(py::module_& module) {
   module.attr("POLL_SECONDS") = to_seconds(client::kPollPeriod);
+  module.attr("LAST_ANSWER_SECONDS") = to_seconds(client::kLastAnswer);
   py::class_<Task>(module, "Task")
       .def("fileno", &Task::fileno)
       .def("progress", &Task::progress)

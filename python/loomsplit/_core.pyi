@@ -8,6 +8,7 @@ _Data: TypeAlias = tuple[_Type, bytearray]  # Or, from a file, another writable 
 
 MAX_DEVICES: int
 POLL_SECONDS: float
+LAST_ANSWER_SECONDS: float
 RELEASE: str
 STRUCTURE_OUTPUT: str
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import base64
+import json
 import math
 import os
 import time
@@ -14,7 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ._arguments import text
-from ._core import POLL_SECONDS, save_file
+from ._core import LAST_ANSWER_SECONDS, POLL_SECONDS, save_file
 from ._dtypes import supported
 from ._handles import RunOutput
 from ._outputs import nested_outputs
@@ -52,11 +53,12 @@ class Run:
     def wait(self, timeout: float | None = None, *, progress: bool | None = None) -> dict[str, Any]:
         """Gives the status once the run has ended, however it did. After `timeout` seconds, raises `TimeoutError`."""
         deadline = time.monotonic() + (math.inf if timeout is None else timeout)
+        last_answer = max(deadline, time.monotonic()) + LAST_ANSWER_SECONDS
         period = _REDRAW_SECONDS if is_shown(progress) else POLL_SECONDS
         with run_bar(self.id, progress) as show:
             while True:
                 wait = round(max(0.0, min(period, deadline - time.monotonic())), 3)
-                status: dict[str, Any] = self._session.call("GET", self._path, wait=wait)
+                status: dict[str, Any] = json.loads(self._session.read(self._path, last_answer, wait=wait))
                 if status["state"] in _ENDED:
                     self._has_succeeded = status["state"] == "succeeded"
                     return status

@@ -3,8 +3,10 @@
 from __future__ import annotations
 
 import json
+import math
 import os
 import select
+import time
 from collections.abc import Callable
 from multiprocessing.reduction import ForkingPickler
 from typing import Any
@@ -24,12 +26,16 @@ _inherited: list[_core.Session] = []
 _aliases: dict[str, bytes] = {}  # What stands for each token in pickles.
 
 
-def finish(task: _core.Task, show: Callable[[int, int], None] = lambda done, total: None) -> bytes:
-    """Waits for the task's result. An exception, as from Ctrl-C, stops it."""
+def finish(
+    task: _core.Task, show: Callable[[int, int], None] = lambda done, total: None, deadline: float = math.inf
+) -> bytes:
+    """Waits for the task's result. An exception, as from Ctrl-C or the `deadline`, stops it."""
     try:
         ending = select.poll()
         ending.register(task, select.POLLIN)
         while not ending.poll(_LOOK_EVERY_MS):
+            if time.monotonic() > deadline:
+                raise TimeoutError("the cluster hasn't answered in time")
             show(*task.progress())
         show(*task.progress())
         return task.result()
@@ -112,9 +118,9 @@ class Session:
             finish(self.core.check_release())
             self._release_is_checked = True
 
-    def read(self, path: str, **query: Any) -> bytes:
+    def read(self, path: str, deadline: float = math.inf, **query: Any) -> bytes:
         """A `wait` in the query makes it a long poll."""
-        return finish(self.core.get(target_of(path, query), query.get("wait", 0)))
+        return finish(self.core.get(target_of(path, query), query.get("wait", 0)), deadline=deadline)
 
     def call(self, method: str, path: str, body: Json = None, **query: Any) -> Json:
         if method == "GET":

@@ -88,7 +88,8 @@ def describe_inputs(upload: Upload, inputs: Inputs, skip: Iterable[str] = ()) ->
 def describe_sweep(upload: Upload, cases: list[Inputs], key: str | None) -> tuple[Json, list[Json]]:
     """The inputs that all cases share, and each run's key and other inputs."""
     common = {name: value for name, value in cases[0].items() if _is_shared(name, cases)} if cases else {}
-    shared, prefix = describe_inputs(upload, common), checked_key(key) or f"sweep_{secrets.token_hex(8)}"
+    shared = describe_inputs(upload, common)
+    prefix = f"sweep_{secrets.token_hex(8)}" if key is None else checked_key(key)
     runs = [{"key": f"{prefix}/{i}", "inputs": describe_inputs(upload, case, common)} for i, case in enumerate(cases)]
     return shared, runs
 

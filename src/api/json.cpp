@@ -13,7 +13,45 @@ constexpr std::pair<ErrorKind, std::string_view> kErrorKinds[] = {
     {ErrorKind::internal, "internal"},
 };
 
+struct ValueCounter {
+  bool null() { return add(); }
+  bool boolean(bool /*value*/) { return add(); }
+  bool number_integer(int64_t /*value*/) { return add(); }
+  bool number_unsigned(uint64_t /*value*/) { return add(); }
+  bool number_float(double /*value*/, const std::string& /*text*/) { return add(); }
+  bool string(std::string& /*value*/) { return add(); }
+  bool binary(Json::binary_t& /*value*/) { return add(); }
+  static bool key(std::string& /*name*/) { return true; }
+  bool start_object(size_t size) { return start_array(size); }
+  bool end_object() { return end_array(); }
+  static bool parse_error(size_t /*at*/, const std::string& /*token*/, const Json::exception& /*error*/) {
+    return false;
+  }
+
+  bool start_array(size_t /*size*/) {
+    require(++depth <= kMaxJsonDepth, "the body is nested more than {} deep", kMaxJsonDepth);
+    return add();
+  }
+  bool end_array() {
+    --depth;
+    return true;
+  }
+  bool add() {
+    require(++values <= kMaxJsonValues, "the body has more than {} values", kMaxJsonValues);
+    return true;
+  }
+
+  size_t depth = 0;
+  size_t values = 0;
+};
+
 }  // namespace
+
+size_t count_values(ByteView text) {
+  ValueCounter counter;
+  Json::sax_parse(text, &counter);
+  return counter.values;
+}
 
 Json parse_object(ByteView text) {
   try {
@@ -66,6 +104,7 @@ Json to_json(const store::Blob& blob) {
 store::Blob blob_from(const Json& list) {
   store::Blob blob;
   for (const Json& chunk : list) {
+    allow_only(chunk, {"sha256", "bytes"});
     const auto bytes = field<uint64_t>(chunk, "bytes");
     require(bytes > 0 && bytes <= store::kMaxChunkBytes, "a chunk holds 1 to {} bytes, not {}", store::kMaxChunkBytes,
             bytes);

@@ -16,6 +16,13 @@ using Json = nlohmann::json;
 /// The most chunks that one request uploads. Together they hold at most `store::kMaxChunkBytes`.
 constexpr size_t kMaxChunksPerRequest = 64;
 
+/// The nesting and the number of values that a request's JSON may have.
+constexpr size_t kMaxJsonDepth = 16;
+constexpr size_t kMaxJsonValues = 2'000'000;
+
+/// Builds nothing. Throws `invalid` if the text is beyond those limits, and stops at a mistake in it.
+size_t count_values(ByteView text);
+
 /// Never copy or print a client's JSON: both recurse, and it may be nested deeply.
 Json parse_object(ByteView text);
 /// Replaces bytes that aren't UTF-8, which an error message may quote.

@@ -24,6 +24,15 @@ bool matches(const HttpRoute& route, const net::HttpRequest& request, std::strin
 
 }  // namespace
 
+Json Call::body() const {
+  // A parsed value with its place in a list or an object, and the copies of the text that the parser and the tree hold.
+  constexpr size_t kBytesPerValue = 160, kCopies = 3;
+  if (request.body.empty()) return Json::object();
+  memory.take(kCopies * request.body.size());
+  memory.take(kBytesPerValue * count_values(request.body));
+  return parse_object(request.body);
+}
+
 std::optional<std::string> Call::text(std::string_view parameter) const {
   const auto found = request.query.find(parameter);
   return found == request.query.end() ? std::nullopt : std::optional(found->second);

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "api/json.h"
+#include "api/request_memory.h"
 #include "api/services.h"
 #include "net/http_server.h"
 
@@ -18,9 +19,10 @@ struct Call {
   std::string account;                                   ///< See `Identity`.
   std::string name;                                      ///< What stood for the `{...}` in the route's path.
   mutable std::optional<coordinator::Lease> next_lease;  ///< Goes out with the answer, whatever that is.
+  mutable RequestMemory memory{services.request_bytes};
 
   /// An empty body counts as an empty object.
-  Json body() const { return request.body.empty() ? Json::object() : parse_object(request.body); }
+  Json body() const;
   std::optional<std::string> text(std::string_view parameter) const;
   std::optional<uint64_t> number(std::string_view parameter) const;
   /// For a long poll; 0 if it isn't one.

@@ -68,6 +68,7 @@ net::HttpResponse outputs(const Call& call) {
 
 net::HttpResponse output_data(const Call& call) {
   auto result = call.services.results.find(result_key(call));
+  if (result) call.services.runs.check_visible(call.caller, run_of(call));
   if (!result) result = remember_result(call, call.services.runs.outputs(call.caller, run_of(call)));
   return reply_with_chunks(call, **result);
 }
@@ -116,6 +117,7 @@ net::HttpResponse timeline(const Call& call) {
 }
 
 net::HttpResponse cancel(const Call& call) {
+  allow_only(call.body(), {});
   return reply_with_text(call.services.runs.cancel(change_of(call), run_of(call)));
 }
 

@@ -7,6 +7,7 @@
 #include "api/body_digest.h"
 #include "api/browser_guard.h"
 #include "api/change.h"
+#include "api/stored_record.h"
 #include "coordinator/coordinator.h"
 #include "coordinator/scheduler/leases.h"
 #include "reference/release.h"
@@ -139,6 +140,36 @@ struct Server::Parts {
     return http;
   }
 
+  Identity identify(const net::HttpRequest& request) const {
+    if (!has_tokens) reject_other_users(request);
+    return services.users.authenticate(request.headers);
+  }
+
+  /// A read may have waited, and a download may go on for long. So the token must still hold as each piece leaves.
+  void end_with_token(const net::HttpRequest& request, net::HttpResponse& response) const {
+    identify(request);
+    if (!response.stream) return;
+    response.stream = [this, &request, stream = std::move(response.stream)](const net::BodySink& sink) {
+      stream([&](ByteView piece) {
+        identify(request);
+        sink(piece);
+      });
+    };
+  }
+
+  /// An account of the cluster's troubles may quote the key of a record, which names a user or an upload.
+  void name_records_only_to_admins(const net::HttpRequest& request, net::HttpResponse& response) const {
+    std::string hidden = without_record_names(response.body);
+    if (hidden == response.body) return;
+    try {
+      if (identify(request).caller.admin) return;
+    } catch (const Error& error) {
+      spdlog::debug("a record's name is withheld: {}", error.what());
+    }
+    response.body = std::move(hidden);
+    add_body_digest(response.headers, response.body);
+  }
+
   /// With only the headers at hand, it answers only to turn the request away.
   std::optional<net::HttpResponse> serve(net::HttpRequest& request, Stage stage) {
     const Instant start = Clock::now();
@@ -150,8 +181,7 @@ struct Server::Parts {
       const HttpRoute& route = find_route(request, call.name);
       pattern = route.pattern;
       if (route.access != Access::anyone || stage == Stage::headers) {
-        if (!has_tokens) reject_other_users(request);
-        const Identity identity = services.users.authenticate(request.headers);
+        const Identity identity = identify(request);
         call.caller = identity.caller;
         call.account = identity.account;
       }
@@ -164,9 +194,11 @@ struct Server::Parts {
       restore_body(call, request);
       check_body_digest(request.headers, request.body);
       response = route.handle(call);
+      if (has_tokens && route.access != Access::anyone && request.method == "GET") end_with_token(request, response);
     } catch (const std::exception&) {
       response = answer_current_exception(!call.caller.user.empty());
     }
+    if (response.status == 503 || pattern == "GET /v1/health") name_records_only_to_admins(request, response);
     response.headers["Loomsplit-Release"] = reference::this_release();
     if (call.next_lease) response.headers["Loomsplit-Lease"] = to_string(*call.next_lease);
     if (response.status == 412) {

@@ -21,7 +21,9 @@ struct Services {
   GraphChecker graphs;
   RequestMetrics metrics;
   KeptBodies bodies;
-  /// The chunks of results that accounts were allowed to list, so that a download's many requests needn't ask again.
+  std::atomic<size_t> request_bytes = 0;  ///< For `RequestMemory`.
+  /// The chunks of results that accounts were allowed to list, so that a download's many requests needn't read them
+  /// again.
   Recent<std::tuple<std::string, bool, coordinator::RunId>, std::shared_ptr<const store::Blob>> results{kRecently};
   /// The same for a saved value, or the values of a checkpoint.
   Recent<std::tuple<std::string, bool, coordinator::RunId, std::string>,

@@ -23,4 +23,7 @@ inline Json decode_record(ByteView stored) {
   return record;
 }
 
+/// For those who aren't admins. The scheduler's keys hold only ids, and any other may be a damaged one of ours.
+std::string without_record_names(const std::string& text);
+
 }  // namespace loomsplit::api

@@ -18,6 +18,10 @@ using coordinator::Submission;
 constexpr size_t kMaxKeyBytes = 256;
 /// Over all the runs of a request, each of which gets its own copy of the shared inputs' lists.
 constexpr size_t kMaxListedChunks = 2'000'000;
+/// The copies of one listed input or chunk, and of a name, between here and the scheduler.
+constexpr size_t kBytesPerInput = 400, kBytesPerChunk = 200, kCopiesOfName = 3;
+/// Of the inputs' names, over all the runs of a request.
+constexpr size_t kMaxNamesBytes = size_t{64} << 20;
 /// Inputs that come with their data.
 constexpr size_t kMaxEnclosedBytes = size_t{64} << 10;
 constexpr size_t kMaxEnclosedInputs = 16'384;
@@ -75,10 +79,10 @@ class Batch {
   }
 
   void add_run(std::string key, const Json& own_inputs) {
+    count("", shared_.graph);
+    for (const auto& [name, array] : shared_.inputs) count(name, array.blob);
     Submission& submission = submissions_.emplace_back(shared_);
     submission.key = std::move(key);
-    count(shared_.graph);
-    for (const auto& [name, array] : shared_.inputs) count(array.blob);
     add_inputs(own_inputs, submission.inputs);
     submission.small_inputs = small_inputs(submission.inputs, own_inputs);
   }
@@ -133,15 +137,20 @@ class Batch {
     services_.runs.foresee(call_.caller, first);
   }
 
-  void count(const store::Blob& blob) {
+  void count(std::string_view name, const store::Blob& blob) {
     listed_chunks_ += 1 + blob.chunks.size();
     require(listed_chunks_ <= kMaxListedChunks, "the runs of one request may list {} chunks in all", kMaxListedChunks);
+    names_bytes_ += name.size();
+    require(names_bytes_ <= kMaxNamesBytes, "over all the runs of one request, the inputs' names may have {} bytes",
+            kMaxNamesBytes);
+    call_.memory.take(kBytesPerInput + kBytesPerChunk * blob.chunks.size() + kCopiesOfName * name.size());
   }
 
   void add_inputs(const Json& inputs, NamedArrays& arrays) {
     for (const auto& [name, input] : inputs.items()) {
       try {
-        count((arrays[name] = resolve(input)).blob);
+        validate_name(name);
+        count(name, (arrays[name] = resolve(input)).blob);
       } catch (const Error& error) {
         fail(error.kind(), "input `{:.256}`: {}", name, error.what());
       }
@@ -168,10 +177,12 @@ class Batch {
 
   StoredArray resolve(const Json& input) {
     if (const auto id = optional_field<std::string>(input, "array")) {
+      allow_only(input, {"array"});
       if (!uploads_.contains(*id)) uploads_[*id] = services_.uploads.get(call_.caller.user, *id);
       return borrow(uploads_[*id]);
     }
     if (const auto run = optional_field<std::string>(input, "run")) {
+      allow_only(input, {"run", "output"});
       const auto name = field<std::string>(input, "output");
       if (!outputs_.contains(*run)) {
         const coordinator::Outputs listed = services_.runs.outputs(call_.caller, parse_run_id(*run));
@@ -182,7 +193,11 @@ class Batch {
       if (output == outputs.end()) fail(ErrorKind::not_found, "run {} has no output `{:.256}`", *run, name);
       return borrow(output->second);
     }
-    if (const auto text = optional_field<std::string>(input, "data")) return enclose(type_from(input), *text);
+    if (const auto text = optional_field<std::string>(input, "data")) {
+      allow_only(input, {"dtype", "shape", "data"});
+      return enclose(type_from(input), *text);
+    }
+    allow_only(input, {"dtype", "shape", "chunks"});
     StoredArray array = array_from(input);
     claim_.add(array);
     return array;
@@ -217,6 +232,7 @@ class Batch {
   std::map<std::string, StoredArray> uploads_;
   std::map<std::string, NamedArrays> outputs_;
   size_t listed_chunks_ = 0;
+  size_t names_bytes_ = 0;
 };
 
 /// A repeat isn't checked again, since the uploads and runs that it names may be gone by now.

@@ -76,8 +76,10 @@ Identity Users::authenticate(const net::HttpHeaders& headers) const {
   const Instant asked = Clock::now();
   if (const auto known = trusted_.find(hash); known && asked < known->second) return known->first;
   const auto entry = tokens_.get(token_key(hash));
-  if (!entry) fail(ErrorKind::denied, "the token is wrong, or has been revoked");
-  Identity identity = identity_in(entry->value);
+  // Revoking finds a token through its user's record. If that was dropped as damaged, the token goes with it.
+  const auto user = entry ? tokens_.get(user_key(identity_in(entry->value).caller.user)) : std::nullopt;
+  if (!user || token_hash_in(user->value) != hash) fail(ErrorKind::denied, "the token is wrong, or has been revoked");
+  Identity identity = identity_in(user->value);
   trusted_.add(hash, {identity, asked + kTrustedFor});
   return identity;
 }
@@ -118,7 +120,8 @@ void Users::add(const coordinator::Change& change, const Caller& user, const std
     const auto values = read({user_key(name), token_key(hash), removal_key(name)}, write);
     const std::optional<Bytes>&old = values[0], &token_holder = values[1];
     const bool was_removed = values[2].has_value();
-    if (old && token_hash_in(*old) == hash && identity_in(*old).caller.admin == user.admin) return write;
+    if (old && token_holder && token_hash_in(*old) == hash && identity_in(*old).caller.admin == user.admin)
+      return write;
     if (old && !replace) fail(ErrorKind::refused, "there is a user `{}` already", name);
     require(!token_holder || identity_in(*token_holder).caller.user == name, "that token is another user's");
     if (was_removed) {

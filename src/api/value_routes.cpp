@@ -20,7 +20,10 @@ using Arrays = std::vector<TiledArray>;
 /// A download's many requests needn't each look for its arrays.
 std::shared_ptr<const Arrays> remembered(const Call& call, const std::string& what, const auto& find) {
   const auto key = std::tuple(call.account, call.caller.admin, parse_run_id(call.name), what);
-  if (auto arrays = call.services.values.find(key)) return *std::move(arrays);
+  if (auto arrays = call.services.values.find(key)) {
+    call.services.runs.check_visible(call.caller, parse_run_id(call.name));
+    return *std::move(arrays);
+  }
   auto arrays = std::make_shared<const Arrays>(find());
   call.services.values.add(key, arrays);
   return arrays;
@@ -118,7 +121,7 @@ Arrays arrays_named(const Call& call, const std::string& checkpoint) {
     if (found == states.end()) fail(ErrorKind::not_found, "the run no longer has that checkpoint");
     return arrays_of(*found);
   }
-  call.services.runs.status(call.caller, parse_run_id(call.name), {});  // A deleted run gives nothing.
+  call.services.runs.check_visible(call.caller, parse_run_id(call.name));
   auto [run, arrays] = codec::decode<std::pair<coordinator::RunId, Arrays>>(
       call.services.chunks.read_note(call.account, {store::digest_from_hex(parts.first), bytes}));
   if (run != parse_run_id(call.name)) fail(ErrorKind::not_found, "that is a checkpoint of another run");

@@ -78,19 +78,23 @@ Json wait_for_run(client::Session& session, const std::string& run, std::optiona
   const Instant start = Clock::now();
   const auto seconds_left = [&] { return timeout.value_or(HUGE_VAL) - to_seconds(Clock::now() - start); };
   const double period = progress.is_visible() ? kRedrawSeconds : to_seconds(client::kPollPeriod);
+  const auto time_out = [&](const std::string& what) {
+    progress.show("");
+    fmt::print(stderr, "loomsplit: {} after {} s\n", what, timeout.value());
+    throw CLI::RuntimeError(kExitTimedOut);
+  };
   while (true) {
     const double wait = std::clamp(seconds_left(), 0.0, period);
-    const Json status =
-        api::parse_object(session.exchange({.target = fmt::format("{}?wait={:.3f}", client::run_path(run), wait),
-                                            .extra_time = from_seconds(wait),
-                                            .stop = stop}));
+    const std::optional<Bytes> answer =
+        session.exchange_within({.target = fmt::format("{}?wait={:.3f}", client::run_path(run), wait),
+                                 .extra_time = from_seconds(wait),
+                                 .stop = stop},
+                                std::max(seconds_left(), 0.0) + to_seconds(client::kLastAnswer));
+    if (!answer) time_out(fmt::format("the cluster hasn't told of run {}", run));
+    const Json status = api::parse_object(answer.value());
     const auto state = api::field<std::string>(status, "state");
     if (coordinator::has_ended(coordinator::parse_run_state(state))) return status;
-    if (seconds_left() <= 0) {
-      progress.show("");
-      fmt::print(stderr, "loomsplit: run {} is still {} after {} s\n", run, state, *timeout);
-      throw CLI::RuntimeError(kExitTimedOut);
-    }
+    if (seconds_left() <= 0) time_out(fmt::format("run {} is still {}", run, state));
     if (progress.is_visible()) progress.show(status_line(status));
   }
 }

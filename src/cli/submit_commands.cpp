@@ -13,7 +13,7 @@ struct Arguments {
   std::filesystem::path graph;
   std::vector<std::string> inputs;
   coordinator::RunOptions options;
-  std::string key;
+  std::optional<std::string> key;
   std::filesystem::path out;
   bool local = false;
   bool follow = false;
@@ -49,6 +49,7 @@ std::string submit(client::Session& session, const Arguments& arguments, const G
   check_before_upload(file.graph, inputs);
   const coordinator::RunOptions& options = arguments.options;
   require(std::isfinite(options.time_limit.value_or(0) + options.checkpoint_every.value_or(0)), "times must be finite");
+  require(arguments.key != "", "a key can't be empty");
   session.check_release(stop);
   client::Upload upload;
   Json body{{"graph", upload.add(client::cut_graph(file.bytes, stop))},
@@ -58,7 +59,7 @@ std::string submit(client::Session& session, const Arguments& arguments, const G
             {"time_limit", api::or_null(options.time_limit)},
             {"priority", options.priority},
             {"timeline", options.timeline},
-            {"key", arguments.key}};
+            {"key", api::or_null(arguments.key)}};
   for (const auto& [name, array] : inputs.arrays) body["inputs"][name] = upload.add(array);
   for (const Json& handle : inputs.handles) {
     if (handle.contains("run")) wait_for_run(session, handle["run"], std::nullopt, stop);

@@ -4,6 +4,8 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 
+#include <thread>
+
 #include "api/body_digest.h"
 #include "base/sleep.h"
 #include "reference/release.h"
@@ -75,6 +77,23 @@ Bytes Session::exchange(const Request& request) {
     voided_ = given_up;
   }
   return repeat(request, nullptr);
+}
+
+std::optional<Bytes> Session::exchange_within(Request request, double seconds) {
+  constexpr Duration kLongerThanAnyExchange = 24h;
+  const std::stop_token caller = request.stop;
+  std::stop_source either;
+  const std::stop_callback on_stop(caller, [&] { either.request_stop(); });
+  const std::jthread timer([&](const std::stop_token& answered) {
+    if (sleep_for(from_seconds(std::min(seconds, to_seconds(kLongerThanAnyExchange))), answered)) either.request_stop();
+  });
+  request.stop = either.get_token();
+  try {
+    return exchange(request);
+  } catch (const Stopped&) {
+    if (caller.stop_requested()) throw;
+    return std::nullopt;
+  }
 }
 
 Bytes Session::change(const Request& request, const std::function<void(const ChunksWanted&)>& send_chunks) {

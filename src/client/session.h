@@ -20,6 +20,8 @@ using api::Json;
 /// Short, since only a late answer shows that a coordinator is paused.
 constexpr std::chrono::seconds kPollPeriod{2};
 constexpr std::chrono::seconds kGiveUpAfter{25};
+/// How long after a user's timeout the answer to the last poll may come. Even a timeout of 0 asks once.
+constexpr std::chrono::seconds kLastAnswer{3};
 
 struct SessionOptions {
   std::string url = "http://127.0.0.1:7070";  ///< Several coordinators are separated by commas.
@@ -63,6 +65,8 @@ class Session {
   /// For reads and chunks, which do no harm if they are repeated or late. A read settles whether the changes that were
   /// given up have happened.
   Bytes exchange(const Request& request);
+  /// Gives nothing once so many seconds have passed, which may be infinitely many.
+  std::optional<Bytes> exchange_within(Request request, double seconds);
   Json get(const std::string& target) { return api::parse_object(exchange({.target = target})); }
   /// Each change takes effect at most once, and never after a later one has been answered.
   /// `send_chunks` is called whenever the cluster lacks some, and the same change is then tried again.

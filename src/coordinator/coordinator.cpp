@@ -53,7 +53,7 @@ struct Coordinator::Parts {
         janitor(std::in_place, router, etcd, store,
                 JanitorOptions{.next_return = [this] { return store_watch.next_return(); },
                                .short_of_room = [this] { return store_watch.short_of_room(); }}),
-        front(router, etcd, store, compilers, *janitor) {}
+        front(router, etcd, store, compilers, *janitor, store_watch) {}
 
   /// Ending the term lets forwarded calls return, and keeps the workers' leaving from being recorded as their failure.
   ~Parts() {

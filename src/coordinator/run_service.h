@@ -51,6 +51,9 @@ class RunService {
   ///   loops       while running: {name: {iteration, iterations, instances}}
   virtual JsonText status(const Caller& caller, RunId run, Duration wait) = 0;
 
+  /// Throws `not_found` unless the run is still there. It reads nothing from the store.
+  virtual void check_visible(const Caller& caller, RunId run) = 0;
+
   /// `status`, where `workers` lists ids and `loops` is {name: {window, max_in_flight, workers: {id: {instances,
   /// iterations, digest}}}}; with messages {data, control}, messages_by_worker {id: {data, control}} and
   /// peak_memory_bytes {id: bytes}. In any state.

@@ -101,7 +101,7 @@ class HttpClient::Impl {
       connection->set_timeout(connect_timeout - (Clock::now() - start));
       if (is_new) connection->handshake();
       std::move(unless_connected).Cancel();
-      if (is_new && !tls_ && is_loopback(address()))
+      if (is_new && !tls_ && may_be_local(connection->stream().fd()))
         check_local_server(connection->stream().fd(), to_string(address()));
       const Duration left = call.timeout - (Clock::now() - start);
       call.is_patient ? connection->set_patience(left) : connection->set_timeout(left);

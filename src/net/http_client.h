@@ -59,7 +59,7 @@ class HttpClient {
 
   /// Returns a reply of any status. Throws `denied` if a certificate is rejected, and `unavailable` if no whole reply
   /// came, in which case the server may or may not have acted. It never repeats a request. Without TLS, it throws
-  /// `invalid` for a server on loopback that is neither this user's nor root's.
+  /// `invalid` for a server on this machine that is neither this user's nor root's.
   HttpReply call(const HttpCall& call);
 
   const Address& address() const;

@@ -18,6 +18,12 @@ namespace http = boost::beast::http;
 
 constexpr uint32_t kMaxHeaderBytes = 16 << 10;
 
+/// A request that was cut short may be right, and is worth sending again.
+int status_for(const boost::beast::error_code& error) {
+  if (error == http::error::header_limit) return 431;
+  return error == http::error::partial_message ? 503 : 400;
+}
+
 void parse_target(const std::string& target, HttpRequest& request) {
   require(target.starts_with('/'), "the URL must start with a slash");
   std::pair<std::string, std::string> parts = absl::StrSplit(target, absl::MaxSplits('?', 1));
@@ -83,9 +89,9 @@ void HttpExchange::read_head() {
                 .local_user = [&stream] { return user_at_other_end(stream.fd()); }};
     parse_target(std::string(parser_.get().target()), request_);
   } catch (const boost::beast::system_error& error) {
-    throw Rejection{error.code() == http::error::header_limit ? 431 : 400, "malformed HTTP: " + error.code().message()};
+    throw Rejection{status_for(error.code()), "malformed HTTP: " + error.code().message()};
   } catch (const Error& error) {
-    throw Rejection{400, error.what()};
+    throw Rejection{error.kind() == ErrorKind::invalid ? 400 : 503, error.what()};
   }
 }
 
@@ -110,11 +116,11 @@ void HttpExchange::read_body() {
       if (buffered > options_.max_buffered_bytes) throw Rejection{503, "the server is busy with other uploads"};
     }
   } catch (const boost::beast::system_error& error) {
-    throw Rejection{400, "malformed HTTP: " + error.code().message()};
+    throw Rejection{status_for(error.code()), "malformed HTTP: " + error.code().message()};
   } catch (const std::length_error&) {
     throw Rejection{400, "malformed HTTP: a trailer is too long"};
   } catch (const Error& error) {
-    throw Rejection{400, error.what()};
+    throw Rejection{503, error.what()};
   }
   request_.body = std::move(body);
 }

@@ -7,6 +7,7 @@
 #include <netinet/tcp.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstring>
 
 #include "base/error.h"
@@ -72,6 +73,16 @@ std::optional<uid_t> user_at_other_end(int socket) { return owner_of(Sought::oth
 std::optional<uid_t> user_who_serves(int socket) {
   const std::optional<uid_t> acceptor = user_at_other_end(socket);
   return acceptor ? acceptor : owner_of(Sought::listener, socket);
+}
+
+bool may_be_local(int socket) {
+  __be32 own[4]{}, peer[4]{};
+  __be16 port = 0;
+  read_name(socket, ::getsockname, own, port);
+  const uint8_t family = read_name(socket, ::getpeername, peer, port);
+  if (family == AF_UNSPEC || std::ranges::equal(own, peer)) return true;
+  const bool is_mapped = family == AF_INET6 && peer[0] == 0 && peer[1] == 0 && peer[2] == htonl(0xffff);
+  return (family == AF_INET || is_mapped) && ntohl(peer[is_mapped ? 3 : 0]) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
 }
 
 void check_local_server(int socket, std::string_view address) {

@@ -16,6 +16,9 @@ std::optional<uid_t> user_at_other_end(int socket);
 /// The same for a connector, whose connection may still wait to be accepted.
 std::optional<uid_t> user_who_serves(int socket);
 
+/// Whether the connection may end on this machine, under whatever name that was reached.
+bool may_be_local(int socket);
+
 struct ForeignServer : Error {
   using Error::Error;
 };

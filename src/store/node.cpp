@@ -145,9 +145,10 @@ class StoreNode::Impl {
   }
 
   Bytes answer(const PingRequest&, ByteView) {
+    const Bytes writing(store_.is_read_only() ? kReadOnly : "");
     const Bytes room(store_.is_short_of_room() ? kShortOfRoom : "");
     const std::lock_guard lock(repair_mutex_);
-    return repair_.mark + room;
+    return repair_.mark + writing + room;
   }
 
   Bytes answer(const HurryRequest& request, ByteView) {

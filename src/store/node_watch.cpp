@@ -22,22 +22,23 @@ constexpr Duration kSilentAfter = 2500ms;
 NodeWatch::NodeWatch(std::vector<NodeRef> nodes, net::Credentials credentials)
     : nodes_(std::move(nodes)), credentials_(std::move(credentials)), states_(nodes_.size()) {}
 
-std::vector<std::string> NodeWatch::silent() const {
+std::vector<std::string> NodeWatch::names_where(const std::function<bool(const State&)>& holds) const {
   const std::lock_guard lock(mutex_);
   std::vector<std::string> names;
   for (size_t node = 0; node < nodes_.size(); ++node) {
-    if (states_[node].silent) names.push_back(nodes_[node].name);
+    if (holds(states_[node])) names.push_back(nodes_[node].name);
   }
   return names;
 }
 
+std::vector<std::string> NodeWatch::silent() const { return names_where(&State::silent); }
+
 std::vector<std::string> NodeWatch::short_of_room() const {
-  const std::lock_guard lock(mutex_);
-  std::vector<std::string> names;
-  for (size_t node = 0; node < nodes_.size(); ++node) {
-    if (!states_[node].silent && states_[node].mark.ends_with(kShortOfRoom)) names.push_back(nodes_[node].name);
-  }
-  return names;
+  return names_where([](const State& state) { return !state.silent && state.mark.ends_with(kShortOfRoom); });
+}
+
+std::vector<std::string> NodeWatch::read_only() const {
+  return names_where([](const State& state) { return !state.silent && state.mark.find(kReadOnly) != Bytes::npos; });
 }
 
 size_t NodeWatch::doubtful() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <mutex>
 #include <stop_token>
 #include <thread>
@@ -16,6 +17,7 @@ class NodeWatch {
   /// Those that have failed to answer for a few seconds.
   std::vector<std::string> silent() const;
   std::vector<std::string> short_of_room() const;
+  std::vector<std::string> read_only() const;
   /// The silent ones, and any that failed to answer just now.
   size_t doubtful() const;
   /// How many nodes must come back, of `missing`, before every chunk can be written.
@@ -32,6 +34,7 @@ class NodeWatch {
     bool silent = false;
   };
 
+  std::vector<std::string> names_where(const std::function<bool(const State&)>& holds) const;
   void watch(const std::stop_token& stop);
   void note(State& state, const std::optional<Bytes>& mark);
 

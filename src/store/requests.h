@@ -16,6 +16,7 @@ namespace loomsplit::store {
 constexpr uint32_t kShards = 256;
 /// The most chunks that one request names.
 constexpr size_t kBatchChunks = 4096;
+constexpr std::string_view kReadOnly = " read-only";
 constexpr std::string_view kShortOfRoom = " short of room";
 /// Moving this much takes longer than a round trip.
 constexpr uint64_t kLargeBytes = 256 << 10;
@@ -103,7 +104,7 @@ struct WantRepairRequest {
 };
 
 /// The reply is a mark that changes whenever the node starts or wants repair. While the node is short of room, it
-/// ends in `kShortOfRoom`.
+/// ends in `kShortOfRoom`. While its disk is read-only, it has `kReadOnly`.
 struct PingRequest {
   void serialize(auto&) {}
 };

@@ -7,6 +7,8 @@ import json
 import numpy as np
 import pytest
 
+import loomsplit as ls
+
 
 @pytest.fixture
 def api(cluster):
@@ -99,6 +101,12 @@ def test_a_damaged_graph_is_refused(api, job):
         (lambda body: body["graph"][0].update(sha256="../x"), "hexadecimal"),
         (lambda body: body.pop("graph"), "graph"),
         (lambda body: body.update(timelimit=3), "timelimit"),
+        (lambda body: body["inputs"]["x"].update(order="F"), "order"),
+        (lambda body: body["inputs"].update(x={"array": "0" * 32, "slice": [0, 1]}), "slice"),
+        (lambda body: body["inputs"].update(x={"run": "1", "output": "x", "dtype": "bool"}), "dtype"),
+        (lambda body: body["inputs"]["x"].update(data=""), "chunks"),
+        (lambda body: body["inputs"]["x"]["chunks"][0].update(offset=8), "offset"),
+        (lambda body: body["inputs"].update({"x" * 257: body["inputs"]["x"]}), "1 to 256 bytes"),
     ],
 )
 def test_a_wrong_submission_is_refused_with_its_cause(api, job, spoil, cause):
@@ -113,6 +121,8 @@ def test_a_wrong_submission_is_refused_with_its_cause(api, job, spoil, cause):
         ("POST", "/v1/runs", b"{", 400, "not JSON"),
         ("POST", "/v1/runs", b"\xff\xfe", 400, "not JSON"),
         ("POST", "/v1/runs", b"[]", 400, "object"),
+        ("POST", "/v1/runs", b'{"graph":' + b"[" * 20, 400, "nested"),
+        ("POST", "/v1/runs/1/cancel", {"force": True}, 400, "force"),
         ("POST", "/v1/chunks", b"", 400, "size"),
         ("POST", "/v1/chunks?sizes=2,2", b"abc", 400, "shorter"),
         ("POST", "/v1/chunks?sizes=2", b"abc", 400, "longer"),
@@ -126,6 +136,28 @@ def test_a_wrong_submission_is_refused_with_its_cause(api, job, spoil, cause):
 )
 def test_a_wrong_request_gets_a_clear_error(api, method, path, body, status, cause):
     assert_error(api(method, path, body), status, cause)
+
+
+def test_a_sweep_is_measured_before_its_shared_inputs_are_copied(api):
+    inputs = {f"{n:0256}": {"dtype": "bool", "shape": [0], "data": ""} for n in range(300)}
+    body = {"graph": chunks(b"graph"), "inputs": inputs, "runs": [{}] * 1000}
+    assert_error(api("POST", "/v1/sweeps", body), 400, "names")
+
+
+def test_a_deleted_runs_data_is_not_served_from_memory(api, cluster):
+    run = cluster.submit(ls.trace(lambda x: (ls.save("s", x), x + 1)[1], x=0.0), {"x": 1.0})
+    list(run.logs(follow=True))
+    paths = [f"/v1/runs/{run.id}/{end}" for end in ("outputs/data", "saved/data?index=0")]
+    assert [api("GET", path)[0] for path in paths] == [200, 200]
+    run.delete()
+    assert [api("GET", path)[0] for path in paths] == [404, 404]
+
+
+def test_a_key_of_0_is_a_key_and_an_empty_one_is_refused(cluster, cli, job, tmp_path):
+    first, again = (cluster.sweep(job.graph, [job.inputs], key=0)[0].id for _ in range(2))
+    assert first == again
+    ls.trace(lambda: {}).save(tmp_path / "g.graph")
+    assert "empty" in cli("submit", "g.graph", "--key", "", url=cluster.url, code=2).stderr
 
 
 def test_a_web_page_cannot_use_a_cluster_without_tokens(api):

@@ -1,5 +1,7 @@
 #include "coordinator/service/front.h"
 
+#include <fmt/ranges.h>
+
 #include "coordinator/service/documents.h"
 #include "coordinator/service/json.h"
 #include "coordinator/service/metrics.h"
@@ -146,6 +148,22 @@ std::string Front::metrics() {
   return metrics_text(std::nullopt);
 }
 
+void Front::add_store_troubles(Health& health) const {
+  for (const std::string& node : store_watch_.short_of_room()) {
+    health.warnings.push_back(fmt::format("the storage node {} is short of room: delete runs or uploads", node));
+  }
+  std::vector<std::string> unwritable = store_watch_.read_only();
+  for (const std::string& node : unwritable) {
+    health.warnings.push_back(fmt::format("the disk of the storage node {} is read-only", node));
+  }
+  std::ranges::move(store_watch_.silent(), std::back_inserter(unwritable));
+  // A coordinator that serves without most of the others has been recovered, and its operator waits to hear that.
+  if (!health.ok || store_watch_.shortfall(unwritable.size()) == 0 || !router_.most_have_this_build()) return;
+  health.ok = false;
+  health.problem =
+      fmt::format("no run can start or end, since the store on {} takes no writes", fmt::join(unwritable, ", "));
+}
+
 Health Front::health() {
   Health health;
   try {
@@ -155,9 +173,7 @@ Health Front::health() {
               .problem = census.outdone,
               .warnings = census.problems};
     std::ranges::move(router_.troubles(), std::back_inserter(health.warnings));
-    for (const std::string& node : janitor_.short_of_room()) {
-      health.warnings.push_back(fmt::format("the storage node {} is short of room: delete runs or uploads", node));
-    }
+    add_store_troubles(health);
   } catch (const Error& error) {
     health.problem = error.what();
   }

@@ -5,19 +5,27 @@
 #include "coordinator/run_service.h"
 #include "coordinator/service/janitor.h"
 #include "coordinator/service/router.h"
+#include "store/node_watch.h"
 
 namespace loomsplit::coordinator {
 
 /// Does on the caller's thread and machine all that needn't be the scheduler's: hashing, store calls and JSON.
 class Front : public RunService {
  public:
-  Front(Router& router, state::Etcd& etcd, store::Client& store, Compilers& compilers, const Janitor& janitor)
-      : router_(router), etcd_(etcd), store_(store), compilers_(compilers), janitor_(janitor) {}
+  Front(Router& router, state::Etcd& etcd, store::Client& store, Compilers& compilers, const Janitor& janitor,
+        const store::NodeWatch& store_watch)
+      : router_(router),
+        etcd_(etcd),
+        store_(store),
+        compilers_(compilers),
+        janitor_(janitor),
+        store_watch_(store_watch) {}
 
   std::vector<Receipt> submit_batch(const Change& change, std::vector<Submission> submissions) override;
   void foresee(const Caller& caller, const Submission& submission) override;
   std::optional<std::vector<Receipt>> earlier_receipts(const Change& change) override;
   JsonText status(const Caller& caller, RunId run, Duration wait) override;
+  void check_visible(const Caller& caller, RunId run) override { router_.call(caller, call::Watch{run}); }
   JsonText report(const Caller& caller, RunId run) override;
   JsonText partition(const Caller& caller, RunId run) override;
   JsonText queue(const Caller& caller) override;
@@ -51,6 +59,7 @@ class Front : public RunService {
   static constexpr Duration kSettlingTime = std::chrono::seconds(2);
 
   static Duration capped(Duration wait) { return std::clamp<Duration>(wait, {}, kMaxWait); }
+  void add_store_troubles(Health& health) const;
   RunView with_report(RunView view);
   RunRecord settled_record(const Caller& caller, RunId run);
 
@@ -59,6 +68,7 @@ class Front : public RunService {
   store::Client& store_;
   Compilers& compilers_;
   const Janitor& janitor_;
+  const store::NodeWatch& store_watch_;
 };
 
 }  // namespace loomsplit::coordinator

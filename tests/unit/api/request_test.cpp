@@ -97,5 +97,31 @@ TEST(Users, NamesCannotReachIntoAnotherUsersKeys) {
   for (const char* name : {"", "a/b", "..", "a b", "a\n", "\xc3\xa9"}) EXPECT_THROW(validate_user_name(name), Error);
 }
 
+TEST(Json, ARequestIsMeasuredBeforeItIsBuilt) {
+  EXPECT_EQ(count_values(R"({"a": [1, -1, 0.5, "[[", null, true, {}]})"), 9);
+  EXPECT_THAT([] { count_values(std::string(100, '[')); }, fails_with("nested"));
+  std::string wide = "[";
+  for (size_t i = 0; i < kMaxJsonValues; ++i) wide += "{},";
+  EXPECT_THAT([&] { count_values(wide); }, fails_with("values"));
+}
+
+TEST(RequestMemory, IsSharedByLargeRequestsAndNeverDeniedToSmallOnes) {
+  std::atomic<size_t> taken = 0;
+  {
+    RequestMemory first(taken), second(taken);
+    first.take(RequestMemory::kBytesInAll);
+    second.take(RequestMemory::kFreeBytes);
+    EXPECT_THAT([&] { second.take(1); }, fails_with("busy"));
+  }
+  EXPECT_EQ(taken, 0);
+}
+
+TEST(StoredRecord, IsNotNamedToStrangers) {
+  EXPECT_EQ(
+      without_record_names("c1 finds that the record bpi/arrays/ada/3f is damaged; the record api/users/ada differs"),
+      "c1 finds that a record is damaged; a record differs");
+  EXPECT_EQ(without_record_names("the record scheduler/cluster differs"), "the record scheduler/cluster differs");
+}
+
 }  // namespace
 }  // namespace loomsplit::api

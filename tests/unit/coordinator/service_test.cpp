@@ -199,7 +199,8 @@ class Janitors : public Service {
 
 TEST_F(Janitors, KeepNewRunsOutOfACrowdedEtcdUntilItHasRoom) {
   const Janitor janitor(router, etcd, store, {.compact_every = 50ms, .max_etcd_bytes = 4 << 20});
-  Front runs(router, etcd, store, compilers, janitor);
+  const store::NodeWatch store_watch({}, {});
+  Front runs(router, etcd, store, compilers, janitor, store_watch);
   const auto has_room = [&] {
     etcd.compact(etcd.put("other", ""));
     try {

@@ -207,6 +207,17 @@ TEST_F(HttpTest, ScreensARequestBeforeItsBody) {
   EXPECT_THAT(answer_to("PUT / HTTP/1.1\r\nContent-Length: 1000\r\n\r\n"), StartsWith("HTTP/1.1 401"));
 }
 
+TEST_F(HttpTest, CallsARequestThatStallsOrIsCutShortWorthRepeating) {
+  for (const char* part : {"PUT / HTTP/1.1\r\nContent-Le", "PUT / HTTP/1.1\r\nContent-Length: 9\r\n\r\nabc"}) {
+    for (const bool is_cut : {false, true}) {
+      RawPeer peer(start({.io_timeout = 1s}));
+      peer.send(part);
+      if (is_cut) peer.stop_sending();
+      EXPECT_THAT(peer.read_to_end(), StartsWith("HTTP/1.1 503")) << part;
+    }
+  }
+}
+
 TEST_F(HttpTest, SurvivesMalformedRequestsAndFailedHandlers) {
   HttpClient client({.address = start()});
   for (const char* request : {"\x16\x03\x01\x02\r\n\r\n", "GET\r\n\r\n", "GET / HTTP/1.1\r\nContent-Length: -1\r\n\r\n",

@@ -1,7 +1,9 @@
 #include "net/local_user.h"
 
+#include <sys/fsuid.h>
 #include <unistd.h>
 
+#include "net/http_client.h"
 #include "net/socket.h"
 #include "unit/net/helpers.h"
 
@@ -30,6 +32,17 @@ TEST(LocalUser, OfAServerIsKnownBeforeItAcceptsAndAfterItStopsListening) {
   EXPECT_EQ(user_who_serves(client.get()), ::geteuid());
   served = Descriptor();
   EXPECT_EQ(user_who_serves(client.get()), std::nullopt);
+}
+
+TEST(LocalUser, OfAServerIsCheckedHoweverItsHostIsSpelled) {
+  if (::geteuid() != 0) GTEST_SKIP() << "only root can act as another user";
+  for (const char* host : {"127.0.0.1", "127.1", "0x7f000001", "0.0.0.0"}) {
+    ::setfsuid(65534);  // This thread's new sockets then belong to that user.
+    const Listener listener = listen_on({"127.0.0.1", 0});
+    ::setfsuid(0);
+    HttpClient client({.address = {host, listener.address.port}});
+    EXPECT_THROW(client.call({.timeout = 10s}), ForeignServer) << host;
+  }
 }
 
 }  // namespace

@@ -44,6 +44,8 @@ class RawPeer {
     }
   }
 
+  void stop_sending() { ::shutdown(stream_.fd(), SHUT_WR); }
+
   /// All that arrives until the other side hangs up.
   Bytes read_to_end() {
     Bytes all;

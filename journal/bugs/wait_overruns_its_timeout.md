@@ -1,0 +1,8 @@
+# A wait overran its timeout by 25 s
+
+- **Found by** an independent tester (a model). Script: wait_overruns_its_timeout.py.
+- **Showed as** `Unavailable` or exit code 5 after 27 s, for a timeout of 1 s, while the coordinator was paused.
+- **Cause.** Both clients looked at the clock only between requests.
+- **Fix.** A poll is stopped 3 s after the timeout. Those seconds let a timeout of 0 ask once.
+- **Tests.** `test_a_timeout_holds_though_the_coordinator_is_silent`.
+- **Cost.** The command line starts a thread for each poll.

@@ -1,0 +1,30 @@
+"""What users are told while a part of the cluster doesn't answer."""
+
+import socket
+
+import psutil
+import pytest
+import requests
+from launch_support import eventually, paused
+
+import loomsplit as ls
+
+
+def test_a_timeout_holds_though_the_coordinator_is_silent(cli):
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        url = f"http://127.0.0.1:{silent.getsockname()[1]}"
+        with pytest.raises(TimeoutError):
+            ls.connect(url).run(1).result(0)
+        cli("status", 1, "--wait", "--timeout", 0, url=url, code=8)
+
+
+def test_health_fails_while_the_store_takes_no_writes():
+    with ls.LocalCluster(workers=1) as cluster:
+        def health():
+            return requests.get(f"{cluster.url}/v1/health", timeout=30).json()
+
+        own = [each for each in psutil.Process().children(recursive=True) if str(cluster.dir) in str(each.cmdline())]
+        (store,) = [each for each in own if "store" in each.cmdline()]
+        with paused([store]):
+            eventually(lambda: "takes no writes" in health().get("error", {}).get("message", ""))
+        eventually(lambda: health()["ok"])

@@ -4,6 +4,6 @@
 - **Showed as** 200 from `/v1/health` while every submission failed, and no warning at all for read-only disks.
 - **Cause.** `ok` ignored the store, and a node's ping said nothing of its disk's mode.
 - **Fix.** A ping tells of a read-only disk. Health warns of each, and is 503 once too few nodes answer or can write.
-  A recovered coordinator that serves without most others still gives 200 with the warning, since recovery waits for that. A disk that fails writes but stays writable isn't noticed.
+  A recovered coordinator that awaits the others still gives 200 with its warnings, since recovery waits for that. A disk that fails writes but stays writable isn't noticed.
 - **Tests.** `test_health_fails_while_the_store_takes_no_writes`. Only the script covers read-only disks.
 - **Cost.** None. Coordinators of earlier builds take the longer mark for any other.

@@ -56,6 +56,7 @@ void run_store(const Config& config) {
                                .directory = config.data / "store",
                                .credentials = config.member_credentials(),
                                .peers = config.storage_nodes(),
+                               .made_mark = config.storage_nodes().size() == 1 ? config.data / "store.made" : "",
                                .large_chunks = has_workers ? Caching::use : Caching::bypass});
   wait_for_termination();
 }

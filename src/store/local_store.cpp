@@ -102,6 +102,7 @@ SharedBytes LocalStore::read(const ChunkRef& chunk) {
     if (!bytes) bytes = load(chunk.digest);
     if (bytes) cache_.insert(chunk.digest, bytes, bytes->capacity());
   }
+  if (!bytes) files_.expect_disk();
   if (!bytes || bytes->size() != chunk.bytes) fail(ErrorKind::not_found, "no copy");
   return bytes;
 }
@@ -178,7 +179,7 @@ SharedBytes LocalStore::load(const Digest& digest) {
 
 bool LocalStore::has_good_copy(const Digest& digest) {
   try {
-    return files_.size(digest) && load(digest);
+    return !files_.is_absent(digest) && load(digest);
   } catch (const Error& error) {
     spdlog::warn("{}", error.what());
     return false;

@@ -57,7 +57,13 @@ class StoreNode::Impl {
     if (!from_coordinator && !is_for_any_member(request)) {
       fail(ErrorKind::denied, "only a coordinator may list or maintain the store");
     }
-    Bytes reply = std::visit([&](const auto& alternative) { return answer(alternative, message); }, request);
+    Bytes reply;
+    try {
+      reply = std::visit([&](const auto& alternative) { return answer(alternative, message); }, request);
+    } catch (const FileError& error) {
+      // What the disk denies or can't find says nothing about the request, and may pass.
+      throw Error(error.kind() == ErrorKind::refused ? ErrorKind::refused : ErrorKind::unavailable, error.what());
+    }
     // Plain puts don't count, since other nodes' couriers make those.
     if (courier_ && reply.size() >= kLargeBytes) courier_->note_traffic();
     return reply;

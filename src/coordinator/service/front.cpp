@@ -157,8 +157,8 @@ void Front::add_store_troubles(Health& health) const {
     health.warnings.push_back(fmt::format("the disk of the storage node {} is read-only", node));
   }
   std::ranges::move(store_watch_.silent(), std::back_inserter(unwritable));
-  // A coordinator that serves without most of the others has been recovered, and its operator waits to hear that.
-  if (!health.ok || store_watch_.shortfall(unwritable.size()) == 0 || !router_.most_have_this_build()) return;
+  // A recovered coordinator that awaits the others takes no changes anyway, and says so. It serves reads.
+  if (!health.ok || store_watch_.shortfall(unwritable.size()) == 0 || !router_.allows_changes()) return;
   health.ok = false;
   health.problem =
       fmt::format("no run can start or end, since the store on {} takes no writes", fmt::join(unwritable, ", "));

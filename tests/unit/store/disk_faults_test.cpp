@@ -5,6 +5,8 @@
 #include <unistd.h>
 
 #include "store/local_store.h"
+#include "store/node_set.h"
+#include "store/requests.h"
 #include "unit/store/test_cluster.h"
 
 namespace {
@@ -112,8 +114,13 @@ TEST_F(FaultyDisk, AFileWhoseNameWasNeverSyncedCountsOnlyOnceItIsWrittenAgain) {
 
 TEST_F(FaultyDisk, AFileThatCantBeExaminedOutlastsAFailedWrite) {
   put({});
-  EXPECT_EQ(put({.stat_of_chunk = true, .write = true}), ErrorKind::unavailable);
-  EXPECT_EQ(*store_->read(chunk_), bytes_);
+  store_.reset();
+  ChunkFiles files({.directory = root_.path()});
+  faults = {.stat_of_chunk = true, .write = true};
+  const auto error = error_of([&] { files.write(chunk_.digest, bytes_); });
+  faults = {};
+  EXPECT_EQ(error, ErrorKind::unavailable);
+  EXPECT_EQ(files.read(chunk_.digest), bytes_);
 }
 
 TEST_F(FaultyDisk, AFileThatCantBeExaminedDoesNotBecomeACheckpoints) {
@@ -141,6 +148,43 @@ TEST_F(FaultyDisk, ACopyThatThereWasNoTimeToCheckIsAskedForFromWhoeverHasIt) {
   EXPECT_FALSE(confirms_in_no_time(7));
   EXPECT_TRUE(store_->keep(chunk_, Grace::sent, 7));
   EXPECT_TRUE(confirms_in_no_time(7));
+}
+
+TEST_F(FaultyDisk, AFileThatCanNeitherBeExaminedNorReadIsNoCopy) {
+  put({});
+  std::filesystem::remove(file());
+  std::filesystem::create_symlink(file(), file());
+  store_->scrub(chunk_.digest);
+  EXPECT_FALSE(counts());
+  EXPECT_EQ(put({}), std::nullopt);
+  EXPECT_TRUE(counts());
+}
+
+TEST_F(FaultyDisk, TheOnlyNodeDoesNotTakeAnEmptyMountPointForItsStore) {
+  const NodeOptions options{.directory = root_.path() / "store", .made_mark = root_.path() / "made", .cache_bytes = 0};
+  store_.emplace(options);
+  put({});
+  std::filesystem::rename(options.directory, root_.path() / "away");
+  std::filesystem::create_directory(options.directory);
+  EXPECT_EQ(error_of([&] { store_->read(chunk_); }), ErrorKind::unavailable);
+  EXPECT_EQ(put({}), ErrorKind::unavailable);
+  EXPECT_EQ(error_of([&] { store_.emplace(options); }), ErrorKind::unavailable);
+
+  std::filesystem::rename(root_.path() / "away", options.directory);
+  EXPECT_EQ(*store_.emplace(options).read(chunk_), bytes_);
+  store_.reset();
+  std::filesystem::remove_all(options.directory);
+  std::filesystem::remove(options.made_mark);
+  EXPECT_EQ(error_of([&] { store_.emplace(options).read(chunk_); }), ErrorKind::not_found);
+}
+
+TEST(FaultyNode, CallsADisksErrorUnavailableWhateverItsKind) {
+  const TestCluster cluster(1, {.cache_bytes = 0});
+  const ChunkRef chunk = Client(cluster.refs, cluster.credentials).put_chunk("result");
+  std::filesystem::remove(cluster.file(0, chunk));
+  std::filesystem::create_directory(cluster.file(0, chunk));
+  NodeSet nodes(cluster.refs, cluster.credentials, {});
+  EXPECT_EQ(error_of([&] { call(nodes, 0, encode_request(ReadRequest{chunk}), {}); }), ErrorKind::unavailable);
 }
 
 }  // namespace

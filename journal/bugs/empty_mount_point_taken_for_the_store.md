@@ -1,0 +1,9 @@
+# The only storage node took an empty mount point for its store
+
+- **Found by** an independent tester (a model). Script: store_away_for_a_moment_ends_runs_for_good.py, of which this is the store's half.
+- **Showed as** runs that failed for good, and an acknowledged upload that vanished under the mount, when a machine started before its disk was mounted. A disk that answered `EACCES` also ended runs.
+- **Cause.** An empty folder was always a new disk, and the node then said that it had no copy of anything. A disk's errors reached clients with their own kind, such as `denied`.
+- **Fix.** The only node leaves `store.made` beside its folder. With that and no `chunks`, it doesn't start, write, or say that a chunk is missing. A disk's errors are `unavailable`, unless it is full.
+  One of several nodes still starts empty, since the others have the copies. A separate lone node whose whole `data` is away loses the mark too.
+- **Tests.** `FaultyDisk.TheOnlyNodeDoesNotTakeAnEmptyMountPointForItsStore`, `FaultyNode.*`.
+- **Cost.** Going on without a lost lone store takes one more step, which the node's error names.

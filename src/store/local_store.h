@@ -31,7 +31,10 @@ class LocalStore {
   /// See `HoldRequest`.
   void hold(Duration time);
 
+  /// Those that count as copies.
   std::vector<Digest> list(uint32_t shard);
+  /// All, so that one which failed to read gets another try.
+  std::vector<Digest> list_for_scrubbing(uint32_t shard) const { return files_.list(shard); }
   uint64_t begin_sweep();
   /// See `Claims`.
   void note_repair(uint64_t sweep) { claims_.note_repair(sweep); }

@@ -165,7 +165,7 @@ class StoreNode::Impl {
   Bytes answer(const ScrubRequest& request, ByteView) {
     const Instant deadline = Clock::now() + std::chrono::seconds(1);
     for (uint32_t shard = request.from[0]; shard < kShards; ++shard) {
-      for (const Digest& digest : store_.list(shard)) {
+      for (const Digest& digest : store_.list_for_scrubbing(shard)) {
         if (digest < request.from) continue;
         if (Clock::now() > deadline) return codec::encode(std::optional(digest));
         store_.scrub(digest);
@@ -189,7 +189,7 @@ class StoreNode::Impl {
 
   void scrub_shard(uint32_t shard, const std::stop_token& stop) {
     try {
-      for (const Digest& digest : store_.list(shard)) {
+      for (const Digest& digest : store_.list_for_scrubbing(shard)) {
         const auto cost = static_cast<double>(store_.scrub(digest) + kScrubOverheadBytes);
         if (!sleep_for(from_seconds(cost / kScrubBytesPerSecond), stop)) return;
       }

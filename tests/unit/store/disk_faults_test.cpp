@@ -187,5 +187,17 @@ TEST(FaultyNode, CallsADisksErrorUnavailableWhateverItsKind) {
   EXPECT_EQ(error_of([&] { call(nodes, 0, encode_request(ReadRequest{chunk}), {}); }), ErrorKind::unavailable);
 }
 
+TEST(FaultyNode, CollectsAChunkThatOnceFailedToRead) {
+  const TestCluster cluster(1, {.cache_bytes = 0, .lasting_grace = 0s});
+  Client client(cluster.refs, cluster.credentials);
+  const std::filesystem::path file = cluster.file(0, client.put_chunk("deleted"));
+  std::filesystem::remove(file);
+  std::filesystem::create_symlink(file, file);
+  Maintenance(client).scrub(0, Instant::max());
+  write_file_durably(file, "deleted");
+  Maintenance(client).scrub(0, Instant::max());
+  EXPECT_EQ(Maintenance(client).run([] { return std::vector<ChunkRef>(); }).copies_removed, 1);
+}
+
 }  // namespace
 }  // namespace loomsplit::store

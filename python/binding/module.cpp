@@ -173,6 +173,12 @@ void bind_files(py::module_& module) {
   });
 }
 
+std::optional<py::bytes> constant_output(const Graph& graph, const std::string& name) {
+  const auto output = std::ranges::find(graph.outputs, name, &NamedValue::name);
+  if (output == graph.outputs.end() || graph[output->node].op != Op::constant) return std::nullopt;
+  return py::bytes(Bytes(graph.constants[array_of(graph[output->node])].bytes()));
+}
+
 void bind_graph(py::module_& module) {
   py::class_<Graph>(module, "Graph")
       .def("count_ops", &count_ops)
@@ -187,6 +193,7 @@ void bind_graph(py::module_& module) {
              }
              return matrices;
            })
+      .def("constant_output", &constant_output)
       .def("text", [](const Graph& graph) { return to_string(graph); })
       .def("save", [](const Graph& graph) { return py::bytes(save_graph(graph)); })
       .def("run", &run);

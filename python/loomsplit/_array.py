@@ -5,7 +5,7 @@ from __future__ import annotations
 import functools
 import math
 import sys
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from typing import TYPE_CHECKING, Any, NamedTuple, NoReturn, TypeAlias, TypeVar
 
 import numpy as np
@@ -20,7 +20,7 @@ from ._dtypes import (
 )
 from ._in_place import View, as_view, expect_unchanged, record_write
 from ._matrix_class import AsMatrix, inherit
-from ._tracing import Trace, current_trace
+from ._tracing import Check, Trace, current_trace
 from .errors import Invalid, InvalidType
 
 if TYPE_CHECKING:
@@ -106,7 +106,13 @@ class Array:
 
     def copy(self) -> Array:
         self.expect_trace(current_trace())
-        return Array(self.trace, self.node, self.dtype, self.shape).standing_for(self.as_matrix)
+        result = Array(self.trace, self.node, self.dtype, self.shape).standing_for(self.as_matrix)
+        return result if self.is_scalar else result.as_array()
+
+    def as_array(self) -> Array:
+        """Makes a new one, which has no axes, an array and no scalar."""
+        self.is_scalar = False
+        return self
 
     def standing_for(self, as_matrix: AsMatrix | None) -> Array:
         """Notes in a new array what kind of `np.matrix` SciPy would have in its place."""
@@ -169,7 +175,12 @@ class Array:
         return indexer
 
     def astype(self, dtype: npt.DTypeLike) -> Array:
-        return convert(self.with_weakness(False), supported(dtype)).copy()
+        result = convert(self.with_weakness(False), supported(dtype)).copy()
+        return result if self.is_scalar else result.as_array()
+
+    def conj(self) -> Array:
+        """Unlike `ls.conj`, it gives a real array itself."""
+        return _call("conj", self) if self.dtype.kind == "c" or self.is_scalar else self
 
     def flatten(self) -> Array:
         return _call("ravel", self).copy()
@@ -186,9 +197,9 @@ class Array:
     ravel, squeeze, argsort = _method("ravel"), _method("squeeze"), _method("argsort")
     prod, var, std, round = _method("prod"), _method("var"), _method("std"), _method("round")
     swapaxes, diagonal = _method("swapaxes"), _method("diagonal")
-    repeat, view, conj, conjugate = _method("repeat"), _method("view"), _method("conj"), _method("conj")
+    repeat, view, conjugate = _method("repeat"), _method("view"), conj
 
-    __neg__, __pos__ = _operator("negative"), _operator("array")
+    __neg__ = _operator("negative")
     __abs__, __invert__ = _operator("abs"), _operator("invert")
     __add__, __radd__ = _operator("add"), _operator("add", True)
     __sub__, __rsub__ = _operator("subtract"), _operator("subtract", True)
@@ -213,6 +224,9 @@ class Array:
     __iand__, __ior__, __ixor__ = _augmented(__and__, "&="), _augmented(__or__, "|="), _augmented(__xor__, "^=")
     __ilshift__, __irshift__ = _augmented(__lshift__, "<<="), _augmented(__rshift__, ">>=")
     __imatmul__ = _augmented(__matmul__, "@=")
+
+    def __pos__(self) -> Array:
+        return Array(self.trace, self.copy().node, self.dtype, self.shape, self.weak).standing_for(self.as_matrix)
 
     def __divmod__(self, other: ArrayLike) -> tuple[Array, Array]:
         return self // other, self % other
@@ -354,7 +368,7 @@ def convert(value: Operand, dtype: DType) -> Array:
     result = _call("not_equal", value, 0) if is_complex else add_node("cast", [value], [CODES[dtype]])
     if value.weak and value.dtype.kind == "i" and dtype.kind in "iu":
         message = f"a counter or Python integer is out of range for {dtype}; widen the array, or wrap it with astype"
-        trace.here().check(node_of(_call("equal", result, value), trace), message)
+        trace.check(node_of(_call("equal", result, value), trace), message)
     return result
 
 
@@ -376,7 +390,7 @@ def asarray(x: ArrayLike, dtype: npt.DTypeLike = None) -> Array:
 
 def array(x: ArrayLike, dtype: npt.DTypeLike = None) -> Array:
     """As `asarray`, but always a copy."""
-    return asarray(x, dtype).copy()
+    return asarray(x, dtype).copy().as_array()
 
 
 def snapshot(value: Any) -> Operand:
@@ -467,13 +481,20 @@ def rounded_once(operands: int = 1) -> Callable[[Function], Function]:
     return decorate
 
 
-def hoisted(make: Callable[[], Made], *operands: Array) -> Made:
+def hoisted(make: Callable[[], Made], *operands: Array, key: Hashable = None) -> Made:
     """Traces `make`, which reads only `operands`, before the open loops and branches that those lie outside of.
 
-    The compiler can't do that for an operation that may fail, such as one with indices.
+    The compiler can't do that for an operation that may fail, such as one with indices. Its checks stay here, so that
+    they fail only a run that gets here. With a `key`, later calls share what the first one has traced.
     """
     trace = current_trace()
     for array in operands:
         array.expect_trace(trace)
     nodes = [node for x in operands for node in (x.node if isinstance(x.node, Parts) else [x.node]) if node is not None]
-    return trace.outside(max(map(trace.builder.depth_of, nodes)), make)
+    traced: tuple[Made, list[Check]] = trace.memo.get(key) or trace.outside_without_checks(
+        max(map(trace.builder.depth_of, nodes)), make
+    )
+    if key is not None:
+        trace.memo[key] = traced
+    trace.check_once(traced[1])
+    return traced[0]

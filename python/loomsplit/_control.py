@@ -120,8 +120,8 @@ def _uncopied(nest: Any) -> list[tuple[Any, int]]:
     return own + [entry for item in (items or {}).values() for entry in _uncopied(item)]
 
 
-def _operands(nest: Any, like: Any, path: str) -> list[tuple[str, Operand]]:
-    return [(place, as_matrix(x) if is_sparse(x) else snapshot(x)) for place, x in leaves(nest, like, path)]
+def _operands(nest: Any, like: Any, path: str, may_rename: bool = False) -> list[tuple[str, Operand]]:
+    return [(place, as_matrix(x) if is_sparse(x) else snapshot(x)) for place, x in leaves(nest, like, path, may_rename)]
 
 
 def _joined(slots: Sequence[_Slot], values: Sequence[tuple[str, Operand]]) -> list[_Slot]:
@@ -176,7 +176,7 @@ def trace_loop(
                     raise Invalid(f"the condition of loop {name!r} can't change the state; do that in the body")
                 counted = [("counter", i + 1) for i in index]
                 next_state, added = body(*index, rebuild(init, _by_value(state)))
-                following = counted + _operands(next_state, init, path)
+                following = counted + _operands(next_state, init, path, may_rename=True)
             traced_with, slots = slots, _joined(slots, following)
             nodes = _nodes(following, slots) + [node for array in added for node in _carried(array)]
         changes, all_slots = _changes(traced_with, slots), slots + [_Slot.of(array) for array in added]

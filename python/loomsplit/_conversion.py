@@ -6,7 +6,7 @@ from typing import Any
 
 import numpy as np
 
-from ._dtypes import PYTHON_SCALARS, NDArray, is_inexact, kind_of
+from ._dtypes import COMPLEX128, PYTHON_SCALARS, NDArray, converted, is_inexact, kind_of, name_of
 from .errors import InvalidType
 
 _SEQUENCES = list, tuple, deque, UserList
@@ -25,8 +25,19 @@ def is_typed_key(value: Any) -> bool:
     return jax is not None and isinstance(value, jax.Array) and jax.dtypes.issubdtype(value.dtype, jax.dtypes.prng_key)
 
 
+def _refuse_units(value: Any) -> None:
+    """Those of Pint and `quantities`, which NumPy strips, also inside xarray's and pandas' containers."""
+    inner = getattr(value, "data", None) if type(value).__module__.startswith("xarray.") else value
+    inner = getattr(inner, "quantity", inner) if type(inner).__module__.startswith("pint_pandas.") else inner
+    if hasattr(inner, "magnitude") and hasattr(inner, "units"):
+        raise InvalidType(f"{type(inner).__name__} has units; convert it as you need, and pass its magnitude")
+    if inner is not value and isinstance(inner, np.ndarray):
+        _from_subclass(inner)
+
+
 def _from_column(column: Any) -> NDArray:
     pandas = sys.modules["pandas"]
+    _refuse_units(column.array if isinstance(column, pandas.Series | pandas.Index) else column)
     if isinstance(column.dtype, np.dtype | pandas.SparseDtype):
         return np.asarray(column)
     if column.isna().any():
@@ -74,6 +85,7 @@ def holds_only_numbers(value: Any, sequence: Any = list) -> bool:
 
 def to_numpy(value: Any) -> NDArray:
     """It may share the value's memory, and have any dtype but `object`."""
+    _refuse_units(value)
     if isinstance(value, np.ndarray):
         array = value if type(value) is np.ndarray else _from_subclass(value)
     elif isinstance(value, _SEQUENCES) and not holds_only_numbers(value, _SEQUENCES):
@@ -97,6 +109,17 @@ def to_numpy(value: Any) -> NDArray:
         found = type(value).__name__ + (" of the dtype object" if array.ndim else "")
         raise InvalidType(f"expected an array or a number, but got {found}")
     return array
+
+
+def refuse_rounded_integers(value: Any, array: NDArray) -> None:
+    """`array` is what NumPy has made of a number, or of a sequence of them."""
+    if isinstance(value, _SEQUENCES):
+        may_be_rounded = is_inexact(array.dtype) and (abs(array) >= np.float64(2**53)).any()
+        for item, part in zip(value, array) if may_be_rounded else ():
+            refuse_rounded_integers(item, part)
+    elif isinstance(value, int | np.integer) and is_inexact(array.dtype):
+        if converted(array, COMPLEX128).item() != int(value):
+            raise InvalidType(f"the integer {value} would be rounded to {name_of(array.dtype)}; write it as a float")
 
 
 def refuse_numpy_matrix(value: Any) -> None:

@@ -12,7 +12,7 @@ from .errors import InvalidType
 def check(condition: ArrayLike, message: str) -> None:
     """Fails the run with `message`, the line and the iteration, unless every element of `condition` is true."""
     node = node_of(asarray(condition), current_trace())
-    current_trace().here().check(node, text(message, "the message of ls.check"))
+    current_trace().check(node, text(message, "the message of ls.check"))
 
 
 @overload

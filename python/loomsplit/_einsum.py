@@ -76,4 +76,4 @@ def einsum(subscripts: str, *operands: ArrayLike) -> Array:
         left = batch + rows + columns
         result = reshape(matmul(a, b) if inner else a * b, [sizes[label] for label in left])
     result = _arranged(result, left, output)
-    return result if output else result.copy()  # A scalar is no view.
+    return result if output else +result  # A scalar is no view.

@@ -55,12 +55,12 @@ def _compare_across_signs(op: str, values: list[ArrayLike]) -> Array:
     return where(is_negative, holds, apply(op, [a.astype(UINT64), b.astype(UINT64)]))
 
 
-def _as_floats(x: Array) -> Array:
+def as_floats(x: Array) -> Array:
     return x if is_half(x.dtype) else convert(x, inexact(x.dtype))
 
 
 def _on_floats(op: str, x: ArrayLike) -> Array:
-    return apply(op, [_as_floats(asarray(x))])
+    return apply(op, [as_floats(asarray(x))])
 
 
 def add(a: ArrayLike, b: ArrayLike) -> Array:
@@ -78,7 +78,7 @@ def divide(a: ArrayLike, b: ArrayLike) -> Array:
 
 
 def arctan2(y: ArrayLike, x: ArrayLike) -> Array:
-    return apply("atan2", [_as_floats(part) for part in promoted((y, x))])
+    return apply("atan2", [as_floats(part) for part in promoted((y, x))])
 
 
 def _multiplied_out(z: Array, times: int) -> Array:

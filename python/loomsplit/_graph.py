@@ -11,9 +11,9 @@ import numpy as np
 from . import _core
 from ._arguments import Shape
 from ._array import Array, asarray, from_node, node_of
-from ._dtypes import CODES, DTYPES, ArrayType, NDArray, as_buffer
+from ._dtypes import CODES, DTYPES, PYTHON_SCALARS, ArrayType, NDArray, as_buffer
 from ._inputs import Matrices, argument_type, as_input, flat_inputs, map_arguments, type_of
-from ._outputs import STRUCTURE, flat_outputs, nested_outputs
+from ._outputs import STRUCTURE, expect_like_arguments, flat_outputs, nested_outputs
 from ._scipy import is_scipy_sparse
 from ._sparse.argument import SparseArgument
 from ._sparse.matrix import SparseMatrix
@@ -46,6 +46,10 @@ class Graph:
         return self._core.matrices()
 
     @functools.cached_property
+    def _structure(self) -> bytes | None:
+        return self._core.constant_output(STRUCTURE)
+
+    @functools.cached_property
     def _file(self) -> bytes:
         return self._core.save()
 
@@ -74,6 +78,8 @@ class Graph:
     def _arrays(self, inputs: Mapping[str, Any]) -> dict[str, Any]:
         if not isinstance(inputs, Mapping):
             raise InvalidType(f"the inputs must be a dict of arrays by name, but are {type(inputs).__name__}")
+        if self._structure is not None:
+            expect_like_arguments(self._structure, inputs)
         types = self.inputs
         flat = flat_inputs(inputs, types, self._matrices)
         return {name: as_input(name, value, types.get(name)) for name, value in flat.items()}
@@ -117,8 +123,7 @@ def _symbol(name: str, value: Any, matrices: list[SparseArgument]) -> Array | Sp
     if is_scipy_sparse(value):
         return declare(value)
     array = _input(name, argument_type(name, value))
-    array.is_scalar &= not isinstance(value, np.ndarray)
-    return array
+    return array.as_array() if isinstance(value, np.ndarray) else array.with_weakness(type(value) in PYTHON_SCALARS)
 
 
 def trace(fn: Callable[..., Any], /, *unnamed: NoReturn, **arrays: Any) -> Graph:

@@ -98,7 +98,7 @@ def index(x: Array, key: Any) -> Array:
         result = apply("slice", [result], [number for span in spans for number in span])
     result = reshape(result, shape)
     if not shape and not any(item is ... for item in (key if isinstance(key, tuple) else (key,))):
-        return result.copy()  # A scalar, as in NumPy.
+        return +result.with_weakness(False)  # A scalar, as in NumPy.
     return result if index_arrays else as_view(result, x, box)
 
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+import sys
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
@@ -9,8 +10,8 @@ import numpy as np
 
 from ._arguments import Shape, integers
 from ._array import fits
-from ._conversion import holds_only_numbers, refuse_numpy_matrix, to_numpy
-from ._dtypes import PYTHON_SCALARS, ArrayType, converted, promote, supported
+from ._conversion import holds_only_numbers, refuse_numpy_matrix, refuse_rounded_integers, to_numpy
+from ._dtypes import PYTHON_SCALARS, ArrayType, NDArray, converted, promote, supported
 from ._hierarchy import is_hierarchy, levels_of
 from ._nest import map_leaves
 from ._pytrees import STATIC_SUFFIX, hash_of_names, is_pytree, map_data, static_hash
@@ -79,17 +80,20 @@ def argument_type(name: str, value: Any) -> ArrayType:
         return type_of(value if is_plain or _is_handle(value) else to_numpy(value))
 
 
+def _scalar(value: Any, expected: ArrayType) -> NDArray:
+    dtype = promote([(expected.dtype, False), (PYTHON_SCALARS[type(value)], True)])
+    is_huge = type(value) is int and abs(value) > sys.float_info.max
+    return converted(value, dtype) if fits(value, dtype) and not is_huge else to_numpy(value)
+
+
 def as_input(name: str, value: Any, expected: ArrayType | None) -> Any:
     """A contiguous array in this machine's byte order, or a handle."""
-    if expected is not None and type(value) in PYTHON_SCALARS:
-        dtype = promote([(expected.dtype, False), (PYTHON_SCALARS[type(value)], True)])
-        if fits(value, dtype):
-            return converted(value, dtype)
     with blamed_on_input(name):
         if _is_handle(value):
             type_of(value)
             return value
-        array = to_numpy(value)
+        array = to_numpy(value) if expected is None or type(value) not in PYTHON_SCALARS else _scalar(value, expected)
+        refuse_rounded_integers(value, array)
         return np.asarray(array, supported(array.dtype), order="C")
 
 

@@ -11,6 +11,7 @@ from typing import Any
 import numpy as np
 
 from ._dtypes import ArrayType
+from ._fingerprint import fingerprint
 from ._scipy import is_scipy_sparse
 from .errors import InvalidType
 
@@ -104,8 +105,11 @@ def copy_nest(nest: Any) -> Any:
     return map_leaves(lambda _, leaf: leaf, nest)
 
 
-def leaves(nest: Any, like: Any, path: str) -> Iterator[tuple[str, Any]]:
-    """(path, leaf) pairs in the order of `like`, whose structure `nest` must have."""
+def leaves(nest: Any, like: Any, path: str, may_rename: bool = False) -> Iterator[tuple[str, Any]]:
+    """(path, leaf) pairs in the order of `like`, whose structure `nest` must have.
+
+    With `may_rename`, named tuples that have only fields may call them otherwise.
+    """
     items, wanted = children(nest), children(like)
     if items is None and wanted is None:
         yield path, nest
@@ -113,9 +117,25 @@ def leaves(nest: Any, like: Any, path: str) -> Iterator[tuple[str, Any]]:
     by_position = all(isinstance(x, tuple | list) for x in (nest, like)) and not _swap_fields(nest, like)
     if items is None or wanted is None or (len(nest) != len(like) if by_position else _outline(nest) != _outline(like)):
         raise InvalidType(f"{path} must keep its structure, but is {_outline(like)} and then {_outline(nest)}")
+    if is_record(type(nest)) and is_record(type(like)) and not _are_alike(type(nest), type(like), may_rename):
+        raise InvalidType(f"{path} must keep its class, but is {_outline(like)} and then another, {_outline(nest)}")
     step = ".{}" if is_record(type(like)) else "[{!r}]"
     for i, (key, item) in enumerate(wanted.items()):
-        yield from leaves(nest[i] if by_position else items[key], item, path + step.format(key))
+        yield from leaves(nest[i] if by_position else items[key], item, path + step.format(key), may_rename)
+
+
+def _has_only_fields(kind: Any) -> bool:
+    """Whether it is a named tuple with no methods or constants of its own."""
+    members = [item for base in kind.__mro__ if base not in (tuple, object) for item in vars(base).items()]
+    own = {name for name, member in members if callable(member) or not name.startswith("__")}
+    return issubclass(kind, tuple) and own <= {*kind._fields, *vars(collections.namedtuple("Bare", ""))}
+
+
+def _are_alike(a: Any, b: Any, may_rename: bool) -> bool:
+    """Whether a record of one class can pass for one of the other."""
+    if a is b or (_has_only_fields(a) and _has_only_fields(b) and (may_rename or a._fields == b._fields)):
+        return True
+    return fingerprint(a) == fingerprint(b)
 
 
 def _swap_fields(a: Any, b: Any) -> bool:

@@ -5,13 +5,16 @@ from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 from . import _namespace, linalg
+from ._elementwise import as_floats
 from .errors import InvalidType
 
 _ALIASES = {
     "absolute": "abs", "amax": "max", "amin": "min", "around": "round", "conjugate": "conj", "copy": "array",
-    "empty_like": "zeros_like", "expit": "sigmoid", "fabs": "abs", "gammaln": "lgamma", "remainder": "mod",
-    "rint": "round", "round_": "round", "true_divide": "divide",
+    "empty_like": "zeros_like", "expit": "sigmoid", "gammaln": "lgamma", "remainder": "mod",
+    "round_": "round", "true_divide": "divide",
 }
+# NumPy makes floats of integers for these.
+_ON_FLOATS: dict[str, Callable[..., Any]] = {"fabs": _namespace.abs, "rint": _namespace.round}
 _ADVICE = {
     "add.at": "write x = x.at[indices].add(values)",
     "argpartition": "use ls.top_k",
@@ -24,6 +27,8 @@ _OTHER_MEANINGS = {"load", "trace"}
 
 
 def _counterpart(module: str, name: str) -> Callable[..., Any] | None:
+    if module == "numpy" and name in _ON_FLOATS:
+        return lambda x: _ON_FLOATS[name](as_floats(x))
     name = _ALIASES.get(name, name)
     if module == "numpy.linalg":
         return getattr(linalg, name) if name in linalg.__all__ else None

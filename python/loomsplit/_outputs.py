@@ -6,11 +6,12 @@ structure, so that it reaches whoever gets the outputs. docs/contributors/graph-
 
 import ast
 import collections
+import contextlib
 import dataclasses
 import functools
 import json
 import weakref
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
 import numpy as np
@@ -20,11 +21,12 @@ from ._dtypes import NDArray
 from ._fingerprint import find_by_name, fingerprint
 from ._inputs import is_list_of_numbers
 from ._nest import build, child_name, children, is_record, map_leaves, plain_key
-from ._pytrees import TreeData, restore_tree
+from ._pytrees import TreeData, is_pytree, restore_tree
 from ._tracing import Classes
 from .errors import Invalid, InvalidType
 
 STRUCTURE = _core.STRUCTURE_OUTPUT
+_STANDS_IN = "__stands_in__"  # A record has this attribute if its own class wasn't found.
 _LONE_OUTPUT = "result"  # The name of a result that is no nest.
 
 
@@ -100,13 +102,44 @@ def describe_state(counted: bool, state: Any, classes: Classes) -> str:
     return json.dumps(describe_nest(carried, classes, lambda _: False, is_strict=False)[1], separators=(",", ":"))
 
 
-def flat_outputs(result: Any, classes: Classes) -> dict[str, Any]:
-    """The outputs by name."""
+def argument_marks(arguments: Mapping[str, Any]) -> dict[str, str]:
+    """By path, fingerprints of what JAX counts as static in a nest: records' classes, and `OrderedDict`s' orders."""
+    marks: dict[str, str] = {}
+
+    def visit(name: str, nest: Any) -> None:
+        if is_list_of_numbers(nest) or is_pytree(nest) or (items := children(nest)) is None:
+            return
+        if isinstance(nest, collections.OrderedDict):
+            marks[name] = fingerprint([plain_key(key) for key in items]).hex()
+        elif is_record(type(nest)) and not hasattr(nest, _STANDS_IN):
+            marks[name] = fingerprint(type(nest)).hex()
+        for key, item in items.items():
+            visit(child_name(name, key), item)
+
+    visit("", dict(arguments))
+    return marks
+
+
+def expect_like_arguments(structure: bytes, arguments: Mapping[str, Any]) -> None:
+    """A plain dict or tuple may stand for a record, since it brings no methods of its own."""
+    with _read_as_structure():
+        described = json.loads(structure)
+        imported = dict(described.get("arguments", {})) if isinstance(described, dict) else {}
+    for name, mark in argument_marks(arguments).items() if imported else ():
+        if imported.get(name, mark) != mark:
+            raise InvalidType(f"the input {name!r} has another class or order than the one that was imported")
+
+
+def flat_outputs(result: Any, classes: Classes, marks: Mapping[str, str] | None = None) -> dict[str, Any]:
+    """The outputs by name. `marks` are those of the arguments."""
     if result is None:
         raise InvalidType("a traced function must return an array, a dict of outputs or another nest, not None")
     outputs, structure = describe_nest(result, classes, lambda nest: nest is not result and is_list_of_numbers(nest))
     if isinstance(structure, str):
         outputs, structure = {_LONE_OUTPUT: result}, _LONE_OUTPUT
+    if marks:
+        structure = {"kind": "array", "output": structure} if isinstance(structure, str) else structure
+        structure["arguments"] = marks
     if structure != {"kind": "dict", "items": [[repr(name), name] for name in outputs]}:
         text = json.dumps(structure, separators=(",", ":")).encode()
         outputs[STRUCTURE] = np.frombuffer(text + b" " * (-len(text) % 4), "<i4")
@@ -123,6 +156,7 @@ def _stand_in(kind: str, key: _ClassKey) -> type:
     make: Any = collections.namedtuple if kind == "namedtuple" else dataclasses.make_dataclass
     stand_in: type = make(name.rpartition(".")[2], fields)
     setattr(stand_in, "__reduce__", reduce)
+    setattr(stand_in, _STANDS_IN, True)
     return stand_in
 
 
@@ -147,6 +181,8 @@ def restore_nest(part: Any, leaves: Mapping[str, Any], classes: Classes) -> Any:
     """The inverse of `describe_nest`."""
     if isinstance(part, str):
         return leaves[part]
+    if part["kind"] == "array":
+        return leaves[part["output"]]
     items = {ast.literal_eval(key): restore_nest(item, leaves, classes) for key, item in part["items"]}
     if part["kind"] == "complex":
         real, imag = items["real"], items["imag"]
@@ -164,7 +200,13 @@ def nested_outputs(outputs: Mapping[str, NDArray], classes: Classes) -> Any:
     """What the traced function returned, with these arrays as its leaves."""
     if STRUCTURE not in outputs:
         return outputs
-    try:
+    with _read_as_structure():
         return restore_nest(json.loads(outputs[STRUCTURE].tobytes()), outputs, classes)
+
+
+@contextlib.contextmanager
+def _read_as_structure() -> Iterator[None]:
+    try:
+        yield
     except (ValueError, TypeError, KeyError, SyntaxError, AttributeError, RecursionError) as error:
         raise Invalid(f"the output {STRUCTURE} doesn't describe the others: {error!r}") from None

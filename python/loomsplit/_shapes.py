@@ -8,7 +8,7 @@ import numpy as np
 import numpy.typing as npt
 
 from ._arguments import Ints, integer, integers, many_axes, one_axis
-from ._array import Array, ArrayLike, apply, asarray, dtype_of, operand, promoted, shape_of
+from ._array import Array, ArrayLike, apply, asarray, common_dtype, dtype_of, operand, promoted, shape_of
 from ._conversion import to_numpy
 from ._dtypes import BFLOAT16, FLOAT64, INT64, supported
 from ._in_place import as_view
@@ -18,7 +18,7 @@ _SPLITTABLE_ELEMENTS = 2048
 
 
 def full(shape: Ints, fill_value: ArrayLike, dtype: npt.DTypeLike = None) -> Array:
-    return broadcast_to(asarray(fill_value, dtype), shape).copy()
+    return broadcast_to(asarray(fill_value, dtype), shape).copy().as_array()
 
 
 def zeros(shape: Ints, dtype: npt.DTypeLike = FLOAT64) -> Array:
@@ -42,6 +42,16 @@ def ones_like(x: ArrayLike, dtype: npt.DTypeLike = None) -> Array:
     return full_like(x, 1, dtype)
 
 
+def _as_doubles(bounds: Sequence[Any]) -> list[float]:
+    """NumPy works out the length and the second element in the bounds' own dtype. These bounds give the same ones."""
+    first, last, stride = map(float, bounds)
+    if (dtype := common_dtype(map(operand, bounds))) != FLOAT64:
+        start, stop, step = (dtype.type(bound) for bound in bounds)
+        stride = float(start + step) - first or stride
+        last = first + (float(np.ceil((stop - start) / step)) - 0.5) * stride
+    return [first, last, stride]
+
+
 def arange(start: Any, stop: Any = None, step: Any = 1, dtype: npt.DTypeLike = None) -> Array:
     """The bounds must be known while tracing, since they decide the shape."""
     bounds = (0, start, step) if stop is None else (start, stop, step)
@@ -49,7 +59,7 @@ def arange(start: Any, stop: Any = None, step: Any = 1, dtype: npt.DTypeLike = N
         raise Invalid("the step of arange can't be 0")
     if any(isinstance(bound, float | np.floating) for bound in bounds):
         is_numpys = dtype is not None and supported(dtype) != BFLOAT16
-        return asarray(np.arange(*map(float, bounds), dtype=dtype if is_numpys else None), dtype)
+        return asarray(np.arange(*_as_doubles(bounds), dtype=dtype if is_numpys else None), dtype)
     first, last, stride = integers(bounds, "a bound of arange")
     values = apply("iota", [], [integer(max(0, -((first - last) // stride)), "the length of arange")])
     values = values if stride == 1 else values * stride

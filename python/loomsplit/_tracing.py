@@ -5,7 +5,7 @@ import dis
 import functools
 import os
 import sys
-from collections.abc import Callable, Hashable, Iterator
+from collections.abc import Callable, Hashable, Iterable, Iterator
 from contextvars import ContextVar
 from types import FrameType
 from typing import Any, SupportsIndex, TypeVar
@@ -15,6 +15,7 @@ from ._arguments import integer
 from .errors import Invalid
 
 Made = TypeVar("Made")
+Check = tuple[int, str]  # a condition's node, and the message
 
 _UNPINNED = -1
 _CALLERS = ("numpy", "pandas", "scipy")
@@ -40,26 +41,55 @@ class Trace:
         self.on_trial = False  # whether an open loop may yet be traced again
         self.stand_ins = 0  # how many loops have left their tracing to that second time
         self.scope = object()  # stands for the innermost open loop or branch
+        self._checked: list[set[Check]] = [set()]  # the hoisted checks that each open loop or branch has made
+        self._held: tuple[int, list[Check]] | None = None  # the depth that is being hoisted to, and its checks
         self._device = _UNPINNED
         self._place = ""
 
     @contextlib.contextmanager
     def inner_scope(self) -> Iterator[None]:
         outer, self.scope = self.scope, object()
+        self._checked.append(set())
         try:
             yield
         finally:
             self.scope = outer
+            self._checked.pop()
 
     def outside(self, depth: int, make: Callable[[], Made]) -> Made:
         """Traces `make` before all but the outermost `depth` open loops and branches."""
         made: list[Made] = []
         on_trial, self.on_trial = self.on_trial, False  # It outlasts a trial, so no zeros may stand in for its loops.
+        checked, self._checked = self._checked, self._checked[: depth + 1]
         try:
             self.builder.add_outside(lambda: made.append(make()), depth)
         finally:
-            self.on_trial = on_trial
+            self.on_trial, self._checked = on_trial, checked
         return made[0]
+
+    def outside_without_checks(self, depth: int, make: Callable[[], Made]) -> tuple[Made, list[Check]]:
+        """As `outside`, but the checks are left for `check_once`, wherever the result is used."""
+        checks: list[Check] = []
+        held, self._held = self._held, (depth, checks)
+        try:
+            return self.outside(depth, make), checks
+        finally:
+            self._held = held
+
+    def check(self, condition: int, message: str) -> None:
+        if self._held and self._held[0] == self.builder.depth():
+            self._held[1].append((condition, message))
+        else:
+            self.here().check(condition, message)
+
+    def check_once(self, checks: Iterable[Check]) -> None:
+        """Leaves out those that a run has passed whenever it gets here."""
+        for check in checks:
+            if self._held:
+                self.check(*check)
+            elif not any(check in passed for passed in self._checked):
+                self.check(*check)
+                self._checked[-1].add(check)
 
     def here(self) -> _core.Builder:
         """The builder, set to the current device and the user's line."""

@@ -10,7 +10,7 @@ import numpy.typing as npt
 
 from ._arguments import Ints, integers
 from ._array import Array, ArrayLike, apply, asarray
-from ._dtypes import BFLOAT16, FLOAT32, FLOAT64, INT64, DType, kind_of, name_of, supported
+from ._dtypes import BFLOAT16, FLOAT64, INT64, UINT32, DType, kind_of, name_of, supported
 from ._effects import check
 from ._elementwise import cos, log1p, maximum, sqrt
 from ._reductions import argsort
@@ -27,6 +27,12 @@ def _integer_scalar(value: ArrayLike, what: str) -> Array:
     return array.astype(INT64)
 
 
+def _words(value: ArrayLike, what: str) -> Array:
+    """As in JAX, an integer of up to 32 bits leaves the upper word 0, even if it is negative."""
+    array = asarray(value)
+    return _integer_scalar(array.astype(UINT32) if array.dtype.kind == "i" and array.dtype != INT64 else array, what)
+
+
 def _of_kind(dtype: npt.DTypeLike, kinds: str, function: str) -> DType:
     if kind_of(supported(dtype)) not in kinds:
         raise InvalidType(f"{function} can't give {name_of(supported(dtype))}")
@@ -35,12 +41,12 @@ def _of_kind(dtype: npt.DTypeLike, kinds: str, function: str) -> DType:
 
 def key(seed: ArrayLike) -> Array:
     """The seed may be an input of the graph."""
-    return _integer_scalar(seed, "a seed")
+    return _words(seed, "a seed")
 
 
 def fold_in(key: ArrayLike, data: ArrayLike) -> Array:
     """A new key for each value of `data`, such as a loop's counter."""
-    return apply("threefry", [_integer_scalar(key, "a key"), _integer_scalar(data, "the data of fold_in")])
+    return apply("threefry", [_integer_scalar(key, "a key"), _words(data, "the data of fold_in")])
 
 
 def bits(key: ArrayLike, shape: Ints = ()) -> Array:
@@ -57,9 +63,10 @@ def split(key: ArrayLike, num: Ints = 2) -> Array:
 def _unit(key: ArrayLike, shape: Ints, dtype: DType) -> Array:
     """From 0 up to 1, in equal steps of the dtype's epsilon."""
     random, digits = bits(key, shape), 7 if dtype == BFLOAT16 else int(np.finfo(dtype).nmant)
-    if dtype == FLOAT32:
-        random = random ^ (random << 32)
-    return asarray((random >> (64 - digits)) & (2**digits - 1), dtype) * 2.0**-digits
+    width = 8 if dtype == BFLOAT16 else 8 * dtype.itemsize  # How many of the lowest bits JAX draws from.
+    if width < 64:
+        random = random ^ (random >> 32)
+    return asarray((random >> (width - digits)) & (2**digits - 1), dtype) * 2.0**-digits
 
 
 def uniform(

@@ -149,3 +149,29 @@ def test_only_a_matrixs_own_pivots_decide_whether_it_is_singular(dtype):
 def test_a_solution_may_overflow():
     a, b = np.float32([[1e-30, 0], [0, 1]]), np.float32([[1e20], [1]])
     assert_close(*from_tensorflow(lambda a, b: tf.linalg.solve(a, b), a=a, b=b))
+
+
+def side_by_side(array, x):
+    with tf.control_dependencies([array.write(i, x[i]).flow for i in range(3)]):
+        return array.stack()
+
+
+def from_a_loop(array, x):
+    def body(i):
+        with tf.control_dependencies([array.write(i, x[i]).flow]):
+            return i + 1
+
+    with tf.control_dependencies(tf.nest.flatten(tf.while_loop(lambda i: i < 3, body, [0]))):
+        return array.stack()
+
+
+@pytest.mark.parametrize("fill", [
+    side_by_side, from_a_loop,
+    lambda array, x: array.write(1, array.write(0, x[0]).read(0)).stack(),
+    lambda a, x: tf.while_loop(lambda i, _: i < 3, lambda i, _: (i + 1, a.write(i, x[i])), [0, a])[1].stack(),
+])
+def test_a_tensor_array_that_is_changed_in_place_is_refused(fill):
+    model = Model(lambda x: fill(tf.TensorArray(tf.float32, 3, element_shape=(), clear_after_read=False), x), "frames",
+                  x=np.float32([1, 2, 3]))
+    with pytest.raises(ls.Invalid, match="TensorArray that is changed in place"):
+        model.imported()

@@ -104,3 +104,30 @@ def test_draws_that_depend_on_an_eigenvectors_sign_are_refused(method):
 
     with pytest.raises(ls.Invalid, match="multivariate_normal by svd or eigh"):
         ls.from_jax(draw, key=random.key(0))
+
+
+@pytest.mark.parametrize("is_sharded", [False, True])
+@pytest.mark.parametrize("inside", [False, True])
+def test_the_generators_setting_inside_the_function_counts(inside, is_sharded):
+    def draw(seed):
+        with jax.threefry_partitionable(inside):
+            return random.uniform(random.split(random.key(seed))[1], (4,))
+
+    sharded = jax.shard_map(draw, mesh=jax.make_mesh((2,), ("i",)), in_specs=jax.P(), out_specs=jax.P())
+    with jax.threefry_partitionable(not inside):
+        graph = ls.from_jax(lambda seed: (sharded if is_sharded else draw)(seed), seed=1)
+    np.testing.assert_array_equal(ls.run_local(graph, {"seed": 1}), draw(1))
+
+
+@pytest.mark.parametrize("seed", [3, -5, np.int32(-5), np.int8(-5), np.uint32(2**31), 2**40])
+@pytest.mark.parametrize("dtype", ["float16", "bfloat16", "float32", "float64"])
+def test_loomsplits_own_keys_and_uniform_are_jaxs(dtype, seed):
+    def draws(module, seed, data):
+        keys = module.key(seed), module.split(module.key(seed))[1], module.fold_in(module.key(seed), data)
+        return {str(i): module.uniform(key, (50,), dtype) for i, key in enumerate(keys)}
+
+    inputs = {"seed": seed, "data": np.int32(-7)}
+    found = ls.run_local(ls.trace(lambda seed, data: draws(ls.random, seed, data), **inputs), inputs)
+    with jax.enable_x64():
+        for name, wanted in draws(random, **inputs).items():
+            np.testing.assert_array_equal(found[name], wanted)

@@ -198,3 +198,51 @@ def test_a_large_operand_is_not_transposed(fn):
 def test_a_solver_keeps_the_shape_of_its_grid():
     graph = ls.from_jax(lambda u: {"y": PROGRAMS["cg"](u)}, u=normal(SIDE, SIDE))
     assert re.search(r"= sum %\d+ \[0,1\]", str(graph)) and not re.search(rf"= mul .*\[{SIDE**2}\]", str(graph))
+
+
+def grown(x):
+    return lax.while_loop(lambda x: x.sum() < 20, lambda x: 2 * x, x)
+
+
+def printed(x):
+    jax.debug.print("{x}", x=x.sum())
+    return x
+
+
+def numbered(x):
+    return x + 0 * lax.axis_index("a")
+
+
+def if_positive(function):
+    return lambda x: lax.cond(x.sum() > 0, function, lambda x: x, x)
+
+
+def on_blocks(body, shape=(4,)):
+    mesh = jax.make_mesh(shape, ("a", "b")[: len(shape)], axis_types=(jax.sharding.AxisType.Auto,) * len(shape))
+    spec = jax.P(mesh.axis_names)
+    return lambda x: {"y": jax.shard_map(body, mesh=mesh, in_specs=spec, out_specs=spec, check_vma=False)(x)}
+
+
+@pytest.mark.timeout(60)
+@pytest.mark.parametrize("shape", [(4,), (2, 2)])
+@pytest.mark.parametrize("body, logged", [
+    (if_positive(grown), []), (if_positive(printed), [1, 2, 12]), (lambda x: jax.vmap(grown)(x + 1), []),
+    (lambda x: lax.while_loop(lambda x: x.sum() > 1, lambda x: printed(x) / 4, x), [2, 3, 12]),
+    (lambda x: lax.scan(lambda x, _: (if_positive(printed)(x) - 2, None), x, length=2)[0], [1, 2, 10, 12]),
+    (lambda x: lax.cond(lax.psum(x.sum(), "a") > 2, printed, lambda x: x, x) * 0, None),
+    (lambda x: lax.cond(lax.psum(x.sum(), "a") > 2, lambda x: grown(lax.psum(x, "a")), lambda x: x, x), []),
+    (if_positive(lambda x: printed(x) + grown(numbered(x))), [1, 2, 12]),
+    (if_positive(lambda x: lax.while_loop(lambda x: x.sum() < 20, lambda x: 2 * numbered(x), x)), []),
+    (lambda x: lax.while_loop(lambda x: x.sum() > 1, lambda x: numbered(printed(x)) / 4, x), [2, 3, 12]),
+])
+def test_each_device_takes_only_its_own_way(body, logged, shape):
+    fn, x, log = on_blocks(body, shape), np.float32([1, 2, 0, 12]), []
+    found = ls.run_local(ls.from_jax(fn, x=x), {"x": x}, on_log=lambda _, value, __: log.append(value))
+    assert_close(found, jax.jit(fn)(x))
+    assert sorted(log) == (logged if logged is not None else [0, 1, 2, 12] if shape == (4,) else [2, 12])
+
+
+@pytest.mark.parametrize("pairs", [[(j - 1, j) for j in range(4)], [(j, j - 1) for j in range(4)], [(-1, -2)]])
+def test_a_permutation_counts_devices_around_the_ring(pairs):
+    fn, x = on_blocks(lambda x: lax.ppermute(x, "a", pairs)), np.float32([1, 2, 3, 4])
+    assert_close(ls.run_local(ls.from_jax(fn, x=x), {"x": x}), jax.jit(fn)(x))

@@ -3,6 +3,7 @@
 import collections
 import dataclasses
 import itertools
+import typing
 
 import jax
 import jax.numpy as jnp
@@ -158,3 +159,51 @@ def test_a_float64_array_gives_what_jax_does_with_x64():
     found = ls.run_local(ls.from_jax(fn, x=x), {"x": x})
     with jax.enable_x64():
         assert_close(found, jax.jit(fn)(x=x))
+
+
+class Scale(typing.NamedTuple):
+    w: jax.Array
+
+    def __call__(self, x):
+        return self.w * x
+
+
+class Shift(typing.NamedTuple):
+    w: jax.Array
+
+    def __call__(self, x):
+        return self.w + x
+
+
+@jax.tree_util.register_dataclass
+@dataclasses.dataclass
+class OtherLayer(Layer):
+    pass
+
+
+TWO = np.float32(2)
+
+
+@pytest.mark.parametrize("wrap", [lambda y: y, lambda y: {"y": y}])
+@pytest.mark.parametrize("first, second", [
+    (Scale(TWO), Shift(TWO)), (Layer(TWO, TWO), OtherLayer(TWO, TWO)), ({"a": [Scale(TWO)]}, {"a": [Shift(TWO)]}),
+    (collections.OrderedDict(a=TWO, b=-TWO), collections.OrderedDict(b=-TWO, a=TWO)),
+])
+def test_a_nest_of_another_class_or_order_is_refused(first, second, wrap):
+    graph = ls.from_jax(lambda model: wrap(jax.tree.leaves(model)[0] + 1), model=first)
+    graph = ls.Graph.from_bytes(graph.to_bytes())
+    by_path = dict.fromkeys(graph.inputs, TWO)
+    assert ls.run_local(graph, {"model": first}) == ls.run_local(graph, by_path) == wrap(3)
+    with pytest.raises(ls.Invalid, match="'model.*' has another class or order"):
+        ls.run_local(graph, {"model": second})
+
+
+def test_x64_may_be_on_for_a_few_lines():
+    @leaves_of
+    def fn(x):
+        with jax.enable_x64():
+            wide = x.astype("float64") / 3
+            return (jnp.nextafter(wide, 9.0) - wide).astype("float32") * 1e16
+
+    x = np.float32([1, 2])
+    assert_close(ls.run_local(ls.from_jax(fn, x=x), {"x": x}), fn(x=jnp.asarray(x)))

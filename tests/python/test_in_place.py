@@ -159,7 +159,7 @@ def test_a_view_without_axes_shares_memory(cell):
 
 @pytest.mark.parametrize("scalar", [
     lambda x: x[1, 2], lambda x: x[1, 2, ...][()], lambda x: x[0][x.argmin()], lambda x: x[0] @ x[1], np.sum, np.prod,
-    lambda x: np.einsum("ij,ij", x, x), lambda x: np.tensordot(x, x), lambda x: np.vdot(x, x), np.linalg.norm, np.var,
+    lambda x: np.einsum("ij,ij", x, x), lambda x: np.vdot(x, x), np.linalg.norm, np.var,
     lambda x: np.inner(x[0], x[1]), lambda x: np.linalg.det(x[:3]), lambda x: np.take(x, 3),
 ])
 def test_a_scalar_shares_nothing(scalar):

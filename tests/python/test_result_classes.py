@@ -5,6 +5,7 @@ import dataclasses
 import gc
 import pickle
 import sys
+import typing
 
 import numpy as np
 import pytest
@@ -84,3 +85,30 @@ def test_a_run_with_a_local_class_can_be_pickled(cluster):
 def test_tracing_again_gives_the_same_file():
     assert returning(model(2.0)).to_bytes() == returning(model(2.0)).to_bytes()
     assert len({ls.trace(lambda x: model(x)(x), **INPUTS).to_bytes() for _ in range(2)}) == 1
+
+
+def scaling(k):
+    class Scaled(typing.NamedTuple):
+        x: object
+
+        def __mul__(self, other):
+            return k * self.x * other
+
+    return Scaled
+
+
+@pytest.mark.parametrize("make", [model, scaling])
+@pytest.mark.parametrize("join", [
+    lambda x, a, b: ls.cond(x < 0, lambda: a(x), lambda: b(x)),
+    lambda x, a, b: ls.fori_loop(0, 2, lambda i, s: [b(s[0].x)], [a(x)])[0],
+])
+def test_a_loop_or_branch_keeps_one_class(join, make):
+    assert ls.run_local(ls.trace(lambda x: join(x, make(2), make(2)), **INPUTS), INPUTS).x == 1
+    with pytest.raises(ls.Invalid, match="must keep its class"):
+        ls.trace(lambda x: join(x, make(2), make(3)), **INPUTS)
+
+
+def test_the_arms_of_a_branch_name_their_fields_alike():
+    cartesian, polar = collections.namedtuple("Cartesian", "x y"), collections.namedtuple("Polar", "r angle")
+    with pytest.raises(ls.Invalid, match=r"is Cartesian\(x, y\) and then another, Polar\(r, angle\)"):
+        ls.trace(lambda x: ls.cond(x < 0, lambda: cartesian(x, x), lambda: polar(x, x)), **INPUTS)

@@ -30,7 +30,7 @@ def test_a_graph_describes_itself():
     graph = ls.trace(lambda x, fn: {"y": ls.sum(x * 2) > fn}, x=ls.ArrayType((2, 3), np.float32), fn=1)
     assert graph.inputs == {"x": ((2, 3), np.float32), "fn": ((), np.int64)}
     assert graph.outputs == {"y": ((), np.bool_)}
-    assert graph.num_ops == 5  # with two casts to float64
+    assert graph.num_ops == 4  # with a cast of `fn` to float32
     assert f"test_trace.py:{sys._getframe().f_lineno - 4}" in str(graph)
 
 

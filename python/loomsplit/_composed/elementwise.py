@@ -48,10 +48,9 @@ def round(x: ArrayLike, decimals: int = 0) -> Array:
         return from_parts(*(round(part, decimals) for part in parts(array)))
     if array.dtype.kind != "f":
         return array if decimals >= 0 else round(array.astype(FLOAT64), decimals).astype(array.dtype)
-    if decimals > 0:
-        return round(array * 10.0**decimals) / 10.0**decimals
-    if decimals < 0:
-        return round(array / 10.0**-decimals) * 10.0**-decimals
+    if decimals:
+        scale = 10.0 ** int(math.fabs(decimals)) if -309 < decimals < 309 else math.inf
+        return round(array * scale) / scale if decimals > 0 else round(array / scale) * scale
     # From `whole` on, floats are integers, so adding it rounds.
     whole, size = 2.0 ** np.finfo(array.dtype).nmant, abs(array)
     rounded = (size + whole) - whole

@@ -30,7 +30,7 @@ def prod(x: ArrayLike, axis: Ints | None = None, dtype: npt.DTypeLike = None, *,
             factors = concatenate([factors[:half] * factors[half:2 * half], factors[2 * half:]])
         product = factors
     kept = [1 if i in axes else size for i, size in enumerate(array.shape)]
-    return reshape(product, kept if keepdims else shape).copy()
+    return reshape(product, kept if keepdims else shape)[()].copy()
 
 
 def var(
@@ -48,7 +48,10 @@ def var(
 def std(
     x: ArrayLike, axis: Ints | None = None, dtype: npt.DTypeLike = None, *, ddof: int = 0, keepdims: bool = False
 ) -> Array:
-    return sqrt(var(x, axis, dtype, ddof=ddof, keepdims=keepdims))
+    array = asarray(x, dtype)
+    if is_half(array.dtype):
+        return std(array, axis, FLOAT32, ddof=ddof, keepdims=keepdims).astype(array.dtype)
+    return sqrt(var(array, axis, dtype, ddof=ddof, keepdims=keepdims))
 
 
 def count_nonzero(x: ArrayLike, axis: Ints | None = None, *, keepdims: bool = False) -> Array:

@@ -1,8 +1,10 @@
-"""The equations that only call another jaxpr."""
+"""The equations that only call another jaxpr, and the settings under which any is traced again."""
 
-from collections.abc import Sequence
+import contextlib
+from collections.abc import Iterator, Sequence
 from typing import Any, TypeVar
 
+import jax
 from jax.extend.core import ClosedJaxpr
 
 T = TypeVar("T")
@@ -10,7 +12,8 @@ T = TypeVar("T")
 # The parameter that holds the function.
 _CALLS = {
     "call": "call_jaxpr", "checkpoint": "jaxpr", "closed_call": "call_jaxpr", "composite": "jaxpr",
-    "custom_jvp_call": "call_jaxpr", "custom_vjp_call": "call_jaxpr", "jit": "jaxpr", "remat2": "jaxpr",
+    "custom_jvp_call": "call_jaxpr", "custom_vjp_call": "call_jaxpr", "custom_vmap_call": "call",
+    "jit": "jaxpr", "remat2": "jaxpr",
 }
 
 
@@ -27,3 +30,12 @@ def callee(equation: Any, inputs: list[T]) -> tuple[Any, list[T]] | None:
 def opened(function: Any) -> tuple[Any, Sequence[Any]]:
     """A jaxpr and its constants."""
     return (function.jaxpr, function.consts) if isinstance(function, ClosedJaxpr) else (function, [])
+
+
+@contextlib.contextmanager
+def settings_of(equation: Any) -> Iterator[None]:
+    """A function may have changed them for a few of its lines."""
+    dtypes = {str(getattr(var.aval, "dtype", "")) for var in (*equation.invars, *equation.outvars)}
+    is_wide = jax.config.jax_enable_x64 or not dtypes.isdisjoint(("float64", "int64", "uint64", "complex128"))
+    with jax.threefry_partitionable(equation.ctx.threefry_partitionable), jax.enable_x64(is_wide):
+        yield

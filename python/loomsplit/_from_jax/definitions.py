@@ -17,6 +17,7 @@ from jax.experimental import sparse
 from jax.extend import source_info_util
 
 from . import folds, matrices
+from .calls import settings_of
 
 
 def _registered(primitive: Any) -> Callable[..., Any] | None:
@@ -112,7 +113,7 @@ def definition_of(equation: Any) -> Any:
         return None
     source = equation.source_info
     with (
-        source_info_util.user_context(source.traceback, name_stack=source.name_stack),
+        source_info_util.user_context(source.traceback, name_stack=source.name_stack), settings_of(equation),
         jax.numpy_dtype_promotion("standard"), jax.numpy_rank_promotion("allow"),
     ):
         return jax.make_jaxpr(functools.partial(function, **equation.params))(*(var.aval for var in equation.invars))

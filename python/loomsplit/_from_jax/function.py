@@ -14,7 +14,7 @@ from .._foreign.program import Block, Op, Rule, Statement, Value, values
 from .._foreign.replay import collector_paused, to_graph
 from .._inputs import BINDING_ADVICE, argument_type, is_list_of_numbers, map_arguments
 from .._nest import map_leaves
-from .._outputs import flat_outputs
+from .._outputs import argument_marks, flat_outputs
 from .._pytrees import STATIC_SUFFIX, TreeData, is_pytree, map_data, static_hash
 from .._scipy import is_sparse
 from .._tracing import Classes
@@ -62,7 +62,7 @@ def import_function(fn: Callable[..., Any], arguments: Mapping[str, Any]) -> ls.
     arrays: dict[str, Any] = {}
     declared: dict[str, ls.ArrayType] = {}
     names: list[str] = []
-    classes = Classes()
+    classes, marks = Classes(), argument_marks(arguments)
 
     def declare(name: str, value: Any) -> None:
         if is_sparse(value):
@@ -75,7 +75,7 @@ def import_function(fn: Callable[..., Any], arguments: Mapping[str, Any]) -> ls.
 
     def flat(*tracers: Any) -> list[Any]:
         by_name = {name: _as_given(tracer, arrays[name]) for name, tracer in zip(arrays, tracers)}
-        outputs = flat_outputs(_plain(fn(**_map_leaves(lambda name, _: by_name[name], arguments))), classes)
+        outputs = flat_outputs(_plain(fn(**_map_leaves(lambda name, _: by_name[name], arguments))), classes, marks)
         names.extend(outputs)
         return [_as_output(name, value) for name, value in outputs.items()]
 

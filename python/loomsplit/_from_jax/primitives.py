@@ -5,7 +5,6 @@ import math
 from collections.abc import Callable, Sequence
 from typing import Any
 
-import jax
 import numpy as np
 
 from .. import _namespace as ls
@@ -179,13 +178,14 @@ def options_for(equation: Any) -> dict[str, Any]:
     return options
 
 
-def _has_rule(kind: str, params: Any, types: Sequence[Any]) -> bool:
+def _has_rule(equation: Any, types: Sequence[Any]) -> bool:
     """Some rules take only the common operands, and leave the others to a definition in JAX."""
+    kind, params = equation.primitive.name, equation.params
     match kind:
         case "reduce_and" | "reduce_or":
             return bool(types[0].dtype == bool)
         case "random_split" | "random_bits":
-            return bool(jax.config.jax_threefry_partitionable)
+            return bool(equation.ctx.threefry_partitionable)
         case "eigh" | "lu" | "qr":
             return types[0].dtype.kind != "c" and (kind != "lu" or types[0].shape[-2] == types[0].shape[-1])
         case "bcoo_dot_general" | "bcsr_dot_general":
@@ -206,4 +206,4 @@ def rule_for(equation: Any) -> tuple[str, Rule | None]:
         return "multivariate_normal by svd or eigh (use cholesky, or multiply normal draws by your own factor)", None
     if kind == "qr" and equation.params["pivoting"]:
         return "qr with pivoting", None
-    return kind, _RULES[kind] if _has_rule(kind, equation.params, types) else None
+    return kind, _RULES[kind] if _has_rule(equation, types) else None

@@ -18,7 +18,8 @@ from jax.extend import source_info_util
 from jax.extend.core import Literal
 
 from ..errors import Invalid
-from .calls import callee, opened
+from .calls import callee, opened, settings_of
+from .divergence import can_be_noticed, names_an_axis, one_by_one
 
 
 def mesh_axes(entry: Any) -> tuple[Any, ...]:
@@ -29,7 +30,7 @@ def mesh_axes(entry: Any) -> tuple[Any, ...]:
 def as_whole_arrays(equation: Any) -> Any:
     """A jaxpr with the equation's inputs and outputs, and no mesh."""
     examples = [jax.ShapeDtypeStruct(var.aval.shape, var.aval.dtype) for var in equation.invars]
-    with jax.sharding.use_abstract_mesh(jax.sharding.AbstractMesh((), ())):
+    with jax.sharding.use_abstract_mesh(jax.sharding.AbstractMesh((), ())), settings_of(equation):
         return jax.make_jaxpr(lambda *arrays: _shard_map(*arrays, **equation.params))(*examples)
 
 
@@ -79,8 +80,11 @@ def _from_blocks(x: Any, spec: Any, sizes: Mapping[Any, int]) -> Any:
     return x.transpose(order).reshape(shape)
 
 
-def _evaluate(function: Any, *arguments: Any) -> list[Any]:
-    """The types in the jaxpr name the mesh, so each function within it is traced anew as well."""
+def _evaluate(function: Any, *arguments: Any, active: Any = None) -> list[Any]:
+    """The types in the jaxpr name the mesh, so each function within it is traced anew as well.
+
+    `active` says whether this device really gets here, if it may be taken along by others.
+    """
     jaxpr, constants = opened(function)
     known = dict(zip((*jaxpr.constvars, *jaxpr.invars), (*constants, *arguments), strict=True))
 
@@ -89,8 +93,8 @@ def _evaluate(function: Any, *arguments: Any) -> list[Any]:
 
     for equation in jaxpr.eqns:
         source = equation.source_info
-        with source_info_util.user_context(source.traceback, name_stack=source.name_stack):
-            results = _apply(equation, read(equation.invars))
+        with source_info_util.user_context(source.traceback, name_stack=source.name_stack), settings_of(equation):
+            results = _apply(equation, read(equation.invars), active)
         for var, result in zip(equation.outvars, results if isinstance(results, list | tuple) else [results]):
             if jnp.shape(result) != var.aval.shape:
                 raise Invalid(f"Loomsplit doesn't support this use of {equation.primitive.name} in shard_map")
@@ -98,10 +102,23 @@ def _evaluate(function: Any, *arguments: Any) -> list[Any]:
     return read(jaxpr.outvars)
 
 
-def _apply(equation: Any, inputs: list[Any]) -> Any:
+def _apply_if(equation: Any, active: Any, *inputs: Any) -> Any:
+    def apply() -> list[Any]:
+        return list(jax.tree.leaves(_apply(equation, list(inputs), None)))
+
+    return lax.cond(active, apply, lambda: [jnp.zeros(var.aval.shape, var.aval.dtype) for var in equation.outvars])
+
+
+def _apply(equation: Any, inputs: list[Any], active: Any) -> Any:
     kind, params = equation.primitive.name, equation.params
+    if active is not None and not can_be_noticed([equation]):
+        active = None
+    if active is not None and not names_an_axis([equation]):
+        return one_by_one(functools.partial(_apply_if, equation), 1)(active, *inputs)
     if call := callee(equation, inputs):
-        return _evaluate(call[0], *call[1])
+        return _evaluate(call[0], *call[1], active=active)
+    if kind in _CONTROL_FLOW:
+        return _CONTROL_FLOW[kind](*inputs, active=active, **params)
     if params.get("axis_index_groups") is not None:
         raise Invalid(f"Loomsplit doesn't support {kind} with axis_index_groups; give the mesh another axis")
     if kind == "ppermute":  # JAX numbers its devices in the mesh's order, whatever the order of the names.
@@ -112,17 +129,41 @@ def _apply(equation: Any, inputs: list[Any]) -> Any:
     return equation.primitive.bind(*inputs, **{**params, **dict.fromkeys(params.keys() & {"sharding", "out_sharding"})})
 
 
-def _while(*inputs: Any, cond_jaxpr: Any, cond_nconsts: int, body_jaxpr: Any, body_nconsts: int) -> Any:
-    first = cond_nconsts + body_nconsts
-    return lax.while_loop(
-        lambda state: _evaluate(cond_jaxpr, *inputs[:cond_nconsts], *state)[0],
-        lambda state: _evaluate(body_jaxpr, *inputs[cond_nconsts:first], *state), list(inputs[first:]),
-    )
+def _while(*inputs: Any, active: Any, cond_jaxpr: Any, cond_nconsts: int, body_jaxpr: Any, body_nconsts: int) -> Any:
+    first, equations = cond_nconsts + body_nconsts, [*cond_jaxpr.eqns, *body_jaxpr.eqns]
+    is_noticed, is_shared = can_be_noticed(equations), names_an_axis(equations)
+
+    def loop(*inputs: Any) -> Any:
+        def goes_on(state: Any, active: Any) -> Any:
+            return _both(active, _evaluate(cond_jaxpr, *inputs[:cond_nconsts], *state, active=active)[0])
+
+        def body(carried: Any) -> Any:
+            going, state = carried
+            inside = going.any() if is_noticed and is_shared else None
+            following = _evaluate(body_jaxpr, *inputs[cond_nconsts:first], *state, active=inside)
+            if going.ndim:  # Under the user's own `vmap`, those that are done stay as they were.
+                masks = [lax.expand_dims(going, range(going.ndim, jnp.ndim(x))) for x in state]
+                following = [jnp.where(*operands) for operands in zip(masks, following, state)]
+            return goes_on(following, inside), following
+
+        start = list(inputs[first:])
+        if is_noticed or cond_jaxpr.out_avals[0].shape:
+            return lax.while_loop(lambda carried: carried[0].any(), body, (goes_on(start, active), start))[1]
+        step = functools.partial(_evaluate, body_jaxpr, *inputs[cond_nconsts:first])
+        return lax.while_loop(lambda state: goes_on(state, active), lambda state: step(*state), start)
+
+    return (one_by_one(loop, len(inputs)) if is_noticed and not is_shared else loop)(*inputs)
 
 
-def _scan(*inputs: Any, jaxpr: Any, num_consts: int, num_carry: int, length: int, reverse: bool, **_: Any) -> Any:
+def _both(active: Any, condition: Any) -> Any:
+    return jnp.asarray(condition) if active is None else active & condition
+
+
+def _scan(
+    *inputs: Any, active: Any, jaxpr: Any, num_consts: int, num_carry: int, length: int, reverse: bool, **_: Any
+) -> Any:
     def step(carry: Any, items: Any) -> Any:
-        results = _evaluate(jaxpr, *inputs[:num_consts], *carry, *items)
+        results = _evaluate(jaxpr, *inputs[:num_consts], *carry, *items, active=active)
         return results[:num_carry], results[num_carry:]
 
     first = num_consts + num_carry
@@ -130,8 +171,16 @@ def _scan(*inputs: Any, jaxpr: Any, num_consts: int, num_carry: int, length: int
     return carry + stacks
 
 
-def _cond(index: Any, *operands: Any, branches: Any, **_: Any) -> Any:
-    return lax.switch(index, [functools.partial(_evaluate, branch) for branch in branches], *operands)
+def _cond(index: Any, *operands: Any, active: Any, branches: Any, **_: Any) -> Any:
+    equations = [equation for branch in branches for equation in branch.eqns]
+    is_noticed, is_shared = can_be_noticed(equations), names_an_axis(equations)
+
+    def switch(index: Any, *operands: Any) -> Any:
+        masks = [_both(active, index == i) if is_noticed and is_shared else None for i in range(len(branches))]
+        arms = [functools.partial(_evaluate, branch, active=mask) for branch, mask in zip(branches, masks)]
+        return lax.switch(index, arms, *operands)
+
+    return (one_by_one(switch, 1) if is_noticed and not is_shared else switch)(index, *operands)
 
 
 def _all_gather(x: Any, axis_name: Any, all_gather_dimension: int, tiled: bool, **_: Any) -> Any:
@@ -160,7 +209,8 @@ def _reduce_scatter(x: Any, axis_name: Any, scatter_dimension: int, tiled: bool,
 
 def _ppermute(x: Any, axis_name: Any, perm: Sequence[tuple[int, int]]) -> Any:
     """JAX's rule for `vmap` needs every device to receive. One that doesn't gets zeros."""
-    blocks, senders = _all_gather(x, axis_name, 0, False), {target: source for source, target in perm}
+    blocks = _all_gather(x, axis_name, 0, False)
+    senders = {target % len(blocks): source % len(blocks) for source, target in perm}
     sources, here = np.array([senders.get(i, -1) for i in range(len(blocks))]), lax.axis_index(axis_name)
     received = blocks[jnp.asarray(np.where(sources < 0, np.arange(len(blocks)), sources))[here]]
     return jnp.where(jnp.asarray(sources >= 0)[here], received, jnp.zeros((), x.dtype)) if -1 in sources else received
@@ -171,5 +221,6 @@ _RULES: dict[str, Callable[..., Any]] = {
     **dict.fromkeys(["psum", "psum_invariant"], lambda *arrays, axes, **_: lax.psum(arrays, axes)),
     **dict.fromkeys(["all_gather", "all_gather_invariant"], _all_gather),
     "all_to_all": _all_to_all, "reduce_scatter": _reduce_scatter, "ppermute": _ppermute,
-    "while": _while, "scan": _scan, "cond": _cond, "shard_map": _shard_map,
+    "shard_map": _shard_map,
 }
+_CONTROL_FLOW: dict[str, Callable[..., Any]] = {"while": _while, "scan": _scan, "cond": _cond}

@@ -13,12 +13,14 @@ from .. import _namespace as ls
 from .._dtypes import CODES
 from .._foreign.program import Block, Branch, Declared, Loop, Op, Rule, Statement, Value, values
 from ..errors import Invalid
+from .flows import unchained
 from .nodes import Library, Node, Tensor
 from .operations import rule_for
 from .scopes import Arm, Frame, Scope, in_order, is_loop_merge, keep_needed
 
 # `parallel_iterations` is an upper bound, so the largest window honours any larger one.
 _MAX_WINDOW = 1024
+_UNCHAINED = "a TensorArray that is changed in place (go on with the array that each write returns)"
 _IDENTITIES = {
     "Identity", "IdentityN", "LoopCond", "NextIteration", "PlaceholderWithDefault", "PreventGradient", "Snapshot",
     "StopGradient",
@@ -40,8 +42,10 @@ class Dataflow:
         self.back_edges: list[tuple[Frame, Tensor]] = []
         self.arms: list[Block] = []
         self.case_tests: dict[tuple[Scope, Value, int], Value] = {}
+        self.unchained: set[str] = set()
 
     def convert(self, nodes: Mapping[str, Node], results: Sequence[Tensor]) -> list[Value]:
+        self.unchained = unchained(nodes)
         for batch in in_order(nodes):
             if batch[0].kind == "Merge" and not is_loop_merge(batch[0], nodes):
                 self.end_conds(batch)
@@ -213,7 +217,7 @@ class Dataflow:
             return self.branch(node, self.add(node, statements, _truth, inputs[0]), if_true, if_false, statements)
         if kind in ("Case", "StatelessCase"):
             return self.case(node, inputs, range(len(node.attr("branches").list.func)), statements)
-        description, rule = rule_for(node)
+        description, rule = (_UNCHAINED, None) if node.name in self.unchained else rule_for(node)
         # An Assert's other inputs only make up its message.
         inputs, outputs = inputs[:1] if kind == "Assert" else inputs, values(node.output_count)
         has_effect = kind in ("Assert", "CheckNumerics") or (rule is None and node.is_awaited and node.is_stateful)

@@ -54,7 +54,7 @@ def _blocks(pattern: Pattern, rows: int) -> Blocks:
     room, bounds = _room(pattern, rows, count), pad(indptr, (0, count * rows - size), constant_values=indptr[-1])
     first, end = bounds[:-1:rows, None], bounds[rows::rows, None]
     check(end - first <= room, f"a block has over {room} entries; trace the graph with this matrix")
-    starts = concatenate([bounds[:-1].reshape(count, rows), end], 1) - first
+    starts = minimum(concatenate([bounds[:-1].reshape(count, rows), end], 1) - first, room)  # The check may come later.
     # One count through all blocks is divided as they are, where a count for one block would be sent to each.
     counted = arange(count * room).astype(indptr.dtype).reshape(count, room)
     places = minimum(counted + (first - (arange(count)[:, None] * room).astype(indptr.dtype)), clip(end - 1, 0))

@@ -221,12 +221,9 @@ def _first_equals(ordered: Array) -> Array:
 
 def once(what: Hashable, make: Callable[[], Made], *patterns: Pattern) -> Made:
     """Traces `make` before the loops, and only the first time."""
-    memo, key = current_trace().memo, (what, *(pattern.key() for pattern in patterns))
-    if key not in memo:
-        with device(None):
-            memo[key] = hoisted(make, *(asarray(x) for pattern in patterns for x in (pattern.indptr, pattern.indices)))
-    made: Made = memo[key]
-    return made
+    arrays = [asarray(x) for pattern in patterns for x in (pattern.indptr, pattern.indices)]
+    with device(None):
+        return hoisted(make, *arrays, key=(what, *(pattern.key() for pattern in patterns)))
 
 
 def _counts(numbers: Array, end: int) -> Array:

@@ -1,0 +1,9 @@
+# A record of another class passed for the traced one
+
+- **Found by** an independent tester (a model), with `jax_input_of_another_class_passes` and `branch_result_takes_other_arms_class`.
+- **Symptom.** An imported graph took a named tuple or dataclass of another class, or an `OrderedDict` in another order, and computed the imported model. One arm's `Polar` came out of `ls.cond` as the other's `Cartesian`.
+- **Cause.** Nests were matched by their leaves' names or positions alone.
+- **Fix.** `from_jax` writes its arguments' fingerprints into `__structure__`, and `check_inputs` compares them. Arms and loop states compare their records' classes by fingerprint. A loop may still rename the fields of a named tuple that has no methods, as 0.1.0 allowed.
+- **Test.** `test_a_nest_of_another_class_or_order_is_refused` in `tests/frameworks/test_jax_types.py`, and the last two in `tests/python/test_result_classes.py`.
+- **Cost.** Such imports have the output `__structure__`. If their result is one array, a client of 0.2.0 can't read it with `result()`.
+- **Not taken.** An input like `NAME.__static__` would have broken runs that give inputs by path, from files or over HTTP.

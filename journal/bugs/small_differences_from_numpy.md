@@ -1,0 +1,16 @@
+# Small differences from NumPy
+
+Found by an independent tester (a model), with `small_differences_from_numpy`. Its `pinv` and `det` are in [lstsq_float32_drops_a_column.md](lstsq_float32_drops_a_column.md), and its integers in [inputs_lost_their_meaning.md](inputs_lost_their_meaning.md).
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| `uint8 + n` didn't wrap for a Python argument | The input was a strong `int64` | It is weak, as a loop's counter is |
+| `+=` left a second name unchanged | `x.conj()` copied, and what `zeros` or `array` make without axes counted as a scalar | They share memory as in NumPy, so the later use is refused |
+| `np.rint` and `np.fabs` kept integers | Aliases of `round` and `abs` | They make floats |
+| `arange` had one element more | `float32` bounds were widened first | Length and step are worked out in the bounds' dtype |
+| `std` of `float16` overflowed | The variance was rounded first | One rounding |
+| `np.round(x, 320)` raised `OverflowError` | Python's `**` | Infinity, and so NumPy's NaN |
+
+- **Test.** `tests/python/test_numpy_corners.py`. An earlier test took `np.tensordot`'s result for a scalar, though NumPy gives an array, so that case moved there.
+- **Cost.** `x * dt`, with a `float32` array and a Python float as arguments, is now `float32`. Pass `np.float64(dt)` for the old dtype.
+- **Not covered.** `where` and `asarray` of scalars still give scalars, where NumPy gives arrays without axes. Only `+=` through a second name can tell.

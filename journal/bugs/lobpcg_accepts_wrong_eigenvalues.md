@@ -6,6 +6,7 @@
   The factor of 100 alone also passed a smooth `float32` guess whose eigenvalue was twice the true one.
 - **Fix.** Norms and new directions are scaled by powers of two. The allowance is `A` times the found vector with random signs, measured after each cycle. The iteration aims for 4 `eps` of that, and 100 are excused only once its recurrences have got there.
   A cycle ends before its recurrences reach the rounding of its first residuals. An element of 1e-28 in a penalty's row makes a large residual that no Rayleigh-Ritz step sees, so a step that minimises the residual removes it.
+  With unknowns in two units, the heavy rows of `B` hid the light rows' residuals and the guess passed too. The default tolerance now weights each row by `B`'s diagonal.
 - **Test.** The `lobpcg` tests of `tests/python/test_solver_scales.py`.
 - **Cost.** An iteration has a few more reductions, and a cycle two more products. Eigenvalues near zero take 10 to 30% more iterations, and a `float32` Laplacian of 1,000 rows up to twice as many, with errors a thousandth as large. So `maxiter` is now 10,000 by default.
 - **Tried first.** With only the found vector's allowance, the zero eigenvalue of an empty row never converged. The harmonic mean of the rows' sizes is now a lower bound.

@@ -5,8 +5,9 @@
 - **Cause.** The residual was divided by `b`'s greatest element before it was squared, so the squares underflowed. The methods also squared `A`'s products, so a `float32` matrix with entries near 1e20 or 1e-22 broke them.
 - **Fix.** Each residual is scaled by its own power of two, and sizes and tolerances are kept in `float64`. Each cycle scales `A` and `M` by powers of two that keep its vectors near length 1.
   A cycle ends once its recurrence has fallen by `eps`, and the solve gives up only after three cycles with no new least residual. `chebyshev` scales its lengths too.
+  A search of 300 singular 3-by-3 systems then found up to four that a variant called solved, since the residual of a huge `x` had rounded to zero. So the last residual is measured again, from `x`'s leading and trailing digits apart, and must agree.
 - **Test.** `tests/python/test_solver_scales.py`: every variant, in both precisions, over units and penalties, judged in a wider type.
-- **Cost.** A solve has one more product with `A` and `M`, and each cycle up to two more maxima over all workers. Each product is multiplied by a scalar. Powers of two round nothing, so a solve that needs no new rule takes the same steps.
+- **Cost.** A solve has three more products with `A` and one with `M`, and each cycle up to two more maxima over all workers. Each product is multiplied by a scalar. Powers of two round nothing, so a solve that needs no new rule takes the same steps.
   A solve with a tolerance under `eps`, such as `rtol=0`, now stops sooner.
 - **Tried first.** Dropping the division by `b`'s greatest element changed the last bits, and with them CG's iterations on two stiff matrices by 2%. So its digits are still divided by.
   Without the floor of `eps`, GMRES went on into its own rounding and gave NaN with penalties.

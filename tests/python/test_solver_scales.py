@@ -160,3 +160,46 @@ def test_lobpcg_passes_no_smooth_guess():
 def test_lobpcg_finds_the_zero_of_an_empty_row(dtype):
     for A in (sp.block_diag([GRID, sp.csr_matrix((1, 1))], "csr"), sp.diags(np.arange(50.0)).tocsr(), 0 * GRID):
         np.testing.assert_allclose(eigensolver(dtype, A)(A)[0], np.linalg.eigvalsh(A.toarray())[:3], 1e-3, 1e-6)
+
+
+@pytest.mark.parametrize("dtype, unit", [("float32", 1e2), ("float32", 1e4), ("float64", 1e6), ("float64", 1e9)])
+@pytest.mark.parametrize("heavy", [slice(0, None, 2), slice(2)])
+@pytest.mark.parametrize("as_function", [False, True])
+def test_lobpcg_with_unknowns_in_two_units(dtype, unit, heavy, as_function):
+    def fn(A, B, X):
+        B, M = B.dot if as_function else B, solvers.jacobi(A)
+        return [solvers.lobpcg(A, X, B, M, largest=largest)[0] for largest in (False, True)]
+
+    units, want = np.ones(SIZE), np.linalg.eigvalsh(GRID.toarray())
+    units[heavy] = unit
+    D = sp.diags(units).tocsr()
+    got = run(fn, *(x.astype(dtype) for x in (D @ GRID @ D, D @ D, noise(SIZE, 2))))
+    np.testing.assert_allclose(got, [want[:2], want[:-3:-1]], rtol=5e-3)
+
+
+@every_form
+@both_precisions
+def test_no_residual_rounds_to_nothing_beside_a_huge_x(name, variant, dtype):
+    """These systems have no solution."""
+    def fn(A):
+        return getattr(solvers, name)(A, np.ones(3, dtype), maxiter=100, variant=variant, throw=False)
+
+    rng = np.random.default_rng(0)
+    graph = ls.trace(fn, A=np.eye(3, dtype=dtype))
+    for a in rng.integers(-9, 10, (100, 3, 3)):
+        a[2] = a[0] - 2 * a[1]
+        assert not ls.run_local(graph, {"A": (a @ a.T if name in ("cg", "minres") else a).astype(dtype)})[1].converged
+
+
+@both_precisions
+def test_a_guess_whose_residual_only_rounds_to_zero_has_not_converged(dtype):
+    A, x = np.array([[3.0, -3], [-3, 3]], dtype), (1.5 / np.finfo(dtype).eps + np.array([1.0, 0])).astype(dtype)
+    b = (A * x).sum(1)
+    assert abs(b[0] - 3 * (int(x[0]) - int(x[1]))) >= 1
+    assert not run(lambda A, b, x: solvers.cg(A, b, x, throw=False), A, b, x)[1].converged
+
+
+def test_an_exact_solution_converges_though_its_rounding_would_not():
+    A, b = sp.diags([-1.0, 2, -1], [-1, 0, 1], (2000, 2000), "csr", "float32"), np.ones(2000, "float32")
+    x = (np.arange(1, 2001) * np.arange(2000, 0, -1) / 2).astype("float32")
+    assert run(lambda A, b, x: solvers.cg(A, b, x, rtol=0), A, b, x)[1].converged

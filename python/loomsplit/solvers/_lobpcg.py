@@ -17,10 +17,10 @@ from .._composed.matrices import diag, diagonal
 from .._control import while_loop
 from .._dtypes import FLOAT64, INT64, expect_real
 from .._effects import check, log
-from .._elementwise import abs, add_n, isfinite, maximum, sqrt, where
+from .._elementwise import abs, add_n, isfinite, maximum, sign, sqrt, where
 from .._products import matmul
 from .._reductions import max, sum
-from .._shapes import broadcast_to, concatenate, full, stack, zeros, zeros_like
+from .._shapes import broadcast_to, concatenate, full, ones_like, stack, zeros, zeros_like
 from ..errors import Invalid, InvalidType
 from ._operators import Map, Preconditioner, as_map, as_operator, definite, float_dtype, ratio
 from ._restarts import Info, scalar
@@ -52,7 +52,7 @@ class _Pairs(NamedTuple):
     values: Array
     vectors: _Block
     residuals: Array
-    norms: Array  # Of the residuals.
+    norms: Array  # Of the residuals, with their rows weighted.
     allowed: Array  # By the tolerance.
 
 
@@ -78,6 +78,17 @@ def _on_columns(operator: Any, what: str) -> Map:
     return apply
 
 
+def _row_weights(B: Any, noise: Array) -> Array:
+    """They undo the rows' units, as `B` shows them. Otherwise the heavy rows' residuals would hide the light rows'."""
+    if callable(B):
+        apply = _on_columns(B, "lobpcg's B")
+        masses = maximum(abs(apply(sign(noise))), abs(apply(ones_like(noise))))
+    else:
+        masses = abs(asarray(B.diagonal()))[:, None].astype(noise.dtype)
+    weights = ratio(sqrt(max(masses)), sqrt(masses))
+    return where(masses > 0, weights, max(weights))
+
+
 def _orthonormalizer(gram: Array) -> Array:
     """The weights that make columns with this Gram matrix orthonormal or zero, after Stathopoulos and Wu."""
     scale = ratio(1, sqrt(abs(diagonal(gram))))
@@ -96,7 +107,9 @@ class _Problem:
         self._B = None if B is None else _on_columns(B, "lobpcg's B")
         self._tolerance, self._eps = tolerance, float(np.finfo(like.dtype).eps)
         self._noise = random.uniform(random.key(0), (len(like), 1), like.dtype, -1, 1)
-        self._row_sizes, self._has_preconditioner = abs(self._A(self._noise)), M is not None
+        self._weights = 1 if B is None or tolerance is not None else _row_weights(B, self._noise)
+        self._row_sizes = abs(self._weights * self._A(self._weights * self._noise))
+        self._has_preconditioner = M is not None
         self._constraints: list[_Block] = []
         if constraints is not None:
             self._constraints.append(self._orthonormal(constraints, []))
@@ -121,17 +134,20 @@ class _Problem:
         block = self._orthonormal(columns, others)
         return block._replace(by_a=self._A(block.plain))
 
+    def _size(self, products: Array) -> Array:
+        return length(self._weights * products, 0)
+
     def _pairs(self, values: Array, vectors: _Block) -> _Pairs:
         residuals = vectors.by_a - values * vectors.weighted
         for constraint in self._constraints:
             residuals = residuals - constraint.weighted @ (constraint.plain.T @ residuals)
-        return _Pairs(values, vectors, residuals, length(residuals, 0), self._allowed(values, vectors))
+        return _Pairs(values, vectors, residuals, self._size(residuals), self._allowed(values, vectors))
 
     def _allowed(self, values: Array, vectors: _Block) -> Array:
         """SciPy's default grows with the rows and ignores the scale of A, so it can pass the guess itself."""
         if self._tolerance is not None:
             return broadcast_to(self._tolerance, values.shape).astype(values.dtype)
-        relative: Array = self._eps ** (1 / 3) * abs(values) * length(vectors.weighted, 0)
+        relative: Array = self._eps ** (1 / 3) * abs(values) * self._size(vectors.weighted)
         return relative
 
     def rounding(self, pairs: _Pairs) -> Array:
@@ -142,7 +158,7 @@ class _Problem:
         # A vector may lie in empty rows. The harmonic mean of the others is one that penalties don't move.
         sizes = self._row_sizes.astype(FLOAT64)
         usual = ratio(sum(sizes > 0), sum(ratio(1, sizes))).astype(x.dtype)
-        return maximum(length(self._A(self._noise * x), 0), usual * length(x, 0)) * self._eps
+        return maximum(self._size(self._A(self._noise * x)), usual * length(x / self._weights, 0)) * self._eps
 
     def goals(self, start: _State) -> Array:
         """Of a cycle. Its recurrences keep the rounding of their first residuals, and can't go far below that."""
@@ -151,9 +167,9 @@ class _Problem:
     def can_improve(self, pairs: _Pairs, goals: Array) -> Array:
         """A speck in a penalty's row can make a large residual, but too little of the eigenvalue for a step to see."""
         if self._has_preconditioner:
-            speck = self._eps / _SLACK * length(pairs.vectors.plain, 0) / len(self._noise) ** 0.5
-            seen = where(abs(pairs.residuals) < self._row_sizes * speck, 0, pairs.residuals)
-            pairs = pairs._replace(norms=length(seen, 0))
+            speck = self._eps / _SLACK * length(pairs.vectors.plain / self._weights, 0) / len(self._noise) ** 0.5
+            seen = where(abs(self._weights * pairs.residuals) < self._row_sizes * speck, 0, pairs.residuals)
+            pairs = pairs._replace(norms=self._size(seen))
         return ~_within(pairs, goals).all()
 
     def without_specks(self, pairs: _Pairs, goals: Array) -> Array:
@@ -222,7 +238,7 @@ def lobpcg(
     problem = _Problem(A, B, M, constraints, -1 if largest else 1, None if tol is None else scalar(tol, "tol"), guess)
     limit = scalar(10_000 if maxiter is None else maxiter, "maxiter", "i")
     pairs, _, converged, iterations, _ = _solve(problem, guess, limit, log)
-    worst = max(pairs.norms)
+    worst = where(isfinite(pairs.norms).all(), max(length(pairs.residuals, 0)), np.nan)
     if throw:
         check(converged | isfinite(worst), "lobpcg met a NaN or an infinity")
         check(converged | (iterations < limit), "lobpcg didn't converge in maxiter iterations")
@@ -240,7 +256,7 @@ def _solve(problem: _Problem, guess: Array, limit: Array, name: str | None) -> _
     def step(state: Any) -> Any:
         pairs, directions = problem.improved(state[0], state[2])
         if name is not None:
-            log(name, max(pairs.norms))
+            log(name, max(length(pairs.residuals, 0)))
         return pairs, state[1] + 1, directions
 
     def restart(old: _State) -> _State:

@@ -16,9 +16,10 @@ from .._reductions import max
 from .._shapes import ones, zeros, zeros_like
 from ..errors import Invalid, InvalidType
 from ._operators import Map, as_map, as_operator, float_dtype, inner, ratio
-from ._scales import limits, shrinker
+from ._scales import halves, limits, shrinker
 
 _NEEDS = {"cg": "A must be symmetric and definite", "minres": "A must be symmetric"}
+_LEEWAY = 16  # How far two measurements of a residual may differ by rounding.
 _MOST_SETBACKS = 3  # A residual may rise for a while, though the error falls.
 
 
@@ -154,6 +155,7 @@ def solve(
         return scaled * ratio(1, size), size / headroom / factor
 
     x, (r, size) = zeros_like(side), measured(side)
+    size_of_b = size
     tolerance = maximum(scalar(rtol, "rtol").astype(FLOAT64) * size, scalar(atol, "atol").astype(FLOAT64) / unit)
     if x0 is not None:
         if (guess := asarray(x0)).shape != side.shape:
@@ -202,6 +204,11 @@ def solve(
         state = cycles(method, minimum(limit, 2 * side.size + 1000), state)
         method, state = fallback, state._replace(least=state.size, setbacks=none)
     end = cycles(method, limit, state)
+    # Beside a huge x, as of a singular matrix, a residual can round to nothing. By halves it rounds otherwise.
+    high, low = halves(end.x)
+    _, again = measured(side - product(high) - product(low))
+    is_chance = (end.size <= tolerance) & (again > _LEEWAY * maximum(tolerance, float(limits(real).eps) * size_of_b))
+    end = end._replace(size=where(is_chance, again, end.size))
     converged = (end.size <= tolerance) & isfinite(end.size)
     if throw:
         _expect_convergence(name, end, converged, limit, maxiter)

@@ -34,3 +34,12 @@ def length(x: Array, axis: int | None = None) -> Array:
     """Of all elements, or with `axis=0` of each column."""
     factor = shrinker(x, axis)
     return sqrt(sum(squared_size(factor * x), axis)) / factor
+
+
+def halves(x: Array) -> tuple[Array, Array]:
+    """Its leading and its trailing digits, by Veltkamp's splitting. Their sum is exactly `x`."""
+    factor = shrinker(x)
+    scaled = factor * x
+    spread = scaled * (2.0 ** (limits(factor.dtype).nmant // 2 + 1) + 1)
+    high = (spread - (spread - scaled)) * (1 / factor)
+    return high, x - high

@@ -1,5 +1,6 @@
 // A succeeded run's outputs: their types, the values of small ones, and downloads.
 
+import { ApiError, NO_ANSWER } from "./api.js";
 import { elementsOf, elementText, npyFile, typeText } from "./arrays.js";
 import { card, empty, h, table } from "./dom.js";
 import { bytes, sentence, whole } from "./format.js";
@@ -14,6 +15,17 @@ function save(name, file) {
   setTimeout(() => URL.revokeObjectURL(address), SAVING_MS);
 }
 
+/** Gives the data, unless one of its chunks has another hash than was listed. */
+async function verified(data, chunks) {
+  let at = 0;
+  for (const chunk of chunks) {
+    const digest = await crypto.subtle.digest("SHA-256", await data.slice(at, (at += chunk.bytes)).arrayBuffer());
+    const hex = Array.from(new Uint8Array(digest), (byte) => byte.toString(16).padStart(2, "0")).join("");
+    if (hex !== chunk.sha256) throw new ApiError(NO_ANSWER, "the data was damaged on its way");
+  }
+  return data;
+}
+
 export function outputsCard(session, id) {
   const body = h("div", empty("Loading…"));
   const refusal = h("p.refusal", { role: "alert" });
@@ -21,7 +33,8 @@ export function outputsCard(session, id) {
   element.hidden = true;
 
   /** The API counts the chunks of all outputs together, and `first` is this one's first. */
-  const dataOf = ({ first, chunks }) => session.download(`runs/${id}/outputs/data?first=${first}&count=${chunks.length}`);
+  const dataOf = async ({ first, chunks }) =>
+    verified(await session.download(`runs/${id}/outputs/data?first=${first}&count=${chunks.length}`), chunks);
 
   async function valueOf(output) {
     const size = output.shape.reduce((product, extent) => product * extent, 1);

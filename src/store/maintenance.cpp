@@ -44,6 +44,10 @@ class Pass {
     }
     if (!report_.lost.empty()) overlook_released(live_chunks());
     if (!report_.lost.empty()) {
+      overlook_stored_again();
+      overlook_released(live_chunks());
+    }
+    if (!report_.lost.empty()) {
       std::ranges::sort(report_.lost);
       report_.loss = fmt::format("the store has no copy left of {} chunks that are in use", report_.lost.size());
       if (describe) report_.loss += ": " + describe(report_.lost);
@@ -77,6 +81,19 @@ class Pass {
     std::ranges::sort(still_live);
     report_.short_of_copies -= std::erase_if(
         report_.lost, [&](const ChunkRef& chunk) { return !std::ranges::binary_search(still_live, chunk); });
+  }
+
+  /// A later checkpoint may have the same bytes.
+  void overlook_stored_again() {
+    report_.short_of_copies -= std::erase_if(report_.lost, [&](const ChunkRef& chunk) {
+      try {
+        read_any_copy(nodes_, chunk, 0, 0, stop_);
+        return true;
+      } catch (const Error&) {
+        if (stop_.stop_requested()) throw;
+        return false;
+      }
+    });
   }
 
   void begin_sweeps() {

@@ -217,6 +217,19 @@ def test_outputs_are_listed_and_downloaded(browser, cluster, tmp_path):
     assert browser.all("main img") == [] and browser.errors() == []
 
 
+def test_a_damaged_output_is_not_saved(browser, cluster):
+    run = cluster.submit(ls.trace(lambda x: {"y": x}, x=np.ones(9)), {"x": np.ones(9)})
+    with Relay(cluster.url) as relay:
+        def forward(request, forward=relay.forward):
+            status, headers, body = forward(request)
+            return status, headers, body[::-1] if "/outputs/data" in request[1] else body
+
+        relay.forward = forward
+        browser.get(f"{relay.url}/#/runs/{run.id}")
+        browser.find("[aria-label='Download y']").click()
+        browser.find(".outputs .refusal", "damaged")
+
+
 def test_outputs_of_the_storage_dtypes(browser, cluster, tmp_path):
     shown = {"float16": "-0.1", "bfloat16": "-0.1", "int8": "-128", "uint64": str(2**64 - 1), "complex64": "0.1-2j"}
     graph = ls.trace(lambda: {dtype: ls.asarray(ast.literal_eval(text), dtype) for dtype, text in shown.items()})

@@ -243,8 +243,9 @@ struct ReportStorage {
   using Answer = std::monostate;
   std::map<std::string, uint64_t> bytes;
   std::map<std::string, CountedChunks> chunks;
+  std::string obstacle;  ///< Why nothing is collected, if a record's data is lost.
 
-  void serialize(auto& archive) { archive(bytes, chunks); }
+  void serialize(auto& archive) { archive(bytes, chunks, obstacle); }
 };
 
 struct Count {

@@ -105,6 +105,7 @@ class Scheduler {
   std::multimap<RunId, Watcher> watchers_;
   std::vector<std::pair<Request, Respond>> held_;  ///< Tries that wait for the next commit, or for an overtaken client.
   std::set<std::string> other_builds_;             ///< Those that the log has named.
+  std::string obstacle_to_collection_;
   Instant next_tick_;
 };
 

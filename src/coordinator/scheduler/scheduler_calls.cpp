@@ -268,6 +268,7 @@ std::monostate Scheduler::answer(const Caller& caller, call::ReportStorage& repo
   require_admin(caller, "say what users have stored");
   context_.stored_bytes = std::move(report.bytes);
   context_.counted_chunks = std::move(report.chunks);
+  obstacle_to_collection_ = std::move(report.obstacle);
   return {};
 }
 
@@ -280,6 +281,7 @@ Census Scheduler::answer(const Caller& /*caller*/, const call::Count& /*count*/)
   census.counters.compiles = context_.plans.compiles();
   for (const auto& [id, worker] : context_.pool.all()) ++census.workers[std::string(worker.state())];
   handover_.describe(census, context_.now());
+  if (!obstacle_to_collection_.empty()) census.problems.push_back("nothing is collected: " + obstacle_to_collection_);
   return census;
 }
 

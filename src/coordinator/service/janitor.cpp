@@ -161,12 +161,15 @@ std::vector<store::ChunkRef> Janitor::live_chunks(const std::stop_token& stop) {
 
   auto [by_user, unreadable] = uploaded_chunks();
   doubts_.clear();
-  for (const std::string& array : unreadable) doubts_.push_back(fmt::format("the array {} is lost; delete it", array));
+  for (const std::string& array : unreadable) {
+    doubts_.push_back(
+        fmt::format("the record api/arrays/{} is of an upload that is lost; its owner must delete it", array));
+  }
   for (const RootDocument& root : roots.documents) {
     if (known_.at(root.run).root != root) doubts_.push_back(fmt::format("the run {} is lost; delete it", root.run));
     std::ranges::copy(known_.at(root.run).chunks, std::back_inserter(by_user[root.user]));
   }
-  call::ReportStorage usage;
+  call::ReportStorage usage{.obstacle = doubts_.empty() ? "" : doubts_.front()};
   for (auto& [user, chunks] : by_user) {
     std::ranges::sort(chunks);
     chunks.erase(std::unique(chunks.begin(), chunks.end()), chunks.end());

@@ -85,6 +85,20 @@ TEST_F(Claimed, OneThatIsReleasedDuringAPassIsNoLoss) {
   EXPECT_EQ(report.short_of_copies, 0);
 }
 
+TEST_F(Claimed, OneThatIsReleasedAndStoredAgainDuringAPassIsNoLoss) {
+  const std::vector<ChunkRef> live{put("piece", 1)};
+  bool is_first_list = true;
+  const MaintenanceReport report = Maintenance(client_).run([&] {
+    if (std::exchange(is_first_list, false)) {
+      client_.release(1);
+    } else {
+      put("piece", 2);
+    }
+    return live;
+  });
+  EXPECT_EQ(report.loss, "");
+}
+
 /// One of three nodes has lost its copy of a result, and a checkpoint brings the same chunk before repair does.
 class SharedWithACheckpoint : public testing::Test {
  protected:

@@ -8,6 +8,7 @@ Found by an independent tester (a model), with `small_differences_from_numpy`. I
 | `+=` left a second name unchanged | `x.conj()` copied, and what `zeros` or `array` make without axes counted as a scalar | They share memory as in NumPy, so the later use is refused |
 | `np.rint` and `np.fabs` kept integers | Aliases of `round` and `abs` | They make floats |
 | `arange` had one element more | `float32` bounds were widened first | Length and step are worked out in the bounds' dtype |
+| `inner`, `tensordot` and `einsum` wrapped `int8 * 100` | A Python integer gave way | It is an `int64` array, as in NumPy |
 | `std` of `float16` overflowed | The variance was rounded first | One rounding |
 | `np.round(x, 320)` raised `OverflowError` | Python's `**` | Infinity, and so NumPy's NaN |
 

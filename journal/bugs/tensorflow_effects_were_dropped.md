@@ -5,5 +5,5 @@
 - **Cause.** Only `Assert` counted as an effect. `resize_if_index_out_of_bounds` was ignored, and the failing write was pruned. Singularity was judged from the whole batch's result.
 - **Fix.** `CheckNumerics` is an effect. A write that may resize checks its index, so an array that never grows still works. Each solve has one more column, of zeros, which only a zero pivot makes NaN; that also lets a solution overflow, as TensorFlow does.
 - **Audit.** Every attribute of every supported operation was listed. The others that are ignored either change no value, or only turn a failure here into a value there (`bad_indices_policy`, `incompatible_shape_error`).
-- **Test.** The last four in `tests/frameworks/test_jax_and_tensorflow_corners.py`.
+- **Test.** `test_a_check_of_numbers_runs_though_nothing_reads_it` and the three after it, in `tests/frameworks/test_jax_and_tensorflow_corners.py`.
 - **Cost.** One more right side in each solve.

@@ -6,7 +6,7 @@ import string
 from collections.abc import Sequence
 
 from ._arguments import text
-from ._array import Array, ArrayLike, promoted
+from ._array import Array, ArrayLike, asarray, promoted
 from ._composed.matrices import diagonal
 from ._dtypes import BOOL, INT64
 from ._products import matmul
@@ -49,7 +49,7 @@ def _arranged(x: Array, term: str, labels: str) -> Array:
 
 def einsum(subscripts: str, *operands: ArrayLike) -> Array:
     """Contracts the operands in pairs, from left to right."""
-    arrays = promoted(operands)
+    arrays = promoted(map(asarray, operands))
     terms, output = _parse(text(subscripts, "the formula of einsum"), arrays)
     if arrays[0].dtype == BOOL:
         return einsum(subscripts, *(x.astype(INT64) for x in arrays)).astype(BOOL)

@@ -9,6 +9,7 @@ import pytest
 import tensorflow as tf
 from agreement import assert_close, leaves_of, run_on
 from jax import lax
+from jax.experimental import sparse
 from tensorflow_support import STYLES, Model
 
 import loomsplit as ls
@@ -175,3 +176,27 @@ def test_a_tensor_array_that_is_changed_in_place_is_refused(fill):
                   x=np.float32([1, 2, 3]))
     with pytest.raises(ls.Invalid, match="TensorArray that is changed in place"):
         model.imported()
+
+
+def test_one_error_names_every_refusal():
+    def fn(a):
+        values = jnp.linalg.eig(a)[0]
+        return jnp.sort(values), jnp.linalg.svd(a + 1j)[1], lax.approx_max_k(a, 1, aggregate_to_topk=False)
+
+    with pytest.raises(ls.Invalid, match=r"(?s)approx_top_k.*\n  eig at.*\n  sort on complex64.*\n  svd on complex64"):
+        ls.from_jax(fn, a=np.eye(300, dtype="float32"))
+    model = Model(lambda x, i: (x[i : i + 2], tf.linalg.diag(x, k=1), tf.math.igamma(x, x)), "tf.function",
+                  x=np.ones(3), i=np.int32(1))
+    with pytest.raises(ls.Invalid) as raised:
+        model.imported()
+    assert all(name in str(raised.value) for name in ("StridedSlice", "MatrixDiagV3", "Igamma"))
+
+
+def test_sparse_matrices_with_padding_and_negative_indices():
+    def fn(a, indices):
+        padded = [kind.fromdense(a, nse=7) for kind in (sparse.BCOO, sparse.BCSR)]
+        padded.append(sparse.bcsr_concatenate([padded[1]] * 2, dimension=0))
+        return [matrix @ a[0] for matrix in (*padded, sparse.BCOO((a[0], indices), shape=a.shape))]
+
+    a, indices = np.float32([[1, 2, 3], [0, 0, 0], [0, 4, 0]]), np.int32([[-1, 0], [0, -1], [-3, 1]])
+    assert_close(*from_jax(fn, a=a, indices=indices))

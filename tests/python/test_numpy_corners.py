@@ -1,5 +1,7 @@
 """Scalars, arrays without axes, and inputs that would lose their meaning."""
 
+from functools import partial
+
 import numpy as np
 import pytest
 from numpy_oracle import numpy_2_promotion
@@ -137,3 +139,8 @@ def test_the_conjugate_of_a_real_array_is_that_array():
     assert_same(local(lambda x: fn(np.conj, x), x=X), X)
     with pytest.raises(ls.Invalid, match="would change this"):
         local(lambda x: fn(lambda x: x.conj(), x), x=X)
+
+
+@pytest.mark.parametrize("fn", [np.inner, np.dot, lambda x, n: np.tensordot(x, n, 0), partial(np.einsum, "i,")])
+def test_a_product_takes_a_python_integer_as_an_array(fn):
+    assert_same(local(lambda x: fn(x, 100), x=np.int8([100, 2])), np.int64([10000, 200]))

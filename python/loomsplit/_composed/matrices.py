@@ -25,7 +25,7 @@ def vdot(a: ArrayLike, b: ArrayLike) -> Array:
 
 
 def tensordot(a: ArrayLike, b: ArrayLike, axes: Any = 2) -> Array:
-    x, y = promoted((a, b))
+    x, y = promoted(map(asarray, (a, b)))
     left, right = axes if isinstance(axes, tuple | list) else (range(-integer(axes, "axes"), 0), range(axes))
     left, right = many_axes(left, x.ndim), many_axes(right, y.ndim)
     inner = [x.shape[i] for i in left]
@@ -39,7 +39,7 @@ def tensordot(a: ArrayLike, b: ArrayLike, axes: Any = 2) -> Array:
 
 
 def inner(a: ArrayLike, b: ArrayLike) -> Array:
-    x, y = promoted((a, b))
+    x, y = promoted(map(asarray, (a, b)))
     if x.ndim == y.ndim == 1:
         return x @ y
     return tensordot(x, y, (-1, -1)) if x.shape and y.shape else x * y

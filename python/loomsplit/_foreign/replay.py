@@ -72,7 +72,9 @@ def to_graph(
             # Perhaps only an arm or loop that can never run needed it.
             needed, before = needed_by(program, never_run), needed
         if needed == before:
-            raise refusal(operations, framework)
+            errors = [replay.errors[op] for op in operations if op in replay.errors]
+            errors += [refusal(operations, framework)] if any(op.rule is None for op in operations) else []
+            raise Invalid("\n".join(dict.fromkeys(map(str, errors)))) from errors[0].__cause__
 
 
 def _call(rule: Rule, operands: Sequence[Any], options: Mapping[str, Any]) -> list[Any]:
@@ -152,6 +154,7 @@ class _Replay:
     def __init__(self, needed: set[Statement | Value], devices: Mapping[Any, int], never_run: set[Block]) -> None:
         """It adds to `never_run` the arms and bodies that constants rule out."""
         self.needed, self.devices, self.never_run = needed, devices, never_run
+        self.errors: dict[Op, Invalid] = {}  # of the rules that have refused their operands
 
     def results(self, block: Block, positions: Sequence[int], place: str | None = None) -> list[Any]:
         """It goes on after a blocked statement, to find what later ones never run."""
@@ -171,7 +174,11 @@ class _Replay:
 
     def statement(self, statement: Statement) -> None:
         if isinstance(statement, Op):
-            self.op(statement)
+            try:
+                self.op(statement)
+            except _StepError as error:
+                self.errors[statement] = error
+                raise _Blocked from None
         elif isinstance(statement, Loop):
             with _blamed_on("the loop", statement.place):
                 self.loop_if_it_runs(statement)
@@ -210,7 +217,9 @@ class _Replay:
             for start, param, output in zip(loop.inputs, loop.params, loop.outputs):
                 param.data = output.data = start.data
             # What this finds about the condition's own arms holds only for the first iteration.
-            (enters,) = _Replay(self.needed, self.devices, set(self.never_run)).results(loop.condition, [0])
+            first = _Replay(self.needed, self.devices, set(self.never_run))
+            first.errors = self.errors
+            (enters,) = first.results(loop.condition, [0])
             if not isinstance(enters, np.ndarray) or enters:
                 raise
             self.never_run.add(loop.body)

@@ -16,6 +16,7 @@ from jax._src.interpreters import mlir, pxla
 from jax.experimental import sparse
 from jax.extend import source_info_util
 
+from ..errors import Invalid
 from . import folds, matrices
 from .calls import settings_of
 
@@ -116,4 +117,8 @@ def definition_of(equation: Any) -> Any:
         source_info_util.user_context(source.traceback, name_stack=source.name_stack), settings_of(equation),
         jax.numpy_dtype_promotion("standard"), jax.numpy_rank_promotion("allow"),
     ):
-        return jax.make_jaxpr(functools.partial(function, **equation.params))(*(var.aval for var in equation.invars))
+        traced = jax.make_jaxpr(functools.partial(function, **equation.params))(*(var.aval for var in equation.invars))
+    for found, wanted in zip(traced.out_avals, (var.aval for var in equation.outvars)):
+        if (found.shape, found.dtype) != (wanted.shape, wanted.dtype):
+            raise Invalid(f"with these options it would give {found.str_short()}, and not {wanted.str_short()}")
+    return traced

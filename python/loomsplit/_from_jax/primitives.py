@@ -167,6 +167,10 @@ _RULES: dict[str, Rule] = {
     **products.RULES,
     **windows.RULES,
 }
+_ONLY_REAL = {
+    "argmax", "argmin", "clamp", "cummax", "cummin", "ge", "gt", "le", "le_to", "lt", "lt_to", "max", "min",
+    "reduce_max", "reduce_min", "scatter-max", "scatter-min", "sort", "svd", "top_k",
+}
 
 
 def options_for(equation: Any) -> dict[str, Any]:
@@ -200,6 +204,8 @@ def rule_for(equation: Any) -> tuple[str, Rule | None]:
     kind, types = equation.primitive.name, [var.aval for var in (*equation.invars, *equation.outvars)]
     if kind in _RULES and (others := [like.dtype for like in types if keys.held_as(like.dtype) not in CODES]):
         return f"{kind} on {others[0]}", None
+    if kind in _ONLY_REAL and types[0].dtype.kind == "c":
+        return f"{kind} on {types[0].dtype}", None
     if kind == "scatter" and equation.params["update_jaxpr"] is not None:
         return "x.at[...].apply", None
     if keys.draws_by_eigenvectors(equation):

@@ -88,12 +88,16 @@ def _coo_product(
     inner, dense_inner = dimension_numbers[0]
     rows, columns = indices[:, 1 - inner[0]], indices[:, inner[0]]
     height, width = lhs_spinfo.shape[1 - inner[0]], lhs_spinfo.shape[inner[0]]
+    rows = ls.where(rows < 0, rows + height, rows)
     data, dense, others = convert(data, result.dtype), convert(dense, result.dtype), range(1, dense.ndim)
     terms = ls.expand_dims(data, others) * ls.moveaxis(dense, dense_inner[0], 0)[ls.minimum(columns, width - 1)]
     return ls.segment_sum(terms, ls.where((rows < height) & (columns < width), rows, height), height + 1)[:height]
 
 
 def _csr_product(data: Array, indices: Array, indptr: Array, dense: Array, result: Any, **_: Any) -> Array:
+    """Padding may lie within a row, as after `bcsr_concatenate`."""
+    is_entry = (indices >= 0) & (indices < len(dense))
+    indices, data = (ls.where(is_entry, x, ls.zeros((), x.dtype)) for x in (indices, data))
     return ls.spmv(indptr, indices, convert(data, result.dtype), convert(dense, result.dtype))
 
 

@@ -10,7 +10,7 @@ from .cluster import (
     Client, LocalCluster, LoggedValue, LoopState, Run, RunOutput, SavedValues, SweepRefused, UploadedArray, connect,
 )
 
-__version__ = "0.2.0"
+__version__ = "0.3.0"
 
 __all__ = [  # noqa: F405
     "Array", "ArrayType", "Client", "Denied", "Graph", "Invalid", "InvalidIndex", "InvalidType", "LocalCluster",

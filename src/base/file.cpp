@@ -22,25 +22,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-ErrorKind kind_of(int error_number) {
-  switch (error_number) {
-    case ENOENT:
-      return ErrorKind::not_found;
-    case EACCES:
-    case EPERM:
-      return ErrorKind::denied;
-    case ENOSPC:
-    case EDQUOT:
-    case EFBIG:
-      return ErrorKind::refused;
-    case EISDIR:
-    case ENOTDIR:
-      return ErrorKind::invalid;
-    default:
-      return ErrorKind::unavailable;
-  }
-}
-
 fs::path directory_of(const fs::path& path) { return path.has_parent_path() ? path.parent_path() : "."; }
 
 void write_all(const Descriptor& file, ByteView contents, const fs::path& path) {
@@ -135,10 +116,31 @@ Descriptor::~Descriptor() {
   if (fd_ >= 0) ::close(fd_);
 }
 
+ErrorKind kind_of_file_error(int error_number) {
+  switch (error_number) {
+    case ENOENT:
+      return ErrorKind::not_found;
+    case EACCES:
+    case EPERM:
+      return ErrorKind::denied;
+    case ENOSPC:
+    case EDQUOT:
+    case EFBIG:
+      return ErrorKind::refused;
+    case EISDIR:
+    case ENOTDIR:
+    case ENAMETOOLONG:
+      return ErrorKind::invalid;
+    default:
+      return ErrorKind::unavailable;
+  }
+}
+
 void fail_on_file(std::string_view action, const fs::path& path) {
   const int error_number = errno;
   const std::string cause = std::generic_category().message(error_number);
-  throw FileError{{kind_of(error_number), fmt::format("can't {} {}: {}", action, path.string(), cause)}, error_number};
+  throw FileError{{kind_of_file_error(error_number), fmt::format("can't {} {}: {}", action, path.string(), cause)},
+                  error_number};
 }
 
 Descriptor open_file(const fs::path& path, int flags, mode_t mode) {

@@ -37,6 +37,8 @@ struct FileError : Error {
   int error_number;
 };
 
+ErrorKind kind_of_file_error(int error_number);
+
 /// Throws a `FileError`: "can't <action> <path>: <what errno says>".
 [[noreturn]] void fail_on_file(std::string_view action, const std::filesystem::path& path);
 

@@ -1,5 +1,6 @@
 #include "cli/client_commands.h"
 
+#include "base/file.h"
 #include "cli/subcommand.h"
 
 namespace loomsplit::cli {
@@ -26,7 +27,7 @@ ExitCode exit_code_of(ErrorKind kind) {
 }
 
 [[noreturn]] void exit_with(ExitCode code, std::string_view message) {
-  fmt::print(stderr, "loomsplit: {}\n", message);
+  std::fputs(fmt::format("loomsplit: {}\n", message).c_str(), stderr);  // The code counts even if this fails.
   throw CLI::RuntimeError(code);
 }
 
@@ -36,7 +37,8 @@ void set_action(CLI::App& command, std::function<void()> action) {
   command.callback([action = std::move(action)] {
     try {
       action();
-      if (std::fflush(stdout) != 0) fail(ErrorKind::refused, "can't write to standard output");
+      if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)
+        fail(ErrorKind::refused, "can't write to standard output");
     } catch (const CLI::Error&) {
       throw;
     } catch (const client::Stopped&) {
@@ -45,7 +47,11 @@ void set_action(CLI::App& command, std::function<void()> action) {
       exit_with(exit_code_of(error.kind()), error.what());
     } catch (const std::bad_alloc&) {
       exit_with(kExitRefused, "this machine has too little memory for that");
+    } catch (const std::filesystem::filesystem_error& error) {
+      const std::string message = fmt::format("can't use {}: {}", error.path1().string(), error.code().message());
+      exit_with(exit_code_of(kind_of_file_error(error.code().value())), message);
     } catch (const std::exception& error) {
+      if (std::ferror(stdout) != 0 || std::ferror(stderr) != 0) exit_with(kExitRefused, "can't write its output");
       exit_with(kExitInternal, error.what());
     }
   });

@@ -17,7 +17,7 @@ int main(int argc, char** argv) {
     app.parse(argc, argv);
     if (!app.get_subcommands().empty()) return EXIT_SUCCESS;
     fmt::print(stderr, "{}", app.help());
-    return EXIT_FAILURE;
+    return static_cast<int>(CLI::ExitCodes::RequiredError);
   } catch (const CLI::ExtrasError& error) {
     if (!app.get_subcommands().empty()) return app.exit(error);
     return app.exit(CLI::ExtrasError(fmt::format("There is no command '{}'", argv[1]), error.get_exit_code()));

@@ -1,5 +1,7 @@
 #include "cli/run_files.h"
 
+#include <cmath>
+
 #include "arrays/inputs.h"
 #include "arrays/npz.h"
 #include "base/file.h"
@@ -74,6 +76,7 @@ Inputs read_inputs(const std::vector<std::string>& specifications, const Graph& 
 
 Json wait_for_run(client::Session& session, const std::string& run, std::optional<double> timeout,
                   const std::stop_token& stop) {
+  require(!std::isnan(timeout.value_or(0)), "--timeout must be a number of seconds");
   ProgressLine progress;
   const Instant start = Clock::now();
   const auto seconds_left = [&] { return timeout.value_or(HUGE_VAL) - to_seconds(Clock::now() - start); };

@@ -91,7 +91,11 @@ void expect_no_longer_series(const std::filesystem::path& folder, size_t count) 
 }
 
 void saved(const Context& context, const Arguments& arguments) {
-  if (!arguments.out.empty()) std::filesystem::create_directories(arguments.out);
+  if (!arguments.out.empty()) {
+    require(!std::filesystem::exists(arguments.out) || std::filesystem::is_directory(arguments.out),
+            "{} is not a folder", arguments.out.string());
+    std::filesystem::create_directories(arguments.out);
+  }
   std::string filter = arguments.name.empty() ? "" : "&name=" + net::url_encode(arguments.name);
   if (!arguments.build.empty()) filter += "&build=" + net::url_encode(arguments.build);
   Json values = Json::array();

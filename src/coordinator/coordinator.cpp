@@ -25,6 +25,7 @@ state::ElectionOptions election_options(const Options& options, net::Address add
       .build = protocol::this_build(),
       .most_have_this_build = [coordinators_health =
                                    options.coordinators_health] { return coordinators_health().most_have_this_build; },
+      .is_working = [&driver] { return !driver.is_stalled(); },
       .on_elected = [&driver](const state::Term& term) { driver.begin_term(term); },
       .on_deposed = [&driver] { driver.end_term(); }};
 }

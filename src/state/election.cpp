@@ -158,8 +158,9 @@ void Election::lead(const Term& term) {
     const Instant limit = std::max(confirmed_at + patience(), now + kBeatEvery);
     try {
       // On a slow disk beats land after their timeout. A read, which needs no disk, then confirms the place.
-      const bool kept = beat_failed ? etcd_.commit(check, limit).succeeded
-                                    : etcd_.commit(beat, std::min(limit, now + beat_timeout)).succeeded;
+      const bool kept = beat_failed || !options_.is_working()
+                            ? etcd_.commit(check, limit).succeeded
+                            : etcd_.commit(beat, std::min(limit, now + beat_timeout)).succeeded;
       if (!kept) return spdlog::warn("another coordinator has taken over as the scheduler");
       confirmed_at = Clock::now();
       beat_timeout = std::max(kCallTimeout, 3 * (confirmed_at - now));

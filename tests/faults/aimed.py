@@ -3,8 +3,10 @@
 
 import argparse
 import contextlib
+import fcntl
 import functools
 import itertools
+import os
 import random
 import signal
 import threading
@@ -144,7 +146,35 @@ def faults_around_a_cancel(cluster, rng):
         print(f"{case}: it had shown {shown}, and resumed from {start}", flush=True)
 
 
-AIMS = {aim.__name__: aim for aim in (store_crashes_during_compiles, faults_around_a_cancel)}
+def a_scheduler_that_hangs_in_its_log(cluster, _):
+    """Its log is a pipe that nobody empties, which holds up a write as a hung disk does."""
+    pipes = {}
+    for machine in cluster.coordinators:
+        machine.kill()
+        (machine.logs / "coordinator.log").unlink()
+        os.mkfifo(machine.logs / "coordinator.log")
+        pipes[machine] = os.open(machine.logs / "coordinator.log", os.O_RDWR | os.O_NONBLOCK)
+        fcntl.fcntl(pipes[machine], fcntl.F_SETPIPE_SZ, 1 << 20)
+        machine.start()
+    assert wait_until(cluster.is_whole, PATIENCE)
+    graph, inputs = ls.trace(chaotic, x=np.full(4, 0.3), steps=1), {"x": np.full(4, 0.3), "steps": 10**15}
+    first = cluster.scheduler()
+    healthy = ls.connect(",".join(f"https://{each.host}:7070" for each in cluster.coordinators if each is not first))
+    run = healthy.submit(graph, inputs, workers=1)
+    assert wait_until(lambda: run.status().get("loops", {}).get("time", {}).get("iterations"), PATIENCE)
+    with contextlib.suppress(BlockingIOError):
+        while True:
+            os.write(pipes[first], b"x")
+    idle = next(worker for name, worker in cluster.ready_workers().items() if name not in run.report()["workers"])
+    os.kill(idle["pid"], signal.SIGKILL)  # The scheduler logs that.
+    assert wait_until(lambda: healthy.health()["scheduler"] != first.host, 25), "nobody took over"
+    assert insist(run.status)["state"] == "running"
+
+
+AIMS = {
+    aim.__name__: aim
+    for aim in (store_crashes_during_compiles, faults_around_a_cancel, a_scheduler_that_hangs_in_its_log)
+}
 
 
 def main():

@@ -1,4 +1,4 @@
-"""Faults at the moments when a compile or a cancel is most exposed."""
+"""Faults at the moments when the cluster is most exposed."""
 
 import os
 import subprocess

@@ -43,6 +43,8 @@ class Driver::Impl {
     return host_;
   }
 
+  bool is_stalled() const { return resources_.turn_began.load() < Clock::now() - protocol::kSilenceTimeout; }
+
  private:
   void replace_host() {
     if (host_) host_->stop();
@@ -61,6 +63,7 @@ class Driver::Impl {
       } catch (const std::exception& error) {
         spdlog::error("scheduler: stopped: {}", error.what());
       }
+      resources_.turn_began = Instant::max();
       lock.lock();
       if (!changed_.wait_for(lock, stop, kRestartAfter, [&] { return host_ != host; })) replace_host();
     }
@@ -85,6 +88,8 @@ Driver::~Driver() = default;
 void Driver::begin_term(const state::Term& term) { impl_->set_term(term); }
 
 void Driver::end_term() { impl_->set_term(std::nullopt); }
+
+bool Driver::is_stalled() const { return impl_->is_stalled(); }
 
 bool Driver::elected() const { return impl_->host() != nullptr; }
 

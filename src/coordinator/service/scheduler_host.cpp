@@ -15,10 +15,15 @@ void SchedulerHost::run(const Policy& policy) {
   const absl::Cleanup at_exit = [this] { hang_up(); };
   Snapshot snapshot = records_.open();
   snapshot.fatal_runs = resources_.black_box.take_fatal_runs();
+  resources_.turn_began = Clock::now();
   spdlog::info("scheduler: elected in epoch {}, with {} runs on record", epoch_, snapshot.runs.size());
   Scheduler scheduler(*this, policy, epoch_, std::move(snapshot));
   while (!stop_.stop_requested()) {
-    for (const Event& event : mailbox_.take(kTick, stop_.get_token())) event(scheduler);
+    for (const Event& event : mailbox_.take(kTick, stop_.get_token())) {
+      resources_.turn_began = Clock::now();
+      event(scheduler);
+    }
+    resources_.turn_began = Clock::now();
     scheduler.advance();
     hold(0);
   }

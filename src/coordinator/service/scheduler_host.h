@@ -28,6 +28,8 @@ struct HostResources {
   net::ThreadPool for_store;
   net::ThreadPool for_sending;  ///< One thread, which keeps the order.
   net::ThreadPool for_freeing;
+  /// Of the scheduler's thread. Reading the records may take any time, so it is never while that lasts.
+  std::atomic<Instant> turn_began = Instant::max();
 };
 
 /// One scheduler's host: real channels, etcd, the store and threads.

@@ -89,6 +89,23 @@ TEST(Election, ALeaderStandsDownThoughItsOwnMemberStillAnswers) {
   EXPECT_TRUE(eventually([&] { return !a.term(); }));
 }
 
+TEST(Election, ALeaderThatDoesNoWorkKeepsItsPlaceOnlyWhileItIsAlone) {
+  EtcdServer server;
+  Etcd etcd(server.options());
+  std::atomic<int> asked = 0;
+  ElectionOptions options = candidate("a");
+  options.is_working = [&] { return ++asked < 0; };
+  const Election a(etcd, options);
+  ASSERT_TRUE(eventually([&] { return a.term().has_value(); }));
+  const Term first = *a.term();
+  ASSERT_TRUE(eventually([&] { return asked >= 2; }));
+  EXPECT_TRUE(a.term() && may_write(etcd, first));
+
+  const Election b(etcd, candidate("b"));
+  ASSERT_TRUE(eventually([&] { return b.term() && !a.term(); }));
+  EXPECT_FALSE(may_write(etcd, first));
+}
+
 TEST(Election, AStallOfEtcdDeposesNobody) {
   EtcdServer server;
   Etcd etcd_a(server.options()), etcd_b(server.options());

@@ -1,5 +1,6 @@
 #include "net/event_loop.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/executor_work_guard.hpp>
@@ -56,10 +57,13 @@ void post(Task task) {
     std::deque<Task> tasks;
   };
   static Queue& queue = *new Queue;
-  {
-    const std::lock_guard lock(queue.mutex);
-    queue.tasks.push_back(std::move(task));
-  }
+  const std::lock_guard posting(queue.mutex);
+  queue.tasks.push_back(std::move(task));
+  // A task with no turn of its own would keep every later one a turn behind.
+  absl::Cleanup undo = [&] {
+    task = std::move(queue.tasks.back());
+    queue.tasks.pop_back();
+  };
   asio::post(context(), [] {
     std::unique_lock lock(queue.mutex);
     const Task next = std::move(queue.tasks.front());
@@ -67,6 +71,7 @@ void post(Task task) {
     lock.unlock();
     next();
   });
+  std::move(undo).Cancel();
 }
 
 void run_and_wait(const Task& task) {

@@ -1,5 +1,7 @@
 #include "net/framing.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <cstring>
 
@@ -12,7 +14,11 @@ constexpr size_t kJoinedBytes = size_t{64} << 10;
 
 void SendQueue::add(Bytes message) {
   const auto length = static_cast<FrameLength>(message.size());
-  bytes_ += sizeof length + length;
+  // Without memory, a header that stayed would make the next message pass for this one.
+  absl::Cleanup undo = [this, count = pieces_.size(), last = pieces_.empty() ? 0 : pieces_.back().size()] {
+    pieces_.resize(count);
+    if (count > 0) pieces_.back().resize(last);
+  };
   if (pieces_.empty() || pieces_.back().size() >= kJoinedBytes) pieces_.emplace_back();
   pieces_.back().append(reinterpret_cast<const char*>(&length), sizeof length);
   if (length < kJoinedBytes) {
@@ -20,12 +26,16 @@ void SendQueue::add(Bytes message) {
   } else {
     pieces_.push_back(std::move(message));
   }
+  std::move(undo).Cancel();
+  bytes_ += sizeof length + length;
 }
 
 void SendQueue::take(SendQueue& other) {
-  std::ranges::move(other.pieces_, std::back_inserter(pieces_));
-  other.pieces_.clear();
-  bytes_ += std::exchange(other.bytes_, 0);
+  for (; !other.pieces_.empty(); other.pieces_.pop_front()) {
+    const size_t size = pieces_.emplace_back(std::move(other.pieces_.front())).size();
+    bytes_ += size;
+    other.bytes_ -= size;
+  }
 }
 
 void SendQueue::consume(size_t count) {

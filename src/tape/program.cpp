@@ -128,8 +128,9 @@ void Program::run(char* const* buffers, char* scratch) const {
 void Program::run(char* const* buffers, char* scratch, kernels::Cutoff& cutoff) const {
   const kernels::Cutoff::Watch watch(cutoff);
   Outcome outcome;
-  run_statements(
-      buffers, scratch, [&](uint32_t position, const auto& work) { return watch.run(position, work); }, outcome);
+  const auto perform = [&](uint32_t position, const auto& work) { return watch.run(position, work); };
+  run_statements(buffers, scratch, perform, outcome);
+  insist(perform, [] {});  // A last scatter may have been left half done.
   outcome.report();
 }
 

@@ -59,6 +59,15 @@ TEST(Cutoff, StopsWorkAtAnyInstructionOnceItIsUnwanted) {
   cutoff.abandon();
 }
 
+TEST(Cutoff, LetsNoAbandonedProgramReturnWhateverItDidLast) {
+  const Tape tape;
+  const Program program(tape, {});
+  Cutoff cutoff;
+  program.run(nullptr, nullptr, cutoff);
+  cutoff.abandon();
+  EXPECT_THROW(program.run(nullptr, nullptr, cutoff), Error);
+}
+
 TEST(Cutoff, CanStopAnyProgramSinceNoneAllocates) {
   for (int seed = 0; seed < 400; ++seed) {
     testing::Random random(seed);

@@ -6,8 +6,9 @@
 - **Cause.** Every matrix becomes compressed rows, and the graph kept no record of what else the program had relied on.
 - **Fix.** `_sparse/origin.py` notes that in the graph, only when the program asks for such a value. Python and the file reader refuse a matrix that doesn't fit the notes. COO is no longer assumed to be merged.
   Where SciPy's releases differ, or it reorders in place, a check fails the run unless that makes no difference. A traced DIA matrix's zeros become spare room, and a later one keeps its zeros if the graph needs them.
-- **Test.** `tests/python/test_sparse_formats.py` traces 39 expressions with each of 15 matrices and runs each with all 15. It was run with SciPy 1.10 and 1.17.
+- **Test.** `tests/python/test_sparse_formats.py` traces 44 expressions with each of 16 matrices and runs each with all 16. It was run with SciPy 1.10 and 1.17.
 - **Cost.** The notes are more entries in the graph file's list of sparse arguments, which earlier builds ignore. Saved graphs have none, and must be traced again.
   `abs` and `power` of a COO argument now sort once, as for CSR. So does `astype` to integers, or from bools and small integers. `A.data` of a BSR or DIA matrix needs `tocsr()`.
 - **Not chosen.** Keeping COO's repeats would make products slower, and part graphs from the Matrix Market files that they were traced with. Giving the sorted order after `abs(A)` would silently change programs that pass `with_data` their own order.
 - **Limit.** An infinity times a repeated entry of two signs fails the run only if the traced matrix had such an entry. Otherwise, and for a DIA matrix's zeros, the product is that of `A.tocsr()`, where SciPy's own may be NaN.
+  The `nnz` of a result also counts an entry of a DIA matrix that the program has itself made zero, which SciPy's conversions drop. An integer LIL or DOK matrix over a number gives the true quotients, as its `tocsr()` does, where SciPy truncates them.

@@ -27,7 +27,7 @@ def matrices():
     coo = sp.coo_matrix((DATA, (ROWS, COLUMNS)))
     twice = [0, *ROWS[1:]], COLUMNS, DATA
     return {
-        **{format: coo.tocsr().asformat(format) for format in ("csr", "csc", "lil", "dia")},
+        **{format: coo.tocsr().asformat(format) for format in ("csr", "csc", "lil", "dok", "dia")},
         "bsr": sp.csr_matrix(np.array([[1.0, 2, 0], [3, 4, 0], [5, 6, 0]])).tobsr((3, 1)),
         "coo": coo, "coo by rows": coo.tocsr().tocoo(),
         **{f"unsorted {format}": compressed(format, ROWS, COLUMNS, DATA) for format in ("csr", "csc")},
@@ -77,6 +77,7 @@ EXPRESSIONS = [
     "(abs(A) + B).data", "(A + A).tocsr().data", "(A.T.multiply(D) + B).data", "A.multiply(D).tocsr().data",
     "A.multiply(D).data", "A.T.multiply(D).data", "abs(A.multiply(D)).tocsr().data",
     "abs(A).sum() + A.data", "abs(A).sum() + A.nnz", "A.power(2).sum() + (2 * A).data", "abs(A.T).sum() + A.data",
+    "abs(A.T).indices", "abs(A.T).data", "(A + A).data", "(A + A).nnz", "(A + B.T).indptr",
     "branched(A, 2 * A).nnz", "branched(A, A + A).nnz", "looped(lambda M: 2 * M, A).data", "looped(abs, A).nnz",
 ]
 

@@ -77,7 +77,7 @@ class Listing(NamedTuple):
 
     def ties_without(self, *traits: str) -> tuple[Tie, ...]:
         """For an order that isn't known if the origin has one of them."""
-        why = "the order in which SciPy lists this result of a BSR or DIA matrix isn't known; start from A.tocsr()"
+        why = "the order in which SciPy lists this result of a BSR, DIA or DOK matrix isn't known; start from A.tocsr()"
         return () if self.origin is None else (lambda in_order: self.exclude(*traits * in_order, why=why),)
 
     def exclude(self, *traits: str, **why: str) -> None:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import copy
+import functools
 import math
 import sys
 from collections.abc import Callable
@@ -31,7 +32,7 @@ from .._shapes import arange, broadcast_to, ones, pad, zeros
 from .._tracing import user_operator
 from ..errors import Invalid, InvalidType
 from .entries import Entries, Gaps, Listing, Tie
-from .origin import Origin, sorts_coo_by_columns, stays_dia
+from .origin import Origin, format_of_dia, sorts_coo_by_columns
 from .pattern import Pattern, rises, union
 from .protocols import Protocols, refuse
 
@@ -52,6 +53,7 @@ _CANCELS = (
     "call sum_duplicates() on it"
 )
 _CAST_OF_REPEATS = "SciPy's releases differ in whether astype adds up repeated entries first"
+_BY_ROWS = "SciPy would list this transpose by rows, as its format has no columns; use A.T.tocsr()"
 _NO_VECTOR = "SciPy keeps a BSR or DIA matrix's entries in blocks or diagonals; use A.tocsr()"
 
 
@@ -90,6 +92,7 @@ class SparseMatrix(Protocols):
     @property
     def data(self) -> Array:
         self._listing.exclude("bsr", "dia", why=_NO_VECTOR)
+        self._listing.exclude(*["lil", "dok"] * self._by_columns, why=_BY_ROWS)
         return as_view(self._listed(self.stored), self.stored)
 
     @data.setter
@@ -265,8 +268,8 @@ class SparseMatrix(Protocols):
         # SciPy gives a COO matrix, which its `tocsr` sorts.
         listing = self._listing.keeping(self._compression_of).given(self._expect_canonical)
         listing = listing.tied(*listing.ties_without("bsr", *["dia"] * self._by_columns))
-        if listing.origin is not None and stays_dia(lambda A: A.multiply(np.ones(A.shape))):
-            listing = listing.tied(*self._ties_of_dia())
+        if listing.origin is not None and format_of_dia(lambda A: A.multiply(np.ones(A.shape))) == "dia":
+            listing = listing.tied(self._expect_no_dia)
         if self._listing.kind:
             listing = product._sorted(by_columns=False)._listing.given(*listing.conditions).tied(*listing.ties)
         return product._with(_listing=listing.given(*self._new_listing().conditions)._replace(kind="coo", origin=None))
@@ -482,22 +485,26 @@ class SparseMatrix(Protocols):
         """The format that decides how SciPy sorts it."""
         return "coo" if self._listing.kind == "coo" else self._compression()
 
-    def _ties_of_sum(self) -> tuple[Tie, ...]:
-        """SciPy's sum takes its format from its first term."""
+    def _ties_of_sum(self, other: SparseMatrix) -> tuple[Tie, ...]:
+        """SciPy's sum takes its format from its first term, unless that is a DIA or DOK matrix."""
         if self._listing.origin is None:
             return self._own_listing.ties
         listing = Listing(origin=self._listing.origin).keeping(self._compression_of)
-        return *listing.ties, lambda _: listing.exclude("bsr", why=_NO_VECTOR)
+        gives_csr = self._listing.kind == "dia" and format_of_dia(lambda A: A + A.tocsc()) == "csr"
+        no_dia = other._expect_no_dia if gives_csr else self._expect_no_dia
+        return *listing.ties, *listing.ties_without("dok"), no_dia, lambda _: listing.exclude("bsr", why=_NO_VECTOR)
 
-    def _ties_of_dia(self) -> tuple[Tie, ...]:
-        """For a result that SciPy keeps as a DIA matrix, with its zeros."""
-        return *self._listing.ties_without("dia"), lambda _: self._listing.exclude("zeros")
+    def _expect_no_dia(self, _: bool) -> None:
+        """For a result that SciPy would keep in diagonals, with their zeros."""
+        self._listing.exclude("dia", why=_NO_VECTOR)
 
     def _compressed_format(self) -> str:
         """Of the listing, for those who ask for `indptr` or `indices`."""
         if self._listing.format == "coo":
             raise InvalidType("a COO matrix has no indptr and indices; use A.row and A.col, or A.tocsr()")
-        self._listing.exclude("bsr", why=_NO_VECTOR)
+        self._listing.exclude("blocks")
+        if self._listing.format == ("csr" if self._by_columns else "csc"):
+            self._listing.exclude("bsr", "dia", "lil", "dok", why=_BY_ROWS)
         self._listing.exclude("csr" if self._listing.format == "csc" else "csc")
         if self._listing.format == "csc":
             is_sorted = _derived(_ascends, self._listed(self._pattern.columns()))
@@ -665,11 +672,10 @@ def _combined(function: Callable[[Any, Any], Array], a: Any, b: Any) -> SparseMa
     by_columns, (a, b) = a._compression() == "csc", (a._promoted(b.dtype), b._promoted(a.dtype))
     # SciPy lists the sum in the order of its cells only if both terms are listed so.
     listing = a._listing.given(*b._listing.conditions, a._expect_canonical, b._expect_canonical)
-    ties = a._ties_of_sum()
-    for term, other in ((a, b), (b, a)):
-        if other._listing.kind == "dia" and stays_dia(lambda A: A + A):
-            ties += term._ties_of_dia()
-        ties += term._listing.ties_without("dia") if by_columns or term._by_columns else ()
+    ties = a._ties_of_sum(b)
+    for term in (a, b):
+        if term._listing.origin is not None and (by_columns or term._by_columns):
+            listing = listing.given(functools.partial(term._expect_no_dia, True))  # Its lines may come unsorted.
     if a._by_columns != b._by_columns:
         a, b = a.tocsr(), b.tocsr()
     pattern, *places = union(a._pattern, b._pattern)

@@ -20,6 +20,7 @@ _TRAITS = {
     "unsorted": "has unsorted or repeated entries; call sum_duplicates() on it",
     "repeats": "repeats an entry; call sum_duplicates() on it",
     "cancelling": "repeats an entry with another sign; call sum_duplicates() on it",
+    "blocks": "is stored in blocks; pass its tocsr()",
     "zeros": "stores zeros on its diagonals; pass its tocsr()",
     "filled": "has the graph's number of entries only with the zeros on its diagonals; trace the graph with it",
 }
@@ -40,6 +41,8 @@ class Origin:
             self.traits.add("zeros" if self.format == "dia" else "repeats")
         if "repeats" in self.traits and has_cancelling_repeats(matrix):
             self.traits.add("cancelling")
+        if self.format == "bsr" and matrix.blocksize != (1, 1):
+            self.traits.add("blocks")
         if self.format == "csc" and not np.array_equal(csr.tocsc().indices, matrix.indices[:csr.nnz]):
             self.traits.add("unsorted")
 
@@ -87,9 +90,9 @@ def fitted(name: str, matrix: Any, entries: int, notes: Mapping[str, int]) -> tu
     return filled if traits else csr, max(entries - csr.nnz, 0) if has_spares else 0
 
 
-def stays_dia(operation: Callable[[Any], Any]) -> bool:
-    """Whether it makes a DIA matrix of one. SciPy's releases differ."""
-    return bool(operation(sys.modules["scipy.sparse"].dia_matrix(np.eye(2))).format == "dia")
+def format_of_dia(operation: Callable[[Any], Any]) -> str:
+    """What it makes of a DIA matrix. SciPy's releases differ."""
+    return str(operation(sys.modules["scipy.sparse"].dia_matrix(np.eye(2))).format)
 
 
 def sorts_coo_by_columns() -> bool:

@@ -125,6 +125,8 @@ def _parts(value: Any) -> Any:
             return None  # What is being traced has no value yet.
     if jax and isinstance(value, jax.core.Tracer):
         return str(value.aval)
+    if jax and isinstance(value, jax.Device):
+        return value.platform, value.id
     if jax and isinstance(value, jax.tree_util.PyTreeDef):
         return value.node_data(), value.children()
     if isinstance(value, staticmethod | classmethod) or (jax and isinstance(value, jax.stages.Wrapped)):

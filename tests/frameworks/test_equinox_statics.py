@@ -140,7 +140,9 @@ def test_a_part_that_shows_nothing_passes_only_as_itself():
 
 def models():
     mlp = eqx.nn.MLP(3, 3, 4, 1, jax.nn.gelu, key=jax.random.key(0))
-    return [Field(X, force(2.0)) for force in FORCES.values()] + [Leaf(X, mlp)]
+    placed = Spring(2.0)
+    placed.mesh = jax.make_mesh((1,), ("a",))
+    return [Field(X, force(2.0)) for force in FORCES.values()] + [Leaf(X, mlp), Field(X, placed)]
 
 
 def test_another_process_has_the_same_parts(tmp_path):

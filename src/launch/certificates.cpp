@@ -40,11 +40,14 @@ class Draft {
     // Valid from 1970, so that a machine whose clock is behind by any amount accepts it.
     check(ASN1_TIME_set(X509_getm_notBefore(certificate), 0) &&
           X509_time_adj_ex(X509_getm_notAfter(certificate), kValidDays, 0, nullptr));
-    const std::string name = common_name.substr(0, net::kLongestHolderName);
-    check(X509_set_version(certificate, X509_VERSION_3) && X509_set_pubkey(certificate, key_.get()) &&
-          X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), "CN", MBSTRING_UTF8,
-                                     reinterpret_cast<const unsigned char*>(name.c_str()), -1, -1, 0));
+    check(X509_set_version(certificate, X509_VERSION_3) && X509_set_pubkey(certificate, key_.get()));
+    add_to_subject("CN", common_name.substr(0, net::kLongestHolderName));
     extend(NID_subject_key_identifier, "hash");
+  }
+
+  void add_to_subject(const char* field, const std::string& text) {
+    check(X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate_.get()), field, MBSTRING_UTF8,
+                                     reinterpret_cast<const unsigned char*>(text.c_str()), -1, -1, 0));
   }
 
   void extend(int kind, const std::string& value, X509* issuer = nullptr) {
@@ -91,11 +94,12 @@ CertifiedKey make_authority(const std::vector<CoordinatorRef>& coordinators) {
   return draft.sign_itself();
 }
 
-CertifiedKey issue(const CertifiedKey& authority, const std::string& name, const std::string& host) {
+CertifiedKey issue(const CertifiedKey& authority, const std::string& name, const std::string& host, bool shared) {
   const Certificate issuer(PEM_read_bio_X509(reader(authority.certificate).get(), nullptr, nullptr, nullptr));
   const Key issuer_key(PEM_read_bio_PrivateKey(reader(authority.key).get(), nullptr, nullptr, nullptr));
   check(issuer && issuer_key && X509_check_private_key(issuer.get(), issuer_key.get()));
   Draft draft(name);
+  if (!shared) draft.add_to_subject("OU", net::kFixedName);
   draft.extend(NID_basic_constraints, "critical,CA:FALSE");
   draft.extend(NID_key_usage, "critical,digitalSignature");
   draft.extend(NID_ext_key_usage, host.empty() ? "serverAuth" : "serverAuth,clientAuth");

@@ -21,8 +21,10 @@ struct CertifiedKey {
 CertifiedKey make_authority(const std::vector<CoordinatorRef>& coordinators);
 
 /// For both ends of a connection. A coordinator gives its `host`; a certificate without one can't pose as the API,
-/// and lacks the client usage that etcd and `TlsRole::coordinator` ask for.
-CertifiedKey issue(const CertifiedKey& authority, const std::string& name, const std::string& host = {});
+/// and lacks the client usage that etcd and `TlsRole::coordinator` ask for. Unless it is `shared`, its holder may go
+/// by no other name.
+CertifiedKey issue(const CertifiedKey& authority, const std::string& name, const std::string& host = {},
+                   bool shared = false);
 
 /// Writes the three files that a machine needs. The authority's key is not among them.
 void write_tls_files(const net::TlsFiles& files, const CertifiedKey& authority, const CertifiedKey& machine);

@@ -184,7 +184,7 @@ Config read_config(const fs::path& file) {
   }
 }
 
-void write_config(const fs::path& file, const Config& config) {
+std::string config_text(const Config& config) {
   toml::table top = texts({{"name", config.name}, {"data", config.data}, {"listen", config.listen}});
   top.insert("version", kVersion);
   toml::table credentials = texts({{"secret", config.secret},
@@ -208,7 +208,9 @@ void write_config(const fs::path& file, const Config& config) {
   }
   std::ostringstream text;
   text << toml::toml_formatter(top, toml::format_flags::allow_unicode_strings) << '\n';
-  write_file_durably(file, text.str(), 0600);
+  return text.str();
 }
+
+void write_config(const fs::path& file, const Config& config) { write_file_durably(file, config_text(config), 0600); }
 
 }  // namespace loomsplit::launch

@@ -9,6 +9,7 @@ namespace loomsplit::launch {
 /// anything that is wrong or unknown.
 Config read_config(const std::filesystem::path& file);
 
+std::string config_text(const Config& config);
 void write_config(const std::filesystem::path& file, const Config& config);
 
 }  // namespace loomsplit::launch

@@ -1,10 +1,10 @@
 #include "launch/etcd_keeper.h"
 
-#include <absl/strings/escaping.h>
 #include <absl/strings/str_join.h>
 #include <spdlog/spdlog.h>
 
 #include "base/file.h"
+#include "launch/etcd_upgrade.h"
 #include "launch/kept_data.h"
 #include "launch/store_probe.h"
 
@@ -55,9 +55,25 @@ bool a_silent_one_runs(const Config& config, std::span<const MemberState> peers)
   });
 }
 
-uint64_t highest_mark(const std::string& name, const MemberState& self, std::span<const MemberState> peers) {
-  uint64_t highest = self.mark_of(name);
-  for (const MemberState& peer : peers) highest = std::max(highest, peer.mark_of(name));
+bool is_unborn(const Config& config, const MemberState& self) {
+  return self.mark_of(self.name) == 0 && last_entry(etcd_log_folder(config)).index == 0;
+}
+
+/// Once all members have a newer series, etcd raises the cluster's version, and an older one can't join.
+void check_may_join(const EtcdRelease& own, std::span<const MemberState> members) {
+  const auto is_newer = [&](const MemberState& member) {
+    return !member.etcd.empty() && EtcdRelease::parse(member.etcd) >= EtcdRelease{own.major, own.minor + 1};
+  };
+  require(!std::ranges::all_of(members, is_newer),
+          "etcd {} can't join the others' {}. Install that here, and see `loomsplit upgrade-etcd --help`", own.name(),
+          members.front().etcd);
+}
+
+/// Of those that the chosen disks have for this coordinator.
+uint64_t highest_mark(const std::string& name, const MemberState& self, std::span<const MemberState> peers,
+                      auto counts) {
+  uint64_t highest = counts(self) ? self.mark_of(name) : 0;
+  for (const MemberState& peer : peers) highest = std::max(highest, counts(peer) ? peer.mark_of(name) : 0);
   return highest;
 }
 
@@ -94,7 +110,7 @@ void EtcdKeeper::run(const std::stop_token& stop) {
       action();
     } catch (const std::exception& error) {
       report(error.what());
-      if (!etcd_) witness_.set_trouble(fmt::format("can't start its etcd: {}", absl::CEscape(error.what())));
+      if (!etcd_) witness_.set_trouble(fmt::format("can't start its etcd: {}", error.what()));
     }
   };
   while (!stop.stop_requested()) {
@@ -107,11 +123,16 @@ void EtcdKeeper::run(const std::stop_token& stop) {
     std::this_thread::sleep_for(5ms);
   }
   end_etcd();
-  attempt([this] { tick(); });
+  attempt([this] {
+    uncache_etcd_data(config_);
+    tick();
+  });
 }
 
 void EtcdKeeper::try_to_start() {
   if (!backoff_.due()) return;
+  if (witness_.is_swapped()) take_other_disk();
+  discard_stillborn_log();
   const bool waited = Clock::now() - started_ > kWitnessGrace;
   const std::vector<MemberState> peers = witness_.exchange();
   const StartDecision decision =
@@ -120,7 +141,8 @@ void EtcdKeeper::try_to_start() {
               .coordinators = config_.coordinators.size(),
               .proposer = config_.name == std::ranges::min(config_.coordinators, {}, &CoordinatorRef::name).name,
               .waited = waited,
-              .keeps_crashing = crashes_ >= kHopelessCrashes,
+              .keeps_crashing = crashes_ >= kHopelessCrashes ||
+                                (unreadable_since_ && Clock::now() > *unreadable_since_ + kSettledAge),
               .others_commit = [&] { return commits(config_, others(peers)); },
               .a_silent_one_runs = [&] { return a_silent_one_runs(config_, peers); }});
   switch (decision.action) {
@@ -133,11 +155,7 @@ void EtcdKeeper::try_to_start() {
     case StartDecision::found:
       return found(decision, peers);
     case StartDecision::resume:
-      check_seal();
-      // The witnesses hear of this start before it can promise anything.
-      tick();
-      if (!witness_.state().old) launch({.members = config_.coordinators, .exists = true});
-      return;
+      return resume();
     case StartDecision::rejoin:
       if (!std::exchange(said_it_rejoins_, true)) report(decision.reason + "; joining afresh");
       return rejoin(peers);
@@ -145,6 +163,39 @@ void EtcdKeeper::try_to_start() {
       report(decision.reason);
       return recover(peers);
   }
+}
+
+/// Nothing that was thought of the last disk applies to this one.
+void EtcdKeeper::take_other_disk() {
+  spdlog::warn("{}: {} is not as it was left; starting over with what is there", config_.name, config_.data.string());
+  admit_etcd(config_);
+  witness_.reload();
+  crashes_ = 0;
+  differs_ = false;
+}
+
+/// A first start that was cut short can leave a log that names no member. It has had no vote, so it is made again.
+void EtcdKeeper::discard_stillborn_log() {
+  if (const MemberState self = witness_.state(); self.has_log && !self.old && is_unborn(config_, self)) {
+    set_aside_replaced(config_);
+  }
+}
+
+void EtcdKeeper::resume() {
+  has_opened_log_ = false;
+  try {
+    if (!unreadable_since_) unreadable_since_ = Clock::now();
+    uncache_etcd_data(config_);
+    check_seal();
+    unreadable_since_.reset();
+    // The witnesses hear of this start before it can promise anything.
+    tick();
+  } catch (const Error&) {
+    witness_.set_failing(true);  // The others mustn't wait for a full disk to go first.
+    throw;
+  }
+  witness_.set_failing(crashes_ > 0);
+  if (!witness_.state().old) launch({.members = config_.coordinators, .exists = true});
 }
 
 void EtcdKeeper::found(const StartDecision& decision, std::span<const MemberState> peers) {
@@ -156,7 +207,9 @@ void EtcdKeeper::found(const StartDecision& decision, std::span<const MemberStat
 
 // Every step may be cut short and done again. The old member goes first, which never costs the others their majority.
 void EtcdKeeper::rejoin(std::span<const MemberState> peers) {
-  const MemberState member = current_members(witness_.state(), peers).at(0);
+  const std::vector<MemberState> members = current_members(witness_.state(), peers);
+  const MemberState& member = members.at(0);
+  check_may_join(program_.release, members);
   // etcd also gives up on a sound log that contradicts the leader's.
   differs_ = differs_ || (crashes_ >= kHopelessCrashes && !witness_.state().old);
   witness_.update([](MemberState& self) { self.old = true; });
@@ -172,7 +225,7 @@ void EtcdKeeper::rejoin(std::span<const MemberState> peers) {
     if (each.peer_url == own_url) learner = each.id;
   }
   witness_.update([&](MemberState& self) {
-    const uint64_t mark = highest_mark(self.name, self, peers) + kRejoinLeap;
+    const uint64_t mark = highest_mark(self.name, self, peers, std::bind_front(share_history, member)) + kRejoinLeap;
     self = {.name = self.name,
             .disk = self.disk,
             .founders = member.founders,
@@ -222,12 +275,14 @@ void EtcdKeeper::set_data_aside(const MemberState& member, std::span<const Membe
 }
 
 void EtcdKeeper::recover(std::span<const MemberState> peers) {
+  uncache_etcd_data(config_);
   commit_every_entry(etcd_log_folder(config_));
   witness_.update([&](MemberState& self) {
     // A backup knows nothing of the marks since it was taken, so the date sets a least one.
     uint64_t mark = std::clamp<int64_t>(self.now / 1000, 0, UINT32_MAX) * kRecoveryMarksPerSecond;
     for (const CoordinatorRef& member : config_.coordinators) {
-      mark = std::max(mark, highest_mark(member.name, self, peers) + kRecoveryLeap);
+      mark = std::max(mark,
+                      highest_mark(member.name, self, peers, [](const MemberState&) { return true; }) + kRecoveryLeap);
     }
     for (const CoordinatorRef& member : config_.coordinators) self.marks[member.name] = mark;
     self.history.first_mark = mark;
@@ -246,7 +301,8 @@ void EtcdKeeper::launch(const InitialCluster& initial, bool force_new_cluster) {
   etcd_.emplace(command);
   has_opened_log_ = said_it_rejoins_ = false;
   forbids_collection_.reset();
-  witness_.set_trouble("");
+  unreadable_since_.reset();
+  witness_.set_trouble(witness_.state().learner == 0 ? "" : "is catching up, and doesn't vote yet");
   // Nobody may join before the recovery is recorded as done, since doing it again would expel them.
   witness_.set_running(!force_new_cluster);
   next_tick_ = Clock::now() + kTickPeriod / 4;
@@ -267,6 +323,7 @@ void EtcdKeeper::watch() {
   if (etcd_->age() > kSettledAge) witness_.set_failing(false);
   if (Clock::now() < next_tick_) return;
   next_tick_ = Clock::now() + kTickPeriod;
+  if (witness_.is_swapped()) return end_etcd();
   has_opened_log_ = has_opened_log_ || answers(config_);
   const std::vector<MemberState> peers = tick();
   look_for_damage(peers);
@@ -296,7 +353,7 @@ void EtcdKeeper::look_for_damage(std::span<const MemberState> peers) {
     trouble = fmt::format(
         "had other records than the majority, and took theirs. If runs or uploads are missing, `loomsplit recover` can "
         "go back to {}; otherwise delete that, since the store frees no room meanwhile",
-        absl::CEscape(kept->string()));
+        kept->string());
   }
   if (!trouble.empty()) report(trouble);
   witness_.set_trouble(trouble);
@@ -338,7 +395,7 @@ void EtcdKeeper::condemn(const std::string& cause) {
 std::vector<MemberState> EtcdKeeper::tick() {
   const Instant start = Clock::now();
   witness_.update([&](MemberState& self) {
-    if (!self.has_log || self.old) return;
+    if (!self.has_log || self.old || is_unborn(config_, self)) return;
     ++self.marks[self.name];
     if (has_opened_log_) self.seal = self.seal.extended(etcd_log_folder(config_));
   });
@@ -389,6 +446,7 @@ void EtcdKeeper::finish_joining(const MemberState& self, std::span<const MemberS
   // etcd saves its commit index only along with a later entry. Until then, a restart would undo the promotion.
   if (!commits(config_, others(peers))) return;
   witness_.update([](MemberState& next) { next.learner = 0; });
+  witness_.set_trouble("");
   spdlog::info("{}: etcd has caught up, and votes again", config_.name);
   next_tick_ = Clock::now();
 }

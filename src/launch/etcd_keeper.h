@@ -25,6 +25,9 @@ class EtcdKeeper {
  private:
   void run(const std::stop_token& stop);
   void try_to_start();
+  void take_other_disk();
+  void discard_stillborn_log();
+  void resume();
   void found(const StartDecision& decision, std::span<const MemberState> peers);
   void rejoin(std::span<const MemberState> peers);
   void make_way(state::Membership& membership, std::span<const MemberState> peers);
@@ -60,6 +63,7 @@ class EtcdKeeper {
   bool differs_ = false;                             ///< The data is given up, though no checksum has failed.
   std::optional<bool> forbids_collection_;           ///< As last written to this etcd.
   std::pair<uint64_t, Instant> learner_in_the_way_;  ///< Its id, and since when.
+  std::optional<Instant> unreadable_since_;
   Instant next_tick_;
   Instant next_seal_check_;
   std::string last_report_;

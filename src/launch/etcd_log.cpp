@@ -153,7 +153,8 @@ std::optional<uint32_t> crc_of(const Descriptor& log, uint64_t begin, uint64_t e
   Bytef buffer[64 << 10];
   while (begin < end) {
     const ssize_t got = pread(log.get(), buffer, std::min(sizeof buffer, end - begin), static_cast<off_t>(begin));
-    if (got <= 0) return std::nullopt;
+    if (got < 0) fail(ErrorKind::unavailable, "can't read etcd's log: {}", std::generic_category().message(errno));
+    if (got == 0) return std::nullopt;
     crc = crc32(crc, buffer, got);
     begin += got;
   }
@@ -179,6 +180,7 @@ LogPosition last_entry(const fs::path& folder) {
 
 void commit_every_entry(const fs::path& folder, uint64_t blank_entries) {
   const auto names = files_in(folder);
+  require(!names.empty(), "can't list etcd's log in {}", folder.string());
   Replay log;
   bool is_whole = false;
   // Only the last file's verdict counts: etcd may not need the others, and each begins with the state and the CRC.

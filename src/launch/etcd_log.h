@@ -32,6 +32,7 @@ struct LogSeal {
   /// Also covers the records that were appended since, and makes them durable. etcd must have opened the log since the
   /// machine started, and so have dropped what was really torn.
   LogSeal extended(const std::filesystem::path& folder) const;
+  /// Throws if the log can't be read, which proves nothing.
   bool holds(const std::filesystem::path& folder) const;
 };
 

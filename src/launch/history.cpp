@@ -24,10 +24,19 @@ bool worked_since_command(const MemberState& one, const MemberState& recovered) 
   return command_age(recovered) < -kMarginMs || idle_for(one) + kMarginMs < command_age(recovered);
 }
 
+/// Needs no clock, but says nothing of a backup.
+bool stopped_with(const MemberState& one, const MemberState& recovered) {
+  constexpr uint64_t kLastTicks = 2;
+  const auto known = recovered.history.marks_before.find(one.name);
+  return descends_from(recovered, one) && known != recovered.history.marks_before.end() &&
+         one.mark_of(one.name) <= known->second + kLastTicks;
+}
+
 /// Whether a history that a majority has joined shows a tentative recovery to be abandoned or needless.
 bool overtakes(const MemberState& one, const MemberState& recovered) {
   const bool works = one.running && idle_for(one) < kStillWorkingMs;
-  return works || descends_from(one, recovered) || worked_since_command(one, recovered);
+  return works || descends_from(one, recovered) ||
+         (worked_since_command(one, recovered) && !stopped_with(one, recovered));
 }
 
 /// Release 0.2.0 takes no id along when it joins a recovery, so only its marks show that.
@@ -42,6 +51,7 @@ bool joined_without_id(const MemberState& one, const History& history) {
 History recovered_from(const MemberState& self) {
   History next{.id = fmt::format("{:016x}-{}", self.now, self.name),
                .ancestors = self.history.ancestors,
+               .marks_before = self.marks,
                .tentative = true,
                .commanded_at = self.now};
   next.ancestors.insert(self.history.id);

@@ -55,7 +55,8 @@ void require_absent(const fs::path& path) {
 
 fs::path write_machine(const fs::path& folder, const Config& config, const Secrets& secrets) {
   const CoordinatorRef* coordinator = config.own_coordinator();
-  const CertifiedKey identity = issue(secrets.authority, folder.filename(), coordinator ? coordinator->host : "");
+  const CertifiedKey identity =
+      issue(secrets.authority, folder.filename(), coordinator ? coordinator->host : "", /*shared=*/config.name.empty());
   create_directories_durably(folder, 0700);
   write_tls_files({folder / config.tls.ca, folder / config.tls.certificate, folder / config.tls.key}, secrets.authority,
                   identity);

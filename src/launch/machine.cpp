@@ -99,7 +99,14 @@ bool start_etcd(Supervisor& supervisor, const Config& config, const std::string&
     return true;
   }
   if (!prepare_first_start(supervisor, config)) return false;
-  supervisor.start({name, alone, agreement, [etcd] { check_not_replaced(etcd); }});
+  const auto before_restart = [etcd, config] {
+    check_not_replaced(etcd);
+    require(has_log(config) || state::RevisionFloor::is_untouched(revision_file(config)),
+            "has lost its data in {}. Is the disk mounted?", config.data.string());
+    uncache_etcd_data(config);
+  };
+  uncache_etcd_data(config);
+  supervisor.start({name, alone, agreement, before_restart});
   return true;
 }
 
@@ -109,7 +116,7 @@ bool note_start(const Config& config) {
   try {
     if (fs::exists(config.started_note)) return true;
     write_file_durably(config.started_note, "While this file is here, an empty disk doesn't start a new cluster.\n");
-  } catch (const Error& error) {
+  } catch (const std::exception& error) {
     spdlog::warn("{}; without that file, the loss of all disks looks like a first start", error.what());
   }
   return true;
@@ -120,17 +127,22 @@ bool note_start(const Config& config) {
 std::function<void()> freeze(const Config& config) {
   const fs::path file = config.running_file();
   create_directories_durably(config.data, 0700);
-  write_config(file, config);
-  return [file, text = read_file(file)] {
+  // A full disk mustn't stop a start that changes nothing.
+  const auto mend = [file, text = config_text(config)] {
     if (!fs::exists(file) || read_file(file) != text) write_file_durably(file, text, 0600);
   };
+  mend();
+  return mend;
 }
 
 }  // namespace
 
 void start_machine(Supervisor& supervisor, Config config, const std::string& suffix, ShutdownOrder leaving) {
   config = with_defaults_filled_in(std::move(config));
-  config.member_credentials();
+  const net::Credentials credentials = config.member_credentials();
+  require(credentials.may_go_by(config.name) || *config.workers.count == 0,
+          "this folder is the machine {}'s, and can't serve as {}: see `loomsplit add-machine --help`",
+          credentials.own_name(), config.name);
   const std::function<void()> mend_file = freeze(config);
   const auto scoreboard = std::make_shared<const Descriptor>(cores::Scoreboard::make_memory());
   const auto black_box = std::make_shared<const Descriptor>(coordinator::BlackBox::make_memory());

@@ -12,7 +12,7 @@ namespace loomsplit::launch {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogPosition, term, index)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogSeal, file, bytes, crc)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, id, ancestors, first_mark, tentative, commanded_at)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, id, ancestors, marks_before, first_mark, tentative, commanded_at)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberState, name, disk, founders, marks, old, learner, recovering, etcd, seal,
                                    history, worked_at, has_log, running, has_started, has_voted, failing, leaving, now,
                                    log_end, build, trouble)
@@ -23,8 +23,13 @@ constexpr int kVersion = 1;
 
 using Founders = std::map<std::string, std::string>;
 
+/// A trouble may quote a path, which needn't be UTF-8.
+std::string text_of(const nlohmann::json& json) {
+  return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
 uint32_t checksum_of(const nlohmann::json& json) {
-  const std::string text = json.dump();
+  const std::string text = text_of(json);
   return crc32_z(0, reinterpret_cast<const Bytef*>(text.data()), text.size());
 }
 
@@ -140,7 +145,7 @@ std::string to_json(const MemberState& state) {
   nlohmann::json json = state;
   json["version"] = kVersion;
   json["checksum"] = checksum_of(json);
-  return json.dump();
+  return text_of(json);
 }
 
 MemberState member_state_from_json(std::string_view text) {
@@ -228,6 +233,10 @@ StartDecision decide(const Situation& now) {
   // It may have lost its place to another learner meanwhile.
   if (self.learner != 0 && others_work(now, 1)) return {StartDecision::rejoin, "this disk hadn't caught up"};
 
+  // Its etcd would tell this one that it has been expelled.
+  if (count(now.peers, [&](const MemberState& peer) { return peer.running && outranks(self, peer); }) > 0) {
+    return {StartDecision::wait, "a coordinator with records that are out of date has yet to stop"};
+  }
   // After a write without this member, a majority holds all that it ever promised. That makes it safe even if it has
   // forgotten its last moments, of which no witness had heard yet.
   if (others_work(now, majority)) {

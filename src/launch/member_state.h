@@ -52,7 +52,7 @@ struct MemberState {
   bool running = false;
   bool has_started = false;  ///< The machine has had data, on whatever disk.
   bool has_voted = false;    ///< This process has run etcd, so its memory vouches for the disk.
-  bool failing = false;      ///< Its etcd has just ended with an error. A hang doesn't count: a cut looks the same.
+  bool failing = false;      ///< Its etcd has just failed to start or run. A hang doesn't count: a cut looks the same.
   bool leaving = false;      ///< It is about to give up its damaged data, so no other may.
   int64_t now = 0;           ///< By the same clock as `worked_at`.
   LogPosition log_end;       ///< When this process started.

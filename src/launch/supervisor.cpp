@@ -107,7 +107,7 @@ void Supervisor::tend(Child& child) {
   try {
     child.service.before_restart();
     child.process.emplace(child.service.command);
-  } catch (const Error& error) {
+  } catch (const std::exception& error) {
     note_exit(error.what(), {});
   }
 }

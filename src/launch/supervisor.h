@@ -16,7 +16,7 @@ struct Service {
   std::string name;
   Command command;
   int stop_order = 0;                            ///< Lower ones have ended before this one is asked to stop.
-  std::function<void()> before_restart = [] {};  ///< An `Error` from it puts the restart off.
+  std::function<void()> before_restart = [] {};  ///< An exception from it puts the restart off.
 };
 
 /// Make one, on the main thread and before any other thread starts: it takes over the process's signals.

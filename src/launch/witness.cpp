@@ -76,11 +76,8 @@ std::future<net::RpcResult> ask(net::RpcClient& peer, ByteView request) {
 }  // namespace
 
 Witness::Witness(const Config& config)
-    : config_(config), credentials_(config.member_credentials().among_coordinators()), saved_(read_saved(config)) {
-  state_ = load(config, saved_);
-  state_.build = protocol::this_build();
-  state_.log_end = last_entry(etcd_log_folder(config));
-  remember();
+    : config_(config), credentials_(config.member_credentials().among_coordinators()) {
+  reload();
   const net::RpcServerOptions options{.address = config.listen_address(config.own_coordinator()->at(&Ports::keeper)),
                                       .credentials = credentials_,
                                       .max_threads = 4,
@@ -94,6 +91,26 @@ Witness::Witness(const Config& config)
   for (const CoordinatorRef& peer : config.coordinators) {
     if (peer.name != config.name) peers_.emplace_back(peer.at(&Ports::keeper), credentials_, kLimits);
   }
+}
+
+bool Witness::is_swapped() const {
+  const Bytes found = read_saved(config_);
+  return found != saved_ && found != last_tried_;
+}
+
+void Witness::reload() {
+  const Bytes saved = read_saved(config_);
+  MemberState state = load(config_, saved);
+  state.build = protocol::this_build();
+  state.log_end = last_entry(etcd_log_folder(config_));
+  {
+    const std::lock_guard lock(mutex_);
+    state.now = state_.now = wall_time();
+    state.hear(state_);  // It is a witness like any other.
+    state_ = std::move(state);
+  }
+  saved_ = last_tried_ = saved;
+  remember();
 }
 
 MemberState Witness::state() const {
@@ -110,7 +127,7 @@ void Witness::update(const std::function<void(MemberState&)>& change) {
   const MemberState before = state();
   MemberState next = before;
   change(next);
-  if (read_saved(config_) != saved_) next.old = true;  // The disk was swapped under this process.
+  if (is_swapped()) fail(ErrorKind::unavailable, "{} has changed. Is the disk mounted?", state_file(config_).string());
   save(to_json(lasting_part(next)));
 
   // What was heard during the write must not be lost.
@@ -122,12 +139,8 @@ void Witness::update(const std::function<void(MemberState&)>& change) {
 
 void Witness::save(const Bytes& text) {
   if (text == saved_) return;
-  try {
-    write_state(config_, text);
-  } catch (const Error&) {
-    if (read_saved(config_) == text) saved_ = text;  // It was renamed into place, and only the last sync failed.
-    throw;
-  }
+  last_tried_ = text;  // It may be renamed into place, with only the last sync failing.
+  write_state(config_, text);
   saved_ = text;
 }
 

@@ -18,7 +18,11 @@ class Witness {
   explicit Witness(const Config& config);
 
   MemberState state() const;
-  /// The others hear of a change only once it is durable.
+  /// Whether another disk, or none, has taken the place of the one that the state belongs to.
+  bool is_swapped() const;
+  /// Forgets all that a new process wouldn't know, and goes by the disk that is there now.
+  void reload();
+  /// The others hear of a change only once it is durable. Throws if the disk `is_swapped`.
   void update(const std::function<void(MemberState&)>& change);
   /// Makes durable what has been heard.
   void remember() {
@@ -44,7 +48,7 @@ class Witness {
   mutable std::mutex mutex_;
   MemberState state_;
   std::map<std::string, std::pair<MemberState, Instant>> heard_;
-  Bytes saved_;
+  Bytes saved_, last_tried_;
   std::list<net::RpcClient> peers_;
   std::optional<net::RpcServer> server_;
 };

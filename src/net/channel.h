@@ -54,6 +54,8 @@ class Channel {
   virtual const Address& peer() const = 0;
   /// Once it is open. Without TLS, all members are one user's processes on one machine, and count as coordinators.
   virtual bool peer_is_coordinator() const = 0;
+  /// Once it is open. Without TLS, it has no name.
+  virtual const Holder& peer_holder() const = 0;
 };
 
 class ChannelServer {

@@ -178,6 +178,7 @@ void Connection::identify_peer() {
       fail(ErrorKind::denied, "it has the certificate of another machine, {}", holder.name);
     }
     peer_is_coordinator_ = holder.is_coordinator;
+    peer_holder_ = holder;
     return;
   }
   // Nothing ties a proof to its connection, so a user who took a restarting member's port could pass it on.

@@ -30,6 +30,7 @@ class Connection final : public Channel, public std::enable_shared_from_this<Con
   Instant last_moved() const override { return last_moved_; }
   const Address& peer() const override { return peer_; }
   bool peer_is_coordinator() const override { return peer_is_coordinator_; }
+  const Holder& peer_holder() const override { return peer_holder_; }
 
  private:
   /// Runs `step` unless the channel is closed, and closes it if `step` throws.
@@ -47,6 +48,7 @@ class Connection final : public Channel, public std::enable_shared_from_this<Con
 
   const Side side_;
   Address peer_;
+  Holder peer_holder_;
   const Credentials credentials_;
   const ChannelLimits limits_;
 

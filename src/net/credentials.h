@@ -41,6 +41,7 @@ class Credentials {
 
   /// In its own certificate. Empty without TLS.
   std::string own_name() const { return context_ ? own_holder(context_).name : ""; }
+  bool may_go_by(const std::string& machine) const { return !context_ || own_holder(context_).may_go_by(machine); }
   const std::string& secret() const { return secret_; }
   const std::optional<TlsFiles>& tls() const { return tls_; }
 

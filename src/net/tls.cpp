@@ -28,7 +28,14 @@ void check_loaded(int result, std::string_view what, const std::filesystem::path
 Holder holder_of(X509* certificate) {
   char name[kLongestHolderName + 1] = {};
   X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName, name, sizeof name);
-  return {name, X509_check_purpose(certificate, X509_PURPOSE_SSL_CLIENT, /*ca=*/0) == 1};
+  char unit[sizeof kFixedName] = {};
+  X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_organizationalUnitName, unit, sizeof unit);
+  return {name, X509_check_purpose(certificate, X509_PURPOSE_SSL_CLIENT, /*ca=*/0) == 1,
+          std::string_view(unit) == kFixedName};
+}
+
+bool Holder::may_go_by(const std::string& machine) const {
+  return !has_fixed_name || machine.substr(0, kLongestHolderName) == name;
 }
 
 Holder own_holder(const TlsContext& context) { return holder_of(SSL_CTX_get0_certificate(context.get())); }

@@ -29,7 +29,13 @@ enum class TlsRole {
 struct Holder {
   std::string name;  ///< The machine's, cut to `kLongestHolderName`.
   bool is_coordinator = false;
+  bool has_fixed_name = false;  ///< Not set for a folder that machines share, nor by release 0.2.0.
+
+  bool may_go_by(const std::string& machine) const;
 };
+
+/// The subject's organizational unit in a certificate that `has_fixed_name`.
+inline constexpr char kFixedName[] = "fixed name";
 
 constexpr size_t kLongestHolderName = 64;
 

@@ -1,7 +1,9 @@
 """Damage to one coordinator's files. `LOOMSPLIT_DAMAGE_SEEDS=1,2,3` tries every harm on every kind of file."""
 
 import contextlib
+import ctypes
 import itertools
+import mmap
 import os
 import random
 from concurrent.futures import ThreadPoolExecutor
@@ -9,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 import requests
-from launch_support import API_PORT, ETCD_PORT, admin_login, encode, eventually, run_program
+from launch_support import API_PORT, ETCD_PORT, admin_login, encode, eventually, machines, run_program
 from operating_support import site_in_use
 
 import loomsplit as ls
@@ -129,3 +131,30 @@ def test_the_only_coordinator_names_a_damaged_record_and_collects_nothing(tmp_pa
         assert "Dropped the damaged record bpi/arrays/" in run_program(*recover, "--drop-damaged").stdout
         site.start()
         assert all(site.user().run(run).result() for run in site.trips)
+
+
+def is_cached(path):
+    with open(path, "r+b") as file, mmap.mmap(file.fileno(), 0) as pages:
+        resident, address = ctypes.c_ubyte(), ctypes.addressof(ctypes.c_char.from_buffer(pages))
+        assert ctypes.CDLL(None).mincore(ctypes.c_void_p(address), ctypes.c_size_t(1), ctypes.byref(resident)) == 0
+        return bool(resident.value & 1)
+
+
+@pytest.mark.parametrize("coordinators", [1, 3])
+def test_etcd_restarts_on_what_the_disk_has_and_not_the_cache(tmp_path, coordinators):
+    """A failed sync leaves pages in the cache that the disk lacks."""
+    with open(tmp_path / "trial", "wb", buffering=0) as trial:
+        trial.write(bytes(mmap.PAGESIZE))
+        os.fsync(trial.fileno())
+        os.posix_fadvise(trial.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    if is_cached(tmp_path / "trial"):
+        pytest.skip("this file system has nothing but its cache")
+    with machines(tmp_path, coordinators) as group:
+        for machine in group:
+            machine.start()
+        group[0].put("first")
+        unread = group[0].data / "etcd/data/member/unread"
+        unread.write_bytes(bytes(mmap.PAGESIZE))
+        next(child for child in group[0].children() if child.name() == "etcd").kill()
+        eventually(lambda: not is_cached(unread), seconds=20)
+        assert group[0].has("first")

@@ -72,6 +72,24 @@ def test_no_start_converts_the_data_unasked(tmp_path, install, coordinators):
         assert f"install {series(+1)} again" in run_program(*node).stderr
 
 
+def test_an_older_series_keeps_its_data_and_says_why_it_cannot_join_a_recovery(tmp_path, install):
+    with machines(tmp_path / "cluster", 3) as (first, second, third):
+        for machine in (first, second, third):
+            machine.start()
+        second.put("kept")
+        for machine in (first, second, third):
+            machine.kill()
+        install(version=f"{series(+1)}.30")
+        for command in ("upgrade-etcd", "recover"):
+            assert run_program(command, "--config", first.folder / "node.toml").returncode == 0
+        first.start()
+        eventually(lambda: first.said("can now join"))
+        install()
+        second.start()
+        eventually(lambda: "can't join the others'" in "".join(first.health()["warnings"]))
+        assert not (second.data / "etcd/replaced").exists()
+
+
 @pytest.mark.skipif("LOOMSPLIT_NEXT_ETCD" not in os.environ, reason="it needs a second release of etcd")
 @pytest.mark.parametrize("coordinators", [1, 3])
 def test_a_cluster_moves_to_the_next_series_one_machine_at_a_time(tmp_path, install, coordinators):

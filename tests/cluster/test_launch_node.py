@@ -1,5 +1,6 @@
 """`loomsplit init`, `add-machine` and `node`."""
 
+import re
 import signal
 import socket
 import subprocess
@@ -77,6 +78,28 @@ def test_a_second_machine_of_one_name_waits_until_the_first_has_gone(tmp_path, j
         own = {child.pid for child in second.children()}
         eventually(lambda: {worker["pid"] for worker in client.workers()} == own)
         assert not coordinator.health()["warnings"]
+
+
+def test_a_machines_folder_serves_under_no_other_name(tmp_path):
+    with machines(tmp_path, 1, workers=1) as (coordinator, worker):
+        done = run_program("node", "--config", worker.folder / "node.toml", "--name", "another")
+        assert done.returncode == 1 and "can't serve as another" in done.stderr
+
+        coordinator.start(), worker.start()
+        eventually(lambda: coordinator.health()["workers"] == 2)
+        text = (worker.data / "running.toml").read_text()
+        for key, value in {"name": "'another'", "count": 1, "first_port": 0}.items():
+            text = re.sub(f"(?m)^{key} = .*", f"{key} = {value}", text, count=1)
+        (tmp_path / "renamed.toml").write_text(text)
+        model = worker.children()[0]
+        with open(f"/proc/{model.pid}/fd/0", "r+b") as scoreboard:
+            unchecked = subprocess.Popen([PROGRAM, *model.cmdline()[1:3], tmp_path / "renamed.toml"], stdin=scoreboard)
+        try:
+            eventually(lambda: "gave another name" in (coordinator.data / "logs/coordinator.log").read_text())
+            assert coordinator.health()["workers"] == 2
+        finally:
+            unchecked.kill()
+            unchecked.wait()
 
 
 def test_an_empty_disk_begins_no_cluster_if_that_cant_be_noted(tmp_path):

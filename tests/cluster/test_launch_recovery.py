@@ -1,17 +1,22 @@
 """Recoveries that are abandoned or compete, and disks that know less than the store."""
 
+import contextlib
 import json
 import os
 import shutil
 import signal
+import subprocess
 
 import numpy as np
+import psutil
 import pytest
 from launch_support import API_PORT, admin_login, encode, eventually, http, machines, paused, run_program
 from operating_support import site_in_use
 
 import loomsplit as ls
 from tests.faults.damage import FILES, SECTOR_BYTES
+
+ETCD = shutil.which("etcd")
 
 
 def start(*group):
@@ -85,12 +90,26 @@ def test_an_abandoned_recovery_yields_to_later_work(cluster, how):
         recover(b)
         start(b, c)
         eventually(lambda: c.said("votes again"))
-    wait_for_ticks(b, 4)
+    wait_for_ticks(b, 5)
     b.put("later")
     kill(b, c)
     start(b, c, a)
     assert all(machine.has("later") for machine in cluster)
     eventually(lambda: f"{a.host} had other records" in "".join(b.health()["warnings"]))
+
+
+def test_a_recovery_that_has_run_alone_yields_to_those_that_worked_meanwhile(cluster):
+    a, b, c = cluster
+    a.kill()
+    recover(a)
+    wait_for_ticks(b, 5)
+    b.put("later")
+    kill(b, c)
+    a.start()
+    eventually(lambda: a.said("can now join"))
+    start(b, c)
+    eventually(lambda: a.said("votes again"))
+    assert a.has("later")
 
 
 def test_a_recovery_takes_no_change_and_collects_nothing_until_a_majority_has_joined(tmp_path, cluster):
@@ -289,8 +308,7 @@ def cut_log_before_its_members(machine):
 def test_a_first_start_that_was_cut_short_is_made_again(tmp_path, monkeypatch):
     with machines(tmp_path, 1) as (only,):
         unreachable = tmp_path / "etcd"
-        etcd = shutil.which("etcd")
-        unreachable.write_text(f'#!/bin/sh\nexec {etcd} "$@" --listen-client-urls=https://{only.host}:0\n')
+        unreachable.write_text(f'#!/bin/sh\nexec {ETCD} "$@" --listen-client-urls=https://{only.host}:0\n')
         unreachable.chmod(0o700)
         with monkeypatch.context() as patch:
             patch.setenv("PATH", str(tmp_path), prepend=os.pathsep)
@@ -300,3 +318,79 @@ def test_a_first_start_that_was_cut_short_is_made_again(tmp_path, monkeypatch):
         cut_log_before_its_members(only)
         only.start()
         eventually(only.health)
+
+
+def test_coordinators_whose_first_logs_name_no_members_begin_again(tmp_path, monkeypatch):
+    with machines(tmp_path, 3) as group:
+        (tmp_path / "etcd").write_text(f'#!/bin/sh\n[ "$1" = --version ] && exec {ETCD} "$@"\nexec /bin/sleep 600\n')
+        (tmp_path / "etcd").chmod(0o700)
+        with machines(tmp_path / "model", 1) as (model,):
+            model.start()
+            model.put("any")
+            model.kill()
+            cut_log_before_its_members(model)
+            shutil.copytree(model.data / "etcd/data", tmp_path / "stillborn")
+        with monkeypatch.context() as patch:
+            patch.setenv("PATH", str(tmp_path), prepend=os.pathsep)
+            start(*group)
+        eventually(lambda: all(any(child.name() == "sleep" for child in each.children()) for each in group))
+        kill(*group)
+        for machine in group:
+            shutil.copytree(tmp_path / "stillborn", machine.data / "etcd/data")
+        start(*group)
+        group[0].put("first")
+
+
+@contextlib.contextmanager
+def disks_away(*group):
+    for machine in group:
+        machine.data.rename(machine.folder / "away")
+        machine.data.mkdir()
+        for process in etcd_of(machine):
+            process.kill()
+    yield
+    for machine in group:
+        with paused([psutil.Process(machine.process.pid)]):
+            machine.data.rename(machine.folder / "bare")
+            (machine.folder / "away").rename(machine.data)
+
+
+def test_the_only_coordinator_begins_no_cluster_while_its_disk_is_away(tmp_path):
+    with machines(tmp_path, 1) as (only,):
+        only.start()
+        eventually(only.health)
+        only.put("first")
+        with disks_away(only):
+            eventually(lambda: only.said("Is the disk mounted?"))
+            assert not list(only.data.rglob("*.wal"))
+        assert only.has("first")
+
+
+def test_two_disks_that_come_back_whole_vote_again(cluster):
+    a, b, _ = cluster
+    with disks_away(a, b):
+        eventually(lambda: all((machine.data / "etcd/standing.json").exists() for machine in (a, b)))
+    a.put("later")
+    assert b.has("first")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount a disk")
+@pytest.mark.parametrize("folder", [".", "etcd"])
+def test_two_sound_disks_serve_after_a_restart_though_the_third_is_full(tmp_path, folder):
+    with machines(tmp_path, 3) as (a, b, full):
+        volume = full.data / folder
+        volume.mkdir(parents=True)
+        if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=300m,mode=700", "tmpfs", volume]).returncode != 0:
+            pytest.skip("this system mounts no disk")
+        try:
+            start(a, b, full)
+            a.put("first")
+            a.kill()
+            full.put("while a is away")
+            kill(b, full)
+            subprocess.run(["dd", "if=/dev/zero", f"of={volume}/filler", "bs=1M"], capture_output=True)
+            start(a, b, full)
+            assert a.has("first")
+        finally:
+            full.kill()
+            subprocess.run(["umount", "--lazy", volume], check=True)

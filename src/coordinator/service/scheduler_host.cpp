@@ -38,6 +38,17 @@ void SchedulerHost::hang_up() {
   for (const auto& [id, channel] : std::exchange(channels_, {})) channel->close();
 }
 
+static void check_identity(const protocol::Hello& hello, const net::Holder& holder) {
+  // Of another build's greeting, little is read, and it can't join anyway.
+  if (hello.build != protocol::this_build() || holder.name.empty()) return;
+  if (hello.holder == holder.name && holder.may_go_by(hello.machine) && hello.id.starts_with(hello.machine + "/"))
+    return;
+  const Error refusal(ErrorKind::denied,
+                      fmt::format("a worker with the certificate of {} gave another name", holder.name));
+  spdlog::warn("{}", refusal.what());
+  throw refusal;
+}
+
 net::ChannelHandlers SchedulerHost::accept(const std::shared_ptr<net::Channel>& channel) {
   const std::lock_guard lock(channels_mutex_);
   const ChannelId id = ++last_channel_;
@@ -46,8 +57,10 @@ net::ChannelHandlers SchedulerHost::accept(const std::shared_ptr<net::Channel>& 
   } else {
     channels_[id] = channel;
   }
-  const auto on_message = [self = shared_from_this(), id](const Bytes& bytes) {
-    Event event = [id, message = protocol::decode_to_scheduler(bytes)](Scheduler& scheduler) mutable {
+  const auto on_message = [self = shared_from_this(), id, holder = channel->peer_holder()](const Bytes& bytes) {
+    protocol::ToScheduler decoded = protocol::decode_to_scheduler(bytes);
+    if (const auto* hello = std::get_if<protocol::Hello>(&decoded)) check_identity(*hello, holder);
+    Event event = [id, message = std::move(decoded)](Scheduler& scheduler) mutable {
       scheduler.receive(id, std::move(message));
     };
     if (!self->mailbox_.post(std::move(event), bytes.size()))

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/error.h"
+#include "unit/net/helpers.h"
 
 namespace loomsplit::launch {
 namespace {
@@ -165,7 +166,7 @@ MemberState joined(MemberState state, const MemberState& source) {
 TEST(History, ARecoveryOutranksOnlyWorkFromBeforeItsCommandWhateverTheClocksSay) {
   for (const int64_t clock : {50 * kHour, 100 * kHour, 150 * kHour}) {
     const MemberState self = commanded(idle(member("a", 9), 3 * kHour, clock), 2 * kHour);
-    const MemberState stopped = idle(member("b", 9), 3 * kHour), went_on = idle(member("b", 9), kHour);
+    const MemberState stopped = idle(member("b", 9), 3 * kHour), went_on = idle(member("b", 99), kHour);
     EXPECT_EQ(action(self, {stopped, emptied("c")}), StartDecision::recover);
     EXPECT_EQ(action(stopped, {self, emptied("c")}), StartDecision::wait);
     EXPECT_EQ(action(self, {went_on, emptied("c")}), StartDecision::wait);
@@ -176,9 +177,10 @@ TEST(History, ARecoveryOutranksOnlyWorkFromBeforeItsCommandWhateverTheClocksSay)
   }
 }
 
-TEST(History, ACommandFromTheFutureOutranksNothing) {
+TEST(History, ACommandFromTheFutureOutranksOnlyDisksThatItsMarksShowToHaveStopped) {
   const MemberState self = commanded(idle(member("a", 9), 0), -kHour);
-  EXPECT_EQ(action(self, {idle(member("b", 9), 3 * kHour), emptied("c")}), StartDecision::wait);
+  EXPECT_EQ(action(self, {idle(member("b", 99), 3 * kHour), emptied("c")}), StartDecision::wait);
+  EXPECT_EQ(action(self, {idle(member("b", 9), 3 * kHour), emptied("c")}), StartDecision::recover);
 }
 
 TEST(History, OfTwoRecoveriesExactlyOneGoesAhead) {
@@ -219,6 +221,12 @@ TEST(History, ChangesWaitUntilARecoveryHasAMajority) {
   EXPECT_NE(objection_to_changes(before, std::array{source}), "");
   EXPECT_EQ(objection_to_changes(source, std::array{joined(before, source)}), "");
   EXPECT_EQ(objection_to_changes(running(idle(before, 0)), std::array{source}), "");
+}
+
+TEST(LogSeal, AFailedReadIsNoProofOfDamage) {
+  const ScratchDirectory scratch;
+  std::filesystem::create_directory(scratch.path() / "0.wal");  // It opens, and can't be read.
+  EXPECT_THROW((LogSeal{"0.wal", 8}.holds(scratch.path())), Error);
 }
 
 TEST(MemberState, RefusesANewerOrDamagedRecord) {

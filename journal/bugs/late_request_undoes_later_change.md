@@ -8,4 +8,5 @@
 - **Turned down.** Raising the user's floor to the lease's issue: it leaves an older client's first change unprotected, and does nothing between users.
 - **First try.** It also refused a client's second change under one lease, which the documents allow.
 - **Tests.** `LateRequests.*`. In two older tests of `Requests`, clients that all set one user's limit now set different users': they are about voided leases, and the new rule refuses rivals for one limit.
+  Either rule now stops all the late tries that the simulator judges, so the mutant `accept_overtaken_tries` removes both. `Requests.ANewClientVoidsOnlyItsOwnUsersEarlierTries` tests the older rule alone.
 - **Cost.** A client whose lease is older than another's change to the same thing pays a round trip. Of many at once that each want another outcome, such as another label for one upload, one gets through each round.

@@ -177,7 +177,8 @@ MUTANTS = [
     Mutant("lose_answers_in_election", SCHEDULER + "ledger.cpp", {
         "for (RequestRecord& record : records) insert(std::move(record));": ""}, cluster=True, seed=5740),
     Mutant("accept_overtaken_tries", SCHEDULER + "leases.cpp", {
-        "holder.floor = std::max(holder.floor, lease->born);": ""}, cluster=True),
+        "holder.floor = std::max(holder.floor, lease->born);": "",
+        "changes_.undoes_any(aims, lease)": "false"}, cluster=True),
     Mutant("honour_old_leases", SCHEDULER + "leases.cpp", {"lease->scheduler == scheduler_ &&": ""}, cluster=True),
     Mutant("ignore_keys", SCHEDULER + "scheduler_calls.cpp", {"find(user, submission.key)": "find(0)"}, cluster=True),
     Mutant("start_before_durable", SCHEDULER + "run.cpp", {

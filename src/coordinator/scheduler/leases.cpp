@@ -40,6 +40,10 @@ bool Leases::must_yield(const std::string& user, const std::optional<Lease>& lea
                              [&](const auto& other) { return other.second.issued < lease->born; });
 }
 
+bool Leases::is_overtaken(const Lease& lease, std::span<const Aim> aims) const {
+  return changes_.undoes_any(aims, lease);
+}
+
 Lease Leases::renew(const std::optional<Lease>& lease) {
   const bool is_known = is_current(lease);
   const uint64_t stamp = next_stamp();

@@ -24,7 +24,7 @@ class Leases {
   /// Whether using it now would void a client that keeps being overtaken, and which gets a moment to come back.
   bool must_yield(const std::string& user, const std::optional<Lease>& lease) const;
   /// Whether the try would undo a change that another client made after its lease was issued.
-  bool is_overtaken(const Lease& lease, std::span<const Aim> aims) const { return changes_.undoes_any(aims, lease); }
+  bool is_overtaken(const Lease& lease, std::span<const Aim> aims) const;
   void note_change(const Lease& lease, std::span<const Aim> aims) { changes_.add(aims, lease, next_stamp()); }
 
   Lease renew(const std::optional<Lease>& lease);

@@ -59,9 +59,9 @@ TEST_F(Requests, AnAnswerSharesItsEffectsCommit) {
 
 TEST_F(Requests, ANewClientVoidsOnlyItsOwnUsersEarlierTries) {
   const Request late = limit_to(1), anothers = ticketed(world.submission({}));
-  send(limit_to(2));
+  send(limit_to(2, "bob"));
   EXPECT_FALSE(send(late).answer);
-  EXPECT_EQ(limit(), 2);
+  EXPECT_EQ(limit(), world.policy.max_queued_per_user);
   EXPECT_TRUE(send(anothers).answer);
 }
 

@@ -15,7 +15,7 @@ Reading the code showed three more ways, each of which lost the last checkpoint:
 - An attempt that stops for a cancel or a time limit lasts until its last checkpoint is on record.
 - A cancelled run's attempt is adopted, for the sake of that checkpoint, until the run clears `RunRecord::crew`. A resume lets it wind down too.
 
-**Test.** `Preserving.*`.
+**Test.** `Preserving.*`, and the simulator's `troubled_cancellation`.
 
 **Cost.** During a change of scheduler, a cancelled run can keep its workers for up to 12 s more. With a store that is down or full, a run that needs the memory of those copies waits up to 2 minutes.
 No format changes.

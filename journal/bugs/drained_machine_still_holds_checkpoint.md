@@ -1,6 +1,6 @@
 # A drained machine held the only copies of a checkpoint
 
-Found by an independent tester (a model). Scripts: `drained_machine_still_holds_checkpoint`.
+Found by an independent tester (a model). Scripts: `drained_machine_still_holds_checkpoint`, `drained_machine_holds_the_checkpoint`.
 
 **How it showed.** A machine was stopped as soon as `workers` called it drained, and the run that had left it started again from nothing.
 

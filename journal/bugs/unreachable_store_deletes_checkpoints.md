@@ -1,6 +1,6 @@
 # A store that a worker couldn't reach cost the run its checkpoints
 
-Found by an independent tester (a model). Scripts: `unreachable_store_deletes_checkpoints`, `store_pause_deletes_checkpoint`.
+Found by an independent tester (a model). Scripts: `unreachable_store_deletes_checkpoints`, `store_pause_deletes_checkpoint`, `read_error_deletes_durable_checkpoint`.
 
 **How it showed.** A worker was cut from the store, or the store paused for 25 s, while a run restarted. Intact durable checkpoints were deleted.
 

@@ -126,6 +126,9 @@ class Run {
   /// workers at once, or is set aside and waits for its turn. This is no failure, and costs no strike.
   void move(bool set_aside, std::string reason);
 
+  /// That worker of its own is drained. This is in run_drains.cpp.
+  void leave_drained(const protocol::WorkerId& worker);
+
   /// Gives up the workers, and waits for others.
   void set_back(const Setback& setback);
   void tick();

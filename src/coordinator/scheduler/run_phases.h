@@ -25,6 +25,7 @@ struct Stint {
   Duration iteration{};         ///< What each then took.
   uint32_t promising_laps = 0;  ///< In a row, after which another placement looked better.
   bool has_standby = false;     ///< A plan for the loss of a machine has been asked for.
+  Instant next_drain_check;
   ForecastPtr outlook;
   std::pair<std::shared_ptr<const partition::Target>, uint32_t> outlook_for;
 };

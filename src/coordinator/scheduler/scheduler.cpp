@@ -282,10 +282,8 @@ void Scheduler::tend_workers() {
     }
     if (beat) context_.host.send(worker.channel, protocol::SchedulerHeartbeat{});
     tend_copies(worker);
-    // With nowhere to go, runs finish where they are.
-    if (worker.drained && !worker.assignments.empty() && !context_.pool.usable(now).empty()) {
-      evict(worker, {id, "was drained", /*strikes=*/0});
-    }
+    if (!worker.drained) continue;
+    for (const auto& [run_id, assignment] : std::map(worker.assignments)) run(run_id).leave_drained(id);
   }
 }
 

@@ -43,6 +43,8 @@ void audit_write(Stage& stage, const RunRecord& record) {
     if (id != record.id) continue;
     if (record.attempts > old.attempts)
       stage.saved_before[{id, record.attempts}] = stage.store.read(old.detail).checkpoints;
+    if (record.takes_turns() && !old.takes_turns())
+      stage.saved_when_queued[id] = stage.store.read(record.detail).checkpoints;
     expect(record.attempts >= old.attempts && record.logged >= old.logged, "lost: the record of run {} goes back", id);
     expect(old.may_execute() || record.state == old.state, "once: run {} had ended for good, and is now {}", id,
            name_of(record.state));

@@ -76,6 +76,7 @@ struct Stage {
   Lookouts* lookouts = nullptr;                    ///< Only where single coordinators may be cut off.
   /// The durable checkpoints that each attempt's run had before the attempt got its number.
   std::map<protocol::AttemptId, std::vector<coordinator::Checkpoint>> saved_before;
+  std::map<coordinator::RunId, std::vector<coordinator::Checkpoint>> saved_when_queued;
   std::optional<Party> spreading;  ///< The last worker that began to spread a copy.
   std::string diary;
 };

@@ -466,7 +466,7 @@ class Trial {
     if (kind == set_aside) {
       expect(stage_.jobs[1].iterating > 0, "move: the other user's run hasn't started after 5 s");
       expect(job.iterating == 1 || stage_.jobs[1].iterating > 1, "move: a run that was set aside didn't wait");
-      const std::vector<coordinator::Checkpoint> saved = stage_.store.read(record.detail).checkpoints;
+      const std::vector<coordinator::Checkpoint>& saved = stage_.saved_when_queued[1];
       expect(std::ranges::any_of(saved, [&](const auto& kept) { return kept.name == stage_.last_taken.at(1); }),
              "move: a run is set aside, and its last checkpoint isn't durable");
     } else {

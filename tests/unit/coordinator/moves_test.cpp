@@ -323,6 +323,33 @@ TEST_F(Moves, TwoLongRunsThatDoNotFitTogetherTakeLongTurns) {
   }
 }
 
+TEST_F(Moves, ADrainMovesARunAtACheckpoint) {
+  World& world = start(2);
+  const RunId run = world.submit(heavy(2));
+  work(5s);
+  world.ask(call::Drain{"m0"});
+  work(1s);
+  EXPECT_THAT(world.crew(run), ElementsAre(1));
+  EXPECT_THAT(world.order(run).resumes, SizeIs(1));
+  EXPECT_THAT(world.record(run).failures, IsEmpty());
+}
+
+TEST_F(Moves, ADrainLetsARunFinishThatHasNoCheckpointsOrFitsNowhereElse) {
+  Job without_checkpoints = heavy(2), large = heavy(2);
+  without_checkpoints.options.checkpoint_every = 0;
+  large.bytes = kWorkerMemory * 3 / 2;
+  for (const Job& job : {without_checkpoints, large}) {
+    World& world = start(2);
+    const RunId run = world.submit(job);
+    work(5s);
+    world.ask(call::Drain{"m0"});
+    work(1min);
+    EXPECT_THAT(world.crew(run), ElementsAre(0, 1));
+    EXPECT_EQ(world.record(run).attempts, 1);
+    EXPECT_EQ(world.ask(call::Workers{})[0].state, "draining");
+  }
+}
+
 TEST_F(Moves, ARunWidensWhenMachinesJoinUnlessItChoseItsWidth) {
   for (const bool chose : {false, true}) {
     World& world = start(8);

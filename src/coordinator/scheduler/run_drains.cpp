@@ -1,0 +1,44 @@
+// How a run leaves drained workers. One that can't take its work elsewhere finishes where it is.
+#include <algorithm>
+
+#include "coordinator/scheduler/run.h"
+
+namespace loomsplit::coordinator {
+namespace {
+
+/// After a move that was called off, or a plan that didn't fit.
+constexpr Duration kLookAgainAfter = std::chrono::seconds(10);
+
+}  // namespace
+
+void Run::leave_drained(const protocol::WorkerId& worker) {
+  std::vector<Worker*> others = context_.pool.usable(context_.now());
+  if (others.empty()) return;
+  if (in<phase::Compiling>()) return wait_again();
+  if (!in<phase::Executing>() || !can_checkpoint() || context_.now() < current_stint().next_drain_check) return;
+
+  const auto leave = [this, worker] {
+    current_stint().next_drain_check = context_.now() + kLookAgainAfter;
+    const bool has_just_begun = attempt().age().value_or(kShortestStint) < kShortestStint;
+    if (has_just_begun && attempt().reading().all_iterations == 0)
+      return set_back({worker, "was drained", /*strikes=*/0});
+    move(/*set_aside=*/false, fmt::format("worker {} was drained", worker));
+  };
+  const auto has_the_memory = [bytes = attempt().plan().most_memory_bytes()](const Worker* other) {
+    return other->hello.memory_bytes >= bytes;
+  };
+  if (std::cmp_greater_equal(std::ranges::count_if(others, has_the_memory), crew().size())) return leave();
+
+  others.resize(std::min<size_t>({others.size(), wanted_workers(), *context_.limits_of(record().user).max_workers}));
+  partition::Target target = context_.pool.target_for(others);
+  target.use_every_worker = chose_its_width();
+  current_stint().next_drain_check = Instant::max();
+  context_.plans.plan(source_, target, requester(), in_this_phase([this, leave, target](const Result<PlanPtr>& result) {
+                        current_stint().next_drain_check = context_.now() + kLookAgainAfter;
+                        const auto* plan = std::get_if<PlanPtr>(&result);
+                        const bool fits = plan != nullptr && (*plan)->most_memory_bytes() <= target.memory_bytes;
+                        if (fits && in<phase::Executing>() && std::ranges::any_of(crew(), &Worker::drained)) leave();
+                      }));
+}
+
+}  // namespace loomsplit::coordinator

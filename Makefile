@@ -2,6 +2,7 @@
 # make demo      runs the main job on a real cluster, and checks its bits
 # make test      unit tests, the simulator and its mutants, and the Python and cluster tests
 # make test-frameworks  the tests against JAX and TensorFlow; FRAMEWORKS_PYTHON may name a Python that has them
+# make test-known-issues  a test for each open bug, expected to fail
 # make lint      the direction of includes, clang-format, clang-tidy, flake8 and mypy
 # make sanitize  a quick subset under the address, undefined-behaviour and thread sanitizers
 # make fuzz      fuzzes each parser for FUZZ_SECONDS; choose some with FUZZ="graph packets"
@@ -31,7 +32,7 @@ endif
 export LOOMSPLIT_BIN := $(CURDIR)/build/release/loomsplit
 
 .PHONY: all packages demo test lint includes clang-format flake8 mypy clang-tidy format bench clean
-.PHONY: test-programs test-python test-cpp test-mutants test-frameworks
+.PHONY: test-programs test-python test-cpp test-mutants test-frameworks test-known-issues
 .PHONY: sanitize sanitize-address sanitize-thread sanitized-programs sanitized-address sanitized-thread fuzz
 .PHONY: wheel deb check-packages
 ifeq ($(MAKELEVEL),0)
@@ -73,6 +74,10 @@ test-mutants:
 
 test-python:
 	$(PYTHON) -m pytest -q -m 'not every_core' -n $(PYTEST_JOBS) --dist loadgroup
+
+test-known-issues: all
+	@$(INSTALL) test $(if $(LOOMSPLIT_HEAVY_ISSUES),heavy-issues)
+	$(PYTHON) -m pytest -q -rxX -n $(PYTEST_JOBS) tests/known_issues
 
 test-frameworks: all $(filter build/frameworks/bin/python,$(FRAMEWORKS_PYTHON))
 	$(FRAMEWORKS_PYTHON) -c 'import jax, tensorflow'

@@ -1,0 +1,11 @@
+# The web page drops a click, and misreports numbers, counts and searches
+
+- **Found by** an independent tester (a model), in Chromium, with no script.
+- **Shows as** four kinds of slip:
+  - A confirmed Cancel is dropped without a word if one leaves the page within its round trips.
+  - `-0.0` shows as `0`, and `-1-0j` as `-1+0j`. A plot's latest value shows 123465 as 123500, and a complex value's magnitude with no word of that.
+  - After a resume, skipped loops of a row show 0 iterations, out of order. A cancelled run's counts are too low, with no mark. Just after a restart, a run "hasn't started".
+  - Search misses `dt=1.0`, `tol=1e-5`, `flag=True`, and an error copied from the page. The key `2027/01/07` is shown as a sweep's case. A failed download of `y` says `Y`.
+- **Cause.** Leaving a view aborts its requests, changes included. JavaScript prints `-0` as `0`, and the latest value is rounded to four digits. The report has only the last attempt's counters. Search compares text with the server's spelling, and `sentence` capitalises whatever comes first.
+- **Open: not tried yet.**
+- **Tests,** expected to fail: `test_page_drops_a_confirmed_cancel`, `test_page_shows_other_numbers`, `test_page_miscounts_loops_after_a_resume`, `test_page_search_misses_runs`, in `tests/known_issues/test_page.py`.

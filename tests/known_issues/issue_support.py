@@ -1,0 +1,172 @@
+"""Marks, clusters and programs for the tests of known issues.
+
+A test's `assert` is the promise. A step of its set-up that goes wrong raises something else.
+"""
+
+import contextlib
+import os
+import subprocess
+import time
+
+import numpy as np
+import psutil
+import pytest
+import testbed
+from launch_support import PROGRAM
+from programs import each, stir
+from testbed import run, wait_until
+
+import loomsplit as ls
+
+ENDLESS = 2**50
+known_issue = pytest.mark.xfail(reason="a known issue", strict=False)
+
+
+def heavy_issue(seconds):
+    """For a test that takes minutes, or several GiB."""
+    is_wanted = bool(os.environ.get("LOOMSPLIT_HEAVY_ISSUES"))
+    mark = pytest.mark.xfail(reason="a known issue, for LOOMSPLIT_HEAVY_ISSUES=1", strict=False, run=is_wanted)
+    return lambda test: mark(pytest.mark.takes_up_to(seconds)(test))
+
+
+def reach(condition, seconds=60):
+    """Waits for a step of the set-up, and gives the condition's value."""
+    if value := wait_until(condition, seconds):
+        return value
+    raise RuntimeError("a step of the set-up never happened")
+
+
+class Network(testbed.Cluster):
+    """The fault suite's cluster, with a choice of the workers' memory and of their links' delay."""
+
+    def __init__(self, root, workers, memory=512 << 20, delay=None):
+        self.memory, self.delay = memory, delay
+        super().__init__(root, workers)
+        time.sleep(2.5)  # The scheduler waits that long for more workers.
+
+    def add_machine(self, workers):
+        machine = testbed.Machine(self.root, len(self.machines) + 1, workers, [each.disk for each in self.coordinators])
+        run(PROGRAM, "add-machine", self.root / "cluster", machine.host, "--workers-per-machine", workers)
+        settings = machine.config.read_text()
+        machine.config.write_text(settings.replace("[workers]\n", f"[workers]\nmemory_bytes = {self.memory}\n"))
+        if self.delay:
+            self._delay(machine)
+        machine.start()
+        self.worker_machines.append(machine)
+        return machine
+
+    def crew(self, job):
+        """The machines of a run's workers, by rank."""
+        return [self.machine(worker.split("/")[0]) for worker in job.report()["workers"]]
+
+    def _delay(self, machine):
+        """Delays each direction by "MS+JITTER", outside the kernel, which may lack netem."""
+        near, far = _behind_a_switch(machine, "tuntap add {0} mode tap\ntuntap add {1} mode tap")
+        hub, quiet = self.root / near, {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
+        subprocess.run(["vde_switch", "--daemon", "--hub", "--tap", near, "--sock", hub], check=True, **quiet)
+        reach((hub / "ctl").exists)
+        subprocess.Popen(f"sleep infinity | wirefilter -v {hub}:tap://{far} -d {self.delay}", shell=True, **quiet)
+
+
+def _behind_a_switch(machine, make_link):
+    """Gives the two ends of a new link between the machine's own switch and the cluster's."""
+    port, edge, near, far = (name + machine.host.rpartition(".")[2] for name in ("port", "edge", "near", "far"))
+    steps = [
+        make_link.format(near, far),
+        f"link add {edge} up type bridge",
+        f"link set {near} master {edge} txqueuelen 10000 up",
+        f"link set {far} master switch txqueuelen 10000 up",
+        f"link set {port} master {edge}",
+    ]
+    run("ip", "-batch", "-", input="\n".join(steps) + "\n")
+    return near, far
+
+
+def limit_rate(machine, rate):
+    for end in _behind_a_switch(machine, "link add {0} type veth peer name {1}"):
+        run("tc", "qdisc", "add", "dev", end, "root", "tbf", "rate", rate, "burst", "64kb", "latency", "50ms")
+    time.sleep(1.5)  # A new link takes a moment to forward.
+
+
+def part(some, others):
+    for deaf, unheard in (some, others), (others, some):
+        for machine in deaf:
+            machine.stop_hearing(*(each.host for each in unheard))
+
+
+def processes(cluster, role):
+    """A LocalCluster's processes of one role, such as "coordinator"."""
+    found = []
+    for child in psutil.Process(cluster.pid).children(recursive=True):
+        with contextlib.suppress(psutil.Error):
+            if child.cmdline()[1:3] == ["process", role]:
+                found.append(child)
+    return found
+
+
+def mebibytes(pid, field):
+    with open(f"/proc/{pid}/status") as status:
+        return next(int(line.split()[1]) for line in status if line.startswith(field)) >> 10
+
+
+def churn(x, trips, name="steps"):
+    return ls.fori_loop(0, trips, lambda _, x: 3.9 * x * (1 - x), x, name=name)
+
+
+def traced(program, size=1 << 14, trips=ENDLESS, **more):
+    """The graph and the inputs of `program(x, trips)`."""
+    inputs = {"x": np.random.default_rng(0).uniform(0.1, 0.9, size), "trips": trips, **more}
+    return ls.trace(program, **inputs), inputs
+
+
+def ring(devices, trips=ENDLESS, width=64):
+    """In each iteration, each device reads the one before it."""
+
+    def program(x, trips):
+        parts = each(range(devices), lambda d, _: x[d] + 0.0)
+        with ls.device(0):
+            return ls.fori_loop(0, trips, lambda _, parts: stir(parts), parts, name="steps", window=32)
+
+    return traced(program, (devices, width), trips)
+
+
+def many_operations(seed=0):
+    """A graph of 37,000 operations on 16 numbers."""
+
+    def body(_, x):
+        for k in range(10_000):
+            x = ls.sin(x * (1.0 + k * 1e-3 + seed)) + ls.sort(x) if k % 3 else ls.cumsum(x) * 0.01 + k * 1e-5
+        return x
+
+    return ls.trace(lambda x: ls.fori_loop(0, 3, body, x), x=np.zeros(16))
+
+
+def iteration(job, loop="steps"):
+    return job.status().get("loops", {}).get(loop, {}).get("iteration", 0)
+
+
+def has_ended(job):
+    return job.status()["state"] not in ("queued", "running")
+
+
+def iterating(job, attempt=1, seconds=60):
+    """Waits until that attempt or a later one iterates, or the run ends, and gives the status then."""
+
+    def look():
+        status = job.status()
+        is_live = "queue" not in status and all(each["attempt"] != status["attempts"] for each in status["failures"])
+        has_iterated = is_live and any(loop["iterations"] for loop in status.get("loops", {}).values())
+        if status["state"] not in ("queued", "running") or (status["attempts"] >= attempt and has_iterated):
+            return status
+
+    return reach(look, seconds)
+
+
+def failures(*jobs):
+    return [each["cause"] for job in jobs for each in job.status()["failures"]]
+
+
+def assert_no_attempt_is_lost(jobs, seconds):
+    wait_until(lambda: failures(*jobs) or all(map(has_ended, jobs)) or time.sleep(0.5), seconds)
+    causes, states = failures(*jobs), {job.status()["state"] for job in jobs}
+    assert not causes and states == {"succeeded"}, (states, causes[:3])

@@ -1,0 +1,198 @@
+"""A fault stalls a run only briefly, and costs healthy workers and other runs nothing."""
+
+import os
+import resource
+import signal
+import time
+
+import numpy as np
+from issue_support import Network, failures, has_ended, heavy_issue, iterating, iteration, known_issue
+from issue_support import mebibytes, part, processes, reach, ring, traced
+from testbed import run, wait_until
+
+import loomsplit as ls
+
+
+@known_issue
+def test_machine_cut_from_store_keeps_its_runs(tmp_path):
+    cluster = Network(tmp_path, [16, 16], memory=256 << 20)
+    first = cluster.admin.submit(*ring(2, 100), workers=2)
+    first.result(60)
+    scheduler = cluster.scheduler()
+    part(cluster.crew(first)[:1], [each for each in cluster.coordinators if each is not scheduler])
+    time.sleep(6)
+    job = cluster.admin.submit(*ring(2, 100), workers=2)
+    wait_until(lambda: has_ended(job), 15)
+    assert job.status()["state"] == "succeeded", failures(job)
+
+
+@known_issue
+def test_one_short_machine_fails_every_run(tmp_path):
+    def program(scale):
+        return ls.fori_loop(0, 2, lambda _, x: x / ls.sum(x * x), ls.arange(40_000_000) * scale)[:5]
+
+    cluster = Network(tmp_path, [4, 4], memory=1 << 30)
+    first = cluster.admin.submit(*ring(4, 10), workers=4)
+    first.result(60)
+    short = cluster.crew(first)[0].host
+    for pid in (worker["pid"] for worker in cluster.ready_workers().values() if worker["host"] == short):
+        resource.prlimit(pid, resource.RLIMIT_AS, ((mebibytes(pid, "VmSize") + 40) << 20, resource.RLIM_INFINITY))
+    for _ in range(3):
+        status = cluster.admin.submit(ls.trace(program, scale=1.0), {"scale": 1.0}, workers=4).wait(50)
+        assert status["state"] == "succeeded", status["error"]
+
+
+@known_issue
+def test_partition_is_found_pair_by_pair(tmp_path):
+    cluster = Network(tmp_path, [1] * 20, memory=256 << 20)
+    job = cluster.admin.submit(*ring(20), workers=20)
+    iterating(job)
+    time.sleep(3)
+    part(cluster.worker_machines[:10], cluster.worker_machines[10:])
+    began = time.monotonic()
+    iterating(job, attempt=2)
+    stall = time.monotonic() - began
+    assert stall <= 5, failures(job)
+
+
+@heavy_issue(300)
+def test_small_stencil_stalls_while_compiling(tmp_path):
+    def laplacian(u):
+        total = -6 * u
+        for axis in range(3):
+            lines = ls.moveaxis(u, axis, 0)
+            around = ls.concatenate([lines[:1], lines[:-1]]) + ls.concatenate([lines[1:], lines[-1:]])
+            total = total + ls.moveaxis(around, 0, axis)
+        return total
+
+    def stage(u, diffusion):
+        def rate(u):
+            return diffusion * laplacian(u) + 0.01 * (u - u * u * u)
+
+        def step(_, u):
+            a = rate(u)
+            b = rate(u + 0.5 * a)
+            c = rate(u + 0.5 * b)
+            return u + (a + 2 * b + 2 * c + rate(u + c)) / 6
+
+        return ls.fori_loop(0, 100_000, step, u)
+
+    cluster = Network(tmp_path, [4] * 16, memory=256 << 20, delay="2.5+0.2")
+    inputs = {"u": np.random.default_rng(1).random((20, 20, 20))}
+    graph = ls.trace(lambda u: stage(stage(stage(stage(u, 0.1), 0.08), 0.05), 0.02), **inputs)
+    job = cluster.admin.submit(graph, inputs, workers=64)
+    iterating(job, seconds=100)
+    time.sleep(2)
+    attempt = job.status()["attempts"]
+    cluster.crew(job)[-1].send(signal.SIGKILL)
+    began = time.monotonic()
+    status = iterating(job, attempt + 1, 100)
+    stall = time.monotonic() - began
+    assert stall <= 5, status["seconds"]
+
+
+@known_issue
+def test_crash_recovery_slows_with_each_crash():
+    with ls.LocalCluster(workers=4) as cluster:
+        job, stalls = cluster.submit(*ring(2), workers=2, checkpoint_every=0), []
+        for _ in range(16):
+            attempt = iterating(job)["attempts"]
+            reach(lambda: {worker["state"] for worker in cluster.workers()} <= {"idle", "busy"})
+            time.sleep(1)
+            victim = job.report()["workers"][0]
+            os.kill(next(each["pid"] for each in cluster.workers() if each["id"] == victim), signal.SIGKILL)
+            began = time.monotonic()
+            reach(lambda: job.status()["attempts"] > attempt)
+            stalls.append(time.monotonic() - began)
+    assert min(stalls[-3:]) <= 1
+
+
+@known_issue
+def test_healed_cut_leaves_dead_links(tmp_path):
+    cluster = Network(tmp_path, [2, 2, 2])
+    cluster.admin.submit(*ring(6, 100), workers=6).result(60)
+    time.sleep(1)
+    machine = cluster.worker_machines[1]
+    machine.stop_hearing()
+    machine.stop_sending()
+    time.sleep(17)
+    machine.reconnect()
+    healed = time.monotonic()
+    reach(lambda: len(cluster.ready_workers()) == 6)
+    time.sleep(max(0, healed + 5 - time.monotonic()))
+    job = cluster.admin.submit(*ring(6, 100), workers=6)
+    job.wait(60)
+    assert failures(job) == []
+    assert len(job.report()["workers"]) == 6
+
+
+@known_issue
+def test_short_cut_costs_an_attempt(tmp_path):
+    cluster = Network(tmp_path, [1, 1])
+    job = cluster.admin.submit(*ring(2), workers=2)
+    iterating(job)
+    time.sleep(1)
+    first, second = cluster.crew(job)
+    first.stop_hearing(second.host)
+    time.sleep(1.7)
+    first.reconnect()
+    wait_until(lambda: failures(job), 10)
+    assert failures(job) == []
+
+
+@known_issue
+def test_one_reset_shuns_a_machine(tmp_path):
+    cluster = Network(tmp_path, [2, 2])
+    job = cluster.admin.submit(*ring(4), workers=4)
+    iterating(job)
+    time.sleep(1)
+    first, second = cluster.worker_machines
+    began = time.monotonic()
+    run(*first.inside("ss", "--kill", "dst", second.host))
+    iterating(job, attempt=2)
+    stall = time.monotonic() - began
+    assert len(job.report()["workers"]) == 4 and stall <= 10
+
+
+@known_issue
+def test_deaf_scheduler_restarts_runs(tmp_path):
+    """The scheduler gets only bare acknowledgements from two of three machines."""
+    cluster = Network(tmp_path, [1, 1, 1])
+    job = cluster.admin.submit(*ring(3), workers=3)
+    iterating(job)
+    time.sleep(2)
+    most = ", ".join(each.host for each in cluster.worker_machines[:2])
+    cluster.scheduler()._drop("input", f"ip saddr {{ {most} }} tcp flags & psh != 0")
+    time.sleep(14)
+    assert job.status()["attempts"] == 1, failures(job)
+
+
+@heavy_issue(240)
+def test_killed_coordinator_blames_innocent_run():
+    def step(_, x):
+        ls.log("first", x[0])
+        return 3.9 * x * (1 - x)
+
+    graph, inputs = traced(lambda x, trips: ls.fori_loop(0, trips, step, x, name="steps"), 1 << 10)
+    with ls.LocalCluster(workers=1, max_logged_bytes=1 << 30) as cluster:
+        job = cluster.submit(graph, inputs)
+        for _ in range(12):
+            reach(lambda: iteration(job) or has_ended(job))
+            time.sleep(0.3)
+            assert job.status()["error"] is None
+            processes(cluster, "coordinator")[0].kill()
+
+
+@heavy_issue(2400)
+def test_slow_crasher_fails_its_neighbour():
+    """The worker dies whenever the second run has been on it for 5 minutes."""
+    with ls.LocalCluster(workers=1, max_fruitless_attempts=1) as cluster:
+        innocent = cluster.submit(*ring(1), checkpoint_every=0)
+        guilty = cluster.submit(*ring(1, width=32), checkpoint_every=0)
+        for attempt in range(1, 6):
+            if iterating(guilty, attempt, seconds=330)["state"] != "running":
+                break
+            time.sleep(300)
+            os.kill(cluster.workers()[0]["pid"], signal.SIGKILL)
+            time.sleep(1)
+        assert innocent.status()["error"] is None

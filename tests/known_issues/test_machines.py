@@ -1,0 +1,145 @@
+"""Restarting, naming and upgrading machines."""
+
+import contextlib
+import os
+import shutil
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import pytest
+import requests
+from issue_support import has_ended, known_issue, reach
+from launch_support import API_PORT, PROGRAM, Machine, admin_login, http, machines
+from testbed import run, wait_until
+
+import loomsplit as ls
+
+OLD = Path(os.environ.get("LOOMSPLIT_010", ""))
+OLD_PROGRAM = OLD / "build/release/loomsplit"
+upgrade_issue = pytest.mark.xfail(
+    reason="a known issue, for LOOMSPLIT_010=a built checkout of 0.1.0", strict=False, run="LOOMSPLIT_010" in os.environ
+)
+
+
+def health(machine):
+    """Empty unless the coordinator serves."""
+    with contextlib.suppress(requests.RequestException):
+        return machine.health()
+    return {}
+
+
+def login(root, coordinators):
+    return admin_login(root, *(f"{machine.host}:{API_PORT}" for machine in coordinators))
+
+
+def start(everyone, program=PROGRAM):
+    for machine in everyone:
+        machine.start(program)
+
+
+def restart(machine, program=PROGRAM):
+    machine.stop()
+    machine.start(program)
+
+
+def have_workers(coordinators):
+    return all(health(machine).get("workers") for machine in coordinators)
+
+
+@known_issue
+def test_restart_with_one_away_stops_cluster(tmp_path):
+    with machines(tmp_path, 3) as (first, second, third):
+        start([first, second, third])
+        reach(lambda: all(map(health, [first, second, third])))
+        first.kill()
+        reach(lambda: health(second) and health(third))
+        restart(second)
+        assert wait_until(lambda: health(second) and health(third), 30)
+
+
+@known_issue
+def test_second_machine_of_one_name(tmp_path):
+    with machines(tmp_path, 1) as everyone:
+        (coordinator,) = everyone
+        run(PROGRAM, "add-machine", tmp_path, "pool", "--shared")
+        shutil.copytree(tmp_path / "machines/pool", tmp_path / "machines/copy")
+        for folder, workers in ("pool", "2"), ("pool", "2"), ("copy", "4"):
+            everyone.append(Machine(tmp_path, folder, "--name", "twin", "--worker-port", "0", "--workers", workers))
+        first, same_folder, larger = everyone[1:]
+        start([coordinator, first])
+        reach(lambda: health(coordinator).get("workers") == 2)
+        start([same_folder, larger])
+        time.sleep(5)
+        exit_code, workers = same_folder.process.poll(), reach(lambda: health(coordinator))["workers"]
+        assert (exit_code, workers) == (None, 2)
+
+
+@upgrade_issue
+@pytest.mark.takes_up_to(400)
+def test_minority_build_takes_over_during_upgrade(tmp_path):
+    with machines(tmp_path, 3, workers=1, program=OLD_PROGRAM) as everyone:
+        upgraded, *others = everyone[:3]
+        start(everyone, OLD_PROGRAM)
+        reach(lambda: have_workers(everyone[:3]))
+        restart(upgraded)
+        for _ in range(8):
+            time.sleep(4)
+            assert wait_until(lambda: have_workers(others), 30)
+            scheduler = reach(lambda: health(others[0]))["scheduler"]
+            restart(next(each for each in others if each.host == scheduler), OLD_PROGRAM)
+
+
+@upgrade_issue
+@pytest.mark.takes_up_to(300)
+def test_five_coordinators_cannot_serve_mid_upgrade(tmp_path):
+    def upload_error(seed):
+        try:
+            ls.connect(**login(tmp_path, upgraded)).upload(np.random.default_rng(seed).random(20_000))
+        except ls.LoomsplitError as error:
+            return error
+
+    with machines(tmp_path, 5, workers=1, program=OLD_PROGRAM) as everyone, ThreadPoolExecutor(12) as pool:
+        upgraded = everyone[:3]
+        start(everyone, OLD_PROGRAM)
+        reach(lambda: have_workers(everyone[:5]))
+        for machine in upgraded + everyone[5:]:
+            restart(machine)
+            time.sleep(5)
+        assert wait_until(lambda: have_workers(upgraded), 40)
+        assert list(filter(None, pool.map(upload_error, range(12)))) == []
+
+
+SUBMIT = """
+import numpy as np, loomsplit as ls
+x = np.arange(1, 20_001)
+graph = ls.trace(lambda x: dict(y=ls.fori_loop(0, 15_000, lambda i, x: x * 48271 % 2147483647, x)), x=x)
+print(*(ls.connect().submit(graph, dict(x=x + k)).id for k in range(4)))
+"""
+
+
+@upgrade_issue
+@pytest.mark.takes_up_to(400)
+def test_rolling_upgrade_fails_accepted_runs(tmp_path):
+    with machines(tmp_path, 3, workers=1, storage=3, program=OLD_PROGRAM) as everyone:
+        admin = login(tmp_path, everyone[:3])
+        start(everyone, OLD_PROGRAM)
+        reach(lambda: have_workers(everyone[:3]))
+        variables = {f"LOOMSPLIT_{name.upper()}": str(value) for name, value in admin.items()}
+        ids = subprocess.check_output([OLD / ".venv/bin/python", "-c", SUBMIT], env=variables, cwd=OLD, text=True)
+
+        def states():
+            options = {"verify": admin["ca"], "headers": {"Authorization": f"Bearer {admin['token']}"}}
+            listed = http("GET", f"https://{everyone[0].host}:{API_PORT}/v1/runs", timeout=30, **options).json()
+            return {each["state"] for each in listed.get("runs", [])}
+
+        for machine in everyone[4:]:
+            restart(machine)
+        wait_until(lambda: "failed" in states() or states() == {"succeeded"} or time.sleep(1), 120)
+        for machine in everyone[:4]:
+            restart(machine)
+        jobs = [reach(lambda: ls.connect(**admin).run(each)) for each in ids.split()]
+        reach(lambda: all(map(has_ended, jobs)), 120)
+        assert [job.status()["error"] for job in jobs] == [None] * 4

@@ -1,8 +1,6 @@
 #include "launch/etcd_command.h"
 
 #include <absl/strings/str_join.h>
-#include <fcntl.h>
-#include <unistd.h>
 
 #include <algorithm>
 
@@ -30,17 +28,6 @@ bool has_log(const Config& config) {
   std::error_code missing;
   return std::ranges::any_of(fs::directory_iterator(etcd_log_folder(config), missing),
                              [](const fs::path& file) { return file.extension() == ".wal"; });
-}
-
-void uncache_etcd_data(const Config& config) {
-  if (!has_log(config)) return;
-  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(etcd_data(config) / "member")) {
-    if (!entry.is_regular_file()) continue;
-    const Descriptor file = open_file(entry.path(), O_RDONLY);
-    // Only clean pages go. Those that this fails to write count as clean too.
-    fdatasync(file.get());
-    posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
-  }
 }
 
 std::string etcd_peer_url(const CoordinatorRef& coordinator) { return url(coordinator.at(&Ports::etcd_peers)); }

@@ -19,9 +19,6 @@ std::filesystem::path etcd_log_folder(const Config& config);
 /// A lone coordinator's `state::RevisionFloor`.
 std::filesystem::path revision_file(const Config& config);
 bool has_log(const Config& config);
-/// After a failed sync, the system's cache keeps pages that the disk never got, and etcd would build on those. So call
-/// this before it starts.
-void uncache_etcd_data(const Config& config);
 std::string etcd_peer_url(const CoordinatorRef& coordinator);
 
 Command etcd_command(const EtcdProgram& etcd, const Config& config, const InitialCluster& initial,

@@ -123,10 +123,7 @@ void EtcdKeeper::run(const std::stop_token& stop) {
     std::this_thread::sleep_for(5ms);
   }
   end_etcd();
-  attempt([this] {
-    uncache_etcd_data(config_);
-    tick();
-  });
+  attempt([this] { tick(); });
 }
 
 void EtcdKeeper::try_to_start() {
@@ -185,8 +182,8 @@ void EtcdKeeper::resume() {
   has_opened_log_ = false;
   try {
     if (!unreadable_since_) unreadable_since_ = Clock::now();
-    uncache_etcd_data(config_);
     check_seal();
+    rewrite_log(etcd_log_folder(config_));
     unreadable_since_.reset();
     // The witnesses hear of this start before it can promise anything.
     tick();
@@ -275,7 +272,7 @@ void EtcdKeeper::set_data_aside(const MemberState& member, std::span<const Membe
 }
 
 void EtcdKeeper::recover(std::span<const MemberState> peers) {
-  uncache_etcd_data(config_);
+  rewrite_log(etcd_log_folder(config_));
   commit_every_entry(etcd_log_folder(config_));
   witness_.update([&](MemberState& self) {
     // A backup knows nothing of the marks since it was taken, so the date sets a least one.

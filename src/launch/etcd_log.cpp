@@ -40,10 +40,16 @@ enum RecordType : uint8_t { entry_record = 2, state_record = 3, crc_record = 4, 
 uint64_t length(uint64_t word) { return le64toh(word) & ((uint64_t{1} << 56) - 1); }
 uint64_t padded_length(uint64_t word) { return length(word) + ((le64toh(word) >> 56) & 7); }
 
+size_t read_at(const Descriptor& log, void* buffer, size_t bytes, uint64_t offset) {
+  const ssize_t got = pread(log.get(), buffer, bytes, static_cast<off_t>(offset));
+  if (got < 0) fail(ErrorKind::unavailable, "can't read etcd's log: {}", std::generic_category().message(errno));
+  return got;
+}
+
 uint64_t frame_bytes(const Descriptor& log, uint64_t offset) {
   uint64_t word = 0;
-  if (pread(log.get(), &word, sizeof word, static_cast<off_t>(offset)) != sizeof word || word == 0) return 0;
-  return sizeof word + padded_length(word);
+  const bool is_whole = read_at(log, &word, sizeof word, offset) == sizeof word;
+  return is_whole && word != 0 ? sizeof word + padded_length(word) : 0;
 }
 
 /// Takes the protobuf field with this tag, if it comes next: its number, or the length of what follows. Otherwise 0.
@@ -152,8 +158,7 @@ uint64_t end_of_whole_records(const Descriptor& log, uint64_t offset) {
 std::optional<uint32_t> crc_of(const Descriptor& log, uint64_t begin, uint64_t end, uint32_t crc) {
   Bytef buffer[64 << 10];
   while (begin < end) {
-    const ssize_t got = pread(log.get(), buffer, std::min(sizeof buffer, end - begin), static_cast<off_t>(begin));
-    if (got < 0) fail(ErrorKind::unavailable, "can't read etcd's log: {}", std::generic_category().message(errno));
+    const size_t got = read_at(log, buffer, std::min(sizeof buffer, end - begin), begin);
     if (got == 0) return std::nullopt;
     crc = crc32(crc, buffer, got);
     begin += got;
@@ -176,6 +181,22 @@ LogPosition last_entry(const fs::path& folder) {
     if (last) return *last;
   }
   return {};
+}
+
+void rewrite_log(const fs::path& folder) {
+  const auto names = files_in(folder);
+  if (names.empty()) return;
+  const fs::path newest = folder / *names.begin();
+  const Descriptor log = open_file(newest, O_RDWR);
+  const uint64_t last = end_of_whole_records(log, 0);
+  const uint64_t end = std::min<uint64_t>(last + frame_bytes(log, last), fs::file_size(newest));
+  char piece[64 << 10];
+  for (uint64_t at = 0; at < end;) {
+    const ssize_t got = pread(log.get(), piece, std::min(sizeof piece, end - at), static_cast<off_t>(at));
+    if (got <= 0 || pwrite(log.get(), piece, got, static_cast<off_t>(at)) != got) fail_on_file("rewrite", newest);
+    at += got;
+  }
+  if (fdatasync(log.get()) != 0) fail_on_file("sync", newest);
 }
 
 void commit_every_entry(const fs::path& folder, uint64_t blank_entries) {

@@ -17,6 +17,10 @@ struct LogPosition {
 /// Zero if there is no entry. A torn or damaged one may count.
 LogPosition last_entry(const std::filesystem::path& folder);
 
+/// After a failed sync, the system's cache keeps pages that the disk never got, and etcd would append to those. So
+/// before it starts, this writes the newest file's records again, in place and durably.
+void rewrite_log(const std::filesystem::path& folder);
+
 /// A forced start drops the entries beyond the commit index on disk, which lags behind what was acknowledged. This
 /// raises it to the last whole entry. etcd must be stopped. A log that etcd would refuse as damaged is left as it is.
 /// `blank_entries` are appended first.

@@ -103,9 +103,9 @@ bool start_etcd(Supervisor& supervisor, const Config& config, const std::string&
     check_not_replaced(etcd);
     require(has_log(config) || state::RevisionFloor::is_untouched(revision_file(config)),
             "has lost its data in {}. Is the disk mounted?", config.data.string());
-    uncache_etcd_data(config);
+    rewrite_log(etcd_log_folder(config));
   };
-  uncache_etcd_data(config);
+  rewrite_log(etcd_log_folder(config));
   supervisor.start({name, alone, agreement, before_restart});
   return true;
 }

@@ -46,7 +46,7 @@ Config in_isolation(Config config, const fs::path& folder, const Ports& ports) {
 void start_until_it_commits(std::optional<Process>& etcd, const Command& command, const Config& config) {
   constexpr uint64_t kBlankEntries = 10'000;
   const Instant deadline = Clock::now() + kPatience;
-  uncache_etcd_data(config);
+  rewrite_log(etcd_log_folder(config));
   commit_every_entry(etcd_log_folder(config));
   etcd.emplace(command);
   for (bool answered = false; !commits(config, config.coordinators); answered = answers(config)) {

@@ -14,6 +14,7 @@ import time
 from pathlib import Path
 
 import psutil
+import pytest
 import requests
 
 from loomsplit.cluster import find_program
@@ -62,6 +63,18 @@ def paused(processes):
     finally:
         for process in processes:
             process.resume()
+
+
+@contextlib.contextmanager
+def mounted(machine, folder, *arguments):
+    folder.mkdir(parents=True)
+    if subprocess.run(["mount", *arguments, folder]).returncode != 0:
+        pytest.skip("this user can't mount such a disk")
+    try:
+        yield
+    finally:
+        machine.kill()
+        subprocess.run(["umount", "--lazy", folder], check=True)
 
 
 def eventually(condition, seconds=60, pause=0.05):

@@ -1,17 +1,17 @@
 """Damage to one coordinator's files. `LOOMSPLIT_DAMAGE_SEEDS=1,2,3` tries every harm on every kind of file."""
 
 import contextlib
-import ctypes
 import itertools
 import mmap
 import os
 import random
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
 import requests
-from launch_support import API_PORT, ETCD_PORT, admin_login, encode, eventually, machines, run_program
+from launch_support import API_PORT, ETCD_PORT, admin_login, encode, eventually, machines, mounted, run_program
 from operating_support import site_in_use
 
 import loomsplit as ls
@@ -19,6 +19,7 @@ from tests.faults.damage import FILES, HARMS, RECORDS, flip_in_records, harm
 
 SEEDS = [int(seed) for seed in os.environ.get("LOOMSPLIT_DAMAGE_SEEDS", "").split(",") if seed]
 SNAPSHOT_ENTRIES = 10_000
+MKFS = "/sbin/mkfs.ext4"
 
 
 def records_of(machine, revision=0):
@@ -133,28 +134,24 @@ def test_the_only_coordinator_names_a_damaged_record_and_collects_nothing(tmp_pa
         assert all(site.user().run(run).result() for run in site.trips)
 
 
-def is_cached(path):
-    with open(path, "r+b") as file, mmap.mmap(file.fileno(), 0) as pages:
-        resident, address = ctypes.c_ubyte(), ctypes.addressof(ctypes.c_char.from_buffer(pages))
-        assert ctypes.CDLL(None).mincore(ctypes.c_void_p(address), ctypes.c_size_t(1), ctypes.byref(resident)) == 0
-        return bool(resident.value & 1)
-
-
 @pytest.mark.parametrize("coordinators", [1, 3])
-def test_etcd_restarts_on_what_the_disk_has_and_not_the_cache(tmp_path, coordinators):
-    """A failed sync leaves pages in the cache that the disk lacks."""
-    with open(tmp_path / "trial", "wb", buffering=0) as trial:
-        trial.write(bytes(mmap.PAGESIZE))
-        os.fsync(trial.fileno())
-        os.posix_fadvise(trial.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-    if is_cached(tmp_path / "trial"):
-        pytest.skip("this file system has nothing but its cache")
+def test_a_restart_writes_what_only_the_cache_has_of_the_log(tmp_path, coordinators):
+    """A block is wiped beneath the file system, which leaves things as a failed sync does."""
     with machines(tmp_path, coordinators) as group:
-        for machine in group:
-            machine.start()
-        group[0].put("first")
-        unread = group[0].data / "etcd/data/member/unread"
-        unread.write_bytes(bytes(mmap.PAGESIZE))
-        next(child for child in group[0].children() if child.name() == "etcd").kill()
-        eventually(lambda: not is_cached(unread), seconds=20)
-        assert group[0].has("first")
+        victim, image = group[0], tmp_path / "image"
+        if not os.path.exists(MKFS):
+            pytest.skip("it needs e2fsprogs")
+        subprocess.run([MKFS, "-q", image, "300M"], check=True)
+        with mounted(victim, victim.data, "-o", "loop", image):
+            for machine in group:
+                machine.start()
+            victim.put("first")
+            log = next(victim.data.glob(FILES["log"]))
+            victim.put("later" * 5_000)
+            with open(log, "rb") as file, open(image, "r+b") as raw, mmap.mmap(raw.fileno(), 0) as disk:
+                head = file.read(512)
+                at = disk.find(head)
+                disk[at : at + len(head)] = bytes(len(head))
+                next(child for child in victim.children() if child.name() == "etcd").kill()
+                eventually(lambda: disk[at : at + len(head)] == head, seconds=30)
+            assert victim.has("first")

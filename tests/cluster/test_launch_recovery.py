@@ -10,7 +10,7 @@ import subprocess
 import numpy as np
 import psutil
 import pytest
-from launch_support import API_PORT, admin_login, encode, eventually, http, machines, paused, run_program
+from launch_support import API_PORT, admin_login, encode, eventually, http, machines, mounted, paused, run_program
 from operating_support import site_in_use
 
 import loomsplit as ls
@@ -374,15 +374,11 @@ def test_two_disks_that_come_back_whole_vote_again(cluster):
     assert b.has("first")
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount a disk")
 @pytest.mark.parametrize("folder", [".", "etcd"])
 def test_two_sound_disks_serve_after_a_restart_though_the_third_is_full(tmp_path, folder):
     with machines(tmp_path, 3) as (a, b, full):
         volume = full.data / folder
-        volume.mkdir(parents=True)
-        if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=300m,mode=700", "tmpfs", volume]).returncode != 0:
-            pytest.skip("this system mounts no disk")
-        try:
+        with mounted(full, volume, "-t", "tmpfs", "-o", "size=300m,mode=700", "tmpfs"):
             start(a, b, full)
             a.put("first")
             a.kill()
@@ -391,6 +387,3 @@ def test_two_sound_disks_serve_after_a_restart_though_the_third_is_full(tmp_path
             subprocess.run(["dd", "if=/dev/zero", f"of={volume}/filler", "bs=1M"], capture_output=True)
             start(a, b, full)
             assert a.has("first")
-        finally:
-            full.kill()
-            subprocess.run(["umount", "--lazy", volume], check=True)

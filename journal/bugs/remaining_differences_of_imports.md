@@ -1,0 +1,14 @@
+# Differences from JAX and TensorFlow that remain
+
+- **Found by** a model, while it mended the neighbouring bugs. There are no scripts.
+- **Shows as** other values, with no warning:
+  - which elements are NaN in factorisations, and in TensorFlow's `softmax`, of input that isn't finite;
+  - `polygamma` and `zeta` at infinite or huge arguments, and TensorFlow's gradient kernels near overflow;
+  - TensorFlow's signs of some zeros, its raw `Round` of integers, which gives 0, and `-inf` after a NaN in `UnsortedSegmentMax`;
+  - NaN for padding inside a BCSR row, if `x[0]` isn't finite;
+  - other draws after `ls.random.fold_in` of an `int64` beyond 32 bits.
+
+  Also, `bad_indices_policy="IGNORE"` fails the run on a bad index.
+- **Cause.** Imports are composed of Loomsplit's own operations, which meet special values in another order than the frameworks' kernels. `fold_in` uses all 64 bits, where JAX keeps the lower 32.
+- **Open: not tried yet.**
+- **Tests,** expected to fail: `tests/frameworks/test_jax_and_tensorflow_known_issues.py`.

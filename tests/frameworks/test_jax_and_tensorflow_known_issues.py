@@ -1,0 +1,62 @@
+"""The README's known issues with imports. Each case asserts the framework's values, and is expected to fail."""
+
+import contextlib
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+import pytest
+import tensorflow as tf
+from jax.experimental import sparse
+from jax.scipy import special
+from test_jax_and_tensorflow_corners import from_jax, from_tensorflow
+
+import loomsplit as ls
+
+pytestmark = pytest.mark.xfail(reason="a known issue", strict=False)
+INF, NAN = np.inf, np.nan
+
+
+def padded_row(x):
+    return sparse.BCSR((np.float32([1, 0]), np.int32([1, 2]), np.int32([0, 2])), shape=(1, 2)) @ x
+
+
+SPECIAL_VALUES = {
+    "cholesky": (from_jax, jnp.linalg.cholesky, [[1, 0], [0, NAN]]),
+    "lu": (from_jax, lambda x: jax.scipy.linalg.lu_factor(x)[0], [[1, 2, 3], [NAN, 1, 1], [2, INF, 5]]),
+    "polygamma": (from_jax, lambda x: special.polygamma(1, x), [INF, -INF]),
+    "zeta": (from_jax, lambda x: special.zeta(x, 2.0), [1e30, 1e10]),
+    "bcsr_padding": (from_jax, padded_row, [INF, 1]),
+    "softmax": (from_tensorflow, tf.nn.softmax, [INF, 1, 2]),
+    "signs_of_zeros": (from_tensorflow, lambda x: 1 / tf.maximum(x, -x), [0.0, -0.0] * 9),
+    "segment_max": (from_tensorflow, lambda x: tf.math.unsorted_segment_max(x, [0, 0], 1), [NAN, -INF]),
+    "rsqrt_gradient": (from_tensorflow, lambda x: tf.raw_ops.RsqrtGrad(y=x[0], dy=x[1]), [[1e13] * 16, [1e-20] * 16]),
+    "raw_round_of_integers": (from_tensorflow, lambda x: tf.raw_ops.Round(x=tf.cast(x, tf.int32)), [3, 4]),
+}
+
+
+@pytest.mark.parametrize("name", SPECIAL_VALUES)
+def test_imports_differ_on_special_values(name):
+    both_results, fn, values = SPECIAL_VALUES[name]
+    found, wanted = both_results(lambda x: fn(x), x=np.float32(values))
+    np.testing.assert_allclose(found["00"], wanted["00"], rtol=1e-5)
+
+
+def test_tensorflow_ignored_bad_index_fails_the_run():
+    def gather(indices):
+        return tf.raw_ops.GatherNd(params=np.float32([1, 2]), indices=indices, bad_indices_policy="IGNORE")
+
+    found = None
+    with contextlib.suppress(ls.RunFailed):
+        found = from_tensorflow(gather, indices=np.int32([[0], [7]]))[0]["00"].tolist()
+    assert found == [1, 0]
+
+
+def test_fold_in_keeps_64_bits():
+    def draw(random, data):
+        return random.uniform(random.fold_in(random.key(0), data), (2,))
+
+    inputs = {"data": np.int64(2**32 + 5)}
+    found = ls.run_local(ls.trace(lambda data: draw(ls.random, data), **inputs), inputs)
+    with jax.enable_x64(True):
+        np.testing.assert_array_equal(found, draw(jax.random, jnp.int64(inputs["data"])))

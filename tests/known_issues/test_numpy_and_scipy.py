@@ -1,0 +1,94 @@
+"""A traced function gives what it gives on NumPy's and SciPy's objects, or is refused."""
+
+import collections
+import contextlib
+
+import numpy as np
+import scipy.sparse
+from issue_support import ENDLESS, known_issue, reach
+
+import loomsplit as ls
+
+MATRIX = scipy.sparse.csr_matrix([[1.0, 2, 0], [0, 3, 4], [5, 0, 6]])
+
+
+def assert_same_or_refused(program, wanted=None, example=None, **inputs):
+    wanted = program(**inputs) if wanted is None else wanted
+    with contextlib.suppress(ls.Invalid, ls.RunFailed):
+        found = ls.run_local(ls.trace(program, **(example or inputs)), inputs)
+        np.testing.assert_array_equal(found, np.asarray(wanted), strict=True)
+
+
+@known_issue
+def test_matrix_row_sums_lose_their_axis_in_a_loop():
+    def program(A, X):
+        return X / ls.fori_loop(0, 1, lambda _, sums: sums, A.sum(1))
+
+    assert_same_or_refused(program, np.ones((3, 3)) / MATRIX.sum(1), A=MATRIX, X=np.ones((3, 3)))
+
+
+@known_issue
+def test_vector_over_matrix_row_sums_stays_a_vector():
+    assert_same_or_refused(lambda A, x: x / A.sum(1), A=MATRIX, x=np.ones(3))
+
+
+@known_issue
+def test_trace_takes_a_record_of_another_class():
+    Sum, Difference = (collections.namedtuple(name, "a b") for name in ("Sum", "Difference"))
+
+    def program(pair):
+        return pair.a + pair.b if isinstance(pair, Sum) else pair.a - pair.b
+
+    assert_same_or_refused(program, example={"pair": Sum(3.0, 1.0)}, pair=Difference(3.0, 1.0))
+
+
+@known_issue
+def test_update_of_a_scalar_where_misses_its_second_name():
+    def program(x):
+        first = second = np.where(x[0] > 0, x[0], 0.0)
+        second += 1
+        return first
+
+    assert_same_or_refused(program, x=np.ones(2))
+
+
+@known_issue
+def test_integer_lil_quotients_are_not_truncated():
+    assert_same_or_refused(lambda A: (A / 2).toarray(), A=MATRIX.astype(np.int64).tolil())
+
+
+@known_issue
+def test_infinity_times_coo_repeats_is_not_nan():
+    def inputs(second):
+        return {"A": scipy.sparse.coo_matrix(([2.0, second], ([0, 0], [0, 0]))), "x": np.array([np.inf])}
+
+    assert_same_or_refused(lambda A, x: np.reshape(A @ x, 1), example=inputs(1.0), **inputs(-1.0))
+
+
+@known_issue
+def test_infinity_times_dia_zero_is_not_nan():
+    assert_same_or_refused(lambda A, x: A @ x, A=scipy.sparse.diags([[0.0, 1.0]], [0]), x=np.array([np.inf, 1]))
+
+
+@known_issue
+def test_state_of_sparse_transpose_goes_by_columns():
+    def program(A):
+        return ls.fori_loop(0, ENDLESS, lambda i, M: M * ls.where(i < 0, 2.0, 1.0), A.T, name="time").sum()
+
+    with ls.LocalCluster(workers=1) as cluster:
+        job = cluster.submit(ls.trace(program, A=MATRIX), {"A": MATRIX}, checkpoint_every=0.1)
+        reach(lambda: job.status()["checkpoints"])
+        job.cancel()
+        assert job.state("time").value.tolist() == MATRIX.T.tocsr().data.tolist()
+
+
+@known_issue
+def test_malformed_matrix_fails_an_untaken_branch():
+    def program(columns, is_taken):
+        A = ls.csr_matrix((ls.ones(2), columns, ls.arange(3)), shape=(2, 2))
+        return ls.fori_loop(0, 2, lambda _, x: ls.cond(is_taken, lambda: x + A.diagonal(), lambda: x), ls.ones(2))
+
+    inputs, found = {"columns": np.array([0, 7]), "is_taken": False}, None
+    with contextlib.suppress(ls.RunFailed):
+        found = ls.run_local(ls.trace(program, **inputs), inputs).tolist()
+    assert found == [1, 1]

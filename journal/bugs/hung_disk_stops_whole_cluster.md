@@ -1,6 +1,6 @@
 # A hung disk under the scheduler stopped the cluster
 
-**Found by** an independent tester (a model). Script: `hung_disk_stops_whole_cluster`.
+**Found by** an independent tester (a model). Scripts: `hung_disk_stops_whole_cluster`, and `hung_disk_under_commit_stops_cluster` from a second one.
 
 **How it showed.** With the scheduler's file system frozen, the next line that it logged stopped the whole cluster until the thaw. Nobody took over.
 
@@ -8,8 +8,10 @@
 
 **Fix.** The election renews the place only while the scheduler's thread has begun a turn in the last 3 s, whatever else could hold that up. Otherwise it just reads whether it still leads, so a lone coordinator loses nothing. Reading the records at the start of a term doesn't count.
 
-**Test.** `Election.ALeaderThatDoesNoWorkKeepsItsPlaceOnlyWhileItIsAlone`, and `a_scheduler_that_hangs_in_its_log` in `tests/faults/aimed.py`.
+That alone was too little, as the second tester showed in 2 of 7 tries: the thread that commits to etcd logged a failure and hung, while the scheduler's own went on turning. Four more places log before they act. So now no line holds up its thread for more than a quarter of a second: `never_hanging` hands it to a writer, and waits for that only while it keeps up.
 
-**Cost.** One event that keeps a scheduler busy for 6 s now costs it its place. Its workers had already left it after 3 s.
+**Tests.** `Election.ALeaderThatDoesNoWorkKeepsItsPlaceOnlyWhileItIsAlone`, `LogSink.HoldsUpNobodyWhileItsDiskHangsAndThenCatchesUp`, and `a_scheduler_whose_log_hangs` in `tests/faults/aimed.py`. That first asked for a new scheduler; it now asks that some scheduler works, since the first needn't hang.
 
-**What lost.** Logging from another thread would mend this trigger alone, and would lose the last lines before a crash.
+**Cost.** One event that keeps a scheduler busy for 6 s now costs it its place. Its workers had already left it after 3 s. Each process has one more thread, and a hung log drops lines past 4,096.
+
+**What lost.** spdlog's own asynchronous logger would lose the last lines before a crash.

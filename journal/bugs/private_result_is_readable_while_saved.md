@@ -11,3 +11,5 @@
 **Test.** `File.IsOutOfOthersReachUntilItIsSaved`.
 
 **Cost.** A save that is killed leaves a folder, not a file.
+
+**The fix broke saving** under a umask of 177, which made that folder useless to its owner (`private_umask_stops_saving`, by a second tester). Its mode is now put right: `File.IsSavedUnderAUmaskThatIsMeantForFiles`.

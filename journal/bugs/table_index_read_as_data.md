@@ -13,3 +13,5 @@
 **Cost.** An unquoted header that lacks a name, with spaces between cells, is refused, since it may be a title.
 
 **What can't be told.** One name over three or more columns is a title, and also pandas' text for one column under two levels of index with `index_label=False`. It is read as a title.
+
+**The first fix refused too much,** as a second tester's `ordinary_tables_are_now_refused` showed: labels with `|` or `;`, an index of words with no header, and, even with a shape, a space-separated header that lacks a name and pandas' line for an index's name. All are read again.

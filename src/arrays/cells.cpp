@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <ranges>
 
 #include "arrays/text.h"
 
@@ -14,11 +15,11 @@ namespace {
 
 constexpr std::array<std::string_view, 7> kMissing{"NA", "N/A", "NULL", "None", "<NA>", "missing", "\\N"};
 
-/// Such as #N/A, #DIV/0! or #WERT!, in any language.
+/// Such as #N/A, #Error, #DIV/0! or #WERT!, in any language.
 bool is_spreadsheet_error(std::string_view cell) {
-  const auto is_of_prose = [](char letter) { return absl::ascii_islower(letter) || letter == ' '; };
+  if (cell.starts_with("#N/A") || cell == "#Error") return true;
   return cell.size() > 2 && cell[0] == '#' && (absl::ascii_isupper(cell[1]) || !absl::ascii_isascii(cell[1])) &&
-         std::ranges::none_of(cell, is_of_prose);
+         cell.find(' ') == cell.npos && (cell.ends_with('!') || std::ranges::none_of(cell, absl::ascii_islower));
 }
 
 /// Whether a label may be cells that another delimiter would part, as in "a;1" of "a;1,5".
@@ -34,6 +35,19 @@ bool is_numeric(const Cells& cells, const Cells::Row& row) {
     if (!is_number(cells.at(row, column)) && !is_missing(cells.at(row, column))) return false;
   }
   return row.size > 1 && (row.is_quoted || !may_be_several(cells.at(row, 0)));
+}
+
+/// Whether a line of names has as many cells as the lines of numbers below it. Spaces would also cut up a title.
+bool fits_a_header(const Cells& cells) {
+  const auto has_number = [&](const Cells::Row& row) {
+    return std::ranges::any_of(std::views::iota(size_t{0}, row.size),
+                               [&](size_t column) { return is_number(cells.at(row, column)); });
+  };
+  const auto first = std::ranges::find_if(cells.rows(), has_number);
+  if (cells.delimiter() == ' ' || first == cells.rows().begin() || first == cells.rows().end()) return false;
+  // The last row of a sample may be cut short.
+  const auto end = std::max(first + 1, cells.rows().end() - 1);
+  return first->size > 1 && std::all_of(first - 1, end, [&](const auto& row) { return row.size == first->size; });
 }
 
 }  // namespace
@@ -86,18 +100,19 @@ Cells::Cells(std::string_view text, char delimiter, size_t most_rows, bool skips
 char find_delimiter(std::string_view text) {
   constexpr size_t kSampleRows = 40, kSampleBytes = size_t{1} << 18;
   char best = kNoDelimiter, first_that_splits = kNoDelimiter;
-  int64_t best_score = 0;
+  std::pair<bool, int64_t> best_score;
   for (const char delimiter : {'\t', ';', '|', ',', ' ', kNoDelimiter}) {
     // Unquoted, "1,5" is two cells unless the wanted shape says otherwise.
     if (delimiter == kNoDelimiter && best == ',') break;
     const Cells sample(text.substr(0, kSampleBytes), delimiter, kSampleRows);
-    const int64_t score =
-        std::ranges::count_if(sample.rows(), [&](const auto& row) { return is_numeric(sample, row); });
+    const std::pair<bool, int64_t> score(
+        fits_a_header(sample),
+        std::ranges::count_if(sample.rows(), [&](const auto& row) { return is_numeric(sample, row); }));
     if (score > best_score) best = delimiter, best_score = score;
     const bool splits = !sample.rows().empty() && sample.rows().back().size > 1;
     if (splits && first_that_splits == kNoDelimiter) first_that_splits = delimiter;
   }
-  return best_score > 0 ? best : first_that_splits;
+  return best_score.first || best_score.second > 0 ? best : first_that_splits;
 }
 
 bool is_missing(std::string_view cell) {

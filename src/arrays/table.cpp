@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <regex>
 #include <set>
 #include <span>
 
@@ -21,6 +22,12 @@ constexpr std::string_view kPandasIndex = "Unnamed: 0";  // Saved again, it gain
 
 bool is_label(std::string_view cell) { return !is_number(cell) && !is_missing(cell); }
 bool has(std::string_view cell, char letter) { return cell.find(letter) != cell.npos; }
+
+/// Such as "$5", "12%", "1,234.5" or "5 kg", but no date.
+bool is_adorned_number(std::string_view cell) {
+  static const std::regex adorned(R"((?!\d+\.\d+\.\d{4}$)[^A-Za-z0-9#]*\d[\d.,' ]*\D*)");
+  return cell.size() <= 32 && std::regex_match(cell.begin(), cell.end(), adorned);
+}
 
 void expect_one_column(size_t count, std::string_view name) {
   require(count == 1, "several columns are named {}", excerpt(name));
@@ -49,26 +56,34 @@ class Table {
   }
 
   /// Drops what the file itself marks as names of rows and columns.
-  void drop_names() {
+  void drop_names(const Wanted& wanted = {}) {
     if (header_ == nullptr && end_ > 1 && rows_.size() > 1 && cell(rows_[0], 0).empty()) {
       Table rest = *this;
       rest.drop_header();
       if (rest.first_column_is_index() || counts_columns(1)) drop_header();
     }
-    if (header_ == nullptr || end_ == 1) return;
-    const bool is_unnamed = filled(*header_) == end_ && has_no_name(0);
-    if (is_unnamed || (lacks_one_name() && first_column_is_index()) || first_column_is_labels()) first_ = 1;
+    if (end_ == 1) return;
+    if (first_column_is_labels()) first_ = 1;
+    if (header_ == nullptr) return;
+    // As R marks the names of rows. Only a shape can tell such a header from a title.
+    const bool lacks_one_name = header_->size + 1 == end_ && first_column_is_index() &&
+                                (!may_be_title() || (wanted.shape && fitting_shape(rows(), columns() - 1, wanted)));
+    if (has_unnamed_index() || lacks_one_name) first_ = 1;
   }
 
   /// A line that was left out must not be a row of data, whatever shape is wanted.
   void expect_no_lost_row() const {
     for (const auto& [line, text] : cells_.comments()) {
-      require(!may_be_row(text), "line {}, column 1: the value is missing, or has a `#`; start a comment with `# `",
-              line);
+      require(!may_be_row(line, text),
+              "line {}, column 1: the value is missing, or has a `#`; quote a label, or delete a comment", line);
     }
     if (header_ == nullptr) return;
     const bool has_values = header_->size == rows_[0].size && count_from(1, *header_, is_label) + 1 < end_;
-    require(!has_values || header_above() == nullptr, "line {}: a value is missing; write nan for NaN", header_->line);
+    // Under two headers, pandas gives the index's name a line of its own.
+    const Row* above = header_above(header_);
+    const bool names_index = above != nullptr && header_above(above) != nullptr && filled(*header_) == 1;
+    require(!has_values || above == nullptr || names_index, "line {}: a value is missing; write nan for NaN",
+            header_->line);
     const bool ends_empty = end_ < rows_[0].size && header_->size + 1 == rows_[0].size && filled(*header_) == end_;
     require(!ends_empty || !(rows_[0].is_quoted || first_column_is_index()),
             "line {} has a cell more than its header, and an empty one last: it may have a delimiter too many, or "
@@ -85,7 +100,7 @@ class Table {
            is_padded_above ? first[-1].line : end->line);
     }
     if (header_ == nullptr || header_->size != rows_[0].size) return;
-    const Row* above = header_above();
+    const Row* above = header_above(header_);
     require(above == nullptr || above->line + 1 < header_->line,
             "line {}: {} may be a second header or a damaged number; delete that line, or give the shape",
             header_->line, excerpt(cell(*header_, 0)));
@@ -95,6 +110,11 @@ class Table {
 
   /// The same for the columns.
   void expect_clear_columns() const {
+    if (first_ == 1 && !has_unnamed_index() && first_column_is_labels()) {
+      require(column_at(0).any_cell([](auto cell) { return !is_adorned_number(cell); }),
+              "line {}, column 1: {} may be a label or a number with a unit; remove the unit, or give the shape",
+              rows_[0].line, excerpt(cell(rows_[0], 0)));
+    }
     if (header_ == nullptr) {
       if (rows_.size() == 1 || !counts_columns(0)) return;
       Table rest = *this;
@@ -225,12 +245,11 @@ class Table {
            count_from(0, *header_, std::mem_fn(&std::string_view::empty)) + 1 == header_->size;
   }
 
-  /// As R marks the names of rows.
-  bool lacks_one_name() const { return header_->size + 1 == end_ && !may_be_title(); }
+  bool has_unnamed_index() const { return header_ != nullptr && filled(*header_) == end_ && has_no_name(0); }
 
-  /// An earlier line that names the columns. `header_` may then be a row of data.
-  const Row* header_above() const {
-    const std::span<const Row> before(cells_.rows().data(), header_);
+  /// An earlier line that names the columns. This one may then be a row of data.
+  const Row* header_above(const Row* line) const {
+    const std::span<const Row> before(cells_.rows().data(), line);
     const auto names_columns = [&](const Row& row) {
       return filled(row) == end_ || (filled(row) + 1 == end_ && row.size + 1 == end_ && (row.is_quoted || end_ > 2));
     };
@@ -239,14 +258,19 @@ class Table {
   }
 
   /// A spreadsheet's error, or a label such as #1, starts a row as it would a comment.
-  bool may_be_row(std::string_view comment) const {
-    if (comment.size() == 1 || absl::ascii_isspace(comment[1])) return false;
+  bool may_be_row(size_t number, std::string_view comment) const {
     const Cells line(comment, cells_.delimiter(), 1, /*skips_comments=*/false);
     if (line.rows().empty() || line.rows()[0].size != rows_[0].size) return false;
     const Row& row = line.rows()[0];
-    bool has_value = row.size == 1;
+    const std::string_view start = line.at(row, 0);
+    if (row.size == 1) return is_missing(start);
+    bool has_value = false;
     for (size_t column = 1; column < row.size; ++column) has_value |= !is_word(line.at(row, column));
-    return has_value && (is_missing(line.at(row, 0)) || (end_ > 1 && is_label(cell(rows_[0], 0))));
+    const bool is_below_header = number > (header_ != nullptr ? header_ : rows_.data())->line;
+    const bool is_tight = start.size() > 1 && start[1] != ' ';
+    if (!has_value || start == "#") return false;
+    if (is_label(cell(rows_[0], 0))) return is_tight || is_below_header;
+    return is_missing(start) || (is_tight && is_below_header && !is_number(start.substr(1)));
   }
 
   size_t filled(const Row& row) const {
@@ -353,7 +377,7 @@ Array parse_with(std::string_view text, char delimiter, const Wanted& wanted) {
     return parse_with(text, kNoDelimiter, wanted);
   }
   table.expect_rectangle();
-  table.drop_names();
+  table.drop_names(wanted);
   table.expect_no_lost_row();
   if (wanted.shape && !table.shape(wanted) && fitting_shape(table.rows(), 1, wanted)) {
     if (const auto column = table.column(wanted.name)) return read_column(*column, wanted);

@@ -196,6 +196,9 @@ void save_file(const fs::path& path, const FileWriter& write) {
     std::error_code ignored;
     fs::remove_all(hideout, ignored);
   };
+  // A umask such as 177 takes the owner's own way in. A needless change could cost the folder its inherited group.
+  if (::access(hideout.c_str(), W_OK | X_OK) != 0)
+    fs::permissions(hideout, fs::perms::owner_all, fs::perm_options::add);
   write(unfinished);
   if (old) copy_access(target, *old, unfinished);
   put_in_place(unfinished, target);

@@ -17,6 +17,7 @@
 #include "launch/config_file.h"
 #include "launch/etcd_command.h"
 #include "launch/host.h"
+#include "launch/log_sink.h"
 #include "launch/witness.h"
 #include "state/revision_floor.h"
 #include "store/node.h"
@@ -161,7 +162,8 @@ void run_role(const std::string& role, const std::filesystem::path& config_file,
   const StandardFloatEnvironment environment;
   reserve_descriptors(kExpectedDescriptors);
   prctl(PR_SET_NAME, "loomsplit");  // It was started as /proc/self/exe.
-  spdlog::set_default_logger(std::make_shared<spdlog::logger>("", std::make_shared<spdlog::sinks::stderr_sink_mt>()));
+  spdlog::set_default_logger(
+      std::make_shared<spdlog::logger>("", never_hanging(std::make_shared<spdlog::sinks::stderr_sink_mt>())));
   if (role == "compiler") return coordinator::compiler::serve(STDIN_FILENO);
   const Config config = read_config(config_file);
   if (role == "coordinator") return run_coordinator(config);

@@ -3,14 +3,16 @@
 
 import argparse
 import contextlib
+import ctypes
 import fcntl
 import functools
+import hashlib
 import itertools
 import os
 import random
+import select
 import signal
 import threading
-import time
 from pathlib import Path
 
 import numpy as np
@@ -20,6 +22,7 @@ import loomsplit as ls
 from testbed import Cluster, enter_namespaces, wait_until
 
 ROWS, EDGES = 1 << 20, 4 << 20
+CHUNK_BYTES, IN_OPEN = 4 << 20, 0x20
 PATIENCE = 120
 
 
@@ -45,22 +48,20 @@ def probe(at, x, steps):
     return ls.fori_loop(0, steps, lambda _, x: 3.9 * x * (1 - x), x)[at]
 
 
-def crash_on_reading(compilers, growth, stores):
-    """Strikes once a compiler has grown by so many bytes, or after 3 s if it has missed that."""
+def crash_on_opening(files, stores):
+    """Gives a thread that strikes as soon as any process opens one of the files."""
+    libc = ctypes.CDLL(None)
+    watch = libc.inotify_init()
+    assert files and all(libc.inotify_add_watch(watch, bytes(file), IN_OPEN) >= 0 for file in files)
 
-    def resident(compiler):
-        with contextlib.suppress(OSError):
-            return 4096 * int(Path(f"/proc/{compiler.pid}/statm").read_text().split()[1])
-        return 0
+    def strike():
+        select.select([watch], [], [], PATIENCE)
+        crash(stores)
+        os.close(watch)
 
-    least, deadline = list(map(resident, compilers)), time.monotonic() + 3
-    while time.monotonic() < deadline:
-        sizes = list(map(resident, compilers))
-        if any(size >= before + growth for size, before in zip(sizes, least)):
-            break
-        least = list(map(min, sizes, least))
-        time.sleep(0.0005)
-    crash(stores)
+    striker = threading.Thread(target=strike)
+    striker.start()
+    return striker
 
 
 def store_crashes_during_compiles(cluster, rng):
@@ -69,22 +70,27 @@ def store_crashes_during_compiles(cluster, rng):
     numbers, steps = np.random.default_rng(rng.getrandbits(32)), itertools.count(2)
     small = {"at": numbers.integers(0, 2 * ROWS, 900), "x": numbers.uniform(0.1, 0.9, 2 * ROWS)}
     uploads = {client: {**small, "x": client.upload(small["x"])} for client in others}
-    for share in (0.25, 0.5, 1.25, 0.25):  # Of one array of indices.
+    struck = set()
+    for name in ["a_from", "c_order"] * 6:
+        if name in struck:
+            continue
         large = {name: numbers.integers(0, ROWS, EDGES) for name in ("a_from", "c_order")} | {"x": numbers.random(ROWS)}
         graph, uploaded = ls.trace(spread, **large), {name: first.upload(array) for name, array in large.items()}
         probes = [ls.trace(functools.partial(probe, steps=next(steps)), **small) for _ in range(6)]
         stores = [store for machine in cluster.coordinators for store in processes(machine, "store")]
-        (coordinator,) = processes(cluster.scheduler(), "coordinator")
-        striker = threading.Thread(target=crash_on_reading, args=(coordinator.children(), share * 8 * EDGES, stores))
-        striker.start()
+        chunk = hashlib.sha256(large[name].tobytes()[:CHUNK_BYTES]).hexdigest()
+        striker = crash_on_opening(list(cluster.root.glob(f"disks/*/data/store/chunks/*/{chunk}")), stores)
         runs = [(insist(lambda: first.submit(graph, uploaded)), graph, large)]
         striker.join()
+        if wait_until(lambda: "compiling failed" in str(runs[0][0].status().get("queue")), 0.5):
+            struck.add(name)
         for client, each in zip(itertools.cycle(others), probes):
             runs.append((insist(lambda: client.submit(each, uploads[client])), each, small))
         for run, each, inputs in runs:
             got = insist(lambda: run.result(PATIENCE))
             assert got.tobytes() == ls.run_local(each, inputs).tobytes(), f"run {run.id} has wrong outputs"
         print(len(runs), "runs were exact", flush=True)
+    assert struck, "no crash fell in a compile"
 
 
 def chaotic(x, steps):
@@ -146,7 +152,7 @@ def faults_around_a_cancel(cluster, rng):
         print(f"{case}: it had shown {shown}, and resumed from {start}", flush=True)
 
 
-def a_scheduler_that_hangs_in_its_log(cluster, _):
+def a_scheduler_whose_log_hangs(cluster, _):
     """Its log is a pipe that nobody empties, which holds up a write as a hung disk does."""
     pipes = {}
     for machine in cluster.coordinators:
@@ -167,13 +173,17 @@ def a_scheduler_that_hangs_in_its_log(cluster, _):
             os.write(pipes[first], b"x")
     idle = next(worker for name, worker in cluster.ready_workers().items() if name not in run.report()["workers"])
     os.kill(idle["pid"], signal.SIGKILL)  # The scheduler logs that.
-    assert wait_until(lambda: healthy.health()["scheduler"] != first.host, 25), "nobody took over"
+
+    def has_rejoined():
+        return any(each["id"] == idle["id"] and each["pid"] != idle["pid"] for each in healthy.workers())
+
+    assert wait_until(has_rejoined, 25), "no scheduler works"
     assert insist(run.status)["state"] == "running"
 
 
 AIMS = {
     aim.__name__: aim
-    for aim in (store_crashes_during_compiles, faults_around_a_cancel, a_scheduler_that_hangs_in_its_log)
+    for aim in (store_crashes_during_compiles, faults_around_a_cancel, a_scheduler_whose_log_hangs)
 }
 
 

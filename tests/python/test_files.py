@@ -52,6 +52,9 @@ def file(tmp_path_factory):
         '"a","b","c"\n"1",1.5,-2,3e-5\n"2",4,0.25,6000\n',
         "a,b,c\n0,1.5,-2,3e-5\n1,4,0.25,6000\n",
         ",Results,\n1.5,-2,3e-5\n#1,2,3\n4,0.25,6000\n",
+        ",a,b,c\nsp|P1|A,1.5,-2,3e-5\nP2;P3,4,0.25,6000\n",
+        "p,1.5,-2,3e-5\nq,4,0.25,6000\n",
+        "# rows,2,of,3\nday,a,b,c\n07.01.2027,1.5,-2,3e-5\n08.01.2027,4,0.25,6000\n",
         "day,a,b,c\n2024-01-01,1.5,-2,3e-5\n2024-01-02,4,0.25,6000\n",
         "Größe,b,c\n1.5,-2,3e-5\n4,0.25,6000\n".encode("cp1252"),
         gzip.compress(b"1.5,-2,3e-5\n4,0.25,6000\n", mtime=0),
@@ -67,6 +70,8 @@ def test_every_spelling_of_one_table(file, text, shape):
     "text, shape, want",
     [
         ("a;b\n1,5;2\n;\n", (2,), [1.5, 2]),
+        (" a b\n0 1.5 2\n1 3 4\n", (2, 2), [[1.5, 2], [3, 4]]),
+        (",v,v\n,min,max\nk,,\np,1,2\nq,3,4\n", (2, 2), [[1, 2], [3, 4]]),
         ("t,x\ns,m\n1,2\n3,4\n", (2, 2), [[1, 2], [3, 4]]),
         ("0,1\n2.5,3.5\n", (2, 2), [[0, 1], [2.5, 3.5]]),
         ("id,x\n1,5\n2,7\n", (2, 2), [[1, 5], [2, 7]]),
@@ -145,6 +150,11 @@ def test_text_takes_a_dtype_that_loses_nothing(file):
         ("My results\n1 0.5 7\n2 1.5 8\n", None, "line 1 has 2 names"),
         ("x,y\n1,5,2,25\n", None, "line 1 has 2 names, but line 2 has 4 cells"),
         (",,x,y\n0,0,1.5,2\n0,1,2.5,3\n", (2, 3), "both may be an index"),
+        ("x,y\n1.5,2\n#N/A Invalid Security,3\n", None, "line 3, column 1: the value is missing"),
+        ("x,y\n1.5,2\n#####,3\n", None, "line 3, column 1: the value is missing"),
+        ("x\n1.5\n#Num!\n", None, "line 3, column 1: the value is missing"),
+        (",a\nmean,1.5\n# of obs,10\n", None, "line 3, column 1: .* has a `#`"),
+        ("price,count\n$5,1\n$7,2\n", None, "a label or a number with a unit"),
         ("x\n12.500\n987\n", None, 'line 2: the point in "12.500"'),
         (f"{2**63 + 1}\n1\n", None, "float64 can't hold"),
         ("0,5\n1,7\n", (2,), "an index and a value, or decimal commas"),
@@ -276,6 +286,11 @@ def test_a_file_in_another_order_than_the_graph_takes_is_refused(tmp_path):
             ls.read_inputs(graph, path)
 
 
+@pytest.mark.parametrize("text", ["id,day,y\na,Jan 5,12\nb,Jan 6,340\n", "gene,y\nTP53|7157,12\nMYC|4609,340\n"])
+def test_a_label_that_ends_in_a_number_never_joins_the_next_cell(file, text):
+    assert ls.read_inputs(ls.trace(lambda y: y, y=np.ones(2)), y=file(text))["y"].tolist() == [12, 340]
+
+
 def test_savetxts_header_tells_two_columns_from_decimal_commas(file):
     graph = ls.trace(lambda x: x, x=np.ones(2))
     assert ls.read_inputs(graph, x=file("# node,x\n10,5\n20,7\n"))["x"].tolist() == [5, 7]
@@ -314,6 +329,7 @@ def test_fortran_order(file, data, dtype):
         "y,x\n1,10\n2,20\n3,30\n",
         "# from savetxt\n# y x\n1 10\n2 20\n3 30\n",
         ",x,note,y\n0,10,good,1\n1,20,,2\n2,30,bad,3\n",
+        "id,batch,x,y\na,run 1,10,1\nb,run 2,20,2\nc,run 3,30,3\n",
         'Run 7\n"y";"x"\n1,0;10\n2;20\n3;30\n',
         '"x" "y"\n"1" 10 1\n"2" 20 2\n"3" 30 3\n',
     ],

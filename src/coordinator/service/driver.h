@@ -23,7 +23,7 @@ class Driver {
   void begin_term(const state::Term& term);
   void end_term();
   bool elected() const;
-  /// The scheduler's thread has been away for longer than workers wait, as it is when it logs to a disk that hangs.
+  /// The scheduler's thread has been away for longer than workers wait.
   bool is_stalled() const;
 
   /// Takes a worker's channel, unless there is no scheduler here.

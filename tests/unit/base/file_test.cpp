@@ -1,6 +1,7 @@
 #include "base/file.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -51,6 +52,18 @@ TEST(File, IsOutOfOthersReachUntilItIsSaved) {
     EXPECT_EQ(fs::status(unfinished.parent_path()).permissions(), fs::perms::owner_all);
   });
   EXPECT_EQ(std::ranges::distance(fs::recursive_directory_iterator(scratch.path())), 1);
+}
+
+TEST(File, IsSavedUnderAUmaskThatIsMeantForFiles) {
+  const ScratchDirectory scratch;
+  fs::permissions(scratch.path(), fs::perms::all);
+  const auto save_as_a_user = [&] {
+    const bool is_user = chdir(scratch.path().c_str()) == 0 && (geteuid() != 0 || setuid(61001) == 0);
+    umask(0177);
+    save_file("file", "contents");
+    _exit(is_user ? 0 : 1);
+  };
+  EXPECT_EXIT(save_as_a_user(), testing::ExitedWithCode(0), "");
 }
 
 TEST(File, HasAnotherUnfinishedNameInAForkedProcess) {

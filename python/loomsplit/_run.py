@@ -53,7 +53,8 @@ class Run:
     def wait(self, timeout: float | None = None, *, progress: bool | None = None) -> dict[str, Any]:
         """Gives the status once the run has ended, however it did. After `timeout` seconds, raises `TimeoutError`."""
         deadline = time.monotonic() + (math.inf if timeout is None else timeout)
-        last_answer = max(deadline, time.monotonic()) + LAST_ANSWER_SECONDS
+        # A timeout of 0 only looks, and like `status` may need a new scheduler for that.
+        last_answer = deadline + LAST_ANSWER_SECONDS if timeout and timeout > 0 else math.inf
         period = _REDRAW_SECONDS if is_shown(progress) else POLL_SECONDS
         with run_bar(self.id, progress) as show:
             while True:

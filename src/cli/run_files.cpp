@@ -81,6 +81,7 @@ Json wait_for_run(client::Session& session, const std::string& run, std::optiona
   const Instant start = Clock::now();
   const auto seconds_left = [&] { return timeout.value_or(HUGE_VAL) - to_seconds(Clock::now() - start); };
   const double period = progress.is_visible() ? kRedrawSeconds : to_seconds(client::kPollPeriod);
+  const bool only_looks = timeout && *timeout <= 0;  // Like a plain `status`, it may need a new scheduler for that.
   const auto time_out = [&](const std::string& what) {
     progress.show("");
     fmt::print(stderr, "loomsplit: {} after {} s\n", what, timeout.value());
@@ -88,11 +89,11 @@ Json wait_for_run(client::Session& session, const std::string& run, std::optiona
   };
   while (true) {
     const double wait = std::clamp(seconds_left(), 0.0, period);
-    const std::optional<Bytes> answer =
-        session.exchange_within({.target = fmt::format("{}?wait={:.3f}", client::run_path(run), wait),
-                                 .extra_time = from_seconds(wait),
-                                 .stop = stop},
-                                std::max(seconds_left(), 0.0) + to_seconds(client::kLastAnswer));
+    const std::optional<Bytes> answer = session.exchange_within(
+        {.target = fmt::format("{}?wait={:.3f}", client::run_path(run), wait),
+         .extra_time = from_seconds(wait),
+         .stop = stop},
+        only_looks ? HUGE_VAL : std::max(seconds_left(), 0.0) + to_seconds(client::kLastAnswer));
     if (!answer) time_out(fmt::format("the cluster hasn't told of run {}", run));
     const Json status = api::parse_object(answer.value());
     const auto state = api::field<std::string>(status, "state");

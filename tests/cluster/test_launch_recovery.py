@@ -132,7 +132,10 @@ def test_recoveries_of_all_coordinators_become_one(cluster):
     kill(*cluster)
     for machine in cluster:
         recover(machine)
-    start(*cluster)
+    *earlier, latest = cluster
+    latest.start()
+    eventually(lambda: (latest.folder / "output").read_text().count("has started") == 2)
+    start(*earlier)
     eventually(lambda: sum(machine.said("votes again") for machine in cluster) == 2)
     assert [machine.said("only source") for machine in cluster] == [False, False, True]
     assert all(machine.has("first") for machine in cluster)
@@ -345,14 +348,16 @@ def test_coordinators_whose_first_logs_name_no_members_begin_again(tmp_path, mon
 def disks_away(*group):
     for machine in group:
         machine.data.rename(machine.folder / "away")
-        machine.data.mkdir()
+        machine.data.mkdir(exist_ok=True)
         for process in etcd_of(machine):
             process.kill()
     yield
     for machine in group:
-        with paused([psutil.Process(machine.process.pid)]):
-            machine.data.rename(machine.folder / "bare")
-            (machine.folder / "away").rename(machine.data)
+        machine.send(signal.SIGSTOP)
+        eventually(lambda: psutil.Process(machine.process.pid).status() == psutil.STATUS_STOPPED)
+        machine.data.rename(machine.folder / "bare")
+        (machine.folder / "away").rename(machine.data)
+        machine.send(signal.SIGCONT)
 
 
 def test_the_only_coordinator_begins_no_cluster_while_its_disk_is_away(tmp_path):

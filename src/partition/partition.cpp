@@ -152,13 +152,19 @@ plan::Memory fullest(const plan::Plan& plan) {
 plan::Plan partition(const Graph& source, const Target& target, const KnownInputs& known, const PassWatcher& watcher) {
   if (const std::optional<Graph> grouped = group_loops(source)) return partition(*grouped, target, known, watcher);
   plan::Plan plan = compile(source, target, known, watcher);
-  const plan::Memory needed = fullest(plan);
-  if (needed.total() <= target.memory_bytes || needed.inputs > target.memory_bytes || target.minimizes_memory())
-    return plan;
+  if (target.minimizes_memory()) return plan;
+  const auto shrink_with = [&](const Target& other) {
+    if (fullest(plan).total() <= target.memory_bytes) return;
+    plan::Plan smaller = compile(source, other, known, watcher);
+    if (fullest(smaller).total() < fullest(plan).total()) plan = std::move(smaller);
+  };
   Target low_memory = target;
   low_memory.spare_bytes = 0;
-  plan::Plan smaller = compile(source, low_memory, known, watcher);
-  return fullest(smaller).total() < needed.total() ? std::move(smaller) : std::move(plan);
+  shrink_with(low_memory);
+  // A layout that saves hops or bytes on slow links may need room to deal arrays out again.
+  low_memory.between_machines = kSharedMemory;
+  if (target.machine_count() > 1) shrink_with(low_memory);
+  return plan;
 }
 
 }  // namespace loomsplit::partition

@@ -1,0 +1,62 @@
+// A graph that can fit its workers gets a plan that does.
+#include <gtest/gtest.h>
+
+#include <functional>
+#include <numeric>
+
+#include "graph/builder.h"
+#include "graph/prune.h"
+#include "partition/partition.h"
+
+namespace loomsplit::partition {
+namespace {
+
+class Fitting : public ::testing::Test, public GraphBuilder {
+ protected:
+  NodeId repeat(int64_t trips, NodeId start, const std::function<NodeId(NodeId)>& step) {
+    const Values state = begin_loop({start, scalar(int64_t{0})});
+    begin_body(op(Op::less, {state[1], scalar(trips)}));
+    return end_loop({step(state[0]), op(Op::add, {state[1], scalar(int64_t{1})})})[0];
+  }
+
+  void expect_to_fit(NodeId result, const Target& target) {
+    output("y", result);
+    for (const plan::WorkerPlan& worker : partition(prune(finish()), target).workers)
+      ASSERT_LE(worker.memory.total(), target.memory_bytes);
+  }
+};
+
+TEST_F(Fitting, ATableThatIsLargerThanAWorkerIsSplit) {
+  const NodeId table = input("table", {DType::float64, {9'600'000}});
+  const auto look_up = [&](NodeId x) {
+    return op(Op::add, {x, op(Op::take, {table, op(Op::cast, {x}, {static_cast<int64_t>(DType::int64)})}, {0})});
+  };
+  expect_to_fit(repeat(3, input("x", {DType::float64, {100'000}}), look_up),
+                {.machines = std::vector<uint32_t>(8), .memory_bytes = 64 << 20});
+}
+
+TEST_F(Fitting, SavingHopsOnSlowLinksGivesWay) {
+  constexpr int64_t kRows = 20'000, kColumns = 200;
+  const auto roll = [&](NodeId u, int64_t first) {
+    const auto rows = [&](int64_t from, int64_t count) { return op(Op::slice, {u}, {from, 1, count, 0, 1, kColumns}); };
+    return op(Op::concatenate, {rows(first, kRows - first), rows(0, first)}, {0});
+  };
+  const auto step = [&](NodeId u) { return op(Op::sub, {op(Op::add, {roll(u, 1), roll(u, kRows - 1)}), u}); };
+  Target target{.machines = std::vector<uint32_t>(8),
+                .between_machines = {.latency_us = 2000, .message_us = 10},
+                .memory_bytes = 48 << 20};
+  std::iota(target.machines.begin(), target.machines.end(), 0);
+  expect_to_fit(repeat(1000, input("u", {DType::float64, {kRows, kColumns}}), step), target);
+}
+
+TEST_F(Fitting, ManySmallOperationsDoNotKeepALargeArrayInFewParts) {
+  NodeId small = input("small", {DType::float64, {8}});
+  for (int i = 0; i < 40'000; ++i) small = op(Op::sin, {small});
+  const NodeId field =
+      repeat(3, input("x", {DType::float64, {40'000'000}}), [&](NodeId x) { return op(Op::sin, {x}); });
+  expect_to_fit(op(Op::add, {op(Op::sum, {field}, {0}), op(Op::sum, {small}, {0})}),
+                {.machines = std::vector<uint32_t>(32), .memory_bytes = 56 << 20});
+}
+
+}  // namespace
+}  // namespace loomsplit::partition

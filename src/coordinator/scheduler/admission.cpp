@@ -12,6 +12,15 @@ namespace {
 constexpr Duration kOverdue = std::chrono::seconds(10);
 /// How many of its user's runs are tried behind the one that has the reservation.
 constexpr size_t kLookAhead = 4;
+/// A user's small run passes their first, once that has waited so long for something other than room.
+constexpr Duration kSmallRunsPassAfter = std::chrono::seconds(1);
+/// Any of their runs passes one that has waited so long for workers that are away. It is tried again now and then.
+constexpr Duration kAllRunsPassAfter = std::chrono::seconds(20);
+constexpr Duration kRecallEvery = std::chrono::seconds(5);
+/// As long as the pool remembers a lost worker.
+constexpr Duration kInheritedRunsWait = std::chrono::minutes(10);
+/// A wider plan is taken to need at least a quarter of the memory that a narrower one needs in all.
+constexpr uint64_t kMostSavedByWidth = 4;
 /// Time enough for a run that has moved to have its new workers.
 constexpr Duration kBetweenMoves = std::chrono::seconds(1);
 constexpr Duration kReviewEvery = std::chrono::milliseconds(250);
@@ -40,28 +49,109 @@ uint32_t slots_for(const Policy& policy, bool several_machines) {
   return several_machines ? kOnSeveral : kOnOneMachine;
 }
 
+/// A restart that has no candidate within its allowance does with that, if it did with no more before.
+void narrow_to(uint32_t allowance, const Run& run, const Placement& placement, Offer& offer) {
+  if (offer.demand.width <= allowance || allowance < std::max(1U, run.record().workers)) return;
+  const Demand narrower{allowance, run.needed_bytes(allowance), offer.demand.one_machine};
+  if (placement.large_enough(narrower) < allowance) return;
+  offer.demand = narrower;
+  offer.holders.clear();
+}
+
+/// The least that any of a run's plans needs.
+struct LeastNeed {
+  uint64_t on_each = 0;
+  uint64_t in_all = 0;
+};
+
+LeastNeed least_need(const Forecast& forecast, const Demand& demand) {
+  LeastNeed least{demand.bytes, demand.bytes * demand.width};
+  for (const partition::Candidate& candidate : forecast.candidates) {
+    if (!candidate.compiled) continue;
+    least.on_each = std::min(least.on_each, candidate.prediction.memory_bytes);
+    least.in_all = std::min(least.in_all, candidate.prediction.memory_bytes * candidate.width());
+  }
+  return least;
+}
+
+/// A plan is made for the memory of its smallest worker. Returns whether the run has other workers left to try.
+bool try_larger_workers(Run& run, uint64_t least_bytes, const Placement& placement) {
+  const Run::MemoryFloor floor = run.memory_floor();
+  const auto [smallest, largest] = std::ranges::minmax(placement.largest_first(floor.bytes), {},
+                                                       [](const Worker* worker) { return worker->hello.memory_bytes; });
+  if (const uint64_t next = std::max(least_bytes, smallest->hello.memory_bytes + 1);
+      next <= largest->hello.memory_bytes) {
+    run.set_memory_floor({next, floor.bytes > 0 ? floor.cluster_bytes : placement.total_memory()});
+    return true;
+  }
+  if (floor.bytes == 0 || floor.cluster_bytes == placement.total_memory()) return false;
+  run.set_memory_floor({});
+  return true;
+}
+
 }  // namespace
+
+Admission::Admission(Context& context, std::function<Run&(RunId)> run) : context_(context), run_(std::move(run)) {
+  if (!context.registry.runs().empty()) last_inherited_ = context.registry.runs().rbegin()->first;
+}
 
 void Admission::pass(const std::vector<Run*>& restarts) {
   const Instant now = context_.now();
   Placement placement = survey();
-  for (Run* run : restarts) {
-    const Try result = try_to_start(*run, placement);
-    if (result.outcome == Outcome::waits_for_room) placement.reserve(result.demand);
-  }
+  restart(restarts, placement, now);
 
+  if (recalled_for_bytes_ != placement.total_memory() || now - recalled_ >= kRecallEvery) {
+    context_.queue.recall_all();
+    recalled_for_bytes_ = placement.total_memory();
+    recalled_ = now;
+  }
+  std::erase_if(held_up_, [&](const auto& entry) {
+    const RunRecord* record = context_.registry.find(entry.second.run);
+    return record == nullptr || !context_.queue.contains(*record);
+  });
   promote_overdue(now);
   std::erase_if(set_aside_, [&](const auto& entry) {
     const RunRecord* record = context_.registry.find(entry.first);
     return record == nullptr || !context_.queue.contains(*record);
   });
-  take_turns(waiting_turns(restarts), placement, now);
+  const std::set<Turn> turns = waiting_turns(restarts);
+  take_turns(turns, placement, now);
   if (reservation_) start_behind_reservation(placement);
+  start_small_runs_behind_held_up(turns, placement, now);
+}
+
+void Admission::restart(std::vector<Run*> restarts, Placement& placement, Instant now) {
+  blocked_restarts_.clear();
+  restart_awaits_workers_ = false;
+  owed_.clear();
+  for (const Run* run : restarts) owed_[run->record().user] += run->record().workers;
+  std::ranges::stable_partition(restarts, [&](const Run* run) { return run->record().id == first_restart_; });
+  for (Run* run : restarts) {
+    uint64_t& owed = owed_[run->record().user];
+    owed -= run->record().workers;
+    const Try result = try_to_start(*run, placement);
+    if (run->restarting()) owed += std::max(run->record().workers, result.demand.width);
+    if (result.outcome == Outcome::waits_for_workers) restart_awaits_workers_ = true;
+    if (result.outcome != Outcome::waits_for_room) continue;
+    placement.reserve(result.demand);
+    blocked_restarts_.push_back(as_blocked(*run, result.demand, run->lacks_room_since(now)));
+  }
+}
+
+Blocked Admission::as_blocked(const Run& run, const Demand& demand, Instant since) const {
+  return {run.record().id,
+          run.record().user,
+          demand,
+          since,
+          run.may_stay_put_beyond(kLongestTurn),
+          may_go_express(run, demand)};
 }
 
 std::set<Admission::Turn> Admission::waiting_turns(const std::vector<Run*>& restarts) const {
   std::set<Turn> turns;
-  for (const std::string& user : context_.queue.waiting_users()) turns.insert(turn_of(user));
+  for (const std::string& user : context_.queue.waiting_users()) {
+    if (context_.queue.head(user)) turns.insert(turn_of(user));
+  }
   // A user whose run is being set aside gets no turn, or their next run would take the room that it frees.
   for (const Run* run : restarts) {
     if (run->is_being_set_aside())
@@ -83,7 +173,6 @@ std::optional<Admission::Reservation> Admission::take_reservation() {
 void Admission::take_turns(std::set<Turn> turns, Placement& placement, Instant now) {
   std::optional<Reservation> earlier = take_reservation();
   blocked_.clear();
-  is_patient_ = false;
   while (!turns.empty()) {
     Turn turn = *turns.begin();
     std::optional<Reservation> held;
@@ -95,14 +184,14 @@ void Admission::take_turns(std::set<Turn> turns, Placement& placement, Instant n
     turns.erase(turn);
     Run& run = run_(turn.head);
     const Try result = try_to_start(run, placement);
-    if (result.outcome == Outcome::left_queue && context_.queue.head(turn.user)) turns.insert(turn_of(turn.user));
+    const bool has_new_head = result.outcome == Outcome::left_queue || pass_over(turn, result, now);
+    if (has_new_head && context_.queue.head(turn.user)) turns.insert(turn_of(turn.user));
     const bool keeps = held && held->run == turn.head;
     if (result.outcome != Outcome::waits_for_room) continue;
     if (run.record().state == RunState::running) set_aside_[turn.head] = result.demand;
     const Instant since = run.lacks_room_since(now) + patience_of(run.record());
-    is_patient_ = is_patient_ || now < since;
     if (now < since) continue;
-    blocked_.push_back({turn.head, turn.user, result.demand, since, run.may_stay_put_beyond(kLongestTurn)});
+    blocked_.push_back(as_blocked(run, result.demand, since));
     if (reservation_) continue;
     reservation_ = keeps ? held : Reservation{turn.user, turn.head, now};
     reservation_->width = result.demand.width;
@@ -110,10 +199,32 @@ void Admission::take_turns(std::set<Turn> turns, Placement& placement, Instant n
   }
 }
 
+/// Notes how long a user's queue has been held up. Returns whether their next run now heads it.
+bool Admission::pass_over(const Turn& turn, const Try& result, Instant now) {
+  HeldUp& held_up = held_up_[turn.user];
+  const bool lacks_only_room = result.demand.width > 0;  // On workers, or under `max_workers`.
+  if (!context_.queue.is_passed_over(held_up.run) && (held_up.run != turn.head || lacks_only_room))
+    held_up = {turn.head, now};
+  if (result.outcome != Outcome::waits_for_workers || now - held_up.since < kAllRunsPassAfter) return false;
+  context_.queue.pass_over(turn.head);
+  return true;
+}
+
+void Admission::start_small_runs_behind_held_up(const std::set<Turn>& turns, Placement& placement, Instant now) {
+  for (const Turn& turn : turns) {
+    const auto held_up = held_up_.find(turn.user);
+    if (held_up == held_up_.end() || held_up->second.run != context_.queue.head(turn.user)) continue;
+    if (now - held_up->second.since < kSmallRunsPassAfter) continue;
+    for (const RunId id : context_.queue.behind_head(turn.user, kLookAhead)) {
+      if (context_.slots.held(turn.user) == 0) try_to_start(run_(id), placement, /*only_if_small=*/true);
+    }
+  }
+}
+
 void Admission::start_behind_reservation(Placement& placement) {
-  for (const RunId id : context_.queue.first(reservation_->user, 1 + kLookAhead)) {
+  for (const RunId id : context_.queue.behind_head(reservation_->user, kLookAhead)) {
     // These runs add to their user's usage, which mustn't cost the reserved run its turn.
-    if (id != reservation_->run && try_to_start(run_(id), placement).outcome == Outcome::left_queue) {
+    if (try_to_start(run_(id), placement).outcome == Outcome::left_queue) {
       reservation_->firm = true;
     }
   }
@@ -127,9 +238,14 @@ void Admission::tick() {
   if (context_.queue.size() == 0) {
     blocked_.clear();
     reservation_.reset();
-  } else if (!blocked_.empty() || is_patient_) {
+  } else if (!held_up_.empty()) {
     context_.admission_due = true;
   }
+  std::erase_if(blocked_restarts_, [&](const Blocked& blocked) {
+    const RunRecord* record = context_.registry.find(blocked.run);
+    return record == nullptr || record->state != RunState::running || !run_(blocked.run).restarting();
+  });
+  if (std::exchange(restart_awaits_workers_, false) || !blocked_restarts_.empty()) context_.admission_due = true;
 
   std::vector<Run*> running;
   for (const auto& [id, worker] : context_.pool.all()) {
@@ -144,8 +260,9 @@ void Admission::tick() {
   const auto is_about_to_stop = [](const Run* run) { return run->began_to_stop_within(kStagnantAfter); };
   if (std::ranges::any_of(running, is_about_to_stop) || context_.pool.gathering()) return;
   const bool is_stagnant = reservation_ && now - reservation_->since >= kStagnantAfter;
-  if (due.empty() && !is_stagnant) return;
+  if (due.empty() && !is_stagnant && blocked_restarts_.empty()) return;
   Placement placement = survey();
+  if (make_way_for_restart(running, placement)) return;
   if (is_stagnant && make_way(running, placement)) return;
   if (now < moved_ + kBetweenMoves) return;
   const auto moves = [&](Run* run) {
@@ -182,6 +299,16 @@ bool Admission::make_way(const std::vector<Run*>& running, const Placement& plac
   const Blocked* first = set_aside_for_one(context_, waiting, running, placement);
   if (first == nullptr) return false;
   reservation_ = {first->user, first->run, context_.now(), first->demand.width, /*firm=*/true};
+  return true;
+}
+
+bool Admission::make_way_for_restart(const std::vector<Run*>& running, const Placement& placement) {
+  const auto first = std::ranges::find_if(blocked_restarts_, [&](const Blocked& blocked) {
+    return context_.now() - blocked.since >= kStagnantAfter &&
+           set_aside_for_one(context_, {blocked}, running, placement);
+  });
+  if (first == blocked_restarts_.end()) return false;
+  first_restart_ = first->run;
   return true;
 }
 
@@ -222,7 +349,16 @@ Admission::Turn Admission::turn_of(const std::string& user) const {
   return {context_.slots.usage(user) / *context_.limits_of(user).share, *context_.queue.head(user), user};
 }
 
-Admission::Try Admission::try_to_start(Run& run, Placement& placement) {
+const Forecast* Admission::forecast_for(Run& run, uint32_t widest, const Placement& placement) {
+  if (run.memory_floor().bytes == 0) return run.forecast(cluster_, widest);
+  const std::vector<Worker*> large = placement.largest_first(run.memory_floor().bytes);
+  partition::Target target = context_.pool.target_for(large);
+  std::shared_ptr<const partition::Target>& cluster = largest_[large.size()];
+  if (!cluster || *cluster != target) cluster = std::make_shared<partition::Target>(std::move(target));
+  return run.forecast(cluster, std::min<size_t>(widest, large.size()));
+}
+
+Admission::Try Admission::try_to_start(Run& run, Placement& placement, bool only_if_small) {
   const InHand in_hand(context_.host, run.record().id);
   const auto wait = [&](std::string reason, Try result = {Outcome::waits, {}}) {
     run.wait_because(std::move(reason));
@@ -241,15 +377,21 @@ Admission::Try Admission::try_to_start(Run& run, Placement& placement) {
   const auto widest = widest_for(run, wanted, placement);
   if (widest == 0) return wait("no worker is available");
   if (context_.pool.gathering() && (widest < wanted || run.lacks_holders())) return wait("workers are still joining");
-  const Forecast* forecast = run.forecast(cluster_, widest);
+  const Forecast* forecast = forecast_for(run, widest, placement);
   if (forecast == nullptr) return not_ready();
 
-  const Offer offer = best_offer(context_, run, *forecast, placement);
+  // A restart leaves its user's other restarts their workers if it can, but doesn't wait for them.
+  const uint64_t held = context_.slots.held(user), owed = owed_.contains(user) ? owed_.at(user) : 0;
+  const uint64_t left = allowed - std::min<uint64_t>(allowed, held), spare = left - std::min(left, owed);
+  const uint32_t allowance = run.restarting() ? std::clamp<uint64_t>(run.record().workers, spare, left) : allowed;
+  Offer offer = best_offer(context_, run, *forecast, placement, allowance);
+  if (run.restarting()) narrow_to(allowance, run, placement, offer);
   const Demand& demand = offer.demand;
-  if (!run.restarting() && uint64_t{context_.slots.held(user)} + demand.width > allowed) {
-    return wait(fmt::format("its user may use at most {} workers at once", allowed));
+  if (demand.width > (run.restarting() ? left : spare)) {
+    return wait(fmt::format("its user may use at most {} workers at once", allowed), {Outcome::waits, demand});
   }
   if (placement.large_enough(demand) < demand.width) return settle_too_large(run, demand, wanted, placement);
+  if (only_if_small && !may_go_express(run, demand)) return wait("another of its user's runs is ahead of it");
   SlotClass slot_class = run.restarting() ? SlotClass::restart : SlotClass::normal;
   std::vector<Worker*> workers = placement.choose(demand, slot_class, offer.holders);
   if (workers.empty() && may_go_express(run, demand))
@@ -277,6 +419,11 @@ Admission::Try Admission::settle_too_large(Run& run, const Demand& demand, uint3
     context_.admission_due = true;
     return {};
   }
+  const LeastNeed least = least_need(*run.last_forecast(), demand);
+  if (try_larger_workers(run, least.on_each, placement)) {
+    context_.admission_due = true;
+    return {};
+  }
   uint64_t largest = 0;
   size_t large_enough = 0;
   for (const auto& [id, worker] : context_.pool.all()) {
@@ -286,10 +433,13 @@ Admission::Try Admission::settle_too_large(Run& run, const Demand& demand, uint3
   const std::string need = fmt::format(
       "it needs {} of memory on each of {} workers, even with windows of 1, and {} have that much (the largest has {})",
       in_mebibytes(demand.bytes), demand.width, placement.large_enough(demand), in_mebibytes(largest));
-  const bool could_widen = demand.width < wanted && context_.pool.all().size() > placement.usable();
-  if (could_widen || large_enough >= demand.width || context_.pool.gathering()) {
+  const size_t known = context_.pool.all().size();
+  const bool is_hopeless = least.in_all / kMostSavedByWidth / std::min<size_t>(wanted, known) > largest;
+  const bool could_widen = demand.width < wanted && known > placement.usable() && !is_hopeless;
+  const bool may_need_unknown = run.record().id <= last_inherited_ && context_.now() - began_ < kInheritedRunsWait;
+  if (could_widen || large_enough >= demand.width || context_.pool.gathering() || may_need_unknown) {
     run.wait_because(need + "; it waits for more workers");
-    return {};
+    return {Outcome::waits_for_workers, {}};
   }
   run.end(RunState::failed, need, /*resumable=*/true);
   return {Outcome::left_queue};

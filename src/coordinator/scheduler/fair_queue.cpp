@@ -14,6 +14,7 @@ void FairQueue::add(const RunRecord& run) { size_ += users_[run.user].insert(tic
 
 void FairQueue::remove(const RunRecord& run) {
   size_ -= users_[run.user].erase(ticket(run));
+  passed_over_.erase(run.id);
   if (waiting(run.user).empty()) users_.erase(run.user);
 }
 
@@ -25,9 +26,10 @@ std::vector<std::string> FairQueue::waiting_users() const {
 }
 
 std::optional<RunId> FairQueue::head(const std::string& user) const {
-  const std::set<Ticket>& tickets = waiting(user);
-  if (tickets.empty()) return std::nullopt;
-  return tickets.begin()->second;
+  for (const auto& [order, run] : waiting(user)) {
+    if (!is_passed_over(run)) return run;
+  }
+  return std::nullopt;
 }
 
 std::vector<RunId> FairQueue::first(const std::string& user, size_t count) const {
@@ -35,6 +37,16 @@ std::vector<RunId> FairQueue::first(const std::string& user, size_t count) const
   for (const auto& [order, run] : waiting(user)) {
     if (runs.size() == count) break;
     runs.push_back(run);
+  }
+  return runs;
+}
+
+std::vector<RunId> FairQueue::behind_head(const std::string& user, size_t count) const {
+  const std::optional<RunId> at_head = head(user);
+  std::vector<RunId> runs;
+  for (const auto& [order, run] : waiting(user)) {
+    if (runs.size() == count) break;
+    if (run != at_head && !is_passed_over(run)) runs.push_back(run);
   }
   return runs;
 }

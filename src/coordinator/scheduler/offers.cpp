@@ -31,18 +31,20 @@ uint32_t widest_for(const Run& run, uint32_t wanted, const Placement& placement)
   return gains && !run.chose_its_width() && !run.needs_every_worker() ? quick : all;
 }
 
-Offer best_offer(Context& context, const Run& run, const Forecast& forecast, Placement& placement) {
+Offer best_offer(Context& context, const Run& run, const Forecast& forecast, Placement& placement, uint32_t allowance) {
   const auto workers = static_cast<double>(placement.usable());
   const auto waiting = static_cast<double>(context.queue.size() - (context.queue.contains(run.record()) ? 1 : 0));
   const auto own_assignments = run.crew().empty() ? std::nullopt : std::optional(run.record().id);
+  const size_t most = std::min<size_t>(placement.usable(), *context.limits_of(run.record().user).max_workers);
   std::vector<Offer> offers;
-  std::vector<double> costs, costs_if_nothing_is_lost;
+  std::vector<double> costs, costs_if_allowed, costs_if_nothing_is_lost;
   for (const partition::Candidate& candidate : forecast.candidates) {
     const partition::Prediction& time = candidate.prediction;
-    const uint32_t width = std::clamp<size_t>(placement.usable(), 1, candidate.width());
+    const uint32_t width = std::clamp<size_t>(most, 1, candidate.width());
     const uint32_t machines = candidate.target.machine_count();
     const bool minds_the_network = time.iteration < kRoundTripsNotMinded * 1e-6 * context.pool.round_trip_us();
     Demand demand{width, run.needed_bytes(width), minds_the_network && machines == 1};
+    if (run.memory_floor().bytes > 0) demand.bytes = std::max(demand.bytes, time.memory_bytes);
     if (placement.large_enough(demand) < width) demand.one_machine = false;
     const bool fits = candidate.fits() && placement.large_enough(demand) >= width;
     const size_t crowd = placement.crowd(demand, own_assignments);
@@ -60,12 +62,15 @@ Offer best_offer(Context& context, const Run& run, const Forecast& forecast, Pla
     const bool is_much_narrower = 2 * width <= run.width_when_slowed();
     const double cost = time.set_up + loading + correction * (time.executing + sharers * time.busiest + harm);
     costs.push_back(fits && !is_much_narrower ? cost * interruption(context, machines) : kNever);
+    costs_if_allowed.push_back(width <= allowance ? costs.back() : kNever);
     const bool keeps_copies = run.leaves_room_for_copies(std::max(demand.bytes, time.memory_bytes));
-    costs_if_nothing_is_lost.push_back(keeps_copies ? costs.back() : kNever);
+    costs_if_nothing_is_lost.push_back(keeps_copies ? costs_if_allowed.back() : kNever);
   }
   // A plan that pushes the run's own checkpoints out of memory is the last resort.
-  return offers[partition::cheapest(std::ranges::min(costs_if_nothing_is_lost) < kNever ? costs_if_nothing_is_lost
-                                                                                        : costs)];
+  for (const std::vector<double>* preferred : {&costs_if_nothing_is_lost, &costs_if_allowed}) {
+    if (std::ranges::min(*preferred) < kNever) return offers[partition::cheapest(*preferred)];
+  }
+  return offers[partition::cheapest(costs)];
 }
 
 }  // namespace loomsplit::coordinator

@@ -21,7 +21,9 @@ double crowding(const partition::Prediction& prediction, size_t sharers);
 uint32_t widest_for(const Run& run, uint32_t wanted, const Placement& placement);
 
 /// A candidate costs its own time, which grows with the runs whose workers it would share, and the time that it would
-/// take from those and from the runs that wait. The run's own assignments, if it has any, count as free.
-Offer best_offer(Context& context, const Run& run, const Forecast& forecast, Placement& placement);
+/// take from those and from the runs that wait. The run's own assignments, if it has any, count as free. It is wider
+/// than `allowance` only if no other fits.
+Offer best_offer(Context& context, const Run& run, const Forecast& forecast, Placement& placement,
+                 uint32_t allowance = partition::kMaxWorkers);
 
 }  // namespace loomsplit::coordinator

@@ -128,6 +128,21 @@ std::vector<Worker*> Placement::largest_first() const {
   return workers;
 }
 
+std::vector<Worker*> Placement::largest_first(uint64_t least_memory) const {
+  uint64_t most = 0;
+  for (const Worker* worker : usable_) most = std::max(most, worker->hello.memory_bytes);
+  Workers workers = largest_first();
+  std::erase_if(workers,
+                [&](const Worker* worker) { return worker->hello.memory_bytes < std::min(least_memory, most); });
+  return workers;
+}
+
+uint64_t Placement::total_memory() const {
+  uint64_t total = 0;
+  for (const Worker* worker : usable_) total += worker->hello.memory_bytes;
+  return total;
+}
+
 std::span<const Placement::Workers> Placement::groups(const Demand& demand) const {
   return demand.one_machine ? std::span(machines_) : std::span(&usable_, 1);
 }
@@ -152,12 +167,12 @@ size_t Placement::crowd(const Demand& demand, std::optional<RunId> apart_from) {
   return least->second;
 }
 
-std::optional<std::set<RunId>> Placement::in_the_way(const Demand& demand, const Ranking& may_go) const {
+std::optional<std::set<RunId>> Placement::in_the_way(const Demand& demand, const Ranking& may_go, bool express) const {
   std::optional<std::set<RunId>> fewest;
   for (const Workers& group : groups(demand)) {
     std::vector<std::vector<RunId>> ways;
     for (const Worker* worker : group) {
-      if (auto runs = in_the_way(*worker, demand.bytes, may_go)) ways.push_back(std::move(*runs));
+      if (auto runs = in_the_way(*worker, demand.bytes, may_go, express)) ways.push_back(std::move(*runs));
     }
     if (ways.size() < demand.width) continue;
     std::ranges::stable_sort(ways, {}, &std::vector<RunId>::size);
@@ -169,10 +184,10 @@ std::optional<std::set<RunId>> Placement::in_the_way(const Demand& demand, const
 }
 
 /// Memory that no assignment holds is about to be free.
-std::optional<std::vector<RunId>> Placement::in_the_way(const Worker& worker, uint64_t bytes,
-                                                        const Ranking& may_go) const {
+std::optional<std::vector<RunId>> Placement::in_the_way(const Worker& worker, uint64_t bytes, const Ranking& may_go,
+                                                        bool express) const {
   std::vector<RunId> candidates, going;
-  uint32_t slots = worker.slots_taken(false) + 1;
+  uint32_t slots = worker.slots_taken(express) + 1;
   for (const auto& [run, assignment] : worker.assignments) {
     bytes += assignment.bytes;
     if (may_go.contains(run)) candidates.push_back(run);
@@ -180,9 +195,9 @@ std::optional<std::vector<RunId>> Placement::in_the_way(const Worker& worker, ui
   const auto count = [&](RunId run, int sign) {
     const Assignment& assignment = worker.assignments.at(run);
     bytes += sign * assignment.bytes;
-    slots += assignment.express ? 0 : sign;
+    slots += assignment.express == express ? sign : 0;
   };
-  const auto fits = [&] { return bytes <= worker.hello.memory_bytes && slots <= runs_per_worker_; };
+  const auto fits = [&] { return bytes <= worker.hello.memory_bytes && slots <= (express ? 1 : runs_per_worker_); };
   for (const RunId run : candidates) count(run, -1);
   if (!fits()) return std::nullopt;
   std::ranges::sort(candidates, {}, [&](RunId run) { return std::pair(may_go.at(run), run); });

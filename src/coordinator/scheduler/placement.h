@@ -36,6 +36,9 @@ class Placement {
   double slowdown() const { return slowdown_; }
   /// The largest machines first, and among equals the quickest. Slow ones come last.
   std::vector<Worker*> largest_first() const;
+  /// Those of them that have at least so much memory, or else the most that any has.
+  std::vector<Worker*> largest_first(uint64_t least_memory) const;
+  uint64_t total_memory() const;
   /// How many workers would have the memory if they were idle. They are of one machine, if the demand says so.
   size_t large_enough(const Demand& demand) const;
   /// How many runs the busiest worker has, of the least busy that would do. It leaves slots and memory aside.
@@ -54,7 +57,7 @@ class Placement {
   /// Of the runs that may go, the higher go first.
   using Ranking = std::map<RunId, double>;
   /// The few runs whose going would make room, or nothing if not even all would. It leaves reservations aside.
-  std::optional<std::set<RunId>> in_the_way(const Demand& demand, const Ranking& may_go) const;
+  std::optional<std::set<RunId>> in_the_way(const Demand& demand, const Ranking& may_go, bool express = false) const;
 
   /// Holds room on the workers nearest to having it. Later runs get only what can't delay this one.
   void reserve(const Demand& demand);
@@ -70,7 +73,8 @@ class Placement {
 
   /// The sets within which a demand may be met.
   std::span<const Workers> groups(const Demand& demand) const;
-  std::optional<std::vector<RunId>> in_the_way(const Worker& worker, uint64_t bytes, const Ranking& may_go) const;
+  std::optional<std::vector<RunId>> in_the_way(const Worker& worker, uint64_t bytes, const Ranking& may_go,
+                                               bool express) const;
   bool has_room(const Worker& worker, uint64_t bytes, SlotClass slot_class) const;
   bool has_room(const Worker& worker, uint64_t bytes, SlotClass slot_class, const Reserved& reserved) const;
 

@@ -38,6 +38,16 @@ class Run {
   /// It lacks the memory without the slow machines.
   bool needs_every_worker() const { return needs_every_worker_; }
   void take_every_worker() { needs_every_worker_ = true; }
+  /// Its forecast leaves out the workers that have less, since no plan fits them.
+  struct MemoryFloor {
+    uint64_t bytes = 0;
+    uint64_t cluster_bytes = 0;  ///< Of all usable workers, when the first were left out.
+  };
+  const MemoryFloor& memory_floor() const { return memory_floor_; }
+  void set_memory_floor(MemoryFloor floor) {
+    memory_floor_ = floor;
+    forecast_.reset();
+  }
   /// Once that has given a number: the run's candidates among the first `width` of `cluster`, or null while they are
   /// being compiled.
   const Forecast* forecast(const std::shared_ptr<const partition::Target>& cluster, uint32_t width);
@@ -285,6 +295,7 @@ class Run {
   std::optional<Instant> lacks_room_since_;
   std::map<uint32_t, uint64_t> known_needs_;  ///< By width.
   bool needs_every_worker_ = false;
+  MemoryFloor memory_floor_;
   Corrections corrections_;
   uint32_t width_when_slowed_ = 0;
   Duration time_to_secure_{};

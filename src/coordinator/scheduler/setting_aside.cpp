@@ -59,7 +59,9 @@ const Blocked* set_aside_for_one(Context& context, const std::vector<Blocked>& w
   };
   for (const Blocked& waiter : std::span(waiting).first(std::min(waiting.size(), kMostTried))) {
     if (context.now() - waiter.since < kStagnantAfter) continue;
-    const auto victims = placement.in_the_way(waiter.demand, victims_for(context, waiter, running));
+    const Placement::Ranking may_go = victims_for(context, waiter, running);
+    auto victims = placement.in_the_way(waiter.demand, may_go);
+    if (!victims && waiter.may_go_express) victims = placement.in_the_way(waiter.demand, may_go, /*express=*/true);
     if (!victims || !may_pass(waiter, !victims->empty())) continue;
     for (Run* run : running) {
       if (victims->contains(run->record().id)) run->move(/*set_aside=*/true, "another user's run needed the room");

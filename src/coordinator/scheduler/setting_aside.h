@@ -11,13 +11,14 @@ constexpr Duration kStagnantAfter = std::chrono::seconds(2);
 /// A run that was set aside claims room again within this time.
 constexpr Duration kLongestTurn = std::chrono::minutes(1);
 
-/// The head of a user's queue, if it lacks only room.
+/// A restart, or the head of a user's queue, if it lacks only room.
 struct Blocked {
   RunId run = 0;
   std::string user;
   Demand demand;
   Instant since;
   bool stays_put = false;  ///< It would never give the room back, so no run makes way for it.
+  bool may_go_express = false;
 };
 
 /// How long a run waits for room before it claims any. So long runs that don't fit together take ever longer turns.

@@ -1,0 +1,145 @@
+// Every wait has a bound, and a run that fits somewhere runs.
+#include "unit/coordinator/world.h"
+
+namespace loomsplit::coordinator {
+namespace {
+
+using ::testing::SizeIs;
+
+/// The runs iterate, and take a checkpoint when they are told to stop.
+void work(World& world, Duration duration) {
+  for (; duration > Duration{}; duration -= kTick) {
+    for (FakeWorker& worker : world.workers) {
+      for (const auto& [run, order] : worker.attempts)
+        worker.pulses[order.attempt] = {order.attempt, true, {.loops = {{kInner, 0, 1}}}};
+    }
+    world.pass(kTick);
+    for (FakeWorker& worker : world.workers) {
+      for (const RunId run : std::exchange(worker.stopping, {})) world.checkpoint(run, {kOuter, {}, 1});
+    }
+  }
+}
+
+TEST(Room, ARunMakesWayForAnotherUsersRestart) {
+  World world(2);
+  const RunId hers = world.submit({.devices = 1, .bytes = kWorkerMemory * 3 / 4});
+  const RunId his = world.submit({.devices = 1, .bytes = kWorkerMemory * 3 / 4, .user = "bob"});
+  work(world, 5s);
+  world.crash(world.crew(hers).at(0));
+  work(world, 3s);
+  EXPECT_TRUE(world.executing(hers));
+  EXPECT_THAT(world.record(his).moves, SizeIs(1));
+}
+
+TEST(Room, ALongRunGivesUpTheExpressSlot) {
+  World world(1, {.runs_per_worker = 1});
+  world.submit({.options = {.checkpoint_every = 0}});
+  const RunId old = world.submit({.user = "bob"});
+  work(world, 5s);
+  ASSERT_TRUE(world.executing(old));
+  const RunId brief = world.submit({.user = "cy"});
+  work(world, 3s);
+  ASSERT_TRUE(world.executing(brief));
+  world.finish(brief);
+  EXPECT_TRUE(world.executing(old));
+}
+
+TEST(Memory, ANewSchedulerWaitsTenMinutesForWorkersThatItsRunsMayNeed) {
+  World world(2);
+  const RunId run = world.submit({.bytes = kWorkerMemory * 3 / 2});
+  for (const Duration away : {Duration(9min), Duration(11min)}) {
+    world.replace_scheduler();
+    world.join(0);
+    world.pass(away);
+    world.join(1);
+    EXPECT_EQ(world.executing(run), away < 10min);
+  }
+  EXPECT_EQ(world.record(run).state, RunState::failed);
+}
+
+TEST(Memory, ARunLeavesOutTheWorkersThatAreTooSmallForIt) {
+  for (const std::optional<uint32_t> workers : {std::optional<uint32_t>(), std::optional(5U)}) {
+    World world(5, {}, /*per_machine=*/1);
+    for (const size_t small : {0, 2}) {
+      world.crash(small);
+      world.workers[small].hello.memory_bytes = kWorkerMemory / 10 * (small == 0 ? 1 : 6);
+      world.join(small);
+    }
+    world.pass(5s);
+    const RunId run =
+        world.submit({.devices = 5, .bytes = kWorkerMemory * 5 / 2, .work_us = 1e5, .options = {.workers = workers}});
+    EXPECT_THAT(world.crew(run), ::testing::UnorderedElementsAre(1, 3, 4));
+    world.crash(4);
+    world.pass(5s);
+    EXPECT_THAT(world.view(run).waiting.value().reason, HasSubstr("waits for more workers"));
+    world.join(4);
+    world.pass(kTick);
+    EXPECT_EQ(world.crew(run).size(), 3);
+  }
+}
+
+TEST(Memory, ARunThatIsFarTooLargeWaitsForNoDrainedWorker) {
+  World world(4, {}, /*per_machine=*/1);
+  world.ask(call::Drain{"m0"});
+  EXPECT_EQ(world.record(world.submit({.devices = 64, .bytes = 40 * kWorkerMemory})).state, RunState::failed);
+}
+
+TEST(Queue, SmallRunsSoonPassOneThatAwaitsWorkersAndLaterAllDo) {
+  World world(4, {.express_workers = 1}, /*per_machine=*/1);
+  world.ask(call::Drain{"m0"});
+  const Job large{.devices = 4, .bytes = kWorkerMemory * 7 / 2};
+  const RunId first = world.submit(large), wide = world.submit({.devices = 3}), small = world.submit({.devices = 1});
+  world.pass(2s);
+  EXPECT_TRUE(world.executing(small));
+  world.finish(small);
+  world.pass(2s);
+  EXPECT_FALSE(world.executing(wide));
+  world.pass(20s);
+  EXPECT_TRUE(world.executing(wide));
+  for (int i = 0; i < 10; ++i) world.submit(large);
+  const RunId last = world.submit({.devices = 3});
+  world.pass(1s);
+  EXPECT_TRUE(world.executing(last));
+  world.ask(call::Drain{"m0", false});
+  world.pass(kTick);
+  EXPECT_TRUE(world.executing(first));
+}
+
+TEST(Queue, ASmallRunPassesOneThatIsBeingCompiled) {
+  World world(2);
+  world.finish(world.submit());
+  world.hold_compiles = true;
+  world.submit({.bytes = 1});
+  const RunId small = world.submit();
+  EXPECT_FALSE(world.executing(small));
+  world.pass(2s);
+  EXPECT_TRUE(world.executing(small));
+}
+
+TEST(Width, ARestartKeepsItsPartOfItsUsersMostWorkers) {
+  World world(4);
+  world.ask(call::Limits{"ann", UserLimits{.max_workers = 2}});
+  const RunId first = world.submit(), second = world.submit({.devices = 1});
+  world.replace_scheduler();
+  for (size_t i = 0; i < 4; ++i) world.join(i);
+  world.pass(5s);
+  EXPECT_TRUE(world.executing(first));
+  EXPECT_FALSE(world.executing(second));
+}
+
+TEST(Width, ARestartWidensNoFurtherThanItsUsersMostWorkers) {
+  World world(4, {}, /*per_machine=*/1);
+  world.ask(call::Limits{"ann", UserLimits{.max_workers = 4}});
+  for (const char* machine : {"m2", "m3"}) world.ask(call::Drain{machine});
+  const Job job{.devices = 4, .work_us = 1e5, .options = {.workers = 4}};
+  const RunId first = world.submit(job), second = world.submit(job);
+  ASSERT_EQ(world.crew(first).size() + world.crew(second).size(), 4);
+  for (const char* machine : {"m2", "m3"}) world.ask(call::Drain{machine, false});
+  world.crash(0);
+  world.pass(1s);
+  EXPECT_EQ(world.crew(first).size(), 2);
+  EXPECT_EQ(world.crew(second).size(), 2);
+}
+
+}  // namespace
+}  // namespace loomsplit::coordinator

@@ -160,7 +160,11 @@ void Scheduler::tend_copies(Worker& worker) {
     for (auto& [id, copy] : worker.copies) copy.is_stored = !run(id.attempt.run).depends_on(id);
   }
   const auto is_about_to_start = [&](const auto& assignment) { return run(assignment.first).is_about_to_start(); };
-  if (std::ranges::none_of(worker.assignments, is_about_to_start)) make_room(context_, worker);
+  // An attempt that is leaving counts in full, and its last copy on top, though that is in its plan.
+  if (!worker.leaving.empty() || std::ranges::any_of(worker.assignments, is_about_to_start)) return;
+  bool waits = false;
+  for (const RunId id : runs_without_room(worker, /*starting=*/0)) waits |= context_.evacuate(id);
+  if (!waits) make_room(context_, worker);
 }
 
 /// Whatever belongs to an attempt that is over, or to one that this worker has no part in, is dropped.

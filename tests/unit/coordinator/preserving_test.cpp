@@ -245,5 +245,25 @@ TEST_F(Preserving, WorkIsAtRiskOnceItsCopiesHaveMadeRoom) {
   EXPECT_GT(world_.view(run_).work_at_risk->any, 9);
 }
 
+TEST(CrowdedWorkers, KeepAQuickCheckpointThroughACrashInTheNext) {
+  World world(2, {}, /*per_machine=*/1);
+  world.copy_bytes = 50 << 20;
+  const RunId run = world.submit({.bytes = 800 << 20});
+  world.checkpoint(run, outer(1));
+  ASSERT_THAT(world.durable_detail(run).checkpoints, IsEmpty());
+  const size_t survivor = world.crew(world.submit({.devices = 1, .bytes = 480 << 20})).at(0);
+  const protocol::AttemptId first = world.order(run).attempt;
+  for (FakeWorker& worker : world.workers) worker.spreads = worker.lets_go = false;
+  world.checkpoint(run, outer(2));
+  world.store_full = world.workers[survivor].spreads = true;
+  world.crash(1 - survivor);
+  world.pass(1s);
+  world.say(survivor, protocol::AttemptGone{first});
+  world.join(1 - survivor);
+  world.pass(1s);
+  ASSERT_THAT(world.order(run).resumes, SizeIs(1));
+  EXPECT_EQ(world.order(run).resumes[0].name, outer(1));
+}
+
 }  // namespace
 }  // namespace loomsplit::coordinator

@@ -6,8 +6,8 @@
 
 **Cause.** Cut at its space, the row looked more numeric than cut at its commas, and the header counted for nothing.
 
-**Fix.** A delimiter that gives a header as many cells as the rows comes first. Reading the code for this also showed that a named first column of `$5` or `12%` was dropped as an index of words. That now needs a shape.
+**Fix.** A delimiter that gives a header as many cells as the rows comes first.
 
-**Test.** `test_a_label_that_ends_in_a_number_never_joins_the_next_cell`, and a case of `test_a_bad_or_ambiguous_file_names_the_cause`.
+**Test.** `test_a_label_that_ends_in_a_number_never_joins_the_next_cell`.
 
 **Cost.** None known.

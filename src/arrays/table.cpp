@@ -110,11 +110,6 @@ class Table {
 
   /// The same for the columns.
   void expect_clear_columns() const {
-    if (first_ == 1 && !has_unnamed_index() && first_column_is_labels()) {
-      require(column_at(0).any_cell([](auto cell) { return !is_adorned_number(cell); }),
-              "line {}, column 1: {} may be a label or a number with a unit; remove the unit, or give the shape",
-              rows_[0].line, excerpt(cell(rows_[0], 0)));
-    }
     if (header_ == nullptr) {
       if (rows_.size() == 1 || !counts_columns(0)) return;
       Table rest = *this;
@@ -338,7 +333,8 @@ class Table {
   }
 
   bool first_column_is_labels() const {
-    return std::ranges::all_of(rows_, [&](const Row& row) { return is_label(cell(row, 0)); });
+    return std::ranges::all_of(rows_, [&](const Row& row) { return is_label(cell(row, 0)); }) &&
+           !std::ranges::all_of(rows_, [&](const Row& row) { return is_adorned_number(cell(row, 0)); });
   }
 
   bool any_cell(const auto& test) const {
@@ -379,7 +375,7 @@ Array parse_with(std::string_view text, char delimiter, const Wanted& wanted) {
   table.expect_rectangle();
   table.drop_names(wanted);
   table.expect_no_lost_row();
-  if (wanted.shape && !table.shape(wanted) && fitting_shape(table.rows(), 1, wanted)) {
+  if (wanted.shape && fitting_shape(table.rows(), 1, wanted)) {
     if (const auto column = table.column(wanted.name)) return read_column(*column, wanted);
   }
   table.expect_one_index();

@@ -154,7 +154,7 @@ def test_text_takes_a_dtype_that_loses_nothing(file):
         ("x,y\n1.5,2\n#####,3\n", None, "line 3, column 1: the value is missing"),
         ("x\n1.5\n#Num!\n", None, "line 3, column 1: the value is missing"),
         (",a\nmean,1.5\n# of obs,10\n", None, "line 3, column 1: .* has a `#`"),
-        ("price,count\n$5,1\n$7,2\n", None, "a label or a number with a unit"),
+        ("price,count\n$5,1\n$7,2\n", None, 'line 2, column 1: "\\$5" is not a plain number'),
         ("x\n12.500\n987\n", None, 'line 2: the point in "12.500"'),
         (f"{2**63 + 1}\n1\n", None, "float64 can't hold"),
         ("0,5\n1,7\n", (2,), "an index and a value, or decimal commas"),
@@ -291,6 +291,12 @@ def test_a_label_that_ends_in_a_number_never_joins_the_next_cell(file, text):
     assert ls.read_inputs(ls.trace(lambda y: y, y=np.ones(2)), y=file(text))["y"].tolist() == [12, 340]
 
 
+@pytest.mark.parametrize("text", ["y,n\n$1.50,7\n$2.50,8\n", "y;n\n1 234;7\n2 000;8\n", "y,n\nlow,7\nhigh,8\n"])
+def test_a_column_that_cant_be_read_never_gives_way_to_its_neighbour(file, text):
+    with pytest.raises(ls.Invalid, match="line 2, column 1"):
+        ls.read_inputs(ls.trace(lambda y: y, y=np.ones(2)), y=file(text))
+
+
 def test_savetxts_header_tells_two_columns_from_decimal_commas(file):
     graph = ls.trace(lambda x: x, x=np.ones(2))
     assert ls.read_inputs(graph, x=file("# node,x\n10,5\n20,7\n"))["x"].tolist() == [5, 7]
@@ -355,6 +361,8 @@ def test_a_name_picks_a_column_only_for_a_vector(file):
         ("x,y\n1,2\n", "has 1 rows, but the shape must be"),
         ("x,y\n1,2\n,4\n", "line 3, column 1: the value is missing"),
         ("a,b\n1,2\n3,4\n", "named after an input"),
+        ('x,n\n"1,234.50",1\n"2,000.00",2\n', "line 2"),
+        ("x,n\nlow,1\nhigh,2\n", '"low" is not a plain number'),
         ("x\ty\n1.234\t5,5\n987\t0,25\n", "decimals or thousands"),
         ("x;y\n1,234;5.5\n987;0.25\n", "decimals or thousands"),
         ('"x"\t"y"\t"note"\n"1"\t0.5\t7\t\n"2"\t1.5\t8\t\n', "a row's name and a missing value"),

@@ -167,7 +167,7 @@ def test_deaf_scheduler_restarts_runs(tmp_path):
     assert job.status()["attempts"] == 1, failures(job)
 
 
-@heavy_issue(240)
+@known_issue
 def test_killed_coordinator_blames_innocent_run():
     def step(_, x):
         ls.log("first", x[0])

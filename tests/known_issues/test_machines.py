@@ -77,6 +77,46 @@ def test_second_machine_of_one_name(tmp_path):
         assert (exit_code, workers) == (None, 2)
 
 
+@known_issue
+def test_lone_storage_node_starts_empty_without_its_disk(tmp_path):
+    with machines(tmp_path, 1, storage=1) as (coordinator, storage):
+        start([coordinator, storage])
+        reach(lambda: health(coordinator))
+        ls.connect(**login(tmp_path, [coordinator])).upload(np.arange(20_000.0))
+        storage.stop()
+        storage.data.rename(storage.folder / "unmounted")
+        storage.start()
+        assert not wait_until((storage.data / "store" / "chunks").exists, 10)
+
+
+@known_issue
+def test_lone_coordinator_serves_a_rolled_back_disk(tmp_path):
+    with machines(tmp_path, 1) as (coordinator,):
+        coordinator.start()
+        reach(lambda: health(coordinator))
+        coordinator.copy_disk()
+        coordinator.put("acknowledged")
+        coordinator.put_old_disk_back()
+        coordinator.start()
+        assert not wait_until(lambda: health(coordinator), 15) or coordinator.has("acknowledged")
+
+
+@known_issue
+def test_health_is_ok_on_a_recovered_coordinator_alone(tmp_path):
+    with machines(tmp_path, 3) as everyone:
+        start(everyone)
+        reach(lambda: all(map(health, everyone)))
+        for machine in everyone:
+            machine.kill()
+        survivor, takes_uploads = everyone[0], False
+        run(PROGRAM, "recover", "--config", survivor.folder / "node.toml")
+        survivor.start()
+        wait_until(lambda: health(survivor), 20)
+        with contextlib.suppress(ls.Unavailable):
+            takes_uploads = bool(ls.connect(**login(tmp_path, [survivor])).upload(np.arange(20_000.0)))
+        assert bool(health(survivor)) == takes_uploads
+
+
 @upgrade_issue
 @pytest.mark.takes_up_to(400)
 def test_minority_build_takes_over_during_upgrade(tmp_path):

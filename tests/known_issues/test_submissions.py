@@ -1,10 +1,15 @@
-"""Sweeps, keys and quotas."""
+"""Sweeps, keys, quotas, the queue and downloads."""
 
 import contextlib
+import signal
+import subprocess
+import time
 
 import numpy as np
 import pytest
-from issue_support import known_issue, processes, reach
+from issue_support import churn, has_ended, heavy_issue, known_issue, many_operations, processes, reach, traced
+from launch_support import PROGRAM, paused
+from testbed import run, wait_until
 
 import loomsplit as ls
 
@@ -54,3 +59,62 @@ def test_quota_is_off_after_an_election():
         processes(cluster, "coordinator")[0].kill()
         with pytest.raises(ls.Refused):
             ada.upload(random.random(1 << 19))
+
+
+@known_issue
+def test_stopped_saved_out_mixes_two_runs(tmp_path):
+    def step(_, u):
+        ls.save("u", u)
+        return u + 1
+
+    graph = ls.trace(lambda u: ls.fori_loop(0, 600, step, u), u=0.0)
+    with ls.LocalCluster(workers=1) as cluster:
+        earlier, later = (cluster.submit(graph, {"u": start}) for start in (1000.0, 0.0))
+        reach(lambda: has_ended(earlier) and has_ended(later))
+        options = ["u", "--out", tmp_path, "--url", cluster.url]
+        run(PROGRAM, "saved", earlier.id, *options)
+        with subprocess.Popen([PROGRAM, "saved", later.id, *options], stdout=subprocess.DEVNULL) as command:
+            while command.poll() is None and np.load(tmp_path / "000005.npy") >= 1000:
+                pass
+            command.send_signal(signal.SIGINT)
+    assert len({bool(np.load(path) >= 1000) for path in tmp_path.glob("*.npy")}) == 1
+
+
+@known_issue
+def test_new_run_fails_for_a_worker_lost_before_an_election():
+    graph = ls.trace(lambda seed: churn((ls.arange(12_000_000) % 1000 + 1) * seed, 3).sum(), seed=0.0009)
+    with ls.LocalCluster(workers=2, worker_memory="200MB") as cluster:
+        cluster.submit(graph, {"seed": 0.0009}).result(60)
+        with paused(processes(cluster, "worker")[:1]):
+            time.sleep(5)
+            processes(cluster, "coordinator")[0].kill()
+            job = cluster.submit(graph, {"seed": 0.0008})
+            wait_until(lambda: has_ended(job), 15)
+        assert job.wait(60)["error"] is None
+
+
+@known_issue
+def test_small_run_far_behind_a_compiling_one_waits():
+    """A paused compiler stands for a graph that takes minutes."""
+    tiny, slow = traced(churn, 100, trips=5), many_operations()
+    with ls.LocalCluster(workers=4) as cluster:
+        cluster.submit(*tiny).wait(60)
+        with paused(processes(cluster, "compiler")):
+            cluster.sweep(slow, [{"x": np.full(16, k / 8)} for k in range(8)], workers=4)
+            job = cluster.submit(*tiny)
+            wait_until(lambda: has_ended(job), 4)
+            assert job.status()["state"] == "succeeded"
+
+
+@heavy_issue(300)
+def test_large_graph_that_fits_gets_few_workers():
+    def solve(start, small):
+        for _ in range(20_000):
+            small = small * 0.999 + 0.001
+        return ls.sum(ls.fori_loop(0, 3, lambda _, x: x * 0.5 + ls.sum(x) * 1e-9, ls.full(40_000_000, start))), small
+
+    inputs = {"start": 1.0, "small": np.arange(8.0)}
+    with ls.LocalCluster(workers=32, worker_memory="512MB") as cluster:
+        job = cluster.submit(ls.trace(solve, **inputs), inputs, workers=32)
+        job.result(240)
+        assert len(job.report()["workers"]) == 32

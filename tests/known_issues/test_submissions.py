@@ -7,7 +7,7 @@ import time
 
 import numpy as np
 import pytest
-from issue_support import churn, has_ended, heavy_issue, known_issue, many_operations, processes, reach, traced
+from issue_support import churn, has_ended, heavy_issue, known_issue, processes, reach, traced
 from launch_support import PROGRAM, paused
 from testbed import run, wait_until
 
@@ -96,11 +96,19 @@ def test_new_run_fails_for_a_worker_lost_before_an_election():
 @known_issue
 def test_small_run_far_behind_a_compiling_one_waits():
     """A paused compiler stands for a graph that takes minutes."""
-    tiny, slow = traced(churn, 100, trips=5), many_operations()
+
+    def step(_, x):
+        for i in range(20_000):
+            x = ls.sin(x) + ls.roll(x, 1) * (i / 1e5)
+        return x
+
+    tiny = traced(churn, 100, trips=5)
+    slow, inputs = traced(lambda x, trips: ls.fori_loop(0, trips, step, x), trips=1)
     with ls.LocalCluster(workers=4) as cluster:
         cluster.submit(*tiny).wait(60)
+        first, *_ = cluster.sweep(slow, [inputs] * 8, workers=4)
+        reach(lambda: "being compiled" in first.status()["queue"]["reason"])
         with paused(processes(cluster, "compiler")):
-            cluster.sweep(slow, [{"x": np.full(16, k / 8)} for k in range(8)], workers=4)
             job = cluster.submit(*tiny)
             wait_until(lambda: has_ended(job), 4)
             assert job.status()["state"] == "succeeded"

@@ -15,3 +15,5 @@
 **The scripts.** The two that crash a store wait for a chunk's name in the compiler's `/proc/PID/maps`. Nothing is mapped now, so they never strike, and end as broken. A second tester (a model) made copies that strike when the chunk's file is opened. Those showed the bug in 3 of 3 tries each on 0.2.0, and held in 10 of 10 each here. That tester also found that the fault suite's first trigger, a compiler's growth, could miss unnoticed, so it now has theirs, and asserts that a compile failed.
 
 **Other state that outlives a run** was read for the same mistake. `OpenGraph`, `Constant`, `OnceCache`, `LruCache`, `InputCache` and `Loader` each enter a value only after it is whole. `SharedChunks` and `InputReader::read_nearby` hash what they take.
+
+`failed_compile_poisons_next_run` held with this fix alone. It damages its upload before it submits, which [a later fix](reupload_keeps_damaged_copy.md) refuses at once with `NotFound`, so it now ends as broken too. The cluster test does the damage after the submission.

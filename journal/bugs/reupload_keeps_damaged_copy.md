@@ -9,3 +9,4 @@
 - **Tests.** `FaultyDisk.ADamagedCopyIsNotConfirmed`, `FaultyDisk.ACopyThatThereWasNoTimeToCheckIsAskedForFromWhoeverHasIt`.
 - **Cost.** After most nodes have restarted, an input of more than a few hundred MiB is partly sent again. A node keeps some 60 bytes for each chunk that was used in the last hour.
   Rot in a chunk that is in steady use is found by the next read or scrub, as is rot just after an acknowledgement.
+- **The fix refused uploads for quota** after a node's restart, since what had to be sent again was charged as new (`store_restart_refuses_stored_input`, by a second tester). Only chunks that the user has never sent are charged now: `test_an_array_that_must_be_sent_again_counts_once`. Plain HTTP callers may still get a second 409 then.

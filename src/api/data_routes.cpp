@@ -68,7 +68,8 @@ void verify(const Call& call, const NamedChunks& claim) {
   store::Blob missing{call.services.chunks.missing(call.account, claim)};
   if (missing.chunks.empty()) return;
   // Less isn't worth a call to the scheduler, which in any case takes nothing from a user who is over the quota.
-  if (missing.bytes() >= store::kMaxChunkBytes) call.services.runs.check_quota(call.caller, missing.bytes());
+  if (missing.bytes() >= store::kMaxChunkBytes)
+    call.services.runs.check_quota(call.caller, call.services.chunks.bytes_never_sent(call.account, missing.chunks));
   offer_lease(call);
   throw MissingChunks(std::move(missing.chunks));
 }

@@ -37,7 +37,6 @@ RevisionFloor::RevisionFloor(fs::path file) : path_(std::move(file)) {
   const std::optional<Revision> found = read_floor(path_);
   if (!found) write_file_durably(path_, text_of(kOfAnyMember), 0600);
   wanted_ = durable_ = found.value_or(kOfAnyMember);
-  file_ = open_file(path_, O_WRONLY);
 }
 
 void RevisionFloor::admit(Revision floor, Revision answered) {
@@ -59,7 +58,8 @@ void RevisionFloor::raise(Revision revision) {
   if (revision <= durable_) return;  // One sync serves all that waited.
   const Revision next = wanted_;
   const Bytes text = text_of(next);
-  if (pwrite(file_.get(), text.data(), text.size(), 0) != std::ssize(text) || fdatasync(file_.get()) != 0) {
+  const Descriptor file(open(path_.c_str(), O_WRONLY | O_CLOEXEC));  // Anew, as the disk may have been mounted again.
+  if (!file || pwrite(file.get(), text.data(), text.size(), 0) != std::ssize(text) || fdatasync(file.get()) != 0) {
     fail(ErrorKind::unavailable, "can't write {}: {}", path_.string(), std::generic_category().message(errno));
   }
   durable_ = next;

@@ -33,7 +33,6 @@ class RevisionFloor {
 
   const std::filesystem::path path_;
   std::mutex mutex_;
-  Descriptor file_;
   std::atomic<Revision> wanted_ = 0;
   std::atomic<Revision> durable_ = 0;
 };

@@ -28,7 +28,7 @@ def edges(seed, shortest):
     rng = np.random.default_rng(seed)
     start = rng.integers(0, NODES, EDGES)
     end = (start + rng.integers(shortest, 9, EDGES)) % NODES
-    return {"a_from": start, "b_to": end, "c_order": rng.permutation(NODES), "x": rng.random(NODES)}
+    return {"a_from": start, "b_to": end, "c_order": rng.integers(0, NODES, EDGES), "x": rng.random(NODES)}
 
 
 def test_a_failed_read_of_one_runs_indices_leaves_none_for_the_next():
@@ -36,9 +36,11 @@ def test_a_failed_read_of_one_runs_indices_leaves_none_for_the_next():
     first, second = edges(1, shortest=1), edges(2, shortest=0)
     graph = ls.trace(spread, **first)
     with ls.LocalCluster(workers=2) as cluster:
-        order = cluster.upload(first["c_order"])
+        cluster.drain("local")  # Nothing is compiled until the damage is done.
+        doomed = cluster.submit(graph, first, workers=2)
         file_of(cluster, first["c_order"]).write_bytes(bytes(first["c_order"].nbytes))
-        assert cluster.submit(graph, {**first, "c_order": order}, workers=2).wait(60)["state"] == "failed"
+        cluster.drain("local", False)
+        assert "compiling failed" in doomed.wait(60)["error"]
         got = cluster.submit(graph, second, workers=1).result(60)
     assert got.tobytes() == ls.run_local(graph, second).tobytes()
 

@@ -1,5 +1,6 @@
 """Uploads that expire, or that many clients make at once."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -22,3 +23,17 @@ def test_an_expired_upload_is_erased_by_the_next_pass_and_can_be_made_again(clus
     client.upload(np.ones(3))
     assert eventually(lambda: client.limits("expiring")["stored_bytes"], 120, pause=0.2) < x.nbytes
     assert client.upload(x).name == ""
+
+
+def test_an_array_that_must_be_sent_again_counts_once():
+    x = np.arange(1 << 20)
+    with ls.LocalCluster(workers=1) as cluster:
+        client = ls.connect(cluster.url, user="modest")
+        cluster.set_limits("modest", max_bytes=3 * x.nbytes // 2)
+        client.upload(x)
+        eventually(lambda: client.limits("modest")["stored_bytes"] >= x.nbytes, 120, pause=0.2)
+        for file in cluster.dir.glob("**/chunks/*/*"):
+            if file.stat().st_size == x.nbytes // 2:
+                file.write_bytes(bytes(x.nbytes // 2))
+        time.sleep(2)  # For so long, a coordinator believes what the store last said.
+        assert np.array_equal(client.upload(x).read(), x)

@@ -107,6 +107,18 @@ TEST(RevisionFloor, ALossIsRememberedHoweverFarTheMemberGetsLater) {
   EXPECT_THAT([&] { RevisionFloor(file).admit(7, 100); }, says("lost changes"));
 }
 
+TEST(RevisionFloor, GoesOnInTheFileThatIsThereOnceItsDiskIsBack) {
+  const ScratchDirectory scratch;
+  const std::filesystem::path file = scratch.path() / "revision", away = scratch.path() / "away";
+  RevisionFloor::create(file);
+  RevisionFloor floor(file);
+  std::filesystem::rename(file, away);
+  EXPECT_THAT([&] { floor.admit(0, 7); }, says("can't write"));
+  std::filesystem::copy(away, file);
+  floor.admit(0, 8);
+  EXPECT_EQ(RevisionFloor(file).current(), 8);
+}
+
 TEST(RevisionFloor, ADamagedFileNeverPassesForAFirstStart) {
   const ScratchDirectory scratch;
   const std::filesystem::path file = scratch.path() / "revision";

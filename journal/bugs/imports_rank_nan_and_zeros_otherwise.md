@@ -9,3 +9,4 @@
 - **Still different on that grid.** Which elements are NaN in a factorisation or TensorFlow's softmax of values that aren't finite; `polygamma` and `zeta` at infinite or huge arguments; TensorFlow's raw `Round` of integers, which gives 0; and its signs of some zeros.
 - **Test.** The first four in `tests/frameworks/test_jax_and_tensorflow_corners.py`.
 - **Cost.** A few more fused operations for JAX's `max` and `min`, and a second scatter for its `.at[].max` and `.min` of floats.
+- **Regression.** An independent tester (a model) found with `jax_top_k_fails_on_a_discarded_nan` that a row failed the run though `where`, or `cond` under `vmap`, discarded it. `_from_jax/ranks.py` moves the check to those selections if the results go nowhere else (`test_nan_needs_no_rank_in_a_row_that_is_discarded`). With other operations in between, and in TensorFlow, the run still fails.

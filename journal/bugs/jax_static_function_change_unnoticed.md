@@ -7,3 +7,13 @@
 - **Test.** `tests/frameworks/test_equinox_statics.py`.
 - **Cost.** `NAME.__static__` is four `int32` in place of one. Each submission hashes the arrays that static parts close over. A user's function differs between minor versions of Python. Graph files of 0.2.0 hold only the old hash, and keep the old check.
 - **Failed attempts.** A hash from before tracing refused an object whose cache tracing had filled, and one from after it refused a fresh object, so the graph takes both.
+
+## Further finds
+
+An independent tester (a model) found these. Their tests are at the end of the same file.
+
+| Script | Cause | Fix |
+| --- | --- | --- |
+| `jax_static_function_reads_changed_settings` | Globals in lists, objects and modules didn't count | `_reads.py` follows each global's attributes and constant subscripts. Only libraries' objects, and lists that are only added to, are left out |
+| `jax_equal_statics_are_refused` (regression) | A jaxpr was opaque, an enum's cache was hashed, and a set's digest went by its order | Jaxprs count by text and constants, the cache is left out, and each item of a set is hashed apart |
+| `jax_same_class_is_called_another` (regression) | The globals of class methods, and a class's generator, were hashed | Of a class, only the globals of `__call__` count, and attributes count as globals do |

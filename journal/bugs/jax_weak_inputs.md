@@ -3,7 +3,14 @@
 - **Found by** an independent tester (a model), with `jax_weak_input_loses_its_weakness` and `float64_input_changes_jax_random`.
 - **Symptom.** `uint8 + jnp.asarray(100)` gave an `int32`. With a list of Python floats as an argument, `jax.random.normal` drew other numbers than in JAX.
 - **Cause.** The examples for tracing dropped `weak_type`, and a list counted as a `float64` array.
-- **Fix.** Both are traced as weak, and a list of Python's numbers leaves JAX's mode alone.
+- **Fix.** A weak example is traced as weak. A list of Python's numbers is the array that `jnp.asarray` makes of it, and leaves JAX's mode alone.
 - **Test.** `test_a_weak_argument_stays_weak` and the two after it, in `tests/frameworks/test_jax_types.py`.
 - **Cost.** With x64 off, such a list is computed in `float32`, as in JAX.
 - **Left as documented.** A `float64` array turns x64 on, so the second script's case "an array" still differs from JAX with x64 off. The test that replaces it requires JAX's values with x64 on.
+
+## Regressions
+
+An independent tester (a model) found two, both tested by the last two tests of that file.
+
+- `jax_list_argument_wraps`: the first fix traced a list as one weak array, so `uint8 + jnp.asarray(list)` wrapped. It is strong again. So its elements are too, unlike in JAX; a tuple's are weak. The `[c, c]` case of `test_a_weak_argument_stays_weak` became `(c, c)`.
+- `jax_weak_example_narrows_strong_input`: a weak example narrowed a run's strong input. Such an import is now also traced as strong. If any dtype differs, the graph marks its weak inputs, and Python refuses strong ones. That costs two more tracings, and files and HTTP aren't checked.

@@ -7,3 +7,4 @@
 - **Test.** `test_a_nest_of_another_class_or_order_is_refused` in `tests/frameworks/test_jax_types.py`, and the last two in `tests/python/test_result_classes.py`.
 - **Cost.** Such imports have the output `__structure__`. If their result is one array, a client of 0.2.0 can't read it with `result()`.
 - **Not taken.** An input like `NAME.__static__` would have broken runs that give inputs by path, from files or over HTTP.
+- **Regression, open.** An independent tester (a model) found with `warm_start_from_own_result_is_refused` that a loop refuses a start whose class an earlier call defined with another closure. Comparing only code would give the body and the result the old closure's methods, silently, so the refusal stays. The test is in `tests/known_issues/test_numpy_and_scipy.py`.

@@ -5,7 +5,6 @@
   - which elements are NaN in factorisations, and in TensorFlow's `softmax`, of input that isn't finite;
   - `polygamma` and `zeta` at infinite or huge arguments, and TensorFlow's gradient kernels near overflow;
   - TensorFlow's signs of some zeros, its raw `Round` of integers, which gives 0, and `-inf` after a NaN in `UnsortedSegmentMax`;
-  - NaN for padding inside a BCSR row, if `x[0]` isn't finite;
   - other draws after `ls.random.fold_in` of an `int64` beyond 32 bits.
 
   Also, `bad_indices_policy="IGNORE"` fails the run on a bad index.

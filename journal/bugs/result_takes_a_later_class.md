@@ -5,5 +5,15 @@
 - **Cause.** Classes were remembered by module, name and fields, and the last one won.
 - **Fix.** A graph holds the classes that it was traced with, and hands them to its runs, for results and loop states. For a graph from a file or a run found by id, a class that its name doesn't lead to is matched by a fingerprint of its code and closures (`_fingerprint.py`).
 - **Test.** `tests/python/test_result_classes.py`.
-- **Cost.** The structure's JSON has a new optional key. A graph file of an earlier release gives a plain record in place of a class that a function defines.
+- **Cost.** The structure's JSON has a new optional key.
 - **Not taken.** Numbering the classes would make a graph's bytes depend on what the process traced before, and so break retries with a key.
+
+## Further finds
+
+An independent tester (a model) found these. Their tests are the last three of that file, and the last of `tests/frameworks/test_equinox_statics.py`.
+
+| Script | Cause | Fix |
+| --- | --- | --- |
+| `key_retry_refused_for_a_local_class` (regression) | The graph's bytes held a hash of all that methods close over, random for an opaque object | They hold an `outline`, of only the attributes that methods name. A value that a method itself names, such as a start time, still counts |
+| `old_graph_files_lose_result_classes` (regression) | Files of 0.2.0 have no fingerprints | They get a class or pytree by its names, if the process has traced only one such |
+| `classes_that_differ_in_post_init_are_mixed` | Constructors were left out, though `replace` calls them | A dataclass's count, and two classes of one graph never share a mark |

@@ -12,3 +12,5 @@
 - **Tried first.** Dropping the division by `b`'s greatest element changed the last bits, and with them CG's iterations on two stiff matrices by 2%. So its digits are still divided by.
   Without the floor of `eps`, GMRES went on into its own rounding and gave NaN with penalties.
 - **Limit.** A tolerance below the last bit of a penalty's row of `b` can be met only by luck, and the run then fails.
+- **Further finds,** by an independent tester (a model). In `penalty_hides_a_singular_solve`, the second measurement was excused up to `eps` of all of `b`, which a penalty makes huge. Each row now excuses only its own rounding (`test_a_penalty_hides_no_singular_part`).
+  `penalty_recipe_fails_by_luck` shows the limit above, and is open: no `x` of that precision meets such a tolerance, so the solve can't say `converged`. Its test is in `tests/known_issues/test_numpy_and_scipy.py`.

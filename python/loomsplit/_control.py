@@ -19,7 +19,7 @@ from ._array import (
     Array, ArrayLike, Operand, Parts, asarray, convert, dtype_of, is_weak, node_of, operand, parts, shape_of, snapshot,
     type_name,
 )
-from ._dtypes import DType, order_of, promote
+from ._dtypes import INT64, DType, order_of, promote
 from ._elementwise import less
 from ._nest import children, copy_nest, leaves, loses_its_class, map_leaves, rebuild
 from ._outputs import describe_state
@@ -253,7 +253,9 @@ def counted_loop(
     dtype = promote([(dtype_of(start), is_weak(start)), (dtype_of(stop), is_weak(stop))])
     if dtype.kind == "f":
         raise InvalidType("the bounds of fori_loop have no integer dtype in common; convert one with astype")
-    if not (is_weak(start) and is_weak(stop)):
+    if dtype.itemsize < 4 and any(isinstance(bound, Array) and bound.weak for bound in (start, stop)):
+        start = convert(start, INT64).with_weakness(True)  # That bound may not fit, so it counts as `range` would.
+    elif not (is_weak(start) and is_weak(stop)):
         start, stop = convert(start, dtype), convert(stop, dtype)
 
     def in_range(i: Array, _: Any) -> Array:

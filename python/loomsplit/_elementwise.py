@@ -59,6 +59,13 @@ def as_floats(x: Array) -> Array:
     return x if is_half(x.dtype) else convert(x, inexact(x.dtype))
 
 
+def promoted_floats(a: ArrayLike, b: ArrayLike) -> list[Array]:
+    """Integers go straight to floats, so a Python integer needn't fit the other's dtype."""
+    values = [operand(a), operand(b)]
+    dtype = common_dtype(values)
+    return [convert(x, dtype if is_half(dtype) else inexact(dtype)) for x in values]
+
+
 def _on_floats(op: str, x: ArrayLike) -> Array:
     return apply(op, [as_floats(asarray(x))])
 
@@ -78,7 +85,7 @@ def divide(a: ArrayLike, b: ArrayLike) -> Array:
 
 
 def arctan2(y: ArrayLike, x: ArrayLike) -> Array:
-    return apply("atan2", [as_floats(part) for part in promoted((y, x))])
+    return apply("atan2", promoted_floats(y, x))
 
 
 def _multiplied_out(z: Array, times: int) -> Array:

@@ -5,8 +5,10 @@ code and what it closes over, a class by its members, and any other object by wh
 an installed library exports counts by its name. An object that shows nothing of itself is like no other.
 """
 
+import argparse
 import copyreg
-import dis
+import dataclasses
+import enum
 import functools
 import hashlib
 import os
@@ -15,12 +17,13 @@ import site
 import sys
 import sysconfig
 import types
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 import numpy as np
 
 from ._conversion import to_numpy
+from ._reads import attributes_read, globals_read
 from ._tracing import Trace
 
 _ATOMS = type(None), bool, int, float, complex, str, bytes, type(...), type(NotImplemented)
@@ -28,8 +31,9 @@ _HEAP_TYPE = 1 << 9  # Py_TPFLAGS_HEAPTYPE: the class was made while the program
 _LIBRARIES = tuple(
     folder + os.sep for folder in (sysconfig.get_path("stdlib"), *site.getsitepackages(), site.getusersitepackages())
 )
-# These have done their work once there is an instance, or only describe it.
-_IDLE_MEMBERS = {"__init__", "__post_init__", "__new__", "__repr__", "_abc_impl", "_abc_cache"}
+# These have done their work once there is an instance, or only describe it. But `replace` calls a dataclass's
+# `__init__` again.
+_IDLE_MEMBERS = {"__init__", "__new__", "__repr__", "_abc_impl", "_abc_cache", "_value2member_map_"}
 
 _opaque: dict[int, tuple[Any, bytes]] = {}  # By id. Each object is kept, so that no other gets its id.
 
@@ -50,7 +54,10 @@ def _is_library(module: str) -> bool:
 
 
 def _exported_name(value: Any) -> tuple[str, str] | None:
-    module, name = (getattr(value, attribute, None) for attribute in ("__module__", "__qualname__"))
+    try:
+        module, name = value.__module__, value.__qualname__
+    except Exception:  # A class's own `__getattr__` may raise anything.
+        return None
     if not (isinstance(module, str) and isinstance(name, str) and _is_library(module)):
         return None
     is_compiled = isinstance(value, type) and not value.__flags__ & _HEAP_TYPE
@@ -64,43 +71,81 @@ def _is_array(value: Any) -> bool:
     return (type(value) is np.ndarray or isinstance(value, np.generic)) and not value.dtype.hasobject
 
 
-def _is_setting(value: Any) -> bool:
-    """Other globals, such as logs and figures, change without changing what a function gives."""
-    if isinstance(value, tuple | frozenset | dict):
-        return all(map(_is_setting, value.values() if isinstance(value, dict) else value))
-    return isinstance(value, _ATOMS) or _is_array(value) or callable(value)
+def _is_users(value: Any) -> bool:
+    """Whether it is a module of the user's, or an object that is made of the user's attributes."""
+    if isinstance(value, types.ModuleType):
+        return not _is_library(value.__name__)
+    is_namespace = isinstance(value, argparse.Namespace | types.SimpleNamespace)
+    return is_namespace or (not isinstance(value, type) and not _is_library(type(value).__module__))
 
 
-def _global_names(code: types.CodeType) -> Iterator[str]:
-    yield from (step.argval for step in dis.get_instructions(code) if step.opname == "LOAD_GLOBAL")
-    for inner in code.co_consts:
-        if isinstance(inner, types.CodeType):
-            yield from _global_names(inner)
+def _settings(value: Any, outer: tuple[int, ...] = ()) -> Any:
+    """Without libraries' objects, such as logs and generators, which change without changing what a function gives."""
+    if isinstance(value, (*_ATOMS, enum.Enum, set, frozenset, range, np.dtype)) or _is_array(value) or callable(value):
+        return value
+    if id(value) in outer or isinstance(value, types.ModuleType):
+        return value.__name__ if isinstance(value, types.ModuleType) else None
+    within = functools.partial(_settings, outer=(*outer, id(value)))
+    if isinstance(value, tuple | list):
+        return list(map(within, value))
+    if isinstance(value, Mapping):
+        return {key: within(item) for key, item in value.items()}
+    if not _is_users(value):
+        return None
+    state = getattr(object, "__getstate__")(value)  # It has the slots too.
+    return type(value), within(state)
 
 
-def _function_parts(function: types.FunctionType, with_globals: bool) -> Iterator[Any]:
-    yield from (function.__code__, function.__defaults__, function.__kwdefaults__)
+def _function_parts(function: types.FunctionType, with_globals: bool, is_outline: bool) -> Iterator[Any]:
+    code, scope = function.__code__, function.__globals__
+    yield from (code, function.__defaults__, function.__kwdefaults__)
+    yield _settings({name: x for name, x in vars(function).items() if not name.startswith("_") and not callable(x)})
     for cell in function.__closure__ or ():
         try:
-            yield cell.cell_contents
+            value = cell.cell_contents
         except ValueError:
-            yield ...  # It hasn't been assigned yet.
-    scope = function.__globals__
-    if with_globals and not _is_library(scope.get("__name__") or ""):
-        yield {name: scope[name] for name in _global_names(function.__code__) if _is_setting(scope.get(name, []))}
+            value = ...  # It hasn't been assigned yet.
+        if is_outline and _is_users(value) and not isinstance(value, tuple | list | dict | enum.Enum):
+            value = type(value).__qualname__, _settings(attributes_read(code, value))
+        yield value
+    if with_globals and not is_outline and not _is_library(scope.get("__name__") or ""):
+        yield _settings(list(globals_read(code, scope, _is_library)))
 
 
-def _class_parts(kind: type) -> Iterator[Any]:
-    """A class has methods that no graph calls, so the globals that they read don't count."""
+def _method_of(member: Any) -> Any:
+    if isinstance(member, staticmethod | classmethod):
+        return member.__func__
+    if isinstance(member, property | functools.cached_property):
+        return member.fget if isinstance(member, property) else member.func
+    return member
+
+
+def _class_parts(kind: type, is_outline: bool) -> Iterator[Any]:
+    """A class has methods that no graph calls, so only the globals that `__call__` reads count."""
     yield from (kind.__qualname__, kind.__bases__)
     for name, member in sorted(vars(kind).items()):
-        is_method = isinstance(member, types.FunctionType)
         is_note = name.startswith("__") and not callable(member)
-        if name not in _IDLE_MEMBERS and not is_note and not isinstance(member, types.MemberDescriptorType):
-            yield name, list(_function_parts(member, with_globals=False)) if is_method else member
+        is_idle = name in _IDLE_MEMBERS and not (name == "__init__" and dataclasses.is_dataclass(kind))
+        if is_idle or is_note or isinstance(member, types.MemberDescriptorType):
+            continue
+        if isinstance(method := _method_of(member), types.FunctionType):
+            yield name, type(member), list(_function_parts(method, name == "__call__", is_outline))
+        else:
+            yield name, member if hasattr(type(member), "__get__") else _settings(member)
 
 
-def _parts(value: Any) -> Any:
+def _jaxpr_parts(jaxpr: Any) -> Iterator[Any]:
+    """Its text leaves out long constants."""
+    core = sys.modules["jax"]._src.core
+    yield str(jaxpr)
+    for equation in jaxpr.eqns:
+        yield [np.asarray(x.val) for x in equation.invars if isinstance(x, core.Literal)]
+        for option in equation.params.values():
+            options = option if isinstance(option, tuple) else [option]
+            yield [x for x in options if isinstance(x, core.Jaxpr | core.ClosedJaxpr)]
+
+
+def _parts(value: Any, is_outline: bool) -> Any:
     """What makes it differ from others of its type."""
     jax = sys.modules.get("jax")
     match value:
@@ -110,11 +155,11 @@ def _parts(value: Any) -> Any:
             names = value.co_names, value.co_varnames, value.co_freevars
             return value.co_code, value.co_exceptiontable, value.co_consts, names, value.co_argcount, value.co_flags
         case types.FunctionType():
-            return list(_function_parts(value, with_globals=True))
+            return list(_function_parts(value, True, is_outline))
         case types.MethodType():
             return value.__func__, value.__self__
         case type():
-            return list(_class_parts(value))
+            return list(_class_parts(value, is_outline))
         case property():
             return value.fget
         case functools.cached_property():
@@ -125,6 +170,10 @@ def _parts(value: Any) -> Any:
             return None  # What is being traced has no value yet.
     if jax and isinstance(value, jax.core.Tracer):
         return str(value.aval)
+    if jax and isinstance(value, jax._src.core.ClosedJaxpr):
+        return value.jaxpr, [np.asarray(x) for x in value.consts]
+    if jax and isinstance(value, jax._src.core.Jaxpr):
+        return list(_jaxpr_parts(value))
     if jax and isinstance(value, jax.Device):
         return value.platform, value.id
     if jax and isinstance(value, jax.tree_util.PyTreeDef):
@@ -139,7 +188,8 @@ def _parts(value: Any) -> Any:
 
 
 class _Hasher:
-    def __init__(self) -> None:
+    def __init__(self, is_outline: bool) -> None:
+        self._is_outline = is_outline
         self._seen: dict[int, tuple[Any, bytes]] = {}
 
     def digest(self, value: Any, depth: int = 0) -> bytes:
@@ -153,22 +203,39 @@ class _Hasher:
             self._seen[id(value)] = value, hashed.digest()
         return self._seen[id(value)][1]
 
+    def _apart(self, item: Any, depth: int) -> bytes:
+        """A set's items come in any order, so none may depend on what another has been through."""
+        count, digest = len(self._seen), self.digest(item, depth)
+        while len(self._seen) > count:
+            self._seen.popitem()
+        return digest
+
     def _pieces(self, value: Any, depth: int) -> list[bytes]:
         kind = type(value)
-        if kind in (tuple, list, dict, set, frozenset):
+        if kind in (set, frozenset):
+            return [kind.__name__.encode(), *sorted(self._apart(item, depth) for item in value)]
+        if kind in (tuple, list, dict):
             items = [self.digest(item, depth) for item in (value.items() if kind is dict else value)]
-            return [kind.__name__.encode(), *(sorted(items) if kind in (set, frozenset) else items)]
+            return [kind.__name__.encode(), *items]
         if _is_array(value):
             return [f"array {value.dtype} {value.shape}".encode(), to_numpy(value).tobytes()]
         if name := _exported_name(value):
             return [b"export", self.digest(name, depth)]
         try:
-            parts = _parts(value)
+            parts = _parts(value, self._is_outline)
         except Exception:  # Any class may refuse to be pickled, in its own way.
-            return [_opaque.setdefault(id(value), (value, secrets.token_bytes(32)))[1]]
+            return [] if self._is_outline else [_opaque.setdefault(id(value), (value, secrets.token_bytes(32)))[1]]
         return [self.digest(kind, depth), self.digest(parts, depth)]
 
 
 def fingerprint(value: Any) -> bytes:
     """16 bytes."""
-    return _Hasher().digest(value)[:16]
+    return _Hasher(is_outline=False).digest(value)[:16]
+
+
+def outline(kind: type) -> str:
+    """A fingerprint for a graph's bytes, which must be the same whenever its script is started.
+
+    It leaves out globals, objects that show nothing, and the attributes of a closure's objects that no method names.
+    """
+    return _Hasher(is_outline=True).digest(kind)[:16].hex()

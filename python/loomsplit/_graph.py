@@ -13,7 +13,7 @@ from ._arguments import Shape
 from ._array import Array, asarray, from_node, node_of
 from ._dtypes import CODES, DTYPES, PYTHON_SCALARS, ArrayType, NDArray, as_buffer
 from ._inputs import Matrices, argument_type, as_input, flat_inputs, map_arguments, type_of
-from ._outputs import STRUCTURE, expect_like_arguments, flat_outputs, nested_outputs
+from ._outputs import STRUCTURE, expect_like_arguments, expect_weak_inputs, flat_outputs, nested_outputs
 from ._scipy import is_scipy_sparse
 from ._sparse.argument import SparseArgument
 from ._sparse.matrix import SparseMatrix
@@ -82,6 +82,8 @@ class Graph:
             expect_like_arguments(self._structure, inputs)
         types = self.inputs
         flat = flat_inputs(inputs, types, self._matrices)
+        if self._structure is not None:
+            expect_weak_inputs(self._structure, flat)
         return {name: as_input(name, value, types.get(name)) for name, value in flat.items()}
 
     def _check_types(self, arrays: Mapping[str, Any]) -> None:

@@ -17,8 +17,8 @@ from typing import Any
 import numpy as np
 
 from . import _core
-from ._dtypes import NDArray
-from ._fingerprint import find_by_name, fingerprint
+from ._dtypes import PYTHON_SCALARS, NDArray
+from ._fingerprint import find_by_name, fingerprint, outline
 from ._inputs import is_list_of_numbers
 from ._nest import build, child_name, children, is_record, map_leaves, plain_key
 from ._pytrees import TreeData, is_pytree, restore_tree
@@ -27,6 +27,7 @@ from .errors import Invalid, InvalidType
 
 STRUCTURE = _core.STRUCTURE_OUTPUT
 _STANDS_IN = "__stands_in__"  # A record has this attribute if its own class wasn't found.
+WEAK = "weak"  # The mark of an argument whose weak type has decided a dtype.
 _LONE_OUTPUT = "result"  # The name of a result that is no nest.
 
 
@@ -61,7 +62,9 @@ def _literal(key: Any, is_strict: bool) -> str:
 
 def _describe_class(kind: type, fields: tuple[str, ...], classes: Classes) -> dict[str, str]:
     module, name = kind.__module__, kind.__qualname__
-    mark = None if find_by_name(module, name) is kind else fingerprint(kind).hex()
+    mark = None if find_by_name(module, name) is kind else outline(kind)
+    while mark and classes.get((module, name, fields, mark), kind) is not kind:
+        mark += "+"  # Another class of this graph has that outline.
     classes[module, name, fields, mark] = _traced_classes[module, name, fields, mark] = kind
     return {"module": module, "class": name} | ({"fingerprint": mark} if mark else {})
 
@@ -120,11 +123,25 @@ def argument_marks(arguments: Mapping[str, Any]) -> dict[str, str]:
     return marks
 
 
-def expect_like_arguments(structure: bytes, arguments: Mapping[str, Any]) -> None:
-    """A plain dict or tuple may stand for a record, since it brings no methods of its own."""
+def _imported_marks(structure: bytes) -> dict[str, str]:
     with _read_as_structure():
         described = json.loads(structure)
-        imported = dict(described.get("arguments", {})) if isinstance(described, dict) else {}
+        return dict(described.get("arguments", {})) if isinstance(described, dict) else {}
+
+
+def expect_weak_inputs(structure: bytes, inputs: Mapping[str, Any]) -> None:
+    for name, mark in _imported_marks(structure).items():
+        value = inputs.get(name, 0)
+        if mark == WEAK and type(value) not in PYTHON_SCALARS and not getattr(value, "weak_type", False):
+            raise InvalidType(
+                f"the input {name!r} was imported as weakly typed, and JAX would compute in other dtypes with this "
+                "one; import with an example that names its dtype"
+            )
+
+
+def expect_like_arguments(structure: bytes, arguments: Mapping[str, Any]) -> None:
+    """A plain dict or tuple may stand for a record, since it brings no methods of its own."""
+    imported = _imported_marks(structure)
     for name, mark in argument_marks(arguments).items() if imported else ():
         if imported.get(name, mark) != mark:
             raise InvalidType(f"the input {name!r} has another class or order than the one that was imported")
@@ -170,11 +187,13 @@ def _record_class(kind: str, key: _ClassKey) -> type:
         return traced
     module, name, fields, mark = key
     found = find_by_name(module, name)
-    if isinstance(found, type) and is_record(found) and (mark is None or mark == fingerprint(found).hex()):
+    if isinstance(found, type) and is_record(found) and (mark is None or mark == outline(found)):
         declared = getattr(found, "_fields", None) or tuple(field.name for field in dataclasses.fields(found))
         if declared == (fields if issubclass(found, tuple) else fields[: len(declared)]):
             return found
-    return _stand_in(kind, key)
+    # The files of release 0.2.0 have no fingerprints, so they get a class only where there is no choice.
+    namesakes = [traced for other, traced in _traced_classes.items() if mark is None and other[:3] == key[:3]]
+    return namesakes[0] if len(namesakes) == 1 else _stand_in(kind, key)
 
 
 def restore_nest(part: Any, leaves: Mapping[str, Any], classes: Classes) -> Any:

@@ -21,6 +21,7 @@ STATIC_SUFFIX = ".__static__"
 Statics = tuple[Any, list[Any]]  # A tree's structure, and its leaves with `None` for the data.
 
 _results: dict[int, Statics] = {}  # Of the results that this process has traced, by hash.
+_namesakes: dict[int, set[int]] = {}  # Those hashes, by the one that the files of release 0.2.0 have.
 
 
 def _is_module(value: Any) -> bool:
@@ -80,10 +81,13 @@ class TreeData(dict[str, Any]):
         self.statics = _statics(tree)
         self.hash = int.from_bytes(fingerprint(self.statics), "little")
         _results[self.hash] = self.statics
+        _namesakes.setdefault(int(hash_of_names(tree)), set()).add(self.hash)
 
 
 def restore_tree(known_as: int, data: dict[str, Any], statics: Statics | None) -> Any:
     """`statics` are the graph's own, if it has them. A process that hasn't traced like ones gets the dict."""
+    if len(hashes := _namesakes.get(known_as, set())) == 1:
+        (known_as,) = hashes
     if (statics := statics or _results.get(known_as)) is None:
         return data
     (structure, static), arrays = statics, iter(data.values())

@@ -1,11 +1,15 @@
 """A run computes with the static parts that were imported, so it must be given the same ones."""
 
+import argparse
+import enum
 import functools
 import os
 import pickle
 import subprocess
 import sys
 import threading
+import types
+import typing
 from pathlib import Path
 
 import equinox as eqx
@@ -15,6 +19,7 @@ import numpy as np
 import pytest
 
 import loomsplit as ls
+from loomsplit import _pytrees
 
 X = np.float32([1, 2, 3])
 GAIN = 2.0
@@ -142,6 +147,7 @@ def models():
     mlp = eqx.nn.MLP(3, 3, 4, 1, jax.nn.gelu, key=jax.random.key(0))
     placed = Spring(2.0)
     placed.mesh = jax.make_mesh((1,), ("a",))
+    placed.tags = frozenset(enum.Enum("Tag", "A B C D E F G H"))
     return [Field(X, force(2.0)) for force in FORCES.values()] + [Leaf(X, mlp), Field(X, placed)]
 
 
@@ -169,3 +175,65 @@ def test_a_graph_of_an_earlier_release_still_runs():
     model, other = (eqx.nn.MLP(3, 2, 4, 1, f, key=jax.random.key(0)) for f in (jax.nn.relu, jnp.tanh))
     np.testing.assert_allclose(ls.run_local(graph, {"model": model, "x": X}), model(X), rtol=1e-5)
     assert_refused(graph, other)
+
+
+def holding(value, holder):
+    holder.k = value
+    return holder
+
+
+@pytest.mark.parametrize("force, setting", [
+    (lambda x: GAIN.k * x, Spring),
+    (lambda x: GAIN.k * x, lambda k: holding(k, types.ModuleType("config"))),
+    (lambda x: GAIN.k * x, lambda k: holding(k, lambda: None)),
+    (lambda x: vars(GAIN)["k"] * x, lambda k: argparse.Namespace(k=k, lock=threading.Lock())),
+    (lambda x: sum(GAIN) * x, lambda k: [k]),
+    (lambda x: GAIN["k"] * x, lambda k: {"k": k, "unread": [os.urandom(4)]}),
+    (lambda x: GAIN.get("k") * x, lambda k: {"k": k, "widths": [4]}),
+])
+def test_a_setting_counts_wherever_it_is_kept(force, setting, monkeypatch):
+    monkeypatch.setitem(globals(), "GAIN", setting(2.0))
+    graph = imported(model := Leaf(X, force))
+    monkeypatch.setitem(globals(), "GAIN", setting(2.0))
+    assert_runs(graph, model)
+    monkeypatch.setitem(globals(), "GAIN", setting(3.0))
+    assert_refused(graph, model)
+
+
+def test_a_list_that_is_only_added_to_is_no_setting(monkeypatch):
+    monkeypatch.setitem(globals(), "GAIN", [])
+    graph = imported(model := Leaf(X, lambda x: GAIN.append(1) or x))
+    for _ in range(3):
+        assert_runs(graph, model)
+
+
+def test_what_a_class_never_gives_the_graph_may_change(monkeypatch):
+    class Record(typing.NamedTuple):
+        w: object
+        rng = np.random.default_rng(0)
+        side = enum.Flag("Side", "LEFT RIGHT")
+        scaled = classmethod(lambda cls: cls(GAIN * cls.rng.random(3, "float32")))
+        force = staticmethod(abs)
+
+    graph = imported(Record.scaled())
+    monkeypatch.setitem(globals(), "GAIN", Record.side.LEFT.value + (Record.side.LEFT | Record.side.RIGHT).value)
+    assert_runs(graph, Record.scaled())
+
+
+@pytest.mark.parametrize("derive", [jax.vjp, jax.linearize])
+def test_a_derivative_passes_at_another_point_but_not_for_another_function(derive):
+    graph = ls.from_jax(lambda f: jnp.asarray(f(X)), f=derive(lambda x: 2 * jnp.sin(x), X)[1])
+    moved, other = derive(lambda x: 2 * jnp.sin(x), 2 * X)[1], derive(lambda x: 2 * jnp.sin(x) - x, X)[1]
+    np.testing.assert_allclose(ls.run_local(graph, {"f": moved}), jnp.asarray(moved(X)), rtol=1e-6)
+    with pytest.raises((ls.Invalid, ls.RunFailed)):
+        ls.run_local(graph, {"f": other})
+
+
+def test_a_result_of_an_earlier_release_is_known_by_its_names_unless_two_have_them(monkeypatch):
+    monkeypatch.setattr(_pytrees, "_namesakes", {})
+    soft, stiff = (Leaf(X, FORCES["closure"](k)) for k in (2.0, 3.0))
+    known_as, data = int(_pytrees.hash_of_names(soft)), {"w": X}
+    ls.from_jax(lambda model: model, model=soft)
+    assert _pytrees.restore_tree(known_as, data, None).force(1) == 2
+    ls.from_jax(lambda model: model, model=stiff)
+    assert _pytrees.restore_tree(known_as, data, None) is data

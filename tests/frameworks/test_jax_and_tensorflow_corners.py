@@ -166,10 +166,37 @@ def from_a_loop(array, x):
         return array.stack()
 
 
+def in_turn(count, body, state):
+    return tf.while_loop(lambda i, _: i < count, lambda i, s: (i + 1, body(i, s)), (0, state), parallel_iterations=1)[1]
+
+
+def twice_written(array, value):
+    array = array.write(0, value)
+    return array.write(1, array.read(0) + 1).read(1)
+
+
+@pytest.mark.parametrize("fn", [
+    lambda new, a, x: in_turn(3, lambda i, s: twice_written(new(), s), x[0]),
+    lambda new, a, x: in_turn(3, lambda i, s: s + a.write(i, x[i]).read(i), x[0]),
+    lambda new, a, x: in_turn(3, lambda i, b: in_turn(1, lambda j, c: c.write(i, x[i]), b), a).stack(),
+    lambda new, a, x: in_turn(2, lambda i, b: b.write(i + 1, 2 * b.read(i)), a.write(0, x[0])).stack(),
+    lambda new, a, x: in_turn(2, lambda i, s: tf.map_fn(lambda v: tf.reduce_sum(tf.scan(tf.add, v * s)), s), x),
+])
+def test_a_tensor_array_that_is_read_through_its_writes_is_imported(fn):
+    def new():
+        return tf.TensorArray(tf.float32, 3, element_shape=(), clear_after_read=False)
+
+    x = np.float32([1, 2, 3])
+    model = Model(lambda x: fn(new, new(), x), "frames", x=x)
+    assert_close(ls.run_local(model.imported(), {"x": x}), model.run(x=x))
+
+
 @pytest.mark.parametrize("fill", [
     side_by_side, from_a_loop,
     lambda array, x: array.write(1, array.write(0, x[0]).read(0)).stack(),
     lambda a, x: tf.while_loop(lambda i, _: i < 3, lambda i, _: (i + 1, a.write(i, x[i])), [0, a])[1].stack(),
+    lambda a, x: in_turn(2, lambda i, b: b.write(i + 1, a.read(i) + x[0]), a).stack(),
+    lambda a, x: in_turn(3, lambda i, _: in_turn(1, lambda j, b: b.write(i, x[i]), a), a).stack(),
 ])
 def test_a_tensor_array_that_is_changed_in_place_is_refused(fill):
     model = Model(lambda x: fill(tf.TensorArray(tf.float32, 3, element_shape=(), clear_after_read=False), x), "frames",
@@ -200,3 +227,30 @@ def test_sparse_matrices_with_padding_and_negative_indices():
 
     a, indices = np.float32([[1, 2, 3], [0, 0, 0], [0, 4, 0]]), np.int32([[-1, 0], [0, -1], [-3, 1]])
     assert_close(*from_jax(fn, a=a, indices=indices))
+
+
+@pytest.mark.parametrize("dtype", ["float32", "float64", "complex64"])
+def test_a_zero_makes_no_running_product_drift_or_loop(dtype):
+    x = np.r_[np.full(100_000, 1 + 2.0**-20 + 2.0**-23), 0, 5].astype(dtype)
+    graph = ls.from_jax(lambda x: jnp.cumprod(x), x=x)
+    np.testing.assert_allclose(ls.run_local(graph, {"x": x}), np.cumprod(x.astype(np.result_type(x, "d"))), rtol=1e-6)
+    assert "loop" not in str(graph)
+
+
+def test_padding_inside_a_row_meets_no_infinity():
+    def product(x):
+        return sparse.BCSR((np.float32([1, 0]), np.int32([1, 2]), np.int32([0, 2])), shape=(1, 2)) @ x
+
+    assert from_jax(product, x=np.float32([np.inf, 3]))[0]["00"].tolist() == [3]
+
+
+@pytest.mark.parametrize("guard", [
+    lambda x, takes: jax.vmap(lambda x, t: lax.cond(t, lambda: lax.top_k(x, 2)[0], lambda: x[1:]))(x, takes),
+    lambda x, takes: jnp.where(takes[:, None], lax.top_k(x, 2)[1], 0),
+    lambda x, takes: jnp.where(takes, lax.top_k(x.T, 2, axis=0)[0], 0),
+])
+def test_nan_needs_no_rank_in_a_row_that_is_discarded(guard):
+    x = np.float32([[1, 4, 2], [np.nan, 4, 2]])
+    assert_close(*from_jax(guard, x=x, takes=np.bool_([1, 0])))
+    with pytest.raises(ls.RunFailed, match="met NaN"):
+        from_jax(guard, x=x, takes=np.bool_([0, 1]))

@@ -134,12 +134,12 @@ def test_pools_of_integers_start_from_their_own_limits(dtype):
         assert_close(ls.run_local(ls.from_jax(leaves_of(fn), x=x), {"x": x}), jax.jit(leaves_of(fn))(x=x))
 
 
-@pytest.mark.parametrize("wrap", [jnp.asarray, lambda c: jnp.full(2, c), lambda c: [c, c]])
+@pytest.mark.parametrize("wrap", [jnp.asarray, lambda c: jnp.full(2, c), lambda c: (c, c)])
 @pytest.mark.parametrize("x, c", [(np.uint8([200, 1]), 100), (np.float16([1, 2]), 0.1), (np.bool_([1, 0]), True)])
 def test_a_weak_argument_stays_weak(x, c, wrap):
     @leaves_of
     def fn(x, c):
-        return lax.fori_loop(0, 3, lambda i, x: x + (c[0] if isinstance(c, list) or c.ndim else c), x)
+        return lax.fori_loop(0, 3, lambda i, x: x + (c[0] if isinstance(c, tuple) or c.ndim else c), x)
 
     inputs = {"x": x, "c": wrap(c)}
     assert_close(ls.run_local(ls.from_jax(fn, **inputs), inputs), jax.jit(fn)(**inputs))
@@ -207,3 +207,19 @@ def test_x64_may_be_on_for_a_few_lines():
 
     x = np.float32([1, 2])
     assert_close(ls.run_local(ls.from_jax(fn, x=x), {"x": x}), fn(x=jnp.asarray(x)))
+
+
+@pytest.mark.parametrize("x, c", [(np.uint8([200, 100]), [100, 200]), (np.float16([300, 400]), [300.0, 200.0])])
+def test_a_list_is_the_array_that_jax_makes_of_it(x, c):
+    fn, inputs = leaves_of(lambda x, c: (x * jnp.asarray(c), x @ jnp.array(c))), {"x": x, "c": c}
+    assert_close(ls.run_local(ls.from_jax(fn, **inputs), inputs), jax.jit(fn)(**inputs))
+
+
+@pytest.mark.parametrize("scale", [jnp.multiply, lambda x, c: lax.fori_loop(0, 2, lambda i, x: x * c, x)])
+def test_a_strong_input_replaces_a_weak_example_only_where_that_makes_no_difference(scale):
+    fn, gain = leaves_of(lambda x, gain: scale(x, gain)), np.int32([3, 1000])
+    wide, narrow = ({"x": np.array([200, 100], dtype), "gain": gain} for dtype in ("int32", "uint8"))
+    graphs = [ls.from_jax(fn, x=inputs["x"], gain=jnp.full(2, 1)) for inputs in (wide, narrow)]
+    assert_close(ls.run_local(graphs[0], wide), jax.jit(fn)(**wide))
+    with pytest.raises(ls.Invalid, match="'gain' was imported as weakly typed"):
+        ls.run_local(ls.Graph.from_bytes(graphs[1].to_bytes()), narrow)

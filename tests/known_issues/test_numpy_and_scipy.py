@@ -92,3 +92,29 @@ def test_malformed_matrix_fails_an_untaken_branch():
     with contextlib.suppress(ls.RunFailed):
         found = ls.run_local(ls.trace(program, **inputs), inputs).tolist()
     assert found == [1, 1]
+
+
+@known_issue
+def test_warm_start_of_a_local_class_with_another_closure_is_refused():
+    def solve(x, tol, start=None):
+        class State(collections.namedtuple("State", "x")):
+            def goes_on(self):
+                return self.x > tol
+
+        return ls.while_loop(State.goes_on, lambda state: State(state.x / 2), start or State(x))
+
+    found = None
+    with contextlib.suppress(ls.Invalid):
+        found = ls.run_local(ls.trace(lambda x: solve(x, 0.01, solve(x, 0.1)).x, x=1.0), {"x": 1.0})
+    assert found == 1 / 128
+
+
+@known_issue
+def test_tolerance_below_the_rounding_of_a_penalty_row_is_not_met():
+    def solve(A, b):
+        return ls.solvers.cg(A, b, rtol=0, atol=1e-6, M=ls.solvers.jacobi(A), throw=False)[1]
+
+    held = np.arange(300) % 3 == 0
+    A = scipy.sparse.diags([-1, 2 + 1e16 * held, -1], [-1, 0, 1], (300, 300), "csr")
+    inputs = {"A": A, "b": np.where(held, 1e16 * (20 + np.sin(np.arange(300))), 0.01)}
+    assert ls.run_local(ls.trace(solve, **inputs), inputs).converged

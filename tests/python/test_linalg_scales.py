@@ -77,3 +77,12 @@ def test_the_manuals_check_stops_every_singular_solve(dtype):
         a[2] = a[0] - 2 * a[1]
         with pytest.raises(ls.RunFailed, match="singular"):
             ls.run_local(graph, {"a": a, "b": b})
+
+
+@pytest.mark.parametrize("weight", [1e8, 1e10])
+def test_a_heavy_row_leaves_the_light_ones_their_rank(weight):
+    def solutions(a, b):
+        return np.linalg.lstsq(a, b, rcond=None)[0], np.linalg.pinv(a) @ b, np.linalg.pinv(a.T).T @ b
+
+    inputs = {"a": np.float32([[weight, weight], [1, -1]]), "b": np.float32([4 * weight, 2])}
+    np.testing.assert_allclose(ls.run_local(ls.trace(solutions, **inputs), inputs), [[3, 1]] * 3, rtol=1e-4)

@@ -144,3 +144,15 @@ def test_the_conjugate_of_a_real_array_is_that_array():
 @pytest.mark.parametrize("fn", [np.inner, np.dot, lambda x, n: np.tensordot(x, n, 0), partial(np.einsum, "i,")])
 def test_a_product_takes_a_python_integer_as_an_array(fn):
     assert_same(local(lambda x: fn(x, 100), x=np.int8([100, 2])), np.int64([10000, 200]))
+
+
+@pytest.mark.parametrize("function", [np.isclose, np.hypot, np.arctan2, np.logaddexp, np.copysign])
+def test_a_python_integer_need_not_fit_where_numpy_makes_floats(function):
+    inputs = {"x": np.uint8([1, 2]), "n": -1000}
+    found = ls.run_local(ls.trace(lambda x, n: function(x, n), **inputs), inputs)
+    np.testing.assert_allclose(found, function([1.0, 2.0], -1000.0), rtol=1e-6)
+
+
+def test_a_python_bound_need_not_fit_the_other():
+    inputs = {"x": np.uint8(1), "n": 1000}
+    assert ls.run_local(ls.trace(lambda x, n: ls.fori_loop(x, n, lambda i, k: k + 1, 0), **inputs), inputs) == 999

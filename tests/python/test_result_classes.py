@@ -5,12 +5,15 @@ import dataclasses
 import gc
 import pickle
 import sys
+import threading
 import typing
 
 import numpy as np
 import pytest
 
 import loomsplit as ls
+from loomsplit._outputs import restore_nest
+from loomsplit._tracing import Classes
 
 INPUTS = {"x": np.float64(1)}
 
@@ -112,3 +115,63 @@ def test_the_arms_of_a_branch_name_their_fields_alike():
     cartesian, polar = collections.namedtuple("Cartesian", "x y"), collections.namedtuple("Polar", "r angle")
     with pytest.raises(ls.Invalid, match=r"is Cartesian\(x, y\) and then another, Polar\(r, angle\)"):
         ls.trace(lambda x: ls.cond(x < 0, lambda: cartesian(x, x), lambda: polar(x, x)), **INPUTS)
+
+
+class Settings(dict):
+    __getattr__ = dict.__getitem__
+
+
+class Solver:
+    def __init__(self, tol, extra):
+        self.tol, self.extra = tol, extra
+
+    def goal(self):
+        return self.tol
+
+    def graph(self):
+        lock, settings = threading.Lock(), Settings(on=True)
+
+        class State(typing.NamedTuple):
+            x: object
+
+            def goes_on(state):
+                with lock:
+                    return settings.on & (state.x > self.goal())
+
+        return returning(State).to_bytes()
+
+
+def test_a_file_goes_only_by_what_its_classes_read():
+    graphs = {Solver(0.1, extra).graph() for extra in (1.5, 2.5, threading.Lock(), Settings())}
+    assert len(graphs) == 1 and Solver(0.2, 1.5).graph() not in graphs
+
+
+def test_a_local_class_without_a_fingerprint_is_found_unless_two_have_its_name():
+    kinds = [model(2.0), model(50.0)]
+    part = {"kind": "dataclass", "items": [["'x'", "x"]], "module": __name__, "class": "earlier.<locals>.State"}
+    for kind, is_found in zip(kinds, (True, False)):
+        kind.__qualname__ = part["class"]
+        returning(kind)
+        assert hasattr(restore_nest(part, INPUTS, Classes()), "energy") == is_found
+
+
+def body_of(mass, scale=lambda body: body.mass):
+    weights = Solver(None, None)
+    weights.mass = mass
+
+    @dataclasses.dataclass
+    class Body:
+        x: object
+
+        def __post_init__(self):
+            self.momentum = scale(weights) * self.x
+
+    return Body
+
+
+def test_classes_that_differ_only_in_post_init_stay_apart():
+    light, heavy = body_of(1), body_of(1000)
+    pair = ls.run_local(ls.trace(lambda x: (light(x), heavy(x)), **INPUTS), INPUTS)
+    assert [dataclasses.replace(body, x=2).momentum for body in pair] == [2, 2000]
+    with pytest.raises(ls.Invalid, match="must keep its class"):
+        ls.trace(lambda x: ls.cond(x < 0, lambda: light(x), lambda: heavy(x)), **INPUTS)

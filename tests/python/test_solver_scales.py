@@ -203,3 +203,16 @@ def test_an_exact_solution_converges_though_its_rounding_would_not():
     A, b = sp.diags([-1.0, 2, -1], [-1, 0, 1], (2000, 2000), "csr", "float32"), np.ones(2000, "float32")
     x = (np.arange(1, 2001) * np.arange(2000, 0, -1) / 2).astype("float32")
     assert run(lambda A, b, x: solvers.cg(A, b, x, rtol=0), A, b, x)[1].converged
+
+
+@pytest.mark.parametrize("name, floating, load", [
+    ("cg", [[6, -3, -3], [-3, 5, -2], [-3, -2, 5]], [0, 0, 1]),
+    ("gmres", [[5, -3, -2], [-3, 6, -3], [-2, -3, 5]], [0, 1, 0]),
+    ("bicgstab", [[4, -1, -3], [-1, 4, -3], [-3, -3, 6]], [1, 0, 0]),
+])
+def test_a_penalty_hides_no_singular_part(name, floating, load):
+    def solve(A, b):
+        return getattr(ls.solvers, name)(A, b, rtol=0, atol=1e-4, M=ls.solvers.jacobi(A), throw=False)[1]
+
+    inputs = {"A": np.pad(floating, (1, 0)) + np.diag([1e20, 0, 0, 0]), "b": np.r_[1e20, load]}
+    assert not ls.run_local(ls.trace(solve, **inputs), inputs).converged

@@ -79,6 +79,8 @@ EXPRESSIONS = [
     "abs(A).sum() + A.data", "abs(A).sum() + A.nnz", "A.power(2).sum() + (2 * A).data", "abs(A.T).sum() + A.data",
     "abs(A.T).indices", "abs(A.T).data", "(A + A).data", "(A + A).nnz", "(A + B.T).indptr",
     "branched(A, 2 * A).nnz", "branched(A, A + A).nnz", "looped(lambda M: 2 * M, A).data", "looped(abs, A).nnz",
+    "A.multiply(2).data", "A.multiply(2).nnz", "A.T.multiply(2).data", "A.T.multiply(2).nnz", "A.multiply(2).indices",
+    "(A.multiply(2) + B).data", "A.multiply(2).T.data", "abs(A.multiply(2)).data",
 ]
 
 
@@ -138,3 +140,26 @@ def test_the_advice_works_after_scipy_would_have_sorted_in_place():
         local(lambda A: abs(A.copy()).sum() + A.nnz, A=A)
         A.sum_duplicates()
         np.testing.assert_array_equal(local(lambda A: abs(A).sum() + A.data, A=A), abs(A).sum() + A.data)
+
+
+@pytest.mark.parametrize("name", ["coo", "repeats in coo", "dia with a zero"])
+def test_an_array_class_times_a_number_lists_scipys_entries(name):
+    def listed(A):
+        return {"nnz": (2 * A).nnz, **({"data": (A * 2).data} if name == "coo" else {})}
+
+    A = getattr(sp, f"{matrices()[name].format}_array")(matrices()[name])
+    np.testing.assert_equal(local(listed, A=A), listed(A))
+
+
+@pytest.mark.parametrize("format, update", [
+    ("lil", "K = A; K += A.T"), ("lil", "K = A; K -= A.T"), ("csc", "K = A.T.tocsr(); K *= 2"),
+])
+def test_an_update_that_scipy_makes_in_place_refuses_the_old_name(format, update):
+    def product(A, name):
+        exec(update, names := {"A": A})
+        return names[name] @ np.ones(3)
+
+    A = matrices()[format]
+    np.testing.assert_allclose(local(lambda A: product(A, "K"), A=A), product(A.copy(), "K"))
+    with pytest.raises(ls.Invalid, match="would change this"):
+        ls.trace(lambda A: product(A, "A"), A=A)

@@ -108,22 +108,26 @@ def _given_share(rcond: ArrayLike) -> Array:
     return where(share < 0, _EPS, share)
 
 
-def _rounding(parts: SVDResult, dtype: DType) -> Array:
+def _rounding(matrix: Array, parts: SVDResult, dtype: DType) -> Array:
     """As a share of the greatest singular value, how much of each may come from rounding the matrix and its factors.
 
-    That goes by the sizes of the columns that it is made of (of rows, in a wide matrix), so their units don't matter.
+    The first goes by the entries that it is made of, so the units of rows and columns don't matter. The second goes by
+    whole columns (rows, in a wide matrix).
     """
     rows, columns = parts.U.shape[-2], parts.Vh.shape[-1]
     vectors, shares = parts.Vh if rows >= columns else parts.U.mT, where(parts.S > 0, parts.S / parts.S[..., :1], 0)
     sizes = sqrt(sum((shares[..., None] * vectors) ** 2, -2, keepdims=True))
-    share = sum(abs(vectors) * sizes, -1) * max(float(np.finfo(dtype).eps), _EPS * max(rows, columns))
-    return minimum(share, float(np.finfo(dtype).eps) * max(rows, columns))
+    of_factors, eps = sum(abs(vectors) * sizes, -1) * _EPS * max(rows, columns), float(np.finfo(dtype).eps)
+    relative = abs(matrix) / where(parts.S[..., :1, None] > 0, parts.S[..., :1, None], 1)
+    of_entries = sum(abs(parts.U) * (relative @ abs(parts.Vh).mT), -2) * eps
+    return minimum(maximum(of_entries, of_factors), eps * max(rows, columns))
 
 
 def _truncated(matrix: Array, dtype: DType, rcond: ArrayLike | None, default: float) -> tuple[Array, ...]:
     """Two factors of the pseudoinverse, the singular values, and which of them count."""
     left, values, right = parts = _svd(matrix, full_matrices=False)
-    counts = _exceeds(values, maximum(_rounding(parts, dtype), default) if rcond is None else _given_share(rcond))
+    share = maximum(_rounding(matrix, parts, dtype), default) if rcond is None else _given_share(rcond)
+    counts = _exceeds(values, share)
     return right.mT * where(counts, 1 / values, 0)[..., None, :], left.mT, values, counts
 
 

@@ -5,11 +5,11 @@ import math
 import numpy as np
 
 from .._arguments import integer
-from .._array import Array, ArrayLike, asarray, from_parts, parts, promoted, rounded_once
+from .._array import Array, ArrayLike, asarray, from_parts, parts, rounded_once
 from .._dtypes import BFLOAT16, BOOL, FLOAT64, INT32, INT64, inexact, is_inexact
 from .._elementwise import (
     abs, arccos, arcsin, arctan, clip, cos, equal, exp, floor, floor_divide, isfinite, isnan, log1p, logarithm, maximum,
-    minimum, mod, sign, sin, sqrt, tanh, where,
+    minimum, mod, promoted_floats, sign, sin, sqrt, tanh, where,
 )
 
 _FAR = 2.0**28  # From here on, adding 1 to a square changes nothing.
@@ -69,7 +69,7 @@ def isinf(x: ArrayLike) -> Array:
 @rounded_once(2)
 def copysign(a: ArrayLike, b: ArrayLike) -> Array:
     """A NaN counts as positive."""
-    x, y = map(floats, promoted((a, b)))
+    x, y = map(floats, promoted_floats(a, b))
     return where(y.view(INT64 if y.dtype == FLOAT64 else INT32) < 0, -abs(x), abs(x))
 
 
@@ -96,14 +96,14 @@ def logical_xor(a: ArrayLike, b: ArrayLike) -> Array:
 
 
 def isclose(a: ArrayLike, b: ArrayLike, rtol: ArrayLike = 1e-5, atol: ArrayLike = 1e-8) -> Array:
-    x, y = map(floats, promoted((a, b)))
+    x, y = map(floats, promoted_floats(a, b))
     return equal(x, y) | (isfinite(y) & (abs(x - y) <= abs(y) * rtol + atol))
 
 
 @rounded_once(2)
 def logaddexp(a: ArrayLike, b: ArrayLike) -> Array:
     """`log(exp(a) + exp(b))`, without overflow."""
-    x, y = map(floats, promoted((a, b)))
+    x, y = map(floats, promoted_floats(a, b))
     return where(equal(x, y), x + math.log(2), maximum(x, y) + log1p(exp(-abs(x - y))))
 
 
@@ -142,7 +142,7 @@ def arccosh(x: ArrayLike) -> Array:
 @rounded_once(2)
 def hypot(a: ArrayLike, b: ArrayLike) -> Array:
     """`sqrt(a * a + b * b)`, without overflow."""
-    x, y = (abs(floats(part)) for part in promoted((a, b)))
+    x, y = (abs(floats(part)) for part in promoted_floats(a, b))
     long, short = maximum(x, y), minimum(x, y)
     return where(isinf(x) | isinf(y), math.inf, where(equal(long, 0), 0, long * sqrt(1 + (short / long) ** 2)))
 

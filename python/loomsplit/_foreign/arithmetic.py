@@ -98,20 +98,32 @@ def running_sum(x: Array, axis: int) -> Array:
     return (within + starts[:, :, None]).reshape(padded.shape)[:, :size].reshape(x.shape)
 
 
+def _times_power_of_two(x: Array, exponent: Array) -> Array:
+    """By two factors, since one double can't span the range of doubles."""
+    exponent = ls.clip(exponent, -2044, 2046)
+    for part in (exponent // 2, exponent - exponent // 2):
+        power = ((part + 1023) << 52).view(FLOAT64)
+        x = from_parts(x.real * power, x.imag * power) if x.dtype.kind == "c" else x * power
+    return x
+
+
 def running_product(x: Array, axis: int) -> Array:
-    """Doubling multiplies stretches from the middle. Those can't leave the range of floats while all products from the
-    start are well within its square root. Otherwise a loop multiplies in index order."""
-    products = running(ls.multiply, x, axis)
+    """Doubling multiplies stretches from the middle, which may overflow though no product from the start does. So
+    powers of two, which round nothing, first bring all those products near 1."""
     if not is_inexact(x.dtype) or x.shape[axis] <= 2 or not x.size:
-        return products
-
-    def in_order() -> Array:
-        rows = ls.moveaxis(x, axis, 0)
-        later = ls.scan(lambda so_far, row: (so_far * row,) * 2, rows[0], rows[1:], name="cumprod")[1]
-        return ls.moveaxis(ls.concatenate([rows[:1], later]), 0, axis)
-
-    sizes, most = abs(products), 2.0 ** (np.finfo(x.dtype).maxexp // 2 - 4)
-    return ls.asarray(ls.cond(ls.all((sizes > 1 / most) & (sizes < most)), lambda: products, in_order))
+        return running(ls.multiply, x, axis)
+    wide = _widened(x)
+    sizes = ls.log2(abs(wide))
+    exponents = ls.floor(ls.cumsum(ls.where(ls.isfinite(sizes), sizes, 0), axis)).astype(np.int64)
+    later = along(exponents, axis, 1) - along(exponents, axis, 0, -1)
+    steps = ls.concatenate([along(exponents, axis, 0, 1), later], axis)
+    products = running(ls.multiply, _times_power_of_two(wide, -steps), axis)
+    results = _times_power_of_two(products, exponents).astype(x.dtype)
+    # As in index order, the first product that is zero or infinite stays a factor of all later ones.
+    is_out = ls.isinf(results) | ls.equal(results, 0)
+    count = ls.cumsum(is_out, axis)
+    factors = ls.cumsum(ls.where(is_out & ls.equal(count, 1), abs(results), 0), axis)
+    return ls.where(count > 0, (products * factors).astype(x.dtype), results)
 
 
 def expect_rankable(x: Array, reason: str) -> None:

@@ -1,6 +1,7 @@
 """Has JAX trace a function, with the dtypes that its inputs really have."""
 
-from collections.abc import Callable, Mapping
+import contextlib
+from collections.abc import Callable, Container, Iterator, Mapping
 from typing import Any
 
 import jax
@@ -14,13 +15,14 @@ from .._foreign.program import Block, Op, Rule, Statement, Value, values
 from .._foreign.replay import collector_paused, to_graph
 from .._inputs import BINDING_ADVICE, argument_type, is_list_of_numbers, map_arguments
 from .._nest import map_leaves
-from .._outputs import argument_marks, flat_outputs
+from .._outputs import WEAK, argument_marks, flat_outputs
 from .._pytrees import STATIC_SUFFIX, TreeData, is_pytree, map_data, static_hash
 from .._scipy import is_sparse
 from .._tracing import Classes
 from ..errors import Invalid, InvalidType
 from .definitions import without_refs
 from .jaxpr import Caller, hinted, inline
+from .ranks import check_ranks_where_selected
 
 _CANNOT_TRACE = f"JAX can't trace the function ({BINDING_ADVICE})"
 
@@ -76,7 +78,7 @@ def import_function(fn: Callable[..., Any], arguments: Mapping[str, Any]) -> ls.
     def flat(*tracers: Any) -> list[Any]:
         by_name = {name: _as_given(tracer, arrays[name]) for name, tracer in zip(arrays, tracers)}
         outputs = flat_outputs(_plain(fn(**_map_leaves(lambda name, _: by_name[name], arguments))), classes, marks)
-        names.extend(outputs)
+        names[:] = outputs
         return [_as_output(name, value) for name, value in outputs.items()]
 
     def accept_as_traced(name: str, value: Any) -> None:
@@ -84,11 +86,18 @@ def import_function(fn: Callable[..., Any], arguments: Mapping[str, Any]) -> ls.
         if name.endswith(STATIC_SUFFIX):
             arrays[name] = np.stack([arrays[name], value])
 
+    def trace(weak: Container[str]) -> Any:
+        examples = [_example(x, declared[name], name in weak) if name in declared else x for name, x in arrays.items()]
+        return jax.make_jaxpr(lambda *tracers: flat(*tracers))(*examples)  # JAX would cache the trace of `flat`.
+
     _map_leaves(declare, arguments)
     is_double = any(x.dtype in (FLOAT64, COMPLEX128) and not _is_pythons(arrays[name]) for name, x in declared.items())
     with jax.enable_x64(jax.config.jax_enable_x64 or is_double):
-        examples = [_example(x, declared[name]) if name in declared else x for name, x in arrays.items()]
-        traced = without_refs(jax.make_jaxpr(flat)(*examples))
+        weak = [name for name, x in arrays.items() if getattr(x, "weak_type", False)]
+        traced = trace(weak)
+        if weak and not _has_same_dtypes(traced, lambda: trace(())):
+            marks.update(dict.fromkeys(weak, WEAK))
+        traced = without_refs(trace(weak) if weak else traced)  # The last trace names the outputs.
         _map_leaves(accept_as_traced, arguments)
         graph = _converted(traced, arrays, declared, names)
     graph._classes.update(classes)
@@ -101,15 +110,31 @@ def _sharding(value: Any) -> Any:
 
 
 def _is_pythons(value: Any) -> bool:
-    """Python's own numbers have no precision, so they give way to arrays and leave JAX's mode alone."""
+    """Python's own numbers have no precision, so they leave JAX's mode alone."""
     return all(map(_is_pythons, value)) if isinstance(value, list) else type(value) in PYTHON_SCALARS
 
 
-def _example(value: Any, like: ls.ArrayType) -> Any:
+def _example(value: Any, like: ls.ArrayType, is_weak: bool) -> Any:
     if isinstance(value, np.generic):
         return value
-    is_weak = like.dtype != bool and (_is_pythons(value) or getattr(value, "weak_type", False))
     return jax.ShapeDtypeStruct(*like, sharding=_sharding(value), weak_type=is_weak)
+
+
+def _dtypes(jaxpr: Any) -> Iterator[Any]:
+    """Those that it computes in, and gives."""
+    for equation in jaxpr.eqns:
+        if inner := list(jax.core.jaxprs_in_params(equation.params)):
+            for part in inner:
+                yield from _dtypes(part)
+        elif equation.primitive.name != "convert_element_type":
+            yield [getattr(x.aval, "dtype", None) for x in equation.invars]
+    yield [getattr(x.aval, "dtype", None) for x in jaxpr.outvars]
+
+
+def _has_same_dtypes(traced: Any, trace_again: Callable[[], Any]) -> bool:
+    with contextlib.suppress(TypeError, ValueError):
+        return list(_dtypes(traced.jaxpr)) == list(_dtypes(trace_again().jaxpr))
+    return False
 
 
 @collector_paused()
@@ -133,7 +158,8 @@ def _converted(
     for name, seen, result in zip(names, traced.out_avals, results):
         if seen.dtype not in CODES:
             statements.append(Op(f"output of {seen.dtype}", None, [result], [], repr(name), has_effect=True))
-    return to_graph(Block(statements, results), inputs, names, "JAX")
+    check_ranks_where_selected(program := Block(statements, results))
+    return to_graph(program, inputs, names, "JAX")
 
 
 def _expect_static(given: ls.Array, name: str, traced: NDArray) -> list[ls.Array]:

@@ -9,11 +9,12 @@ import numpy as np
 
 from .. import _namespace as ls
 from .._array import Array
-from .._dtypes import CODES, DType, kind_of
+from .._dtypes import CODES, DType
 from .._foreign import arithmetic
 from .._foreign.arithmetic import along, positions
 from .._foreign.program import Rule
 from . import effects, elementwise, fourier, keys, products, windows
+from .ranks import top_k
 
 
 def _reduction(function: Callable[[Array, Sequence[int]], Array]) -> Rule:
@@ -78,18 +79,6 @@ def _sort(*operands: Array, dimension: int, num_keys: int, is_argsort: bool = Fa
     return arrays
 
 
-def _top_k(x: Array, k: int, axis: int = -1) -> list[Array]:
-    """XLA orders floats by their bits, and so puts +0 above -0."""
-    x = ranks = ls.swapaxes(x, axis, -1)
-    if kind_of(x.dtype) == "f":
-        arithmetic.expect_rankable(x, "JAX ranks NaN by its sign, which Loomsplit doesn't keep")
-        bits = x.view(f"int{8 * x.dtype.itemsize}")
-        ranks = ls.where(bits < 0, bits ^ int(np.iinfo(bits.dtype).max), bits)
-    indices = ls.top_k(ranks, k)[1]
-    best = ls.take_along_axis(x, indices, -1)
-    return [ls.swapaxes(best, axis, -1), ls.swapaxes(indices.astype(np.int32), axis, -1)]
-
-
 def _platform_index(platforms: Sequence[Sequence[str] | None]) -> Any:
     """Takes the branch for processors, which is the default one unless there is another."""
     return np.asarray(next(i for i, names in enumerate(platforms) if names is None or "cpu" in names), np.int32)
@@ -151,7 +140,7 @@ _RULES: dict[str, Rule] = {
     "pad": Rule(_pad),
     "iota": Rule(_iota),
     "sort": Rule(_sort),
-    "top_k": Rule(_top_k),
+    "top_k": Rule(top_k),
     "platform_index": Rule(_platform_index),
     "cholesky": Rule(ls.cholesky),
     "triangular_solve": Rule(_triangular_solve),

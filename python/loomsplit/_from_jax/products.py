@@ -95,9 +95,10 @@ def _coo_product(
 
 
 def _csr_product(data: Array, indices: Array, indptr: Array, dense: Array, result: Any, **_: Any) -> Array:
-    """Padding may lie within a row, as after `bcsr_concatenate`."""
+    """Padding may lie within a row, as after `bcsr_concatenate`. It meets a zero of its own, and no infinity."""
     is_entry = (indices >= 0) & (indices < len(dense))
-    indices, data = (ls.where(is_entry, x, ls.zeros((), x.dtype)) for x in (indices, data))
+    indices, data = ls.where(is_entry, indices, len(dense)), ls.where(is_entry, data, ls.zeros((), data.dtype))
+    dense = ls.pad(dense, [(0, 1)] + [(0, 0)] * (dense.ndim - 1))
     return ls.spmv(indptr, indices, convert(data, result.dtype), convert(dense, result.dtype))
 
 

@@ -9,6 +9,7 @@ from .nodes import Node, Tensor
 
 _WRITES = {"TensorArrayWriteV3", "TensorArrayScatterV3"}
 _READS = {"TensorArrayReadV3", "TensorArrayGatherV3"}
+_PASS_ON = "Enter", "Identity", "Merge", "Switch"
 _FLOW = -1  # Its place among the inputs of all those.
 
 
@@ -21,57 +22,100 @@ def _writes(nodes: Mapping[str, Node]) -> list[Node]:
 def _origin(tensor: Tensor, nodes: Mapping[str, Node]) -> Tensor:
     """Where a handle was made."""
     for _ in nodes:
-        if (node := nodes.get(tensor[0])) is None or node.kind not in ("Enter", "Identity", "Merge", "Switch"):
+        if (node := nodes.get(tensor[0])) is None or node.kind not in _PASS_ON:
             break
         tensor = node.inputs[0]
     return tensor
 
 
-def _is_same_in_each_iteration(flow: Tensor, nodes: Mapping[str, Node]) -> bool:
+def _loops_around(nodes: Mapping[str, Node]) -> dict[str, tuple[bytes, ...]]:
+    """For each node, the frames that its outputs are in, the outermost first."""
+    followers = _followers(nodes, _all_sources)
+    loops: dict[str, tuple[bytes, ...]] = {name: () for name, node in nodes.items() if not _all_sources(node)}
+    pending = [*loops, *(followers.keys() - nodes.keys())]
+    while pending:
+        around = loops.get(source := pending.pop(), ())
+        for name in followers.get(source, ()):
+            if name not in loops:
+                entered = (nodes[name]["frame_name"],) if nodes[name].kind == "Enter" else ()
+                loops[name] = around[:-1] if nodes[name].kind == "Exit" else around + entered
+                pending.append(name)
+    return dict.fromkeys(nodes, ()) | loops
+
+
+def _loops_that_repeat(flow: Tensor, nodes: Mapping[str, Node]) -> set[bytes]:
+    """The frames in which it starts from the same array in each iteration."""
+    frames = set()
     for _ in nodes:
-        if (node := nodes.get(flow[0])) is None or node.kind not in ("Identity", "Switch", *_WRITES):
+        if (node := nodes.get(flow[0])) is None or node.kind not in (*_PASS_ON, "Exit", *_WRITES):
             break
+        if node.kind == "Enter" and node["is_constant"]:
+            frames.add(node["frame_name"])
         flow = node.inputs[_FLOW if node.kind in _WRITES else 0]
-    return node is not None and node.kind == "Enter" and node["is_constant"]
+    return frames
 
 
-def _earlier_writes(nodes: Mapping[str, Node], sources: Callable[[Node], list[str]]) -> dict[str, int]:
-    """For each node, the writes that lead to it, as the bits of their positions among the writes."""
+def _followers(nodes: Mapping[str, Node], sources: Callable[[Node], list[str]]) -> dict[str, list[str]]:
     followers: dict[str, list[str]] = {}
     for node in nodes.values():
         for source in sources(node):
             followers.setdefault(source, []).append(node.name)
+    return followers
+
+
+def _earlier_writes(
+    nodes: Mapping[str, Node], sources: Callable[[Node], list[str]], forgotten: Mapping[str, int]
+) -> dict[str, int]:
+    """For each node, the writes that lead to it, as the bits of their positions among the writes."""
+    followers = _followers(nodes, sources)
     bits = dict.fromkeys(nodes, 0) | {write.name: 1 << i for i, write in enumerate(_writes(nodes))}
     has_changed = True
     while has_changed:
         has_changed = False
         for name in nodes:
+            passed = bits[name] & ~forgotten.get(name, 0)
             for follower in followers.get(name, ()):
-                has_changed |= bool(bits[name] & ~bits[follower])
-                bits[follower] |= bits[name]
+                has_changed |= bool(passed & ~bits[follower])
+                bits[follower] |= passed
     return bits
+
+
+def _all_sources(node: Node) -> list[str]:
+    return [name for name, _ in node.inputs] + node.controls
 
 
 def _flow_sources(node: Node) -> list[str]:
     return [name for name, _ in (node.inputs[_FLOW:] if node.kind in _WRITES else node.inputs)]
 
 
+def _reads_back(read: Node, nodes: Mapping[str, Node]) -> bool:
+    """Whether it takes just the element that the last write of its flow has put there."""
+    write = nodes.get(read.inputs[_FLOW][0])
+    if write is None or (write.kind, read.kind) != ("TensorArrayWriteV3", "TensorArrayReadV3"):
+        return False
+    return write.inputs[1] == read.inputs[1]
+
+
 def unchained(nodes: Mapping[str, Node]) -> set[str]:
     """The reads that would miss a write which TensorFlow runs first, and the writes that would undo earlier ones."""
-    writes: dict[Tensor, int] = {}
+    if not (writes := _writes(nodes)):
+        return set()
+    loops, handles = _loops_around(nodes), [_origin(node.inputs[0], nodes) for node in writes]
+    forgotten = {  # An array that a loop makes is a new one in each iteration.
+        name: sum(1 << i for i, (maker, _) in enumerate(handles) if {*loops[name][-1:]} & {*loops.get(maker, ())})
+        for name, node in nodes.items() if node.kind == "NextIteration"
+    }
+    before = _earlier_writes(nodes, _all_sources, forgotten)
+    seen = _earlier_writes(nodes, lambda node: [] if node.kind in _READS else _flow_sources(node), {})
     found = set()
-    for i, node in enumerate(_writes(nodes)):
-        handle = _origin(node.inputs[0], nodes)
-        writes[handle] = writes.get(handle, 0) | 1 << i
-        if _is_same_in_each_iteration(node.inputs[_FLOW], nodes):
-            found.add(node.name)
-    if not writes:
-        return found
-    before = _earlier_writes(nodes, lambda node: [name for name, _ in node.inputs] + node.controls)
-    seen = _earlier_writes(nodes, lambda node: [] if node.kind in _READS else _flow_sources(node))
-    for node in nodes.values():
-        if node.kind in _READS:
-            missed = before[node.name] & ~seen.get(node.inputs[_FLOW][0], 0)
-            if missed & writes.get(_origin(node.inputs[0], nodes), 0):
-                found.add(node.name)
+    for read in (node for node in nodes.values() if node.kind in _READS and not _reads_back(node, nodes)):
+        flow, handle = read.inputs[_FLOW], _origin(read.inputs[0], nodes)
+        missed, repeating = before[read.name] & ~seen.get(flow[0], 0), _loops_that_repeat(flow, nodes)
+        for i, write in enumerate(writes):
+            if handles[i] != handle:
+                continue
+            if _loops_that_repeat(write.inputs[_FLOW], nodes):
+                found.add(write.name)
+            if missed >> i & 1 or repeating.intersection(loops[write.name]):
+                found.add(read.name)
     return found

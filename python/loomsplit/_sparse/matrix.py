@@ -214,7 +214,8 @@ class SparseMatrix(Protocols):
             listing = listing.given(self._expect_canonical)
         listing = listing.tied(*own.ties_without("dia", *["unsorted"] * (own.format != "csc")))
         pattern, order = self._pattern.transposed()
-        entries = Entries(_derived(Array.take, self.stored, order))
+        values = _derived(Array.take, self.stored, order)
+        entries = Entries(as_view(values, self.stored) if own.format == "csc" else values)
         gaps = self._gaps and self._gaps.changed(lambda mask: _derived(Array.take, mask, order))
         return self._with(_pattern=pattern, _entries=entries, _listing=listing, _by_columns=False, _gaps=gaps)
 
@@ -254,7 +255,7 @@ class SparseMatrix(Protocols):
         """Entry by entry, by an array that broadcasts to the matrix's shape."""
         factor = operand(other)
         if not shape_of(factor):
-            return self._scaled(multiply, factor)
+            return self._times_scalar(factor, by_multiply=True)
         expect_no_column(factor)
         broadcast_to(factor, self.shape)
 
@@ -284,14 +285,14 @@ class SparseMatrix(Protocols):
         return self._sorted_by(self._mapped_by_cell(power, p))
 
     def __mul__(self, scalar: ArrayLike) -> SparseMatrix:
-        return self._scaled(multiply, _scalar(scalar))
+        return self._times_scalar(_scalar(scalar), by_multiply=self._is_array_class)
 
     def __truediv__(self, scalar: ArrayLike) -> SparseMatrix:
         quotient = self._scaled(divide, _scalar(scalar))
         return quotient if self.dtype == FLOAT64 else self._sorted_by(quotient)  # SciPy calls `astype` first.
 
     def __imul__(self, scalar: ArrayLike) -> SparseMatrix:
-        return self._replaced_by(self * scalar, "*=")
+        return self._replaced_by(self._scaled(multiply, _scalar(scalar)), "*=")
 
     def __itruediv__(self, scalar: ArrayLike) -> SparseMatrix:
         return self._replaced_by(self / scalar, "/=")
@@ -307,6 +308,12 @@ class SparseMatrix(Protocols):
 
     def __sub__(self, other: Any) -> Any:
         return _combined(subtract, self, other)
+
+    def __iadd__(self, other: Any) -> Any:
+        return self._updated(self + other, "+=")
+
+    def __isub__(self, other: Any) -> Any:
+        return self._updated(self - other, "-=")
 
     def __radd__(self, other: Any) -> Any:
         return _combined(add, other, self)
@@ -522,6 +529,12 @@ class SparseMatrix(Protocols):
         record_write(self.stored, symbol)
         return result.astype(self.dtype) if order_of(result.dtype) == order_of(self.dtype) else result
 
+    def _updated(self, total: Any, symbol: str) -> Any:
+        """Of SciPy's formats, only LIL adds in place."""
+        if self._listing.kind == "lil":
+            record_write(self.stored, symbol)
+        return total
+
     def _mapped(self, function: Callable[..., Array], *others: Operand) -> SparseMatrix:
         return self.with_stored(_derived(function, self.stored, *others))._with(_gaps=self._gaps)
 
@@ -540,6 +553,20 @@ class SparseMatrix(Protocols):
             return scaled._mapped(lambda data, gaps: where(gaps, 0, data), self._gaps.mask())
         check(_derived(lambda x, gaps: where(gaps, isfinite(x), True), scaled.stored, self._gaps.mask()), _MEETS_A_GAP)
         return scaled
+
+    def _times_scalar(self, factor: Operand, by_multiply: bool) -> SparseMatrix:
+        """In some of SciPy's releases `multiply`, which is the `*` of the array classes, goes through `tocsr`."""
+        product, own = self._scaled(multiply, factor), self._listing
+        if not (by_multiply and (own.origin or own.kind) and format_of_dia(lambda A: A.multiply(2)) == "csr"):
+            return product
+        ties = Listing(origin=own.origin).keeping("csc".__eq__ if own.format == "csc" else self._compression_of).ties
+        conditions = self._new_listing().conditions
+        if own.kind in ("", "bsr"):
+            return product._with(_listing=product._listing.given(*conditions).tied(*ties))
+        listing = product._sorted(by_columns=False)._listing.given(*conditions).tied(*ties, *own.ties_without("bsr"))
+        if self._by_columns:
+            listing = listing.given(self._expect_canonical).tied(*own.ties_without("dia"))
+        return product._with(_listing=listing)
 
     def _mapped_by_cell(self, function: Callable[..., Array], *others: Operand) -> SparseMatrix:
         """For a function that isn't linear: it gets the sum of a cell's entries, in the place of the first."""
@@ -700,7 +727,7 @@ def sparse_operator(function: str, a: Any, b: Any) -> SparseMatrix | Array:
         return _combined(add if function == "add" else subtract, a, b)
     if function == "multiply":
         matrix, scalar = (a, b) if is_sparse(a) else (b, a)
-        return as_matrix(matrix)._scaled(multiply, _scalar(scalar))
+        return as_matrix(matrix).__mul__(scalar)
     if function == "divide" and is_sparse(a):
         return as_matrix(a).__truediv__(b)
     refuse(function)

@@ -12,7 +12,7 @@ from .._control import while_loop
 from .._dtypes import FLOAT64, INT64, real_dtype
 from .._effects import check, log
 from .._elementwise import abs, equal, isfinite, maximum, minimum, sqrt, where
-from .._reductions import max
+from .._reductions import max, min
 from .._shapes import ones, zeros, zeros_like
 from ..errors import Invalid, InvalidType
 from ._operators import Map, as_map, as_operator, float_dtype, inner, ratio
@@ -206,8 +206,12 @@ def solve(
     end = cycles(method, limit, state)
     # Beside a huge x, as of a singular matrix, a residual can round to nothing. By halves it rounds otherwise.
     high, low = halves(end.x)
-    _, again = measured(side - product(high) - product(low))
-    is_chance = (end.size <= tolerance) & (again > _LEEWAY * maximum(tolerance, float(limits(real).eps) * size_of_b))
+    left, eps = side - product(high) - product(low), float(limits(real).eps)
+    # A penalty's row of b excuses only its own rounding, and must not hide the light rows.
+    _, again = measured(where(abs(left) <= _LEEWAY * eps * abs(side), 0, left))
+    lightest = min(where(equal(side, 0), greatest, abs(side))) if side.size else greatest
+    floor = minimum(eps * size_of_b, eps**0.5 * lightest.astype(FLOAT64) / unit)
+    is_chance = (end.size <= tolerance) & (again > _LEEWAY * maximum(tolerance, floor))
     end = end._replace(size=where(is_chance, again, end.size))
     converged = (end.size <= tolerance) & isfinite(end.size)
     if throw:

@@ -1,0 +1,60 @@
+"""What a function's code reads of the globals and objects around it."""
+
+import dis
+import inspect
+import itertools
+import types
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from typing import Any
+
+_ONLY_WRITE = {"add", "append", "clear", "extend", "insert", "update"}
+
+
+def _codes(code: types.CodeType) -> Iterator[types.CodeType]:
+    yield code
+    for inner in code.co_consts:
+        if isinstance(inner, types.CodeType):
+            yield from _codes(inner)
+
+
+def _follow(value: Any, steps: Sequence[dis.Instruction], is_library: Callable[[str], bool]) -> Any:
+    """The part that these steps take of it, as in `CONFIG.layers["slope"]`. A list that is only added to has none."""
+    if len(steps) < 2 or (isinstance(value, types.ModuleType) and is_library(value.__name__)):
+        return value
+    try:
+        if steps[0].opname in ("LOAD_ATTR", "LOAD_METHOD"):
+            if isinstance(value, list | set | dict) and steps[0].argval in _ONLY_WRITE:
+                return None
+            part, steps = getattr(value, steps[0].argval), steps[1:]
+            if inspect.isroutine(part) and getattr(part, "__self__", None) is value:
+                return (value, part.__func__) if isinstance(value, type) and inspect.ismethod(part) else value
+        elif (steps[0].opname, steps[1].opname) == ("LOAD_CONST", "BINARY_SUBSCR") and type(value) in (dict, list):
+            part, steps = value[steps[0].argval], steps[2:]
+        else:
+            return value
+    except Exception:  # The function may never get there.
+        return value
+    return _follow(part, steps, is_library)
+
+
+def globals_read(code: types.CodeType, scope: Mapping[str, Any], is_library: Callable[[str], bool]) -> Iterator[Any]:
+    for part in _codes(code):
+        steps = [step for step in dis.get_instructions(part) if step.opname != "EXTENDED_ARG"]
+        for i, step in enumerate(steps):
+            if step.opname == "LOAD_GLOBAL" and step.argval in scope:
+                yield _follow(scope[step.argval], steps[i + 1 :], is_library)
+
+
+def attributes_read(code: types.CodeType, instance: Any) -> dict[str, Any]:
+    """Those that the code names, or the methods that it names do."""
+    found: dict[str, Any] = {}
+    pending = [code]
+    while pending:
+        for name in itertools.chain.from_iterable(part.co_names for part in _codes(pending.pop())):
+            if name not in found:
+                member = inspect.getattr_static(instance, name, None)
+                if isinstance(member, types.MemberDescriptorType):
+                    member = getattr(instance, name, None)
+                found[name] = member = member.fget if isinstance(member, property) else member
+                pending += [member.__code__] if isinstance(member, types.FunctionType) else []
+    return found

@@ -9,4 +9,4 @@
   - An infinity times a DIA matrix's zeros, or times COO repeats of two signs that the traced matrix lacked, gives what `A.tocsr()` would.
   - A `csr_matrix` with an index out of range fails the run from an untaken branch, since work on its pattern is hoisted.
 - **Open: not tried yet.**
-- **Tests,** expected to fail: `tests/known_issues/test_numpy_and_scipy.py`. None covers the `nnz` of DIA results, which was seen to count zeros.
+- **Tests,** expected to fail: `tests/known_issues/test_numpy_and_scipy.py`.

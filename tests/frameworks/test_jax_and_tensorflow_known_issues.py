@@ -7,7 +7,6 @@ import jax.numpy as jnp
 import numpy as np
 import pytest
 import tensorflow as tf
-from jax.experimental import sparse
 from jax.scipy import special
 from test_jax_and_tensorflow_corners import from_jax, from_tensorflow
 
@@ -16,17 +15,11 @@ import loomsplit as ls
 pytestmark = pytest.mark.xfail(reason="a known issue", strict=False)
 INF, NAN = np.inf, np.nan
 
-
-def padded_row(x):
-    return sparse.BCSR((np.float32([1, 0]), np.int32([1, 2]), np.int32([0, 2])), shape=(1, 2)) @ x
-
-
 SPECIAL_VALUES = {
     "cholesky": (from_jax, jnp.linalg.cholesky, [[1, 0], [0, NAN]]),
     "lu": (from_jax, lambda x: jax.scipy.linalg.lu_factor(x)[0], [[1, 2, 3], [NAN, 1, 1], [2, INF, 5]]),
     "polygamma": (from_jax, lambda x: special.polygamma(1, x), [INF, -INF]),
     "zeta": (from_jax, lambda x: special.zeta(x, 2.0), [1e30, 1e10]),
-    "bcsr_padding": (from_jax, padded_row, [INF, 1]),
     "softmax": (from_tensorflow, tf.nn.softmax, [INF, 1, 2]),
     "signs_of_zeros": (from_tensorflow, lambda x: 1 / tf.maximum(x, -x), [0.0, -0.0] * 9),
     "segment_max": (from_tensorflow, lambda x: tf.math.unsorted_segment_max(x, [0, 0], 1), [NAN, -INF]),

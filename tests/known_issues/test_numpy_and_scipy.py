@@ -118,3 +118,18 @@ def test_tolerance_below_the_rounding_of_a_penalty_row_is_not_met():
     A = scipy.sparse.diags([-1, 2 + 1e16 * held, -1], [-1, 0, 1], (300, 300), "csr")
     inputs = {"A": A, "b": np.where(held, 1e16 * (20 + np.sin(np.arange(300))), 0.01)}
     assert ls.run_local(ls.trace(solve, **inputs), inputs).converged
+
+
+@known_issue
+def test_dia_keeps_entries_that_became_zero():
+    assert_same_or_refused(lambda A: (A * 0.0).tocsr().data, A=scipy.sparse.diags([[2.0, 1.0]], [0]))
+
+
+@known_issue
+def test_lobpcg_passes_layered_eigenvalues():
+    gradient = scipy.sparse.diags([1, -1.0], [0, -1], (401, 400))
+    A = (gradient.T @ scipy.sparse.diags(np.where(np.arange(401) // 12 % 2, 1e4, 1)) @ gradient).tocsr()
+    inputs = {"A": A.astype(np.float32), "X": np.random.default_rng(0).normal(size=(400, 1)).astype(np.float32)}
+    with contextlib.suppress(ls.RunFailed):
+        found = ls.run_local(ls.trace(lambda A, X: ls.solvers.lobpcg(A, X, largest=False)[0], **inputs), inputs)
+        np.testing.assert_allclose(found, np.linalg.eigvalsh(A.toarray())[:1], rtol=0.2)

@@ -70,10 +70,15 @@ def test_stores_mounted_late_lose_an_upload(tmp_path):
 
 @known_issue
 def test_hung_etcd_stops_all_collection(tmp_path):
-    """No storage node frees room while a coordinator has `etcd/differed`."""
+    """An etcd that keeps crashing counts as hung. No node frees room while a coordinator has `etcd/differed`."""
     with machines(tmp_path, 3) as everyone:
         start(everyone)
         reach(lambda: all(map(health, everyone)))
-        (etcd,) = (child for child in everyone[0].children() if child.name() == "etcd")
-        etcd.suspend()
-        assert not wait_until((everyone[0].data / "etcd" / "differed").exists, 75)
+        victim = everyone[0]
+        time.sleep(5)
+        victim.stop()
+        with open(victim.data / "etcd/data/member/snap/db", "r+b") as database:
+            database.write(b"x" * 8192)
+        victim.start()
+        reach(lambda: victim.said("votes again"), 80)
+        assert not (victim.data / "etcd" / "differed").exists()

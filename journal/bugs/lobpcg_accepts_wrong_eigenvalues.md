@@ -11,3 +11,5 @@
 - **Cost.** An iteration has a few more reductions, and a cycle two more products. Eigenvalues near zero take 10 to 30% more iterations, and a `float32` Laplacian of 1,000 rows up to twice as many, with errors a thousandth as large. So `maxiter` is now 10,000 by default.
 - **Tried first.** With only the found vector's allowance, the zero eigenvalue of an empty row never converged. The harmonic mean of the rows' sizes is now a lower bound.
 - **Limit.** In `float32`, with a penalty of 1e30, `jacobi` and a guess that isn't zero in those rows, the run fails for `maxiter`. So do large penalties with no `M`.
+- **Further find.** An independent tester (a model) showed with `lobpcg_passes_layered_eigenvalues` that rounding can leave a residual above the eigenvalue, which a mixture of modes has too. An eigenvalue whose residual is over a tenth of it must now stay within 1%, or its own rounding, for as many iterations again (`test_lobpcg_takes_no_mixture_of_modes_for_rounding`).
+  Such solves, and some for an eigenvalue of zero, took 2 to 4 times the iterations, and one small `float32` case 40 times. So they may now reach `maxiter`. Exempting eigenvalues within twice their rounding was quicker, but passed one that was 40% off.

@@ -2,7 +2,7 @@
 
 - **Found by** a model, while it mended the neighbouring bugs. There are no scripts.
 - **Shows as,** with the cause of each:
-  - Row sums of a matrix class broadcast as a vector after a loop, a branch or a subscript, which lose the mark of an `np.matrix`. `x / A.sum(1)` stays a vector, where SciPy gives a square.
+  - For a matrix class, `x / A.sum(1)` stays a vector, where SciPy gives a square.
   - `ls.trace` matches an input record by its paths alone, whatever its class.
   - `+=` through a second name misses the first, for `where` or `asarray` of scalars. Those count as scalars, and the package uses both itself.
   - An integer LIL or DOK matrix gives true quotients, where SciPy truncates.

@@ -8,3 +8,4 @@
 - **Cost.** Programs that meant the plain array in those uses need `ravel()`, `np.multiply` or a `csr_array`.
 - **Not chosen.** Returning a column would silently turn `x / A.sum(1)` into a square in programs that work today. That stays a vector, as the manual says.
 - **Limit.** The mark isn't carried through a loop's state, a branch's result or a subscript.
+- **Later fix.** Loop states, branch results and the user's subscripts lost the mark, and now keep it (`test_a_column_stays_one_through_loops_branches_and_subscripts`). The solvers drop it on the way in.

@@ -11,6 +11,7 @@
   `abs` and `power` of a COO argument now sort once, as for CSR. So does `astype` to integers, or from bools and small integers. `A.data` of a BSR or DIA matrix needs `tocsr()`.
 - **Not chosen.** Keeping COO's repeats would make products slower, and part graphs from the Matrix Market files that they were traced with. Giving the sorted order after `abs(A)` would silently change programs that pass `with_data` their own order.
 - **Limit.** An infinity times a repeated entry of two signs fails the run only if the traced matrix had such an entry. Otherwise, and for a DIA matrix's zeros, the product is that of `A.tocsr()`, where SciPy's own may be NaN.
-  The `nnz` of a result also counts an entry of a DIA matrix that the program has itself made zero, which SciPy's conversions drop. An integer LIL or DOK matrix over a number gives the true quotients, as its `tocsr()` does, where SciPy truncates them.
+  An integer LIL or DOK matrix over a number gives the true quotients, as its `tocsr()` does, where SciPy truncates them.
 - **Further finds,** by an independent tester (a model), tested in the same file. In `scaled_sparse_lists_other_entries`, SciPy 1.10's `multiply` by a number goes through `tocsr`; the release is now probed, as for arrays.
   In `sparse_update_misses_its_alias`, LIL's `+=` and a CSC matrix's `T.tocsr()` share memory in SciPy; the old name is now refused. That goes by the traced format alone.
+  In `dia_keeps_entries_that_became_zero`, SciPy drops entries that the program made zero; a run that lists them now fails, if the traced matrix was DIA.

@@ -19,8 +19,8 @@ from ._dtypes import (
     name_of, order_of, promote, promote_pair, real_dtype, supported,
 )
 from ._in_place import View, as_view, expect_unchanged, record_write
-from ._matrix_class import AsMatrix, inherit
-from ._tracing import Check, Trace, current_trace
+from ._matrix_class import AsMatrix, inherit, of_subscript
+from ._tracing import Check, Trace, current_trace, is_users
 from .errors import Invalid, InvalidType
 
 if TYPE_CHECKING:
@@ -235,7 +235,11 @@ class Array:
         return self.__rfloordiv__(other), self.__rmod__(other)
 
     def __getitem__(self, key: Any) -> Array:
-        return _call("index", self, key)
+        part = _call("index", self, key)
+        if self.as_matrix is None or not is_users(sys._getframe(1)):
+            return part
+        marked = part.copy().standing_for(of_subscript(self, key, part))
+        return as_view(marked, part) if marked.ndim else part
 
     def __setitem__(self, key: Any, value: Any) -> NoReturn:
         raise InvalidType("an array can't be changed in place; write x = x.at[key].set(value)")

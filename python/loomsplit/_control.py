@@ -21,6 +21,7 @@ from ._array import (
 )
 from ._dtypes import INT64, DType, order_of, promote
 from ._elementwise import less
+from ._matrix_class import AsMatrix, strictest
 from ._nest import children, copy_nest, leaves, loses_its_class, map_leaves, rebuild
 from ._outputs import describe_state
 from ._scipy import is_sparse
@@ -41,10 +42,12 @@ class _Slot(NamedTuple):
     shape: Shape
     weak: bool
     matrix: SparseMatrix | None = None  # Only its entries are carried.
+    as_matrix: AsMatrix | None = None
 
     @staticmethod
     def of(value: Operand) -> "_Slot":
-        return _Slot(dtype_of(value), shape_of(value), is_weak(value), value if is_sparse(value) else None)
+        matrix = value if is_sparse(value) else None
+        return _Slot(dtype_of(value), shape_of(value), is_weak(value), matrix, getattr(value, "as_matrix", None))
 
     def join(self, other: "_Slot", path: str) -> "_Slot":
         """The type that holds both. Only a weak side may give way."""
@@ -55,12 +58,13 @@ class _Slot(NamedTuple):
             first, second = type_name(self.dtype, self.shape), type_name(other.dtype, other.shape)
             raise InvalidType(f"{path} must keep its shape and dtype, but is {first} and then {second}")
         matrix = None if self.matrix is None or other.matrix is None else self.matrix.either(other.matrix)
-        return _Slot(dtype, self.shape, self.weak and other.weak, matrix)
+        as_matrix = strictest(self.as_matrix, other.as_matrix)
+        return _Slot(dtype, self.shape, self.weak and other.weak, matrix, as_matrix)
 
     @property
-    def traits(self) -> tuple[DType, tuple[bool, ...]]:
+    def traits(self) -> tuple[DType, tuple[bool, ...], AsMatrix | None]:
         """What a function that was traced with it has relied on, besides its weakness."""
-        return self.dtype, () if self.matrix is None else self.matrix.doubts
+        return self.dtype, () if self.matrix is None else self.matrix.doubts, self.as_matrix
 
     def nodes(self, value: Operand) -> list[int]:
         return _carried(convert(value if self.matrix is None else value.stored, self.dtype))
@@ -72,7 +76,7 @@ class _Slot(NamedTuple):
         node: int | Parts = Parts(next(nodes), next(nodes)) if self.dtype.kind == "c" else next(nodes)
         if self.matrix is not None:
             return self.matrix.passed_on(Array(trace, node, self.dtype, (self.matrix.stored_count,)))
-        return Array(trace, node, self.dtype, self.shape, self.weak)
+        return Array(trace, node, self.dtype, self.shape, self.weak).standing_for(self.as_matrix)
 
 
 def _carried(array: Array) -> list[int]:

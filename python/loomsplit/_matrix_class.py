@@ -33,6 +33,21 @@ class AsMatrix(enum.Enum):
         return {AsMatrix.ROW: AsMatrix.COLUMN, AsMatrix.COLUMN: AsMatrix.ROW}.get(self, self)
 
 
+def strictest(a: AsMatrix | None, b: AsMatrix | None) -> AsMatrix | None:
+    """For an array that may be either."""
+    return AsMatrix.COLUMN if AsMatrix.COLUMN in (a, b) else a or b
+
+
+def of_subscript(whole: Array, key: object, part: Array) -> AsMatrix | None:
+    """A key with `None` says itself which way a vector lies."""
+    items = key if isinstance(key, tuple) else (key,)
+    if any(item is None for item in items) or part.ndim not in (1, whole.ndim):
+        return None
+    if part.ndim == whole.ndim:
+        return whole.as_matrix
+    return AsMatrix.COLUMN if len(items) == 2 and (items[0] is ... or isinstance(items[0], slice)) else AsMatrix.ROW
+
+
 def expect_no_column(array: object) -> None:
     """Of an operand that is about to be broadcast along a matrix's rows."""
     if getattr(array, "as_matrix", None) is AsMatrix.COLUMN:

@@ -157,6 +157,10 @@ def _is_library(file: str) -> bool:
     return file.startswith((_PACKAGE_FOLDER, contextlib.__file__, "<__array_function__", *folders))
 
 
+def is_users(frame: FrameType) -> bool:
+    return not _is_library(frame.f_code.co_filename)
+
+
 def _user_frame(frame: FrameType | None) -> FrameType | None:
     while frame is not None and _is_library(frame.f_code.co_filename):
         frame = frame.f_back

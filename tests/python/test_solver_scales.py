@@ -216,3 +216,14 @@ def test_a_penalty_hides_no_singular_part(name, floating, load):
 
     inputs = {"A": np.pad(floating, (1, 0)) + np.diag([1e20, 0, 0, 0]), "b": np.r_[1e20, load]}
     assert not ls.run_local(ls.trace(solve, **inputs), inputs).converged
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_lobpcg_takes_no_mixture_of_modes_for_rounding(seed):
+    """Between stiff layers, rounding leaves a residual above the least eigenvalues."""
+    G = sp.diags([1, -1.0], [0, -1], (401, 400))
+    A = (G.T @ sp.diags(np.where(np.arange(401) // 12 % 2, 1e4, 1)) @ G).tocsr()
+    X = np.random.default_rng(seed).normal(size=(400, 1)).astype("float32")
+    values, _, info = run(
+        lambda A, X: solvers.lobpcg(A, X, largest=False, throw=False, return_info=True), A.astype("float32"), X)
+    assert not info.converged or values[0] == pytest.approx(np.linalg.eigvalsh(A.toarray())[0], rel=0.2)

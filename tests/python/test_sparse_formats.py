@@ -163,3 +163,13 @@ def test_an_update_that_scipy_makes_in_place_refuses_the_old_name(format, update
     np.testing.assert_allclose(local(lambda A: product(A, "K"), A=A), product(A.copy(), "K"))
     with pytest.raises(ls.Invalid, match="would change this"):
         ls.trace(lambda A: product(A, "A"), A=A)
+
+
+def test_a_dia_matrix_whose_entries_became_zero_has_no_count():
+    def count(A, c):
+        return (A * c).tocsr().nnz
+
+    A = matrices()["dia with a zero"]
+    assert local(count, A=A, c=2.0) == count(A, 2.0)
+    with pytest.raises(ls.RunFailed, match="became zero"):
+        local(count, A=A, c=0.0)

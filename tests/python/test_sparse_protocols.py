@@ -134,3 +134,22 @@ def test_such_results_serve_the_library_as_any_array_does():
 
     for got, want in zip(*(run(fn, kind(DENSE), ARRAYS["D"]) for kind in (sp.csr_matrix, sp.csr_array))):
         np.testing.assert_array_equal(got, want)
+
+
+@pytest.mark.parametrize("through", [
+    lambda s, M: ls.fori_loop(0, 1, lambda i, x: x, s),
+    lambda s, M: ls.fori_loop(0, 1, lambda i, x: s, ls.ones(3)),
+    lambda s, M: ls.cond(M.sum() > 0, lambda: ls.ones(3), lambda: s),
+    lambda s, M: s[::-1], lambda s, M: s[:], lambda s, M: s[np.array([2, 0, 1])], lambda s, M: M[:, 0],
+    lambda s, M: M[::-1].sum(1),
+])
+def test_a_column_stays_one_through_loops_branches_and_subscripts(through):
+    def scaled(A, D, shaped=lambda column: column):
+        return D / shaped(through(abs(A).sum(1), A + D))
+
+    D = np.arange(11.0, 20).reshape(3, 3)
+    with pytest.raises(ls.Invalid, match="a column in SciPy's matrix classes"):
+        ls.trace(scaled, A=sp.csr_matrix(DENSE), D=D)
+    for shaped in (lambda column: column[:, None], lambda column: column.ravel()):
+        got, want = (run(lambda A, D: scaled(A, D, shaped), kind(DENSE), D) for kind in (sp.csr_matrix, sp.csr_array))
+        np.testing.assert_array_equal(got, want)

@@ -52,6 +52,7 @@ _CANCELS = (
     "an infinity meets a COO matrix that repeats an entry with another sign, for which SciPy may give NaN; "
     "call sum_duplicates() on it"
 )
+_BECAME_ZERO = "the graph takes the entries of a DIA matrix, but SciPy drops those that became zero; pass its tocsr()"
 _CAST_OF_REPEATS = "SciPy's releases differ in whether astype adds up repeated entries first"
 _BY_ROWS = "SciPy would list this transpose by rows, as its format has no columns; use A.T.tocsr()"
 _NO_VECTOR = "SciPy keeps a BSR or DIA matrix's entries in blocks or diagonals; use A.tocsr()"
@@ -270,7 +271,7 @@ class SparseMatrix(Protocols):
         listing = self._listing.keeping(self._compression_of).given(self._expect_canonical)
         listing = listing.tied(*listing.ties_without("bsr", *["dia"] * self._by_columns))
         if listing.origin is not None and format_of_dia(lambda A: A.multiply(np.ones(A.shape))) == "dia":
-            listing = listing.tied(self._expect_no_dia)
+            listing = listing.tied(self._expect_no_dia).given(*product._new_listing().conditions)
         if self._listing.kind:
             listing = product._sorted(by_columns=False)._listing.given(*listing.conditions).tied(*listing.ties)
         return product._with(_listing=listing.given(*self._new_listing().conditions)._replace(kind="coo", origin=None))
@@ -385,7 +386,15 @@ class SparseMatrix(Protocols):
     def _new_listing(self) -> Listing:
         """For the entries in a new order. SciPy drops a DIA matrix's zeros on the way."""
         own = self._listing
-        return Listing().given(*own.conditions, *[] if own.origin is None else [own.origin.exclude_filled])
+        listing = Listing().given(*own.conditions, *[] if own.origin is None else [own.origin.exclude_filled])
+        if own.kind != "dia":
+            return listing
+        pattern, stored = self._pattern, self.stored.copy()
+
+        def expect_no_zeros() -> None:
+            check(_derived(lambda x: invert(pattern.without_spares(equal(x, 0)).any()), stored), _BECAME_ZERO)
+
+        return listing.given(expect_no_zeros)
 
     def _expect_scipys_cells(self, in_order: bool = True) -> None:
         for expect in self._listing.conditions:

@@ -28,6 +28,7 @@ from ._scales import length, shrinker
 
 # As multiples of what rounding is expected to leave: what the iteration aims for, and the most that it may leave.
 _AIM, _SLACK = 4, 100
+_LOOSE, _SETTLED = 0.1, 0.01  # As shares of an eigenvalue: a residual that doesn't pin it down, and a change that does.
 
 
 class _Block(NamedTuple):
@@ -160,6 +161,17 @@ class _Problem:
         usual = ratio(sum(sizes > 0), sum(ratio(1, sizes))).astype(x.dtype)
         return maximum(self._size(self._A(self._noise * x)), usual * length(x / self._weights, 0)) * self._eps
 
+    def blur(self, pairs: _Pairs, rounding: Array) -> Array:
+        """What that rounding makes of each eigenvalue. It averages out over a vector's elements."""
+        x = pairs.vectors.plain / self._weights
+        return rounding * max(abs(x), 0) / length(x, 0) / self._size(pairs.vectors.weighted)
+
+    def is_loose(self, pairs: _Pairs, rounding: Array) -> Array:
+        """For each, whether only rounding excuses a residual so large that a mixture of modes would have it too."""
+        is_large = pairs.norms > _LOOSE * abs(pairs.values) * self._size(pairs.vectors.weighted)
+        is_excused = (pairs.norms > pairs.allowed) & _within(pairs, _SLACK * rounding)
+        return is_large & is_excused & (abs(pairs.values) > self.blur(pairs, rounding))
+
     def goals(self, start: _State) -> Array:
         """Of a cycle. Its recurrences keep the rounding of their first residuals, and can't go far below that."""
         return maximum(_AIM * start.rounding, _SLACK * self._eps * start.pairs.norms)
@@ -228,7 +240,7 @@ def lobpcg(
     if A is None:
         raise InvalidType("lobpcg needs a matrix or a function, but A is None")
     A, B, M = (as_operator(x, "lobpcg") for x in (A, B, definite(M)))
-    guess = asarray(X).astype(float_dtype(A, B, asarray(X)))
+    guess = asarray(X).astype(float_dtype(A, B, asarray(X))).standing_for(None)
     expect_real(guess.dtype, "lobpcg")
     constraints = None if Y is None else asarray(Y).astype(guess.dtype)
     if guess.ndim != 2 or not 0 < guess.shape[1] <= len(guess):
@@ -261,8 +273,11 @@ def _solve(problem: _Problem, guess: Array, limit: Array, name: str | None) -> _
 
     def restart(old: _State) -> _State:
         goals, directions = problem.goals(old), old.pairs.vectors.each(zeros_like)
+        # Where its residual says too little, an eigenvalue must stay put for as many iterations again.
+        was_loose = problem.is_loose(old.pairs, old.rounding)
+        least = where(was_loose.any(), 2 * old.iterations + 10, 0)
         reached, iterations, _ = while_loop(
-            lambda state: problem.can_improve(state[0], goals) & may_go_on(*state[:2]), step,
+            lambda state: (problem.can_improve(state[0], goals) | (state[1] < least)) & may_go_on(*state[:2]), step,
             (old.pairs, old.iterations, directions), name="lobpcg")
         pairs, is_independent = problem.refreshed(problem.without_specks(reached, goals))
         pairs = pairs._replace(norms=where(is_independent, pairs.norms, np.nan))
@@ -271,7 +286,11 @@ def _solve(problem: _Problem, guess: Array, limit: Array, name: str | None) -> _
         is_spent = _within(reached, 2 * _AIM * rounding)
         converged = _within(pairs, where(is_spent, _SLACK * rounding, _AIM * rounding)).all()
         improves = (pairs.norms < old.pairs.norms) & ~_within(old.pairs, _AIM * old.rounding)
-        return _State(pairs, rounding, converged, maximum(iterations, old.iterations + 1), improves.any())
+        may_move = _SETTLED * abs(pairs.values) + problem.blur(pairs, rounding) / 2
+        has_settled = was_loose & (iterations >= least) & (abs(pairs.values - old.pairs.values) <= may_move)
+        is_open = (problem.is_loose(pairs, rounding) & ~has_settled).any()
+        iterations = maximum(iterations, old.iterations + 1)
+        return _State(pairs, rounding, converged & ~is_open, iterations, improves.any() | is_open)
 
     def goes_on(state: _State) -> Array:
         return ~state.converged & state.improves & may_go_on(state.pairs, state.iterations)
@@ -279,6 +298,7 @@ def _solve(problem: _Problem, guess: Array, limit: Array, name: str | None) -> _
     first, is_independent = problem.refreshed(guess)
     check(is_independent, "lobpcg needs the columns of X, and of Y, to be linearly independent")
     rounding = problem.rounding(first)
-    start = _State(first, rounding, _within(first, _AIM * rounding).all(), zeros((), INT64), full((), True))
+    converged = (_within(first, _AIM * rounding) & ~problem.is_loose(first, rounding)).all()
+    start = _State(first, rounding, converged, zeros((), INT64), full((), True))
     end: _State = while_loop(goes_on, restart, start, name="lobpcg_restarts")
     return end

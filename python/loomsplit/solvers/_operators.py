@@ -71,7 +71,7 @@ def as_map(operator: Any, what: str) -> Map:
         y = asarray(operator(x.copy()) if callable(operator) else operator @ x)
         if y.shape != x.shape:
             raise Invalid(f"{what} must keep a vector's shape, but makes {y!r} of {x!r}")
-        return y.astype(x.dtype)
+        return y.astype(x.dtype).standing_for(None)
 
     return (lambda x: x) if operator is None else apply
 

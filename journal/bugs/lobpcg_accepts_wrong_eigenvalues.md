@@ -12,4 +12,5 @@
 - **Tried first.** With only the found vector's allowance, the zero eigenvalue of an empty row never converged. The harmonic mean of the rows' sizes is now a lower bound.
 - **Limit.** In `float32`, with a penalty of 1e30, `jacobi` and a guess that isn't zero in those rows, the run fails for `maxiter`. So do large penalties with no `M`.
 - **Further find.** An independent tester (a model) showed with `lobpcg_passes_layered_eigenvalues` that rounding can leave a residual above the eigenvalue, which a mixture of modes has too. An eigenvalue whose residual is over a tenth of it must now stay within 1%, or its own rounding, for as many iterations again (`test_lobpcg_takes_no_mixture_of_modes_for_rounding`).
-  Such solves, and some for an eigenvalue of zero, took 2 to 4 times the iterations, and one small `float32` case 40 times. So they may now reach `maxiter`. Exempting eigenvalues within twice their rounding was quicker, but passed one that was 40% off.
+  Such solves, and some for an eigenvalue of zero, took 2 to 4 times the iterations (one small case 8 times). So they may now reach `maxiter`. Exempting eigenvalues within twice their rounding was quicker, but passed one that was 40% off.
+  The same tester saw a solve for all `n` eigenvalues fail, with a `B` and a zero among them. There the allowance now includes `eps` of the greatest eigenvalue (`test_lobpcg_finds_all_eigenvalues_with_a_zero_and_a_b`).

@@ -9,3 +9,4 @@
 - **Cost.** For `float32`, these take twice the memory and their last bits change, as do those of `float32` `gmres` and `lobpcg`. Saved graphs keep their bits, and the fault, until they are traced again.
 - **Not chosen.** NumPy's cut alone would keep the noise of a rank-deficient `float32` matrix, and give huge answers where they were right before.
 - **Further find.** An independent tester (a model) showed with `float32_lstsq_drops_light_rows` that one heavy row made every column large, so the light rows were dropped. The entries' rounding is now bounded by `eps |u|' |A| |v|`, for one more product (`test_a_heavy_row_leaves_the_light_ones_their_rank`).
+  A quadratic fit over five years lost a rank too. A matrix of whole numbers under `1 / eps` now counts as exact (`test_whole_numbers_have_no_rounding_to_drop`). With fractions, such a fit can't be told from a rounded singular matrix, and needs `rcond`.

@@ -7,3 +7,4 @@
   SciPy 1.10 also answers `own_matrix == traced` with `False`, and asks the traced value only for its class. That question now raises, for arrays too.
 - **Test.** `tests/python/test_sparse_protocols.py`: every operator with ten kinds of operand on each side, and every function that NumPy dispatches.
 - **Cost.** `if A:` now raises, as in SciPy; write `if A is not None:`. An `isinstance` that misses on a traced array takes a Python call.
+- **Regression.** An independent tester (a model) saw that `np.size(A, 0)` was refused. It gives that axis's size again.

@@ -86,3 +86,10 @@ def test_a_heavy_row_leaves_the_light_ones_their_rank(weight):
 
     inputs = {"a": np.float32([[weight, weight], [1, -1]]), "b": np.float32([4 * weight, 2])}
     np.testing.assert_allclose(ls.run_local(ls.trace(solutions, **inputs), inputs), [[3, 1]] * 3, rtol=1e-4)
+
+
+def test_whole_numbers_have_no_rounding_to_drop():
+    years = np.arange(2018.0, 2023)
+    inputs = {"a": np.vander(years, 3).astype("float32"), "b": np.float32((years - 2020) ** 2)}
+    found = ls.run_local(ls.trace(lambda a, b: np.linalg.lstsq(a, b, rcond=None)[0], **inputs), inputs)
+    np.testing.assert_allclose(found, [1, -4040, 2020**2], rtol=1e-3)

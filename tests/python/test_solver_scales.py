@@ -227,3 +227,14 @@ def test_lobpcg_takes_no_mixture_of_modes_for_rounding(seed):
     values, _, info = run(
         lambda A, X: solvers.lobpcg(A, X, largest=False, throw=False, return_info=True), A.astype("float32"), X)
     assert not info.converged or values[0] == pytest.approx(np.linalg.eigvalsh(A.toarray())[0], rel=0.2)
+
+
+@both_precisions
+def test_lobpcg_finds_all_eigenvalues_with_a_zero_and_a_b(dtype):
+    A = np.diag([1.0, *[2] * 8, 1]) - np.eye(10, k=1) - np.eye(10, k=-1)
+    graph = ls.trace(lambda A, B, X: solvers.lobpcg(A, X, B, largest=False)[0], **dict.fromkeys("ABX", A.astype(dtype)))
+    for rng in map(np.random.default_rng, range(1, 60, 2)):
+        masses = 10 ** rng.uniform(-2, 2, 10)
+        inputs = {"A": A, "B": np.diag(masses), "X": np.linalg.qr(rng.normal(size=(10, 10)))[0]}
+        found = ls.run_local(graph, {name: x.astype(dtype) for name, x in inputs.items()})
+        np.testing.assert_allclose(found, np.linalg.eigvalsh(A / np.sqrt(np.outer(masses, masses))), atol=2e-4)

@@ -91,6 +91,7 @@ def test_every_numpy_function(module, tmp_path, monkeypatch):
 
 @pytest.mark.parametrize("expression", [
     "np.transpose(A)", "np.size(A)", "np.shape(A)", "np.ndim(A)", "np.real(A)", "np.imag(A)", "np.iscomplexobj(A)",
+    "np.size(A, 0)", "np.size(A, axis=1)",
     "np.result_type(A, np.float32).itemsize", "np.dot(A, 2.0)", "own_x @ A", "own_s * A", "own_D - A", "own_B + A",
     "{A: 1}[A] if hasattr(A, 'with_data') else 1",
 ])

@@ -12,7 +12,7 @@ import numpy as np
 
 from .._array import Array, ArrayLike, apply, asarray, promoted
 from .._dtypes import FLOAT64, DType, promote_pair
-from .._elementwise import abs, maximum, minimum, sqrt, where
+from .._elementwise import abs, equal, floor, maximum, minimum, sqrt, where
 from .._reductions import sum
 from .._shapes import pad
 from ..errors import Invalid
@@ -120,7 +120,8 @@ def _rounding(matrix: Array, parts: SVDResult, dtype: DType) -> Array:
     of_factors, eps = sum(abs(vectors) * sizes, -1) * _EPS * max(rows, columns), float(np.finfo(dtype).eps)
     relative = abs(matrix) / where(parts.S[..., :1, None] > 0, parts.S[..., :1, None], 1)
     of_entries = sum(abs(parts.U) * (relative @ abs(parts.Vh).mT), -2) * eps
-    return minimum(maximum(of_entries, of_factors), eps * max(rows, columns))
+    is_exact = (equal(floor(matrix), matrix) & (abs(matrix) < 1 / eps)).all((-2, -1))  # As years and their squares are.
+    return minimum(maximum(where(is_exact[..., None], 0, of_entries), of_factors), eps * max(rows, columns))
 
 
 def _truncated(matrix: Array, dtype: DType, rcond: ArrayLike | None, default: float) -> tuple[Array, ...]:

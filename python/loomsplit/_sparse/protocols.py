@@ -62,8 +62,9 @@ class Protocols(Sparse):
         name = function.__name__ if function.__module__.partition(".lib")[0] == "numpy" else ""
         if name in _ATTRIBUTES and len(args) == 1 and not options:
             return getattr(self, _ATTRIBUTES[name])
-        if name in _OF_TYPE_AND_SHAPE and not options:
-            return function(*map(_stand_in, args))
+        is_size_of_axis = name == "size" and options.get("axis", args[1] if len(args) > 1 else None) is not None
+        if is_size_of_axis or (name in _OF_TYPE_AND_SHAPE and not options):
+            return function(*map(_stand_in, args), **options)
         if name == "dot" and len(args) == 2 and not options:
             is_scaling = any(not is_sparse(x) and not shape_of(operand(x)) for x in args)
             return FUNCTIONS["sparse"]("multiply" if is_scaling else "matmul", *args)

@@ -159,7 +159,10 @@ class _Problem:
         # A vector may lie in empty rows. The harmonic mean of the others is one that penalties don't move.
         sizes = self._row_sizes.astype(FLOAT64)
         usual = ratio(sum(sizes > 0), sum(ratio(1, sizes))).astype(x.dtype)
-        return maximum(self._size(self._A(self._noise * x)), usual * length(x / self._weights, 0)) * self._eps
+        sizes = maximum(self._size(self._A(self._noise * x)), usual * length(x / self._weights, 0))
+        if x.shape[0] == x.shape[1]:  # The small problem is the whole one, and rounds by its greatest eigenvalue.
+            sizes = maximum(sizes, max(abs(pairs.values)) * self._size(pairs.vectors.weighted))
+        return sizes * self._eps
 
     def blur(self, pairs: _Pairs, rounding: Array) -> Array:
         """What that rounding makes of each eigenvalue. It averages out over a vector's elements."""
@@ -171,6 +174,11 @@ class _Problem:
         is_large = pairs.norms > _LOOSE * abs(pairs.values) * self._size(pairs.vectors.weighted)
         is_excused = (pairs.norms > pairs.allowed) & _within(pairs, _SLACK * rounding)
         return is_large & is_excused & (abs(pairs.values) > self.blur(pairs, rounding))
+
+    def has_settled(self, old: _Pairs, new: _Pairs, rounding: Array) -> Array:
+        """Only rounding can move an eigenvalue backwards."""
+        gain = self._sign * (old.values - new.values)
+        return gain <= _SETTLED * abs(new.values) + self.blur(new, rounding) / 2
 
     def goals(self, start: _State) -> Array:
         """Of a cycle. Its recurrences keep the rounding of their first residuals, and can't go far below that."""
@@ -276,9 +284,11 @@ def _solve(problem: _Problem, guess: Array, limit: Array, name: str | None) -> _
         # Where its residual says too little, an eigenvalue must stay put for as many iterations again.
         was_loose = problem.is_loose(old.pairs, old.rounding)
         least = where(was_loose.any(), 2 * old.iterations + 10, 0)
-        reached, iterations, _ = while_loop(
-            lambda state: (problem.can_improve(state[0], goals) | (state[1] < least)) & may_go_on(*state[:2]), step,
-            (old.pairs, old.iterations, directions), name="lobpcg")
+
+        def is_due(state: tuple[_Pairs, Array, _Block]) -> Array:
+            return (problem.can_improve(state[0], goals) | (state[1] < least)) & may_go_on(*state[:2])
+
+        reached, iterations, _ = while_loop(is_due, step, (old.pairs, old.iterations, directions), name="lobpcg")
         pairs, is_independent = problem.refreshed(problem.without_specks(reached, goals))
         pairs = pairs._replace(norms=where(is_independent, pairs.norms, np.nan))
         rounding = problem.rounding(pairs)
@@ -286,8 +296,7 @@ def _solve(problem: _Problem, guess: Array, limit: Array, name: str | None) -> _
         is_spent = _within(reached, 2 * _AIM * rounding)
         converged = _within(pairs, where(is_spent, _SLACK * rounding, _AIM * rounding)).all()
         improves = (pairs.norms < old.pairs.norms) & ~_within(old.pairs, _AIM * old.rounding)
-        may_move = _SETTLED * abs(pairs.values) + problem.blur(pairs, rounding) / 2
-        has_settled = was_loose & (iterations >= least) & (abs(pairs.values - old.pairs.values) <= may_move)
+        has_settled = was_loose & (iterations >= least) & problem.has_settled(old.pairs, pairs, rounding)
         is_open = (problem.is_loose(pairs, rounding) & ~has_settled).any()
         iterations = maximum(iterations, old.iterations + 1)
         return _State(pairs, rounding, converged & ~is_open, iterations, improves.any() | is_open)

@@ -11,3 +11,5 @@
 **Test.** `Memory.ARunLeavesOutTheWorkersThatAreTooSmallForIt`.
 
 **Cost.** More compiling, only for runs that failed or waited before. Such a run isn't moved to a better placement while the small workers are there.
+
+**The fix had a hole,** as a second tester's `absent_large_workers_fail_run_for_memory` showed: with as many small workers at hand as it had asked for, a run failed when the large ones were away for a moment. It now waits for any absent worker that is large enough for its share: `Memory.ARunWaitsForAFewLargeWorkersThoughItHasAllTheSmallOnesThatItAskedFor`.

@@ -424,9 +424,12 @@ Admission::Try Admission::settle_too_large(Run& run, const Demand& demand, uint3
     context_.admission_due = true;
     return {};
   }
+  const std::vector<Worker*> usable = context_.pool.usable(context_.now());
   uint64_t largest = 0;
   size_t large_enough = 0;
+  bool larger_is_away = false;  // Fewer of those might do.
   for (const auto& [id, worker] : context_.pool.all()) {
+    larger_is_away |= worker.hello.memory_bytes >= least.on_each && std::ranges::count(usable, &worker) == 0;
     largest = std::max(largest, worker.hello.memory_bytes);
     if (worker.hello.memory_bytes >= demand.bytes) ++large_enough;
   }
@@ -435,9 +438,9 @@ Admission::Try Admission::settle_too_large(Run& run, const Demand& demand, uint3
       in_mebibytes(demand.bytes), demand.width, placement.large_enough(demand), in_mebibytes(largest));
   const size_t known = context_.pool.all().size();
   const bool is_hopeless = least.in_all / kMostSavedByWidth / std::min<size_t>(wanted, known) > largest;
-  const bool could_widen = demand.width < wanted && known > placement.usable() && !is_hopeless;
+  const bool could_gain = ((demand.width < wanted && known > placement.usable()) || larger_is_away) && !is_hopeless;
   const bool may_need_unknown = run.record().id <= last_inherited_ && context_.now() - began_ < kInheritedRunsWait;
-  if (could_widen || large_enough >= demand.width || context_.pool.gathering() || may_need_unknown) {
+  if (could_gain || large_enough >= demand.width || context_.pool.gathering() || may_need_unknown) {
     run.wait_because(need + "; it waits for more workers");
     return {Outcome::waits_for_workers, {}};
   }

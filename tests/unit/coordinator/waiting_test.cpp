@@ -78,6 +78,22 @@ TEST(Memory, ARunLeavesOutTheWorkersThatAreTooSmallForIt) {
   }
 }
 
+TEST(Memory, ARunWaitsForAFewLargeWorkersThoughItHasAllTheSmallOnesThatItAskedFor) {
+  World world(4, {}, /*per_machine=*/1);
+  for (const size_t small : {1, 2, 3}) {
+    world.crash(small);
+    world.workers[small].hello.memory_bytes = kWorkerMemory / 10;
+    world.join(small);
+  }
+  world.pass(5s);
+  world.ask(call::Drain{"m0"});
+  const RunId run = world.submit({.devices = 3, .bytes = kWorkerMemory / 2, .options = {.workers = 3}});
+  EXPECT_EQ(world.record(run).state, RunState::queued);
+  world.ask(call::Drain{"m0", false});
+  world.pass(kTick);
+  EXPECT_THAT(world.crew(run), ElementsAre(0));
+}
+
 TEST(Memory, ARunThatIsFarTooLargeWaitsForNoDrainedWorker) {
   World world(4, {}, /*per_machine=*/1);
   world.ask(call::Drain{"m0"});

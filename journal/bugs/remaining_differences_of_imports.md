@@ -11,3 +11,4 @@
 - **Cause.** Imports are composed of Loomsplit's own operations, which meet special values in another order than the frameworks' kernels. `fold_in` uses all 64 bits, where JAX keeps the lower 32.
 - **Open: not tried yet.**
 - **Tests,** expected to fail: `tests/frameworks/test_jax_and_tensorflow_known_issues.py`.
+- **Also tested there:** a list's strong elements ([jax_weak_inputs.md](jax_weak_inputs.md)), and `top_k` of a NaN that is discarded later ([imports_rank_nan_and_zeros_otherwise.md](imports_rank_nan_and_zeros_otherwise.md)).

@@ -53,3 +53,15 @@ def test_fold_in_keeps_64_bits():
     found = ls.run_local(ls.trace(lambda data: draw(ls.random, data), **inputs), inputs)
     with jax.enable_x64(True):
         np.testing.assert_array_equal(found, draw(jax.random, jnp.int64(inputs["data"])))
+
+
+def test_elements_of_a_list_argument_are_not_weak():
+    inputs = {"x": np.uint8([200]), "c": [100]}
+    assert ls.run_local(ls.from_jax(lambda x, c: x + c[0], **inputs), inputs).tolist() == [44]
+
+
+def test_top_k_fails_on_a_nan_that_is_discarded_later():
+    found = None
+    with contextlib.suppress(ls.RunFailed):
+        found = from_jax(lambda x: jnp.where(x[0] > 0, jax.lax.top_k(x, 1)[0][0], 0), x=np.float32([NAN, 1]))[0]["00"]
+    assert found == 0

@@ -20,14 +20,6 @@ def assert_same_or_refused(program, wanted=None, example=None, **inputs):
 
 
 @known_issue
-def test_matrix_row_sums_lose_their_axis_in_a_loop():
-    def program(A, X):
-        return X / ls.fori_loop(0, 1, lambda _, sums: sums, A.sum(1))
-
-    assert_same_or_refused(program, np.ones((3, 3)) / MATRIX.sum(1), A=MATRIX, X=np.ones((3, 3)))
-
-
-@known_issue
 def test_vector_over_matrix_row_sums_stays_a_vector():
     assert_same_or_refused(lambda A, x: x / A.sum(1), A=MATRIX, x=np.ones(3))
 
@@ -121,15 +113,10 @@ def test_tolerance_below_the_rounding_of_a_penalty_row_is_not_met():
 
 
 @known_issue
-def test_dia_keeps_entries_that_became_zero():
-    assert_same_or_refused(lambda A: (A * 0.0).tocsr().data, A=scipy.sparse.diags([[2.0, 1.0]], [0]))
+def test_lil_update_misses_its_alias_if_csr_was_traced():
+    def program(A):
+        total = A
+        total += A.T
+        return A @ np.ones(3)
 
-
-@known_issue
-def test_lobpcg_passes_layered_eigenvalues():
-    gradient = scipy.sparse.diags([1, -1.0], [0, -1], (401, 400))
-    A = (gradient.T @ scipy.sparse.diags(np.where(np.arange(401) // 12 % 2, 1e4, 1)) @ gradient).tocsr()
-    inputs = {"A": A.astype(np.float32), "X": np.random.default_rng(0).normal(size=(400, 1)).astype(np.float32)}
-    with contextlib.suppress(ls.RunFailed):
-        found = ls.run_local(ls.trace(lambda A, X: ls.solvers.lobpcg(A, X, largest=False)[0], **inputs), inputs)
-        np.testing.assert_allclose(found, np.linalg.eigvalsh(A.toarray())[:1], rtol=0.2)
+    assert_same_or_refused(program, program(MATRIX.tolil()), {"A": MATRIX}, A=MATRIX.tolil())

@@ -1,7 +1,13 @@
-# A cut discards a quick checkpoint
+# A cut cost a run a quick checkpoint that its holders could have stored
 
-- **Found by** an independent tester (a model). Script: cut_discards_quick_checkpoint.py.
-- **Shows as** a restart from the beginning, although every holder of the checkpoint is alive. It is a race, and the test passed once in two tries.
-- **Cause.** The cover of remembered cuts shuns both of the run's machines, and `forget_lost` then discards their copies. After a failed read, `Run::do_without` gives the checkpoint only one round at the store.
-- **Open: not tried yet.**
-- **Test,** expected to fail: `test_cut_discards_quick_checkpoint`, in `tests/known_issues/test_disks_and_copies.py`.
+Found by an independent tester (a model). Scripts: `cut_discards_quick_checkpoint`.
+
+**How it showed.** One machine was cut from most others, or two cuts left both holders of a piece sitting out. The run restarted from nothing.
+
+**Cause.** The fix for `reset_at_restart_discards_quick_checkpoint` gave the checkpoint one try at the store, which could be through the machine that was cut off. One whose holders sat out got none.
+
+**Fix.** Both kinds now go the way of copies that must make room: the restart waits while they get up to three tries at the store, each through the holders that have failed least.
+
+**Test.** `Preserving.HoldersThatAReaderCannotReachStoreTheCheckpoint` and `Preserving.HoldersThatSitOutForACutStoreTheCheckpoint`. An older test expected the loss. It now cuts those holders from the store too.
+
+**Cost.** Such a restart waits for the store, and for its timeout each time that a holder can't reach it.

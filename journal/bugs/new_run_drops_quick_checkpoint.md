@@ -6,7 +6,7 @@ Found by an independent tester (a model). Scripts: `new_run_drops_quick_checkpoi
 
 **Cause.** `make_room` dropped both copies of a quick checkpoint without storing it.
 
-**Fix.** A run that would push copies out keeps its booking, and starts once their checkpoints are durable. That also holds for its own. Each gets two tries, so a full store holds up no run.
+**Fix.** A run that would push copies out keeps its booking, and starts once their checkpoints are durable. That also holds for its own. Each gets three tries, so a full store holds up no run.
 
 **Test.** `Preserving.AQuickCheckpointIsStoredBeforeItMakesRoom`.
 

@@ -127,9 +127,33 @@ std::vector<QuickCheckpoint> CheckpointKeeper::latest_quick() {
 }
 
 double CheckpointKeeper::forget_lost() {
+  return forget_quick([&](const QuickCheckpoint& quick) { return !find_holders(context_, run_, quick); });
+}
+
+void CheckpointKeeper::mark_unreachable(const CheckpointName& name) {
+  unreachable_.insert(name);
+  evacuations_.clear();
+}
+
+bool CheckpointKeeper::is_unreachable(const QuickCheckpoint& quick) const {
+  return unreachable_.contains(quick.name) || !find_sources(context_, run_, quick);
+}
+
+bool CheckpointKeeper::has_unreachable() const {
+  return std::ranges::any_of(detail().quick_checkpoints, [&](const QuickCheckpoint& quick) {
+    return is_unreachable(quick) && depends_on(copy_id(run_, quick, 0));
+  });
+}
+
+double CheckpointKeeper::forget_unreachable() {
+  const double seconds = forget_quick(std::bind_front(&CheckpointKeeper::is_unreachable, this));
+  unreachable_.clear();
+  return seconds;
+}
+
+double CheckpointKeeper::forget_quick(const std::function<bool(const QuickCheckpoint&)>& goes) {
   const Duration before = skipped_time(detail());
-  std::erase_if(detail().quick_checkpoints,
-                [&](const QuickCheckpoint& quick) { return !find_sources(context_, run_, quick); });
+  std::erase_if(detail().quick_checkpoints, goes);
   drop_unwanted();
   return to_seconds(before - skipped_time(detail()));
 }
@@ -258,10 +282,6 @@ void CheckpointKeeper::want_checkpoints() {
   for (const plan::Rank leader : leaders) {
     context_.host.send(attempt_->workers[leader]->channel, protocol::CheckpointsWanted{{run_, attempt_->number}});
   }
-}
-
-void CheckpointKeeper::forget_quick(const CheckpointName& name) {
-  std::erase_if(detail().quick_checkpoints, [&](const QuickCheckpoint& quick) { return quick.name == name; });
 }
 
 void CheckpointKeeper::forget_durable(const CheckpointName& name) {

@@ -48,9 +48,15 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   /// For the attempt's state to reach its partners, and then other workers.
   Duration time_to_carry() const;
 
-  /// Call it before `begin_attempt`. Forgets the quick checkpoints that it couldn't read, and returns the seconds of
-  /// the last attempt that only they skipped.
+  /// Forgets the quick checkpoints that lack a holder, and returns the seconds of the last attempt that only they
+  /// skipped.
   double forget_lost();
+  /// A worker couldn't read that quick checkpoint. Its holders may still reach the store, as may those that sit out for
+  /// a cut, so `evacuate` comes before it is forgotten.
+  void mark_unreachable(const runtime::CheckpointName& name);
+  bool has_unreachable() const;
+  /// Call it before `begin_attempt`. As `forget_lost`, for all that it couldn't read.
+  double forget_unreachable();
   /// The workers outlive the attempt.
   CheckpointOrders begin_attempt(uint32_t number, PlanPtr plan, std::vector<Worker*> workers);
   void adopt_attempt(uint32_t number, PlanPtr plan, std::vector<Worker*> workers);
@@ -74,7 +80,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   bool is_preserving() const { return securing_ && !securing_->done; }
   /// It has tried each holder, and goes on trying.
   bool is_in_trouble() const { return securing_ && securing_->failed_rounds > 1; }
-  /// Stores the quick checkpoints that aren't durable, with two tries each. Returns whether any is still on its way.
+  /// Stores the quick checkpoints that aren't durable, with three tries each. Returns whether any is still on its way.
   bool evacuate();
   /// Settles which of the run's copies other runs must leave room for.
   void review_room();
@@ -84,7 +90,6 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   /// The run has succeeded.
   void free_all();
 
-  void forget_quick(const runtime::CheckpointName& name);
   void forget_durable(const runtime::CheckpointName& name);
   /// At both levels, and on their way to either.
   void discard(const std::function<bool(const runtime::CheckpointName&)>& goes);
@@ -135,6 +140,8 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
 
   RunDetail& detail() const { return detail_->get(); }
   double executed() const { return context_.registry.at(run_).seconds.execute; }
+  bool is_unreachable(const QuickCheckpoint& quick) const;
+  double forget_quick(const std::function<bool(const QuickCheckpoint&)>& goes);
   bool is_in_transfer(const protocol::CopyId& id) const;
   std::vector<QuickCheckpoint> latest_quick();
   std::vector<Resumption> choose_resumes();
@@ -172,6 +179,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   std::optional<Securing> securing_;
   std::vector<store::Claim> replaced_;  ///< Of checkpoints that the run's durable record may still name.
   uint64_t transfers_begun_ = 0;
+  std::set<runtime::CheckpointName> unreachable_;
   std::optional<Instant> store_weakened_at_;
   std::map<runtime::CheckpointName, int> evacuations_;
   std::map<std::string, uint32_t>

@@ -85,7 +85,7 @@ void CheckpointKeeper::store_if_weakened() {
 }
 
 bool CheckpointKeeper::evacuate() {
-  constexpr int kTries = 2;
+  constexpr int kTries = 3;
   std::map<runtime::CheckpointName, int> tries;
   for (const QuickCheckpoint& quick : std::vector(detail().quick_checkpoints)) {
     if (covers(detail().checkpoints, quick.name) || (attempt_ && !quick.counts)) continue;

@@ -218,7 +218,7 @@ void Run::begin_attempt() {
   RunDetail& detail = detail_->get();
   forget_last_attempt(detail);
   for (Worker* worker : workers) make_room(context_, *worker, id_);
-  note_redone(checkpoints_->forget_lost());
+  note_redone(checkpoints_->forget_unreachable());
   const protocol::AttemptId id{id_, ++record.attempts};
   auto next = std::make_unique<Attempt>(context_, id, plan, workers, detail,
                                         checkpoints_->begin_attempt(id.number, plan, workers));
@@ -459,7 +459,7 @@ std::string Run::reason_for_waiting() const {
   }
   std::string reason = in<phase::Preparing>() ? in<phase::Preparing>()->reason : "";
   if (const auto* compiling = in<phase::Compiling>()) {
-    reason = compiling->plan ? "checkpoints are being stored, to make room for it"
+    reason = compiling->plan ? "checkpoints are being stored before it starts"
                              : fmt::format("it is being compiled for {} workers", compiling->booking.workers().size());
   }
   const bool is_aside = record().state == RunState::running && record().takes_turns();

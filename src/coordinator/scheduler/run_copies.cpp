@@ -17,6 +17,7 @@ void Run::start_if_clear() {
   const auto* compiling = in<phase::Compiling>();
   if (compiling == nullptr || !compiling->plan) return;
   std::set<RunId> in_the_way;
+  if (checkpoints_->has_unreachable()) in_the_way.insert(id_);
   bool waits = false;
   for (const Worker* worker : compiling->booking.workers()) {
     in_the_way.merge(runs_without_room(*worker, id_));

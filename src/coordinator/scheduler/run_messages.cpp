@@ -109,18 +109,11 @@ void Run::receive(plan::Rank rank, const protocol::AttemptFailed& failed) {
   }
 }
 
-/// Holders that one worker can't reach may still reach the store, so a quick checkpoint goes only after they have
-/// tried.
 void Run::do_without(const runtime::CheckpointName& name, const Setback& setback) {
   const bool is_known = !attempt().was_adopted(), is_quick = attempt().resumes_from_memory(name);
   set_back(setback);
-  if (!is_known || !in<phase::Waiting>()) return;
-  if (!is_quick) return if_store_works([this, name] { checkpoints_->forget_durable(name); });
-  await(phase::Preparing::Awaited::store_check, "its checkpoint is being saved");
-  checkpoints_->secure(Level::durable, in_this_phase([this, name](bool /*counts*/) {
-                         checkpoints_->forget_quick(name);
-                         end_fetch();
-                       }));
+  if (is_quick) return checkpoints_->mark_unreachable(name);
+  if (is_known) if_store_works([this, name] { checkpoints_->forget_durable(name); });
 }
 
 /// An outage of the whole store says nothing against one checkpoint or one worker. The next attempt waits to know.

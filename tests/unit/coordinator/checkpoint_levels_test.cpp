@@ -57,10 +57,11 @@ TEST_F(Levels, TheDurableOneServesWhenAMachineAndItsPartnerDie) {
   EXPECT_THAT(resume().parts, SizeIs(1));
 }
 
-TEST_F(Levels, ARestartWaitsForNoHolderBeyondACut) {
+TEST_F(Levels, ARestartDoesWithoutHoldersThatAreCutFromTheStoreToo) {
   submit();
   world_.pass(300s);
   for (const int iteration : {1, 2}) world_.checkpoint(run_, outer(iteration));
+  world_.cut_from_store = {world_.workers[1].channel, world_.workers[2].channel};
   world_.complain(run_, 0, 1);
   world_.complain(run_, 3, 2);
   world_.pass(600ms);

@@ -193,11 +193,21 @@ TEST_F(Preserving, ResumingAtOnceStillGetsALastCheckpoint) {
 
 TEST_F(Preserving, HoldersThatAReaderCannotReachStoreTheCheckpoint) {
   world_.crash(1);
+  world_.cut_from_store = {world_.workers[3].channel};
   world_.say(0, protocol::AttemptFailed{.attempt = world_.order(run_).attempt,
                                         .kind = protocol::FailureKind::checkpoint_unreadable,
                                         .checkpoint = outer(1)});
   ASSERT_THAT(world_.order(run_).resumes, SizeIs(1));
   EXPECT_EQ(world_.order(run_).resumes[0].name, outer(1));
+  EXPECT_THAT(world_.order(run_).resumes[0].held, IsEmpty());
+}
+
+TEST_F(Preserving, HoldersThatSitOutForACutStoreTheCheckpoint) {
+  world_.complain(run_, 0, 1);
+  world_.complain(run_, 3, 2);
+  world_.pass(600ms);
+  ASSERT_THAT(world_.crew(run_), ElementsAre(0, 3));
+  ASSERT_THAT(world_.order(run_).resumes, SizeIs(1));
   EXPECT_THAT(world_.order(run_).resumes[0].held, IsEmpty());
 }
 

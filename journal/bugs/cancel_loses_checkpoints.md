@@ -10,7 +10,7 @@ Reading the code showed three more ways, each of which lost the last checkpoint:
 **Fix.**
 
 - `CheckpointKeeper::preserve` tries for as long as the run is kept, with pauses of up to 32 s, and prefers holders whose writes haven't failed. It waits 10 minutes for a missing holder.
-- For the first 2 minutes, other runs must leave room for those copies.
+- For the first 2 minutes, other runs must leave room for those copies, also if the run is resumed and waits in the queue.
 - Any scheduler that hears of a copy of a resumable or queued run reads its detail, and preserves its checkpoints.
 - An attempt that stops for a cancel or a time limit lasts until its last checkpoint is on record.
 - A cancelled run's attempt is adopted, for the sake of that checkpoint, until the run clears `RunRecord::crew`. A resume lets it wind down too.

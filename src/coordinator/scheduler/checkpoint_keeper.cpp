@@ -41,6 +41,7 @@ CheckpointKeeper::CheckpointKeeper(Context& context, RunId run, std::shared_ptr<
 CheckpointOrders CheckpointKeeper::begin_attempt(uint32_t number, PlanPtr plan, std::vector<Worker*> workers) {
   const Instant now = context_.now();
   securing_.reset();
+  review_room();
   attempt_ = {number, std::move(plan), std::move(workers), transfers_begun_};
   CheckpointOrders orders{.resumes = choose_resumes()};
   if (orders.resumes.empty() && transfers_.empty()) detail().early_values = {};

@@ -82,8 +82,6 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   bool is_in_trouble() const { return securing_ && securing_->failed_rounds > 1; }
   /// Stores the quick checkpoints that aren't durable, with three tries each. Returns whether any is still on its way.
   bool evacuate();
-  /// Settles which of the run's copies other runs must leave room for.
-  void review_room();
   /// `done` waits until the run's record is durable too. Only then can what it no longer names be released.
   void save(std::function<void(bool)> done);
   void abandon_transfers();
@@ -154,6 +152,8 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   void carry_on();
   void end_round(bool all_count);
   void store_if_weakened();
+  /// Settles which of the run's copies other runs must leave room for.
+  void review_room();
   void drop_unwanted();
 
   /// Returns false if the checkpoint lacks a holder, or partners.

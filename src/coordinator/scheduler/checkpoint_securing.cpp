@@ -15,7 +15,7 @@ constexpr Duration kTriesForAFailedRun = std::chrono::seconds(10);
 /// A restart loads first, and its next checkpoint may come sooner.
 constexpr Duration kWeakenedFor = std::chrono::seconds(3);
 constexpr Duration kStoreWeakenedEvery = std::chrono::seconds(10);
-/// After this, other runs may take the memory of an ended run's copies between its tries.
+/// After this, other runs may take the memory of copies that are being preserved, between the tries.
 constexpr Duration kRoomKeptFor = std::chrono::minutes(2);
 
 }  // namespace
@@ -99,8 +99,7 @@ bool CheckpointKeeper::evacuate() {
 }
 
 void CheckpointKeeper::review_room() {
-  const bool keeps_all = is_preserving() && securing_->has_work && has_ended(context_.registry.at(run_).state) &&
-                         context_.now() - securing_->began < kRoomKeptFor;
+  const bool keeps_all = is_preserving() && securing_->has_work && context_.now() - securing_->began < kRoomKeptFor;
   for (auto& [name, worker] : context_.pool.all()) {
     for (auto& [id, copy] : worker.copies) {
       if (id.attempt.run != run_) continue;

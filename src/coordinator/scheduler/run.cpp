@@ -420,7 +420,6 @@ void Run::resume(std::optional<double> time_limit) {
   record.strikes = 0;
   record.limit_from = record.seconds.execute;
   record.time_limit = time_limit.value_or(record.time_limit);
-  if (detail_) checkpoints_->review_room();
   if (!is_winding_down()) wait_again();
 }
 

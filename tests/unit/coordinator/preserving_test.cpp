@@ -128,6 +128,18 @@ TEST_F(Preserving, KeepsItsRoomFromOtherRunsBetweenTries) {
   EXPECT_TRUE(world_.executing(other));
 }
 
+TEST_F(Preserving, KeepsItsRoomWhileItIsResumedAndWaitsInTheQueue) {
+  world_.store_full = true;
+  cancel();
+  const RunId other = world_.submit({.devices = 4, .bytes = 4 * kWorkerMemory, .options = {.priority = 1}});
+  world_.ask(call::Resume{run_});
+  world_.pass(10s);
+  world_.store_full = false;
+  world_.pass(20s);
+  if (!world_.executing(run_)) world_.finish(other);
+  EXPECT_THAT(world_.order(run_).resumes, SizeIs(1));
+}
+
 TEST_F(Preserving, IsTakenUpByTheNextScheduler) {
   set_spreading(false);
   cancel();

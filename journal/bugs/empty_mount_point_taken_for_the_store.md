@@ -4,7 +4,7 @@
 - **Showed as** runs that failed for good, and an acknowledged upload that vanished under the mount, when a machine started before its disk was mounted. A disk that answered `EACCES` also ended runs.
 - **Cause.** An empty folder was always a new disk, and the node then said that it had no copy of anything. A disk's errors reached clients with their own kind, such as `denied`.
 - **Fix.** The only node leaves `store.made` beside its folder. With that and no `chunks`, it doesn't start, write, or say that a chunk is missing. A disk's errors are `unavailable`, unless it is full.
-  One of several nodes still starts empty, since the others have the copies. A separate lone node whose whole `data` is away loses the mark too.
+  For one of several nodes, see [stores that are mounted late](stores_mounted_late_lose_an_upload.md). A separate lone node whose whole `data` is away loses the mark too.
   The script expects a cluster that serves meanwhile, and so breaks. With the disk mounted before the next start, the run goes on from its checkpoint.
 - **Tests.** `FaultyDisk.TheOnlyNodeDoesNotTakeAnEmptyMountPointForItsStore`, `FaultyNode.*`.
 - **Cost.** Going on without a lost lone store takes one more step, which the node's error names.

@@ -51,9 +51,12 @@ void make_intact_member_lead(const Config& config, const std::vector<net::Addres
 bool a_silent_one_runs(const Config& config, std::span<const MemberState> peers) {
   return std::ranges::any_of(config.coordinators, [&](const CoordinatorRef& other) {
     const bool is_silent = other.name != config.name && std::ranges::count(peers, other.name, &MemberState::name) == 0;
-    return is_silent && store_answers(config, other);
+    return is_silent && store_answers(config, {other.name, other.at(&Ports::store)});
   });
 }
+
+/// A panic's last line names the package that started the goroutine. Damaged files and disk errors end etcd elsewhere.
+bool is_raft_panic(const Exit& exit) { return exit.description.find("/raft/") != std::string::npos; }
 
 bool is_unborn(const Config& config, const MemberState& self) {
   return self.mark_of(self.name) == 0 && last_entry(etcd_log_folder(config)).index == 0;
@@ -129,6 +132,9 @@ void EtcdKeeper::run(const std::stop_token& stop) {
 void EtcdKeeper::try_to_start() {
   if (!backoff_.due()) return;
   if (witness_.is_swapped()) take_other_disk();
+  // Joining on a bare mount point would condemn the real disk, and what is written there vanishes under the mount.
+  require(!disk_is_away_, "{} has lost its data. Is the disk mounted? If it is meant to be empty, restart this machine",
+          config_.data.string());
   discard_stillborn_log();
   const bool waited = Clock::now() - started_ > kWitnessGrace;
   const std::vector<MemberState> peers = witness_.exchange();
@@ -167,8 +173,10 @@ void EtcdKeeper::take_other_disk() {
   spdlog::warn("{}: {} is not as it was left; starting over with what is there", config_.name, config_.data.string());
   admit_etcd(config_);
   witness_.reload();
+  const MemberState self = witness_.state();
+  disk_is_away_ = !self.has_log && self.founders.empty();
   crashes_ = 0;
-  differs_ = false;
+  differs_ = may_be_contradicted_ = has_agreed_ = false;
 }
 
 /// A first start that was cut short can leave a log that names no member. It has had no vote, so it is made again.
@@ -207,8 +215,7 @@ void EtcdKeeper::rejoin(std::span<const MemberState> peers) {
   const std::vector<MemberState> members = current_members(witness_.state(), peers);
   const MemberState& member = members.at(0);
   check_may_join(program_.release, members);
-  // etcd also gives up on a sound log that contradicts the leader's.
-  differs_ = differs_ || (crashes_ >= kHopelessCrashes && !witness_.state().old);
+  differs_ = differs_ || (may_be_contradicted_ && !has_agreed_ && !witness_.state().old);
   witness_.update([](MemberState& self) { self.old = true; });
   const std::string own_url = etcd_peer_url(*config_.own_coordinator());
   state::Membership membership(keeper_options(config_, others(peers)));
@@ -268,7 +275,7 @@ void EtcdKeeper::set_data_aside(const MemberState& member, std::span<const Membe
   } else {
     set_aside_replaced(config_);
   }
-  differs_ = false;
+  differs_ = may_be_contradicted_ = has_agreed_ = false;
 }
 
 void EtcdKeeper::recover(std::span<const MemberState> peers) {
@@ -313,6 +320,7 @@ void EtcdKeeper::watch() {
     spdlog::warn("{}: etcd {}", config_.name, exit->description);
     if (etcd_->age() > kSettledAge) crashes_ = 0;
     if (!exit->by_signal) ++crashes_;
+    may_be_contradicted_ |= is_raft_panic(*exit);
     witness_.set_failing(crashes_ > 0);
     backoff_.note_exit(etcd_->age());
     return end_etcd();
@@ -341,6 +349,7 @@ void EtcdKeeper::look_for_damage(std::span<const MemberState> peers) {
   if (!auditor_) auditor_.emplace(config_);
   const state::Finding finding = auditor_->verdict();
   differs_ = finding.kind == state::Finding::outvoted;
+  has_agreed_ |= finding.sound_records > 0;
   std::string trouble;
   if (finding.kind == state::Finding::disputed) {
     trouble = fmt::format("finds that {}, and no majority shows which copy is right", finding.detail);
@@ -358,6 +367,7 @@ void EtcdKeeper::look_for_damage(std::span<const MemberState> peers) {
   if (finding.kind == state::Finding::silent) {
     spdlog::warn("{}: etcd doesn't answer, though the others do: {}", config_.name, finding.detail);
     crashes_ = kHopelessCrashes;
+    may_be_contradicted_ = true;
     end_etcd();
   }
 }

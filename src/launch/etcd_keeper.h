@@ -57,11 +57,14 @@ class EtcdKeeper {
   std::optional<Process> etcd_;
   bool has_opened_log_ = false;
   bool said_it_rejoins_ = false;
+  bool disk_is_away_ = false;
   std::optional<Auditor> auditor_;
   Backoff backoff_;
   int crashes_ = 0;
-  bool differs_ = false;                             ///< The data is given up, though no checksum has failed.
-  std::optional<bool> forbids_collection_;           ///< As last written to this etcd.
+  bool differs_ = false;                    ///< The data is given up, though no checksum has failed.
+  bool may_be_contradicted_ = false;        ///< etcd has failed as it does on a log that contradicts the leader's.
+  bool has_agreed_ = false;                 ///< An audit has found that a majority has these records.
+  std::optional<bool> forbids_collection_;  ///< As last written to this etcd.
   std::pair<uint64_t, Instant> learner_in_the_way_;  ///< Its id, and since when.
   std::optional<Instant> unreadable_since_;
   Instant next_tick_;

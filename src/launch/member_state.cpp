@@ -211,7 +211,7 @@ std::string objection_to_changes(const MemberState& self, std::span<const Member
     const auto settles = [&](const MemberState& other) {
       return !other.history.tentative && (share_history(other, one) || outranks(other, one));
     };
-    return one.history.tentative && !one.old && !settles(self) && count(peers, settles) == 0;
+    return one.history.tentative && (one.recovering || !one.old) && !settles(self) && count(peers, settles) == 0;
   };
   if (!is_being_tried(self) && count(peers, is_being_tried) == 0) return "";
   return "after a recovery, changes wait until a majority of the coordinators has joined. Start them, even with empty "

@@ -72,7 +72,7 @@ Recovery read_records(const Config& config, bool drop_damaged, const std::stop_t
           "{} records are damaged: {:.1000}. Use another disk or a backup, or give them up with --drop-damaged",
           damaged.size(), absl::StrJoin(found.dropped, ", "));
   for (const Bytes& key : damaged) etcd.commit({.then = {state::TransactionOp::erase(key)}});
-  coordinator::RecordTable table(etcd, /*fence=*/state::Compare::absent("keeper/nothing"), stop);
+  coordinator::RecordTable table(etcd, /*fence=*/{}, stop);
   found.runs = table.open().runs.size();
   return found;
 }

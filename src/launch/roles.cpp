@@ -18,6 +18,7 @@
 #include "launch/etcd_command.h"
 #include "launch/host.h"
 #include "launch/log_sink.h"
+#include "launch/store_probe.h"
 #include "launch/witness.h"
 #include "state/revision_floor.h"
 #include "store/node.h"
@@ -25,6 +26,8 @@
 
 namespace loomsplit::launch {
 namespace {
+
+namespace fs = std::filesystem;
 
 /// A few for each worker of the largest cluster. The table takes 8 bytes for each.
 constexpr int kExpectedDescriptors = 4096;
@@ -49,15 +52,41 @@ void limit_arenas() {
   mallopt(M_TRIM_THRESHOLD, 64 << 20);  // Setting the one above would fix this at 128 KiB.
 }
 
+/// A store that has become empty may be a new disk, or one that isn't mounted yet. It begins again only if all other
+/// nodes have theirs, so that no write is confirmed by mount points alone. Returns false if it is told to stop first.
+bool wait_for_disk(const Config& config, const fs::path& directory, const fs::path& made_mark) {
+  const auto has_its_disk = [&](const store::NodeRef& node) {
+    return node.name == config.name || store_answers(config, node);
+  };
+  const sigset_t signals = termination();
+  const timespec pause{.tv_nsec = 500'000'000};
+  for (bool said = false; fs::exists(made_mark) && !fs::exists(directory / "chunks");) {
+    if (std::ranges::all_of(config.storage_nodes(), has_its_disk)) {
+      fs::remove(made_mark);
+      break;
+    }
+    if (!std::exchange(said, true)) {
+      spdlog::warn(
+          "{} is empty, and not all other storage nodes answer. Is the disk mounted? To go on without its data, delete "
+          "{}",
+          directory.string(), made_mark.string());
+    }
+    if (sigtimedwait(&signals, nullptr, &pause) == SIGTERM) return false;
+  }
+  return true;
+}
+
 void run_store(const Config& config) {
   limit_arenas();
+  const fs::path directory = config.data / "store", made_mark = config.data / "store.made";
+  if (config.storage_nodes().size() > 1 && !wait_for_disk(config, directory, made_mark)) return;
   const store::NodeRef self = config.own_storage_node().value();
   const bool has_workers = config.workers.count > 0U;
   const store::StoreNode node({.address = config.listen_address(self.address),
-                               .directory = config.data / "store",
+                               .directory = directory,
                                .credentials = config.member_credentials(),
                                .peers = config.storage_nodes(),
-                               .made_mark = config.storage_nodes().size() == 1 ? config.data / "store.made" : "",
+                               .made_mark = made_mark,
                                .large_chunks = has_workers ? Caching::use : Caching::bypass});
   wait_for_termination();
 }

@@ -33,9 +33,9 @@ void require_empty_store(const Config& config) {
   }
 }
 
-bool store_answers(const Config& config, const CoordinatorRef& coordinator) {
+bool store_answers(const Config& config, const store::NodeRef& node) {
   try {
-    ask(config, {coordinator.name, coordinator.at(&Ports::store)}, store::PingRequest{});
+    ask(config, node, store::PingRequest{});
     return true;
   } catch (const Error&) {
     return false;

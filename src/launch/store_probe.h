@@ -9,6 +9,6 @@ namespace loomsplit::launch {
 /// Throws `unavailable` if one doesn't answer, and `refused` if one holds chunks.
 void require_empty_store(const Config& config);
 
-bool store_answers(const Config& config, const CoordinatorRef& coordinator);
+bool store_answers(const Config& config, const store::NodeRef& node);
 
 }  // namespace loomsplit::launch

@@ -18,6 +18,7 @@ constexpr Duration kStandDownAfter = 5s;
 
 constexpr const char* kLeaderKey = "election/leader";
 constexpr const char* kBeatKey = "election/beat";
+constexpr const char* kWonPrefix = "election/won/";
 constexpr Duration kCallTimeout = 1s;
 
 /// The epoch is the revision that wrote the record, so it needs no counter and survives a resignation.
@@ -87,7 +88,7 @@ std::optional<Term> Election::term() const {
 }
 
 bool Election::hand_over(const Term& term, const std::string& name, const std::string& address) {
-  const Transaction naming{.when = {term.fence},
+  const Transaction naming{.when = term.fence,
                            .then = {TransactionOp::put(kLeaderKey, encode_leader(name, address, options_.build))}};
   return etcd_.commit(naming, Clock::now() + kCallTimeout).succeeded;
 }
@@ -135,19 +136,24 @@ std::optional<Term> Election::follow() {
 
 std::optional<Term> Election::claim(Revision last_beat, Revision last_epoch) {
   const Bytes record = encode_leader(options_.name, options_.address, options_.build);
+  // Recoveries from equal disks elect different candidates at one revision, and only one history lasts. This key tells
+  // whose it is.
+  const Bytes own_key = kWonPrefix + options_.name;
   // A beat that waits for a slow disk is ahead of this in etcd's log, and so defeats it.
   const Outcome outcome =
       etcd_.commit({.when = {Compare::modified_at(kBeatKey, last_beat), Compare::modified_at(kLeaderKey, last_epoch)},
-                    .then = {TransactionOp::put(kLeaderKey, record), TransactionOp::put(kBeatKey, "")}},
+                    .then = {TransactionOp::put(kLeaderKey, record), TransactionOp::put(kBeatKey, ""),
+                             TransactionOp::put(own_key, "")}},
                    Clock::now() + options_.replace_after);
   if (!outcome.succeeded) return std::nullopt;
-  return Term{static_cast<uint64_t>(outcome.revision), Compare::modified_at(kLeaderKey, outcome.revision)};
+  return Term{static_cast<uint64_t>(outcome.revision),
+              {Compare::modified_at(kLeaderKey, outcome.revision), Compare::modified_at(own_key, outcome.revision)}};
 }
 
 void Election::lead(const Term& term) {
-  const Transaction beat{.when = {term.fence}, .then = {TransactionOp::put(kBeatKey, "")}};
+  const Transaction beat{.when = term.fence, .then = {TransactionOp::put(kBeatKey, "")}};
   // Without the read, one member would answer this alone, even when cut off from the majority.
-  const Transaction check{.when = {term.fence}, .then = {TransactionOp::get(kLeaderKey)}};
+  const Transaction check{.when = term.fence, .then = {TransactionOp::get(kLeaderKey)}};
   Instant confirmed_at = Clock::now();
   Instant next_beat = confirmed_at + kBeatEvery;
   Duration beat_timeout = kCallTimeout;
@@ -175,7 +181,7 @@ void Election::lead(const Term& term) {
 
 void Election::resign(const Term& term) {
   try {
-    etcd_.commit({.when = {term.fence}, .then = {TransactionOp::erase(kLeaderKey)}}, Clock::now() + kCallTimeout / 2);
+    etcd_.commit({.when = term.fence, .then = {TransactionOp::erase(kLeaderKey)}}, Clock::now() + kCallTimeout / 2);
   } catch (const Error& error) {
     spdlog::info("stopping without handing over: {}", error.what());
   }

@@ -30,7 +30,7 @@ struct ElectedMember {
 /// This process's time as the leader.
 struct Term {
   uint64_t epoch = 0;
-  Compare fence;  ///< Add it to every transaction: it holds until somebody wins a later term.
+  std::vector<Compare> fence;  ///< Add it to every transaction: it holds until somebody wins a later term.
 };
 
 struct ElectionOptions {

@@ -56,8 +56,7 @@ ChunkFiles::ChunkFiles(const NodeOptions& options) : options_(options) {
 void ChunkFiles::expect_disk() const {
   if (options_.made_mark.empty() || fs::exists(options_.directory / "chunks")) return;
   fail(ErrorKind::unavailable,
-       "{} had the only copy of all stored data, and is empty: mount or restore it, or delete {} to go on without that "
-       "data",
+       "{} had stored data, and is empty: mount or restore it, or delete {} and restart to go on without that data",
        options_.directory.string(), options_.made_mark.string());
 }
 

@@ -14,8 +14,8 @@ struct NodeOptions {
   std::filesystem::path directory;
   net::Credentials credentials;
   std::vector<NodeRef> peers;  ///< Those that it may pass copies on to.
-  /// For a node that has the only copies: a file elsewhere, which says that the directory has been made. An empty one
-  /// is then a disk that is away, and not a new store.
+  /// A file elsewhere, which says that the directory has been made. An empty one is then a disk that is away, and not a
+  /// new store.
   std::filesystem::path made_mark;
   /// Filling the system's cache costs more than sending a chunk. It pays if workers on this machine read the files.
   Caching large_chunks = Caching::use;

@@ -379,6 +379,39 @@ def test_two_disks_that_come_back_whole_vote_again(cluster):
     assert b.has("first")
 
 
+def test_a_bare_mount_point_never_takes_the_place_of_a_disk_that_dropped_out(cluster):
+    a, b, _ = cluster
+    member = a.member_id()
+    with disks_away(a):
+        eventually(lambda: f"{a.host} can't start its etcd" in "".join(b.health()["warnings"]) and a.said("mounted?"))
+        assert not list(a.data.rglob("*.wal"))
+    assert a.member_id() == member
+
+
+def test_a_database_that_etcd_cannot_open_does_not_count_as_other_records(cluster):
+    a, b, _ = cluster
+    a.kill()
+    with open(a.data / FILES["database"], "r+b") as database:
+        database.write(b"\xa5" * 8192)
+    a.start()
+    eventually(lambda: a.said("votes again"))
+    assert (a.data / "etcd/replaced").exists() and not (a.data / "etcd/differed").exists()
+    assert not b.has(f"keeper/holds/{a.host}")
+
+
+def test_a_store_begins_empty_again_only_while_all_others_have_their_disks(cluster):
+    a, b, _ = cluster
+    eventually(lambda: all((machine.data / "store.made").exists() for machine in cluster))
+    kill(a, b)
+    for machine in (a, b):
+        (machine.data / "store").rename(machine.folder / "away")
+    start(a, b)
+    eventually(lambda: all("Is the disk mounted?" in (each.data / "logs/store.log").read_text() for each in (a, b)))
+    assert not any((machine.data / "store").exists() for machine in (a, b))
+    (a.folder / "away").rename(a.data / "store")
+    eventually((b.data / "store/chunks").exists)
+
+
 @pytest.mark.parametrize("folder", [".", "etcd"])
 def test_two_sound_disks_serve_after_a_restart_though_the_third_is_full(tmp_path, folder):
     with machines(tmp_path, 3) as (a, b, full):

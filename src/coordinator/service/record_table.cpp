@@ -170,9 +170,9 @@ void RecordTable::commit(const Changes& changes) {
 void RecordTable::write(std::vector<TransactionOp> operations) {
   const Bytes token = net::random_bytes(kTokenBytes);
   operations.push_back(TransactionOp::put(kSequenceKey, token));
-  const state::Transaction transaction{.when = {fence_, Compare::modified_at(kSequenceKey, sequence_)},
-                                       .then = std::move(operations),
-                                       .otherwise = {TransactionOp::get(kSequenceKey)}};
+  state::Transaction transaction{
+      .when = fence_, .then = std::move(operations), .otherwise = {TransactionOp::get(kSequenceKey)}};
+  transaction.when.push_back(Compare::modified_at(kSequenceKey, sequence_));
   Duration patience = kTryFor;
   const state::Outcome outcome = persist([&] {
     return etcd_.commit(transaction, Clock::now() + std::exchange(patience, std::min(patience + kTryFor, 5 * kTryFor)));
@@ -188,7 +188,7 @@ void RecordTable::write(std::vector<TransactionOp> operations) {
 
 /// The read is what makes etcd ask a majority: a member answers a transaction with no operations by itself.
 void RecordTable::confirm_fence() {
-  const state::Transaction transaction{.when = {fence_}, .then = {TransactionOp::get(kSequenceKey)}};
+  const state::Transaction transaction{.when = fence_, .then = {TransactionOp::get(kSequenceKey)}};
   if (!persist([&] { return etcd_.commit(transaction, Clock::now() + kTryFor); }).succeeded) deposed();
 }
 

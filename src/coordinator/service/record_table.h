@@ -16,7 +16,7 @@ namespace loomsplit::coordinator {
 /// and `invalid` for what etcd will never take.
 class RecordTable {
  public:
-  RecordTable(state::Etcd& etcd, state::Compare fence, std::stop_token stop)
+  RecordTable(state::Etcd& etcd, std::vector<state::Compare> fence, std::stop_token stop)
       : etcd_(etcd), fence_(std::move(fence)), stop_(std::move(stop)) {}
 
   /// Call this first. Writes of earlier tables that are still on their way can't take effect after it.
@@ -33,7 +33,7 @@ class RecordTable {
   auto persist(const Action& action);
 
   state::Etcd& etcd_;
-  const state::Compare fence_;
+  const std::vector<state::Compare> fence_;
   const std::stop_token stop_;
   state::Revision sequence_ = 0;
 };

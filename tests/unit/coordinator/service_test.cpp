@@ -18,7 +18,7 @@ using nlohmann::json;
 class Records : public ::testing::Test {
  protected:
   RecordTable new_term() {
-    return {etcd, state::Compare::modified_at("leader", etcd.put("leader", "")), server.while_alive()};
+    return {etcd, {state::Compare::modified_at("leader", etcd.put("leader", ""))}, server.while_alive()};
   }
 
   state::EtcdServer server;

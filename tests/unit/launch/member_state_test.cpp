@@ -215,6 +215,8 @@ TEST(History, AMemberOfTheLastReleaseIsKnownByItsMarks) {
 
 TEST(History, ChangesWaitUntilARecoveryHasAMajority) {
   MemberState source = running(commanded(idle(member("a", 9), kHour), 0));
+  source.old = source.recovering = true;
+  EXPECT_NE(objection_to_changes(source, {}), "");
   source.old = source.recovering = false;
   const MemberState before = idle(member("b", 9), kHour);
   EXPECT_NE(objection_to_changes(source, {}), "");

@@ -28,7 +28,7 @@ ElectionOptions patient_candidate(const std::string& name) {
 }
 
 bool may_write(Etcd& etcd, const Term& term) {
-  return etcd.commit({.when = {term.fence}, .then = {TransactionOp::put("record", "x")}}).succeeded;
+  return etcd.commit({.when = term.fence, .then = {TransactionOp::put("record", "x")}}).succeeded;
 }
 
 TEST(Election, EverybodyLearnsTheLeaderAndAResignationHandsOver) {
@@ -55,6 +55,17 @@ TEST(Election, ARestartedLeaderSucceedsItselfWithoutWaiting) {
   const Election a(etcd, patient_candidate("a"));
   ASSERT_TRUE(eventually([&] { return a.term().has_value(); }));
   EXPECT_GT(a.term()->epoch, crashed);
+}
+
+TEST(Election, AFenceFailsInAnotherHistoryWithTheSameEpoch) {
+  EtcdServer abandoned, lasting;
+  Etcd first(abandoned.options()), second(lasting.options());
+  const Election a(first, patient_candidate("a")), b(second, patient_candidate("b"));
+  ASSERT_TRUE(eventually([&] { return a.term() && b.term(); }));
+  const Term stale = a.term().value(), current = b.term().value();
+  ASSERT_EQ(stale.epoch, current.epoch);
+  EXPECT_FALSE(may_write(second, stale));
+  EXPECT_TRUE(may_write(second, current));
 }
 
 TEST(Election, ALeaderThatIsCutOffStandsDownAndIsFenced) {

@@ -96,7 +96,11 @@ StartDecision decide_without_usable_data(const Situation& now) {
   if (all_blank && (now.self.has_started || count(now.peers, &MemberState::has_started) > 0)) {
     return {StartDecision::wait, kAllDataIsGone};
   }
-  if (std::optional<Founders> founders = founders_to_start_with(now)) return {StartDecision::found, "", *founders};
+  if (std::optional<Founders> founders = founders_to_start_with(now)) {
+    // A member that lost its log before its first mark looks unborn, but etcd won't make it a second time.
+    if (now.keeps_crashing && others_work(now, 1)) return {StartDecision::rejoin, "etcd keeps failing to begin"};
+    return {StartDecision::found, "", *founders};
+  }
   if (all_blank) {
     return {StartDecision::wait,
             fmt::format("a new cluster starts once all {} coordinators answer, since a silent one may "

@@ -55,6 +55,13 @@ TEST(MemberState, AFounderFollowsOnlyWithTheDiskThatWasCounted) {
   EXPECT_EQ(action(blank("b"), {member("a", 5)}), StartDecision::wait);
 }
 
+TEST(MemberState, AFounderThatEtcdRefusesJoinsAfresh) {
+  const std::vector peers = {running(member("a", 0)), running(member("c", 0))};
+  EXPECT_EQ(action(blank("b"), peers, {.majority_works = true}), StartDecision::found);
+  EXPECT_EQ(action(blank("b"), peers, {.keeps_crashing = true}), StartDecision::found);
+  EXPECT_EQ(action(blank("b"), peers, {.majority_works = true, .keeps_crashing = true}), StartDecision::rejoin);
+}
+
 TEST(MemberState, AnEmptiedMajorityWaits) {
   EXPECT_EQ(action(emptied("a"), {emptied("b"), running(member("c", 9))}), StartDecision::wait);
   EXPECT_EQ(action(emptied("a"), {emptied("b")}), StartDecision::wait);

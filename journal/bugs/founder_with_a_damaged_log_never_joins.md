@@ -6,3 +6,4 @@
 - **Fix.** A founder whose etcd keeps failing joins afresh once the others commit.
 - **Test.** `MemberState.AFounderThatEtcdRefusesJoinsAfresh`.
 - **Cost.** None.
+- **Left.** If all coordinators restart at that moment, etcd can accept the member again, having forgotten its first second.

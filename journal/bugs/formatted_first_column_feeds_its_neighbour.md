@@ -13,3 +13,5 @@
 **Cost.** An index such as `1a`, `2b` is dropped only if its header is empty.
 
 **A first try** refused such a column only where no shape was known, and so missed every graph's input.
+
+**The second** took `Образец 1` and `1-Jan` for numbers with units, and dropped labels where there was no header and no shape (`labels_with_a_digit_are_refused`, `headerless_first_column_vanishes`, by a third tester). The pattern now spells out signs, currencies and groups, and a table with no header needs a shape again. A named first column that is wholly of another unreadable form, such as `5kg` or `1+2i`, still passes for labels when the table is read as a matrix with no shape.

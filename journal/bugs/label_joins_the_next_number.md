@@ -10,4 +10,6 @@
 
 **Test.** `test_a_label_that_ends_in_a_number_never_joins_the_next_cell`.
 
-**Cost.** None known.
+**Cost.** `TP53|7157,12` under `gene,y` is refused, since the header could be a title.
+
+**The first fix cut decimals.** It let any header's fit win, so a title with one comma turned `01.01.2024;61,5` into 5 (`title_with_a_comma_cuts_decimals`, by a third tester). Commas no longer take over from tabs or semicolons that give numbers.

@@ -9,6 +9,7 @@
 #include <ranges>
 
 #include "arrays/text.h"
+#include "base/error.h"
 
 namespace loomsplit::arrays {
 namespace {
@@ -22,10 +23,13 @@ bool is_spreadsheet_error(std::string_view cell) {
          cell.find(' ') == cell.npos && (cell.ends_with('!') || std::ranges::none_of(cell, absl::ascii_islower));
 }
 
+bool is_several_numbers(std::string_view cell) {
+  return cell.find(' ') != cell.npos && cell.find_first_not_of("0123456789.,+- ") == cell.npos;
+}
+
 /// Whether a label may be cells that another delimiter would part, as in "a;1" of "a;1,5".
 bool may_be_several(std::string_view label) {
-  const bool is_numbers = label.find_first_not_of("0123456789.,+- ") == label.npos;
-  return label.find_first_of(is_numbers ? " " : "\t;|") != label.npos;
+  return is_several_numbers(label) || label.find_first_of("\t;|") != label.npos;
 }
 
 /// The first cell may be a label.
@@ -45,6 +49,7 @@ bool fits_a_header(const Cells& cells) {
   };
   const auto first = std::ranges::find_if(cells.rows(), has_number);
   if (cells.delimiter() == ' ' || first == cells.rows().begin() || first == cells.rows().end()) return false;
+  if (is_several_numbers(cells.at(*first, 0))) return false;
   // The last row of a sample may be cut short.
   const auto end = std::max(first + 1, cells.rows().end() - 1);
   return first->size > 1 && std::all_of(first - 1, end, [&](const auto& row) { return row.size == first->size; });
@@ -79,10 +84,11 @@ Cells::Cells(std::string_view text, char delimiter, size_t most_rows, bool skips
   for (size_t number = 1; !text.empty() && rows_.size() < most_rows; ++number) {
     const std::string_view line = take_line(text);
     if (progress.row.line == 0) {
-      if (line.find_first_not_of(delimiter == '\t' ? " " : " \t") == line.npos) continue;
-      const std::string_view start = trimmed(line);
+      const std::string_view start =
+          line.substr(std::min(line.find_first_not_of(delimiter == '\t' ? " " : " \t"), line.size()));
+      if (start.empty()) continue;
       if (skips_comments && start.starts_with('#')) {
-        comments_.push_back({number, line.substr(line.find('#'))});
+        comments_.push_back({number, start});
         continue;
       }
       progress.row.line = number;
@@ -105,8 +111,12 @@ char find_delimiter(std::string_view text) {
     // Unquoted, "1,5" is two cells unless the wanted shape says otherwise.
     if (delimiter == kNoDelimiter && best == ',') break;
     const Cells sample(text.substr(0, kSampleBytes), delimiter, kSampleRows);
+    // A title may have a comma. Labels seldom have tabs or semicolons, but may well have bars.
+    const bool is_cut_already = best_score.second > 0 && !best_score.first && delimiter == ',';
+    const bool fits = fits_a_header(sample);
+    require(!(is_cut_already && fits && best == '|'), "its cells may end at commas or at `|`; quote its labels");
     const std::pair<bool, int64_t> score(
-        fits_a_header(sample),
+        fits && !is_cut_already,
         std::ranges::count_if(sample.rows(), [&](const auto& row) { return is_numeric(sample, row); }));
     if (score > best_score) best = delimiter, best_score = score;
     const bool splits = !sample.rows().empty() && sample.rows().back().size > 1;

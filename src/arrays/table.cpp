@@ -25,7 +25,8 @@ bool has(std::string_view cell, char letter) { return cell.find(letter) != cell.
 
 /// Such as "$5", "12%", "1,234.5" or "5 kg", but no date.
 bool is_adorned_number(std::string_view cell) {
-  static const std::regex adorned(R"((?!\d+\.\d+\.\d{4}$)[^A-Za-z0-9#]*\d[\d.,' ]*\D*)");
+  static const std::regex adorned(R"(([-+(<>~$ ]|€|£|¥|−)*(\d+|\d{1,3}(([,.' ]|\xc2\xa0|\xe2\x80[\x99\xaf])\d{3})+))"
+                                  R"(([.,]\d+)?([eE][-+]?\d+)?([-)%$]|€|£| (?![A-Z][a-z]{2})\D+)?)");
   return cell.size() <= 32 && std::regex_match(cell.begin(), cell.end(), adorned);
 }
 
@@ -63,11 +64,12 @@ class Table {
       if (rest.first_column_is_index() || counts_columns(1)) drop_header();
     }
     if (end_ == 1) return;
-    if (first_column_is_labels()) first_ = 1;
+    const bool fits_without = wanted.shape && fitting_shape(rows(), columns() - 1, wanted);
+    if ((header_ != nullptr || fits_without) && first_column_is_labels()) first_ = 1;
     if (header_ == nullptr) return;
     // As R marks the names of rows. Only a shape can tell such a header from a title.
-    const bool lacks_one_name = header_->size + 1 == end_ && first_column_is_index() &&
-                                (!may_be_title() || (wanted.shape && fitting_shape(rows(), columns() - 1, wanted)));
+    const bool lacks_one_name =
+        header_->size + 1 == end_ && first_column_is_index() && (!may_be_title() || fits_without);
     if (has_unnamed_index() || lacks_one_name) first_ = 1;
   }
 
@@ -260,12 +262,16 @@ class Table {
     const std::string_view start = line.at(row, 0);
     if (row.size == 1) return is_missing(start);
     bool has_value = false;
-    for (size_t column = 1; column < row.size; ++column) has_value |= !is_word(line.at(row, column));
+    for (size_t column = 1; column < row.size; ++column) {
+      const std::string_view text = line.at(row, column);
+      has_value |= !is_label(text) || text == "?";
+    }
     const bool is_below_header = number > (header_ != nullptr ? header_ : rows_.data())->line;
     const bool is_tight = start.size() > 1 && start[1] != ' ';
     if (!has_value || start == "#") return false;
     if (is_label(cell(rows_[0], 0))) return is_tight || is_below_header;
-    return is_missing(start) || (is_tight && is_below_header && !is_number(start.substr(1)));
+    return is_missing(start) ||
+           (is_tight && is_below_header && cells_.delimiter() != ' ' && !is_number(start.substr(1)));
   }
 
   size_t filled(const Row& row) const {

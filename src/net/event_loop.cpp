@@ -57,11 +57,12 @@ void post(Task task) {
     std::deque<Task> tasks;
   };
   static Queue& queue = *new Queue;
+  Task unposted;  // It goes after the lock, since what it holds may post.
   const std::lock_guard posting(queue.mutex);
   queue.tasks.push_back(std::move(task));
   // A task with no turn of its own would keep every later one a turn behind.
   absl::Cleanup undo = [&] {
-    task = std::move(queue.tasks.back());
+    unposted = std::move(queue.tasks.back());
     queue.tasks.pop_back();
   };
   asio::post(context(), [] {

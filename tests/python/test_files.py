@@ -53,7 +53,9 @@ def file(tmp_path_factory):
         "a,b,c\n0,1.5,-2,3e-5\n1,4,0.25,6000\n",
         ",Results,\n1.5,-2,3e-5\n#1,2,3\n4,0.25,6000\n",
         ",a,b,c\nsp|P1|A,1.5,-2,3e-5\nP2;P3,4,0.25,6000\n",
-        "p,1.5,-2,3e-5\nq,4,0.25,6000\n",
+        "name,a,b,c\nОбразец 1,1.5,-2,3e-5\nОбразец 2,4,0.25,6000\n",
+        "day,a,b,c\n#-,s,1/s,m\n1-Jan,1.5,-2,3e-5\n2-Jan,4,0.25,6000\n",
+        "1.5 -2 3e-5\n#run 2 3\n4 0.25 6000\n",
         "# rows,2,of,3\nday,a,b,c\n07.01.2027,1.5,-2,3e-5\n08.01.2027,4,0.25,6000\n",
         "day,a,b,c\n2024-01-01,1.5,-2,3e-5\n2024-01-02,4,0.25,6000\n",
         "Größe,b,c\n1.5,-2,3e-5\n4,0.25,6000\n".encode("cp1252"),
@@ -72,6 +74,10 @@ def test_every_spelling_of_one_table(file, text, shape):
         ("a;b\n1,5;2\n;\n", (2,), [1.5, 2]),
         (" a b\n0 1.5 2\n1 3 4\n", (2, 2), [[1.5, 2], [3, 4]]),
         (",v,v\n,min,max\nk,,\np,1,2\nq,3,4\n", (2, 2), [[1, 2], [3, 4]]),
+        ("p,1.5,2\nq,3,4\n", (2, 2), [[1.5, 2], [3, 4]]),
+        ("Berlin, Tempelhof\n01.01.2024;61,5\n02.01.2024;82,25\n", (2,), [61.5, 82.25]),
+        ("Berlin, Tempelhof\n10 61,5\n20 82,25\n", (2, 2), [[10, 61.5], [20, 82.25]]),
+        ("Weights, kg\nAnna\t61,5\nBob\t82,25\n", None, [61.5, 82.25]),
         ("t,x\ns,m\n1,2\n3,4\n", (2, 2), [[1, 2], [3, 4]]),
         ("0,1\n2.5,3.5\n", (2, 2), [[0, 1], [2.5, 3.5]]),
         ("id,x\n1,5\n2,7\n", (2, 2), [[1, 5], [2, 7]]),
@@ -154,6 +160,10 @@ def test_text_takes_a_dtype_that_loses_nothing(file):
         ("x,y\n1.5,2\n#####,3\n", None, "line 3, column 1: the value is missing"),
         ("x\n1.5\n#Num!\n", None, "line 3, column 1: the value is missing"),
         (",a\nmean,1.5\n# of obs,10\n", None, "line 3, column 1: .* has a `#`"),
+        ("1+2i,2.5\n2+3i,3.5\n", None, "line 1, column 1"),
+        ("a;b\n1\u00a0234,5;2,5\n2\u00a0234,5;3,5\n", None, "line 2, column 1"),
+        ("gene,y\nTP53|7157,12\nMYC|4609,340\n", (2,), "at commas or at"),
+        ("x\ty\n1.5\t2\n\t#N/A\n4\t5\n", None, "line 3, column 1: the value is missing"),
         ("price,count\n$5,1\n$7,2\n", None, 'line 2, column 1: "\\$5" is not a plain number'),
         ("x\n12.500\n987\n", None, 'line 2: the point in "12.500"'),
         (f"{2**63 + 1}\n1\n", None, "float64 can't hold"),
@@ -286,8 +296,8 @@ def test_a_file_in_another_order_than_the_graph_takes_is_refused(tmp_path):
             ls.read_inputs(graph, path)
 
 
-@pytest.mark.parametrize("text", ["id,day,y\na,Jan 5,12\nb,Jan 6,340\n", "gene,y\nTP53|7157,12\nMYC|4609,340\n"])
-def test_a_label_that_ends_in_a_number_never_joins_the_next_cell(file, text):
+def test_a_label_that_ends_in_a_number_never_joins_the_next_cell(file):
+    text = "id,day,y\na,Jan 5,12\nb,Jan 6,340\n"
     assert ls.read_inputs(ls.trace(lambda y: y, y=np.ones(2)), y=file(text))["y"].tolist() == [12, 340]
 
 

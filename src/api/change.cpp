@@ -24,6 +24,12 @@ void expect_still_wanted(const Call& call) {
   if (call.request.abandoned()) fail(ErrorKind::unavailable, "the client has left");
 }
 
+/// After any other error, the client goes on with the same request.
+bool is_last_word(const Error& error) {
+  return error.kind() != ErrorKind::unavailable && error.kind() != ErrorKind::internal &&
+         dynamic_cast<const StaleLease*>(&error) == nullptr && dynamic_cast<const MissingChunks*>(&error) == nullptr;
+}
+
 }  // namespace
 
 coordinator::Change change_of(const Call& call) {
@@ -55,6 +61,19 @@ coordinator::Change checking_again(coordinator::Change change, std::function<voi
     check();
   };
   return change;
+}
+
+net::HttpResponse settling_refusals(const HttpRoute& route, const Call& call, net::HttpHeaders& headers) {
+  try {
+    return route.handle(call);
+  } catch (const Error& error) {
+    // A try without a lease changes nothing, and nor do its copies.
+    if (call.request.method == "GET" || !is_last_word(error) || !lease_in(call, "loomsplit-lease")) throw;
+    call.services.runs.refuse(change_of(call), error);
+  }
+  // Another copy has taken effect. As a repeat, this one gets its answer.
+  headers.emplace("loomsplit-first-lease", *header(call, "loomsplit-lease"));
+  return route.handle(call);
 }
 
 void offer_lease(const Call& call) {

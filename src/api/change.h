@@ -17,6 +17,10 @@ coordinator::Change change_of(const Call& call);
 /// Has `check` called again whenever the coordinator takes a lease for the client, as a client's own repeat would.
 coordinator::Change checking_again(coordinator::Change change, std::function<void()> check);
 
+/// Serves the route. A refusal is settled with the scheduler like any answer, since its cause may pass while a copy of
+/// the try is still on its way. `headers` are those of the call.
+net::HttpResponse settling_refusals(const HttpRoute& route, const Call& call, net::HttpHeaders& headers);
+
 /// Spares a client that is about to repeat its request from asking for a lease first.
 void offer_lease(const Call& call);
 

@@ -193,7 +193,7 @@ struct Server::Parts {
       }
       restore_body(call, request);
       check_body_digest(request.headers, request.body);
-      response = route.handle(call);
+      response = settling_refusals(route, call, request.headers);
       if (request.method != "GET") check_may_change();  // It may have waited for an etcd that was being recovered.
       if (has_tokens && route.access != Access::anyone && request.method == "GET") end_with_token(request, response);
     } catch (const std::exception&) {

@@ -103,8 +103,10 @@ Bytes Session::change(const Request& request, const std::function<void(const Chu
     try {
       return repeat(request, &change);
     } catch (const ChunksWanted& wanted) {
+      absl::Cleanup unless_sent = [&] { leases_.start_afresh(); };  // Another change may bring the chunks.
       if (!send_chunks) throw;
       send_chunks(wanted);
+      std::move(unless_sent).Cancel();
     } catch (...) {
       if (change.may_arrive_late()) ++given_up_;
       throw;

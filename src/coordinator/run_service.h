@@ -128,6 +128,10 @@ class RunService {
   /// Gives the write's answer. `prepare` reads etcd, and isn't called if an earlier try has taken effect.
   virtual JsonText write(const Change& change, const std::function<Write()>& prepare) = 0;
 
+  /// For a try that the coordinator itself turns down: no copy of it takes effect after this. Throws the request's
+  /// refusal, and returns only if a copy has taken effect already.
+  virtual void refuse(const Change& change, const Error& refusal) = 0;
+
   virtual Lease renew(const std::optional<Lease>& lease) = 0;
 
   /// None of the user's tries that are under way takes effect after this.

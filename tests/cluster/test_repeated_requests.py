@@ -39,6 +39,17 @@ def giving_up_after_one_try(client):
     client._session.core.give_up_after(25)
 
 
+def recording(relay):
+    tries = []
+
+    def forward(request, forward=relay.forward):
+        tries.append(request)
+        return forward(request)
+
+    relay.forward = forward
+    return tries
+
+
 def upload_and_delete(client, job, name):
     upload = client.upload(job.x)
     return upload.delete, lambda: client.upload(job.x), lambda: upload.id in [each.id for each in client.uploads()]
@@ -132,19 +143,49 @@ def test_a_late_try_undoes_no_later_call(admin, relay, job, pair, gives_up):
 
 
 def test_a_copy_of_the_try_that_lacked_chunks_is_no_second_submission(admin, relay, job):
-    x, tries = np.random.default_rng().random(10_000), []
+    x = np.random.default_rng().random(10_000)
     admin.submit(job.graph, job.inputs).wait()
-    before = len(admin.runs(limit=None))
-
-    def forward(request, forward=relay.forward):
-        tries.append(request)
-        return forward(request)
-
-    relay.forward = forward
+    before, tries = len(admin.runs(limit=None)), recording(relay)
     run = admin.submit(ls.trace(lambda x: {"y": x.sum()}, x=x), {"x": x})
     assert 409 in relay.statuses[-len(tries) :]
     assert run.id.encode() in relay.forward(tries[0])[2]
     assert len(admin.runs(limit=None)) == before + 1
+
+
+def test_a_copy_of_a_refused_submission_is_refused_though_the_cause_has_passed(admin, relay, job):
+    upload = admin.upload(job.x)
+    upload.delete()
+    tries = recording(relay)
+    with pytest.raises(ls.NotFound):
+        admin.submit(job.graph, {**job.inputs, "x": upload})
+    refused = tries[-1]
+    run = admin.submit(job.graph, {**job.inputs, "x": admin.upload(job.x)})
+    assert relay.forward(refused)[0] == 404
+    assert admin.runs()[0]["id"] == run.id
+
+
+def test_a_copy_of_an_accepted_submission_gets_its_answer_though_its_upload_is_gone(admin, relay, job):
+    upload, tries = admin.upload(job.x), recording(relay)
+    run = admin.submit(job.graph, {**job.inputs, "x": upload})
+    accepted = tries[-1]
+    upload.delete()
+    status, _, body = relay.forward(accepted)
+    assert status == 200 and run.id.encode() in body
+
+
+def test_a_submission_whose_chunks_were_refused_is_void_after_the_next_change(admin, relay, job):
+    x = np.random.default_rng().random(10_000)
+    graph, forward = ls.trace(lambda x: {"y": x.sum()}, x=x), relay.forward
+    admin.submit(job.graph, job.inputs).wait()
+    refusal = b'{"error": {"kind": "refused", "message": "the store is full"}}'
+    full = 429, [("Content-Length", str(len(refusal)))], refusal
+    relay.forward = lambda request: full if request[1].startswith("/v1/chunks") else forward(request)
+    tries = recording(relay)
+    with pytest.raises(ls.Refused):
+        admin.submit(graph, {"x": x})
+    relay.forward = forward
+    admin.submit(graph, {"x": x})
+    assert relay.forward(tries[0])[0] == 412
 
 
 def test_a_change_that_was_given_up_does_not_land_after_a_read(admin, relay, job):

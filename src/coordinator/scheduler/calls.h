@@ -278,8 +278,9 @@ struct Queue {
 /// Changes nothing. With a ticket, it gets the answer of an earlier try if one has taken effect.
 struct Recall {
   using Answer = std::monostate;
+  std::optional<Problem> refusal;  ///< If none has, this is the answer to all of the request's tries from now on.
 
-  void serialize(auto& /*archive*/) {}
+  void serialize(auto& archive) { archive(refusal); }
 };
 
 struct Renew {

@@ -12,6 +12,11 @@ constexpr Duration kLeastAwaited = std::chrono::seconds(2), kMostAwaited = std::
 
 uint64_t microseconds(Duration duration) { return duration / std::chrono::microseconds(1); }
 
+uint64_t awaited_until(const Lease& refused, const Lease& next) {
+  return next.issued +
+         std::clamp(2 * (next.issued - refused.issued), microseconds(kLeastAwaited), microseconds(kMostAwaited));
+}
+
 }  // namespace
 
 uint64_t Leases::now() const { return microseconds(from_seconds(age_())); }
@@ -33,11 +38,17 @@ bool Leases::use(const std::string& user, const Ticket& ticket) {
   return true;
 }
 
-bool Leases::must_yield(const std::string& user, const std::optional<Lease>& lease) const {
+bool Leases::must_yield(const std::string& user, const std::optional<Lease>& lease, std::span<const Aim> aims) const {
+  if (!is_current(lease)) return false;
+  const auto is_anothers = [&](const Aim& aim) {
+    const auto found = reserved_.find(aim.subject);
+    return found != reserved_.end() && found->second.holder != lease->born;
+  };
+  if (std::ranges::any_of(aims, is_anothers)) return true;
   const auto holder = users_.find(user);
-  return is_current(lease) && holder != users_.end() &&
-         std::ranges::any_of(holder->second.awaited,
-                             [&](const auto& other) { return other.second.issued < lease->born; });
+  return holder != users_.end() && std::ranges::any_of(holder->second.awaited, [&](const auto& other) {
+           return other.second.issued < lease->born;
+         });
 }
 
 bool Leases::is_overtaken(const Lease& lease, std::span<const Aim> aims) const {
@@ -50,15 +61,31 @@ Lease Leases::renew(const std::optional<Lease>& lease) {
   return {.scheduler = scheduler_, .born = is_known ? lease->born : stamp, .issued = stamp};
 }
 
-Lease Leases::replace(const std::string& user, const std::optional<Lease>& lease) {
+Lease Leases::renew_after_refusal(const std::optional<Lease>& lease) {
   const uint32_t overtaken = is_current(lease) ? lease->overtaken + 1 : 0;
   Lease next = renew(lease);
   next.overtaken = overtaken;
-  if (overtaken < kOvertakenBeforeAwaited) return next;
-  const uint64_t patience =
-      std::clamp(2 * (next.issued - lease->issued), microseconds(kLeastAwaited), microseconds(kMostAwaited));
-  users_[user].awaited[next.born] = {next.issued, next.issued + patience};
   return next;
+}
+
+Lease Leases::replace(const std::string& user, const std::optional<Lease>& lease) {
+  const Lease next = renew_after_refusal(lease);
+  if (next.overtaken >= kOvertakenBeforeAwaited) {
+    users_[user].awaited[next.born] = {next.issued, awaited_until(*lease, next)};
+  }
+  return next;
+}
+
+Lease Leases::reserve(const Lease& lease, std::span<const Aim> aims) {
+  const Lease next = renew_after_refusal(lease);
+  if (next.overtaken >= kOvertakenBeforeAwaited) {
+    for (const Aim& aim : aims) reserved_[aim.subject] = {next.born, awaited_until(lease, next)};
+  }
+  return next;
+}
+
+void Leases::release(std::span<const Aim> aims) {
+  for (const Aim& aim : aims) reserved_.erase(aim.subject);
 }
 
 void Leases::void_all(const std::string& user) { users_[user].floor = next_stamp(); }
@@ -69,6 +96,7 @@ void Leases::forget_old() {
   for (auto& [name, user] : users_) {
     std::erase_if(user.awaited, [&](const auto& entry) { return entry.second.until <= time; });
   }
+  std::erase_if(reserved_, [&](const auto& entry) { return entry.second.until <= time; });
   std::erase_if(repeated_, [&](const auto& entry) { return entry.second + microseconds(kLeaseLasts) <= time; });
   std::erase_if(users_, [&](const auto& entry) {
     return entry.second.awaited.empty() && entry.second.floor + microseconds(kLeaseLasts) <= time;

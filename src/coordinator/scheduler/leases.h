@@ -21,8 +21,9 @@ class Leases {
   bool is_current(const std::optional<Lease>& lease) const;
   /// Whether this try may take effect. The repeat of one that went unanswered voids that one at once.
   bool use(const std::string& user, const Ticket& ticket);
-  /// Whether using it now would void a client that keeps being overtaken, and which gets a moment to come back.
-  bool must_yield(const std::string& user, const std::optional<Lease>& lease) const;
+  /// Whether using it now would again overtake a client that keeps being overtaken, and which gets a moment to come
+  /// back.
+  bool must_yield(const std::string& user, const std::optional<Lease>& lease, std::span<const Aim> aims) const;
   /// Whether the try would undo a change that another client made after its lease was issued.
   bool is_overtaken(const Lease& lease, std::span<const Aim> aims) const;
   void note_change(const Lease& lease, std::span<const Aim> aims) { changes_.add(aims, lease, next_stamp()); }
@@ -30,6 +31,9 @@ class Leases {
   Lease renew(const std::optional<Lease>& lease);
   /// For a try that `use` has refused.
   Lease replace(const std::string& user, const std::optional<Lease>& lease);
+  /// For a try that `is_overtaken`. If that keeps happening, others yield what it aims at until `release`.
+  Lease reserve(const Lease& lease, std::span<const Aim> aims);
+  void release(std::span<const Aim> aims);
   void void_all(const std::string& user);
   void void_everyones() { floor_ = next_stamp(); }
   void forget_old();
@@ -39,11 +43,16 @@ class Leases {
     uint64_t issued = 0;  ///< Its new lease.
     uint64_t until = 0;
   };
+  struct Reserved {
+    uint64_t holder = 0;  ///< By its birth.
+    uint64_t until = 0;
+  };
   struct User {
     uint64_t floor = 0;                   ///< Leases that were issued before this are void.
     std::map<uint64_t, Awaited> awaited;  ///< Overtaken clients, by birth.
   };
 
+  Lease renew_after_refusal(const std::optional<Lease>& lease);
   uint64_t now() const;
   uint64_t next_stamp() { return last_stamp_ = std::max(last_stamp_ + 1, now()); }
 
@@ -54,6 +63,7 @@ class Leases {
   std::map<std::string, User> users_;
   std::map<RequestId, uint64_t> repeated_;  ///< The floors of single requests.
   LatestChanges changes_;
+  std::map<Bytes, Reserved> reserved_;  ///< By subject.
 };
 
 inline double seconds_of(uint64_t stamp) {

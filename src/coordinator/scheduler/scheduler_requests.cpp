@@ -45,11 +45,12 @@ struct AimsOf {
     return aims;
   }
 
+  /// A repeated key leaves its run as it is, so only deleting the run undoes that.
   Aims operator()(const call::Submit& submit) const {
     Aims aims;
     for (const NewRun& run : submit.runs) {
-      const RunRecord* earlier = context.registry.find(caller.user, run.key);
-      aims.push_back(earlier != nullptr ? at_run(earlier->id, "submitted") : Aim{key_of(caller.user, run.key)});
+      Aim& aim = aims.emplace_back(key_of(caller.user, run.key));
+      if (context.registry.find(caller.user, run.key) != nullptr) aim.outcome = "in use";
     }
     return aims;
   }
@@ -97,7 +98,8 @@ void Scheduler::settle(Request request, Respond respond) {
   const std::string& user = request.caller.user;
   const Ticket& ticket = *request.ticket;
   Ledger& ledger = context_.registry.ledger();
-  if (ledger.is_due() || leases_.must_yield(user, ticket.lease)) {
+  const std::vector<Aim> aims = std::visit(AimsOf{context_, request.caller}, request.call);
+  if (ledger.is_due() || leases_.must_yield(user, ticket.lease, aims)) {
     held_.emplace_back(std::move(request), std::move(respond));
     return;
   }
@@ -109,15 +111,19 @@ void Scheduler::settle(Request request, Respond respond) {
   if (ticket.first_lease && seconds_of(ticket.first_lease->issued) < context_.registry.requests_kept_since()) {
     return conclude(try_later("the request was first sent so long ago that the cluster no longer knows its outcome"));
   }
+  const auto* recall = std::get_if<call::Recall>(&request.call);
+  const bool is_refused = recall != nullptr && recall->refusal;
   // This answer claims nothing, so it needn't wait for etcd.
-  if (!is_timely) return respond(Settled{.lease = leases_.replace(user, ticket.lease)});
-  if (std::holds_alternative<call::Recall>(request.call)) return conclude(encode(std::monostate{}));
+  if (!is_timely && !is_refused) return respond(Settled{.lease = leases_.replace(user, ticket.lease)});
+  if (recall != nullptr && !is_refused) return conclude(encode(std::monostate{}));
   if (ledger.is_full(user)) return conclude(try_later(fmt::format("user '{}' makes changes too quickly", user)));
 
-  const std::vector<Aim> aims = std::visit(AimsOf{context_, request.caller}, request.call);
-  if (leases_.is_overtaken(*ticket.lease, aims)) return respond(Settled{.lease = leases_.renew(ticket.lease)});
+  if (is_timely && leases_.is_overtaken(*ticket.lease, aims)) {
+    return respond(Settled{.lease = leases_.reserve(*ticket.lease, aims)});
+  }
+  leases_.release(aims);
 
-  Reply outcome = carry_out(request);
+  Reply outcome = is_refused ? Reply(*recall->refusal) : carry_out(request);
   if (!std::holds_alternative<Problem>(outcome)) leases_.note_change(*ticket.lease, aims);
   leave_out_loops(outcome);
   Bytes answer = encode(outcome);

@@ -132,6 +132,11 @@ JsonText Front::write(const Change& change, const std::function<Write()>& prepar
   return router_.change(change, call::Apply{prepare(), before_reading});
 }
 
+void Front::refuse(const Change& change, const Error& refusal) {
+  // It is saved in etcd, and may quote the request.
+  router_.refuse(change, {refusal.kind(), fmt::format("{:.10000}", refusal.what())});
+}
+
 Lease Front::renew(const std::optional<Lease>& lease) { return router_.call({}, call::Renew{lease}); }
 
 void Front::void_leases(const std::string& user) { router_.call({}, call::VoidLeases{user}); }

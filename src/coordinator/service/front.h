@@ -48,6 +48,7 @@ class Front : public RunService {
   uint64_t stored_bytes(const Caller& caller, const std::string& user) override;
   void check_quota(const Caller& caller, uint64_t more) override;
   JsonText write(const Change& change, const std::function<Write()>& prepare) override;
+  void refuse(const Change& change, const Error& refusal) override;
   Lease renew(const std::optional<Lease>& lease) override;
   void void_leases(const std::string& user) override;
   std::string metrics() override;

@@ -43,6 +43,11 @@ class Router {
     return answer ? std::optional(std::move(*answer)) : std::nullopt;
   }
 
+  /// See `RunService::refuse`.
+  void refuse(const Change& change, Problem refusal) {
+    settle(change, {change.caller, call::Recall{std::move(refusal)}, change.ticket});
+  }
+
   bool elected() const { return driver_.elected(); }
   std::optional<state::ElectedMember> leader() const { return election_.leader(); }
   std::vector<std::string> troubles() const { return coordinators_health_().troubles; }

@@ -176,6 +176,21 @@ TEST_F(Requests, ACopyOfARefusedTryIsRefusedToo) {
   EXPECT_TRUE(world.records.contains(run));
 }
 
+TEST_F(Requests, ACoordinatorsRefusalHoldsForEveryCopyUnlessOneHasTakenEffect) {
+  const auto refuse = [&](const Request& request) {
+    return send({root, call::Recall{Problem{ErrorKind::refused, "over quota"}}, request.ticket});
+  };
+  const Request taken = limit_to(1);
+  const Bytes answer = send(taken).answer.value();
+  EXPECT_EQ(refuse(taken).answer, answer);
+  const Request voided = limit_to(2), refused = limit_to(2);
+  for (const Request& request : {refused, voided}) {
+    EXPECT_EQ(kind_of(refuse(request)), ErrorKind::refused);
+    EXPECT_EQ(kind_of(send(request)), ErrorKind::refused);
+  }
+  EXPECT_EQ(limit(), 1);
+}
+
 TEST_F(Requests, ALeaseEndsInTimeOrWithItsSchedulerAndCantBeMadeUp) {
   const Request old = limit_to(1);
   world.pass(kLeaseLasts + 1s);
@@ -299,6 +314,38 @@ TEST_F(LateRequests, GetThroughUnderTheLeaseOfTheirRefusal) {
   EXPECT_EQ(limit(), 2);
   EXPECT_TRUE(send(late).answer);
   EXPECT_EQ(limit(), 1);
+}
+
+TEST_F(LateRequests, CancelAndResumeARunWhoseKeyIsRepeated) {
+  const Request submit = world.submission({.key = "study"});
+  send_as_old_client(submit);
+  const RunId run = world.records.begin()->first;
+  EXPECT_TRUE(gets_through_after({root, call::Cancel{run}}, {submit}));
+  EXPECT_TRUE(gets_through_after({root, call::Resume{run}}, {submit}));
+}
+
+TEST_F(LateRequests, ThatKeepBeingOvertakenAreWaitedForBriefly) {
+  for (const bool comes_back : {true, false}) {
+    Request slow = ticketed(write(std::nullopt));
+    for (int round = 0; round < 2; ++round) {
+      ASSERT_TRUE(send_as_old_client(write("upload")).answer);
+      const Settled refusal = send(slow);
+      ASSERT_FALSE(refusal.answer);
+      slow.ticket->lease = refusal.lease;
+    }
+    Request rival = write("upload");
+    rival.ticket = Ticket{.lease = world.ask(call::Renew{old})};
+    const auto rivals = world.start_call(rival);
+    EXPECT_FALSE(*rivals);
+    EXPECT_TRUE(send_as_old_client(limit_to(1)).answer);
+    if (comes_back) {
+      EXPECT_TRUE(send(slow).answer);
+    } else {
+      world.pass(3s);
+    }
+    ASSERT_TRUE(*rivals);
+    EXPECT_EQ(std::get<Settled>(**rivals).answer.has_value(), !comes_back);
+  }
 }
 
 TEST_F(Requests, TheSavedAnswerOfACancelOrResumeDoesNotGrowWithTheRunsLoops) {

@@ -136,8 +136,9 @@ class Run {
   /// workers at once, or is set aside and waits for its turn. This is no failure, and costs no strike.
   void move(bool set_aside, std::string reason);
 
-  /// That worker of its own is drained. This is in run_drains.cpp.
-  void leave_drained(const protocol::WorkerId& worker);
+  /// That worker of its own is drained. Those with no more than `too_few_bytes` have been tried, and won't do.
+  /// This is in run_drains.cpp.
+  void leave_drained(const protocol::WorkerId& worker, uint64_t too_few_bytes = 0);
 
   /// Gives up the workers, and waits for others.
   void set_back(const Setback& setback);

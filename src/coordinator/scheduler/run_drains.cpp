@@ -11,11 +11,13 @@ constexpr Duration kLookAgainAfter = std::chrono::seconds(10);
 
 }  // namespace
 
-void Run::leave_drained(const protocol::WorkerId& worker) {
+void Run::leave_drained(const protocol::WorkerId& worker, uint64_t too_few_bytes) {
   std::vector<Worker*> others = context_.pool.usable(context_.now());
+  std::erase_if(others, [&](const Worker* other) { return other->hello.memory_bytes <= too_few_bytes; });
   if (others.empty()) return;
   if (in<phase::Compiling>()) return wait_again();
-  if (!in<phase::Executing>() || !can_checkpoint() || context_.now() < current_stint().next_drain_check) return;
+  if (!in<phase::Executing>() || !can_checkpoint()) return;
+  if (too_few_bytes == 0 && context_.now() < current_stint().next_drain_check) return;
 
   const auto leave = [this, worker] {
     current_stint().next_drain_check = context_.now() + kLookAgainAfter;
@@ -33,12 +35,14 @@ void Run::leave_drained(const protocol::WorkerId& worker) {
   partition::Target target = context_.pool.target_for(others);
   target.use_every_worker = chose_its_width();
   current_stint().next_drain_check = Instant::max();
-  context_.plans.plan(source_, target, requester(), in_this_phase([this, leave, target](const Result<PlanPtr>& result) {
-                        current_stint().next_drain_check = context_.now() + kLookAgainAfter;
-                        const auto* plan = std::get_if<PlanPtr>(&result);
-                        const bool fits = plan != nullptr && (*plan)->most_memory_bytes() <= target.memory_bytes;
-                        if (fits && in<phase::Executing>() && std::ranges::any_of(crew(), &Worker::drained)) leave();
-                      }));
+  const auto on_plan = [this, worker, leave, bytes = target.memory_bytes](const Result<PlanPtr>& result) {
+    current_stint().next_drain_check = context_.now() + kLookAgainAfter;
+    if (!in<phase::Executing>() || std::ranges::none_of(crew(), &Worker::drained)) return;
+    const auto* plan = std::get_if<PlanPtr>(&result);
+    if (plan != nullptr && (*plan)->most_memory_bytes() <= bytes) return leave();
+    leave_drained(worker, bytes);  // A plan is made for the memory of its smallest worker.
+  };
+  context_.plans.plan(source_, target, requester(), in_this_phase(on_plan));
 }
 
 }  // namespace loomsplit::coordinator

@@ -334,6 +334,26 @@ TEST_F(Moves, ADrainMovesARunAtACheckpoint) {
   EXPECT_THAT(world.record(run).failures, IsEmpty());
 }
 
+TEST_F(Moves, ADrainedRunLeavesOutAWorkerThatIsTooSmall) {
+  World& world = start(4);
+  world.crash(2);
+  world.crash(3);
+  world.pass(5s);
+  Job job = heavy(2);
+  job.bytes = kWorkerMemory * 3 / 4;
+  const RunId run = world.submit(job);
+  work(5s);
+  ASSERT_THAT(world.crew(run), ElementsAre(0, 1));
+  world.workers[2].hello.memory_bytes = kWorkerMemory / 10;
+  world.join(2);
+  world.join(3);
+  world.ask(call::Drain{"m0"});
+  world.ask(call::Drain{"m1"});
+  work(5s);
+  EXPECT_THAT(world.crew(run), ElementsAre(3));
+  EXPECT_THAT(world.order(run).resumes, SizeIs(1));
+}
+
 TEST_F(Moves, ADrainLetsARunFinishThatHasNoCheckpointsOrFitsNowhereElse) {
   Job without_checkpoints = heavy(2), large = heavy(2);
   without_checkpoints.options.checkpoint_every = 0;

@@ -10,7 +10,12 @@
 
 ## Regressions
 
-An independent tester (a model) found two, both tested by the last two tests of that file.
+An independent tester (a model) found two, both tested in that file.
 
 - `jax_list_argument_wraps`: the first fix traced a list as one weak array, so `uint8 + jnp.asarray(list)` wrapped. It is strong again. So its elements are too, unlike in JAX; a tuple's are weak. The `[c, c]` case of `test_a_weak_argument_stays_weak` became `(c, c)`.
-- `jax_weak_example_narrows_strong_input`: a weak example narrowed a run's strong input. Such an import is now also traced as strong. If any dtype differs, the graph marks its weak inputs, and Python refuses strong ones. That costs two more tracings, and files and HTTP aren't checked.
+- `jax_weak_example_narrows_strong_input`: a weak example narrowed a run's strong input. Such an import is now also traced as strong. If any dtype differs, the graph marks its weak inputs, and Python refuses strong ones. That costs one more tracing, and files and HTTP aren't checked.
+
+That fix had a regression of its own, which an independent tester (a model) showed with `jax_weak_example_traces_three_times`. The third tracing was kept, so a function that draws its constants got later ones than under `jax.jit`.
+Now the first is kept, and the second is only compared with it (`test_a_weak_example_gets_the_constants_that_are_drawn_first`). If the second fails in any way, the inputs are marked as weak.
+
+**Still open:** the second call advances the function's generators, which a later import sees (`test_a_weak_example_calls_the_function_twice`, expected to fail). Not chosen: marking every weak example without a second call would refuse runs that are right.

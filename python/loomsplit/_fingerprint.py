@@ -79,21 +79,37 @@ def _is_users(value: Any) -> bool:
     return is_namespace or (not isinstance(value, type) and not _is_library(type(value).__module__))
 
 
-def _settings(value: Any, outer: tuple[int, ...] = ()) -> Any:
-    """Without libraries' objects, such as logs and generators, which change without changing what a function gives."""
-    if isinstance(value, (*_ATOMS, enum.Enum, set, frozenset, range, np.dtype)) or _is_array(value) or callable(value):
-        return value
-    if id(value) in outer or isinstance(value, types.ModuleType):
-        return value.__name__ if isinstance(value, types.ModuleType) else None
-    within = functools.partial(_settings, outer=(*outer, id(value)))
-    if isinstance(value, tuple | list):
-        return list(map(within, value))
-    if isinstance(value, Mapping):
-        return {key: within(item) for key, item in value.items()}
-    if not _is_users(value):
-        return None
-    state = getattr(object, "__getstate__")(value)  # It has the slots too.
-    return type(value), within(state)
+def _settings(whole: Any) -> Any:
+    """Without libraries' objects, such as logs and generators, which change without changing what a function gives.
+
+    Lists, mappings and the user's objects may be linked in any way. So each is listed once, and known by its number.
+    """
+    linked: list[Any] = []
+    numbers: dict[int, int] = {}
+
+    def refer(value: Any) -> Any:
+        is_plain = isinstance(value, (*_ATOMS, enum.Enum, set, frozenset, range, np.dtype))
+        if is_plain or _is_array(value) or callable(value):
+            return value
+        if isinstance(value, types.ModuleType):
+            return value.__name__
+        if isinstance(value, tuple):
+            return list(map(refer, value))
+        if not (isinstance(value, list | Mapping) or _is_users(value)):
+            return None
+        if numbers.setdefault(id(value), len(linked)) == len(linked):
+            linked.append(value)
+        return (numbers[id(value)],)
+
+    parts = [refer(whole)]
+    for value in linked:  # It grows meanwhile.
+        if isinstance(value, list):
+            parts.append(list(map(refer, value)))
+        elif isinstance(value, Mapping):
+            parts.append({key: refer(item) for key, item in value.items()})
+        else:
+            parts.append((type(value), refer(getattr(object, "__getstate__")(value))))  # It has the slots too.
+    return parts
 
 
 def _function_parts(function: types.FunctionType, with_globals: bool, is_outline: bool) -> Iterator[Any]:
@@ -190,6 +206,7 @@ def _parts(value: Any, is_outline: bool) -> Any:
 class _Hasher:
     def __init__(self, is_outline: bool) -> None:
         self._is_outline = is_outline
+        self._is_in_set = False
         self._seen: dict[int, tuple[Any, bytes]] = {}
 
     def digest(self, value: Any, depth: int = 0) -> bytes:
@@ -204,8 +221,14 @@ class _Hasher:
         return self._seen[id(value)][1]
 
     def _apart(self, item: Any, depth: int) -> bytes:
-        """A set's items come in any order, so none may depend on what another has been through."""
-        count, digest = len(self._seen), self.digest(item, depth)
+        """A set's items come in any order, so none may depend on what another has been through.
+
+        Those of inner sets do, or objects that hold sets of each other would be walked along every path.
+        """
+        if self._is_in_set:
+            return self.digest(item, depth)
+        count, self._is_in_set = len(self._seen), True
+        digest, self._is_in_set = self.digest(item, depth), False
         while len(self._seen) > count:
             self._seen.popitem()
         return digest

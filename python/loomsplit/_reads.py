@@ -2,7 +2,6 @@
 
 import dis
 import inspect
-import itertools
 import types
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any
@@ -46,15 +45,16 @@ def globals_read(code: types.CodeType, scope: Mapping[str, Any], is_library: Cal
 
 
 def attributes_read(code: types.CodeType, instance: Any) -> dict[str, Any]:
-    """Those that the code names, or the methods that it names do."""
+    """Those that the code names, or the methods that it names do. It may call the instance without a name."""
     found: dict[str, Any] = {}
-    pending = [code]
+    pending = [("__call__",), *(part.co_names for part in _codes(code))]
     while pending:
-        for name in itertools.chain.from_iterable(part.co_names for part in _codes(pending.pop())):
+        for name in pending.pop():
             if name not in found:
                 member = inspect.getattr_static(instance, name, None)
                 if isinstance(member, types.MemberDescriptorType):
                     member = getattr(instance, name, None)
                 found[name] = member = member.fget if isinstance(member, property) else member
-                pending += [member.__code__] if isinstance(member, types.FunctionType) else []
+                if isinstance(member, types.FunctionType):
+                    pending += [part.co_names for part in _codes(member.__code__)]
     return found

@@ -237,3 +237,14 @@ def test_a_result_of_an_earlier_release_is_known_by_its_names_unless_two_have_th
     assert _pytrees.restore_tree(known_as, data, None).force(1) == 2
     ls.from_jax(lambda model: model, model=stiff)
     assert _pytrees.restore_tree(known_as, data, None) is data
+
+
+def test_a_setting_counts_among_linked_objects(monkeypatch):
+    chain = [types.SimpleNamespace(k=1.0) for _ in range(2000)]
+    for i, spring in enumerate(chain):
+        spring.near = chain[max(i - 2, 0) : i + 3]
+    monkeypatch.setitem(globals(), "GAIN", chain)
+    graph = imported(model := Leaf(X, lambda x: sum(spring.k for spring in GAIN) * x))
+    assert_runs(graph, model)
+    chain[1500].k = 2.0
+    assert_refused(graph, model)

@@ -175,7 +175,12 @@ def twice_written(array, value):
     return array.write(1, array.read(0) + 1).read(1)
 
 
+def adding_to_each(start, row):
+    return in_turn(2, lambda i, rows: rows.write(i + 1, rows.read(i) + start.read(row)), start).stack()
+
+
 @pytest.mark.parametrize("fn", [
+    lambda new, a, x: adding_to_each(a.write(0, x[0]), 0),
     lambda new, a, x: in_turn(3, lambda i, s: twice_written(new(), s), x[0]),
     lambda new, a, x: in_turn(3, lambda i, s: s + a.write(i, x[i]).read(i), x[0]),
     lambda new, a, x: in_turn(3, lambda i, b: in_turn(1, lambda j, c: c.write(i, x[i]), b), a).stack(),
@@ -193,6 +198,7 @@ def test_a_tensor_array_that_is_read_through_its_writes_is_imported(fn):
 
 @pytest.mark.parametrize("fill", [
     side_by_side, from_a_loop,
+    lambda a, x: adding_to_each(a.write(0, x[0]), 1),
     lambda array, x: array.write(1, array.write(0, x[0]).read(0)).stack(),
     lambda a, x: tf.while_loop(lambda i, _: i < 3, lambda i, _: (i + 1, a.write(i, x[i])), [0, a])[1].stack(),
     lambda a, x: in_turn(2, lambda i, b: b.write(i + 1, a.read(i) + x[0]), a).stack(),

@@ -2,6 +2,7 @@
 
 import contextlib
 
+import equinox as eqx
 import jax
 import jax.numpy as jnp
 import numpy as np
@@ -14,6 +15,7 @@ import loomsplit as ls
 
 pytestmark = pytest.mark.xfail(reason="a known issue", strict=False)
 INF, NAN = np.inf, np.nan
+CACHE = {}
 
 SPECIAL_VALUES = {
     "cholesky": (from_jax, jnp.linalg.cholesky, [[1, 0], [0, NAN]]),
@@ -65,3 +67,23 @@ def test_top_k_fails_on_a_nan_that_is_discarded_later():
     with contextlib.suppress(ls.RunFailed):
         found = from_jax(lambda x: jnp.where(x[0] > 0, jax.lax.top_k(x, 1)[0][0], 0), x=np.float32([NAN, 1]))[0]["00"]
     assert found == 0
+
+
+class Cached(eqx.Module):
+    def __call__(self, x):
+        return x * CACHE.setdefault(x.size, np.arange(x.size))
+
+
+def test_a_global_cache_that_grows_fails_the_run():
+    inputs, found = {"model": Cached(), "x": np.float32([1, 2])}, None
+    graph = ls.from_jax(lambda model, x: model(x), **inputs)
+    inputs["model"](np.ones(3))
+    with contextlib.suppress(ls.RunFailed):
+        found = ls.run_local(graph, inputs).tolist()
+    assert found == [0, 2]
+
+
+def test_a_weak_example_calls_the_function_twice():
+    calls = []
+    ls.from_jax(lambda x: calls.append(1) or x, x=jnp.full(2, 1.5))
+    assert len(calls) == 1

@@ -223,3 +223,10 @@ def test_a_strong_input_replaces_a_weak_example_only_where_that_makes_no_differe
     assert_close(ls.run_local(graphs[0], wide), jax.jit(fn)(**wide))
     with pytest.raises(ls.Invalid, match="'gain' was imported as weakly typed"):
         ls.run_local(ls.Graph.from_bytes(graphs[1].to_bytes()), narrow)
+
+
+@pytest.mark.parametrize("draws", [1, 3])
+def test_a_weak_example_gets_the_constants_that_are_drawn_first(draws):
+    factors, x = iter(np.float32([2, 3, 5])[:draws]), jnp.full(2, 1.5)
+    graph = ls.from_jax(lambda x: (x * next(factors),), x=x)
+    assert ls.run_local(graph, {"x": x})[0].tolist() == [3, 3]

@@ -93,3 +93,19 @@ def test_whole_numbers_have_no_rounding_to_drop():
     inputs = {"a": np.vander(years, 3).astype("float32"), "b": np.float32((years - 2020) ** 2)}
     found = ls.run_local(ls.trace(lambda a, b: np.linalg.lstsq(a, b, rcond=None)[0], **inputs), inputs)
     np.testing.assert_allclose(found, [1, -4040, 2020**2], rtol=1e-3)
+
+
+@pytest.mark.parametrize("rows, mean", [(50, 5), (50, 50), (2000, 50)])
+def test_centring_gives_dependent_columns_no_rank(rows, mean):
+    x, b = np.random.default_rng(0).normal(size=(rows, 3)).astype("f"), np.arange(rows, dtype="f") % 7
+    a = np.c_[x, x[:, 0] + x[:, 1], x[:, 0] - x[:, 2]] + np.float32(mean)
+    inputs = {"a": a - a.mean(0, "d").astype("f"), "b": b}
+    graph = ls.trace(lambda a, b: (ls.linalg.pinv(a) @ b, ls.linalg.lstsq(a, b)[0]), **inputs)
+    for found in ls.run_local(graph, inputs):
+        np.testing.assert_allclose(found, np.linalg.lstsq(inputs["a"], b, rcond=1e-3)[0], atol=1e-4)
+
+
+@pytest.mark.parametrize("shape", [(3, 0), (0, 3), (2, 3, 0)])
+def test_an_empty_matrix_has_an_empty_pseudoinverse(shape):
+    a = np.zeros(shape, "f")
+    assert ls.run_local(ls.trace(lambda a: ls.linalg.pinv(a), a=a), {"a": a}).shape == np.linalg.pinv(a).shape

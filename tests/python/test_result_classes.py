@@ -175,3 +175,54 @@ def test_classes_that_differ_only_in_post_init_stay_apart():
     assert [dataclasses.replace(body, x=2).momentum for body in pair] == [2, 2000]
     with pytest.raises(ls.Invalid, match="must keep its class"):
         ls.trace(lambda x: ls.cond(x < 0, lambda: light(x), lambda: heavy(x)), **INPUTS)
+
+
+class Factor:
+    def __init__(self, k):
+        self.k = k
+
+    def __call__(self, x):
+        return self.k * x
+
+
+def applying(use, tool):
+    class Result(typing.NamedTuple):
+        x: object
+
+        def scaled(self):
+            return use(tool)(self.x)
+
+    return Result
+
+
+@pytest.mark.parametrize("use, make", [
+    (lambda tool: tool, Factor),
+    pytest.param(lambda tool: Factor(tool.tol), lambda k: Solver(k, None), marks=pytest.mark.xfail(reason="passed on")),
+])
+def test_a_file_finds_the_class_that_closes_over_its_own_object(use, make):
+    graphs = [returning(applying(use, make(k))) for k in (10, 1000)]
+    assert [ls.run_local(ls.Graph.from_bytes(graph.to_bytes()), INPUTS).scaled() for graph in graphs] == [20, 2000]
+
+
+@pytest.mark.parametrize("side, group", [
+    (40, list), (5, set), (5, dict.fromkeys), pytest.param(40, set, marks=pytest.mark.xfail(reason="too deep")),
+])
+def test_a_class_may_close_over_linked_objects(side, group):
+    def graph(mass):
+        grid = {(i, j): Solver(mass, None) for i in range(side) for j in range(side)}
+        for (i, j), node in grid.items():
+            near = (i - 1, j), (i + 1, j), (i, j - 1), (i, j + 1)
+            node.extra = group(grid[place] for place in near if place in grid)
+        mesh = Solver(None, list(grid.values()))
+
+        class State(typing.NamedTuple):
+            x: object
+
+            def mass(self):
+                return self.x * sum(node.goal() for node in mesh.extra)
+
+        return returning(State)
+
+    graphs = [graph(1), graph(2)]
+    masses = [ls.run_local(ls.Graph.from_bytes(each.to_bytes()), INPUTS).mass() for each in graphs]
+    assert masses == [2 * side**2, 4 * side**2]

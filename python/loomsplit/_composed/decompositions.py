@@ -37,6 +37,7 @@ class SVDResult(NamedTuple):
 
 
 _EPS = float(np.finfo(FLOAT64).eps)
+_MOST_ROUNDINGS = 64  # An entry may be off by this many of its own `eps`, as when a mean has been subtracted.
 
 
 def _matrices(function: str, a: ArrayLike) -> tuple[Array, DType]:
@@ -118,8 +119,9 @@ def _rounding(matrix: Array, parts: SVDResult, dtype: DType) -> Array:
     vectors, shares = parts.Vh if rows >= columns else parts.U.mT, where(parts.S > 0, parts.S / parts.S[..., :1], 0)
     sizes = sqrt(sum((shares[..., None] * vectors) ** 2, -2, keepdims=True))
     of_factors, eps = sum(abs(vectors) * sizes, -1) * _EPS * max(rows, columns), float(np.finfo(dtype).eps)
-    relative = abs(matrix) / where(parts.S[..., :1, None] > 0, parts.S[..., :1, None], 1)
-    of_entries = sum(abs(parts.U) * (relative @ abs(parts.Vh).mT), -2) * eps
+    greatest = sum(parts.S[..., :1, None], -2, keepdims=True)  # Zero for an empty matrix.
+    relative = abs(matrix) / where(greatest > 0, greatest, 1)
+    of_entries = sum(abs(parts.U) * (relative @ abs(parts.Vh).mT), -2) * eps * min(max(rows, columns), _MOST_ROUNDINGS)
     is_exact = (equal(floor(matrix), matrix) & (abs(matrix) < 1 / eps)).all((-2, -1))  # As years and their squares are.
     return minimum(maximum(where(is_exact[..., None], 0, of_entries), of_factors), eps * max(rows, columns))
 

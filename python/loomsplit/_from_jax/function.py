@@ -1,8 +1,8 @@
 """Has JAX trace a function, with the dtypes that its inputs really have."""
 
 import contextlib
-from collections.abc import Callable, Container, Iterator, Mapping
-from typing import Any
+from collections.abc import Callable, Collection, Iterator, Mapping
+from typing import Any, NamedTuple
 
 import jax
 import numpy as np
@@ -15,7 +15,7 @@ from .._foreign.program import Block, Op, Rule, Statement, Value, values
 from .._foreign.replay import collector_paused, to_graph
 from .._inputs import BINDING_ADVICE, argument_type, is_list_of_numbers, map_arguments
 from .._nest import map_leaves
-from .._outputs import WEAK, argument_marks, flat_outputs
+from .._outputs import STRUCTURE, WEAK, argument_marks, flat_outputs
 from .._pytrees import STATIC_SUFFIX, TreeData, is_pytree, map_data, static_hash
 from .._scipy import is_sparse
 from .._tracing import Classes
@@ -25,6 +25,13 @@ from .jaxpr import Caller, hinted, inline
 from .ranks import check_ranks_where_selected
 
 _CANNOT_TRACE = f"JAX can't trace the function ({BINDING_ADVICE})"
+
+
+class _Traced(NamedTuple):
+    jaxpr: Any
+    names: list[str]  # of its outputs
+    structure: NDArray | None
+    marked_structure: NDArray | None  # It also says that the weak inputs must stay weak.
 
 
 def _as_output(name: str, value: Any) -> Any:
@@ -63,7 +70,6 @@ def _as_given(tracer: Any, example: Any) -> Any:
 def import_function(fn: Callable[..., Any], arguments: Mapping[str, Any]) -> ls.Graph:
     arrays: dict[str, Any] = {}
     declared: dict[str, ls.ArrayType] = {}
-    names: list[str] = []
     classes, marks = Classes(), argument_marks(arguments)
 
     def declare(name: str, value: Any) -> None:
@@ -75,31 +81,36 @@ def import_function(fn: Callable[..., Any], arguments: Mapping[str, Any]) -> ls.
         if type(value) not in PYTHON_SCALARS:
             declared[name] = argument_type(name, value)
 
-    def flat(*tracers: Any) -> list[Any]:
-        by_name = {name: _as_given(tracer, arrays[name]) for name, tracer in zip(arrays, tracers)}
-        outputs = flat_outputs(_plain(fn(**_map_leaves(lambda name, _: by_name[name], arguments))), classes, marks)
-        names[:] = outputs
-        return [_as_output(name, value) for name, value in outputs.items()]
-
     def accept_as_traced(name: str, value: Any) -> None:
         """Tracing may have filled caches in the static parts. A run can have them either way."""
         if name.endswith(STATIC_SUFFIX):
             arrays[name] = np.stack([arrays[name], value])
 
-    def trace(weak: Container[str]) -> Any:
+    def trace(weak: Collection[str]) -> _Traced:
+        outputs: dict[str, Any] = {}
+        structures: list[NDArray | None] = []
+
+        def flat(*tracers: Any) -> list[Any]:
+            by_name = {name: _as_given(tracer, arrays[name]) for name, tracer in zip(arrays, tracers)}
+            result = _plain(fn(**_map_leaves(lambda name, _: by_name[name], arguments)))
+            outputs.update(flat_outputs(result, classes, marks))
+            marked = flat_outputs(result, classes, marks | dict.fromkeys(weak, WEAK)) if weak else outputs
+            structures[:] = outputs.get(STRUCTURE), marked.get(STRUCTURE)
+            outputs.pop(STRUCTURE, None)
+            return [_as_output(name, value) for name, value in outputs.items()]
+
         examples = [_example(x, declared[name], name in weak) if name in declared else x for name, x in arrays.items()]
-        return jax.make_jaxpr(lambda *tracers: flat(*tracers))(*examples)  # JAX would cache the trace of `flat`.
+        return _Traced(jax.make_jaxpr(flat)(*examples), list(outputs), *structures)
 
     _map_leaves(declare, arguments)
     is_double = any(x.dtype in (FLOAT64, COMPLEX128) and not _is_pythons(arrays[name]) for name, x in declared.items())
     with jax.enable_x64(jax.config.jax_enable_x64 or is_double):
         weak = [name for name, x in arrays.items() if getattr(x, "weak_type", False)]
-        traced = trace(weak)
-        if weak and not _has_same_dtypes(traced, lambda: trace(())):
-            marks.update(dict.fromkeys(weak, WEAK))
-        traced = without_refs(trace(weak) if weak else traced)  # The last trace names the outputs.
+        first = trace(weak)  # Only this one is kept: a function that draws its constants would draw others next time.
+        needs_weak = weak and not _has_same_dtypes(first.jaxpr, lambda: trace(()).jaxpr)
+        structure = first.marked_structure if needs_weak else first.structure
         _map_leaves(accept_as_traced, arguments)
-        graph = _converted(traced, arrays, declared, names)
+        graph = _converted(without_refs(first.jaxpr), arrays, declared, first.names, structure)
     graph._classes.update(classes)
     return graph
 
@@ -132,14 +143,15 @@ def _dtypes(jaxpr: Any) -> Iterator[Any]:
 
 
 def _has_same_dtypes(traced: Any, trace_again: Callable[[], Any]) -> bool:
-    with contextlib.suppress(TypeError, ValueError):
+    with contextlib.suppress(Exception):  # The user's function may fail in any way when it is called again.
         return list(_dtypes(traced.jaxpr)) == list(_dtypes(trace_again().jaxpr))
     return False
 
 
 @collector_paused()
 def _converted(
-    traced: Any, examples: Mapping[str, Any], declared: Mapping[str, ls.ArrayType], names: list[str]
+    traced: Any, examples: Mapping[str, Any], declared: Mapping[str, ls.ArrayType], names: list[str],
+    structure: NDArray | None,
 ) -> ls.Graph:
     statements: list[Statement] = []
     inputs, arguments = {}, []
@@ -158,6 +170,8 @@ def _converted(
     for name, seen, result in zip(names, traced.out_avals, results):
         if seen.dtype not in CODES:
             statements.append(Op(f"output of {seen.dtype}", None, [result], [], repr(name), has_effect=True))
+    if structure is not None:
+        names, results = [*names, STRUCTURE], [*results, Value(structure)]
     check_ranks_where_selected(program := Block(statements, results))
     return to_graph(program, inputs, names, "JAX")
 

@@ -4,6 +4,7 @@ Here an array is its flow, so a read sees only the writes that its flow has pass
 """
 
 from collections.abc import Callable, Mapping
+from typing import Any
 
 from .nodes import Node, Tensor
 
@@ -88,12 +89,22 @@ def _flow_sources(node: Node) -> list[str]:
     return [name for name, _ in (node.inputs[_FLOW:] if node.kind in _WRITES else node.inputs)]
 
 
+def _row(access: Node, nodes: Mapping[str, Node]) -> Any:
+    """The value of its index if that is a constant, and else the tensor."""
+    node = nodes.get(access.inputs[1][0])
+    return node["value"].SerializeToString() if node and node.kind == "Const" else access.inputs[1]
+
+
 def _reads_back(read: Node, nodes: Mapping[str, Node]) -> bool:
-    """Whether it takes just the element that the last write of its flow has put there."""
-    write = nodes.get(read.inputs[_FLOW][0])
-    if write is None or (write.kind, read.kind) != ("TensorArrayWriteV3", "TensorArrayReadV3"):
-        return False
-    return write.inputs[1] == read.inputs[1]
+    """Whether it takes just an element that its flow has put there. TensorFlow lets no other write replace that."""
+    flow = read.inputs[_FLOW]
+    for _ in nodes if read.kind == "TensorArrayReadV3" else ():
+        if (node := nodes.get(flow[0])) is None or node.kind not in ("Enter", "Identity", "Switch", *_WRITES):
+            break
+        if node.kind == "TensorArrayWriteV3" and _row(node, nodes) == _row(read, nodes):
+            return True
+        flow = node.inputs[_FLOW if node.kind in _WRITES else 0]
+    return False
 
 
 def unchained(nodes: Mapping[str, Node]) -> set[str]:

@@ -15,3 +15,5 @@
 - **Further finds,** by an independent tester (a model), tested in the same file. In `scaled_sparse_lists_other_entries`, SciPy 1.10's `multiply` by a number goes through `tocsr`; the release is now probed, as for arrays.
   In `sparse_update_misses_its_alias`, LIL's `+=` and a CSC matrix's `T.tocsr()` share memory in SciPy; the old name is now refused. That goes by the traced format alone.
   In `dia_keeps_entries_that_became_zero`, SciPy drops entries that the program made zero; a run that lists them now fails, if the traced matrix was DIA.
+  In `dia_transpose_lists_another_order`, a second `tocsr()` lifted the refusal to list a DIA matrix's transpose; the refusal now outlasts it (`test_one_more_tocsr_lists_scipys_entries_or_is_refused`).
+- **Still open.** That script's LIL matrix times 0 lists zeros that SciPy drops (a case of that test, expected to fail). No fix was tried: a check on the factor would have to outlive the loop that computes it.

@@ -1,5 +1,7 @@
 """A graph that was traced with one format and is run with another gives SciPy's value for that one, or an error."""
 
+import contextlib
+
 import numpy as np
 import pytest
 import scipy.io
@@ -163,6 +165,20 @@ def test_an_update_that_scipy_makes_in_place_refuses_the_old_name(format, update
     np.testing.assert_allclose(local(lambda A: product(A, "K"), A=A), product(A.copy(), "K"))
     with pytest.raises(ls.Invalid, match="would change this"):
         ls.trace(lambda A: product(A, "A"), A=A)
+
+
+@pytest.mark.parametrize("format, rows", [
+    ("dia", lambda A: A.T.tocsr()), ("dia", lambda A: A.T.tocsr() * 2), ("dia", lambda A: A.T.multiply(2)),
+    pytest.param("lil", lambda A: A * 0, marks=pytest.mark.xfail(reason="SciPy drops the entries")),
+])
+def test_one_more_tocsr_lists_scipys_entries_or_is_refused(format, rows):
+    def entries(A):
+        return rows(A).tocsr().data
+
+    A = sp.csr_matrix([[2.0, -1, 0], [-3, 4, -5], [0, -6, 7]])
+    assert local(entries, A=A).tolist() == entries(A).tolist()
+    with contextlib.suppress(ls.Invalid, ls.RunFailed):
+        assert local(entries, A=A.asformat(format)).tolist() == entries(A.asformat(format)).tolist()
 
 
 def test_a_dia_matrix_whose_entries_became_zero_has_no_count():

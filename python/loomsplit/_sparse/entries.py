@@ -14,6 +14,15 @@ from .origin import Origin
 Tie: TypeAlias = Callable[[bool], None]
 
 
+class RowTie(NamedTuple):
+    """A tie on the order within the rows of what SciPy has as a CSR matrix. Its `tocsr` leaves those alone."""
+
+    tie: Tie
+
+    def __call__(self, in_order: bool) -> None:
+        self.tie(in_order)
+
+
 class Entries:
     """A matrix shares them with its transpose, so that `*=` on one is noticed in the other."""
 

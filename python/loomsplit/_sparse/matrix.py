@@ -31,7 +31,7 @@ from .._scipy import (
 from .._shapes import arange, broadcast_to, ones, pad, zeros
 from .._tracing import user_operator
 from ..errors import Invalid, InvalidType
-from .entries import Entries, Gaps, Listing, Tie
+from .entries import Entries, Gaps, Listing, RowTie, Tie
 from .origin import Origin, format_of_dia, sorts_coo_by_columns
 from .pattern import Pattern, rises, union
 from .protocols import Protocols, refuse
@@ -208,12 +208,14 @@ class SparseMatrix(Protocols):
     def tocsr(self) -> SparseMatrix:
         """Stored by rows. For a transpose that costs a sort before the loops, and makes each product quicker."""
         listing, own = self._new_listing(), self._listing
+        if own.format == ("csc" if self._by_columns else "csr"):
+            listing = listing.tied(*(tie for tie in own.ties if isinstance(tie, RowTie)))
         if not self._by_columns:
             is_csr = own.format == "csr" and not own.kind
             return (self if is_csr else self.copy())._with(_listing=listing)
         if own.format == "csc":  # SciPy keeps its order.
             listing = listing.given(self._expect_canonical)
-        listing = listing.tied(*own.ties_without("dia", *["unsorted"] * (own.format != "csc")))
+        listing = listing.tied(*map(RowTie, own.ties_without("dia", *["unsorted"] * (own.format != "csc"))))
         pattern, order = self._pattern.transposed()
         values = _derived(Array.take, self.stored, order)
         entries = Entries(as_view(values, self.stored) if own.format == "csc" else values)
@@ -574,7 +576,7 @@ class SparseMatrix(Protocols):
             return product._with(_listing=product._listing.given(*conditions).tied(*ties))
         listing = product._sorted(by_columns=False)._listing.given(*conditions).tied(*ties, *own.ties_without("bsr"))
         if self._by_columns:
-            listing = listing.given(self._expect_canonical).tied(*own.ties_without("dia"))
+            listing = listing.given(self._expect_canonical).tied(*map(RowTie, own.ties_without("dia")))
         return product._with(_listing=listing)
 
     def _mapped_by_cell(self, function: Callable[..., Array], *others: Operand) -> SparseMatrix:

@@ -2,7 +2,7 @@
 
 - **Found by** a model, while it mended the neighbouring bugs. There is no script.
 - **Shows as** four cases:
-  - A separate, lone storage node starts empty if its whole data folder is away.
+  - A separate, lone storage node starts empty if its whole data folder is away. While all other nodes answer, that is how a replacement looks; [otherwise it waits](stores_mounted_late_lose_an_upload.md).
   - A lone coordinator serves from a disk that was rolled back whole.
   - A new cluster that began with every disk missing collects a storage node's disk that is put back before any coordinator's. This has no test.
   - `health` is 200, with warnings, on a recovered coordinator that awaits the others and takes no uploads.

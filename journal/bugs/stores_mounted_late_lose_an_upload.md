@@ -6,4 +6,6 @@
 - **Fix.** Every node leaves it. One of several that has the mark and an empty store waits until its disk is there, or until all other nodes answer, which they do only with their disks. A running node whose store vanishes takes no writes and calls no chunk missing.
 - **Test.** `test_a_store_begins_empty_again_only_while_all_others_have_their_disks`.
 - **Cost.** Emptying only `data/store` on two nodes, or on one while another is down, takes deleting `store.made` too. So does emptying it under a running node, unless that is restarted.
-- **Still open.** A separate storage node whose whole `data` is away has lost the mark too, and looks like a replacement.
+- **A whole `data` that is away** has lost the mark too. So a separate node writes `node.started` beside its configuration, as coordinators do, and makes the mark again from that (`test_separate_storage_nodes_wait_for_disks_that_hold_all_their_data`). Replacing two such nodes at once also takes deleting `store.made`.
+- **A trap.** Only a coordinator may ping a store, so a separate node that asked that way waited for ever. `test_repair.py` showed it.
+- **Still open.** A coordinator that starts without all of its `data` looks like a replacement, and its store begins empty.

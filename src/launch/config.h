@@ -66,7 +66,7 @@ struct Config {
   WorkersConfig workers;
   ApiConfig api;
   Settings settings;
-  /// Kept apart from `data`, and written once a coordinator has some. It tells a lost disk from a first start.
+  /// Kept apart from `data`, and written once the machine has some. It tells a lost disk from a first start.
   std::filesystem::path started_note;
 
   /// The copy of this configuration that the running processes read.

@@ -112,14 +112,20 @@ bool start_etcd(Supervisor& supervisor, const Config& config, const std::string&
 
 /// Returns false while there is no data yet.
 bool note_start(const Config& config) {
-  if (!has_log(config)) return false;
   try {
+    if (!(config.own_coordinator() ? has_log(config) : has_store(config))) return false;
     if (fs::exists(config.started_note)) return true;
     write_file_durably(config.started_note, "While this file is here, an empty disk doesn't start a new cluster.\n");
   } catch (const std::exception& error) {
     spdlog::warn("{}; without that file, the loss of all disks looks like a first start", error.what());
   }
   return true;
+}
+
+/// A separate storage node that is missing all of its `data` has lost the store's own mark too.
+void recall_store(const Config& config) {
+  if (config.own_coordinator() || !fs::exists(config.started_note) || has_store(config)) return;
+  write_file_durably(store_made_mark(config), "", 0600);
 }
 
 /// Saves what the children read, so that an edit to the original takes effect for all of them or none.
@@ -158,7 +164,10 @@ void start_machine(Supervisor& supervisor, Config config, const std::string& suf
     supervisor.start({name, command, order, mend_file});
   };
   const bool workers_first = leaving == ShutdownOrder::workers_first;
-  if (config.own_storage_node()) start("store", "store" + suffix, storage);
+  if (config.own_storage_node()) {
+    recall_store(config);
+    start("store", "store" + suffix, storage);
+  }
   if (config.own_coordinator() && !start_etcd(supervisor, config, "etcd" + suffix)) return;
   if (config.own_coordinator()) start("coordinator", "coordinator" + suffix, workers_first ? second : first);
   for (uint32_t index = 0; index < *config.workers.count; ++index) {
@@ -171,7 +180,7 @@ void run_node(const Config& config) {
   const std::vector<PortReservation> ports = reserve_ports(config);
   start_machine(supervisor, config, "", ShutdownOrder::workers_first);
   spdlog::info("{} has started; its logs are in {}", config.name, supervisor.logs().string());
-  bool noted = !config.own_coordinator();
+  bool noted = !config.own_storage_node();
   // Later on, a process that keeps dying is no reason to take the others down.
   for (const Instant started = Clock::now(); supervisor.tend();) {
     noted = noted || note_start(config);

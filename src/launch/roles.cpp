@@ -54,13 +54,14 @@ void limit_arenas() {
 
 /// A store that has become empty may be a new disk, or one that isn't mounted yet. It begins again only if all other
 /// nodes have theirs, so that no write is confirmed by mount points alone. Returns false if it is told to stop first.
-bool wait_for_disk(const Config& config, const fs::path& directory, const fs::path& made_mark) {
+bool wait_for_disk(const Config& config) {
+  const fs::path made_mark = store_made_mark(config);
   const auto has_its_disk = [&](const store::NodeRef& node) {
     return node.name == config.name || store_answers(config, node);
   };
   const sigset_t signals = termination();
   const timespec pause{.tv_nsec = 500'000'000};
-  for (bool said = false; fs::exists(made_mark) && !fs::exists(directory / "chunks");) {
+  for (bool said = false; fs::exists(made_mark) && !has_store(config);) {
     if (std::ranges::all_of(config.storage_nodes(), has_its_disk)) {
       fs::remove(made_mark);
       break;
@@ -69,7 +70,7 @@ bool wait_for_disk(const Config& config, const fs::path& directory, const fs::pa
       spdlog::warn(
           "{} is empty, and not all other storage nodes answer. Is the disk mounted? To go on without its data, delete "
           "{}",
-          directory.string(), made_mark.string());
+          store_directory(config).string(), made_mark.string());
     }
     if (sigtimedwait(&signals, nullptr, &pause) == SIGTERM) return false;
   }
@@ -78,15 +79,14 @@ bool wait_for_disk(const Config& config, const fs::path& directory, const fs::pa
 
 void run_store(const Config& config) {
   limit_arenas();
-  const fs::path directory = config.data / "store", made_mark = config.data / "store.made";
-  if (config.storage_nodes().size() > 1 && !wait_for_disk(config, directory, made_mark)) return;
+  if (config.storage_nodes().size() > 1 && !wait_for_disk(config)) return;
   const store::NodeRef self = config.own_storage_node().value();
   const bool has_workers = config.workers.count > 0U;
   const store::StoreNode node({.address = config.listen_address(self.address),
-                               .directory = directory,
+                               .directory = store_directory(config),
                                .credentials = config.member_credentials(),
                                .peers = config.storage_nodes(),
-                               .made_mark = made_mark,
+                               .made_mark = store_made_mark(config),
                                .large_chunks = has_workers ? Caching::use : Caching::bypass});
   wait_for_termination();
 }

@@ -33,9 +33,15 @@ void require_empty_store(const Config& config) {
   }
 }
 
+std::filesystem::path store_directory(const Config& config) { return config.data / "store"; }
+
+std::filesystem::path store_made_mark(const Config& config) { return config.data / "store.made"; }
+
+bool has_store(const Config& config) { return std::filesystem::exists(store_directory(config) / "chunks"); }
+
 bool store_answers(const Config& config, const store::NodeRef& node) {
   try {
-    ask(config, node, store::PingRequest{});
+    ask(config, node, store::DirectoryRequest{});  // Only a coordinator may ping.
     return true;
   } catch (const Error&) {
     return false;

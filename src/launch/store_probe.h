@@ -9,6 +9,12 @@ namespace loomsplit::launch {
 /// Throws `unavailable` if one doesn't answer, and `refused` if one holds chunks.
 void require_empty_store(const Config& config);
 
+std::filesystem::path store_directory(const Config& config);
+/// See `store::NodeOptions::made_mark`.
+std::filesystem::path store_made_mark(const Config& config);
+/// Whether this machine's store has been set up on the disk that is there now.
+bool has_store(const Config& config);
+
 bool store_answers(const Config& config, const store::NodeRef& node);
 
 }  // namespace loomsplit::launch

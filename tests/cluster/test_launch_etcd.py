@@ -6,8 +6,10 @@ import shutil
 import subprocess
 
 import pytest
-from launch_support import eventually, machines, run_program
+from launch_support import API_PORT, admin_login, eventually, http, machines, run_program
 from operating_support import site_in_use
+
+import loomsplit as ls
 
 ETCD = shutil.which("etcd")
 
@@ -88,6 +90,15 @@ def test_an_older_series_keeps_its_data_and_says_why_it_cannot_join_a_recovery(t
         second.start()
         eventually(lambda: "can't join the others'" in "".join(first.health()["warnings"]))
         assert not (second.data / "etcd/replaced").exists()
+        login = admin_login(tmp_path / "cluster", f"{first.host}:{API_PORT}")
+        reply = http("PUT", login["url"] + "/v1/users/ada", timeout=30, verify=login["ca"], json={},
+                     headers={"Authorization": f"Bearer {login['token']}"})
+        assert reply.status_code == 503 and "a majority of the coordinators" in reply.text
+        second.kill()
+        install(version=f"{series(+1)}.30")
+        assert run_program("upgrade-etcd", "--config", second.folder / "node.toml").returncode == 0
+        second.start()
+        assert second.has("kept") and ls.connect(**login).add_user("ada")
 
 
 @pytest.mark.skipif("LOOMSPLIT_NEXT_ETCD" not in os.environ, reason="it needs a second release of etcd")

@@ -412,6 +412,21 @@ def test_a_store_begins_empty_again_only_while_all_others_have_their_disks(clust
     eventually((b.data / "store/chunks").exists)
 
 
+def test_separate_storage_nodes_wait_for_disks_that_hold_all_their_data(tmp_path):
+    with machines(tmp_path, 1, storage=2) as (only, a, b):
+        start(only, a, b)
+        eventually(lambda: all((machine.folder / "node.started").exists() for machine in (a, b)))
+        kill(a, b)
+        for machine in (a, b):
+            machine.data.rename(machine.folder / "away")
+        start(a, b)
+        for log in (machine.data / "logs/store.log" for machine in (a, b)):
+            eventually(lambda: log.exists() and "Is the disk mounted?" in log.read_text())
+        assert not any((machine.data / "store").exists() for machine in (a, b))
+        (a.data / "store.made").unlink()
+        eventually(lambda: all((machine.data / "store/chunks").exists() for machine in (a, b)))
+
+
 @pytest.mark.parametrize("folder", [".", "etcd"])
 def test_two_sound_disks_serve_after_a_restart_though_the_third_is_full(tmp_path, folder):
     with machines(tmp_path, 3) as (a, b, full):

@@ -18,6 +18,9 @@ An independent tester (a model) found these. Their tests are at the end of the s
 | `jax_equal_statics_are_refused` (regression) | A jaxpr was opaque, an enum's cache was hashed, and a set's digest went by its order | Jaxprs count by text and constants, the cache is left out, and each item of a set is hashed apart |
 | `jax_same_class_is_called_another` (regression) | The globals of class methods, and a class's generator, were hashed | Of a class, only the globals of `__call__` count, and attributes count as globals do |
 | `jax_static_function_globals_hang_or_refuse` (regression), its mesh | Settings were walked along every path of linked objects, and so were sets of them | Each list, mapping and object is listed once, without recursion, and only the outermost set's items are hashed apart (`test_a_setting_counts_among_linked_objects`). So it now counts whether two settings are one list or two equal ones |
+| `jax_other_statics_still_pass` | Every library object, and a function's callable attributes, were left out | Numbers of any class, the arrays of a library's pytree, and all public attributes of a user's function count (`test_a_setting_counts_wherever_it_is_kept`) |
 
-**Still open:** that script's cache, counter and logger. A global of the user's that the function writes fails the run once it has changed again (`test_a_global_cache_that_grows_fails_the_run`, expected to fail).
+**Still open:** the cache, counter and logger of `jax_static_function_globals_hang_or_refuse`. A global of the user's that the function writes fails the run once it has changed again (`test_a_global_cache_that_grows_fails_the_run`, expected to fail).
 No fix was tried, as a cache is read just as a table of settings is. The fix wasn't undone, since a changed setting then silently gave the old values.
+
+Also open, from `jax_other_statics_still_pass`: a jaxpr's `custom_jvp` rules don't count (`test_another_derivative_rule_in_a_static_jaxpr_passes`, expected to fail), nor do other library objects in globals. No fix was tried: JAX traces such a rule only when it is needed.

@@ -23,3 +23,6 @@ An independent tester (a model) found these. Their tests are near the ends of th
 
 - An object that methods only pass on counts by its class's name, so a file or a run found by id can get a later class. Counting all of it is what broke retries with a key.
 - About a hundred objects that are linked through sets or dicts' keys exceed Python's recursion limit. A limit on the depth was not chosen, since it would hide differences.
+
+Also open is `key_retry_refused_for_a_class_that_logs`, a regression: a start time or folder that a method closes over changes the graph's bytes, so a retry with a key is refused (`test_a_start_time_that_a_method_only_prints_leaves_the_file_alone`, expected to fail).
+No fix was tried, as the outline can't tell such a value from a model's parameter. It wasn't undone, since results then silently had another model's methods.

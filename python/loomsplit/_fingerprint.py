@@ -11,6 +11,7 @@ import dataclasses
 import enum
 import functools
 import hashlib
+import numbers
 import os
 import secrets
 import site
@@ -85,10 +86,11 @@ def _settings(whole: Any) -> Any:
     Lists, mappings and the user's objects may be linked in any way. So each is listed once, and known by its number.
     """
     linked: list[Any] = []
-    numbers: dict[int, int] = {}
+    places: dict[int, int] = {}
+    jax = sys.modules.get("jax")
 
     def refer(value: Any) -> Any:
-        is_plain = isinstance(value, (*_ATOMS, enum.Enum, set, frozenset, range, np.dtype))
+        is_plain = isinstance(value, (*_ATOMS, numbers.Number, enum.Enum, set, frozenset, range, np.dtype))
         if is_plain or _is_array(value) or callable(value):
             return value
         if isinstance(value, types.ModuleType):
@@ -96,10 +98,12 @@ def _settings(whole: Any) -> Any:
         if isinstance(value, tuple):
             return list(map(refer, value))
         if not (isinstance(value, list | Mapping) or _is_users(value)):
+            if jax and not jax.tree_util.all_leaves([value]):
+                return refer(jax.tree_util.tree_leaves(value))  # A library's pytree, such as a sparse matrix.
             return None
-        if numbers.setdefault(id(value), len(linked)) == len(linked):
+        if places.setdefault(id(value), len(linked)) == len(linked):
             linked.append(value)
-        return (numbers[id(value)],)
+        return (places[id(value)],)
 
     parts = [refer(whole)]
     for value in linked:  # It grows meanwhile.
@@ -115,7 +119,9 @@ def _settings(whole: Any) -> Any:
 def _function_parts(function: types.FunctionType, with_globals: bool, is_outline: bool) -> Iterator[Any]:
     code, scope = function.__code__, function.__globals__
     yield from (code, function.__defaults__, function.__kwdefaults__)
-    yield _settings({name: x for name, x in vars(function).items() if not name.startswith("_") and not callable(x)})
+    is_users = not _is_library(scope.get("__name__") or "")
+    attributes = {name: x for name, x in vars(function).items() if not name.startswith("_")}
+    yield _settings({name: x for name, x in attributes.items() if is_users or not callable(x)})
     for cell in function.__closure__ or ():
         try:
             value = cell.cell_contents
@@ -124,7 +130,7 @@ def _function_parts(function: types.FunctionType, with_globals: bool, is_outline
         if is_outline and _is_users(value) and not isinstance(value, tuple | list | dict | enum.Enum):
             value = type(value).__qualname__, _settings(attributes_read(code, value))
         yield value
-    if with_globals and not is_outline and not _is_library(scope.get("__name__") or ""):
+    if with_globals and not is_outline and is_users:
         yield _settings(list(globals_read(code, scope, _is_library)))
 
 

@@ -2,6 +2,7 @@
 
 import argparse
 import enum
+import fractions
 import functools
 import os
 import pickle
@@ -17,6 +18,7 @@ import jax
 import jax.numpy as jnp
 import numpy as np
 import pytest
+from jax.experimental import sparse
 
 import loomsplit as ls
 from loomsplit import _pytrees
@@ -177,6 +179,13 @@ def test_a_graph_of_an_earlier_release_still_runs():
     assert_refused(graph, other)
 
 
+def calling_its_attribute():
+    def force(x):
+        return force.k(x)
+
+    return force
+
+
 def holding(value, holder):
     holder.k = value
     return holder
@@ -188,6 +197,9 @@ def holding(value, holder):
     (lambda x: GAIN.k * x, lambda k: holding(k, lambda: None)),
     (lambda x: vars(GAIN)["k"] * x, lambda k: argparse.Namespace(k=k, lock=threading.Lock())),
     (lambda x: sum(GAIN) * x, lambda k: [k]),
+    (lambda x: float(GAIN) * x, fractions.Fraction),
+    (lambda x: GAIN @ x, lambda k: sparse.BCOO.fromdense(k * jnp.eye(3))),
+    (lambda x: GAIN(x), lambda k: holding(Spring(k), calling_its_attribute())),
     (lambda x: GAIN["k"] * x, lambda k: {"k": k, "unread": [os.urandom(4)]}),
     (lambda x: GAIN.get("k") * x, lambda k: {"k": k, "widths": [4]}),
 ])

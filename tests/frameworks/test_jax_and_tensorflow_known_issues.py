@@ -87,3 +87,14 @@ def test_a_weak_example_calls_the_function_twice():
     calls = []
     ls.from_jax(lambda x: calls.append(1) or x, x=jnp.full(2, 1.5))
     assert len(calls) == 1
+
+
+def test_another_derivative_rule_in_a_static_jaxpr_passes():
+    def converted(k):
+        f = jax.custom_jvp(lambda x: x)
+        f.defjvp(lambda primals, tangents: (primals[0], k * tangents[0]))
+        return eqx.filter_closure_convert(f, jnp.float32(1))
+
+    graph = ls.from_jax(lambda f: jax.grad(f)(jnp.float32(1)), f=converted(1))
+    with contextlib.suppress(ls.RunFailed):
+        assert ls.run_local(graph, {"f": converted(2)}) == 2

@@ -226,3 +226,17 @@ def test_a_class_may_close_over_linked_objects(side, group):
     graphs = [graph(1), graph(2)]
     masses = [ls.run_local(ls.Graph.from_bytes(each.to_bytes()), INPUTS).mass() for each in graphs]
     assert masses == [2 * side**2, 4 * side**2]
+
+
+@pytest.mark.xfail(reason="a known issue: a retry with the same key is refused")
+def test_a_start_time_that_a_method_only_prints_leaves_the_file_alone():
+    def graph(started):
+        class Result(typing.NamedTuple):
+            x: object
+
+            def report(self):
+                print(started, self.x)
+
+        return returning(Result).to_bytes()
+
+    assert graph(1.5) == graph(2.5)

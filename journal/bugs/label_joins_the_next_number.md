@@ -13,3 +13,5 @@
 **Cost.** `TP53|7157,12` under `gene,y` is refused, since the header could be a title.
 
 **The first fix cut decimals.** It let any header's fit win, so a title with one comma turned `01.01.2024;61,5` into 5 (`title_with_a_comma_cuts_decimals`, by a third tester). Commas no longer take over from tabs or semicolons that give numbers.
+
+The same tester's `spaces_and_decimal_commas_give_decimals` read `Anna 61,5` under `name weight` as 5, as 0.2.0 did. Where spaces fit the header and commas don't, the table is now refused.

@@ -13,3 +13,5 @@
 **Cost.** With no shape, a row of units or a spreadsheet's empty last rows must be deleted. One case of `test_every_spelling_of_one_table` ended in such a row, and moved to the tests that give a shape.
 
 **The first fix fell short.** A second tester's `rows_with_a_hash_still_vanish` showed that it went by spelling: `#N/A N/A`, which 0.2.0 refused, was skipped, and so were `#####` and a label `# of obs`. Below the header, the line's width and its other cells now decide. A row that is commented out still passes, unless the table has labels.
+
+A third tester's `error_row_with_words_vanishes` showed that `#N/A,south` still went, for want of a number. Below the header, a spreadsheet's error now always starts a row. Their `header_of_years_becomes_a_row` came from dropping labels with no header, which needs a shape again.

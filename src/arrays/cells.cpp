@@ -41,15 +41,15 @@ bool is_numeric(const Cells& cells, const Cells::Row& row) {
   return row.size > 1 && (row.is_quoted || !may_be_several(cells.at(row, 0)));
 }
 
-/// Whether a line of names has as many cells as the lines of numbers below it. Spaces would also cut up a title.
+/// Whether a line of names has as many cells as the lines of numbers below it.
 bool fits_a_header(const Cells& cells) {
   const auto has_number = [&](const Cells::Row& row) {
     return std::ranges::any_of(std::views::iota(size_t{0}, row.size),
                                [&](size_t column) { return is_number(cells.at(row, column)); });
   };
   const auto first = std::ranges::find_if(cells.rows(), has_number);
-  if (cells.delimiter() == ' ' || first == cells.rows().begin() || first == cells.rows().end()) return false;
-  if (is_several_numbers(cells.at(*first, 0))) return false;
+  if (first == cells.rows().begin() || first == cells.rows().end()) return false;
+  if (is_several_numbers(cells.at(*first, 0)) || cells.at(*first, 0).ends_with(',')) return false;
   // The last row of a sample may be cut short.
   const auto end = std::max(first + 1, cells.rows().end() - 1);
   return first->size > 1 && std::all_of(first - 1, end, [&](const auto& row) { return row.size == first->size; });
@@ -111,13 +111,15 @@ char find_delimiter(std::string_view text) {
     // Unquoted, "1,5" is two cells unless the wanted shape says otherwise.
     if (delimiter == kNoDelimiter && best == ',') break;
     const Cells sample(text.substr(0, kSampleBytes), delimiter, kSampleRows);
-    // A title may have a comma. Labels seldom have tabs or semicolons, but may well have bars.
-    const bool is_cut_already = best_score.second > 0 && !best_score.first && delimiter == ',';
     const bool fits = fits_a_header(sample);
-    require(!(is_cut_already && fits && best == '|'), "its cells may end at commas or at `|`; quote its labels");
-    const std::pair<bool, int64_t> score(
-        fits && !is_cut_already,
-        std::ranges::count_if(sample.rows(), [&](const auto& row) { return is_numeric(sample, row); }));
+    const int64_t numeric =
+        std::ranges::count_if(sample.rows(), [&](const auto& row) { return is_numeric(sample, row); });
+    // A title may have a comma or spaces. Labels seldom have tabs or semicolons, but may well have bars or spaces.
+    const bool contests = fits && best_score.second > 0 && !best_score.first;
+    require(!(contests && delimiter == ',' && best == '|'), "its cells may end at commas or at `|`; quote its labels");
+    require(!(contests && delimiter == ' ' && best == ',' && numeric >= best_score.second),
+            "its cells may end at commas or at spaces; save it with semicolons or tabs, or name its columns");
+    const std::pair<bool, int64_t> score(fits && delimiter != ' ' && !(contests && delimiter == ','), numeric);
     if (score > best_score) best = delimiter, best_score = score;
     const bool splits = !sample.rows().empty() && sample.rows().back().size > 1;
     if (splits && first_that_splits == kNoDelimiter) first_that_splits = delimiter;

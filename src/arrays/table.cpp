@@ -268,6 +268,7 @@ class Table {
     }
     const bool is_below_header = number > (header_ != nullptr ? header_ : rows_.data())->line;
     const bool is_tight = start.size() > 1 && start[1] != ' ';
+    if (is_below_header && is_missing(start)) return true;
     if (!has_value || start == "#") return false;
     if (is_label(cell(rows_[0], 0))) return is_tight || is_below_header;
     return is_missing(start) ||

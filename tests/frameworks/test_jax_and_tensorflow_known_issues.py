@@ -1,6 +1,7 @@
 """The README's known issues with imports. Each case asserts the framework's values, and is expected to fail."""
 
 import contextlib
+import subprocess
 
 import equinox as eqx
 import jax
@@ -12,6 +13,7 @@ from jax.scipy import special
 from test_jax_and_tensorflow_corners import from_jax, from_tensorflow
 
 import loomsplit as ls
+from loomsplit.cluster import find_program
 
 pytestmark = pytest.mark.xfail(reason="a known issue", strict=False)
 INF, NAN = np.inf, np.nan
@@ -98,3 +100,13 @@ def test_another_derivative_rule_in_a_static_jaxpr_passes():
     graph = ls.from_jax(lambda f: jax.grad(f)(jnp.float32(1)), f=converted(1))
     with contextlib.suppress(ls.RunFailed):
         assert ls.run_local(graph, {"f": converted(2)}) == 2
+
+
+def test_a_file_is_narrowed_to_a_weak_example(tmp_path):
+    x, gain = np.uint8([200, 100]), np.int32([3, 1000])
+    graph = ls.from_jax(lambda x, gain: x * gain, x=x, gain=jnp.full(2, 1))
+    np.savez(tmp_path / "inputs.npz", x=x, gain=gain)
+    graph.save(tmp_path / "graph")
+    command = [find_program(), "run", "graph", "--local", "-i", "inputs.npz", "--out", "result.npz"]
+    if subprocess.run(command, cwd=tmp_path, timeout=60).returncode != 2:
+        assert [600, 100_000] in [array.tolist() for array in np.load(tmp_path / "result.npz").values()]

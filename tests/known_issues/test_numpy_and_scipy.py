@@ -120,3 +120,25 @@ def test_lil_update_misses_its_alias_if_csr_was_traced():
         return A @ np.ones(3)
 
     assert_same_or_refused(program, program(MATRIX.tolil()), {"A": MATRIX}, A=MATRIX.tolil())
+
+
+@known_issue
+def test_float32_fit_of_large_fractions_loses_a_rank():
+    times = np.arange(2018.25, 2023)
+    inputs = {"a": np.vander(times, 3).astype("float32"), "b": np.float32((times - 2020) ** 2)}
+    found = ls.run_local(ls.trace(lambda a, b: ls.linalg.lstsq(a, b)[2], **inputs), inputs)
+    assert found == np.linalg.lstsq(inputs["a"], inputs["b"], rcond=None)[2]
+
+
+@known_issue
+def test_named_first_column_of_unreadable_numbers_is_dropped(tmp_path):
+    (tmp_path / "table.csv").write_text("mass,count\n5kg,1\n7kg,2\n")
+    with contextlib.suppress(ls.Invalid):
+        assert ls.read_array(tmp_path / "table.csv").shape == (2, 2)
+
+
+@known_issue
+def test_empty_cell_of_a_single_column_passes_for_a_blank_line(tmp_path):
+    (tmp_path / "table.csv").write_text("x\n1.5\n\n2.5\n")
+    with contextlib.suppress(ls.Invalid):
+        assert ls.read_array(tmp_path / "table.csv").shape == (3,)

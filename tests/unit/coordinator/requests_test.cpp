@@ -113,6 +113,31 @@ TEST_F(Requests, AThousandClientsThatStartTogetherAllGetThroughAndALateTryDoesNo
   EXPECT_FALSE(send(late).answer);
 }
 
+/// Of tries that want different outcomes, all but the first might be late ones, and are asked for again.
+TEST_F(Requests, RivalsForOneLimitAllGetThroughInTurnAndALateTryDoesNot) {
+  struct Client {
+    Request request;
+    int tries = 0;
+    std::shared_ptr<std::optional<Reply>> reply;
+  };
+  constexpr uint32_t kClients = 200;
+  const Request late = limit_to(1);
+  std::list<Client> clients;
+  for (uint32_t client = 0; client < kClients; ++client) clients.push_front({limit_to(2 + client)});
+  for (uint32_t round = 0; round < 2 * kClients; ++round) {  // No time passes, so nobody is waited for in vain.
+    std::erase_if(clients, [&](Client& client) {
+      if (!client.reply) client.reply = world.start_call(client.request);
+      if (!*client.reply) return false;
+      const Settled settled = std::get<Settled>(**std::exchange(client.reply, nullptr));
+      EXPECT_LE(++client.tries, 4);
+      client.request.ticket->lease = settled.lease;
+      return settled.answer.has_value();
+    });
+  }
+  EXPECT_THAT(clients, IsEmpty());
+  EXPECT_FALSE(send(late).answer);
+}
+
 TEST_F(Requests, AHurriedCollectionVoidsAllTriesAndNamesTheAttemptsThatMayHavePutChunks) {
   const RunId run = world.submit();
   const Request before = ticketed(world.submission({}));

@@ -9,6 +9,8 @@ namespace {
 constexpr uint32_t kOvertakenBeforeAwaited = 2;
 /// It is awaited for twice as long as its last try took to arrive, within these bounds.
 constexpr Duration kLeastAwaited = std::chrono::seconds(2), kMostAwaited = std::chrono::seconds(10);
+/// Rivals for one thing queue for their turn to be refused and awaited. None may do so until its client gives it up.
+constexpr Duration kLongestQueued = std::chrono::seconds(2);
 
 uint64_t microseconds(Duration duration) { return duration / std::chrono::microseconds(1); }
 
@@ -44,7 +46,8 @@ bool Leases::must_yield(const std::string& user, const std::optional<Lease>& lea
     const auto found = reserved_.find(aim.subject);
     return found != reserved_.end() && found->second.holder != lease->born;
   };
-  if (std::ranges::any_of(aims, is_anothers)) return true;
+  const bool may_queue = now() < lease->issued + microseconds(kLongestQueued);
+  if (std::ranges::any_of(aims, is_anothers) && (may_queue || !is_overtaken(*lease, aims))) return true;
   const auto holder = users_.find(user);
   return holder != users_.end() && std::ranges::any_of(holder->second.awaited, [&](const auto& other) {
            return other.second.issued < lease->born;
@@ -79,7 +82,7 @@ Lease Leases::replace(const std::string& user, const std::optional<Lease>& lease
 Lease Leases::reserve(const Lease& lease, std::span<const Aim> aims) {
   const Lease next = renew_after_refusal(lease);
   if (next.overtaken >= kOvertakenBeforeAwaited) {
-    for (const Aim& aim : aims) reserved_[aim.subject] = {next.born, awaited_until(lease, next)};
+    for (const Aim& aim : aims) reserved_.try_emplace(aim.subject, Reserved{next.born, awaited_until(lease, next)});
   }
   return next;
 }

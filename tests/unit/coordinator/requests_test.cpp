@@ -373,6 +373,23 @@ TEST_F(LateRequests, ThatKeepBeingOvertakenAreWaitedForBriefly) {
   }
 }
 
+TEST_F(LateRequests, QueueOnlyBrieflyBehindOneThatIsWaitedFor) {
+  Request slow = ticketed(write(std::nullopt));
+  send_as_old_client(write("upload"));
+  slow.ticket->lease = send(slow).lease;
+  world.pass(5s);  // So it is awaited for 10 s.
+  Request next = write("other");
+  next.ticket = Ticket{.lease = new_lease()};
+  send_as_old_client(write("upload"));
+  slow.ticket->lease = send(slow).lease;
+  const auto queued = world.start_call(next);
+  EXPECT_FALSE(*queued);
+  world.pass(3s);
+  ASSERT_TRUE(*queued);
+  EXPECT_FALSE(std::get<Settled>(**queued).answer);
+  EXPECT_TRUE(send(slow).answer);
+}
+
 TEST_F(Requests, TheSavedAnswerOfACancelOrResumeDoesNotGrowWithTheRunsLoops) {
   const RunId run = world.submit();
   ASSERT_THAT(*world.view(run).report.value().loops, testing::Not(IsEmpty()));

@@ -15,3 +15,5 @@ That alone was too little, as the second tester showed in 2 of 7 tries: the thre
 **Cost.** One event that keeps a scheduler busy for 6 s now costs it its place. Its workers had already left it after 3 s. Each process has one more thread, and a hung log drops lines past 4,096.
 
 **What lost.** spdlog's own asynchronous logger would lose the last lines before a crash.
+
+**The supervisor had the same fault,** as a third tester's `hung_log_stops_restarts` showed: with its log blocked it restarted nothing. Its logs are wrapped too: `test_a_log_that_takes_no_more_keeps_no_worker_from_coming_back`. Starting a process still opens that process's log, and so waits for a disk that hangs, as does the supervisor's exit.

@@ -23,6 +23,7 @@ struct Backlog {
       lock.unlock();
       try {
         sink.log(line);
+        sink.flush();
       } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): there is nowhere left to say it.
       }
       lock.lock();

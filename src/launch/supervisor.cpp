@@ -13,6 +13,7 @@
 
 #include "base/system.h"
 #include "launch/host.h"
+#include "launch/log_sink.h"
 
 namespace loomsplit::launch {
 namespace {
@@ -60,10 +61,10 @@ Supervisor::Supervisor(const fs::path& directory) : signals_(take_stop_signals()
   lock_ = claim(directory);
   create_directories_durably(logs_, 0700);
   raise_descriptor_limit();
-  const spdlog::sinks_init_list sinks = {std::make_shared<spdlog::sinks::stderr_sink_mt>(),
-                                         std::make_shared<spdlog::sinks::basic_file_sink_mt>(add_log("supervisor"))};
+  const spdlog::sinks_init_list sinks = {
+      never_hanging(std::make_shared<spdlog::sinks::stderr_sink_mt>()),
+      never_hanging(std::make_shared<spdlog::sinks::basic_file_sink_mt>(add_log("supervisor")))};
   spdlog::set_default_logger(std::make_shared<spdlog::logger>("", sinks));
-  spdlog::flush_on(spdlog::level::info);
 }
 
 Supervisor::~Supervisor() {

@@ -241,3 +241,23 @@ def test_what_keeps_it_from_starting_is_named(tmp_path):
         assert "Address already in use" in run_program(*command, "--port", taken.getsockname()[1]).stderr
     assert "install etcd-server" in run_program(*command, "--port", 0, env={"PATH": str(tmp_path)}).stderr
     assert "max_queued must be at least 1" in run_program(*command, "--port", 0, "--max-queued", 0).stderr
+
+
+def test_a_log_that_takes_no_more_keeps_no_worker_from_coming_back(program, tmp_path):
+    def nonblocking(path, flags):
+        return os.open(path, flags | os.O_NONBLOCK)
+
+    reader, writer = os.pipe()
+    command = [program, "up", "--workers=1", "--port=0", "--dir", tmp_path / "cluster", "--until-stdin-closes"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=writer, text=True) as up:
+        try:
+            client = ls.connect(up.stdout.readline().strip())
+            with open(f"/proc/self/fd/{writer}", "wb", 0, opener=nonblocking) as filler:
+                while filler.write(b"x"):
+                    pass
+            (first,) = client.workers()
+            os.kill(first["pid"], signal.SIGKILL)
+            eventually(lambda: client.workers()[0]["pid"] != first["pid"], 30)
+        finally:
+            os.close(reader)
+            os.close(writer)

@@ -142,3 +142,15 @@ def test_empty_cell_of_a_single_column_passes_for_a_blank_line(tmp_path):
     (tmp_path / "table.csv").write_text("x\n1.5\n\n2.5\n")
     with contextlib.suppress(ls.Invalid):
         assert ls.read_array(tmp_path / "table.csv").shape == (3,)
+
+
+@known_issue
+def test_lobpcg_fails_on_a_zero_among_the_largest_eigenvalues():
+    rng = np.random.default_rng(0)
+    for _ in range(4):
+        B = rng.normal(size=(200, 2))
+        inputs = {"A": B @ B.T, "X": rng.normal(size=(200, 3))}
+        graph = ls.trace(lambda A, X: ls.solvers.lobpcg(A, X, maxiter=300, throw=False, return_info=True), **inputs)
+        values, _, info = ls.run_local(graph, inputs)
+        assert info.converged
+        np.testing.assert_allclose(values, np.linalg.eigvalsh(inputs["A"])[:-4:-1], atol=1e-6)

@@ -1,6 +1,7 @@
 """A sparse matrix's entries: the vector that holds them, and the order in which the user sees them."""
 
 from collections.abc import Callable
+from dataclasses import dataclass
 from typing import NamedTuple, TypeAlias
 
 import numpy as np
@@ -14,7 +15,8 @@ from .origin import Origin
 Tie: TypeAlias = Callable[[bool], None]
 
 
-class RowTie(NamedTuple):
+@dataclass(frozen=True)
+class RowTie:
     """A tie on the order within the rows of what SciPy has as a CSR matrix. Its `tocsr` leaves those alone."""
 
     tie: Tie

@@ -24,6 +24,7 @@ void Run::leave_drained(const protocol::WorkerId& worker, uint64_t too_few_bytes
     const bool has_just_begun = attempt().age().value_or(kShortestStint) < kShortestStint;
     if (has_just_begun && attempt().reading().all_iterations == 0)
       return set_back({worker, "was drained", /*strikes=*/0});
+    current_stint().workers_to_move_to = context_.pool.usable(context_.now()).size();
     move(/*set_aside=*/false, fmt::format("worker {} was drained", worker));
   };
   const auto has_the_memory = [bytes = attempt().plan().most_memory_bytes()](const Worker* other) {

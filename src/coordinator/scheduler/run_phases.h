@@ -26,6 +26,7 @@ struct Stint {
   uint32_t promising_laps = 0;  ///< In a row, after which another placement looked better.
   bool has_standby = false;     ///< A plan for the loss of a machine has been asked for.
   Instant next_drain_check;
+  size_t workers_to_move_to = 0;  ///< How many were usable when a drain made it begin to stop.
   ForecastPtr outlook;
   std::pair<std::shared_ptr<const partition::Target>, uint32_t> outlook_for;
 };

@@ -66,7 +66,10 @@ void Run::begin_stop(Purpose purpose, std::string reason, Duration patience) {
   checkpoints_->want_checkpoints();
 }
 
-void Run::call_off_stop() { carry_on_in(phase::Executing{std::move(*in<phase::Working>())}); }
+void Run::call_off_stop() {
+  current_stint().workers_to_move_to = 0;
+  carry_on_in(phase::Executing{std::move(*in<phase::Working>())});
+}
 
 void Run::tend_stop() {
   const auto* stopping = in<phase::Stopping>();
@@ -92,7 +95,12 @@ bool Run::weigh_checkpoint(const CheckpointLedger::Gathered& gathered) {
   const auto is_saved = [&](LoopId loop) { return saved.contains(loop); };
   if (!std::ranges::all_of(attempt().outermost_loops_under_way(), is_saved)) return false;
 
-  if (!stopping->stop.is_voluntary() || gathered.span.to >= kStintsAMove * redo) return true;
+  if (!stopping->stop.is_voluntary()) return true;
+  // More machines may have been drained meanwhile, and a run can't go back to its own.
+  const bool has_lost_room =
+      stopping->stop.purpose == Purpose::move &&
+      context_.pool.usable(context_.now()).size() < std::max<size_t>(1, stopping->stint.workers_to_move_to);
+  if (!has_lost_room && gathered.span.to >= kStintsAMove * redo) return true;
   call_off_stop();
   return false;
 }

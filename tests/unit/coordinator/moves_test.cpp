@@ -370,6 +370,19 @@ TEST_F(Moves, ADrainLetsARunFinishThatHasNoCheckpointsOrFitsNowhereElse) {
   }
 }
 
+TEST_F(Moves, ADrainedRunStaysIfTheOtherMachinesAreDrainedBeforeItsCheckpoint) {
+  World& world = start(2);
+  const RunId run = world.submit(heavy(2));
+  work(5s);
+  world.ask(call::Drain{"m0"});
+  world.pass(2 * kTick);
+  ASSERT_TRUE(world.workers[0].stopping.contains(run));
+  world.ask(call::Drain{"m1"});
+  work(20s);
+  EXPECT_THAT(world.crew(run), ElementsAre(0, 1));
+  EXPECT_EQ(world.record(run).attempts, 1);
+}
+
 TEST_F(Moves, ARunWidensWhenMachinesJoinUnlessItChoseItsWidth) {
   for (const bool chose : {false, true}) {
     World& world = start(8);

@@ -11,3 +11,7 @@ Found by an independent tester (a model). Scripts: `drain_restarts_run_without_c
 **Test.** `Moves.ADrainMovesARunAtACheckpoint` and `Moves.ADrainLetsARunFinishThatHasNoCheckpointsOrFitsNowhereElse`.
 
 **Cost.** Drains take longer. The status lists them as moves, not failures.
+
+**What the fix broke.** Another tester (a model) drained all machines in turn (`draining_in_turn_strands_run`). The run looked for other workers only when it began to stop, so it stopped with nowhere to go. The stop is now called off if fewer workers are usable at its checkpoint (`Moves.ADrainedRunStaysIfTheOtherMachinesAreDrainedBeforeItsCheckpoint`). A drain in the moment between that checkpoint and the new attempt still leaves the run waiting for a worker.
+
+**What it missed.** A run whose user's `max_workers` had been lowered was moved, and failed for memory (`drain_fails_run_over_lowered_limit`). The count of workers that could take it now heeds the limit (`Moves.ADrainedRunStaysIfItsUserMayNoLongerHaveTheWorkersThatItNeeds`).

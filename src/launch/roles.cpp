@@ -57,7 +57,7 @@ void limit_arenas() {
 bool wait_for_disk(const Config& config) {
   const fs::path made_mark = store_made_mark(config);
   const auto has_its_disk = [&](const store::NodeRef& node) {
-    return node.name == config.name || store_answers(config, node);
+    return node.name == config.name || store_has_its_disk(config, node);
   };
   const sigset_t signals = termination();
   const timespec pause{.tv_nsec = 500'000'000};
@@ -68,8 +68,8 @@ bool wait_for_disk(const Config& config) {
     }
     if (!std::exchange(said, true)) {
       spdlog::warn(
-          "{} is empty, and not all other storage nodes answer. Is the disk mounted? To go on without its data, delete "
-          "{}",
+          "{} is empty, and not all other storage nodes serve theirs. Is the disk mounted? To go on without its data, "
+          "delete {} while this machine runs",
           store_directory(config).string(), made_mark.string());
     }
     if (sigtimedwait(&signals, nullptr, &pause) == SIGTERM) return false;

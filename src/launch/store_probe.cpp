@@ -48,4 +48,13 @@ bool store_answers(const Config& config, const store::NodeRef& node) {
   }
 }
 
+bool store_has_its_disk(const Config& config, const store::NodeRef& node) {
+  try {
+    ask(config, node, store::ReadRequest{});  // Only a node with its disk can say that it has no such chunk.
+    return true;
+  } catch (const Error& error) {
+    return error.kind() == ErrorKind::not_found;
+  }
+}
+
 }  // namespace loomsplit::launch

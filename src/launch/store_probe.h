@@ -16,5 +16,7 @@ std::filesystem::path store_made_mark(const Config& config);
 bool has_store(const Config& config);
 
 bool store_answers(const Config& config, const store::NodeRef& node);
+/// A node that runs may have lost its disk since it started.
+bool store_has_its_disk(const Config& config, const store::NodeRef& node);
 
 }  // namespace loomsplit::launch

@@ -151,6 +151,7 @@ class StoreNode::Impl {
   }
 
   Bytes answer(const PingRequest&, ByteView) {
+    store_.expect_disk();
     const Bytes writing(store_.is_read_only() ? kReadOnly : "");
     const Bytes room(store_.is_short_of_room() ? kShortOfRoom : "");
     const std::lock_guard lock(repair_mutex_);

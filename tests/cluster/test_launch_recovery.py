@@ -412,6 +412,19 @@ def test_a_store_begins_empty_again_only_while_all_others_have_their_disks(clust
     eventually((b.data / "store/chunks").exists)
 
 
+def test_a_running_store_whose_disk_is_away_lets_no_other_begin_empty(cluster):
+    a, b, _ = cluster
+    eventually(lambda: all((machine.data / "store.made").exists() for machine in cluster))
+    kill(a)
+    for machine in (a, b):
+        (machine.data / "store").rename(machine.folder / "away")
+    start(a)
+    eventually(lambda: "Is the disk mounted?" in (a.data / "logs/store.log").read_text())
+    assert not (a.data / "store").exists()
+    (b.folder / "away").rename(b.data / "store")
+    eventually((a.data / "store/chunks").exists)
+
+
 def test_separate_storage_nodes_wait_for_disks_that_hold_all_their_data(tmp_path):
     with machines(tmp_path, 1, storage=2) as (only, a, b):
         start(only, a, b)

@@ -30,9 +30,10 @@ void Run::leave_drained(const protocol::WorkerId& worker, uint64_t too_few_bytes
   const auto has_the_memory = [bytes = attempt().plan().most_memory_bytes()](const Worker* other) {
     return other->hello.memory_bytes >= bytes;
   };
-  if (std::cmp_greater_equal(std::ranges::count_if(others, has_the_memory), crew().size())) return leave();
+  const size_t allowed = *context_.limits_of(record().user).max_workers;
+  if (std::min<size_t>(std::ranges::count_if(others, has_the_memory), allowed) >= crew().size()) return leave();
 
-  others.resize(std::min<size_t>({others.size(), wanted_workers(), *context_.limits_of(record().user).max_workers}));
+  others.resize(std::min<size_t>({others.size(), wanted_workers(), allowed}));
   partition::Target target = context_.pool.target_for(others);
   target.use_every_worker = chose_its_width();
   current_stint().next_drain_check = Instant::max();

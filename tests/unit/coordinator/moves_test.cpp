@@ -370,6 +370,20 @@ TEST_F(Moves, ADrainLetsARunFinishThatHasNoCheckpointsOrFitsNowhereElse) {
   }
 }
 
+TEST_F(Moves, ADrainedRunStaysIfItsUserMayNoLongerHaveTheWorkersThatItNeeds) {
+  World& world = start(4);
+  Job job = heavy(2);
+  job.bytes = kWorkerMemory * 3 / 2;
+  const RunId run = world.submit(job);
+  work(5s);
+  ASSERT_THAT(world.crew(run), ElementsAre(0, 1));
+  world.ask(call::Limits{world.record(run).user, UserLimits{.max_workers = 1}});
+  world.ask(call::Drain{"m0"});
+  work(20s);
+  EXPECT_THAT(world.crew(run), ElementsAre(0, 1));
+  EXPECT_EQ(world.record(run).attempts, 1);
+}
+
 TEST_F(Moves, ADrainedRunStaysIfTheOtherMachinesAreDrainedBeforeItsCheckpoint) {
   World& world = start(2);
   const RunId run = world.submit(heavy(2));

@@ -187,6 +187,18 @@ TEST(FaultyNode, CallsADisksErrorUnavailableWhateverItsKind) {
   EXPECT_EQ(error_of([&] { call(nodes, 0, encode_request(ReadRequest{chunk}), {}); }), ErrorKind::unavailable);
 }
 
+TEST(FaultyNode, AnswersNoPingWhileItsDiskIsAway) {
+  const ScratchDirectory beside;
+  const TestCluster cluster(1, {.made_mark = beside.path() / "made"});
+  NodeSet nodes(cluster.refs, cluster.credentials, {});
+  const auto ping = [&] { call(nodes, 0, encode_request(PingRequest{}), {}); };
+  std::filesystem::rename(cluster.directory(0), beside.path() / "away");
+  std::filesystem::create_directory(cluster.directory(0));
+  EXPECT_EQ(error_of(ping), ErrorKind::unavailable);
+  std::filesystem::rename(beside.path() / "away", cluster.directory(0));
+  EXPECT_NO_THROW(ping());
+}
+
 TEST(FaultyNode, CollectsAChunkThatOnceFailedToRead) {
   const TestCluster cluster(1, {.cache_bytes = 0, .lasting_grace = 0s});
   Client client(cluster.refs, cluster.credentials);

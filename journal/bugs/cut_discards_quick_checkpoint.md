@@ -12,4 +12,4 @@ Found by an independent tester (a model). Scripts: `cut_discards_quick_checkpoin
 
 **Cost.** Such a restart waits for the store, and for its timeout each time that a holder can't reach it.
 
-**It costs a longer stall,** which is open (`cut_restart_waits_for_store_timeouts`, by a later tester). If all the holders are cut from the store too, the three tries take 4 s each: such a partition stalled a run for 29 to 30 s, against 17.6 s in 0.2.0. One machine's cut took 7.3 s. The unit test that had forbidden this wait was changed with the fix, and no longer does; the partition's expected failure in `tests/known_issues` stands for it.
+**It caused a longer stall** (`cut_restart_waits_for_store_timeouts`, by a later tester). If all the holders were cut from the store too, the three tries took 4 s each: 29 to 30 s in all, against 17.6 s in 0.2.0. The unit test that had forbidden this wait had been changed with the fix. [Roll calls](partition_is_found_pair_by_pair.md) now tell which holders lack the store, and those get no try.

@@ -1,7 +1,8 @@
-# One reset shuns a machine
+# One reset shunned a machine
 
 - **Found by** an independent tester (a model). Script: one_reset_shuns_a_machine.py.
-- **Shows as** a machine that gets no runs for 30 s after its connections were reset once.
-- **Cause.** Two workers report the same reset, and `NetworkCuts` takes the second report for a repeat.
-- **Open: not tried yet.**
-- **Test,** expected to fail: `test_one_reset_shuns_a_machine`, in `tests/known_issues/test_blame.py`.
+- **Showed as** a machine that got no runs for 30 s after its connections were reset once.
+- **Cause.** Two workers reported the same reset, and `NetworkCuts` took the second report for a repeat.
+- **Fix.** Only a report from an attempt that began after the last one is a repeat.
+- **Test.** `Blame.ManyReportsOfOneResetAreNoRepeat`.
+- **Cost.** None.

@@ -1,7 +1,9 @@
 // What a worker says to the scheduler, in order. Its attempts outlive the channel: see replay_buffer.h.
 #pragma once
 
+#include <cereal/types/set.hpp>
 #include <optional>
+#include <set>
 #include <string>
 #include <variant>
 #include <vector>
@@ -203,6 +205,7 @@ enum class FailureKind : uint8_t {
   internal,
   not_adoptable,  ///< The answer to `Adopt`, if the worker can't repeat all that the scheduler has missed.
   store_full,
+  out_of_memory,  ///< The system refused memory, or a thread.
 };
 
 struct AttemptFailed {
@@ -234,9 +237,17 @@ struct RoutesTimed {
   void serialize(auto& archive) { archive(trial, seconds); }
 };
 
+struct RollCalled {
+  uint32_t number = 0;
+  std::set<uint32_t> unreached;  ///< Among `CallRoll::machines`.
+  bool reaches_store = true;     ///< Enough of its nodes to write any chunk.
+
+  void serialize(auto& archive) { archive(number, unreached, reaches_store); }
+};
+
 using ToScheduler = std::variant<Hello, WorkerHeartbeat, NeedPlan, CheckpointPart, Logged, AttemptFinished,
                                  AttemptFailed, OperationFailed, AttemptGone, ProbeHeard, CopyHeld, CopySpread,
-                                 SettledBefore, ReplayDone, RoutesTimed, AttemptPulse>;
+                                 SettledBefore, ReplayDone, RoutesTimed, AttemptPulse, RollCalled>;
 
 /// Of the logged values in a message.
 inline size_t logged_bytes(const ToScheduler& message) {

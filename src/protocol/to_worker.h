@@ -191,8 +191,16 @@ struct TimeRoutes {
   void serialize(auto& archive) { archive(trial, rank, peers, routes); }
 };
 
+/// Goes to one worker on each machine, which dials the others and the storage nodes, and answers with `RollCalled`.
+struct CallRoll {
+  uint32_t number = 0;
+  std::vector<net::Address> machines;
+
+  void serialize(auto& archive) { archive(number, machines); }
+};
+
 using ToWorker =
     std::variant<Welcome, SchedulerHeartbeat, StartAttempt, EndAttempt, CheckpointSettled, FailureFound, LinkProbe,
-                 CheckpointsWanted, SpreadCopy, DropCopy, Adopt, LogSaved, LogHeard, TimeRoutes>;
+                 CheckpointsWanted, SpreadCopy, DropCopy, Adopt, LogSaved, LogHeard, TimeRoutes, CallRoll>;
 
 }  // namespace loomsplit::protocol

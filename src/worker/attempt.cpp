@@ -50,7 +50,10 @@ bool Attempt::guarded(const AttemptFailed& failure, const Work& work) noexcept {
                   .checkpoint = failure.checkpoint,
                   .is_lost = error.kind() == ErrorKind::not_found});
   } catch (const std::bad_alloc&) {
-    fail_attempt({.message = "out of memory"});
+    fail_attempt({.kind = FailureKind::out_of_memory});
+  } catch (const std::system_error& error) {
+    const bool is_refused = error.code() == std::errc::resource_unavailable_try_again;
+    fail_attempt({.kind = is_refused ? FailureKind::out_of_memory : FailureKind::internal, .message = error.what()});
   } catch (const std::exception& error) {
     fail_attempt({.message = error.what()});
   }

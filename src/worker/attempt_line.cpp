@@ -50,7 +50,7 @@ bool AttemptLine::has_unsent() const {
 }
 
 void AttemptLine::tell_if_spoilt() {
-  if (spoilt_) tell_at_once(protocol::AttemptFailed{.attempt = id_, .message = "out of memory"});
+  if (spoilt_) tell_at_once(protocol::AttemptFailed{id_, protocol::FailureKind::out_of_memory});
 }
 
 protocol::AttemptClaim AttemptLine::claim() const {

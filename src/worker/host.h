@@ -78,6 +78,7 @@ class Host {
   virtual std::shared_ptr<AttemptHost> open(const protocol::StartAttempt& order, transport::FailureHandler failed) = 0;
   /// Takes the place of any earlier trial. See `RouteTrial`.
   virtual void time_routes(const protocol::TimeRoutes& order, std::function<void(std::vector<double>)> done) = 0;
+  virtual void call_roll(const protocol::CallRoll& order, std::function<void(protocol::RollCalled)> done) = 0;
   virtual std::shared_ptr<CheckpointCopy> allocate(uint64_t bytes) = 0;
 
   /// One at a time, in order. They may wait for the compute thread, so heartbeats must not wait for them.

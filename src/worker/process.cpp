@@ -22,6 +22,7 @@
 #include "transport/system.h"
 #include "worker/compute_loop.h"
 #include "worker/connections.h"
+#include "worker/roll_call.h"
 #include "worker/route_trial.h"
 #include "worker/spare_copies.h"
 #include "worker/speed.h"
@@ -110,6 +111,7 @@ class Process final : Host {
       if (channel) channel->close_and_wait();
     }
     orders_.reset();
+    roll_calls_.reset();
     worker_->end_all();
     background_.reset();
     shelf_server_.reset();
@@ -173,6 +175,19 @@ class Process final : Host {
     compute_.post([this, order, done = std::move(done)] {
       route_trial_.emplace(open_communicator(order.trial, order.peers, nullptr), order.routes, done);
     });
+  }
+
+  void call_roll(const protocol::CallRoll& order, std::function<void(protocol::RollCalled)> done) override {
+    // The scheduler does without the answer of a worker that is short of memory or threads.
+    const auto if_possible = [](const auto& work) {
+      try {
+        work();
+      } catch (const std::exception& error) {
+        spdlog::warn("can't call the roll: {}", error.what());
+      }
+    };
+    const auto call = [=, this] { done(worker::call_roll(order, options_.storage_nodes)); };
+    if_possible([&] { roll_calls_->submit(std::bind_front(if_possible, call)); });
   }
 
   void expire_route_trial() {
@@ -285,6 +300,7 @@ class Process final : Host {
   std::vector<std::shared_ptr<net::Channel>> channels_{options_.coordinators.size()};  ///< The latest to each.
   std::optional<Background> background_{std::in_place};
   std::optional<net::ThreadPool> orders_{1};
+  std::optional<net::ThreadPool> roll_calls_{1};  ///< The background's threads may all be waiting for the store.
   std::optional<net::RpcServer> shelf_server_;
   std::optional<Worker> worker_;
   std::optional<RouteTrial> route_trial_;

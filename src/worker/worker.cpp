@@ -112,6 +112,10 @@ void Worker::obey(const protocol::TimeRoutes& order, const Scheduler& scheduler)
   });
 }
 
+void Worker::obey(const protocol::CallRoll& order, const Scheduler& scheduler) {
+  host_.call_roll(order, [scheduler](protocol::RollCalled answer) { scheduler->send(std::move(answer)); });
+}
+
 void Worker::obey(const protocol::LinkProbe& /*order*/, const Scheduler& scheduler) {
   scheduler->send(protocol::ProbeHeard{});
 }

@@ -43,6 +43,7 @@ class Worker {
   void obey(const protocol::SpreadCopy& order, const Scheduler& scheduler);
   void obey(const protocol::DropCopy& order, const Scheduler& /*scheduler*/) { shelf_.drop(order.copy); }
   void obey(const protocol::TimeRoutes& order, const Scheduler& scheduler);
+  void obey(const protocol::CallRoll& order, const Scheduler& scheduler);
   static void obey(const protocol::LinkProbe& order, const Scheduler& scheduler);
   static void obey(const protocol::SchedulerHeartbeat& /*order*/, const Scheduler& /*scheduler*/) {}
 

@@ -1,58 +1,15 @@
 """A fault stalls a run only briefly, and costs healthy workers and other runs nothing."""
 
 import os
-import resource
 import signal
 import time
 
 import numpy as np
 from issue_support import Network, failures, has_ended, heavy_issue, iterating, iteration, known_issue
-from issue_support import mebibytes, part, processes, reach, ring, traced
-from testbed import run, wait_until
+from issue_support import processes, reach, ring, traced
+from testbed import wait_until
 
 import loomsplit as ls
-
-
-@known_issue
-def test_machine_cut_from_store_keeps_its_runs(tmp_path):
-    cluster = Network(tmp_path, [16, 16], memory=256 << 20)
-    first = cluster.admin.submit(*ring(2, 100), workers=2)
-    first.result(60)
-    scheduler = cluster.scheduler()
-    part(cluster.crew(first)[:1], [each for each in cluster.coordinators if each is not scheduler])
-    time.sleep(6)
-    job = cluster.admin.submit(*ring(2, 100), workers=2)
-    wait_until(lambda: has_ended(job), 15)
-    assert job.status()["state"] == "succeeded", failures(job)
-
-
-@known_issue
-def test_one_short_machine_fails_every_run(tmp_path):
-    def program(scale):
-        return ls.fori_loop(0, 2, lambda _, x: x / ls.sum(x * x), ls.arange(40_000_000) * scale)[:5]
-
-    cluster = Network(tmp_path, [4, 4], memory=1 << 30)
-    first = cluster.admin.submit(*ring(4, 10), workers=4)
-    first.result(60)
-    short = cluster.crew(first)[0].host
-    for pid in (worker["pid"] for worker in cluster.ready_workers().values() if worker["host"] == short):
-        resource.prlimit(pid, resource.RLIMIT_AS, ((mebibytes(pid, "VmSize") + 40) << 20, resource.RLIM_INFINITY))
-    for _ in range(3):
-        status = cluster.admin.submit(ls.trace(program, scale=1.0), {"scale": 1.0}, workers=4).wait(50)
-        assert status["state"] == "succeeded", status["error"]
-
-
-@known_issue
-def test_partition_is_found_pair_by_pair(tmp_path):
-    cluster = Network(tmp_path, [1] * 20, memory=256 << 20)
-    job = cluster.admin.submit(*ring(20), workers=20)
-    iterating(job)
-    time.sleep(3)
-    part(cluster.worker_machines[:10], cluster.worker_machines[10:])
-    began = time.monotonic()
-    iterating(job, attempt=2)
-    stall = time.monotonic() - began
-    assert stall <= 5, failures(job)
 
 
 @heavy_issue(300)
@@ -92,22 +49,6 @@ def test_small_stencil_stalls_while_compiling(tmp_path):
 
 
 @known_issue
-def test_crash_recovery_slows_with_each_crash():
-    with ls.LocalCluster(workers=4) as cluster:
-        job, stalls = cluster.submit(*ring(2), workers=2, checkpoint_every=0), []
-        for _ in range(16):
-            attempt = iterating(job)["attempts"]
-            reach(lambda: {worker["state"] for worker in cluster.workers()} <= {"idle", "busy"})
-            time.sleep(1)
-            victim = job.report()["workers"][0]
-            os.kill(next(each["pid"] for each in cluster.workers() if each["id"] == victim), signal.SIGKILL)
-            began = time.monotonic()
-            reach(lambda: job.status()["attempts"] > attempt)
-            stalls.append(time.monotonic() - began)
-    assert min(stalls[-3:]) <= 1
-
-
-@known_issue
 def test_healed_cut_leaves_dead_links(tmp_path):
     cluster = Network(tmp_path, [2, 2, 2])
     cluster.admin.submit(*ring(6, 100), workers=6).result(60)
@@ -138,20 +79,6 @@ def test_short_cut_costs_an_attempt(tmp_path):
     first.reconnect()
     wait_until(lambda: failures(job), 10)
     assert failures(job) == []
-
-
-@known_issue
-def test_one_reset_shuns_a_machine(tmp_path):
-    cluster = Network(tmp_path, [2, 2])
-    job = cluster.admin.submit(*ring(4), workers=4)
-    iterating(job)
-    time.sleep(1)
-    first, second = cluster.worker_machines
-    began = time.monotonic()
-    run(*first.inside("ss", "--kill", "dst", second.host))
-    iterating(job, attempt=2)
-    stall = time.monotonic() - began
-    assert len(job.report()["workers"]) == 4 and stall <= 10
 
 
 @known_issue

@@ -168,6 +168,8 @@ MUTANTS = [
             "addressee.is_executing({assignment->first, addressee.record().attempts})"}, cluster=True),
     Mutant("ignore_stuck_workers", SCHEDULER + "scheduler.cpp", {"if (worker.stuck) return": "if (false) return"},
            cluster=True),
+    Mutant("cut_is_found_pair_by_pair", SCHEDULER + "roll_call.cpp", {"if (!is_fresh(now)) return;": "return;"},
+           cluster=True),
     Mutant("forget_running_runs", SCHEDULER + "scheduler.cpp", {"run(id).inherit();": "{}"}, cluster=True),
     Mutant("answer_before_durable", SCHEDULER + "scheduler_calls.cpp", {
         "void Scheduler::reply(Respond respond, Reply reply) {":

@@ -129,13 +129,25 @@ void Admission::restart(std::vector<Run*> restarts, Placement& placement, Instan
   for (Run* run : restarts) {
     uint64_t& owed = owed_[run->record().user];
     owed -= run->record().workers;
-    const Try result = try_to_start(*run, placement);
+    const Try result = try_to_restart(*run, placement);
     if (run->restarting()) owed += std::max(run->record().workers, result.demand.width);
     if (result.outcome == Outcome::waits_for_workers) restart_awaits_workers_ = true;
     if (result.outcome != Outcome::waits_for_room) continue;
     placement.reserve(result.demand);
     blocked_restarts_.push_back(as_blocked(*run, result.demand, run->lacks_room_since(now)));
   }
+}
+
+Admission::Try Admission::try_to_restart(Run& run, Placement& placement) {
+  std::vector<Worker*> others;
+  if (const auto avoided = run.doubts().avoided(context_.now()); !avoided.empty()) {
+    others = context_.pool.usable(context_.now());
+    leave_out(avoided, others);
+  }
+  if (others.empty() || others.size() == placement.usable()) return try_to_start(run, placement);
+  Placement elsewhere = placement_on(others);
+  elsewhere.heed_reservations_of(placement);
+  return try_to_start(run, elsewhere);
 }
 
 Blocked Admission::as_blocked(const Run& run, const Demand& demand, Instant since) const {
@@ -350,7 +362,8 @@ Admission::Turn Admission::turn_of(const std::string& user) const {
 }
 
 const Forecast* Admission::forecast_for(Run& run, uint32_t widest, const Placement& placement) {
-  if (run.memory_floor().bytes == 0) return run.forecast(cluster_, widest);
+  if (run.memory_floor().bytes == 0 && placement.usable() == cluster_->machines.size())
+    return run.forecast(cluster_, widest);
   const std::vector<Worker*> large = placement.largest_first(run.memory_floor().bytes);
   partition::Target target = context_.pool.target_for(large);
   std::shared_ptr<const partition::Target>& cluster = largest_[large.size()];
@@ -414,6 +427,12 @@ Admission::Try Admission::try_to_start(Run& run, Placement& placement, bool only
 /// Workers that are away may bring the memory back. Otherwise waiting is of no use.
 Admission::Try Admission::settle_too_large(Run& run, const Demand& demand, uint32_t wanted,
                                            const Placement& placement) {
+  if (!run.doubts().avoided(context_.now()).empty()) {
+    run.doubts().give_in();
+    run.set_memory_floor({});
+    context_.admission_due = true;
+    return {};
+  }
   if (widest_for(run, wanted, placement) < std::min<size_t>(wanted, placement.usable())) {
     run.take_every_worker();
     context_.admission_due = true;

@@ -65,6 +65,8 @@ class Admission {
   Blocked as_blocked(const Run& run, const Demand& demand, Instant since) const;
   Turn turn_of(const std::string& user) const;
   void promote_overdue(Instant now);
+  /// Away from the machines that it doubts.
+  Try try_to_restart(Run& run, Placement& placement);
   Try try_to_start(Run& run, Placement& placement, bool only_if_small = false);
   const Forecast* forecast_for(Run& run, uint32_t widest, const Placement& placement);
   uint32_t width_of(Run& run, Placement& placement) const;

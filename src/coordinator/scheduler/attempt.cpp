@@ -261,6 +261,7 @@ void Attempt::complain(plan::Rank rank, plan::Rank peer, bool closed) {
   // It needs nothing more, and a peer that still needs something from it complains by itself.
   if (members_[rank].finished) return;
   complaints_.push_back({rank, peer, closed});
+  if (!closed && !members_[peer].worker->suspect(context_.now())) context_.roll_call.confirm(context_.now());
   verdict_at_ = std::min(verdict_at_, context_.now() + (closed ? kGatherClosed : kGatherSilent));
 }
 
@@ -280,9 +281,9 @@ std::optional<Setback> Attempt::judge() {
   const Instant now = context_.now();
   for (const Complaint& complaint : complaints_) {
     const Worker& accused = *members_[complaint.accused].worker;
-    if (accused.suspect(now)) return Setback{accused.hello.id, "went silent"};
+    if (accused.suspect(now)) return Setback{.worker = accused.hello.id, .cause = "went silent", .is_loss = true};
   }
-  if (now >= verdict_at_) return weigh_complaints();
+  if (now >= verdict_at_ && !context_.roll_call.is_awaited(now)) return weigh_complaints();
   if (now - last_work_ > kWatchdogTimeout) {
     return Setback{"", fmt::format("no worker did anything for {:g} s", to_seconds(kWatchdogTimeout))};
   }
@@ -291,16 +292,21 @@ std::optional<Setback> Attempt::judge() {
 
 /// Both ends of each complaint still reach the scheduler, so the fault is between them.
 Setback Attempt::weigh_complaints() {
-  std::vector<std::pair<plan::Rank, plan::Rank>> pairs;
+  const Instant now = context_.now();
+  NetworkCuts& cuts = context_.pool.cuts();
+  Complaints<plan::Rank> pairs;
   for (const auto& [reporter, accused, closed] : complaints_) {
-    context_.pool.cuts().report(members_[reporter].worker->hello, members_[accused].worker->hello, closed,
-                                context_.now());
-    pairs.emplace_back(reporter, accused);
+    cuts.report(members_[reporter].worker->hello, members_[accused].worker->hello, closed, began_.value_or(Instant()),
+                now);
+    pairs.add(reporter, accused);
   }
-  const auto [blamed, partners] = most_to_blame(pairs);
+  context_.roll_call.confirm(now);
+  cuts.update(now);
+  const auto [blamed, partners] =
+      pairs.take_most_to_blame([&](plan::Rank rank) { return cuts.shuns(members_[rank].worker->hello); });
   std::string cause = "lost contact with " + members_[*partners.begin()].worker->hello.id;
   if (partners.size() > 1) cause += fmt::format(" and {} more", partners.size() - 1);
-  return {members_[blamed].worker->hello.id, cause};
+  return {.worker = members_[blamed].worker->hello.id, .cause = cause, .is_loss = true};
 }
 
 std::vector<LoopId> Attempt::outermost_loops_under_way() const {

@@ -17,6 +17,7 @@ struct Setback {
   std::string cause;
   uint32_t strikes = 1;     ///< Towards `Policy::max_fruitless_attempts`.
   std::vector<RunId> runs;  ///< All that the worker had, if it failed as a whole.
+  bool is_loss = false;     ///< Of the worker, or of contact with it.
 };
 
 /// One attempt, from when it gets its number: what its workers have said, and what follows from it.

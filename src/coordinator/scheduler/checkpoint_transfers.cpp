@@ -24,7 +24,11 @@ bool CheckpointKeeper::start(const QuickCheckpoint& checkpoint, Level level, std
   };
   std::vector<Sender> senders;
   for (auto& [rank, workers] : *holders) {
-    if (level == Level::durable) std::ranges::stable_sort(workers, {}, failures);
+    if (level == Level::durable) {
+      std::erase_if(workers, [&](const Worker* worker) { return context_.pool.cuts().lacks_store(worker->hello); });
+      if (workers.empty()) return false;
+      std::ranges::stable_sort(workers, {}, failures);
+    }
     senders.push_back({workers.front(), workers.front()->copies.at(copy_id(run_, checkpoint, rank)).bytes});
   }
   const auto partners =
@@ -87,8 +91,10 @@ void CheckpointKeeper::hear(const Worker& sender, protocol::CopySpread spread) {
 
 void CheckpointKeeper::tick() {
   const auto has_lost_a_sender = [&](const auto& entry) {
-    return std::ranges::any_of(entry.second.awaited,
-                               [&](const auto& sender) { return !context_.pool.find(sender.second); });
+    return std::ranges::any_of(entry.second.awaited, [&](const auto& awaited) {
+      const Worker* sender = context_.pool.find(awaited.second);
+      return !sender || (entry.second.level == Level::durable && context_.pool.cuts().lacks_store(sender->hello));
+    });
   };
   if (const auto lost = std::ranges::find_if(transfers_, has_lost_a_sender); lost != transfers_.end())
     fail(lost->first);

@@ -10,6 +10,7 @@
 #include "coordinator/scheduler/pace.h"
 #include "coordinator/scheduler/plan_cache.h"
 #include "coordinator/scheduler/registry.h"
+#include "coordinator/scheduler/roll_call.h"
 #include "coordinator/scheduler/slots.h"
 #include "coordinator/scheduler/suspects.h"
 
@@ -107,6 +108,7 @@ struct Context {
   AwakeClock clock;
   Registry registry;
   WorkerPool pool;
+  RollCall roll_call{pool, host};
   FaultRate faults;
   Suspects suspects;
   Slots slots{[this] { return now(); }};

@@ -29,7 +29,7 @@ void Foresight::review(const std::vector<Run*>& running,
             std::ranges::find(run->crew(), incarnation, [](const Worker* one) { return one->hello.incarnation; });
         if (peer == run->crew().end() || is_failing(*peer) || is_failing(worker)) continue;
         if (!cuts) cuts = context_.pool.cuts();
-        cuts->report(worker->hello, (*peer)->hello, /*closed=*/false, now);
+        cuts->report(worker->hello, (*peer)->hello, /*closed=*/false, /*began=*/{}, now);
         is_threatened = true;
       }
     }
@@ -37,10 +37,11 @@ void Foresight::review(const std::vector<Run*>& running,
   }
   if (threatened.empty()) return;
 
+  if (cuts) context_.roll_call.report_to(*cuts, now);
   if (cuts) cuts->update(now);
   std::vector<Worker*> survivors = context_.pool.usable(now);
   std::erase_if(survivors,
-                [&](const Worker* worker) { return is_failing(worker) || (cuts && cuts->shuns(worker->hello)); });
+                [&](const Worker* worker) { return is_failing(worker) || (cuts && cuts->keeps_out(worker->hello)); });
   if (survivors.empty()) return;
   Placement placement = survey(survivors);
   const partition::Target cluster = context_.pool.target_for(placement.largest_first());

@@ -61,6 +61,7 @@ class Placement {
 
   /// Holds room on the workers nearest to having it. Later runs get only what can't delay this one.
   void reserve(const Demand& demand);
+  void heed_reservations_of(const Placement& other) { reserved_ = other.reserved_; }
   uint64_t held_back_bytes(const Worker& worker) const;
 
  private:

@@ -287,6 +287,9 @@ void Run::set_back(const Setback& setback) {
   const bool had_begun = !in<phase::Compiling>();
   Setback placed = setback;
   if (in<phase::Working>()) placed.cause += attempt().whereabouts_of(setback.worker);
+  if (setback.is_loss && in<phase::Working>() && (stint() >= kShortestStint || attempt().reading().all_iterations > 0))
+    strikes_in_haste_ = 0;
+  strikes_in_haste_ += setback.strikes;
   wait_again();
   if (!had_begun) return;
   note_failure(placed);
@@ -298,7 +301,7 @@ void Run::set_back(const Setback& setback) {
                "its attempts keep failing without progress; the last: " + in_words(record.failures.back()),
                /*resumable=*/true);
   }
-  if (const Duration pause = back_off(record.strikes); pause > Duration{}) {
+  if (const Duration pause = back_off(std::min(record.strikes, strikes_in_haste_)); pause > Duration{}) {
     *in<phase::Preparing>() = {.not_before = context_.now() + pause, .reason = "it is pausing after repeated failures"};
   }
 }
@@ -326,7 +329,12 @@ void Run::tick() {
     preparing->not_before.reset();
     context_.admission_due = true;
   }
+  if (const auto* waiting = in<phase::Waiting>();
+      waiting && waiting->awaited == Awaited::roll_call && !context_.roll_call.is_awaited(now))
+    end_fetch();
   if (has_ended(record().state) || is_winding_down()) return;
+  if (doubts_.is_outlasted_by(stint()) && attempt().reading().all_iterations > 0)
+    doubts_.settle(crew(), context_.pool, now);
   if (!(restarting() || in<phase::Adopting>()) || context_.pool.connected() > 0) workers_seen_ = now;
   if (in<phase::Working>()) acknowledge_log();
 
@@ -418,6 +426,7 @@ void Run::resume(std::optional<double> time_limit) {
   record.error.clear();
   record.resumable = false;
   record.strikes = 0;
+  doubts_ = {};
   record.limit_from = record.seconds.execute;
   record.time_limit = time_limit.value_or(record.time_limit);
   if (!is_winding_down()) wait_again();

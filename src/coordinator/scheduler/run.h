@@ -4,6 +4,7 @@
 
 #include "coordinator/scheduler/calls.h"
 #include "coordinator/scheduler/detail_keeper.h"
+#include "coordinator/scheduler/doubts.h"
 #include "coordinator/scheduler/log_turns.h"
 #include "coordinator/scheduler/placement.h"
 #include "coordinator/scheduler/run_phases.h"
@@ -38,6 +39,7 @@ class Run {
   /// It lacks the memory without the slow machines.
   bool needs_every_worker() const { return needs_every_worker_; }
   void take_every_worker() { needs_every_worker_ = true; }
+  Doubts& doubts() { return doubts_; }
   /// Its forecast leaves out the workers that have less, since no plan fits them.
   struct MemoryFloor {
     uint64_t bytes = 0;
@@ -297,6 +299,8 @@ class Run {
   std::map<uint32_t, uint64_t> known_needs_;  ///< By width.
   bool needs_every_worker_ = false;
   MemoryFloor memory_floor_;
+  Doubts doubts_;
+  uint32_t strikes_in_haste_ = 0;  ///< Since an attempt that was at work lost a worker.
   Corrections corrections_;
   uint32_t width_when_slowed_ = 0;
   Duration time_to_secure_{};

@@ -81,12 +81,15 @@ void Run::receive(plan::Rank rank, protocol::AttemptFinished finished) {
     // This attempt's checkpoints can't be trusted either, so there is no second try.
     return end(RunState::failed, fmt::format("internal error: {}", error.what()), /*resumable=*/false);
   }
+  doubts_.settle(crew(), context_.pool, context_.now());
   store_outcome(RunState::succeeded, "");
 }
 
 void Run::receive(plan::Rank rank, const protocol::AttemptFailed& failed) {
   using protocol::FailureKind;
-  const protocol::WorkerId reporter = crew()[rank]->hello.id;
+  const Worker& worker = *crew()[rank];
+  const protocol::WorkerId reporter = worker.hello.id;
+  const Duration age = attempt().age().value_or(Duration{});
   switch (failed.kind) {
     case FailureKind::peer_closed:
     case FailureKind::peer_silent:
@@ -98,13 +101,23 @@ void Run::receive(plan::Rank rank, const protocol::AttemptFailed& failed) {
     case FailureKind::store:
       attempt().doubt_plan();
       if (failed.is_lost) return set_back({.cause = "an input or a plan is lost: " + failed.message});
+      context_.roll_call.confirm(context_.now());
       set_back({reporter, "couldn't use the store: " + failed.message});
-      return if_store_works([this, reporter] { context_.pool.bench(reporter, context_.now()); });
+      // The store may have been down for just a moment.
+      return if_store_works([this, hello = worker.hello, age] {
+        doubts_.note(hello, {"keeps failing to use the store", /*excused=*/1, age}, context_.now());
+      });
     case FailureKind::store_full:
       return set_back({.cause = failed.message});
     case FailureKind::not_adoptable:
       return set_back(kNotAdoptable);
+    case FailureKind::out_of_memory:
+      return set_back({reporter, "ran out of memory",
+                       doubts_.note(worker.hello, {"was refused memory", /*excused=*/0, age}, context_.now())
+                           ? 1
+                           : strikes_for_a_bug(context_.policy)});
     default:
+      doubts_.note(worker.hello, {.attempt_age = age}, context_.now());
       return set_back({reporter, "had an internal error: " + failed.message, strikes_for_a_bug(context_.policy)});
   }
 }
@@ -122,7 +135,8 @@ void Run::if_store_works(std::function<void()> action) {
   in<phase::Waiting>()->awaited = phase::Preparing::Awaited::store_check;
   detail_->save(in_this_phase([this, action = std::move(action)](bool saved) {
     if (saved) action();
-    end_fetch();
+    if (!context_.roll_call.is_awaited(context_.now())) return end_fetch();
+    await(phase::Preparing::Awaited::roll_call, "the machines are checking whether they reach the store");
   }));
 }
 

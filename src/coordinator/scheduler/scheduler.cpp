@@ -9,7 +9,7 @@ namespace loomsplit::coordinator {
 namespace {
 
 Setback failure_of(const Worker& worker, std::string cause) {
-  Setback setback{worker.hello.id, std::move(cause)};
+  Setback setback{.worker = worker.hello.id, .cause = std::move(cause), .is_loss = true};
   for (const auto& [run, assignment] : worker.assignments) setback.runs.push_back(run);
   return setback;
 }
@@ -79,6 +79,8 @@ void Scheduler::receive(ChannelId channel, protocol::ToScheduler message) {
             hear_probe(*worker, context_.host);
           } else if constexpr (std::is_same_v<Message, protocol::RoutesTimed>) {
             route_timer_.hear(content);
+          } else if constexpr (std::is_same_v<Message, protocol::RollCalled>) {
+            context_.roll_call.hear(*worker, std::move(content), now);
           } else if constexpr (std::is_same_v<Message, protocol::AttemptGone>) {
             if (worker->leaving.erase(content.attempt) > 0) context_.admission_due = true;
           } else if constexpr (std::is_same_v<Message, protocol::CopyHeld>) {
@@ -245,6 +247,7 @@ void Scheduler::tick() {
   tend_workers();
   probe_links(context_.pool, context_.host);
   route_timer_.tick(now);
+  context_.roll_call.tick(now);
   const bool stranded = handover_.most_are_stranded(now);
   for (const auto& [id, run] : runs_) {
     const InHand in_hand(context_.host, id);

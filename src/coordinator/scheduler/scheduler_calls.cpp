@@ -281,6 +281,7 @@ Census Scheduler::answer(const Caller& /*caller*/, const call::Count& /*count*/)
   census.counters.compiles = context_.plans.compiles();
   for (const auto& [id, worker] : context_.pool.all()) ++census.workers[std::string(worker.state())];
   handover_.describe(census, context_.now());
+  context_.pool.describe(census.problems);
   if (!obstacle_to_collection_.empty()) census.problems.push_back("nothing is collected: " + obstacle_to_collection_);
   return census;
 }

@@ -12,7 +12,6 @@ namespace {
 
 constexpr size_t kPlansRemembered = 16;
 constexpr Duration kGatherQuiet = std::chrono::seconds(2);
-constexpr Duration kBenchFor = std::chrono::seconds(30);
 constexpr Duration kForgetLostAfter = std::chrono::minutes(10);
 
 ProcessMark mark_from(const auto& value) {
@@ -38,6 +37,21 @@ bool in_rank_order(const Worker* left, const Worker* right) {
     return std::tuple(std::string_view(hello.machine), hello.id.size(), std::string_view(hello.id));
   };
   return key(left->hello) < key(right->hello);
+}
+
+void leave_out(const std::set<protocol::WorkerId>& culprits, std::vector<Worker*>& workers) {
+  if (culprits.empty()) return;
+  const auto is_culprit = [&](const Worker* worker) { return culprits.contains(worker->hello.id); };
+  std::set<std::string_view> machines;
+  for (const Worker* worker : workers) {
+    if (is_culprit(worker)) machines.insert(worker->hello.machine);
+  }
+  const auto is_beside_one = [&](const Worker* worker) { return machines.contains(worker->hello.machine); };
+  if (!std::ranges::all_of(workers, is_beside_one)) {
+    std::erase_if(workers, is_beside_one);
+  } else if (!std::ranges::all_of(workers, is_culprit)) {
+    std::erase_if(workers, is_culprit);
+  }
 }
 
 uint32_t Worker::slots_taken(bool express) const {
@@ -111,8 +125,25 @@ void WorkerPool::lose(Worker& worker, Instant now) {
   if (channels_.empty()) expect_rejoining(now);
 }
 
-void WorkerPool::bench(const protocol::WorkerId& id, Instant now) {
-  if (Worker* worker = find(id)) worker->benched_until = now + kBenchFor;
+void WorkerPool::bench(const std::string& machine, const std::set<protocol::WorkerId>& workers, std::string fault,
+                       Instant now) {
+  Bench& bench = benches_[machine];
+  for (const protocol::WorkerId& id : workers) {
+    if (const Worker* worker = find(id)) bench.culprits[id] = worker->mark;
+  }
+  bench.fault = std::move(fault);
+  if (now < bench.until) return;  // Another run has met the same fault.
+  bench.span = time_to_sit_out(bench.span);
+  bench.until = now + bench.span;
+}
+
+void WorkerPool::describe(std::vector<std::string>& problems) const {
+  cuts_.describe(problems);
+  for (const auto& [machine, bench] : benches_) {
+    if (bench.culprits.empty()) continue;
+    problems.push_back(fmt::format("machine {} is avoided for now, since its worker {} {}", machine,
+                                   bench.culprits.begin()->first, bench.fault));
+  }
 }
 
 void WorkerPool::mark_slow(const std::string& machine, double slowdown, Instant now) {
@@ -141,10 +172,13 @@ std::vector<Worker*> WorkerPool::usable(Instant now) {
   std::vector<Worker*> usable;
   std::ranges::copy_if(ordered(), std::back_inserter(usable), [&](const Worker* worker) {
     return worker->connected() && !worker->stuck && !worker->drained && !worker->suspect(now) &&
-           !cuts_.shuns(worker->hello);
+           !cuts_.keeps_out(worker->hello);
   });
-  const auto benched = [](const Worker* worker) { return worker->benched_until.has_value(); };
-  if (!std::ranges::all_of(usable, benched)) std::erase_if(usable, benched);
+  std::set<protocol::WorkerId> culprits;
+  for (const auto& [machine, bench] : benches_) {
+    for (const auto& [id, mark] : bench.culprits) culprits.insert(id);
+  }
+  leave_out(culprits, usable);
   return usable;
 }
 
@@ -162,10 +196,14 @@ bool WorkerPool::tick(Instant now) {
   if (changed) ordered_.clear();
   for (auto& [id, worker] : workers_) {
     if (now >= worker.slow_until) worker.slowdown = 1;
-    if (!worker.benched_until || now < *worker.benched_until) continue;
-    worker.benched_until.reset();
-    changed = true;
   }
+  for (auto& [machine, bench] : benches_) {
+    changed |= 0 < std::erase_if(bench.culprits, [&](const auto& culprit) {
+                 const Worker* worker = find(culprit.first);
+                 return now >= bench.until || worker == nullptr || worker->mark != culprit.second;
+               });
+  }
+  std::erase_if(benches_, [&](const auto& entry) { return now >= entry.second.until + kFaultRememberedFor; });
   if (gathering_ && !channels_.empty() && now - last_arrival_ > kGatherQuiet) {
     gathering_ = false;
     changed = true;

@@ -72,7 +72,6 @@ struct Worker {
   bool falters = false;  ///< This and the next are from its last heartbeat.
   std::vector<uint64_t> quiet_peers;
   bool drained = false;
-  std::optional<Instant> benched_until;
   double slowdown = 1;  ///< What its machine was seen to do to a run. It is believed until `slow_until`.
   Instant slow_until;
   uint32_t times_slow = 0;
@@ -107,6 +106,10 @@ struct Worker {
 /// By machine, then shorter ids first, so that "a/9" comes before "a/10".
 bool in_rank_order(const Worker* left, const Worker* right);
 
+/// Takes the culprits' machines out of `workers`. If that would leave none, it takes out just the culprits, or else
+/// nobody.
+void leave_out(const std::set<protocol::WorkerId>& culprits, std::vector<Worker*>& workers);
+
 ProcessMark mark_of(const protocol::Hello& hello);
 ProcessMark mark_of(const std::vector<Worker*>& crew);
 
@@ -125,8 +128,10 @@ class WorkerPool {
   /// No worker of that id is connected.
   Worker& join(ChannelId channel, protocol::Hello hello, Instant now);
   void lose(Worker& worker, Instant now);
-  /// Leaves a worker out for a while, unless that would leave none.
-  void bench(const protocol::WorkerId& id, Instant now);
+  /// Leaves those workers' machine out for a while, as `leave_out` does, or until they have been restarted.
+  void bench(const std::string& machine, const std::set<protocol::WorkerId>& workers, std::string fault, Instant now);
+  /// Says who sits out, and why.
+  void describe(std::vector<std::string>& problems) const;
   /// For a minute, and twice as long each time. Runs avoid the machine if they do better without it.
   void mark_slow(const std::string& machine, double slowdown, Instant now);
   void set_drained(const std::set<std::string>& names);
@@ -160,6 +165,13 @@ class WorkerPool {
   partition::Target target_for(const std::vector<Worker*>& workers) const;
 
  private:
+  struct Bench {
+    std::map<protocol::WorkerId, ProcessMark> culprits;  ///< Empty once it is over.
+    std::string fault;
+    Duration span{};
+    Instant until;
+  };
+
   const partition::MachineSpeed& measured_speed(const Worker& worker) const;
 
   std::map<protocol::WorkerId, Worker> workers_;
@@ -167,6 +179,7 @@ class WorkerPool {
   std::vector<Worker*> ordered_;  ///< Empty when it is out of date.
   std::set<std::string> drained_;
   NetworkCuts cuts_;
+  std::map<std::string, Bench> benches_;  ///< By machine.
 
   uint32_t expected_;
   uint64_t max_logged_bytes_;

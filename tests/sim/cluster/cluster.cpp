@@ -144,6 +144,20 @@ void Cluster::cut(Party from, Party to, Duration lasting) {
   stage_.world.after(lasting, [this, entry = stage_.cuts.emplace(from, to)] { stage_.cuts.erase(entry); });
 }
 
+void Cluster::part(const std::set<Party>& some, bool from_store_too, Duration lasting) {
+  stage_.write(
+      fmt::format("{} workers are parted from the others{}", some.size(), from_store_too ? " and the store" : ""));
+  for (const Party one : some) {
+    for (Party other = 0; other < std::ssize(stage_.nodes); ++other) {
+      if (some.contains(other)) continue;
+      cut(one, other, lasting);
+      cut(other, one, lasting);
+    }
+  }
+  if (from_store_too) stage_.cut_from_store = some;
+  stage_.world.after(lasting, [this] { stage_.cut_from_store.clear(); });
+}
+
 void Cluster::cut_from_all(Party victim, bool inwards, bool outwards, Duration lasting) {
   for (Party other = kCoordinators; other < std::ssize(stage_.nodes); ++other) {
     if (inwards) cut(other, victim, lasting);

@@ -28,6 +28,8 @@ class Cluster {
   /// Cuts the scheduler's coordinator alone from the store, or from all or most workers. Returns false if those
   /// workers look dead to everyone: they still hear the scheduler, so call no other, and some workers are left.
   bool strand_scheduler(Duration lasting);
+  /// Cuts these workers from all others, and perhaps from the store. All still reach the scheduler.
+  void part(const std::set<Party>& some, bool from_store_too, Duration lasting);
   void lose_majority(Duration lasting);
   size_t handovers() const { return handovers_; }
 

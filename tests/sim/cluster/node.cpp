@@ -112,7 +112,26 @@ worker::WorkerHealth Node::check_health() {
   vitals_.computing = std::ranges::any_of(parts_, [](const auto& entry) { return entry.second->is_busy(); });
   if (stalls_ == 0) vitals_.processor_time += 1ms;
   if (stalls_ == 0 && !vitals_.computing) ++vitals_.beats;
-  return {watchdog_.judge(vitals_), {.round_trip = from_seconds(stage_.round_trip_us / 1e6)}};
+  worker::WorkerHealth health{watchdog_.judge(vitals_), {.round_trip = from_seconds(stage_.round_trip_us / 1e6)}};
+  for (const auto& [id, part] : parts_) {
+    for (const auto& [rank, peer] : part->peers()) {
+      if (peer.silent_periods > 2) health.quiet_peers.push_back(peer.node->incarnation());
+    }
+  }
+  return health;
+}
+
+void Node::call_roll(const protocol::CallRoll& order, std::function<void(protocol::RollCalled)> done) {
+  const auto answer = [this, order] {
+    protocol::RollCalled called{.number = order.number, .reaches_store = reaches_store()};
+    for (uint32_t index = 0; index < order.machines.size(); ++index) {
+      const Node& other = *stage_.nodes[order.machines[index].port];
+      if (!other.alive() || !stage_.talk(party_, other.party_)) called.unreached.insert(index);
+    }
+    return called;
+  };
+  const bool reaches_all = answer().unreached.empty() && reaches_store();
+  after(reaches_all ? Duration(1ms) : protocol::kRollCallTime, [answer, done = std::move(done)] { done(answer()); });
 }
 
 std::shared_ptr<worker::Channel> Node::call(size_t coordinator) {

@@ -53,6 +53,7 @@ class Node final : worker::Host {
                                             transport::FailureHandler failed) override;
   /// The answer is lost, as it may be anywhere.
   void time_routes(const protocol::TimeRoutes& /*order*/, std::function<void(std::vector<double>)> /*done*/) override {}
+  void call_roll(const protocol::CallRoll& order, std::function<void(protocol::RollCalled)> done) override;
   std::shared_ptr<worker::CheckpointCopy> allocate(uint64_t bytes) override;
   void in_turn(worker::Job job) override { orders_.push_back(std::move(job)); }
   void in_background(worker::Chore chore, worker::Job job) override;
@@ -75,6 +76,7 @@ class Node final : worker::Host {
   void carry_out_orders();
   void shut_down();
   void take(protocol::AttemptId attempt, std::function<void(Part&)> arrive);
+  bool reaches_store() const;
   void need_store() const;
   Duration cost_of(const protocol::SpreadCopy& order) const;
   void watch_order(Call& call, const protocol::ToWorker& message);

@@ -7,6 +7,8 @@ namespace loomsplit::sim::cluster {
 
 using worker::Chore;
 
+constexpr Duration kTimeToGiveUpOnTheStore = 4s;
+
 void Node::in_background(Chore chore, worker::Job job) {
   // Saves are slow enough for checkpoints and frontiers to come while a piece is on its way.
   Duration delay = stage_.world.delay(chore == Chore::store_saves ? 200ms : 5ms);
@@ -14,6 +16,7 @@ void Node::in_background(Chore chore, worker::Job job) {
     stage_.spreading = party_;
     delay += cost_of(std::get<protocol::SpreadCopy>(*order_));
   }
+  if (chore == Chore::copy_to_store && stage_.cut_from_store.contains(party_)) delay += kTimeToGiveUpOnTheStore;
   after(delay, [this, chore, job = std::move(job)] {
     writing_ = chore == Chore::copy_to_partner;
     job();
@@ -25,8 +28,12 @@ Duration Node::cost_of(const protocol::SpreadCopy& order) const {
   return order.partner ? job.quick_cost : job.durable_cost;
 }
 
+bool Node::reaches_store() const {
+  return stage_.store.outages == 0 && stage_.talk(party_, kCoordinators) && !stage_.cut_from_store.contains(party_);
+}
+
 void Node::need_store() const {
-  if (stage_.store.outages > 0 || !stage_.talk(party_, kCoordinators)) fail(ErrorKind::unavailable, "no store answers");
+  if (!reaches_store()) fail(ErrorKind::unavailable, "no store answers");
 }
 
 std::shared_ptr<worker::CheckpointCopy> Node::allocate(uint64_t bytes) {

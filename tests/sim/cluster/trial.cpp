@@ -56,6 +56,8 @@ class Trial {
         cancellation();
       } else if (seed_ % 64 == 47) {
         troubled_cancellation();
+      } else if (seed_ % 32 == 12) {
+        partition();
       } else {
         random_.chance(0.3) ? drill() : storm();
       }
@@ -131,6 +133,31 @@ class Trial {
     expect(job.iterating > 1, "recovery: the run isn't iterating again after {} s", to_seconds(recovery_limit(fault)));
     finish(cluster);
     check_rework(job, fault, struck, under_way);
+  }
+
+  /// One cut parts the machines into two groups, of which one may lack the store. That costs one attempt, and no work
+  /// unless all the holders of a piece are in such a group.
+  void partition() {
+    const int workers = random_.between(4, 10);
+    Cluster cluster(stage_, workers, /*tight=*/true);
+    stage_.round_trip_us = 0;
+    cluster.submit(timed_job(random_), 0s);
+    pass(4s + up_to(12s));
+    const auto [inside, outside] = random_edge(seed_ % 64 == 12 ? await_spreading() : std::nullopt);
+    std::set<Party> some{inside};
+    for (Party party = 0; party < workers; ++party) {
+      if (party != outside && random_.chance(0.5)) some.insert(party);
+    }
+    const bool from_store_too = random_.chance(0.5);
+    const Instant struck = stage_.world.now();
+    cluster.part(some, from_store_too, 90s);
+    pass(recovery_limit(pair_cut));
+    const Job& job = stage_.jobs[0];
+    expect(job.iterating > 1, "recovery: the run isn't iterating 5 s after a partition");
+    finish(cluster);
+    expect(stage_.etcd.runs.at(1).failures.size() == 1, "recovery: a partition cost {} attempts",
+           stage_.etcd.runs.at(1).failures.size());
+    if (!from_store_too) check_undone(job, struck);
   }
 
   /// The first job's first attempt goes on taking checkpoints, and is its last.

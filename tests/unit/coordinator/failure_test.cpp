@@ -339,7 +339,11 @@ TEST(Failure, AWorkerSitsOutIfItAloneCannotUseTheStore) {
   world.store_down = false;
   world.pass(1s);
   world.say(1, AttemptFailed{world.order(run).attempt, FailureKind::store});
+  EXPECT_THAT(world.crew(run), ElementsAre(0, 1, 2)) << "the store may just have come back";
+  world.say(1, AttemptFailed{world.order(run).attempt, FailureKind::store});
   EXPECT_THAT(world.crew(run), ElementsAre(0, 2));
+  world.finish(run);
+  EXPECT_THAT(world.crew(world.submit({.devices = 3})), ElementsAre(0, 2));
   world.pass(31s);
   EXPECT_EQ(world.crew(world.submit({.devices = 3})).size(), 3);
 }

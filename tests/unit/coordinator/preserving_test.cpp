@@ -223,6 +223,15 @@ TEST_F(Preserving, HoldersThatSitOutForACutStoreTheCheckpoint) {
   EXPECT_THAT(world_.order(run_).resumes[0].held, IsEmpty());
 }
 
+TEST_F(Preserving, ARestartWaitsForNoHolderThatIsCutFromTheStore) {
+  set_spreading(false);
+  world_.parted = {"m1", "m2"};
+  world_.cut_from_store = {world_.workers[1].channel, world_.workers[2].channel};
+  world_.complain(run_, 0, 1);
+  world_.pass(600ms);
+  EXPECT_THAT(world_.crew(run_), ElementsAre(0, 3));
+}
+
 TEST_F(Preserving, AQuickCheckpointThatHasLostAHolderIsAtRiskUntilItIsStored) {
   world_.pass(20s);
   world_.checkpoint(run_, outer(2));

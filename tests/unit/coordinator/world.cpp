@@ -75,7 +75,7 @@ World::World(size_t worker_count, Policy rules, size_t per_machine) : policy(rul
   for (size_t i = 0; i < worker_count; ++i) {
     const std::string machine = fmt::format("m{}", i / per_machine);
     workers[i].hello = {.id = fmt::format("{}/{}", machine, i), .machine = machine, .memory_bytes = kWorkerMemory};
-    workers[i].hello.shelf.port = i;
+    workers[i].hello.shelf.port = workers[i].hello.address.port = i;
     join(i);
   }
 }
@@ -226,6 +226,16 @@ void World::spread(ChannelId channel, const protocol::SpreadCopy& order) {
   scheduler_->receive(channel, std::move(result));
 }
 
+void World::call_roll(const FakeWorker& worker, const protocol::CallRoll& order) {
+  ++roll_calls;
+  protocol::RollCalled answer{order.number, {}, !store_down && !cut_from_store.contains(worker.channel)};
+  for (uint32_t index = 0; index < order.machines.size(); ++index) {
+    if (parted.contains(worker.hello.machine) != parted.contains(workers[order.machines[index].port].hello.machine))
+      answer.unreached.insert(index);
+  }
+  others_.emplace_back([this, channel = worker.channel, answer] { scheduler_->receive(channel, answer); });
+}
+
 void World::complain(RunId run, size_t reporter, size_t accused, protocol::FailureKind kind) {
   const auto peer = static_cast<plan::Rank>(rank_in(workers[accused].attempts.at(run)));
   say(reporter, protocol::AttemptFailed{.attempt = order(run).attempt, .kind = kind, .peer = peer});
@@ -259,6 +269,8 @@ void World::send(ChannelId channel, protocol::ToWorker message) {
         [this, channel, id = adopt->attempt] { scheduler_->receive(channel, protocol::ReplayDone{id}); });
   }
   if (const auto* drop = std::get_if<protocol::DropCopy>(&message)) worker->copies.erase(drop->copy);
+  if (const auto* order = std::get_if<protocol::CallRoll>(&message); order && worker->beating)
+    call_roll(*worker, *order);
   if (const auto* trial = std::get_if<protocol::TimeRoutes>(&message)) worker->trial = *trial;
   if (const auto* probe = std::get_if<protocol::LinkProbe>(&message)) {
     worker->probed = true;

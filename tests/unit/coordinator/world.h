@@ -112,6 +112,8 @@ class World : public Host {
   std::optional<ErrorKind> compile_error;
   bool store_down = false;
   std::set<ChannelId> cut_from_store;
+  std::set<std::string> parted;  ///< Machines that roll calls find cut from all others.
+  size_t roll_calls = 0;
   bool store_full = false;  ///< For checkpoints.
   uint64_t copy_bytes = 1;  ///< Of each worker's pieces of a checkpoint.
   Duration entered{};       ///< When, in its attempt, a checkpoint's instance began.
@@ -131,6 +133,7 @@ class World : public Host {
   void survey(store::Blob graph, Requester requester, Done<SurveyPtr> done) override;
   void compile(Source source, partition::Target target, Requester requester, Done<PlanPtr> done) override;
   void release(store::Claim claim) override { claims.erase(claim); }
+  void call_roll(const FakeWorker& worker, const protocol::CallRoll& order);
   void spread(ChannelId channel, const protocol::SpreadCopy& order);
   RunDetail detail_of(const Document& document) const;
 

@@ -338,7 +338,7 @@ TEST_F(Workers, FailOnlyTheAttemptThatHasABadPlanOrInputOrNoMemory) {
   vast.workers[0].inputs[0].bytes = kEndless;
   start(vast, {3, 1}, 1,
         [](StartAttempt& order) { order.inputs[0].bytes = order.inputs[0].blob.chunks[0].bytes = kEndless; });
-  EXPECT_EQ(lines_[0]->next<AttemptFailed>().message, "out of memory");
+  EXPECT_EQ(lines_[0]->next<AttemptFailed>().kind, protocol::FailureKind::out_of_memory);
 #endif
   start(plan, {4, 1}, 3);
   EXPECT_EQ(total(), 3);

@@ -1,0 +1,53 @@
+// Asks each machine which of the others, and whether the store, it can reach.
+//
+// An attempt shows only the cuts between the few pairs that its plan uses, and takes 3 s to show them. A roll call
+// begins at the first silence, so that the whole cut is known by the time that the attempt is given up.
+#pragma once
+
+#include "coordinator/scheduler/worker_pool.h"
+
+namespace loomsplit::coordinator {
+
+/// A full link can look like a cut. So what a call finds puts nobody out unless an attempt fails at about that time.
+class RollCall {
+ public:
+  RollCall(WorkerPool& pool, Host& host) : pool_(pool), host_(host) {}
+
+  /// An attempt has failed for want of a peer or the store.
+  void confirm(Instant now);
+  /// Whether a call is under way, and no other has just ended. That lasts for a second or two.
+  bool is_awaited(Instant now) const { return under_way_ && !is_fresh(now); }
+  /// Adds the cuts between machines that have just been found.
+  void report_to(NetworkCuts& cuts, Instant now) const;
+
+  void tick(Instant now);
+  void hear(const Worker& worker, protocol::RollCalled answer, Instant now);
+
+ private:
+  struct Call {
+    Instant began;
+    std::vector<protocol::WorkerId> members;  ///< One of each machine.
+    std::map<uint32_t, protocol::RollCalled> answers;
+  };
+  struct Findings {
+    Instant began;
+    Instant ended;
+    std::vector<std::pair<protocol::WorkerId, protocol::WorkerId>> parted;
+    std::set<std::string> storeless;
+  };
+
+  bool is_fresh(Instant now) const;
+  bool has_unexplained_silence(Instant now) const;
+  void begin(Instant now);
+  void conclude(Instant now);
+  void for_each_parted(const std::function<void(const protocol::Hello&, const protocol::Hello&)>& visit) const;
+
+  WorkerPool& pool_;
+  Host& host_;
+  uint32_t number_ = 0;
+  std::optional<Call> under_way_;
+  std::optional<Findings> latest_;
+  std::optional<Instant> confirmed_;  ///< Until a call that began afterwards has ended.
+};
+
+}  // namespace loomsplit::coordinator

@@ -48,8 +48,21 @@ async function read(path, signal) {
   return request("GET", path, signal);
 }
 
+const askBeforeLeaving = (event) => event.preventDefault();
+let changesUnderWay = 0;
+
+/** A confirmed change outlives its view, and the browser asks before it leaves the page meanwhile. */
+async function change(path) {
+  if (changesUnderWay++ === 0) addEventListener("beforeunload", askBeforeLeaving);
+  try {
+    return await changeUnderLease(path, new AbortController().signal);
+  } finally {
+    if (--changesUnderWay === 0) removeEventListener("beforeunload", askBeforeLeaving);
+  }
+}
+
 /** Each change takes a new lease, which voids any earlier change that is still on its way. */
-async function change(path, signal) {
+async function changeUnderLease(path, signal) {
   const headers = {
     "Loomsplit-Request": crypto.getRandomValues(new Uint32Array(4)).join("-"),
     "Loomsplit-Lease": (await request("GET", "lease", signal)).lease,
@@ -73,7 +86,7 @@ export class Session {
   }
 
   get = (path) => read(path, this.signal);
-  post = (path) => change(path, this.signal);
+  post = change;
   download = (path) => request("GET", path, this.signal, { patienceMs: null, asBlob: true });
   health = () => request("GET", "health", this.signal, { patienceMs: HEALTH_PATIENCE_MS });
 

@@ -44,7 +44,8 @@ export const typeText = ({ dtype, shape }) => (shape.length ? `${dtype}[${shape.
 /** A short text that reads back as the same element. */
 export function elementText(dtype, value) {
   if (dtype === "bool") return String(Boolean(value));
-  if (typeof value === "object") return `${elementText(dtype, value.real)}${value.imag < 0 ? "" : "+"}${elementText(dtype, value.imag)}j`;
+  if (typeof value === "object") return `${elementText(dtype, value.real)}+${elementText(dtype, value.imag)}j`.replace("+-", "-");
+  if (Object.is(value, -0)) return "-0";
   const fractionBits = DTYPES[dtype][2];
   if (!fractionBits || !value || !Number.isFinite(value)) return String(value);
   // Just below a power of two, the neighbours are twice as near.

@@ -11,7 +11,7 @@ function checkpointEvent(taken) {
 }
 
 function endEvent({ state, error, ended_at: at }) {
-  return state === "cancelled" ? ["paused", at, "Cancelled", sentence(error)] : ["failure", at, "Failed", sentence(error)];
+  return state === "cancelled" ? ["paused", at, "Cancelled", error] : ["failure", at, "Failed", error];
 }
 
 function eventsOf(status) {

@@ -16,11 +16,12 @@ function decode({ dtype, data }) {
   const text = atob(data);
   const bytes = new Uint8Array(text.length);
   for (let i = 0; i < text.length; i++) bytes[i] = text.charCodeAt(i);
-  return Array.from(elementsOf(dtype, bytes.buffer), Number);
+  return Array.from(elementsOf(dtype, bytes.buffer));
 }
 
-function summarize(values) {
-  if (values.length <= MOST_LINES) return values;
+function summarize(elements) {
+  if (elements.length <= MOST_LINES) return elements;
+  const values = elements.map(Number);
   const mean = values.reduce((sum, value) => sum + value) / values.length;
   return [mean, values.reduce((a, b) => Math.min(a, b)), values.reduce((a, b) => Math.max(a, b))];
 }
@@ -52,7 +53,7 @@ export function logsCard(session, id) {
     if (!plots.has(key)) {
       hasLeftOut = plots.size === MOST_PLOTS;
       if (hasLeftOut) return;
-      const plot = new Plot(session.signal, entry.name, entry.path, lineNames(values.length));
+      const plot = new Plot(session.signal, entry, lineNames(values.length));
       if (atob(entry.data).length > MOST_SAMPLED_BYTES) tooLargeToSample.add(plot);
       plots.set(key, plot);
       grid.append(plot.element);

@@ -50,7 +50,7 @@ export function outputsCard(session, id) {
       refusal.textContent = "";
       await dataOf(output).then(
         (data) => save(`${output.name}.npy`, npyFile(output, data)),
-        (error) => (refusal.textContent = sentence(`${output.name} wasn't downloaded: ${error.message}`)),
+        (error) => (refusal.textContent = sentence(`the output ${output.name} wasn't downloaded: ${error.message}`)),
       );
       button.disabled = false;
     };

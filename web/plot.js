@@ -1,5 +1,6 @@
 // One logged name, as lines over its iterations.
 
+import { elementText } from "./arrays.js";
 import { drawing, write } from "./canvas.js";
 import { h } from "./dom.js";
 import { count, number, position, whole } from "./format.js";
@@ -30,18 +31,23 @@ export class Plot {
   #range = { low: Infinity, high: -Infinity, lowestPositive: Infinity };
   #chosenLog = null;
   #lines;
+  #dtype;
+  /** A single line's values as they were logged. Its numbers may be rounded, or be magnitudes. */
+  #elements = [];
   #latest = h("span.latest");
   #size = h("span.muted");
   #toggle = h("button.small", { title: "Logarithmic scale", click: () => this.#choose(!this.#isLog) }, "log");
   #drawing;
 
-  constructor(signal, name, path, lineNames) {
+  constructor(signal, { name, path, dtype }, lineNames) {
+    this.#dtype = dtype;
     this.#lines = lineNames.map((label) => ({ label, values: [] }));
     this.#drawing = drawing(signal, `Plot of ${name}`, (context, view) => this.#draw(context, view));
     const key = (label, i) => label && h("span", h("i.tile", { style: `background: var(--line-${i})` }), label);
     const axis = path.length > 0 && h("span.axis", `Iterations of ${path.at(-1).loop}${path.length > 1 ? ", end to end" : ""}`);
+    const magnitudes = dtype.startsWith("complex") && h("span.axis", "Magnitudes");
     const caption = h("figcaption", h("strong", name), this.#latest, this.#size, this.#toggle);
-    this.element = h("figure", caption, this.#drawing.element, h("div.legend", axis, lineNames.map(key)));
+    this.element = h("figure", caption, this.#drawing.element, h("div.legend", axis, magnitudes, lineNames.map(key)));
   }
 
   add(path, values) {
@@ -61,14 +67,15 @@ export class Plot {
   }
 
   dropSamples() {
-    for (const list of [this.#paths, this.#places, ...this.#lines.map((line) => line.values)]) list.length = this.#logged;
+    for (const list of [this.#paths, this.#places, this.#elements, ...this.#lines.map((line) => line.values)]) list.length = this.#logged;
     this.#dropped = 0;
   }
 
   #push(path, place, values) {
     this.#paths.push(path);
     this.#places.push(place);
-    values.forEach((value, i) => {
+    this.#elements.push(values[0]);
+    values.map(Number).forEach((value, i) => {
       this.#lines[i].values.push(value);
       if (!Number.isFinite(value)) return;
       this.#range.low = Math.min(this.#range.low, value);
@@ -81,9 +88,13 @@ export class Plot {
   refresh(isCurrent) {
     const at = position(this.#paths.at(-1) ?? []);
     const hasLatest = isCurrent && this.#lines.length === 1 && this.#paths.length > 0;
-    this.#latest.textContent = hasLatest ? number(this.#lines[0].values.at(-1)) + (at && ` at ${at}`) : "";
+    this.#latest.textContent = hasLatest ? this.#text(-1) + (at && ` at ${at}`) : "";
     this.#size.textContent = count(this.#logged + this.#dropped, "value");
     this.#rescale();
+  }
+
+  #text(index) {
+    return elementText(this.#dtype, this.#elements.at(index));
   }
 
   #rescale() {
@@ -155,7 +166,7 @@ export class Plot {
     if (!pointer || !places.length) return null;
     const index = nearest(places, ((pointer.x - left) / across) * last);
     context.fillRect(Math.round(x(index)), MARGIN.top, 1, down);
-    const readings = this.#lines.map(({ label, values }) => `${label} ${number(values[index], 7)}`.trim());
+    const readings = this.#lines.map(({ label, values }) => (label ? `${label} ${number(values[index], 7)}` : this.#text(index)));
     return [position(this.#paths[index]), ...readings].filter(Boolean).join("\n");
   }
 }

@@ -17,7 +17,7 @@ function notices(status) {
   const place = state === "queued" && queue ? `Waiting at place ${queue.place}` : "Waiting";
   return [
     queue && h("p.notice", `${place}: ${queue.reason}.`),
-    error && h(state === "failed" ? "p.notice.bad" : "p.notice", sentence(error)),
+    error && h(state === "failed" ? "p.notice.bad" : "p.notice", error),
   ];
 }
 
@@ -41,6 +41,7 @@ function controls(session, id, onChange) {
       refusal.textContent = "";
       await session.post(`runs/${id}/${action}`).then(onChange, (error) => {
         refusal.textContent = error.status === NO_ANSWER ? "That click got no answer." : sentence(error.message);
+        if (session.signal.aborted) alert(`Run ${id} may not have been asked to ${action}. ${refusal.textContent}`);
       });
       element.disabled = false;
     };

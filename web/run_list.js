@@ -9,26 +9,20 @@ const FILTERS = ["search", "user", "state"];
 
 export const runLink = (run) => h("a", { href: `#/runs/${run.id}` }, `Run ${run.id}`);
 
-/** A sweep's keys end in the case's number. */
-function keyAndCase(run) {
-  const [, name, index] = chosenKey(run).match(/^(.*?)(?:\/(\d+))?$/s);
-  return [name || "–", index ?? "–"];
-}
-
 function runTable(runs) {
   if (!runs.length) return empty("There are no runs to show.");
   const rows = runs.map((run) => [
     runLink(run),
     h("span", { title: run.error ?? "" }, badge(run.state)),
     run.user,
-    ...keyAndCase(run),
+    chosenKey(run) || "–",
     inputsText(run),
     run.workers || "–",
     run.attempts > 1 ? run.attempts - 1 : "–",
     date(run.submitted_at),
     run.ended_at === null || !run.attempts ? "–" : duration(run.executed_seconds),
   ]);
-  return table(["Run", "State", "User", "Key", "Case", "Inputs", "Workers", "Restarts", "Submitted", "Took"], rows);
+  return table(["Run", "State", "User", "Key", "Inputs", "Workers", "Restarts", "Submitted", "Took"], rows);
 }
 
 export function runsCard(session) {

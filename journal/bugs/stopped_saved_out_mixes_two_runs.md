@@ -3,5 +3,6 @@
 - **Found by** an independent tester (a model). Script: stopped_saved_out_mixes_two_runs.py.
 - **Shows as** a series that looks whole, but begins with one run's files and ends with an earlier one's. Only the exit code tells.
 - **Cause.** `saved` refuses only a longer series, and replaces file by file.
-- **Open: not tried yet.**
-- **Test,** expected to fail: `test_stopped_saved_out_mixes_two_runs`, in `tests/known_issues/test_submissions.py`.
+- **Fix.** What replaces an earlier file is first fetched beside it. Then the earlier files are emptied, and then the new ones are put in place. Deleting them would lose their links and permissions, and refusing the folder would break a repeated fetch of a growing series.
+- **Costs** room for both series, and three writes of each replaced file.
+- **Test.** `test_a_fetch_that_fails_leaves_values_of_one_run_alone`.

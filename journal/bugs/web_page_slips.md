@@ -7,5 +7,7 @@
   - After a resume, skipped loops of a row show 0 iterations, out of order. A cancelled run's counts are too low, with no mark. Just after a restart, a run "hasn't started".
   - Search misses `dt=1.0`, `tol=1e-5`, `flag=True`, and an error copied from the page. The key `2027/01/07` is shown as a sweep's case. A failed download of `y` says `Y`.
 - **Cause.** Leaving a view aborts its requests, changes included. JavaScript prints `-0` as `0`, and the latest value is rounded to four digits. The report has only the last attempt's counters. Search compares text with the server's spelling, and `sentence` capitalises whatever comes first.
-- **Open: not tried yet.**
-- **Tests,** expected to fail: `test_page_drops_a_confirmed_cancel`, `test_page_shows_other_numbers`, `test_page_miscounts_loops_after_a_resume`, `test_page_search_misses_runs`, in `tests/known_issues/test_page.py`.
+- **Fix.** A change outlives its view, says so if it then fails, and the browser asks before it leaves the page meanwhile. Outputs, latest values and readings of one line are printed exactly, and a complex plot says "Magnitudes".
+  Errors and keys are shown as they are, so the list has no column for a sweep's case. Search compares inputs by value.
+- **Open:** the counts, with [those of the report](counts_are_wrong_after_resume.md).
+- **Tests.** `test_a_confirmed_cancel_outlives_its_view`, `test_values_are_shown_exactly` and `test_a_search_finds_values_however_they_are_spelled_and_errors_as_they_are_shown`, in Chromium. `test_page_miscounts_loops_after_a_resume` is expected to fail.

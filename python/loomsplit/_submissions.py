@@ -96,22 +96,39 @@ def describe_sweep(upload: Upload, cases: list[Inputs], key: str | None) -> tupl
 
 def post_sweep(upload: Upload, body: Json, runs: list[Json]) -> list[Json]:
     """Gives an id or an error for each run. No exception may hide the runs that earlier requests have started."""
-    receipts: list[Json] = []
-    for first in range(0, len(runs), _RUNS_PER_REQUEST):
-        batch = runs[first : first + _RUNS_PER_REQUEST]
+    receipts: dict[str, Json] = {}
+    gone = _gone_uploads(upload.session, runs)
+    # These start nothing: each has a run under its key already, or its request fails. So they go first.
+    repeats = _batches([run for run in runs if _uploads_of(run) & gone])
+    for batch in repeats + _batches([run for run in runs if not _uploads_of(run) & gone]):
         try:
-            receipts += upload.post("/v1/sweeps", {**body, "runs": batch})["runs"]
+            answers = upload.post("/v1/sweeps", {**body, "runs": batch})["runs"]
         except LoomsplitError as error:
-            accepted = sum("id" in receipt for receipt in receipts)
+            accepted = sum("id" in receipt for receipt in receipts.values())
             if isinstance(error, Unavailable):
                 key = batch[0]["key"].rpartition("/")[0]
                 raise Unavailable(
                     f"{error}; {accepted} of {len(runs)} runs are known to exist, and key={key!r} submits only the rest"
                 ) from None
-            if not accepted and not isinstance(error, Refused):
+            if not isinstance(error, Refused) and (not accepted or batch in repeats):
                 raise
-            receipts += [{"error": {"message": str(error)}}] * len(batch)
-    return receipts
+            answers = [{"error": {"message": str(error)}}] * len(batch)
+        receipts.update((run["key"], answer) for run, answer in zip(batch, answers))
+    return [receipts[run["key"]] for run in runs]
+
+
+def _uploads_of(run: Json) -> set[str]:
+    return {each["array"] for each in run["inputs"].values() if "array" in each}
+
+
+def _gone_uploads(session: Session, runs: list[Json]) -> set[str]:
+    """The cluster checks one request as a whole, but can't see the next."""
+    named = set().union(*map(_uploads_of, runs)) if len(runs) > _RUNS_PER_REQUEST else set()
+    return named and named - {each["id"] for each in session.call("GET", "/v1/arrays")["arrays"]}
+
+
+def _batches(runs: list[Json]) -> list[list[Json]]:
+    return [runs[first : first + _RUNS_PER_REQUEST] for first in range(0, len(runs), _RUNS_PER_REQUEST)]
 
 
 def _is_shared(name: str, cases: list[Inputs]) -> bool:

@@ -13,8 +13,7 @@ def _snapshot(value: Any, previous: Any = None) -> Any:
     """An array that repeats the previous case's is kept once, so a large one in every case costs one copy."""
     if not isinstance(value, np.ndarray):
         return value
-    bits = f"u{value.itemsize}"
-    repeats = isinstance(previous, np.ndarray) and np.array_equal(previous.view(bits), value.view(bits))
+    repeats = isinstance(previous, np.ndarray) and previous.tobytes() == value.tobytes()
     return previous if repeats else value.copy()
 
 

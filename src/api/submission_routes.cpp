@@ -75,15 +75,18 @@ class Batch {
     shared_.graph = blob_from(list_field(body, "graph"));
     claim_.add(shared_.graph);
     shared_.options = options_from(body);
-    add_inputs(object_field(body, "inputs"), shared_.inputs);
+    add_inputs(object_field(body, "inputs"), shared_.inputs, shared_gone_);
   }
 
   void add_run(std::string key, const Json& own_inputs) {
     count("", shared_.graph);
     for (const auto& [name, array] : shared_.inputs) count(name, array.blob);
+    for (const auto& [name, upload] : shared_gone_) count(name, {});
     Submission& submission = submissions_.emplace_back(shared_);
     submission.key = std::move(key);
-    add_inputs(own_inputs, submission.inputs);
+    GoneUploads gone = shared_gone_;
+    add_inputs(own_inputs, submission.inputs, gone);
+    if (!gone.empty()) take_from_earlier_run(submission, gone);
     submission.small_inputs = small_inputs(submission.inputs, own_inputs);
   }
 
@@ -109,6 +112,20 @@ class Batch {
   }
 
  private:
+  /// By the input's name: the upload's id, and why it can't be had.
+  using GoneUploads = std::map<std::string, std::pair<std::string, std::string>>;
+
+  /// A key gives its run even after the run's uploads have gone. Their ids come from their contents.
+  void take_from_earlier_run(Submission& submission, const GoneUploads& gone) const {
+    const NamedArrays earlier = services_.runs.inputs_of(call_.caller, submission.key);
+    for (const auto& [name, upload] : gone) {
+      if (!earlier.contains(name) || Uploads::id_of(earlier.at(name)) != upload.first)
+        fail(ErrorKind::not_found, "input `{:.256}`: {}", name, upload.second);
+      submission.inputs[name] = earlier.at(name);
+    }
+    submission.only_repeats = true;
+  }
+
   void check_graph() const {
     if (const auto client = client_release(call_, shared_.graph)) {
       reference::require_same_bits(*client, reference::this_release());
@@ -129,7 +146,7 @@ class Batch {
         missing.chunks, [&](const store::ChunkRef& chunk) { return for_plans.chunks.contains(chunk); });
     if (store::Blob{{later.begin(), later.end()}}.bytes() < kLeastOverlappedBytes) return;
     missing.urgent = missing.chunks.size() - later.size();
-    if (missing.urgent > 0) return;
+    if (missing.urgent > 0 || first.only_repeats) return;
     check_graph();
     std::map<store::ChunkRef, Bytes> enclosed = enclosed_;
     std::erase_if(enclosed, [&](const auto& entry) { return !for_plans.chunks.contains(entry.first); });
@@ -146,13 +163,17 @@ class Batch {
     call_.memory.take(kBytesPerInput + kBytesPerChunk * blob.chunks.size() + kCopiesOfName * name.size());
   }
 
-  void add_inputs(const Json& inputs, NamedArrays& arrays) {
+  void add_inputs(const Json& inputs, NamedArrays& arrays, GoneUploads& gone) {
     for (const auto& [name, input] : inputs.items()) {
       try {
         validate_name(name);
+        gone.erase(name);
         count(name, (arrays[name] = resolve(input)).blob);
       } catch (const Error& error) {
-        fail(error.kind(), "input `{:.256}`: {}", name, error.what());
+        if (error.kind() != ErrorKind::not_found || !input.contains("array"))
+          fail(error.kind(), "input `{:.256}`: {}", name, error.what());
+        count(name, {});
+        gone[name] = {field<std::string>(input, "array"), error.what()};
       }
     }
   }
@@ -224,6 +245,7 @@ class Batch {
   const Call& call_;
   Services& services_;
   Submission shared_;
+  GoneUploads shared_gone_;
   std::vector<Submission> submissions_;
   NamedChunks claim_;
   std::set<store::ChunkRef> borrowed_;  ///< From uploads and outputs, which may be deleted at any moment.

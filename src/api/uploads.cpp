@@ -32,6 +32,8 @@ double final_age_of(const Json& record) { return field<double>(record, "final_ag
 /// The date is exact if the clocks are right. The cluster's age keeps a wrong one from ending an array early.
 bool has_expired(const Json& record, double age) { return expiry_of(record) <= now() && final_age_of(record) <= age; }
 
+Bytes contents_of(const coordinator::StoredArray& array) { return encode_record(to_json(array)); }
+
 Json description_of(Json record) {
   record.erase("final_age");
   record.erase("chunk_list");
@@ -48,6 +50,10 @@ Uploads::Uploads(store::Client& store, state::Etcd& etcd, std::function<double()
       default_retention_(default_retention),
       max_etcd_bytes_(max_etcd_bytes),
       chunk_lists_(kCacheBytes) {}
+
+std::string Uploads::id_of(const coordinator::StoredArray& array) {
+  return store::to_hex(store::digest_of(contents_of(array))).substr(0, kIdDigits);
+}
 
 void Uploads::check_room_for_another(const std::string& user) {
   if (count(user) >= kMaxArraysPerUser) {
@@ -66,14 +72,13 @@ coordinator::Write Uploads::addition(const std::string& user, const coordinator:
   require(keep > 0 && keep <= kMaxKeepSeconds, "`keep_for` must be more than 0 seconds, and at most 10 years");
   if (!name.empty()) validate_name(name);
 
-  const Bytes contents = encode_record(to_json(array));
-  const std::string id = store::to_hex(store::digest_of(contents)).substr(0, kIdDigits);
+  const std::string id = id_of(array);
   const auto old = etcd_.get(key_of(user, id));
   if (!old) check_room_for_another(user);
 
   Json record = to_json(array.type);
   record.update({{"id", id}, {"name", name}, {"bytes", array.type.bytes()}});
-  record["chunk_list"] = to_json(store_.put(contents));
+  record["chunk_list"] = to_json(store_.put(contents_of(array)));
   const Json before = old ? decode_record(old->value) : Json::object();
   if (old && name.empty()) record["name"] = before.at("name");
   for (const auto& [end, start] : {std::pair("expires_at", now()), std::pair("final_age", age_())}) {

@@ -27,6 +27,8 @@ class Uploads {
   Uploads(store::Client& store, state::Etcd& etcd, std::function<double()> age, std::chrono::seconds default_retention,
           uint64_t max_etcd_bytes = kMaxEtcdBytesForUploads);
 
+  static std::string id_of(const coordinator::StoredArray& array);
+
   /// The array's chunks must be within their grace. Its id follows from its contents, so adding it again gives the same
   /// upload, which then lasts until the later of the two times. The write's answer is its description.
   coordinator::Write addition(const std::string& user, const coordinator::StoredArray& array, const std::string& name,

@@ -1,4 +1,7 @@
 // The subcommands that fetch a run's saved values and its loops' states.
+#include <functional>
+#include <set>
+
 #include "arrays/npz.h"
 #include "arrays/text.h"
 #include "base/file.h"
@@ -90,6 +93,31 @@ void expect_no_longer_series(const std::filesystem::path& folder, size_t count) 
   }
 }
 
+/// An earlier series stays whole until all that replaces it is here, and is emptied before any of that is put in place.
+/// So wherever this is stopped, the folder holds values of one series alone.
+void fetch_series(const Context& context, const Arguments& arguments, Json& values) {
+  expect_no_longer_series(arguments.out, values.size());
+  const auto file = std::bind_front(file_of_value, arguments.out);
+  const auto aside = [&](size_t number) { return file(number) += kUnfinishedSuffix; };
+  const auto download = [&](size_t number) {
+    const std::string target = arguments.path("/saved/data?index=" + cell(values[number].at("index")));
+    arrays::Array array = client::download_array(context.session, target, api::type_from(values[number]));
+    return std::move(array.data.insert(0, arrays::npy_header(array.type)));
+  };
+  std::set<size_t> replaced;
+  for (size_t number = 0; number < values.size(); ++number) {
+    if (!std::filesystem::is_regular_file(file(number))) continue;
+    write_file_durably(aside(number), download(number), 0600);
+    replaced.insert(number);
+  }
+  for (const size_t number : replaced) save_file(file(number), ByteView());
+  for (size_t number = 0; number < values.size(); ++number) {
+    save_file(file(number), replaced.contains(number) ? read_file(aside(number)) : download(number));
+    std::filesystem::remove(aside(number));
+    values[number]["out"] = file(number).string();
+  }
+}
+
 void saved(const Context& context, const Arguments& arguments) {
   if (!arguments.out.empty()) {
     require(!std::filesystem::exists(arguments.out) || std::filesystem::is_directory(arguments.out),
@@ -104,14 +132,7 @@ void saved(const Context& context, const Arguments& arguments) {
     for (const Json& value : page.at("values")) values.push_back(value);
     next = page.at("next");
   }
-  if (!arguments.out.empty()) expect_no_longer_series(arguments.out, values.size());
-  for (size_t number = 0; number < values.size() && !arguments.out.empty(); ++number) {
-    const std::string target = arguments.path("/saved/data?index=" + cell(values[number].at("index")));
-    arrays::Array array = client::download_array(context.session, target, api::type_from(values[number]));
-    const std::filesystem::path file = file_of_value(arguments.out, number);
-    save_file(file, array.data.insert(0, arrays::npy_header(array.type)));
-    values[number]["out"] = file.string();
-  }
+  if (!arguments.out.empty()) fetch_series(context, arguments, values);
   context.print(values, format_saved);
 }
 

@@ -64,6 +64,8 @@ struct Submission {
   std::string key;  ///< The same key from the same user gives the same run. May be empty.
   /// For people to tell runs apart. It goes into the run's record, and is not stored with the rest.
   SmallInputs small_inputs;
+  /// An input is gone, so this may only give the key's run, and must start none.
+  bool only_repeats = false;
 
   void serialize(auto& archive) { archive(graph, inputs, options, key); }
 };
@@ -98,8 +100,9 @@ struct RunQuery {
   uint32_t limit = 100;         ///< Capped at 1,000.
   /// Each word must be the run's id, or a small input's `name=value`, or occur in its key or its error.
   std::string search;
+  std::string key;  ///< If not empty, only the run of `user` that has it.
 
-  void serialize(auto& archive) { archive(user, state, before, limit, search); }
+  void serialize(auto& archive) { archive(user, state, before, limit, search, key); }
 };
 
 /// Loops' names and iterations, outermost first.

@@ -106,6 +106,9 @@ class RunService {
   /// executed_seconds}], next: id or null}
   virtual JsonText list(const Caller& caller, const RunQuery& query) = 0;
 
+  /// The inputs of the caller's run with that key, or none.
+  virtual NamedArrays inputs_of(const Caller& caller, const std::string& key) = 0;
+
   /// [{id, host, pid, address, state, runs, memory_bytes, planned_bytes}]. `runs` is a count, and `state` is idle,
   /// busy, draining, drained or lost.
   virtual JsonText workers(const Caller& caller) = 0;

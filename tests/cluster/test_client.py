@@ -14,6 +14,7 @@ import numpy as np
 import psutil
 import pytest
 from launch_support import eventually
+from relay import Relay
 
 import loomsplit as ls
 
@@ -173,12 +174,57 @@ def test_a_bad_case_stops_a_sweep_before_any_run(cluster, job):
 
 def test_a_case_that_only_the_cluster_finds_bad_does_not_hide_the_runs_before_it(cluster, job):
     client = ls.connect(cluster.url, user="forgetful")
-    gone = client.upload(job.x)
-    gone.delete()
-    with pytest.raises(ls.SweepRefused, match="1 of 101.*no uploaded array") as refusal:
-        client.sweep(job.graph, [{}] * 100 + [{"x": gone}], shared=job.inputs)
+    going = client.upload(job.x)
+    with Relay(cluster.url) as relay, pytest.raises(ls.SweepRefused, match="1 of 101.*no uploaded array") as refusal:
+        relay.lose_next_answer(then=going.delete)
+        ls.connect(relay.url, user="forgetful").sweep(job.graph, [{}] * 100 + [{"x": going}], shared=job.inputs)
     *started, last = refusal.value.runs
     assert last is None and {run.id for run in started} == {run["id"] for run in client.runs(limit=None)}
+
+
+def test_an_upload_that_is_gone_stops_a_long_sweep_before_any_run(cluster, job):
+    client = ls.connect(cluster.url, user="tidy")
+    gone = client.upload(job.x)
+    gone.delete()
+    with pytest.raises(ls.NotFound, match="no uploaded array"):
+        client.sweep(job.graph, [{}] * 149 + [{"x": gone}], shared=job.inputs)
+    assert client.runs() == []
+
+
+def test_a_key_gives_its_run_after_its_upload_has_gone(cluster, job):
+    client = ls.connect(cluster.url, user="repeater")
+    mine, other = client.upload(job.x), client.upload(2 * job.x)
+    inputs, cases = {**job.inputs, "x": mine}, [{}] * 100 + [{"x": mine}]
+    run = client.submit(job.graph, inputs, key="one")
+    swept = [each.id for each in client.sweep(job.graph, cases, shared=job.inputs, key="many")]
+    job.check(run.result())
+    mine.delete(), other.delete()
+
+    assert client.submit(job.graph, inputs, key="one").id == run.id
+    *again, new = client.sweep(job.graph, cases + [{"trips": 6}], shared=job.inputs, key="many")
+    assert [each.id for each in again] == swept
+    job.check(new.result(), trips=6)
+    with pytest.raises(ls.Refused, match="belongs to run"):
+        client.submit(job.graph, {**inputs, "trips": 6}, key="one")
+    for key, upload in [("one", other), ("another", mine), (None, mine)]:
+        with pytest.raises(ls.NotFound, match="input `x`"):
+            client.submit(job.graph, {**inputs, "x": upload}, key=key)
+
+
+@pytest.mark.parametrize("dtype", [np.complex128, np.complex64, np.float16, np.bool_])
+def test_a_sweep_takes_a_generator_of_any_dtype(cluster, dtype):
+    graph = ls.trace(lambda x: x, x=dtype(0))
+    runs = cluster.sweep(graph, ({"x": dtype(value)} for value in (0, 1, 1, 0)))
+    assert [run.result() for run in runs] == [0, 1, 1, 0]
+
+
+def test_a_new_scheduler_knows_what_users_have_stored(job, tmp_path):
+    with ls.LocalCluster(workers=1, dir=tmp_path) as cluster:
+        ls.connect(cluster.url, user="ada").upload(np.random.default_rng().random(1 << 19))
+        cluster.set_limits("ada", max_bytes=1 << 20)
+        eventually(lambda: cluster.limits("ada")["stored_bytes"] > 1 << 20, 120, pause=0.2)
+    with ls.LocalCluster(workers=1, dir=tmp_path) as cluster, pytest.raises(ls.Refused, match="and has 4.0 MiB"):
+        ls.connect(cluster.url, user="ada").upload(job.x)
 
 
 def test_a_sweep_past_the_users_limit_tells_which_runs_exist(cluster, job):

@@ -1,5 +1,6 @@
 """Getting data out of a run: `ls.save`, `run.saved` and `run.state`."""
 
+import itertools
 import json
 import os
 import signal
@@ -10,6 +11,7 @@ import pytest
 import requests
 import scipy.sparse
 from launch_support import eventually, program_of_another_build
+from relay import Relay
 
 import loomsplit as ls
 
@@ -219,6 +221,29 @@ def test_the_command_line_fetches_saved_values(cluster, cli, tmp_path):
     listed = json.loads(cli("saved", run.id, "u", "--out", "u", "--json", url=cluster.url).stdout)
     fetched = [np.load(tmp_path / each["out"]) for each in listed]
     assert np.array_equal(fetched, [value for value, _ in saved_locally(graph, inputs)["u"]])
+
+
+@pytest.mark.parametrize("earlier_steps, stopped_at", [(4, 2), (2, 1), (2, 3)])
+def test_a_fetch_that_fails_leaves_values_of_one_run_alone(cluster, cli, tmp_path, earlier_steps, stopped_at):
+    graph, downloads = stepper(U, axis=0), itertools.count()
+    earlier, later = (cluster.submit(graph, {"u": u, "steps": steps}) for u, steps in [(U, earlier_steps), (-U, 4)])
+    earlier.result(), later.result()
+    cli("saved", earlier.id, "u", "--out", "u", url=cluster.url)
+
+    def forward(request, forward=(relay := Relay(cluster.url)).forward):
+        is_stopped = "/saved/data" in request[1] and next(downloads) >= stopped_at
+        return forward((request[0], "/v1/runs/0" if is_stopped else request[1], *request[2:]))
+
+    def fetched():
+        return [np.load(path) for path in sorted(tmp_path.glob("u/*.npy"))]
+
+    with relay:
+        relay.forward = forward
+        cli("saved", later.id, "u", "--out", "u", url=relay.url, code=7)
+    expected = list(earlier.saved("u")) if stopped_at < earlier_steps else list(later.saved("u"))[:stopped_at]
+    assert np.array_equal(fetched(), expected)
+    cli("saved", later.id, "u", "--out", "u", url=cluster.url)
+    assert np.array_equal(fetched(), list(later.saved("u"))) and len(list(tmp_path.glob("u/*"))) == 4
 
 
 def test_another_build_keeps_what_was_saved_and_logged_and_never_mixes_it_with_its_own(tmp_path, monkeypatch):

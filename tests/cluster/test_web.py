@@ -188,8 +188,9 @@ def test_a_plot_reaches_the_end_of_a_run_that_fills_its_log(browser):
         graph = ls.trace(solver, trips=0)
         run = cluster.submit(graph, {"trips": 3_000_001})
         browser.get(f"{cluster.url}/#/runs/{run.id}")
-        assert "3,000,001 values" in browser.find("figcaption", "3e6 at cg 3,000,000").text
-        browser.find("figcaption", "9.356e-14 at cg 3,000,000")
+        assert "3,000,001 values" in browser.find("figcaption", "3000000 at cg 3,000,000").text
+        last_residual = float(ls.run_local(graph, {"trips": 3_000_000})["x"])
+        browser.find("figcaption", f"{last_residual} at cg 3,000,000")
         browser.find("figure", "Iterations of cg")
         browser.find(".logs", "evenly spaced")
         samples = get(cluster, f"runs/{run.id}/logs/samples").json()["samples"]
@@ -198,7 +199,7 @@ def test_a_plot_reaches_the_end_of_a_run_that_fills_its_log(browser):
         failing = cluster.submit(graph, {"trips": ENDLESS})
         browser.get(f"{cluster.url}/#/runs/{failing.id}")
         browser.find(".heading .badge", "failed")
-        browser.find("figcaption", "4e6 at cg 3,999,999")
+        browser.find("figcaption", "3999999 at cg 3,999,999")
         assert browser.errors() == []
 
 
@@ -252,27 +253,82 @@ def test_a_sweeps_runs_are_told_apart_searched_and_paged(browser, own_cluster):
     ada = ls.connect(own_cluster.url, user="ada")
     runs = ada.sweep(graph, [{"rate": case + 0.5} for case in range(1030)], key="scan")
     browser.get(own_cluster.url)
-    browser.find(".runs tbody tr", "ada scan 1029 rate=1029.5")
+    browser.find(".runs tbody tr", "ada scan/1029 rate=1029.5")
     for newest in range(979, 0, -50):
         browser.find(".pages a", "Older").click()
-        browser.find(".runs tbody tr:first-child", f"scan {newest} ")
+        browser.find(".runs tbody tr:first-child", f"scan/{newest} ")
     browser.find(".runs a", f"Run {runs[3].id}").click()
     browser.find(".heading", "key scan/3 · rate=3.5")
     browser.back()
-    browser.find(".runs tbody tr:first-child", "scan 29 ")
+    browser.find(".runs tbody tr:first-child", "scan/29 ")
 
     browser.find("input.search").send_keys("scan rate=7.5")
     browser.find(".runs tbody tr:only-child a", f"Run {runs[7].id}").click()
     browser.find(".heading", "key scan/7")
     browser.back()
-    browser.find(".runs tbody tr:only-child", "scan 7 ")
+    browser.find(".runs tbody tr:only-child", "scan/7 ")
     assert browser.find("input.search").get_attribute("value") == "scan rate=7.5"
     browser.get(f"{own_cluster.url}/#/")
-    browser.find(".runs tbody tr:first-child", "scan 1029 ")
+    browser.find(".runs tbody tr:first-child", "scan/1029 ")
     browser.find("input.user").send_keys(other.status()["user"])
-    browser.find(".runs tbody tr:only-child", "alone – rate=-1")
+    browser.find(".runs tbody tr:only-child", "alone rate=-1")
     own_cluster.submit(graph, {"rate": -2.0})
-    browser.find(".runs tbody tr:first-child", "admin – – rate=-2")
+    browser.find(".runs tbody tr:first-child", "admin – rate=-2")
+
+
+def test_a_search_finds_values_however_they_are_spelled_and_errors_as_they_are_shown(browser, own_cluster):
+    def program(dt, tol, flag, pair, seed):
+        ls.check(~flag, "x must be small")
+        return dt + tol + pair + seed
+
+    inputs = {"dt": 1.0, "tol": 1e-5, "flag": True, "pair": np.array([2.0, 0.5]), "seed": 2**60}
+    run = own_cluster.submit(ls.trace(program, **inputs), inputs, key="2027/01/07")
+    browser.get(f"{own_cluster.url}/#/runs/{run.id}")
+    error = browser.find(".notice.bad").text
+    browser.get(own_cluster.url)
+    browser.find(".runs tbody td", "2027/01/07")
+
+    def finds(words):
+        return bool(requests.get(f"{own_cluster.url}/v1/runs", params={"search": words}, timeout=30).json()["runs"])
+
+    assert error == run.status()["error"]
+    assert all(map(finds, ["dt=1.0", "dt=1", "tol=1e-5", "tol=0.00001", "flag=True", "pair=[2.0,.5]", f"seed={2**60}"]))
+    assert not any(map(finds, ["dt=1.5", "dt=", "flag=False", "pair=[2]", f"seed={2**60 + 1}", "d=1"]))
+
+
+def test_values_are_shown_exactly(browser, cluster):
+    inputs = {"count": 2**53 + 1, "wave": complex(-1, -0.0), "zero": -0.0}
+
+    def program(**values):
+        for name, value in values.items():
+            ls.log(name, value)
+        return values
+
+    run = cluster.submit(ls.trace(program, **inputs), inputs)
+    browser.get(f"{cluster.url}/#/runs/{run.id}")
+    for selector in ".outputs tbody td:nth-child(3)", ".latest":
+        browser.until(lambda: [each.text for each in browser.all(selector)] == [str(2**53 + 1), "-1-0j", "-0"])
+    browser.find(".legend", "Magnitudes")
+
+
+def test_a_confirmed_cancel_outlives_its_view(browser, cluster, job):
+    has_left = threading.Event()
+    with Relay(cluster.url) as relay:
+
+        def forward_late(request, forward=relay.forward):
+            assert request[1] != "/v1/lease" or has_left.wait(30)
+            return forward(request)
+
+        relay.forward = forward_late
+        run = cluster.submit(job.graph, job.endless)
+        browser.get(relay.url)
+        browser.find(".runs a", f"Run {run.id}").click()
+        browser.find("button.cancel").click()
+        browser.switch_to.alert.accept()
+        browser.back()
+        browser.find(".runs")
+        has_left.set()
+        assert run.wait(30)["state"] == "cancelled"
 
 
 def test_the_partition_opens_at_a_loop_that_sends(browser, cluster):

@@ -1,83 +1,13 @@
-"""Sweeps, keys, quotas, the queue and downloads."""
+"""The queue, and the widths of runs."""
 
-import contextlib
-import signal
-import subprocess
 import time
 
 import numpy as np
-import pytest
 from issue_support import churn, has_ended, heavy_issue, known_issue, processes, reach, traced
-from launch_support import PROGRAM, paused
-from testbed import run, wait_until
+from launch_support import paused
+from testbed import wait_until
 
 import loomsplit as ls
-
-
-def add_one():
-    return ls.trace(lambda x: {"y": x + 1}, x=np.zeros(3))
-
-
-@known_issue
-def test_sweep_submits_before_checking_all():
-    with ls.LocalCluster(workers=1) as cluster:
-        gone = cluster.upload(np.ones(3))
-        gone.delete()
-        with pytest.raises(ls.LoomsplitError):
-            cluster.sweep(add_one(), [{"x": np.full(3, float(i))} for i in range(149)] + [{"x": gone}])
-        started = len(cluster.runs(limit=None))
-        assert started == 0
-
-
-@known_issue
-def test_sweep_of_complex_cases_crashes():
-    graph, outputs = ls.trace(lambda shift: shift * shift, shift=1j), None
-    with ls.LocalCluster(workers=1) as cluster, contextlib.suppress(TypeError):
-        outputs = [complex(job.result()) for job in cluster.sweep(graph, ({"shift": 1j * k} for k in range(3)))]
-    assert outputs == [0, -1, -4]
-
-
-@known_issue
-def test_key_retry_fails_once_input_is_deleted():
-    with ls.LocalCluster(workers=1) as cluster:
-        mesh, again = cluster.upload(np.ones(3)), None
-        job = cluster.submit(add_one(), {"x": mesh}, key="study")
-        mesh.delete()
-        with contextlib.suppress(ls.NotFound):
-            again = cluster.submit(add_one(), {"x": mesh}, key="study").id
-        assert again == job.id
-
-
-@known_issue
-def test_quota_is_off_after_an_election():
-    with ls.LocalCluster(workers=1) as cluster:
-        ada, random = ls.connect(cluster.url, user="ada"), np.random.default_rng()
-        for _ in range(2):
-            ada.upload(random.random(1 << 19))
-        cluster.set_limits("ada", max_bytes=5 << 20)
-        reach(lambda: cluster.limits("ada")["stored_bytes"] > 5 << 20)
-        processes(cluster, "coordinator")[0].kill()
-        with pytest.raises(ls.Refused):
-            ada.upload(random.random(1 << 19))
-
-
-@known_issue
-def test_stopped_saved_out_mixes_two_runs(tmp_path):
-    def step(_, u):
-        ls.save("u", u)
-        return u + 1
-
-    graph = ls.trace(lambda u: ls.fori_loop(0, 600, step, u), u=0.0)
-    with ls.LocalCluster(workers=1) as cluster:
-        earlier, later = (cluster.submit(graph, {"u": start}) for start in (1000.0, 0.0))
-        reach(lambda: has_ended(earlier) and has_ended(later))
-        options = ["u", "--out", tmp_path, "--url", cluster.url]
-        run(PROGRAM, "saved", earlier.id, *options)
-        with subprocess.Popen([PROGRAM, "saved", later.id, *options], stdout=subprocess.DEVNULL) as command:
-            while command.poll() is None and np.load(tmp_path / "000005.npy") >= 1000:
-                pass
-            command.send_signal(signal.SIGINT)
-    assert len({bool(np.load(path) >= 1000) for path in tmp_path.glob("*.npy")}) == 1
 
 
 @known_issue

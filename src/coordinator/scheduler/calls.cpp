@@ -30,6 +30,7 @@ NewRun make_new_run(Submission submission) {
           .priority = options.priority,
           .time_limit = options.time_limit,
           .small_inputs = std::move(submission.small_inputs),
+          .only_repeats = submission.only_repeats,
           .detail = {.text = to_stored(RunDetail{.submission = std::move(submission)})}};
 }
 

@@ -16,9 +16,10 @@ struct NewRun {
   int32_t priority = 0;
   std::optional<double> time_limit;
   SmallInputs small_inputs;
+  bool only_repeats = false;
   Document detail;
 
-  void serialize(auto& archive) { archive(key, fingerprint, priority, time_limit, small_inputs, detail); }
+  void serialize(auto& archive) { archive(key, fingerprint, priority, time_limit, small_inputs, only_repeats, detail); }
 };
 
 /// Why a run isn't executing.

@@ -119,7 +119,7 @@ struct Context {
   Holdings holdings;
   Counters counters;
   /// By user, as of the last pass over the store in this term, with the values that runs have saved since.
-  std::map<std::string, uint64_t> stored_bytes;
+  std::map<std::string, uint64_t> stored_bytes = registry.usage();
   std::map<std::string, CountedChunks> counted_chunks;
   /// See `Run::evacuate`.
   std::function<bool(RunId)> evacuate;

@@ -1,5 +1,7 @@
 #include "coordinator/scheduler/registry.h"
 
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
@@ -16,8 +18,27 @@ constexpr size_t kMaxExpiredAtOnce = 256;
 constexpr size_t kPausesKept = 8;
 constexpr size_t kMaxPauseErrorBytes = 300;
 
+/// However they are spelled, as `1` and `1.0` or `true` and `True`.
+bool same_elements(const std::string& left, const std::string& right) {
+  const auto elements = [](const std::string& text) -> std::vector<std::string> {
+    return absl::StrSplit(text, absl::ByAnyChar("[,]"), absl::SkipEmpty());
+  };
+  return std::ranges::equal(elements(left), elements(right), [](const std::string& one, const std::string& other) {
+    const auto is_whole = [](const std::string& text) {
+      return text.find_first_not_of("-0123456789") == std::string::npos;
+    };
+    double first = 0, second = 0;
+    // Large integers that differ may be the same `double`.
+    return absl::EqualsIgnoreCase(one, other) ||
+           (!(is_whole(one) && is_whole(other)) && absl::SimpleAtod(one, &first) && absl::SimpleAtod(other, &second) &&
+            first == second);
+  });
+}
+
 bool mentions(const RunRecord& run, const std::string& word) {
-  const auto is_input = [&](const auto& input) { return input.first + "=" + input.second == word; };
+  const auto is_input = [&](const auto& input) {
+    return word.starts_with(input.first + "=") && same_elements(input.second, word.substr(input.first.size() + 1));
+  };
   return run.key.find(word) != std::string::npos || run.error.find(word) != std::string::npos ||
          std::to_string(run.id) == word || std::ranges::any_of(run.small_inputs, is_input);
 }
@@ -25,7 +46,10 @@ bool mentions(const RunRecord& run, const std::string& word) {
 }  // namespace
 
 Registry::Registry(Host& host, Snapshot snapshot)
-    : host_(host), cluster_(std::move(snapshot.cluster)), ledger_(std::move(snapshot.requests)) {
+    : host_(host),
+      cluster_(std::move(snapshot.cluster)),
+      ledger_(std::move(snapshot.requests)),
+      usage_(std::move(snapshot.usage)) {
   for (RunRecord& record : snapshot.runs) insert(std::move(record));
 }
 
@@ -58,7 +82,9 @@ RunPage Registry::list(const RunQuery& query) const {
   const auto take_from = [&](const std::set<RunId>& ids) {
     for (auto it = ids.lower_bound(before); it != ids.begin() && !page.next;) take(at(*--it));
   };
-  if (query.state == RunState::running) {
+  if (!query.key.empty()) {
+    if (const RunRecord* record = find(query.user.value_or(""), query.key)) take(*record);
+  } else if (query.state == RunState::running) {
     take_from(running_);
   } else if (!query.user) {
     for (auto it = runs_.lower_bound(before); it != runs_.begin() && !page.next;) take((--it)->second);
@@ -137,9 +163,20 @@ ClusterRecord& Registry::edit_cluster() {
   return cluster_;
 }
 
+void Registry::set_usage(std::map<std::string, uint64_t> usage) {
+  for (const auto& [user, bytes] : usage_) {
+    if (!usage.contains(user)) changed_usage_[user] = 0;
+  }
+  for (const auto& [user, bytes] : usage) {
+    if (!usage_.contains(user) || usage_.at(user) != bytes) changed_usage_[user] = bytes;
+  }
+  usage_ = std::move(usage);
+}
+
 void Registry::flush() {
-  if (committing_ || (changed_.empty() && !cluster_changed_ && !ledger_.has_changes() && waiting_.empty())) return;
-  Changes changes;
+  const bool has_changes = !changed_.empty() || cluster_changed_ || ledger_.has_changes() || !changed_usage_.empty();
+  if (committing_ || (!has_changes && waiting_.empty())) return;
+  Changes changes{.usage = std::exchange(changed_usage_, {})};
   if (std::exchange(cluster_changed_, false)) changes.cluster = cluster_;
   for (const RunId id : std::exchange(changed_, {})) {
     if (const RunRecord* record = find(id)) {

@@ -46,6 +46,10 @@ class Registry {
   ClusterRecord& edit_cluster();
   double age() const { return first_age_ + to_seconds(host_.now() - began_); }
 
+  /// Each user's bytes in the store. They are kept so that a new scheduler knows them before its first pass.
+  const std::map<std::string, uint64_t>& usage() const { return usage_; }
+  void set_usage(std::map<std::string, uint64_t> usage);
+
   Ledger& ledger() { return ledger_; }
   /// Older requests may have been forgotten. This follows the saved age, so no successor can take it to be earlier.
   double requests_kept_since() const { return cluster_.age - to_seconds(kRequestsKeptFor); }
@@ -70,6 +74,7 @@ class Registry {
   Host& host_;
   ClusterRecord cluster_;
   Ledger ledger_;
+  std::map<std::string, uint64_t> usage_, changed_usage_;
   const Instant began_ = host_.now();
   double first_age_ = cluster_.age;
   std::map<RunId, RunRecord> runs_;

@@ -69,6 +69,9 @@ RunId Scheduler::accept(const std::string& user, NewRun submission) {
     fail(ErrorKind::refused, "the key '{}' belongs to run {}, which has another graph, other inputs or other options",
          submission.key, earlier->id);
   }
+  if (submission.only_repeats) {
+    fail(ErrorKind::not_found, "the run of the key '{}' and an upload that it names have been deleted", submission.key);
+  }
   check_room_in_queue(user);
   check_quota(user, 0);
   if (const uint32_t bound = context_.policy.max_ended_runs; context_.registry.exceeds_share(user, bound)) {
@@ -266,6 +269,7 @@ uint64_t Scheduler::answer(const Caller& caller, const call::Storage& storage) {
 
 std::monostate Scheduler::answer(const Caller& caller, call::ReportStorage& report) {
   require_admin(caller, "say what users have stored");
+  context_.registry.set_usage(report.bytes);
   context_.stored_bytes = std::move(report.bytes);
   context_.counted_chunks = std::move(report.chunks);
   obstacle_to_collection_ = std::move(report.obstacle);

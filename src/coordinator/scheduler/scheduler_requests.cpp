@@ -168,6 +168,7 @@ JsonText Scheduler::answer(const Caller& /*caller*/, call::Apply& apply) {
     context_.registry.edit_cluster().limits.erase(*write.newcomer);
     context_.slots.forget_usage(*write.newcomer);
     context_.stored_bytes.erase(*write.newcomer);
+    context_.registry.set_usage(context_.stored_bytes);
     context_.counted_chunks.erase(*write.newcomer);
   }
   return std::move(write.answer);

@@ -124,12 +124,14 @@ T from_stored(ByteView bytes) {
 template Bytes to_stored(const RunRecord&);
 template Bytes to_stored(const ClusterRecord&);
 template Bytes to_stored(const RequestRecord&);
+template Bytes to_stored(const UsageRecord&);
 template Bytes to_stored(const RunDetail&);
 template Bytes to_stored(const std::vector<LogEntry>&);
 template Bytes to_stored(const std::vector<StoredTile>&);
 template RunRecord from_stored(ByteView);
 template ClusterRecord from_stored(ByteView);
 template RequestRecord from_stored(ByteView);
+template UsageRecord from_stored(ByteView);
 template RunDetail from_stored(ByteView);
 template std::vector<LogEntry> from_stored(ByteView);
 

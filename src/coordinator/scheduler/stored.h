@@ -341,6 +341,14 @@ struct RequestRecord {
   void serialize(auto& archive) { archive(id, user, age, run, answer); }
 };
 
+/// What the last pass over the store found a user to have.
+struct UsageRecord {
+  std::string user;
+  uint64_t bytes = 0;
+
+  void serialize(auto& archive) { archive(user, bytes); }
+};
+
 /// All that a new scheduler starts from.
 struct Snapshot {
   ClusterRecord cluster;
@@ -348,6 +356,7 @@ struct Snapshot {
   std::vector<RequestRecord> requests;
   uint64_t nonce = 0;          ///< Tells apart schedulers of one epoch, as after a restart within a term, or a restore.
   std::set<RunId> fatal_runs;  ///< Each was in hand when two schedulers died. This isn't stored.
+  std::map<std::string, uint64_t> usage;
 };
 
 constexpr size_t kMaxRequestsInCommit = 128;
@@ -361,6 +370,7 @@ struct Changes {
   std::vector<RequestRecord> requests;
   std::map<Bytes, std::optional<Bytes>> writes;  ///< The API's keys. One with no value is erased.
   std::vector<RequestId> forgotten;
+  std::map<std::string, uint64_t> usage;  ///< The record of a user who has nothing is erased.
 };
 
 /// For the records above, `RunDetail`, and vectors of `LogEntry` or `StoredTile`. The first byte is the format's

@@ -106,6 +106,13 @@ JsonText Front::list(const Caller& caller, const RunQuery& query) {
   return to_json(router_.call(caller, call::List{query}));
 }
 
+NamedArrays Front::inputs_of(const Caller& caller, const std::string& key) {
+  if (key.empty()) return {};
+  const RunPage page = router_.call(caller, call::List{{.user = caller.user, .key = key}});
+  if (page.runs.empty()) return {};
+  return read_detail(store_, router_.call(caller, call::Watch{page.runs.front().id}).record.detail).submission->inputs;
+}
+
 JsonText Front::workers(const Caller& caller) { return to_json(router_.call(caller, call::Workers{})); }
 
 void Front::set_drained(const Change& change, const std::string& name, bool drained) {

@@ -20,6 +20,7 @@ const Bytes kSequenceKey = "scheduler/sequence";
 const Bytes kClusterKey = "scheduler/cluster";
 const Bytes kRunsPrefix = "scheduler/runs/";
 const Bytes kRequestsPrefix = "scheduler/requests/";
+const Bytes kUsagePrefix = "scheduler/usage/";
 
 /// A member that has stalled shouldn't hold a write for longer than the others take to replace it.
 constexpr Duration kTryFor = std::chrono::seconds(2);
@@ -63,6 +64,12 @@ Steps steps_of(const Changes& changes) {
     (named.contains(run) ? steps.at_once : steps.after).push_back(TransactionOp::erase(key_of(run)));
   }
   for (const RequestId& request : changes.forgotten) steps.after.push_back(TransactionOp::erase(key_of(request)));
+  for (const auto& [user, bytes] : changes.usage) {
+    // `health` may show a scheduler's key to anyone.
+    const Bytes key = kUsagePrefix + store::to_hex(store::digest_of(user));
+    steps.after.push_back(bytes > 0 ? TransactionOp::put(key, to_stored(UsageRecord{user, bytes}))
+                                    : TransactionOp::erase(key));
+  }
   return steps;
 }
 
@@ -103,6 +110,10 @@ Snapshot RecordTable::open() {
   }
   snapshot.runs = read_runs();
   snapshot.requests = read_requests();
+  for (const state::Entry& entry : persist([&] { return etcd_.range(state::KeyRange::with_prefix(kUsagePrefix)); })) {
+    const auto [user, bytes] = from_stored<UsageRecord>(entry.value);
+    snapshot.usage[user] = bytes;
+  }
   std::random_device random;
   snapshot.nonce = std::uniform_int_distribution<uint64_t>()(random);
   if (sequence) skip_ids(snapshot);

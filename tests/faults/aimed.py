@@ -157,9 +157,10 @@ def a_scheduler_whose_log_hangs(cluster, _):
     pipes = {}
     for machine in cluster.coordinators:
         machine.kill()
-        (machine.logs / "coordinator.log").unlink()
-        os.mkfifo(machine.logs / "coordinator.log")
-        pipes[machine] = os.open(machine.logs / "coordinator.log", os.O_RDWR | os.O_NONBLOCK)
+        log = machine.data / "logs" / "coordinator.log"
+        log.unlink()
+        os.mkfifo(log)
+        pipes[machine] = os.open(log, os.O_RDWR | os.O_NONBLOCK)
         fcntl.fcntl(pipes[machine], fcntl.F_SETPIPE_SZ, 1 << 20)
         machine.start()
     assert wait_until(cluster.is_whole, PATIENCE)

@@ -4,6 +4,7 @@
 import argparse
 import itertools
 import random
+import re
 import subprocess
 import sys
 import time
@@ -28,7 +29,7 @@ def schedule(rng, kinds):
 
 def inject(scene, recorder, name, seconds):
     """Returns whether the cluster became whole again, with no help."""
-    start = time.time()
+    start, scheduler = time.time(), scene.cluster.scheduler()
     with KINDS[name].inject(scene) as victim:
         struck = time.time()  # Finding a victim can take seconds.
         print(f"{struck:.1f} {name} of {victim} for {seconds:.1f} s", flush=True)
@@ -37,6 +38,8 @@ def inject(scene, recorder, name, seconds):
     healed = wait_until(scene.cluster.is_whole, HEALING_SECONDS)
     problems = scene.cluster.new_crashes() + ([] if healed else [f"it wasn't whole after {HEALING_SECONDS} s"])
     fields = {"kind": name, "scope": KINDS[name].scope, "victim": victim, "problems": problems}
+    has_hit = scheduler.host in re.findall(r"[\d.]+", victim)
+    fields["hit_scheduler"] = has_hit or not healed or scene.cluster.scheduler() is not scheduler
     strikes = [struck, undone] if KINDS[name].strikes_twice else [struck]
     recorder.write("fault", start, strikes=strikes, end=undone, healed=time.time(), **fields)
     time.sleep(KINDS[name].quiet_after)

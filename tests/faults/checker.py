@@ -5,24 +5,27 @@ If you cause the faults yourself, give each a line in the record's faults.jsonl,
 
     {"op": "fault", "kind": "power cut", "scope": "majority", "start": 1800000000.0, "end": 1800000020.0}
 
-The scope selects the timeout: `worker`, `coordinator`, or none for `majority` and `space`.
+The scope selects the timeout: `worker`, `coordinator`, or none for `majority` and `space`. A coordinator's fault
+that left the scheduler alone should say `"hit_scheduler": false`.
 """
 
 import argparse
 import functools
 import itertools
 import json
+import math
 import sys
 from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
 import loomsplit as ls
-from programs import CHECK_MESSAGE, Job
+from programs import CHECK_MESSAGE, ROW, Job
 from record import describe_logs, describe_outputs, describe_saved, read_record
 
 # The stated timeouts, in seconds.
 WORKER_TIMEOUT, SCHEDULER_TIMEOUT, ERROR_TIMEOUT = 5, 10, 30
+TURN_TIMEOUT = 30  # The half-life of a user's past use.
 ANSWER_TIMEOUT = SCHEDULER_TIMEOUT + 5  # With a majority. A client may wait for 5 s on a silent coordinator.
 REQUESTS_IN_CALL = {"submit": 3, "sweep": 3, "upload": 3, "result": 3, "download": 3, "logs": 2, "saved": 5, "state": 3}
 
@@ -92,6 +95,15 @@ def is_iterating(status):
     return "queue" not in status and any(loop["iterations"] for loop in status["loops"].values())
 
 
+def awaits_its_turn(status):
+    is_aside = any(move["set_aside"] and move["attempt"] == status["attempts"] for move in status.get("moves", []))
+    return status["state"] == "queued" or (status["state"] == "running" and is_aside)
+
+
+def setbacks(status):
+    return status.get("failures", []) + status.get("moves", [])
+
+
 def exact(history):
     for event in history.answered("result"):
         if event["got"] != reference(history.job(event["run"])).outputs:
@@ -124,28 +136,59 @@ def true_state(history):
             yield f"run {run} has a checkpoint after {done} stages that the single-machine run never reached"
 
 
+def steps(point):
+    return tuple((step["loop"], step["iteration"]) for step in [*point["path"], point])
+
+
+def covers(start, saved):
+    """Whether an attempt that resumes from `start` skips the work that `saved` holds."""
+
+    def members(name):
+        first, _, last = name.rstrip("'").partition(" to ")
+        return set(ROW[ROW.index(first) : ROW.index(last) + 1] if last else [name])
+
+    *outer, (loop, iteration) = start
+    if len(saved) <= len(outer) or list(saved[: len(outer)]) != outer:
+        return False
+    saved_loop, saved_iteration = saved[len(outer)]
+    if members(saved_loop) < members(loop):
+        return iteration > 0
+    return saved_loop == loop and iteration >= saved_iteration + (len(saved) > len(outer) + 1)
+
+
 def keeps_progress(history):
-    """Values that were shown stay. An attempt that starts after a checkpoint was shown as durable skips that work."""
+    """Values that were shown stay. An attempt skips the work of each checkpoint that counted before it began, even if
+    no poll saw that in time. Only several faults, or the loss of several machines, may cost a quick one."""
 
-    def steps(point):
-        return tuple((step["loop"], step["iteration"]) for step in [*point["path"], point])
+    def may_lose_quick(start, end):
+        faults = [fault for fault in history.faults if fault["start"] <= end and start <= fault["end"]]
+        return len(faults) > 1 or any(fault["scope"] == "majority" for fault in faults)
 
-    def covers(start, saved):
-        *outer, (loop, iteration) = steps(start)
-        if len(saved) <= len(outer) or list(saved[: len(outer)]) != outer or saved[len(outer)][0] != loop:
-            return False
-        return iteration >= saved[len(outer)][1] + (len(saved) > len(outer) + 1)
-
-    for run in history.submissions:
-        shown_in = {}
-        for status in (view["got"] for view in history.views(run) if view["op"] == "status"):
-            if status["state"] == "succeeded" or (status["state"] == "running" and is_iterating(status)):
-                for saved in (each for each, attempt in shown_in.items() if attempt < status["attempts"]):
-                    if not any(covers(start, saved) for start in status["resumed_from"]):
-                        yield f"run {run} had saved {saved}, and started again before that"
-            for checkpoint in status.get("checkpoints", []):
-                if checkpoint["durable"]:
-                    shown_in.setdefault(steps(checkpoint), status["attempts"])
+    for run, submission in history.submissions.items():
+        views = history.views(run)
+        counted_by, begun_after = {}, defaultdict(float)
+        for view in views:
+            status, attempt = view["got"], view["got"]["attempts"]
+            begun_after[attempt + 1] = view["end"]
+            for each in status.get("checkpoints", []):
+                # A scheduler's clock may be wrong.
+                at = each["at"] if submission["start"] <= each["at"] <= view["end"] else view["end"]
+                counted_by.setdefault((steps(each), each["attempt"], each["durable"]), at)
+            for each in setbacks(status):
+                if submission["start"] <= each["at"] <= view["end"]:
+                    begun_after[each["attempt"] + 1] = max(begun_after[each["attempt"] + 1], each["at"])
+        judged = set()
+        for view in (each for each in views if each["op"] == "status"):
+            status, attempt = view["got"], view["got"]["attempts"]
+            has_begun = status["state"] == "succeeded" or (status["state"] == "running" and is_iterating(status))
+            if not has_begun or attempt in judged:
+                continue
+            judged.add(attempt)
+            begun = max(begun_after[number] for number in range(attempt + 1))
+            for (saved, taken_in, durable), at in counted_by.items():
+                is_due = taken_in < attempt and at <= begun and (durable or not may_lose_quick(at, view["end"]))
+                if is_due and not any(covers(steps(start), saved) for start in status["resumed_from"]):
+                    yield f"run {run} had saved {saved}, and its attempt {attempt} started before that"
         for op, count in [("logs", lambda got: sum(map(len, got.values()))), ("saved", len)]:
             counts = [count(e["got"]) for e in history.by_run[run] if e["op"] == op and "got" in e]
             if counts != sorted(counts):
@@ -283,10 +326,8 @@ def stalls(history, run):
 
     def position(event):
         status = event.get("got", {})
-        if status.get("state") != "running":
+        if status.get("state") != "running" or awaits_its_turn(status):
             return None
-        if any(move["set_aside"] and move["attempt"] == status["attempts"] for move in status.get("moves", [])):
-            return None  # It waits for its turn, like a queued run.
         return (status["attempts"], status["loops"]) if is_iterating(status) else "starting"
 
     since = None
@@ -302,28 +343,57 @@ def stalls(history, run):
 
 
 def stall_deadline(history, run, start):
-    """A fault that strikes before a run is back starts its timeout again. One that comes later excuses nothing,
-    and nor does a worker's fault that cost this run no attempt."""
-    statuses = [view["got"] for view in history.views(run)]
-    setbacks = {each["at"] for status in statuses for each in status.get("failures", []) + status.get("moves", [])}
+    """A fault that touches a run before it is back starts the timeout again: one that costs it an attempt, or takes
+    its scheduler. One that comes later excuses nothing."""
+    times = {each["at"] for view in history.views(run) for each in setbacks(view["got"])}
 
-    def has_set_back(fault):
-        return any(fault["start"] <= at <= fault["end"] + 1 for at in setbacks)  # A short pause is noticed at its end.
-
-    def timeout_at(time):
-        return SCHEDULER_TIMEOUT if history.under(["coordinator"], time, time) else WORKER_TIMEOUT
+    def has_touched(fault):
+        has_set_back = any(fault["start"] <= at <= fault["end"] + 1 for at in times)  # A short pause shows at its end.
+        return has_set_back or (fault["scope"] == "coordinator" and fault.get("hit_scheduler", True))
 
     excuses = []
     for fault in history.faults:
         if fault["scope"] in ("majority", "space"):
             excuses.append((fault["start"], fault["end"] + SCHEDULER_TIMEOUT))
-        elif fault["scope"] == "coordinator" or has_set_back(fault):
-            excuses += [(time, time + timeout_at(time)) for time in fault.get("strikes", [fault["start"]])]
-    deadline = start + timeout_at(start)
+        elif has_touched(fault):
+            timeout = SCHEDULER_TIMEOUT if fault["scope"] == "coordinator" else WORKER_TIMEOUT
+            excuses += [(time, time + timeout) for time in fault.get("strikes", [fault["start"]])]
+    deadline = start + WORKER_TIMEOUT
     for since, until in sorted(excuses):
         if since <= deadline:
             deadline = max(deadline, until)
     return deadline
+
+
+def gets_its_turn(history):
+    """No run of the load has a priority or is without checkpoints, so none waits long, be it new or set aside."""
+    for run in history.submissions:
+        statuses = (event for event in history.by_run[run] if event["op"] == "status" and "got" in event)
+        for waits, group in itertools.groupby(statuses, lambda event: awaits_its_turn(event["got"])):
+            first, *_, last = 2 * list(group)
+            outages = (each for each in history.faults if each["scope"] in ("majority", "space"))
+            ends = [each["end"] + SCHEDULER_TIMEOUT for each in outages if each["start"] < last["start"]]
+            if waits and (seconds := last["start"] - max([first["end"], *ends])) > TURN_TIMEOUT:
+                yield f"run {run} waited {seconds:.1f} s for its turn, until {last['start']:.1f}"
+
+
+def outlives_scheduler(history):
+    """An attempt that is iterating when a coordinator fails goes on, unless another fault ends it."""
+
+    def has_other_cause(at):
+        faults = [fault for fault in history.faults if fault["start"] <= at]
+        is_near = any(fault["scope"] == "worker" and at <= fault["end"] + WORKER_TIMEOUT for fault in faults)
+        return is_near or history.under(["majority", "space"], at, at)
+
+    for run in history.submissions:
+        views = history.views(run)
+        polls = [view for view in views if view["op"] == "status" and view["got"]["state"] == "running"]
+        iterating_by = {poll["got"]["attempts"]: poll["end"] for poll in reversed(polls) if is_iterating(poll["got"])}
+        for failure in (each for view in views for each in view["got"].get("failures", [])):
+            since, at = iterating_by.get(failure["attempt"], math.inf), failure["at"]
+            for fault in (each for each in history.faults if each["scope"] == "coordinator"):
+                if since < fault["start"] <= at <= fault["end"] + SCHEDULER_TIMEOUT and not has_other_cause(at):
+                    yield f"run {run} lost an attempt to the {fault['kind']}, at {at:.1f}: {failure['cause']}"
 
 
 def no_hang(history):
@@ -388,7 +458,7 @@ def heals(history):
 
 CHECKS = [exact, logged_once, saved_once, true_state, agreement, window, width, one_run_per_key, durable]
 CHECKS += [keeps_progress, stays_deleted, no_going_back, never_late, ends_rightly, resumes, no_hang, explicit_errors]
-CHECKS += [isolated, heals]
+CHECKS += [gets_its_turn, outlives_scheduler, isolated, heals]
 
 
 def violations(events):

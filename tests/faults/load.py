@@ -345,6 +345,10 @@ def main():
     for n, width in enumerate(options.array_widths):
         draw = functools.partial(draw_whole_array_job, long_trips=trips_on(width))
         roles[f"long-arrays{n}"] = (True, 0, [width], draw)
+    # The slowest to compile again, and the only one with groups. A draw among all shapes would seldom meet a fault.
+    for shape in "all_solvers", "row":
+        draw = functools.partial(draw_whole_array_job, long_trips=options.long_trips, shape=shape)
+        roles[f"long-{shape}"] = (True, 0, options.array_widths[:1], draw)
     tasks = [(Person("bursts", LIMITED_USER, tokens, options, ending).work, False, 3 * options.think, widths, draw_job)]
     for (name, role), user in zip(roles.items(), itertools.cycle(users)):
         tasks.append((Person(name, user, tokens, options, ending).work, *role))

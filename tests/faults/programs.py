@@ -17,6 +17,7 @@ WIDENING = 32  # Whole-array programs make this many elements of each one in the
 LARGE, TABLE = 1 << 19, 1 << 20
 CHECK_MESSAGE = "the planned failure"
 STAGES, SAVED = "stages", "stage"
+ROW = [f"row{number}" for number in range(20)]
 
 
 def each(parts, function):
@@ -156,12 +157,31 @@ def stencil(x, trips, window):
     return in_stages(lambda x: [chaos(0.9 * x + 0.05 * (ls.roll(x, 1) + ls.roll(x, -1)))], x, trips, window)
 
 
-def solves(method, x, trips, window):
-    """One of the library's solvers, whose last bits the map makes large."""
+def solves(methods, x, trips, window):
+    """The library's solvers, whose last bits the map makes large."""
     size = x.shape[0]
     matrix = ls.csr_matrix(scipy.sparse.diags([-0.5, -1, 4, -1, -0.5], [-WIDTH, -1, 0, 1, WIDTH], (size, size)))
-    solve = method(matrix)
-    return in_stages(lambda x: [chaos(0.9 * x + 0.09 * solve(matrix, x, rtol=1e-4)[0])], x, trips // 300 + 1, window)
+    solvers = [method(matrix) for method in methods]
+
+    def step(x):
+        for solve in solvers:
+            x = chaos(0.9 * x + 0.09 * solve(matrix, x, rtol=1e-4)[0])
+        return [x]
+
+    return in_stages(step, x, trips // (300 if len(solvers) == 1 else 1000) + 1, window)
+
+
+def row(x, trips, window):
+    """Loops that follow each other, which are saved in groups."""
+
+    def sweep(_, state):
+        return state[0] + 1, chaos(0.9 * state[1] + 0.09 * ls.roll(state[1], 1) + 0.01 * ls.mean(state[1]))
+
+    counts = {}
+    for name in ROW:
+        counts[name], x = ls.fori_loop(0, trips // len(ROW) + 1, sweep, (0, x), window=window, name=name)
+        ls.log("level", ls.mean(x))
+    return x, counts
 
 
 def narrow(x, trips, window):
@@ -251,8 +271,9 @@ SOLVERS = {
     "bicgstab": lambda matrix: functools.partial(ls.solvers.bicgstab, M=ls.solvers.jacobi(matrix)),
     "minres": lambda matrix: functools.partial(ls.solvers.minres, M=ls.solvers.chebyshev(matrix)),
 }
-WHOLE_ARRAY_SHAPES = {shape.__name__: shape for shape in (stencil, sparse, narrow, indexed, sorts, labels, lookup)}
-WHOLE_ARRAY_SHAPES |= {name: functools.partial(solves, method) for name, method in SOLVERS.items()}
+SOLVES = {name: [method] for name, method in SOLVERS.items()} | {"all_solvers": list(SOLVERS.values())}
+WHOLE_ARRAY_SHAPES = {each.__name__: each for each in (stencil, sparse, row, narrow, indexed, sorts, labels, lookup)}
+WHOLE_ARRAY_SHAPES |= {name: functools.partial(solves, methods) for name, methods in SOLVES.items()}
 
 
 @functools.cache
@@ -287,7 +308,7 @@ class Job(NamedTuple):
 
     @property
     def has_stages(self):
-        return self.shape in WHOLE_ARRAY_SHAPES.keys() - {"sparse"}
+        return self.shape in WHOLE_ARRAY_SHAPES.keys() - {"sparse", "row"}
 
     @property
     def inputs(self):
@@ -305,6 +326,6 @@ def draw_job(rng, long_trips=None, long_devices=8):
     return Job(shape, devices, rng.choice([1, 4, 32, 32]), trips, rng.getrandbits(48))
 
 
-def draw_whole_array_job(rng, long_trips=None):
-    job = draw_job(rng, long_trips)._replace(shape=rng.choice(list(WHOLE_ARRAY_SHAPES)))
-    return job._replace(window=32) if job.shape in SOLVERS else job  # The window of the library's loops.
+def draw_whole_array_job(rng, long_trips=None, shape=None):
+    job = draw_job(rng, long_trips)._replace(shape=shape or rng.choice(list(WHOLE_ARRAY_SHAPES)))
+    return job._replace(window=32) if job.shape in SOLVES else job  # The window of the library's loops.

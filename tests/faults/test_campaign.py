@@ -3,7 +3,6 @@
 import os
 import subprocess
 import sys
-from collections import Counter
 from pathlib import Path
 
 import pytest
@@ -13,38 +12,30 @@ from injector import KINDS
 from record import read_record
 from testbed import why_no_namespaces
 
-# The faults last five minutes in all, so a machine with cores to spare deals them out to several clusters.
-CAMPAIGNS = min(3, 1 + len(os.sched_getaffinity(0)) // 12)
 
-
-def start_campaign(folder, kinds):
+def campaign(folder, *options):
+    """Gives what it exercised."""
+    if reason := why_no_namespaces():
+        pytest.skip(f"namespaces can't be made here: {reason}")
     environment = {**os.environ, "PYTHONPATH": os.pathsep.join(sys.path)}
-    command = [sys.executable, Path(__file__).with_name("campaign.py"), folder, "--kinds", *kinds]
-    return subprocess.Popen(command, env=environment)
+    done = subprocess.run([sys.executable, Path(__file__).with_name("campaign.py"), folder, *options], env=environment)
+    assert done.returncode == 0, f"the record and the logs are in {folder}"
+    return summary(read_record(folder / "record"))
 
 
 @pytest.mark.timeout(900)
 def test_every_promise_holds_under_every_fault(tmp_path):
-    if reason := why_no_namespaces():
-        pytest.skip(f"namespaces can't be made here: {reason}")
-    folders = [tmp_path / str(i) for i in range(CAMPAIGNS)]
-    kinds = sorted(KINDS, key=lambda name: KINDS[name].seconds)
-    campaigns = [start_campaign(folder, kinds[i::CAMPAIGNS]) for i, folder in enumerate(folders)]
-    try:
-        assert not any([campaign.wait() for campaign in campaigns]), f"the records and the logs are in {tmp_path}"
-    finally:
-        for campaign in campaigns:
-            campaign.kill()
-
-    summaries = [summary(read_record(folder / "record")) for folder in folders]
-
-    def seen(part):
-        return {key for each in summaries for key in each[part]}
-
-    assert seen("faults") == KINDS.keys()
+    exercised = campaign(tmp_path)
+    assert exercised["faults"].keys() == KINDS.keys()
     for part in "restarted resumed_from_checkpoints uploads sweeps deletions revocations late_tries".split():
-        assert any(each[part] for each in summaries), part
-    assert seen("interrupted_on") == {"one machine", "several machines"}
-    met = sum((Counter(tally) for each in summaries for tally in each["scheduler_faults"].values()), Counter())
-    assert met["survived"] > met["restarted"], "only a cancellation or a time limit should end an attempt meanwhile"
-    assert {"Refused", "Unavailable", "RunFailed", "NotFound", "Denied"} <= seen("errors")
+        assert exercised[part], part
+    assert exercised["interrupted_on"].keys() == {"one machine", "several machines"}
+    assert {"all_solvers", "row"} <= exercised["restarted_shapes"].keys()
+    assert any(tally.get("survived") for tally in exercised["scheduler_faults"].values())
+    assert {"Refused", "Unavailable", "RunFailed", "NotFound", "Denied"} <= exercised["errors"].keys()
+
+
+@pytest.mark.timeout(900)
+def test_every_promise_holds_while_runs_are_set_aside(tmp_path):
+    kinds = "worker_crash worker_pause worker_machine_crash workers_parted scheduler_crash machine_drains full_disk"
+    assert campaign(tmp_path, "--crowded", "--kinds", *kinds.split())["moves"]["set aside"]

@@ -6,6 +6,7 @@ from checker import CHECKS, reference, violations
 from programs import Job
 
 JOB, DOOMED, STAGED = Job("nested", 2, 4, 60, 1), Job("doomed", 2, 4, 5, 2), Job("stencil", 2, 4, 3, 3)
+SET_ASIDE = {"attempt": 1, "set_aside": True, "at": 70}
 
 
 def status(state, attempts=1, error=None, **more):
@@ -110,8 +111,18 @@ def mix_iterations(record):
     record["result"]["got"]["last"] = reference(JOB._replace(trips=110)).outputs["last"]
 
 
-def restart(record, saved, *starts):
-    record["further"]["got"]["checkpoints"] = [{**saved, "attempt": 1, "durable": True}]
+def wait_for_a_turn(record, **waiting):
+    stall(record, 30.1)
+    record["running"]["got"] = record["further"]["got"] = status(loops={}, **waiting)
+
+
+def lose_an_attempt_to_the_scheduler(record):
+    record["fault"].update(scope="coordinator", start=104)
+    record["ended"]["got"].update(attempts=2, failures=[{"attempt": 1, "at": 104.7, "cause": "went silent"}])
+
+
+def restart(record, saved, *starts, durable=True, shown_in="further"):
+    record[shown_in]["got"]["checkpoints"] = [{**saved, "attempt": 1, "durable": durable, "at": 104.2}]
     for name in ("ended", "last", "report"):
         record[name]["got"].update(attempts=2, resumed_from=list(starts))
 
@@ -126,6 +137,8 @@ DOCTORINGS = {
     "saved value skipped": ("saved_once", lambda r: r["saved again"].update(got=reference(STAGED).saved[1:])),
     "saved value lost": ("keeps_progress", lambda r: r["saved again"]["got"].pop()),
     "checkpoint lost": ("keeps_progress", lambda r: restart(r, point(2))),
+    "quick checkpoint lost": ("keeps_progress", lambda r: restart(r, point(2), durable=False)),
+    "checkpoint that no poll saw lost": ("keeps_progress", lambda r: restart(r, point(2), shown_in="ended")),
     "state of another iteration": ("true_state", lambda r: r["state"]["got"].update(iteration=3)),
     "unequal digests": ("agreement", lambda r: inner(r)["workers"]["w1"].update(digest="cd")),
     "one worker too far": ("agreement", lambda r: one_more_iteration(inner(r)["workers"]["w1"])),
@@ -160,6 +173,9 @@ DOCTORINGS = {
     "slow restart": ("no_hang", restart_for_long),
     "slow to notice and restart": ("no_hang", restart_after_a_standstill),
     "restart waits for a slot": ("no_hang", lambda r: restart_for_long(r, "it needs a free slot on 2 workers")),
+    "long in the queue": ("gets_its_turn", lambda r: wait_for_a_turn(r, state="queued")),
+    "long aside": ("gets_its_turn", lambda r: wait_for_a_turn(r, state="running", moves=[SET_ASIDE])),
+    "attempt not adopted": ("outlives_scheduler", lose_an_attempt_to_the_scheduler),
     "unavailable with a majority": ("explicit_errors", lambda r: fail(r["retry"], "Unavailable")),
     "retry refused": ("explicit_errors", lambda r: fail(r["retry"], "Refused", "the key belongs to run 1")),
     "refusal without a reason": ("explicit_errors", lambda r: r["conflict"].update(message="")),
@@ -190,6 +206,30 @@ def test_a_restart_skips_all_that_was_saved(start, passes):
     assert broken_checks(record) == (set() if passes else {"keeps_progress"})
 
 
+@pytest.mark.parametrize(
+    "saved, start, passes",
+    [
+        (("row2", 7), ("row0 to row3", 1), True),
+        (("row4", 7), ("row0 to row3", 1), False),
+        (("row2", 7), ("row0 to row3", 0), False),
+        (("row0 to row3", 1), ("row0 to row7", 1), True),
+        (("row0 to row7", 1), ("row0 to row3", 1), False),
+        (("row0 to row3", 1), ("row3", 9), False),
+    ],
+)
+def test_a_group_skips_its_loops(saved, start, passes):
+    restart(record := true_record(), *({"loop": loop, "iteration": i, "path": []} for loop, i in (saved, start)))
+    assert broken_checks(record) == (set() if passes else {"keeps_progress"})
+
+
+@pytest.mark.parametrize("scopes, passes", [(["worker"], False), (["worker", "worker"], True), (["majority"], True)])
+def test_one_machines_fault_costs_no_quick_checkpoint(scopes, passes):
+    restart(record := true_record(), point(2), durable=False)
+    for number, scope in enumerate(scopes):
+        record[f"fault {number}"] = {**record["fault"], "scope": scope, "start": 104.6, "end": 104.9}
+    assert broken_checks(record) == (set() if passes else {"keeps_progress"})
+
+
 def test_every_check_has_a_doctoring():
     assert {check for check, _ in DOCTORINGS.values()} == {check.__name__ for check in CHECKS}
 
@@ -200,8 +240,14 @@ def test_every_check_has_a_doctoring():
 )
 def test_a_stall_may_last_for_the_timeout_of_its_fault(scope, seconds, passes):
     stall(record := true_record(), seconds)
-    record["fault"].update(scope=scope, start=50)
+    record["fault"].update(scope=scope, start=record["running"]["end"])
     assert broken_checks(record) == (set() if passes else {"no_hang"})
+
+
+def test_a_coordinators_fault_long_before_a_stall_gives_it_no_more_time():
+    stall(record := true_record(), 5.1)
+    record["fault"].update(scope="coordinator", start=50)
+    assert broken_checks(record) == {"no_hang"}
 
 
 @pytest.mark.parametrize(
@@ -223,13 +269,14 @@ def test_a_fault_starts_the_timeout_again_unless_that_has_run_out(faults, second
     for scope, after in faults:
         struck = record["running"]["end"] + after
         record[f"fault at {after}"] = {**record["fault"], "scope": scope, "start": struck, "end": struck + 1}
-        record["ended"]["got"].setdefault("failures", []).append({"at": struck + 0.5})
+        record["ended"]["got"].setdefault("failures", []).append({"attempt": 0, "at": struck + 0.5})
     assert broken_checks(record) == (set() if passes else {"no_hang"})
 
 
-def test_a_fault_that_costs_the_run_no_attempt_gives_it_no_more_time():
+@pytest.mark.parametrize("scope", ["worker", "coordinator"])
+def test_a_fault_that_leaves_the_run_and_its_scheduler_alone_gives_it_no_more_time(scope):
     stall(record := true_record(), 8.9)
-    record["fault"].update(scope="worker", start=98, end=99)
+    record["fault"].update(scope=scope, start=98, end=99, hit_scheduler=False)
     assert broken_checks(record) == {"no_hang"}
 
 

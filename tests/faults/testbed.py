@@ -1,5 +1,6 @@
 """A cluster whose machines are network namespaces on a bridge, all inside one namespace that reaches nothing else."""
 
+import atexit
 import contextlib
 import json
 import os
@@ -71,6 +72,7 @@ class Machine:
         self.disk.mkdir(parents=True)
         self.logs.mkdir(parents=True)
         run("mount", "-t", "tmpfs", "-o", f"size={DISK_BYTES}", "disk", self.disk)
+        atexit.register(self.keep_logs)
         run("ip", "netns", "add", self.host)
         run("ip", "link", "add", f"port{number}", "type", "veth", "peer", "name", "eth0", "netns", self.host)
         run("ip", "link", "set", f"port{number}", "master", "switch", "up")
@@ -81,9 +83,7 @@ class Machine:
         return ["nsenter", f"--net=/run/netns/{self.host}", *command]
 
     def start(self, clock_offset=None):
-        if not self.data.exists():
-            self.data.mkdir(mode=0o700)
-            (self.data / "logs").symlink_to(self.logs)  # They outlive the disk.
+        self.data.mkdir(mode=0o700, exist_ok=True)
         with open(self.logs / "node.log", "a") as log:
             command = self.inside(find_program(), "node", "--config", self.config, "--dir", self.data)
             for folder in self.out_of_sight:
@@ -131,7 +131,14 @@ class Machine:
         run("mount", "--options-mode=ignore", "-o", f"remount,size={size}", self.disk)
 
     def erase_disk(self):
+        self.keep_logs()
         shutil.rmtree(self.data)
+
+    def keep_logs(self):
+        """The processes log to the disk that suffers the faults, and that ends with the namespaces."""
+        for log in filter(Path.is_file, self.data.glob("logs/*")):
+            with open(self.logs / log.name, "ab") as kept:
+                kept.write(log.read_bytes())
 
 
 class Cluster:

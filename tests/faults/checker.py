@@ -26,6 +26,7 @@ from record import describe_logs, describe_outputs, describe_saved, read_record
 # The stated timeouts, in seconds.
 WORKER_TIMEOUT, SCHEDULER_TIMEOUT, ERROR_TIMEOUT = 5, 10, 30
 TURN_TIMEOUT = 30  # The half-life of a user's past use.
+NOT_ADOPTED = "the scheduler changed"
 ANSWER_TIMEOUT = SCHEDULER_TIMEOUT + 5  # With a majority. A client may wait for 5 s on a silent coordinator.
 REQUESTS_IN_CALL = {"submit": 3, "sweep": 3, "upload": 3, "result": 3, "download": 3, "logs": 2, "saved": 5, "state": 3}
 
@@ -342,58 +343,81 @@ def stalls(history, run):
             yield since, events[-1]["start"]
 
 
-def stall_deadline(history, run, start):
-    """A fault that touches a run before it is back starts the timeout again: one that costs it an attempt, or takes
-    its scheduler. One that comes later excuses nothing."""
-    times = {each["at"] for view in history.views(run) for each in setbacks(view["got"])}
+def hits_scheduler(fault):
+    return fault["scope"] != "worker" and (fault["scope"] != "coordinator" or fault.get("hit_scheduler", True))
 
-    def has_touched(fault):
-        has_set_back = any(fault["start"] <= at <= fault["end"] + 1 for at in times)  # A short pause shows at its end.
-        return has_set_back or (fault["scope"] == "coordinator" and fault.get("hit_scheduler", True))
 
-    excuses = []
-    for fault in history.faults:
-        if fault["scope"] in ("majority", "space"):
-            excuses.append((fault["start"], fault["end"] + SCHEDULER_TIMEOUT))
-        elif has_touched(fault):
-            timeout = SCHEDULER_TIMEOUT if fault["scope"] == "coordinator" else WORKER_TIMEOUT
-            excuses += [(time, time + timeout) for time in fault.get("strikes", [fault["start"]])]
-    deadline = start + WORKER_TIMEOUT
-    for since, until in sorted(excuses):
+def spans_of(fault):
+    """When it struck, and when the runs that it touched must be back."""
+    if fault["scope"] in ("majority", "space"):
+        return [(fault["start"], fault["end"] + SCHEDULER_TIMEOUT)]
+    timeout = SCHEDULER_TIMEOUT if fault["scope"] == "coordinator" else WORKER_TIMEOUT
+    return [(time, time + timeout) for time in fault.get("strikes", [fault["start"]])]
+
+
+def extended(deadline, spans, more=0):
+    """A fault that comes after the time has run out excuses nothing."""
+    for since, until in sorted(spans):
         if since <= deadline:
-            deadline = max(deadline, until)
+            deadline = max(deadline, until + more)
     return deadline
 
 
+def stall_deadline(history, run, start):
+    """A fault starts the timeout again only if it touches the run: if it costs it an attempt, or its scheduler."""
+    times = {each["at"] for view in history.views(run) for each in setbacks(view["got"])}
+
+    def has_set_back(fault):
+        return any(fault["start"] <= at <= fault["end"] + 1 for at in times)  # A short pause is noticed at its end.
+
+    faults = [fault for fault in history.faults if hits_scheduler(fault) or has_set_back(fault)]
+    return extended(start + WORKER_TIMEOUT, [span for fault in faults for span in spans_of(fault)])
+
+
 def gets_its_turn(history):
-    """No run of the load has a priority or is without checkpoints, so none waits long, be it new or set aside."""
+    """A run that is first among its user's, be it new or set aside, waits for no longer than a turn. The time starts
+    again with a new scheduler, which knows nothing of who has waited."""
+
+    def is_next(event):
+        return awaits_its_turn(event["got"]) and event["got"].get("queue", {}).get("place", 1) == 1
+
+    gaps = [span for fault in history.faults if hits_scheduler(fault) for span in spans_of(fault)]
     for run in history.submissions:
         statuses = (event for event in history.by_run[run] if event["op"] == "status" and "got" in event)
-        for waits, group in itertools.groupby(statuses, lambda event: awaits_its_turn(event["got"])):
+        for waits, group in itertools.groupby(statuses, is_next):
             first, *_, last = 2 * list(group)
-            outages = (each for each in history.faults if each["scope"] in ("majority", "space"))
-            ends = [each["end"] + SCHEDULER_TIMEOUT for each in outages if each["start"] < last["start"]]
-            if waits and (seconds := last["start"] - max([first["end"], *ends])) > TURN_TIMEOUT:
-                yield f"run {run} waited {seconds:.1f} s for its turn, until {last['start']:.1f}"
+            if waits and last["start"] > extended(first["end"] + TURN_TIMEOUT, gaps, TURN_TIMEOUT):
+                yield f"run {run} waited {last['start'] - first['end']:.1f} s for its turn, from {first['end']:.1f}"
 
 
 def outlives_scheduler(history):
-    """An attempt that is iterating when a coordinator fails goes on, unless another fault ends it."""
+    """An attempt that is iterating when a coordinator fails goes on, unless another fault or its owner ends it.
 
-    def has_other_cause(at):
-        faults = [fault for fault in history.faults if fault["start"] <= at]
-        is_near = any(fault["scope"] == "worker" and at <= fault["end"] + WORKER_TIMEOUT for fault in faults)
-        return is_near or history.under(["majority", "space"], at, at)
+    A scheduler may also fail after it has stopped an attempt for a move, and before it has recorded that. No client
+    can tell, so for each move that was recorded, one attempt may be found gone.
+    """
 
+    def has_other_cause(run, at):
+        faults = [fault for fault in history.faults if fault["scope"] == "worker"]
+        is_near = any(fault["start"] <= at <= fault["end"] + WORKER_TIMEOUT for fault in faults)
+        is_wanted = history.sent("cancel", run, at) or "time_limit" in history.submissions[run]["options"]
+        return is_near or is_wanted or history.under(["majority", "space"], at, at)
+
+    lost, moves = {}, set()
     for run in history.submissions:
         views = history.views(run)
+        moves.update((run, move["attempt"]) for view in views for move in view["got"].get("moves", []))
         polls = [view for view in views if view["op"] == "status" and view["got"]["state"] == "running"]
         iterating_by = {poll["got"]["attempts"]: poll["end"] for poll in reversed(polls) if is_iterating(poll["got"])}
         for failure in (each for view in views for each in view["got"].get("failures", [])):
             since, at = iterating_by.get(failure["attempt"], math.inf), failure["at"]
             for fault in (each for each in history.faults if each["scope"] == "coordinator"):
-                if since < fault["start"] <= at <= fault["end"] + SCHEDULER_TIMEOUT and not has_other_cause(at):
-                    yield f"run {run} lost an attempt to the {fault['kind']}, at {at:.1f}: {failure['cause']}"
+                if since < fault["start"] <= at <= fault["end"] + SCHEDULER_TIMEOUT and not has_other_cause(run, at):
+                    lost[run, at] = failure["cause"]
+    gone = sum(cause == NOT_ADOPTED for cause in lost.values())
+    for (run, at), cause in lost.items():
+        if cause != NOT_ADOPTED or gone > len(moves):
+            yield f"run {run} lost an attempt to a coordinator's fault, at {at:.1f}: {cause}"
 
 
 def no_hang(history):

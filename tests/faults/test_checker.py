@@ -2,7 +2,7 @@
 
 import pytest
 
-from checker import CHECKS, reference, violations
+from checker import CHECKS, NOT_ADOPTED, reference, violations
 from programs import Job
 
 JOB, DOOMED, STAGED = Job("nested", 2, 4, 60, 1), Job("doomed", 2, 4, 5, 2), Job("stencil", 2, 4, 3, 3)
@@ -118,7 +118,7 @@ def wait_for_a_turn(record, **waiting):
 
 def lose_an_attempt_to_the_scheduler(record):
     record["fault"].update(scope="coordinator", start=104)
-    record["ended"]["got"].update(attempts=2, failures=[{"attempt": 1, "at": 104.7, "cause": "went silent"}])
+    record["ended"]["got"].update(attempts=2, failures=[{"attempt": 1, "at": 104.7, "cause": NOT_ADOPTED}])
 
 
 def restart(record, saved, *starts, durable=True, shown_in="further"):

@@ -14,4 +14,4 @@
 
 **A first try** refused such a column only where no shape was known, and so missed every graph's input.
 
-**The second** took `Образец 1` and `1-Jan` for numbers with units, and dropped labels where there was no header and no shape (`labels_with_a_digit_are_refused`, `headerless_first_column_vanishes`, by a third tester). The pattern now spells out signs, currencies and groups, and a table with no header needs a shape again. A named first column that is wholly of another unreadable form, such as `5kg` or `1+2i`, still passes for labels when the table is read as a matrix with no shape.
+**The second** took `Образец 1` and `1-Jan` for numbers with units, and dropped labels where there was no header and no shape (`labels_with_a_digit_are_refused`, `headerless_first_column_vanishes`, by a third tester). The pattern now spells out signs, currencies and groups, and a table with no header needs a shape again. Forms such as `5kg` are in [unreadable_cells_pass_for_labels.md](unreadable_cells_pass_for_labels.md).

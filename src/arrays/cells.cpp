@@ -81,16 +81,23 @@ Cells::Cells(std::string_view text, char delimiter, size_t most_rows, bool skips
     if (row.size > 0) cells.rows_.push_back(row);
     row = {.first = row.first + row.size};
   };
+  size_t blank_lines = 0;
   for (size_t number = 1; !text.empty() && rows_.size() < most_rows; ++number) {
     const std::string_view line = take_line(text);
     if (progress.row.line == 0) {
       const std::string_view start =
           line.substr(std::min(line.find_first_not_of(delimiter == '\t' ? " " : " \t"), line.size()));
-      if (start.empty()) continue;
+      if (start.empty()) {
+        ++blank_lines;
+        continue;
+      }
       if (skips_comments && start.starts_with('#')) {
         comments_.push_back({number, start});
         continue;
       }
+      const bool follows_comment = !comments_.empty() && (rows_.empty() || comments_.back().line > rows_.back().line);
+      progress.row.blank_lines = follows_comment ? 0 : blank_lines;
+      blank_lines = 0;
       progress.row.line = number;
       progress.row.is_quoted = start.starts_with('"');
     }

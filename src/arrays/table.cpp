@@ -25,9 +25,21 @@ bool has(std::string_view cell, char letter) { return cell.find(letter) != cell.
 
 /// Such as "$5", "12%", "1,234.5" or "5 kg", but no date.
 bool is_adorned_number(std::string_view cell) {
-  static const std::regex adorned(R"(([-+(<>~$ ]|€|£|¥|−)*(\d+|\d{1,3}(([,.' ]|\xc2\xa0|\xe2\x80[\x99\xaf])\d{3})+))"
-                                  R"(([.,]\d+)?([eE][-+]?\d+)?([-)%$]|€|£| (?![A-Z][a-z]{2})\D+)?)");
+  static const std::regex adorned(
+      R"(([-+(<>~$ ]|£|¥|−|≤|≥|\xe2\x82[\xa0-\xbf])*(\d+|\d{1,3}(([,.' ]|\xc2\xa0|\xe2\x80[\x99\xaf])\d{3})+))"
+      R"(([.,]\d+)?([eE][-+]?\d+)?([-)%$]|€|£| (?![A-Z][a-z]{2})\D+)?)");
   return cell.size() <= 32 && std::regex_match(cell.begin(), cell.end(), adorned);
+}
+
+/// The unit of a cell such as "5kg", "20°C", "3m/s", "1.2±0.1" or "1+2i". Dates, hours and ordinals have none.
+std::optional<std::string_view> unit_of(std::string_view cell) {
+  static const std::regex quantity(
+      R"((?!\d+(st|nd|rd|th)$|\d{3}0s$)(?:[-+(<>~ ]|\xe2..)*[.,]?\d+(?:[.,]\d+)*(?:[eE][-+]?\d+)?)"
+      R"((?![A-Z][a-z]{2}$|[ap]m$|[AP]M$)((?:[A-Za-z\xc2-\xdf\xe2](?:[^\d ]|[ms^-][123])*|(?:±|\+/-|[-+])[\d.]+[ij]|)"
+      R"((?:±|\+/-)[\d.]+|[ms][23]|/[A-Za-z]+)\)?))");
+  std::match_results<std::string_view::const_iterator> parts;
+  if (cell.size() > 32 || !std::regex_match(cell.begin(), cell.end(), parts, quantity)) return std::nullopt;
+  return std::string_view(parts[2].first, parts[2].second);
 }
 
 void expect_one_column(size_t count, std::string_view name) {
@@ -65,7 +77,7 @@ class Table {
     }
     if (end_ == 1) return;
     const bool fits_without = wanted.shape && fitting_shape(rows(), columns() - 1, wanted);
-    if ((header_ != nullptr || fits_without) && first_column_is_labels()) first_ = 1;
+    if (first_column_is_labels() && (fits_without || (header_ != nullptr && !first_column_is_quantities()))) first_ = 1;
     if (header_ == nullptr) return;
     // As R marks the names of rows. Only a shape can tell such a header from a title.
     const bool lacks_one_name =
@@ -101,6 +113,7 @@ class Table {
       fail(ErrorKind::invalid, "line {} may be padding or a row of missing values; delete it, or write nan for NaN",
            is_padded_above ? first[-1].line : end->line);
     }
+    expect_no_blank_cell();
     if (header_ == nullptr || header_->size != rows_[0].size) return;
     const Row* above = header_above(header_);
     require(above == nullptr || above->line + 1 < header_->line,
@@ -231,6 +244,18 @@ class Table {
     return count;
   }
 
+  /// In a single column, that is how spreadsheets write a missing value. Some files have one after every line.
+  void expect_no_blank_cell() const {
+    if (rows_[0].size != 1) return;
+    const std::span<const Row> later = rows_.subspan(header_ != nullptr && header_->size == 1 ? 0 : 1);
+    const auto found = std::ranges::find_if(later, [](const Row& row) { return row.blank_lines > 0; });
+    if (found == later.end()) return;
+    const auto is_spaced = [&](const Row& row) { return row.blank_lines == found->blank_lines; };
+    require(later.size() > 1 && std::ranges::all_of(later, is_spaced),
+            "line {} may be blank or a missing value; delete it, write nan for NaN, or give the shape",
+            found->line - 1);
+  }
+
   bool has_no_name(size_t column) const {
     return cell(*header_, column).empty() || cell(*header_, column).starts_with(kPandasIndex);
   }
@@ -342,6 +367,25 @@ class Table {
   bool first_column_is_labels() const {
     return std::ranges::all_of(rows_, [&](const Row& row) { return is_label(cell(row, 0)); }) &&
            !std::ranges::all_of(rows_, [&](const Row& row) { return is_adorned_number(cell(row, 0)); });
+  }
+
+  /// Whether most cells are numbers with a unit or a currency. Single letters that differ make labels, as in 1a, 1b.
+  bool first_column_is_quantities() const {
+    constexpr std::string_view kTimesAndSizes = "smhdwykKMGTB";
+    const std::span<const Row> sample = rows_.first(std::min<size_t>(rows_.size(), 1000));
+    size_t count = 0;
+    std::set<std::string_view> units;
+    for (const Row& row : sample) {
+      const std::string_view text = cell(row, 0);
+      const auto unit = unit_of(text);
+      if (unit) units.insert(*unit);
+      count += unit || is_adorned_number(text);
+    }
+    const auto is_letter = [](std::string_view unit) { return unit.size() == 1; };
+    const auto is_no_unit = [&](std::string_view unit) { return !has(kTimesAndSizes, unit[0]); };
+    const bool are_letters =
+        units.size() > 1 && std::ranges::all_of(units, is_letter) && std::ranges::any_of(units, is_no_unit);
+    return 2 * count > sample.size() && !are_letters;
   }
 
   bool any_cell(const auto& test) const {

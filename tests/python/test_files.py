@@ -85,6 +85,7 @@ def test_every_spelling_of_one_table(file, text, shape):
         ("3\n4\n5\n0,05\n", (4, 1), [[3], [4], [5], [0.05]]),
         ('Report\n""\nx\n1\n2\n', None, [1, 2]),
         ("3,5\n", (2,), [3, 5]),
+        ("x\n1.5\n\n2.5\n", (2,), [1.5, 2.5]),
         ("Report,,\n,,\n4,5,6\n7,8,9\n", None, [[4, 5, 6], [7, 8, 9]]),
         ("2.000;0.125\n", None, [2, 0.125]),
         ("tolerance\n1e-8\n", (), 1e-8),
@@ -168,6 +169,10 @@ def test_text_takes_a_dtype_that_loses_nothing(file):
         ("country,2020,2021\nChad,1.5,2\n", None, "line 1, column 1"),
         ("x,site\n1.5,north\n#N/A,south\n", None, "line 3, column 1: the value is missing"),
         ("price,count\n$5,1\n$7,2\n", None, 'line 2, column 1: "\\$5" is not a plain number'),
+        ("price,count\n₹5,1\n₹7,2\n", None, "line 2, column 1"),
+        ("x\n1.5\n\n2.5\n", None, "line 3 may be blank or a missing value"),
+        ("x\r\n\r\n1.5\r\n2.5\r\n", None, "line 2 may be blank or a missing value"),
+        ("1.5\n\n2.5\n", None, "line 2 may be blank or a missing value"),
         ("x\n12.500\n987\n", None, 'line 2: the point in "12.500"'),
         (f"{2**63 + 1}\n1\n", None, "float64 can't hold"),
         ("0,5\n1,7\n", (2,), "an index and a value, or decimal commas"),
@@ -192,6 +197,38 @@ def test_text_takes_a_dtype_that_loses_nothing(file):
 def test_a_bad_or_ambiguous_file_names_the_cause(file, text, shape, cause):
     with pytest.raises(ls.Invalid, match=f"^can't read .*A.csv: .*{cause}"):
         ls.read_array(file(text), shape=shape)
+
+
+@pytest.mark.parametrize("cells", [
+    "5kg 7kg", "5kg 700g", "1.5m 2m", "-3°C 20°C", "5µm 7µm", "3m/s 4m/s", "5m2 7m2", "9.8m/s2 1.6m/s2", "1e3Hz 2e3Hz",
+    "1+2i 2-3i", "1.2±0.1 2±0.5", "5k 2M", "30s 2m", "5кг 7кг", "<5mg 7mg", "5kg unknown 7kg", "$5 free $7",
+])
+def test_a_first_column_of_quantities_is_no_index(file, cells):
+    rows = "".join(f"{cell},1\n" for cell in cells.split())
+    with pytest.raises(ls.Invalid, match="line 2, column 1"):
+        ls.read_array(file("x,count\n" + rows))
+    ones = [1] * len(cells.split())
+    assert ls.read_array(file(",count\n" + rows)).tolist() == ones
+    assert ls.read_array(file("x,count\n" + rows), shape=(len(ones),)).tolist() == ones
+    assert ls.read_columns(file("x,count\n" + rows))["count"].tolist() == ones
+
+
+@pytest.mark.parametrize("cells", [
+    "1-Jan 2-Jan", "1Jan 2Jan", "01Jan2024 02Jan2024", "1a 1b", "1s 2p", "1st 2nd", "2024Q2 2024Q3", "1980s 1990s",
+    "9am 1pm", "12:30 12:45", "18-25 26-35", "1A2B 3C4D", "3M IBM", "2024-01-01T10:00Z 2024-01-02T10:00Z", "1月 2月",
+    "1/7/2027 2/7/2027", "2024-W01 2024-W02", "2024W01 2024W02", "2024m1 2024m2", "1_a 2_b", "1.csv 2.csv",
+])
+def test_labels_may_start_with_a_digit(file, cells):
+    text = "x,count\n" + "".join(f"{cell},1\n" for cell in cells.split())
+    assert ls.read_array(file(text)).tolist() == [1, 1]
+
+
+@pytest.mark.parametrize("text", [
+    "\n\nx\n1\n2\n3\n\n\n", "x\r\r\n1\r\r\n2\r\r\n3\r\r\n", "1\n\n2\n\n3\n", "Report\n\nx\n1\n2\n3\n",
+    "1\n2\n\n# second part\n\n3\n", "# x\n\n1\n2\n3\n", ",x\n0,1\n\n1,2\n2,3\n",
+])
+def test_blank_lines_that_are_no_cells(file, text):
+    assert ls.read_array(file(text)).tolist() == [1, 2, 3]
 
 
 def test_an_absent_file(tmp_path):

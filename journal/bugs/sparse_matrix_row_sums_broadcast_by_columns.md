@@ -6,6 +6,7 @@
 - **Fix.** Such a result remembers, through elementwise operations, what it would be in SciPy (`_matrix_class.py`). A use that an `np.matrix` would change is refused, with the spelling for each meaning.
 - **Test.** The last two tests of `tests/python/test_sparse_protocols.py`.
 - **Cost.** Programs that meant the plain array in those uses need `ravel()`, `np.multiply` or a `csr_array`.
-- **Not chosen.** Returning a column would silently turn `x / A.sum(1)` into a square in programs that work today. That stays a vector, as the manual says.
-- **Limit.** The mark isn't carried through a loop's state, a branch's result or a subscript.
+- **Not chosen.** Returning a column would silently turn `x / A.sum(1)` into a square in programs that work today.
 - **Later fix.** Loop states, branch results and the user's subscripts lost the mark, and now keep it (`test_a_column_stays_one_through_loops_branches_and_subscripts`). The solvers drop it on the way in.
+- **Beside a vector.** `x / A.sum(1)` stayed a vector, where SciPy gives a square, and is now refused too. Products, solves and updates still take the sums as a vector, and what SciPy keeps a column stays one (`takes_columns`).
+  Programs that meant the vector need `ravel()`. The manual of 0.2.0 promised SciPy's values, and no example had this form.

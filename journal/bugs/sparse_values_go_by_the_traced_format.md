@@ -11,9 +11,10 @@
   `abs` and `power` of a COO argument now sort once, as for CSR. So does `astype` to integers, or from bools and small integers. `A.data` of a BSR or DIA matrix needs `tocsr()`.
 - **Not chosen.** Keeping COO's repeats would make products slower, and part graphs from the Matrix Market files that they were traced with. Giving the sorted order after `abs(A)` would silently change programs that pass `with_data` their own order.
 - **Limit.** An infinity times a repeated entry of two signs fails the run only if the traced matrix had such an entry. Otherwise, and for a DIA matrix's zeros, the product is that of `A.tocsr()`, where SciPy's own may be NaN.
-  An integer LIL or DOK matrix over a number gives the true quotients, as its `tocsr()` does, where SciPy truncates them.
 - **Further finds,** by an independent tester (a model), tested in the same file. In `scaled_sparse_lists_other_entries`, SciPy 1.10's `multiply` by a number goes through `tocsr`; the release is now probed, as for arrays.
-  In `sparse_update_misses_its_alias`, LIL's `+=` and a CSC matrix's `T.tocsr()` share memory in SciPy; the old name is now refused. That goes by the traced format alone.
+  In `sparse_update_misses_its_alias`, LIL's `+=` and a CSC matrix's `T.tocsr()` share memory in SciPy; the old name is now refused.
   In `dia_keeps_entries_that_became_zero`, SciPy drops entries that the program made zero; a run that lists them now fails, if the traced matrix was DIA.
   In `dia_transpose_lists_another_order`, a second `tocsr()` lifted the refusal to list a DIA matrix's transpose; the refusal now outlasts it (`test_one_more_tocsr_lists_scipys_entries_or_is_refused`).
-- **Still open.** That script's LIL matrix times 0 lists zeros that SciPy drops (a case of that test, expected to fail). No fix was tried: a check on the factor would have to outlive the loop that computes it.
+- **LIL and DOK.** SciPy truncates `/`, `*=` and LIL's `+=` for integers, so those are refused. A run refuses a format in which SciPy would have changed an array that the program reads later, through `+=` or an uncopied `tocsr()`.
+  A LIL matrix times 0 has no entries, so listing them fails the run. A graph that lists the entries after a traced factor takes LIL and DIA matrices only if it was traced with one (`test_what_only_some_formats_truncate_share_or_drop`).
+  With 50 programs, 6 formats traced and run in all pairs, and SciPy 1.10 and 1.17, 684 and 1,072 answers differed from SciPy's before, and none does now.

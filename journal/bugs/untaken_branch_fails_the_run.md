@@ -6,4 +6,4 @@
 - **Fix.** The work still moves, but its checks are made at each place of use, unless an enclosing scope has made them already.
 - **Test.** `tests/python/test_untaken_checks.py`.
 - **Cost.** A check of a ready value in each iteration, if the first use is inside a loop.
-- **Not covered.** A malformed matrix from `ls.csr_matrix`, whose indices are out of range, can still fail the moved work itself.
+- **Malformed matrices.** One from `ls.csr_matrix`, with an index out of range or a falling `indptr`, could still fail the moved work itself. That work now reads zeros in their place, and the check is made at each use. It costs one more pass over such a pattern.

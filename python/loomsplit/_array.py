@@ -377,7 +377,7 @@ def convert(value: Operand, dtype: DType) -> Array:
 
 
 def asarray(x: ArrayLike, dtype: npt.DTypeLike = None) -> Array:
-    """`x` as a symbolic array. Python and NumPy values become constants."""
+    """Unlike `ls.asarray`, it leaves a scalar one."""
     if dtype is None:
         value = operand(x)
         return convert(value, dtype_of(value))
@@ -413,10 +413,10 @@ def parts(z: Array) -> tuple[Array, Array]:
     """Of a complex array."""
     assert isinstance(z.node, Parts)
     z.expect_trace(current_trace())
-    real = Array(z.trace, z.node.real, real_dtype(z.dtype), z.shape)
+    real = Array(z.trace, z.node.real, real_dtype(z.dtype), z.shape).standing_for(z.as_matrix)
     if z.node.imag is None:
         return real, _call("zeros_like", real)
-    return real, Array(z.trace, z.node.imag, real.dtype, z.shape)
+    return real, Array(z.trace, z.node.imag, real.dtype, z.shape).standing_for(z.as_matrix)
 
 
 def from_parts(real: Array, imag: Array | None) -> Array:
@@ -425,7 +425,7 @@ def from_parts(real: Array, imag: Array | None) -> Array:
     if imag is not None and imag.shape != real.shape:
         real, imag = (_call("broadcast_to", x, np.broadcast_shapes(real.shape, imag.shape)) for x in (real, imag))
     nodes = Parts(node_of(real, trace), None if imag is None else node_of(imag, trace))
-    return Array(trace, nodes, promote_pair(real.dtype, COMPLEX64), real.shape)
+    return Array(trace, nodes, promote_pair(real.dtype, COMPLEX64), real.shape).standing_for(real.as_matrix)
 
 
 def is_known_real(z: Array) -> bool:

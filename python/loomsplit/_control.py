@@ -26,6 +26,7 @@ from ._nest import children, copy_nest, leaves, loses_its_class, map_leaves, reb
 from ._outputs import describe_state
 from ._scipy import is_sparse
 from ._shapes import zeros
+from ._sparse.carried import describe_order
 from ._sparse.matrix import SparseMatrix, as_matrix
 from ._tracing import Trace, current_trace
 from .errors import Invalid, InvalidType
@@ -141,6 +142,14 @@ def _values(trace: Trace, nodes: Sequence[int], slots: Sequence[_Slot]) -> list[
     return [slot.value(trace, remaining) for slot in slots]
 
 
+def _sparse_orders(slots: Sequence[_Slot]) -> tuple[dict[int, Any], list[Array]]:
+    """By their places among the carried values, how entries get into rows, and the arrays that that takes."""
+    patterns: list[Array] = []
+    orders = [None if slot.matrix is None else describe_order(slot.matrix, patterns) for slot in slots]
+    by_part = [order for slot, order in zip(slots, orders) for _ in range(2 if slot.dtype.kind == "c" else 1)]
+    return {place: order for place, order in enumerate(by_part) if order}, patterns
+
+
 def _changes(before: Sequence[_Slot], after: Sequence[_Slot]) -> list[tuple[_Slot, _Slot]]:
     return [(old, new) for old, new in zip(before, after) if (old.traits, old.weak) != (new.traits, new.weak)]
 
@@ -168,9 +177,11 @@ def trace_loop(
     slots = [_Slot.of(value) for _, value in initial]
     on_trial = trace.on_trial or any(slot.weak for slot in slots[counters:])
     while True:
-        nodes = _nodes(initial, slots)
-        params = _values(trace, trace.here().begin_loop(nodes, name, window), slots)
-        trace.builder.describe_state(describe_state(counters > 0, rebuild(init, params[counters:]), trace.classes))
+        nodes, (orders, patterns) = _nodes(initial, slots), _sparse_orders(slots)
+        carried = trace.here().begin_loop(nodes + [node_of(x, trace) for x in patterns], name, window)
+        params, passed_on = _values(trace, carried, slots), list(carried[len(nodes):])
+        described = describe_state(counters > 0, rebuild(init, params[counters:]), trace.classes, orders, len(patterns))
+        trace.builder.describe_state(described)
         narrowings, stand_ins, index, state = trace.narrowings, trace.stand_ins, params[:counters], params[counters:]
         with _abandoned_on_error(trace):
             with trace.inner_scope(), _on_trial(trace, on_trial):
@@ -182,11 +193,12 @@ def trace_loop(
                 next_state, added = body(*index, rebuild(init, _by_value(state)))
                 following = counted + _operands(next_state, init, path, may_rename=True)
             traced_with, slots = slots, _joined(slots, following)
-            nodes = _nodes(following, slots) + [node for array in added for node in _carried(array)]
+            nodes = _nodes(following, slots) + passed_on + [node for array in added for node in _carried(array)]
         changes, all_slots = _changes(traced_with, slots), slots + [_Slot.of(array) for array in added]
         settled, narrowed = _is_settled(changes, slots), trace.narrowings != narrowings
         if settled and trace.stand_ins == stand_ins and not any(narrowed or a.traits != b.traits for a, b in changes):
-            nodes = trace.here().end_loop(nodes)
+            nodes = list(trace.here().end_loop(nodes))
+            del nodes[len(carried) - len(passed_on):len(carried)]
             break
         trace.builder.abandon()
         # An enclosing loop that may be traced again needs only the results' types, so zeros stand in for this one.

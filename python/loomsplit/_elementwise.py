@@ -141,7 +141,6 @@ def clip(x: ArrayLike, min: "ArrayLike | None" = None, max: "ArrayLike | None" =
 
 
 def where(condition: ArrayLike, x: ArrayLike, y: ArrayLike) -> Array:
-    """Both `x` and `y` are computed. `ls.cond` runs only one side."""
     return apply("where", [asarray(condition, BOOL), *promoted((x, y))])
 
 

@@ -7,14 +7,16 @@ refused, so an array remembers what it would be through the operations that keep
 from __future__ import annotations
 
 import enum
-from collections.abc import Sequence
-from typing import TYPE_CHECKING
+import functools
+from collections.abc import Callable, Sequence
+from typing import TYPE_CHECKING, Any
 
+from ._in_place import as_view
 from ._tracing import user_operator
 from .errors import InvalidType
 
 if TYPE_CHECKING:
-    from ._array import Array
+    from ._array import Array, Function
 
 _REDUCTIONS = "sum", "prod", "max", "min", "any", "all", "argmax", "argmin"
 _BROADCASTING = {
@@ -48,9 +50,31 @@ def of_subscript(whole: Array, key: object, part: Array) -> AsMatrix | None:
     return AsMatrix.COLUMN if len(items) == 2 and (items[0] is ... or isinstance(items[0], slice)) else AsMatrix.ROW
 
 
+def _is_column(value: object) -> bool:
+    return getattr(value, "as_matrix", None) is AsMatrix.COLUMN
+
+
+def takes_columns(like: int | None = None) -> Callable[[Function], Function]:
+    """For a function to which a column means its vector. Its vector lies as the argument at place `like` does."""
+
+    def plain(value: Any) -> Any:
+        return as_view(value.copy().standing_for(None), value) if _is_column(value) else value
+
+    def decorate(function: Any) -> Any:
+        @functools.wraps(function)
+        def wrapper(*args: Any, **options: Any) -> Any:
+            result = function(*map(plain, args), **{name: plain(value) for name, value in options.items()})
+            gives_column = like is not None and like < len(args) and _is_column(args[like]) and result.ndim == 1
+            return as_view(result.copy().standing_for(AsMatrix.COLUMN), result) if gives_column else result
+
+        return wrapper
+
+    return decorate
+
+
 def expect_no_column(array: object) -> None:
-    """Of an operand that is about to be broadcast along a matrix's rows."""
-    if getattr(array, "as_matrix", None) is AsMatrix.COLUMN:
+    """Of an operand that is about to be broadcast along a matrix's rows, or beside a vector."""
+    if _is_column(array):
         raise InvalidType(
             "a sparse matrix's row sums are a vector here, but a column in SciPy's matrix classes; "
             f"write s.reshape(-1, 1) for a column or s.ravel() for a vector, {_ADVICE}"
@@ -71,10 +95,11 @@ def inherit(result: Array, op: str, operands: Sequence[Array], attrs: Sequence[i
             f"SciPy's matrix classes would give an np.matrix here, whose {symbol} multiplies matrices; "
             f"write @, np.multiply or np.power, {_ADVICE}"
         )
-    if result.ndim > 1:
-        for array in operands:
+    meets_a_row = any(x.ndim == 1 and x.size > 1 and x.as_matrix is not AsMatrix.COLUMN for x in operands)
+    for array in operands:
+        if result.ndim > 1 or (meets_a_row and array.size > 1):
             expect_no_column(array)
     if result.ndim == 2:
         result.as_matrix = AsMatrix.WHOLE
     elif result.ndim == 1:
-        result.as_matrix = AsMatrix.COLUMN if AsMatrix.COLUMN in kinds else AsMatrix.ROW
+        result.as_matrix = AsMatrix.COLUMN if AsMatrix.COLUMN in kinds and op != "cumsum" else AsMatrix.ROW

@@ -6,7 +6,7 @@ from numpy import (
 )
 
 from . import linalg, random, solvers
-from ._array import Array, array, asarray
+from ._array import Array, array
 from ._composed.elementwise import (
     arccosh, arcsinh, arctanh, ceil, copysign, cosh, divmod, hypot, isclose, isinf, logaddexp, logical_xor, nan_to_num,
     relu, round, sigmoid, sinh, trunc,
@@ -25,7 +25,6 @@ from ._elementwise import (
     cos, divide, equal, erf, erfc, exp, expm1, floor, floor_divide, greater, greater_equal, imag, invert, isfinite,
     isnan, left_shift, less, less_equal, lgamma, log10, log1p, log2, logical_and, logical_not, logical_or, maximum,
     minimum, mod, multiply, negative, not_equal, power, real, right_shift, sign, sin, sqrt, square, subtract, tan, tanh,
-    where,
 )
 from ._graph import Graph, load, run_local, trace
 from ._hints import shard
@@ -39,6 +38,7 @@ from ._shapes import (
 )
 from ._sparse.matrix import SparseMatrix, csr_matrix
 from ._tracing import device
+from ._without_axes import asarray, where
 from .errors import (
     Denied, Invalid, InvalidIndex, InvalidType, LoomsplitError, NotFound, Refused, RunFailed, Unavailable,
 )

@@ -98,11 +98,13 @@ def describe_nest(
     return outputs, describe("", whole)
 
 
-def describe_state(counted: bool, state: Any, classes: Classes) -> str:
-    """The structure of what a loop carries."""
+def describe_state(counted: bool, state: Any, classes: Classes, orders: Mapping[int, Any], patterns: int) -> str:
+    """The structure of what a loop carries. That many arrays of sparse patterns follow the state, for the `orders`."""
     state = map_leaves(lambda _, leaf: _Complex() if leaf.dtype.kind == "c" else leaf, state)
     carried = {"counter": 0, "state": state} if counted else {"state": state}
-    return json.dumps(describe_nest(carried, classes, lambda _: False, is_strict=False)[1], separators=(",", ":"))
+    extra = {"patterns": [0] * patterns} if orders else {}
+    structure = describe_nest(carried | extra, classes, lambda _: False, is_strict=False)[1]
+    return json.dumps(structure | ({"orders": orders} if orders else {}), separators=(",", ":"))
 
 
 def argument_marks(arguments: Mapping[str, Any]) -> dict[str, str]:

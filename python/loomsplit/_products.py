@@ -5,6 +5,7 @@ from typing import Any
 
 from ._array import Array, apply, asarray, promoted
 from ._dtypes import BOOL, FLOAT32, INT64, is_half
+from ._matrix_class import takes_columns
 from ._reductions import sum
 from ._scipy import is_sparse
 from ._shapes import reshape, transpose
@@ -17,6 +18,7 @@ def _expect_inner_sizes(function: str, a: Array, b: Array) -> None:
         raise Invalid(f"{function} can't multiply {a!r} by {b!r}: the inner sizes must match")
 
 
+@takes_columns(1)
 def matmul(a: Any, b: Any) -> Array:
     """One of the two may be a sparse matrix."""
     if is_sparse(a) or is_sparse(b):

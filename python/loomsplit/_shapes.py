@@ -12,6 +12,7 @@ from ._array import Array, ArrayLike, apply, asarray, common_dtype, dtype_of, op
 from ._conversion import to_numpy
 from ._dtypes import BFLOAT16, FLOAT64, INT64, supported
 from ._in_place import as_view
+from ._matrix_class import takes_columns
 from .errors import Invalid
 
 _SPLITTABLE_ELEMENTS = 2048
@@ -31,7 +32,8 @@ def ones(shape: Ints, dtype: npt.DTypeLike = FLOAT64) -> Array:
 
 def full_like(x: ArrayLike, fill_value: ArrayLike, dtype: npt.DTypeLike = None) -> Array:
     like = operand(x)
-    return full(shape_of(like), fill_value, dtype_of(like) if dtype is None else dtype)
+    filled = full(shape_of(like), fill_value, dtype_of(like) if dtype is None else dtype)
+    return filled.standing_for(getattr(like, "as_matrix", None))
 
 
 def zeros_like(x: ArrayLike, dtype: npt.DTypeLike = None) -> Array:
@@ -146,6 +148,7 @@ def stack(arrays: Iterable[ArrayLike], axis: int = 0) -> Array:
     return reshape(concatenate(parts, axis), (*shape[:axis], len(parts), *shape[axis:]))
 
 
+@takes_columns(0)
 def roll(x: ArrayLike, shift: "Ints | Array", axis: Ints | None = None) -> Array:
     """A shift may be a computed integer scalar."""
     array = asarray(x)

@@ -7,6 +7,7 @@ from ._array import Array, ArrayLike, apply, asarray, convert, dtype_of, operand
 from ._dtypes import COMPUTED, name_of, order_of
 from ._elementwise import add, maximum, minimum, multiply
 from ._indexing import dynamic_update_slice, index, resolve, tally
+from ._matrix_class import takes_columns
 from ._places import find_places, picks_are_apart
 from ._shapes import broadcast_to, reshape
 from .errors import InvalidType
@@ -57,6 +58,7 @@ class Selection:
             raise InvalidType(f"{self._x!r} can't hold {name_of(dtype_of(given))} values; convert one side with astype")
         return convert(given, self._x.dtype)
 
+    @takes_columns()
     def _update(self, op: str, value: ArrayLike) -> Array:
         x, items, updates = self._x, resolve(self._key, self._x), self._converted(value)
         if op in _COMBINE and x.dtype not in COMPUTED and not any(isinstance(i, Array) and i.size > 1 for i in items):

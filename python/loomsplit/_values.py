@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from ._outputs import restore_nest
 from ._session import Json, Session
+from ._sparse.carried import put_into_rows
 from ._tracing import Classes
 from ._transfers import download_parts
 from .errors import NotFound
@@ -79,9 +80,10 @@ def _download_state(session: Session, path: str, state: Json, classes: Classes) 
     for position, value in enumerate(state["values"]):
         query = {"checkpoint": state["checkpoint"], "position": position}
         arrays[value["name"]] = None if value["missing"] else download_parts(session, path, query, value)
-    structure = state["structure"]
-    nest = restore_nest(json.loads(structure), arrays, classes)["state"] if structure else (*arrays.values(),)
     missing = {value["name"]: value["missing"] for value in state["values"] if value["missing"]}
+    structure = json.loads(state["structure"] or "{}")
+    put_into_rows(structure.get("orders", {}), arrays, missing)
+    nest = restore_nest(structure, arrays, classes)["state"] if structure else (*arrays.values(),)
     return LoopState(state["iteration"], nest, _iterations(state), missing)
 
 

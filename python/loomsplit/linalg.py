@@ -19,6 +19,7 @@ from ._dtypes import FLOAT64, INT64, inexact, promote_pair, real_dtype
 from ._effects import check
 from ._elementwise import abs, conj, exp, isfinite, logarithm, sign, sqrt, where
 from ._indexing import take, take_along_axis
+from ._matrix_class import takes_columns
 from ._reductions import cumsum, max, min, sum
 from ._scipy import is_sparse
 from ._shapes import arange, broadcast_to, expand_dims, squeeze
@@ -141,6 +142,7 @@ def _lu_solve(lu: ArrayLike, order: Array, b: ArrayLike) -> Array:
     return squeeze(x, -1) if is_vector else x
 
 
+@takes_columns(1)
 def solve(a: ArrayLike, b: ArrayLike) -> Array:
     """The `x` of `a @ x = b`, by elimination with partial pivoting. `b` is a vector only if it has one axis."""
     matrix, sides = promoted((a, b))

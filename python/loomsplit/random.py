@@ -13,9 +13,10 @@ from ._array import Array, ArrayLike, apply, asarray
 from ._dtypes import BFLOAT16, FLOAT64, INT64, UINT32, DType, kind_of, name_of, supported
 from ._effects import check
 from ._elementwise import cos, log1p, maximum, sqrt
+from ._matrix_class import takes_columns
 from ._reductions import argsort
 from ._shapes import arange, broadcast_to, reshape
-from .errors import InvalidType
+from .errors import Invalid, InvalidType
 
 __all__ = ["bernoulli", "bits", "fold_in", "key", "normal", "permutation", "randint", "split", "uniform"]
 
@@ -27,12 +28,6 @@ def _integer_scalar(value: ArrayLike, what: str) -> Array:
     return array.astype(INT64)
 
 
-def _words(value: ArrayLike, what: str) -> Array:
-    """As in JAX, an integer of up to 32 bits leaves the upper word 0, even if it is negative."""
-    array = asarray(value)
-    return _integer_scalar(array.astype(UINT32) if array.dtype.kind == "i" and array.dtype != INT64 else array, what)
-
-
 def _of_kind(dtype: npt.DTypeLike, kinds: str, function: str) -> DType:
     if kind_of(supported(dtype)) not in kinds:
         raise InvalidType(f"{function} can't give {name_of(supported(dtype))}")
@@ -41,12 +36,17 @@ def _of_kind(dtype: npt.DTypeLike, kinds: str, function: str) -> DType:
 
 def key(seed: ArrayLike) -> Array:
     """The seed may be an input of the graph."""
-    return _words(seed, "a seed")
+    array = asarray(seed)
+    is_narrow = array.dtype.kind == "i" and array.dtype != INT64  # As in JAX, its sign leaves the upper word 0.
+    return _integer_scalar(array.astype(UINT32) if is_narrow else array, "a seed")
 
 
 def fold_in(key: ArrayLike, data: ArrayLike) -> Array:
-    """A new key for each value of `data`, such as a loop's counter."""
-    return apply("threefry", [_integer_scalar(key, "a key"), _words(data, "the data of fold_in")])
+    """A new key for each value of `data`, such as a loop's counter. As in JAX, only its lower 32 bits count."""
+    if type(data) is int and not -(2**31) <= data < 2**32:
+        raise Invalid(f"fold_in takes 32 bits, but got {data}; fold in its two halves, one after the other")
+    word = _integer_scalar(data, "the data of fold_in") & (2**32 - 1)
+    return apply("threefry", [_integer_scalar(key, "a key"), word])
 
 
 def bits(key: ArrayLike, shape: Ints = ()) -> Array:
@@ -69,6 +69,7 @@ def _unit(key: ArrayLike, shape: Ints, dtype: DType) -> Array:
     return asarray((random >> (width - digits)) & (2**digits - 1), dtype) * 2.0**-digits
 
 
+@takes_columns()
 def uniform(
     key: ArrayLike, shape: Ints = (), dtype: npt.DTypeLike = FLOAT64, minval: ArrayLike = 0.0, maxval: ArrayLike = 1.0
 ) -> Array:
@@ -83,12 +84,14 @@ def normal(key: ArrayLike, shape: Ints = (), dtype: npt.DTypeLike = FLOAT64) -> 
     return (sqrt(-2 * log1p(-radius)) * cos(2 * math.pi * angle)).astype(_of_kind(dtype, "f", "normal"))
 
 
+@takes_columns()
 def bernoulli(key: ArrayLike, p: ArrayLike = 0.5, shape: Ints | None = None) -> Array:
     chance = asarray(p, FLOAT64)
     sizes = chance.shape if shape is None else shape
     return broadcast_to(_unit(key, sizes, FLOAT64) < chance, sizes)
 
 
+@takes_columns()
 def randint(key: ArrayLike, shape: Ints, minval: ArrayLike, maxval: ArrayLike, dtype: npt.DTypeLike = INT64) -> Array:
     """From `minval` up to, but not including, `maxval`. The bias is at most their difference over 2**63."""
     low, high = asarray(minval), asarray(maxval)

@@ -196,6 +196,28 @@ def test_a_state_keeps_its_nest(cluster, start, step):
     assert list(run.state("time").value) == keys
 
 
+def test_a_sparse_state_comes_row_by_row(cluster):
+    def matrices(A, B, D):
+        return [A, A.T, A + B, (A + B).T, (A + B).T.tocsr(), A + SHIFT.T, B.T * 1j, D, D.T]
+
+    def fn(A, B, D):
+        computed = ls.csr_matrix((A.data, A.indices + 0 * A.indices[0], A.indptr), A.shape).T
+        start, one = [*matrices(A, B, D), computed], ls.ones(4)
+        end = ls.fori_loop(0, 2**62, lambda i, s: [M * ls.where(i < 0, 2.0, 1.0) for M in s], start, name="time")
+        return [M @ one for M in end]
+
+    A, B = (scipy.sparse.random(4, 4, 0.6, "csr", random_state=seed) for seed in (0, 1))
+    inputs = {"A": A, "B": B, "D": scipy.sparse.diags([[1.0, 0, 2], [3.0, 4, 5, 6]], [-1, 0])}
+    run = cluster.submit(ls.trace(fn, **inputs), inputs, checkpoint_every=0.02)
+    eventually(lambda: run.status()["checkpoints"])
+    run.cancel()
+    run.wait()
+    state = run.state("time")
+    for got, want in zip(state.value, matrices(**inputs)):
+        assert got.tolist() == want.tocsr().sorted_indices().data.tolist()
+    assert state.value[-1] is None and list(state.missing) == ["state.9"]
+
+
 def test_the_state_of_a_run_that_failed_a_check(cluster):
     run = cluster.submit(CARRIER, {"u": U, "steps": 2**62, "limit": 4000}, workers=WORKERS, checkpoint_every=0.02)
     assert "too far" in run.wait()["error"]

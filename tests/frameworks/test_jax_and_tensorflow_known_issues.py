@@ -49,16 +49,6 @@ def test_tensorflow_ignored_bad_index_fails_the_run():
     assert found == [1, 0]
 
 
-def test_fold_in_keeps_64_bits():
-    def draw(random, data):
-        return random.uniform(random.fold_in(random.key(0), data), (2,))
-
-    inputs = {"data": np.int64(2**32 + 5)}
-    found = ls.run_local(ls.trace(lambda data: draw(ls.random, data), **inputs), inputs)
-    with jax.enable_x64(True):
-        np.testing.assert_array_equal(found, draw(jax.random, jnp.int64(inputs["data"])))
-
-
 def test_elements_of_a_list_argument_are_not_weak():
     inputs = {"x": np.uint8([200]), "c": [100]}
     assert ls.run_local(ls.from_jax(lambda x, c: x + c[0], **inputs), inputs).tolist() == [44]

@@ -126,7 +126,7 @@ def test_loomsplits_own_keys_and_uniform_are_jaxs(dtype, seed):
         keys = module.key(seed), module.split(module.key(seed))[1], module.fold_in(module.key(seed), data)
         return {str(i): module.uniform(key, (50,), dtype) for i, key in enumerate(keys)}
 
-    inputs = {"seed": seed, "data": np.int32(-7)}
+    inputs = {"seed": seed, "data": np.int32(-7) if isinstance(seed, np.generic) else np.int64(seed)}
     found = ls.run_local(ls.trace(lambda seed, data: draws(ls.random, seed, data), **inputs), inputs)
     with jax.enable_x64():
         for name, wanted in draws(random, **inputs).items():

@@ -5,11 +5,9 @@ import contextlib
 
 import numpy as np
 import scipy.sparse
-from issue_support import ENDLESS, known_issue, reach
+from issue_support import known_issue
 
 import loomsplit as ls
-
-MATRIX = scipy.sparse.csr_matrix([[1.0, 2, 0], [0, 3, 4], [5, 0, 6]])
 
 
 def assert_same_or_refused(program, wanted=None, example=None, **inputs):
@@ -17,11 +15,6 @@ def assert_same_or_refused(program, wanted=None, example=None, **inputs):
     with contextlib.suppress(ls.Invalid, ls.RunFailed):
         found = ls.run_local(ls.trace(program, **(example or inputs)), inputs)
         np.testing.assert_array_equal(found, np.asarray(wanted), strict=True)
-
-
-@known_issue
-def test_vector_over_matrix_row_sums_stays_a_vector():
-    assert_same_or_refused(lambda A, x: x / A.sum(1), A=MATRIX, x=np.ones(3))
 
 
 @known_issue
@@ -35,21 +28,6 @@ def test_trace_takes_a_record_of_another_class():
 
 
 @known_issue
-def test_update_of_a_scalar_where_misses_its_second_name():
-    def program(x):
-        first = second = np.where(x[0] > 0, x[0], 0.0)
-        second += 1
-        return first
-
-    assert_same_or_refused(program, x=np.ones(2))
-
-
-@known_issue
-def test_integer_lil_quotients_are_not_truncated():
-    assert_same_or_refused(lambda A: (A / 2).toarray(), A=MATRIX.astype(np.int64).tolil())
-
-
-@known_issue
 def test_infinity_times_coo_repeats_is_not_nan():
     def inputs(second):
         return {"A": scipy.sparse.coo_matrix(([2.0, second], ([0, 0], [0, 0]))), "x": np.array([np.inf])}
@@ -60,30 +38,6 @@ def test_infinity_times_coo_repeats_is_not_nan():
 @known_issue
 def test_infinity_times_dia_zero_is_not_nan():
     assert_same_or_refused(lambda A, x: A @ x, A=scipy.sparse.diags([[0.0, 1.0]], [0]), x=np.array([np.inf, 1]))
-
-
-@known_issue
-def test_state_of_sparse_transpose_goes_by_columns():
-    def program(A):
-        return ls.fori_loop(0, ENDLESS, lambda i, M: M * ls.where(i < 0, 2.0, 1.0), A.T, name="time").sum()
-
-    with ls.LocalCluster(workers=1) as cluster:
-        job = cluster.submit(ls.trace(program, A=MATRIX), {"A": MATRIX}, checkpoint_every=0.1)
-        reach(lambda: job.status()["checkpoints"])
-        job.cancel()
-        assert job.state("time").value.tolist() == MATRIX.T.tocsr().data.tolist()
-
-
-@known_issue
-def test_malformed_matrix_fails_an_untaken_branch():
-    def program(columns, is_taken):
-        A = ls.csr_matrix((ls.ones(2), columns, ls.arange(3)), shape=(2, 2))
-        return ls.fori_loop(0, 2, lambda _, x: ls.cond(is_taken, lambda: x + A.diagonal(), lambda: x), ls.ones(2))
-
-    inputs, found = {"columns": np.array([0, 7]), "is_taken": False}, None
-    with contextlib.suppress(ls.RunFailed):
-        found = ls.run_local(ls.trace(program, **inputs), inputs).tolist()
-    assert found == [1, 1]
 
 
 @known_issue
@@ -110,38 +64,6 @@ def test_tolerance_below_the_rounding_of_a_penalty_row_is_not_met():
     A = scipy.sparse.diags([-1, 2 + 1e16 * held, -1], [-1, 0, 1], (300, 300), "csr")
     inputs = {"A": A, "b": np.where(held, 1e16 * (20 + np.sin(np.arange(300))), 0.01)}
     assert ls.run_local(ls.trace(solve, **inputs), inputs).converged
-
-
-@known_issue
-def test_lil_update_misses_its_alias_if_csr_was_traced():
-    def program(A):
-        total = A
-        total += A.T
-        return A @ np.ones(3)
-
-    assert_same_or_refused(program, program(MATRIX.tolil()), {"A": MATRIX}, A=MATRIX.tolil())
-
-
-@known_issue
-def test_float32_fit_of_large_fractions_loses_a_rank():
-    times = np.arange(2018.25, 2023)
-    inputs = {"a": np.vander(times, 3).astype("float32"), "b": np.float32((times - 2020) ** 2)}
-    found = ls.run_local(ls.trace(lambda a, b: ls.linalg.lstsq(a, b)[2], **inputs), inputs)
-    assert found == np.linalg.lstsq(inputs["a"], inputs["b"], rcond=None)[2]
-
-
-@known_issue
-def test_named_first_column_of_unreadable_numbers_is_dropped(tmp_path):
-    (tmp_path / "table.csv").write_text("mass,count\n5kg,1\n7kg,2\n")
-    with contextlib.suppress(ls.Invalid):
-        assert ls.read_array(tmp_path / "table.csv").shape == (2, 2)
-
-
-@known_issue
-def test_empty_cell_of_a_single_column_passes_for_a_blank_line(tmp_path):
-    (tmp_path / "table.csv").write_text("x\n1.5\n\n2.5\n")
-    with contextlib.suppress(ls.Invalid):
-        assert ls.read_array(tmp_path / "table.csv").shape == (3,)
 
 
 @known_issue

@@ -95,6 +95,20 @@ def test_whole_numbers_have_no_rounding_to_drop():
     np.testing.assert_allclose(found, [1, -4040, 2020**2], rtol=1e-3)
 
 
+@pytest.mark.parametrize("times, degree", [
+    (np.arange(2018.25, 2023), 2), (np.arange(2020, 2023, 1 / 12), 2), (2460000.5 + np.linspace(0, 10, 50), 1),
+    (np.linspace(280, 320, 200), 3), (np.linspace(0, 1, 200), 9),
+])
+def test_a_column_that_one_rounding_cant_explain_is_kept(times, degree):
+    a, b = np.vander(times, degree + 1).astype("float32"), np.float32((times - times.mean()) ** degree)
+    x, _, rank, _ = run(lambda a, b: ls.linalg.lstsq(a, b), a, b)
+    want, _, wanted_rank, _ = np.linalg.lstsq(a, b, rcond=None)
+    assert rank == wanted_rank == degree + 1
+    np.testing.assert_allclose(x, want, rtol=1e-3)
+    want = np.linalg.pinv(a)[0]
+    np.testing.assert_allclose(run(lambda a: ls.linalg.pinv(a.T).T, a)[0], want, atol=1e-3 * abs(want).max())
+
+
 @pytest.mark.parametrize("rows, mean", [(50, 5), (50, 50), (2000, 50)])
 def test_centring_gives_dependent_columns_no_rank(rows, mean):
     x, b = np.random.default_rng(0).normal(size=(rows, 3)).astype("f"), np.arange(rows, dtype="f") % 7

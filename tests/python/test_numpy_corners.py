@@ -113,6 +113,7 @@ def aliased(make):
 @pytest.mark.parametrize("make", [
     lambda x: np.zeros_like(x[0]), lambda x: np.full_like(x[0], 2), lambda x: np.copy(x[0]), lambda x: x[0, ...].copy(),
     lambda x: np.ones_like(x[0]).astype("float32"), lambda x: np.tensordot(x, x, 1),
+    lambda x: np.where(x[0] > 0, x[0], 0.0), lambda x: (np if isinstance(x, np.ndarray) else ls).asarray(x[0]),
 ])
 def test_an_array_without_axes_is_changed_in_place(make):
     assert aliased(make)(X.copy()) != make(X)
@@ -125,6 +126,7 @@ def test_an_array_without_axes_is_changed_in_place(make):
     lambda x: x[0].conj(), np.sum, np.prod, np.std, np.linalg.norm, lambda x: x @ x, lambda x: np.vdot(x, x),
     lambda x: np.dot(x, x).astype("float32"), lambda x: np.inner(x, x), lambda x: np.einsum("i,i", x, x),
     lambda x: np.linalg.det(np.diag(x)), lambda x: np.take(x, 0), lambda x: np.isnan(x.argmax()) * 1.0, np.mean,
+    lambda x: np.trunc(x[0]), lambda x: np.clip(x[0], 0, 1), lambda x: np.where(x[0] > 0, x[0], 0.0) * 2,
 ])
 def test_a_scalar_is_only_replaced(make):
     np.testing.assert_allclose(local(aliased(make), x=X), aliased(make)(X.copy()))

@@ -4,6 +4,7 @@ import scipy.stats
 from numpy_oracle import run
 
 import loomsplit as ls
+from loomsplit._array import apply
 
 
 def signed(number):
@@ -16,7 +17,14 @@ def signed(number):
      (0x13198A2E03707344, 0x243F6A8885A308D3, 0xC4923A9C483DF7A0)],
 )
 def test_the_published_answers_of_threefry(key, counter, want):
-    assert run(ls.random.fold_in, signed(key), signed(counter)) == signed(want)
+    assert run(lambda *words: apply("threefry", words), signed(key), signed(counter)) == signed(want)
+
+
+def test_fold_in_takes_the_lower_32_bits_as_jax_does():
+    for wide, narrow in [(2**32 + 5, 5), (-7, -7), (2**32 - 7, -7)]:
+        assert run(ls.random.fold_in, 3, np.int64(wide)) == run(ls.random.fold_in, 3, np.int32(narrow))
+    with pytest.raises(ls.Invalid, match="takes 32 bits"):
+        run(lambda key: ls.random.fold_in(key, 2**32), 3)
 
 
 def test_the_vector_loop_agrees_with_single_draws():

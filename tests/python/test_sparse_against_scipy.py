@@ -114,6 +114,10 @@ def test_values(matrix, closed_over):
         if "-1.0" in matrix or "with_data" in matrix:
             # SciPy's sum drops stored zeros, such as those that fill a block.
             matrices = {name: scipy.sparse.csr_matrix(A.toarray(), dtype=float) for name, A in matrices.items()}
+        if matrix.startswith("A /") and matrices["A"].format in ("lil", "dok") and matrices["A"].dtype.kind == "i":
+            with pytest.raises(ls.Invalid, match="would truncate"):
+                compare(matrix, VALUES, matrices, arrays, closed_over)
+            matrices["A"] = matrices["A"].tocsr()
         compare(matrix, VALUES, matrices, arrays, closed_over)
 
 

@@ -1,6 +1,7 @@
 """A graph that was traced with one format and is run with another gives SciPy's value for that one, or an error."""
 
 import contextlib
+import itertools
 
 import numpy as np
 import pytest
@@ -169,7 +170,7 @@ def test_an_update_that_scipy_makes_in_place_refuses_the_old_name(format, update
 
 @pytest.mark.parametrize("format, rows", [
     ("dia", lambda A: A.T.tocsr()), ("dia", lambda A: A.T.tocsr() * 2), ("dia", lambda A: A.T.multiply(2)),
-    pytest.param("lil", lambda A: A * 0, marks=pytest.mark.xfail(reason="SciPy drops the entries")),
+    ("lil", lambda A: A * 0),
 ])
 def test_one_more_tocsr_lists_scipys_entries_or_is_refused(format, rows):
     def entries(A):
@@ -189,3 +190,27 @@ def test_a_dia_matrix_whose_entries_became_zero_has_no_count():
     assert local(count, A=A, c=2.0) == count(A, 2.0)
     with pytest.raises(ls.RunFailed, match="became zero"):
         local(count, A=A, c=0.0)
+
+
+@pytest.mark.parametrize("dtype", [int, float])
+@pytest.mark.parametrize("statements", [
+    "R = A / 2", "R = (A + A.T) / 2", "R = -A / 2", "R = abs(A) / 2", "A *= 0.5; R = A", "A /= 2; R = A",
+    "A += A.tocsr() * 0.5; R = A", "K = A; K += A.T; R = A", "K = A.tocsr(); K *= 2; R = A",
+    "K = A.tocsr(); A *= 2; R = K", "K = A.T.tocsr(); K *= 2; R = A", "R = (A * zero).tocsr().data", "R = (A * 0).nnz",
+    "A *= zero; R = A.tocsr().nnz",
+])
+def test_what_only_some_formats_truncate_share_or_drop(statements, dtype):
+    def program(A, zero):
+        exec(statements, names := {"A": A, "zero": zero})
+        return {"y": names["R"].toarray() if hasattr(names["R"], "toarray") else names["R"]}
+
+    def inputs(format):
+        return {"A": sp.csr_matrix([[1, 2, 0], [0, 3, 4], [5, 0, 7]], dtype=dtype).asformat(format), "zero": 0}
+
+    formats, answered = ["csr", "csc", "coo", "lil", "dok", "dia"], set()
+    for traced, later in itertools.product(formats, formats):
+        with contextlib.suppress(ls.Invalid, ls.RunFailed, TypeError):  # The last is SciPy's refusal to cast.
+            got = ls.run_local(ls.trace(program, **inputs(traced)), inputs(later))
+            answered.add(later)
+            np.testing.assert_array_equal(got["y"], program(**inputs(later))["y"], f"{traced}, then {later}")
+    assert "coo" in answered

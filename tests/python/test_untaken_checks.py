@@ -11,6 +11,19 @@ UPPER = scipy.sparse.csr_matrix(([4.0, 1, 0, 3], FULL.indices, FULL.indptr))
 LONG = scipy.sparse.identity(20_000, format="lil")
 CROWDED = scipy.sparse.csr_matrix((np.ones(20_000), (np.arange(20_000) % 100, np.arange(20_000))), LONG.shape)
 
+
+def of_arrays(use):
+    return lambda indptr, indices: use(ls.csr_matrix((ls.ones(2), indices, indptr), (2, 2))).sum()
+
+
+SOUND = {"indptr": np.arange(3), "indices": np.arange(2)}
+MALFORMED = {"out of range": {"indices": np.array([0, 7])}, "indptr must": {"indptr": np.array([0, 9, 2])}}
+USES = {
+    "diagonal": lambda A: A.diagonal(), "dense": lambda A: A.toarray(), "sums": lambda A: abs(A).sum(0),
+    "transpose": lambda A: A.T.tocsr() @ ONES, "ilu": lambda A: ls.solvers.ilu(A, blocks=2)(ONES),
+    "triangle": lambda A: ls.solve_triangular(A, ONES), "sum": lambda A: (A + EYE) @ ONES,
+}
+
 # What is computed, inputs with which it works, inputs with which it fails, and why.
 CASES = {
     "triangle": (lambda A: ls.solve_triangular(A, ONES).sum(), {"A": UPPER}, {"A": FULL},
@@ -20,6 +33,8 @@ CASES = {
               {"order": np.array([1, 1])}, "list of swaps"),
     "blocks": (lambda A: ls.solvers.ssor(A, blocks=4)(ls.ones(20_000)).sum(), {"A": LONG.tocsr()}, {"A": CROWDED},
                "a block has over"),
+    **{f"{name}, {cause}": (of_arrays(use), SOUND, SOUND | bad, cause)
+       for name, use in USES.items() for cause, bad in MALFORMED.items()},
 }
 PLACES = {
     "arm": lambda use, n: ls.cond(n > 0, use, lambda: -1.0),

@@ -13,10 +13,11 @@ import numpy as np
 from .._array import Array, ArrayLike, apply, asarray, promoted
 from .._dtypes import FLOAT64, DType, promote_pair
 from .._elementwise import abs, equal, floor, maximum, minimum, sqrt, where
+from .._matrix_class import takes_columns
 from .._reductions import sum
 from .._shapes import pad
 from ..errors import Invalid
-from .elementwise import linalg_floats
+from .elementwise import linalg_floats, power_of_two_below
 from .matrices import diagonal
 
 
@@ -38,6 +39,7 @@ class SVDResult(NamedTuple):
 
 _EPS = float(np.finfo(FLOAT64).eps)
 _MOST_ROUNDINGS = 64  # An entry may be off by this many of its own `eps`, as when a mean has been subtracted.
+_GAP = 100  # Such noise lies far below all other singular values, where those of a polynomial fit fall step by step.
 
 
 def _matrices(function: str, a: ArrayLike) -> tuple[Array, DType]:
@@ -109,6 +111,21 @@ def _given_share(rcond: ArrayLike) -> Array:
     return where(share < 0, _EPS, share)
 
 
+def _entries_errors(matrix: Array, dtype: DType) -> tuple[Array, Array]:
+    """How far each entry may be off after one rounding, and after a mean has been subtracted.
+
+    A column (a row, in a wide matrix) is one quantity. It counts as exact if it is constant or has only whole numbers,
+    as years and their squares do. One that lies far from zero, as times do, has had no mean subtracted.
+    """
+    eps, samples = float(np.finfo(dtype).eps), -2 if matrix.shape[-2] >= matrix.shape[-1] else -1
+    span = matrix.max(samples, keepdims=True) - matrix.min(samples, keepdims=True) if matrix.size else matrix
+    spread = minimum(abs(matrix), span)
+    is_exact = (equal(floor(matrix), matrix) & (abs(matrix) < 1 / eps)).all(samples, keepdims=True)
+    once = minimum(power_of_two_below(matrix) * (eps / 2), spread)
+    centred = maximum(once, spread * (eps * min(max(matrix.shape[-2:]), _MOST_ROUNDINGS)))
+    return where(is_exact, 0, once), where(is_exact, 0, centred)
+
+
 def _rounding(matrix: Array, parts: SVDResult, dtype: DType) -> Array:
     """As a share of the greatest singular value, how much of each may come from rounding the matrix and its factors.
 
@@ -118,12 +135,15 @@ def _rounding(matrix: Array, parts: SVDResult, dtype: DType) -> Array:
     rows, columns = parts.U.shape[-2], parts.Vh.shape[-1]
     vectors, shares = parts.Vh if rows >= columns else parts.U.mT, where(parts.S > 0, parts.S / parts.S[..., :1], 0)
     sizes = sqrt(sum((shares[..., None] * vectors) ** 2, -2, keepdims=True))
-    of_factors, eps = sum(abs(vectors) * sizes, -1) * _EPS * max(rows, columns), float(np.finfo(dtype).eps)
+    of_factors = sum(abs(vectors) * sizes, -1) * _EPS * max(rows, columns)
     greatest = sum(parts.S[..., :1, None], -2, keepdims=True)  # Zero for an empty matrix.
-    relative = abs(matrix) / where(greatest > 0, greatest, 1)
-    of_entries = sum(abs(parts.U) * (relative @ abs(parts.Vh).mT), -2) * eps * min(max(rows, columns), _MOST_ROUNDINGS)
-    is_exact = (equal(floor(matrix), matrix) & (abs(matrix) < 1 / eps)).all((-2, -1))  # As years and their squares are.
-    return minimum(maximum(where(is_exact[..., None], 0, of_entries), of_factors), eps * max(rows, columns))
+    once, centred = (
+        sum(abs(parts.U) * (errors / where(greatest > 0, greatest, 1) @ abs(parts.Vh).mT), -2)
+        for errors in _entries_errors(matrix, dtype)
+    )
+    has_gap = ((shares <= centred) | (shares > _GAP * centred)).all(-1, keepdims=True)
+    most = float(np.finfo(dtype).eps) * max(rows, columns)
+    return minimum(maximum(where(has_gap, centred, once), of_factors), most)
 
 
 def _truncated(matrix: Array, dtype: DType, rcond: ArrayLike | None, default: float) -> tuple[Array, ...]:
@@ -150,6 +170,7 @@ def matrix_rank(a: ArrayLike, *, rtol: ArrayLike | None = None) -> Array:
     return sum(_exceeds(svdvals(matrix), share), -1)
 
 
+@takes_columns()
 def lstsq(a: ArrayLike, b: ArrayLike, rcond: ArrayLike | None = None) -> tuple[Array, Array, Array, Array]:
     """The shortest `x` that minimises `a @ x - b`, each column's squared residual, the rank and the singular values.
 

@@ -13,6 +13,7 @@ from .._elementwise import (
 )
 
 _FAR = 2.0**28  # From here on, adding 1 to a square changes nothing.
+_EXPONENT_BITS = 0x7FF << 52
 
 
 def floats(x: ArrayLike) -> Array:
@@ -28,6 +29,11 @@ def linalg_floats(x: ArrayLike) -> Array:
 
 def squared_size(x: Array) -> Array:
     return x.real * x.real + x.imag * x.imag if x.dtype.kind == "c" else x * x
+
+
+def power_of_two_below(x: Array) -> Array:
+    """Of a `float64`: the greatest that doesn't exceed its magnitude, or zero if it is subnormal."""
+    return (x.view(INT64) & _EXPONENT_BITS).view(FLOAT64)
 
 
 def ceil(x: ArrayLike) -> Array:

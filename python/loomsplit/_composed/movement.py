@@ -12,10 +12,12 @@ from .._array import Array, ArrayLike, asarray
 from .._dtypes import FLOAT64, INT32, INT64
 from .._effects import check
 from .._elementwise import equal
+from .._matrix_class import takes_columns
 from .._shapes import arange, broadcast_to, concatenate, ravel, reshape, transpose
 from ..errors import Invalid
 
 
+@takes_columns(0)
 def flip(x: ArrayLike, axis: Ints | None = None) -> Array:
     array = asarray(x)
     axes = many_axes(axis, array.ndim)

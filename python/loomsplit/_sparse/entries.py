@@ -9,7 +9,7 @@ import numpy as np
 from .._array import Array, Operand, asarray
 from .._in_place import expect_unchanged
 from .._tracing import current_scope, current_trace
-from .origin import Origin
+from .origin import Origin, format_of_dia
 
 # Expects what SciPy's count of the entries goes by, and if it is given `True`, what their order does.
 Tie: TypeAlias = Callable[[bool], None]
@@ -34,6 +34,7 @@ class Entries:
         self._array: Array | None = None if self.constant is not None else values
         self._scope = current_scope()
         self.ties: tuple[Tie, ...] = ()  # For where SciPy has since sorted and merged them in place.
+        self.doubts: list[Callable[[], None]] = []  # Each use excludes the formats in which SciPy has changed them.
 
     def array(self) -> Array:
         """A constant may serve several traces."""
@@ -42,7 +43,14 @@ class Entries:
             self._array = asarray(self._values)
             self._array.scope = self._scope
         self._array.expect_trace(trace)
+        for exclude in self.doubts:
+            exclude()
         return self._array
+
+    def shared_if(self, origin: Origin, format: str, other: "Entries") -> None:
+        """In that format, SciPy would change both where the program changes one."""
+        self.doubts.append(lambda: origin.exclude(*[format] * other.is_written))
+        other.doubts.append(lambda: origin.exclude(*[format] * self.is_written))
 
     @property
     def is_written(self) -> bool:
@@ -68,11 +76,33 @@ class Listing(NamedTuple):
     kind: str = ""  # SciPy's format, unless that is CSR or CSC.
     origin: Origin | None = None  # For as long as the matrix has the format of one that the program was given.
     is_merged: bool = False  # SciPy has added up the origin's repeats.
+    truncators: tuple[tuple[Origin, str], ...] = ()  # If one has its format, so has this, and keeps its dtype.
+    may_be_emptied: bool = False  # It is a LIL matrix times a number, which may be 0.
 
     @staticmethod
     def of(origin: Origin, format: str, places: Callable[[], Array | None], repeats: int) -> "Listing":
         kind = "" if origin.format in ("csr", "csc") else origin.format
-        return Listing(format, places, repeats, kind=kind, origin=origin)
+        truncators = (origin, "lil"), (origin, "dok")
+        return Listing(format, places, repeats, kind=kind, origin=origin, truncators=truncators)
+
+    def only_as_dok(self) -> "Listing":
+        """After an operation that compresses a LIL matrix."""
+        return self._replace(truncators=tuple(pair for pair in self.truncators if pair[1] == "dok"))
+
+    def truncators_of_sum(self, other: "Listing") -> tuple[tuple[Origin, str], ...]:
+        """A DOK matrix plus another is one, and in some of SciPy's releases plus any matrix."""
+        first, second = self.only_as_dok().truncators, other.only_as_dok().truncators
+        if not first or format_of_dia(lambda A: A.todok() + A.tocsr()) == "dok":
+            return first
+        return second if not second or any(origin.format == "dok" for origin, _ in first) else first
+
+    def times(self, factor: Operand) -> "Listing":
+        """Times 0, a LIL matrix has no entries, nor has a DIA matrix's `tocsr`. The traced format gets a check."""
+        if not isinstance(factor, Array) and factor != 0:
+            return self
+        others = [format for format in ("lil", "dia") if format != self.kind]
+        listing = self if self.origin is None else self.given(lambda: self.exclude(*others))
+        return listing._replace(may_be_emptied=self.kind == "lil")
 
     def tied(self, *ties: Tie) -> "Listing":
         return self._replace(ties=tuple(dict.fromkeys(self.ties + ties)))

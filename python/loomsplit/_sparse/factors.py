@@ -48,7 +48,7 @@ def _room(pattern: Pattern, rows: int, count: int) -> int:
 
 
 def _blocks(pattern: Pattern, rows: int) -> Blocks:
-    size, indptr, indices = pattern.shape[0], asarray(pattern.indptr), asarray(pattern.indices)
+    size, (indptr, indices) = pattern.shape[0], pattern.sound_arrays()
     if (count := -(-size // rows)) == 1:
         return Blocks(rows, indptr.astype(INT32)[None], indices.astype(INT32)[None], None)
     room, bounds = _room(pattern, rows, count), pad(indptr, (0, count * rows - size), constant_values=indptr[-1])

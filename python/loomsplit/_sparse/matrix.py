@@ -55,6 +55,8 @@ _CANCELS = (
 _BECAME_ZERO = "the graph takes the entries of a DIA matrix, but SciPy drops those that became zero; pass its tocsr()"
 _CAST_OF_REPEATS = "SciPy's releases differ in whether astype adds up repeated entries first"
 _BY_ROWS = "SciPy would list this transpose by rows, as its format has no columns; use A.T.tocsr()"
+_TRUNCATES = "SciPy would truncate the result for a LIL or DOK matrix of integers; call astype(float) or tocsr() first"
+_EMPTIED = "the graph takes the entries of a LIL matrix times 0, but SciPy drops them; pass its tocsr()"
 _NO_VECTOR = "SciPy keeps a BSR or DIA matrix's entries in blocks or diagonals; use A.tocsr()"
 
 
@@ -112,6 +114,10 @@ class SparseMatrix(Protocols):
     @property
     def stored_count(self) -> int:
         return self._pattern.nnz
+
+    @property
+    def is_stored_by_columns(self) -> bool:
+        return self._by_columns
 
     @property
     def is_written(self) -> bool:
@@ -187,13 +193,18 @@ class SparseMatrix(Protocols):
         if other._listing.refusal or (other._listing.format, other._sorter()) != (listing.format, self._sorter()):
             mixed = "a loop or branch gives this matrix in two formats, whose entries have two orders; use tocsr()"
             listing = listing._replace(refusal=other._listing.refusal or mixed)
+        listing = listing._replace(
+            truncators=tuple(dict.fromkeys(listing.truncators + other._listing.truncators)),
+            may_be_emptied=listing.may_be_emptied or other._listing.may_be_emptied,
+        )
         return self._with(_listing=listing, _gaps=self._gaps or other._gaps)
 
     @property
     def doubts(self) -> tuple[bool, ...]:
         """What is traced for this matrix, and not for a plain one."""
         listing = self._listing
-        return self._gaps is not None, bool(listing.conditions), bool(listing.ties), bool(listing.refusal)
+        doubts = listing.conditions, listing.ties, listing.refusal, listing.may_be_emptied
+        return self._gaps is not None, *map(bool, doubts)
 
     def copy(self) -> SparseMatrix:
         return self._with(_entries=Entries(self.stored.copy()))
@@ -212,13 +223,15 @@ class SparseMatrix(Protocols):
             listing = listing.tied(*(tie for tie in own.ties if isinstance(tie, RowTie)))
         if not self._by_columns:
             is_csr = own.format == "csr" and not own.kind
-            return (self if is_csr else self.copy())._with(_listing=listing)
+            return (self if is_csr else self._copied_unless("csr"))._with(_listing=listing)
         if own.format == "csc":  # SciPy keeps its order.
             listing = listing.given(self._expect_canonical)
         listing = listing.tied(*map(RowTie, own.ties_without("dia", *["unsorted"] * (own.format != "csc"))))
         pattern, order = self._pattern.transposed()
         values = _derived(Array.take, self.stored, order)
         entries = Entries(as_view(values, self.stored) if own.format == "csc" else values)
+        if own.format != "csc" and own.origin is not None:
+            self._entries.shared_if(own.origin, "csc", entries)
         gaps = self._gaps and self._gaps.changed(lambda mask: _derived(Array.take, mask, order))
         return self._with(_pattern=pattern, _entries=entries, _listing=listing, _by_columns=False, _gaps=gaps)
 
@@ -243,7 +256,7 @@ class SparseMatrix(Protocols):
             sums = apply("sparse_diagonal", operands, [k, self.shape[1]]).astype(self.dtype)
             return sums[max(-k, 0):max(self.shape[1] - k, 0)]
 
-        return _derived(add_up, asarray(self._pattern.indptr), asarray(self._pattern.indices), self.stored).copy()
+        return _derived(add_up, *self._pattern.sound_arrays(), self.stored).copy()
 
     def sum(self, axis: int | None = None) -> Array:
         """Along an axis it gives a vector, as SciPy's sparse arrays do."""
@@ -285,26 +298,29 @@ class SparseMatrix(Protocols):
             # SciPy drops the entries that cancel in a sum, so whether it would give an infinity can't be known.
             zeros_held = _derived(Array.any, self._mapped_by_cell(equal, 0)._values())
             check(~zeros_held | (p > 0), "a sparse matrix that stores a zero needs a positive power")
-        return self._sorted_by(self._mapped_by_cell(power, p))
+        return self._sorted_by(self._mapped_by_cell(power, p))._compressed()
 
     def __mul__(self, scalar: ArrayLike) -> SparseMatrix:
         return self._times_scalar(_scalar(scalar), by_multiply=self._is_array_class)
 
     def __truediv__(self, scalar: ArrayLike) -> SparseMatrix:
         quotient = self._scaled(divide, _scalar(scalar))
+        self._expect_no_truncation(quotient, "lil", "dok")
         return quotient if self.dtype == FLOAT64 else self._sorted_by(quotient)  # SciPy calls `astype` first.
 
     def __imul__(self, scalar: ArrayLike) -> SparseMatrix:
-        return self._replaced_by(self._scaled(multiply, _scalar(scalar)), "*=")
+        product = self._scaled(multiply, _scalar(scalar))
+        self._expect_no_truncation(product, "lil", "dok")
+        return self._replaced_by(product._with(_listing=product._listing.times(_scalar(scalar))), "*=")
 
     def __itruediv__(self, scalar: ArrayLike) -> SparseMatrix:
         return self._replaced_by(self / scalar, "/=")
 
     def __neg__(self) -> SparseMatrix:
-        return self._mapped(negative)
+        return self._mapped(negative)._with(_listing=self._listing.only_as_dok())
 
     def __abs__(self) -> SparseMatrix:
-        return self._sorted_by(self._mapped_by_cell(abs))
+        return self._sorted_by(self._mapped_by_cell(abs))._compressed()
 
     def __add__(self, other: Any) -> Any:
         return _combined(add, self, other)
@@ -366,6 +382,13 @@ class SparseMatrix(Protocols):
         vars(changed).update(members, _own_listing=self._listing if _listing is None else _listing)
         return changed
 
+    def _copied_unless(self, format: str) -> SparseMatrix:
+        """SciPy makes no copy of a run's matrix that has this format."""
+        copied = self.copy()
+        if self._listing.origin is not None:
+            self._entries.shared_if(self._listing.origin, format, copied._entries)
+        return copied
+
     def _as_matrix(self, result: Array, kind: AsMatrix) -> Array:
         return result if self._is_array_class else result.copy().standing_for(kind)
 
@@ -389,6 +412,8 @@ class SparseMatrix(Protocols):
         """For the entries in a new order. SciPy drops a DIA matrix's zeros on the way."""
         own = self._listing
         listing = Listing().given(*own.conditions, *[] if own.origin is None else [own.origin.exclude_filled])
+        if own.may_be_emptied:
+            return listing.given(self.copy()._expect_not_emptied)
         if own.kind != "dia":
             return listing
         pattern, stored = self._pattern, self.stored.copy()
@@ -398,7 +423,12 @@ class SparseMatrix(Protocols):
 
         return listing.given(expect_no_zeros)
 
+    def _expect_not_emptied(self) -> None:
+        if self._listing.may_be_emptied and self.stored_count:
+            check(_derived(Array.any, self.stored), _EMPTIED)
+
     def _expect_scipys_cells(self, in_order: bool = True) -> None:
+        self._expect_not_emptied()
         for expect in self._listing.conditions:
             expect()
         for tie in self._listing.ties:
@@ -438,6 +468,10 @@ class SparseMatrix(Protocols):
         listing = self._listing.given(self._expect_canonical).keeping("coo".__eq__)._replace(is_merged=True)
         unknown = "SciPy's releases differ in how abs, power and a new dtype order a COO matrix; call tocsr() first"
         return self._with(_listing=listing._replace(repeats=0, refusal=unknown) if listing.kind == "coo" else listing)
+
+    def _compressed(self) -> SparseMatrix:
+        """SciPy has made it of a LIL or DOK matrix's `tocsr`."""
+        return self._with(_listing=self._listing._replace(truncators=()))
 
     def _sorted_by(self, result: SparseMatrix) -> SparseMatrix:
         """Gives the `result` of an operation for which SciPy calls `sum_duplicates` on this matrix itself."""
@@ -544,7 +578,17 @@ class SparseMatrix(Protocols):
         """Of SciPy's formats, only LIL adds in place."""
         if self._listing.kind == "lil":
             record_write(self.stored, symbol)
+        elif self._listing.origin is not None:
+            self._entries.doubts.append(functools.partial(self._listing.origin.exclude, "lil"))
+        self._expect_no_truncation(total, "lil")
         return total
+
+    def _expect_no_truncation(self, result: SparseMatrix | Array, *formats: str) -> None:
+        """In these formats SciPy would store the result in this matrix's dtype."""
+        if is_inexact(self.dtype) or order_of(result.dtype) == order_of(self.dtype):
+            return
+        for origin, format in self._listing.truncators:
+            origin.exclude(*{format}.intersection(formats), why=_TRUNCATES)
 
     def _mapped(self, function: Callable[..., Array], *others: Operand) -> SparseMatrix:
         return self.with_stored(_derived(function, self.stored, *others))._with(_gaps=self._gaps)
@@ -569,7 +613,8 @@ class SparseMatrix(Protocols):
         """In some of SciPy's releases `multiply`, which is the `*` of the array classes, goes through `tocsr`."""
         product, own = self._scaled(multiply, factor), self._listing
         if not (by_multiply and (own.origin or own.kind) and format_of_dia(lambda A: A.multiply(2)) == "csr"):
-            return product
+            return product._with(_listing=product._listing.times(factor))
+        product = product._compressed()
         ties = Listing(origin=own.origin).keeping("csc".__eq__ if own.format == "csc" else self._compression_of).ties
         conditions = self._new_listing().conditions
         if own.kind in ("", "bsr"):
@@ -628,7 +673,7 @@ class SparseMatrix(Protocols):
                 return equal(spmv(indptr, indices, marks, ones(width, INT32)), 0)
             return equal(spmv_transposed(indptr, indices, marks, ones(height, INT32), width), 0)
 
-        return _derived(uncounted, gaps.mask(), asarray(self._pattern.indptr), asarray(self._pattern.indices))
+        return _derived(uncounted, gaps.mask(), *self._pattern.sound_arrays())
 
 
 def _derived(function: Callable[..., Array], *operands: Operand) -> Array:
@@ -710,7 +755,7 @@ def _combined(function: Callable[[Any, Any], Array], a: Any, b: Any) -> SparseMa
     by_columns, (a, b) = a._compression() == "csc", (a._promoted(b.dtype), b._promoted(a.dtype))
     # SciPy lists the sum in the order of its cells only if both terms are listed so.
     listing = a._listing.given(*b._listing.conditions, a._expect_canonical, b._expect_canonical)
-    ties = a._ties_of_sum(b)
+    ties, truncators = a._ties_of_sum(b), a._listing.truncators_of_sum(b._listing) if function is add else ()
     for term in (a, b):
         if term._listing.origin is not None and (by_columns or term._by_columns):
             listing = listing.given(functools.partial(term._expect_no_dia, True))  # Its lines may come unsorted.
@@ -725,7 +770,7 @@ def _combined(function: Callable[[Any, Any], Array], a: Any, b: Any) -> SparseMa
     total: SparseMatrix = a.with_stored(_derived(function, *parts))
     total = total._with(_pattern=pattern, _is_hinted=a._is_hinted or b._is_hinted, _listing=listing)
     total = total._with_gaps_at_zeros(is_exact=True)._sorted(by_columns)
-    return total._with(_listing=total._listing.tied(*ties))
+    return total._with(_listing=total._listing.tied(*ties)._replace(truncators=truncators))
 
 
 def sparse_operator(function: str, a: Any, b: Any) -> SparseMatrix | Array:

@@ -30,6 +30,7 @@ class Pattern:
         self.indptr, self.indices, self.shape, self.nnz = indptr, indices, shape, len(indices)
         self.has_spares, self._is_trusted = has_spares, True
         self.is_merged = False  # It is known that each row's columns rise.
+        self.made_of: tuple[Pattern, ...] = ()  # If it is computed: what it is the transpose or the union of.
 
     @staticmethod
     def of_user(indptr: Array, indices: Array, shape: tuple[int, int]) -> Pattern:
@@ -76,11 +77,28 @@ class Pattern:
 
         return once("count", checked, self) if self.has_spares else self.nnz
 
+    def sound_arrays(self) -> tuple[Array, Array]:
+        """`indptr` and `indices`, for work that is moved out of loops and branches, and so must not fail.
+
+        A malformed pattern gives zeros, and fails a run that gets to where they are used.
+        """
+
+        def traced() -> tuple[Array, Array]:
+            indptr, indices = asarray(self.indptr), asarray(self.indices)
+            is_sound = (indptr[:-1] <= indptr[1:]).all() & (indptr[0] >= 0) & (indptr[-1] <= self.nnz)
+            check(is_sound, "indptr must rise, and stay within the length of data")
+            is_inside = (indices >= 0) & (indices.astype(INT64) < self.shape[1])
+            is_unused = arange(self.nnz) >= indptr[-1]
+            check(is_inside | is_unused, f"a column's index is out of range for {self.shape[1]} columns")
+            return where(is_sound, indptr, 0), where(is_inside, indices, 0)
+
+        return (asarray(self.indptr), asarray(self.indices)) if self._is_trusted else once("sound", traced, self)
+
     def rows(self) -> Array:
         """The row of each entry."""
 
         def traced() -> Array:
-            indptr = asarray(self.indptr)
+            indptr = self.sound_arrays()[0]
             if not self._is_trusted:
                 check(equal(indptr[0], 0) & equal(indptr[-1], self.nnz), "indptr must go from 0 to the length of data")
             return cumsum(_counts(indptr[1:-1], self.nnz + 1))[:-1]
@@ -98,7 +116,7 @@ class Pattern:
         return self.without_spares(self.rows() * self.shape[1] + self.columns(), _spare_cell(self.shape))
 
     def columns(self) -> Array:
-        return once("columns", lambda: asarray(self.indices).astype(INT64), self)
+        return once("columns", lambda: self.sound_arrays()[1].astype(INT64), self)
 
     def is_below(self) -> Array:
         """For each entry, whether it lies below the diagonal."""
@@ -137,7 +155,7 @@ class Pattern:
             columns = self.without_spares(self.columns(), self.shape[1])
             order, indptr = argsort(columns), _traced_starts(columns, self.shape[1])
             pattern = Pattern(indptr, self.rows().take(order), self.shape[::-1], self.has_spares)
-            pattern.is_merged = self.is_merged
+            pattern.is_merged, pattern.made_of = self.is_merged, (self,)
             return pattern.like(mirrored) if self.has_example() else pattern, order
 
         def mirrored() -> NDArray:
@@ -192,7 +210,7 @@ def _merge(first: Pattern, second: Pattern) -> Union:
     rows, columns = divmod(full(count, _spare_cell(first.shape)).at[groups].min(ordered), max(width, 1))
     dtype = INT32 if max(count, width) < 2**31 else INT64
     pattern = Pattern(_traced_starts(rows, height).astype(dtype), columns.astype(dtype), first.shape, has_spares=True)
-    pattern.is_merged = True
+    pattern.is_merged, pattern.made_of = True, (first, second)
     if first.has_example() and second.has_example():
         pattern.like(lambda: np.union1d(first.example_cells(), second.example_cells()))
     return Union(pattern, places[:first.nnz], places[first.nnz:])

@@ -6,6 +6,7 @@ from typing import Any, TypeAlias
 from .._array import Array, ArrayLike, asarray, is_weak
 from .._dtypes import DType, inexact, promote
 from .._elementwise import conj, equal, where
+from .._matrix_class import takes_columns
 from .._reductions import sum
 from .._scipy import is_sparse
 from .._sparse.matrix import SparseMatrix, as_matrix
@@ -24,6 +25,7 @@ class Preconditioner:
         self.shape, self._solve, self._solve_definite = (size, size), solve, solve_definite or solve
         self._solve_positive = solve_positive or self._solve_definite
 
+    @takes_columns(1)
     def __call__(self, r: ArrayLike) -> Array:
         array = asarray(r)
         if array.ndim not in (1, 2) or len(array) != self.shape[0]:

@@ -5,13 +5,11 @@ from typing import Any
 import numpy as np
 
 from .._array import Array
-from .._composed.elementwise import squared_size
-from .._dtypes import BFLOAT16, FLOAT32, FLOAT64, INT64, DType, real_dtype
+from .._composed.elementwise import power_of_two_below, squared_size
+from .._dtypes import BFLOAT16, FLOAT32, FLOAT64, DType, real_dtype
 from .._elementwise import abs, clip, equal, sqrt, where
 from .._reductions import max, sum
 from .._shapes import ones
-
-_EXPONENT_BITS = 0x7FF << 52
 
 
 def limits(dtype: DType) -> Any:
@@ -26,8 +24,7 @@ def shrinker(x: Array, axis: int | None = None) -> Array:
         return ones((), real)
     least = float(limits(real).tiny)
     greatest = max(abs(x), axis).astype(FLOAT64)
-    power = (greatest.view(INT64) & _EXPONENT_BITS).view(FLOAT64)
-    return where(equal(greatest, 0), 1, 1 / clip(power, least, 1 / least)).astype(real)
+    return where(equal(greatest, 0), 1, 1 / clip(power_of_two_below(greatest), least, 1 / least)).astype(real)
 
 
 def length(x: Array, axis: int | None = None) -> Array:

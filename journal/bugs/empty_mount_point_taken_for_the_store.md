@@ -8,3 +8,4 @@
   The script expects a cluster that serves meanwhile, and so breaks. With the disk mounted before the next start, the run goes on from its checkpoint.
 - **Tests.** `FaultyDisk.TheOnlyNodeDoesNotTakeAnEmptyMountPointForItsStore`, `FaultyNode.*`.
 - **Cost.** Going on without a lost lone store takes one more step, which the node's error names.
+- **Since replaced** by [labels on the stores](missing_disks_that_go_unnoticed.md), with tests of their own.

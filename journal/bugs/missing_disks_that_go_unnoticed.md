@@ -1,11 +1,17 @@
-# Missing or old disks that go unnoticed
+# Missing, late and foreign disks went unnoticed
 
 - **Found by** a model, while it mended the neighbouring bugs. There is no script.
-- **Shows as** four cases:
-  - A separate, lone storage node starts empty if its whole data folder is away. While all other nodes answer, that is how a replacement looks; [otherwise it waits](stores_mounted_late_lose_an_upload.md).
-  - A lone coordinator serves from a disk that was rolled back whole.
-  - A new cluster that began with every disk missing collects a storage node's disk that is put back before any coordinator's. This has no test.
-  - `health` is 200, with warnings, on a recovered coordinator that awaits the others and takes no uploads.
-- **Cause.** The marks that would tell are on the missing disks, and a store doesn't know its cluster. The steps of a recovery wait for that 200.
-- **Open: not tried yet.**
-- **Tests,** expected to fail: `test_lone_storage_node_starts_empty_without_its_disk`, `test_lone_coordinator_serves_a_rolled_back_disk`, `test_health_is_ok_on_a_recovered_coordinator_alone`, in `tests/known_issues/test_machines.py`.
+- **Showed as** three cases, of which the first two lost data:
+  - A coordinator that started before its `data` was mounted began an empty store. Two such confirmed uploads, which vanished under the mounts.
+  - A new cluster that began with every disk missing collected a storage node's disk that was put back.
+  - A separate node that crashed on a bare mount point began a store there.
+- **Cause.** A store didn't know its cluster, and the records didn't know their stores. The marks that stood in for that, `store.made` among them, lay on the missing disks.
+- **Fix.** One rule, in `launch/roster.h`, replaces those marks and the nodes' questions to each other. Each store has a label with its cluster and its own id, and `stores/roster` names one store for each node.
+  A node serves only a store that a coordinator has admitted, and checks the label before and after each request. A pass of collection asks again. One unnamed store at a time may take a place by itself, so each write reaches a disk that was there before.
+- **Mount points.** No rule among machines can tell a mount point from a new disk, so machines that are restarted in turn would each pass for a replacement. The machine itself can: `node.started` now lists the mounts above its data, and it waits for them.
+- **Earlier releases.** A store without a label serves as before, and is labelled once most coordinators have the new build. A cluster that began with labels refuses one that holds chunks.
+- **Tests.** `Stores.*`, `AdmittedNode.*` and `test_launch_stores.py`, which replace those of the marks.
+- **Cost.** A new file in each store, and a new record. A node that starts takes no write for about 0.1 s, and none while etcd is down. Each request reads the label twice. Each coordinator asks each node ten times a second, and etcd once a second for each node.
+  Of several new disks, all but one need `store.accept`.
+- **Left.** Disks that are hidden without a mount, as by renaming, one machine at a time and each after all nodes served again, are replacements in every respect. If all are then put back at once, the cluster waits and says so.
+- **Wrong turns.** A command to accept a disk would need etcd, which `loomsplit up` doesn't keep running, so it is a file. `health` was first 200 before the stores were admitted; a test of `hold-store` showed it.

@@ -8,4 +8,4 @@
 - **Cost.** Emptying only `data/store` on two nodes, or on one while another is down, takes deleting `store.made` too. So does emptying it under a running node, unless that is restarted.
 - **A whole `data` that is away** has lost the mark too. So a separate node writes `node.started` beside its configuration, as coordinators do, and makes the mark again from that (`test_separate_storage_nodes_wait_for_disks_that_hold_all_their_data`). Replacing two such nodes at once also takes deleting `store.made`.
 - **A trap.** Only a coordinator may ping a store, so a separate node that asked that way waited for ever. `test_repair.py` showed it.
-- **Still open.** A coordinator that starts without all of its `data` looks like a replacement, and its store begins empty.
+- **Since replaced** by [labels on the stores](missing_disks_that_go_unnoticed.md), with tests of their own.

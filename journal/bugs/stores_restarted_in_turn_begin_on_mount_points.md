@@ -6,3 +6,4 @@
 - **Fix.** An empty node asks the others for a chunk that doesn't exist. Only a node with its disk says that it has no copy.
 - **Test.** `test_a_running_store_whose_disk_is_away_lets_no_other_begin_empty`.
 - **Cost.** None measured.
+- **Since replaced** by [labels on the stores](missing_disks_that_go_unnoticed.md), with tests of their own.

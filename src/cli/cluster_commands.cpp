@@ -246,7 +246,7 @@ void add_hold_store(CLI::App& app) {
 void add_role(CLI::App& app) {
   struct Arguments {
     std::string role;
-    fs::path file;
+    fs::path file, started_note;
     uint32_t index = 0;
   };
   const auto arguments = std::make_shared<Arguments>();
@@ -254,7 +254,9 @@ void add_role(CLI::App& app) {
   process.add_option("role", arguments->role)->required();
   process.add_option("config", arguments->file);
   process.add_option("index", arguments->index);
-  process.callback([arguments] { launch::run_role(arguments->role, arguments->file, arguments->index); });
+  process.add_option("note", arguments->started_note);
+  process.callback(
+      [arguments] { launch::run_role(arguments->role, arguments->file, arguments->index, arguments->started_note); });
 }
 
 }  // namespace

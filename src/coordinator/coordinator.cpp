@@ -25,6 +25,8 @@ state::ElectionOptions election_options(const Options& options, net::Address add
       .build = protocol::this_build(),
       .most_have_this_build = [coordinators_health =
                                    options.coordinators_health] { return coordinators_health().most_have_this_build; },
+      .most_have_another_build =
+          [coordinators_health = options.coordinators_health] { return coordinators_health().most_have_another_build; },
       .is_working = [&driver] { return !driver.is_stalled(); },
       .on_elected = [&driver](const state::Term& term) { driver.begin_term(term); },
       .on_deposed = [&driver] { driver.end_term(); }};
@@ -53,7 +55,8 @@ struct Coordinator::Parts {
         lookout(std::in_place, router, *election, doorman, store_watch),
         janitor(std::in_place, router, etcd, store,
                 JanitorOptions{.next_return = [this] { return store_watch.next_return(); },
-                               .short_of_room = [this] { return store_watch.short_of_room(); }}),
+                               .short_of_room = [this] { return store_watch.short_of_room(); },
+                               .check_store = options.check_store}),
         front(router, etcd, store, compilers, *janitor, store_watch) {}
 
   /// Ending the term lets forwarded calls return, and keeps the workers' leaving from being recorded as their failure.

@@ -12,7 +12,7 @@
 #include "coordinator/service/black_box.h"
 #include "net/credentials.h"
 #include "state/etcd.h"
-#include "store/client.h"
+#include "store/maintenance.h"
 
 namespace loomsplit::coordinator {
 
@@ -26,6 +26,7 @@ struct Options {
   std::vector<store::NodeRef> storage_nodes;
   Policy policy;
   std::function<CoordinatorsHealth()> coordinators_health = [] { return CoordinatorsHealth(); };
+  store::CheckStore check_store;
   Command compiler;  ///< See `Compilers`.
   Descriptor black_box = BlackBox::make_memory();
 };

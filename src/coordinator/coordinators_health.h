@@ -13,9 +13,13 @@ inline constexpr char kCollectionHolds[] = "keeper/holds/";
 struct CoordinatorsHealth {
   std::vector<std::string> troubles;  ///< For an operator, such as why one waits.
   bool most_have_this_build = false;
-  std::string against_changes;  ///< Why none may be acknowledged just now, if so.
+  bool most_have_another_build = false;     ///< One and the same.
+  std::string against_changes;              ///< Why none may be acknowledged just now, if so.
+  std::vector<std::string> waiting_stores;  ///< The storage nodes that have yet to be admitted.
 
-  void serialize(auto& archive) { archive(troubles, most_have_this_build, against_changes); }
+  void serialize(auto& archive) {
+    archive(troubles, most_have_this_build, most_have_another_build, against_changes, waiting_stores);
+  }
 };
 
 }  // namespace loomsplit::coordinator

@@ -23,6 +23,10 @@ fs::path etcd_log_folder(const Config& config) { return etcd_data(config) / "mem
 
 fs::path revision_file(const Config& config) { return config.data / "etcd" / "revision"; }
 
+fs::path revision_note(const Config& config) {
+  return config.started_note.empty() ? fs::path() : fs::path(config.started_note).replace_extension(".revision");
+}
+
 /// The same test as etcd's own.
 bool has_log(const Config& config) {
   std::error_code missing;

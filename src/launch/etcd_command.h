@@ -18,6 +18,8 @@ std::filesystem::path etcd_data(const Config& config);
 std::filesystem::path etcd_log_folder(const Config& config);
 /// A lone coordinator's `state::RevisionFloor`.
 std::filesystem::path revision_file(const Config& config);
+/// Its copy beside the configuration, if there is such a place.
+std::filesystem::path revision_note(const Config& config);
 bool has_log(const Config& config);
 std::string etcd_peer_url(const CoordinatorRef& coordinator);
 

@@ -1,7 +1,6 @@
 #include "launch/machine.h"
 
 #include <spdlog/spdlog.h>
-#include <unistd.h>
 
 #include "base/parallel.h"
 #include "base/system.h"
@@ -12,6 +11,7 @@
 #include "launch/host.h"
 #include "launch/kept_data.h"
 #include "launch/roles.h"
+#include "launch/start_note.h"
 #include "launch/store_probe.h"
 #include "state/revision_floor.h"
 #include "worker/shared_chunks.h"
@@ -51,16 +51,6 @@ std::vector<PortReservation> reserve_ports(const Config& config) {
   return ports;
 }
 
-/// Otherwise every start with an empty disk would pass for the first, and begin a new cluster.
-void require_first_start_can_be_noted(const Config& config) {
-  if (config.started_note.empty() || has_log(config) || fs::exists(config.started_note)) return;
-  require(
-      ::access(config.started_note.parent_path().c_str(), W_OK) == 0,
-      "{} has no data, and {} can't be written, so a lost disk would look like a first start. Is the disk mounted? If "
-      "it is meant to be empty, make that folder writable for this start",
-      config.data.string(), config.started_note.string());
-}
-
 /// Returns false if it is told to stop first.
 bool wait_for_empty_store(Supervisor& supervisor, const Config& config) {
   for (Instant next_word = Clock::now() + 3s; supervisor.tend(); supervisor.check_health()) {
@@ -85,6 +75,7 @@ bool prepare_first_start(Supervisor& supervisor, const Config& config) {
   require(never_answered || !fs::exists(config.started_note), "{}: {}", config.data.string(), kAllDataIsGone);
   if (!wait_for_empty_store(supervisor, config)) return false;
   set_aside_replaced(config);
+  fs::remove(revision_note(config));
   state::RevisionFloor::create(revision_file(config));
   return true;
 }
@@ -110,22 +101,17 @@ bool start_etcd(Supervisor& supervisor, const Config& config, const std::string&
   return true;
 }
 
-/// Returns false while there is no data yet.
-bool note_start(const Config& config) {
-  try {
-    if (!(config.own_coordinator() ? has_log(config) : has_store(config))) return false;
-    if (fs::exists(config.started_note)) return true;
-    write_file_durably(config.started_note, "While this file is here, an empty disk doesn't start a new cluster.\n");
-  } catch (const std::exception& error) {
-    spdlog::warn("{}; without that file, the loss of all disks looks like a first start", error.what());
-  }
-  return true;
-}
-
-/// A separate storage node that is missing all of its `data` has lost the store's own mark too.
-void recall_store(const Config& config) {
-  if (config.own_coordinator() || !fs::exists(config.started_note) || has_store(config)) return;
-  write_file_durably(store_made_mark(config), "", 0600);
+/// A disk that drops out leaves a mount point, which a new process would take for a new disk.
+Service store_service(const Config& config, Service service) {
+  const auto has_had_a_store = std::make_shared<bool>(has_store(config));
+  service.meanwhile = [=] { *has_had_a_store = *has_had_a_store || has_store(config); };
+  service.before_restart = [=, next = service.before_restart] {
+    require(!*has_had_a_store || has_store(config) || fs::exists(store_accept_file(config)),
+            "has lost its data in {}. Is the disk mounted? If it is meant to be empty, restart this machine",
+            store_directory(config).string());
+    next();
+  };
+  return service;
 }
 
 /// Saves what the children read, so that an edit to the original takes effect for all of them or none.
@@ -153,29 +139,30 @@ void start_machine(Supervisor& supervisor, Config config, const std::string& suf
   const auto scoreboard = std::make_shared<const Descriptor>(cores::Scoreboard::make_memory());
   const auto black_box = std::make_shared<const Descriptor>(coordinator::BlackBox::make_memory());
   const auto shared_chunks = std::make_shared<const Descriptor>(worker::SharedChunks::make_memory());
-  const auto start = [&](const std::string& role, const std::string& name, StopOrder order, uint32_t index = 0) {
+  const auto service = [&](const std::string& role, const std::string& name, StopOrder order, uint32_t index = 0) {
     // Through /proc, a restarted child is the same version as its siblings, even if the file has been replaced.
-    const Command command{"/proc/self/exe",
-                          {program_invocation_name, kRoleCommand, role, config.running_file(), std::to_string(index)},
-                          supervisor.add_log(name),
-                          true,
-                          role == "coordinator" ? black_box : scoreboard,
-                          role == "worker" ? shared_chunks : nullptr};
-    supervisor.start({name, command, order, mend_file});
+    Command command{"/proc/self/exe",
+                    {program_invocation_name, kRoleCommand, role, config.running_file(), std::to_string(index)},
+                    supervisor.add_log(name),
+                    true,
+                    role == "coordinator" ? black_box : scoreboard,
+                    role == "worker" ? shared_chunks : nullptr};
+    if (role == "coordinator" && !config.started_note.empty()) command.arguments.push_back(config.started_note);
+    return Service{name, command, order, mend_file};
   };
   const bool workers_first = leaving == ShutdownOrder::workers_first;
-  if (config.own_storage_node()) {
-    recall_store(config);
-    start("store", "store" + suffix, storage);
-  }
+  if (config.own_storage_node()) supervisor.start(store_service(config, service("store", "store" + suffix, storage)));
   if (config.own_coordinator() && !start_etcd(supervisor, config, "etcd" + suffix)) return;
-  if (config.own_coordinator()) start("coordinator", "coordinator" + suffix, workers_first ? second : first);
+  if (config.own_coordinator()) {
+    supervisor.start(service("coordinator", "coordinator" + suffix, workers_first ? second : first));
+  }
   for (uint32_t index = 0; index < *config.workers.count; ++index) {
-    start("worker", fmt::format("worker-{}", index), workers_first ? first : second, index);
+    supervisor.start(service("worker", fmt::format("worker-{}", index), workers_first ? first : second, index));
   }
 }
 
 void run_node(const Config& config) {
+  await_mounts(config);
   Supervisor supervisor(config.data);
   const std::vector<PortReservation> ports = reserve_ports(config);
   start_machine(supervisor, config, "", ShutdownOrder::workers_first);

@@ -13,6 +13,7 @@
 #include "launch/etcd_upgrade.h"
 #include "launch/host.h"
 #include "launch/kept_data.h"
+#include "launch/registrar.h"
 
 namespace loomsplit::launch {
 namespace {
@@ -101,6 +102,7 @@ Recovery prepare_data(const EtcdProgram& program, const Config& config, bool dro
   const Recovery found = while_it_runs(*etcd, std::bind_front(read_records, alone, drop_damaged));
   state::Etcd records(alone.etcd_options(alone.coordinators));
   if (config.coordinators.size() > 1) forbid_collection(config, records);
+  open_roster_after_recovery(config, records);
   fs::remove_all(scratch);
   return found;
 }
@@ -120,6 +122,7 @@ Recovery recover(const Config& config, bool drop_damaged) {
   const EtcdProgram program = admit_etcd(config);
   if (config.coordinators.size() == 1) {
     const Recovery found = prepare_data(program, config, drop_damaged);
+    if (fs::remove(revision_note(config))) sync_directory(revision_note(config).parent_path());
     fs::remove(revision_file(config));
     sync_directory(revision_file(config).parent_path());
     return found;

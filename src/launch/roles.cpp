@@ -18,6 +18,7 @@
 #include "launch/etcd_command.h"
 #include "launch/host.h"
 #include "launch/log_sink.h"
+#include "launch/registrar.h"
 #include "launch/store_probe.h"
 #include "launch/witness.h"
 #include "state/revision_floor.h"
@@ -26,8 +27,6 @@
 
 namespace loomsplit::launch {
 namespace {
-
-namespace fs = std::filesystem;
 
 /// A few for each worker of the largest cluster. The table takes 8 bytes for each.
 constexpr int kExpectedDescriptors = 4096;
@@ -52,41 +51,16 @@ void limit_arenas() {
   mallopt(M_TRIM_THRESHOLD, 64 << 20);  // Setting the one above would fix this at 128 KiB.
 }
 
-/// A store that has become empty may be a new disk, or one that isn't mounted yet. It begins again only if all other
-/// nodes have theirs, so that no write is confirmed by mount points alone. Returns false if it is told to stop first.
-bool wait_for_disk(const Config& config) {
-  const fs::path made_mark = store_made_mark(config);
-  const auto has_its_disk = [&](const store::NodeRef& node) {
-    return node.name == config.name || store_has_its_disk(config, node);
-  };
-  const sigset_t signals = termination();
-  const timespec pause{.tv_nsec = 500'000'000};
-  for (bool said = false; fs::exists(made_mark) && !has_store(config);) {
-    if (std::ranges::all_of(config.storage_nodes(), has_its_disk)) {
-      fs::remove(made_mark);
-      break;
-    }
-    if (!std::exchange(said, true)) {
-      spdlog::warn(
-          "{} is empty, and not all other storage nodes serve theirs. Is the disk mounted? To go on without its data, "
-          "delete {} while this machine runs",
-          store_directory(config).string(), made_mark.string());
-    }
-    if (sigtimedwait(&signals, nullptr, &pause) == SIGTERM) return false;
-  }
-  return true;
-}
-
 void run_store(const Config& config) {
   limit_arenas();
-  if (config.storage_nodes().size() > 1 && !wait_for_disk(config)) return;
   const store::NodeRef self = config.own_storage_node().value();
   const bool has_workers = config.workers.count > 0U;
   const store::StoreNode node({.address = config.listen_address(self.address),
                                .directory = store_directory(config),
                                .credentials = config.member_credentials(),
                                .peers = config.storage_nodes(),
-                               .made_mark = store_made_mark(config),
+                               .needs_admission = true,
+                               .accept_file = store_accept_file(config),
                                .large_chunks = has_workers ? Caching::use : Caching::bypass});
   wait_for_termination();
 }
@@ -119,12 +93,21 @@ void run_coordinator(const Config& config) {
   if (config.coordinators.size() > 1) {
     api.check_may_change = [&] { witness.check_may_change(); };
   } else {
-    etcd.floor = std::make_shared<state::RevisionFloor>(revision_file(config));
+    etcd.floor = std::make_shared<state::RevisionFloor>(
+        revision_file(config), state::RevisionFloor::Copy{revision_note(config), disk_of(config)});
   }
-  const auto coordinators_health = [&] {
+  const auto ask_witness = [&] {
     if (!etcd.floor) return witness.ask();
     coordinator::CoordinatorsHealth health;
     if (const std::optional<std::string> loss = etcd.floor->loss()) health.troubles.push_back(*loss);
+    return health;
+  };
+  Registrar registrar(config, etcd, ask_witness);
+  // They may know that this disk has been rolled back.
+  if (etcd.floor && !config.storage.empty()) registrar.await_first_checks();
+  const auto coordinators_health = [&] {
+    coordinator::CoordinatorsHealth health = ask_witness();
+    registrar.report(health);
     return health;
   };
   coordinator::Coordinator coordinator(
@@ -137,6 +120,7 @@ void run_coordinator(const Config& config) {
        .storage_nodes = config.storage_nodes(),
        .policy = make_policy(config.settings),
        .coordinators_health = coordinators_health,
+       .check_store = [&](size_t node) { registrar.check(node); },
        .compiler = {"/proc/self/exe", {program_invocation_name, kRoleCommand, "compiler"}},
        .black_box = Descriptor(STDIN_FILENO)});
   const api::Server server(api, coordinator);
@@ -185,7 +169,8 @@ void run_worker(const Config& config, uint32_t index) {
 
 }  // namespace
 
-void run_role(const std::string& role, const std::filesystem::path& config_file, uint32_t index) {
+void run_role(const std::string& role, const std::filesystem::path& config_file, uint32_t index,
+              const std::filesystem::path& started_note) {
   const sigset_t signals = termination();
   sigprocmask(SIG_BLOCK, &signals, nullptr);
   const StandardFloatEnvironment environment;
@@ -194,7 +179,8 @@ void run_role(const std::string& role, const std::filesystem::path& config_file,
   spdlog::set_default_logger(
       std::make_shared<spdlog::logger>("", never_hanging(std::make_shared<spdlog::sinks::stderr_sink_mt>())));
   if (role == "compiler") return coordinator::compiler::serve(STDIN_FILENO);
-  const Config config = read_config(config_file);
+  Config config = read_config(config_file);
+  config.started_note = started_note;
   if (role == "coordinator") return run_coordinator(config);
   if (role == "store") return run_store(config);
   require(role == "worker", "there is no process called {}", role);

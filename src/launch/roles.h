@@ -10,6 +10,7 @@ inline constexpr char kRoleCommand[] = "process";
 /// Works as a "coordinator", "store" or "worker" until SIGTERM. A worker has an `index`, and its machine's
 /// `cores::Scoreboard` as its standard input. A coordinator has its `BlackBox` there, and itself starts each
 /// "compiler", which needs no file.
-void run_role(const std::string& role, const std::filesystem::path& config_file, uint32_t index);
+void run_role(const std::string& role, const std::filesystem::path& config_file, uint32_t index,
+              const std::filesystem::path& started_note);
 
 }  // namespace loomsplit::launch

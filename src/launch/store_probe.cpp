@@ -12,9 +12,11 @@ Bytes ask(const Config& config, const store::NodeRef& node, const store::Request
   return store::call(nodes, 0, store::encode_request(request), {});
 }
 
-store::ChunkListing first_chunks(const Config& config, const store::NodeRef& node) {
+bool holds_chunks(const Config& config, const store::NodeRef& node) {
   try {
-    return codec::decode<store::ChunkListing>(ask(config, node, store::ListRequest{}));
+    const auto standing = codec::decode<store::Standing>(ask(config, node, store::StandingRequest{}));
+    if (!standing.serves) return standing.has_chunks;
+    return !codec::decode<store::ChunkListing>(ask(config, node, store::ListRequest{})).digests.empty();
   } catch (const Error& error) {
     fail(ErrorKind::unavailable,
          "a new cluster starts once all storage nodes answer, since a silent one may hold data: {}", error.what());
@@ -25,7 +27,7 @@ store::ChunkListing first_chunks(const Config& config, const store::NodeRef& nod
 
 void require_empty_store(const Config& config) {
   for (const store::NodeRef& node : config.storage_nodes()) {
-    if (first_chunks(config, node).digests.empty()) continue;
+    if (!holds_chunks(config, node)) continue;
     fail(ErrorKind::refused,
          "the storage node {} holds data, but no coordinator has its records. Are the disks mounted? To begin again "
          "with nothing, empty the data directory of every coordinator and storage node",
@@ -35,9 +37,9 @@ void require_empty_store(const Config& config) {
 
 std::filesystem::path store_directory(const Config& config) { return config.data / "store"; }
 
-std::filesystem::path store_made_mark(const Config& config) { return config.data / "store.made"; }
+std::filesystem::path store_accept_file(const Config& config) { return config.data / "store.accept"; }
 
-bool has_store(const Config& config) { return std::filesystem::exists(store_directory(config) / "chunks"); }
+bool has_store(const Config& config) { return store::has_store(store_directory(config)); }
 
 bool store_answers(const Config& config, const store::NodeRef& node) {
   try {
@@ -45,15 +47,6 @@ bool store_answers(const Config& config, const store::NodeRef& node) {
     return true;
   } catch (const Error&) {
     return false;
-  }
-}
-
-bool store_has_its_disk(const Config& config, const store::NodeRef& node) {
-  try {
-    ask(config, node, store::ReadRequest{});  // Only a node with its disk can say that it has no such chunk.
-    return true;
-  } catch (const Error& error) {
-    return error.kind() == ErrorKind::not_found;
   }
 }
 

@@ -104,12 +104,13 @@ void Supervisor::tend(Child& child) {
     child.process.reset();
   };
   if (child.process && child.process->exit()) note_exit(child.process->exit()->description, child.process->age());
-  if (child.process || !child.backoff.due()) return;
   try {
+    if (child.process) return child.service.meanwhile();
+    if (!child.backoff.due()) return;
     child.service.before_restart();
     child.process.emplace(child.service.command);
   } catch (const std::exception& error) {
-    note_exit(error.what(), {});
+    if (!child.process) note_exit(error.what(), {});
   }
 }
 

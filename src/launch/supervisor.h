@@ -17,6 +17,7 @@ struct Service {
   Command command;
   int stop_order = 0;                            ///< Lower ones have ended before this one is asked to stop.
   std::function<void()> before_restart = [] {};  ///< An exception from it puts the restart off.
+  std::function<void()> meanwhile = [] {};       ///< Called often while it runs. Exceptions are ignored.
 };
 
 /// Make one, on the main thread and before any other thread starts: it takes over the process's signals.

@@ -29,6 +29,17 @@ std::optional<std::string> doubt_about(const Config& config, const CoordinatorRe
   return fmt::format("the records on {} are in doubt: {}", coordinator.name, copy.detail);
 }
 
+/// A node that has just started may have yet to be admitted.
+void hold_all(store::Client& store, uint32_t seconds) {
+  for (const Instant deadline = Clock::now() + 3s;; std::this_thread::sleep_for(100ms)) {
+    try {
+      return store::Maintenance(store).hold(seconds);
+    } catch (const Error& error) {
+      if (error.kind() != ErrorKind::unavailable || Clock::now() > deadline) throw;
+    }
+  }
+}
+
 /// Takes the store through one scrub and one pass.
 class RepairCheck {
  public:
@@ -98,7 +109,7 @@ double await_repair(const Config& config, Duration timeout, const std::function<
 
 void hold_store(const Config& config, uint32_t seconds) {
   store::Client store = coordinators_client(config, /*timeout=*/60s);
-  store::Maintenance(store).hold(seconds);
+  hold_all(store, seconds);
   const Instant deadline = Clock::now() + kTimeToCatchUp;
   while (const std::optional<std::string> doubt = doubt_about(config, *config.own_coordinator())) {
     if (Clock::now() >= deadline) {

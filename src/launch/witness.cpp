@@ -178,20 +178,23 @@ coordinator::CoordinatorsHealth Witness::coordinators_health() const {
   all[self.name] = {self, Clock::now()};
   std::vector<MemberState> peers;
   coordinator::CoordinatorsHealth coordinators_health;
-  size_t alike = 0;
+  std::map<std::string, size_t> builds;
   for (const auto& [name, news] : all) {
     const auto& [state, heard_at] = news;
     if (Clock::now() - heard_at > kNewsHoldsFor) continue;
     if (name != self.name) peers.push_back(state);
     if (!state.trouble.empty())
       coordinators_health.troubles.push_back(fmt::format("the coordinator {} {}", name, state.trouble));
-    if (state.build == protocol::this_build()) {
-      ++alike;
-    } else {
+    ++builds[state.build];
+    if (state.build != protocol::this_build()) {
       coordinators_health.troubles.push_back(fmt::format("the coordinator {} has another build", name));
     }
   }
-  coordinators_health.most_have_this_build = alike > config_.coordinators.size() / 2;
+  for (const auto& [build, count] : builds) {
+    if (count <= config_.coordinators.size() / 2) continue;
+    coordinators_health.most_have_this_build = build == protocol::this_build();
+    coordinators_health.most_have_another_build = build != protocol::this_build();
+  }
   coordinators_health.against_changes = objection_to_changes(self, peers);
   if (self.history.tentative && !coordinators_health.against_changes.empty()) {
     coordinators_health.troubles.push_back(coordinators_health.against_changes);
@@ -245,6 +248,8 @@ void WitnessAsker::check_may_change() {
   }
   if (!against_changes_.empty()) fail(ErrorKind::unavailable, "{}", against_changes_);
 }
+
+std::string disk_of(const Config& config) { return load(config, read_saved(config)).disk; }
 
 void edit_member_state(const Config& config, const std::function<void(MemberState&)>& change) {
   const Bytes saved = read_saved(config);

@@ -70,6 +70,9 @@ class WitnessAsker {
   Instant allowed_until_;
 };
 
+/// See `MemberState::disk`.
+std::string disk_of(const Config& config);
+
 /// For a coordinator that is stopped. The caller holds its directory's lock.
 void edit_member_state(const Config& config, const std::function<void(MemberState&)>& change);
 

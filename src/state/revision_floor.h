@@ -18,13 +18,21 @@ class RevisionFloor {
   /// Whether the file proves that no answer has been passed on since `create`.
   static bool is_untouched(const std::filesystem::path& file);
 
+  /// One on another disk, which outlasts a rollback of the member's. It is kept as far as it can be, and never synced.
+  struct Copy {
+    std::filesystem::path file;
+    std::string disk;  ///< Identifies the member's. A copy that was made for another sets no floor.
+  };
+
   /// A file that is missing or damaged sets no floor.
-  explicit RevisionFloor(std::filesystem::path file);
+  explicit RevisionFloor(std::filesystem::path file, Copy copy = {});
 
   /// Call this before a request, and `admit` with its answer.
   Revision current() const { return durable_; }
   /// Raises the floor, durably. Throws `unavailable` if the member has ever been seen below it.
   void admit(Revision floor, Revision answered);
+  /// For other proof that the member has lost changes.
+  void condemn();
   /// Says so, if it has.
   std::optional<std::string> loss() const;
 
@@ -32,6 +40,7 @@ class RevisionFloor {
   void raise(Revision revision);
 
   const std::filesystem::path path_;
+  const Copy copy_;
   std::mutex mutex_;
   std::atomic<Revision> wanted_ = 0;
   std::atomic<Revision> durable_ = 0;

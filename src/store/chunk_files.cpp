@@ -1,7 +1,6 @@
 #include "store/chunk_files.h"
 
 #include <fcntl.h>
-#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
@@ -42,7 +41,6 @@ fs::path chunk_path(const fs::path& directory, const Digest& digest) {
 
 ChunkFiles::ChunkFiles(const NodeOptions& options) : options_(options) {
   require(!options.directory.empty(), "the store has no directory");
-  if (!options.made_mark.empty() && fs::exists(options.made_mark)) expect_disk();
   create_directories_durably(options.directory, kPrivateDirectory);
   lock_ = lock_directory(options.directory);
   check_format();
@@ -50,24 +48,6 @@ ChunkFiles::ChunkFiles(const NodeOptions& options) : options_(options) {
   for (uint32_t shard = 0; shard < kShards; ++shard) recover(shard);
   sync_directory(options.directory / "chunks");
   sync_directory(options.directory);
-  mark_as_made();
-}
-
-void ChunkFiles::expect_disk() const {
-  if (options_.made_mark.empty() || fs::exists(options_.directory / "chunks")) return;
-  fail(ErrorKind::unavailable,
-       "{} had stored data, and is empty: mount or restore it, or delete {} and restart to go on without that data",
-       options_.directory.string(), options_.made_mark.string());
-}
-
-/// A node on a full disk must still serve.
-void ChunkFiles::mark_as_made() const {
-  if (options_.made_mark.empty() || fs::exists(options_.made_mark)) return;
-  try {
-    write_file_durably(options_.made_mark, "", kPrivateFile);
-  } catch (const Error& error) {
-    spdlog::warn("{}", error.what());
-  }
 }
 
 void ChunkFiles::check_format() const {
@@ -100,7 +80,6 @@ void ChunkFiles::recover(uint32_t shard) {
 }
 
 void ChunkFiles::write(const Digest& digest, ByteView bytes, uint64_t room_to_leave) {
-  expect_disk();
   const bool is_new = is_absent(digest);
   const uint64_t replaced = is_new ? 0 : size(digest).value_or(0);
   begin_write(digest, bytes.size(), room_to_leave);

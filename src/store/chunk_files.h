@@ -35,8 +35,6 @@ class ChunkFiles {
   /// Whether it refuses large chunks, or soon will.
   bool is_short_of_room() const;
   bool is_read_only() const { return (examine_disk().f_flag & ST_RDONLY) != 0; }
-  /// Throws `unavailable` if the directory is away. See `NodeOptions::made_mark`.
-  void expect_disk() const;
   /// Throws `not_found` if there is no file.
   Bytes read(const Digest& digest) const;
   /// These two give nothing also if the file can't be examined just now.
@@ -57,7 +55,6 @@ class ChunkFiles {
   uint64_t reserve_of(const struct statvfs& disk) const;
   Caching caching_for(uint64_t bytes) const;
   void check_format() const;
-  void mark_as_made() const;
   void recover(uint32_t shard);
   void begin_write(const Digest& digest, uint64_t bytes, uint64_t room_to_leave);
   void end_write(uint64_t bytes, uint64_t freed);

@@ -102,7 +102,6 @@ SharedBytes LocalStore::read(const ChunkRef& chunk) {
     if (!bytes) bytes = load(chunk.digest);
     if (bytes) cache_.insert(chunk.digest, bytes, bytes->capacity());
   }
-  if (!bytes) files_.expect_disk();
   if (!bytes || bytes->size() != chunk.bytes) fail(ErrorKind::not_found, "no copy");
   return bytes;
 }

@@ -41,7 +41,6 @@ class LocalStore {
   void want_repair() { claims_.doubt(); }
   bool is_short_of_room() const { return files_.is_short_of_room(); }
   bool is_read_only() const { return files_.is_read_only(); }
-  void expect_disk() const { files_.expect_disk(); }
   void hurry(uint64_t sweep, std::span<const Claim> attempts) {
     guard_.hurry(sweep, {attempts.begin(), attempts.end()});
   }

@@ -21,10 +21,11 @@ class Pass {
  public:
   Pass(NodeSet& nodes, std::stop_token stop) : nodes_(nodes), stop_(std::move(stop)), views_(nodes.refs().size()) {}
 
-  MaintenanceReport run(const LiveChunks& live_chunks, const std::function<bool()>& may_collect,
-                        const DescribeLoss& describe, const Hurry& hurry) {
+  MaintenanceReport run(const CheckStore& check, const LiveChunks& live_chunks,
+                        const std::function<bool()>& may_collect, const DescribeLoss& describe, const Hurry& hurry) {
     // The order matters: see `SweepGuard`.
     begin_sweeps();
+    if (check) on_each_node(check);  // A sweep is good only for the store that it began on.
     live_ = live_chunks();
     std::ranges::sort(live_);
     live_.erase(std::unique(live_.begin(), live_.end()), live_.end());
@@ -256,7 +257,7 @@ MaintenanceReport Maintenance::run(const LiveChunks& live, const std::stop_token
                                    const std::function<bool()>& may_collect, const DescribeLoss& describe,
                                    const Hurry& hurry) {
   try {
-    return Pass(*client_.nodes_, stop).run(live, may_collect, describe, hurry);
+    return Pass(*client_.nodes_, stop).run(check_, live, may_collect, describe, hurry);
   } catch (const Error&) {
     if (stop.stop_requested()) return {};
     throw;

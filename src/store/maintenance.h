@@ -14,6 +14,8 @@ using LiveChunks = std::function<std::vector<ChunkRef>()>;
 using DescribeLoss = std::function<std::string(const std::vector<ChunkRef>&)>;
 /// If room is short: the holders of all attempts that could still record a reference when the live chunks were listed.
 using Hurry = std::function<std::optional<std::vector<Claim>>()>;
+/// Throws unless the store of this one of the client's nodes belongs to the records that name the live chunks.
+using CheckStore = std::function<void(size_t node)>;
 
 struct MaintenanceReport {
   uint64_t live_chunks = 0;
@@ -29,7 +31,7 @@ struct MaintenanceReport {
 /// Garbage collection and repair. Passes are safe to interrupt, to run late and to run from two processes at once.
 class Maintenance {
  public:
-  explicit Maintenance(Client& client) : client_(client) {}
+  explicit Maintenance(Client& client, CheckStore check = {}) : client_(client), check_(std::move(check)) {}
 
   /// One pass: calls `live`, removes the other chunks whose grace is over, and copies live chunks to the homes
   /// that lack them. It blocks, so give it its own thread, and repeat it every 10 to 30 s. Nodes that don't answer
@@ -56,6 +58,7 @@ class Maintenance {
 
  private:
   Client& client_;
+  const CheckStore check_;
 };
 
 }  // namespace loomsplit::store

@@ -10,6 +10,7 @@
 #include "base/sleep.h"
 #include "net/rpc.h"
 #include "net/spare_buffers.h"
+#include "store/admission.h"
 #include "store/courier.h"
 #include "store/local_store.h"
 #include "store/requests.h"
@@ -33,42 +34,23 @@ struct Repair {
   std::optional<std::string> loss;  ///< Set once a pass has ended.
 };
 
-}  // namespace
-
-class StoreNode::Impl {
+/// Answers for one store.
+class OpenStore {
  public:
-  explicit Impl(const NodeOptions& options)
+  explicit OpenStore(const NodeOptions& options)
       : options_(options),
         store_(options),
         courier_(options.peers.empty() ? nullptr : std::make_unique<Courier>(store_, options)),
-        server_({.address = options.address,
-                 .credentials = options.credentials,
-                 .max_threads = kThreads,
-                 .max_waiting = 65'536,
-                 .max_waiting_bytes = size_t{1} << 30},
-                [this](ByteView message, bool from_coordinator) { return handle(message, from_coordinator); }),
         scrubber_([this](const std::stop_token& stop) { scrub(stop); }) {}
 
-  const net::Address& address() const { return server_.address(); }
-
- private:
-  Bytes handle(ByteView message, bool from_coordinator) {
-    const Request request = decode_request(message);
-    if (!from_coordinator && !is_for_any_member(request)) {
-      fail(ErrorKind::denied, "only a coordinator may list or maintain the store");
-    }
-    Bytes reply;
-    try {
-      reply = std::visit([&](const auto& alternative) { return answer(alternative, message); }, request);
-    } catch (const FileError& error) {
-      // What the disk denies or can't find says nothing about the request, and may pass.
-      throw Error(error.kind() == ErrorKind::refused ? ErrorKind::refused : ErrorKind::unavailable, error.what());
-    }
+  Bytes handle(const auto& request, ByteView payload) {
+    Bytes reply = answer(request, payload);
     // Plain puts don't count, since other nodes' couriers make those.
     if (courier_ && reply.size() >= kLargeBytes) courier_->note_traffic();
     return reply;
   }
 
+ private:
   Bytes answer(const PassOnRequest& request, ByteView payload) {
     answer(request.put, payload);
     if (!courier_) return {};
@@ -129,8 +111,6 @@ class StoreNode::Impl {
     return {};
   }
 
-  Bytes answer(const DirectoryRequest&, ByteView) { return std::filesystem::absolute(options_.directory); }
-
   Bytes answer(const RepairedRequest& request, ByteView) {
     store_.note_repair(request.sweep);
     const std::lock_guard lock(repair_mutex_);
@@ -151,7 +131,6 @@ class StoreNode::Impl {
   }
 
   Bytes answer(const PingRequest&, ByteView) {
-    store_.expect_disk();
     const Bytes writing(store_.is_read_only() ? kReadOnly : "");
     const Bytes room(store_.is_short_of_room() ? kShortOfRoom : "");
     const std::lock_guard lock(repair_mutex_);
@@ -199,13 +178,101 @@ class StoreNode::Impl {
     }
   }
 
-  const NodeOptions options_;
+  const NodeOptions& options_;
   LocalStore store_;
   const std::unique_ptr<Courier> courier_;
   std::mutex repair_mutex_;
   Repair repair_;
-  net::RpcServer server_;
   std::jthread scrubber_;
+};
+
+template <class T>
+concept Reading = std::same_as<T, ReadRequest> || std::same_as<T, GatherRequest>;
+
+}  // namespace
+
+class StoreNode::Impl {
+ public:
+  explicit Impl(NodeOptions options)
+      : options_(std::move(options)),
+        admission_(options_, [this] { open(); }),
+        server_({.address = options_.address,
+                 .credentials = options_.credentials,
+                 .max_threads = kThreads,
+                 .max_waiting = 65'536,
+                 .max_waiting_bytes = size_t{1} << 30},
+                [this](ByteView message, bool from_coordinator) { return handle(message, from_coordinator); }) {}
+
+  const net::Address& address() const { return server_.address(); }
+
+ private:
+  Bytes handle(ByteView message, bool from_coordinator) {
+    const Request request = decode_request(message);
+    if (!from_coordinator && !is_for_any_member(request)) {
+      fail(ErrorKind::denied, "only a coordinator may list or maintain the store");
+    }
+    try {
+      return std::visit([&](const auto& alternative) { return answer(alternative, message); }, request);
+    } catch (const FileError& error) {
+      // What the disk denies or can't find says nothing about the request, and may pass.
+      throw Error(error.kind() == ErrorKind::refused ? ErrorKind::refused : ErrorKind::unavailable, error.what());
+    }
+  }
+
+  /// The disk may be mounted or unmounted at any moment, so it must be the right one before and after.
+  Bytes answer(const auto& request, ByteView payload) {
+    admission_.check();
+    const std::shared_ptr<OpenStore> store = open_store();
+    Bytes reply = store->handle(request, payload);
+    check_still_serves(store);
+    return reply;
+  }
+
+  /// A chunk vouches for itself, whatever the disk. Only its absence says nothing.
+  Bytes answer(const Reading auto& request, ByteView payload) {
+    const std::shared_ptr<OpenStore> store = open_store();
+    try {
+      return store->handle(request, payload);
+    } catch (const Error& error) {
+      if (error.kind() == ErrorKind::not_found) check_still_serves(store);
+      throw;
+    }
+  }
+
+  Bytes answer(const DirectoryRequest&, ByteView) { return std::filesystem::absolute(options_.directory); }
+
+  Bytes answer(const StandingRequest&, ByteView) { return codec::encode(admission_.standing()); }
+
+  Bytes answer(const LabelRequest& request, ByteView) {
+    admission_.write_label(request);
+    return {};
+  }
+
+  Bytes answer(const AdmitRequest& request, ByteView) {
+    admission_.admit(request);
+    return {};
+  }
+
+  void open() {
+    store_.store(nullptr);  // It may hold the lock of the same directory.
+    store_ = std::make_shared<OpenStore>(options_);
+  }
+
+  std::shared_ptr<OpenStore> open_store() {
+    if (std::shared_ptr<OpenStore> store = store_) return store;
+    admission_.check();
+    fail(ErrorKind::unavailable, "its store is changing");
+  }
+
+  void check_still_serves(const std::shared_ptr<OpenStore>& store) {
+    admission_.check();
+    if (store != store_.load()) fail(ErrorKind::unavailable, "its store is changing");
+  }
+
+  const NodeOptions options_;
+  std::atomic<std::shared_ptr<OpenStore>> store_;
+  Admission admission_;
+  net::RpcServer server_;
 };
 
 StoreNode::StoreNode(const NodeOptions& options) : impl_(std::make_unique<Impl>(options)) {}

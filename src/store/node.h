@@ -14,9 +14,10 @@ struct NodeOptions {
   std::filesystem::path directory;
   net::Credentials credentials;
   std::vector<NodeRef> peers;  ///< Those that it may pass copies on to.
-  /// A file elsewhere, which says that the directory has been made. An empty one is then a disk that is away, and not a
-  /// new store.
-  std::filesystem::path made_mark;
+  /// Whether it serves only a store that a coordinator has admitted. See `Admission`.
+  bool needs_admission = false;
+  /// An operator makes this file to say that the disk which is there is meant, even if it is empty.
+  std::filesystem::path accept_file;
   /// Filling the system's cache costs more than sending a chunk. It pays if workers on this machine read the files.
   Caching large_chunks = Caching::use;
 
@@ -34,7 +35,7 @@ struct NodeOptions {
 /// chunks.
 class StoreNode {
  public:
-  /// Creates the directory if need be. Throws if it is in use, is away, or has a newer format.
+  /// Throws if the directory is in use, or has a newer format.
   explicit StoreNode(const NodeOptions& options);
   ~StoreNode();
 

@@ -8,6 +8,7 @@
 #include "base/bytes.h"
 #include "store/blob.h"
 #include "store/grace.h"
+#include "store/label.h"
 #include "store/strided_range.h"
 
 namespace loomsplit::store {
@@ -143,10 +144,39 @@ struct HurryRequest {
   void serialize(auto& archive) { archive(sweep, attempts); }
 };
 
+/// The reply is a `Standing`.
+struct StandingRequest {
+  void serialize(auto&) {}
+};
+
+struct Standing {
+  Disk disk;
+  bool serves = false;
+  bool has_chunks = false;       ///< Taken for granted of a labelled store that serves.
+  bool has_had_a_store = false;  ///< Since the node started. An empty disk is then one that has dropped out.
+  bool is_accepted = false;      ///< See `NodeOptions::accept_file`.
+  void serialize(auto& archive) { archive(disk, serves, has_chunks, has_had_a_store, is_accepted); }
+};
+
+/// Labels the disk, if it is still the one that was judged. The reply is empty.
+struct LabelRequest {
+  Disk judged;
+  Label label;
+  void serialize(auto& archive) { archive(judged, label); }
+};
+
+/// Lets the node serve the disk that was judged, or else tells it why it may not. The reply is empty.
+struct AdmitRequest {
+  Disk judged;
+  std::string refusal;
+  void serialize(auto& archive) { archive(judged, refusal); }
+};
+
 /// New kinds go last, so that nodes of two releases can serve together.
 using Request = std::variant<PutRequest, ReadRequest, KeepRequest, BeginSweepRequest, ListRequest, RemoveRequest,
                              DirectoryRequest, RepairedRequest, WasRepairedRequest, HoldRequest, WantRepairRequest,
-                             PingRequest, ScrubRequest, ReleaseRequest, GatherRequest, PassOnRequest, HurryRequest>;
+                             PingRequest, ScrubRequest, ReleaseRequest, GatherRequest, PassOnRequest, HurryRequest,
+                             StandingRequest, LabelRequest, AdmitRequest>;
 
 /// Workers may add chunks, and read those whose digests they know. All else is for coordinators.
 inline bool is_for_any_member(const Request& request) {

@@ -123,6 +123,7 @@ def test_a_recovery_takes_no_change_and_collects_nothing_until_a_majority_has_jo
                  headers={"Authorization": f"Bearer {login['token']}"})
     assert reply.status_code == 503 and "a majority of the coordinators" in reply.text
     eventually(lambda: says_nothing_is_collected(f"the coordinator {a.host}", a))
+    eventually(lambda: "a majority of the coordinators" in health_error(a), pause=1)
     b.start()
     assert ls.connect(**login).add_user("ada")
     eventually(lambda: not a.has(f"keeper/holds/{a.host}"))
@@ -397,47 +398,6 @@ def test_a_database_that_etcd_cannot_open_does_not_count_as_other_records(cluste
     eventually(lambda: a.said("votes again"))
     assert (a.data / "etcd/replaced").exists() and not (a.data / "etcd/differed").exists()
     assert not b.has(f"keeper/holds/{a.host}")
-
-
-def test_a_store_begins_empty_again_only_while_all_others_have_their_disks(cluster):
-    a, b, _ = cluster
-    eventually(lambda: all((machine.data / "store.made").exists() for machine in cluster))
-    kill(a, b)
-    for machine in (a, b):
-        (machine.data / "store").rename(machine.folder / "away")
-    start(a, b)
-    eventually(lambda: all("Is the disk mounted?" in (each.data / "logs/store.log").read_text() for each in (a, b)))
-    assert not any((machine.data / "store").exists() for machine in (a, b))
-    (a.folder / "away").rename(a.data / "store")
-    eventually((b.data / "store/chunks").exists)
-
-
-def test_a_running_store_whose_disk_is_away_lets_no_other_begin_empty(cluster):
-    a, b, _ = cluster
-    eventually(lambda: all((machine.data / "store.made").exists() for machine in cluster))
-    kill(a)
-    for machine in (a, b):
-        (machine.data / "store").rename(machine.folder / "away")
-    start(a)
-    eventually(lambda: "Is the disk mounted?" in (a.data / "logs/store.log").read_text())
-    assert not (a.data / "store").exists()
-    (b.folder / "away").rename(b.data / "store")
-    eventually((a.data / "store/chunks").exists)
-
-
-def test_separate_storage_nodes_wait_for_disks_that_hold_all_their_data(tmp_path):
-    with machines(tmp_path, 1, storage=2) as (only, a, b):
-        start(only, a, b)
-        eventually(lambda: all((machine.folder / "node.started").exists() for machine in (a, b)))
-        kill(a, b)
-        for machine in (a, b):
-            machine.data.rename(machine.folder / "away")
-        start(a, b)
-        for log in (machine.data / "logs/store.log" for machine in (a, b)):
-            eventually(lambda: log.exists() and "Is the disk mounted?" in log.read_text())
-        assert not any((machine.data / "store").exists() for machine in (a, b))
-        (a.data / "store.made").unlink()
-        eventually(lambda: all((machine.data / "store/chunks").exists() for machine in (a, b)))
 
 
 @pytest.mark.parametrize("folder", [".", "etcd"])

@@ -78,25 +78,15 @@ def test_second_machine_of_one_name(tmp_path):
 
 
 @known_issue
-def test_lone_storage_node_starts_empty_without_its_disk(tmp_path):
-    with machines(tmp_path, 1, storage=1) as (coordinator, storage):
-        start([coordinator, storage])
-        reach(lambda: health(coordinator))
-        ls.connect(**login(tmp_path, [coordinator])).upload(np.arange(20_000.0))
-        storage.stop()
-        storage.data.rename(storage.folder / "unmounted")
-        storage.start()
-        assert not wait_until((storage.data / "store" / "chunks").exists, 10)
-
-
-@known_issue
 def test_lone_coordinator_serves_a_rolled_back_disk(tmp_path):
+    """The machine's folder is on that disk too."""
     with machines(tmp_path, 1) as (coordinator,):
         coordinator.start()
         reach(lambda: health(coordinator))
         coordinator.copy_disk()
         coordinator.put("acknowledged")
         coordinator.put_old_disk_back()
+        (coordinator.folder / "node.revision").unlink()
         coordinator.start()
         assert not wait_until(lambda: health(coordinator), 15) or coordinator.has("acknowledged")
 
@@ -132,21 +122,6 @@ def test_absent_large_workers_fail_run_for_memory(tmp_path):
         job = admin.submit(graph, {"seed": 0.0008}, workers=4)
         wait_until(lambda: has_ended(job), 10)
         assert job.status()["error"] is None
-
-
-@upgrade_issue
-@pytest.mark.takes_up_to(400)
-def test_minority_build_takes_over_during_upgrade(tmp_path):
-    with machines(tmp_path, 3, workers=1, program=OLD_PROGRAM) as everyone:
-        upgraded, *others = everyone[:3]
-        start(everyone, OLD_PROGRAM)
-        reach(lambda: have_workers(everyone[:3]))
-        restart(upgraded)
-        for restarts in range(8):
-            time.sleep(4)
-            assert wait_until(lambda: have_workers(others), 30), f"after {restarts} restarts"
-            scheduler = reach(lambda: health(others[0]))["scheduler"]
-            restart(next(each for each in others if each.host == scheduler), OLD_PROGRAM)
 
 
 @upgrade_issue

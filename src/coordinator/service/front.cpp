@@ -11,6 +11,8 @@ namespace loomsplit::coordinator {
 namespace {
 
 constexpr Duration kProbeTimeout = std::chrono::seconds(2);
+/// The steps of a recovery start the other coordinators only once the first is healthy.
+constexpr Duration kTimeToJoinARecovery = std::chrono::seconds(30);
 
 }  // namespace
 
@@ -160,7 +162,7 @@ std::string Front::metrics() {
   return metrics_text(std::nullopt);
 }
 
-void Front::add_store_troubles(Health& health) const {
+void Front::add_store_troubles(Health& health, const CoordinatorsHealth& coordinators) const {
   for (const std::string& node : store_watch_.short_of_room()) {
     health.warnings.push_back(fmt::format("the storage node {} is short of room: delete runs or uploads", node));
   }
@@ -169,11 +171,23 @@ void Front::add_store_troubles(Health& health) const {
     health.warnings.push_back(fmt::format("the disk of the storage node {} is read-only", node));
   }
   std::ranges::move(store_watch_.silent(), std::back_inserter(unwritable));
-  // A recovered coordinator that awaits the others takes no changes anyway, and says so. It serves reads.
-  if (!health.ok || store_watch_.shortfall(unwritable.size()) == 0 || !router_.allows_changes()) return;
+  std::ranges::copy(coordinators.waiting_stores, std::back_inserter(unwritable));
+  std::ranges::sort(unwritable);
+  unwritable.erase(std::unique(unwritable.begin(), unwritable.end()), unwritable.end());
+  if (!health.ok || store_watch_.shortfall(unwritable.size()) == 0 || !coordinators.against_changes.empty()) return;
   health.ok = false;
   health.problem =
       fmt::format("no run can start or end, since the store on {} takes no writes", fmt::join(unwritable, ", "));
+  for (const std::string& trouble : coordinators.troubles) health.problem += "; " + trouble;
+}
+
+void Front::add_recovery(Health& health, const CoordinatorsHealth& coordinators) {
+  if (coordinators.against_changes.empty()) return recovery_seen_at_.store({});
+  Instant since;
+  if (!health.ok || recovery_seen_at_.compare_exchange_strong(since, Clock::now())) return;
+  if (Clock::now() < since + kTimeToJoinARecovery) return;
+  health.ok = false;
+  health.problem = coordinators.against_changes;
 }
 
 Health Front::health() {
@@ -184,8 +198,10 @@ Health Front::health() {
               .workers = census.connected,
               .problem = census.outdone,
               .warnings = census.problems};
-    std::ranges::move(router_.troubles(), std::back_inserter(health.warnings));
-    add_store_troubles(health);
+    const CoordinatorsHealth coordinators = router_.coordinators_health();
+    std::ranges::copy(coordinators.troubles, std::back_inserter(health.warnings));
+    add_store_troubles(health, coordinators);
+    add_recovery(health, coordinators);
   } catch (const Error& error) {
     health.problem = error.what();
   }

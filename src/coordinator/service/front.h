@@ -61,7 +61,8 @@ class Front : public RunService {
   static constexpr Duration kSettlingTime = std::chrono::seconds(2);
 
   static Duration capped(Duration wait) { return std::clamp<Duration>(wait, {}, kMaxWait); }
-  void add_store_troubles(Health& health) const;
+  void add_store_troubles(Health& health, const CoordinatorsHealth& coordinators) const;
+  void add_recovery(Health& health, const CoordinatorsHealth& coordinators);
   RunView with_report(RunView view);
   RunRecord settled_record(const Caller& caller, RunId run);
 
@@ -71,6 +72,7 @@ class Front : public RunService {
   Compilers& compilers_;
   const Janitor& janitor_;
   const store::NodeWatch& store_watch_;
+  std::atomic<Instant> recovery_seen_at_ = Instant();
 };
 
 }  // namespace loomsplit::coordinator

@@ -112,9 +112,10 @@ bool Janitor::pass(const std::optional<state::ElectedMember>& leader, const std:
   const auto end = [&] { either.request_stop(); };
   const std::stop_callback on_stop(stop, end), on_interrupt(interrupt, end);
   try {
-    store::MaintenanceReport report = store::Maintenance(store_).run(
-        [&] { return live_chunks(either.get_token()); }, either.get_token(), [this] { return may_collect(); },
-        std::bind_front(&Janitor::describe_loss, this), [this] { return attempts_; });
+    store::MaintenanceReport report =
+        store::Maintenance(store_, options_.check_store)
+            .run([&] { return live_chunks(either.get_token()); }, either.get_token(), [this] { return may_collect(); },
+                 std::bind_front(&Janitor::describe_loss, this), [this] { return attempts_; });
     if (either.stop_requested()) return false;
     if (!report.loss.empty()) spdlog::error("{}", report.loss);
     const std::lock_guard lock(report_mutex_);

@@ -22,6 +22,7 @@ struct JanitorOptions {
   std::function<std::stop_token()> next_return = [] { return std::stop_token(); };
   /// The storage nodes that are. Passes then come often, and in a hurry.
   std::function<std::vector<std::string>()> short_of_room = [] { return std::vector<std::string>(); };
+  store::CheckStore check_store;
 };
 
 /// While this coordinator is elected: compacts etcd's history, repairs and collects the store, and tells the scheduler

@@ -51,7 +51,7 @@ class Router {
   bool elected() const { return driver_.elected(); }
   std::optional<state::ElectedMember> leader() const { return election_.leader(); }
   std::vector<std::string> troubles() const { return coordinators_health_().troubles; }
-  bool allows_changes() const { return coordinators_health_().against_changes.empty(); }
+  CoordinatorsHealth coordinators_health() const { return coordinators_health_(); }
   /// Throws `unavailable` if the scheduler has another build, whose calls may have another form.
   void check_build() const;
 

@@ -107,6 +107,18 @@ TEST(RevisionFloor, ALossIsRememberedHoweverFarTheMemberGetsLater) {
   EXPECT_THAT([&] { RevisionFloor(file).admit(7, 100); }, says("lost changes"));
 }
 
+TEST(RevisionFloor, ItsCopyOutlastsARollbackOfItsOwnDiskOnly) {
+  const ScratchDirectory scratch;
+  const std::filesystem::path file = scratch.path() / "revision", copy = scratch.path() / "copy";
+  RevisionFloor(file, {copy, "disk"}).admit(0, 7);
+  RevisionFloor::create(file);
+  EXPECT_EQ(RevisionFloor(file, {copy, "another disk"}).current(), 0);
+  RevisionFloor rolled_back(file, {copy, "disk"});
+  EXPECT_THAT([&] { rolled_back.admit(rolled_back.current(), 6); }, says("lost changes"));
+  RevisionFloor::create(file);
+  EXPECT_EQ(RevisionFloor(file, {copy, "disk"}).current(), 7);
+}
+
 TEST(RevisionFloor, GoesOnInTheFileThatIsThereOnceItsDiskIsBack) {
   const ScratchDirectory scratch;
   const std::filesystem::path file = scratch.path() / "revision", away = scratch.path() / "away";

@@ -48,6 +48,20 @@ TEST(Election, EverybodyLearnsTheLeaderAndAResignationHandsOver) {
   EXPECT_FALSE(may_write(etcd, first));
 }
 
+TEST(Election, AVacantPlaceIsLeftToTheBuildThatMostHave) {
+  EtcdServer server;
+  Etcd etcd(server.options());
+  std::atomic<int> asked = 0;
+  std::atomic<bool> is_outnumbered = true;
+  ElectionOptions options = patient_candidate("a");
+  options.most_have_another_build = [&] { return ++asked, is_outnumbered.load(); };
+  const Election a(etcd, options);
+  ASSERT_TRUE(eventually([&] { return asked > 2 || a.term(); }));
+  EXPECT_FALSE(etcd.get("election/leader"));
+  is_outnumbered = false;
+  EXPECT_TRUE(eventually([&] { return a.term().has_value(); }));
+}
+
 TEST(Election, ARestartedLeaderSucceedsItselfWithoutWaiting) {
   EtcdServer server;
   Etcd etcd(server.options());

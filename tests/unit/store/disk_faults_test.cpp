@@ -160,24 +160,6 @@ TEST_F(FaultyDisk, AFileThatCanNeitherBeExaminedNorReadIsNoCopy) {
   EXPECT_TRUE(counts());
 }
 
-TEST_F(FaultyDisk, TheOnlyNodeDoesNotTakeAnEmptyMountPointForItsStore) {
-  const NodeOptions options{.directory = root_.path() / "store", .made_mark = root_.path() / "made", .cache_bytes = 0};
-  store_.emplace(options);
-  put({});
-  std::filesystem::rename(options.directory, root_.path() / "away");
-  std::filesystem::create_directory(options.directory);
-  EXPECT_EQ(error_of([&] { store_->read(chunk_); }), ErrorKind::unavailable);
-  EXPECT_EQ(put({}), ErrorKind::unavailable);
-  EXPECT_EQ(error_of([&] { store_.emplace(options); }), ErrorKind::unavailable);
-
-  std::filesystem::rename(root_.path() / "away", options.directory);
-  EXPECT_EQ(*store_.emplace(options).read(chunk_), bytes_);
-  store_.reset();
-  std::filesystem::remove_all(options.directory);
-  std::filesystem::remove(options.made_mark);
-  EXPECT_EQ(error_of([&] { store_.emplace(options).read(chunk_); }), ErrorKind::not_found);
-}
-
 TEST(FaultyNode, CallsADisksErrorUnavailableWhateverItsKind) {
   const TestCluster cluster(1, {.cache_bytes = 0});
   const ChunkRef chunk = Client(cluster.refs, cluster.credentials).put_chunk("result");
@@ -185,18 +167,6 @@ TEST(FaultyNode, CallsADisksErrorUnavailableWhateverItsKind) {
   std::filesystem::create_directory(cluster.file(0, chunk));
   NodeSet nodes(cluster.refs, cluster.credentials, {});
   EXPECT_EQ(error_of([&] { call(nodes, 0, encode_request(ReadRequest{chunk}), {}); }), ErrorKind::unavailable);
-}
-
-TEST(FaultyNode, AnswersNoPingWhileItsDiskIsAway) {
-  const ScratchDirectory beside;
-  const TestCluster cluster(1, {.made_mark = beside.path() / "made"});
-  NodeSet nodes(cluster.refs, cluster.credentials, {});
-  const auto ping = [&] { call(nodes, 0, encode_request(PingRequest{}), {}); };
-  std::filesystem::rename(cluster.directory(0), beside.path() / "away");
-  std::filesystem::create_directory(cluster.directory(0));
-  EXPECT_EQ(error_of(ping), ErrorKind::unavailable);
-  std::filesystem::rename(beside.path() / "away", cluster.directory(0));
-  EXPECT_NO_THROW(ping());
 }
 
 TEST(FaultyNode, CollectsAChunkThatOnceFailedToRead) {

@@ -1,0 +1,7 @@
+# `health` is 200 on a recovered coordinator that takes no work
+
+- **Found by** a model, while it mended [the neighbouring bug](health_ok_without_store.md). There is no script.
+- **Shows as** 200, with warnings, until a majority of the coordinators has joined, however long that takes.
+- **Cause.** It was meant. Every release's steps for a recovery say to start the others once `health` answers, and the testers' scripts wait for that 200, as an operator's would.
+- **Mended in part.** It is 503 from 30 s after its first answer on, so a recovery that is stuck raises an alarm. A 503 from the start would hang those scripts in the middle of a recovery, which is worse.
+- **Tests.** `test_a_recovery_takes_no_change_and_collects_nothing_until_a_majority_has_joined`. For the first 30 s, expected to fail: `test_health_is_ok_on_a_recovered_coordinator_alone`.

@@ -1,0 +1,225 @@
+#include "launch/registrar.h"
+
+#include <absl/strings/escaping.h>
+#include <spdlog/spdlog.h>
+
+#include "base/codec.h"
+#include "base/sleep.h"
+#include "state/revision_floor.h"
+
+namespace loomsplit::launch {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr char kRosterKey[] = "stores/roster";
+/// A node that has started serves nothing until it is noticed.
+constexpr Duration kLookEvery = 100ms;
+constexpr Duration kNextStepAfter = 5ms;
+/// For a node that serves, and hasn't changed. The records may have.
+constexpr Duration kCheckEvery = 1s;
+constexpr Duration kCallTimeout = 2s;
+
+std::string random_id() { return absl::BytesToHexString(net::random_bytes(12)); }
+
+bool has_any(state::Etcd& etcd, const char* prefix) { return etcd.count(state::KeyRange::with_prefix(prefix)) > 0; }
+
+/// The roster as it was read, and what has been made of it since.
+struct Draft {
+  explicit Draft(state::Etcd& records) : etcd(records), entry(etcd.get(kRosterKey)) {
+    if (entry) {
+      roster = roster_from_json(entry->value);
+    } else {
+      roster = {.cluster = random_id(), .inherited = has_any(etcd, "scheduler/runs/") || has_any(etcd, "api/arrays/")};
+    }
+  }
+
+  bool is_changed() const { return !entry || roster != roster_from_json(entry->value); }
+
+  /// Returns false if another coordinator has changed it first.
+  bool save() {
+    return etcd
+        .commit({.when = {state::Compare::modified_at(kRosterKey, entry ? entry->modified : 0)},
+                 .then = {state::TransactionOp::put(kRosterKey, to_json(roster))}})
+        .succeeded;
+  }
+
+  state::Etcd& etcd;
+  const std::optional<state::Entry> entry;
+  Roster roster;
+};
+
+state::EtcdOptions stoppable(state::EtcdOptions options, std::stop_token stop) {
+  options.stop = std::move(stop);
+  options.timeout = kCallTimeout;
+  return options;
+}
+
+}  // namespace
+
+Registrar::Registrar(const Config& config, state::EtcdOptions etcd, AskHealth coordinators_health)
+    : config_(config),
+      coordinators_health_(std::move(coordinators_health)),
+      etcd_(stoppable(std::move(etcd), stop_.get_token())),
+      nodes_(config.storage_nodes()),
+      credentials_(config.member_credentials()),
+      watches_(nodes_.size()) {
+  for (size_t node = 0; node < watches_.size(); ++node) connect_afresh(node);
+  for (size_t node = 0; node < watches_.size(); ++node) threads_.emplace_back(&Registrar::watch, this, node);
+}
+
+Registrar::~Registrar() { stop_.request_stop(); }
+
+void Registrar::report(coordinator::CoordinatorsHealth& health) const {
+  const std::lock_guard lock(mutex_);
+  for (size_t node = 0; node < watches_.size(); ++node) {
+    if (!watches_[node].serves) health.waiting_stores.push_back(nodes_[node].name);
+    if (watches_[node].refusal.empty()) continue;
+    health.troubles.push_back(fmt::format("the storage node {} waits: {}", nodes_[node].name, watches_[node].refusal));
+  }
+}
+
+void Registrar::note_service(size_t node, bool serves) {
+  const std::lock_guard lock(mutex_);
+  watches_[node].serves = serves;
+}
+
+void Registrar::await_first_checks() {
+  std::unique_lock lock(mutex_);
+  checked_.wait_for(lock, 2 * kCallTimeout, [this] { return std::ranges::all_of(watches_, &Watch::was_checked); });
+}
+
+void Registrar::note(size_t node, const std::string& refusal) {
+  const std::lock_guard lock(mutex_);
+  if (watches_[node].refusal != refusal && !refusal.empty()) {
+    spdlog::warn("the storage node {} waits: {}", nodes_[node].name, refusal);
+  }
+  watches_[node].was_checked = true;
+  watches_[node].refusal = refusal;
+  checked_.notify_all();
+}
+
+/// TCP's own retries could hide a node's return for seconds.
+void Registrar::connect_afresh(size_t node) {
+  auto line = std::make_shared<store::NodeSet>(std::vector{nodes_[node]}, credentials_,
+                                               store::ClientOptions{.timeout = kCallTimeout});
+  const std::lock_guard lock(mutex_);
+  std::swap(watches_[node].line, line);
+}
+
+Bytes Registrar::ask(size_t node, const store::Request& request) {
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<store::NodeSet> line = watches_[node].line;
+  lock.unlock();
+  return store::call(*line, 0, store::encode_request(request), stop_.get_token());
+}
+
+store::Standing Registrar::standing_of(size_t node) {
+  try {
+    return codec::decode<store::Standing>(ask(node, store::StandingRequest{}));
+  } catch (const Error& error) {
+    if (error.kind() != ErrorKind::invalid) throw;
+    return {.disk = {store::Disk::unlabelled}, .serves = true, .has_chunks = true};  // It is of an earlier release.
+  }
+}
+
+void Registrar::check(size_t node) {
+  const std::string& name = nodes_[node].name;
+  const store::Standing standing = standing_of(node);
+  Draft draft(etcd_);
+  const Judgement judgement = judge_store(draft.roster, name, standing, watches_.size(), "");
+  if (!judgement.refusal.empty()) fail(ErrorKind::unavailable, "storage node {}: {}", name, judgement.refusal);
+}
+
+void Registrar::watch(size_t node) {
+  Instant next_check;
+  Bytes last_seen;
+  for (Duration rest{}; sleep_for(rest, stop_.get_token());) {
+    rest = kLookEvery;
+    bool has_answered = false;
+    try {
+      const store::Standing standing = standing_of(node);
+      has_answered = true;
+      note_service(node, standing.serves);
+      store::Standing unmarked = standing;
+      unmarked.disk.label.mark = 0;
+      if (codec::encode(unmarked) == last_seen && Clock::now() < next_check) continue;
+      last_seen = codec::encode(unmarked);
+      const Duration until_next = tend(node, standing);
+      next_check = Clock::now() + until_next;
+      rest = std::min(rest, until_next);
+    } catch (const std::exception& error) {
+      spdlog::debug("can't check the store of {}: {}", nodes_[node].name, error.what());
+      next_check = {};
+      if (has_answered) continue;
+      note(node, "");
+      connect_afresh(node);
+    }
+  }
+}
+
+Duration Registrar::tend(size_t node, const store::Standing& standing) {
+  const std::string& name = nodes_[node].name;
+  Draft draft(etcd_);
+  Judgement judgement = judge_store(draft.roster, name, standing, watches_.size(), random_id());
+  const bool is_alone = config_.coordinators.size() == 1;
+  const bool is_welcome = judgement.refusal.empty();
+  if (judgement.knows_later_records && is_alone) etcd_.options().floor->condemn();
+  // Several coordinators witness each other. A lone one has only the nodes on other machines.
+  if (is_alone && is_welcome && name != config_.name) {
+    Place& place = draft.roster.places.at(name);
+    judgement.label = {draft.roster.cluster, place.store, ++place.mark};
+  }
+
+  if (draft.is_changed() || judgement.label || standing.serves != is_welcome) {
+    const coordinator::CoordinatorsHealth health = coordinators_health_();
+    // A recovery that may yet be given up must leave the stores as they are.
+    if (!health.against_changes.empty()) return kLookEvery;
+    if (draft.is_changed() && !draft.save()) return kNextStepAfter;
+    // A store with a label needs a coordinator of this release at each start.
+    if (standing.disk.kind == store::Disk::unlabelled && !is_alone && !health.most_have_this_build) {
+      judgement.label.reset();
+    }
+  }
+  note(node, judgement.label ? "" : judgement.refusal);
+  try {
+    if (standing.serves != is_welcome || (!is_welcome && !judgement.label))
+      ask(node, store::AdmitRequest{standing.disk, judgement.refusal});
+    if (judgement.label) ask(node, store::LabelRequest{standing.disk, *judgement.label});
+  } catch (const Error& error) {
+    // A node on a full disk or of an earlier release serves without its label.
+    if (!standing.serves || !is_welcome) throw;
+  }
+  if (is_welcome && standing.serves && draft.roster.places.at(name).on_trial) end_trial(node);
+  return standing.serves == is_welcome && (is_welcome || !judgement.label) ? kCheckEvery : kNextStepAfter;
+}
+
+void Registrar::end_trial(size_t node) {
+  Draft draft(etcd_);
+  try {
+    for (size_t other = 0; other < nodes_.size(); ++other) {
+      if (!standing_of(other).serves) return;
+    }
+  } catch (const Error&) {
+    return;
+  }
+  draft.roster.places.at(nodes_[node].name).on_trial = false;
+  draft.save();
+}
+
+void open_roster_after_recovery(const Config& config, state::Etcd& etcd) {
+  // Marks grow by one a second, so the date passes those that any store has seen.
+  const auto now = std::chrono::floor<std::chrono::milliseconds>(std::chrono::system_clock::now()).time_since_epoch();
+  Draft draft(etcd);
+  if (!draft.entry) draft.roster.inherited = draft.roster.remade = true;
+  for (const store::NodeRef& node : config.storage_nodes()) {
+    Place& place = draft.roster.places[node.name];
+    place.recovered = true;
+    place.given_up =
+        node.name != config.name && std::ranges::count(config.coordinators, node.name, &CoordinatorRef::name) > 0;
+    if (config.coordinators.size() == 1) place.mark = std::max<int64_t>(place.mark, now.count());
+  }
+  ensure(draft.save(), "the list of stores changed during the recovery");
+}
+
+}  // namespace loomsplit::launch

@@ -1,0 +1,62 @@
+// Checks each storage node's store against the cluster's records. `roster.h` has the rules; this carries them out.
+#pragma once
+
+#include <condition_variable>
+#include <thread>
+
+#include "coordinator/coordinators_health.h"
+#include "launch/config.h"
+#include "launch/roster.h"
+#include "store/node_set.h"
+
+namespace loomsplit::launch {
+
+/// Every coordinator has one, which works on its own threads from construction to destruction. Thread-safe.
+class Registrar {
+ public:
+  using AskHealth = std::function<coordinator::CoordinatorsHealth()>;
+
+  Registrar(const Config& config, state::EtcdOptions etcd, AskHealth coordinators_health);
+  ~Registrar();
+
+  /// Adds the nodes that wait, and why.
+  void report(coordinator::CoordinatorsHealth& health) const;
+  /// Asks the node and the records afresh. Throws `unavailable` unless those name its store.
+  void check(size_t node);
+  /// Waits a few seconds at most, until each node that answers has been checked once.
+  void await_first_checks();
+
+ private:
+  struct Watch {
+    std::shared_ptr<store::NodeSet> line;
+    bool was_checked = false;
+    bool serves = false;  ///< When it last answered.
+    std::string refusal;
+  };
+
+  void watch(size_t node);
+  /// Returns how long to rest.
+  Duration tend(size_t node, const store::Standing& standing);
+  void end_trial(size_t node);
+  Bytes ask(size_t node, const store::Request& request);
+  void connect_afresh(size_t node);
+  store::Standing standing_of(size_t node);
+  void note_service(size_t node, bool serves);
+  void note(size_t node, const std::string& refusal);
+
+  const Config config_;
+  const AskHealth coordinators_health_;
+  std::stop_source stop_;
+  state::Etcd etcd_;
+  const std::vector<store::NodeRef> nodes_;
+  const net::Credentials credentials_;
+  mutable std::mutex mutex_;
+  std::condition_variable checked_;
+  std::vector<Watch> watches_;
+  std::vector<std::jthread> threads_;
+};
+
+/// For `loomsplit recover`, which gives up the other coordinators' disks, and may go back to older records.
+void open_roster_after_recovery(const Config& config, state::Etcd& etcd);
+
+}  // namespace loomsplit::launch

@@ -1,0 +1,102 @@
+#include "launch/roster.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+
+namespace loomsplit::launch {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Place, store, mark, on_trial, recovered, given_up)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Roster, cluster, inherited, remade, places)
+
+namespace {
+
+using store::Disk;
+
+constexpr int kVersion = 1;
+
+enum class Welcome : uint8_t { none, on_trial, full };
+
+/// For a store that the roster doesn't name.
+Welcome welcome_for(const Roster& roster, const std::string& node, const store::Standing& standing, size_t nodes) {
+  const auto place = roster.places.find(node);
+  if (standing.is_accepted) return Welcome::full;
+  if (standing.disk.kind == Disk::empty && standing.has_had_a_store) return Welcome::none;
+  if (place == roster.places.end()) {
+    const bool is_older = standing.disk.kind == Disk::unlabelled || standing.has_chunks;
+    if (!roster.inherited || is_older) return Welcome::full;
+  } else if (place->second.given_up || (place->second.recovered && standing.has_chunks)) {
+    return Welcome::full;
+  }
+  const auto is_in_the_way = [&](const auto& other) { return other.first != node && other.second.on_trial; };
+  return nodes > 1 && std::ranges::none_of(roster.places, is_in_the_way) ? Welcome::on_trial : Welcome::none;
+}
+
+bool is_foreign(const Roster& roster, const std::string& node, const store::Standing& standing) {
+  const auto place = roster.places.find(node);
+  const bool has_place = place != roster.places.end();
+  if (standing.disk.kind == Disk::unlabelled) return has_place && !roster.inherited && !standing.is_accepted;
+  if (standing.disk.kind != Disk::labelled || standing.disk.label.cluster == roster.cluster) return false;
+  return !(roster.remade && has_place && place->second.recovered);
+}
+
+std::string refusal_of(const store::Standing& standing) {
+  return fmt::format(
+      "its store {}. Is the right disk mounted? To go on without the data of the last one, create the file "
+      "`store.accept` in its data directory",
+      standing.has_chunks ? "isn't the one that the records name" : "is empty");
+}
+
+}  // namespace
+
+std::string to_json(const Roster& roster) {
+  nlohmann::json json = roster;
+  json["version"] = kVersion;
+  return json.dump();
+}
+
+Roster roster_from_json(std::string_view text) {
+  const auto json = nlohmann::json::parse(text);
+  require(json.at("version") <= kVersion, "the list of stores was written by a newer version of Loomsplit");
+  return json.get<Roster>();
+}
+
+Judgement judge_store(Roster& roster, const std::string& node, const store::Standing& standing, size_t nodes,
+                      const std::string& fresh_id) {
+  const Disk& disk = standing.disk;
+  const bool foreign = is_foreign(roster, node, standing);
+  if (foreign && standing.has_chunks) {
+    return {
+        "its store holds another cluster's data, and is left alone. Are all disks mounted? To give that data up, stop "
+        "its machine, and empty its data directory"};
+  }
+  const Welcome welcome = welcome_for(roster, node, standing, nodes);
+  if (foreign || disk.kind == Disk::empty) {
+    if (welcome == Welcome::none) return {refusal_of(standing)};
+    return {"its store is being made", store::Label{roster.cluster, fresh_id}};
+  }
+
+  const auto found = roster.places.find(node);
+  const bool has_place = found != roster.places.end();
+  const Place before = has_place ? found->second : Place{};
+  if (disk.label.mark > before.mark && !before.recovered) {
+    return {.refusal = "its store has seen later records than the coordinator has", .knows_later_records = true};
+  }
+  std::string id = disk.label.store;
+  if (disk.kind != Disk::labelled) id = disk.kind == Disk::unlabelled ? kInheritedStore : before.store;
+  const bool is_named = id == before.store && has_place;
+  if (!is_named && welcome == Welcome::none) return {refusal_of(standing)};
+
+  roster.inherited |= disk.kind == Disk::unlabelled;
+  const store::Label label{roster.cluster, id, std::max(before.mark, disk.label.mark)};
+  // Until it bears the cluster's name, only `recovered` tells it from a foreign one.
+  const bool is_renamed = disk.kind == Disk::labelled && disk.label.cluster != roster.cluster;
+  roster.places[node] = {.store = id,
+                         .mark = label.mark,
+                         .on_trial = is_named ? before.on_trial : welcome == Welcome::on_trial,
+                         .recovered = is_renamed};
+  return {"", disk.kind == Disk::labelled && disk.label == label ? std::nullopt : std::optional(label)};
+}
+
+}  // namespace loomsplit::launch

@@ -20,6 +20,8 @@ using namespace std::chrono_literals;
 constexpr Duration kFirstPatience = 3s;
 /// For each of the requests that run in parallel.
 constexpr double kSlowestBytesPerSecond = 128 << 10;
+/// Of a request's time. A cluster that takes each slow upload and then fails it is given up on too.
+constexpr int kMostRenewals = 4;
 
 std::string header_word(std::string_view what, const std::string& text) {
   std::string word(absl::StripAsciiWhitespace(text));
@@ -162,7 +164,8 @@ Bytes Session::repeat(const Request& request, PendingChange* change) {
                      .is_patient = true,
                      .stop = request.stop};
   call.headers["Content-Type"] = request.content_type;
-  const Instant deadline = Clock::now() + give_up_after_.load();
+  Instant deadline = Clock::now() + give_up_after_.load();
+  int renewals = 0;
   std::vector<std::string> problems(servers_.size());
   const std::vector<size_t> order = roster_.order();
   // The system takes megabytes at once, so a slow upload looks like silence.
@@ -181,6 +184,9 @@ Bytes Session::repeat(const Request& request, PendingChange* change) {
         return *std::move(answer);
       }
       if (server == order.back()) sleep_for(pause, request.stop);
+      // The cluster wasn't away while bytes were moving.
+      const Instant moved = servers_[server].http->last_transfer();
+      if (moved > start + kFirstPatience && renewals++ < kMostRenewals) deadline = moved + give_up_after_.load();
       time_left = deadline - Clock::now();
       if (time_left <= 0s && !request.stop.stop_requested()) give_up(problems);
     }

@@ -21,6 +21,8 @@ struct ChannelLimits {
   bool impatient = false;  ///< See `end_if_unreachable`. An `RpcClient` always is.
 };
 
+enum class Direction : bool { in, out };
+
 struct ChannelHandlers {
   /// If this throws, the channel closes with that error.
   std::function<void(Bytes message)> on_message;
@@ -29,6 +31,9 @@ struct ChannelHandlers {
   std::function<void(const Error& why)> on_close;
   /// Optional. The other side has proved its membership.
   std::function<void()> on_open;
+  /// Optional. Called a few times a second while bytes move that way and more are to follow. Whatever is behind them
+  /// is late for a good reason. Only `in` is a sign of life: a paused process's machine takes bytes too.
+  std::function<void(Direction)> on_transfer;
 };
 
 /// Thread-safe. It stays open until either side closes it, whether or not anyone keeps the pointer.

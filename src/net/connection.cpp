@@ -13,6 +13,9 @@ namespace {
 
 /// After moving this much, a channel lets the others have the loop.
 constexpr size_t kBytesInOneTurn = size_t{1} << 20;
+constexpr Duration kLookEvery = std::chrono::milliseconds(250);
+/// An idle channel needs no timer.
+constexpr Duration kLookFor = std::chrono::seconds(5);
 
 Error closed_here() { return {ErrorKind::unavailable, "this side closed the connection"}; }
 
@@ -199,6 +202,7 @@ void Connection::write() {
     const std::lock_guard lock(mutex_);
     send_queue_.take(sent_);
   }
+  watch_traffic();
   for (size_t moved = 0; send_queue_.bytes() > 0;) {
     if (moved >= kBytesInOneTurn) return watch_->wait_for(Wait::writable);
     const Transfer transfer = stream_->write_some(send_queue_.front());
@@ -208,6 +212,27 @@ void Connection::write() {
     moved += transfer.bytes;
     last_moved_ = Clock::now();
   }
+}
+
+void Connection::watch_traffic() {
+  if (next_look_ || !handlers_ || !handlers_->on_transfer) return;
+  next_look_.emplace(kLookEvery, [this, self = shared_from_this()] { guarded([this] { look_at_traffic(); }); });
+}
+
+void Connection::look_at_traffic() {
+  const Traffic before = std::exchange(traffic_, traffic_of(stream_->fd()));
+  const bool more_comes = inbox_.is_mid_message() || stream_->holds_unread();
+  const bool more_goes = traffic_.has_unsent || send_queue_.bytes() > 0;
+  const bool in = (more_comes && traffic_.bytes_received != before.bytes_received) ||
+                  traffic_.received_past_gaps != before.received_past_gaps;
+  const bool out = more_goes && traffic_.delivered != before.delivered;
+  if (in || out) last_moved_ = Clock::now();
+  next_look_.reset();
+  if (more_comes || more_goes || Clock::now() - last_moved() < kLookFor) watch_traffic();
+  if (!handshake_.succeeded() || closing_) return;
+  const std::shared_ptr handlers = handlers_;
+  if (in) handlers->on_transfer(Direction::in);
+  if (out && handlers_) handlers->on_transfer(Direction::out);
 }
 
 void Connection::finish(const Error& why) {
@@ -221,6 +246,7 @@ void Connection::finish(const Error& why) {
   }
   stream_ready_ = false;
   deadline_.reset();
+  next_look_.reset();
   watch_.reset();
   stream_.reset();
   inbox_ = {};

@@ -7,6 +7,7 @@
 #include "net/event_loop.h"
 #include "net/framing.h"
 #include "net/handshake.h"
+#include "net/traffic.h"
 
 namespace loomsplit::net {
 
@@ -43,6 +44,8 @@ class Connection final : public Channel, public std::enable_shared_from_this<Con
   void identify_peer();
   void send_in_handshake(Bytes message);
   void write();
+  void watch_traffic();
+  void look_at_traffic();
   void close_soon(const Error& why);
   void finish(const Error& why);
 
@@ -66,6 +69,8 @@ class Connection final : public Channel, public std::enable_shared_from_this<Con
   std::optional<Stream> stream_;
   std::optional<loop::Watch> watch_;
   std::optional<loop::Timer> deadline_;
+  std::optional<loop::Timer> next_look_;
+  Traffic traffic_;  ///< At the last look.
   bool stream_ready_ = false;
   Inbox inbox_;
   SendQueue send_queue_;

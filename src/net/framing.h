@@ -36,6 +36,8 @@ class Inbox {
   /// Takes bytes off the front of `input` until it is empty or a message is complete. Throws if one is too large.
   std::optional<Bytes> feed(ByteView& input, size_t max_message_bytes);
 
+  bool is_mid_message() const { return !header_.empty(); }
+
   /// The unfilled part of the message under way. To save a copy, read into it, call `filled`, and then `feed`.
   std::span<char> gap() { return std::span(message_).subspan(filled_); }
   void filled(size_t count) { filled_ += count; }

@@ -34,6 +34,7 @@ Request request_of(const HttpCall& call, const Address& address) {
   request.target(call.target);
   request.set(http::field::host, to_string(address));
   set_headers(request, call.headers);
+  if (call.is_patient && !call.body.empty()) request.set(kWantsProgress, "1");
   request.body() = {call.body.data(), call.body.size()};
   if (!call.body.empty() || call.method != "GET") request.content_length(call.body.size());
   return request;
@@ -56,6 +57,7 @@ class HttpClient::Impl {
   Impl(HttpClientOptions options, TlsContext tls) : options_(std::move(options)), tls_(std::move(tls)) {}
 
   const Address& address() const { return options_.address; }
+  Instant last_transfer() const { return last_transfer_; }
 
   HttpReply call(const HttpCall& call) {
     const Request request = request_of(call, address());
@@ -104,9 +106,11 @@ class HttpClient::Impl {
       if (is_new && !tls_ && may_be_local(connection->stream().fd()))
         check_local_server(connection->stream().fd(), to_string(address()));
       const Duration left = call.timeout - (Clock::now() - start);
-      call.is_patient ? connection->set_patience(left) : connection->set_timeout(left);
+      call.is_patient ? connection->set_patience(left, &last_transfer_) : connection->set_timeout(left);
+      absl::Cleanup unless_answered = [&] { discard_unsent_at_close(connection->stream().fd()); };
       reusable = send_request(*connection, request);
       reusable &= read_reply(*connection, call, reply);
+      std::move(unless_answered).Cancel();
     }
     if (reusable && !call.stop.stop_requested()) keep_idle(std::move(connection));
     return reply;
@@ -151,6 +155,7 @@ class HttpClient::Impl {
   const HttpClientOptions options_;
   const TlsContext tls_;
   std::atomic<size_t> turn_ = 0;  ///< Among the host's addresses.
+  std::atomic<Instant> last_transfer_{};
   std::mutex mutex_;
   std::deque<Idle> idle_;  ///< Oldest first.
 };
@@ -164,6 +169,8 @@ HttpClient::HttpClient(HttpClientOptions options, TlsContext tls)
 HttpClient::~HttpClient() = default;
 
 HttpReply HttpClient::call(const HttpCall& call) { return impl_->call(call); }
+
+Instant HttpClient::last_transfer() const { return impl_->last_transfer(); }
 
 const Address& HttpClient::address() const { return impl_->address(); }
 

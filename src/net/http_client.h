@@ -29,7 +29,8 @@ struct HttpCall {
   /// A reply of status 200 and just this size puts its body here, and not into the reply.
   std::span<char> into;
   Duration timeout = std::chrono::seconds(30);
-  /// Whether the time starts again whenever bytes move. Otherwise it is for the whole call.
+  /// Whether the time starts again whenever its bytes move, or those of a large body on the client's other patient
+  /// calls. Otherwise it is for the whole call.
   bool is_patient = false;
   /// Ends the call at once, as `unavailable`.
   std::stop_token stop;
@@ -61,6 +62,9 @@ class HttpClient {
   /// came, in which case the server may or may not have acted. It never repeats a request. Without TLS, it throws
   /// `invalid` for a server on this machine that is neither this user's nor root's.
   HttpReply call(const HttpCall& call);
+
+  /// When a patient call last moved bytes of a large body.
+  Instant last_transfer() const;
 
   const Address& address() const;
 

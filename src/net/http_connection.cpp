@@ -10,6 +10,9 @@ namespace {
 
 /// Beast reads as much as its buffer has room for, and this is one record of TLS.
 constexpr size_t kReadBytes = size_t{16} << 10;
+constexpr size_t kLargeBodyBytes = size_t{256} << 10;
+constexpr Duration kLongestTurnOfOthers = std::chrono::seconds(30);
+constexpr int64_t kLookEveryMs = 250;
 
 bool has_event(int fd, short events, int timeout_ms) {
   pollfd entry{.fd = fd, .events = events};
@@ -38,11 +41,21 @@ void HttpConnection::set_timeout(Duration timeout) {
   timeout_ = std::min<Duration>(timeout, std::chrono::hours(24 * 365));
   deadline_ = Clock::now() + timeout_;
   is_patient_ = false;
+  last_transfer_ = nullptr;
 }
 
-void HttpConnection::set_patience(Duration timeout) {
+void HttpConnection::set_patience(Duration timeout, std::atomic<Instant>* last_transfer) {
   set_timeout(timeout);
   is_patient_ = true;
+  last_transfer_ = last_transfer;
+  moved_bytes_ = 0;
+  traffic_ = traffic_of(stream_.fd());
+}
+
+void HttpConnection::note_progress() {
+  const Instant now = Clock::now();
+  deadline_ = now + timeout_;
+  if (last_transfer_ != nullptr && moved_bytes_ >= kLargeBodyBytes) *last_transfer_ = now;
 }
 
 void HttpConnection::handshake() {
@@ -84,18 +97,27 @@ size_t HttpConnection::write(ByteView bytes) {
 size_t HttpConnection::finish(const std::function<Transfer()>& attempt) {
   while (true) {
     const Transfer transfer = attempt();
-    if (is_patient_ && transfer.bytes > 0) deadline_ = Clock::now() + timeout_;
+    moved_bytes_ += transfer.bytes;
+    if (is_patient_ && transfer.bytes > 0) note_progress();
     wait_for(transfer.wait);
     if (transfer.wait == Wait::none) return transfer.bytes;
   }
 }
 
 /// With nothing to wait for, it still checks the deadline, so that an endless stream can't outlast it.
-void HttpConnection::wait_for(Wait wait) const {
-  const auto left = std::chrono::ceil<std::chrono::milliseconds>(deadline_ - Clock::now()).count();
+void HttpConnection::wait_for(Wait wait) {
+  const Instant deadline = last_transfer_ == nullptr ? deadline_
+                                                     : std::clamp(last_transfer_->load() + timeout_, deadline_,
+                                                                  deadline_ + kLongestTurnOfOthers);
+  const auto left = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now()).count();
   if (left <= 0) fail(ErrorKind::unavailable, "timed out after {:.3g} s", to_seconds(timeout_));
   if (wait == Wait::none) return;
-  has_event(stream_.fd(), wait == Wait::readable ? POLLIN : POLLOUT, static_cast<int>(std::min<int64_t>(left, 60'000)));
+  const auto milliseconds = static_cast<int>(std::min(left, is_patient_ ? kLookEveryMs : 60'000));
+  if (has_event(stream_.fd(), wait == Wait::readable ? POLLIN : POLLOUT, milliseconds) || !is_patient_) return;
+  const Traffic before = std::exchange(traffic_, traffic_of(stream_.fd()));
+  if ((traffic_.has_unsent && traffic_.delivered != before.delivered) ||
+      traffic_.received_past_gaps != before.received_past_gaps)
+    note_progress();
 }
 
 }  // namespace loomsplit::net

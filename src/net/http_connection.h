@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <array>
+#include <atomic>
 #include <boost/asio/error.hpp>
 #include <boost/beast/core/buffers_range.hpp>
 #include <boost/beast/core/error.hpp>
@@ -13,8 +14,13 @@
 
 #include "net/http.h"
 #include "net/socket.h"
+#include "net/traffic.h"
 
 namespace loomsplit::net {
+
+/// A request with this header gets interim replies while its body is arriving slowly. A tunnel can take a whole body at
+/// once, so that the sender sees nothing move.
+constexpr char kWantsProgress[] = "loomsplit-progress";
 
 /// A blocking connection for Beast to read and write messages on. Beast's own streams have deadlines only when they are
 /// asynchronous. Calls throw `unavailable` if the connection breaks or the time runs out.
@@ -25,7 +31,10 @@ class HttpConnection {
   /// What follows must be done within `timeout`.
   void set_timeout(Duration timeout);
   /// The same, but the time starts again whenever bytes move.
-  void set_patience(Duration timeout);
+  ///
+  /// Connections to one server may share a `last_transfer`, which is when any of them moved bytes of a large body. That
+  /// starts the time again too, up to a limit: on a full link, TCP leaves some connections waiting for many seconds.
+  void set_patience(Duration timeout, std::atomic<Instant>* last_transfer = nullptr);
 
   void handshake();
   /// Waits for the first byte of a message. Returns false if the other side hangs up instead.
@@ -83,12 +92,17 @@ class HttpConnection {
   size_t read(std::span<char> buffer);
   size_t write(ByteView bytes);
   size_t finish(const std::function<Transfer()>& attempt);
-  void wait_for(Wait wait) const;
+  void wait_for(Wait wait);
+  void note_progress();
 
   Stream stream_;
   Duration timeout_{};
   Instant deadline_;
   bool is_patient_ = false;
+  // These three are since `set_patience`.
+  std::atomic<Instant>* last_transfer_ = nullptr;
+  size_t moved_bytes_ = 0;
+  Traffic traffic_;
   std::optional<size_t> room_for_head_;
   boost::beast::flat_buffer input_{size_t{1} << 20};  ///< No head, chunk header or trailer is longer.
 };

@@ -17,6 +17,7 @@ namespace {
 namespace http = boost::beast::http;
 
 constexpr uint32_t kMaxHeaderBytes = 16 << 10;
+constexpr Duration kProgressEvery = std::chrono::milliseconds(500);
 
 /// A request that was cut short may be right, and is worth sending again.
 int status_for(const boost::beast::error_code& error) {
@@ -105,10 +106,16 @@ void HttpExchange::read_body() {
   try {
     connection_.set_patience(options_.io_timeout);
     // HTTP/1.0 has no interim replies, and its clients would take this for the last.
-    if (parser_.get().version() >= 11 && boost::beast::iequals(parser_.get()[http::field::expect], "100-continue")) {
+    const bool has_interims = parser_.get().version() >= 11;
+    const bool wants_progress = has_interims && request_.headers.contains(kWantsProgress);
+    if (has_interims && boost::beast::iequals(parser_.get()[http::field::expect], "100-continue")) {
       http::write(connection_, http::response<http::string_body>(http::status::continue_, 11));
     }
-    while (!parser_.is_done()) {
+    for (Instant told = Clock::now(); !parser_.is_done();) {
+      if (wants_progress && Clock::now() >= told + kProgressEvery) {
+        http::write(connection_, http::response<http::string_body>(http::status::processing, 11));
+        told = Clock::now();
+      }
       http::read_some(connection_, connection_.input(), parser_);
       const size_t added = body.size() - std::exchange(own_buffered_bytes_, body.size());
       const size_t buffered = buffered_bytes_ += added;

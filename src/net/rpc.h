@@ -42,10 +42,18 @@ class RpcServer {
 
 using RpcResult = std::variant<Bytes, Error>;
 
+/// What a call's timeout is for.
+enum class Timeouts : bool {
+  whole_call,
+  /// It starts again for as long as the connection is in a transfer, of the call's bytes or of those ahead of them.
+  standstill,
+};
+
 /// Thread-safe. Connects at the first call, and again at the next call after a failure. It never repeats a request.
 class RpcClient {
  public:
-  RpcClient(Address address, Credentials credentials, const ChannelLimits& limits = {});
+  RpcClient(Address address, Credentials credentials, const ChannelLimits& limits = {},
+            Timeouts timeouts = Timeouts::whole_call);
   /// Fails the calls in progress.
   ~RpcClient();
 
@@ -58,6 +66,8 @@ class RpcClient {
 
   /// When a byte last went either way on its latest connection.
   Instant last_moved() const;
+  /// When a connection was last seen in a transfer. See `ChannelHandlers::on_transfer`.
+  Instant last_transfer() const;
 
   const Address& address() const;
 

@@ -1,3 +1,4 @@
+#include <atomic>
 #include <future>
 #include <map>
 #include <mutex>
@@ -10,19 +11,23 @@
 
 namespace loomsplit::net {
 
+/// However busy its connection is, a call that the other side has lost ends some time.
+constexpr Duration kLongestCall = std::chrono::hours(1);
+
 /// Used on the event loop only.
 class RpcClient::Impl {
  public:
   using Done = std::function<void(RpcResult)>;
 
-  Impl(Address address, Credentials credentials, const ChannelLimits& limits)
-      : address_(std::move(address)), credentials_(std::move(credentials)), limits_(limits) {
+  Impl(Address address, Credentials credentials, const ChannelLimits& limits, Timeouts timeouts)
+      : address_(std::move(address)), credentials_(std::move(credentials)), timeouts_(timeouts), limits_(limits) {
     limits_.impatient = true;
   }
 
   const Address& address() const { return address_; }
 
-  /// Any thread may call this.
+  // Any thread may call these two.
+  Instant last_transfer() const { return last_transfer_; }
   Instant last_moved() const {
     const std::lock_guard lock(latest_mutex_);
     const std::shared_ptr<Channel> channel = latest_.lock();
@@ -37,15 +42,10 @@ class RpcClient::Impl {
       return done(Error(ErrorKind::invalid, fmt::format("a request of {} bytes is too large", request.size())));
     }
     if (!current_) connect();
-    Link* link = current_;
-    link->calls.try_emplace(id, std::move(done), timeout, [this, link, id, timeout, replies = link->replies] {
-      // The other machine may have lost power and come back. A new connection finds that out sooner than TCP would.
-      if (link->replies == replies && link == current_) current_ = nullptr;
-      complete(*link, id,
-               Error(ErrorKind::unavailable,
-                     fmt::format("{}: no answer in {:.3g} s", to_string(address_), to_seconds(timeout))));
-    });
-    link->channel->send(std::move(request));
+    Link& link = *current_;
+    link.calls.try_emplace(id, std::move(done), timeout, link.replies);
+    judge_after(timeout, link, id);
+    link.channel->send(std::move(request));
   }
 
   void stop() {
@@ -55,11 +55,14 @@ class RpcClient::Impl {
 
  private:
   struct Call {
-    Call(Done on_done, Duration timeout, loop::Task on_timeout)
-        : done(std::move(on_done)), deadline(timeout, std::move(on_timeout)) {}
+    Call(Done on_done, Duration timeout, uint64_t earlier_replies)
+        : done(std::move(on_done)), timeout(timeout), earlier_replies(earlier_replies) {}
 
     Done done;
-    loop::Timer deadline;
+    Duration timeout;
+    uint64_t earlier_replies;
+    Instant began = Clock::now();
+    std::optional<loop::Timer> deadline;
   };
 
   /// One connection and its calls. Once it is not the current one, it closes with its last call.
@@ -67,14 +70,32 @@ class RpcClient::Impl {
     std::shared_ptr<Channel> channel;
     std::map<uint64_t, Call> calls;
     uint64_t replies = 0;
+    Instant last_transfer;
   };
+
+  void judge_after(Duration delay, Link& link, uint64_t id) {
+    link.calls.at(id).deadline.emplace(delay, [this, &link, id] { judge(link, id); });
+  }
+
+  void judge(Link& link, uint64_t id) {
+    const Call& call = link.calls.at(id);
+    const Duration left = std::min(link.last_transfer + call.timeout, call.began + kLongestCall) - Clock::now();
+    if (timeouts_ == Timeouts::standstill && left > Duration::zero()) return judge_after(left, link, id);
+    // The other machine may have lost power and come back. A new connection finds that out sooner than TCP would.
+    if (link.replies == call.earlier_replies && &link == current_) current_ = nullptr;
+    complete(link, id,
+             Error(ErrorKind::unavailable,
+                   fmt::format("{}: no answer in {:.3g} s", to_string(address_), to_seconds(call.timeout))));
+  }
 
   void connect() {
     const auto link = std::make_shared<Link>();
-    link->channel = Channel::connect(address_, credentials_,
-                                     {.on_message = [this, link](Bytes reply) { receive(*link, std::move(reply)); },
-                                      .on_close = [this, link](const Error& why) { drop(link, why); }},
-                                     limits_);
+    link->channel = Channel::connect(
+        address_, credentials_,
+        {.on_message = [this, link](Bytes reply) { receive(*link, std::move(reply)); },
+         .on_close = [this, link](const Error& why) { drop(link, why); },
+         .on_transfer = [this, link](Direction) { last_transfer_ = link->last_transfer = Clock::now(); }},
+        limits_);
     links_.insert(link);
     current_ = link.get();
     const std::lock_guard lock(latest_mutex_);
@@ -102,7 +123,9 @@ class RpcClient::Impl {
 
   const Address address_;
   const Credentials credentials_;
+  const Timeouts timeouts_;
   ChannelLimits limits_;
+  std::atomic<Instant> last_transfer_{};
   std::set<std::shared_ptr<Link>> links_;
   Link* current_ = nullptr;
   uint64_t next_call_ = 0;
@@ -111,8 +134,8 @@ class RpcClient::Impl {
   std::weak_ptr<Channel> latest_;
 };
 
-RpcClient::RpcClient(Address address, Credentials credentials, const ChannelLimits& limits)
-    : impl_(std::make_shared<Impl>(std::move(address), std::move(credentials), limits)) {}
+RpcClient::RpcClient(Address address, Credentials credentials, const ChannelLimits& limits, Timeouts timeouts)
+    : impl_(std::make_shared<Impl>(std::move(address), std::move(credentials), limits, timeouts)) {}
 
 RpcClient::~RpcClient() {
   loop::run_and_wait([this] { impl_->stop(); });
@@ -137,6 +160,8 @@ void RpcClient::start_call(ByteView request, Duration timeout, std::function<voi
 }
 
 Instant RpcClient::last_moved() const { return impl_->last_moved(); }
+
+Instant RpcClient::last_transfer() const { return impl_->last_transfer(); }
 
 const Address& RpcClient::address() const { return impl_->address(); }
 

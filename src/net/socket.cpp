@@ -25,6 +25,8 @@ void set_option(const Descriptor& socket, int level, int name, int value) {
 
 void tune(const Descriptor& socket) {
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  // A connection with little under way repeats a lost segment at a steady pace. Doubling pauses soon pass for silence.
+  set_option(socket, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
   // An idle connection to a machine that lost power ends after about a minute.
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 30);
@@ -124,6 +126,11 @@ void end_if_unreachable(const Descriptor& socket) {
   // For when it is the answer that was lost.
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 2);
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 1);
+}
+
+void discard_unsent_at_close(int socket) {
+  const linger at_once{.l_onoff = 1, .l_linger = 0};
+  ::setsockopt(socket, SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
 }
 
 Descriptor start_connecting(const Endpoint& endpoint) {

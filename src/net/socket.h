@@ -47,6 +47,9 @@ Descriptor start_connecting(const Endpoint& endpoint);
 /// silent after a cut for as long as the cut lasted. Only for peers that always read.
 void end_if_unreachable(const Descriptor& socket);
 
+/// Otherwise the system goes on sending what nobody waits for, over a link that others need.
+void discard_unsent_at_close(int socket);
+
 /// What `poll` must report before a call that made no progress is worth repeating.
 enum class Wait : uint8_t { none, readable, writable };
 

@@ -31,7 +31,11 @@ struct Welcome {
 };
 
 struct SchedulerHeartbeat {
-  void serialize(auto& /*archive*/) {}
+  /// It hasn't heard this worker lately. The worker then calls the other coordinators, so that they can tell it whether
+  /// the fault is its own.
+  bool misses_worker = false;
+
+  void serialize(auto& archive) { archive(misses_worker); }
 };
 
 struct Peer {

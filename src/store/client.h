@@ -26,7 +26,8 @@ struct NodeRef {
 };
 
 struct ClientOptions {
-  Duration timeout = std::chrono::seconds(20);           ///< For one chunk on one node.
+  /// For one request to one node. It starts again for as long as bytes are moving there.
+  Duration timeout = std::chrono::seconds(20);
   Duration hedge_after = std::chrono::milliseconds(50);  ///< When a read also asks the next node.
   /// Of large replies from one node. It holds each until the network has taken it, even if another node was quicker.
   uint64_t max_awaited_bytes = uint64_t{64} << 20;

@@ -23,7 +23,7 @@ Answer failure(const NodeSet& nodes, size_t node, ErrorKind kind, std::string_vi
 }  // namespace
 
 NodeSet::NodeSet(std::vector<NodeRef> nodes, const net::Credentials& credentials, const ClientOptions& options)
-    : refs_(std::move(nodes)), options_(options), health_(refs_.size()) {
+    : refs_(std::move(nodes)), options_(options), avoid_until_(refs_.size()), loads_(2 * refs_.size()) {
   require(!refs_.empty(), "the store has no nodes");
   std::set<std::string> names;
   std::set<net::Address> addresses;
@@ -31,7 +31,9 @@ NodeSet::NodeSet(std::vector<NodeRef> nodes, const net::Credentials& credentials
     // One disk must not count as two copies.
     require(names.insert(node.name).second, "two storage nodes are named '{}'", node.name);
     require(addresses.insert(node.address).second, "two storage nodes are at {}", net::to_string(node.address));
-    clients_.emplace_back(node.address, credentials.towards(node.name));
+    for (int line = 0; line < 2; ++line)
+      clients_.emplace_back(node.address, credentials.towards(node.name), net::ChannelLimits(),
+                            net::Timeouts::standstill);
   }
 }
 
@@ -49,7 +51,7 @@ std::vector<size_t> NodeSet::read_order(const Digest& digest) {
                                 [&](size_t node) { return refs_[node].name == options_.near; });
   const Instant now = Clock::now();
   const std::lock_guard lock(mutex_);
-  std::ranges::stable_partition(ranking, [&](size_t node) { return health_[node].avoid_until <= now; });
+  std::ranges::stable_partition(ranking, [&](size_t node) { return avoid_until_[node] <= now; });
   return ranking;
 }
 
@@ -58,32 +60,32 @@ std::vector<size_t> NodeSet::write_order(const Digest& digest) {
   const Instant now = Clock::now();
   const std::lock_guard lock(mutex_);
   std::ranges::stable_sort(order, {}, [&](size_t node) {
-    return std::tuple(health_[node].avoid_until > now, refs_[node].name != options_.near,
-                      health_[node].unanswered_bytes);
+    return std::tuple(avoid_until_[node] > now, refs_[node].name != options_.near,
+                      loads_[line_to(node, false)].unanswered_bytes + loads_[line_to(node, true)].unanswered_bytes);
   });
   return order;
 }
 
 Instant NodeSet::overdue_at(size_t node, Instant asked, Duration patience) {
-  const Instant quiet = std::max(asked, clients_[node].last_moved()) + patience;
+  const Instant quiet = std::max(asked, clients_[line_to(node, true)].last_moved()) + patience;
   const std::lock_guard lock(mutex_);
   return std::min(quiet, asked + std::max(patience, kSlowFactor * typical_));
 }
 
 bool NodeSet::avoids(size_t node) {
   const std::lock_guard lock(mutex_);
-  return health_[node].avoid_until > Clock::now();
+  return avoid_until_[node] > Clock::now();
 }
 
 void NodeSet::avoid(size_t node) {
   const std::lock_guard lock(mutex_);
-  health_[node].avoid_until = Clock::now() + kAvoidFor;
+  avoid_until_[node] = Clock::now() + kAvoidFor;
 }
 
 void Inquiry::ask(size_t node, ByteView request, uint64_t reply_bytes) {
   const uint64_t cost = request.size() + reply_bytes + kRequestOverheadBytes;
   const uint64_t awaited = reply_bytes > kRequestOverheadBytes ? reply_bytes : 0;
-  unsent_.push_back({node, request, {}, cost, awaited, Clock::now() + nodes_.options().timeout});
+  unsent_.push_back({node, request, {}, cost, awaited, Clock::now()});
   ++unanswered_;
 }
 
@@ -110,7 +112,7 @@ std::optional<Answer> Inquiry::next(Instant until) {
       return answer;
     }
     if (Clock::now() >= until) break;
-    const Instant wake = unsent_.empty() ? Clock::now() + nodes_.options().timeout : unsent_.front().deadline;
+    const Instant wake = unsent_.empty() ? Clock::now() + nodes_.options().timeout : deadline_of(unsent_.front());
     if (!unsent_.empty()) nodes_.waiting_for_room_.insert(&inbox_->changed);
     inbox_->changed.wait_until(lock, stop_, std::min(until, wake), [this] {
       return !inbox_->answers.empty() || std::ranges::any_of(unsent_, std::bind_front(&Inquiry::has_room, this));
@@ -127,20 +129,28 @@ std::optional<Answer> Inquiry::next(const std::function<Instant()>& until) {
   }
 }
 
+size_t Inquiry::Unsent::line() const {
+  return NodeSet::line_to(node, std::max<uint64_t>(payload.size(), awaited) >= kLargeBytes);
+}
+
+Instant Inquiry::deadline_of(const Unsent& unsent) const {
+  return std::max(unsent.asked, nodes_.clients_[unsent.line()].last_transfer()) + nodes_.options().timeout;
+}
+
 bool Inquiry::has_room(const Unsent& unsent) const {
-  const NodeSet::Health& health = nodes_.health_[unsent.node];
-  return health.unanswered_bytes < kMaxUnansweredBytes &&
-         (unsent.awaited == 0 || health.awaited_bytes < nodes_.options().max_awaited_bytes);
+  const NodeSet::Load& load = nodes_.loads_[unsent.line()];
+  return load.unanswered_bytes < kMaxUnansweredBytes &&
+         (unsent.awaited == 0 || load.awaited_bytes < nodes_.options().max_awaited_bytes);
 }
 
 void Inquiry::send_what_fits(std::unique_lock<std::mutex>& lock) {
   for (const Unsent& unsent : std::exchange(unsent_, {})) {
-    if (Clock::now() >= unsent.deadline) {
+    if (Clock::now() >= deadline_of(unsent)) {
       inbox_->answers.push_back(
           failure(nodes_, unsent.node, ErrorKind::unavailable, "it hasn't answered earlier requests"));
     } else if (has_room(unsent)) {
-      nodes_.health_[unsent.node].unanswered_bytes += unsent.cost;
-      nodes_.health_[unsent.node].awaited_bytes += unsent.awaited;
+      nodes_.loads_[unsent.line()].unanswered_bytes += unsent.cost;
+      nodes_.loads_[unsent.line()].awaited_bytes += unsent.awaited;
       lock.unlock();
       send(unsent);
       lock.lock();
@@ -151,14 +161,14 @@ void Inquiry::send_what_fits(std::unique_lock<std::mutex>& lock) {
 }
 
 void Inquiry::send(const Unsent& unsent) {
-  auto done = [&nodes = nodes_, inbox = inbox_, node = unsent.node, cost = unsent.cost, awaited = unsent.awaited,
-               asked = unsent.deadline - nodes_.options().timeout](net::RpcResult result) {
+  auto done = [&nodes = nodes_, inbox = inbox_, node = unsent.node, line = unsent.line(), cost = unsent.cost,
+               awaited = unsent.awaited, asked = unsent.asked](net::RpcResult result) {
     const Error* error = std::get_if<Error>(&result);
     const bool silent = error && error->kind() == ErrorKind::unavailable;
     const std::lock_guard lock(nodes.mutex_);
-    nodes.health_[node].unanswered_bytes -= cost;
-    nodes.health_[node].awaited_bytes -= awaited;
-    nodes.health_[node].avoid_until = silent ? Clock::now() + kAvoidFor : Instant();
+    nodes.loads_[line].unanswered_bytes -= cost;
+    nodes.loads_[line].awaited_bytes -= awaited;
+    nodes.avoid_until_[node] = silent ? Clock::now() + kAvoidFor : Instant();
     // An answer that lost to another node's says nothing about what is normal.
     if (!error && cost >= kLargeBytes && inbox.use_count() > 1)
       nodes.typical_ += (Clock::now() - asked - nodes.typical_) / kTypicalOfLast;
@@ -167,8 +177,8 @@ void Inquiry::send(const Unsent& unsent) {
     inbox->changed.notify_one();
     for (std::condition_variable_any* waiter : nodes.waiting_for_room_) waiter->notify_one();
   };
-  nodes_.clients_[unsent.node].start_call(unsent.request, unsent.deadline - Clock::now(), std::move(done),
-                                          unsent.payload);
+  nodes_.clients_[unsent.line()].start_call(unsent.request, deadline_of(unsent) - Clock::now(), std::move(done),
+                                            unsent.payload);
 }
 
 Bytes call(NodeSet& nodes, size_t node, ByteView request, const std::stop_token& stop) {

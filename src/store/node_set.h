@@ -37,17 +37,20 @@ class NodeSet {
  private:
   friend class Inquiry;
 
-  struct Health {
+  struct Load {
     uint64_t unanswered_bytes = 0;
     uint64_t awaited_bytes = 0;  ///< The part of those that is large replies.
-    Instant avoid_until;
   };
+
+  /// Each node has two connections, so that renewals and records don't wait for minutes behind chunks on a full link.
+  static size_t line_to(size_t node, bool bulk) { return 2 * node + (bulk ? 1 : 0); }
 
   const std::vector<NodeRef> refs_;
   const ClientOptions options_;
   std::mutex mutex_;
   std::set<std::condition_variable_any*> waiting_for_room_;
-  std::vector<Health> health_;
+  std::vector<Instant> avoid_until_;                   ///< By node.
+  std::vector<Load> loads_;                            ///< By line, as are the clients.
   Duration typical_ = std::chrono::milliseconds(500);  ///< Of the latest large requests, from asking to the answer.
   std::deque<net::RpcClient> clients_;  ///< Last, since destroying them runs callbacks that use the rest.
 };
@@ -75,7 +78,7 @@ class Inquiry {
   size_t unanswered() const { return unanswered_; }
 
   /// The next answer, or nothing if all have been taken or `until` has passed. Every request is answered, if only
-  /// with an error, within the client's timeout. Throws `unavailable` once stopped.
+  /// with an error, once nothing has moved for the client's timeout. Throws `unavailable` once stopped.
   std::optional<Answer> next(Instant until = Instant::max());
   /// The same until a time that may move on meanwhile.
   std::optional<Answer> next(const std::function<Instant()>& until);
@@ -87,7 +90,9 @@ class Inquiry {
     ByteView payload;
     uint64_t cost;
     uint64_t awaited;
-    Instant deadline;
+    Instant asked;
+
+    size_t line() const;
   };
 
   /// Each inquiry has its own, since waking hundreds of threads for each answer would hold up the network thread.
@@ -96,6 +101,7 @@ class Inquiry {
     std::condition_variable_any changed;
   };
 
+  Instant deadline_of(const Unsent& unsent) const;
   bool has_room(const Unsent& unsent) const;
   void send_what_fits(std::unique_lock<std::mutex>& lock);
   void send(const Unsent& unsent);

@@ -63,7 +63,9 @@ std::shared_ptr<net::RpcClient> ShelfClients::client_for(const protocol::ShelfPa
   const std::lock_guard lock(mutex_);
   if (clients_.size() >= kMostClients) stale.swap(clients_);
   std::shared_ptr<net::RpcClient>& client = clients_[{shelf.address, shelf.holder}];
-  if (!client) client = std::make_shared<net::RpcClient>(shelf.address, credentials_.towards(shelf.holder));
+  if (!client)
+    client = std::make_shared<net::RpcClient>(shelf.address, credentials_.towards(shelf.holder), net::ChannelLimits(),
+                                              net::Timeouts::standstill);
   return client;
 }
 

@@ -144,8 +144,12 @@ class Process final : Host {
       worker_->receive(coordinator, protocol::decode_to_worker(bytes));
     };
     const auto on_close = [=, this](const Error& why) { worker_->closed(coordinator, why); };
+    const auto on_transfer = [=, this](net::Direction direction) {
+      if (direction == net::Direction::in) worker_->hear(coordinator);
+    };
     channels_[coordinator] =
-        net::Channel::connect(options_.coordinators[coordinator], options_.credentials, {on_message, on_close});
+        net::Channel::connect(options_.coordinators[coordinator], options_.credentials,
+                              {.on_message = on_message, .on_close = on_close, .on_transfer = on_transfer});
     return std::make_shared<CoordinatorChannel>(channels_[coordinator]);
   }
 

@@ -26,7 +26,8 @@ Instant SchedulerLink::tick() {
       next_beat_ = host_.now() + kHeartbeatPeriod;
       beat(lock);
     }
-    if (!scheduler_ || silent_periods_ >= kPeriodsUntilSearch) return std::min(next_beat_, search(host_.now()));
+    if (!scheduler_ || is_missed_ || silent_periods_ >= kPeriodsUntilSearch)
+      return std::min(next_beat_, search(host_.now()));
   } catch (const std::exception& error) {
     spdlog::warn("can't reach the scheduler: {}", error.what());
   }
@@ -87,8 +88,15 @@ void SchedulerLink::receive(size_t coordinator, protocol::ToWorker message) {
   if (const auto* welcome = std::get_if<protocol::Welcome>(&message)) return on_welcome(coordinator, *welcome);
   if (coordinator != scheduler_) return;
   silent_periods_ = 0;
-  if (!std::holds_alternative<protocol::SchedulerHeartbeat>(message))
-    handlers_.on_order(std::move(message), coordinators_[coordinator].channel);
+  const auto* heartbeat = std::get_if<protocol::SchedulerHeartbeat>(&message);
+  if (heartbeat == nullptr) return handlers_.on_order(std::move(message), coordinators_[coordinator].channel);
+  is_missed_ = heartbeat->misses_worker;
+  if (is_missed_) host_.tick_soon();
+}
+
+void SchedulerLink::hear(size_t coordinator) {
+  const std::lock_guard lock(mutex_);
+  if (coordinator == scheduler_) silent_periods_ = 0;
 }
 
 void SchedulerLink::on_welcome(size_t index, const protocol::Welcome& welcome) {
@@ -105,6 +113,7 @@ void SchedulerLink::on_welcome(size_t index, const protocol::Welcome& welcome) {
   scheduler_ = index;
   epoch_ = welcome.epoch;
   silent_periods_ = periods_alone_ = 0;
+  is_missed_ = false;
   newly_welcomed_ = true;
   handlers_.on_order(welcome, from.channel);
   host_.tick_soon();

@@ -11,7 +11,7 @@ namespace loomsplit::worker {
 
 /// Keeps a channel to the elected scheduler, and sends heartbeats over it. Thread-safe.
 ///
-/// It calls all coordinators at once, since any may be paused. It starts as soon as the scheduler misses heartbeats,
+/// It calls all coordinators at once, since any may be paused. It starts as soon as either side misses heartbeats,
 /// so that it is with a successor soon after the election, even before it has given up on the old one.
 class SchedulerLink {
  public:
@@ -33,6 +33,8 @@ class SchedulerLink {
   /// Returns when it is next due.
   Instant tick();
   void receive(size_t coordinator, protocol::ToWorker message);
+  /// A part of a message has come.
+  void hear(size_t coordinator);
   void closed(size_t coordinator, const Error& why);
 
  private:
@@ -61,6 +63,7 @@ class SchedulerLink {
   Instant next_beat_;
   int64_t silent_periods_ = 0;
   int64_t periods_alone_ = 0;
+  bool is_missed_ = false;  ///< By the scheduler, as of its last heartbeat.
   bool newly_welcomed_ = false;
   double round_trip_us_ = 0;
 };

@@ -20,6 +20,7 @@ class Worker {
   /// Finds the scheduler, and sends heartbeats. Returns when it is next due. One thread at a time.
   Instant tick();
   void receive(size_t coordinator, protocol::ToWorker message) { link_.receive(coordinator, std::move(message)); }
+  void hear(size_t coordinator) { link_.hear(coordinator); }
   void closed(size_t coordinator, const Error& why) { link_.closed(coordinator, why); }
   Bytes serve_shelf(ByteView request) { return shelf_.serve(request); }
 

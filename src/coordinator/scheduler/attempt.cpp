@@ -186,6 +186,7 @@ void Attempt::pulse(plan::Rank rank, const protocol::AttemptPulse& pulse) {
   if (!began_) began_ = context_.now() - pulse.age;
   if (pulse.working || pulse.stats.tasks != member.stats->tasks) last_computed_ = context_.now();
   member.withholds_chunks = pulse.withholds_chunks;
+  member.last_pulse = context_.now();
   member.stats = pulse.stats;
   member.effort.update(pulse.effort);
   member.worker->assignments.at(id_.run).computing = member.effort.recent_share();
@@ -284,6 +285,11 @@ std::optional<Setback> Attempt::judge() {
     if (accused.suspect(now)) return Setback{.worker = accused.hello.id, .cause = "went silent", .is_loss = true};
   }
   if (now >= verdict_at_ && !context_.roll_call.is_awaited(now)) return weigh_complaints();
+  for (const Member& member : members_) {
+    // Its order or its pulses are held up, so nothing is known of its work.
+    const Instant transfer = member.worker->last_transfer;
+    if (!member.finished && transfer > member.last_pulse + kSuspectAfter) last_work_ = std::max(last_work_, transfer);
+  }
   if (now - last_work_ > kWatchdogTimeout) {
     return Setback{"", fmt::format("no worker did anything for {:g} s", to_seconds(kWatchdogTimeout))};
   }

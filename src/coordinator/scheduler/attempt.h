@@ -102,6 +102,7 @@ class Attempt {
     plan::Moment frontier;
     bool logs = false;
     bool withholds_chunks = false;
+    Instant last_pulse;
   };
   struct Complaint {
     plan::Rank reporter = 0;

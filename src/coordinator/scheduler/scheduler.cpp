@@ -8,6 +8,9 @@
 namespace loomsplit::coordinator {
 namespace {
 
+/// Early enough that other coordinators have heard from the worker, and said so, before it counts as silent.
+constexpr Duration kMissedAfter = 2 * protocol::kHeartbeatPeriod;
+
 Setback failure_of(const Worker& worker, std::string cause) {
   Setback setback{.worker = worker.hello.id, .cause = std::move(cause), .is_loss = true};
   for (const auto& [run, assignment] : worker.assignments) setback.runs.push_back(run);
@@ -99,6 +102,15 @@ void Scheduler::receive(ChannelId channel, protocol::ToScheduler message) {
     // A run's graph may have led to it, so the worker's other runs go on.
     attempt ? deliver(*worker, protocol::AttemptFailed{.attempt = *attempt, .message = cause}) : lose(*worker, cause);
   }
+}
+
+void Scheduler::note_transfer(ChannelId channel, bool from_worker) {
+  Worker* worker = context_.pool.find(channel);
+  if (worker == nullptr) return;
+  const Instant now = worker->last_transfer = context_.now();
+  if (!from_worker) return;
+  if (worker->suspect(now)) context_.admission_due = true;
+  worker->heard = now;
 }
 
 void Scheduler::closed(ChannelId channel) {
@@ -287,7 +299,7 @@ void Scheduler::tend_workers() {
       lose(worker, handover_.is_stranded(id, now) ? "was cut off from the scheduler" : "went silent");
       continue;
     }
-    if (beat) context_.host.send(worker.channel, protocol::SchedulerHeartbeat{});
+    if (beat) context_.host.send(worker.channel, protocol::SchedulerHeartbeat{now - worker.heard > kMissedAfter});
     tend_copies(worker);
     if (!worker.drained) continue;
     for (const auto& [run_id, assignment] : std::map(worker.assignments)) run(run_id).leave_drained(id);

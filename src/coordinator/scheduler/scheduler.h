@@ -21,6 +21,8 @@ class Scheduler {
   Scheduler(Host& host, const Policy& policy, uint64_t epoch, Snapshot snapshot);
 
   void receive(ChannelId channel, protocol::ToScheduler message);
+  /// A long message, or many, are on their way over the channel: from the worker, or else to it.
+  void note_transfer(ChannelId channel, bool from_worker);
   void closed(ChannelId channel);
 
   /// Calls `respond` once what it says is durable and current, unless the scheduler is destroyed first.

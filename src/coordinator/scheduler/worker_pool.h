@@ -67,6 +67,7 @@ struct Worker {
   ChannelId channel = 0;  ///< 0 once it is lost.
   Instant joined;
   Instant heard;
+  Instant last_transfer;                  ///< Orders or pulses may have been waiting behind it.
   std::optional<Instant> namesake_heard;  ///< Another process that wants to join under its name.
   bool stuck = false;
   bool falters = false;  ///< This and the next are from its last heartbeat.

@@ -70,7 +70,10 @@ net::ChannelHandlers SchedulerHost::accept(const std::shared_ptr<net::Channel>& 
     self->close(id);
     self->mailbox_.post([id](Scheduler& scheduler) { scheduler.closed(id); });
   };
-  return {.on_message = on_message, .on_close = on_close};
+  const auto on_transfer = [self = shared_from_this(), id](net::Direction direction) {
+    self->mailbox_.post([=](Scheduler& scheduler) { scheduler.note_transfer(id, direction == net::Direction::in); });
+  };
+  return {.on_message = on_message, .on_close = on_close, .on_transfer = on_transfer};
 }
 
 void SchedulerHost::call(Request request, std::promise<Reply> promise) {

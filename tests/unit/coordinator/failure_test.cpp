@@ -128,6 +128,42 @@ TEST(Failure, TheWatchdogSparesALongKernel) {
   EXPECT_EQ(world.record(run).attempts, 2);
 }
 
+TEST(Failure, HeartbeatsMayWaitBehindBytesThatComeButNotBehindThoseThatGo) {
+  World world(2);
+  const RunId run = world.submit();
+  world.workers[0].working = world.workers[1].beating = false;
+  const auto transfer = [&](int seconds, bool from_worker) {
+    for (int second = 0; second < seconds; ++second) {
+      world.note_transfer(1, from_worker);
+      world.pass(1s);
+    }
+  };
+  transfer(30, /*from_worker=*/true);
+  EXPECT_THAT(world.record(run).failures, IsEmpty());
+  transfer(3, /*from_worker=*/false);
+  EXPECT_EQ(world.record(run).failures.size(), 1);
+}
+
+TEST(Failure, TheWatchdogSparesAnAttemptWhoseOrderIsOnItsWay) {
+  World world(1);
+  const RunId run = world.submit({.devices = 1});
+  world.workers[0].beating = false;
+  for (int second = 0; second < 30; ++second) {
+    world.say(0, protocol::WorkerHeartbeat{});
+    world.note_transfer(0, /*from_worker=*/false);
+    world.pass(1s);
+  }
+  EXPECT_THAT(world.record(run).failures, IsEmpty());
+}
+
+TEST(Failure, AWorkerIsToldThatItIsMissedWellBeforeItIsLost) {
+  World world(2);
+  world.workers[1].beating = false;
+  world.pass(1800ms);
+  EXPECT_FALSE(world.workers[0].is_missed);
+  EXPECT_TRUE(world.workers[1].is_missed);
+}
+
 TEST(Failure, MessagesOfAnOldAttemptChangeNothing) {
   World world(3);
   const RunId run = world.submit();

@@ -263,7 +263,10 @@ void World::send(ChannelId channel, protocol::ToWorker message) {
   if (const auto* wanted = std::get_if<protocol::CheckpointsWanted>(&message)) {
     worker->stopping.insert(wanted->attempt.run);
   }
-  if (std::holds_alternative<protocol::SchedulerHeartbeat>(message)) ++worker->heartbeats;
+  if (const auto* beat = std::get_if<protocol::SchedulerHeartbeat>(&message)) {
+    ++worker->heartbeats;
+    worker->is_missed = beat->misses_worker;
+  }
   if (const auto* adopt = std::get_if<protocol::Adopt>(&message)) {
     others_.emplace_back(
         [this, channel, id = adopt->attempt] { scheduler_->receive(channel, protocol::ReplayDone{id}); });

@@ -51,6 +51,7 @@ struct FakeWorker {
   std::set<RunId> stopping;                                      ///< Those that want a last checkpoint.
   std::map<protocol::AttemptId, protocol::AttemptPulse> pulses;  ///< What it reports, if not just that it works.
   int heartbeats = 0;                                            ///< From the scheduler.
+  bool is_missed = false;
   std::optional<protocol::TimeRoutes> trial;
   bool probed = false;
   size_t probed_bytes = 0;  ///< Of the probe that it has yet to answer.
@@ -65,6 +66,9 @@ class World : public Host {
   void join(size_t worker);
   void crash(size_t worker);
   void say(size_t worker, protocol::ToScheduler message);
+  void note_transfer(size_t worker, bool from_worker) {
+    scheduler_->note_transfer(workers[worker].channel, from_worker);
+  }
   /// Finishes all work that isn't held, without moving the clock.
   void settle();
   void pass(Duration duration);

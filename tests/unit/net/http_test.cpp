@@ -7,6 +7,7 @@
 #include "net/http_client.h"
 #include "net/http_server.h"
 #include "unit/net/peers.h"
+#include "unit/net/tunnel.h"
 
 namespace loomsplit::net {
 namespace {
@@ -109,6 +110,27 @@ TEST_F(HttpTest, OnlyAPatientCallOutlastsItsTimeoutWhilePiecesArrive) {
   EXPECT_EQ(client.call({.target = "/stream?bytes=100", .timeout = 1s, .is_patient = true}).body, Bytes(100, 'a'));
   EXPECT_EQ(error_of([&] { client.call({.target = "/stream?bytes=100000", .timeout = 50ms}); }),
             ErrorKind::unavailable);
+}
+
+TEST_F(HttpTest, APatientUploadOutlastsItsTimeoutInATunnelThatTakesItAtOnce) {
+  Tunnel tunnel(start());
+  tunnel.swallows = true;
+  tunnel.forward_bytes = 250;
+  const Bytes body(1 << 20, 'x');
+  HttpClient client({.address = tunnel.address()});
+  EXPECT_TRUE(client.call({.method = "POST", .body = body, .timeout = 3s, .is_patient = true}).body == body);
+}
+
+TEST_F(HttpTest, APatientCallWaitsWhileAnotherFillsTheLink) {
+  Tunnel tunnel(start());
+  tunnel.stalled = 1;
+  tunnel.backward_bytes = 1000;
+  HttpClient client({.address = tunnel.address()});
+  const std::jthread starved(
+      [&] { EXPECT_EQ(error_of([&] { client.call({.timeout = 3s, .is_patient = true}); }), std::nullopt); });
+  ASSERT_TRUE(eventually([&] { return tunnel.accepted > 0; }));
+  client.call({.method = "POST", .body = Bytes(4 << 20, 'x'), .is_patient = true});
+  tunnel.stalled = 0;
 }
 
 TEST_F(HttpTest, OnlyAReplyOfTheExpectedSizeGoesIntoTheCallersMemory) {

@@ -6,6 +6,7 @@
 #include "net/rpc.h"
 #include "store/placement.h"
 #include "store/requests.h"
+#include "unit/net/tunnel.h"
 #include "unit/store/test_cluster.h"
 
 namespace loomsplit::store {
@@ -155,6 +156,44 @@ TEST(Client, LeavesASlowNodeFewLargeRepliesToHold) {
   std::this_thread::sleep_for(100ms);
   EXPECT_EQ(held, 2);
   released.count_down();
+}
+
+/// A node behind a link on which a chunk takes longer than the client's timeout.
+class SlowLink : public testing::Test {
+ protected:
+  TestCluster cluster_{1};
+  net::Tunnel tunnel_{cluster_.refs[0].address};
+  Client client_{
+      {{cluster_.refs[0].name, tunnel_.address()}}, cluster_.credentials, {.timeout = 3s, .max_awaited_bytes = 1}};
+  const Bytes bytes_ = net::random_bytes(kMaxChunkBytes);
+};
+
+TEST_F(SlowLink, CarriesAPutAndLetsSmallRequestsPass) {
+  tunnel_.forward_bytes = 1000;
+  const std::jthread putter([this] { EXPECT_EQ(error_of([&] { client_.put_chunk(bytes_); }), std::nullopt); });
+  ASSERT_TRUE(eventually([&] { return tunnel_.accepted > 0; }));
+  client_.put_chunk("small");
+  EXPECT_EQ(cluster_.good_copies(chunk_of(bytes_)), 0);
+}
+
+TEST_F(SlowLink, CarriesAReadAndOneThatWaitsItsTurn) {
+  const ChunkRef chunk = client_.put_chunk(bytes_);
+  tunnel_.backward_bytes = 1000;
+  const std::jthread first([&] { EXPECT_EQ(error_of([&] { client_.read_chunk(chunk); }), std::nullopt); });
+  std::this_thread::sleep_for(200ms);
+  Bytes part(kLargeBytes, '\0');
+  client_.read(Blob{{chunk}}, 0, part);
+  EXPECT_TRUE(bytes_.starts_with(part));
+}
+
+TEST_F(SlowLink, IsGivenUpOnOnceNothingMoves) {
+  const ChunkRef chunk = client_.put_chunk(bytes_);
+  tunnel_.backward_bytes = 100;
+  const std::jthread cutter([this] {
+    std::this_thread::sleep_for(600ms);
+    tunnel_.backward_bytes = 0;
+  });
+  EXPECT_EQ(error_of([&] { client_.read_chunk(chunk); }), ErrorKind::unavailable);
 }
 
 TEST(Client, TellsLostFromUnreachable) {

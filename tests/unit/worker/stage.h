@@ -57,6 +57,7 @@ class FakeCoordinator {
 
   std::atomic<uint64_t> epoch = 0;
   std::atomic<bool> silent = false;
+  std::atomic<bool> misses_workers = false;
   std::atomic<bool> adopts = false;
   std::atomic<bool> deaf_to_logs = false;
   Mailbox<std::shared_ptr<Line>> joined;
@@ -79,7 +80,8 @@ class FakeCoordinator {
       line->say(welcome);
       return joined.put(line);
     }
-    if (std::holds_alternative<protocol::WorkerHeartbeat>(message)) line->say(protocol::SchedulerHeartbeat{});
+    if (std::holds_alternative<protocol::WorkerHeartbeat>(message))
+      line->say(protocol::SchedulerHeartbeat{misses_workers});
     if (const size_t bytes = logged_bytes(message); bytes > 0 && !deaf_to_logs) {
       line->say(protocol::LogHeard{protocol::attempt_of(message).value(), bytes});
     }
@@ -98,7 +100,7 @@ class Stage : public testing::Test {
       Options options{.id = fmt::format("test/{}", lines_.size()),
                       .machine = "test",
                       .credentials = credentials(),
-                      .coordinators = {second_.address(), first_.address()},
+                      .coordinators = {second_.address(), way_to_first_},
                       .storage_nodes = store_.nodes(),
                       .memory_bytes = 1 << 30,
                       .shared_memory = shared_memory};
@@ -128,6 +130,7 @@ class Stage : public testing::Test {
   std::optional<store::StoreNode> node_{store::NodeOptions{{"127.0.0.1", 0}, directory_.path(), credentials()}};
   store::Client store_{{{"node", node_->address()}}, credentials()};
   FakeCoordinator first_, second_;
+  net::Address way_to_first_ = first_.address();
   std::vector<std::shared_ptr<Line>> lines_;  ///< By rank.
   std::list<std::jthread> workers_;
 };

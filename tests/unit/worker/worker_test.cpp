@@ -9,6 +9,7 @@
 #include "graph/builder.h"
 #include "graph/prune.h"
 #include "net/rpc.h"
+#include "unit/net/tunnel.h"
 #include "unit/worker/stage.h"
 
 namespace loomsplit::worker {
@@ -448,6 +449,22 @@ TEST_F(Workers, HangUpOnASilentSchedulerAndCallAgain) {
   EXPECT_TRUE(eventually([&] { return lines_[0]->closed.load(); }));
   first_.silent = false;
   EXPECT_EQ(first_.joined.take()->hello.id, lines_[0]->hello.id);
+}
+
+TEST_F(Workers, TakeASlowOrderForASignOfLife) {
+  net::Tunnel tunnel(first_.address());
+  way_to_first_ = tunnel.address();
+  add_workers(1);
+  tunnel.backward_bytes = 200;
+  lines_[0]->say(protocol::LinkProbe{Bytes(1 << 20, 0)});
+  lines_[0]->next<protocol::ProbeHeard>();
+}
+
+TEST_F(Workers, CallOtherCoordinatorsIfTheSchedulerMissesThem) {
+  add_workers(1);
+  second_.epoch = 2;
+  first_.misses_workers = true;
+  EXPECT_EQ(second_.joined.take()->hello.id, lines_[0]->hello.id);
 }
 
 }  // namespace

@@ -33,12 +33,13 @@ class LocalStore::Turn {
 LocalStore::LocalStore(const NodeOptions& options)
     : options_(options),
       files_(options),
-      hold_(options.directory),
+      hold_(options.directory, [this] { return list_all(); }),
       cache_(options.cache_bytes),
       claims_(/*is_alone=*/options.peers.size() <= 1) {
   // The graces that the last process granted are forgotten, so assume the longest that safety rests on.
-  protect_all({Clock::now() + options.lasting_grace, Clock::now() + options.brief_grace, SweepGuard::kEarlierHolders});
-  if (hold_.until() > Clock::now()) protect_all({hold_.until()});
+  const SweepGuard::Protection longest{Clock::now() + options.lasting_grace, Clock::now() + options.brief_grace,
+                                       SweepGuard::kEarlierHolders};
+  for (const Digest& digest : list_all()) guard_.protect(digest, longest);
 }
 
 void LocalStore::put(const Digest& digest, ByteView bytes, Grace grace, Claim claim) {
@@ -122,13 +123,12 @@ bool LocalStore::keep(const ChunkRef& chunk, Grace grace, Claim claim, Instant c
 }
 
 void LocalStore::hold(Duration time) {
-  hold_.begin(time);  // First, so that no chunk falls between this and the listing.
+  hold_.begin(time);
   claims_.forget_all();
-  protect_all({hold_.until()});
 }
 
 uint64_t LocalStore::begin_sweep() {
-  hold_.age();
+  hold_.begin_sweep();
   const Instant now = Clock::now();
   const uint64_t sweep = guard_.begin_sweep(now);
   claims_.begin_sweep(sweep);
@@ -145,7 +145,7 @@ std::vector<Digest> LocalStore::list(uint32_t shard) {
 
 bool LocalStore::remove(uint64_t sweep, const Digest& digest) {
   const Turn turn(*this, digest);
-  return guard_.may_remove(sweep, digest) && erase(digest);
+  return guard_.may_remove(sweep, digest) && !hold_.spares(digest) && erase(digest);
 }
 
 uint64_t LocalStore::scrub(const Digest& digest) {
@@ -193,19 +193,16 @@ void LocalStore::protect(const Digest& digest, Grace grace, Claim claim) {
   if (grace == Grace::of_attempt) protection = {hour, now, claim};
   if (grace == Grace::sent) protection = {hour, now + options_.named_grace, claim};
   if (grace == Grace::named) protection = {hour, now + options_.named_grace};
+  if (hold_.note_use(digest)) claims_.forget(digest);
   const std::lock_guard lock(mutex_);
   guard_.protect(digest, protection);
   if (grace == Grace::named) guard_.drop_holder(digest, claim);
-  const std::optional<Instant> held_until = hold_.until_for_new_chunks();
-  if (!held_until) return;
-  claims_.forget(digest);
-  guard_.protect(digest, {*held_until});
 }
 
-void LocalStore::protect_all(const SweepGuard::Protection& protection) {
-  for (uint32_t shard = 0; shard < kShards; ++shard) {
-    for (const Digest& digest : files_.list(shard)) guard_.protect(digest, protection);
-  }
+std::vector<Digest> LocalStore::list_all() const {
+  std::vector<Digest> digests;
+  for (uint32_t shard = 0; shard < kShards; ++shard) std::ranges::copy(files_.list(shard), std::back_inserter(digests));
+  return digests;
 }
 
 void LocalStore::set_unreadable(const Digest& digest, bool unreadable) {

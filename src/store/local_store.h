@@ -64,7 +64,7 @@ class LocalStore {
   void set_checked(const Digest& digest, const std::optional<FileVersion>& version);
   bool is_checked(const Digest& digest, const FileVersion& version);
   void protect(const Digest& digest, Grace grace, Claim claim);
-  void protect_all(const SweepGuard::Protection& protection);
+  std::vector<Digest> list_all() const;
   void set_unreadable(const Digest& digest, bool unreadable);
   bool is_unsynced(const Digest& digest);
   bool counts_as_missing(const Digest& digest);

@@ -144,8 +144,9 @@ struct Roots {
   std::vector<store::ChunkRef> chunks;
   std::vector<RootDocument> documents;
   std::vector<Shared<Submission>> submissions;
-  bool partial = false;                ///< An attempt that is being adopted may need others.
-  std::vector<store::Claim> attempts;  ///< The holders of those that may have put others.
+  bool partial = false;  ///< An attempt that is being adopted may need others.
+  /// The holders of those that may have put others. Only with these may the pass hurry.
+  std::optional<std::vector<store::Claim>> attempts;
 
   void serialize(auto& archive) { archive(chunks, documents, submissions, partial, attempts); }
 };

@@ -93,6 +93,13 @@ void Leases::release(std::span<const Aim> aims) {
 
 void Leases::void_all(const std::string& user) { users_[user].floor = next_stamp(); }
 
+bool Leases::void_everyones() {
+  const bool awaits = std::ranges::any_of(users_, [](const auto& user) { return !user.second.awaited.empty(); });
+  if (awaits && now() < floor_ + microseconds(kMostAwaited)) return false;
+  floor_ = next_stamp();
+  return true;
+}
+
 void Leases::forget_old() {
   const uint64_t time = now();
   changes_.forget(time - std::min(time, microseconds(kLeaseLasts)));

@@ -35,7 +35,8 @@ class Leases {
   Lease reserve(const Lease& lease, std::span<const Aim> aims);
   void release(std::span<const Aim> aims);
   void void_all(const std::string& user);
-  void void_everyones() { floor_ = next_stamp(); }
+  /// Does nothing, and says so, while a client that keeps being overtaken gets its moment.
+  bool void_everyones();
   void forget_old();
 
  private:

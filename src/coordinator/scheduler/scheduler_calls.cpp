@@ -298,15 +298,15 @@ std::optional<Successor> Scheduler::answer(const Caller& caller, call::Reach& re
 Roots Scheduler::answer(const Caller& caller, const call::FindRoots& find) {
   require_admin(caller, "list what the store must keep");
   context_.registry.confirm_by_writing();
-  if (find.hurried) leases_.void_everyones();
   Roots roots;
+  if (find.hurried && leases_.void_everyones()) roots.attempts.emplace();
   for (const auto& [id, run] : runs_) run->append_roots(roots);
   context_.plans.append_chunks(roots.chunks);
   roots.documents.reserve(context_.registry.runs().size());
   for (const auto& [id, record] : context_.registry.runs()) {
     roots.documents.push_back({id, record.user, record.detail, record.may_execute()});
-    if (find.hurried && !is_at_rest(id) && record.attempts > 0)
-      roots.attempts.push_back(store::holder_for(id, record.attempts));
+    if (roots.attempts && !is_at_rest(id) && record.attempts > 0)
+      roots.attempts->push_back(store::holder_for(id, record.attempts));
   }
   return roots;
 }

@@ -145,7 +145,7 @@ std::string Janitor::describe_loss(const std::vector<store::ChunkRef>& lost) {
 std::vector<store::ChunkRef> Janitor::live_chunks(const std::stop_token& stop) {
   const bool hurried = !short_of_room().empty();
   Roots roots = router_.call({.admin = true}, call::FindRoots{hurried});
-  attempts_ = hurried ? std::optional(std::move(roots.attempts)) : std::nullopt;
+  attempts_ = std::move(roots.attempts);
   roots_are_partial_ = roots.partial;
   for (const Shared<Submission>& submission : roots.submissions) append_chunks(*submission, roots.chunks);
   std::erase_if(known_, [&](const auto& entry) {

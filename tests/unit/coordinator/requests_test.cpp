@@ -141,11 +141,43 @@ TEST_F(Requests, RivalsForOneLimitAllGetThroughInTurnAndALateTryDoesNot) {
 TEST_F(Requests, AHurriedCollectionVoidsAllTriesAndNamesTheAttemptsThatMayHavePutChunks) {
   const RunId run = world.submit();
   const Request before = ticketed(world.submission({}));
-  EXPECT_THAT(world.ask(call::FindRoots{.hurried = true}).attempts, ElementsAre(store::holder_for(run, 1)));
+  EXPECT_THAT(world.ask(call::FindRoots{.hurried = true}).attempts.value(), ElementsAre(store::holder_for(run, 1)));
   EXPECT_FALSE(send(before).answer);
   world.ask(call::Cancel{run});
   world.pass(5s);
-  EXPECT_THAT(world.ask(call::FindRoots{.hurried = true}).attempts, IsEmpty());
+  EXPECT_THAT(world.ask(call::FindRoots{.hurried = true}).attempts.value(), IsEmpty());
+}
+
+TEST_F(Requests, ATryThatOutlastsHurriedCollectionsGetsThroughAndStopsThemOnlyBriefly) {
+  const auto hurries_within = [&](Duration time) {
+    bool hurries = false;
+    for (Duration passed{}; passed < time; passed += 500ms) {
+      world.pass(500ms);
+      hurries |= world.ask(call::FindRoots{.hurried = true}).attempts.has_value();
+    }
+    return hurries;
+  };
+  Request slow = limit_to(1);
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_TRUE(hurries_within(5s));
+    slow.ticket->lease = send(slow).lease;
+  }
+  EXPECT_FALSE(hurries_within(5s));
+  EXPECT_TRUE(send(slow).answer);
+  EXPECT_TRUE(hurries_within(500ms));
+
+  // A client that only pretends to be slow.
+  const Request stale = limit_to(2);
+  Request refused = stale;
+  hurries_within(500ms);
+  refused.ticket->lease = send(stale).lease;
+  hurries_within(500ms);
+  bool hurried = false;
+  for (int second = 0; second < 11; ++second) {
+    send(refused);
+    hurried |= hurries_within(1s);
+  }
+  EXPECT_TRUE(hurried);
 }
 
 TEST_F(Requests, ARepeatThatFindsNothingVoidsTheFirstTry) {

@@ -102,6 +102,24 @@ TEST(Collection, AHoldOutlastsARestartAndThenEnds) {
   EXPECT_FALSE(std::filesystem::exists(file));
 }
 
+TEST(Collection, AHoldDoesNotRenewAnEarlierOneOnGarbageUnlessThatIsUsedAgain) {
+  for (const auto& [restarts, revives] : {std::pair(false, false), {true, false}, {true, true}}) {
+    TestCluster cluster(1, {.brief_grace = 0s, .lasting_grace = 0s});
+    Client client(cluster.refs, cluster.credentials);
+    const ChunkRef garbage = client.put_chunk("garbage"), live = client.put_chunk("live");
+    Maintenance(client).hold(2);
+    maintain(client, {live});
+    Maintenance(client).hold(3600);
+    if (revives) client.put_chunk("garbage");
+    if (restarts) cluster.start(0);
+    std::this_thread::sleep_for(3100ms);  // A restart rounds the time up.
+    Client later(cluster.refs, cluster.credentials);
+    maintain(later, {});
+    EXPECT_EQ(cluster.good_copies(garbage), revives ? 1 : 0) << restarts;
+    EXPECT_EQ(cluster.good_copies(live), 1);
+  }
+}
+
 TEST(SweepGuard, SparesWhatHadGraceAtAnyTimeInTheSweep) {
   SweepGuard guard;
   const Instant start;

@@ -13,12 +13,16 @@ import random
 import select
 import signal
 import threading
+import time
 from pathlib import Path
 
 import numpy as np
 import psutil
 
 import loomsplit as ls
+from checker import SCHEDULER_TIMEOUT, WORKER_TIMEOUT
+from injector import KINDS, Scene
+from recovery import finish, small_job, start_watched
 from testbed import Cluster, enter_namespaces, wait_until
 
 ROWS, EDGES = 1 << 20, 4 << 20
@@ -182,10 +186,25 @@ def a_scheduler_whose_log_hangs(cluster, _):
     assert insist(run.status)["state"] == "running"
 
 
-AIMS = {
-    aim.__name__: aim
-    for aim in (store_crashes_during_compiles, faults_around_a_cancel, a_scheduler_whose_log_hangs)
-}
+def a_worker_fails_without_a_scheduler(cluster, rng):
+    """The run must be back within the later of the two faults' timeouts."""
+    scene, (graph, inputs) = Scene(cluster, rng), small_job(4)
+    for kind, harm, delay in [("crash", signal.SIGKILL, 1), ("pause", signal.SIGSTOP, 0), ("pause", signal.SIGSTOP, 4)]:
+        watched, observer, before = start_watched(scene, graph, inputs)
+        victim, began = scene.worker()["pid"], time.monotonic()
+        with KINDS[f"scheduler_{kind}"].inject(scene):
+            time.sleep(delay)
+            os.kill(victim, harm)
+            seconds = observer.restarted(before).time - began
+        print(f"a {kind} of the scheduler, and of a worker {delay} s later: back after {seconds:.1f} s", flush=True)
+        assert seconds <= max(SCHEDULER_TIMEOUT, delay + WORKER_TIMEOUT)
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(victim, signal.SIGCONT)
+        finish(scene, watched, observer)
+
+
+AIMS = [store_crashes_during_compiles, faults_around_a_cancel, a_scheduler_whose_log_hangs]
+AIMS = {aim.__name__: aim for aim in [*AIMS, a_worker_fails_without_a_scheduler]}
 
 
 def main():

@@ -66,7 +66,7 @@ class Observer:
             except ls.Unavailable:
                 pass
 
-    def iterating(self, after):
+    def restarted(self, after):
         """The first sample of an attempt after that of `after`. Its counts start again from 0."""
 
         def is_new(sample):
@@ -148,8 +148,8 @@ def measure(scene, graph, inputs, name):
         if KINDS[name].scope == "majority":
             began = time.monotonic()  # These count from the fault's end.
         else:
-            observer.iterating(before)
-    again = observer.iterating(before)
+            observer.restarted(before)
+    again = observer.restarted(before)
     finish(scene, watched, observer)
     return again.time - began, observer.seconds_redone(before.attempt, again.resumed, fault_began)
 

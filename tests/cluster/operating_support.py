@@ -109,3 +109,28 @@ def copy_while_it_runs(source, target):
             shutil.copy2(file, to)
 
     shutil.copytree(source, target, copy_function=copy)
+
+
+def back_up(site):
+    first, *others = site.coordinators
+    site.command("hold-store", "--config", first.folder / "node.toml")
+    first.stop()
+    shutil.copytree(first.data, site.root / "backup" / first.host)
+    first.start()
+    for machine in others + site.storage:
+        copy_while_it_runs(machine.data / "store", site.root / "backup" / machine.host / "store")
+    site.wait_for_workers()
+
+
+def restore(site, keep_the_others_etcd):
+    site.stop()
+    first = site.coordinators[0]
+    for machine in site.coordinators + site.storage:
+        shutil.rmtree(machine.data / "store" if keep_the_others_etcd and machine is not first else machine.data)
+        shutil.copytree(site.root / "backup" / machine.host, machine.data, dirs_exist_ok=True)
+    assert "has 2 runs" in site.command("recover", "--config", first.folder / "node.toml")
+    first.start()
+    eventually(first.health)
+    for machine in site.everyone[1:]:
+        machine.start()
+    site.wait_for_workers()

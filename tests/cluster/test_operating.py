@@ -10,36 +10,11 @@ import numpy as np
 import pytest
 from launch_support import API_PORT, Machine, admin_login, eventually, http, machines, program_of_another_build
 from launch_support import run_program
-from operating_support import copy_while_it_runs, site_in_use
+from operating_support import back_up, restore, site_in_use
 
 import loomsplit as ls
 
 TOKEN_HASH = re.compile("admin_token_hash.*")
-
-
-def back_up(site):
-    first, *others = site.coordinators
-    site.command("hold-store", "--config", first.folder / "node.toml")
-    first.stop()
-    shutil.copytree(first.data, site.root / "backup" / first.host)
-    first.start()
-    for machine in others + site.storage:
-        copy_while_it_runs(machine.data / "store", site.root / "backup" / machine.host / "store")
-    site.wait_for_workers()
-
-
-def restore(site, keep_the_others_etcd):
-    site.stop()
-    first = site.coordinators[0]
-    for machine in site.coordinators + site.storage:
-        shutil.rmtree(machine.data / "store" if keep_the_others_etcd and machine is not first else machine.data)
-        shutil.copytree(site.root / "backup" / machine.host, machine.data, dirs_exist_ok=True)
-    assert "has 2 runs" in site.command("recover", "--config", first.folder / "node.toml")
-    first.start()
-    eventually(first.health)
-    for machine in site.everyone[1:]:
-        machine.start()
-    site.wait_for_workers()
 
 
 @pytest.mark.parametrize("coordinators, keep_the_others_etcd", [(1, False), (3, False), (3, True)])

@@ -5,6 +5,7 @@ import signal
 import time
 
 import pytest
+from checker import is_iterating
 from recovery import main_job, small_job
 
 import loomsplit as ls
@@ -23,9 +24,8 @@ def test_a_run_iterates_again_within_a_second_of_each_crash(job, workers):
         deadline = time.monotonic() + 60
         while time.monotonic() < deadline:
             status = run.status()
-            has_iterated = "queue" not in status and any(loop["iterations"] for loop in status.get("loops", {}).values())
-            if has_iterated and status["attempts"] >= attempt:
-                return status["attempts"]
+            if status["state"] == "running" and is_iterating(status) and status["attempts"] >= attempt:
+                return
             time.sleep(0.01)
         raise TimeoutError(status)
 

@@ -1,0 +1,58 @@
+"""Promises that have an exception, which journal/bugs/documents_disagree.md explains."""
+
+import contextlib
+import warnings
+
+import numpy as np
+import pytest
+import scipy.sparse
+from issue_support import churn, has_ended, iterating, known_issue, traced
+from operating_support import back_up, restore, site_in_use
+from testbed import wait_until
+
+import loomsplit as ls
+
+
+@known_issue
+def test_restore_undoes_a_revocation(tmp_path):
+    with site_in_use(tmp_path, coordinators=1, storage=0) as site:
+        site.start_long_run()
+        back_up(site)
+        revoked = site.user()
+        site.command("user", "remove", "ada")
+        restore(site, keep_the_others_etcd=False)
+        with pytest.raises(ls.Denied):
+            revoked.runs()
+
+
+@known_issue
+def test_values_past_a_full_log_are_dropped():
+    def count(trips):
+        return ls.fori_loop(0, trips, lambda i, _: (ls.log("i", i), i)[1], 0)
+
+    with ls.LocalCluster(workers=1, max_logged_bytes=1 << 16) as cluster, warnings.catch_warnings(action="ignore"):
+        job = cluster.submit(ls.trace(count, trips=0), {"trips": 50_000})
+        job.result(60)
+        assert len(list(job.logs())) == 50_000
+
+
+@known_issue
+def test_run_without_checkpoints_holds_up_another_user():
+    with ls.LocalCluster(workers=1, runs_per_worker=1, express_workers=0) as cluster:
+        iterating(cluster.submit(*traced(churn), checkpoint_every=0))
+        short = ls.connect(cluster.url, user="ada").submit(*traced(churn, trips=1))
+        assert wait_until(lambda: has_ended(short), 10)
+
+
+@known_issue
+def test_matrix_with_as_many_entries_overfills_a_block():
+    def with_band(rows):
+        return (4 * scipy.sparse.eye(4000) - scipy.sparse.diags(np.isin(np.arange(3999), rows) * 1.0, 1)).tocsr()
+
+    def solve(A, b):
+        return ls.solvers.gmres(A, b, M=ls.solvers.ilu(A, blocks=2))[0]
+
+    even, lopsided, b, x = with_band(range(0, 3996, 2)), with_band(range(1998)), np.ones(4000), None
+    with contextlib.suppress(ls.RunFailed):
+        x = ls.run_local(ls.trace(solve, A=even, b=b), {"A": lopsided, "b": b})
+    assert x is not None

@@ -33,6 +33,15 @@ class LruCache {
     return value;
   }
 
+  /// Returns whether that dropped anything.
+  bool set_capacity(size_t capacity) {
+    const std::lock_guard lock(mutex_);
+    const size_t before = size_;
+    capacity_ = capacity;
+    while (size_ > capacity_) drop(std::prev(entries_.end()));
+    return size_ < before;
+  }
+
   void erase(const Key& key) {
     const std::lock_guard lock(mutex_);
     if (const auto found = index_.find(key); found != index_.end()) drop(found->second);
@@ -52,7 +61,7 @@ class LruCache {
     entries_.erase(entry);
   }
 
-  const size_t capacity_;
+  size_t capacity_;
   std::mutex mutex_;
   std::list<Entry> entries_;  ///< Most recently used first.
   std::map<Key, Position> index_;

@@ -1,10 +1,16 @@
 #include "worker/input_cache.h"
 
+#include <malloc.h>
+
 #include <algorithm>
 #include <utility>
 
 namespace loomsplit::worker {
 namespace {
+
+/// So much is part of what a worker takes beyond its runs' memory.
+constexpr uint64_t kLeastPlanBytes = 4 << 20;
+constexpr uint64_t kMostPlanBytes = 192 << 20;
 
 uint64_t cost_of(const InputCache::Key& key) { return std::get<2>(key) + InputCache::kOverheadBytes; }
 
@@ -63,8 +69,10 @@ void InputCache::stop_using(Entries::iterator entry) {
 
 /// Frees under the lock, so that no attempt starts to use memory which is still to be given back.
 void InputCache::make_room() {
-  const uint64_t room = std::min(memory_bytes_ / 2, memory_bytes_ - std::min(memory_bytes_, promised_bytes_));
-  while (idle_bytes_ > room) evict_oldest();
+  const uint64_t unpromised = memory_bytes_ - std::min(memory_bytes_, promised_bytes_);
+  while (idle_bytes_ > std::min(memory_bytes_ / 2, unpromised)) evict_oldest();
+  // A plan is many small blocks, which the allocator would keep.
+  if (plans_.set_capacity(std::clamp(unpromised - idle_bytes_, kLeastPlanBytes, kMostPlanBytes))) malloc_trim(0);
 }
 
 void InputCache::evict_oldest() {

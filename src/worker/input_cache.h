@@ -7,15 +7,19 @@
 #include <tuple>
 #include <vector>
 
+#include "base/lru_cache.h"
 #include "base/time.h"
 #include "protocol/common.h"
+#include "runtime/executor.h"
 #include "store/blob.h"
+#include "store/digest.h"
 
 namespace loomsplit::worker {
 
-/// Keeps stretches of inputs for later attempts, in memory that is promised to no attempt. Thread-safe.
+/// Keeps stretches of inputs, and plans, for later attempts, in memory that is promised to no attempt. Thread-safe.
 ///
 /// What an attempt uses is part of its plan's memory. The rest is idle, and the least recently used goes first.
+/// Plans get the room that idle inputs leave.
 class InputCache {
  public:
   /// By content, so that it holds across runs: the chunks that a stretch touches, its offset in them, and the bytes
@@ -51,7 +55,10 @@ class InputCache {
   };
 
   /// `memory_bytes` is what the scheduler may promise. At most half of it is ever idle.
-  explicit InputCache(uint64_t memory_bytes) : memory_bytes_(memory_bytes) {}
+  explicit InputCache(uint64_t memory_bytes) : memory_bytes_(memory_bytes) { make_room(); }
+
+  /// Sizes are in bytes.
+  LruCache<store::Digest, runtime::LinkedPlan>& plans() { return plans_; }
 
   /// Frees what has been idle for too long, and returns whether there was any.
   bool expire(Instant now);
@@ -75,6 +82,7 @@ class InputCache {
 
   const uint64_t memory_bytes_;
   std::mutex mutex_;
+  LruCache<store::Digest, runtime::LinkedPlan> plans_{0};
   Entries entries_;
   std::list<Entries::iterator> used_;
   std::list<Entries::iterator> idle_;  ///< Oldest first.

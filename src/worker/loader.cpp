@@ -14,7 +14,8 @@
 namespace loomsplit::worker {
 namespace {
 
-constexpr size_t kPlanCacheBytes = 32 << 20;
+/// The most that a plan grows when it is decoded and linked.
+constexpr size_t kLinkedGrowth = 6;
 /// Charged for each cached plan, so that tiny ones can't pile up.
 constexpr size_t kPlanOverheadBytes = 64 << 10;
 constexpr size_t kChunksAtOnce = 16;
@@ -113,19 +114,18 @@ std::vector<Extent> merge_ranges(std::span<const plan::ArrayRange> ranges) {
 Loader::Loader(store::Client& store, InputCache& cache, const Descriptor& shared_chunks)
     : store_(store),
       cache_(cache),
-      shared_chunks_(std::make_shared<Descriptor>(fcntl(shared_chunks.get(), F_DUPFD_CLOEXEC, 0))),
-      plans_(kPlanCacheBytes) {
+      shared_chunks_(std::make_shared<Descriptor>(fcntl(shared_chunks.get(), F_DUPFD_CLOEXEC, 0))) {
   SharedChunks::tidy(shared_chunks);  // This worker's last process may have left chunks there.
 }
 
 std::shared_ptr<const runtime::LinkedPlan> Loader::plan(const protocol::StartAttempt& order) {
-  auto linked = plans_.find(order.plan_key);
+  auto linked = cache_.plans().find(order.plan_key);
   if (linked || (order.plan.empty() && !order.stored_plan)) return linked;
   Bytes fetched(order.stored_plan ? order.stored_plan->bytes : 0, '\0');
   if (order.stored_plan) store_.read(order.stored_plan->blob, order.stored_plan->skip, fetched);
   const Bytes& encoded = order.stored_plan ? fetched : order.plan;
   linked = runtime::link(plan::decode_worker_plan(encoded));
-  return plans_.insert(order.plan_key, linked, encoded.size() + kPlanOverheadBytes);
+  return cache_.plans().insert(order.plan_key, linked, kLinkedGrowth * encoded.size() + kPlanOverheadBytes);
 }
 
 LoadedInputs Loader::inputs(const plan::WorkerPlan& plan, const std::map<uint32_t, store::Excerpt>& arrays,

@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "base/file.h"
-#include "base/lru_cache.h"
 #include "protocol/to_worker.h"
 #include "runtime/executor.h"
 #include "store/client.h"
@@ -54,7 +53,6 @@ class Loader {
   store::Client& store_;
   InputCache& cache_;
   const std::shared_ptr<const Descriptor> shared_chunks_;  ///< Cached inputs may need it for longer.
-  LruCache<store::Digest, runtime::LinkedPlan> plans_;
 };
 
 }  // namespace loomsplit::worker

@@ -2,6 +2,7 @@
 
 #include <fstream>
 
+#include "graph/builder.h"
 #include "store/chunk_files.h"
 #include "unit/worker/stage.h"
 #include "worker/loader.h"
@@ -54,6 +55,17 @@ TEST(InputCache, KeepsOneCopyOfWhatTwoAttemptsLoadAtOnce) {
   Lease first(cache, kMiB, {key(1, kMiB)}), second(cache, kMiB, {key(1, kMiB)});
   for (Lease* lease : {&first, &second}) lease->fill(0, std::make_shared<char[]>(1));
   EXPECT_EQ(first.data(0), second.data(0));
+}
+
+TEST(InputCache, KeepsPlansOnlyInMemoryThatNothingElseNeeds) {
+  InputCache cache(200 * kMiB);
+  GraphBuilder b;
+  b.output("x", b.input("x", {DType::int64}));
+  cache.plans().insert({}, runtime::link(partition::partition(b.finish(), {.machines = {0}}).workers[0]), 50 * kMiB);
+  const Lease first(cache, 100 * kMiB, {});
+  EXPECT_NE(cache.plans().find({}), nullptr);
+  const Lease second(cache, 60 * kMiB, {});
+  EXPECT_EQ(cache.plans().find({}), nullptr);
 }
 
 TEST(InputCache, KeepsOnlyALittleForLong) {

@@ -33,9 +33,9 @@ Connector::Connector(Options options, Owner owner)
       wake_(make_event()),
       thread_([this](const std::stop_token& stop) { serve(stop); }) {}
 
-void Connector::dial(PeerAddress destination) {
+void Connector::request(PeerAddress destination, Purpose purpose) {
   const std::lock_guard lock(mutex_);
-  requested_.push_back(std::move(destination));
+  requested_.emplace_back(std::move(destination), purpose);
   raise_event(wake_);
 }
 
@@ -71,22 +71,23 @@ void Connector::wait_for_events() {
 }
 
 void Connector::start_dials() {
-  std::vector<PeerAddress> requested;
+  decltype(requested_) requested;
   {
     const std::lock_guard lock(mutex_);
     requested.swap(requested_);
   }
-  for (const PeerAddress& to : requested) {
-    if (dialing(to.incarnation) || owner_.is_connected(to.incarnation)) continue;
+  for (const auto& [to, purpose] : requested) {
+    if (purpose == Purpose::link && (dialing(to.incarnation) || owner_.is_connected(to.incarnation))) continue;
     try {
       Descriptor local = options_.shared_memory && to.same_machine ? dial_local(to.incarnation) : Descriptor();
       if (local) {
         add(std::move(local), Medium::shared_memory, to.incarnation);
       } else {
-        add(net::start_connecting(net::resolve(to.address, options_.handshake_timeout)), Medium::tcp, to.incarnation);
+        add(net::start_connecting(net::resolve(to.address, options_.handshake_timeout)), Medium::tcp, to.incarnation,
+            purpose);
       }
     } catch (const Error& error) {
-      owner_.dial_failed(to.incarnation, error.what());
+      if (purpose == Purpose::link) owner_.dial_failed(to.incarnation, error.what());
     }
   }
 }
@@ -105,10 +106,10 @@ void Connector::accept_all() {
   }
 }
 
-void Connector::add(Descriptor socket, Medium medium, Incarnation peer) {
-  pending_.push_back(
-      {LinkHandshake(std::move(socket), medium, options_.credentials, options_.key, options_.incarnation, peer),
-       Clock::now() + options_.handshake_timeout});
+void Connector::add(Descriptor socket, Medium medium, Incarnation peer, Purpose purpose) {
+  pending_.push_back({LinkHandshake(std::move(socket), medium, options_.credentials, options_.key, options_.incarnation,
+                                    peer, purpose),
+                      Clock::now() + options_.handshake_timeout});
 }
 
 /// Returns whether the handshake goes on.
@@ -120,16 +121,17 @@ bool Connector::advance(Pending& pending) {
       return peer < options_.incarnation || !(dialing(peer) || owner_.is_connected(peer));
     });
     if (pending.wait != net::Wait::none) return Clock::now() < pending.deadline;
+    if (handshake.is_probe()) owner_.answered(handshake.peer());
     if (auto stream = handshake.take_stream()) owner_.connected(handshake.peer(), std::move(stream));
   } catch (const std::exception& error) {
-    if (handshake.dialed()) owner_.dial_failed(handshake.peer(), error.what());
+    if (handshake.dialed() && !handshake.is_probe()) owner_.dial_failed(handshake.peer(), error.what());
   }
   return false;
 }
 
 bool Connector::dialing(Incarnation peer) const {
   return std::ranges::any_of(pending_, [peer](const Pending& pending) {
-    return pending.handshake.dialed() && pending.handshake.peer() == peer;
+    return pending.handshake.dialed() && !pending.handshake.is_probe() && pending.handshake.peer() == peer;
   });
 }
 

@@ -39,6 +39,8 @@ class Connector {
     std::function<void(Incarnation, std::unique_ptr<ByteStream>)> connected;
     /// Not called for a dial that merely timed out, or that the peer declined.
     std::function<void(Incarnation, const std::string& why)> dial_failed;
+    /// A probe got through, from either side.
+    std::function<void(Incarnation)> answered;
   };
 
   Connector(Options options, Owner owner);
@@ -46,7 +48,8 @@ class Connector {
   const net::Address& address() const { return listener_.address; }
 
   /// Does nothing if that peer is connected, or being dialed.
-  void dial(PeerAddress destination);
+  void dial(PeerAddress destination) { request(std::move(destination), Purpose::link); }
+  void probe(PeerAddress destination) { request(std::move(destination), Purpose::probe); }
 
  private:
   struct Pending {
@@ -55,11 +58,12 @@ class Connector {
     net::Wait wait = net::Wait::none;  ///< None if it is worth advancing now.
   };
 
+  void request(PeerAddress destination, Purpose purpose);
   void serve(const std::stop_token& stop);
   void wait_for_events();
   void start_dials();
   void accept_all();
-  void add(Descriptor socket, Medium medium, Incarnation peer);
+  void add(Descriptor socket, Medium medium, Incarnation peer, Purpose purpose = Purpose::link);
   bool advance(Pending& pending);
   bool dialing(Incarnation peer) const;
 
@@ -70,7 +74,7 @@ class Connector {
   Descriptor wake_;
   std::list<Pending> pending_;  ///< Oldest first.
   std::mutex mutex_;
-  std::vector<PeerAddress> requested_;
+  std::vector<std::pair<PeerAddress, Purpose>> requested_;
   std::jthread thread_;
 };
 

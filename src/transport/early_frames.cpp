@@ -9,9 +9,34 @@ constexpr size_t kRememberedTags = 1024;
 
 }  // namespace
 
-void EarlyFrames::add(uint64_t from, const FrameHeader& header, ByteView body) {
-  if (!waiting_.contains(header.key()) && ended(header.key())) return;
-  waiting_[header.key()].frames.push_back({from, header, Bytes(body)});
+void EarlyFrames::add(Frame frame) {
+  const AttemptKey key = frame.header.key();
+  if (!waiting_.contains(key) && ended(key)) return;
+  Waiting& waiting = waiting_[key];
+  if (frame.header.kind == FrameKind::withdrawn) return drop(waiting, frame.from);
+  waiting.bytes += waiting.frames.emplace_back(std::move(frame)).body.size();
+  while (bytes() > max_bytes_)
+    end(std::ranges::min_element(waiting_, {}, [](const auto& entry) { return entry.second.since; })->first);
+}
+
+void EarlyFrames::lose(uint64_t from) {
+  const auto is_goodbye = [from](const Frame& frame) {
+    return frame.from == from && frame.header.kind == FrameKind::goodbye;
+  };
+  for (auto& [key, waiting] : waiting_) {
+    if (std::ranges::none_of(waiting.frames, is_goodbye)) drop(waiting, from);
+  }
+}
+
+void EarlyFrames::drop(Waiting& waiting, uint64_t from) {
+  for (const Frame& frame : waiting.frames) waiting.bytes -= frame.from == from ? frame.body.size() : 0;
+  std::erase_if(waiting.frames, [from](const Frame& frame) { return frame.from == from; });
+}
+
+uint64_t EarlyFrames::bytes() const {
+  uint64_t bytes = 0;
+  for (const auto& [key, waiting] : waiting_) bytes += waiting.bytes;
+  return bytes;
 }
 
 std::vector<EarlyFrames::Frame> EarlyFrames::take(AttemptKey key) {

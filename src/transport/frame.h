@@ -5,6 +5,7 @@
 #include <cstring>
 #include <deque>
 #include <type_traits>
+#include <vector>
 
 #include "base/bytes.h"
 #include "transport/stream.h"
@@ -27,6 +28,7 @@ enum class FrameKind : uint32_t {
   pong,            ///< The body is the ping's.
   wants_bulletin,  ///< To rank 0. The body is the number of members.
   nudge,           ///< Says nothing: see overdue.h.
+  withdrawn,       ///< The attempt is over. A peer that hasn't begun it needn't keep what came early.
 };
 
 struct FrameHeader {
@@ -45,6 +47,13 @@ ByteView bytes_of(const T& value) {
   return {reinterpret_cast<const char*>(&value), sizeof value};
 }
 
+/// A longer body travels in pieces of this size. A byte before each further piece says whether it follows, so that the
+/// sender can break off.
+constexpr size_t kPieceBytes = size_t{4} << 20;
+
+/// The bytes on the wire of a packet that is longer than that.
+std::vector<Bytes> cut_into_pieces(AttemptKey key, ByteView packet);
+
 using FrameSink = absl::FunctionRef<void(const FrameHeader&, ByteView body)>;
 
 /// Cuts a stream into frames. Only a frame that comes in pieces is copied.
@@ -52,13 +61,18 @@ class FrameParser {
  public:
   void feed(ByteView bytes, FrameSink sink);
   bool mid_frame() const { return !partial_.empty(); }
+  /// Inside the sink: the body as the caller's own. A long one isn't copied, and the view ends with it.
+  Bytes keep(ByteView body);
   /// Frees the buffer, unless it is in use. Doing so after each frame would cost page faults in every iteration.
   void release();
 
  private:
   void complete_partial(ByteView& bytes, FrameSink sink);
+  void complete_long(const FrameHeader& header, ByteView& bytes, FrameSink sink);
 
-  Bytes partial_;
+  Bytes partial_;  ///< Of a long frame, only the header.
+  Bytes long_body_;
+  size_t piece_end_ = kPieceBytes;  ///< In that body.
 };
 
 /// Bytes that a stream couldn't take yet. It has no limit of its own: a plan bounds what an attempt has in flight,
@@ -66,16 +80,26 @@ class FrameParser {
 class Backlog {
  public:
   bool empty() const { return chunks_.empty(); }
-  void append(const Gather& bytes);
+  /// Whole frames, or the rest of one if it is empty. Those with no key are never dropped.
+  void append(const Gather& bytes, AttemptKey key = {});
+  void append(std::vector<Bytes> pieces, AttemptKey key);
+  /// Drops an attempt's frames, all but the one or the piece that is on its way.
+  void withdraw(AttemptKey key);
   void clear() {
     chunks_.clear();
     sent_ = 0;
   }
-  /// Returns whether any bytes left.
+  /// Returns whether any bytes left. It stops after about a piece, so that heartbeats get their turn.
   bool flush(ByteStream& stream);
 
  private:
-  std::deque<Bytes> chunks_;
+  struct Chunk {
+    Bytes bytes;
+    AttemptKey key;
+    bool is_further_piece = false;
+  };
+
+  std::deque<Chunk> chunks_;
   size_t sent_ = 0;  ///< Of the first chunk.
 };
 

@@ -39,10 +39,11 @@ Incarnation incarnation_for(const net::Credentials& credentials, const ProcessKe
 }
 
 LinkHandshake::LinkHandshake(Descriptor socket, Medium medium, const net::Credentials& credentials,
-                             const ProcessKey& key, Incarnation self, Incarnation peer)
+                             const ProcessKey& key, Incarnation self, Incarnation peer, Purpose purpose)
     : credentials_(credentials),
       key_(key),
       medium_(medium),
+      purpose_(purpose),
       side_(peer != 0 ? Side::connector : Side::acceptor),
       other_side_(peer != 0 ? Side::acceptor : Side::connector),
       self_(self),
@@ -83,6 +84,7 @@ Wait LinkHandshake::hear_greeting() {
   if (tls_) binding_ = key_.agree_with(greeting.key) + socket_.binding();
   peer_ = greeting.from;
   if (!dialed()) {
+    purpose_ = greeting.purpose;
     greet();
     say(credentials_.proof(side_, digest(connectors_ + binding_), digest(acceptors_)));
   }
@@ -100,7 +102,7 @@ Wait LinkHandshake::hear_proof(Admit admit) {
     stage_ = Stage::verdict;
     return Wait::none;
   }
-  verdict_ = admit(peer_) ? kAdmitted : kDeclined;
+  verdict_ = !is_probe() && admit(peer_) ? kAdmitted : kDeclined;
   if (medium_ == Medium::shared_memory && verdict_[0] == kAdmitted) {
     memory_ = SharedStream::make_memory();
     send_with_fd(fd(), kAdmitted, memory_);
@@ -143,7 +145,7 @@ Wait LinkHandshake::hear(Bytes& into, size_t size) {
 }
 
 void LinkHandshake::greet() {
-  Greeting greeting{.medium = medium_, .from = self_, .to = peer_, .key = key_.public_part()};
+  Greeting greeting{.medium = medium_, .purpose = purpose_, .from = self_, .to = peer_, .key = key_.public_part()};
   net::random_bytes(net::kNonceBytes).copy(greeting.nonce.data(), greeting.nonce.size());
   say(greeting_of(side_) = bytes_of(greeting));
 }

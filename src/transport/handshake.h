@@ -27,6 +27,9 @@ Incarnation incarnation_for(const net::Credentials& credentials, const ProcessKe
 
 enum class Medium : uint64_t { tcp, shared_memory };
 
+/// A probe ends with the handshake, and only shows that the two processes reach each other.
+enum class Purpose : uint64_t { link, probe };
+
 class LinkHandshake {
  public:
   /// Whether to take a connection from this proven member.
@@ -34,7 +37,7 @@ class LinkHandshake {
 
   /// A `peer` of zero means that this side accepted the connection.
   LinkHandshake(Descriptor socket, Medium medium, const net::Credentials& credentials, const ProcessKey& key,
-                Incarnation self, Incarnation peer);
+                Incarnation self, Incarnation peer, Purpose purpose = Purpose::link);
 
   /// Goes as far as it can, and returns what it waits for. Throws if the other side isn't the member it should be.
   net::Wait advance(Admit admit);
@@ -44,14 +47,16 @@ class LinkHandshake {
 
   int fd() const { return socket_.fd(); }
   bool dialed() const { return side_ == net::Side::connector; }
+  bool is_probe() const { return purpose_ == Purpose::probe; }
   Incarnation peer() const { return peer_; }
 
  private:
   enum class Stage : uint8_t { connecting, greeting, proof, verdict, done };
 
   struct Greeting {
-    std::array<char, 8> protocol{'l', 'o', 'o', 'm', 'n', 'e', 't', '2'};
+    std::array<char, 8> protocol{'l', 'o', 'o', 'm', 'n', 'e', 't', '3'};
     Medium medium = Medium::tcp;
+    Purpose purpose = Purpose::link;
     Incarnation from = 0;
     Incarnation to = 0;
     ProcessKey::Public key{};
@@ -70,6 +75,7 @@ class LinkHandshake {
   const net::Credentials& credentials_;
   const ProcessKey& key_;
   Medium medium_;
+  Purpose purpose_;
   net::Side side_;
   net::Side other_side_;
   Incarnation self_;

@@ -1,5 +1,8 @@
 // The keeper's thread. It counts silence in its own ticks, not by the clock, so a worker that was paused accuses
 // nobody when it wakes. Any byte counts as a sign of life, so a slow transfer that holds up a heartbeat replaces it.
+//
+// TCP doubles its pauses, so a connection stays silent after a cut for up to as long as the cut lasted. A peer that
+// answers on a fresh connection therefore gets half as long again, and is then not called silent.
 
 #include <poll.h>
 #include <spdlog/spdlog.h>
@@ -12,7 +15,6 @@
 namespace loomsplit::transport {
 namespace {
 
-constexpr int kTicksPerTimeout = 12;
 /// Busy links need pings only to measure their round trip.
 constexpr uint64_t kTicksPerSample = 8;
 /// Seldom enough that runs which follow one another hardly pay for touching their rings' pages again.
@@ -88,10 +90,18 @@ void Switchboard::check(Neighbour& other) {
   other.in_doubt = watched && !activity.heard;
   if (!other.link.connected() && other.users.empty()) return drop(other, false, {});
   other.silent_ticks = activity.heard || !watched ? 0 : other.silent_ticks + 1;
+  other.idle_ticks = activity.heard ? 0 : std::min(other.idle_ticks + 1, kTicksPerTimeout);
+  other.has_answered &= other.silent_ticks > 0;
   // The last byte came up to a tick before the count began.
-  if (other.silent_ticks >= kTicksPerTimeout - 1) {
+  if (other.silent_ticks >= kTicksPerTimeout - 1 && !other.has_answered) {
     return drop(other, true, fmt::format("nothing came from it for {:g} s", to_seconds(options_.silence_timeout)));
   }
+  if (other.silent_ticks >= 3 * kTicksPerTimeout / 2 - 1)
+    return drop(other, false, "it answers only on new connections");
+  // Each tick has a probe of its own, since TCP would repeat a lost one only after a second.
+  if (other.silent_ticks >= kTicksPerTimeout / 2 && !other.has_answered && !other.users.empty() &&
+      !other.destination.same_machine)
+    connector_->probe(other.destination);
   if (!other.link.connected()) return connector_->dial(other.destination);
   // Links outlive communicators, and even short runs go round a ring in the end. Each link has its own turn.
   if (!watched && other.link.rings() != nullptr &&
@@ -121,7 +131,7 @@ void Switchboard::publish_quiet_peers() {
   const std::lock_guard lock(quiet_mutex_);
   quiet_peers_.clear();
   for (const auto& [incarnation, other] : neighbours_) {
-    if (other->silent_ticks >= kTicksPerTimeout / 3) quiet_peers_.push_back(incarnation);
+    if (other->silent_ticks >= kTicksPerTimeout / 3 && !other->has_answered) quiet_peers_.push_back(incarnation);
   }
 }
 

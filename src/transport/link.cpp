@@ -24,11 +24,24 @@ void Link::connect(std::unique_ptr<ByteStream> stream) {
   if (rings_ == nullptr) ping();
 }
 
-void Link::close() {
+void Link::put_on_trial() {
+  if (!stream_ || rings_ != nullptr || !writable_ || has_backlog() || has_gathered()) return;
+  ping();
+  on_trial_ = !has_backlog();
+  writable_ = true;  // Even if the ping has failed, since frames are kept for the next connection.
+}
+
+void Link::disconnect() {
   if (stream_) epoll_ctl(poller_, EPOLL_CTL_DEL, stream_->fd(), nullptr);
   stream_.reset();
   rings_ = nullptr;
   std::exchange(parser_, {});  // Assignment would keep the buffer.
+  on_trial_ = false;
+  write_error_.clear();
+}
+
+void Link::close() {
+  disconnect();
   backlog_.clear();
   writable_ = false;
 }
@@ -42,7 +55,19 @@ void Link::send_quietly(AttemptKey key, FrameKind kind, ByteView body) {
   send_gathered();
   const FrameHeader header{key.run, key.attempt, kind, body.size()};
   activity_.sent |= kind == FrameKind::packet;
-  write({bytes_of(header), body});
+  write({bytes_of(header), body}, key);
+}
+
+void Link::send_long(AttemptKey key, std::vector<Bytes> pieces) {
+  send_gathered();
+  if (!writable_) return;
+  activity_.sent = true;
+  try {
+    backlog_.append(std::move(pieces), key);
+    if (stream_) flush();
+  } catch (const std::exception& error) {
+    give_up_writing(error);
+  }
 }
 
 bool Link::can_gather(ByteView packet) const {
@@ -62,12 +87,12 @@ void Link::send_gathered() {
   gathered_.clear();
 }
 
-void Link::write(Gather bytes) {
+void Link::write(Gather bytes, AttemptKey key) {
   if (!writable_) return;
   try {
-    if (stream_ && backlog_.empty()) stream_->write(bytes);
+    if (stream_ && !on_trial_ && backlog_.empty()) stream_->write(bytes);
     if (bytes.size() == 0) return;
-    backlog_.append(bytes);
+    backlog_.append(bytes, key);
     if (stream_) watch(EPOLL_CTL_MOD);
   } catch (const std::exception& error) {
     give_up_writing(error);
@@ -75,7 +100,7 @@ void Link::write(Gather bytes) {
 }
 
 void Link::ping() {
-  if (!stream_ || !backlog_.empty()) return;
+  if (!stream_ || on_trial_ || !backlog_.empty()) return;
   const Instant now = Clock::now();
   send({}, FrameKind::ping, bytes_of(now));
   timer_.ping_written(Clock::now() - now);
@@ -87,7 +112,7 @@ Instant Link::watch_last_packet(Instant now) {
 }
 
 Instant Link::nudge_if_overdue(Instant now) {
-  if (!stream_) return Instant::max();
+  if (!stream_ || on_trial_) return Instant::max();
   if (now >= overdue_.due() && overdue_.wants_nudge(now, send_state_of(stream_->fd()))) send({}, FrameKind::nudge, {});
   return overdue_.due();
 }
@@ -110,6 +135,7 @@ bool Link::exchange_by_rings(FrameSink sink) {
 
 void Link::take_input(ByteView bytes, FrameSink sink) {
   activity_.heard = true;
+  on_trial_ = false;
   parser_.feed(bytes, [&](const FrameHeader& header, ByteView body) {
     if (header.kind == FrameKind::ping) {
       send({}, FrameKind::pong, body);
@@ -137,6 +163,7 @@ Link::Activity Link::take_activity() {
 }
 
 bool Link::flush() {
+  if (on_trial_) return false;
   try {
     const bool moved = backlog_.flush(*stream_);
     if (moved && rings_ != nullptr) rings_->ring_bell();
@@ -150,14 +177,14 @@ bool Link::flush() {
 
 /// Input may still hold the peer's goodbye, so the link ends by way of reading.
 void Link::give_up_writing(const std::exception& error) {
-  writable_ = false;
+  writable_ = on_trial_ = false;
   backlog_.clear();
   write_error_ = error.what();
   if (stream_) shutdown(stream_->fd(), SHUT_RDWR);
 }
 
 void Link::watch(int operation) {
-  const bool output = has_backlog() && rings_ == nullptr;
+  const bool output = has_backlog() && rings_ == nullptr && !on_trial_;
   if (operation == EPOLL_CTL_MOD && output == watching_output_) return;
   epoll_event event{.events = EPOLLIN | (output ? EPOLLOUT : 0U), .data = {.u64 = key_}};
   checked(epoll_ctl(poller_, operation, stream_->fd(), &event), "watch a connection");

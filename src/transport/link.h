@@ -11,7 +11,7 @@
 
 namespace loomsplit::transport {
 
-/// Frames to and from one peer, over one connection: if that breaks, so does the link, for good.
+/// Frames to and from one peer, over one connection: if that breaks, so does the link, unless it is on trial.
 /// It answers pings by itself. Not thread-safe.
 class Link {
  public:
@@ -30,6 +30,12 @@ class Link {
   /// Frees the connection and the buffers. Later frames are dropped.
   void close();
 
+  /// For an idle connection, which may have died unnoticed. Frames are kept back until the peer is heard.
+  void put_on_trial();
+  bool is_on_trial() const { return on_trial_; }
+  /// Ends the trial with no frame lost. They leave at the next `connect`.
+  void disconnect();
+
   bool connected() const { return stream_ != nullptr; }
   /// Null unless the link is connected through shared memory.
   SharedStream* rings() const { return rings_; }
@@ -39,6 +45,8 @@ class Link {
   void send(AttemptKey key, FrameKind kind, ByteView body);
   /// Leaves it to the caller to ring the bell of `rings`.
   void send_quietly(AttemptKey key, FrameKind kind, ByteView body);
+  void send_long(AttemptKey key, std::vector<Bytes> pieces);
+  void withdraw(AttemptKey key) { backlog_.withdraw(key); }
   void ping();
 
   /// For a link between machines. Both return when `nudge_if_overdue` is next due.
@@ -56,6 +64,9 @@ class Link {
   void service(FrameSink sink);
   bool service_rings(FrameSink sink) { return (rings_->has_input() || has_backlog()) && exchange_by_rings(sink); }
 
+  /// See `FrameParser::keep`.
+  Bytes keep(ByteView body) { return parser_.keep(body); }
+
   /// Also frees the buffers that have had no use.
   Activity take_activity();
 
@@ -65,7 +76,7 @@ class Link {
   bool exchange_by_rings(FrameSink sink);
   void take_input(ByteView bytes, FrameSink sink);
   void take_pong(ByteView body);
-  void write(Gather bytes);
+  void write(Gather bytes, AttemptKey key = {});
   bool flush();
   void give_up_writing(const std::exception& error);
   void watch(int operation);
@@ -79,6 +90,7 @@ class Link {
   Backlog backlog_;
   Activity activity_;
   bool writable_ = true;
+  bool on_trial_ = false;
   bool watching_output_ = false;
   std::string write_error_;
   LinkTimer timer_;

@@ -2,7 +2,8 @@
 //
 // The compute thread does the I/O itself, in `Communicator::send`, `Mesh::poll` and `Mesh::sleep`. A second thread, the
 // keeper, sends heartbeats over the same connections, judges silence, and takes over the I/O while the compute thread
-// is away in a long kernel. One lock covers both; the compute thread holds it only while it moves bytes.
+// is away in a long kernel. One lock covers both; the compute thread holds it only while it moves bytes,
+// and copies long packets without it.
 #pragma once
 
 #include <functional>
@@ -62,7 +63,11 @@ struct MeshOptions {
   /// Called with a peer's `place` once a packet is in the memory that they share.
   std::function<void(uint32_t place)> on_shared_packet;
   /// How long packets wait for their communicator to be opened. If that happens later still, the communicator fails.
-  Duration early_packet_timeout = std::chrono::seconds(60);
+  /// On a full link, a worker's order can come minutes after its peers'.
+  Duration early_packet_timeout = std::chrono::minutes(10);
+  uint64_t early_packet_bytes = UINT64_MAX;  ///< The same goes for more than this.
+  /// Called on the compute thread, before and after it hands over packets that may take seconds to copy.
+  std::function<void(bool begins)> on_long_delivery;
   ProcessKey key;  ///< The one that `incarnation` stands for.
 };
 
@@ -83,7 +88,7 @@ class Communicator {
   /// `kEveryone`. All must call it. Such a packet goes out only while the communicator is open.
   void open_bulletin(Rank rank, Rank members);
 
-  /// Never blocks. What the connection can't take at once is kept, and goes out even after the communicator has closed.
+  /// Never blocks. What the connection can't take at once is kept, and goes out until the communicator closes.
   /// Within a machine, several packets take little longer than one does.
   void send(Packets packets);
   void send(Rank peer, ByteView packet) { send({{{peer, packet}}}); }
@@ -93,6 +98,7 @@ class Communicator {
   void finish();
 
   /// Once this returns, neither the receiver nor the failure handler is called, and later packets are dropped.
+  /// So are unsent ones: close only when the attempt is over for all. The receiver must not call it.
   void close();
 
   /// Whether a long packet is on its way in, and making progress. Takes no lock.

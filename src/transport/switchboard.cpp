@@ -10,6 +10,8 @@ namespace {
 
 /// While communicators use only shared memory, sockets bring nothing urgent.
 constexpr uint64_t kPollsPerSocketCheck = 512;
+/// Less is left to expire at a peer that never begins the attempt, which spares short runs a message.
+constexpr uint64_t kWorthWithdrawingBytes = 1 << 20;
 
 /// Word goes from peer to peer, to reach the workers whose own peers are all on their machine.
 void note_spanning(CommunicatorState& communicator) {
@@ -17,6 +19,12 @@ void note_spanning(CommunicatorState& communicator) {
   for (const auto& peer : communicator.peers) {
     if (peer && peer->destination.same_machine) peer->link.send(communicator.key, FrameKind::spanning, {});
   }
+}
+
+Neighbour& peer_of(const CommunicatorState& communicator, Rank rank) {
+  ensure(rank < communicator.peers.size() && communicator.peers[rank], "rank {} is not among this worker's peers",
+         rank);
+  return *communicator.peers[rank];
 }
 
 void report(CommunicatorState& communicator, const PeerFailure& failure) {
@@ -38,7 +46,8 @@ Switchboard::Switchboard(const MeshOptions& options)
   connector_.emplace(Connector::Options{options.incarnation, options.credentials, options.listen, options.shared_memory,
                                         options.silence_timeout, options.key},
                      Connector::Owner{is_connected, std::bind_front(&Switchboard::connected, this),
-                                      std::bind_front(&Switchboard::dial_failed, this)});
+                                      std::bind_front(&Switchboard::dial_failed, this),
+                                      std::bind_front(&Switchboard::answered, this)});
   keeper_ = std::jthread(std::bind_front(&Switchboard::keep, this));
 }
 
@@ -51,6 +60,7 @@ void Switchboard::open(CommunicatorState& communicator, const std::vector<Peer>&
     communicator.peers[peer.rank] = other;
     other->destination = {peer.incarnation, peer.address, peer.same_machine};
     other->place = peer.place;
+    if (other->users.empty() && other->idle_ticks >= kTicksPerTimeout / 3) other->link.put_on_trial();
     other->users.push_back({&communicator, peer.rank});
     // The higher of a pair dials only after a tick, which spares most pairs a second handshake.
     if (!other->link.connected() && options_.incarnation < peer.incarnation) connector_->dial(other->destination);
@@ -59,8 +69,13 @@ void Switchboard::open(CommunicatorState& communicator, const std::vector<Peer>&
   if (!peers.empty() && early_.ended(communicator.key)) {
     report(communicator, {peers.front().rank, false, "packets came so long before the attempt that they were dropped"});
   }
-  for (const EarlyFrames::Frame& frame : early_.take(communicator.key)) {
+  for (EarlyFrames::Frame& frame : early_.take(communicator.key)) {
     const std::shared_ptr<Neighbour> from = neighbour(frame.from);
+    const auto user = std::ranges::find(from->users, &communicator, &Neighbour::User::communicator);
+    if (user != from->users.end() && frame.header.kind == FrameKind::packet) {
+      hold(communicator, user->rank, std::move(frame.body));
+      continue;
+    }
     try {
       route(*from, frame.header, frame.body, Delivery::hold);
     } catch (const std::exception& error) {
@@ -76,16 +91,36 @@ void Switchboard::start(CommunicatorState& communicator, Receiver& receiver) {
   holding_ = true;
 }
 
+void Switchboard::send(CommunicatorState& communicator, Packets packets) {
+  size_t bytes = 0;
+  for (const auto& [peer, packet] : packets) bytes += packet.size();
+  if (bytes <= kPieceBytes) return send_short(communicator, packets);
+  for (const auto& each : packets) {
+    const auto [peer, packet] = each;
+    packet.size() > kPieceBytes&& peer != kEveryone ? send_long(communicator, peer, packet)
+                                                    : send_short(communicator, {&each, 1});
+  }
+}
+
+void Switchboard::send_long(CommunicatorState& communicator, Rank peer, ByteView packet) {
+  std::vector<Bytes> pieces = cut_into_pieces(communicator.key, packet);
+  const Lock lock(mutex_);
+  if (communicator.finished) return;
+  Neighbour& other = peer_of(communicator, peer);
+  communicator.sent_bytes += packet.size();
+  other.link.send_long(communicator.key, std::move(pieces));
+  if (other.link.rings() != nullptr && options_.on_shared_packet) options_.on_shared_packet(other.place);
+}
+
 // The rings' lines come from other cores. Those journeys overlap if all are asked for first, and no bell's fence comes
 // between the writes.
-void Switchboard::send(CommunicatorState& communicator, Packets packets) {
+void Switchboard::send_short(CommunicatorState& communicator, Packets packets) {
   const Lock lock(mutex_);
   if (communicator.finished) return;
   for (const auto& [peer, packet] : packets) {
     if (peer == kEveryone) continue;
-    ensure(peer < communicator.peers.size() && communicator.peers[peer], "rank {} is not among this worker's peers",
-           peer);
-    if (const SharedStream* rings = communicator.peers[peer]->link.rings())
+    communicator.sent_bytes += packet.size();
+    if (const SharedStream* rings = peer_of(communicator, peer).link.rings())
       rings->prepare_write(sizeof(FrameHeader) + packet.size());
   }
   for (const auto& [peer, packet] : packets) {
@@ -136,16 +171,20 @@ void Switchboard::finish(CommunicatorState& communicator) {
 }
 
 void Switchboard::close(CommunicatorState& communicator) {
-  const Lock lock(mutex_);
+  std::vector<CommunicatorState::Held> undelivered;  // Freed after the lock, since that takes time.
+  Lock lock(mutex_);
+  delivered_.wait(lock, [&] { return delivering_to_ != &communicator; });
   if (std::erase(communicators_, &communicator) == 0) return;
   for (const auto& peer : communicator.peers) {
-    if (peer)
-      std::erase_if(peer->users, [&](const Neighbour::User& user) { return user.communicator == &communicator; });
+    if (!peer) continue;
+    std::erase_if(peer->users, [&](const Neighbour::User& user) { return user.communicator == &communicator; });
+    peer->link.withdraw(communicator.key);
+    if (communicator.sent_bytes >= kWorthWithdrawingBytes) peer->link.send(communicator.key, FrameKind::withdrawn, {});
   }
   communicator.finished = true;
   communicator.peers.clear();
   communicator.bulletin.reset();
-  communicator.held.clear();
+  undelivered.swap(communicator.held);
   early_.end(communicator.key);
   busy_links_changed_ = true;
 }
@@ -158,7 +197,9 @@ const std::shared_ptr<Neighbour>& Switchboard::neighbour(Incarnation incarnation
 
 void Switchboard::connected(Incarnation incarnation, std::unique_ptr<ByteStream> stream) {
   const Lock lock(mutex_);
-  if (const auto old = neighbour(incarnation); old->link.connected()) drop(*old, false, "it lost the connection");
+  const auto old = neighbour(incarnation);
+  if (old->link.is_on_trial()) old->link.disconnect();
+  if (old->link.connected()) drop(*old, false, "it lost the connection");
   const auto fresh = neighbour(incarnation);
   try {
     fresh->link.connect(std::move(stream));
@@ -173,8 +214,14 @@ void Switchboard::dial_failed(Incarnation incarnation, const std::string& why) {
   if (const auto other = neighbour(incarnation); !other->link.connected()) drop(*other, false, why);
 }
 
+void Switchboard::answered(Incarnation incarnation) {
+  const Lock lock(mutex_);
+  if (const auto found = neighbours_.find(incarnation); found != neighbours_.end()) found->second->has_answered = true;
+}
+
 /// The caller keeps `neighbour` alive.
 void Switchboard::drop(Neighbour& neighbour, bool silent, const std::string& why) {
+  if (neighbour.link.connected()) early_.lose(neighbour.destination.incarnation);
   neighbour.link.close();
   for (const Neighbour::User& user : std::exchange(neighbour.users, {}))
     report(*user.communicator, {user.rank, silent, why});
@@ -205,10 +252,10 @@ void Switchboard::want_bells(bool wanted) {
 }
 
 bool Switchboard::poll() {
-  const Lock lock(mutex_);
+  Lock lock(mutex_);
   if (busy_links_changed_) list_busy_links();
   want_bells(false);
-  bool moved = holding_ && deliver_held();
+  bool moved = holding_ && deliver_held(lock);
   moved |= poll_memory(Delivery::direct);
   if (++polls_ % kPollsPerSocketCheck == 0 || busy_sockets_) moved |= poll_sockets(Delivery::direct);
   nudge_overdue_links();
@@ -220,7 +267,7 @@ void Switchboard::sleep(Duration timeout) {
   ++polls_;
   if (busy_links_changed_) list_busy_links();
   want_bells(true);
-  if ((holding_ && deliver_held()) || poll_memory(Delivery::direct) || woken_.exchange(false)) return;
+  if ((holding_ && deliver_held(lock)) || poll_memory(Delivery::direct) || woken_.exchange(false)) return;
   nudge_overdue_links();
   if (next_nudge_ != Instant::max()) timeout = std::min(timeout, next_nudge_ - Clock::now());
   sleeping_ = true;
@@ -287,7 +334,12 @@ void Switchboard::service(std::span<const epoll_event> events, Delivery delivery
       other.link.service([&](const FrameHeader& header, ByteView body) { route(other, header, body, delivery); });
       if (other.link.rings() != nullptr) take_bulletins(*other.link.rings());
     } catch (const std::exception& error) {
-      drop(*std::shared_ptr(found->second), false, error.what());
+      if (other.link.is_on_trial()) {
+        other.link.disconnect();
+        connector_->dial(other.destination);
+      } else {
+        drop(*std::shared_ptr(found->second), false, error.what());
+      }
     }
   }
 }
@@ -295,7 +347,7 @@ void Switchboard::service(std::span<const epoll_event> events, Delivery delivery
 void Switchboard::route(Neighbour& from, const FrameHeader& header, ByteView body, Delivery delivery) {
   const auto user =
       std::ranges::find(from.users, header.key(), [](const auto& user) { return user.communicator->key; });
-  if (user == from.users.end()) return early_.add(from.destination.incarnation, header, body);
+  if (user == from.users.end()) return early_.add({from.destination.incarnation, header, from.link.keep(body)});
   CommunicatorState& communicator = *user->communicator;
   if (header.kind == FrameKind::goodbye) {
     from.users.erase(user);
@@ -303,30 +355,43 @@ void Switchboard::route(Neighbour& from, const FrameHeader& header, ByteView bod
     note_spanning(communicator);
   } else if (header.kind == FrameKind::wants_bulletin) {
     pass_bulletin(communicator, from, body);
-  } else {
+  } else if (body.size() > kPieceBytes) {
+    hold(communicator, user->rank, from.link.keep(body));
+  } else if (header.kind == FrameKind::packet) {
     deliver(communicator, user->rank, body, delivery);
   }
 }
 
 void Switchboard::deliver(CommunicatorState& communicator, Rank from, ByteView packet, Delivery delivery) {
   if (communicator.finished) return;
-  if (delivery == Delivery::direct && communicator.receiver != nullptr)
+  if (delivery == Delivery::direct && communicator.receiver != nullptr && communicator.held.empty())
     return communicator.receiver->receive(from, packet);
-  communicator.held.push_back({from, Bytes(packet)});
+  hold(communicator, from, Bytes(packet));
+}
+
+void Switchboard::hold(CommunicatorState& communicator, Rank from, Bytes packet) {
+  if (communicator.finished) return;
+  communicator.held.push_back({from, std::move(packet)});
   holding_ = true;
 }
 
-bool Switchboard::deliver_held() {
-  holding_ = false;
-  bool delivered = false;
-  for (CommunicatorState* communicator : communicators_) {
-    if (communicator->receiver == nullptr) continue;
-    for (CommunicatorState::Held& held : std::exchange(communicator->held, {})) {
-      communicator->receiver->receive(held.from, std::exchange(held.packet, {}));
-      delivered = true;
-    }
-  }
-  return delivered;
+/// The keeper must be able to answer heartbeats meanwhile, so the lock is given up.
+bool Switchboard::deliver_held(Lock& lock) {
+  const auto is_due = [](const CommunicatorState* each) { return each->receiver != nullptr && !each->held.empty(); };
+  const auto due = std::ranges::find_if(communicators_, is_due);
+  if (due == communicators_.end()) return holding_ = false;
+  Receiver& receiver = *(*due)->receiver;
+  std::vector<CommunicatorState::Held> packets = std::exchange((*due)->held, {});
+  delivering_to_ = *due;
+  std::rotate(due, due + 1, communicators_.end());  // The others are next.
+  lock.unlock();
+  if (options_.on_long_delivery) options_.on_long_delivery(true);
+  for (CommunicatorState::Held& held : packets) receiver.receive(held.from, std::exchange(held.packet, {}));
+  if (options_.on_long_delivery) options_.on_long_delivery(false);
+  lock.lock();
+  delivering_to_ = nullptr;
+  delivered_.notify_all();
+  return true;
 }
 
 }  // namespace loomsplit::transport

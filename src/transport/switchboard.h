@@ -5,6 +5,7 @@
 #include <sys/epoll.h>
 
 #include <atomic>
+#include <condition_variable>
 #include <mutex>
 #include <span>
 #include <thread>
@@ -31,7 +32,9 @@ struct Neighbour {
   std::vector<User> users;  ///< A communicator leaves once the neighbour has said goodbye to it.
   uint32_t place = 0;
   int silent_ticks = 0;
-  bool in_doubt = false;  ///< It is watched until it answers, even with no users.
+  int idle_ticks = 0;         ///< Since anything came, watched or not.
+  bool has_answered = false;  ///< On a fresh connection, during the present silence.
+  bool in_doubt = false;      ///< It is watched until it answers, even with no users.
 };
 
 struct CommunicatorState {
@@ -47,7 +50,8 @@ struct CommunicatorState {
   std::vector<std::shared_ptr<Neighbour>> peers;  ///< By rank, with gaps.
   std::optional<Bulletin> bulletin;
   Receiver* receiver = nullptr;
-  std::vector<Held> held;  ///< Packets that came before `start`, or were read by another thread.
+  std::vector<Held> held;  ///< Packets that came before `start`, are long, or were read by another thread.
+  uint64_t sent_bytes = 0;
   bool finished = false;
   std::atomic<int> receiving_ticks = 0;
   std::atomic<bool> spans_machines = false;
@@ -76,6 +80,7 @@ class Switchboard {
   LinkTimes link_times() const { return {round_trip_, message_time_}; }
 
  private:
+  static constexpr int kTicksPerTimeout = 12;
   /// The poller's key for events that only end a sleep.
   static constexpr uint64_t kWakeKey = 0;
 
@@ -87,9 +92,12 @@ class Switchboard {
   const std::shared_ptr<Neighbour>& neighbour(Incarnation incarnation);
   void connected(Incarnation incarnation, std::unique_ptr<ByteStream> stream);
   void dial_failed(Incarnation incarnation, const std::string& why);
+  void answered(Incarnation incarnation);
   void drop(Neighbour& neighbour, bool silent, const std::string& why);
   void list_busy_links();
 
+  void send_short(CommunicatorState& communicator, Packets packets);
+  void send_long(CommunicatorState& communicator, Rank peer, ByteView packet);
   void watch_last_packet(Neighbour& neighbour);
   void nudge_overdue_links();
 
@@ -98,7 +106,8 @@ class Switchboard {
   void service(std::span<const epoll_event> events, Delivery delivery);
   void route(Neighbour& from, const FrameHeader& header, ByteView body, Delivery delivery);
   void deliver(CommunicatorState& communicator, Rank from, ByteView packet, Delivery delivery);
-  bool deliver_held();
+  void hold(CommunicatorState& communicator, Rank from, Bytes packet);
+  bool deliver_held(Lock& lock);
   void want_bells(bool wanted);
 
   // In posting.cpp.
@@ -128,7 +137,9 @@ class Switchboard {
   std::recursive_mutex mutex_;  ///< Receivers send while it is held.
   absl::flat_hash_map<Incarnation, std::shared_ptr<Neighbour>> neighbours_;
   std::vector<CommunicatorState*> communicators_;
-  EarlyFrames early_;
+  EarlyFrames early_{options_.early_packet_bytes};
+  const CommunicatorState* delivering_to_ = nullptr;  ///< Without the lock.
+  std::condition_variable_any delivered_;
   /// The shared-memory links that communicators use, which `poll` looks at directly. The others ring their bells.
   std::vector<std::shared_ptr<Neighbour>> busy_rings_;
   std::atomic<bool> busy_sockets_ = false;

@@ -84,6 +84,8 @@ class Process final : Host {
                .shared_memory = options.shared_memory,
                .silence_timeout = protocol::kSilenceTimeout,
                .on_shared_packet = [this](uint32_t place) { scoreboard_.note_work_for(place); },
+               .early_packet_bytes = options.memory_bytes,
+               .on_long_delivery = [this](bool begins) { vitals_.set_computing(begins); },
                .key = key_}),
         // A run's workers all read at the same moment.
         store_(options.storage_nodes, options.credentials, {.max_awaited_bytes = 2 * store::kMaxChunkBytes}),

@@ -3,7 +3,9 @@
 
 #include <csignal>
 
+#include "transport/early_frames.h"
 #include "unit/net/peers.h"
+#include "unit/net/tunnel.h"
 #include "unit/transport/members.h"
 
 namespace loomsplit::transport {
@@ -125,15 +127,35 @@ TEST_P(Meshes, FinishARingInWhichAllSendMoreThanAnyBufferHolds) {
   for (Endpoint* each : {&a, &b, &c}) EXPECT_TRUE(each->packets.take().second == large);
 }
 
-TEST_P(Meshes, KeepEarlyPacketsAndSendThoseOfAClosedCommunicator) {
+TEST_P(Meshes, KeepEarlyPacketsAndSendThoseOfAFinishedCommunicator) {
   Endpoint a(a_, kAttempt, {b_->as_peer(1)}), b(*b_, kAttempt, {a_.as_peer(0)});
   greet(a, b);
   Endpoint early(a_, kNextAttempt, {b_->as_peer(1)});
   early.communicator->send(1, pattern(kBeyondAnyBuffer));
-  early.communicator->close();
+  early.communicator->finish();
   greet(a, b);
   Endpoint late(*b_, kNextAttempt, {a_.as_peer(5)});
   EXPECT_TRUE(late.packets.take() == std::pair(Rank{5}, pattern(kBeyondAnyBuffer)));
+}
+
+TEST_P(Meshes, DropTheEarlyPacketsOfAnAttemptThatItsSenderHasEnded) {
+  Endpoint a(a_, kAttempt, {b_->as_peer(1)}), b(*b_, kAttempt, {a_.as_peer(0)});
+  Endpoint early(a_, kNextAttempt, {b_->as_peer(1)});
+  early.communicator->send(1, pattern(kBeyondAnyBuffer));
+  greet(a, b);
+  early.communicator->close();
+  greet(a, b);
+  Endpoint late(*b_, kNextAttempt, {a_.as_peer(0)});
+  greet(a, b);
+  late.packets.put({9, "nothing came before this"});
+  EXPECT_EQ(late.packets.take().first, 9);
+}
+
+TEST_P(Meshes, CarryPacketsThatEndAroundAPiece) {
+  Endpoint a(a_, kAttempt, {b_->as_peer(1)}), b(*b_, kAttempt, {a_.as_peer(0)});
+  const std::vector<size_t> sizes{kPieceBytes, kPieceBytes + 1, 0, 2 * kPieceBytes, 2 * kPieceBytes + 1, 1};
+  for (const size_t size : sizes) a.communicator->send(1, pattern(size));
+  for (const size_t size : sizes) EXPECT_TRUE(b.packets.take().second == pattern(size));
 }
 
 TEST_P(Meshes, DropThePacketsOfAnEndedAttempt) {
@@ -283,6 +305,98 @@ TEST_F(Relayed, TakesASlowTransferForWork) {
   std::this_thread::sleep_for(2 * kTimeout);
   EXPECT_TRUE(b_.communicator->receiving());
   EXPECT_FALSE(a_.failed || b_.failed);
+}
+
+TEST_F(Relayed, SendsNoMoreOfAnEndedAttemptAndKeepsTheStreamWhole) {
+  Endpoint a{low_, kNextAttempt, {relay_.in_place_of(high_.as_peer(1))}}, b{high_, kNextAttempt, {low_.as_peer(0)}};
+  relay_.forward_bytes = 100;
+  a_.communicator->send(1, pattern(kBeyondAnyBuffer));
+  a.communicator->send(1, "between");
+  a_.communicator->send(1, "short");
+  a_.communicator->send(1, pattern(kBeyondAnyBuffer));
+  a_.communicator->close();
+  a.communicator->send(1, pattern(2 * kPieceBytes));
+  relay_.forward_bytes = 64 << 10;
+  EXPECT_EQ(b.packets.take().second, "between");
+  EXPECT_TRUE(b.packets.take().second == pattern(2 * kPieceBytes));
+  b_.packets.put({9, "nothing came before this"});
+  EXPECT_EQ(b_.packets.take().first, 9);
+}
+
+TEST_F(Relayed, AccusesNobodyWhileALongPacketIsCopied) {
+  struct Slow final : Receiver {
+    void receive(Rank /*from*/, ByteView packet) noexcept override {
+      std::this_thread::sleep_for(2 * kTimeout);
+      sizes.put(packet.size());
+    }
+    Mailbox<size_t> sizes;
+  } slow;
+  b_.communicator->start(slow);
+  a_.communicator->send(1, pattern(kBeyondAnyBuffer));
+  EXPECT_EQ(slow.sizes.take(), kBeyondAnyBuffer);
+  b_.communicator->close();
+  EXPECT_FALSE(a_.failed);
+}
+
+/// Two members whose first connection can fail, while new ones work.
+class OneConnection : public testing::Test {
+ protected:
+  static constexpr Duration kTimeout = 3s;
+
+  void SetUp() override { begin(kAttempt); }
+
+  void begin(AttemptKey key) {
+    Peer low = low_.as_peer(0), high = high_.as_peer(1);
+    low.same_machine = high.same_machine = false;
+    high.address = tunnel_.address();
+    a_.emplace(low_, key, std::vector{high});
+    a_->communicator->send(1, "hello");
+    eventually([&] { return low_.mesh.link_times().round_trip > 0us; });
+    b_.emplace(high_, key, std::vector{low});
+  }
+
+  void stall() {
+    ASSERT_EQ(b_->packets.take().second, "hello");
+    tunnel_.stalled = 1;
+  }
+
+  const MeshOptions options_{.credentials = net::Credentials("secret"), .silence_timeout = kTimeout};
+  Member low_{options_}, high_{options_};
+  net::Tunnel tunnel_{high_.mesh.address()};
+  std::optional<Endpoint> a_, b_;
+};
+
+TEST_F(OneConnection, MayStaySilentPastTheTimeout) {
+  stall();
+  std::this_thread::sleep_for(kTimeout * 11 / 10);
+  tunnel_.stalled = 0;
+  a_->communicator->send(1, "again");
+  EXPECT_EQ(b_->packets.take().second, "again");
+  EXPECT_FALSE(a_->failed || b_->failed);
+}
+
+TEST_F(OneConnection, CountsAsBrokenIfItStaysSilent) {
+  stall();
+  EXPECT_FALSE(a_->failures.take().silent);
+}
+
+TEST_F(OneConnection, IsReplacedIfItDiedWhileItWasIdle) {
+  ASSERT_EQ(b_->packets.take().second, "hello");
+  a_.reset();
+  b_.reset();
+  std::this_thread::sleep_for(kTimeout);
+  tunnel_.stalled = 1;
+  begin(kNextAttempt);
+  tunnel_.closed = 1;
+  EXPECT_EQ(b_->packets.take().second, "hello");
+  EXPECT_FALSE(a_->failed || b_->failed);
+}
+
+TEST(EarlyPackets, AreLimited) {
+  EarlyFrames early(10);
+  for (const AttemptKey key : {kAttempt, kNextAttempt}) early.add({1, {key.run, key.attempt}, "sixsix"});
+  EXPECT_TRUE(early.ended(kAttempt));
+  EXPECT_EQ(early.take(kNextAttempt).size(), 1);
 }
 
 TEST(EarlyPackets, FailTheirCommunicatorIfTheyHadToBeDropped) {

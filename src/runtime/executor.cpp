@@ -29,32 +29,47 @@ class Executor::Engine {
 
   bool run(Duration budget) {
     advance_frames();
-    for (bool first = true; can_run() && (first || budget > Duration::zero()); first = false) {
-      const ReadyTask ready = context_.ready.pop(/*slow_first=*/passed_over_ > kMostPassedOver);
+    const bool had_long_block = has_long_block();
+    if (!had_long_block) resume_put_off();
+    for (bool first = true; can_run() && (first || budget > Duration::zero());) {
+      const ReadyTask ready =
+          context_.ready.pop(/*slow_first=*/passed_over_ > kMostPassedOver && context_.ready.has_slow());
       const bool quick = ReadyQueue::is_quick(*ready.task);
+      if (long_block_ ? !fits_beside_long_block(*ready.task) : !quick && gives_way(ready)) {
+        put_off_.push_back(ready);
+        continue;
+      }
       if (!quick) flush();
       if (unflushed_ > plan_->plan.batch_delay) flush_values();
       const bool values_wait = !context_.outbox.empty();
-      const Duration cost = kTaskOverhead + std::chrono::nanoseconds(ready.task->nanoseconds);
+      const Duration cost = cost_of(*ready.task);
       passed_over_ = quick && context_.ready.has_slow() ? passed_over_ + cost : Duration::zero();
-      quick ? ready.frame->run(*ready.step, *ready.task) : run_slow(ready, cost);
+      quick ? ready.frame->run(*ready.step, *ready.task) : run_slow(ready);
       budget -= cost;
       if (values_wait) unflushed_ += cost;
+      first = false;
       ++tasks_;
       advance_frames();
+      if (long_block_ && !had_long_block) break;  // The caller has yet to start it.
     }
     flush();
     finished_ = root_->todo == 0;
-    return can_run();
+    return can_run() || (!long_block_ && !put_off_.empty());
   }
 
   bool has_long_block() const { return long_block_.has_value(); }
 
   void compute_long_block() {
-    long_failure_ = long_block_->frame->compute_block(*long_block_->task, context_.start.cutoff);
+    long_failure_ = long_block_->frame->compute_block(*long_block_->task, *long_space_, context_.start.cutoff);
   }
 
-  void finish_long_block() { end_watched_block(*std::exchange(long_block_, std::nullopt), long_failure_); }
+  void finish_long_block() {
+    context_.space = *std::exchange(long_space_, std::nullopt);
+    side_scratch_bytes_ = 0;
+    const ReadyTask block = *std::exchange(long_block_, std::nullopt);
+    durations_[block.task] = context_.host.now() - long_block_began_;
+    block.frame->end_block(*block.step, *block.task, long_failure_);
+  }
 
   plan::Moment frontier() const { return context_.frames.front()->track_of(0).frontier_within(nullptr).value(); }
 
@@ -131,32 +146,81 @@ class Executor::Engine {
   /// A block runs under the cutoff if it takes this long, and this much more for each statement, which hides the cost.
   static constexpr std::chrono::microseconds kWatchedBlock{100}, kWatchedStatement{2};
 
-  bool can_run() const { return !context_.ready.empty() && !long_block_; }
+  /// Of a task that runs beside a long block. No plan counts it.
+  static constexpr uint64_t kMostSideScratchBytes = 1 << 20;
+  /// A block that takes this many times as long as a long one would keep errors and logged values waiting.
+  static constexpr int kVeryLong = 20;
+  /// Earlier work may yet need such a block, while a later loop that never ends keeps the worker busy.
+  static constexpr std::chrono::seconds kMostGivingWay{60};
+
+  bool can_run() const { return !context_.ready.empty(); }
+
+  bool is_watched(const plan::Task& task) const {
+    if (task.kind != plan::TaskKind::compute || ReadyQueue::is_quick(task) || context_.start.cutoff == nullptr)
+      return false;
+    const auto statements = std::ssize(plan_->plan.tapes[task.target].statements);
+    return cost_of(task) >=
+           std::min<Duration>(kWatchedBlock + statements * kWatchedStatement, context_.start.long_block);
+  }
+
+  static Duration cost_of(const plan::Task& task) { return kTaskOverhead + std::chrono::nanoseconds(task.nanoseconds); }
+
+  Duration duration_of(const plan::Task& task) const {
+    const auto timed = durations_.find(&task);
+    return timed != durations_.end() ? timed->second : cost_of(task);
+  }
+
+  /// Makes room for its scratch if it does.
+  bool fits_beside_long_block(const plan::Task& task) {
+    if (task.kind != plan::TaskKind::compute) return true;
+    const uint64_t scratch = plan_->plan.tapes[task.target].scratch_bytes;
+    if (scratch > kMostSideScratchBytes || (is_watched(task) && duration_of(task) >= context_.start.long_block))
+      return false;
+    if (scratch > side_scratch_bytes_) {
+      context_.space.scratch = allocate_aligned(scratch);
+      side_scratch_bytes_ = scratch;
+    }
+    return true;
+  }
+
+  /// Whether it is a very long block that waits for other tasks, since something before it may still fail or log.
+  bool gives_way(const ReadyTask& ready) {
+    if (!can_run() || !is_watched(*ready.task) || duration_of(*ready.task) / kVeryLong < context_.start.long_block)
+      return false;
+    plan::Position first = plan::kLastPosition;
+    tape::for_each_call(plan_->plan.tapes[ready.task->target],
+                        [&](const tape::KernelCall& call) { first = std::min(first, call.position); });
+    if (ready.frame->moment_of(*ready.step, first) <= frontier()) return false;
+    const Instant now = context_.host.now();
+    return now - giving_way_since_.try_emplace(ready.task, now).first->second < kMostGivingWay;
+  }
+
+  void resume_put_off() {
+    for (const ReadyTask& ready : put_off_) context_.ready.push(ready);
+    put_off_.clear();
+  }
 
   void limit_work(const ReadyTask& block) const {
     context_.start.cutoff->set_limit(block.frame->first_unwanted(*block.step));
   }
 
-  void run_slow(const ReadyTask& ready, Duration cost) {
+  void run_slow(const ReadyTask& ready) {
     const auto [frame, step, task] = ready;
-    if (task->kind != plan::TaskKind::compute || context_.start.cutoff == nullptr) return frame->run(*step, *task);
-    const auto statements = std::ssize(plan_->plan.tapes[task->target].statements);
-    if (cost < std::min<Duration>(kWatchedBlock + statements * kWatchedStatement, context_.start.long_block)) {
-      return frame->run(*step, *task);
-    }
-    limit_work(ready);
+    if (!is_watched(*task)) return frame->run(*step, *task);
+    kernels::Cutoff* const cutoff = long_block_ ? nullptr : context_.start.cutoff;  // It serves one block at a time.
+    if (cutoff != nullptr) limit_work(ready);
     frame->begin_block(*step, *task);
-    block_began_ = context_.host.now();
-    if (durations_.try_emplace(task, cost).first->second >= context_.start.long_block) {
+    const Instant began = context_.host.now();
+    giving_way_since_.erase(task);
+    if (duration_of(*task) >= context_.start.long_block) {
+      long_space_ = std::exchange(context_.space, {plan_->max_block_buffers, 0});
       long_block_ = ready;
-    } else {
-      end_watched_block(ready, frame->compute_block(*task, context_.start.cutoff));
+      long_block_began_ = began;
+      return;
     }
-  }
-
-  void end_watched_block(const ReadyTask& block, const std::optional<tape::Failure>& failure) {
-    durations_[block.task] = context_.host.now() - block_began_;
-    block.frame->end_block(*block.step, *block.task, failure);
+    const std::optional<tape::Failure> failure = frame->compute_block(*task, context_.space, cutoff);
+    durations_[task] = context_.host.now() - began;
+    frame->end_block(*step, *task, failure);
   }
 
   void advance_frames() {
@@ -185,8 +249,12 @@ class Executor::Engine {
   Duration unflushed_{};                             ///< The work done since the oldest value in the outbox was made.
   Duration passed_over_{};                           ///< The quick work done in a row while a slow task was ready.
   std::map<const plan::Task*, Duration> durations_;  ///< Of watched blocks, the last time. Estimates can be far out.
-  Instant block_began_;
   std::optional<ReadyTask> long_block_;
+  std::optional<BlockSpace> long_space_;  ///< The context has a smaller one meanwhile.
+  uint64_t side_scratch_bytes_ = 0;
+  Instant long_block_began_;
+  std::vector<ReadyTask> put_off_;
+  std::map<const plan::Task*, Instant> giving_way_since_;
   std::optional<tape::Failure> long_failure_;
   uint64_t received_ = 0;
   uint64_t tasks_ = 0;

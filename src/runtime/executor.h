@@ -92,7 +92,7 @@ class Executor {
   /// they made. Returns whether more can run. After an exception the executor is spent.
   bool run(Duration budget);
 
-  /// `run` has come to a long block. Until `finish_long_block`, it only passes messages on.
+  /// `run` has come to a long block. Until `finish_long_block`, it runs only tasks that are short and small.
   bool has_long_block() const;
   /// For any thread, side by side with other calls.
   void compute_long_block();

@@ -116,7 +116,7 @@ void FrameRunner::count_done(Step& step) {
   switch (task.kind) {
     case TaskKind::compute:
       begin_block(step, task);
-      return end_block(step, task, compute_block(task, nullptr));
+      return end_block(step, task, compute_block(task, context_.space, nullptr));
     case TaskKind::carry:
       pass_on(step, task, *step.next);
       break;
@@ -182,19 +182,20 @@ void FrameRunner::begin_block(Step& step, const plan::Task& task) {
     }
     return context_.pool.acquire(linked_.slots[task.outputs[output]].size_class);
   };
-  char** buffers = context_.block_buffers.data();
+  char** buffers = context_.space.buffers.data();
   for (const plan::Operand input : task.inputs) *buffers++ = buffer_of(step, input)->data;
   for (size_t output = 0; output < task.outputs.size(); ++output) {
-    *buffers++ = (context_.block_outputs[output] = buffer_for_output(output))->data;
+    *buffers++ = (context_.space.outputs[output] = buffer_for_output(output))->data;
   }
   if (Observer* observer = context_.start.observer) observer->block_started(frame_.id, id_of(task), path_of(step));
 }
 
-std::optional<tape::Failure> FrameRunner::compute_block(const plan::Task& task, kernels::Cutoff* cutoff) const {
+std::optional<tape::Failure> FrameRunner::compute_block(const plan::Task& task, const BlockSpace& space,
+                                                        kernels::Cutoff* cutoff) const {
   const tape::Program& program = context_.plan.programs[task.target];
-  char* const* buffers = context_.block_buffers.data();
+  char* const* buffers = space.buffers.data();
   try {
-    cutoff ? program.run(buffers, context_.scratch.get(), *cutoff) : program.run(buffers, context_.scratch.get());
+    cutoff ? program.run(buffers, space.scratch.get(), *cutoff) : program.run(buffers, space.scratch.get());
   } catch (const tape::Failure& failure) {
     return failure;
   }
@@ -207,7 +208,7 @@ void FrameRunner::end_block(Step& step, const plan::Task& task, const std::optio
   if (Observer* observer = context_.start.observer) observer->block_ended();
   if (failure) report_failure(step, *failure);
   for (size_t output = 0; output < task.outputs.size(); ++output) {
-    step.slots[task.outputs[output]].buffer = context_.block_outputs[output];
+    step.slots[task.outputs[output]].buffer = context_.space.outputs[output];
   }
   publish(step, linked_.publications[id_of(task)]);
   end_run(step, task);

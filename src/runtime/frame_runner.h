@@ -21,6 +21,17 @@ namespace loomsplit::runtime {
 
 class Tracks;
 
+/// What one block needs while it is under way.
+struct BlockSpace {
+  BlockSpace(size_t most_buffers, uint64_t scratch_bytes)
+      : buffers(most_buffers), outputs(most_buffers), scratch(allocate_aligned(scratch_bytes)) {}
+
+  std::vector<char*> buffers;
+  /// They fill their slots only when the block ends, since an `exit` may meanwhile take away all their readers.
+  std::vector<Buffer*> outputs;
+  AlignedBytes scratch;
+};
+
 /// What the frames of one executor share.
 struct Context {
   const LinkedPlan& plan;
@@ -29,10 +40,7 @@ struct Context {
   BufferPool pool{plan.size_classes};
   Outbox outbox{plan.plan, host};
   ReadyQueue ready;
-  AlignedBytes scratch = allocate_aligned(plan.scratch_bytes);
-  std::vector<char*> block_buffers = std::vector<char*>(plan.max_block_buffers);
-  /// They fill their slots only when the block ends, since an `exit` may meanwhile take away all their readers.
-  std::vector<Buffer*> block_outputs = std::vector<Buffer*>(plan.max_block_buffers);
+  BlockSpace space{plan.max_block_buffers, plan.scratch_bytes};
   std::vector<std::unique_ptr<Tracks>> frames;
   std::vector<FrameRunner*> awake;             ///< Frames that may be able to enter, gate or retire.
   std::vector<FrameRunner*> talking;           ///< Frames that may have control records to send.
@@ -60,11 +68,13 @@ class FrameRunner {
 
   void run(Step& step, const plan::Task& task);
 
-  /// `run` for a `compute` task, in three parts. The second touches only the block's buffers and the scratch.
+  /// `run` for a `compute` task, in three parts. The second touches only the block's buffers and its space.
   void begin_block(Step& step, const plan::Task& task);
-  std::optional<tape::Failure> compute_block(const plan::Task& task, kernels::Cutoff* cutoff) const;
+  std::optional<tape::Failure> compute_block(const plan::Task& task, const BlockSpace& space,
+                                             kernels::Cutoff* cutoff) const;
   void end_block(Step& step, const plan::Task& task, const std::optional<tape::Failure>& failure);
 
+  plan::Moment moment_of(const Step& step, plan::Position position) const;
   /// The position from which nothing in this step matters, since the run fails before it.
   plan::Position first_unwanted(const Step& step) const;
   /// If the oldest step here belongs to that step of the parent frame: the first moment that may yet fail or log.
@@ -122,7 +132,6 @@ class FrameRunner {
   const plan::Task& entry_task() const { return parent().frame_.tasks[linked_.entry]; }
 
   // In program order.
-  plan::Moment moment_of(const Step& step, plan::Position position) const;
   void report_failure(const Step& step, const tape::Failure& failure);
 
   Context& context_;

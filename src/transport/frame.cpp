@@ -109,7 +109,7 @@ void Backlog::append(const Gather& bytes, AttemptKey key) {
 }
 
 void Backlog::append(std::vector<Bytes> pieces, AttemptKey key) {
-  for (Bytes& piece : pieces) chunks_.push_back({std::move(piece), key, &piece != pieces.data()});
+  for (size_t index = 0; index < pieces.size(); ++index) chunks_.push_back({std::move(pieces[index]), key, index > 0});
 }
 
 void Backlog::withdraw(AttemptKey key) {

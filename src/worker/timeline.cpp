@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <iterator>
+#include <utility>
 
 namespace loomsplit::worker {
 namespace {
@@ -21,10 +22,14 @@ Timeline::Timeline(plan::Rank rank)
 }
 
 void Timeline::block_started(plan::FrameId frame, plan::TaskId task, const Path& path) {
+  if (span_ && span_->kind == Kind::block) long_block_ = span_;
   span_ = {Kind::block, frame, task, path.empty() ? 0 : path.back().iteration, Clock::now()};
 }
 
-void Timeline::block_ended() { end_span(); }
+void Timeline::block_ended() {
+  end_span();
+  span_ = std::exchange(long_block_, std::nullopt);
+}
 
 void Timeline::wait_started() { span_ = {.kind = Kind::wait, .start = Clock::now()}; }
 

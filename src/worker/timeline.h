@@ -43,7 +43,8 @@ class Timeline final : public runtime::Observer {
   plan::Rank rank_;
   Duration wall_offset_;
   std::vector<Event> events_;
-  std::optional<Event> span_;  ///< The block or wait in progress.
+  std::optional<Event> span_;        ///< The block or wait in progress.
+  std::optional<Event> long_block_;  ///< While a short one runs beside it.
   uint64_t left_out_ = 0;
 };
 

@@ -111,9 +111,9 @@ MUTANTS = [
     Mutant("overwrite_shared_buffer", DATAFLOW, {" && input.buffer->owners == 1": ""}),
     Mutant("overwrite_before_last_use", DATAFLOW, {"input.uses == 1 && ": ""}),
     Mutant("exit_frees_a_running_block", DATAFLOW, {
-        "(context_.block_outputs[output] = ":
-            "(step.slots[task.outputs[output]].buffer = context_.block_outputs[output] = ",
-        "step.slots[task.outputs[output]].buffer = context_.block_outputs[output];": ""}, seed=1232),
+        "(context_.space.outputs[output] = ":
+            "(step.slots[task.outputs[output]].buffer = context_.space.outputs[output] = ",
+        "step.slots[task.outputs[output]].buffer = context_.space.outputs[output];": ""}, seed=1232),
     Mutant("buffers_leak", DATAFLOW, {
         "context_.pool.release(std::exchange(slot.buffer, nullptr));": "slot.buffer = nullptr;"}),
     Mutant("strand_has_no_turns", "runtime/linked_plan.cpp", {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "partition/common/cost.h"
 #include "partition/common/earlier_reads.h"
 #include "partition/common/relay.h"
 #include "partition/common/scales.h"
@@ -12,6 +13,7 @@ namespace {
 
 /// A value with this many remote readers leaves before its own worker goes on with it.
 constexpr size_t kBroadcastReaders = 3;
+constexpr double kLongWorkNanoseconds = 5e8;
 
 void raise(Stage& stage, Stage at_least) {
   stage = {std::max(stage.hops, at_least.hops), std::max(stage.after, at_least.after)};
@@ -19,9 +21,9 @@ void raise(Stage& stage, Stage at_least) {
 
 class Stager {
  public:
-  Stager(const Graph& graph, const Participants& participants, bool arrays_in_order)
+  Stager(const Graph& graph, const Participants& participants, Precedence precedence)
       : graph_(graph),
-        arrays_in_order_(arrays_in_order),
+        precedence_(precedence),
         earlier_reads_(graph),
         stages_(graph.nodes.size()),
         read_within_(graph.regions.size()),
@@ -40,20 +42,47 @@ class Stager {
   }
 
  private:
+  /// The logged values and loops of a region so far.
+  struct Reports {
+    struct Work {
+      double nanoseconds = 0;  ///< Since `floor` was last raised.
+      Stage floor;
+    };
+
+    void add(Stage stage) { raise(past_all, {stage.hops + 1, stage.after}); }
+
+    Stage past_all;
+    absl::flat_hash_map<Rank, Work> work;
+  };
+
+  void follow_reports(NodeId id, Reports& reports) {
+    const Node& node = graph_[id];
+    if (reports.past_all != Stage()) {
+      Reports::Work& work = reports.work[node.rank];
+      if (work.floor != reports.past_all && has_kernel(node.op)) work.nanoseconds += estimate_nanoseconds(graph_, id);
+      if (work.nanoseconds >= kLongWorkNanoseconds) work = {.floor = reports.past_all};
+      raise(stages_[id], work.floor);
+    }
+    if (node.op == Op::emit) reports.add(stages_[id]);
+  }
+
   void visit(RegionId region) {
     absl::flat_hash_map<Rank, Stage> of_last_array;
+    Reports reports;
     for (const NodeId id : graph_.regions[region].nodes) {
       const Node& node = graph_[id];
       if (is_work(node)) {
         for (const NodeId operand : node.operands) raise(stages_[id], stage_of_reader(node, operand));
         raise(stages_[id], after_earlier_reads(id));
         if (shifts_after_a_halo(id)) raise(stages_[id], {stages_[node.operands[0]].hops + 1});
-        if (arrays_in_order_ && touches_an_array(graph_, node)) {
+        if (precedence_ == Precedence::arrays && touches_an_array(graph_, node)) {
           raise(stages_[id], of_last_array[node.rank]);
           of_last_array[node.rank] = stages_[id];
         }
+        if (precedence_ == Precedence::reports) follow_reports(id, reports);
       } else if (is_control(node)) {
         visit_control(id);
+        if (node.op == Op::loop) reports.add(stages_[id]);
       } else if (node.op == Op::result) {
         stages_[id] = stages_[node.operands[0]];
         ++stages_[id].hops;
@@ -107,7 +136,7 @@ class Stager {
   }
 
   const Graph& graph_;
-  bool arrays_in_order_;
+  Precedence precedence_;
   EarlierReads earlier_reads_;
   std::vector<Stage> stages_;
   /// For each region: the latest of its values that its current loop or branch reads.
@@ -118,8 +147,8 @@ class Stager {
 
 }  // namespace
 
-std::vector<Stage> find_stages(const Graph& graph, const Participants& participants, bool arrays_in_order) {
-  return Stager(graph, participants, arrays_in_order).run();
+std::vector<Stage> find_stages(const Graph& graph, const Participants& participants, Precedence precedence) {
+  return Stager(graph, participants, precedence).run();
 }
 
 }  // namespace loomsplit::partition

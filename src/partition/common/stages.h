@@ -20,8 +20,15 @@ struct Stage {
   auto operator<=>(const Stage& other) const { return std::tie(after, hops) <=> std::tie(other.after, other.hops); }
 };
 
+/// What keeps its place in program order, though nothing needs it.
+enum class Precedence : uint8_t {
+  none,
+  arrays,   ///< No operation on arrays has an earlier stage than the one before it on its worker.
+  reports,  ///< Long work has a later stage than the logged values and loops before it, which would wait for its end.
+};
+
 /// For each node. A loop or branch has a stage of its own, later than all that it reads at any depth.
-/// With `arrays_in_order`, no operation on arrays has an earlier stage than the one before it on its worker.
-std::vector<Stage> find_stages(const Graph& graph, const Participants& participants, bool arrays_in_order = false);
+std::vector<Stage> find_stages(const Graph& graph, const Participants& participants,
+                               Precedence precedence = Precedence::none);
 
 }  // namespace loomsplit::partition

@@ -44,8 +44,8 @@ class Cutter {
         participants_(participants),
         earlier_reads_(graph),
         blocks_{.escapes = std::vector<bool>(graph.nodes.size()), .counted = std::vector<bool>(graph.loops.size())} {
-    for (const Stage stage : find_stages(graph, participants, target.minimizes_memory()))
-      blocks_.keys.push_back({stage});
+    const Precedence precedence = target.minimizes_memory() ? Precedence::arrays : Precedence::reports;
+    for (const Stage stage : find_stages(graph, participants, precedence)) blocks_.keys.push_back({stage});
     for_each_node(graph, [&](NodeId id) { order_.push_back(id); });
   }
 

@@ -406,6 +406,44 @@ TEST_F(LongKernels, AreDroppedOnceTheRunIsKnownToFailBeforeThem) {
   EXPECT_TRUE(eventually([&] { return !lines_[0]->next<WorkerHeartbeat>().attempts.at(0).working; }));
 }
 
+/// Counts to the limit, with a product of that size in each iteration, and fails in the last one.
+NodeId failing_loop(GraphBuilder& b, NodeId limit, int64_t size) {
+  const NodeId counter = b.begin_loop({b.scalar(int64_t{0})})[0];
+  b.begin_body(b.op(Op::less, {counter, limit}));
+  const NodeId next = b.op(Op::add, {counter, b.scalar(int64_t{1})});
+  const NodeId square = b.op(Op::broadcast, {next}, {size, size});
+  b.check(b.op(Op::less, {next, limit}), "the last");
+  b.check(b.op(Op::less, {counter, b.op(Op::max, {b.op(Op::matmul, {square, square})}, {0, 1})}), "never");
+  return b.end_loop({next})[0];
+}
+
+TEST_F(LongKernels, HoldUpNoErrorOfAnEarlierLoop) {
+  add_workers(1);
+  for (const auto& [size, trips] : {std::pair(1, 100'000), {600, 3}}) {
+    GraphBuilder b;
+    const NodeId limit = b.input("limit", {DType::int64});
+    b.output("count", failing_loop(b, limit, size));
+    b.output("product", long_product(b, limit));
+    const AttemptId id{static_cast<uint64_t>(size), 1};
+    start(plan_for(prune(b.finish())), id, trips);
+    const runtime::Fault fault = lines_[0]->next<OperationFailed>().fault;
+    EXPECT_GT(lines_[0]->next<Logged>().frontier, fault.moment);
+    lines_[0]->say(EndAttempt{id});
+  }
+}
+
+TEST_F(LongKernels, HoldUpNoValueThatIsLoggedBeforeThem) {
+  add_workers(1);
+  GraphBuilder b;
+  const NodeId limit = b.input("limit", {DType::int64});
+  const NodeId twice = b.op(Op::add, {limit, limit});
+  b.emit("twice", twice);
+  b.output("product", long_product(b, twice));
+  start(plan_for(prune(b.finish())), {1, 1}, 1, [](StartAttempt& order) { order.logs = true; });
+  while (lines_[0]->next<Logged>().values.empty()) continue;
+  EXPECT_EQ(std::ranges::count(lines_[0]->next<WorkerHeartbeat>().attempts, true, &AttemptPulse::working), 1);
+}
+
 TEST_F(Workers, ReportAPeerThatHasGone) {
   add_workers(2);
   start(plan_for(counting_graph(2)), {1, 1}, kEndless);

@@ -19,8 +19,10 @@ constexpr std::array<std::string_view, 7> kMissing{"NA", "N/A", "NULL", "None", 
 /// Such as #N/A, #Error, #DIV/0! or #WERT!, in any language.
 bool is_spreadsheet_error(std::string_view cell) {
   if (cell.starts_with("#N/A") || cell == "#Error") return true;
-  return cell.size() > 2 && cell[0] == '#' && (absl::ascii_isupper(cell[1]) || !absl::ascii_isascii(cell[1])) &&
-         cell.find(' ') == cell.npos && (cell.ends_with('!') || std::ranges::none_of(cell, absl::ascii_islower));
+  const bool is_note = cell == "#EOF" || cell == "#END" || cell.find_first_of("=:123456789") != cell.npos;
+  return !is_note && cell.size() > 2 && cell[0] == '#' &&
+         (absl::ascii_isupper(cell[1]) || !absl::ascii_isascii(cell[1])) && cell.find(' ') == cell.npos &&
+         (cell.ends_with('!') || std::ranges::none_of(cell, absl::ascii_islower));
 }
 
 bool is_several_numbers(std::string_view cell) {

@@ -198,7 +198,7 @@ void add_spares(Sparse& matrix, int64_t entries) {
 
 Sparse without_zeros(const Array& dense) {
   require(dense.type.shape.size() == 2, "a matrix is needed, but it holds {}", to_string(dense.type));
-  Sparse matrix{dense.type.shape[0], dense.type.shape[1]};
+  Sparse matrix{.rows = dense.type.shape[0], .columns = dense.type.shape[1], .format = "csr"};
   validate_matrix_size(matrix.rows, matrix.columns);
   with_element(dense.type.dtype, [&]<class T>() {
     std::vector<T> data;

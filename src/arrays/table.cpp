@@ -22,6 +22,8 @@ constexpr std::string_view kPandasIndex = "Unnamed: 0";  // Saved again, it gain
 
 bool is_label(std::string_view cell) { return !is_number(cell) && !is_missing(cell); }
 bool has(std::string_view cell, char letter) { return cell.find(letter) != cell.npos; }
+/// What may follow a decimal comma.
+bool is_fraction(std::string_view cell) { return !cell.empty() && absl::ascii_isdigit(cell[0]) && !has(cell, '.'); }
 
 /// Such as "$5", "12%", "1,234.5" or "5 kg", but no date.
 bool is_adorned_number(std::string_view cell) {
@@ -66,6 +68,20 @@ class Table {
       require(std::min(row.size, end_) == expected, "line {} has {} cells, but line {} has {}", row.line, row.size,
               rows_[0].line, rows_[0].size);
     }
+  }
+
+  /// With no header to say that commas are the delimiter, "a 12,74" may be a label and one number.
+  void expect_no_cut_number() const {
+    if (cells_.delimiter() != ',' || end_ < 2 || (header_ != nullptr && header_->size > 1)) return;
+    const auto may_be_cut = [&](const Row& row) {
+      const std::string_view first = cell(row, 0);
+      const size_t space = first.rfind(' ');
+      if (row.is_quoted || row.size < 2 || space == first.npos || !is_number(first.substr(space + 1))) return false;
+      return is_fraction(cell(row, 1));
+    };
+    require(!std::ranges::all_of(rows_, may_be_cut),
+            "line {}: its cells may end at commas or at spaces; save it with semicolons or tabs, or name its columns",
+            rows_[0].line);
   }
 
   /// Drops what the file itself marks as names of rows and columns.
@@ -165,10 +181,11 @@ class Table {
     return names;
   }
 
-  /// The column of that name. Failing one, the case of letters is ignored.
+  /// The column of that name. Failing one, the case of letters is ignored, but t and T are two quantities.
   std::optional<Table> column(const std::string& name) const {
     const std::vector<std::string> all = names();
-    const bool exact = std::ranges::count(all, name) > 0;
+    const bool is_symbol = name.size() == 1 && !has("xyzXYZ", name[0]);
+    const bool exact = is_symbol || std::ranges::count(all, name) > 0;
     const auto matches = [&](const std::string& each) {
       return exact ? each == name : equal_ignoring_case(each, name);
     };
@@ -199,9 +216,7 @@ class Table {
   bool may_be_decimals() const {
     const auto is_decimal = [&](const Row& row) {
       if (row.size != 2) return row.size == 1;
-      const std::string_view fraction = cell(row, 1);
-      return parse_integer(cell(row, 0)) && !fraction.empty() && absl::ascii_isdigit(fraction[0]) &&
-             !has(fraction, '.');
+      return parse_integer(cell(row, 0)) && is_fraction(cell(row, 1));
     };
     return cells_.delimiter() == ',' && end_ == 2 && (header_ == nullptr ? names().empty() : header_->size == 1) &&
            std::ranges::all_of(rows_, is_decimal);
@@ -424,6 +439,7 @@ Array parse_with(std::string_view text, char delimiter, const Wanted& wanted) {
     return parse_with(text, kNoDelimiter, wanted);
   }
   table.expect_rectangle();
+  table.expect_no_cut_number();
   table.drop_names(wanted);
   table.expect_no_lost_row();
   if (wanted.shape && fitting_shape(table.rows(), 1, wanted)) {
@@ -448,6 +464,7 @@ Arrays parse_columns(std::string_view text, const InputTypes& types) {
   const Cells cells(text, find_delimiter(text));
   Table table(cells);
   table.expect_rectangle();
+  table.expect_no_cut_number();
   table.drop_names();
   table.expect_no_lost_row();
   if (types.empty()) table.expect_clear_rows();

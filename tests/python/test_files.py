@@ -85,6 +85,9 @@ def test_every_spelling_of_one_table(file, text, shape):
         ("3\n4\n5\n0,05\n", (4, 1), [[3], [4], [5], [0.05]]),
         ('Report\n""\nx\n1\n2\n', None, [1, 2]),
         ("3,5\n", (2,), [3, 5]),
+        ("name,y\nrun 1,12\nrun 2,74\n", (2,), [12, 74]),
+        ("2024-01-01 10:00,12\n2024-01-01 11:00,74\n", (2,), [12, 74]),
+        ("#N=2\n3\n5\n#EOF\n", None, [3, 5]),
         ("x\n1.5\n\n2.5\n", (2,), [1.5, 2.5]),
         ("Report,,\n,,\n4,5,6\n7,8,9\n", None, [[4, 5, 6], [7, 8, 9]]),
         ("2.000;0.125\n", None, [2, 0.125]),
@@ -170,6 +173,9 @@ def test_text_takes_a_dtype_that_loses_nothing(file):
         ("x,site\n1.5,north\n#N/A,south\n", None, "line 3, column 1: the value is missing"),
         ("price,count\n$5,1\n$7,2\n", None, 'line 2, column 1: "\\$5" is not a plain number'),
         ("price,count\n₹5,1\n₹7,2\n", None, "line 2, column 1"),
+        (" load\na 12,74\nb 5,4\n", (2,), "line 2: .* at commas or at spaces"),
+        ("site load (kN)\nnorth pole 12,74\nb -5,4\n", (2,), "at commas or at spaces"),
+        ("10:00 12,74\n11:00 5,4\n", (2,), "at commas or at spaces"),
         ("x\n1.5\n\n2.5\n", None, "line 3 may be blank or a missing value"),
         ("x\r\n\r\n1.5\r\n2.5\r\n", None, "line 2 may be blank or a missing value"),
         ("1.5\n\n2.5\n", None, "line 2 may be blank or a missing value"),
@@ -395,6 +401,18 @@ def test_columns_go_by_their_names(file, text):
     graph = ls.trace(lambda x, y, tol: {"z": x - y}, x=np.ones(3), y=np.ones(3), tol=0.0)
     for inputs in (ls.read_columns(path), ls.read_inputs(graph, path), ls.read_inputs(graph, x=path, y=path)):
         assert {name: column.tolist() for name, column in inputs.items()} == {"x": [10, 20, 30], "y": [1, 2, 3]}
+
+
+def test_one_letter_keeps_its_case(file):
+    graph = ls.trace(lambda T: T, T=np.ones(2))
+    assert ls.read_inputs(graph, T=file("t,T\n0,293\n1,294\n"))["T"].tolist() == [293, 294]
+    with pytest.raises(ls.Invalid, match="2 rows and 2 columns"):
+        ls.read_inputs(graph, T=file("t,temp\n0,293\n1,294\n"))
+
+
+def test_a_dense_file_counts_as_compressed_rows(file):
+    graph = ls.trace(lambda A: abs(A).sum() + A.data, A=scipy.sparse.csr_matrix([[1.0, 0], [2, 3]]))
+    assert ls.run_local(graph, ls.read_inputs(graph, file("4,0\n5,6\n"))).tolist() == [19, 20, 21]
 
 
 def test_a_name_picks_a_column_only_for_a_vector(file):

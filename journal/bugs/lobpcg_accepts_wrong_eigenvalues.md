@@ -14,6 +14,4 @@
 - **Further find.** An independent tester (a model) showed with `lobpcg_passes_layered_eigenvalues` that rounding can leave a residual above the eigenvalue, which a mixture of modes has too. An eigenvalue whose residual is over a tenth of it must now stay within 1%, or its own rounding, for as many iterations again (`test_lobpcg_takes_no_mixture_of_modes_for_rounding`).
   Such solves, and some for an eigenvalue of zero, took 2 to 4 times the iterations (one small case 8 times). So they may now reach `maxiter`. Exempting eigenvalues within twice their rounding was quicker, but passed one that was 40% off.
   The same tester saw a solve for all `n` eigenvalues fail, with a `B` and a zero among them. There the allowance now includes `eps` of the greatest eigenvalue (`test_lobpcg_finds_all_eigenvalues_with_a_zero_and_a_b`).
-- **Still open, a regression.** An independent tester (a model) showed with `lobpcg_fails_on_zero_eigenvalues` that the default tolerance fails the run for a Gram matrix of low rank, and for a Laplacian with several zeros (`test_lobpcg_fails_on_a_zero_among_the_largest_eigenvalues`, expected to fail).
-  A null vector's residual seems never to reach a cycle's goal, and a basis that is iterated long past convergence can break down.
-  Tried: allowing each vector `eps` of the other eigenvalues, as far as their vectors share rows. Of 48 Gram matrices, 8 still failed in 600 iterations, against 26, and the Laplacians didn't change, so it was dropped. The fixes weren't undone, since wrong eigenvalues passed silently before.
+- **Regression.** See [lobpcg_fails_on_zero_eigenvalues.md](lobpcg_fails_on_zero_eigenvalues.md).

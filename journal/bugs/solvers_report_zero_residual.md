@@ -13,4 +13,6 @@
   Without the floor of `eps`, GMRES went on into its own rounding and gave NaN with penalties.
 - **Limit.** A tolerance below the last bit of a penalty's row of `b` can be met only by luck, and the run then fails.
 - **Further finds,** by an independent tester (a model). In `penalty_hides_a_singular_solve`, the second measurement was excused up to `eps` of all of `b`, which a penalty makes huge. Each row now excuses only its own rounding (`test_a_penalty_hides_no_singular_part`).
-  `penalty_recipe_fails_by_luck` shows the limit above, and is open: no `x` of that precision meets such a tolerance, so the solve can't say `converged`. Its test is in `tests/known_issues/test_numpy_and_scipy.py`.
+  `penalty_recipe_fails_by_luck` shows the limit above. It is no regression: for five penalties from 1e10 to 1e30, release 0.2.0 fails on the same two, with the same residuals.
+  Nor can it be mended: with 1e16, the products of neighbouring numbers lie 36 apart and `b`'s 32, so a tenth of the held rows have no `x` that meets them. Saying `converged` would bring this bug back.
+  The error now names the cause and the cure, where it blamed `A`. The test that asked for `converged` gave way to `test_a_tolerance_that_no_x_can_meet_fails_and_names_the_penalty`, which shows both.

@@ -238,3 +238,69 @@ def test_lobpcg_finds_all_eigenvalues_with_a_zero_and_a_b(dtype):
         inputs = {"A": A, "B": np.diag(masses), "X": np.linalg.qr(rng.normal(size=(10, 10)))[0]}
         found = ls.run_local(graph, {name: x.astype(dtype) for name, x in inputs.items()})
         np.testing.assert_allclose(found, np.linalg.eigvalsh(A / np.sqrt(np.outer(masses, masses))), atol=2e-4)
+
+
+@both_precisions
+@pytest.mark.parametrize("size, scales, count, largest", [
+    (200, [1, 1], 3, True), (200, [1], 4, True), (100, [100, 1, 0.1], 5, True), (100, [1] * 5, 3, False),
+])
+def test_lobpcg_finds_the_zeros_of_a_low_rank(dtype, size, scales, count, largest):
+    like = {"A": np.ones((size, size), dtype), "X": np.ones((size, count), dtype)}
+    graph = ls.trace(lambda A, X: solvers.lobpcg(A, X, maxiter=300, largest=largest)[0], **like)
+    for rng in map(np.random.default_rng, range(8)):
+        B = rng.normal(size=(size, len(scales))) * scales
+        found = ls.run_local(graph, {"A": (B @ B.T).astype(dtype), "X": rng.normal(size=(size, count)).astype(dtype)})
+        want = np.linalg.eigvalsh(B @ B.T)
+        atol = 20 * np.finfo(dtype).eps * want[-1]
+        np.testing.assert_allclose(found, (want[::-1] if largest else want)[:count], rtol=1e-3, atol=atol)
+
+
+@both_precisions
+def test_lobpcg_finds_a_zero_for_each_component_of_a_graph(dtype):
+    def laplacian(rng):
+        rows = np.arange(80) % 40
+        links = sp.csr_matrix((rng.random(80) + 0.1, (rows, (rows + np.repeat([1, 7], 40)) % 40)))
+        return sp.diags((links + links.T).sum(1).A1) - links - links.T
+
+    rngs = map(np.random.default_rng, range(8))
+    matrices = [sp.block_diag([laplacian(rng) for _ in range(6)], "csr") for rng in rngs]
+    solve = eigensolver(dtype, matrices[0], 8, maxiter=1000)
+    for A in matrices:
+        np.testing.assert_allclose(solve(A)[0], np.linalg.eigvalsh(A.toarray())[:8], rtol=1e-3, atol=1e-5)
+
+
+@both_precisions
+def test_lobpcg_keeps_its_basis_long_after_it_has_converged(dtype):
+    links = sp.diags([1.0] * 4, [1, 7, -39, -33], (40, 40))
+    A = sp.block_diag([4 * sp.eye(40) - links - links.T] * 6, "csr")
+    values, vectors = eigensolver(dtype, A, 8, tol=0, maxiter=400, throw=False)(A)
+    np.testing.assert_allclose(vectors.T @ vectors, np.eye(8), atol=1e-4)
+    np.testing.assert_allclose(values, np.linalg.eigvalsh(A.toarray())[:8], rtol=1e-3, atol=1e-5)
+
+
+def test_a_tolerance_that_no_x_can_meet_fails_and_names_the_penalty():
+    def solve(A, b, throw):
+        return solvers.cg(A, b, rtol=0, atol=1e-6, M=solvers.jacobi(A), throw=throw)
+
+    held = np.arange(300) % 3 == 0
+    A = sp.diags([-1, 2 + 1e16 * held, -1], [-1, 0, 1], (300, 300), "csr")
+    b = np.where(held, 1e16 * (20 + np.sin(np.arange(300))), 0.01)
+    x, info = run(lambda A, b: solve(A, b, False), A, b)
+    assert not info.converged and np.linalg.norm((b - A @ x)[~held]) <= 1e-6
+    nearby = [abs(b - A @ (x + step * held * np.spacing(x))) for step in range(-4, 5)]
+    assert np.min(nearby, 0).max() > 1  # In some rows, the products of two neighbouring numbers lie either side of b.
+    with pytest.raises(ls.RunFailed, match="rounding of b's greatest elements.*divide a penalty's rows"):
+        run(lambda A, b: solve(A, b, True), A, b)
+    rows = np.where(held, 1e-16, 1)
+    divided, _ = run(lambda A, b: solvers.gmres(A, b, rtol=0, atol=1e-6), (sp.diags(rows) @ A).tocsr(), rows * b)
+    np.testing.assert_allclose(divided, x, atol=1e-5)
+
+
+@every_form
+@both_precisions
+def test_a_solution_may_decay_to_nothing(name, variant, dtype):
+    def heat(A, u):
+        return ls.fori_loop(0, 200, lambda i, u: getattr(solvers, name)(A, u, u, variant=variant)[0], u)
+
+    start = np.full(SIZE, 100 * np.finfo(dtype).tiny, dtype)
+    assert abs(run(heat, (sp.eye(SIZE) + GRID).tocsr().astype(dtype), start)).max() < 1e-3 * np.finfo(dtype).tiny

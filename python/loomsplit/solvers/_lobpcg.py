@@ -17,7 +17,7 @@ from .._composed.matrices import diag, diagonal
 from .._control import while_loop
 from .._dtypes import FLOAT64, INT64, expect_real
 from .._effects import check, log
-from .._elementwise import abs, add_n, isfinite, maximum, sign, sqrt, where
+from .._elementwise import abs, add_n, clip, isfinite, maximum, sign, sqrt, where
 from .._products import matmul
 from .._reductions import max, sum
 from .._shapes import broadcast_to, concatenate, full, ones_like, stack, zeros, zeros_like
@@ -90,11 +90,14 @@ def _row_weights(B: Any, noise: Array) -> Array:
     return where(masses > 0, weights, max(weights))
 
 
-def _orthonormalizer(gram: Array) -> Array:
-    """The weights that make columns with this Gram matrix orthonormal or zero, after Stathopoulos and Wu."""
+def _orthonormalizer(gram: Array, least: float = 0) -> Array:
+    """The weights that make columns with this Gram matrix orthonormal or zero, after Stathopoulos and Wu.
+
+    A combination is dropped if its squared length is `least` of the columns' own, or is only rounding.
+    """
     scale = ratio(1, sqrt(abs(diagonal(gram))))
     values, vectors = eigh(scale[:, None] * gram * scale)
-    is_lost = values <= values[-1] * (10 * len(gram) * float(np.finfo(gram.dtype).eps))
+    is_lost = values <= maximum(values[-1] * (10 * len(gram) * float(np.finfo(gram.dtype).eps)), least)
     return scale[:, None] * vectors * where(is_lost, 0, 1 / sqrt(values))
 
 
@@ -124,10 +127,10 @@ class _Problem:
                 columns = columns - other @ overlap
             block = _Block(columns, None, None if self._B is None else self._B(columns))
             gram = columns.T @ block.weighted
-            if is_last:  # They came in with length 1, so a short one lay within the others.
+            if is_last:  # They came in orthonormal, so a short one, or a short combination, lay within the others.
                 is_new = ~(diagonal(gram) < 0.25)
                 gram = where(is_new & is_new[:, None], gram, 0)
-            block = block @ _orthonormalizer(gram)
+            block = block @ _orthonormalizer(gram, 0.25 * is_last)
             columns = block.plain
         return block
 
@@ -160,6 +163,10 @@ class _Problem:
         sizes = self._row_sizes.astype(FLOAT64)
         usual = ratio(sum(sizes > 0), sum(ratio(1, sizes))).astype(x.dtype)
         sizes = maximum(self._size(self._A(self._noise * x)), usual * length(x / self._weights, 0))
+        # It is made orthogonal to the others, whose last bits come in wherever it shares rows with them.
+        spread = abs(x / self._weights) / length(x / self._weights, 0)
+        shared = max(spread.T @ spread * (abs(pairs.values) * self._size(pairs.vectors.weighted)), 1)
+        sizes = clip(shared, sizes, _SLACK * sizes)  # A penalty's vector must excuse no other.
         if x.shape[0] == x.shape[1]:  # The small problem is the whole one, and rounds by its greatest eigenvalue.
             sizes = maximum(sizes, max(abs(pairs.values)) * self._size(pairs.vectors.weighted))
         return sizes * self._eps
@@ -169,11 +176,26 @@ class _Problem:
         x = pairs.vectors.plain / self._weights
         return rounding * max(abs(x), 0) / length(x, 0) / self._size(pairs.vectors.weighted)
 
+    def is_zero(self, pairs: _Pairs, rounding: Array, blur: Array) -> Array:
+        """For each, whether its eigenvalue has reached zero, and is no further beyond than rounding can take it.
+
+        Such eigenvalues often come in a cluster, in which every step turns the vectors at random and adds to their
+        residuals. So they can't be held to the aim, nor asked to stay put.
+        """
+        is_near = abs(pairs.values) * self._size(pairs.vectors.weighted) <= _SLACK * rounding
+        # A cluster reaches about as far to either side of zero.
+        return is_near & (self._sign * pairs.values <= maximum(blur, 2 * max(-self._sign * pairs.values * is_near)))
+
+    def floor_of_zeros(self, rounding: Array) -> Array:
+        """The residual that a zero may keep: rounding is to it as the default tolerance is to an eigenvalue."""
+        floor: Array = rounding / self._eps ** (1 / 3)
+        return floor
+
     def is_loose(self, pairs: _Pairs, rounding: Array) -> Array:
         """For each, whether only rounding excuses a residual so large that a mixture of modes would have it too."""
         is_large = pairs.norms > _LOOSE * abs(pairs.values) * self._size(pairs.vectors.weighted)
         is_excused = (pairs.norms > pairs.allowed) & _within(pairs, _SLACK * rounding)
-        return is_large & is_excused & (abs(pairs.values) > self.blur(pairs, rounding))
+        return is_large & is_excused & ~self.is_zero(pairs, rounding, self.blur(pairs, rounding))
 
     def has_settled(self, old: _Pairs, new: _Pairs, rounding: Array) -> Array:
         """Only rounding can move an eigenvalue backwards."""
@@ -283,10 +305,13 @@ def _solve(problem: _Problem, guess: Array, limit: Array, name: str | None) -> _
         goals, directions = problem.goals(old), old.pairs.vectors.each(zeros_like)
         # Where its residual says too little, an eigenvalue must stay put for as many iterations again.
         was_loose = problem.is_loose(old.pairs, old.rounding)
-        least = where(was_loose.any(), 2 * old.iterations + 10, 0)
+        least, blur = 2 * old.iterations + 10, problem.blur(old.pairs, old.rounding)
+        goals_of_zeros = maximum(goals, problem.floor_of_zeros(old.rounding) / 2)
 
         def is_due(state: tuple[_Pairs, Array, _Block]) -> Array:
-            return (problem.can_improve(state[0], goals) | (state[1] < least)) & may_go_on(*state[:2])
+            is_zero = problem.is_zero(state[0], old.rounding, blur)
+            can_improve = problem.can_improve(state[0], where(is_zero, goals_of_zeros, goals))
+            return (can_improve | ((was_loose & ~is_zero).any() & (state[1] < least))) & may_go_on(*state[:2])
 
         reached, iterations, _ = while_loop(is_due, step, (old.pairs, old.iterations, directions), name="lobpcg")
         pairs, is_independent = problem.refreshed(problem.without_specks(reached, goals))
@@ -294,8 +319,11 @@ def _solve(problem: _Problem, guess: Array, limit: Array, name: str | None) -> _
         rounding = problem.rounding(pairs)
         # More rounding is excused only where the recurrences show that nothing else is left.
         is_spent = _within(reached, 2 * _AIM * rounding)
-        converged = _within(pairs, where(is_spent, _SLACK * rounding, _AIM * rounding)).all()
+        is_zero = problem.is_zero(pairs, rounding, problem.blur(pairs, rounding))
+        floor = where(is_spent, _SLACK * rounding, _AIM * rounding)
+        converged = _within(pairs, where(is_zero, problem.floor_of_zeros(rounding), floor)).all()
         improves = (pairs.norms < old.pairs.norms) & ~_within(old.pairs, _AIM * old.rounding)
+        improves = improves | (problem.is_zero(reached, old.rounding, blur) & ~is_zero)  # The cycle ended too soon.
         has_settled = was_loose & (iterations >= least) & problem.has_settled(old.pairs, pairs, rounding)
         is_open = (problem.is_loose(pairs, rounding) & ~has_settled).any()
         iterations = maximum(iterations, old.iterations + 1)

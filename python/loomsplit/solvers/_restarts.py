@@ -104,7 +104,9 @@ def scalar(value: ArrayLike, what: str, kinds: str = "if") -> Array:
     return array
 
 
-def _expect_convergence(name: str, state: _State, converged: Array, limit: Array, maxiter: ArrayLike) -> None:
+def _expect_convergence(
+    name: str, state: _State, converged: Array, only_rounds: Array, limit: Array, maxiter: ArrayLike
+) -> None:
     def expect(condition: Array, failure: str) -> None:
         check(converged | condition, f"{name} {failure}")
 
@@ -112,6 +114,8 @@ def _expect_convergence(name: str, state: _State, converged: Array, limit: Array
     advice = f"{needs}, and may need a better M; throw=False gives the last x and its residual"
     given = f" ({maxiter:,})" if isinstance(maxiter, int) else ""
     expect(isfinite(state.size), "met a NaN or an infinity")
+    expect(~only_rounds, f"didn't converge: only the rounding of b's greatest elements in {state.x.dtype} is left, "
+           "so the tolerance is too fine; raise atol, or divide a penalty's rows by it and use gmres or bicgstab")
     expect(~state.progress.is_stuck, f"broke down: {advice}")
     expect(state.progress.iterations < limit, f"didn't converge in maxiter iterations{given}: {advice}")
     expect(converged, f"didn't converge: its residual stopped falling above the tolerance, which may be too fine for "
@@ -213,7 +217,11 @@ def solve(
     floor = minimum(eps * size_of_b, eps**0.5 * lightest.astype(FLOAT64) / unit)
     is_chance = (end.size <= tolerance) & (again > _LEEWAY * maximum(tolerance, floor))
     end = end._replace(size=where(is_chance, again, end.size))
-    converged = (end.size <= tolerance) & isfinite(end.size)
+    # A solution that has decayed to subnormal numbers has fewer digits than a tolerance may ask for.
+    tiny, largest = float(limits(real).tiny), max(abs(end.x)).astype(FLOAT64) if side.size else zeros(())
+    is_subnormal = end.size * unit <= tiny * side.size**0.5
+    has_decayed = is_subnormal & (largest < tiny / eps) & (end.progress.iterations < limit)
+    converged = ((end.size <= tolerance) | has_decayed) & isfinite(end.size)
     if throw:
-        _expect_convergence(name, end, converged, limit, maxiter)
+        _expect_convergence(name, end, converged, again <= tolerance, limit, maxiter)
     return end.x, Info(end.progress.iterations, (end.size * unit).astype(real), converged)

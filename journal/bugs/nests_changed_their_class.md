@@ -7,4 +7,8 @@
 - **Test.** `test_a_nest_of_another_class_or_order_is_refused` in `tests/frameworks/test_jax_types.py`, and the last two in `tests/python/test_result_classes.py`.
 - **Cost.** Such imports have the output `__structure__`. If their result is one array, a client of 0.2.0 can't read it with `result()`.
 - **Not taken.** An input like `NAME.__static__` would have broken runs that give inputs by path, from files or over HTTP.
-- **Regression, open.** An independent tester (a model) found with `warm_start_from_own_result_is_refused` that a loop refuses a start whose class an earlier call defined with another closure. Comparing only code would give the body and the result the old closure's methods, silently, so the refusal stays. The test is in `tests/known_issues/test_numpy_and_scipy.py`.
+- **Regression.** An independent tester (a model) found with `warm_start_from_own_result_is_refused` that a loop refused a start whose class an earlier call defined with another closure. Comparing only code would silently give the body the old closure's methods.
+  The loop is now traced again with a subclass of the later class, in which the members that differ raise an error. So are its results, since they have the old class if there was no iteration (`test_a_loop_may_start_from_an_earlier_calls_result`).
+  `test_a_loop_or_branch_keeps_one_class` now uses such a member, in the body and afterwards.
+- **`ls.trace` had the same fault,** and now notes its records' classes too: by name, and by outline for a class that has moved or that a function defines (`test_an_input_keeps_its_class`).
+  Named tuples with only fields count as well, since `isinstance` tells them apart. So one that stood in for another must now be a dict, as in `test_leaves_are_named_by_their_paths`.

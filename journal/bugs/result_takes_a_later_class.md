@@ -19,10 +19,14 @@ An independent tester (a model) found these. Their tests are near the ends of th
 | `classes_that_differ_in_post_init_are_mixed` | Constructors were left out, though `replace` calls them | A dataclass's count, and two classes of one graph never share a mark |
 | `local_result_class_hangs_or_is_swapped` (its hang is a regression) | The outline walked every path of linked objects, and left out what a closure's object reads when it is called | Each object is listed once, and `__call__` counts as named (`test_a_class_may_close_over_linked_objects`, `test_a_file_finds_the_class_that_closes_over_its_own_object`) |
 
-**Still open,** as cases of those two tests that are expected to fail:
+These were mended later. Their tests are in `tests/python/test_result_classes.py`.
 
-- An object that methods only pass on counts by its class's name, so a file or a run found by id can get a later class. Counting all of it is what broke retries with a key.
-- About a hundred objects that are linked through sets or dicts' keys exceed Python's recursion limit. A limit on the depth was not chosen, since it would hide differences.
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| A retry with a key was refused if a method closed over a start time (`key_retry_refused_for_a_class_that_logs`, a regression) | The outline is in the graph's bytes, and can't tell such a value from a model's parameter | The client sends a hash of the file without its fingerprints, as `graph_identity`, and the key goes by that. The retry's result has the retry's class |
+| A file or a run found by id got a later class, if methods only passed an object on | Such an object counted by its class's name | It counts whole |
+| `RecursionError` for about a hundred objects linked through sets or keys, or through a closure's list (a regression) | The hash recursed along links | It keeps a stack, and gives the same digests. What lies behind a set is walked breadth first, so the set's order doesn't matter |
+| `from_jax` refused a model that names a `jax.random.key` (`model_with_a_random_key_cannot_be_imported`, a regression) | The key's data were read while JAX was tracing | They are read eagerly (`test_a_model_may_name_a_random_key`, in `tests/frameworks`) |
 
-Also open is `key_retry_refused_for_a_class_that_logs`, a regression: a start time or folder that a method closes over changes the graph's bytes, so a retry with a key is refused (`test_a_start_time_that_a_method_only_prints_leaves_the_file_alone`, expected to fail).
-No fix was tried, as the outline can't tell such a value from a model's parameter. It wasn't undone, since results then silently had another model's methods.
+`graph_identity` is a new optional field of a submission. The command line doesn't send it, so for such a graph a retry must come from the same kind of client.
+Sets of a user's objects have new digests, so a model whose static parts hold one must be imported again.

@@ -22,7 +22,7 @@ from ._array import (
 from ._dtypes import INT64, DType, order_of, promote
 from ._elementwise import less
 from ._matrix_class import AsMatrix, strictest
-from ._nest import children, copy_nest, leaves, loses_its_class, map_leaves, rebuild
+from ._nest import children, copy_nest, leaves, loses_its_class, map_leaves, rebuild, with_common_classes
 from ._outputs import describe_state
 from ._scipy import is_sparse
 from ._shapes import zeros
@@ -191,11 +191,13 @@ def trace_loop(
                     raise Invalid(f"the condition of loop {name!r} can't change the state; do that in the body")
                 counted = [("counter", i + 1) for i in index]
                 next_state, added = body(*index, rebuild(init, _by_value(state)))
+                start, init = init, with_common_classes(init, next_state)
                 following = counted + _operands(next_state, init, path, may_rename=True)
             traced_with, slots = slots, _joined(slots, following)
             nodes = _nodes(following, slots) + passed_on + [node for array in added for node in _carried(array)]
         changes, all_slots = _changes(traced_with, slots), slots + [_Slot.of(array) for array in added]
         settled, narrowed = _is_settled(changes, slots), trace.narrowings != narrowings
+        settled &= init is start  # Otherwise the loop has been traced with methods that only its start has.
         if settled and trace.stand_ins == stand_ins and not any(narrowed or a.traits != b.traits for a, b in changes):
             nodes = list(trace.here().end_loop(nodes))
             del nodes[len(carried) - len(passed_on):len(carried)]

@@ -93,7 +93,8 @@ def to_numpy(value: Any) -> NDArray:
     elif _is_pandas(value):
         array = _from_pandas(value)
     elif is_typed_key(value):
-        array = np.asarray(sys.modules["jax"].random.key_data(value))
+        with sys.modules["jax"].ensure_compile_time_eval():  # JAX may be tracing something else.
+            array = np.asarray(sys.modules["jax"].random.key_data(value))
     else:
         try:
             array = np.asanyarray(value)

@@ -11,6 +11,7 @@ import dataclasses
 import enum
 import functools
 import hashlib
+import inspect
 import numbers
 import os
 import secrets
@@ -18,7 +19,7 @@ import site
 import sys
 import sysconfig
 import types
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
 import numpy as np
@@ -122,13 +123,13 @@ def _function_parts(function: types.FunctionType, with_globals: bool, is_outline
     is_users = not _is_library(scope.get("__name__") or "")
     attributes = {name: x for name, x in vars(function).items() if not name.startswith("_")}
     yield _settings({name: x for name, x in attributes.items() if is_users or not callable(x)})
-    for cell in function.__closure__ or ():
+    for name, cell in zip(code.co_freevars, function.__closure__ or ()):
         try:
             value = cell.cell_contents
         except ValueError:
             value = ...  # It hasn't been assigned yet.
         if is_outline and _is_users(value) and not isinstance(value, tuple | list | dict | enum.Enum):
-            value = type(value).__qualname__, _settings(attributes_read(code, value))
+            value = type(value).__qualname__, _settings(attributes_read(code, name, value))
         yield value
     if with_globals and not is_outline and is_users:
         yield _settings(list(globals_read(code, scope, _is_library)))
@@ -142,18 +143,20 @@ def _method_of(member: Any) -> Any:
     return member
 
 
-def _class_parts(kind: type, is_outline: bool) -> Iterator[Any]:
+def _member_parts(kind: type, name: str, member: Any, is_outline: bool) -> Any:
     """A class has methods that no graph calls, so only the globals that `__call__` reads count."""
+    is_note = name.startswith("__") and not callable(member)
+    is_idle = name in _IDLE_MEMBERS and not (name == "__init__" and dataclasses.is_dataclass(kind))
+    if is_idle or is_note or isinstance(member, types.MemberDescriptorType):
+        return None
+    if isinstance(method := _method_of(member), types.FunctionType):
+        return name, type(member), list(_function_parts(method, name == "__call__", is_outline))
+    return name, member if hasattr(type(member), "__get__") else _settings(member)
+
+
+def _class_parts(kind: type, is_outline: bool) -> Iterator[Any]:
     yield from (kind.__qualname__, kind.__bases__)
-    for name, member in sorted(vars(kind).items()):
-        is_note = name.startswith("__") and not callable(member)
-        is_idle = name in _IDLE_MEMBERS and not (name == "__init__" and dataclasses.is_dataclass(kind))
-        if is_idle or is_note or isinstance(member, types.MemberDescriptorType):
-            continue
-        if isinstance(method := _method_of(member), types.FunctionType):
-            yield name, type(member), list(_function_parts(method, name == "__call__", is_outline))
-        else:
-            yield name, member if hasattr(type(member), "__get__") else _settings(member)
+    yield from filter(None, (_member_parts(kind, name, x, is_outline) for name, x in sorted(vars(kind).items())))
 
 
 def _jaxpr_parts(jaxpr: Any) -> Iterator[Any]:
@@ -209,62 +212,142 @@ def _parts(value: Any, is_outline: bool) -> Any:
     return [list(part) if isinstance(part, Iterator) else part for part in saved]
 
 
+def _hash(*pieces: bytes) -> bytes:
+    return hashlib.sha256(b"".join(pieces)).digest()
+
+
+def _has_no_links(value: Any) -> bool:
+    if type(value) in (tuple, set, frozenset):
+        return all(map(_has_no_links, value))
+    return type(value) in _ATOMS or isinstance(value, enum.Enum | np.generic) or _exported_name(value) is not None
+
+
+@dataclasses.dataclass
+class _Reached:
+    """An object that is reached through a set. Its label says what it is, and by which ways it is reached."""
+
+    label: bytes
+    is_set: bool
+    parts: list["_Reached"]
+
+
 class _Hasher:
+    """Nothing recurses along links, since any number of objects may be linked."""
+
     def __init__(self, is_outline: bool) -> None:
         self._is_outline = is_outline
-        self._is_in_set = False
         self._seen: dict[int, tuple[Any, bytes]] = {}
+        self._sets: list[Any] = []  # Of linked objects, which wait until all else has been walked.
 
-    def digest(self, value: Any, depth: int = 0) -> bytes:
+    def leave_out(self, *values: Any) -> None:
+        self._seen.update({id(value): (value, b"left out") for value in values})
+
+    def whole(self, value: Any) -> bytes:
+        digest = self._in_order(value, 0)
+        return _hash(digest, *self._through_sets()) if self._sets else digest
+
+    def _known(self, value: Any) -> bytes | None:
         if type(value) in _ATOMS:
-            return hashlib.sha256(repr(value).encode()).digest()
-        if id(value) not in self._seen:
-            self._seen[id(value)] = value, b"%32d" % depth  # What a part that refers back to it gets.
-            hashed = hashlib.sha256()
-            for piece in self._pieces(value, depth + 1):
-                hashed.update(piece)
-            self._seen[id(value)] = value, hashed.digest()
-        return self._seen[id(value)][1]
+            return _hash(repr(value).encode())
+        return self._seen[id(value)][1] if id(value) in self._seen else None
 
-    def _apart(self, item: Any, depth: int) -> bytes:
-        """A set's items come in any order, so none may depend on what another has been through.
+    def _in_order(self, root: Any, depth: int) -> bytes:
+        stack: list[tuple[Any, list[bytes], Iterator[Any]]] = [(None, [], iter([root]))]
+        while True:
+            value, pieces, parts = stack[-1]
+            for part in parts:
+                if (known := self._known(part)) is None:
+                    self._seen[id(part)] = part, b"%32d" % (depth + len(stack) - 1)  # For what refers back to it.
+                    own, inner = self._opened(part)
+                    if type(part) in (set, frozenset):
+                        own, inner = own + self._items(part, depth + len(stack)), []
+                    stack.append((part, own, iter(inner)))
+                    break
+                pieces.append(known)
+            else:
+                stack.pop()
+                if not stack:
+                    return pieces[0]
+                self._seen[id(value)] = value, _hash(*pieces)
+                stack[-1][1].append(self._seen[id(value)][1])
 
-        Those of inner sets do, or objects that hold sets of each other would be walked along every path.
-        """
-        if self._is_in_set:
-            return self.digest(item, depth)
-        count, self._is_in_set = len(self._seen), True
-        digest, self._is_in_set = self.digest(item, depth), False
-        while len(self._seen) > count:
-            self._seen.popitem()
-        return digest
+    def _items(self, items: Any, depth: int) -> list[bytes]:
+        """They come in any order, so none may depend on what another has been through."""
+        if not _has_no_links(items):
+            self._sets.append(items)
+            return [b"set %d" % len(self._sets)]
+        digests, count, sets = [], len(self._seen), len(self._sets)
+        for item in items:
+            digests.append(self._in_order(item, depth))
+            del self._sets[sets:]
+            while len(self._seen) > count:
+                self._seen.popitem()
+        return sorted(digests)
 
-    def _pieces(self, value: Any, depth: int) -> list[bytes]:
+    def _through_sets(self) -> list[bytes]:
+        """All objects that are as many links away are taken in one step, so that their order doesn't matter."""
+        found: dict[int, _Reached] = {}
+        reached = [_Reached(b"%d" % i, True, []) for i in range(len(self._sets))]
+        kept = []  # So that no other object gets the id of one.
+        links = [(holder, holder.label, item) for holder, items in zip(reached, self._sets) for item in items]
+        while links:
+            ways: dict[int, tuple[Any, list[bytes], _Reached]] = {}
+            for holder, way, value in links:
+                # Whether equal ones are one object differs between processes.
+                is_constant = type(value) in (*_ATOMS, tuple, frozenset, types.CodeType)
+                entry = value, list[bytes](), _Reached(b"", type(value) in (set, frozenset), [])
+                _, names, node = ways.setdefault(id(entry[2] if is_constant else value), entry)
+                names.append(way)
+                holder.parts.append(node)
+            links = []
+            for key, (value, names, node) in ways.items():
+                is_seen = key in self._seen or type(value) in _ATOMS
+                known = found[key].label if key in found else self._known(value) if is_seen else None
+                own, inner = ([known], []) if known else self._opened(value)
+                node.label = _hash(*own, *sorted(names))
+                links += [(node, node.label + b"%d" % (0 if node.is_set else i), x) for i, x in enumerate(inner)]
+                found.setdefault(key, node)
+                reached.append(node)
+                kept.append(value)
+        for node in reversed(reached):  # Each then has all that lies beyond it, too.
+            labels = [part.label for part in node.parts]
+            node.label = _hash(node.label, *sorted(labels) if node.is_set else labels)
+        return [node.label for node in reached[: len(self._sets)]]
+
+    def _opened(self, value: Any) -> tuple[list[bytes], Iterable[Any]]:
+        """What it has itself, and the objects that it is made of."""
         kind = type(value)
-        if kind in (set, frozenset):
-            return [kind.__name__.encode(), *sorted(self._apart(item, depth) for item in value)]
-        if kind in (tuple, list, dict):
-            items = [self.digest(item, depth) for item in (value.items() if kind is dict else value)]
-            return [kind.__name__.encode(), *items]
+        if kind in (tuple, list, dict, set, frozenset):
+            return [kind.__name__.encode()], value.items() if kind is dict else value
         if _is_array(value):
-            return [f"array {value.dtype} {value.shape}".encode(), to_numpy(value).tobytes()]
+            return [f"array {value.dtype} {value.shape}".encode(), to_numpy(value).tobytes()], []
         if name := _exported_name(value):
-            return [b"export", self.digest(name, depth)]
+            return [b"export"], [name]
         try:
-            parts = _parts(value, self._is_outline)
+            return [], [kind, _parts(value, self._is_outline)]
         except Exception:  # Any class may refuse to be pickled, in its own way.
-            return [] if self._is_outline else [_opaque.setdefault(id(value), (value, secrets.token_bytes(32)))[1]]
-        return [self.digest(kind, depth), self.digest(parts, depth)]
+            return [] if self._is_outline else [_opaque.setdefault(id(value), (value, secrets.token_bytes(32)))[1]], []
 
 
 def fingerprint(value: Any) -> bytes:
     """16 bytes."""
-    return _Hasher(is_outline=False).digest(value)[:16]
+    return _Hasher(is_outline=False).whole(value)[:16]
+
+
+def have_like_member(a: type, b: type, name: str) -> bool:
+    """What counts for nothing in a class's fingerprint does here, too. Nor does a method's reference to its class."""
+
+    def digest(kind: type) -> bytes:
+        hasher = _Hasher(is_outline=False)
+        hasher.leave_out(*kind.__mro__)
+        return hasher.whole(_member_parts(kind, name, inspect.getattr_static(kind, name), is_outline=False))
+
+    return digest(a) == digest(b)
 
 
 def outline(kind: type) -> str:
-    """A fingerprint for a graph's bytes, which must be the same whenever its script is started.
+    """A fingerprint for a graph's bytes, by which another start of its script finds the class.
 
-    It leaves out globals, objects that show nothing, and the attributes of a closure's objects that no method names.
+    It leaves out globals, objects that show nothing, and the attributes of a closure's objects that no method can read.
     """
-    return _Hasher(is_outline=True).digest(kind)[:16].hex()
+    return _Hasher(is_outline=True).whole(kind)[:16].hex()

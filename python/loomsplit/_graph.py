@@ -13,7 +13,10 @@ from ._arguments import Shape
 from ._array import Array, asarray, from_node, node_of
 from ._dtypes import CODES, DTYPES, PYTHON_SCALARS, ArrayType, NDArray, as_buffer
 from ._inputs import Matrices, argument_type, as_input, flat_inputs, map_arguments, type_of
-from ._outputs import STRUCTURE, expect_like_arguments, expect_weak_inputs, flat_outputs, nested_outputs
+from ._outputs import (
+    STRUCTURE, describe_records, expect_like_arguments, expect_traced_records, expect_weak_inputs, flat_outputs,
+    identity_without_fingerprints, nested_outputs,
+)
 from ._scipy import is_scipy_sparse
 from ._sparse.argument import SparseArgument
 from ._sparse.matrix import SparseMatrix
@@ -53,6 +56,10 @@ class Graph:
     def _file(self) -> bytes:
         return self._core.save()
 
+    @functools.cached_property
+    def _identity(self) -> str | None:
+        return identity_without_fingerprints(self._file)
+
     def to_bytes(self) -> bytes:
         """The contents of the graph file."""
         return self._file
@@ -80,6 +87,7 @@ class Graph:
             raise InvalidType(f"the inputs must be a dict of arrays by name, but are {type(inputs).__name__}")
         if self._structure is not None:
             expect_like_arguments(self._structure, inputs)
+            expect_traced_records(self._structure, inputs, self._classes)
         types = self.inputs
         flat = flat_inputs(inputs, types, self._matrices)
         if self._structure is not None:
@@ -136,7 +144,13 @@ def trace(fn: Callable[..., Any], /, *unnamed: NoReturn, **arrays: Any) -> Graph
     """
     if unnamed:
         raise InvalidType("inputs need names: write ls.trace(fn, x=x), or ls.trace(fn, **inputs)")
-    return trace_flat(lambda **symbols: flat_outputs(fn(**symbols), current_trace().classes), arrays)
+
+    def outputs(**symbols: Any) -> dict[str, Any]:
+        classes = current_trace().classes
+        records = describe_records(arrays, classes)
+        return flat_outputs(fn(**symbols), classes, records=records)
+
+    return trace_flat(outputs, arrays)
 
 
 def trace_flat(fn: Callable[..., Mapping[str, Any]], arguments: Mapping[str, Any]) -> Graph:

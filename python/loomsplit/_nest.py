@@ -4,16 +4,18 @@ import collections
 import dataclasses
 import enum
 import functools
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping
 from types import NoneType
-from typing import Any
+from typing import Any, NoReturn
 
 import numpy as np
 
 from ._dtypes import ArrayType
-from ._fingerprint import fingerprint
+from ._fingerprint import fingerprint, have_like_member
 from ._scipy import is_scipy_sparse
 from .errors import InvalidType
+
+_TWIN_OF = "__twin_of__"  # A class from `_common_class` has the later of its two under this name.
 
 
 def is_record(kind: type) -> bool:
@@ -135,7 +137,41 @@ def _are_alike(a: Any, b: Any, may_rename: bool) -> bool:
     """Whether a record of one class can pass for one of the other."""
     if a is b or (_has_only_fields(a) and _has_only_fields(b) and (may_rename or a._fields == b._fields)):
         return True
-    return fingerprint(a) == fingerprint(b)
+    return fingerprint(vars(a).get(_TWIN_OF, a)) == fingerprint(vars(b).get(_TWIN_OF, b))
+
+
+def _common_class(old: type, new: type, fields: Container[Any]) -> type | None:
+    """For classes from two calls of one function: the later, without the members in which their closures differ."""
+    own = vars(old).get(_TWIN_OF, old)
+    is_namesake = (own.__module__, own.__qualname__, dir(own)) == (new.__module__, new.__qualname__, dir(new))
+    if not (is_record(new) and is_namesake) or _are_alike(old, new, may_rename=False):
+        return None
+
+    def refused(name: str) -> property:
+        def refuse(*_: Any) -> NoReturn:
+            raise InvalidType(
+                f"a loop's state must keep its class, but starts as one {new.__qualname__} and becomes another, whose "
+                f"{name} differs; start from a new record of the same fields"
+            )
+
+        return property(refuse)
+
+    members = {name: refused(name) for name in dir(new) if name not in fields and not have_like_member(old, new, name)}
+    notes = {"__slots__": (), "__module__": new.__module__, "__qualname__": new.__qualname__, _TWIN_OF: new}
+    return type(new.__name__, (new,), members | notes)
+
+
+def with_common_classes(start: Any, following: Any) -> Any:
+    """A loop's start, with each record fit for the class that follows it. It is the same object if all are already."""
+    items, others = children(start), children(following)
+    if not items or not others:
+        return start
+    if isinstance(start, tuple | list) and isinstance(following, tuple | list):
+        others = dict(zip(items, following))
+    parts = {key: with_common_classes(item, others.get(key)) for key, item in items.items()}
+    if is_record(type(start)) and (common := _common_class(type(start), type(following), parts)):
+        return build(common, parts)
+    return start if all(parts[key] is item for key, item in items.items()) else _build_like(start, parts)
 
 
 def _swap_fields(a: Any, b: Any) -> bool:

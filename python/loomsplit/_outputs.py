@@ -9,7 +9,9 @@ import collections
 import contextlib
 import dataclasses
 import functools
+import hashlib
 import json
+import re
 import weakref
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any
@@ -28,6 +30,9 @@ from .errors import Invalid, InvalidType
 STRUCTURE = _core.STRUCTURE_OUTPUT
 _STANDS_IN = "__stands_in__"  # A record has this attribute if its own class wasn't found.
 WEAK = "weak"  # The mark of an argument whose weak type has decided a dtype.
+_RECORDS = "records"
+_FINGERPRINT = re.compile(rb'"fingerprint":"[0-9a-f]{32}')
+_HEADER_BYTES = 32  # Of a graph file. It ends in a hash of the rest.
 _LONE_OUTPUT = "result"  # The name of a result that is no nest.
 
 
@@ -107,32 +112,61 @@ def describe_state(counted: bool, state: Any, classes: Classes, orders: Mapping[
     return json.dumps(structure | ({"orders": orders} if orders else {}), separators=(",", ":"))
 
 
+def _containers(name: str, nest: Any) -> Iterator[tuple[str, Any]]:
+    """With their paths."""
+    if not is_list_of_numbers(nest) and not is_pytree(nest) and (items := children(nest)) is not None:
+        yield name, nest
+        for key, item in items.items():
+            yield from _containers(child_name(name, key), item)
+
+
+def _records(arguments: Mapping[str, Any]) -> dict[str, type]:
+    """Their classes by path. A stand-in has no methods of its own."""
+    found = _containers("", dict(arguments))
+    return {name: type(nest) for name, nest in found if is_record(type(nest)) and not hasattr(nest, _STANDS_IN)}
+
+
 def argument_marks(arguments: Mapping[str, Any]) -> dict[str, str]:
     """By path, fingerprints of what JAX counts as static in a nest: records' classes, and `OrderedDict`s' orders."""
-    marks: dict[str, str] = {}
-
-    def visit(name: str, nest: Any) -> None:
-        if is_list_of_numbers(nest) or is_pytree(nest) or (items := children(nest)) is None:
-            return
-        if isinstance(nest, collections.OrderedDict):
-            marks[name] = fingerprint([plain_key(key) for key in items]).hex()
-        elif is_record(type(nest)) and not hasattr(nest, _STANDS_IN):
-            marks[name] = fingerprint(type(nest)).hex()
-        for key, item in items.items():
-            visit(child_name(name, key), item)
-
-    visit("", dict(arguments))
-    return marks
+    ordered = {name: x for name, x in _containers("", dict(arguments)) if isinstance(x, collections.OrderedDict)}
+    static = {name: list(map(plain_key, x)) for name, x in ordered.items()} | _records(arguments)
+    return {name: fingerprint(part).hex() for name, part in static.items()}
 
 
-def _imported_marks(structure: bytes) -> dict[str, str]:
+def describe_records(arguments: Mapping[str, Any], classes: Classes) -> dict[str, dict[str, str]]:
+    """By path, the classes of a traced function's records. One that its name leads to is known by that, too."""
+    kinds = _records(arguments)
+    classes.update({(_RECORDS, name): kind for name, kind in kinds.items()})
+    described = {kind: {"class": kind.__qualname__, "fingerprint": outline(kind)} for kind in set(kinds.values())}
+    for kind, description in described.items():
+        if find_by_name(kind.__module__, kind.__qualname__) is kind:
+            description["module"] = kind.__module__
+    return {name: described[kind] for name, kind in kinds.items()}
+
+
+def expect_traced_records(structure: bytes, arguments: Mapping[str, Any], classes: Classes) -> None:
+    """The graph has what the traced record's methods did. A plain dict may stand for it."""
+    traced = _noted(structure, _RECORDS)
+    for name, kind in _records(arguments).items() if traced else ():
+        if name not in traced or classes.get((_RECORDS, name)) is kind:
+            continue
+        with _read_as_structure():
+            module, label, mark = traced[name].get("module"), traced[name]["class"], traced[name]["fingerprint"]
+        if (module, label) != (kind.__module__, kind.__qualname__) and mark != outline(kind):
+            raise InvalidType(
+                f"the input {name!r} has another class than the {label} that was traced, or other values in its "
+                "methods; trace the graph with this one, or pass its fields as a dict"
+            )
+
+
+def _noted(structure: bytes, what: str) -> dict[str, Any]:
     with _read_as_structure():
         described = json.loads(structure)
-        return dict(described.get("arguments", {})) if isinstance(described, dict) else {}
+        return dict(described.get(what, {})) if isinstance(described, dict) else {}
 
 
 def expect_weak_inputs(structure: bytes, inputs: Mapping[str, Any]) -> None:
-    for name, mark in _imported_marks(structure).items():
+    for name, mark in _noted(structure, "arguments").items():
         value = inputs.get(name, 0)
         if mark == WEAK and type(value) not in PYTHON_SCALARS and not getattr(value, "weak_type", False):
             raise InvalidType(
@@ -143,26 +177,34 @@ def expect_weak_inputs(structure: bytes, inputs: Mapping[str, Any]) -> None:
 
 def expect_like_arguments(structure: bytes, arguments: Mapping[str, Any]) -> None:
     """A plain dict or tuple may stand for a record, since it brings no methods of its own."""
-    imported = _imported_marks(structure)
+    imported = _noted(structure, "arguments")
     for name, mark in argument_marks(arguments).items() if imported else ():
         if imported.get(name, mark) != mark:
             raise InvalidType(f"the input {name!r} has another class or order than the one that was imported")
 
 
-def flat_outputs(result: Any, classes: Classes, marks: Mapping[str, str] | None = None) -> dict[str, Any]:
-    """The outputs by name. `marks` are those of the arguments."""
+def flat_outputs(
+    result: Any, classes: Classes, marks: Mapping[str, str] | None = None, records: Mapping[str, Any] | None = None
+) -> dict[str, Any]:
+    """The outputs by name. `marks` are those of an import's arguments, and `records` those of a traced function's."""
     if result is None:
         raise InvalidType("a traced function must return an array, a dict of outputs or another nest, not None")
     outputs, structure = describe_nest(result, classes, lambda nest: nest is not result and is_list_of_numbers(nest))
     if isinstance(structure, str):
         outputs, structure = {_LONE_OUTPUT: result}, _LONE_OUTPUT
-    if marks:
+    if notes := {name: note for name, note in (("arguments", marks), (_RECORDS, records)) if note}:
         structure = {"kind": "array", "output": structure} if isinstance(structure, str) else structure
-        structure["arguments"] = marks
+        structure.update(notes)
     if structure != {"kind": "dict", "items": [[repr(name), name] for name in outputs]}:
         text = json.dumps(structure, separators=(",", ":")).encode()
         outputs[STRUCTURE] = np.frombuffer(text + b" " * (-len(text) % 4), "<i4")
     return outputs
+
+
+def identity_without_fingerprints(file: bytes) -> str | None:
+    """For a graph file that has some. They change nothing that a run computes, so a retry may have others."""
+    parts = _FINGERPRINT.split(file[_HEADER_BYTES:]) if _FINGERPRINT.search(file) else []
+    return hashlib.sha256(b"".join(parts)).hexdigest() if parts else None
 
 
 @functools.cache
@@ -214,7 +256,13 @@ def restore_nest(part: Any, leaves: Mapping[str, Any], classes: Classes) -> Any:
     if part["kind"] in _CONTAINERS:
         return build(_CONTAINERS[part["kind"]], items)
     key = part["module"], part["class"], tuple(items), part.get("fingerprint")
-    return build(classes.get(key) or _record_class(part["kind"], key), items)
+    return build(classes.get(key) or _own_namesake(key, classes) or _record_class(part["kind"], key), items)
+
+
+def _own_namesake(key: _ClassKey, classes: Classes) -> type | None:
+    """A retry gets the run of an earlier start, whose class may have closed over other values."""
+    namesakes = [kind for other, kind in classes.items() if isinstance(other, tuple) and other[:3] == key[:3]]
+    return namesakes[0] if len(namesakes) == 1 else None
 
 
 def nested_outputs(outputs: Mapping[str, NDArray], classes: Classes) -> Any:

@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any
 
 _ONLY_WRITE = {"add", "append", "clear", "extend", "insert", "update"}
+_USE_ATTRIBUTES = "LOAD_ATTR", "LOAD_METHOD", "STORE_ATTR"
 
 
 def _codes(code: types.CodeType) -> Iterator[types.CodeType]:
@@ -44,10 +45,24 @@ def globals_read(code: types.CodeType, scope: Mapping[str, Any], is_library: Cal
                 yield _follow(scope[step.argval], steps[i + 1 :], is_library)
 
 
-def attributes_read(code: types.CodeType, instance: Any) -> dict[str, Any]:
-    """Those that the code names, or the methods that it names do. It may call the instance without a name."""
+def _passes_on(code: types.CodeType, variable: str) -> bool:
+    """Whether the code does more with it than to use its attributes, or to call it."""
+    for part in _codes(code):
+        steps = [step for step in dis.get_instructions(part) if step.opname != "EXTENDED_ARG"]
+        for before, step, after in zip(steps, steps[1:], steps[2:]):
+            if step.opname in ("LOAD_DEREF", "LOAD_FAST") and step.argval == variable:
+                if after.opname not in _USE_ATTRIBUTES and before.opname != "PUSH_NULL":
+                    return True
+    return False
+
+
+def attributes_read(code: types.CodeType, variable: str, instance: Any) -> Any:
+    """Those that the code names, or the methods that it names do. It may call the instance without a name.
+
+    If any of them passes the instance on, they come with the whole of it.
+    """
     found: dict[str, Any] = {}
-    pending = [("__call__",), *(part.co_names for part in _codes(code))]
+    pending, is_passed_on = [("__call__",), *(part.co_names for part in _codes(code))], _passes_on(code, variable)
     while pending:
         for name in pending.pop():
             if name not in found:
@@ -56,5 +71,7 @@ def attributes_read(code: types.CodeType, instance: Any) -> dict[str, Any]:
                     member = getattr(instance, name, None)
                 found[name] = member = member.fget if isinstance(member, property) else member
                 if isinstance(member, types.FunctionType):
-                    pending += [part.co_names for part in _codes(member.__code__)]
-    return found
+                    method = member.__code__
+                    pending += [part.co_names for part in _codes(method)]
+                    is_passed_on |= method.co_argcount > 0 and _passes_on(method, method.co_varnames[0])
+    return (found, getattr(object, "__getstate__")(instance)) if is_passed_on else found

@@ -66,7 +66,7 @@ def request_for(
         "time_limit": time_limit,
         "priority": priority,
         "timeline": timeline,
-    }
+    } | ({"graph_identity": graph._identity} if graph._identity else {})
 
 
 def describe_inputs(upload: Upload, inputs: Inputs, skip: Iterable[str] = ()) -> Json:

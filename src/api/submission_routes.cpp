@@ -74,6 +74,9 @@ class Batch {
   Batch(const Call& call, const Json& body) : call_(call), services_(call.services) {
     shared_.graph = blob_from(list_field(body, "graph"));
     claim_.add(shared_.graph);
+    if (const auto identity = optional_field<std::string>(body, "graph_identity")) {
+      shared_.graph_identity = store::digest_from_hex(*identity);
+    }
     shared_.options = options_from(body);
     add_inputs(object_field(body, "inputs"), shared_.inputs, shared_gone_);
   }
@@ -269,7 +272,8 @@ std::vector<coordinator::Receipt> submit_once(const Call& call, const Json& body
 
 net::HttpResponse submit(const Call& call) {
   const Json body = call.body();
-  allow_only(body, {"graph", "inputs", "workers", "checkpoint_every", "time_limit", "priority", "timeline", "key"});
+  allow_only(body, {"graph", "graph_identity", "inputs", "workers", "checkpoint_every", "time_limit", "priority",
+                    "timeline", "key"});
   const auto [run, problem] =
       submit_once(call, body, [&](Batch& batch) { batch.add_run(key_from(body), Json::object()); }).at(0);
   if (problem) throw Error(problem->kind, problem->message);
@@ -278,7 +282,8 @@ net::HttpResponse submit(const Call& call) {
 
 net::HttpResponse sweep(const Call& call) {
   const Json body = call.body();
-  allow_only(body, {"graph", "inputs", "workers", "checkpoint_every", "time_limit", "priority", "timeline", "runs"});
+  allow_only(body, {"graph", "graph_identity", "inputs", "workers", "checkpoint_every", "time_limit", "priority",
+                    "timeline", "runs"});
   const Json& runs = list_field(body, "runs");
   require(!runs.empty() && runs.size() <= coordinator::kMaxBatch, "a request has 1 to {} runs", coordinator::kMaxBatch);
   const auto add_runs = [&](Batch& batch) {

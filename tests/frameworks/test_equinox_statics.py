@@ -260,3 +260,17 @@ def test_a_setting_counts_among_linked_objects(monkeypatch):
     assert_runs(graph, model)
     chain[1500].k = 2.0
     assert_refused(graph, model)
+
+
+def test_a_model_may_name_a_random_key():
+    key = jax.random.key(0)
+
+    class Noisy(eqx.Module):
+        w: jax.Array
+
+        def __call__(self, x):
+            return self.w * x + jax.random.uniform(key)
+
+    inputs = {"model": Noisy(jnp.ones(2)), "x": np.float32([1, 2])}
+    graph = ls.from_jax(lambda model, x: model(x), **inputs)
+    np.testing.assert_allclose(ls.run_local(graph, inputs), inputs["model"](inputs["x"]), rtol=1e-6)

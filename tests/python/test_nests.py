@@ -81,7 +81,7 @@ def test_leaves_are_named_by_their_paths():
     graph = ls.trace(lambda p: {"q": p}, p=p)
     assert list(graph.inputs) == ["p.layers.0.w", "p.at.x", "p.at.y"]
     assert list(graph.outputs) == ["q.layers.0.w", "q.at.x", "q.at.y"]
-    assert ls.run_local(graph, {"p.layers.0.w": ONES, "p.at": Swapped(x=ONES, y=5)})["q"]["at"].y == 5
+    assert ls.run_local(graph, {"p.layers.0.w": ONES, "p.at": {"y": 5, "x": ONES}})["q"]["at"].y == 5
 
 
 def test_a_flat_result_needs_no_structure_even_with_dots():

@@ -4,6 +4,7 @@ import collections
 import dataclasses
 import gc
 import pickle
+import secrets
 import sys
 import threading
 import typing
@@ -12,6 +13,7 @@ import numpy as np
 import pytest
 
 import loomsplit as ls
+from loomsplit._fingerprint import fingerprint
 from loomsplit._outputs import restore_nest
 from loomsplit._tracing import Classes
 
@@ -100,15 +102,50 @@ def scaling(k):
     return Scaled
 
 
-@pytest.mark.parametrize("make", [model, scaling])
+@pytest.mark.parametrize("make, use", [(model, lambda s: s.energy()), (scaling, lambda s: s * 2)])
 @pytest.mark.parametrize("join", [
-    lambda x, a, b: ls.cond(x < 0, lambda: a(x), lambda: b(x)),
-    lambda x, a, b: ls.fori_loop(0, 2, lambda i, s: [b(s[0].x)], [a(x)])[0],
+    lambda x, a, b, use: ls.cond(x < 0, lambda: a(x), lambda: b(x)).x,
+    lambda x, a, b, use: ls.fori_loop(0, 2, lambda i, s: [b(use(s[0]) / use(s[0]))], [a(x)])[0].x,
+    lambda x, a, b, use: (y := use(ls.fori_loop(0, 2, lambda i, s: [b(s[0].x)], [a(x)])[0])) / y,
 ])
-def test_a_loop_or_branch_keeps_one_class(join, make):
-    assert ls.run_local(ls.trace(lambda x: join(x, make(2), make(2)), **INPUTS), INPUTS).x == 1
+def test_a_loop_or_branch_keeps_one_class(join, make, use):
+    assert ls.run_local(ls.trace(lambda x: join(x, make(2), make(2), use), **INPUTS), INPUTS) == 1
     with pytest.raises(ls.Invalid, match="must keep its class"):
-        ls.trace(lambda x: join(x, make(2), make(3)), **INPUTS)
+        ls.trace(lambda x: join(x, make(2), make(3), use), **INPUTS)
+
+
+@pytest.mark.parametrize("base", [
+    lambda: collections.namedtuple("Fields", "x"), lambda: dataclasses.make_dataclass("Fields", ["x"], frozen=True),
+])
+def test_a_loop_may_start_from_an_earlier_calls_result(base):
+    def solve(x, tol, start=None):
+        class State(base()):
+            def goes_on(self):
+                return self.x > tol
+
+            def halved(self):
+                return self.x / 2
+
+        return ls.while_loop(State.goes_on, lambda state: State(state.halved()), start or State(x))
+
+    end = ls.run_local(ls.trace(lambda x: solve(x, 0.001, solve(x, 0.01, solve(x, 0.1))), **INPUTS), INPUTS)
+    assert end.halved() == 1 / 2048
+    with pytest.raises(ls.Invalid, match="whose goes_on differs"):  # With no iteration it would be the earlier one.
+        end.goes_on()
+
+
+Sum, Difference = collections.namedtuple("Sum", "x"), collections.namedtuple("Difference", "x")
+
+
+@pytest.mark.parametrize("traced, like, other", [(Sum, Sum, Difference), (model(2.0), model(2.0), model(50.0))])
+def test_an_input_keeps_its_class(traced, like, other, cluster):
+    graph = ls.trace(lambda states: states[0].x + 1, states=[traced(1.0)])
+    for each in (graph, reloaded(graph)):
+        for state in (traced(2.0), like(2.0), {"x": 2.0}):
+            assert ls.run_local(each, {"states": [state]}) == 3
+        with pytest.raises(ls.Invalid, match="'states.0' has another class"):
+            ls.run_local(each, {"states": [other(2.0)]})
+    assert cluster.submit(graph, {"states.0.x": 2.0}).result() == 3
 
 
 def test_the_arms_of_a_branch_name_their_fields_alike():
@@ -197,16 +234,14 @@ def applying(use, tool):
 
 @pytest.mark.parametrize("use, make", [
     (lambda tool: tool, Factor),
-    pytest.param(lambda tool: Factor(tool.tol), lambda k: Solver(k, None), marks=pytest.mark.xfail(reason="passed on")),
+    (lambda tool: Factor(tool.tol), lambda k: Solver(k, None)),
 ])
 def test_a_file_finds_the_class_that_closes_over_its_own_object(use, make):
     graphs = [returning(applying(use, make(k))) for k in (10, 1000)]
     assert [ls.run_local(ls.Graph.from_bytes(graph.to_bytes()), INPUTS).scaled() for graph in graphs] == [20, 2000]
 
 
-@pytest.mark.parametrize("side, group", [
-    (40, list), (5, set), (5, dict.fromkeys), pytest.param(40, set, marks=pytest.mark.xfail(reason="too deep")),
-])
+@pytest.mark.parametrize("side, group", [(40, list), (5, set), (40, set), (40, dict.fromkeys)])
 def test_a_class_may_close_over_linked_objects(side, group):
     def graph(mass):
         grid = {(i, j): Solver(mass, None) for i in range(side) for j in range(side)}
@@ -228,15 +263,34 @@ def test_a_class_may_close_over_linked_objects(side, group):
     assert masses == [2 * side**2, 4 * side**2]
 
 
-@pytest.mark.xfail(reason="a known issue: a retry with the same key is refused")
-def test_a_start_time_that_a_method_only_prints_leaves_the_file_alone():
-    def graph(started):
+@pytest.mark.parametrize("group", [list, set, frozenset])
+def test_linked_objects_count_by_their_values_and_links_and_not_by_their_addresses(group):
+    def chain(masses, step=1):
+        nodes = [Solver(mass, None) for mass in masses]
+        for i, node in enumerate(nodes):
+            node.extra = group([nodes[i - step], nodes[(i + step) % len(nodes)]])
+        return fingerprint(nodes[0]), nodes
+
+    masses = [1] * 999 + [2]
+    same = [chain(masses) for _ in range(3)]
+    others = [chain([1] * 999 + [3]), chain([1] * 500 + [2] + [1] * 499), chain(masses, step=3), same[0]]
+    assert len({mark for mark, _ in same}) == 1 and len({mark for mark, _ in others}) == 4
+    assert fingerprint({Solver(1, 2), Solver(3, 4)}) != fingerprint({Solver(1, 4), Solver(3, 2)})
+
+
+def test_a_retry_may_close_over_another_start_time(cluster):
+    def graph(started, step=1):
         class Result(typing.NamedTuple):
             x: object
 
             def report(self):
-                print(started, self.x)
+                return started, self.x
 
-        return returning(Result).to_bytes()
+        return ls.trace(lambda x: Result(x + step), **INPUTS)
 
-    assert graph(1.5) == graph(2.5)
+    key, graphs = secrets.token_hex(), [graph(1.5), graph(2.5)]
+    first, again, loaded = (cluster.submit(each, INPUTS, key=key) for each in (*graphs, reloaded(graphs[1])))
+    assert first.id == again.id == loaded.id and again.result().report() == (2.5, 2)
+    assert len({cluster.sweep(each, [INPUTS], key=key)[0].id for each in graphs}) == 1
+    with pytest.raises(ls.Refused, match="another graph"):
+        cluster.submit(graph(1.5, step=2), INPUTS, key=key)

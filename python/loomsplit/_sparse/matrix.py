@@ -57,7 +57,7 @@ _CAST_OF_REPEATS = "SciPy's releases differ in whether astype adds up repeated e
 _BY_ROWS = "SciPy would list this transpose by rows, as its format has no columns; use A.T.tocsr()"
 _TRUNCATES = "SciPy would truncate the result for a LIL or DOK matrix of integers; call astype(float) or tocsr() first"
 _EMPTIED = "the graph takes the entries of a LIL matrix times 0, but SciPy drops them; pass its tocsr()"
-_NO_VECTOR = "SciPy keeps a BSR or DIA matrix's entries in blocks or diagonals; use A.tocsr()"
+_NO_VECTOR = "SciPy keeps a BSR or DIA matrix's entries in blocks or diagonals; call its tocsr() before all else"
 
 
 class SparseMatrix(Protocols):

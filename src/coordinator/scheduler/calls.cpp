@@ -9,6 +9,11 @@ namespace {
 constexpr size_t kMaxKeyBytes = 256;
 constexpr double kMaxSeconds = 1e9;
 
+store::Digest fingerprint_of(Submission submission) {
+  if (submission.graph_identity) submission.graph = {{{*submission.graph_identity, 0}}};
+  return store::digest_of(codec::encode(submission));
+}
+
 }  // namespace
 
 void check_time_limit(std::optional<double> seconds) {
@@ -26,7 +31,7 @@ NewRun make_new_run(Submission submission) {
           kMaxSeconds, interval);
   check_time_limit(options.time_limit);
   return {.key = submission.key,
-          .fingerprint = store::digest_of(codec::encode(submission)),
+          .fingerprint = fingerprint_of(submission),
           .priority = options.priority,
           .time_limit = options.time_limit,
           .small_inputs = std::move(submission.small_inputs),

@@ -319,7 +319,7 @@ void EtcdKeeper::watch() {
   if (const std::optional<Exit>& exit = etcd_->exit()) {
     spdlog::warn("{}: etcd {}", config_.name, exit->description);
     if (etcd_->age() > kSettledAge) crashes_ = 0;
-    if (!exit->by_signal) ++crashes_;
+    if (exit->signal == 0) ++crashes_;
     may_be_contradicted_ |= is_raft_panic(*exit);
     witness_.set_failing(crashes_ > 0);
     backoff_.note_exit(etcd_->age());

@@ -154,7 +154,9 @@ void start_machine(Supervisor& supervisor, Config config, const std::string& suf
   if (config.own_storage_node()) supervisor.start(store_service(config, service("store", "store" + suffix, storage)));
   if (config.own_coordinator() && !start_etcd(supervisor, config, "etcd" + suffix)) return;
   if (config.own_coordinator()) {
-    supervisor.start(service("coordinator", "coordinator" + suffix, workers_first ? second : first));
+    Service coordinating = service("coordinator", "coordinator" + suffix, workers_first ? second : first);
+    coordinating.on_killed = [box = std::make_shared<coordinator::BlackBox>(*black_box)] { box->note_killed(); };
+    supervisor.start(std::move(coordinating));
   }
   for (uint32_t index = 0; index < *config.workers.count; ++index) {
     supervisor.start(service("worker", fmt::format("worker-{}", index), workers_first ? first : second, index));

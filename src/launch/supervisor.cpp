@@ -103,7 +103,10 @@ void Supervisor::tend(Child& child) {
     child.last_exit = description;
     child.process.reset();
   };
-  if (child.process && child.process->exit()) note_exit(child.process->exit()->description, child.process->age());
+  if (child.process && child.process->exit()) {
+    if (child.process->exit()->signal == SIGKILL) child.service.on_killed();
+    note_exit(child.process->exit()->description, child.process->age());
+  }
   try {
     if (child.process) return child.service.meanwhile();
     if (!child.backoff.due()) return;

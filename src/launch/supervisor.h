@@ -18,6 +18,7 @@ struct Service {
   int stop_order = 0;                            ///< Lower ones have ended before this one is asked to stop.
   std::function<void()> before_restart = [] {};  ///< An exception from it puts the restart off.
   std::function<void()> meanwhile = [] {};       ///< Called often while it runs. Exceptions are ignored.
+  std::function<void()> on_killed = [] {};       ///< By SIGKILL, which is no fault of its own.
 };
 
 /// Make one, on the main thread and before any other thread starts: it takes over the process's signals.

@@ -380,7 +380,7 @@ Admission::Try Admission::try_to_start(Run& run, Placement& placement, bool only
   const auto not_ready = [&] { return Try{has_ended(run.record().state) ? Outcome::left_queue : Outcome::waits}; };
   const std::optional<uint32_t> most = run.most_workers();
   if (!most) return not_ready();
-  if (context_.suspects.must_wait(run.record().id)) {
+  if (context_.suspects.must_wait(run.record().id, context_.now())) {
     return wait("its workers keep failing, and another of their runs is being tried without it");
   }
 

@@ -46,7 +46,7 @@ Scheduler::Scheduler(Host& host, const Policy& policy, uint64_t epoch, Snapshot 
   for (const auto& [id, record] : context_.registry.runs()) {
     if (fatal_runs_.contains(id) && !has_ended(record.state)) {
       run(id).end(RunState::failed,
-                  "two schedulers died while they worked on this run, so it was set apart: that is a bug in Loomsplit",
+                  "several schedulers died while they worked on this run, so it was set apart: that is a bug in Loomsplit",
                   /*resumable=*/true);
     }
     if (record.state == RunState::queued) context_.queue.add(record);

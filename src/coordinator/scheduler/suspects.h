@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <set>
 #include <vector>
 
 #include "base/time.h"
@@ -8,7 +9,7 @@
 
 namespace loomsplit::coordinator {
 
-/// No run waits for longer behind suspects, counted from when it lost its worker.
+/// No run waits for longer behind a suspect, counted from when it lost its worker, unless both keep failing together.
 constexpr Duration kLongestWaitForSuspects = std::chrono::minutes(5);
 
 /// Runs that have used up their attempts on workers that failed under other runs too, any of which may be the cause.
@@ -17,28 +18,38 @@ class Suspects {
  public:
   /// Takes in a failed attempt of a run that has used up its own, and returns whether it may go on. `sharers` are the
   /// worker's runs. An attempt that lasts for `to_be_cleared` shows that the run wasn't the cause.
-  bool excuses(RunId run, std::vector<RunId> sharers, Duration to_be_cleared, Instant now) {
+  bool excuses(RunId run, const std::vector<RunId>& sharers, Duration to_be_cleared, Instant now) {
+    std::set<RunId> others(sharers.begin(), sharers.end());
+    others.erase(run);
     const auto known = std::ranges::find(suspects_, run, &Suspect::run);
-    if (known != suspects_.end()) return --known->tries > 0;
-    if (sharers.size() < 2) return false;
-    suspects_.push_back({run, std::move(sharers), to_be_cleared, now});
-    return true;
+    if (known == suspects_.end()) {
+      if (others.empty()) return false;
+      suspects_.push_back({run, std::move(others), to_be_cleared, now});
+      return true;
+    }
+    const bool was_alone = std::ranges::none_of(others, [&](RunId other) { return known->sharers.contains(other); });
+    known->sharers.merge(others);
+    if (!was_alone) known->longer_wait = 2 * std::max(known->longer_wait, kLongestWaitForSuspects);
+    known->failed = now;
+    return !was_alone || --known->tries > 0;
   }
 
-  /// Suspects are tried in order.
-  bool must_wait(RunId run) const {
-    return std::any_of(suspects_.begin(), std::ranges::find(suspects_, run, &Suspect::run),
-                       [&](const Suspect& earlier) { return std::ranges::count(earlier.sharers, run) > 0; });
+  /// Suspects are tried in order. One loses nothing by a longer wait, since it makes no progress beside the other.
+  bool must_wait(RunId run, Instant now) const {
+    const auto own = std::ranges::find(suspects_, run, &Suspect::run);
+    return std::any_of(suspects_.begin(), own, [&](const Suspect& earlier) {
+      return earlier.sharers.contains(run) && (now < earlier.since + kLongestWaitForSuspects ||
+                                               (own != suspects_.end() && now < earlier.failed + earlier.longer_wait));
+    });
   }
 
   /// `is_settled` gets each run and its `to_be_cleared`. Returns whether a wait may have ended.
   bool review(Instant now, const auto& is_settled) {
-    bool frees =
-        std::erase_if(suspects_, [&](const Suspect& each) { return is_settled(each.run, each.to_be_cleared); });
-    for (Suspect& each : suspects_) {
-      if (now - each.since >= kLongestWaitForSuspects) frees |= !std::exchange(each.sharers, {}).empty();
-    }
-    return frees;
+    const auto has_just_come = [now, last = std::exchange(reviewed_, now)](Instant end) { return last < end && end <= now; };
+    return std::erase_if(suspects_, [&](const Suspect& each) { return is_settled(each.run, each.to_be_cleared); }) > 0 ||
+           std::ranges::any_of(suspects_, [&](const Suspect& each) {
+             return has_just_come(each.since + kLongestWaitForSuspects) || has_just_come(each.failed + each.longer_wait);
+           });
   }
 
  private:
@@ -47,13 +58,16 @@ class Suspects {
 
   struct Suspect {
     RunId run = 0;
-    std::vector<RunId> sharers;  ///< Those that wait for it.
+    std::set<RunId> sharers;  ///< Those that have failed with it.
     Duration to_be_cleared{};
     Instant since;
+    Instant failed = since;
+    Duration longer_wait{};  ///< It doubles with each try that ends only after the others are back.
     uint32_t tries = kTries;
   };
 
   std::vector<Suspect> suspects_;
+  Instant reviewed_;
 };
 
 }  // namespace loomsplit::coordinator

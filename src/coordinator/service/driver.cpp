@@ -43,7 +43,11 @@ class Driver::Impl {
     return host_;
   }
 
-  bool is_stalled() const { return resources_.turn_began.load() < Clock::now() - protocol::kSilenceTimeout; }
+  bool is_stalled() {
+    const bool stalled = resources_.turn_began.load() < Clock::now() - protocol::kSilenceTimeout;
+    if (stalled) resources_.black_box.note_stuck();
+    return stalled;
+  }
 
  private:
   void replace_host() {

@@ -220,6 +220,22 @@ TEST(FatalRuns, AreThoseInHandAtTwoDeaths) {
   EXPECT_THAT(die_holding(5), IsEmpty());
 }
 
+TEST(FatalRuns, AreNotThoseInHandAtAKillUnlessTheSchedulerWasStuckOrMemoryRanOut) {
+  const Descriptor memory = BlackBox::make_memory();
+  BlackBox box(memory);
+  const auto kill_holding = [&](RunId run, bool is_stuck, uint64_t kills_for_memory) {
+    box.hold(run);
+    if (is_stuck) box.note_stuck();
+    box.note_killed();
+    return box.take_fatal_runs(kills_for_memory);
+  };
+  for (int kill = 0; kill < 20; ++kill) EXPECT_THAT(kill_holding(5, false, 0), IsEmpty());
+  EXPECT_THAT(kill_holding(5, true, 0), IsEmpty());
+  EXPECT_THAT(kill_holding(5, true, 0), ElementsAre(5));
+  for (const uint64_t kills : {1, 2, 3}) EXPECT_THAT(kill_holding(6, false, kills), IsEmpty());
+  EXPECT_THAT(kill_holding(6, false, 4), ElementsAre(6));
+}
+
 TEST(FatalRuns, AreSetApartAndOthersGoOn) {
   World world(2);
   world.hold_compiles = true;
@@ -229,7 +245,7 @@ TEST(FatalRuns, AreSetApartAndOthersGoOn) {
   world.replace_scheduler();
   world.join(0);
   world.join(1);
-  EXPECT_THAT(world.record(fatal).error, HasSubstr("two schedulers died"));
+  EXPECT_THAT(world.record(fatal).error, HasSubstr("schedulers died"));
   EXPECT_TRUE(world.record(fatal).resumable);
   EXPECT_EQ(world.record(fatal).attempts, 0);
   EXPECT_TRUE(world.executing(next));

@@ -350,6 +350,26 @@ TEST(Failure, TheWaitBehindASuspectIsBoundedHoweverSlowItsCrashes) {
   EXPECT_TRUE(world.executing(other));
 }
 
+TEST(Failure, ARunThatIsSlowToCrashItsWorkerFailsAndItsBystanderDoesNot) {
+  for (const auto& [culprit_is_first, life] : {std::pair(true, 5min), {false, 5min}, {true, 12min}, {false, 12min}}) {
+    World world(1, {.max_fruitless_attempts = 1});
+    RunId culprit = world.submit({.devices = 1}), bystander = world.submit({.devices = 1});
+    if (!culprit_is_first) std::swap(culprit, bystander);
+    Duration lived{};
+    for (int step = 0; step < 1500 && !has_ended(world.record(culprit).state); ++step) {
+      world.pass(10s);
+      lived = world.executing(culprit) ? lived + 10s : 0s;
+      if (lived <= life) continue;
+      world.crash(0);
+      world.join(0);
+      lived = 0s;
+    }
+    world.pass(1s);
+    EXPECT_EQ(world.record(culprit).state, RunState::failed);
+    EXPECT_TRUE(world.executing(bystander));
+  }
+}
+
 TEST(Failure, AttemptsAreCappedUnlessTheyMakeProgress) {
   World world(1, {.max_fruitless_attempts = 3});
   const RunId run = world.submit();

@@ -73,7 +73,8 @@ Process::~Process() {
 const std::optional<Exit>& Process::exit() {
   int status = 0;
   if (exit_ || waitpid(pid_, &status, WNOHANG) != pid_) return exit_;
-  if (WIFSIGNALED(status)) return exit_ = Exit{WTERMSIG(status), fmt::format("ended by a signal: {}", strsignal(WTERMSIG(status)))};
+  if (WIFSIGNALED(status))
+    return exit_ = Exit{WTERMSIG(status), fmt::format("ended by a signal: {}", strsignal(WTERMSIG(status)))};
   return exit_ = Exit{0, fmt::format("exited with status {}: {}", WEXITSTATUS(status), last_line(log_))};
 }
 

@@ -26,7 +26,7 @@ struct Command {
 constexpr int kExtraDescriptor = 3;
 
 struct Exit {
-  int signal = 0;  ///< That ended it, if any.
+  int signal = 0;           ///< That ended it, if any.
   std::string description;  ///< How it ended, and the last line of its log.
 };
 

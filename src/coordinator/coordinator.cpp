@@ -32,6 +32,11 @@ state::ElectionOptions election_options(const Options& options, net::Address add
       .on_deposed = [&driver] { driver.end_term(); }};
 }
 
+Policy on_this_machine(Policy policy) {
+  policy.compiler_memory_bytes = compiler_memory(policy);
+  return policy;
+}
+
 }  // namespace
 
 struct Coordinator::Parts {
@@ -40,7 +45,7 @@ struct Coordinator::Parts {
         store(options.storage_nodes, options.credentials, {.near = options.name}),
         store_watch(options.storage_nodes, options.credentials),
         compilers(options.compiler, options.storage_nodes, options.credentials, options.policy, options.name),
-        driver(checked(options.policy), etcd, store, compilers, options.black_box),
+        driver(on_this_machine(checked(options.policy)), etcd, store, compilers, options.black_box),
         workers(options.listen, options.credentials,
                 [this](const auto& channel) {
                   std::optional<net::ChannelHandlers> handlers = driver.accept(channel);

@@ -124,7 +124,12 @@ plan::Plan compile(const Graph& source, const Target& target, const KnownInputs&
 
   // Tuning.
   passes.run("shape_crossings", shape_crossings);
-  passes.run("deepen_halos", deepen_halos, target);
+  size_t halo_nodes = 0;
+  passes.run("deepen_halos", [&](Graph& graph) {
+    const size_t before = graph.nodes.size();
+    if (!target.is_hasty) deepen_halos(graph, target);
+    halo_nodes = std::max(graph.nodes.size(), before) - before;
+  });
   passes.run("route_all_reduces", route_all_reduces, target);
   passes.run("reroll", reroll, target);
   passes.run("compute_halos_first", compute_halos_first, target);
@@ -139,6 +144,7 @@ plan::Plan compile(const Graph& source, const Target& target, const KnownInputs&
   plan::Plan plan = lower(std::move(passes).finish(), target);
   outputs.rejoin(plan);
   plan.divided = std::move(divided);
+  plan.halo_nodes = halo_nodes;
   verify(plan);
   return plan;
 }

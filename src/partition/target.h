@@ -11,6 +11,10 @@
 namespace loomsplit::partition {
 
 constexpr uint32_t kMaxWorkers = 256;
+/// Of all operations together. It bounds the time that compiling takes.
+constexpr uint32_t kMostPieces = 600'000;
+/// Where the plan may not fit otherwise, or the user has asked for the workers. It allows for 40,000 operations on 64.
+constexpr uint32_t kMostPiecesIfNeeded = 3'000'000;
 
 struct LinkCost {
   double latency_us = 0;  ///< One way.
@@ -74,6 +78,8 @@ struct Target {
   uint64_t max_logged_bytes = uint64_t{64} << 20;  ///< Of a run. A larger value is left out, and so needs no copy.
   /// The quickest that was timed, by the number of machines, rounded up to a power of two.
   std::map<uint32_t, Route> routes;
+  uint32_t affordable_pieces = kMostPiecesIfNeeded;  ///< By the compiler's memory, for `use_every_worker`.
+  bool is_hasty = false;                             ///< A restart waits for the plan, so no halo is deepened.
 
   /// Of an attempt's logged values that aren't durable: a worker sends or waits at this, and holds twice as much.
   uint64_t log_backlog_bytes() const { return std::clamp<uint64_t>(memory_bytes / 64, 1 << 20, 16 << 20); }
@@ -96,8 +102,8 @@ struct Target {
 
   bool operator==(const Target&) const = default;
   void serialize(auto& archive) {
-    auto& [a, b, c, d, e, f, g, h, i, j, k, l] = *this;  // So that a new field can't be left out.
-    archive(a, b, c, d, e, f, g, h, i, j, k, l);
+    auto& [a, b, c, d, e, f, g, h, i, j, k, l, m, n] = *this;  // So that a new field can't be left out.
+    archive(a, b, c, d, e, f, g, h, i, j, k, l, m, n);
   }
 };
 

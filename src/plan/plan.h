@@ -268,6 +268,7 @@ struct Plan {
   std::vector<LoopSummary> loops;
   std::vector<WorkerPlan> workers;
   std::vector<DividedArrays> divided;  ///< The largest few.
+  size_t halo_nodes = 0;               ///< That deeper halos have added. They can take most of the time to compile.
 };
 
 /// Those that a checkpoint may hold.

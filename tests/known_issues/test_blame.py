@@ -1,19 +1,20 @@
 """A fault stalls a run only briefly, and costs healthy workers and other runs nothing."""
 
-import os
 import signal
 import time
 
 import numpy as np
-from issue_support import Network, failures, has_ended, heavy_issue, iterating, iteration, known_issue
-from issue_support import processes, reach, ring, traced
+import pytest
+from issue_support import Network, failures, heavy_issue, iterating, known_issue
+from issue_support import reach, ring
 from testbed import wait_until
 
 import loomsplit as ls
 
 
 @heavy_issue(300)
-def test_small_stencil_stalls_while_compiling(tmp_path):
+@pytest.mark.parametrize("checkpoint_every", [None, 0])
+def test_crash_before_a_standby_plan_waits_for_the_compiler(tmp_path, checkpoint_every):
     def laplacian(u):
         total = -6 * u
         for axis in range(3):
@@ -37,7 +38,7 @@ def test_small_stencil_stalls_while_compiling(tmp_path):
     cluster = Network(tmp_path, [4] * 16, memory=256 << 20, delay="2.5+0.2")
     inputs = {"u": np.random.default_rng(1).random((20, 20, 20))}
     graph = ls.trace(lambda u: stage(stage(stage(stage(u, 0.1), 0.08), 0.05), 0.02), **inputs)
-    job = cluster.admin.submit(graph, inputs, workers=64)
+    job = cluster.admin.submit(graph, inputs, workers=64, checkpoint_every=checkpoint_every)
     iterating(job, seconds=100)
     time.sleep(2)
     attempt = job.status()["attempts"]
@@ -45,7 +46,7 @@ def test_small_stencil_stalls_while_compiling(tmp_path):
     began = time.monotonic()
     status = iterating(job, attempt + 1, 100)
     stall = time.monotonic() - began
-    assert stall <= 5, status["seconds"]
+    assert stall <= 1, status["seconds"]
 
 
 @known_issue
@@ -92,34 +93,3 @@ def test_deaf_scheduler_restarts_runs(tmp_path):
     cluster.scheduler()._drop("input", f"ip saddr {{ {most} }} tcp flags & psh != 0")
     time.sleep(14)
     assert job.status()["attempts"] == 1, failures(job)
-
-
-@known_issue
-def test_killed_coordinator_blames_innocent_run():
-    def step(_, x):
-        ls.log("first", x[0])
-        return 3.9 * x * (1 - x)
-
-    graph, inputs = traced(lambda x, trips: ls.fori_loop(0, trips, step, x, name="steps"), 1 << 10)
-    with ls.LocalCluster(workers=1, max_logged_bytes=1 << 30) as cluster:
-        job = cluster.submit(graph, inputs)
-        for _ in range(12):
-            reach(lambda: iteration(job) or has_ended(job))
-            time.sleep(0.3)
-            assert job.status()["error"] is None
-            processes(cluster, "coordinator")[0].kill()
-
-
-@heavy_issue(2400)
-def test_slow_crasher_fails_its_neighbour():
-    """The worker dies whenever the second run has been on it for 5 minutes."""
-    with ls.LocalCluster(workers=1, max_fruitless_attempts=1) as cluster:
-        innocent = cluster.submit(*ring(1), checkpoint_every=0)
-        guilty = cluster.submit(*ring(1, width=32), checkpoint_every=0)
-        for attempt in range(1, 6):
-            if iterating(guilty, attempt, seconds=330)["state"] != "running":
-                break
-            time.sleep(300)
-            os.kill(cluster.workers()[0]["pid"], signal.SIGKILL)
-            time.sleep(1)
-        assert innocent.status()["error"] is None

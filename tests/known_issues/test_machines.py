@@ -11,7 +11,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 import requests
-from issue_support import churn, has_ended, known_issue, reach
+from issue_support import has_ended, known_issue, reach
 from launch_support import API_PORT, PROGRAM, Machine, admin_login, http, machines
 from testbed import run, wait_until
 
@@ -105,23 +105,6 @@ def test_health_is_ok_on_a_recovered_coordinator_alone(tmp_path):
         with contextlib.suppress(ls.Unavailable):
             takes_uploads = bool(ls.connect(**login(tmp_path, [survivor])).upload(np.arange(20_000.0)))
         assert bool(health(survivor)) == takes_uploads
-
-
-@known_issue
-def test_absent_large_workers_fail_run_for_memory(tmp_path):
-    graph = ls.trace(lambda seed: churn((ls.arange(40_000_000) % 1000 + 1) * seed, 3).sum(), seed=0.0009)
-    with machines(tmp_path, 1, workers=3) as everyone:
-        coordinator, large, *small = everyone
-        for machine in everyone[1:]:
-            machine.flags = ["--worker-memory", "100MB" if machine in small else "2GB"]
-        start(everyone)
-        reach(lambda: health(coordinator).get("workers") == 6)
-        admin = ls.connect(**login(tmp_path, [coordinator]))
-        admin.submit(graph, {"seed": 0.0009}, workers=4).result(60)
-        admin.drain(large.host)
-        job = admin.submit(graph, {"seed": 0.0008}, workers=4)
-        wait_until(lambda: has_ended(job), 10)
-        assert job.status()["error"] is None
 
 
 @upgrade_issue

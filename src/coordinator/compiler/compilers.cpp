@@ -61,13 +61,17 @@ struct Child {
 
 }  // namespace
 
+uint64_t compiler_memory(const Policy& policy) {
+  return policy.compiler_memory_bytes > 0 ? policy.compiler_memory_bytes : memory_limit() / 2;
+}
+
 class Compilers::Impl {
  public:
   Impl(Command command, StoreAccess access, const Policy& policy)
       : command_(std::move(command)),
         access_(std::move(access)),
         time_limit_(policy.compile_time_limit),
-        memory_bytes_(policy.compiler_memory_bytes > 0 ? policy.compiler_memory_bytes : memory_limit() / 2),
+        memory_bytes_(compiler_memory(policy)),
         turns_(std::clamp(processor_count() / 2, 4U, 16U), memory_bytes_) {}
 
   void post(Task task) {

@@ -54,4 +54,7 @@ class Compilers {
   std::unique_ptr<Impl> impl_;
 };
 
+/// What the policy comes to on this machine.
+uint64_t compiler_memory(const Policy& policy);
+
 }  // namespace loomsplit::coordinator

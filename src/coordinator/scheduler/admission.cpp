@@ -58,6 +58,21 @@ void narrow_to(uint32_t allowance, const Run& run, const Placement& placement, O
   offer.holders.clear();
 }
 
+/// For a restart that has `waited` for the workers that would be best: as many others as may have room for it now. It
+/// can move once those are free.
+std::vector<Worker*> make_do(const Run& run, const Demand& best, Placement& placement, Duration waited) {
+  const bool is_overdue = waited >= kOverdue;
+  if (!is_overdue && placement.is_freeing_memory()) return {};
+  const uint32_t fewest = is_overdue ? 1 : std::max(1U, (run.record().workers + 1) / 2);
+  for (uint32_t width = best.width; width >= fewest; --width) {
+    // A hopeful guess costs only a compile, which then tells the need.
+    const uint64_t known = run.needed_bytes(width);
+    const Demand demand{width, known > 0 ? known : std::max(best.bytes, best.bytes * best.width / width / 2)};
+    if (auto workers = placement.choose(demand, SlotClass::restart); !workers.empty()) return workers;
+  }
+  return {};
+}
+
 /// The least that any of a run's plans needs.
 struct LeastNeed {
   uint64_t on_each = 0;
@@ -226,11 +241,24 @@ void Admission::start_small_runs_behind_held_up(const std::set<Turn>& turns, Pla
   for (const Turn& turn : turns) {
     const auto held_up = held_up_.find(turn.user);
     if (held_up == held_up_.end() || held_up->second.run != context_.queue.head(turn.user)) continue;
-    if (now - held_up->second.since < kSmallRunsPassAfter) continue;
-    for (const RunId id : context_.queue.behind_head(turn.user, kLookAhead)) {
+    if (now - held_up->second.since < kSmallRunsPassAfter || context_.slots.held(turn.user) > 0) continue;
+    for (const RunId id : small_runs_to_look_for(turn.user)) {
       if (context_.slots.held(turn.user) == 0) try_to_start(run_(id), placement, /*only_if_small=*/true);
     }
   }
+}
+
+/// The next few. Further back, runs of one graph and width fare alike, so it takes the first of each such kind. Since
+/// each costs a compile, it takes only the nearest and the last of those.
+std::vector<RunId> Admission::small_runs_to_look_for(const std::string& user) {
+  std::vector<RunId> runs;
+  std::set<size_t> kinds;
+  for (const RunId id : context_.queue.behind_head(user, SIZE_MAX)) {
+    const bool is_new_kind = kinds.insert(context_.queue.kind_of(context_.registry.at(id))).second;
+    if (is_new_kind || runs.size() < kLookAhead) runs.push_back(id);
+  }
+  if (runs.size() > 3 * kLookAhead) runs.erase(runs.begin() + 2 * kLookAhead, runs.end() - kLookAhead);
+  return runs;
 }
 
 void Admission::start_behind_reservation(Placement& placement) {
@@ -246,6 +274,7 @@ void Admission::tick() {
   const Instant now = context_.now();
   if (now < next_review_) return;
   next_review_ = now + kReviewEvery;
+  record_workers_memory(now);
   std::erase_if(foreseen_, [&](const auto& entry) { return now >= entry.second.second; });
   if (context_.queue.size() == 0) {
     blocked_.clear();
@@ -282,6 +311,12 @@ void Admission::tick() {
     return replan(context_, *run, cluster_, placement);
   };
   if (std::ranges::any_of(due, moves)) moved_ = now;
+}
+
+void Admission::record_workers_memory(Instant now) {
+  const uint64_t bytes =
+      std::max(context_.pool.memory_bytes(), now - began_ < kInheritedRunsWait ? inherited_bytes_ : 0);
+  if (bytes != context_.registry.cluster().workers_bytes) context_.registry.edit_cluster().workers_bytes = bytes;
 }
 
 void Admission::foresee(const std::string& user, call::Foresee submission) {
@@ -390,6 +425,7 @@ Admission::Try Admission::try_to_start(Run& run, Placement& placement, bool only
   const auto widest = widest_for(run, wanted, placement);
   if (widest == 0) return wait("no worker is available");
   if (context_.pool.gathering() && (widest < wanted || run.lacks_holders())) return wait("workers are still joining");
+  run.review_needs(placement);
   const Forecast* forecast = forecast_for(run, widest, placement);
   if (forecast == nullptr) return not_ready();
 
@@ -407,6 +443,8 @@ Admission::Try Admission::try_to_start(Run& run, Placement& placement, bool only
   if (only_if_small && !may_go_express(run, demand)) return wait("another of its user's runs is ahead of it");
   SlotClass slot_class = run.restarting() ? SlotClass::restart : SlotClass::normal;
   std::vector<Worker*> workers = placement.choose(demand, slot_class, offer.holders);
+  if (workers.empty() && run.restarting())
+    workers = make_do(run, demand, placement, context_.now() - run.lacks_room_since(context_.now()));
   if (workers.empty() && may_go_express(run, demand))
     workers = placement.choose(demand, slot_class = SlotClass::express);
   if (workers.empty()) {
@@ -458,7 +496,10 @@ Admission::Try Admission::settle_too_large(Run& run, const Demand& demand, uint3
   const size_t known = context_.pool.all().size();
   const bool is_hopeless = least.in_all / kMostSavedByWidth / std::min<size_t>(wanted, known) > largest;
   const bool could_gain = ((demand.width < wanted && known > placement.usable()) || larger_is_away) && !is_hopeless;
-  const bool may_need_unknown = run.record().id <= last_inherited_ && context_.now() - began_ < kInheritedRunsWait;
+  const bool may_need_unknown =
+      context_.now() - began_ < kInheritedRunsWait &&
+      (run.record().id <= last_inherited_ ||
+       (context_.pool.memory_bytes() < inherited_bytes_ && least.in_all / kMostSavedByWidth <= inherited_bytes_));
   if (could_gain || large_enough >= demand.width || context_.pool.gathering() || may_need_unknown) {
     run.wait_because(need + "; it waits for more workers");
     return {Outcome::waits_for_workers, {}};

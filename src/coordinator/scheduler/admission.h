@@ -62,8 +62,10 @@ class Admission {
   void start_behind_reservation(Placement& placement);
   bool pass_over(const Turn& turn, const Try& result, Instant now);
   void start_small_runs_behind_held_up(const std::set<Turn>& turns, Placement& placement, Instant now);
+  std::vector<RunId> small_runs_to_look_for(const std::string& user);
   Blocked as_blocked(const Run& run, const Demand& demand, Instant since) const;
   Turn turn_of(const std::string& user) const;
+  void record_workers_memory(Instant now);
   void promote_overdue(Instant now);
   /// Away from the machines that it doubts.
   Try try_to_restart(Run& run, Placement& placement);
@@ -90,6 +92,7 @@ class Admission {
   bool restart_awaits_workers_ = false;
   /// The runs up to this one may need workers that an earlier scheduler had lost.
   RunId last_inherited_ = 0;
+  const uint64_t inherited_bytes_ = context_.registry.cluster().workers_bytes;
   const Instant began_ = context_.now();
   std::map<RunId, Demand> set_aside_;  ///< Runs that were set aside, and lack room to go on.
   std::map<std::string, std::pair<CancelScope, Instant>> foreseen_;  ///< By user, and until when.

@@ -14,6 +14,8 @@ namespace loomsplit::coordinator {
 namespace {
 
 constexpr size_t kNodesAThread = 10'000;
+/// These take about half a second.
+constexpr size_t kHaloNodesWorthAWait = 30'000;
 constexpr uint64_t kBytesAnEntry = 96;
 
 uint64_t footprint_of(const PlanNames& names) {
@@ -205,6 +207,7 @@ CompiledPlan compile_graph(const Graph& graph, const store::Blob& file, const st
   compiled.logged = logged_nodes(plan.graph, compiled.saved_pieces);
   compiled.layout = layout_of(plan);
   compiled.target = target;
+  compiled.is_slow_to_tune = plan.halo_nodes > kHaloNodesWorthAWait;
   compiled.placement = partition::report_placement(plan, target);
   compiled.ranks.resize(plan.workers.size());
   parallel_for(plan.workers.size(), threads_for(plan.graph.nodes.size(), kNodesAThread),

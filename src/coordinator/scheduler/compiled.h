@@ -114,6 +114,7 @@ struct CompiledPlan {
   /// The large constants that the partitioner made, and large plans. It must be kept for as long as this is.
   store::Blob annex;
   uint64_t footprint = 0;
+  bool is_slow_to_tune = false;  ///< A hasty plan would have been compiled much sooner.
 
   /// How many there are. Their groups follow them, and then the rounds of exchanges, which take no checkpoints.
   size_t users_loops() const {
@@ -130,8 +131,8 @@ struct CompiledPlan {
   /// Where the iterations before a checkpoint begin and end.
   std::pair<plan::Moment, plan::Moment> skipped_by(const runtime::CheckpointName& checkpoint) const;
   void serialize(auto& archive) {
-    auto& [a, b, c, d, e, f, g, h, i, j, k, l] = *this;
-    archive(a, b, c, d, e, f, g, h, i, j, k, l);
+    auto& [a, b, c, d, e, f, g, h, i, j, k, l, m] = *this;
+    archive(a, b, c, d, e, f, g, h, i, j, k, l, m);
     archive(placement.chosen.prediction.loading);
   }
 };

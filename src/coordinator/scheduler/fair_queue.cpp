@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "base/codec.h"
+
 namespace loomsplit::coordinator {
 
 const std::set<FairQueue::Ticket>& FairQueue::waiting(const std::string& user) const {
@@ -15,6 +17,7 @@ void FairQueue::add(const RunRecord& run) { size_ += users_[run.user].insert(tic
 void FairQueue::remove(const RunRecord& run) {
   size_ -= users_[run.user].erase(ticket(run));
   passed_over_.erase(run.id);
+  kinds_.erase(run.id);
   if (waiting(run.user).empty()) users_.erase(run.user);
 }
 
@@ -49,6 +52,15 @@ std::vector<RunId> FairQueue::behind_head(const std::string& user, size_t count)
     if (run != at_head && !is_passed_over(run)) runs.push_back(run);
   }
   return runs;
+}
+
+size_t FairQueue::kind_of(const RunRecord& run) {
+  const auto [kind, is_new] = kinds_.try_emplace(run.id, run.id);
+  if (is_new && run.detail.is_inline()) {
+    const auto submission = from_stored<RunDetail>(run.detail.text).submission;
+    kind->second = std::hash<Bytes>()(codec::encode(std::pair(submission->graph, submission->options.workers)));
+  }
+  return kind->second;
 }
 
 uint32_t FairQueue::place(const RunRecord& run) const {

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <set>
+#include <unordered_map>
 
 #include "coordinator/scheduler/stored.h"
 
@@ -23,6 +24,8 @@ class FairQueue {
   std::vector<RunId> first(const std::string& user, size_t count) const;
   /// The same, from after the head.
   std::vector<RunId> behind_head(const std::string& user, size_t count) const;
+  /// It is equal for waiting runs of one graph that ask for as many workers, unless their submissions are in the store.
+  size_t kind_of(const RunRecord& run);
   /// From 1, among the user's runs.
   uint32_t place(const RunRecord& run) const;
 
@@ -39,6 +42,7 @@ class FairQueue {
 
   std::map<std::string, std::set<Ticket>> users_;  ///< None is empty.
   std::set<RunId> passed_over_;
+  std::unordered_map<RunId, size_t> kinds_;
   size_t size_ = 0;
 };
 

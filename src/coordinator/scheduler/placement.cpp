@@ -143,6 +143,10 @@ uint64_t Placement::total_memory() const {
   return total;
 }
 
+bool Placement::is_freeing_memory() const {
+  return std::ranges::any_of(usable_, [](const Worker* worker) { return !worker->leaving.empty(); });
+}
+
 std::span<const Placement::Workers> Placement::groups(const Demand& demand) const {
   return demand.one_machine ? std::span(machines_) : std::span(&usable_, 1);
 }

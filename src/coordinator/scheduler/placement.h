@@ -39,6 +39,10 @@ class Placement {
   /// Those of them that have at least so much memory, or else the most that any has.
   std::vector<Worker*> largest_first(uint64_t least_memory) const;
   uint64_t total_memory() const;
+  /// Of the usable workers.
+  ProcessMark mark() const { return mark_; }
+  /// Whether an attempt that has ended still holds memory.
+  bool is_freeing_memory() const;
   /// How many workers would have the memory if they were idle. They are of one machine, if the demand says so.
   size_t large_enough(const Demand& demand) const;
   /// How many runs the busiest worker has, of the least busy that would do. It leaves slots and memory aside.
@@ -82,6 +86,7 @@ class Placement {
   Workers usable_;
   std::vector<Workers> machines_;  ///< The quickest first, and so is `usable_`.
   uint32_t runs_per_worker_;
+  ProcessMark mark_ = mark_of(usable_);
   double usual_width_ = 1;
   size_t quick_ = 0;
   double slowdown_ = 1;

@@ -23,6 +23,16 @@ partition::Target PlanCache::forecast_like(const Source& source, const partition
   return earlier != nullptr ? earlier->second : cluster;
 }
 
+partition::Target PlanCache::plan_like(const Source& source, const partition::Target& target) const {
+  const auto* earlier = plans_.find_key([&](const auto& key) {
+    if (key.second.machines != target.machines || key.first != source) return false;
+    partition::Target alike = target;
+    alike.speeds = key.second.speeds;
+    return has_only_drifted(key.second, alike);
+  });
+  return earlier != nullptr ? earlier->second : target;
+}
+
 void PlanCache::survey(const store::Blob& graph, const Requester& requester, Done<SurveyPtr> done) {
   surveys_.get(graph, requester, std::move(done), [&](Requester shared, Done<SurveyPtr> made) {
     host_.survey(graph, std::move(shared), std::move(made));

@@ -52,6 +52,10 @@ class OnceCache {
     return awaited;
   }
 
+  bool has(const Key& key) const {
+    return std::ranges::any_of(entries_, [&](const Entry& entry) { return entry.value && entry.key == key; });
+  }
+
   void for_each(const auto& visit) const {
     for (const Entry& entry : entries_) {
       if (entry.value) visit(*entry.value);
@@ -131,6 +135,9 @@ class PlanCache {
                 Done<ForecastPtr> done);
   /// `cluster`, or one from which it `has_only_drifted`, and whose forecast is there or under way.
   partition::Target forecast_like(const Source& source, const partition::Target& cluster) const;
+  /// The same for a plan, whose machines may be of other speeds too.
+  partition::Target plan_like(const Source& source, const partition::Target& target) const;
+  bool has_plan(const Source& source, const partition::Target& target) const { return plans_.has({source, target}); }
   void abandon_unwanted();
 
   /// Its annex may be lost, and compiling again replaces that.

@@ -79,6 +79,7 @@ bool Run::chose_its_width() const { return detail_->get().submission->options.wo
 const Forecast* Run::forecast(const std::shared_ptr<const partition::Target>& cluster, uint32_t width) {
   // One that has just come is used even if it is out of date, or a cluster that keeps changing would start nothing.
   if (std::exchange(in<phase::Waiting>()->has_new_forecast, false)) return forecast_.get();
+  if (forecast_ && forecast_->candidates.back().target.is_hasty && !restarts_in_haste()) forecast_.reset();
   if (forecast_ && forecast_for_ == std::pair(cluster, width)) return forecast_.get();
   if (keeps_forecast_for(width) && restarting() && !record().has_just_moved()) return forecast_.get();
   forecast_.reset();
@@ -211,6 +212,7 @@ void Run::begin_attempt() {
   const PlanPtr plan = in<phase::Compiling>()->plan;
   Slots::Booking& booking = in<phase::Compiling>()->booking;
   const std::vector<Worker*>& workers = booking.workers();
+  note_plan(*plan);
   RunRecord& record = context_.registry.start(id_);
   record.workers = workers.size();
   record.crew = mark_of(workers);
@@ -227,17 +229,6 @@ void Run::begin_attempt() {
     enter(phase::Executing{{std::move(*in<phase::Attempting>()), {context_.now()}}});
     attempt().start();
   }));
-}
-
-/// A run that spans all machines can only get narrower when one fails. It then needn't wait for its plan.
-void Run::compile_standby() {
-  const partition::Target& own = attempt().plan().target;
-  if (own.machine_count() < std::max<size_t>(2, context_.pool.machine_count())) return;
-  std::vector<Worker*> survivors(crew().begin(), crew().end());
-  std::erase_if(survivors, [&](const Worker* worker) { return worker->hello.machine == crew().back()->hello.machine; });
-  standby_ = context_.pool.target_for(survivors);
-  standby_->use_every_worker = chose_its_width();
-  context_.plans.plan(source_, *standby_, requester(), [](const Result<PlanPtr>& /*plan*/) {});
 }
 
 /// Keeps its figures. The phase must change next.

@@ -57,6 +57,8 @@ class Run {
   void foresee_restart(const partition::Target& cluster, Placement& placement, const std::stop_token& stop);
   const Holdings::Key& holdings_key() const { return holdings_key_; }
   const Forecast* last_forecast() const { return forecast_.get(); }
+  /// What was learnt of its needs holds only while the same workers are usable: plans are made for their memory.
+  void review_needs(const Placement& placement);
   /// What a plan for that many workers was found to need on each, or 0.
   uint64_t needed_bytes(uint32_t width) const { return known_needs_.contains(width) ? known_needs_.at(width) : 0; }
   /// Whether a plan that needs so much on each worker would let them keep the run's quick checkpoints.
@@ -121,6 +123,7 @@ class Run {
   /// Takes in what the workers have said, and marks a machine that holds it up. Returns whether a lap has ended.
   bool measure();
   const partition::PlacementOption& placement() const { return attempt().plan().placement.chosen; }
+  bool has_hasty_plan() const { return attempt().plan().target.is_hasty; }
   /// How many times slower other runs and slow machines should make it.
   double hindrance() const;
   /// In seconds, where it is.
@@ -231,6 +234,8 @@ class Run {
   bool keeps_forecast_for(uint32_t width) const;
   partition::Target target_to_forecast(const partition::Target& cluster, uint32_t width) const;
   partition::Target target_on(const std::vector<Worker*>& workers, const Forecast& forecast) const;
+  bool restarts_in_haste() const;
+  void note_plan(const CompiledPlan& plan);
   void use_plan(const PlanPtr& plan);
   void begin_attempt();
   void compile_standby();
@@ -292,11 +297,12 @@ class Run {
   Holdings::Key holdings_key_;
   ForecastPtr forecast_;
   std::pair<std::shared_ptr<const partition::Target>, uint32_t> forecast_for_;
-  std::optional<partition::Target> standby_;
+  bool is_slow_to_tune_ = false;  ///< As its last plan was.
 
   // What one try at a placement teaches the next.
   std::optional<Instant> lacks_room_since_;
   std::map<uint32_t, uint64_t> known_needs_;  ///< By width.
+  ProcessMark needs_known_among_ = 0;
   bool needs_every_worker_ = false;
   MemoryFloor memory_floor_;
   Doubts doubts_;

@@ -72,6 +72,7 @@ void Run::pursue_adoption(bool stranded) {
 void Run::adopt(const PlanPtr& plan) {
   Adoption& adoption = *in<phase::Adopting>()->adoption;
   if (!adoption.fits(*plan, detail_->get())) return set_back(Setback(adoption.if_given_up()));
+  note_plan(*plan);
   Slots::Booking booking = adoption.take_booking();
   const protocol::AttemptId id{id_, record().attempts};
   checkpoints_->adopt_attempt(id.number, plan, booking.workers());

@@ -9,9 +9,24 @@ bool Run::keeps_forecast_for(uint32_t width) const {
   return forecast_ && width <= forecast_for_.second && 4 * width >= 3 * forecast_for_.second;
 }
 
+void Run::note_plan(const CompiledPlan& plan) { is_slow_to_tune_ = plan.is_slow_to_tune || plan.target.is_hasty; }
+
+/// It moves to the tuned plan once that is compiled, so it needs checkpoints.
+bool Run::restarts_in_haste() const { return is_slow_to_tune_ && checkpoints_->is_on() && !record().has_just_moved(); }
+
+void Run::review_needs(const Placement& placement) {
+  if (std::exchange(needs_known_among_, placement.mark()) == placement.mark()) return;
+  known_needs_.clear();
+  if (memory_floor_.bytes > 0 && placement.total_memory() > memory_floor_.cluster_bytes) set_memory_floor({});
+}
+
 partition::Target Run::target_to_forecast(const partition::Target& cluster, uint32_t width) const {
   partition::Target target = partition::first_workers(cluster, width);
   target.use_every_worker = chose_its_width();
+  if (restarts_in_haste()) {
+    target = context_.plans.plan_like(source_, target);
+    target.is_hasty = !target.use_every_worker || !context_.plans.has_plan(source_, target);
+  }
   return context_.plans.forecast_like(source_, target);
 }
 
@@ -24,9 +39,33 @@ partition::Target Run::target_on(const std::vector<Worker*>& workers, const Fore
     target.speeds = compiled.speeds;
     if (has_only_drifted(compiled, target)) target = compiled;
   };
-  if (standby_) reuse(*standby_);
   for (const partition::Candidate& candidate : forecast.candidates) reuse(candidate.target);
-  return target;
+  if (record().attempts == 0 || context_.plans.has_plan(source_, target)) return target;
+  target = context_.plans.plan_like(source_, target);
+  if (!restarts_in_haste() || context_.plans.has_plan(source_, target)) return target;
+  target.is_hasty = true;
+  return context_.plans.plan_like(source_, target);
+}
+
+/// A run that has all the machines, or all the workers, can only get narrower when one fails. It then needn't wait for
+/// its plan.
+void Run::compile_standby() {
+  // Fewer are compiled in a moment, and more would push other plans out of the cache.
+  constexpr size_t kFewestNodes = 10'000, kMostNodes = 1'000'000;
+  const auto compile_for = [this](const std::vector<Worker*>& survivors) {
+    partition::Target target = context_.pool.target_for(survivors);
+    target.use_every_worker = chose_its_width();
+    context_.plans.plan(source_, context_.plans.plan_like(source_, target), requester(),
+                        [](const Result<PlanPtr>& /*plan*/) {});
+  };
+  const CompiledPlan& own = attempt().plan();
+  std::vector<Worker*> survivors(crew().begin(), crew().end());
+  if (crew().size() > 1 && crew().size() >= context_.pool.connected() && own.names.nodes.size() >= kFewestNodes &&
+      own.names.nodes.size() <= kMostNodes)
+    compile_for({survivors.begin(), survivors.end() - 1});
+  if (own.target.machine_count() < std::max<size_t>(2, context_.pool.machine_count())) return;
+  std::erase_if(survivors, [&](const Worker* worker) { return worker->hello.machine == crew().back()->hello.machine; });
+  compile_for(survivors);
 }
 
 void Run::foresee_restart(const partition::Target& cluster, Placement& placement, const std::stop_token& stop) {
@@ -43,8 +82,7 @@ void Run::foresee_restart(const partition::Target& cluster, Placement& placement
   const Offer offer = best_offer(context_, *this, **forecast, placement);
   const std::vector<Worker*> workers = placement.choose(offer.demand, SlotClass::restart, offer.holders);
   if (workers.empty()) return;
-  standby_ = target_on(workers, **forecast);
-  context_.plans.plan(source_, *standby_, requester, [](const Result<PlanPtr>& /*plan*/) {});
+  context_.plans.plan(source_, target_on(workers, **forecast), requester, [](const Result<PlanPtr>& /*plan*/) {});
 }
 
 }  // namespace loomsplit::coordinator

@@ -45,9 +45,10 @@ Scheduler::Scheduler(Host& host, const Policy& policy, uint64_t epoch, Snapshot 
   recall_faults(context_);
   for (const auto& [id, record] : context_.registry.runs()) {
     if (fatal_runs_.contains(id) && !has_ended(record.state)) {
-      run(id).end(RunState::failed,
-                  "several schedulers died while they worked on this run, so it was set apart: that is a bug in Loomsplit",
-                  /*resumable=*/true);
+      run(id).end(
+          RunState::failed,
+          "several schedulers died while they worked on this run, so it was set apart: that is a bug in Loomsplit",
+          /*resumable=*/true);
     }
     if (record.state == RunState::queued) context_.queue.add(record);
     if (Run::may_have_attempt(context_, record) && !fatal_runs_.contains(id)) run(id).inherit();

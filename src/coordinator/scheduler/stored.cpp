@@ -10,9 +10,16 @@ namespace {
 template <class T>
 constexpr uint8_t kFormatVersion = 1;
 template <>
+constexpr uint8_t kFormatVersion<ClusterRecord> = 2;
+template <>
 constexpr uint8_t kFormatVersion<RunRecord> = 3;
 template <>
 constexpr uint8_t kFormatVersion<RunDetail> = 4;
+
+struct ClusterVersion1 {
+  ClusterRecord record;
+  void serialize(auto& archive) { record.serialize_version_1(archive); }
+};
 
 struct RecordVersion1 {
   RunRecord record;
@@ -107,6 +114,9 @@ template <class T>
 T from_stored(ByteView bytes) {
   require(!bytes.empty(), "a stored record is empty");
   const auto version = static_cast<uint8_t>(bytes.front());
+  if constexpr (std::same_as<T, ClusterRecord>) {
+    if (version == 1) return codec::decode<ClusterVersion1>(bytes.substr(1)).record;
+  }
   if constexpr (std::same_as<T, RunDetail>) {
     if (version == 1) return upgrade(codec::decode<DetailVersion1>(bytes.substr(1)));
     if (version == 2) return codec::decode<DetailVersion2>(bytes.substr(1)).detail;

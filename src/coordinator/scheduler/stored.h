@@ -326,8 +326,14 @@ struct ClusterRecord {
   /// Seconds for which the cluster has had a scheduler, by monotonic clocks. Retention counts in these, so that a wrong
   /// date erases nothing. It is written once each `kAgeSavedEvery`.
   double age = 0;
+  /// The memory of the workers, with those that were lost lately. It tells the next scheduler whether some are away.
+  uint64_t workers_bytes = 0;
 
-  void serialize(auto& archive) { archive(next_run, drained, limits, age); }
+  void serialize_version_1(auto& archive) { archive(next_run, drained, limits, age); }
+  void serialize(auto& archive) {
+    serialize_version_1(archive);
+    archive(workers_bytes);
+  }
 };
 
 /// A changing request that has been answered.

@@ -20,6 +20,13 @@ ProcessMark mark_from(const auto& value) {
   return mark;
 }
 
+uint32_t affordable_pieces(const Policy& policy) {
+  constexpr uint64_t kBytesAPiece = 1200;  // With what must be left for other graphs.
+  if (policy.compiler_memory_bytes == 0) return partition::kMostPiecesIfNeeded;
+  return std::clamp<uint64_t>(policy.compiler_memory_bytes / kBytesAPiece, partition::kMostPieces,
+                              partition::kMostPiecesIfNeeded);
+}
+
 }  // namespace
 
 ProcessMark mark_of(const protocol::Hello& hello) {
@@ -90,6 +97,18 @@ bool Worker::remember_plan(const store::Digest& key) {
   plans.push_front(key);
   if (plans.size() > kPlansRemembered) plans.pop_back();
   return known;
+}
+
+WorkerPool::WorkerPool(const Policy& policy, Instant now)
+    : expected_(policy.expected_workers),
+      max_logged_bytes_(policy.max_logged_bytes),
+      affordable_pieces_(affordable_pieces(policy)),
+      last_arrival_(now) {}
+
+uint64_t WorkerPool::memory_bytes() const {
+  uint64_t total = 0;
+  for (const auto& [id, worker] : workers_) total += worker.hello.memory_bytes;
+  return total;
 }
 
 Worker* WorkerPool::find(ChannelId channel) {
@@ -244,7 +263,8 @@ double WorkerPool::quickness_of(const Worker& worker) const {
 }
 
 partition::Target WorkerPool::target_for(const std::vector<Worker*>& workers) const {
-  partition::Target target{.machines = {}, .max_logged_bytes = max_logged_bytes_};
+  partition::Target target{
+      .machines = {}, .max_logged_bytes = max_logged_bytes_, .affordable_pieces = affordable_pieces_};
   for (size_t rank = 0; rank < workers.size(); ++rank) {
     const protocol::Hello& hello = workers[rank]->hello;
     const bool is_first = rank == 0 || hello.machine != workers[rank - 1]->hello.machine;

@@ -117,14 +117,15 @@ ProcessMark mark_of(const std::vector<Worker*>& crew);
 /// A `Worker` keeps its address while it has an assignment.
 class WorkerPool {
  public:
-  WorkerPool(const Policy& policy, Instant now)
-      : expected_(policy.expected_workers), max_logged_bytes_(policy.max_logged_bytes), last_arrival_(now) {}
+  WorkerPool(const Policy& policy, Instant now);
 
   std::map<protocol::WorkerId, Worker>& all() { return workers_; }
   Worker* find(ChannelId channel);
   Worker* find(const protocol::WorkerId& id);
   NetworkCuts& cuts() { return cuts_; }
   size_t connected() const { return channels_.size(); }
+  /// Of all workers, with those that were lost lately.
+  uint64_t memory_bytes() const;
 
   /// No worker of that id is connected.
   Worker& join(ChannelId channel, protocol::Hello hello, Instant now);
@@ -184,6 +185,7 @@ class WorkerPool {
 
   uint32_t expected_;
   uint64_t max_logged_bytes_;
+  uint32_t affordable_pieces_;
   bool gathering_ = true;
   Instant last_arrival_;
   SteadyMedian round_trip_us_, message_us_, byte_ns_;

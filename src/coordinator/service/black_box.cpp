@@ -33,8 +33,8 @@ uint64_t BlackBox::kills_for_memory() {
   return 0;
 }
 
-/// A busy run is often in hand by chance. So a kill says nothing against it, unless the scheduler was stuck on it or, less
-/// surely, memory ran out.
+/// A busy run is often in hand by chance. So a kill says nothing against it, unless the scheduler was stuck on it or,
+/// less surely, memory ran out.
 std::set<RunId> BlackBox::take_fatal_runs(uint64_t kills_for_memory) {
   constexpr int kFatalMarks = 4;
   const RunId run = record_->in_hand;

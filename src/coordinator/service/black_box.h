@@ -27,7 +27,8 @@ class BlackBox {
   void note_stuck() { record_->is_stuck = true; }
   /// From the supervisor: the coordinator didn't die of itself.
   void note_killed() { record_->was_killed = true; }
-  /// As a scheduler begins: counts the last one's death, and gives a run that the recent ones have now shown to be fatal.
+  /// As a scheduler begins: counts the last one's death, and gives a run that the recent ones have now shown to be
+  /// fatal.
   std::set<RunId> take_fatal_runs(uint64_t kills_for_memory = BlackBox::kills_for_memory());
 
  private:

@@ -12,10 +12,6 @@
 namespace loomsplit::partition {
 namespace {
 
-/// Of all operations together. It bounds the time that the later passes take.
-constexpr size_t kMostPieces = 600'000;
-/// Where the plan may not fit otherwise. It allows for 40,000 operations on 64 workers.
-constexpr size_t kMostPiecesIfNeeded = 3'000'000;
 /// If pieces would have few elements, so many independent operations are better dealt out whole.
 constexpr double kFewestIndependentOperations = 8;
 
@@ -92,7 +88,9 @@ struct Choice {
 Choice choose_splits(const Graph& graph, const Sites& operations, const Target& target) {
   const Sites sites = with_hubs(operations);
   const std::vector<bool> free = find_free_sites(graph, sites, static_cast<double>(target.machines.size()));
-  const size_t most_pieces = target.minimizes_memory() ? kMostPiecesIfNeeded : kMostPieces;
+  const size_t most_pieces = target.minimizes_memory() ? kMostPiecesIfNeeded
+                             : target.use_every_worker ? target.affordable_pieces
+                                                       : kMostPieces;
   const size_t pieces = std::min(target.machines.size(), most_pieces / (std::ranges::count(free, true) + 1));
   if (pieces < 2) return {std::vector<Split>(operations.sites.size())};
   const auto search = [&](double overhead) {

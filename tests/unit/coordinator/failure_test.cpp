@@ -317,7 +317,8 @@ TEST(Failure, ARunThatKeepsCrashingItsWorkerFailsAndItsBystanderDoesNot) {
       world.join(0);
     }
     EXPECT_EQ(world.record(culprit).state, RunState::failed);
-    EXPECT_EQ(world.record(culprit).attempts, 3 + 3);
+    // If the bystander is tried first, it is still there at the culprit's next crash, which is then no try alone.
+    EXPECT_EQ(world.record(culprit).attempts, 3 + 3 + (culprit_is_first ? 0 : 1));
     EXPECT_TRUE(world.executing(bystander));
     EXPECT_LT(world.record(bystander).strikes, 3);
   }

@@ -527,6 +527,27 @@ TEST_F(Moves, ARunOnAllMachinesRestartsWithoutWaitingForAPlan) {
   EXPECT_THAT(world.crew(run), SizeIs(7));
 }
 
+TEST_F(Moves, ARestartWaitsForNoSlowTuningAndMovesToTheTunedPlanLater) {
+  for (const bool has_checkpoints : {true, false}) {
+    World& world = start(8);
+    Job job = heavy(8);
+    job.is_slow_to_tune = true;
+    if (!has_checkpoints) job.options.checkpoint_every = 0;
+    const RunId run = world.submit(job);
+    const auto is_hasty = [&] { return world.order(run).charter.target->is_hasty; };
+    EXPECT_FALSE(is_hasty());
+    world.crash(3);
+    EXPECT_EQ(is_hasty(), has_checkpoints);
+    world.hold_compiles = true;
+    work(10s);
+    EXPECT_EQ(world.record(run).attempts, 2);
+    world.hold_compiles = false;
+    work(30s);
+    EXPECT_FALSE(is_hasty());
+    EXPECT_THAT(world.record(run).moves, SizeIs(has_checkpoints ? 1 : 0));
+  }
+}
+
 TEST_F(Moves, NoiseMovesNothing) {
   World& world = start(8);
   const RunId run = world.submit(heavy(8));

@@ -57,6 +57,59 @@ TEST(Memory, ANewSchedulerWaitsTenMinutesForWorkersThatItsRunsMayNeed) {
   EXPECT_EQ(world.record(run).state, RunState::failed);
 }
 
+TEST(Memory, ANewRunWaitsTenMinutesForAWorkerThatWasLostBeforeTheElection) {
+  World world(2);
+  world.pass(1s);
+  world.crash(1);
+  world.replace_scheduler();
+  world.join(0);
+  const RunId run = world.submit({.bytes = kWorkerMemory * 3 / 2});
+  const RunId hopeless = world.submit({.bytes = 40 * kWorkerMemory, .user = "bob"});
+  world.pass(9min);
+  EXPECT_EQ(world.record(run).state, RunState::queued);
+  EXPECT_EQ(world.record(hopeless).state, RunState::failed);
+  world.pass(2min);
+  EXPECT_EQ(world.record(run).state, RunState::failed);
+}
+
+TEST(Memory, ARunThatOnceWaitedForRoomRestartsOnSmallerWorkers) {
+  World world(2, {}, /*per_machine=*/1);
+  world.crash(1);
+  const Job job{.devices = 1, .bytes = kWorkerMemory / 4, .bytes_if_roomy = kWorkerMemory * 3 / 4};
+  const RunId first = world.submit(job), run = world.submit(job);
+  ASSERT_FALSE(world.executing(run));
+  world.finish(first);
+  world.workers[1].hello.memory_bytes = kWorkerMemory / 2;
+  world.join(1);
+  world.crash(0);
+  EXPECT_THAT(world.crew(run), ElementsAre(1));
+}
+
+TEST(Memory, ARestartMakesDoWithTheWorkersThatHaveRoom) {
+  World world(4, {}, /*per_machine=*/2);
+  world.ask(call::Drain{"m1"});
+  const RunId run = world.submit({.devices = 4, .bytes = kWorkerMemory});
+  world.ask(call::Drain{"m1", false});
+  ASSERT_THAT(world.crew(world.submit({.bytes = 2 * kWorkerMemory})), ElementsAre(2, 3));
+  world.crash(0);
+  EXPECT_THAT(world.crew(run), ElementsAre(1));
+}
+
+TEST(Memory, ARunTakesTheSmallerWorkersAgainOnceThereAreEnough) {
+  World world(6, {}, /*per_machine=*/1);
+  for (size_t small = 1; small < 6; ++small) {
+    world.crash(small);
+    world.workers[small].hello.memory_bytes = kWorkerMemory / 4;
+  }
+  world.join(1);
+  const RunId run = world.submit({.devices = 6, .bytes = kWorkerMemory * 9 / 10});
+  world.pass(5s);
+  ASSERT_THAT(world.crew(run), ElementsAre(0));
+  for (size_t small = 2; small < 6; ++small) world.join(small);
+  world.say(0, protocol::AttemptFailed{world.order(run).attempt, protocol::FailureKind::store_full});
+  EXPECT_EQ(world.crew(run).size(), 6);
+}
+
 TEST(Memory, ARunLeavesOutTheWorkersThatAreTooSmallForIt) {
   for (const std::optional<uint32_t> workers : {std::optional<uint32_t>(), std::optional(5U)}) {
     World world(5, {}, /*per_machine=*/1);
@@ -128,6 +181,17 @@ TEST(Queue, ASmallRunPassesOneThatIsBeingCompiled) {
   world.submit({.bytes = 1});
   const RunId small = world.submit();
   EXPECT_FALSE(world.executing(small));
+  world.pass(2s);
+  EXPECT_TRUE(world.executing(small));
+}
+
+TEST(Queue, ASmallRunPassesSweepsThatAreBeingCompiledFromAnyPlace) {
+  World world(2);
+  world.finish(world.submit());
+  world.hold_compiles = true;
+  for (int i = 0; i < 50; ++i) world.submit({.bytes = 1});
+  const RunId small = world.submit();
+  for (int i = 0; i < 50; ++i) world.submit({.bytes = 2});
   world.pass(2s);
   EXPECT_TRUE(world.executing(small));
 }

@@ -338,6 +338,10 @@ void World::compile(Source source, partition::Target target, Requester requester
     const Job& job = jobs_.at(source.graph.chunks[0].digest);
     const auto plan = fake_plan(target.machines.size(), job.bytes);
     for (RankPlan& rank : plan->ranks) rank.state_bytes = {{kOuter, copy_bytes}, {kInner, copy_bytes}};
+    if (job.bytes_if_roomy > 0 && job.bytes_if_roomy <= target.memory_bytes) {
+      for (RankPlan& rank : plan->ranks) rank.memory_bytes = job.bytes_if_roomy;
+    }
+    plan->is_slow_to_tune = job.is_slow_to_tune && !target.is_hasty;
     plan->source = source;
     if (compiler_confused) plan->source.indices[0] = blob_of("another run's indices");
     plan->target = target;

@@ -58,5 +58,15 @@ TEST_F(Fitting, ManySmallOperationsDoNotKeepALargeArrayInFewParts) {
                 {.machines = std::vector<uint32_t>(32), .memory_bytes = 56 << 20});
 }
 
+TEST_F(Fitting, ALargeGraphIsSplitOverAllTheWorkersThatWereAskedFor) {
+  NodeId small = input("small", {DType::float64, {8}});
+  for (int i = 0; i < 40'000; ++i) small = op(Op::sin, {small});
+  const NodeId field =
+      repeat(3, input("x", {DType::float64, {40'000'000}}), [&](NodeId x) { return op(Op::sin, {x}); });
+  output("y", op(Op::add, {op(Op::sum, {field}, {0}), op(Op::sum, {small}, {0})}));
+  const plan::Plan plan = partition(prune(finish()), {.machines = std::vector<uint32_t>(64)});
+  EXPECT_EQ(plan.loops.at(0).participants.size(), 64);
+}
+
 }  // namespace
 }  // namespace loomsplit::partition

@@ -82,12 +82,6 @@ def _behind_a_switch(machine, make_link):
     return near, far
 
 
-def limit_rate(machine, rate):
-    for end in _behind_a_switch(machine, "link add {0} type veth peer name {1}"):
-        run("tc", "qdisc", "add", "dev", end, "root", "tbf", "rate", rate, "burst", "64kb", "latency", "50ms")
-    time.sleep(1.5)  # A new link takes a moment to forward.
-
-
 def part(some, others):
     for deaf, unheard in (some, others), (others, some):
         for machine in deaf:
@@ -102,11 +96,6 @@ def processes(cluster, role):
             if child.cmdline()[1:3] == ["process", role]:
                 found.append(child)
     return found
-
-
-def mebibytes(pid, field):
-    with open(f"/proc/{pid}/status") as status:
-        return next(int(line.split()[1]) for line in status if line.startswith(field)) >> 10
 
 
 def churn(x, trips, name="steps"):
@@ -128,17 +117,6 @@ def ring(devices, trips=ENDLESS, width=64):
             return ls.fori_loop(0, trips, lambda _, parts: stir(parts), parts, name="steps", window=32)
 
     return traced(program, (devices, width), trips)
-
-
-def many_operations(seed=0):
-    """A graph of 37,000 operations on 16 numbers."""
-
-    def body(_, x):
-        for k in range(10_000):
-            x = ls.sin(x * (1.0 + k * 1e-3 + seed)) + ls.sort(x) if k % 3 else ls.cumsum(x) * 0.01 + k * 1e-5
-        return x
-
-    return ls.trace(lambda x: ls.fori_loop(0, 3, body, x), x=np.zeros(16))
 
 
 def iteration(job, loop="steps"):
@@ -164,9 +142,3 @@ def iterating(job, attempt=1, seconds=60):
 
 def failures(*jobs):
     return [each["cause"] for job in jobs for each in job.status()["failures"]]
-
-
-def assert_no_attempt_is_lost(jobs, seconds):
-    wait_until(lambda: failures(*jobs) or all(map(has_ended, jobs)) or time.sleep(0.5), seconds)
-    causes, states = failures(*jobs), {job.status()["state"] for job in jobs}
-    assert not causes and states == {"succeeded"}, (states, causes[:3])

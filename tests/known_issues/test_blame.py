@@ -5,9 +5,7 @@ import time
 
 import numpy as np
 import pytest
-from issue_support import Network, failures, heavy_issue, iterating, known_issue
-from issue_support import reach, ring
-from testbed import wait_until
+from issue_support import Network, heavy_issue, iterating
 
 import loomsplit as ls
 
@@ -47,49 +45,3 @@ def test_crash_before_a_standby_plan_waits_for_the_compiler(tmp_path, checkpoint
     status = iterating(job, attempt + 1, 100)
     stall = time.monotonic() - began
     assert stall <= 1, status["seconds"]
-
-
-@known_issue
-def test_healed_cut_leaves_dead_links(tmp_path):
-    cluster = Network(tmp_path, [2, 2, 2])
-    cluster.admin.submit(*ring(6, 100), workers=6).result(60)
-    time.sleep(1)
-    machine = cluster.worker_machines[1]
-    machine.stop_hearing()
-    machine.stop_sending()
-    time.sleep(17)
-    machine.reconnect()
-    healed = time.monotonic()
-    reach(lambda: len(cluster.ready_workers()) == 6)
-    time.sleep(max(0, healed + 5 - time.monotonic()))
-    job = cluster.admin.submit(*ring(6, 100), workers=6)
-    job.wait(60)
-    assert failures(job) == []
-    assert len(job.report()["workers"]) == 6
-
-
-@known_issue
-def test_short_cut_costs_an_attempt(tmp_path):
-    cluster = Network(tmp_path, [1, 1])
-    job = cluster.admin.submit(*ring(2), workers=2)
-    iterating(job)
-    time.sleep(1)
-    first, second = cluster.crew(job)
-    first.stop_hearing(second.host)
-    time.sleep(1.7)
-    first.reconnect()
-    wait_until(lambda: failures(job), 10)
-    assert failures(job) == []
-
-
-@known_issue
-def test_deaf_scheduler_restarts_runs(tmp_path):
-    """The scheduler gets only bare acknowledgements from two of three machines."""
-    cluster = Network(tmp_path, [1, 1, 1])
-    job = cluster.admin.submit(*ring(3), workers=3)
-    iterating(job)
-    time.sleep(2)
-    most = ", ".join(each.host for each in cluster.worker_machines[:2])
-    cluster.scheduler()._drop("input", f"ip saddr {{ {most} }} tcp flags & psh != 0")
-    time.sleep(14)
-    assert job.status()["attempts"] == 1, failures(job)

@@ -96,6 +96,10 @@ def test_multigrid_on_slow_links_leaves_only_its_smallest_grids_whole(tmp_path):
     text = explanation(*looped(cycle, 2048, 2048), 16, tmp_path, *SLOW_LINKS, "--after", "expand")
     whole = re.findall(r"= (?:add|sub|mul|sum) .*: float64\[(\d+),\1\]  #", text)
     assert whole and max(map(int, whole)) <= 128
+    # To save hops, every worker may then fetch a deep halo of the next finer grid, but not half of it.
+    for gather in explain(*looped(cycle, 2048, 2048), 16, tmp_path, *SLOW_LINKS)["placement"]["gathers"]:
+        is_halo = gather["by_every_worker"] and gather["operation"] == "add"
+        assert gather["bytes"] < 256 << 10 if is_halo else gather["bytes"] <= 128 << 10
 
 
 def between_machines(graph, inputs, folder, workers=64):

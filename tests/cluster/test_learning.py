@@ -39,7 +39,11 @@ def test_batches_stay_where_they_are_loaded(cluster, name, tmp_path):
     assert_local_bits(cluster, graph, inputs)
     plan = explain(graph, inputs, 4, tmp_path)
     assert plan["divided"][0]["parts"][-2:] == [4, 1]
-    assert max(worker["array_bytes"] for worker in plan["workers"]) < DATA.nbytes / 2
+    # The first worker also receives the other quarters of the result, and joins them.
+    first, *others = plan["workers"]
+    assert first["received_bytes"] <= DATA[:BATCH].nbytes * 3 / 4
+    sizes = [first["array_bytes"] - first["received_bytes"] - DATA[:BATCH].nbytes, *(x["array_bytes"] for x in others)]
+    assert max(sizes) < 0.3 * DATA.nbytes
     assert plan["loops"][0]["bytes_per_iteration"] < 1000
 
 

@@ -186,7 +186,10 @@ class Client:
         return self._session.read("/metrics").decode()
 
     def health(self) -> dict[str, Any]:
-        """The scheduler's name and the number of workers, or `Unavailable` if the cluster can't take runs."""
+        """The scheduler's name and the number of workers, or `Unavailable` if the cluster can't take runs.
+
+        If that is only because its store is full, it raises `Refused`.
+        """
         return dict(self._session.call("GET", "/v1/health"))
 
     def close(self) -> None:

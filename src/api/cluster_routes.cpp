@@ -12,7 +12,8 @@ net::HttpResponse health(const Call& call) {
             {"workers", health.workers}, {"version", LOOMSPLIT_VERSION}, {"build", protocol::this_build()}};
   body["release"] = reference::this_release();
   body["warnings"] = health.warnings;
-  if (!health.ok) body["error"] = to_json(Error(ErrorKind::unavailable, health.problem));
+  const ErrorKind kind = health.lacks_only_room ? ErrorKind::refused : ErrorKind::unavailable;
+  if (!health.ok) body["error"] = to_json(Error(kind, health.problem));
   net::HttpResponse response = reply(body);
   response.status = health.ok ? 200 : 503;
   return response;

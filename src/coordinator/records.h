@@ -166,8 +166,9 @@ struct Health {
   uint32_t workers = 0;   ///< Those that are connected.
   std::string problem;    ///< Why not `ok`.
   std::vector<std::string> warnings;  ///< Workers or storage nodes that are out of reach.
+  bool lacks_only_room = false;       ///< So it serves reads and deletions.
 
-  void serialize(auto& archive) { archive(ok, elected, scheduler, workers, problem, warnings); }
+  void serialize(auto& archive) { archive(ok, elected, scheduler, workers, problem, warnings, lacks_only_room); }
 };
 
 }  // namespace loomsplit::coordinator

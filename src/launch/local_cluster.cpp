@@ -188,9 +188,11 @@ net::Credentials start_all(Supervisor& supervisor, Config config, const fs::path
 std::string obstacle(net::HttpClient& api, store::Client& store, uint32_t workers) {
   try {
     const net::HttpReply reply = api.call({.target = "/v1/health", .timeout = 500ms});
-    if (reply.status != 200) return reply.body;
+    const nlohmann::json health = nlohmann::json::parse(reply.body);
+    // A full store must start, or nobody could delete from it.
+    if (reply.status != 200 && health.at("error").at("kind") != "refused") return reply.body;
     store.missing(std::array{store::chunk_of("")});  // It throws unless a majority of the nodes answer.
-    const size_t joined = nlohmann::json::parse(reply.body).at("workers");
+    const size_t joined = health.at("workers");
     return joined >= workers ? "" : fmt::format("only {} of {} workers have joined", joined, workers);
   } catch (const Error& error) {
     return error.what();

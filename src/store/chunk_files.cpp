@@ -103,6 +103,10 @@ struct statvfs ChunkFiles::examine_disk() const {
   return disk;
 }
 
+static uint64_t reserved_inodes_of(const struct statvfs& disk) {
+  return std::min<uint64_t>(kReservedInodes, disk.f_files / 10);
+}
+
 uint64_t ChunkFiles::reserve_of(const struct statvfs& disk) const {
   return std::min<uint64_t>(kReservedBytes, disk.f_blocks * disk.f_frsize / 10);
 }
@@ -110,7 +114,12 @@ uint64_t ChunkFiles::reserve_of(const struct statvfs& disk) const {
 bool ChunkFiles::is_short_of_room() const {
   const struct statvfs disk = examine_disk();
   return disk.f_bavail * disk.f_frsize < 2 * reserve_of(disk) + kMaxChunkBytes ||
-         disk.f_favail < 2 * std::min<uint64_t>(kReservedInodes, disk.f_files / 10);
+         disk.f_favail < 2 * reserved_inodes_of(disk);
+}
+
+bool ChunkFiles::is_full() const {
+  const struct statvfs disk = examine_disk();
+  return disk.f_bavail * disk.f_frsize < reserve_of(disk) / 2 || disk.f_favail < reserved_inodes_of(disk);
 }
 
 void ChunkFiles::begin_write(const Digest& digest, uint64_t bytes, uint64_t room_to_leave) {
@@ -127,7 +136,7 @@ void ChunkFiles::begin_write(const Digest& digest, uint64_t bytes, uint64_t room
     fail(ErrorKind::refused, "the store's disk is full: {} MiB are free, and {} MiB are kept in reserve", free >> 20,
          kept >> 20);
   }
-  if (disk.f_favail < std::min<uint64_t>(kReservedInodes, disk.f_files / 10)) {
+  if (disk.f_favail < reserved_inodes_of(disk)) {
     fail(ErrorKind::refused, "the store's disk is full: it has too many files");
   }
   if (options_.capacity_bytes != 0 && stored_bytes_ + needed + room_to_leave > options_.capacity_bytes) {

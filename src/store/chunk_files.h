@@ -34,6 +34,8 @@ class ChunkFiles {
   void write(const Digest& digest, ByteView bytes, uint64_t room_to_leave = 0);
   /// Whether it refuses large chunks, or soon will.
   bool is_short_of_room() const;
+  /// Even for the smallest chunk.
+  bool is_full() const;
   bool is_read_only() const { return (examine_disk().f_flag & ST_RDONLY) != 0; }
   /// Throws `not_found` if there is no file.
   Bytes read(const Digest& digest) const;

@@ -132,7 +132,7 @@ class OpenStore {
 
   Bytes answer(const PingRequest&, ByteView) {
     const Bytes writing(store_.is_read_only() ? kReadOnly : "");
-    const Bytes room(store_.is_short_of_room() ? kShortOfRoom : "");
+    const Bytes room = Bytes(store_.is_full() ? kFull : "") + Bytes(store_.is_short_of_room() ? kShortOfRoom : "");
     const std::lock_guard lock(repair_mutex_);
     return repair_.mark + writing + room;
   }

@@ -41,6 +41,10 @@ std::vector<std::string> NodeWatch::read_only() const {
   return names_where([](const State& state) { return !state.silent && state.mark.find(kReadOnly) != Bytes::npos; });
 }
 
+std::vector<std::string> NodeWatch::full() const {
+  return names_where([](const State& state) { return !state.silent && state.mark.find(kFull) != Bytes::npos; });
+}
+
 size_t NodeWatch::doubtful() const {
   const std::lock_guard lock(mutex_);
   return std::ranges::count_if(states_, [](const State& state) { return state.misses > 0; });

@@ -18,6 +18,7 @@ class NodeWatch {
   std::vector<std::string> silent() const;
   std::vector<std::string> short_of_room() const;
   std::vector<std::string> read_only() const;
+  std::vector<std::string> full() const;
   /// The silent ones, and any that failed to answer just now.
   size_t doubtful() const;
   /// How many nodes must come back, of `missing`, before every chunk can be written.

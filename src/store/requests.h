@@ -18,6 +18,7 @@ constexpr uint32_t kShards = 256;
 /// The most chunks that one request names.
 constexpr size_t kBatchChunks = 4096;
 constexpr std::string_view kReadOnly = " read-only";
+constexpr std::string_view kFull = " full";
 constexpr std::string_view kShortOfRoom = " short of room";
 /// Moving this much takes longer than a round trip.
 constexpr uint64_t kLargeBytes = 256 << 10;
@@ -105,7 +106,7 @@ struct WantRepairRequest {
 };
 
 /// The reply is a mark that changes whenever the node starts or wants repair. While the node is short of room, it
-/// ends in `kShortOfRoom`. While its disk is read-only, it has `kReadOnly`.
+/// ends in `kShortOfRoom`. While its disk is read-only, it has `kReadOnly`, and while no chunk fits, `kFull`.
 struct PingRequest {
   void serialize(auto&) {}
 };

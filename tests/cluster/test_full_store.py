@@ -8,7 +8,7 @@ import sys
 
 import numpy as np
 import pytest
-from launch_support import eventually
+from launch_support import eventually, http
 from testbed import isolated, run, why_no_namespaces
 
 import loomsplit as ls
@@ -73,7 +73,25 @@ def a_cancelled_run_is_read_and_deleted(cluster, disk):
     assert not cluster.runs()
 
 
-@pytest.mark.parametrize("scene", [one_user_fills_it_and_frees_it, a_cancelled_run_is_read_and_deleted])
+def health_says_so_and_it_starts_again(cluster, disk):
+    upload = cluster.upload(noise(20))
+    with open(f"{disk}/filler", "wb") as filler:
+        os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(disk).free - 10 * MIB)
+    eventually(lambda: http("GET", f"{cluster.url}/v1/health").status_code == 503)
+    cluster.close()
+    with ls.LocalCluster(workers=1, dir=f"{disk}/cluster") as again:
+        eventually(lambda: http("GET", f"{again.url}/v1/health").status_code == 503)
+        with pytest.raises(ls.Refused, match="disk is full"):
+            again.submit(ls.trace(lambda x: -x, x=0.0), {"x": 1.0})
+        again.uploaded(upload.id).delete()
+        os.remove(f"{disk}/filler")
+        eventually(lambda: http("GET", f"{again.url}/v1/health").ok)
+
+
+SCENES = [one_user_fills_it_and_frees_it, a_cancelled_run_is_read_and_deleted, health_says_so_and_it_starts_again]
+
+
+@pytest.mark.parametrize("scene", SCENES)
 def test_on_a_full_disk(tmp_path, scene):
     if reason := why_no_namespaces():
         pytest.skip(f"namespaces can't be made here: {reason}")

@@ -56,7 +56,7 @@ def wait_until(condition, seconds):
     """Gives the condition's first true value, or None."""
     deadline = time.monotonic() + seconds
     while time.monotonic() < deadline:
-        with contextlib.suppress(ls.Unavailable):
+        with contextlib.suppress(ls.Unavailable, ls.Refused):
             if value := condition():
                 return value
         time.sleep(0.05)

@@ -1,14 +1,16 @@
-"""Promises that have an exception, which journal/bugs/documents_disagree.md explains."""
+"""Promises that have an exception."""
 
 import contextlib
+import os
+import shutil
 import warnings
 
 import numpy as np
 import pytest
 import scipy.sparse
-from issue_support import churn, has_ended, iterating, known_issue, traced
+from issue_support import churn, has_ended, iterating, known_issue, processes, traced
 from operating_support import back_up, restore, site_in_use
-from testbed import wait_until
+from testbed import run, wait_until
 
 import loomsplit as ls
 
@@ -47,12 +49,25 @@ def test_run_without_checkpoints_holds_up_another_user():
 @known_issue
 def test_matrix_with_as_many_entries_overfills_a_block():
     def with_band(rows):
-        return (4 * scipy.sparse.eye(4000) - scipy.sparse.diags(np.isin(np.arange(3999), rows) * 1.0, 1)).tocsr()
+        return (4 * scipy.sparse.eye(200_000) - scipy.sparse.diags(np.isin(np.arange(199_999), rows) * 1.0, 1)).tocsr()
 
     def solve(A, b):
         return ls.solvers.gmres(A, b, M=ls.solvers.ilu(A, blocks=2))[0]
 
-    even, lopsided, b, x = with_band(range(0, 3996, 2)), with_band(range(1998)), np.ones(4000), None
+    even, lopsided, b, x = with_band(range(0, 199_996, 2)), with_band(range(99_998)), np.ones(200_000), None
     with contextlib.suppress(ls.RunFailed):
         x = ls.run_local(ls.trace(solve, A=even, b=b), {"A": lopsided, "b": b})
     assert x is not None
+
+
+@known_issue
+def test_restarted_store_frees_no_room(tmp_path):
+    run("mount", "-t", "tmpfs", "-o", "size=500m,mode=700", "disk", tmp_path)
+    with ls.LocalCluster(workers=1, dir=tmp_path / "cluster") as cluster:
+        upload = cluster.upload(np.random.default_rng().random(100 << 17))
+        iterating(cluster.submit(*traced(churn, 1), checkpoint_every=0))
+        with open(tmp_path / "filler", "wb") as filler:
+            os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(tmp_path).free - (80 << 20))
+        processes(cluster, "store")[0].kill()
+        upload.delete()
+        assert wait_until(lambda: shutil.disk_usage(tmp_path).free > 150 << 20, 80)  # A start's own grace is a minute.

@@ -166,18 +166,21 @@ void Front::add_store_troubles(Health& health, const CoordinatorsHealth& coordin
   for (const std::string& node : store_watch_.short_of_room()) {
     health.warnings.push_back(fmt::format("the storage node {} is short of room: delete runs or uploads", node));
   }
-  std::vector<std::string> unwritable = store_watch_.read_only();
-  for (const std::string& node : unwritable) {
+  std::set<std::string> unwritable;
+  for (const std::string& node : store_watch_.read_only()) {
+    unwritable.insert(node);
     health.warnings.push_back(fmt::format("the disk of the storage node {} is read-only", node));
   }
-  std::ranges::move(store_watch_.silent(), std::back_inserter(unwritable));
-  std::ranges::copy(coordinators.waiting_stores, std::back_inserter(unwritable));
-  std::ranges::sort(unwritable);
-  unwritable.erase(std::unique(unwritable.begin(), unwritable.end()), unwritable.end());
+  const auto add = [&](const std::vector<std::string>& nodes) { unwritable.insert(nodes.begin(), nodes.end()); };
+  add(store_watch_.silent());
+  add(coordinators.waiting_stores);
+  const bool lacks_nodes = store_watch_.shortfall(unwritable.size()) > 0;
+  add(store_watch_.full());
   if (!health.ok || store_watch_.shortfall(unwritable.size()) == 0 || !coordinators.against_changes.empty()) return;
   health.ok = false;
-  health.problem =
-      fmt::format("no run can start or end, since the store on {} takes no writes", fmt::join(unwritable, ", "));
+  health.lacks_only_room = !lacks_nodes;
+  health.problem = fmt::format("no run can start or end, since the store on {} takes no writes{}",
+                               fmt::join(unwritable, ", "), lacks_nodes ? "" : ": a disk is full");
   for (const std::string& trouble : coordinators.troubles) health.problem += "; " + trouble;
 }
 

@@ -1,0 +1,7 @@
+# A restarted store frees no room while an earlier attempt runs
+
+- **Found by** an independent tester (a model). Script: restarted_store_frees_no_room.py.
+- **Shows as** a deleted upload that stays on a node that is short of room, until an unrelated run ends or an hour has passed.
+- **Cause.** A node forgets which attempts had put which chunks. So after a start it must take every file for an unrecorded output of any attempt from that time.
+- **Open.** Freeing sooner could lose an output. Files' times don't tell, since finding a chunk present changes no file. It needs a synced record of each attempt's puts, which wasn't tried.
+- **Test,** expected to fail: `test_restarted_store_frees_no_room`, in `tests/known_issues/test_exceptions.py`.

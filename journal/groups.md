@@ -48,6 +48,5 @@ I didn't time what the groups' decisions cost.
 ## Left
 
 - A group isn't made if its state would be over 16 MiB and four times that of its largest loop or value, since plans keep room for copies of it. A program that
-  keeps a large array from every loop is therefore as exposed as before, if the loops are too short to save those.
+  keeps a large array from every loop was therefore as exposed as before, until [its exits were saved regardless of price](bugs/row_with_large_results_takes_no_checkpoint.md).
 - A move doesn't wait for a group's exit, so it may redo the few unsaved loops.
-- After a restart, the report counts no iterations for the loops that were skipped.

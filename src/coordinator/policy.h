@@ -32,6 +32,8 @@ struct Policy {
   /// A run fails once this many attempts have failed with no new checkpoint.
   uint32_t max_fruitless_attempts = 30;
   uint64_t max_logged_bytes = uint64_t{64} << 20;  ///< For one run.
+  /// Of one run's list of saved values, for entries that wait in the scheduler's memory for an earlier loop.
+  uint64_t max_waiting_saves_bytes = uint64_t{256} << 20;
 
   /// An ended run, its outputs and its key are kept for this long.
   Duration retention = std::chrono::hours(7 * 24);

@@ -59,10 +59,11 @@ std::optional<AttemptId> attempt_of(const std::variant<Messages...>& message) {
 struct Charter {
   plan::Rank rank = 0;
   uint64_t memory_bytes = 0;
-  std::optional<partition::Target> target;       ///< What the plan was compiled for. Only rank 0 has these two.
+  std::optional<partition::Target> target;       ///< What the plan was compiled for. Only rank 0 has these three.
   std::vector<runtime::CheckpointName> resumed;  ///< The checkpoints that the attempt began from.
+  std::vector<runtime::Tally> resumed_inner;     ///< For each of those: the loops within what it skips.
 
-  void serialize(auto& archive) { archive(rank, memory_bytes, target, resumed); }
+  void serialize(auto& archive) { archive(rank, memory_bytes, target, resumed, resumed_inner); }
 };
 
 /// For each `emit`, the path of its last value among some.

@@ -103,10 +103,13 @@ struct CheckpointPart {
   AttemptId attempt;
   runtime::CheckpointName name;
   std::vector<runtime::SavedPiece> pieces;
-  Duration pause{};  ///< For which it computed nothing, to copy them.
-  Span span;         ///< Since it entered the instance: the work that the checkpoint skips.
+  Duration pause{};      ///< For which it computed nothing, to copy them.
+  Span span;             ///< Since it entered the instance: the work that the checkpoint skips.
+  runtime::Tally inner;  ///< These two are as in `runtime::Reached`.
+  bool is_spare = false;
+  std::optional<runtime::Stats> stats;  ///< Since the attempt may end before the next pulse.
 
-  void serialize(auto& archive) { archive(attempt, name, pieces, pause, span); }
+  void serialize(auto& archive) { archive(attempt, name, pieces, pause, span, inner, is_spare, stats); }
 };
 
 /// Sent when the worker gets a copy, and for each that it has when it joins.

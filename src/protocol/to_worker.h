@@ -90,17 +90,17 @@ struct StartAttempt {
   bool timeline = false;
   uint32_t local_rank = 0;  ///< Among the attempt's `local_count` workers on this worker's machine.
   uint32_t local_count = 1;
-  bool logs = false;                     ///< Some worker logs values, so each keeps sending its frontier.
+  bool logs = false;                     ///< Each worker keeps sending its frontier, for the log or for states.
   std::map<LoopId, Duration> intervals;  ///< For loops that this worker leads, in place of `checkpoint_every`.
   std::set<NodeId> saves;                ///< This worker's `emit`s whose values go to the store.
   Charter charter;
   uint64_t max_logged_bytes = UINT64_MAX;  ///< These two are the plan's `Target`'s.
   uint64_t log_backlog_bytes = partition::Target().log_backlog_bytes();
-  std::map<LoopId, Duration> exits;  ///< See `Executor::save_exits`.
+  std::map<LoopId, runtime::ExtraMarks> extra_marks;  ///< For loops that this worker leads.
 
   void serialize(auto& archive) {
     archive(attempt, plan_key, plan, stored_plan, peers, inputs, resumes, checkpoint_every, timeline, local_rank,
-            local_count, logs, intervals, charter, saves, max_logged_bytes, log_backlog_bytes, exits);
+            local_count, logs, intervals, charter, saves, max_logged_bytes, log_backlog_bytes, extra_marks);
   }
 };
 
@@ -140,7 +140,7 @@ struct EndAttempt {
 struct CheckpointSettled {
   AttemptId attempt;
   LoopId loop = 0;
-  Duration interval{};  ///< From that checkpoint to the next.
+  std::optional<Duration> interval;  ///< From that checkpoint to the next, unless it was a spare one.
 
   void serialize(auto& archive) { archive(attempt, loop, interval); }
 };

@@ -99,12 +99,18 @@ class Executor::Engine {
     if (const auto index = plan_->find(plan::frame_of(loop))) context_.frames[*index]->marking().every = interval;
   }
 
-  void save_exits(LoopId loop, Duration least) {
-    if (const auto index = plan_->find(plan::frame_of(loop))) context_.frames[*index]->marking().exit_after = least;
+  void add_marks(LoopId loop, const ExtraMarks& marks) {
+    const auto index = plan_->find(plan::frame_of(loop));
+    if (!index) return;
+    Marking& marking = context_.frames[*index]->marking();
+    marking.extra = marks;
+    if (marks.row_allowance != Duration::max()) marking.row = &rows_[plan_->frames[*index].parent];
   }
 
-  Instant entered(const CheckpointName& name) const {
-    return context_.frames[plan_->find(plan::frame_of(name.loop)).value()]->entered(name.path);
+  Reached describe(const CheckpointName& name) const {
+    Tracks& frame = *context_.frames[plan_->find(plan::frame_of(name.loop)).value()];
+    const Instance& instance = frame.instance_at(name.path);
+    return {instance.entered, instance.inner, frame.marking().open && frame.marking().is_spare};
   }
 
   void want_checkpoints() {
@@ -245,6 +251,7 @@ class Executor::Engine {
 
   std::shared_ptr<const LinkedPlan> plan_;
   Context context_;
+  std::map<uint32_t, Row> rows_;  ///< By their frame's index.
   Step* root_ = nullptr;
   Duration unflushed_{};                             ///< The work done since the oldest value in the outbox was made.
   Duration passed_over_{};                           ///< The quick work done in a row while a slow task was ready.
@@ -277,8 +284,8 @@ void Executor::supply(Resume resume) { engine_->supply(std::move(resume)); }
 void Executor::checkpoint_settled(LoopId loop) { engine_->checkpoint_settled(loop); }
 bool Executor::review_held_exits() { return engine_->review_held_exits(); }
 void Executor::space_checkpoints(LoopId loop, Duration interval) { engine_->space_checkpoints(loop, interval); }
-void Executor::save_exits(LoopId loop, Duration least) { engine_->save_exits(loop, least); }
-Instant Executor::entered(const CheckpointName& name) const { return engine_->entered(name); }
+void Executor::add_marks(LoopId loop, const ExtraMarks& marks) { engine_->add_marks(loop, marks); }
+Reached Executor::describe(const CheckpointName& name) const { return engine_->describe(name); }
 void Executor::want_checkpoints() { engine_->want_checkpoints(); }
 bool Executor::finished() const { return engine_->finished(); }
 std::vector<ByteView> Executor::outputs() { return engine_->outputs(); }

@@ -63,6 +63,13 @@ struct Resume {
   bool loaded = true;          ///< Otherwise it has only its name, until its instance is reached.
 };
 
+/// What one worker knows of a checkpoint, beside its pieces.
+struct Reached {
+  Instant entered;        ///< Its instance.
+  Tally inner;            ///< Of the loops that are led here, within the iterations before it in this attempt.
+  bool is_spare = false;  ///< Only the leader knows.
+};
+
 struct Start {
   std::vector<ByteView> inputs;  ///< For each of `WorkerPlan::inputs`, aligned to its dtype. They outlive the executor.
   std::vector<Resume> resumes;   ///< At most one for each instance.
@@ -113,10 +120,9 @@ class Executor {
   bool review_held_exits();
   /// Replaces `Start::checkpoint_every` for one loop.
   void space_checkpoints(LoopId loop, Duration interval);
-  /// For a loop that another follows: an instance that has unsaved work of that much marks its exit.
-  void save_exits(LoopId loop, Duration least);
-  /// When this worker entered the checkpoint's instance. Ask during `Host::checkpoint_reached`.
-  Instant entered(const CheckpointName& name) const;
+  void add_marks(LoopId loop, const ExtraMarks& marks);
+  /// Ask during `Host::checkpoint_reached`.
+  Reached describe(const CheckpointName& name) const;
   /// If checkpoints are on, each loop that is led here marks one as soon as it can.
   void want_checkpoints();
 

@@ -207,12 +207,20 @@ void FrameRunner::retire_steps() {
 
 void FrameRunner::retire(Step& step) {
   retired_ = step.tag;
+  if (!step.inner.empty()) add_to(step.instance->inner, step.inner);
+  step.inner.clear();
   if (step.gate == Gate::go) {
     control_.finish_iteration();
     latest_iteration_ = step.tag.iteration + 1;
     return;
   }
   latest_iteration_ = step.tag.iteration;
+  if (context_.start.checkpoint_every && frame_.parent != plan::kRootFrame) {
+    Tally& outer = step.instance->parent->inner;
+    add_to(outer, step.instance->inner);
+    if (leader_)
+      add_to(outer, {plan::loop_of(frame_.id), 1, static_cast<uint64_t>(step.tag.iteration), step.tag.iteration});
+  }
   parent().release_inputs(*step.instance->parent, std::span(entry_task().inputs).subspan(frame_.carried.size()));
   parent().control_.task_ran(linked_.entry);
   parent().finish_task(*step.instance->parent, entry_task());

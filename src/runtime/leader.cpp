@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kMostAhead = std::chrono::milliseconds(250);
 /// A loop must go on while the store or the scheduler is away.
 constexpr Duration kLongestHeldExit = std::chrono::seconds(1);
+/// A cancel waits little longer than this for the work that is released.
+constexpr Duration kTooLongToAwait = std::chrono::milliseconds(400);
 
 }  // namespace
 
@@ -42,7 +44,9 @@ void Leader::enter(Tag first, bool resumed, Instant now) {
     is_timed_group_ = marking_.every && !comes_round_soon_ && least_limit_ == 1;
     limit_ = is_timed_group_ ? 1 : window_;
   }
-  entered_at_ = saved_at_ = now;
+  if (marking_.row && first.instance > marking_.row->instance) *marking_.row = {first.instance};
+  entered_at_ = saved_at_ = marked_at_ = decided_at_ = now;
+  has_marked_ = false;
   saved_iteration_ = first.iteration;
   has_saved_ = resumed;
   exit_held_since_.reset();
@@ -50,9 +54,14 @@ void Leader::enter(Tag first, bool resumed, Instant now) {
 
 // No later checkpoint skips the tail of a loop that another follows, so such tails would add up.
 bool Leader::holds_exit(Instant now) {
-  const bool is_followed = marking_.exit_after != Duration::max() && !comes_round_soon_;
-  if (!is_followed || !marking_.open || !has_saved_ || decision_.released == saved_iteration_) return false;
-  if (!exit_held_since_) exit_held_since_ = now;
+  if (marking_.may_open() || decision_.released == saved_iteration_) return false;
+  const bool is_followed = marking_.extra.exit_after != Duration::max() && !comes_round_soon_;
+  const bool is_behind_spare = marking_.open && marking_.is_spare && has_marked_;
+  const Duration unsaved = unsaved_work(now);
+  if (is_behind_spare ? !saves_exit(unsaved) : !(is_followed && marking_.open && has_saved_) && !exhausts_row(unsaved))
+    return false;
+  // A spare one is taken only when the iterations before it are done. The workers have the next meanwhile.
+  if (!exit_held_since_) exit_held_since_ = now + (is_behind_spare ? (limit_ - 1) * iteration_time_ : Duration{});
   return now - *exit_held_since_ < kLongestHeldExit;
 }
 
@@ -64,6 +73,8 @@ const wire::Decision& Leader::decide(bool predicate, uint64_t progress, Instant 
     mark_if_due(!predicate, now);
     pace(progress, now);
   }
+  if (!predicate && marking_.row && decision_.released != saved_iteration_) marking_.row->unsaved += unsaved_work(now);
+  decided_at_ = now;
   return settle(predicate, progress);
 }
 
@@ -88,20 +99,49 @@ const wire::Decision& Leader::settle(bool predicate, uint64_t progress) {
   return decision_;
 }
 
+// Decisions run ahead of the work by a varying amount, so the clock alone can put two marks too far apart.
+Duration Leader::unsaved_work(Instant now) const {
+  return std::max(now - saved_at_, (decision_.released - saved_iteration_) * iteration_time_);
+}
+
+bool Leader::exhausts_row(Duration unsaved) const {
+  return marking_.row && !comes_round_soon_ && (is_timed_group_ || !is_group_) &&
+         marking_.row->unsaved + unsaved >= marking_.extra.row_allowance;
+}
+
+// A long instance also saves its end, or a restart would redo its tail as well as that of the next.
+// So does a short one, if no checkpoint of another loop will skip it soon.
+bool Leader::saves_exit(Duration unsaved) const {
+  return has_saved_ || (unsaved >= marking_.extra.exit_after && !comes_round_soon_) || exhausts_row(unsaved);
+}
+
+// None is marked that could still be open when a real one is due.
+bool Leader::wants_spare(Duration unsaved, Instant now) const {
+  const Duration iteration = iteration_time_ > Duration{} ? iteration_time_ : now - decided_at_;
+  const Duration ahead = limit_ * iteration;
+  return ahead >= kTooLongToAwait && now - marked_at_ >= std::max(marking_.extra.spare_after, iteration / 2) &&
+         unsaved + ahead < *marking_.every;
+}
+
 void Leader::mark_if_due(bool exits, Instant now) {
   if (!marking_.may_open() || decision_.released == saved_iteration_) return;
-  // Decisions run ahead of the work by a varying amount, so the clock alone can put two marks too far apart.
-  const Duration unsaved = std::max(now - saved_at_, (decision_.released - saved_iteration_) * iteration_time_);
+  const Duration unsaved = unsaved_work(now);
   // The next chance to mark is an iteration away.
   const bool due = marking_.wanted || unsaved + iteration_time_ >= *marking_.every;
-  // A long instance also saves its end, or a restart would redo its tail as well as that of the next.
-  // So does a short one, if no checkpoint of another loop will skip it soon.
-  const bool saves_exit = has_saved_ || (unsaved >= marking_.exit_after && !comes_round_soon_);
-  if (!due && !(exits && saves_exit)) return;
-  decision_.mark = saved_iteration_ = decision_.released;
-  saved_at_ = now;
-  has_saved_ = marking_.open = true;
+  if (due || (exits && saves_exit(unsaved))) return mark(/*is_spare=*/false, now);
+  if (!exits && !is_group_ && wants_spare(unsaved, now)) mark(/*is_spare=*/true, now);
+}
+
+void Leader::mark(bool is_spare, Instant now) {
+  decision_.mark = decision_.released;
+  marked_at_ = now;
+  has_marked_ = marking_.open = true;
+  marking_.is_spare = is_spare;
   ++*marking_.open_in_all;
+  if (is_spare) return;
+  saved_iteration_ = decision_.released;
+  saved_at_ = now;
+  has_saved_ = true;
   marking_.wanted = false;
 }
 

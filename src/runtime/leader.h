@@ -14,12 +14,20 @@
 
 namespace loomsplit::runtime {
 
+/// The loops of one frame that this worker leads, in one iteration of that frame.
+struct Row {
+  uint64_t instance = 0;  ///< Of those loops.
+  Duration unsaved{};     ///< The work of those that have exited.
+};
+
 /// When a loop's leader marks checkpoints. The tracks of a frame share this.
 struct Marking {
   std::optional<Duration> every;
-  bool open = false;                      ///< A checkpoint is marked, and not yet settled.
-  bool wanted = false;                    ///< The next is due, whatever the time.
-  Duration exit_after = Duration::max();  ///< See `Executor::save_exits`.
+  bool open = false;      ///< A checkpoint is marked, and not yet settled.
+  bool wanted = false;    ///< The next is due, whatever the time.
+  bool is_spare = false;  ///< Of the open one.
+  ExtraMarks extra;
+  Row* row = nullptr;  ///< If it has an allowance.
   /// Over all the loops that this worker leads.
   std::shared_ptr<uint32_t> open_in_all = std::make_shared<uint32_t>();
 
@@ -54,7 +62,12 @@ class Leader {
  private:
   void begin(Tag first);
   const wire::Decision& settle(bool predicate, uint64_t progress);
+  Duration unsaved_work(Instant now) const;
+  bool exhausts_row(Duration unsaved) const;
+  bool saves_exit(Duration unsaved) const;
+  bool wants_spare(Duration unsaved, Instant now) const;
   void mark_if_due(bool exits, Instant now);
+  void mark(bool is_spare, Instant now);
   void pace(uint64_t progress, Instant now);
 
   uint32_t window_;
@@ -79,6 +92,9 @@ class Leader {
   bool comes_round_soon_ = false;  ///< So the loop around it has iterations shorter than an interval.
   bool is_timed_group_ = false;
   Instant saved_at_;
+  Instant marked_at_;  ///< This and the next count spare checkpoints too.
+  bool has_marked_ = false;
+  Instant decided_at_;
   int64_t saved_iteration_ = 0;
   bool has_saved_ = false;
   std::optional<Instant> exit_held_since_;

@@ -1,10 +1,12 @@
 // What an executor tells the world about a run.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <string>
 #include <vector>
 
+#include "base/time.h"
 #include "graph/graph.h"
 #include "plan/order.h"
 
@@ -18,6 +20,18 @@ struct CheckpointName {
 
   auto operator<=>(const CheckpointName&) const = default;
   void serialize(auto& archive) { archive(loop, path, iteration); }
+};
+
+/// When a loop's leader marks a checkpoint before its interval is over.
+struct ExtraMarks {
+  /// For a loop that another follows: an instance that has unsaved work of that much marks its exit.
+  Duration exit_after = Duration::max();
+  /// For one in a row that no group covers: so does any, once the row's unsaved work adds up to this.
+  Duration row_allowance = Duration::max();
+  /// If iterations are too long for a cancel to wait for one, spare checkpoints are marked, at least this far apart.
+  Duration spare_after = Duration::max();
+
+  void serialize(auto& archive) { archive(exit_after, row_allowance, spare_after); }
 };
 
 /// An operation that failed. Only the earliest counts: later ones may have read the zeros that stand for its result.
@@ -41,6 +55,28 @@ struct LoopStats {
 
   void serialize(auto& archive) { archive(loop, instances, iterations, digest, iteration, max_in_flight); }
 };
+
+/// The finished instances of one loop, in some stretch of a run.
+struct LoopTally {
+  LoopId loop = 0;
+  uint64_t instances = 0;
+  uint64_t iterations = 0;
+  int64_t trips = 0;  ///< Of the last.
+
+  void serialize(auto& archive) { archive(loop, instances, iterations, trips); }
+};
+/// In the loops' order.
+using Tally = std::vector<LoopTally>;
+
+inline void add_to(Tally& tally, const LoopTally& later) {
+  const auto place = std::ranges::lower_bound(tally, later.loop, {}, &LoopTally::loop);
+  if (place == tally.end() || place->loop != later.loop) return void(tally.insert(place, later));
+  *place = {later.loop, place->instances + later.instances, place->iterations + later.iterations, later.trips};
+}
+
+inline void add_to(Tally& tally, const Tally& later) {
+  for (const LoopTally& one : later) add_to(tally, one);
+}
 
 struct Stats {
   std::vector<LoopStats> loops;

@@ -6,6 +6,7 @@
 #include "base/time.h"
 #include "plan/plan.h"
 #include "runtime/buffer_pool.h"
+#include "runtime/records.h"
 
 namespace loomsplit::runtime {
 
@@ -48,6 +49,7 @@ struct Instance {
   Path path;                      ///< The parent's.
   std::vector<Buffer*> captures;  ///< Held by the parent's `enter` task until the instance ends.
   Instant entered;                ///< If there are checkpoints.
+  Tally inner;                    ///< Of its retired steps.
 };
 
 enum class Gate : uint8_t { unreached, waiting, go, exit };
@@ -72,6 +74,7 @@ struct Step : Countdowns {
   uint64_t age = 0;              ///< Among the steps of all frames.
   Instance* instance = nullptr;  ///< Set once reached.
   Step* next = nullptr;          ///< Set by `go`.
+  Tally inner;                   ///< If there are checkpoints: of the loops within it that are led here.
 };
 
 }  // namespace loomsplit::runtime

@@ -27,10 +27,10 @@ std::optional<plan::Moment> Tracks::frontier_within(const Step& parent) const {
   return std::nullopt;
 }
 
-Instant Tracks::entered(const Path& path) const {
+const Instance& Tracks::instance_at(const Path& path) const {
   for (const FrameRunner& track : tracks_) {
     const auto instance = std::ranges::find(track.instances(), path, &Instance::path);
-    if (instance != track.instances().end()) return instance->entered;
+    if (instance != track.instances().end()) return *instance;
   }
   fail(ErrorKind::internal, "a checkpoint's instance isn't under way");
 }

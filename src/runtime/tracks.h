@@ -22,7 +22,7 @@ class Tracks {
   std::optional<plan::Moment> frontier_within(const Step& parent) const;
 
   /// Of an instance that is under way.
-  Instant entered(const Path& path) const;
+  const Instance& instance_at(const Path& path) const;
   Marking& marking() { return marking_; }
   LoopStats stats() const;
 

@@ -105,7 +105,7 @@ bool Attempt::load(const protocol::StartAttempt& order) {
     start.observer = timeline_.get();
     executor_ = attempt_host_->make_executor(plan_, std::move(start), *this);
     for (const auto& [loop, interval] : order.intervals) executor_->space_checkpoints(loop, interval);
-    for (const auto& [loop, least] : order.exits) executor_->save_exits(loop, least);
+    for (const auto& [loop, marks] : order.extra_marks) executor_->add_marks(loop, marks);
   });
 }
 
@@ -206,9 +206,9 @@ void Attempt::failure_found(const plan::Moment& moment) {
   });
 }
 
-void Attempt::checkpoint_settled(LoopId loop, Duration interval) {
+void Attempt::checkpoint_settled(LoopId loop, std::optional<Duration> interval) {
   if (!started_ || !running()) return;
-  executor_->space_checkpoints(loop, interval);
+  if (interval) executor_->space_checkpoints(loop, *interval);
   executor_->checkpoint_settled(loop);
   set_ready(true);
 }
@@ -316,11 +316,16 @@ void Attempt::checkpoint_reached(const runtime::CheckpointName& name) {
   frontier_due_ = {};  // Or the checkpoint would have to carry those values.
   Checkpoint checkpoint = std::move(checkpoints_[name]);
   checkpoints_.erase(name);
-  const protocol::Span span{executor_->entered(name) - began_, host_.now() - began_};
-  if (checkpoint.bytes == 0) return saves_.tell(protocol::CheckpointPart{.attempt = id_, .name = name, .span = span});
-  checkpoint.copy->resize(checkpoint.bytes);
-  shelf_.add_taken({id_, name, runtime::plan_of(*plan_).rank}, std::move(checkpoint.copy));
-  saves_.tell(protocol::CheckpointPart{id_, name, std::move(checkpoint.pieces), checkpoint.pause, span});
+  auto [entered, inner, is_spare] = executor_->describe(name);
+  if (checkpoint.bytes > 0) {
+    checkpoint.copy->resize(checkpoint.bytes);
+    shelf_.add_taken({id_, name, runtime::plan_of(*plan_).rank}, std::move(checkpoint.copy));
+  } else {
+    checkpoint = {};
+  }
+  const protocol::Span span{entered - began_, host_.now() - began_};
+  saves_.tell(protocol::CheckpointPart{id_, name, std::move(checkpoint.pieces), checkpoint.pause, span,
+                                       std::move(inner), is_spare, executor_->stats()});
 }
 
 void Attempt::finish() {

@@ -74,7 +74,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   uint64_t memory_bytes() const { return memory_bytes_; }
   bool spans_machines() const { return attempt_host_->spans_machines(); }
   EffortMeter& effort() { return effort_; }
-  void checkpoint_settled(LoopId loop, Duration interval);
+  void checkpoint_settled(LoopId loop, std::optional<Duration> interval);
   /// This one may come while it is still loading.
   void want_checkpoints();
   /// This one may come while it is still loading, or once it has finished.

@@ -53,6 +53,22 @@ def test_a_restart_on_another_width_skips_the_row_and_keeps_all_that_it_made():
         assert {name: value.tobytes() for name, value in result.items()} == {n: v.tobytes() for n, v in whole.items()}
         assert [(entry.value, entry.iterations) for entry in run.logs()] == [(total, {}) for total in whole["sums"]]
         assert len(run.saved("corner")) == STAGES
+        assert [loop["iteration"] for loop in run.report()["loops"].values()] == list(trips)
+
+
+def test_a_row_whose_large_results_are_all_read_at_its_end_is_saved_too():
+    def program(x, trips):
+        kept = [x := ls.fori_loop(0, trips[stage], lambda _, x: ls.sin(x), x) for stage in range(40)]
+        return ls.fori_loop(0, 2**62, lambda _, x: ls.sin(x), ls.add_n([each * x for each in kept]), name="last")
+
+    inputs = {"x": np.tile(X, 4), "trips": np.full(40, 10)}
+    with ls.LocalCluster(workers=1, worker_memory="2GB") as cluster:
+        run = cluster.submit(ls.trace(program, **inputs), inputs, checkpoint_every=0.4)
+        eventually(lambda: run.status().get("loops", {}).get("last", {}).get("iterations"), 60)
+        run.cancel()
+        run.resume()
+        status = eventually(lambda: (now := run.status())["attempts"] == 2 and now, 60)
+        assert any(" to " in point["loop"] for point in status["resumed_from"])
 
 
 def test_a_failure_and_a_report_name_no_group(cluster):

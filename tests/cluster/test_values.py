@@ -226,6 +226,29 @@ def test_the_state_of_a_run_that_failed_a_check(cluster):
     assert_state(state)
 
 
+def test_a_state_is_not_given_while_earlier_work_may_fail(cluster):
+    def program(x, steps, index):
+        with ls.device(0):
+            first = ls.fori_loop(0, steps, lambda _, x: ls.sin(x), x, name="first")[index]
+        with ls.device(1):
+            return first, ls.fori_loop(0, 2**62, lambda _, x: ls.cos(x), x, name="second")
+
+    inputs = {"x": np.arange(4.0), "steps": 2**62, "index": 9}
+    graph = ls.trace(program, **inputs)
+    run = cluster.submit(graph, inputs, workers=2, checkpoint_every=0.05)
+    eventually(lambda: {each["loop"] for each in run.status()["checkpoints"] if each["durable"]} == {"first", "second"})
+    run.cancel()
+    assert run.state("first").iteration > 0
+    with pytest.raises(ls.NotFound, match="earlier work that may fail"):
+        run.state("second")
+
+    run = cluster.submit(graph, {**inputs, "steps": 3, "index": 0}, workers=2, checkpoint_every=0.05)
+    eventually(lambda: any(each["loop"] == "second" and each["iteration"] for each in run.status()["checkpoints"]))
+    eventually(lambda: run.status()["seconds"]["execute"] > 1 and run.status()["loops"]["first"]["instances"])
+    run.cancel()
+    assert run.state("second").iteration > 0
+
+
 @pytest.mark.parametrize("limit, reason", [(9, "has succeeded"), (1, "before its first checkpoint")])
 def test_a_run_without_state_says_why(cluster, limit, reason):
     run = cluster.submit(CARRIER, {"u": U, "steps": 3, "limit": limit}, checkpoint_every=0)

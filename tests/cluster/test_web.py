@@ -373,8 +373,7 @@ def test_loops_counts_hold_for_failed_and_resumed_runs(browser, cluster):
     browser.get(f"{cluster.url}/#/runs/{resumed.id}")
     browser.find(".loops td", "≥")
     shown = int(browser.find(".loops td:nth-child(2)").text.replace(",", ""))
-    # A worker counts from the outer loop's own checkpoint, though the inner loop's may be later.
-    assert shown >= max(points) > 0 and shown >= min(points) + own["iterations"]
+    assert shown >= own["iterations"] >= max(points) > 0
 
 
 def test_a_move_is_in_the_history(browser, job):

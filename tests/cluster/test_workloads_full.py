@@ -25,6 +25,6 @@ def test_a_workload_gives_the_local_bits_and_the_known_answer(wide_cluster, name
     outputs, report = Case(problem).run_and_check(wide_cluster, 64)
     assert len(report["workers"]) == 64
     innermost = max(each["iterations"] for loop in report["loops"].values() for each in loop["workers"].values())
-    assert innermost == outputs["iterations"] or report["attempts"] > 1
+    assert innermost == outputs["iterations"]
     if problem.is_full_size:
         problem.check_known_answer(outputs)

@@ -210,7 +210,7 @@ def agreement(history):
                 yield f"the workers of run {run} disagree on the loop {name}: {sorted(seen)}"
             elif name in counted:
                 iterations = seen.pop()[1]
-                if iterations > counted[name] or (iterations < counted[name] and not report["resumed_from"]):
+                if iterations != counted[name]:
                     yield f"run {run} made {iterations} iterations of {name}, and not {counted[name]}"
 
 

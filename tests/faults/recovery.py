@@ -37,7 +37,7 @@ OF_SCHEDULER = [name for name in KINDS if name.startswith("scheduler")]
 class Sample(NamedTuple):
     time: float
     attempt: int
-    iterations: int  # Of the inner loop, in this attempt.
+    iterations: int  # Of the inner loop.
     position: tuple  # The current iteration of each loop, outermost first; empty unless it is iterating.
     resumed: tuple
 
@@ -67,10 +67,10 @@ class Observer:
                 pass
 
     def restarted(self, after):
-        """The first sample of an attempt after that of `after`. Its counts start again from 0."""
+        """The first sample of an attempt after that of `after`. Its counts are 0 until it iterates."""
 
         def is_new(sample):
-            return sample.attempt > after.attempt and 0 < sample.iterations < after.iterations
+            return sample.attempt > after.attempt and sample.iterations > 0
 
         found = wait_until(lambda: next(filter(is_new, self.samples), None), 60)
         if found is None:

@@ -1,7 +1,7 @@
-"""A cluster reports errors promptly, and fails no run that `run_local` finishes."""
+"""A cluster reports errors promptly."""
 
 import numpy as np
-from issue_support import has_ended, heavy_issue, known_issue, reach
+from issue_support import has_ended, known_issue, reach
 from testbed import wait_until
 
 import loomsplit as ls
@@ -32,24 +32,3 @@ def test_error_in_large_steps_waits_for_long_operation_that_has_begun():
         job = cluster.submit(ls.trace(program, **inputs), inputs, workers=2)
         reach(lambda: job.status()["attempts"])
         assert wait_until(lambda: has_ended(job), 15)
-
-
-@heavy_issue(300)
-def test_many_saves_fail_run_for_good():
-    """A long name and deep nesting make the list's entries large, so that it fills soon."""
-
-    def step(_, x):
-        for _ in range(50):
-            ls.save("u" * 250, x)
-        return 0.5 * x + 0.25
-
-    def nest(x, steps, depth=28):
-        if depth == 0:
-            return ls.fori_loop(0, steps, step, x, name="time", window=1024)
-        once = ls.minimum(steps, 1)
-        return ls.fori_loop(0, once, lambda _, x: nest(x, steps, depth - 1), x, name=f"outer{depth}", window=1024)
-
-    inputs = {"x": np.zeros(4), "steps": 4400}
-    with ls.LocalCluster(workers=1) as cluster:
-        status = cluster.submit(ls.trace(lambda x, steps: nest(x, steps), **inputs), inputs).wait(240)
-        assert status["state"] == "succeeded", status["error"]

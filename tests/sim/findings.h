@@ -82,7 +82,7 @@ void expect(bool ok, fmt::format_string<Args...> format, Args&&... args) {
   X(shared_worker) X(restarted) X(restarted_nested) X(damaged_checkpoint) X(piece_not_saved) X(submitted_again)      \
   X(cancelled) X(timed_out) X(resumed_by_user) X(program_failed) X(collected) X(long_flat_loop) X(long_outer_loop)   \
   X(spans_machines) X(spans_after_restart) X(spans_shared_workers) X(late_request) X(overtaken) \
-  X(saved_in_pieces) X(saved_after_restart) \
+  X(saved_in_pieces) X(saved_after_restart) X(saved_again) \
   X(failed_after_restart) X(cut_from_workers) X(cut_from_store) X(workers_gone) X(adopted) X(adopted_again) \
   X(adopted_in_term) X(adopted_finished) X(adopted_fault) X(adopted_checkpoint) X(adopted_resumed) X(not_adopted) \
   X(log_held_back) X(log_dropped) X(let_go) X(partner_elsewhere) X(partner_lost) X(restarted_quick) X(released) \

@@ -214,7 +214,7 @@ MUTANTS = [
     Mutant("first_heard_failure_wins", SCHEDULER + "attempt.cpp", {
         "fault_ && fault_->moment <= fault.moment": "fault_"}, cluster=True),
     Mutant("fail_at_once", SCHEDULER + "attempt.cpp", {" || frontier_ <= fault_->moment": ""}, cluster=True),
-    Mutant("checkpoint_loses_values", SCHEDULER + "attempt.cpp", {"log_.restore(*detail.early_values);": ""},
+    Mutant("checkpoint_loses_values", SCHEDULER + "log_order.cpp", {"  restore();": ""},
            cluster=True),
     Mutant("checkpoints_are_no_roots", SCHEDULER + "stored.cpp", {"append_chunks(part.blob, chunks);": "{}"},
            cluster=True),
@@ -228,7 +228,7 @@ MUTANTS = [
         "reason));\n    wait_again();": "reason));\n    enter(phase::Waiting{});"}, cluster=True),
     Mutant("stop_at_any_checkpoint", SCHEDULER + "run_stops.cpp", {
         "redo > kNegligibleRedo &&": "false &&", "gathered.span.to >= kStintsAMove * redo": "true"}, cluster=True),
-    Mutant("short_loops_save_nothing", LEADER, {"unsaved >= marking_.exit_after": "false"}, cluster=True),
+    Mutant("short_loops_save_nothing", LEADER, {"unsaved >= marking_.extra.exit_after": "false"}, cluster=True),
     Mutant("rows_get_no_groups", "partition/partition.cpp", {"= group_loops(source)": "= std::nullopt"}, cluster=True,
            seed=185),
     Mutant("group_exits_before_its_work", LIFECYCLE, {" || leader_->exit_awaits_progress()": ""}, cluster=True,

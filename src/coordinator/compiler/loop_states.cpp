@@ -89,10 +89,13 @@ std::vector<LoopState> loop_states(const Graph& written, const RunDetail& detail
   std::ranges::sort(checkpoints, std::greater{}, &Checkpoint::name);
   const auto is_group = [&](LoopId id) { return id >= pruned.loops.size(); };
   std::vector<LoopState> states;
+  bool has_doubts = false;
   for (const Checkpoint& checkpoint : checkpoints) {
     if (is_group(checkpoint.name.loop)) continue;
     const std::string& name = pruned.loops.at(checkpoint.name.loop).name;
     if (name != loop.value_or(name)) continue;
+    has_doubts |= checkpoint.provenance.is_in_doubt;
+    if (checkpoint.provenance.is_in_doubt) continue;
     const Loop& own = *std::ranges::find(written.loops, name, &Loop::name);
     LoopState& state = states.emplace_back(LoopState{.loop = name, .iteration = checkpoint.name.iteration});
     for (const auto& [outer, iteration] : checkpoint.name.path) {
@@ -100,6 +103,11 @@ std::vector<LoopState> loop_states(const Graph& written, const RunDetail& detail
     }
     state.structure = own.structure;
     state.values = values_of(written, own, live, checkpoint, *detail.submission);
+  }
+  if (loop && states.empty() && has_doubts) {
+    fail(ErrorKind::not_found,
+         "loop '{}' has no state to give yet: it is ahead of earlier work that may fail, so the run may never reach it",
+         *loop);
   }
   if (loop && states.empty()) explain_absence(written, pruned, *loop);
   return states;

@@ -60,7 +60,8 @@ bool Adoption::fits(const CompiledPlan& plan, const RunDetail& detail) const {
     return claim.plan_key == plan.ranks[entry.first].key && claim.saved_entries <= detail.entries();
   };
   return plan.ranks.size() == width_ && mark_of(booking_.workers()) == crew_ && std::ranges::all_of(members_, agrees) &&
-         std::ranges::all_of(charter().resumed, is_covered);
+         std::ranges::all_of(charter().resumed, is_covered) &&
+         charter().resumed_inner.size() == charter().resumed.size();
 }
 
 void Adoption::dismiss(bool returning) {

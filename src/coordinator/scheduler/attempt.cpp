@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "coordinator/scheduler/blame.h"
+#include "plan/checkpoint_limits.h"
 
 namespace loomsplit::coordinator {
 namespace {
@@ -30,8 +31,22 @@ void for_each_participant(const CompiledPlan& plan, const std::vector<Shared<run
   }
 }
 
+/// What earlier attempts did, and this one skips.
+runtime::Tally skipped_work(const CompiledPlan& plan, const std::vector<Resumption>& resumes) {
+  std::map<plan::Moment, const Resumption*> in_order;
+  for (const Resumption& resume : resumes) in_order[plan.skipped_by(resume.name).second] = &resume;
+  runtime::Tally tally;
+  for (const auto& [moment, resume] : in_order) {
+    const int64_t iteration = resume->name.iteration;
+    add_to(tally, *resume->inner);
+    add_to(tally, {resume->name.loop, /*instances=*/0, static_cast<uint64_t>(iteration), iteration});
+  }
+  return tally;
+}
+
 std::vector<LoopReport> report_loops(const CompiledPlan& plan, const std::vector<protocol::WorkerId>& workers,
-                                     const std::vector<Shared<runtime::Stats>>& by_rank, const Path& failed_at) {
+                                     const std::vector<Shared<runtime::Stats>>& by_rank, const Path& failed_at,
+                                     const runtime::Tally& skipped) {
   std::vector<LoopReport> loops;
   for (LoopId loop = 0; loop < plan.loops.size(); ++loop) {
     loops.push_back({plan.names.loops[loop], plan.loops[loop].window});
@@ -40,6 +55,15 @@ std::vector<LoopReport> report_loops(const CompiledPlan& plan, const std::vector
     loops[loop].leader = leader;
     loops[loop].workers[workers[rank]] = stats;
   });
+  for (const runtime::LoopTally& earlier : skipped) {
+    const auto add = [&](runtime::LoopStats& stats) {
+      if (stats.instances == 0 && stats.iterations == 0) stats.iteration = earlier.trips;
+      stats.instances += earlier.instances;
+      stats.iterations += earlier.iterations;
+    };
+    add(loops.at(earlier.loop).leader);
+    for (auto& [worker, stats] : loops[earlier.loop].workers) add(stats);
+  }
   // Other workers, the leader among them, may have run on past the failure.
   for (const auto& [loop, iteration] : failed_at) loops[loop].leader.iteration = iteration;
   loops.resize(plan.users_loops());
@@ -86,11 +110,9 @@ Attempt::Attempt(Context& context, protocol::AttemptId id, PlanPtr plan, const s
       plan_(std::move(plan)),
       detail_(detail),
       checkpoints_(std::move(checkpoints)),
-      log_(plan_, detail.log, context.policy.max_logged_bytes, LogSampler(detail.log_samples)),
-      saves_(plan_, detail.saved) {
+      log_(plan_, detail.log, detail.early_values, {context.policy.max_logged_bytes}, LogSampler(detail.log_samples)),
+      saves_(plan_, detail.saved, detail.early_saves, context.policy.max_waiting_saves_bytes) {
   for (Worker* worker : workers) members_.push_back({.worker = worker});
-  log_.restore(*detail.early_values);
-  saves_.whole().restore(*detail.early_saves);
 }
 
 void Attempt::start() {
@@ -115,18 +137,30 @@ bool Attempt::resumes_from_memory(const runtime::CheckpointName& name) const {
                              [&](const Resumption& resume) { return resume.name == name && resume.quick; });
 }
 
+bool Attempt::may_read_copies() const {
+  constexpr Duration kLongestAwaited = std::chrono::seconds(30);
+  const std::vector<Resumption>& resumes = checkpoints_->resumes;
+  if (age() > kLongestAwaited || std::ranges::none_of(resumes, [](const auto& one) { return one.quick.has_value(); }))
+    return false;
+  const auto is_loading = [](const Member& member) { return member.stats->tasks == 0 && !member.finished; };
+  return std::ranges::any_of(members_, is_loading) || (resumes.size() > plan::kResumesLoadedFirst && !has_checkpoint_);
+}
+
 void Attempt::send_start(plan::Rank rank, bool with_plan) {
   const RankPlan& part = plan_->ranks[rank];
   const Submission& submission = *detail_.submission;
   protocol::StartAttempt start{.attempt = id_, .plan_key = part.key, .timeline = submission.options.timeline};
-  start.logs = !plan_->logged.empty();
+  start.logs = !plan_->logged.empty() || (checkpoints_->every && !plan_->fallible.empty());
   start.saves = part.saves;
   start.max_logged_bytes = plan_->target.max_logged_bytes;
   start.log_backlog_bytes = plan_->target.log_backlog_bytes();
   start.charter = {rank, part.memory_bytes};
   if (rank == 0) {
     start.charter.target = plan_->target;
-    std::ranges::transform(checkpoints_->resumes, std::back_inserter(start.charter.resumed), &Resumption::name);
+    for (const Resumption& resume : checkpoints_->resumes) {
+      start.charter.resumed.push_back(resume.name);
+      start.charter.resumed_inner.push_back(*resume.inner);
+    }
   }
   for (const plan::Rank peer : part.peers) start.peers.push_back(members_[peer].worker->as_peer(peer));
   const auto is_beside = [&](const Member& other) {
@@ -138,8 +172,8 @@ void Attempt::send_start(plan::Rank rank, bool with_plan) {
   for (const auto& [loop, interval] : checkpoints_->intervals) {
     if (plan_->loops[loop].leader == rank) start.intervals[loop] = interval;
   }
-  for (const auto& [loop, least] : checkpoints_->exits) {
-    if (plan_->loops[loop].leader == rank) start.exits[loop] = least;
+  for (const auto& [loop, marks] : checkpoints_->extra_marks) {
+    if (plan_->loops[loop].leader == rank) start.extra_marks[loop] = marks;
   }
   context_.host.send_later(members_[rank].worker->channel,
                            [start = std::move(start), plan = plan_, &part, with_plan, submitted = detail_.submission,
@@ -180,22 +214,40 @@ void Attempt::send_end(bool returning) {
 void Attempt::pulse(plan::Rank rank, const protocol::AttemptPulse& pulse) {
   Member& member = members_[rank];
   if (member.finished) return;
-  const bool moved =
-      pulse.stats.tasks != member.stats->tasks || pulse.stats.received_messages != member.stats->received_messages;
-  if (pulse.working || moved) last_work_ = context_.now();
   if (!began_) began_ = context_.now() - pulse.age;
-  if (pulse.working || pulse.stats.tasks != member.stats->tasks) last_computed_ = context_.now();
+  if (pulse.working) last_computed_ = last_work_ = context_.now();
   member.withholds_chunks = pulse.withholds_chunks;
   member.last_pulse = context_.now();
-  member.stats = pulse.stats;
+  update_stats(member, pulse.stats);
   member.effort.update(pulse.effort);
   member.worker->assignments.at(id_.run).computing = member.effort.recent_share();
+}
+
+/// A pulse can overtake other messages, or have older figures than they had.
+void Attempt::update_stats(Member& member, runtime::Stats stats) {
+  if (member.finished || stats.tasks < member.stats->tasks) return;
+  if (stats.tasks > member.stats->tasks) last_computed_ = last_work_ = context_.now();
+  if (stats.received_messages != member.stats->received_messages) last_work_ = context_.now();
+  for (const runtime::LoopStats& loop : stats.loops) {
+    if (loop.instances > 0) {
+      member.under_way.erase(loop.loop);
+    } else if (loop.iterations > 0 && loop.loop < plan_->users_loops() &&
+               plan_->users_parent(loop.loop) == plan::kRootFrame) {
+      // An adopted attempt may have been in the loop from its start.
+      member.under_way.try_emplace(loop.loop,
+                                   adopted_ && member.stats->tasks == 0 ? Duration{} : age().value_or(Duration{}));
+    }
+  }
+  member.stats = std::move(stats);
 }
 
 void Attempt::add_part(plan::Rank rank, protocol::CheckpointPart part) {
   const auto is_known = [&](LoopId loop) { return loop < plan_->loops.size(); };
   require(is_known(part.name.loop) && std::ranges::all_of(part.name.path, is_known, &LoopIteration::loop),
           "a checkpoint names a loop that the graph doesn't have");
+  require(std::ranges::all_of(part.inner, is_known, &runtime::LoopTally::loop),
+          "a checkpoint counts a loop that the graph doesn't have");
+  if (part.stats) update_stats(members_[rank], *std::exchange(part.stats, {}));
   const plan::LoopSummary& loop = plan_->loops[part.name.loop];
   ledger_.add(loop, rank, std::move(part));
 }
@@ -204,20 +256,34 @@ bool Attempt::follows_fault(const runtime::CheckpointName& name) const {
   return fault_ && fault_->moment < plan_->skipped_by(name).second;
 }
 
+bool Attempt::vouches_for(const runtime::CheckpointName& name) const {
+  return !follows_fault(name) && !plan_->may_fail_between(frontier_, name);
+}
+
 std::optional<CheckpointLedger::Gathered> Attempt::take_checkpoint() {
   if (!replaying_.empty()) return std::nullopt;  // A worker may yet repeat a failure.
   auto gathered = ledger_.take([&](const runtime::CheckpointName& name) {
     return !follows_fault(name) && log_.can_keep(name) && saves_.whole().can_keep(name);
   });
-  if (gathered) detail_.early_values = log_.keep(gathered->name);
-  if (gathered) detail_.early_saves = saves_.whole().keep(gathered->name);
+  if (!gathered) return std::nullopt;
+  has_checkpoint_ = true;
+  log_.keep(gathered->name);
+  saves_.whole().keep(gathered->name);
+  runtime::Tally inner;
+  for (const Resumption& resume : checkpoints_->resumes) {
+    if (resume.name == gathered->name || supersedes(gathered->name, resume.name)) add_to(inner, *resume.inner);
+  }
+  add_to(inner, gathered->inner);
+  gathered->inner = std::move(inner);
+  gathered->is_in_doubt = !vouches_for(gathered->name);
   return gathered;
 }
 
 uint64_t Attempt::add_logged(plan::Rank rank, protocol::Logged logged) {
   members_[rank].logs |= !logged.values.empty();
-  if (logged.stats) members_[rank].stats = *std::move(logged.stats);
+  if (logged.stats) update_stats(members_[rank], *std::move(logged.stats));
   uint64_t saved_bytes = 0;
+  const uint64_t held_before = saves_.whole().held_bytes();
   for (protocol::LoggedValue& value : logged.values) {
     if (plan_->saved_pieces.contains(value.node)) {
       saved_bytes += context_.counted_chunks[context_.registry.at(id_.run).user].add(saves_.add(value));
@@ -225,6 +291,7 @@ uint64_t Attempt::add_logged(plan::Rank rank, protocol::Logged logged) {
       log_.add(std::move(value));
     }
   }
+  saved_bytes += std::max(saves_.whole().held_bytes(), held_before) - held_before;
   advance_frontier(members_[rank], std::move(logged.frontier));
   return saved_bytes;
 }
@@ -249,9 +316,6 @@ void Attempt::add_fault(runtime::Fault fault) {
 }
 
 std::optional<std::string> Attempt::error() const {
-  if (detail_.saved.truncated)
-    return fmt::format("it has saved {} values, and a run can list no more",
-                       detail_.saved.entries - detail_.saved.dropped());
   if (!fault_ || frontier_ <= fault_->moment) return std::nullopt;
   return describe_failure(plan_->names.nodes[fault_->node], plan_->names.strings, plan_->named(fault_->path),
                           fault_->cause);
@@ -315,16 +379,20 @@ Setback Attempt::weigh_complaints() {
   return {.worker = members_[blamed].worker->hello.id, .cause = cause, .is_loss = true};
 }
 
-std::vector<LoopId> Attempt::outermost_loops_under_way() const {
-  std::vector<LoopId> loops;
+UnderWay Attempt::loops_under_way() const {
+  UnderWay all{plan_.get()};
+  std::map<LoopId, size_t> members;
   for (const Member& member : members_) {
-    for (const runtime::LoopStats& stats : member.stats->loops) {
-      const bool is_outermost =
-          stats.loop < plan_->users_loops() && plan_->users_parent(stats.loop) == plan::kRootFrame;
-      if (is_outermost && stats.iterations > 0 && stats.instances == 0) loops.push_back(stats.loop);
+    if (member.finished) continue;
+    for (const auto& [loop, since] : member.under_way) {
+      ++members[loop];
+      all.since[loop] = std::max(all.since[loop], since);
     }
   }
-  return loops;
+  // A leader that holds only a counter enters long before the others.
+  std::erase_if(all.since,
+                [&](const auto& loop) { return members[loop.first] < plan_->loops[loop.first].participants.size(); });
+  return all;
 }
 
 std::string Attempt::whereabouts_of(const protocol::WorkerId& worker) const {
@@ -353,7 +421,7 @@ NamedPath Attempt::last_position_of(const Member& member) const {
   }
 }
 
-Report Attempt::report() const {
+Report Attempt::report(bool is_final) const {
   Report report{.activity = {.checkpoints = detail_.report.activity.checkpoints}};
   for (const Member& member : members_) {
     report.activity.computing.push_back(member.finished ? 0 : member.effort.recent_share());
@@ -365,10 +433,14 @@ Report Attempt::report() const {
     const auto& [loop, path, iteration] = checkpoint.name;
     report.resumed_from.push_back({plan_->names.loops[loop], plan_->named(path), iteration});
   }
-  report.loops = Shared<std::vector<LoopReport>>::lazily(
-      [plan = plan_, workers = report.workers, stats = all_stats(), failed_at = fault_ ? fault_->path : Path()] {
-        return report_loops(*plan, workers, stats, failed_at);
-      });
+  report.loops = Shared<std::vector<LoopReport>>::lazily([plan = plan_, workers = report.workers, stats = all_stats(),
+                                                          failed_at = fault_ ? fault_->path : Path(),
+                                                          checkpoints = checkpoints_, is_final] {
+    std::vector<LoopReport> own = report_loops(*plan, workers, stats, failed_at, {});
+    const auto iterates = [](const LoopReport& loop) { return loop.leader.iterations > 0; };
+    if (checkpoints->resumes.empty() || !(is_final || std::ranges::any_of(own, iterates))) return own;
+    return report_loops(*plan, workers, stats, failed_at, skipped_work(*plan, checkpoints->resumes));
+  });
   return report;
 }
 

@@ -43,6 +43,8 @@ class Attempt {
   std::optional<Duration> age() const { return began_ ? std::optional(context_.now() - *began_) : std::nullopt; }
   /// Whether it was told to resume from a quick checkpoint of that name. An adopted one doesn't know.
   bool resumes_from_memory(const runtime::CheckpointName& name) const;
+  /// Its workers may have yet to fetch a quick checkpoint, and haven't had long to.
+  bool may_read_copies() const;
   bool has_finished() const { return finished_ == members_.size(); }
 
   void send_start(plan::Rank rank, bool with_plan);
@@ -58,12 +60,16 @@ class Attempt {
   void add_part(plan::Rank rank, protocol::CheckpointPart part);
   void dismiss_checkpoint(const runtime::CheckpointName& name) { ledger_.dismiss(name); }
   bool has_dismissed(const runtime::CheckpointName& name) const { return ledger_.has_dismissed(name); }
-  /// Gives the size of the saved values that are new.
+  /// Gives the size of the saved values that are new, with their entries in the list.
   uint64_t add_logged(plan::Rank rank, protocol::Logged logged);
   const LogOrder& log() const { return log_; }
+  /// Saved values that it had to drop are next in the list.
+  bool must_save_again() const { return saves_.whole().is_stuck(); }
   void add_fault(runtime::Fault fault);
   /// Whether an operation has failed before the interpreter would come to that state.
   bool follows_fault(const runtime::CheckpointName& name) const;
+  /// Whether nothing before the state's instance can still fail.
+  bool vouches_for(const runtime::CheckpointName& name) const;
   void complain(plan::Rank rank, plan::Rank peer, bool closed);
   /// Returns whether all have now finished.
   bool finish(plan::Rank rank, protocol::AttemptFinished finished);
@@ -77,10 +83,11 @@ class Attempt {
   std::optional<Setback> judge();
 
   /// As of the last pulses: those that have begun to iterate, and have yet to exit.
-  std::vector<LoopId> outermost_loops_under_way() const;
+  UnderWay loops_under_way() const;
   /// To end a failure's cause: the loops and iterations that the worker had last told of, or else that another had.
   std::string whereabouts_of(const protocol::WorkerId& worker) const;
-  Report report() const;
+  /// Its counts include what it skips, once it has ended or made an iteration. Until then they show that it has not.
+  Report report(bool is_final) const;
   Reading reading() const;
   /// Each worker's share of the whole attempt, where `report` gives its share of recent time.
   std::vector<float> computing_overall() const;
@@ -97,6 +104,7 @@ class Attempt {
   struct Member {
     Worker* worker = nullptr;
     Shared<runtime::Stats> stats;
+    std::map<LoopId, Duration> under_way;  ///< As in `UnderWay`.
     EffortHistory effort;
     std::optional<protocol::AttemptFinished> finished;
     plan::Moment frontier;
@@ -110,6 +118,7 @@ class Attempt {
     bool closed = false;
   };
 
+  void update_stats(Member& member, runtime::Stats stats);
   void advance_frontier(Member& member, plan::Moment frontier);
   Setback weigh_complaints();
   NamedPath last_position_of(const Member& member) const;
@@ -130,6 +139,7 @@ class Attempt {
   std::optional<runtime::Fault> fault_;  ///< The earliest so far.
   bool started_ = false;
   bool adopted_ = false;
+  bool has_checkpoint_ = false;
   std::set<plan::Rank> replaying_;
   size_t finished_ = 0;
   std::optional<Instant> began_;

@@ -15,6 +15,7 @@ constexpr Duration kLongestUsualInterval = std::chrono::seconds(13);
 constexpr double kMostShare = 0.05;
 /// At which a cost beyond that is earned, so that large states are soon back at their share.
 constexpr double kExcessShare = 0.01;
+constexpr double kSpareShare = 0.005;
 
 /// Even one that costs its run nothing is a write for the scheduler.
 constexpr Duration kLeastPrice = std::chrono::milliseconds(10);
@@ -78,6 +79,10 @@ Duration CheckpointBudget::time_to_earn_one(LoopId loop, Level level, Duration o
   const Duration price = prices_[loop].pause.value + cost(loop, level);
   return std::min(owed + time_to_earn(price, share_of(level)),
                   std::max(kLongestUsualInterval, owed_at_most_share + least_time_to_earn(price)));
+}
+
+Duration CheckpointBudget::time_to_earn_a_spare(LoopId loop) {
+  return time_to_earn(prices_[loop].pause.value, kSpareShare);
 }
 
 bool CheckpointBudget::may_promote(Duration cost, Instant now) const {

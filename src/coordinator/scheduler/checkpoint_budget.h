@@ -29,6 +29,8 @@ class CheckpointBudget {
   void pay(Level level, Duration cost, Instant taken);
   /// For a loop that must pay for one by itself, after what is owed at the usual share and at the most.
   Duration time_to_earn_one(LoopId loop, Level level, Duration owed = {}, Duration owed_at_most_share = {});
+  /// For one that is only copied.
+  Duration time_to_earn_a_spare(LoopId loop);
   /// From that time until the loop has earned its next, or until faults that come so often would cost more.
   Duration interval(LoopId loop, Level level, Instant taken, std::optional<Duration> between_faults = {});
 

@@ -25,6 +25,32 @@ std::vector<LoopId> followed_loops(const CompiledPlan& plan) {
   return followed;
 }
 
+/// The loops and groups of rows whose results were too large for groups to cover them, each with the number of its
+/// row's leaders. In any other row, no two groups are nested equally deep, and few loops follow them.
+std::map<LoopId, int64_t> ungrouped_loops(const CompiledPlan& plan) {
+  constexpr size_t kMostInAShortRow = 8;
+  struct Row {
+    std::multiset<int> heights;
+    std::set<plan::Rank> leaders;
+    bool is_ungrouped = false;
+  };
+  std::map<plan::FrameId, Row> rows;
+  // A group is numbered after all that it holds.
+  for (LoopId loop = 0; loop < plan.saved_loops(); ++loop) {
+    const std::multiset<int>& within = rows[plan::frame_of(loop)].heights;
+    const int height = plan.loops[loop].is_group && !within.empty() ? *within.rbegin() + 1 : 0;
+    Row& row = rows[plan.layout.loops[loop].parent];
+    row.heights.insert(height);
+    row.leaders.insert(plan.loops[loop].leader);
+    row.is_ungrouped = row.is_ungrouped || row.heights.count(height) > (height == 0 ? kMostInAShortRow : 1);
+  }
+  std::map<LoopId, int64_t> loops;
+  for (LoopId loop = 0; loop < plan.saved_loops(); ++loop) {
+    if (const Row& row = rows[plan.layout.loops[loop].parent]; row.is_ungrouped) loops[loop] = std::ssize(row.leaders);
+  }
+  return loops;
+}
+
 bool is_copy_of(const protocol::CopyId& id, const QuickCheckpoint& checkpoint) {
   return id.attempt.number == checkpoint.attempt && id.name == checkpoint.name;
 }
@@ -56,9 +82,13 @@ CheckpointOrders CheckpointKeeper::begin_attempt(uint32_t number, PlanPtr plan, 
     const Duration usual = budget_->interval(loop, next_level({loop}), now, time_between_faults());
     const Duration first = std::max(usual / haste, std::min(usual, interval_));
     if (first != interval_) orders.intervals[loop] = first;
+    orders.extra_marks[loop].spare_after = budget_->time_to_earn_a_spare(loop);
   }
   for (const LoopId loop : followed_loops(*attempt_->plan)) {
-    orders.exits[loop] = std::max(kShortestSavedLoop, budget_->time_to_earn_one(loop, next_level({loop})));
+    runtime::ExtraMarks& marks = orders.extra_marks[loop];
+    marks.exit_after = std::max(kShortestSavedLoop, budget_->time_to_earn_one(loop, next_level({loop})));
+    if (const auto leaders = attempt_->ungrouped.find(loop); leaders != attempt_->ungrouped.end())
+      marks.row_allowance = (orders.intervals.contains(loop) ? orders.intervals[loop] : interval_) / leaders->second;
   }
   return orders;
 }
@@ -74,6 +104,7 @@ void CheckpointKeeper::begin_budget() {
   const Instant now = context_.now();
   if (!budget_) budget_.emplace(interval_, detail().submission->options.checkpoint_every.has_value(), now);
   budget_->begin_attempt(now);
+  attempt_->ungrouped = ungrouped_loops(*attempt_->plan);
   for (LoopId loop = 0; loop < attempt_->plan->saved_loops(); ++loop) estimate_costs(loop);
 }
 
@@ -153,17 +184,18 @@ double CheckpointKeeper::forget_unreachable() {
 }
 
 double CheckpointKeeper::forget_quick(const std::function<bool(const QuickCheckpoint&)>& goes) {
-  const Duration before = skipped_time(detail());
+  const double before = skipped_seconds(detail());
   std::erase_if(detail().quick_checkpoints, goes);
   drop_unwanted();
-  return to_seconds(before - skipped_time(detail()));
+  return before - skipped_seconds(detail());
 }
 
 std::vector<Resumption> CheckpointKeeper::choose_resumes() {
   const std::vector<QuickCheckpoint> latest = latest_quick();
   std::vector<Resumption> resumes;
   for (const QuickCheckpoint& quick : latest) {
-    Resumption& resume = resumes.emplace_back(Resumption{.name = quick.name, .quick = quick});
+    Resumption& resume =
+        resumes.emplace_back(Resumption{.name = quick.name, .quick = quick, .inner = quick.provenance.inner});
     Holders holders = find_sources(context_, run_, quick).value();
     for (auto& [rank, workers] : holders) {
       // One that was left out of the attempt may be cut off from those in it.
@@ -178,7 +210,8 @@ std::vector<Resumption> CheckpointKeeper::choose_resumes() {
     const auto is_as_new = [&](const QuickCheckpoint& quick) {
       return quick.name == durable.name || supersedes(quick.name, durable.name);
     };
-    if (std::ranges::none_of(latest, is_as_new)) resumes.push_back({durable.name, durable.parts});
+    if (std::ranges::none_of(latest, is_as_new))
+      resumes.push_back({.name = durable.name, .parts = durable.parts, .inner = durable.provenance.inner});
   }
   std::ranges::sort(resumes, {}, &Resumption::name);
   return resumes;
@@ -227,10 +260,12 @@ void CheckpointKeeper::add(CheckpointLedger::Gathered gathered, bool is_last) {
                              {plan.names.loops[name.loop], plan.named(name.path), name.iteration},
                              executed()};
   for (const auto& [rank, pieces] : *checkpoint.pieces) checkpoint.keepers.emplace(rank, attempt_->workers[rank]->mark);
+  checkpoint.provenance = {gathered.is_in_doubt, std::move(gathered.inner)};
   const Open open{context_.now(), gathered.pause};
   attempt_->may_be_loading = false;
   note_span(detail(), name, gathered.span);
   budget_->measure_pause(name.loop, gathered.pause);
+  if (gathered.is_spare && !is_last) return keep_spare(std::move(checkpoint));
   if (covers(detail().checkpoints, name)) return settle(checkpoint, Level::durable, open);
   // The last scheduler may have come part of the way with this one.
   const auto is_same = [&](const QuickCheckpoint& quick) {
@@ -240,7 +275,7 @@ void CheckpointKeeper::add(CheckpointLedger::Gathered gathered, bool is_last) {
                 [&](const QuickCheckpoint& quick) { return is_same(quick) && !quick.counts; });
   if (std::ranges::any_of(detail().quick_checkpoints, is_same)) return settle(checkpoint, Level::quick, open);
   // A long inner loop's exit is often followed at once by a checkpoint of the loop around it, and one transfer will do.
-  const auto is_newer = [&](const QuickCheckpoint& quick) { return supersedes(quick.name, name); };
+  const auto is_newer = [&](const QuickCheckpoint& quick) { return !quick.is_spare && supersedes(quick.name, name); };
   if (!is_last && std::ranges::any_of(detail().quick_checkpoints, is_newer))
     return settle(checkpoint, Level::quick, open);
   call_off_transfers_before(name);
@@ -251,6 +286,30 @@ void CheckpointKeeper::add(CheckpointLedger::Gathered gathered, bool is_last) {
   if (!quick && !start(checkpoint, Level::durable, open)) settle(checkpoint, Level::durable, open);
 }
 
+/// It takes the place of its loop's last. Its copies stay only where there is room beside the plan's, for the next.
+void CheckpointKeeper::keep_spare(QuickCheckpoint checkpoint) {
+  const CheckpointName name = checkpoint.name;
+  std::vector<QuickCheckpoint>& all = detail().quick_checkpoints;
+  std::erase_if(all, [&](const QuickCheckpoint& quick) {
+    const bool is_own = quick.is_spare && quick.attempt == attempt_->number && !quick.counts;
+    return is_own && (quick.name.loop == name.loop || supersedes(name, quick.name));
+  });
+  drop_unwanted();
+  unmark_planned(name);
+  const auto has_room = [](const Worker* worker) {
+    return worker->planned_bytes() + worker->spare_bytes() <= worker->hello.memory_bytes;
+  };
+  checkpoint.is_spare = true;
+  if (std::ranges::all_of(attempt_->workers, has_room)) all.push_back(std::move(checkpoint));
+  drop_unwanted();
+  send_settled(name.loop, std::nullopt);
+}
+
+void CheckpointKeeper::send_settled(LoopId loop, std::optional<Duration> interval) {
+  context_.host.send(attempt_->workers[attempt_->plan->loops[loop].leader]->channel,
+                     protocol::CheckpointSettled{{run_, attempt_->number}, loop, interval});
+}
+
 void CheckpointKeeper::settle(const QuickCheckpoint& checkpoint, Level level, const Open& open) {
   // The plan has room for one copy, and the next checkpoint needs that.
   std::erase_if(detail().quick_checkpoints,
@@ -258,10 +317,9 @@ void CheckpointKeeper::settle(const QuickCheckpoint& checkpoint, Level level, co
   unmark_planned(checkpoint.name);
   drop_unwanted();
   const LoopId loop = checkpoint.name.loop;
-  budget_->pay(level, open.cost, open.taken);
-  const Duration interval = budget_->interval(loop, next_level(checkpoint.name), open.taken, time_between_faults());
-  context_.host.send(attempt_->workers[attempt_->plan->loops[loop].leader]->channel,
-                     protocol::CheckpointSettled{{run_, attempt_->number}, loop, interval});
+  // Such a row may spend more than it earns, and later loops mustn't go unsaved for that.
+  budget_->pay(level, attempt_->ungrouped.contains(loop) ? Duration{} : open.cost, open.taken);
+  send_settled(loop, budget_->interval(loop, next_level(checkpoint.name), open.taken, time_between_faults()));
 }
 
 /// All together, since a restart reaches an inner loop's checkpoint only by way of those of the loops around it.
@@ -283,6 +341,18 @@ void CheckpointKeeper::want_checkpoints() {
   for (const plan::Rank leader : leaders) {
     context_.host.send(attempt_->workers[leader]->channel, protocol::CheckpointsWanted{{run_, attempt_->number}});
   }
+}
+
+void CheckpointKeeper::clear_doubts(const std::function<bool(const CheckpointName&)>& is_certain) {
+  const auto clear = [&](auto& checkpoint) {
+    bool& is_in_doubt = checkpoint.provenance.is_in_doubt;
+    return is_in_doubt && is_certain(checkpoint.name) && std::exchange(is_in_doubt, false);
+  };
+  for (QuickCheckpoint& quick : detail().quick_checkpoints) clear(quick);
+  for (auto& [claim, transfer] : transfers_) clear(transfer.checkpoint);
+  bool shows_more = false;
+  for (Checkpoint& durable : detail().checkpoints) shows_more |= clear(durable);
+  if (shows_more) detail_->save();
 }
 
 void CheckpointKeeper::forget_durable(const CheckpointName& name) {

@@ -14,6 +14,7 @@ struct Resumption {
   Shared<std::vector<protocol::SavedPieces>> parts;  ///< If it is read from the store.
   std::optional<QuickCheckpoint> quick;
   std::map<plan::Rank, protocol::HeldPieces> held;  ///< With no pieces: `quick` has them.
+  Shared<runtime::Tally> inner;
 };
 
 /// What an attempt's workers are first told about checkpoints.
@@ -21,7 +22,7 @@ struct CheckpointOrders {
   std::vector<Resumption> resumes;
   std::optional<Duration> every;
   std::map<LoopId, Duration> intervals;
-  std::map<LoopId, Duration> exits;
+  std::map<LoopId, runtime::ExtraMarks> extra_marks;
 };
 
 /// Takes one run's checkpoints from their workers' memory to partners or the store, records them, and frees the old
@@ -48,8 +49,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   /// For the attempt's state to reach its partners, and then other workers.
   Duration time_to_carry() const;
 
-  /// Forgets the quick checkpoints that lack a holder, and returns the seconds of the last attempt that only they
-  /// skipped.
+  /// Forgets the quick checkpoints that lack a holder, and returns the seconds that only they skipped.
   double forget_lost();
   /// A worker couldn't read that quick checkpoint. Its holders may still reach the store, as may those that sit out for
   /// a cut, so `evacuate` comes before it is forgotten.
@@ -80,7 +80,8 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   bool is_preserving() const { return securing_ && !securing_->done; }
   /// It has tried each holder, and goes on trying.
   bool is_in_trouble() const { return securing_ && securing_->failed_rounds > 1; }
-  /// Stores the quick checkpoints that aren't durable, with three tries each. Returns whether any is still on its way.
+  /// Stores the quick checkpoints that aren't durable, with three tries each, and more during an outage of the whole
+  /// store. Returns whether any is still on its way.
   bool evacuate();
   /// `done` waits until the run's record is durable too. Only then can what it no longer names be released.
   void save(std::function<void(bool)> done);
@@ -88,6 +89,8 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   /// The run has succeeded.
   void free_all();
 
+  /// The interpreter is now known to come to those states.
+  void clear_doubts(const std::function<bool(const runtime::CheckpointName&)>& is_certain);
   void forget_durable(const runtime::CheckpointName& name);
   /// At both levels, and on their way to either.
   void discard(const std::function<bool(const runtime::CheckpointName&)>& goes);
@@ -103,7 +106,8 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
     PlanPtr plan;
     std::vector<Worker*> workers;
     uint64_t earlier_transfers = 0;
-    uint64_t most_on_a_machine = 0;  ///< Of one loop's state.
+    uint64_t most_on_a_machine = 0;       ///< Of one loop's state.
+    std::map<LoopId, int64_t> ungrouped;  ///< See `ungrouped_loops`.
     bool may_be_loading = true;
     Instant no_partners_until;
     Instant replaying_until;  ///< Its workers may yet say that any of its copies is planned.
@@ -144,6 +148,8 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   std::vector<QuickCheckpoint> latest_quick();
   std::vector<Resumption> choose_resumes();
   void begin_budget();
+  void keep_spare(QuickCheckpoint checkpoint);
+  void send_settled(LoopId loop, std::optional<Duration> interval);
   void estimate_costs(LoopId loop);
   std::optional<Duration> time_between_faults() const;
   Level next_level(const runtime::CheckpointName& name);
@@ -152,6 +158,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   void carry_on();
   void end_round(bool all_count);
   void store_if_weakened();
+  void look_for_outage();
   /// Settles which of the run's copies other runs must leave room for.
   void review_room();
   void drop_unwanted();
@@ -182,6 +189,8 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   std::set<runtime::CheckpointName> unreachable_;
   std::optional<Instant> store_weakened_at_;
   std::map<runtime::CheckpointName, int> evacuations_;
+  Instant next_evacuation_;
+  std::optional<Instant> outage_since_;
   std::map<std::string, uint32_t>
       failed_writes_;  ///< By worker and by machine, since the store last took a checkpoint.
 };

@@ -86,6 +86,7 @@ void CheckpointKeeper::store_if_weakened() {
 
 bool CheckpointKeeper::evacuate() {
   constexpr int kTries = 3;
+  if (context_.now() < next_evacuation_) return true;
   std::map<runtime::CheckpointName, int> tries;
   for (const QuickCheckpoint& quick : std::vector(detail().quick_checkpoints)) {
     if (covers(detail().checkpoints, quick.name) || (attempt_ && !quick.counts)) continue;
@@ -96,6 +97,21 @@ bool CheckpointKeeper::evacuate() {
   // One that goes straight to the store has its room in its own plan, and another may always follow it.
   return std::ranges::any_of(
       transfers_, [](const auto& entry) { return entry.second.level == Level::quick || !entry.second.open; });
+}
+
+/// A try has failed. If the scheduler can't write either, that says nothing of the holders, and the tries start again.
+void CheckpointKeeper::look_for_outage() {
+  if (std::exchange(next_evacuation_, Instant::max()) == Instant::max()) return;
+  detail_->save([this, weak = weak_from_this()](bool saved) {
+    if (weak.expired()) return;
+    next_evacuation_ = context_.now();
+    context_.admission_due = true;
+    if (saved) return outage_since_.reset();
+    if (!outage_since_) outage_since_ = context_.now();
+    if (context_.now() - *outage_since_ > kRoomKeptFor) return;
+    next_evacuation_ += kFirstPause;
+    evacuations_.clear();
+  });
 }
 
 void CheckpointKeeper::review_room() {

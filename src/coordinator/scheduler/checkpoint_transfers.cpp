@@ -83,6 +83,7 @@ void CheckpointKeeper::hear(const Worker& sender, protocol::CopySpread spread) {
   if (spread.outcome == failed && transfer.level == Level::durable) {
     ++failed_writes_[sender.hello.machine];
     ++failed_writes_[sender.hello.id];
+    if (!transfer.open && evacuations_.contains(transfer.checkpoint.name)) look_for_outage();
   }
   if (spread.outcome != done) return fail(spread.claim);
   transfer.blobs[spread.copy.rank] = std::move(spread.blob);
@@ -179,11 +180,13 @@ void CheckpointKeeper::record(store::Claim claim) {
     budget_->measure(checkpoint.name.loop, transfer.level, transfer.cost);
   if (transfer.level == Level::durable) {
     failed_writes_.clear();
+    outage_since_.reset();
     std::vector<protocol::SavedPieces> parts;
     for (auto& [rank, blob] : std::exchange(transfer.blobs, {}))
       parts.push_back({std::move(blob), checkpoint.pieces->at(rank)});
     std::vector<Checkpoint> kept = detail().checkpoints;
-    if (!record_checkpoint(kept, {checkpoint.name, std::move(parts), claim})) replaced_.push_back(claim);
+    if (!record_checkpoint(kept, {checkpoint.name, std::move(parts), claim, checkpoint.provenance}))
+      replaced_.push_back(claim);
     keep_durable(std::move(kept));
   } else {
     for (QuickCheckpoint& quick : detail().quick_checkpoints) quick.counts |= quick.name == checkpoint.name;

@@ -24,6 +24,8 @@ void CheckpointLedger::add(const plan::LoopSummary& loop, plan::Rank rank, proto
   pending.gathered.pause = std::max(pending.gathered.pause, part.pause);
   protocol::Span& span = pending.gathered.span;
   span = {std::max(span.from, part.span.from), std::max(span.to, part.span.to)};
+  add_to(pending.gathered.inner, part.inner);
+  pending.gathered.is_spare |= part.is_spare;
   if (!part.pieces.empty()) pending.gathered.pieces[rank] = std::move(part.pieces);
   pending.whole = pending.heard.size() == loop.participants.size();
 }

@@ -22,6 +22,9 @@ class CheckpointLedger {
     std::map<plan::Rank, std::vector<runtime::SavedPiece>> pieces;
     Duration pause{};     ///< The longest of any worker.
     protocol::Span span;  ///< From when the last participant entered, as the others may have waited for it.
+    bool is_in_doubt = false;
+    runtime::Tally inner;  ///< These two are as in `Provenance`.
+    bool is_spare = false;
   };
 
   void add(const plan::LoopSummary& loop, plan::Rank rank, protocol::CheckpointPart part);

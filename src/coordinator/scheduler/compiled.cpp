@@ -5,6 +5,7 @@
 
 #include "base/parallel.h"
 #include "graph/attributes.h"
+#include "partition/common/failures.h"
 #include "partition/common/structure.h"
 #include "partition/known_inputs.h"
 #include "partition/partition.h"
@@ -57,6 +58,20 @@ std::map<NodeId, LoggedNode> logged_nodes(const Graph& graph, const std::map<Nod
     if (is_save(node)) logged.type.shape = saved_box_of(graph, node).whole;
   });
   return nodes;
+}
+
+std::vector<plan::Position> fallible_positions(const Graph& graph, const plan::ProgramOrder& order) {
+  std::set<plan::Position> positions;
+  partition::for_each_node(graph, [&](NodeId id) {
+    if (!partition::may_fail(graph, graph[id])) return;
+    NodeId outermost = id;
+    while (graph[id].region != kRootRegion) {
+      id = graph.regions[graph[id].region].owner;
+      if (graph[id].op == Op::loop) outermost = id;
+    }
+    positions.insert(order.position_of(outermost));
+  });
+  return {positions.begin(), positions.end()};
 }
 
 RankPlan make_rank(const plan::WorkerPlan& worker) {
@@ -166,6 +181,14 @@ std::pair<plan::Moment, plan::Moment> CompiledPlan::skipped_by(const runtime::Ch
   return {std::move(first), order.start_of(path)};
 }
 
+bool CompiledPlan::may_fail_between(const plan::Moment& moment, const runtime::CheckpointName& checkpoint) const {
+  const plan::Moment instance = skipped_by(checkpoint).first;
+  if (moment >= instance) return false;
+  const auto next = std::ranges::lower_bound(fallible, moment.empty() ? 0 : moment.front());
+  return next != fallible.end() &&
+         (*next < instance.front() || (*next == instance.front() && !checkpoint.path.empty()));
+}
+
 Source Source::of(const Submission& submission, const GraphSurvey& survey) {
   Source source{submission.graph};
   for (const auto& [input, name] : survey.inputs_worth_knowing) source.indices[input] = submission.inputs.at(name).blob;
@@ -203,6 +226,7 @@ CompiledPlan compile_graph(const Graph& graph, const store::Blob& file, const st
   plan::Plan plan = partition::partition(graph, target, known);
   CompiledPlan compiled{.source = std::move(source), .names = PlanNames::of(plan.graph), .loops = plan.loops};
   compiled.order = plan::ProgramOrder(plan.graph);
+  compiled.fallible = fallible_positions(plan.graph, compiled.order);
   compiled.saved_pieces = saved_nodes(plan.graph);
   compiled.logged = logged_nodes(plan.graph, compiled.saved_pieces);
   compiled.layout = layout_of(plan);

@@ -115,6 +115,7 @@ struct CompiledPlan {
   store::Blob annex;
   uint64_t footprint = 0;
   bool is_slow_to_tune = false;  ///< A hasty plan would have been compiled much sooner.
+  std::vector<plan::Position> fallible;  ///< Of the root frame's operations and loops that can fail, in order.
 
   /// How many there are. Their groups follow them, and then the rounds of exchanges, which take no checkpoints.
   size_t users_loops() const {
@@ -130,9 +131,11 @@ struct CompiledPlan {
   NamedPath named(const Path& path) const;
   /// Where the iterations before a checkpoint begin and end.
   std::pair<plan::Moment, plan::Moment> skipped_by(const runtime::CheckpointName& checkpoint) const;
+  /// Whether anything that can fail may lie between that moment and the checkpoint's instance.
+  bool may_fail_between(const plan::Moment& moment, const runtime::CheckpointName& checkpoint) const;
   void serialize(auto& archive) {
-    auto& [a, b, c, d, e, f, g, h, i, j, k, l, m] = *this;
-    archive(a, b, c, d, e, f, g, h, i, j, k, l, m);
+    auto& [a, b, c, d, e, f, g, h, i, j, k, l, m, n] = *this;
+    archive(a, b, c, d, e, f, g, h, i, j, k, l, m, n);
     archive(placement.chosen.prediction.loading);
   }
 };

@@ -57,7 +57,24 @@ void DetailKeeper::seal_or_write(uint64_t bytes) {
   for (Log* log : {&detail_.saved, &detail_.log}) {
     if (const Front front = front_of(log->tail); front.bytes > bytes) return seal_segment(*log, front.entries);
   }
+  for (EarlyValues* early : {&detail_.early_saves, &detail_.early_values}) {
+    for (const auto& [values, blob] : early->segments) {
+      if (blob.chunks.empty()) return write_segment(*early, values);
+    }
+  }
   write_detail();
+}
+
+void DetailKeeper::write_segment(EarlyValues& early, const Shared<std::vector<EarlyValue>>& values) {
+  context_.host.save([values] { return to_stored(*values); },
+                     [this, self = shared_from_this(), values, &early](const Result<store::Blob>& result) {
+                       const auto* blob = std::get_if<store::Blob>(&result);
+                       if (blob == nullptr) return finish(result, std::exchange(waiting_, {}));
+                       for (EarlyValues::Segment& segment : early.segments) {
+                         if (&*segment.values == &*values) segment.blob = *blob;
+                       }
+                       seal_or_write(kMaxSegmentBytes - 1);
+                     });
 }
 
 /// The entries are out of the detail meanwhile, which is not written then.

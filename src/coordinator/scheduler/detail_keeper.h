@@ -40,6 +40,7 @@ class DetailKeeper : public std::enable_shared_from_this<DetailKeeper> {
   /// Seals the front of a log's tail if that has more than `bytes`, and goes on to write the detail.
   void seal_or_write(uint64_t bytes);
   void seal_segment(Log& log, size_t entries);
+  void write_segment(EarlyValues& early, const Shared<std::vector<EarlyValue>>& values);
   void write_detail();
   void finish(const Result<store::Blob>& result, const Waiting& waiting);
 

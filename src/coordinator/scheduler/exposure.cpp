@@ -19,18 +19,33 @@ std::set<CheckpointName> listed(const RunDetail& detail, Least least) {
   return names;
 }
 
-Duration uncovered(const RunDetail& detail, Least least, Duration age, std::vector<Span> spans = {},
-                   const std::set<CheckpointName>& left_out = {}) {
+using Spans = std::map<CheckpointName, Span>;
+
+Spans spans_of(const RunDetail& detail, Least least, const Weakened& left_out = {}) {
+  Spans spans;
   for (const CheckpointName& name : listed(detail, least)) {
     if (left_out.contains(name) && std::ranges::count(detail.checkpoints, name, &Checkpoint::name) == 0) continue;
-    if (const auto span = detail.exposure.spans.find(name); span != detail.exposure.spans.end())
-      spans.push_back(span->second);
+    if (const auto span = detail.exposure.spans.find(name); span != detail.exposure.spans.end()) spans.insert(*span);
   }
-  spans.push_back({age, age});
+  return spans;
+}
+
+Duration uncovered(const Spans& covering, Duration age, const UnderWay& under_way = {}) {
+  std::map<LoopId, Duration> saved_until = under_way.since;
+  std::vector<Span> spans;
+  for (const auto& [name, span] : covering) {
+    spans.push_back(span);
+    if (saved_until.empty()) continue;
+    if (const auto loop = saved_until.find(under_way.plan->outermost_loop(name)); loop != saved_until.end())
+      loop->second = std::max(loop->second, span.to);
+  }
+  Duration end = age;
+  for (const auto& [loop, until] : saved_until) end = std::min(end, until);
+  spans.push_back({end, end});
   std::ranges::sort(spans, {}, &Span::from);
-  Duration gaps{}, reached{};
+  Duration gaps = age - end, reached{};
   for (const auto& [from, to] : spans) {
-    gaps += std::max(std::min(from, age) - reached, Duration{});
+    gaps += std::max(std::min(from, end) - reached, Duration{});
     reached = std::max(reached, to);
   }
   return gaps;
@@ -40,6 +55,16 @@ Duration uncovered(const RunDetail& detail, Least least, Duration age, std::vect
 double only_in_memory(const RunDetail& detail) {
   const auto is_durable = [&](const CheckpointName& name) { return covers(detail.checkpoints, name); };
   return std::ranges::all_of(detail.exposure.inherited, is_durable) ? 0 : detail.exposure.inherited_seconds;
+}
+
+bool loses_earlier_work(const RunDetail& detail, const Weakened& weakened) {
+  return std::ranges::any_of(detail.exposure.inherited, [&](const CheckpointName& inherited) {
+    const auto holds_it = [&](const QuickCheckpoint& quick) {
+      return !weakened.contains(quick.name) &&
+             (quick.name == inherited || (quick.counts && supersedes(quick.name, inherited)));
+    };
+    return !covers(detail.checkpoints, inherited) && std::ranges::none_of(detail.quick_checkpoints, holds_it);
+  });
 }
 
 }  // namespace
@@ -58,33 +83,30 @@ void note_span(RunDetail& detail, const CheckpointName& name, Span span) {
   detail.exposure.spans[name] = span;
 }
 
-double end_exposure(RunDetail& detail, Duration age) {
-  const double redone = to_seconds(uncovered(detail, Least::taken, age));
-  detail.exposure.inherited_seconds = work_at_risk(detail, age).durable - redone;
+double end_exposure(RunDetail& detail, Duration age, const UnderWay& under_way) {
+  const double redone = to_seconds(uncovered(spans_of(detail, Least::taken), age, under_way));
+  detail.exposure.earlier_seconds = only_in_memory(detail);
+  detail.exposure.inherited_seconds = work_at_risk(detail, age, {}, under_way).durable - redone;
   return redone;
 }
 
-Duration skipped_time(const RunDetail& detail) {
+double skipped_seconds(const RunDetail& detail) {
   Duration last{};
   for (const auto& [name, span] : detail.exposure.spans) last = std::max(last, span.to);
-  return last - uncovered(detail, Least::taken, last);
+  return to_seconds(last - uncovered(spans_of(detail, Least::taken), last)) +
+         (loses_earlier_work(detail, {}) ? 0 : detail.exposure.earlier_seconds);
 }
 
-WorkAtRisk work_at_risk(const RunDetail& detail, Duration age, const Weakened& weakened) {
-  const bool loses_earlier_work = std::ranges::any_of(detail.exposure.inherited, [&](const CheckpointName& inherited) {
-    const auto holds_it = [&](const QuickCheckpoint& quick) {
-      return !weakened.contains(quick.name) &&
-             (quick.name == inherited || (quick.counts && supersedes(quick.name, inherited)));
-    };
-    return !covers(detail.checkpoints, inherited) && std::ranges::none_of(detail.quick_checkpoints, holds_it);
-  });
-  return {to_seconds(uncovered(detail, Least::quick, age, {}, weakened)) +
-              (loses_earlier_work ? only_in_memory(detail) : 0),
-          to_seconds(uncovered(detail, Least::durable, age)) + only_in_memory(detail)};
+WorkAtRisk work_at_risk(const RunDetail& detail, Duration age, const Weakened& weakened, const UnderWay& under_way) {
+  return {to_seconds(uncovered(spans_of(detail, Least::quick, weakened), age, under_way)) +
+              (loses_earlier_work(detail, weakened) ? only_in_memory(detail) : 0),
+          to_seconds(uncovered(spans_of(detail, Least::durable), age, under_way)) + only_in_memory(detail)};
 }
 
 Duration redone_after(const RunDetail& detail, const CheckpointLedger::Gathered& next) {
-  return uncovered(detail, Least::taken, next.span.to, {next.span});
+  Spans spans = spans_of(detail, Least::taken);
+  spans[next.name] = next.span;
+  return uncovered(spans, next.span.to);
 }
 
 bool is_reached_directly(const RunDetail& detail, const CheckpointName& name) {

@@ -14,16 +14,22 @@ namespace loomsplit::coordinator {
 /// Quick checkpoints that one more fault could take, or that are lost already.
 using Weakened = std::set<runtime::CheckpointName>;
 
+/// The outermost loops that are under way. If they run side by side, one's checkpoints don't cover another's work.
+struct UnderWay {
+  const CompiledPlan* plan = nullptr;
+  std::map<LoopId, Duration> since;  ///< When each was first seen to be.
+};
+
 /// An adopted attempt keeps what it has noted.
 void begin_exposure(RunDetail& detail, uint32_t attempt);
 void note_span(RunDetail& detail, const runtime::CheckpointName& name, protocol::Span span);
 /// Returns the seconds that the next attempt will redo. `age` is the attempt's, here and below.
-double end_exposure(RunDetail& detail, Duration age);
+double end_exposure(RunDetail& detail, Duration age, const UnderWay& under_way);
 
-/// Of the attempt, by all checkpoints that have been taken.
-Duration skipped_time(const RunDetail& detail);
+/// The seconds of the attempt, and of earlier ones' in memory, that all checkpoints which have been taken skip.
+double skipped_seconds(const RunDetail& detail);
 /// By the checkpoints that count.
-WorkAtRisk work_at_risk(const RunDetail& detail, Duration age, const Weakened& weakened = {});
+WorkAtRisk work_at_risk(const RunDetail& detail, Duration age, const Weakened& weakened, const UnderWay& under_way);
 /// If all that have been taken came to count, with this one.
 Duration redone_after(const RunDetail& detail, const CheckpointLedger::Gathered& next);
 /// Whether a restart reaches this checkpoint without repeating an iteration of a loop around it.

@@ -40,6 +40,7 @@ class Host {
   /// Frees the chunks of a checkpoint that no durable record names. If that fails, collection does it.
   virtual void release(store::Claim /*claim*/) {}
   /// The document is not inline.
+  /// With `read_early_values`.
   virtual void load_detail(Document document, Done<RunDetail> done) = 0;
   /// These two call `survey_graph` and `compile_graph`, where no graph can harm the scheduler. They needn't call `done`
   /// once the request is stopped.

@@ -8,8 +8,10 @@
 namespace loomsplit::coordinator {
 namespace {
 
-/// Kept values are written again with each save, on the scheduler's thread.
-constexpr uint64_t kMaxKeptBytes = 4 << 20;
+/// More than this isn't kept if the log is about to take it.
+constexpr uint64_t kMaxBrieflyKeptBytes = 4 << 20;
+/// Those that are in no segment are written again with each save.
+constexpr uint64_t kMaxRecentBytes = 128 << 10;
 
 bool has_passed(const Log& log, const LogStream& stream, const Path& place) {
   const auto latest = log.latest.find(stream);
@@ -23,6 +25,11 @@ uint64_t footprint_of(const LogEntry& entry) {
   constexpr uint64_t kFixedBytes = 64;
   constexpr uint64_t kBytesPerLoop = 32;
   return kFixedBytes + entry.name.size() + kBytesPerLoop * entry.path.size() + entry.data.size();
+}
+
+LogOrder::LogOrder(PlanPtr plan, Log& log, EarlyValues& early, Room room, std::optional<LogSampler> sampler)
+    : plan_(std::move(plan)), log_(log), early_(early), room_(room), sampler_(std::move(sampler)) {
+  restore();
 }
 
 void LogOrder::add(protocol::LoggedValue value) {
@@ -47,7 +54,7 @@ void LogOrder::add(protocol::LoggedValue value) {
       sampler_->add(std::move(moment), stream, std::move(place), take_entry(), value.skipped);
     return;
   }
-  if (value.left_out) return overflow_at(std::move(moment));
+  if (value.left_out) return overflow_at(std::move(moment), {stream, std::move(place)});
 
   if (value.offset > 0) {
     const auto held = held_.find(moment);
@@ -66,16 +73,24 @@ void LogOrder::add(protocol::LoggedValue value) {
     missing_bytes_ += missing;
   }
   // The latest go, so that where the log ends doesn't depend on the order of arrival.
-  while (!held_.empty() && log_.bytes + held_bytes_ > max_bytes_) overflow_at(held_.rbegin()->first);
+  while (is_overfull()) {
+    const auto& [latest, held] = *held_.rbegin();
+    overflow_at(latest, {held.stream, held.place});
+  }
 }
 
-void LogOrder::overflow_at(plan::Moment moment) {
+bool LogOrder::is_overfull() const {
+  if (room_.is_for_waiting) return held_.size() > 1 && held_bytes_ > room_.bytes;
+  return !held_.empty() && log_.bytes + held_bytes_ > room_.bytes;
+}
+
+void LogOrder::overflow_at(plan::Moment moment, EarlyValue value) {
   overflow_ = std::move(moment);
+  overflowing_ = std::move(value);
   for (auto held = held_.lower_bound(overflow_); held != held_.end(); held = held_.erase(held)) {
     Held& dropped = held->second;
     held_bytes_ -= dropped.bytes;
     missing_bytes_ -= dropped.bytes - footprint_of(dropped.entry);
-    if (dropped.kept) kept_beyond_.push_back({dropped.stream, dropped.place, dropped.entry.data});
     if (can_sample(dropped.entry.type, dropped.entry.data))
       sampler_->add(held->first, dropped.stream, std::move(dropped.place), std::move(dropped.entry));
   }
@@ -103,8 +118,20 @@ void LogOrder::release_before(const plan::Moment& moment) {
     ++log_.entries;
     log_.tail.push_back(std::move(entry));
   }
-  log_.truncated = log_.truncated || overflow_ < moment;
+  released_ = moment;
+  log_.truncated = log_.truncated || (!room_.is_for_waiting && overflow_ < moment);
+  forget_logged();
   if (sampler_) sampler_->release_before(moment);
+}
+
+void LogOrder::forget_logged() {
+  const auto are_logged = [&](const std::vector<EarlyValue>& values) {
+    return log_.truncated || std::ranges::all_of(values | std::views::reverse, [&](const EarlyValue& value) {
+             return has_passed(log_, value.stream, value.place);
+           });
+  };
+  std::erase_if(early_.segments, [&](const EarlyValues::Segment& segment) { return are_logged(*segment.values); });
+  if (!early_.recent->empty() && are_logged(*early_.recent)) early_.recent = {};
 }
 
 void LogOrder::mark(NodeId node, const Path& place) {
@@ -115,35 +142,36 @@ void LogOrder::mark(NodeId node, const Path& place) {
 
 bool LogOrder::can_keep(const runtime::CheckpointName& checkpoint) const {
   const auto [first, end] = plan_->skipped_by(checkpoint);
-  if (overflow_ < end && !log_.truncated) return false;
-  return held_bytes_ <= kMaxKeptBytes || held_.lower_bound(first) == held_.lower_bound(end);
+  const bool drops_some = overflow_ < end && !log_.truncated;
+  if (released_ < first) return !(drops_some && room_.is_for_waiting);
+  return !drops_some && (held_bytes_ <= kMaxBrieflyKeptBytes || held_.lower_bound(first) == held_.lower_bound(end));
 }
 
-std::vector<EarlyValue> LogOrder::keep(const runtime::CheckpointName& checkpoint) {
+void LogOrder::keep(const runtime::CheckpointName& checkpoint) {
+  std::vector<EarlyValue> values = *early_.recent;
+  std::erase_if(values, [&](const EarlyValue& value) { return has_passed(log_, value.stream, value.place); });
   const auto [first, end] = plan_->skipped_by(checkpoint);
-  for (auto skipped = held_.lower_bound(first); skipped != held_.end() && skipped->first < end; ++skipped) {
-    skipped->second.kept = true;
+  for (auto& [moment, held] : std::ranges::subrange(held_.lower_bound(first), held_.lower_bound(end))) {
+    if (!std::exchange(held.kept, true)) values.push_back({held.stream, held.place, held.entry.data});
   }
-  if (log_.truncated) kept_beyond_.clear();
-  std::vector<EarlyValue> values = kept_beyond_;
-  for (const auto& [moment, held] : held_) {
-    if (held.kept) values.push_back({held.stream, held.place, held.entry.data});
-  }
-  return values;
+  uint64_t bytes = 0;
+  for (const EarlyValue& value : values) bytes += sizeof value + value.data.size();
+  early_.recent = std::move(values);
+  if (bytes > kMaxRecentBytes) early_.segments.push_back({std::exchange(early_.recent, {})});
+  if (!room_.is_for_waiting) early_.overflow = overflowing_;
 }
 
-void LogOrder::restore(const std::vector<EarlyValue>& values) {
-  if (values.empty()) return;
+void LogOrder::restore() {
+  if (early_.recent->empty() && early_.segments.empty() && !early_.overflow) return;
   std::map<std::pair<LogStream, uint32_t>, NodeId> nodes;
   for (const auto& [node, logged] : plan_->logged) nodes[{logged.stream, logged.turn}] = node;
-  for (const auto& [stream, place, data] : values) {
-    add({nodes.at({stream, place.back().loop}), Path(place.begin(), place.end() - 1), data});
-  }
+  const auto add_again = [&](const EarlyValue& value, bool left_out) {
+    const auto& [stream, place, data] = value;
+    add({nodes.at({stream, place.back().loop}), Path(place.begin(), place.end() - 1), data, 0, left_out});
+  };
+  if (early_.overflow && !log_.truncated) add_again(*early_.overflow, /*left_out=*/true);
+  early_.for_each([&](const EarlyValue& value) { add_again(value, /*left_out=*/false); });
   for (auto& [moment, held] : held_) held.kept = true;
-  for (const EarlyValue& value : values) {
-    const NodeId node = nodes.at({value.stream, value.place.back().loop});
-    if (!has(node, Path(value.place.begin(), value.place.end() - 1))) kept_beyond_.push_back(value);
-  }
 }
 
 }  // namespace loomsplit::coordinator

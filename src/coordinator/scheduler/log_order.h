@@ -14,9 +14,14 @@ namespace loomsplit::coordinator {
 /// thus always a prefix of the interpreter's, and what a later attempt repeats is recognised by its path alone.
 class LogOrder {
  public:
-  /// `sampler` gets the small values for which the log has no room.
-  LogOrder(PlanPtr plan, Log& log, uint64_t max_bytes, std::optional<LogSampler> sampler = {})
-      : plan_(std::move(plan)), log_(log), max_bytes_(max_bytes), sampler_(std::move(sampler)) {}
+  struct Room {
+    uint64_t bytes = 0;
+    /// Then the log itself has no bound, and what doesn't fit must be computed again. Otherwise the log ends there.
+    bool is_for_waiting = false;
+  };
+
+  /// Takes up the `early` values that other attempts kept. `sampler` gets the small ones for which the log has no room.
+  LogOrder(PlanPtr plan, Log& log, EarlyValues& early, Room room, std::optional<LogSampler> sampler = {});
 
   /// The value may be a piece.
   void add(protocol::LoggedValue value);
@@ -30,16 +35,17 @@ class LogOrder {
   /// All values before this moment have been added, and nothing before it fails.
   void release_before(const plan::Moment& moment);
 
+  /// The log has come to values that had no room to wait, so it takes another attempt to go on.
+  bool is_stuck() const { return room_.is_for_waiting && overflow_ < released_; }
+
   /// How far the log has taken each operation's values, for those that have moved since the last call.
   protocol::LogMarks take_marks() { return std::exchange(marks_, {}); }
 
   /// The values that a checkpoint skips must be stored with it, even if they wait for an earlier loop. This says
-  /// whether those are all at hand, and few enough.
+  /// whether that can be done, and isn't about to be needless.
   bool can_keep(const runtime::CheckpointName& checkpoint) const;
-  /// Returns them, with what is left of those that were kept before.
-  std::vector<EarlyValue> keep(const runtime::CheckpointName& checkpoint);
-  /// Takes up what an earlier attempt kept.
-  void restore(const std::vector<EarlyValue>& values);
+  /// Adds them to the early values.
+  void keep(const runtime::CheckpointName& checkpoint);
 
  private:
   struct Held {
@@ -51,21 +57,25 @@ class LogOrder {
     bool kept = false;
   };
 
-  void overflow_at(plan::Moment moment);
+  void restore();
+  void forget_logged();
+  bool is_overfull() const;
+  void overflow_at(plan::Moment moment, EarlyValue value);
   bool can_sample(const Type& type, ByteView data) const;
   void mark(NodeId node, const Path& place);
 
   PlanPtr plan_;
   Log& log_;
-  uint64_t max_bytes_;
+  EarlyValues& early_;
+  Room room_;
   std::optional<LogSampler> sampler_;
   std::map<plan::Moment, Held> held_;
   uint64_t held_bytes_ = 0;
   uint64_t missing_bytes_ = 0;  ///< Of those.
-  /// Kept values for which the log has no room. No attempt computes them again, and each must find that they don't fit.
-  std::vector<EarlyValue> kept_beyond_;
   protocol::LogMarks marks_;
   plan::Moment overflow_ = plan::end_of_run();  ///< Of the first value that is known not to fit.
+  std::optional<EarlyValue> overflowing_;       ///< That value.
+  plan::Moment released_;
 };
 
 /// About what an entry takes in memory and in the store.

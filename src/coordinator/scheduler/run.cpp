@@ -13,6 +13,7 @@ using Awaited = phase::Preparing::Awaited;
 
 constexpr size_t kFailuresKept = 8;
 constexpr size_t kMaxCauseBytes = 300;
+constexpr double kSecondsSavedEvery = 5;
 /// With a tick on top, a cancelled run still frees its workers within a second.
 constexpr Duration kLastCheckpointWait = std::chrono::milliseconds(600);
 /// A worker tells of its copies just after it has joined.
@@ -60,6 +61,15 @@ void Run::count_time() {
   const auto* adopting = in<phase::Adopting>();
   if (in<phase::Attempting>() || in<phase::Storing>() || (adopting && adopting->adoption->has_claims()))
     seconds.execute += elapsed;
+}
+
+void Run::save_time() {
+  Seconds& seconds = context_.registry.seconds(id_);
+  // An adopted attempt knows how long it has worked, whatever the last scheduler had saved.
+  if (const auto age = attempt().age(); age && attempt().was_adopted() && record().attempt_from)
+    seconds.execute = std::max(seconds.execute, *record().attempt_from + to_seconds(*age));
+  if (seconds.execute < seconds_saved_ + kSecondsSavedEvery) return;
+  seconds_saved_ = context_.registry.edit(id_).seconds.execute;
 }
 
 std::optional<uint32_t> Run::most_workers() {
@@ -197,6 +207,8 @@ void Run::use_plan(const PlanPtr& plan) {
     *in<phase::Preparing>() = {.not_before = heard, .reason = "workers are still joining"};
     return;
   }
+  if (const std::optional<double> from = record().attempt_from)
+    account_for_attempt(from_seconds(record().seconds.execute - *from));
   note_redone(checkpoints_->forget_lost());
   if (std::ranges::any_of(workers, [&](const Worker* worker) { return would_drop_copies_too_soon(*worker, id_); })) {
     wait_again();
@@ -221,6 +233,10 @@ void Run::begin_attempt() {
   forget_last_attempt(detail);
   for (Worker* worker : workers) make_room(context_, *worker, id_);
   note_redone(checkpoints_->forget_unreachable());
+  // As after an upgrade, or if the store has lost them all.
+  if (detail.checkpoints.empty() && detail.quick_checkpoints.empty())
+    record.limit_from = std::max(record.limit_from, record.seconds.execute);
+  record.attempt_from = seconds_saved_ = record.seconds.execute;
   const protocol::AttemptId id{id_, ++record.attempts};
   auto next = std::make_unique<Attempt>(context_, id, plan, workers, detail,
                                         checkpoints_->begin_attempt(id.number, plan, workers));
@@ -234,7 +250,7 @@ void Run::begin_attempt() {
 /// Keeps its figures. The phase must change next.
 void Run::close_attempt() {
   RunDetail& detail = detail_->get();
-  detail.report = attempt_report();
+  detail.report = attempt_report(/*is_final=*/true);
   detail.report.activity.computing = attempt().computing_overall();
   detail.layout = attempt().plan().layout;
   context_.holdings.note(holdings_key_, crew(), context_.now());
@@ -252,17 +268,27 @@ void Run::dismiss_workers(bool returning) {
   if (const std::optional<Duration> age = attempt().age()) {
     const Duration idle = attempt().idle_time();
     computing_a_second_ = returning ? attempt().computed_seconds() / to_seconds(std::max(*age - idle, kTick)) : 0;
-    note_redone(end_exposure(detail_->get(), *age), to_seconds(idle));
+    account_for_attempt(*age, idle, attempt().loops_under_way());
   }
   context_.counters.computed_seconds += attempt().computed_seconds();
   attempt().send_end(returning);
   close_attempt();
 }
 
+/// Nobody may have seen the attempt end, as when the whole cluster has restarted.
+void Run::account_for_attempt(Duration age, Duration idle, const UnderWay& under_way) {
+  RunRecord& record = context_.registry.edit(id_);
+  record.attempt_from.reset();
+  record.to_redo = std::max(0.0, record.to_redo - to_seconds(age));
+  begin_exposure(detail_->get(), record.attempts);
+  note_redone(end_exposure(detail_->get(), age, under_way), to_seconds(idle));
+}
+
 /// Seconds of the last attempt, and those of them in which nobody computed.
 void Run::note_redone(double seconds, double idle) {
   RunRecord& record = context_.registry.edit(id_);
-  record.limit_from = std::min(record.limit_from + seconds, record.seconds.execute);
+  record.to_redo += seconds;
+  record.limit_from = std::min(record.limit_from + seconds, record.seconds.execute + record.to_redo);
   context_.counters.redone_seconds += std::max(0.0, seconds - idle) * computing_a_second_;
 }
 
@@ -308,6 +334,12 @@ void Run::note_failure(const Setback& setback) {
       fmt::format("run {} attempt {} ended: {}", id_, record.attempts, in_words(record.failures.back())));
 }
 
+/// What an attempt that was given up leaves to be redone is known only when the next is about to start.
+bool Run::is_past_time_limit() const {
+  if (record().attempt_from && !in<phase::Attempting>()) return false;
+  return record().seconds.execute - record().limit_from > record().time_limit;
+}
+
 void Run::tick() {
   const Instant now = context_.now();
   count_time();
@@ -328,10 +360,11 @@ void Run::tick() {
     doubts_.settle(crew(), context_.pool, now);
   if (!(restarting() || in<phase::Adopting>()) || context_.pool.connected() > 0) workers_seen_ = now;
   if (in<phase::Working>()) acknowledge_log();
+  if (in<phase::Working>()) save_time();
 
   if (const std::optional<Setback> setback = in<phase::Working>() ? attempt().judge() : std::nullopt) {
     set_back(*setback);
-  } else if (record().seconds.execute - record().limit_from > record().time_limit) {
+  } else if (is_past_time_limit()) {
     reach_time_limit();
   } else if (now - workers_seen_ > kWorkerWait) {
     end(RunState::failed, fmt::format("there has been no worker for {:g} s", to_seconds(kWorkerWait)),
@@ -396,9 +429,10 @@ void Run::record_end(RunState state, std::string error, bool resumable) {
 
   Counters& counters = context_.counters;
   ++counters.ended[state];
-  counters.seconds.queued += record.seconds.queued;
-  counters.seconds.compile += record.seconds.compile;
-  counters.seconds.execute += record.seconds.execute;
+  const Seconds counted = std::exchange(record.in_metrics, record.seconds);
+  counters.seconds.queued += std::max(0.0, record.seconds.queued - counted.queued);
+  counters.seconds.compile += record.seconds.compile - counted.compile;
+  counters.seconds.execute += record.seconds.execute - counted.execute;
   context_.touched.insert(id_);
   if (state == RunState::failed) context_.host.note(fmt::format("run {} failed: {}", id_, record.error));
 }
@@ -418,13 +452,14 @@ void Run::resume(std::optional<double> time_limit) {
   record.resumable = false;
   record.strikes = 0;
   doubts_ = {};
-  record.limit_from = record.seconds.execute;
+  const double made_up = record.attempt_from ? record.seconds.execute - *record.attempt_from : 0;
+  record.limit_from = record.seconds.execute + std::max(0.0, record.to_redo - made_up);
   record.time_limit = time_limit.value_or(record.time_limit);
   if (!is_winding_down()) wait_again();
 }
 
-Report Run::attempt_report() const {
-  Report report = attempt().report();
+Report Run::attempt_report(bool is_final) const {
+  Report report = attempt().report(is_final);
   report.placement = attempt().plan().placement;
   if (forecast_) report.placement.add_alternatives(forecast_->candidates);
   return report;
@@ -432,14 +467,14 @@ Report Run::attempt_report() const {
 
 void Run::describe(RunView& view) const {
   if (in<phase::Attempting>()) {
-    view.report = attempt_report();
+    view.report = attempt_report(/*is_final=*/false);
   } else if (detail_) {
     view.report = detail_->get().report;
   } else if (record().state == RunState::running) {
     view.report = Report{};
   }
   if (const auto age = is_executing() ? attempt().age() : std::nullopt)
-    view.work_at_risk = work_at_risk(detail_->get(), *age, checkpoints_->weakened());
+    view.work_at_risk = work_at_risk(detail_->get(), *age, checkpoints_->weakened(), attempt().loops_under_way());
   if (std::string reason = reason_for_waiting(); !reason.empty()) view.waiting = Waiting{.reason = std::move(reason)};
 }
 

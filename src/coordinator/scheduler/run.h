@@ -90,8 +90,8 @@ class Run {
 
   // These are in run_copies.cpp.
   bool lacks_holders() const { return checkpoints_->lacks_holders(); }
-  /// Its copies are about to make room for a run. Returns whether that should wait while they go to the store.
-  bool evacuate() { return !detail_ || in<phase::Adopting>() || checkpoints_->evacuate(); }
+  /// Its copies are about to make room for a run. Returns whether that should wait while they are stored or read.
+  bool evacuate();
   /// It has its workers, and uses none of their memory yet.
   bool is_about_to_start() const { return in<phase::Compiling>() != nullptr; }
   /// If it has its plan, and the copies that are in its way may go.
@@ -225,6 +225,7 @@ class Run {
   }
 
   void count_time();
+  void save_time();
   void await(phase::Preparing::Awaited what, std::string reason);
   void end_fetch();
   void fetch_detail();
@@ -239,10 +240,12 @@ class Run {
   void use_plan(const PlanPtr& plan);
   void begin_attempt();
   void compile_standby();
-  Report attempt_report() const;
+  Report attempt_report(bool is_final) const;
   std::string reason_for_waiting() const;
   void close_attempt();
   void dismiss_workers(bool returning = false);
+  bool is_past_time_limit() const;
+  void account_for_attempt(Duration age, Duration idle = {}, const UnderWay& under_way = {});
   void note_redone(double seconds, double idle = 0);
   void wait_again();
   void note_failure(const Setback& setback);
@@ -285,6 +288,7 @@ class Run {
   Phase phase_;
   CancelScope cancel_scope_;  ///< For whatever this phase has asked for.
   Instant counted_until_;
+  double seconds_saved_ = 0;
   Instant workers_seen_;
   Instant assigned_at_;
   bool has_new_copies_ = false;  ///< Workers have told of some since its checkpoints were last preserved.

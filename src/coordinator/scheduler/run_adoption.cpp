@@ -77,7 +77,9 @@ void Run::adopt(const PlanPtr& plan) {
   const protocol::AttemptId id{id_, record().attempts};
   checkpoints_->adopt_attempt(id.number, plan, booking.workers());
   CheckpointOrders orders;
-  for (const runtime::CheckpointName& name : adoption.charter().resumed) orders.resumes.push_back({name});
+  const protocol::Charter& charter = adoption.charter();
+  for (size_t index = 0; index < charter.resumed.size(); ++index)
+    orders.resumes.push_back({.name = charter.resumed[index], .inner = charter.resumed_inner[index]});
   auto adopted = std::make_unique<Attempt>(context_, id, plan, booking.workers(), detail_->get(), std::move(orders));
   enter(phase::Executing{{{std::move(booking), std::move(adopted)}, {context_.now()}}});
   attempt().adopt();

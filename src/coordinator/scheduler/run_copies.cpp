@@ -12,6 +12,11 @@ bool Run::wants(const protocol::CopyId& id, const HeldCopy& copy) const {
   return !detail_ || in<phase::Adopting>() || checkpoints_->wants(id, copy);
 }
 
+bool Run::evacuate() {
+  if (!detail_ || in<phase::Adopting>()) return true;
+  return checkpoints_->evacuate() || (in<phase::Attempting>() && attempt().may_read_copies());
+}
+
 /// Its booking stays meanwhile, so the others' next checkpoints find no room at partners, and go to the store.
 void Run::start_if_clear() {
   const auto* compiling = in<phase::Compiling>();

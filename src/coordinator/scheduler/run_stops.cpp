@@ -92,8 +92,8 @@ bool Run::weigh_checkpoint(const CheckpointLedger::Gathered& gathered) {
   const Duration asked_at = gathered.span.to - (context_.now() - stopping->stop.began);
   std::set<LoopId> saved = loops_saved_since(detail, attempt().plan(), asked_at - protocol::kHeartbeatPeriod);
   saved.insert(attempt().plan().outermost_loop(gathered.name));
-  const auto is_saved = [&](LoopId loop) { return saved.contains(loop); };
-  if (!std::ranges::all_of(attempt().outermost_loops_under_way(), is_saved)) return false;
+  const auto is_saved = [&](const auto& loop) { return saved.contains(loop.first); };
+  if (!std::ranges::all_of(attempt().loops_under_way().since, is_saved)) return false;
 
   if (!stopping->stop.is_voluntary()) return true;
   // More machines may have been drained meanwhile, and a run can't go back to its own.

@@ -8,16 +8,16 @@ namespace loomsplit::coordinator {
 /// an entry of a second log, whose data says where its tiles are. So it is shown as a logged value is: in order, once.
 class SaveOrder {
  public:
-  /// Of that log's entries. It bounds the scheduler's memory, as the quota bounds the values themselves.
-  static constexpr uint64_t kMaxListBytes = 256 << 20;
-
-  SaveOrder(const PlanPtr& plan, Log& saved) : plan_(plan), whole_(plan, saved, kMaxListBytes) {}
+  /// The quota bounds that log. `waiting_bytes` bounds those of its entries that wait here for earlier work.
+  SaveOrder(const PlanPtr& plan, Log& saved, EarlyValues& early, uint64_t waiting_bytes)
+      : plan_(plan), whole_(plan, saved, early, {waiting_bytes, /*is_for_waiting=*/true}) {}
 
   /// Gives the chunks of the value that this piece completes, if that is new.
   std::vector<store::ChunkRef> add(const protocol::LoggedValue& piece);
   /// As in `LogOrder`, for each piece.
   protocol::LogMarks take_marks();
   LogOrder& whole() { return whole_; }
+  const LogOrder& whole() const { return whole_; }
   /// Those of the values that the log has yet to reach.
   void append_chunks(std::vector<store::ChunkRef>& chunks) const;
 

@@ -12,9 +12,9 @@ constexpr uint8_t kFormatVersion = 1;
 template <>
 constexpr uint8_t kFormatVersion<ClusterRecord> = 2;
 template <>
-constexpr uint8_t kFormatVersion<RunRecord> = 3;
+constexpr uint8_t kFormatVersion<RunRecord> = 4;
 template <>
-constexpr uint8_t kFormatVersion<RunDetail> = 4;
+constexpr uint8_t kFormatVersion<RunDetail> = 5;
 
 struct ClusterVersion1 {
   ClusterRecord record;
@@ -29,6 +29,16 @@ struct RecordVersion1 {
 struct RecordVersion2 {
   RunRecord record;
   void serialize(auto& archive) { record.serialize_version_2(archive); }
+};
+
+struct RecordVersion3 {
+  RunRecord record;
+  void serialize(auto& archive) { record.serialize_version_3(archive); }
+};
+
+struct DetailVersion4 {
+  RunDetail detail;
+  void serialize(auto& archive) { detail.serialize_version_4(archive); }
 };
 
 struct DetailVersion3 {
@@ -121,10 +131,12 @@ T from_stored(ByteView bytes) {
     if (version == 1) return upgrade(codec::decode<DetailVersion1>(bytes.substr(1)));
     if (version == 2) return codec::decode<DetailVersion2>(bytes.substr(1)).detail;
     if (version == 3) return codec::decode<DetailVersion3>(bytes.substr(1)).detail;
+    if (version == 4) return codec::decode<DetailVersion4>(bytes.substr(1)).detail;
   }
   if constexpr (std::same_as<T, RunRecord>) {
     if (version == 1) return codec::decode<RecordVersion1>(bytes.substr(1)).record;
     if (version == 2) return codec::decode<RecordVersion2>(bytes.substr(1)).record;
+    if (version == 3) return codec::decode<RecordVersion3>(bytes.substr(1)).record;
   }
   require(version == kFormatVersion<T>, "a stored record has format {}, and this Loomsplit reads format {}: upgrade it",
           version, kFormatVersion<T>);
@@ -137,6 +149,7 @@ template Bytes to_stored(const RequestRecord&);
 template Bytes to_stored(const UsageRecord&);
 template Bytes to_stored(const RunDetail&);
 template Bytes to_stored(const std::vector<LogEntry>&);
+template Bytes to_stored(const std::vector<EarlyValue>&);
 template Bytes to_stored(const std::vector<StoredTile>&);
 template RunRecord from_stored(ByteView);
 template ClusterRecord from_stored(ByteView);
@@ -151,8 +164,17 @@ void append_tile_chunks(ByteView data, std::vector<store::ChunkRef>& chunks) {
   for (const StoredTile& tile : tiles_in(data)) append_chunks(tile.blob, chunks);
 }
 
-void append_sealed_chunks(const RunDetail& detail, const std::function<Bytes(const store::Blob&)>& read,
-                          std::vector<store::ChunkRef>& chunks) {
+void read_early_values(RunDetail& detail, const ReadBlob& read) {
+  for (EarlyValues* early : {&detail.early_values, &detail.early_saves}) {
+    for (auto& [values, blob] : early->segments) values = from_stored<std::vector<EarlyValue>>(read(blob));
+  }
+}
+
+void append_sealed_chunks(const RunDetail& detail, const ReadBlob& read, std::vector<store::ChunkRef>& chunks) {
+  for (const EarlyValues::Segment& segment : detail.early_saves.segments) {
+    for (const EarlyValue& value : from_stored<std::vector<EarlyValue>>(read(segment.blob)))
+      append_tile_chunks(value.data, chunks);
+  }
   for_each_build(detail, [&](const Log& /*log*/, const Log& saved) {
     for (const LogSegment& segment : saved.segments) {
       if (segment.blob.chunks.empty()) continue;
@@ -184,8 +206,11 @@ void append_made_chunks(const RunDetail& detail, bool may_execute, std::vector<s
     for (const LogSegment& segment : saved.segments) append_chunks(segment.blob, chunks);
     for (const LogEntry& entry : saved.tail) append_tile_chunks(entry.data, chunks);
   });
+  for (const EarlyValues* early : {&detail.early_values, &detail.early_saves}) {
+    for (const EarlyValues::Segment& segment : early->segments) append_chunks(segment.blob, chunks);
+  }
   if (!may_execute && !detail.keeps_state) return;
-  for (const EarlyValue& value : *detail.early_saves) append_tile_chunks(value.data, chunks);
+  detail.early_saves.for_each([&](const EarlyValue& value) { append_tile_chunks(value.data, chunks); });
   for (const Checkpoint& checkpoint : detail.checkpoints) {
     for (const protocol::SavedPieces& part : *checkpoint.parts) append_chunks(part.blob, chunks);
   }

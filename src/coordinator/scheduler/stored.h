@@ -1,6 +1,7 @@
 // What outlives a scheduler: small records in etcd, and each run's detail in the store.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <map>
 #include <set>
@@ -20,11 +21,21 @@
 
 namespace loomsplit::coordinator {
 
+/// What is known of the work that led to a checkpoint.
+struct Provenance {
+  /// An earlier operation that can fail may have yet to run, so the interpreter may never come to this state.
+  bool is_in_doubt = false;
+  Shared<runtime::Tally> inner;  ///< Of the loops within the iterations that it skips.
+
+  void serialize(auto& archive) { archive(is_in_doubt, inner); }
+};
+
 /// Holds for every attempt, so nothing in it names a worker.
 struct Checkpoint {
   runtime::CheckpointName name;
   Shared<std::vector<protocol::SavedPieces>> parts;
   store::Claim claim = store::kNoClaim;
+  Provenance provenance;  ///< It is stored at the end of the detail.
 
   void serialize(auto& archive) { archive(name, parts, claim); }
 };
@@ -93,6 +104,25 @@ struct EarlyValue {
   void serialize(auto& archive) { archive(stream, place, data); }
 };
 
+/// The values of one log that no attempt computes again. Most are in segments, so that each is written once.
+struct EarlyValues {
+  struct Segment {
+    Shared<std::vector<EarlyValue>> values;  ///< See `read_early_values`.
+    store::Blob blob;                        ///< A detail is written only once all its segments are.
+
+    void serialize(auto& archive) { archive(blob); }
+  };
+
+  Shared<std::vector<EarlyValue>> recent;
+  std::vector<Segment> segments;
+  std::optional<EarlyValue> overflow;  ///< The first that is known not to fit, without its data.
+
+  void for_each(const auto& visit) const {
+    for (const Segment& segment : segments) std::ranges::for_each(*segment.values, visit);
+    std::ranges::for_each(*recent, visit);
+  }
+};
+
 struct LoopReport {
   std::string name;
   uint32_t window = 0;
@@ -124,6 +154,8 @@ struct QuickCheckpoint {
   bool counts = false;  ///< Partners have had their copies.
   /// Who took each rank's copy, or was told to keep it. Nobody else's serves. It is stored at the end of the detail.
   std::set<std::pair<plan::Rank, ProcessMark>> keepers;
+  Provenance provenance;  ///< So are these two.
+  bool is_spare = false;  ///< See `runtime::ExtraMarks`. It stays with those who took it, unless the run stops.
 
   void serialize(auto& archive) { archive(name, attempt, pieces, point, executed, counts); }
 };
@@ -134,6 +166,8 @@ struct Exposure {
   std::map<runtime::CheckpointName, protocol::Span> spans;  ///< Of that attempt's checkpoints.
   std::vector<runtime::CheckpointName> inherited;           ///< The quick ones that it began with.
   double inherited_seconds = 0;                             ///< The work that only those held.
+  /// Once the attempt has ended, `inherited_seconds` is for the next, and this has what it was. It isn't stored.
+  double earlier_seconds = 0;
 
   void serialize(auto& archive) { archive(attempt, spans, inherited, inherited_seconds); }
 };
@@ -190,10 +224,10 @@ struct RunDetail {
   store::Blob timeline;
   RunLayout layout;   ///< Of the same attempt as `report`.
   std::string build;  ///< The one that wrote `checkpoints` and `log`.
-  Shared<std::vector<EarlyValue>> early_values;
+  EarlyValues early_values;
   std::vector<QuickCheckpoint> quick_checkpoints;
   Log saved;  ///< The values of `ls.save`. The data of its entries, and of `early_saves`, is for `tiles_in`.
-  Shared<std::vector<EarlyValue>> early_saves;
+  EarlyValues early_saves;
   bool keeps_state = false;  ///< The run has failed for good, and keeps what it takes to read its checkpoints.
   Shared<std::vector<Emitted>> earlier_builds;  ///< The oldest first.
   Exposure exposure;
@@ -205,6 +239,12 @@ struct RunDetail {
   /// Of both logs. Each only grows, so this tells which of two details has more.
   uint64_t entries() const { return log.entries + saved.entries; }
   void serialize(auto& archive) {
+    serialize_version_4(archive);
+    for (EarlyValues* early : {&early_values, &early_saves}) archive(early->segments, early->overflow);
+    for (Checkpoint& durable : checkpoints) archive(durable.provenance);
+    for (QuickCheckpoint& quick : quick_checkpoints) archive(quick.provenance, quick.is_spare);
+  }
+  void serialize_version_4(auto& archive) {
     serialize_version_3(archive);
     archive(log_samples);
     for (QuickCheckpoint& quick : quick_checkpoints) archive(quick.keepers);
@@ -214,8 +254,8 @@ struct RunDetail {
     archive(earlier_builds, exposure);
   }
   void serialize_version_2(auto& archive) {
-    archive(submission, checkpoints, log, report, outputs, timeline, layout, build, early_values, quick_checkpoints,
-            saved, early_saves, keeps_state);
+    archive(submission, checkpoints, log, report, outputs, timeline, layout, build, early_values.recent,
+            quick_checkpoints, saved, early_saves.recent, keeps_state);
   }
 };
 
@@ -289,13 +329,17 @@ struct RunRecord {
   double ended_age = 0;  ///< The cluster's age at that time.
   Seconds seconds;
   double time_limit = 0;
-  double limit_from = 0;  ///< What `seconds.execute` was when the time limit began, plus the work redone since.
+  double limit_from = 0;  ///< What `seconds.execute` was when the time limit began, plus the work to be redone since.
   uint64_t logged = 0;    ///< The log entries in `detail`.
   Document detail;
   std::vector<Move> moves;
   std::vector<Pause> pauses;
   SmallInputs small_inputs;
   ProcessMark crew = 0;  ///< Of the latest attempt, until a run that has ended has let go of it.
+  /// What `seconds.execute` was when the latest attempt began, until what that leaves to be redone is accounted for.
+  std::optional<double> attempt_from;
+  double to_redo = 0;  ///< The seconds that an attempt takes to get back to where the run had come.
+  Seconds in_metrics;  ///< What `seconds` were when it last ended.
 
   bool may_execute() const { return !has_ended(state) || resumable; }
   bool has_just_moved() const { return !moves.empty() && moves.back().attempt == attempts; }
@@ -304,6 +348,10 @@ struct RunRecord {
     return state == RunState::queued || (state == RunState::running && has_just_moved() && moves.back().set_aside);
   }
   void serialize(auto& archive) {
+    serialize_version_3(archive);
+    archive(attempt_from, to_redo, in_metrics);
+  }
+  void serialize_version_3(auto& archive) {
     serialize_version_2(archive);
     archive(pauses, small_inputs, crew);
   }
@@ -379,8 +427,8 @@ struct Changes {
   std::map<std::string, uint64_t> usage;  ///< The record of a user who has nothing is erased.
 };
 
-/// For the records above, `RunDetail`, and vectors of `LogEntry` or `StoredTile`. The first byte is the format's
-/// version.
+/// For the records above, `RunDetail`, and vectors of `LogEntry`, `EarlyValue` or `StoredTile`. The first byte is the
+/// format's version.
 template <class T>
 Bytes to_stored(const T& value);
 template <class T>
@@ -388,9 +436,11 @@ T from_stored(ByteView bytes);
 
 std::vector<StoredTile> tiles_in(ByteView data);
 void append_tile_chunks(ByteView data, std::vector<store::ChunkRef>& chunks);
+using ReadBlob = std::function<Bytes(const store::Blob&)>;
+/// Fills in the segments of early values, which only an attempt needs.
+void read_early_values(RunDetail& detail, const ReadBlob& read);
 /// Those of the saved values in full segments, which the functions below can't see.
-void append_sealed_chunks(const RunDetail& detail, const std::function<Bytes(const store::Blob&)>& read,
-                          std::vector<store::ChunkRef>& chunks);
+void append_sealed_chunks(const RunDetail& detail, const ReadBlob& read, std::vector<store::ChunkRef>& chunks);
 void append_chunks(const store::Blob& blob, std::vector<store::ChunkRef>& chunks);
 void append_chunks(const Submission& submission, std::vector<store::ChunkRef>& chunks);
 /// Those that the run has made. Checkpoints count only if it may execute again, or keeps its state.

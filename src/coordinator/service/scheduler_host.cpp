@@ -165,7 +165,12 @@ void SchedulerHost::release(store::Claim claim) {
 
 void SchedulerHost::load_detail(Document document, Done<RunDetail> done) {
   offload<RunDetail>(
-      resources_.for_store, [this, document = std::move(document)] { return read_detail(resources_.store, document); },
+      resources_.for_store,
+      [this, document = std::move(document)] {
+        RunDetail detail = read_detail(resources_.store, document);
+        read_early_values(detail, [this](const store::Blob& blob) { return resources_.store.read(blob); });
+        return detail;
+      },
       std::move(done));
 }
 

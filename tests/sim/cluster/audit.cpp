@@ -61,6 +61,7 @@ void audit_chunks(const Stage& stage, const RunRecord& record) {
   need(record.detail.blob, "the detail");
   const coordinator::RunDetail detail = stage.store.read(record.detail);
   for (const auto& segment : detail.log.segments) need(segment.blob, "a part of the log");
+  for (const auto& segment : detail.early_values.segments) need(segment.blob, "a part of the log");
   for (const auto& [name, array] : detail.outputs) need(array.blob, "an output");
   store::Blob saved;
   for (const auto& entry : stage.store.read(detail.saved)) coordinator::append_tile_chunks(entry.data, saved.chunks);
@@ -104,6 +105,18 @@ size_t audit_saved(const Stage& stage, const Job& job, const coordinator::Log& s
   }
   compare_emitted(job, /*saved=*/true, entries, complete);
   return most_tiles;
+}
+
+void audit_counts(const Job& job, const coordinator::Report& report) {
+  const std::vector<Loop>& loops = job.program.graph.loops;
+  for (const coordinator::LoopReport& loop : *report.loops) {
+    const auto& instances = job.truth.instances.at(std::ranges::find(loops, loop.name, &Loop::name) - loops.begin());
+    uint64_t iterations = 0;
+    for (const Instance& instance : instances) iterations += instance.trips;
+    expect(loop.leader.instances == instances.size() && loop.leader.iterations == iterations,
+           "counts: loop {} is said to have made {} iterations in {} instances, not {} in {}", loop.name,
+           loop.leader.iterations, loop.leader.instances, iterations, instances.size());
+  }
 }
 
 void audit_outputs(const Stage& stage, const Job& job, const coordinator::Outputs& outputs) {

@@ -16,6 +16,8 @@ void audit_start(Stage& stage, uint64_t epoch, const protocol::StartAttempt& ord
 void audit_log(const Job& job, const std::vector<coordinator::LogEntry>& entries, bool complete);
 /// The same for saved values, which it reads from the store. Gives the most tiles that one has.
 size_t audit_saved(const Stage& stage, const Job& job, const coordinator::Log& saved, bool complete);
+/// Of a run that has succeeded, however many attempts that took.
+void audit_counts(const Job& job, const coordinator::Report& report);
 void audit_outputs(const Stage& stage, const Job& job, const coordinator::Outputs& outputs);
 
 }  // namespace loomsplit::sim::cluster

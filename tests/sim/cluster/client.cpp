@@ -85,6 +85,7 @@ void Client::check(const RunView& view) {
     audited_ = saved_;
   }
   if (record.state == RunState::succeeded) audit_outputs(stage_, job, detail.outputs);
+  if (record.state == RunState::succeeded) audit_counts(job, detail.report);
   if (record.state == RunState::cancelled) {
     expect(may_be_cancelled_, "fault: run {} is cancelled unasked", run_);
     stage_.coverage.note(Feature::cancelled);

@@ -204,6 +204,28 @@ Job snapshots_job(Random& random) {
   return job;
 }
 
+Job overtaking_job() {
+  GraphBuilder builder;
+  const Type type{DType::float64, {1000}};
+  const NodeId start = builder.input("u", type);
+  for (const int device : {0, 1}) {
+    builder.set_device(device);
+    const Values state = builder.begin_loop({builder.scalar(int64_t{0}), start});
+    builder.begin_body(builder.op(Op::less, {state[0], builder.scalar(int64_t{device == 0 ? 400 : 40})}));
+    const NodeId next = builder.op(Op::sin, {state[1]});
+    if (device == 1) builder.emit("u", next);
+    if (device == 1) builder.save("step", state[0]);
+    const NodeId count = builder.op(Op::add, {state[0], builder.scalar(int64_t{1})});
+    builder.output(fmt::format("u{}", device), builder.end_loop({count, next})[1]);
+  }
+
+  Job job{.program = {.graph = prune(builder.finish())}, .task_time = std::chrono::milliseconds(50)};
+  job.program.inputs["u"] = {type, Bytes(type.bytes(), '?')};
+  job.options = {.workers = partition::kMaxWorkers, .checkpoint_every = 0.3};
+  job.truth = find_truth(job.program, UINT64_MAX).value();
+  return job;
+}
+
 bool is_heavy(const plan::Frame& frame, const plan::Task& task) {
   return task.kind == plan::TaskKind::compute && std::ranges::any_of(task.outputs, [&](plan::SlotId slot) {
            return std::cmp_equal(frame.slots[slot].bytes, kStripType.bytes());

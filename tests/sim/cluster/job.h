@@ -45,6 +45,8 @@ Job row_job(Random& random);
 Job solves_job();
 /// A loop that saves a divided array, and a view of it, in each iteration.
 Job snapshots_job(Random& random);
+/// A quick loop logs and saves much, beside a slow one that comes before it in the program.
+Job overtaking_job();
 
 /// Whether this task of a timed job does the work of an innermost iteration.
 bool is_heavy(const plan::Frame& frame, const plan::Task& task);

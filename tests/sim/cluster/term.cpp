@@ -177,7 +177,13 @@ void Term::release(store::Claim claim) {
 }
 
 void Term::load_detail(Document document, Done<RunDetail> done) {
-  use_store<RunDetail>([=, this] { return stage_.store.read(document); }, std::move(done));
+  use_store<RunDetail>(
+      [=, this] {
+        RunDetail detail = stage_.store.read(document);
+        read_early_values(detail, [this](const store::Blob& blob) { return stage_.store.read(blob); });
+        return detail;
+      },
+      std::move(done));
 }
 
 void Term::survey(store::Blob graph, Requester /*requester*/, Done<SurveyPtr> done) {

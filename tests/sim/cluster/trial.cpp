@@ -58,6 +58,8 @@ class Trial {
         troubled_cancellation();
       } else if (seed_ % 32 == 12) {
         partition();
+      } else if (seed_ % 128 == 63) {
+        overtaking();
       } else {
         random_.chance(0.3) ? drill() : storm();
       }
@@ -368,6 +370,24 @@ class Trial {
     const double redone = to_seconds(job.iteration_time * std::ssize(job.redone));
     expect(redone <= *job.options.checkpoint_every, "rework: {:.1f} s of a row of loops are done twice", redone);
     outcome_.coverage.note(row_skipped, job.iterating > 1);
+  }
+
+  /// A later loop's values wait for an earlier loop through any fault, and those that have no room are made again.
+  void overtaking() {
+    stage_.round_trip_us = 0;
+    stage_.policy = {.max_waiting_saves_bytes = random_.among<uint64_t>({3000, 1 << 20})};
+    Cluster cluster(stage_, 3);
+    cluster.submit(overtaking_job(), 0s);
+    for (int64_t faults = random_.between(0, 3); faults > 0; --faults) {
+      pass(up_to(8s));
+      const Party victim = random_.below(3);
+      if (random_.chance(0.5)) cluster.inflict(worker_crash, victim, 0, 1s);
+      const auto fault = static_cast<Feature>(random_.between(int(worker_crash), int(etcd_fails)));
+      cluster.inflict(fault, victim, (victim + 1) % 3, up_to(4s));
+    }
+    finish(cluster);
+    const auto is_for_saves = [](const auto& failure) { return failure.cause.starts_with("more saved values"); };
+    outcome_.coverage.note(saved_again, std::ranges::any_of(stage_.etcd.runs.at(1).failures, is_for_saves));
   }
 
   /// One run crashes the worker that it shares with another, which waits no longer than is stated and doesn't fail,

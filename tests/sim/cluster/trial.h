@@ -4,6 +4,7 @@
 // - hang, fault: every run ends, and fails only with the reference's error or when its time is up.
 // - output, logs: the reference's bits, and a prefix of its log, which is whole at the end. No value changes once
 //   shown.
+// - counts: a report has the reference's instances and iterations, however many attempts made them.
 // - once, lost: one run for a key, one result for a run, and one effect for a request. Nothing that was acknowledged or
 //   shown is taken back.
 // - late: no write takes effect after a later one of its client was acknowledged.

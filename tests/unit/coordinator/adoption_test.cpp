@@ -45,7 +45,10 @@ TEST_F(Adoptions, NeedThePlanThatCompilingGives) {
 }
 
 TEST_F(Adoptions, NeedTheCheckpointsThatTheAttemptBeganFrom) {
-  EXPECT_FALSE(change_scheduler([](protocol::AttemptClaim& claim) { claim.charter.resumed = {{kOuter, {}, 4}}; }));
+  EXPECT_FALSE(change_scheduler([](protocol::AttemptClaim& claim) {
+    claim.charter.resumed = {{kOuter, {}, 4}};
+    claim.charter.resumed_inner.resize(1);
+  }));
 }
 
 TEST_F(Adoptions, NeedTheLogThatWorkersWereToldIsSaved) {

@@ -116,7 +116,8 @@ TEST(Log, HasEachIterationOnceInOrderUnderReorderingAndRestarts) {
     }
     Log log;
     for (const size_t stop : {random() % 50, random() % 70, expected.size()}) {
-      LogOrder order(plan, log, 1 << 20);
+      EarlyValues early;
+      LogOrder order(plan, log, early, {1 << 20});
       std::vector<int64_t> left = expected;
       for (size_t sent = 0; sent < stop && !left.empty(); ++sent) {
         const auto in_flight = std::ranges::lower_bound(left, left[0] + 4) - left.begin();
@@ -135,7 +136,8 @@ TEST(Log, EndsAtItsBoundWhateverTheOrderOfArrival) {
   const PlanPtr plan = fake_plan(1, 0);
   const uint64_t room = 3 * footprint_of({"loss", {{"outer", 0}, {"inner", 0}}, {}, "x"});
   Log log;
-  LogOrder order(plan, log, room);
+  EarlyValues early;
+  LogOrder order(plan, log, early, {room});
   for (const int64_t iteration : {5, 4, 3, 1, 6, 0, 2}) order.add(loss(0, iteration));
   order.release_before(moment_of(kTake, 0, 2));
   EXPECT_THAT(positions(log.tail), ElementsAre(0, 1, 2));
@@ -154,7 +156,8 @@ TEST(Log, AFullOneKeepsSpacedSamplesUpToTheLastCertainValue) {
     Log log;
     LogSamples kept;
     for (const int64_t end : {kCertain / 2, kCertain}) {
-      LogOrder attempt(plan, log, kLogged * footprint_of({"loss", {{"outer", 0}, {"inner", 0}}, {}, "x"}),
+      EarlyValues early;
+      LogOrder attempt(plan, log, early, {kLogged * footprint_of({"loss", {{"outer", 0}, {"inner", 0}}, {}, "x"})},
                        LogSampler(kept));
       for (int64_t iteration = 0; iteration < end; ++iteration) {
         attempt.add(loss(0, iteration ^ 1));

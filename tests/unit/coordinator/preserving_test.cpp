@@ -276,6 +276,31 @@ TEST_F(Preserving, WorkIsAtRiskOnceItsCopiesHaveMadeRoom) {
   EXPECT_GT(world_.view(run_).work_at_risk->any, 9);
 }
 
+TEST_F(Preserving, CopiesThatARestartIsReadingMakeRoomOnlyOnceItHasThem) {
+  world_.crash(1);
+  ASSERT_THAT(world_.order(run_).resumes.at(0).held, SizeIs(1));
+  const RunId other = world_.submit({.devices = 3, .bytes = 3 * kWorkerMemory});
+  world_.pass(2s);
+  EXPECT_THAT(world_.workers[0].copies, SizeIs(2));
+  const protocol::AttemptId id = world_.order(run_).attempt;
+  for (FakeWorker& worker : world_.workers) worker.pulses[id] = {id, true, {.tasks = 1}};
+  world_.pass(3 * kTick);
+  EXPECT_TRUE(world_.executing(other));
+}
+
+TEST_F(Preserving, AQuickCheckpointOutlastsAnOutageOfTheStoreBeforeItMakesRoom) {
+  const Job large{.devices = 4, .bytes = 4 * kWorkerMemory};
+  world_.hold_compiles = true;
+  const RunId other = world_.submit(large);
+  world_.store_down = true;
+  world_.hold_compiles = false;
+  world_.pass(20s);
+  world_.store_down = false;
+  world_.pass(1s);
+  EXPECT_EQ(durable(), 1);
+  EXPECT_TRUE(world_.executing(other));
+}
+
 TEST(CrowdedWorkers, KeepAQuickCheckpointThroughACrashInTheNext) {
   World world(2, {}, /*per_machine=*/1);
   world.copy_bytes = 50 << 20;

@@ -22,20 +22,16 @@ TEST(FullLog, HasNoGapWhereACheckpointSkipsValuesThatDidNotFit) {
   const uint64_t room = 4 * footprint_of({"loss", {{"outer", 0}, {"inner", 0}}, {}, "x"});
   for (const int restarts : {1, 2}) {
     Log log;
-    LogOrder first(plan, log, room);
+    EarlyValues early;
+    LogOrder first(plan, log, early, {room});
     for (const int64_t iteration : {0, 1, 2}) first.add(loss(1, iteration));
     ASSERT_TRUE(first.can_keep(inner(1, 3)));
     first.keep(inner(1, 3));
     for (const int64_t iteration : {0, 1, 2}) first.add(loss(0, iteration));
     first.release_before(moment_of(kLoss, 0, 3));
-    std::vector<EarlyValue> kept = first.keep(inner(0, 3));
-    for (int restart = 1; restart < restarts; ++restart) {
-      LogOrder between(plan, log, room);
-      between.restore(kept);
-      kept = between.keep(inner(0, 4));
-    }
-    LogOrder last(plan, log, room);
-    last.restore(kept);
+    first.keep(inner(0, 3));
+    for (int restart = 1; restart < restarts; ++restart) LogOrder(plan, log, early, {room}).keep(inner(0, 4));
+    LogOrder last(plan, log, early, {room});
     last.release_before(plan::end_of_run());
     EXPECT_EQ(log.entries, 4);
     EXPECT_TRUE(log.truncated) << "after " << restarts << " restarts";

@@ -47,6 +47,7 @@ std::shared_ptr<CompiledPlan> fake_plan(size_t ranks, uint64_t bytes) {
   plan->names = PlanNames::of(graph);
   plan->logged[kLoss].stream = {1, kInner};
   plan->logged[kLoss].type.dtype = DType::boolean;
+  plan->fallible = {plan->order.position_of(2)};
   plan->loops.resize(2);
   plan->layout.loops = {{"outer"}, {"inner", plan::frame_of(kOuter)}};
   for (plan::Rank rank = 0; rank < ranks; ++rank) {
@@ -281,7 +282,7 @@ void World::send(ChannelId channel, protocol::ToWorker message) {
   }
   if (const auto* settled = std::get_if<protocol::CheckpointSettled>(&message)) {
     worker->settled.push_back(settled->loop);
-    worker->interval = settled->interval;
+    worker->interval = settled->interval.value_or(worker->interval);
   }
 }
 
@@ -315,7 +316,10 @@ void World::save(std::function<Bytes()> encode, Done<store::Blob> done) {
 }
 
 RunDetail World::detail_of(const Document& document) const {
-  return from_stored<RunDetail>(document.is_inline() ? document.text : blobs_.at(document.blob.chunks.at(0).digest));
+  const auto read = [this](const store::Blob& blob) { return blobs_.at(blob.chunks.at(0).digest); };
+  auto detail = from_stored<RunDetail>(document.is_inline() ? document.text : read(document.blob));
+  read_early_values(detail, read);
+  return detail;
 }
 
 void World::load_detail(Document document, Done<RunDetail> done) {

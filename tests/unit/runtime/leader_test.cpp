@@ -30,7 +30,7 @@ TEST(Leader, ReportsThatArriveTogetherDoNotOpenTheWindow) {
 }
 
 TEST(Leader, MarksTheExitOfAShortInstanceUnlessAnOuterCheckpointWillSkipItSoon) {
-  Marking marking{.every = 2s, .exit_after = 50ms};
+  Marking marking{.every = 2s, .extra = {.exit_after = 50ms}};
   Leader leader({.window = 32}, marking);
   Instant now;
   uint64_t instance = 0;
@@ -48,7 +48,7 @@ TEST(Leader, MarksTheExitOfAShortInstanceUnlessAnOuterCheckpointWillSkipItSoon) 
 
 TEST(Leader, AnExitThatIsToBeSavedWaitsForTheLastCheckpointButNotForLong) {
   for (const bool is_settled : {true, false}) {
-    Marking marking{.every = 2s, .exit_after = 50ms};
+    Marking marking{.every = 2s, .extra = {.exit_after = 50ms}};
     Leader leader({.window = 32}, marking);
     const Instant start;
     leader.enter({}, /*resumed=*/false, start);
@@ -65,7 +65,7 @@ TEST(Leader, AnExitThatIsToBeSavedWaitsForTheLastCheckpointButNotForLong) {
 
 TEST(Leader, AGroupWaitsForItsWorkOnlyWhereItsExitMayBeSaved) {
   for (const uint32_t depth : {1, 4}) {
-    Marking marking{.every = 2s, .exit_after = 50ms};
+    Marking marking{.every = 2s, .extra = {.exit_after = 50ms}};
     Leader leader({.window = 32, .depth = depth, .is_group = true}, marking);
     Instant now;
     uint64_t instance = 0;
@@ -80,6 +80,38 @@ TEST(Leader, AGroupWaitsForItsWorkOnlyWhereItsExitMayBeSaved) {
     EXPECT_EQ(waits(0s), depth == 1);
     EXPECT_FALSE(waits(500ms));
     EXPECT_EQ(waits(3s), depth == 1);
+  }
+}
+
+TEST(Leader, MarksEveryExitOnceARowHasSpentItsAllowance) {
+  Row row;
+  Instant now;
+  const auto marks_exit = [&](uint64_t instance) {
+    Marking marking{.every = 5s, .extra = {.exit_after = 5s, .row_allowance = 5s}, .row = &row};
+    Leader leader({.window = 32}, marking);
+    leader.enter({instance, 0}, /*resumed=*/false, now);
+    leader.decide(true, 0, now);
+    leader.decide(false, 1, now += 1s);
+    return marking.open;
+  };
+  for (const uint64_t instance : {0, 1}) {
+    for (int loop = 0; loop < 20; ++loop) EXPECT_EQ(marks_exit(instance), loop >= 4) << loop;
+  }
+}
+
+TEST(Leader, MarksSpareCheckpointsOnlyBetweenIterationsThatACancelCannotAwait) {
+  for (const Duration iteration : {200ms, 1000ms}) {
+    Marking marking{.every = 10s, .extra = {.spare_after = 1ms}};
+    Leader leader({.window = 1}, marking);
+    Instant now;
+    leader.enter({}, /*resumed=*/false, now);
+    int spare = 0, real = 0;
+    for (uint64_t done = 0; now <= Instant() + 20s; now += iteration, marking.settle()) {
+      leader.decide(true, done++, now);
+      if (marking.open) ++(marking.is_spare ? spare : real);
+    }
+    EXPECT_EQ(real, 2);
+    EXPECT_EQ(spare, iteration == 1s ? 18 : 0);
   }
 }
 

@@ -1,0 +1,223 @@
+// Little work is redone, and the accounts of states, time and iterations are true.
+#include "protocol/replay_buffer.h"
+#include "unit/coordinator/world.h"
+
+namespace loomsplit::coordinator {
+namespace {
+
+using runtime::CheckpointName;
+using ::testing::DoubleNear;
+using ::testing::SizeIs;
+
+CheckpointName outer(int64_t iteration) { return {kOuter, {}, iteration}; }
+CheckpointName inner(int64_t parent, int64_t iteration) { return {kInner, {{kOuter, parent}}, iteration}; }
+
+protocol::LoggedValue loss(int64_t parent, int64_t iteration) {
+  return {kLoss, {{kOuter, parent}, {kInner, iteration}}, Bytes(1, '\1')};
+}
+
+const uint64_t kEntryBytes = footprint_of({"loss", {{"outer", 0}, {"inner", 0}}, {}, "x"});
+
+void change_scheduler(World& world, bool workers_go_on, Duration gap = {}) {
+  std::vector<FakeWorker> before = world.workers;
+  world.replace_scheduler();
+  world.pass(gap);
+  for (size_t index = 0; index < before.size(); ++index) {
+    FakeWorker& worker = world.workers[index];
+    worker.hello.claims.clear();
+    if (!workers_go_on) before[index].attempts.clear();
+    for (const auto& [run, order] : before[index].attempts)
+      worker.hello.claims.push_back(protocol::ReplayBuffer(order).claim());
+    world.join(index);
+    if (workers_go_on) worker.attempts = before[index].attempts;
+  }
+  world.pass(kForClaims);
+}
+
+/// Of a run on one worker.
+void take(World& world, RunId run, protocol::CheckpointPart part) {
+  const protocol::CopyId copy{part.attempt = world.order(run).attempt, part.name};
+  part.pieces = {{.box = {{0}, {1}}}};
+  world.workers[0].copies.insert(copy);
+  world.say(0, protocol::CopyHeld{copy, world.copy_bytes, protocol::CopyHeld::State::taken});
+  world.say(0, std::move(part));
+}
+
+TEST(State, IsInDoubtUntilNothingBeforeItCanFail) {
+  World world(2);
+  const RunId run = world.submit();
+  const auto doubts = [&] {
+    std::vector<bool> all;
+    for (const Checkpoint& kept : world.durable_detail(run).checkpoints) all.push_back(kept.provenance.is_in_doubt);
+    return all;
+  };
+  world.checkpoint(run, outer(1));
+  world.checkpoint(run, inner(2, 5));
+  EXPECT_THAT(doubts(), ElementsAre(false, true));
+  world.say(0, protocol::Logged{world.order(run).attempt, {}, plan::end_of_run()});
+  world.say(1, protocol::Logged{world.order(run).attempt, {}, moment_of(kTake, 1, 9)});
+  world.ask(call::Cancel{run});
+  world.pass(1s);
+  EXPECT_THAT(doubts(), ElementsAre(false, true));
+
+  world.ask(call::Resume{run});
+  EXPECT_THAT(world.order(run).resumes, SizeIs(2));
+  for (const size_t worker : {0, 1})
+    world.say(worker, protocol::Logged{world.order(run).attempt, {}, moment_of(kLoss, 2, 5)});
+  EXPECT_THAT(doubts(), ElementsAre(false, false));
+}
+
+TEST(LaterLoop, TakesCheckpointsHoweverManyOfItsValuesWait) {
+  constexpr int64_t kEach = 20'000, kRoom = 3 * kEach + 7;
+  World world(1, {.max_logged_bytes = kRoom * kEntryBytes});
+  const RunId run = world.submit();
+  for (int64_t end = kEach; end <= 5 * kEach; end += kEach) {
+    protocol::Logged logged{world.order(run).attempt, {}, moment_of(kLoss, 0, 0)};
+    for (int64_t iteration = end - kEach; iteration < end; ++iteration) logged.values.push_back(loss(1, iteration));
+    world.say(0, std::move(logged));
+    world.checkpoint(run, inner(1, end));
+    ASSERT_EQ(world.durable_detail(run).checkpoints.back().name, inner(1, end));
+    EXPECT_LT(world.records.at(run).detail.bytes, 10'000) << "each value is written once";
+  }
+  change_scheduler(world, /*workers_go_on=*/false);
+  world.finish(run);
+  const RunDetail detail = world.durable_detail(run);
+  EXPECT_EQ(detail.log.entries, kRoom);
+  EXPECT_TRUE(detail.log.truncated);
+  EXPECT_THAT(detail.early_values.segments, IsEmpty());
+}
+
+TEST(LaterLoop, IsAtRiskThoughAnotherTakesCheckpoints) {
+  const auto plan = fake_plan(1, 0);
+  RunDetail detail{.checkpoints = {{{0, {}, 90}}, {{1, {}, 10}}}};
+  detail.exposure.spans = {{{0, {}, 90}, {1s, 29s}}, {{1, {}, 10}, {1s, 5s}}};
+  EXPECT_EQ(work_at_risk(detail, 30s, {}, {plan.get(), {{0, 2s}}}).any, 2);
+  EXPECT_EQ(work_at_risk(detail, 30s, {}, {plan.get(), {{0, 2s}, {1, 2s}}}).any, 26);
+}
+
+TEST(ListOfSavedValues, HasNoBoundAndGoesOnAfterThoseThatHadNoRoomToWait) {
+  const PlanPtr plan = fake_plan(1, 0);
+  const LogOrder::Room room{4 * kEntryBytes, /*is_for_waiting=*/true};
+  Log list;
+  EarlyValues early;
+  LogOrder first(plan, list, early, room);
+  for (int64_t iteration = 0; iteration < 100; ++iteration) {
+    first.add(loss(0, iteration));
+    first.release_before(moment_of(kTake, 0, iteration));
+  }
+  for (int64_t iteration = 0; iteration < 6; ++iteration) first.add(loss(1, iteration));
+  EXPECT_TRUE(first.can_keep(inner(1, 4)));
+  EXPECT_FALSE(first.can_keep(inner(1, 5)) || first.is_stuck());
+  first.release_before(plan::end_of_run());
+  EXPECT_TRUE(first.is_stuck());
+
+  LogOrder second(plan, list, early, room);
+  for (int64_t iteration = 0; iteration < 6; ++iteration) second.add(loss(1, iteration));
+  second.release_before(plan::end_of_run());
+  EXPECT_FALSE(second.is_stuck() || list.truncated);
+  EXPECT_EQ(list.entries, 106);
+}
+
+TEST(SpareCheckpoint, StaysWithItsWorkerUntilTheRunIsCancelled) {
+  World world(1);
+  const RunId run = world.submit();
+  for (const int64_t iteration : {1, 2}) take(world, run, {.name = outer(iteration), .is_spare = true});
+  world.pass(1min);
+  EXPECT_THAT(world.workers[0].settled, SizeIs(2));
+  EXPECT_THAT(world.workers[0].copies, SizeIs(1));
+  EXPECT_THAT(world.claims, IsEmpty());
+  world.ask(call::Cancel{run});
+  world.pass(700ms);
+  EXPECT_FALSE(world.executing(run));
+  EXPECT_EQ(world.durable_detail(run).checkpoints.at(0).name, outer(2));
+}
+
+TEST(SpareCheckpoint, IsDroppedWhereItHasNoRoom) {
+  World world(1);
+  const RunId run = world.submit({.bytes = kWorkerMemory});
+  take(world, run, {.name = outer(1), .is_spare = true});
+  EXPECT_THAT(world.workers[0].settled, SizeIs(1));
+  EXPECT_THAT(world.workers[0].copies, IsEmpty());
+}
+
+TEST(Counts, IncludeWhatEveryEarlierAttemptDid) {
+  World world(1);
+  const RunId run = world.submit();
+  const auto iterations = [&] {
+    const Report report = world.view(run).report.value_or(world.durable_detail(run).report);
+    return std::vector{report.loops->at(kOuter).leader.iterations, report.loops->at(kInner).leader.iterations};
+  };
+  const auto stop_at = [&](protocol::CheckpointPart part) {
+    world.pass(1s);
+    world.ask(call::Cancel{run});
+    take(world, run, std::move(part));
+    world.pass(1s);
+  };
+  stop_at({.name = outer(2), .inner = {{kInner, 2, 20, 10}}, .stats = {{{{kOuter, 0, 2}, {kInner, 2, 20}}}}});
+  EXPECT_THAT(iterations(), ElementsAre(2, 20));
+  world.ask(call::Resume{run});
+  EXPECT_THAT(iterations(), ElementsAre(0, 0)) << "it isn't iterating yet";
+  stop_at({.name = outer(3), .inner = {{kInner, 1, 7, 7}}});
+  world.ask(call::Resume{run});
+  change_scheduler(world, /*workers_go_on=*/true);
+  world.finish(run);
+  EXPECT_THAT(iterations(), ElementsAre(3 + 5, 27 + 50));
+}
+
+TEST(Metrics, CountEachSecondOnce) {
+  World world(1);
+  const RunId run = world.submit();
+  for (int round = 0; round < 3; ++round) {
+    world.ask(call::Resume{run});
+    world.pass(10s);
+    world.ask(call::Cancel{run});
+  }
+  EXPECT_THAT(world.ask(call::Count{}).counters.seconds.execute, DoubleNear(world.record(run).seconds.execute, 1e-6));
+}
+
+double seconds_until_it_fails(World& world, RunId run) {
+  double seconds = 0;
+  for (; seconds < 200 && world.record(run).state != RunState::failed; ++seconds) world.pass(1s);
+  return seconds;
+}
+
+TEST(TimeLimit, CountsWhatAnAttemptDidUnderEarlierSchedulers) {
+  World world(1);
+  const RunId run = world.submit({.options = {.checkpoint_every = 0, .time_limit = 30}});
+  for (int round = 0; round < 3; ++round) {
+    world.pass(4s);
+    change_scheduler(world, /*workers_go_on=*/true, 4s - kForClaims);
+  }
+  EXPECT_THAT(seconds_until_it_fails(world, run), DoubleNear(6, 1.5));
+  EXPECT_EQ(world.record(run).attempts, 1);
+}
+
+TEST(TimeLimit, LeavesOutWhatIsRedoneAfterTheWholeClusterRestarts) {
+  World world(1);
+  const RunId run = world.submit({.options = {.time_limit = 40}});
+  world.pass(10s);
+  world.checkpoint(run, outer(1));
+  world.pass(22s);
+  change_scheduler(world, /*workers_go_on=*/false);
+  EXPECT_GE(world.record(run).seconds.execute, 27) << "the time is saved now and then";
+  EXPECT_THAT(seconds_until_it_fails(world, run), DoubleNear(30, 1.5));
+}
+
+TEST(TimeLimit, LeavesOutWhatEachResumeRedoes) {
+  World world(1);
+  const RunId run = world.submit();
+  world.pass(25s);
+  world.entered = 20s;
+  world.ask(call::Cancel{run});
+  world.checkpoint(run, outer(1));
+  change_scheduler(world, /*workers_go_on=*/false);
+  world.ask(call::Resume{run, 5});
+  world.pass(3s);
+  world.ask(call::Cancel{run});
+  world.pass(1s);
+  world.ask(call::Resume{run, 5});
+  EXPECT_THAT(seconds_until_it_fails(world, run), DoubleNear(25, 1.5));
+}
+
+}  // namespace
+}  // namespace loomsplit::coordinator

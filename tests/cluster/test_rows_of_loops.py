@@ -61,7 +61,7 @@ def test_a_row_whose_large_results_are_all_read_at_its_end_is_saved_too():
         kept = [x := ls.fori_loop(0, trips[stage], lambda _, x: ls.sin(x), x) for stage in range(40)]
         return ls.fori_loop(0, 2**62, lambda _, x: ls.sin(x), ls.add_n([each * x for each in kept]), name="last")
 
-    inputs = {"x": np.tile(X, 4), "trips": np.full(40, 10)}
+    inputs = {"x": np.tile(X, 4), "trips": np.full(40, 50)}
     with ls.LocalCluster(workers=1, worker_memory="2GB") as cluster:
         run = cluster.submit(ls.trace(program, **inputs), inputs, checkpoint_every=0.4)
         eventually(lambda: run.status().get("loops", {}).get("last", {}).get("iterations"), 60)

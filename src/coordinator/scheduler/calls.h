@@ -38,6 +38,9 @@ struct WorkAtRisk {
   void serialize(auto& archive) { archive(any, durable); }
 };
 
+/// What a run that has stopped is still storing, unless the store refuses it.
+enum class Unstored : uint8_t { nothing, checkpoint, values };
+
 struct RunView {
   RunRecord record;
   std::optional<Waiting> waiting;
@@ -46,8 +49,9 @@ struct RunView {
   double date = 0;
   std::optional<RunLayout> layout;  ///< With `report`, for `call::Outline`.
   std::optional<WorkAtRisk> work_at_risk;
+  Unstored unstored = Unstored::nothing;
 
-  void serialize(auto& archive) { archive(record, waiting, report, at_rest, date, layout, work_at_risk); }
+  void serialize(auto& archive) { archive(record, waiting, report, at_rest, date, layout, work_at_risk, unstored); }
 };
 
 struct RunPage {
@@ -107,9 +111,10 @@ struct Census {
   std::map<std::string, uint32_t> workers;  ///< By state.
   std::string outdone;                      ///< Why another coordinator is about to take over, if one is.
   std::vector<std::string> problems;
+  bool is_storing = false;  ///< See `Unstored`.
 
   void serialize(auto& archive) {
-    archive(counters, unfinished, waiting, retained, connected, workers, outdone, problems);
+    archive(counters, unfinished, waiting, retained, connected, workers, outdone, problems, is_storing);
   }
 };
 
@@ -176,8 +181,9 @@ struct Watch {
   RunId run = 0;
   Duration wait{};
   std::optional<uint64_t> logged;
+  bool awaits_checkpoint = false;  ///< With `logged`: the end of the log isn't enough.
 
-  void serialize(auto& archive) { archive(run, wait, logged); }
+  void serialize(auto& archive) { archive(run, wait, logged, awaits_checkpoint); }
 };
 
 struct Cancel {

@@ -78,6 +78,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   /// For a run that won't start soon: brings them to the store, and tries again for as long as it may be resumed.
   void preserve();
   bool is_preserving() const { return securing_ && !securing_->done; }
+  bool is_storing() const { return !is_in_trouble() && !transfers_.empty(); }
   /// It has tried each holder, and goes on trying.
   bool is_in_trouble() const { return securing_ && securing_->failed_rounds > 1; }
   /// Stores the quick checkpoints that aren't durable, with three tries each, and more during an outage of the whole

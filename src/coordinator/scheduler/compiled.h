@@ -114,7 +114,7 @@ struct CompiledPlan {
   /// The large constants that the partitioner made, and large plans. It must be kept for as long as this is.
   store::Blob annex;
   uint64_t footprint = 0;
-  bool is_slow_to_tune = false;  ///< A hasty plan would have been compiled much sooner.
+  bool is_slow_to_tune = false;          ///< A hasty plan would have been compiled much sooner.
   std::vector<plan::Position> fallible;  ///< Of the root frame's operations and loops that can fail, in order.
 
   /// How many there are. Their groups follow them, and then the rounds of exchanges, which take no checkpoints.

@@ -475,6 +475,7 @@ void Run::describe(RunView& view) const {
   }
   if (const auto age = is_executing() ? attempt().age() : std::nullopt)
     view.work_at_risk = work_at_risk(detail_->get(), *age, checkpoints_->weakened(), attempt().loops_under_way());
+  view.unstored = unstored();
   if (std::string reason = reason_for_waiting(); !reason.empty()) view.waiting = Waiting{.reason = std::move(reason)};
 }
 
@@ -485,7 +486,8 @@ std::string Run::reason_for_waiting() const {
     return "its last values can't be stored yet: " + detail_->trouble();
   if (has_ended(record().state) && detail_ && checkpoints_->is_in_trouble())
     return "its last checkpoint can't be stored yet";
-  if (has_ended(record().state)) return "";
+  if (has_ended(record().state))
+    return record().resumable && unstored() != Unstored::nothing ? "its last checkpoint is being saved" : "";
   if (in<phase::Securing>() || is_winding_down()) return "its checkpoint is being saved";
   if (const auto* adopting = in<phase::Adopting>(); adopting && !adopting->not_before) {
     if (context_.pool.connected() == 0) return "no worker is available";

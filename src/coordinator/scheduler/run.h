@@ -97,6 +97,7 @@ class Run {
   /// If it has its plan, and the copies that are in its way may go.
   void start_if_clear();
   bool depends_on(const protocol::CopyId& id) const { return !detail_ || checkpoints_->depends_on(id); }
+  Unstored unstored() const;
   void hear_of_copy() { has_new_copies_ = true; }
   void receive(const Worker& sender, protocol::CopySpread spread);
   bool wants(const protocol::CopyId& id, const HeldCopy& copy) const;

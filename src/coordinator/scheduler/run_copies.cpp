@@ -32,6 +32,15 @@ void Run::start_if_clear() {
   if (!waits) begin_attempt();
 }
 
+Unstored Run::unstored() const {
+  if (is_winding_down()) return Unstored::values;
+  if (!in<phase::Ended>() && !(in<phase::Waiting>() && record().takes_turns()) && !is_being_set_aside())
+    return Unstored::nothing;
+  if (detail_ && !detail_->trouble().empty()) return Unstored::nothing;
+  if (detail_ && !detail_->at_rest()) return Unstored::values;
+  return (detail_ ? checkpoints_->is_storing() : has_new_copies_) ? Unstored::checkpoint : Unstored::nothing;
+}
+
 void Run::preserve_checkpoints() {
   has_new_copies_ = false;
   checkpoints_->preserve();

@@ -130,7 +130,9 @@ bool Scheduler::is_at_rest(RunId id) const {
 
 bool Scheduler::is_satisfied(const call::Watch& watch) const {
   const RunRecord& record = context_.registry.at(watch.run);
-  return watch.logged ? record.logged > *watch.logged || is_at_rest(watch.run) : has_ended(record.state);
+  if (!watch.logged) return has_ended(record.state);
+  if (record.logged > *watch.logged || is_at_rest(watch.run)) return true;
+  return !watch.awaits_checkpoint && has_ended(record.state) && runs_.at(watch.run)->unstored() == Unstored::checkpoint;
 }
 
 RunView Scheduler::view(RunId id) {
@@ -284,6 +286,7 @@ Census Scheduler::answer(const Caller& /*caller*/, const call::Count& /*count*/)
                 .connected = static_cast<uint32_t>(context_.pool.connected())};
   census.counters.compiles = context_.plans.compiles();
   for (const auto& [id, worker] : context_.pool.all()) ++census.workers[std::string(worker.state())];
+  for (const auto& [id, run] : runs_) census.is_storing = census.is_storing || run->unstored() != Unstored::nothing;
   handover_.describe(census, context_.now());
   context_.pool.describe(census.problems);
   if (!obstacle_to_collection_.empty()) census.problems.push_back("nothing is collected: " + obstacle_to_collection_);

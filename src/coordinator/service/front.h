@@ -64,7 +64,7 @@ class Front : public RunService {
   void add_store_troubles(Health& health, const CoordinatorsHealth& coordinators) const;
   void add_recovery(Health& health, const CoordinatorsHealth& coordinators);
   RunView with_report(RunView view);
-  RunRecord settled_record(const Caller& caller, RunId run);
+  RunView settled_view(const Caller& caller, RunId run, bool awaits_checkpoint = false);
 
   Router& router_;
   state::Etcd& etcd_;

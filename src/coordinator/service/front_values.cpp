@@ -53,11 +53,15 @@ LogPage Front::logged(const Caller& caller, RunId run, uint64_t from, Duration w
       return page;
     }
   }
-  RunView view = router_.call(caller, call::Watch{run, capped(wait), from});
+  // One who follows the log is told of its end only once the run is put away.
+  const auto follow = [&](uint64_t logged) {
+    return router_.call(caller, call::Watch{run, capped(wait), logged, /*awaits_checkpoint=*/true});
+  };
+  RunView view = follow(from);
   const auto has_no_news = [&] { return view.record.logged <= from && !view.at_rest; };
   // A run can end a moment before its last values are stored. A caller who doesn't wait stops at an empty page.
   const auto would_mislead = [&] {
-    return wait <= Duration{} && has_ended(view.record.state) && has_no_news() && !view.waiting;
+    return wait <= Duration{} && has_ended(view.record.state) && has_no_news() && view.unstored == Unstored::values;
   };
   if (would_mislead()) view = router_.call(caller, call::Watch{run, kSettlingTime, from});
   if (would_mislead())
@@ -72,29 +76,33 @@ LogPage Front::logged(const Caller& caller, RunId run, uint64_t from, Duration w
   page.entries = read_log(store_, std::move(log), first);
   if (!page.entries.empty()) page.next = first + page.entries.size();
   page.complete = view.at_rest && first + page.entries.size() >= view.record.logged;
-  if (page.entries.empty() && !view.at_rest) router_.call(caller, call::Watch{run, capped(wait), first});
+  if (page.entries.empty() && !view.at_rest) follow(first);
   return page;
 }
 
 std::vector<LogSample> Front::log_samples(const Caller& caller, RunId run) {
-  RunDetail detail = read_detail(store_, settled_record(caller, run).detail);
+  RunDetail detail = read_detail(store_, settled_view(caller, run).record.detail);
   std::vector<LogSample> samples;
   for (auto& [stream, kept] : detail.log_samples.streams) std::ranges::move(kept.samples, std::back_inserter(samples));
   return samples;
 }
 
-/// A run can end a moment before its last values and its last checkpoint are stored. If the store refuses them, what
-/// it has is given.
-RunRecord Front::settled_record(const Caller& caller, RunId run) {
+/// A run can end a moment before its last values are stored. If the store refuses them, what it has is given.
+RunView Front::settled_view(const Caller& caller, RunId run, bool awaits_checkpoint) {
+  constexpr double kSecondsForACheckpoint = 15;  // Clients try for longer.
   RunView view = router_.call(caller, call::Watch{run});
-  const auto is_settling = [&] { return has_ended(view.record.state) && !view.at_rest && !view.waiting; };
-  if (is_settling()) view = router_.call(caller, call::Watch{run, kSettlingTime, UINT64_MAX});
+  const auto is_settling = [&] {
+    if (!has_ended(view.record.state) || view.unstored == Unstored::nothing) return false;
+    return view.unstored == Unstored::values ||
+           (awaits_checkpoint && std::abs(view.date - view.record.ended_at) < kSecondsForACheckpoint);
+  };
+  if (is_settling()) view = router_.call(caller, call::Watch{run, kSettlingTime, UINT64_MAX, awaits_checkpoint});
   if (is_settling()) fail(ErrorKind::unavailable, "run {} has ended, but its last values have yet to be stored", run);
-  return std::move(view.record);
+  return view;
 }
 
 SavedPage Front::saved(const Caller& caller, RunId run, uint64_t from, const std::optional<std::string>& build) {
-  const RunRecord record = settled_record(caller, run);
+  const RunRecord record = settled_view(caller, run).record;
   std::vector<Emitted> all = by_build(read_detail(store_, record.detail));
   Emitted& chosen = from > 0                        ? holder_of(all, from - 1)
                     : build || record.may_execute() ? longest(all, &Emitted::saved, build)
@@ -108,7 +116,7 @@ SavedPage Front::saved(const Caller& caller, RunId run, uint64_t from, const std
 }
 
 TiledArray Front::saved_value(const Caller& caller, RunId run, uint64_t index) {
-  std::vector<Emitted> all = by_build(read_detail(store_, settled_record(caller, run).detail));
+  std::vector<Emitted> all = by_build(read_detail(store_, settled_view(caller, run).record.detail));
   Log& log = holder_of(all, index).saved;
   if (index < log.dropped() || index >= log.entries) fail(ErrorKind::not_found, "there is no saved value {}", index);
   const LogEntry entry = read_log(store_, std::move(log), index).at(0);
@@ -116,7 +124,8 @@ TiledArray Front::saved_value(const Caller& caller, RunId run, uint64_t index) {
 }
 
 std::vector<LoopState> Front::states(const Caller& caller, RunId run, const std::optional<std::string>& loop) {
-  const RunRecord record = settled_record(caller, run);
+  const RunView view = settled_view(caller, run, /*awaits_checkpoint=*/true);
+  const RunRecord& record = view.record;
   const RunDetail detail = read_detail(store_, record.detail);
   std::string_view reason;
   if (!record.may_execute() && !detail.keeps_state) {
@@ -124,6 +133,8 @@ std::vector<LoopState> Front::states(const Caller& caller, RunId run, const std:
                                                  : "it failed before its first checkpoint";
   } else if (!detail.checkpoints.empty() && detail.build != protocol::this_build()) {
     reason = "another build of Loomsplit wrote its checkpoints";
+  } else if (detail.checkpoints.empty() && view.unstored == Unstored::checkpoint) {
+    reason = "its checkpoint is still being saved, so ask again later";
   }
   if (reason.empty()) {
     const RunDetail needed{.submission = detail.submission, .checkpoints = detail.checkpoints};

@@ -84,6 +84,16 @@ TEST_F(Preserving, OutlastsAStoreThatIsDownOrFull) {
   expect_rest_at(1);
 }
 
+TEST_F(Preserving, HoldsUpNoReaderOfTheLogAndSaysThatItGoesOn) {
+  set_spreading(false);
+  const auto reader = world_.start_call({{"ann"}, call::Watch{run_, 20s, 0}});
+  cancel();
+  ASSERT_TRUE(reader->has_value());
+  EXPECT_EQ(std::get<RunView>(**reader).unstored, Unstored::checkpoint);
+  EXPECT_THAT(world_.view(run_).waiting.value().reason, HasSubstr("being saved"));
+  EXPECT_TRUE(world_.ask(call::Count{}).is_storing);
+}
+
 TEST_F(Preserving, EndsWhenTheRunIsDeleted) {
   world_.store_full = true;
   cancel();

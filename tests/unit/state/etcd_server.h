@@ -102,6 +102,7 @@ class EtcdServer {
     ensure(pid >= 0, "can't start etcd");
     if (pid == 0) {
       prctl(PR_SET_PDEATHSIG, SIGKILL);
+      setsid();  // A process group that is orphaned while one of it is paused gets SIGHUP.
       dup2(open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600), STDERR_FILENO);
       dup2(STDERR_FILENO, STDOUT_FILENO);
       execvp(argv[0], argv.data());

@@ -121,7 +121,13 @@ Json Session::send(const std::string& method, const std::string& target, const J
 }
 
 void Session::check_release(const std::stop_token& stop) {
-  const Json health = api::parse_object(exchange({.target = "/v1/health", .stop = stop}));
+  Json health;
+  try {
+    health = api::parse_object(exchange({.target = "/v1/health", .stop = stop}));
+  } catch (const Error& error) {
+    if (error.kind() != ErrorKind::refused) throw;
+    return;  // A full cluster may still answer a key's retry, and any that says so checks the release itself.
+  }
   reference::require_same_bits(reference::this_release(), health.value("release", "0.1.0"));
 }
 

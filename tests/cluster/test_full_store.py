@@ -74,7 +74,8 @@ def a_cancelled_run_is_read_and_deleted(cluster, disk):
 
 
 def health_says_so_and_it_starts_again(cluster, disk):
-    upload = cluster.upload(noise(20))
+    upload, graph = cluster.upload(noise(20)), ls.trace(lambda x: -x, x=0.0)
+    earlier = cluster.submit(graph, {"x": 2.0}, key="earlier").wait(60)["id"]
     with open(f"{disk}/filler", "wb") as filler:
         os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(disk).free - 10 * MIB)
     eventually(lambda: http("GET", f"{cluster.url}/v1/health").status_code == 503)
@@ -82,7 +83,8 @@ def health_says_so_and_it_starts_again(cluster, disk):
     with ls.LocalCluster(workers=1, dir=f"{disk}/cluster") as again:
         eventually(lambda: http("GET", f"{again.url}/v1/health").status_code == 503)
         with pytest.raises(ls.Refused, match="disk is full"):
-            again.submit(ls.trace(lambda x: -x, x=0.0), {"x": 1.0})
+            again.submit(graph, {"x": 1.0})
+        assert again.submit(graph, {"x": 2.0}, key="earlier").id == earlier
         again.uploaded(upload.id).delete()
         os.remove(f"{disk}/filler")
         eventually(lambda: http("GET", f"{again.url}/v1/health").ok)

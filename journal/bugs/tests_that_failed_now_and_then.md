@@ -1,0 +1,8 @@
+# Three tests that failed now and then
+
+Each was seen by a developer (a model), and none left a log.
+
+- **`Records.AWriteWhoseAnswerIsLostTakesEffectOnce`, and `coordinator_test` when its etcd died of SIGHUP.** Load isn't the cause: the first passed 600 times, 40 at once on four cores.
+  But it pauses etcd for 3 s, and Linux hangs up a process group that is orphaned while one of it is paused, as when the shell that began a background job exits.
+  With that done on purpose it failed 4 times of 4, with etcd dead of SIGHUP. Each test's etcd now has a session of its own, and it passed 3 times of 3. That the first failure had this cause is likely, but can't be shown.
+- **`test_workloads_full[nested]`** timed out at a load near 100. Its 64 workers go in step, so each iteration waits for the last to get a core. It is marked `every_core`, and runs alone.

@@ -4,6 +4,7 @@
 
 #include "coordinator/scheduler/offers.h"
 #include "coordinator/scheduler/replanning.h"
+#include "coordinator/scheduler/restarts.h"
 
 namespace loomsplit::coordinator {
 namespace {
@@ -56,21 +57,6 @@ void narrow_to(uint32_t allowance, const Run& run, const Placement& placement, O
   if (placement.large_enough(narrower) < allowance) return;
   offer.demand = narrower;
   offer.holders.clear();
-}
-
-/// For a restart that has `waited` for the workers that would be best: as many others as may have room for it now. It
-/// can move once those are free.
-std::vector<Worker*> make_do(const Run& run, const Demand& best, Placement& placement, Duration waited) {
-  const bool is_overdue = waited >= kOverdue;
-  if (!is_overdue && placement.is_freeing_memory()) return {};
-  const uint32_t fewest = is_overdue ? 1 : std::max(1U, (run.record().workers + 1) / 2);
-  for (uint32_t width = best.width; width >= fewest; --width) {
-    // A hopeful guess costs only a compile, which then tells the need.
-    const uint64_t known = run.needed_bytes(width);
-    const Demand demand{width, known > 0 ? known : std::max(best.bytes, best.bytes * best.width / width / 2)};
-    if (auto workers = placement.choose(demand, SlotClass::restart); !workers.empty()) return workers;
-  }
-  return {};
 }
 
 /// The least that any of a run's plans needs.
@@ -139,17 +125,23 @@ void Admission::restart(std::vector<Run*> restarts, Placement& placement, Instan
   blocked_restarts_.clear();
   restart_awaits_workers_ = false;
   owed_.clear();
-  for (const Run* run : restarts) owed_[run->record().user] += run->record().workers;
+  for (const Run* run : restarts) owed_[run->record().user] += run->restarting() ? run->record().workers : 0;
   std::ranges::stable_partition(restarts, [&](const Run* run) { return run->record().id == first_restart_; });
   for (Run* run : restarts) {
+    if (!run->restarting() && !run->is_held_up_by_compiler()) continue;
     uint64_t& owed = owed_[run->record().user];
-    owed -= run->record().workers;
+    owed -= run->restarting() ? run->record().workers : 0;
     const Try result = try_to_restart(*run, placement);
     if (run->restarting()) owed += std::max(run->record().workers, result.demand.width);
     if (result.outcome == Outcome::waits_for_workers) restart_awaits_workers_ = true;
     if (result.outcome != Outcome::waits_for_room) continue;
     placement.reserve(result.demand);
     blocked_restarts_.push_back(as_blocked(*run, result.demand, run->lacks_room_since(now)));
+    blocked_restarts_.back().lost_workers_at = run->lost_workers_at();
+  }
+  for (const Run* run : restarts) {
+    if (std::ranges::count(blocked_restarts_, run->record().id, &Blocked::run) == 0)
+      hold_room_for(*run, placement, now);
   }
 }
 
@@ -159,10 +151,14 @@ Admission::Try Admission::try_to_restart(Run& run, Placement& placement) {
     others = context_.pool.usable(context_.now());
     leave_out(avoided, others);
   }
-  if (others.empty() || others.size() == placement.usable()) return try_to_start(run, placement);
-  Placement elsewhere = placement_on(others);
-  elsewhere.heed_reservations_of(placement);
-  return try_to_start(run, elsewhere);
+  std::optional<Placement> elsewhere;
+  if (!others.empty() && others.size() < placement.usable()) {
+    elsewhere.emplace(placement_on(others)).heed_reservations_of(placement);
+  }
+  Placement& where = elsewhere ? *elsewhere : placement;
+  const InHand in_hand(context_.host, run.record().id);
+  if (run.is_held_up_by_compiler() && restart_with_plan_at_hand(context_, run, where)) return {Outcome::left_queue};
+  return run.restarting() ? try_to_start(run, where) : Try{};
 }
 
 Blocked Admission::as_blocked(const Run& run, const Demand& demand, Instant since) const {
@@ -463,8 +459,7 @@ Admission::Try Admission::try_to_start(Run& run, Placement& placement, bool only
 }
 
 /// Workers that are away may bring the memory back. Otherwise waiting is of no use.
-Admission::Try Admission::settle_too_large(Run& run, const Demand& demand, uint32_t wanted,
-                                           const Placement& placement) {
+Admission::Try Admission::settle_too_large(Run& run, const Demand& demand, uint32_t wanted, Placement& placement) {
   if (!run.doubts().avoided(context_.now()).empty()) {
     run.doubts().give_in();
     run.set_memory_floor({});
@@ -481,6 +476,14 @@ Admission::Try Admission::settle_too_large(Run& run, const Demand& demand, uint3
     context_.admission_due = true;
     return {};
   }
+  // A plan that gathers can need more on each of many workers than on few.
+  if (run.chose_its_width() && demand.width > 1) {
+    run.try_fewer_workers();
+    context_.admission_due = true;
+    return {};
+  }
+  // The plan that it had may have been made for other measurements of the links.
+  if (run.restarting() && restart_with_plan_at_hand(context_, run, placement)) return {Outcome::left_queue};
   const std::vector<Worker*> usable = context_.pool.usable(context_.now());
   uint64_t largest = 0;
   size_t large_enough = 0;

@@ -14,7 +14,8 @@ class Admission {
  public:
   Admission(Context& context, std::function<Run&(RunId)> run);
 
-  /// Restarts go first, and then users by their use of their share, but no narrower run passes the reservation.
+  /// `restarts` are the runs that are `restarting`, or `is_coming_back`.
+  /// They go first, and then users by their use of their share, but no narrower run passes the reservation.
   void pass(const std::vector<Run*>& restarts);
   /// Sets long runs aside for those that wait, and moves runs to quicker placements.
   void tick();
@@ -76,7 +77,7 @@ class Admission {
   Placement placement_on(const std::vector<Worker*>& usable);
   bool make_way(const std::vector<Run*>& running, const Placement& placement);
   bool make_way_for_restart(const std::vector<Run*>& running, const Placement& placement);
-  Try settle_too_large(Run& run, const Demand& demand, uint32_t wanted, const Placement& placement);
+  Try settle_too_large(Run& run, const Demand& demand, uint32_t wanted, Placement& placement);
   bool may_go_express(const Run& run, const Demand& demand) const;
 
   Context& context_;

@@ -263,9 +263,13 @@ void Placement::reserve(const Demand& demand) {
     nearest.resize(demand.width);
     if (best.empty() || distance(nearest.back()) < distance(best.back())) best = std::move(nearest);
   }
-  for (const Worker* worker : best) {
+  reserve_on(best, demand.bytes);
+}
+
+void Placement::reserve_on(std::span<Worker* const> workers, uint64_t bytes) {
+  for (const Worker* worker : workers) {
     Reserved& reserved = reserved_[worker];
-    reserved.bytes += demand.bytes;
+    reserved.bytes += bytes;
     const uint64_t beside = worker->hello.memory_bytes - std::min(worker->hello.memory_bytes, reserved.bytes);
     // Whichever runs end first, newcomers must not be what it then waits for. Those that go free a slot too.
     reserved.slot = worker->planned_bytes() <= beside;

@@ -65,6 +65,7 @@ class Placement {
 
   /// Holds room on the workers nearest to having it. Later runs get only what can't delay this one.
   void reserve(const Demand& demand);
+  void reserve_on(std::span<Worker* const> workers, uint64_t bytes);
   void heed_reservations_of(const Placement& other) { reserved_ = other.reserved_; }
   uint64_t held_back_bytes(const Worker& worker) const;
 

@@ -52,6 +52,14 @@ class OnceCache {
     return awaited;
   }
 
+  std::vector<Pointer> find_all(const auto& suits) const {
+    std::vector<Pointer> values;
+    for (const Entry& entry : entries_) {
+      if (entry.value && suits(entry.key)) values.push_back(entry.value);
+    }
+    return values;
+  }
+
   bool has(const Key& key) const {
     return std::ranges::any_of(entries_, [&](const Entry& entry) { return entry.value && entry.key == key; });
   }
@@ -138,6 +146,9 @@ class PlanCache {
   /// The same for a plan, whose machines may be of other speeds too.
   partition::Target plan_like(const Source& source, const partition::Target& target) const;
   bool has_plan(const Source& source, const partition::Target& target) const { return plans_.has({source, target}); }
+  std::vector<PlanPtr> plans_of(const Source& source) const {
+    return plans_.find_all([&](const auto& key) { return key.first == source; });
+  }
   void abandon_unwanted();
 
   /// Its annex may be lost, and compiling again replaces that.

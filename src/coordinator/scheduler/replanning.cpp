@@ -42,13 +42,13 @@ bool replan(Context& context, Run& run, const std::shared_ptr<const partition::T
   const partition::Prediction& predicted = offer.candidate->prediction;
   const uint32_t width = offer.demand.width;
   const size_t width_now = run.crew().size();
-  if (run.chose_its_width() && width < width_now && !run.has_hasty_plan()) return false;
+  if (run.chose_its_width() && width < width_now && !run.has_makeshift_plan()) return false;
   if (uint64_t{context.slots.held(record.user)} - width_now + width > allowed) return false;
   offer.demand.bytes = std::max(offer.demand.bytes, predicted.memory_bytes);
   if (!offer.candidate->fits() || !placement.in_the_way(offer.demand, {{record.id, 0}})) return false;
 
-  if (run.has_hasty_plan()) {
-    run.move(/*set_aside=*/false, "it restarted with a plan that was quick to compile, and a better one is ready");
+  if (run.has_makeshift_plan()) {
+    run.move(/*set_aside=*/false, "it restarted with a makeshift plan, and a better one is ready");
     return true;
   }
   const double gain = 1 - time_ratio(run, offer);

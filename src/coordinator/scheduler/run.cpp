@@ -84,7 +84,7 @@ uint32_t Run::wanted_workers() const {
   return std::min(most_workers_.value(), detail_->get().submission->options.workers.value_or(partition::kMaxWorkers));
 }
 
-bool Run::chose_its_width() const { return detail_->get().submission->options.workers.has_value(); }
+bool Run::chose_its_width() const { return detail_->get().submission->options.workers && !tries_fewer_workers_; }
 
 const Forecast* Run::forecast(const std::shared_ptr<const partition::Target>& cluster, uint32_t width) {
   // One that has just come is used even if it is out of date, or a cluster that keeps changing would start nothing.
@@ -164,7 +164,7 @@ void Run::stumble(const Problem& problem, std::string_view doing) {
                              .reason = message + "; it will be tried again"};
 }
 
-void Run::start(const std::vector<Worker*>& workers, SlotClass slot_class, const Placement& placement) {
+void Run::book(const std::vector<Worker*>& workers, SlotClass slot_class, const Placement& placement) {
   Slots::Booking booking(context_.slots, record(), workers.size());
   for (plan::Rank rank = 0; Worker * worker : workers) {
     booking.assign(*worker, {rank++, needed_bytes(workers.size()), slot_class == SlotClass::express,
@@ -176,7 +176,12 @@ void Run::start(const std::vector<Worker*>& workers, SlotClass slot_class, const
     Seconds& seconds = context_.registry.seconds(id_);
     seconds.queued = std::max(0.0, context_.host.date() - record().submitted_at - seconds.compile);
   }
+  is_makeshift_ = false;
   enter(phase::Compiling{std::move(booking)});
+}
+
+void Run::start(const std::vector<Worker*>& workers, SlotClass slot_class, const Placement& placement) {
+  book(workers, slot_class, placement);
   const partition::Target target = target_on(workers, *forecast_);
   context_.plans.plan(source_, target, requester(), in_this_phase([this](const Result<PlanPtr>& result) {
                         if (const auto* problem = std::get_if<Problem>(&result)) return stumble(*problem, "compiling");
@@ -249,6 +254,7 @@ void Run::begin_attempt() {
 
 /// Keeps its figures. The phase must change next.
 void Run::close_attempt() {
+  lost_workers_at_ = context_.now();
   RunDetail& detail = detail_->get();
   detail.report = attempt_report(/*is_final=*/true);
   detail.report.activity.computing = attempt().computing_overall();
@@ -356,6 +362,7 @@ void Run::tick() {
       waiting && waiting->awaited == Awaited::roll_call && !context_.roll_call.is_awaited(now))
     end_fetch();
   if (has_ended(record().state) || is_winding_down()) return;
+  if (is_held_up_by_compiler()) context_.admission_due = true;
   if (doubts_.is_outlasted_by(stint()) && attempt().reading().all_iterations > 0)
     doubts_.settle(crew(), context_.pool, now);
   if (!(restarting() || in<phase::Adopting>()) || context_.pool.connected() > 0) workers_seen_ = now;

@@ -36,6 +36,8 @@ class Run {
   /// The same, once it is known.
   uint32_t wanted_workers() const;
   bool chose_its_width() const;
+  /// No plan fits on as many as it chose, so it takes whichever number is best.
+  void try_fewer_workers();
   /// It lacks the memory without the slow machines.
   bool needs_every_worker() const { return needs_every_worker_; }
   void take_every_worker() { needs_every_worker_ = true; }
@@ -69,6 +71,21 @@ class Run {
   /// It has no room now. Returns when that began.
   Instant lacks_room_since(Instant now) { return *(lacks_room_since_ = lacks_room_since_.value_or(now)); }
   void start(const std::vector<Worker*>& workers, SlotClass slot_class, const Placement& placement);
+
+  // These are in run_restarts.cpp.
+  /// It has lost its workers, and has yet to book the memory for its next attempt.
+  bool is_coming_back() const;
+  Instant lost_workers_at() const { return lost_workers_at_; }
+  /// What its last plan needed on each worker, if this scheduler knows.
+  std::optional<uint64_t> last_bytes() const { return last_bytes_; }
+  /// While it is being compiled for them.
+  std::span<Worker* const> booked_workers() const;
+  bool has_checkpoints() const { return checkpoints_->is_on(); }
+  /// After a fault, for more than a moment.
+  bool is_held_up_by_compiler() const;
+  std::vector<PlanPtr> plans_at_hand() const { return context_.plans.plans_of(source_); }
+  void restart_with(const PlanPtr& plan, bool is_makeshift, const std::vector<Worker*>& workers,
+                    const Placement& placement);
 
   void receive(plan::Rank rank, const protocol::AttemptPulse& pulse);
   void receive(plan::Rank rank, const protocol::NeedPlan& request);
@@ -124,7 +141,8 @@ class Run {
   /// Takes in what the workers have said, and marks a machine that holds it up. Returns whether a lap has ended.
   bool measure();
   const partition::PlacementOption& placement() const { return attempt().plan().placement.chosen; }
-  bool has_hasty_plan() const { return attempt().plan().target.is_hasty; }
+  /// It should move as soon as a proper one is compiled.
+  bool has_makeshift_plan() const { return is_makeshift_ || attempt().plan().target.is_hasty; }
   /// How many times slower other runs and slow machines should make it.
   double hindrance() const;
   /// In seconds, where it is.
@@ -142,7 +160,7 @@ class Run {
   /// workers at once, or is set aside and waits for its turn. This is no failure, and costs no strike.
   void move(bool set_aside, std::string reason);
 
-  /// That worker of its own is drained. Those with no more than `too_few_bytes` have been tried, and won't do.
+  /// That worker of its own is drained. Those with no more room than `too_few_bytes` have been tried, and won't do.
   /// This is in run_drains.cpp.
   void leave_drained(const protocol::WorkerId& worker, uint64_t too_few_bytes = 0);
 
@@ -238,6 +256,7 @@ class Run {
   partition::Target target_on(const std::vector<Worker*>& workers, const Forecast& forecast) const;
   bool restarts_in_haste() const;
   void note_plan(const CompiledPlan& plan);
+  void book(const std::vector<Worker*>& workers, SlotClass slot_class, const Placement& placement);
   void use_plan(const PlanPtr& plan);
   void begin_attempt();
   void compile_standby();
@@ -292,6 +311,7 @@ class Run {
   double seconds_saved_ = 0;
   Instant workers_seen_;
   Instant assigned_at_;
+  Instant lost_workers_at_ = context_.now();
   bool has_new_copies_ = false;  ///< Workers have told of some since its checkpoints were last preserved.
 
   // What has been fetched.
@@ -302,13 +322,18 @@ class Run {
   Holdings::Key holdings_key_;
   ForecastPtr forecast_;
   std::pair<std::shared_ptr<const partition::Target>, uint32_t> forecast_for_;
-  bool is_slow_to_tune_ = false;  ///< As its last plan was.
+
+  // Of its last plan.
+  bool is_slow_to_tune_ = false;
+  bool is_makeshift_ = false;
+  std::optional<uint64_t> last_bytes_;
 
   // What one try at a placement teaches the next.
   std::optional<Instant> lacks_room_since_;
   std::map<uint32_t, uint64_t> known_needs_;  ///< By width.
   ProcessMark needs_known_among_ = 0;
   bool needs_every_worker_ = false;
+  bool tries_fewer_workers_ = false;
   MemoryFloor memory_floor_;
   Doubts doubts_;
   uint32_t strikes_in_haste_ = 0;  ///< Since an attempt that was at work lost a worker.

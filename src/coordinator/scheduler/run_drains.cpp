@@ -13,11 +13,18 @@ constexpr Duration kLookAgainAfter = std::chrono::seconds(10);
 
 void Run::leave_drained(const protocol::WorkerId& worker, uint64_t too_few_bytes) {
   std::vector<Worker*> others = context_.pool.usable(context_.now());
-  std::erase_if(others, [&](const Worker* other) { return other->hello.memory_bytes <= too_few_bytes; });
   if (others.empty()) return;
   if (in<phase::Compiling>()) return wait_again();
   if (!in<phase::Executing>() || !can_checkpoint()) return;
   if (too_few_bytes == 0 && context_.now() < current_stint().next_drain_check) return;
+
+  // Other runs may keep their memory for longer than this one needs to finish.
+  const auto room_on = [this](const Worker* other) {
+    const auto own = other->assignments.find(id_);
+    return other->free_bytes() + (own == other->assignments.end() ? 0 : own->second.bytes);
+  };
+  std::erase_if(others, [&](const Worker* other) { return room_on(other) <= too_few_bytes; });
+  if (others.empty()) return;
 
   const auto leave = [this, worker] {
     current_stint().next_drain_check = context_.now() + kLookAgainAfter;
@@ -27,8 +34,8 @@ void Run::leave_drained(const protocol::WorkerId& worker, uint64_t too_few_bytes
     current_stint().workers_to_move_to = context_.pool.usable(context_.now()).size();
     move(/*set_aside=*/false, fmt::format("worker {} was drained", worker));
   };
-  const auto has_the_memory = [bytes = attempt().plan().most_memory_bytes()](const Worker* other) {
-    return other->hello.memory_bytes >= bytes;
+  const auto has_the_memory = [&, bytes = attempt().plan().most_memory_bytes()](const Worker* other) {
+    return room_on(other) >= bytes;
   };
   const size_t allowed = *context_.limits_of(record().user).max_workers;
   if (std::min<size_t>(std::ranges::count_if(others, has_the_memory), allowed) >= crew().size()) return leave();
@@ -37,12 +44,14 @@ void Run::leave_drained(const protocol::WorkerId& worker, uint64_t too_few_bytes
   partition::Target target = context_.pool.target_for(others);
   target.use_every_worker = chose_its_width();
   current_stint().next_drain_check = Instant::max();
-  const auto on_plan = [this, worker, leave, bytes = target.memory_bytes](const Result<PlanPtr>& result) {
+  const uint64_t room = room_on(std::ranges::min(others, {}, room_on));
+  const auto on_plan = [this, worker, leave, room, bytes = target.memory_bytes](const Result<PlanPtr>& result) {
     current_stint().next_drain_check = context_.now() + kLookAgainAfter;
     if (!in<phase::Executing>() || std::ranges::none_of(crew(), &Worker::drained)) return;
     const auto* plan = std::get_if<PlanPtr>(&result);
-    if (plan != nullptr && (*plan)->most_memory_bytes() <= bytes) return leave();
-    leave_drained(worker, bytes);  // A plan is made for the memory of its smallest worker.
+    const uint64_t needed = plan != nullptr ? (*plan)->most_memory_bytes() : UINT64_MAX;
+    if (needed <= room) return leave();
+    leave_drained(worker, std::min(bytes, needed - 1));  // A plan is made for the memory of its smallest worker.
   };
   context_.plans.plan(source_, target, requester(), in_this_phase(on_plan));
 }

@@ -9,7 +9,16 @@ bool Run::keeps_forecast_for(uint32_t width) const {
   return forecast_ && width <= forecast_for_.second && 4 * width >= 3 * forecast_for_.second;
 }
 
-void Run::note_plan(const CompiledPlan& plan) { is_slow_to_tune_ = plan.is_slow_to_tune || plan.target.is_hasty; }
+void Run::note_plan(const CompiledPlan& plan) {
+  is_slow_to_tune_ = plan.is_slow_to_tune || plan.target.is_hasty;
+  last_bytes_ = plan.most_memory_bytes();
+}
+
+void Run::try_fewer_workers() {
+  tries_fewer_workers_ = true;
+  known_needs_.clear();
+  set_memory_floor({});
+}
 
 /// It moves to the tuned plan once that is compiled, so it needs checkpoints.
 bool Run::restarts_in_haste() const { return is_slow_to_tune_ && checkpoints_->is_on() && !record().has_just_moved(); }
@@ -17,7 +26,8 @@ bool Run::restarts_in_haste() const { return is_slow_to_tune_ && checkpoints_->i
 void Run::review_needs(const Placement& placement) {
   if (std::exchange(needs_known_among_, placement.mark()) == placement.mark()) return;
   known_needs_.clear();
-  if (memory_floor_.bytes > 0 && placement.total_memory() > memory_floor_.cluster_bytes) set_memory_floor({});
+  const bool has_grown = memory_floor_.bytes > 0 && placement.total_memory() > memory_floor_.cluster_bytes;
+  if (std::exchange(tries_fewer_workers_, false) || has_grown) set_memory_floor({});
 }
 
 partition::Target Run::target_to_forecast(const partition::Target& cluster, uint32_t width) const {

@@ -312,7 +312,7 @@ void Scheduler::admit() {
   std::vector<Run*> restarts;
   for (const auto& [id, run] : runs_) {
     run->start_if_clear();
-    if (run->restarting()) restarts.push_back(run.get());
+    if (run->restarting() || run->is_coming_back()) restarts.push_back(run.get());
   }
   if (!restarts.empty() || context_.queue.size() > 0) admission_.pass(restarts);
 }

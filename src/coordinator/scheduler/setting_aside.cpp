@@ -26,7 +26,11 @@ Placement::Ranking victims_for(Context& context, const Blocked& waiter, const st
   Placement::Ranking victims;
   for (const Run* run : running) {
     const std::string& user = run->record().user;
-    if (waiter.stays_put || !run->may_move() || !goes_before(context, waiter, user)) continue;
+    const bool has_overtaken_it =
+        user == waiter.user && run->record().id > waiter.run && run->assigned_at() >= waiter.lost_workers_at;
+    if (waiter.stays_put || !run->may_move() || !(has_overtaken_it || goes_before(context, waiter, user))) continue;
+    // It is still there because it has nowhere else to go, and it could never come back.
+    if (std::ranges::any_of(run->crew(), &Worker::drained)) continue;
     victims[run->record().id] = per_share(context, user, context.slots.held(user));
   }
   return victims;
@@ -64,7 +68,9 @@ const Blocked* set_aside_for_one(Context& context, const std::vector<Blocked>& w
     if (!victims && waiter.may_go_express) victims = placement.in_the_way(waiter.demand, may_go, /*express=*/true);
     if (!victims || !may_pass(waiter, !victims->empty())) continue;
     for (Run* run : running) {
-      if (victims->contains(run->record().id)) run->move(/*set_aside=*/true, "another user's run needed the room");
+      if (!victims->contains(run->record().id)) continue;
+      run->move(/*set_aside=*/true, run->record().user == waiter.user ? "an earlier run needed the room to restart"
+                                                                      : "another user's run needed the room");
     }
     return &waiter;
   }

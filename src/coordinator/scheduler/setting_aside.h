@@ -19,6 +19,7 @@ struct Blocked {
   Instant since;
   bool stays_put = false;  ///< It would never give the room back, so no run makes way for it.
   bool may_go_express = false;
+  Instant lost_workers_at = Instant::max();  ///< If it is a restart.
 };
 
 /// How long a run waits for room before it claims any. So long runs that don't fit together take ever longer turns.

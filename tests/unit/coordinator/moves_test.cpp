@@ -548,6 +548,23 @@ TEST_F(Moves, ARestartWaitsForNoSlowTuningAndMovesToTheTunedPlanLater) {
   }
 }
 
+TEST_F(Moves, ARestartWaitsForNoCompilerIfAnEarlierPlanWillDo) {
+  World& world = start(6, {}, /*per_machine=*/2);
+  Job job = heavy(4);
+  job.options.workers = 4;
+  const RunId run = world.submit(job);
+  world.ask(call::Drain{"m2/5"});
+  world.hold_compiles = true;
+  world.crash(0);
+  world.pass(500ms);
+  EXPECT_THAT(world.crew(run), SizeIs(4));
+  EXPECT_EQ(world.order(run).charter.target->machine_count(), 2);
+  world.hold_compiles = false;
+  work(30s);
+  EXPECT_EQ(world.order(run).charter.target->machine_count(), 3);
+  EXPECT_THAT(world.record(run).moves, SizeIs(1));
+}
+
 TEST_F(Moves, NoiseMovesNothing) {
   World& world = start(8);
   const RunId run = world.submit(heavy(8));

@@ -31,6 +31,76 @@ TEST(Room, ARunMakesWayForAnotherUsersRestart) {
   EXPECT_THAT(world.record(his).moves, SizeIs(1));
 }
 
+TEST(Room, AQueuedRunDoesNotTakeThatOfARestartWhichIsBeingCompiled) {
+  World world(4);
+  const Job smaller{.devices = 2, .bytes = kWorkerMemory};
+  world.finish(world.submit(smaller));
+  const RunId run = world.submit({.devices = 4, .bytes = 3 * kWorkerMemory}), queued = world.submit(smaller);
+  world.hold_compiles = true;
+  world.crash(0);
+  world.pass(2s);
+  world.hold_compiles = false;
+  world.settle();
+  EXPECT_TRUE(world.executing(run));
+  EXPECT_FALSE(world.executing(queued));
+}
+
+TEST(Room, AQueuedRunDoesNotTakeThatOfARestartAfterAPowerCut) {
+  World world(4);
+  const RunId run = world.submit({.devices = 4, .bytes = 3 * kWorkerMemory});
+  const RunId queued = world.submit({.devices = 2, .bytes = kWorkerMemory});
+  world.replace_scheduler();
+  for (size_t worker = 0; worker < 4; ++worker) {
+    world.join(worker);
+    world.pass(200ms);
+  }
+  world.pass(3s);
+  EXPECT_TRUE(world.executing(run));
+  EXPECT_FALSE(world.executing(queued));
+}
+
+TEST(Room, ARunThatHasOvertakenItsUsersRestartMakesWay) {
+  World world(4);
+  const RunId run = world.submit({.devices = 4, .bytes = kWorkerMemory * 7 / 2});
+  const RunId later = world.submit({.devices = 2, .bytes = kWorkerMemory});
+  world.crash(0);
+  world.pass(2min);
+  ASSERT_TRUE(world.executing(later));
+  world.join(0);
+  work(world, 5s);
+  EXPECT_TRUE(world.executing(run));
+}
+
+TEST(Room, ARunStaysOnADrainedMachineWhileTheOthersAreFull) {
+  World world(2, {}, /*per_machine=*/1);
+  const Job job{.devices = 1, .bytes = kWorkerMemory * 3 / 4};
+  const RunId run = world.submit(job), other = world.submit(job);
+  const size_t own = world.crew(run).at(0);
+  world.pass(5s);
+  world.ask(call::Drain{world.workers[own].hello.machine});
+  world.pass(5s);
+  EXPECT_THAT(world.workers[own].stopping, IsEmpty());
+  world.finish(other);
+  world.pass(11s);
+  EXPECT_THAT(world.workers[own].stopping, ElementsAre(run));
+}
+
+TEST(Room, ARunThatNeedsItsDrainedMachineIsNotSetAside) {
+  World world(2, {}, /*per_machine=*/1);
+  const RunId run = world.submit({.bytes = kWorkerMemory * 3 / 2});
+  world.pass(5s);
+  world.ask(call::Drain{"m0"});
+  world.submit({.devices = 1, .bytes = kWorkerMemory / 2, .user = "bob"});
+  work(world, 5s);
+  EXPECT_THAT(world.record(run).moves, IsEmpty());
+}
+
+TEST(Memory, ARunTakesFewerWorkersThanItAskedForIfOnlyThatFits) {
+  World world(4);
+  const RunId run = world.submit({.devices = 4, .bytes = kWorkerMemory * 3 / 4, .gathers = true});
+  EXPECT_EQ(world.crew(run).size(), 1);
+}
+
 TEST(Room, ALongRunGivesUpTheExpressSlot) {
   World world(1, {.runs_per_worker = 1});
   world.submit({.options = {.checkpoint_every = 0}});

@@ -339,7 +339,8 @@ void World::compile(Source source, partition::Target target, Requester requester
   compiles_.emplace_back([=, this] {
     if (compile_error) return done(Problem{*compile_error, "an input can't be read"});
     if (compiler_broken) return done(Problem{ErrorKind::internal, "out of memory"});
-    const Job& job = jobs_.at(source.graph.chunks[0].digest);
+    Job job = jobs_.at(source.graph.chunks[0].digest);
+    if (job.gathers && target.machines.size() > 1) job.bytes *= 2 * target.machines.size();
     const auto plan = fake_plan(target.machines.size(), job.bytes);
     for (RankPlan& rank : plan->ranks) rank.state_bytes = {{kOuter, copy_bytes}, {kInner, copy_bytes}};
     if (job.bytes_if_roomy > 0 && job.bytes_if_roomy <= target.memory_bytes) {

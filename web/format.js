@@ -38,3 +38,9 @@ export const position = (path) => path.map(({ loop, iteration }) => `${loop} ${w
 
 /** The cluster makes up a key for a run that has none, and that one says nothing. */
 export const chosenKey = ({ key }) => (key ?? "").replace(/^[0-9a-f]{32}\/0$/, "");
+
+/** Why there is nothing to show of a run's workers. */
+export function withoutAttempt({ attempts, state }) {
+  if (!attempts) return "The run hasn't started.";
+  return state === "running" || state === "queued" ? "The run is between attempts." : "The last attempt left no figures.";
+}

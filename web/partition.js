@@ -2,13 +2,14 @@
 
 import { drawing, write } from "./canvas.js";
 import { card, empty, h, update } from "./dom.js";
-import { bytes, count } from "./format.js";
+import { bytes, count, withoutAttempt } from "./format.js";
 
 const MARGIN = { left: 44, top: 34, right: 52 };
 const machineOf = (worker) => worker.id.slice(0, worker.id.lastIndexOf("/"));
 const sumOfBytes = (links) => links.reduce((sum, link) => sum + link[2], 0);
 
 export class Partition {
+  #whyEmpty = "";
   #workers = [];
   #scopes = [];
   #leftOut = 0;
@@ -22,7 +23,8 @@ export class Partition {
     this.element = card("partition", ["Partition", this.#select], this.#drawing.element, this.#summary);
   }
 
-  show({ workers, loops, links, links_left_out: leftOut }) {
+  show({ workers, loops, links, links_left_out: leftOut }, status) {
+    this.#whyEmpty = withoutAttempt(status);
     const isFirst = !this.#workers.length;
     this.#workers = workers;
     this.#leftOut = leftOut;
@@ -45,7 +47,7 @@ export class Partition {
   }
 
   #refresh() {
-    if (!this.#workers.length) return update(this.#summary, empty("The run hasn't started."));
+    if (!this.#workers.length) return update(this.#summary, empty(this.#whyEmpty));
     const { name, links, leader, participants } = this.#scope;
     const sizes = links.map((link) => link[2]);
     const [least, most] = [Math.min(...sizes), Math.max(...sizes)];

@@ -1,7 +1,7 @@
 // How many workers a run has, and why.
 
 import { empty, h, table } from "./dom.js";
-import { bytes, count, duration } from "./format.js";
+import { bytes, count, duration, withoutAttempt } from "./format.js";
 
 const where = ({ workers, machines }) => `${count(workers, "worker")} on ${count(machines, "machine")}`;
 
@@ -18,8 +18,9 @@ function gatherNote({ line, operation, loop, bytes: size, by_every_worker: byAll
   return h("li", `${who} gathers ${bytes(size)} for ${operation}${line && ` at ${line}`}${loop ? `, in ${loop}` : ""}.`);
 }
 
-export function placementView({ placement }) {
-  if (!placement) return empty("The run hasn't started.");
+export function placementView(status) {
+  const { placement } = status;
+  if (!placement) return empty(withoutAttempt(status));
   const row = (option) => {
     const limit = option.fits === false ? "too little memory" : option.compiled === false ? "(estimated)" : option.limit;
     const name = option === placement ? h("strong.chosen", where(option)) : where(option);

@@ -1,20 +1,24 @@
 // How a run is going: its loops, and its workers' effort.
 
 import { empty, h, table } from "./dom.js";
-import { percent, whole } from "./format.js";
+import { percent, whole, withoutAttempt } from "./format.js";
 
 const RATE_SECONDS = 4;
 
 /** Each of the user's loops, followed by those inside it. The compiler's own loops aren't in the report. */
 function nested(loops, report) {
   const inside = Map.groupBy(loops, (loop) => loop.parent);
-  const from = (parent, depth) => {
+  const ownInside = (parent) => {
     const children = inside.get(parent) ?? [];
     inside.delete(parent);
-    return children.flatMap((loop) =>
-      Object.hasOwn(report.loops, loop.name) ? [{ ...loop, depth }, ...from(loop.name, depth + 1)] : from(loop.name, depth),
-    );
+    return children.flatMap((loop) => (Object.hasOwn(report.loops, loop.name) ? [loop] : ownInside(loop.name)));
   };
+  // A row's groups are listed after all of its loops.
+  const places = new Map(loops.map((loop, place) => [loop, place]));
+  const from = (parent, depth) =>
+    ownInside(parent)
+      .sort((a, b) => places.get(a) - places.get(b))
+      .flatMap((loop) => [{ ...loop, depth }, ...from(loop.name, depth + 1)]);
   return from(null, 0);
 }
 
@@ -28,14 +32,9 @@ function bar({ iteration, iterations, instances }) {
 
 const hasFailedForGood = (status) => status.state === "failed" && !status.resumable;
 
-function innerMark(status) {
-  if (status.resumed_from.length > 0) return hasFailedForGood(status) ? "≈ " : "≥ ";
-  return hasFailedForGood(status) ? "≤ " : "";
-}
-
-/** The cells for iterations and instances. Workers count from the start of their attempt, and only `iteration` doesn't. */
+/** The cells for iterations and instances. */
 function totals(status, loop, { iteration, iterations, instances }) {
-  if (loop.depth > 0) return [iterations, instances].map((amount) => innerMark(status) + whole(amount));
+  if (loop.depth > 0) return [iterations, instances].map((amount) => (hasFailedForGood(status) ? "≤ " : "") + whole(amount));
   // Counts come with heartbeats, so a checkpoint can be ahead of them.
   const points = [...status.resumed_from, ...status.checkpoints.filter(({ attempt }) => attempt === status.attempts)];
   const passed = points.map((point) => point.path[0] ?? point).filter((step) => step.loop === loop.name);
@@ -54,14 +53,12 @@ export class LoopTable {
   }
 
   render(status, layout, report) {
-    if (!layout.workers.length) return empty("The run hasn't started.");
+    if (!layout.workers.length) return empty(withoutAttempt(status));
     if (!layout.loops.length) return empty("This graph has no loops.");
     const label = (loop) => h("strong", { style: `padding-left: ${loop.depth}em` }, loop.name);
     const loops = nested(layout.loops, report);
-    const note = loops.some(({ depth }) => depth > 0) && [
-      status.resumed_from.length > 0 && empty("Inner loops are counted from where this attempt resumed."),
-      hasFailedForGood(status) && empty("Inner loops are counted until the workers stopped, a little past the failure."),
-    ];
+    const overshoots = hasFailedForGood(status) && loops.some(({ depth }) => depth > 0);
+    const note = overshoots && empty("Inner loops are counted until the workers stopped, a little past the failure.");
     if (!loops.every(({ name }) => Object.hasOwn(status.loops ?? {}, name))) {
       const rows = loops.map((loop) => {
         const { window, iteration, max_in_flight: inFlight, workers } = report.loops[loop.name];
@@ -71,7 +68,9 @@ export class LoopTable {
       return [table(["Loop", "Iterations", "Instances", "Most in flight"], rows), note];
     }
     const now = { at: performance.now() / 1000, attempt: status.attempts, loops: status.loops };
-    const isRecent = (sample) => sample.attempt === now.attempt && now.at - sample.at < RATE_SECONDS;
+    // A restarted attempt shows no counts until it iterates, and then those of the earlier ones too.
+    const hasIterated = (sample) => Object.values(sample.loops).some((loop) => loop.iterations > 0);
+    const isRecent = (sample) => sample.attempt === now.attempt && now.at - sample.at < RATE_SECONDS && hasIterated(sample);
     this.#samples = [...this.#samples.filter(isRecent), now];
     const rows = loops.map((loop) => {
       const live = status.loops[loop.name];
@@ -95,7 +94,7 @@ function verdict({ computing, waiting_for: slowest, state }) {
 
 export function effortChart(status) {
   const workers = Object.entries(status.computing);
-  if (!workers.length) return empty("The run hasn't started.");
+  if (!workers.length) return empty(withoutAttempt(status));
   const column = ([id, share], rank) => {
     const title = `Rank ${rank}, ${id}: ${percent(share)}`;
     return h(id === status.waiting_for ? "span.slowest" : "span", { title }, h("i", { style: `height: ${100 * share}%` }));

@@ -100,7 +100,7 @@ export function showRun(session, id) {
     if (stage !== known.stage) {
       const [layout, report] = await Promise.all([`runs/${id}/partition`, `runs/${id}/report`].map(session.get));
       known = { stage, layout, report };
-      partition.show(layout);
+      partition.show(layout, status);
       logs.follow();
     }
     update(loopsBody, loops.render(status, known.layout, known.report));

@@ -7,7 +7,7 @@ Found by an independent reader of release 0.2.0 (a model), with no script. The t
 | Stalls | A worker's fault costs 5 s, even near a coordinator's | **Kept.** The checker no longer allows 10 s, and `a_worker_fails_without_a_scheduler` overlaps the two: the run was back after 2.9, 5.0 and 6.9 s, counted from the scheduler's fault. No fault leads to the 11 s, since each stuck worker is noticed in 3 s. That timer guards against bugs. |
 | Healing | Only the loss of most disks needs an operator | **Kept.** A record with no good majority, and a lone coordinator's cut log, are damage to most disks. The data is gone, so nothing can heal it. The sentence now says "lost or damaged". |
 | Majority | Runs resume when a majority returns | **A known issue,** with [its own entry](restart_with_one_away_stops_cluster.md). |
-| Time limit | A run stops at its limit | See [the time limit's entry](time_limit_counts_the_wrong_time.md). |
+| Time limit | A run stops at its limit | **A known issue.** A run that stopped on the dot would lose its unsaved work, and one whose iteration is longer than its limit would never advance. `test_run_goes_on_past_its_time_limit`. |
 | Logs | Each value comes once | **A known issue.** A loop can log without end, so something must give. Failing the run at the limit, or at the quota, would cost a result for the sake of a plot. `test_values_past_a_full_log_are_dropped`. |
 | Revocation | It is final | **A known issue.** A restore puts back disks that never heard of it. Voiding every token at each `recover` would break the documented restore. `test_restore_undoes_a_revocation`. |
 | Repeats | Every request may be repeated | **Impossible** for a submission with neither key nor id, which looks the same as a second run that is wanted. Refusing those would break the documented `curl`. The API's description now says so. |

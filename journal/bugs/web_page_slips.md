@@ -9,5 +9,5 @@
 - **Cause.** Leaving a view aborts its requests, changes included. JavaScript prints `-0` as `0`, and the latest value is rounded to four digits. The report has only the last attempt's counters. Search compares text with the server's spelling, and `sentence` capitalises whatever comes first.
 - **Fix.** A change outlives its view, says so if it then fails, and the browser asks before it leaves the page meanwhile. Outputs, latest values and readings of one line are printed exactly, and a complex plot says "Magnitudes".
   Errors and keys are shown as they are, so the list has no column for a sweep's case. Search compares inputs by value.
-- **Open:** the counts, with [those of the report](counts_are_wrong_after_resume.md).
-- **Tests.** `test_a_confirmed_cancel_outlives_its_view`, `test_values_are_shown_exactly` and `test_a_search_finds_values_however_they_are_spelled_and_errors_as_they_are_shown`, in Chromium. `test_page_miscounts_loops_after_a_resume` is expected to fail.
+  The counts are [the report's](counts_are_wrong_after_resume.md), a row's loops are listed in the program's order, and a run that has had an attempt is never said not to have started.
+- **Tests.** `test_a_confirmed_cancel_outlives_its_view`, `test_values_are_shown_exactly` and `test_a_search_finds_values_however_they_are_spelled_and_errors_as_they_are_shown`, in Chromium. So are `test_the_skipped_loops_of_a_row_keep_their_counts_and_their_order` and `test_loops_counts_hold_for_failed_and_resumed_runs`, which had been loosened (1afac0d), and now wants the report's very counts.

@@ -369,11 +369,36 @@ def test_loops_counts_hold_for_failed_and_resumed_runs(browser, cluster):
         browser.until(lambda: any(taken["attempt"] == attempt for taken in resumed.resume().status()["checkpoints"]))
         resumed.cancel()
     points = [(point["path"] or [point])[0]["iteration"] for point in resumed.status()["resumed_from"]]
-    (own,) = resumed.report()["loops"][name]["workers"].values()
     browser.get(f"{cluster.url}/#/runs/{resumed.id}")
-    browser.find(".loops td", "≥")
-    shown = int(browser.find(".loops td:nth-child(2)").text.replace(",", ""))
-    assert shown >= own["iterations"] >= max(points) > 0
+
+    def reported():
+        loops = resumed.report()["loops"]
+        return [worker["iterations"] for loop in (name, "inner") for worker in loops[loop]["workers"].values()]
+
+    def shown():
+        return [int(cell.text.replace(",", "")) for cell in browser.all(".loops td:nth-child(2)")]
+
+    browser.until(lambda: shown() == reported())  # The last checkpoint may still be coming.
+    assert shown()[0] >= max(points) > 0
+
+
+def test_the_skipped_loops_of_a_row_keep_their_counts_and_their_order(browser, cluster):
+    def program(x, trips):
+        for stage in range(10):
+            end = trips if stage < 9 else ENDLESS
+            x = ls.fori_loop(0, end, lambda _, x: 3.9 * x * (1 - x), x, name=f"stage{stage}")
+        return x
+
+    inputs = {"x": np.linspace(0.1, 0.9, 1 << 14), "trips": 20_000}
+    run = cluster.submit(ls.trace(program, **inputs), inputs, workers=1, checkpoint_every=0.1)
+    for attempt in (1, 2):
+        run.resume()
+        browser.until(lambda: ("stage9", attempt) in [(c["loop"], c["attempt"]) for c in run.status()["checkpoints"]])
+        run.cancel()
+    browser.get(f"{cluster.url}/#/runs/{run.id}")
+    browser.find(".loops td", "stage9")
+    *skipped, last = [row.text.split()[:2] for row in browser.all(".loops tbody tr")]
+    assert skipped == [[f"stage{stage}", "20,000"] for stage in range(9)] and last[0] == "stage9"
 
 
 def test_a_move_is_in_the_history(browser, job):

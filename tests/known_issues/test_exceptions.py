@@ -71,3 +71,16 @@ def test_restarted_store_frees_no_room(tmp_path):
         processes(cluster, "store")[0].kill()
         upload.delete()
         assert wait_until(lambda: shutil.disk_usage(tmp_path).free > 150 << 20, 80)  # A start's own grace is a minute.
+
+
+@known_issue
+def test_run_goes_on_past_its_time_limit():
+    def program(x, trips):
+        def step(i, x):
+            return ls.cond(i == 0, lambda: x, lambda: ls.tanh(ls.tanh(ls.tanh(x @ x) @ x) @ x))
+
+        return ls.fori_loop(0, trips, step, x, window=1).sum()
+
+    with ls.LocalCluster(workers=1) as cluster:
+        job = cluster.submit(*traced(program, (4000, 4000)), time_limit=2)
+        assert job.wait(60)["seconds"]["execute"] < 3

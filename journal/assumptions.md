@@ -119,10 +119,7 @@ have replaced links and reset permissions, so it follows and keeps those. It nee
 
 ## Not fixed, or not checked
 
-- Nothing defragments etcd, or clears its alarm at the 8 GiB quota. The cluster now stays below that: it refuses new arrays
-  at 2 GiB in use, and new runs at 6 GiB (see `acknowledgements.md`).
-- A worker machine can read the chunks whose hashes it knows. Only a change of all keys revokes a certificate (see
-  `operating.md`).
+- Only a change of all keys revokes a certificate (see `operating.md`).
 - A machine that has joined is trusted with the runs that it is given, and can spoil those.
 - A user's own hung compiles hold up that user's slow ones, until they are cancelled or time out. Taking turns there too would
   make a queue of honest slow graphs throw away about half of its work.

@@ -1,7 +1,12 @@
-# A worker's folder can read any chunk whose hash it knows (open)
+# A worker's folder could read any chunk whose hash it knew
 
 - **Found by** an independent tester (a model), by reading. It has no script.
-- **Shows as** follows from `is_for_any_member`: a storage node serves reads to any member. A worker can't list chunks, so it needs the hash: from a run that it was once given, or by guessing the contents.
-- **A fix** would have the scheduler sign, for each attempt, the chunks that it may read, and the nodes check that. Nodes and coordinators need a key that workers lack, which today's folders don't have.
-  Workers that share a machine with a node also read its files directly. It was not tried.
-- **Test,** expected to fail: `test_worker_folder_reads_any_known_chunk`, in `tests/known_issues/test_access.py`. It reads an upload with the folder of a machine that never joined.
+- **Showed as** an upload that was read with the folder of a machine that never joined. By reading, two more ways: a node told any member whether it had a chunk, and a worker could name a known hash as its output or checkpoint, and so have it read for it.
+- **Cause.** The hash was all that a node or the scheduler asked for, and a hash can be guessed from likely contents.
+- **Fix.** A chunk has a seal: 63 bits of an HMAC under a key in `stores/roster`, which nodes get with their [admission](missing_disks_that_go_unnoticed.md). A worker gets seals in its orders, and from a node for what it puts.
+  A node reads or keeps a chunk for it only with the seal, and the scheduler takes a report that names a chunk without one for a failure. Claims of checkpoints' copies in memory were checked already, by the marks of their keepers.
+- **Rolling.** Seals follow a request, where release 0.2.0 ignores them. Nodes get the key once most coordinators have the new build, and reports are checked once all nodes have it.
+- **Tests.** `test_a_workers_folder_learns_nothing_of_a_chunk_from_its_hash`, `SealedBlobs.*`.
+- **Cost.** An HMAC and 8 bytes for each chunk in an order, a read, a put and a report. A node that has started serves workers no read until it is admitted. At the end of a rolling upgrade, an attempt that stored a chunk just before the nodes had the key is made again.
+- **Left.** A seal doesn't expire, so a worker can read again what its runs once named, while that is stored. That is whole chunks, of which it may have needed only a part. A worker beside a storage node has that machine's folder and files. `loomsplit up` has one user, and no seals.
+- **Lost.** Grants that the scheduler sends to the nodes would cost each attempt a round trip, and be forgotten at a restart.

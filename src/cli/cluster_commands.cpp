@@ -244,19 +244,14 @@ void add_hold_store(CLI::App& app) {
 }
 
 void add_role(CLI::App& app) {
-  struct Arguments {
-    std::string role;
-    fs::path file, started_note;
-    uint32_t index = 0;
-  };
-  const auto arguments = std::make_shared<Arguments>();
+  const auto arguments = std::make_shared<launch::RoleArguments>();
   CLI::App& process = *app.add_subcommand(launch::kRoleCommand)->group("");
   process.add_option("role", arguments->role)->required();
-  process.add_option("config", arguments->file);
+  process.add_option("config", arguments->config_file);
   process.add_option("index", arguments->index);
   process.add_option("note", arguments->started_note);
-  process.callback(
-      [arguments] { launch::run_role(arguments->role, arguments->file, arguments->index, arguments->started_note); });
+  process.add_option("--supervisor", arguments->supervisor);
+  process.callback([arguments] { launch::run_role(*arguments); });
 }
 
 }  // namespace

@@ -45,7 +45,7 @@ struct Coordinator::Parts {
         store(options.storage_nodes, options.credentials, {.near = options.name}),
         store_watch(options.storage_nodes, options.credentials),
         compilers(options.compiler, options.storage_nodes, options.credentials, options.policy, options.name),
-        driver(on_this_machine(checked(options.policy)), etcd, store, compilers, options.black_box),
+        driver(on_this_machine(checked(options.policy)), etcd, store, compilers, options.black_box, options.sealing),
         workers(options.listen, options.credentials,
                 [this](const auto& channel) {
                   std::optional<net::ChannelHandlers> handlers = driver.accept(channel);

@@ -13,6 +13,7 @@
 #include "net/credentials.h"
 #include "state/etcd.h"
 #include "store/maintenance.h"
+#include "store/seals.h"
 
 namespace loomsplit::coordinator {
 
@@ -27,7 +28,8 @@ struct Options {
   Policy policy;
   std::function<CoordinatorsHealth()> coordinators_health = [] { return CoordinatorsHealth(); };
   store::CheckStore check_store;
-  Command compiler;  ///< See `Compilers`.
+  std::function<store::Sealing()> sealing = [] { return store::Sealing(); };  ///< It must not block.
+  Command compiler;                                                           ///< See `Compilers`.
   Descriptor black_box = BlackBox::make_memory();
 };
 

@@ -16,9 +16,10 @@ struct CoordinatorsHealth {
   bool most_have_another_build = false;     ///< One and the same.
   std::string against_changes;              ///< Why none may be acknowledged just now, if so.
   std::vector<std::string> waiting_stores;  ///< The storage nodes that have yet to be admitted.
+  bool awaits_stores = false;               ///< Some haven't served since a recovery.
 
   void serialize(auto& archive) {
-    archive(troubles, most_have_this_build, most_have_another_build, against_changes, waiting_stores);
+    archive(troubles, most_have_this_build, most_have_another_build, against_changes, waiting_stores, awaits_stores);
   }
 };
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <random>
+
 #include "base/parallel.h"
 #include "base/system.h"
 #include "coordinator/service/black_box.h"
@@ -127,6 +129,21 @@ std::function<void()> freeze(const Config& config) {
   return mend;
 }
 
+/// Two worker machines of one name may share a folder. The second waits at the scheduler, so it needs a place for its
+/// logs.
+std::unique_ptr<Supervisor> supervise(Config& config) {
+  for (;; config.data /= "namesake") {
+    try {
+      return std::make_unique<Supervisor>(config.data);
+    } catch (const FileError&) {
+      throw;
+    } catch (const Error& error) {
+      if (error.kind() != ErrorKind::refused || config.own_storage_node()) throw;
+      fmt::print(stderr, "{}, so this machine waits for the other of its name to go\n", error.what());
+    }
+  }
+}
+
 }  // namespace
 
 void start_machine(Supervisor& supervisor, Config config, const std::string& suffix, ShutdownOrder leaving) {
@@ -139,6 +156,8 @@ void start_machine(Supervisor& supervisor, Config config, const std::string& suf
   const auto scoreboard = std::make_shared<const Descriptor>(cores::Scoreboard::make_memory());
   const auto black_box = std::make_shared<const Descriptor>(coordinator::BlackBox::make_memory());
   const auto shared_chunks = std::make_shared<const Descriptor>(worker::SharedChunks::make_memory());
+  std::random_device random;
+  const uint64_t id = std::uniform_int_distribution<uint64_t>()(random);
   const auto service = [&](const std::string& role, const std::string& name, StopOrder order, uint32_t index = 0) {
     // Through /proc, a restarted child is the same version as its siblings, even if the file has been replaced.
     Command command{"/proc/self/exe",
@@ -148,6 +167,7 @@ void start_machine(Supervisor& supervisor, Config config, const std::string& suf
                     role == "coordinator" ? black_box : scoreboard,
                     role == "worker" ? shared_chunks : nullptr};
     if (role == "coordinator" && !config.started_note.empty()) command.arguments.push_back(config.started_note);
+    if (role == "worker") command.arguments.push_back(fmt::format("--supervisor={}", id));
     return Service{name, command, order, mend_file};
   };
   const bool workers_first = leaving == ShutdownOrder::workers_first;
@@ -163,9 +183,10 @@ void start_machine(Supervisor& supervisor, Config config, const std::string& suf
   }
 }
 
-void run_node(const Config& config) {
+void run_node(Config config) {
   await_mounts(config);
-  Supervisor supervisor(config.data);
+  const std::unique_ptr<Supervisor> owned = supervise(config);
+  Supervisor& supervisor = *owned;
   const std::vector<PortReservation> ports = reserve_ports(config);
   start_machine(supervisor, config, "", ShutdownOrder::workers_first);
   spdlog::info("{} has started; its logs are in {}", config.name, supervisor.logs().string());

@@ -16,6 +16,6 @@ enum class ShutdownOrder : uint8_t {
 void start_machine(Supervisor& supervisor, Config config, const std::string& suffix, ShutdownOrder leaving);
 
 /// `loomsplit node`: runs one machine of a cluster until it is told to stop.
-void run_node(const Config& config);
+void run_node(Config config);
 
 }  // namespace loomsplit::launch

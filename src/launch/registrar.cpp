@@ -20,7 +20,7 @@ constexpr Duration kNextStepAfter = 5ms;
 constexpr Duration kCheckEvery = 1s;
 constexpr Duration kCallTimeout = 2s;
 
-std::string random_id() { return absl::BytesToHexString(net::random_bytes(12)); }
+std::string random_id() { return absl::BytesToHexString(net::random_bytes(16)); }
 
 bool has_any(state::Etcd& etcd, const char* prefix) { return etcd.count(state::KeyRange::with_prefix(prefix)) > 0; }
 
@@ -30,7 +30,9 @@ struct Draft {
     if (entry) {
       roster = roster_from_json(entry->value);
     } else {
-      roster = {.cluster = random_id(), .inherited = has_any(etcd, "scheduler/runs/") || has_any(etcd, "api/arrays/")};
+      roster = {.cluster = random_id(),
+                .key = random_id(),
+                .inherited = has_any(etcd, "scheduler/runs/") || has_any(etcd, "api/arrays/")};
     }
   }
 
@@ -72,16 +74,31 @@ Registrar::~Registrar() { stop_.request_stop(); }
 
 void Registrar::report(coordinator::CoordinatorsHealth& health) const {
   const std::lock_guard lock(mutex_);
+  health.awaits_stores = awaits_stores_;
   for (size_t node = 0; node < watches_.size(); ++node) {
-    if (!watches_[node].serves) health.waiting_stores.push_back(nodes_[node].name);
+    if (watches_[node].waits) health.waiting_stores.push_back(nodes_[node].name);
     if (watches_[node].refusal.empty()) continue;
     health.troubles.push_back(fmt::format("the storage node {} waits: {}", nodes_[node].name, watches_[node].refusal));
   }
 }
 
-void Registrar::note_service(size_t node, bool serves) {
+store::Sealing Registrar::sealing() const {
   const std::lock_guard lock(mutex_);
-  watches_[node].serves = serves;
+  return sealing_;
+}
+
+void Registrar::note_roster(const Roster& roster) {
+  const bool is_complete = std::ranges::all_of(nodes_, [&](const store::NodeRef& node) {
+    return roster.places.contains(node.name) && roster.places.at(node.name).seals;
+  });
+  const std::lock_guard lock(mutex_);
+  if (config_.encrypt) sealing_ = {roster.key, is_complete};  // Otherwise nothing tells a worker from a coordinator.
+  awaits_stores_ = std::ranges::any_of(roster.places, [](const auto& place) { return place.second.recovered; });
+}
+
+void Registrar::note_waiting(size_t node, bool waits) {
+  const std::lock_guard lock(mutex_);
+  watches_[node].waits = waits;
 }
 
 void Registrar::await_first_checks() {
@@ -140,7 +157,7 @@ void Registrar::watch(size_t node) {
     try {
       const store::Standing standing = standing_of(node);
       has_answered = true;
-      note_service(node, standing.serves);
+      note_waiting(node, !standing.serves);
       store::Standing unmarked = standing;
       unmarked.disk.label.mark = 0;
       if (codec::encode(unmarked) == last_seen && Clock::now() < next_check) continue;
@@ -152,6 +169,7 @@ void Registrar::watch(size_t node) {
       spdlog::debug("can't check the store of {}: {}", nodes_[node].name, error.what());
       next_check = {};
       if (has_answered) continue;
+      note_waiting(node, false);
       note(node, "");
       connect_afresh(node);
     }
@@ -161,6 +179,7 @@ void Registrar::watch(size_t node) {
 Duration Registrar::tend(size_t node, const store::Standing& standing) {
   const std::string& name = nodes_[node].name;
   Draft draft(etcd_);
+  if (draft.entry) note_roster(draft.roster);
   Judgement judgement = judge_store(draft.roster, name, standing, watches_.size(), random_id());
   const bool is_alone = config_.coordinators.size() == 1;
   const bool is_welcome = judgement.refusal.empty();
@@ -171,20 +190,21 @@ Duration Registrar::tend(size_t node, const store::Standing& standing) {
     judgement.label = {draft.roster.cluster, place.store, ++place.mark};
   }
 
-  if (draft.is_changed() || judgement.label || standing.serves != is_welcome) {
-    const coordinator::CoordinatorsHealth health = coordinators_health_();
-    // A recovery that may yet be given up must leave the stores as they are.
-    if (!health.against_changes.empty()) return kLookEvery;
-    if (draft.is_changed() && !draft.save()) return kNextStepAfter;
-    // A store with a label needs a coordinator of this release at each start.
-    if (standing.disk.kind == store::Disk::unlabelled && !is_alone && !health.most_have_this_build) {
-      judgement.label.reset();
-    }
-  }
+  const coordinator::CoordinatorsHealth health = coordinators_health_();
+  // A recovery that may yet be given up must leave the stores as they are.
+  if (!health.against_changes.empty()) return kLookEvery;
+  if (draft.is_changed() && !draft.save()) return kNextStepAfter;
+  note_roster(draft.roster);
+
+  // While an earlier release serves, its coordinators admit no store, and its workers have no seals.
+  const bool is_serving_build = is_alone || health.most_have_this_build;
+  if (standing.disk.kind == store::Disk::unlabelled && !is_serving_build) judgement.label.reset();
+  Bytes key = config_.encrypt && is_welcome && !health.most_have_another_build ? draft.roster.key : "";
+  if (standing.serves && !is_serving_build && !health.most_have_another_build) key = standing.key;
   note(node, judgement.label ? "" : judgement.refusal);
   try {
-    if (standing.serves != is_welcome || (!is_welcome && !judgement.label))
-      ask(node, store::AdmitRequest{standing.disk, judgement.refusal});
+    if (standing.serves != is_welcome || standing.key != key || (!is_welcome && !judgement.label))
+      ask(node, store::AdmitRequest{standing.disk, judgement.refusal, key});
     if (judgement.label) ask(node, store::LabelRequest{standing.disk, *judgement.label});
   } catch (const Error& error) {
     // A node on a full disk or of an earlier release serves without its label.

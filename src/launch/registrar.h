@@ -8,6 +8,7 @@
 #include "launch/config.h"
 #include "launch/roster.h"
 #include "store/node_set.h"
+#include "store/seals.h"
 
 namespace loomsplit::launch {
 
@@ -21,6 +22,8 @@ class Registrar {
 
   /// Adds the nodes that wait, and why.
   void report(coordinator::CoordinatorsHealth& health) const;
+  /// As the records last had it.
+  store::Sealing sealing() const;
   /// Asks the node and the records afresh. Throws `unavailable` unless those name its store.
   void check(size_t node);
   /// Waits a few seconds at most, until each node that answers has been checked once.
@@ -30,7 +33,7 @@ class Registrar {
   struct Watch {
     std::shared_ptr<store::NodeSet> line;
     bool was_checked = false;
-    bool serves = false;  ///< When it last answered.
+    bool waits = true;  ///< It answers and doesn't serve, or hasn't been asked yet.
     std::string refusal;
   };
 
@@ -41,7 +44,8 @@ class Registrar {
   Bytes ask(size_t node, const store::Request& request);
   void connect_afresh(size_t node);
   store::Standing standing_of(size_t node);
-  void note_service(size_t node, bool serves);
+  void note_roster(const Roster& roster);
+  void note_waiting(size_t node, bool waits);
   void note(size_t node, const std::string& refusal);
 
   const Config config_;
@@ -53,6 +57,8 @@ class Registrar {
   mutable std::mutex mutex_;
   std::condition_variable checked_;
   std::vector<Watch> watches_;
+  store::Sealing sealing_;
+  bool awaits_stores_ = false;
   std::vector<std::jthread> threads_;
 };
 

@@ -11,6 +11,7 @@
 #include "api/server.h"
 #include "base/float_environment.h"
 #include "base/process.h"
+#include "base/sleep.h"
 #include "base/system.h"
 #include "coordinator/compiler/workshop.h"
 #include "coordinator/coordinator.h"
@@ -21,6 +22,7 @@
 #include "launch/registrar.h"
 #include "launch/store_probe.h"
 #include "launch/witness.h"
+#include "state/quota.h"
 #include "state/revision_floor.h"
 #include "store/node.h"
 #include "worker/process.h"
@@ -82,6 +84,22 @@ void tune_compilers_allocator() {
          /*replace=*/0);
 }
 
+void watch_etcd_quota(const std::stop_token& stop, const Config& config) {
+  state::EtcdOptions own = config.etcd_options({*config.own_coordinator()});
+  own.stop = stop;
+  for (Duration rest{}; sleep_for(std::max<Duration>(rest, std::chrono::seconds(10)), stop);) {
+    const Instant start = Clock::now();
+    try {
+      rest = {};
+      if (!state::clear_quota_alarm(own)) continue;
+      spdlog::warn("etcd had reached its quota, and has been defragmented");
+      rest = 10 * (Clock::now() - start);  // It may still be full.
+    } catch (const std::exception& error) {
+      spdlog::debug("can't tell whether etcd has room: {}", error.what());
+    }
+  }
+}
+
 void run_coordinator(const Config& config) {
   limit_arenas();
   tune_compilers_allocator();
@@ -121,9 +139,11 @@ void run_coordinator(const Config& config) {
        .policy = make_policy(config.settings),
        .coordinators_health = coordinators_health,
        .check_store = [&](size_t node) { registrar.check(node); },
+       .sealing = [&] { return registrar.sealing(); },
        .compiler = {"/proc/self/exe", {program_invocation_name, kRoleCommand, "compiler"}},
        .black_box = Descriptor(STDIN_FILENO)});
   const api::Server server(api, coordinator);
+  const std::jthread quota_watch(watch_etcd_quota, std::cref(config));
   wait_for_termination();
 }
 
@@ -144,11 +164,12 @@ std::string worker_host(const Config& config) {
   }
 }
 
-void run_worker(const Config& config, uint32_t index) {
+void run_worker(const Config& config, uint32_t index, uint64_t supervisor) {
   const WorkersConfig& workers = config.workers;
   const auto port = static_cast<uint16_t>(workers.first_port == 0 ? 0 : workers.first_port + index);
   worker::Options options{.id = fmt::format("{}/{}", config.name, index),
                           .machine = config.name,
+                          .supervisor = supervisor,
                           .credentials = config.member_credentials(),
                           .storage_nodes = config.storage_nodes(),
                           .listen = {worker_host(config), port},
@@ -169,8 +190,8 @@ void run_worker(const Config& config, uint32_t index) {
 
 }  // namespace
 
-void run_role(const std::string& role, const std::filesystem::path& config_file, uint32_t index,
-              const std::filesystem::path& started_note) {
+void run_role(const RoleArguments& arguments) {
+  const auto& [role, config_file, index, started_note, supervisor] = arguments;
   const sigset_t signals = termination();
   sigprocmask(SIG_BLOCK, &signals, nullptr);
   const StandardFloatEnvironment environment;
@@ -184,7 +205,7 @@ void run_role(const std::string& role, const std::filesystem::path& config_file,
   if (role == "coordinator") return run_coordinator(config);
   if (role == "store") return run_store(config);
   require(role == "worker", "there is no process called {}", role);
-  run_worker(config, index);
+  run_worker(config, index, supervisor);
 }
 
 }  // namespace loomsplit::launch

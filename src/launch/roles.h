@@ -7,10 +7,17 @@ namespace loomsplit::launch {
 
 inline constexpr char kRoleCommand[] = "process";
 
+struct RoleArguments {
+  std::string role;
+  std::filesystem::path config_file;
+  uint32_t index = 0;
+  std::filesystem::path started_note;
+  uint64_t supervisor = 0;  ///< See `protocol::Hello`.
+};
+
 /// Works as a "coordinator", "store" or "worker" until SIGTERM. A worker has an `index`, and its machine's
 /// `cores::Scoreboard` as its standard input. A coordinator has its `BlackBox` there, and itself starts each
 /// "compiler", which needs no file.
-void run_role(const std::string& role, const std::filesystem::path& config_file, uint32_t index,
-              const std::filesystem::path& started_note);
+void run_role(const RoleArguments& arguments);
 
 }  // namespace loomsplit::launch

@@ -7,8 +7,8 @@
 
 namespace loomsplit::launch {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Place, store, mark, on_trial, recovered, given_up)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Roster, cluster, inherited, remade, places)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Place, store, mark, on_trial, recovered, given_up, seals)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Roster, cluster, key, inherited, remade, places)
 
 namespace {
 
@@ -95,7 +95,8 @@ Judgement judge_store(Roster& roster, const std::string& node, const store::Stan
   roster.places[node] = {.store = id,
                          .mark = label.mark,
                          .on_trial = is_named ? before.on_trial : welcome == Welcome::on_trial,
-                         .recovered = is_renamed};
+                         .recovered = is_renamed,
+                         .seals = before.seals || (!standing.key.empty() && standing.key == roster.key)};
   return {"", disk.kind == Disk::labelled && disk.label == label ? std::nullopt : std::optional(label)};
 }
 

@@ -27,11 +27,14 @@ struct Place {
   bool recovered = false;  ///< The records may be older or newer than the store, and name another.
   bool given_up = false;   ///< An operator has declared its disk lost.
 
+  bool seals = false;  ///< Its node has been seen with the key.
+
   bool operator==(const Place&) const = default;
 };
 
 struct Roster {
   std::string cluster;
+  std::string key;         ///< For the chunks' seals.
   bool inherited = false;  ///< The cluster has had stores without labels.
   bool remade = false;     ///< By a recovery from records without one, so the stores may bear another name.
   std::map<std::string, Place> places;  ///< By node.

@@ -1,6 +1,6 @@
 #include "protocol/save_queue.h"
 
-#include "base/codec.h"
+#include "protocol/sealed_blobs.h"
 
 namespace loomsplit::protocol {
 namespace {
@@ -43,7 +43,7 @@ bool SaveQueue::store_next(const Put& put) {
   for (auto blob = blobs.begin(); !entries_.empty(); entries_.pop_front()) {
     if (const auto* piece = std::get_if<LoggedValue>(&entries_.front().content)) {
       if (blob == blobs.end()) break;
-      send_(Logged{attempt_, {{piece->node, piece->path, codec::encode(*blob++)}}});
+      send_(Logged{attempt_, {stored_piece(piece->node, piece->path, *blob++)}});
     } else {
       send_(std::get<ToScheduler>(std::move(entries_.front().content)));
     }

@@ -45,12 +45,13 @@ struct Hello {
   net::Address shelf;            ///< Where other workers write and read copies of checkpoints.
   std::string holder;            ///< The name in its certificate.
   store::Digest shelf_secret{};  ///< Random for each process. See passes.h.
+  uint64_t supervisor = 0;       ///< Random for each start of its machine. It tells two machines of one name apart.
   std::vector<AttemptClaim> claims;
 
   /// The first two are the same in every build.
   void serialize(auto& archive) {
     archive(build, id, incarnation, machine, pid, address, memory_bytes, local_domain, place, speed, shelf, holder,
-            shelf_secret, claims);
+            shelf_secret, supervisor, claims);
   }
 };
 
@@ -137,7 +138,10 @@ struct CopySpread {
   store::Blob blob;  ///< If it went to the store. Durable.
   Duration cost{};   ///< The time that the run lost to it, as far as this worker can tell.
 
-  void serialize(auto& archive) { archive(copy, claim, outcome, blob, cost); }
+  void serialize(auto& archive) {
+    archive(copy, claim, outcome, blob, cost);
+    blob.serialize_seals(archive);
+  }
 };
 
 /// From a loop's leader, after `Adopt`: the other participants may repeat their parts of this one, which is over.
@@ -161,14 +165,15 @@ constexpr size_t kMaxSampledBytes = 4 << 10;
 struct LoggedValue {
   NodeId node = 0;  ///< An `emit`.
   Path path;
-  Bytes data;             ///< For a piece of a saved value, the encoded `store::Blob` that holds it durably.
-  uint64_t offset = 0;    ///< Of `data` in the value. Its pieces come in order.
-  bool left_out = false;  ///< It has no data, since it is larger than the whole log may be.
-  uint32_t skipped = 0;   ///< Once the log is full: the values just before it that weren't sent.
+  Bytes data;
+  uint64_t offset = 0;     ///< Of `data` in the value. Its pieces come in order.
+  bool left_out = false;   ///< It has no data, since it is larger than the whole log may be.
+  bool is_stored = false;  ///< A piece of a saved value, whose data only names it. See `stored_piece`.
+  uint32_t skipped = 0;    ///< Once the log is full: the values just before it that weren't sent.
 
   /// About what it takes in memory.
   size_t bytes() const { return sizeof *this + path.size() * sizeof(LoopIteration) + data.size(); }
-  void serialize(auto& archive) { archive(node, path, data, offset, left_out, skipped); }
+  void serialize(auto& archive) { archive(node, path, data, offset, left_out, is_stored, skipped); }
 };
 
 struct Logged {
@@ -197,7 +202,11 @@ struct AttemptFinished {
   store::Blob timeline;  ///< If asked for: Chrome trace events, each followed by a comma.
   Effort effort;
 
-  void serialize(auto& archive) { archive(attempt, outputs, stats, timeline, effort); }
+  void serialize(auto& archive) {
+    archive(attempt, outputs, stats, timeline, effort);
+    for (store::Blob& output : outputs) output.serialize_seals(archive);
+    timeline.serialize_seals(archive);
+  }
 };
 
 enum class FailureKind : uint8_t {

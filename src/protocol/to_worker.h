@@ -98,9 +98,18 @@ struct StartAttempt {
   uint64_t log_backlog_bytes = partition::Target().log_backlog_bytes();
   std::map<LoopId, runtime::ExtraMarks> extra_marks;  ///< For loops that this worker leads.
 
+  void for_each_blob(const auto& visit) {
+    if (stored_plan) visit(stored_plan->blob);
+    for (auto& [array, excerpt] : inputs) visit(excerpt.blob);
+    for (ResumePoint& point : resumes) {
+      for (SavedPieces& part : point.parts) visit(part.blob);
+    }
+  }
+
   void serialize(auto& archive) {
     archive(attempt, plan_key, plan, stored_plan, peers, inputs, resumes, checkpoint_every, timeline, local_rank,
             local_count, logs, intervals, charter, saves, max_logged_bytes, log_backlog_bytes, extra_marks);
+    for_each_blob([&](store::Blob& blob) { blob.serialize_seals(archive); });
   }
 };
 

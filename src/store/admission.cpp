@@ -10,7 +10,7 @@ Admission::Admission(const NodeOptions& options, std::function<void()> open)
     : options_(options), open_(std::move(open)) {
   if (options.needs_admission) opened_ = examine_disk(options.directory);
   if (!options.needs_admission || opened_.kind != Disk::empty) open_();
-  if (opened_.kind != Disk::unlabelled) refusal_ = kUnchecked;
+  if (options.needs_admission && opened_.kind != Disk::unlabelled) refusal_ = kUnchecked;
 }
 
 std::string Admission::objection_to(const Disk& disk) {
@@ -27,6 +27,12 @@ void Admission::check() {
   if (!objection.empty()) fail(ErrorKind::unavailable, "{}", objection);
 }
 
+Bytes Admission::key() {
+  const std::lock_guard lock(mutex_);
+  if (key_.empty() && !refusal_.empty()) fail(ErrorKind::unavailable, "{}", refusal_);
+  return key_;
+}
+
 Standing Admission::standing() {
   Standing standing{.disk = examine_disk(options_.directory)};
   standing.serves = objection_to(standing.disk).empty();
@@ -34,6 +40,7 @@ Standing Admission::standing() {
   standing.is_accepted = std::filesystem::exists(options_.accept_file);
   const std::lock_guard lock(mutex_);
   standing.has_had_a_store = opened_.kind != Disk::empty;
+  standing.key = key_;
   return standing;
 }
 
@@ -66,6 +73,7 @@ void Admission::admit(const AdmitRequest& request) {
     lock.lock();
     opened_ = request.judged;
   }
+  key_ = request.refusal.empty() ? request.key : Bytes();
   if (std::exchange(refusal_, request.refusal) != request.refusal && !request.refusal.empty()) {
     spdlog::warn("{}", request.refusal);
   }

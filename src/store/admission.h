@@ -19,6 +19,9 @@ class Admission {
   /// Throws `unavailable` unless the node may take writes, count as a copy, and say that it lacks a chunk.
   void check();
 
+  /// For seals. Throws `unavailable` if the node has yet to learn whether there is one.
+  Bytes key();
+
   Standing standing();
   void write_label(const LabelRequest& request);
   void admit(const AdmitRequest& request);
@@ -36,6 +39,7 @@ class Admission {
   Disk opened_;
   std::optional<Disk> relabelled_;  ///< What that becomes with the label that is being written.
   std::string refusal_;
+  Bytes key_;
 };
 
 }  // namespace loomsplit::store

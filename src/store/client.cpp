@@ -33,8 +33,8 @@ Client::~Client() = default;
 
 ChunkRef Client::put_chunk(ByteView bytes, Grace grace, Claim claim) {
   require(bytes.size() <= kMaxChunkBytes, "a chunk of {} bytes is over the limit of {}", bytes.size(), kMaxChunkBytes);
-  const ChunkRef chunk = chunk_of(bytes);
-  write_copies(*nodes_, chunk.digest, bytes, grace, claim);
+  ChunkRef chunk = chunk_of(bytes);
+  chunk.seal = write_copies(*nodes_, chunk.digest, bytes, grace, claim);
   return chunk;
 }
 

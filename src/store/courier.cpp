@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "store/seals.h"
+
 namespace loomsplit::store {
 namespace {
 
@@ -18,11 +20,11 @@ Courier::Courier(LocalStore& store, const NodeOptions& options)
   for (size_t i = 0; i < kThreads; ++i) threads_.emplace_back(std::bind_front(&Courier::work, this));
 }
 
-bool Courier::accept(const PassOnRequest& request, uint64_t bytes) {
+bool Courier::accept(const PassOnRequest& request, const ChunkRef& chunk) {
   const size_t home = std::ranges::find(peers_.refs(), request.home, &NodeRef::name) - peers_.refs().begin();
   const std::lock_guard lock(mutex_);
   if (home == peers_.refs().size() || parcels_.size() == kMostParcels) return false;
-  parcels_.push_back({request.put, bytes, home, Clock::now() + kLongestDelay});
+  parcels_.push_back({request.put, chunk, home, Clock::now() + kLongestDelay});
   added_.notify_one();
   return true;
 }
@@ -51,9 +53,11 @@ void Courier::work(const std::stop_token& stop) {
     if (peers_.avoids(parcel->home)) continue;
     try {
       const auto& [digest, grace, claim] = parcel->put;
-      const ChunkRef chunk{digest, parcel->bytes};
+      const ChunkRef& chunk = parcel->chunk;
       // A process on that machine may have needed it sooner.
-      if (call(peers_, parcel->home, encode_request(KeepRequest{{chunk}, grace, claim}), stop) == "\1") continue;
+      if (call(peers_, parcel->home, encode_request(KeepRequest{{chunk}, grace, claim}, seals_of({&chunk, 1})), stop) ==
+          "\1")
+        continue;
       call(peers_, parcel->home, encode_request(parcel->put, *store_.read(chunk)), stop);
     } catch (const Error& error) {
       spdlog::debug("a third copy is left to repair: {}", error.what());

@@ -19,13 +19,13 @@ class Courier {
   Courier(LocalStore& store, const NodeOptions& options);
 
   /// Returns false if it knows no such node, or has too much to do.
-  bool accept(const PassOnRequest& request, uint64_t bytes);
+  bool accept(const PassOnRequest& request, const ChunkRef& chunk);
   void note_traffic();
 
  private:
   struct Parcel {
     PutRequest put;
-    uint64_t bytes;
+    ChunkRef chunk;
     size_t home;
     Instant latest;
   };

@@ -14,6 +14,7 @@
 #include "store/courier.h"
 #include "store/local_store.h"
 #include "store/requests.h"
+#include "store/seals.h"
 
 namespace loomsplit::store {
 namespace {
@@ -34,6 +35,30 @@ struct Repair {
   std::optional<std::string> loss;  ///< Set once a pass has ended.
 };
 
+/// What comes with a request.
+struct Call {
+  ByteView payload;
+  bool from_coordinator = false;
+  Admission& admission;
+
+  bool may_know_of(const ChunkRef& chunk, size_t index) const {
+    if (from_coordinator) return true;
+    const Bytes key = admission.key();
+    return key.empty() || seal_at(payload, index) == seal_of(key, chunk);
+  }
+
+  /// Not `denied`: an order may have been made just before its scheduler had the key.
+  void check_may_read(const ChunkRef& chunk) const {
+    if (!may_know_of(chunk, 0)) fail(ErrorKind::unavailable, "a worker reads only the chunks that its orders name");
+  }
+
+  ChunkRef sealed(const PutRequest& put) const {
+    ChunkRef chunk{put.digest, payload.size()};
+    chunk.seal = seal_of(admission.key(), chunk);
+    return chunk;
+  }
+};
+
 /// Answers for one store.
 class OpenStore {
  public:
@@ -43,22 +68,24 @@ class OpenStore {
         courier_(options.peers.empty() ? nullptr : std::make_unique<Courier>(store_, options)),
         scrubber_([this](const std::stop_token& stop) { scrub(stop); }) {}
 
-  Bytes handle(const auto& request, ByteView payload) {
-    Bytes reply = answer(request, payload);
+  Bytes handle(const auto& request, const Call& call) {
+    Bytes reply = answer(request, call);
     // Plain puts don't count, since other nodes' couriers make those.
     if (courier_ && reply.size() >= kLargeBytes) courier_->note_traffic();
     return reply;
   }
 
  private:
-  Bytes answer(const PassOnRequest& request, ByteView payload) {
-    answer(request.put, payload);
-    if (!courier_) return {};
+  Bytes answer(const PassOnRequest& request, const Call& call) {
+    Bytes reply = answer(request.put, call);
+    if (!courier_) return reply;
     courier_->note_traffic();
-    return courier_->accept(request, payload.size()) ? "later" : "";
+    if (courier_->accept(request, call.sealed(request.put))) reply += kWillPassOn;
+    return reply;
   }
 
-  Bytes answer(const GatherRequest& request, ByteView) {
+  Bytes answer(const GatherRequest& request, const Call& call) {
+    call.check_may_read(request.chunk);
     const SharedBytes bytes = store_.read(request.chunk);
     require(fit_in(request.ranges, bytes->size()), "the ranges overlap, or are outside the chunk");
     Bytes reply = net::take_buffer(bytes_in(request.ranges) + net::kRoomAfterReply);
@@ -66,12 +93,14 @@ class OpenStore {
     return reply;
   }
 
-  Bytes answer(const PutRequest& request, ByteView payload) {
-    store_.put(request.digest, payload, request.grace, request.claim);
-    return {};
+  Bytes answer(const PutRequest& request, const Call& call) {
+    store_.put(request.digest, call.payload, request.grace, request.claim);
+    const ChunkRef chunk = call.sealed(request);
+    return seals_of({&chunk, 1});
   }
 
-  Bytes answer(const ReadRequest& request, ByteView) {
+  Bytes answer(const ReadRequest& request, const Call& call) {
+    call.check_may_read(request.chunk);
     const SharedBytes bytes = store_.read(request.chunk);
     require(request.offset <= bytes->size() && request.bytes <= bytes->size() - request.offset,
             "the range is outside the chunk");
@@ -79,20 +108,22 @@ class OpenStore {
     return std::move(reply.append(*bytes, request.offset, request.bytes));
   }
 
-  Bytes answer(const KeepRequest& request, ByteView) {
+  Bytes answer(const KeepRequest& request, const Call& call) {
     const Instant check_until = Clock::now() + kCheckingTime;
     Bytes held;
-    for (const ChunkRef& chunk : request.chunks)
-      held.push_back(store_.keep(chunk, request.grace, request.claim, check_until) ? 1 : 0);
+    for (const ChunkRef& chunk : request.chunks) {
+      const bool may_know = call.may_know_of(chunk, held.size());
+      held.push_back(may_know && store_.keep(chunk, request.grace, request.claim, check_until) ? 1 : 0);
+    }
     return held;
   }
 
-  Bytes answer(const BeginSweepRequest&, ByteView) {
+  Bytes answer(const BeginSweepRequest&, const Call&) {
     const std::lock_guard lock(repair_mutex_);
     return codec::encode(repair_.sweep.emplace(store_.begin_sweep()));
   }
 
-  Bytes answer(const ListRequest& request, ByteView) {
+  Bytes answer(const ListRequest& request, const Call&) {
     ChunkListing listing{.next_shard = request.first_shard};
     while (listing.next_shard < kShards && listing.digests.size() < kListingChunks) {
       std::ranges::copy(store_.list(listing.next_shard++), std::back_inserter(listing.digests));
@@ -100,49 +131,49 @@ class OpenStore {
     return codec::encode(listing);
   }
 
-  Bytes answer(const RemoveRequest& request, ByteView) {
+  Bytes answer(const RemoveRequest& request, const Call&) {
     uint64_t removed = 0;
     for (const Digest& digest : request.digests) removed += store_.remove(request.sweep, digest) ? 1 : 0;
     return codec::encode(removed);
   }
 
-  Bytes answer(const ReleaseRequest& request, ByteView) {
+  Bytes answer(const ReleaseRequest& request, const Call&) {
     store_.release(request.claim);
     return {};
   }
 
-  Bytes answer(const RepairedRequest& request, ByteView) {
+  Bytes answer(const RepairedRequest& request, const Call&) {
     store_.note_repair(request.sweep);
     const std::lock_guard lock(repair_mutex_);
     if (repair_.sweep == request.sweep) repair_.loss = request.loss;
     return {};
   }
 
-  Bytes answer(const WasRepairedRequest&, ByteView) {
+  Bytes answer(const WasRepairedRequest&, const Call&) {
     const std::lock_guard lock(repair_mutex_);
     return codec::encode(repair_.loss);
   }
 
-  Bytes answer(const WantRepairRequest&, ByteView) {
+  Bytes answer(const WantRepairRequest&, const Call&) {
     const std::lock_guard lock(repair_mutex_);
     store_.want_repair();
     repair_ = {};
     return {};
   }
 
-  Bytes answer(const PingRequest&, ByteView) {
+  Bytes answer(const PingRequest&, const Call&) {
     const Bytes writing(store_.is_read_only() ? kReadOnly : "");
     const Bytes room = Bytes(store_.is_full() ? kFull : "") + Bytes(store_.is_short_of_room() ? kShortOfRoom : "");
     const std::lock_guard lock(repair_mutex_);
     return repair_.mark + writing + room;
   }
 
-  Bytes answer(const HurryRequest& request, ByteView) {
+  Bytes answer(const HurryRequest& request, const Call&) {
     store_.hurry(request.sweep, request.attempts);
     return {};
   }
 
-  Bytes answer(const ScrubRequest& request, ByteView) {
+  Bytes answer(const ScrubRequest& request, const Call&) {
     const Instant deadline = Clock::now() + std::chrono::seconds(1);
     for (uint32_t shard = request.from[0]; shard < kShards; ++shard) {
       for (const Digest& digest : store_.list_for_scrubbing(shard)) {
@@ -154,7 +185,7 @@ class OpenStore {
     return codec::encode(std::optional<Digest>());
   }
 
-  Bytes answer(const HoldRequest& request, ByteView) {
+  Bytes answer(const HoldRequest& request, const Call&) {
     store_.hold(std::chrono::seconds(request.seconds));
     return {};
   }
@@ -211,8 +242,9 @@ class StoreNode::Impl {
     if (!from_coordinator && !is_for_any_member(request)) {
       fail(ErrorKind::denied, "only a coordinator may list or maintain the store");
     }
+    const Call call{message, from_coordinator, admission_};
     try {
-      return std::visit([&](const auto& alternative) { return answer(alternative, message); }, request);
+      return std::visit([&](const auto& alternative) { return answer(alternative, call); }, request);
     } catch (const FileError& error) {
       // What the disk denies or can't find says nothing about the request, and may pass.
       throw Error(error.kind() == ErrorKind::refused ? ErrorKind::refused : ErrorKind::unavailable, error.what());
@@ -220,35 +252,35 @@ class StoreNode::Impl {
   }
 
   /// The disk may be mounted or unmounted at any moment, so it must be the right one before and after.
-  Bytes answer(const auto& request, ByteView payload) {
+  Bytes answer(const auto& request, const Call& call) {
     admission_.check();
     const std::shared_ptr<OpenStore> store = open_store();
-    Bytes reply = store->handle(request, payload);
+    Bytes reply = store->handle(request, call);
     check_still_serves(store);
     return reply;
   }
 
   /// A chunk vouches for itself, whatever the disk. Only its absence says nothing.
-  Bytes answer(const Reading auto& request, ByteView payload) {
+  Bytes answer(const Reading auto& request, const Call& call) {
     const std::shared_ptr<OpenStore> store = open_store();
     try {
-      return store->handle(request, payload);
+      return store->handle(request, call);
     } catch (const Error& error) {
       if (error.kind() == ErrorKind::not_found) check_still_serves(store);
       throw;
     }
   }
 
-  Bytes answer(const DirectoryRequest&, ByteView) { return std::filesystem::absolute(options_.directory); }
+  Bytes answer(const DirectoryRequest&, const Call&) { return std::filesystem::absolute(options_.directory); }
 
-  Bytes answer(const StandingRequest&, ByteView) { return codec::encode(admission_.standing()); }
+  Bytes answer(const StandingRequest&, const Call&) { return codec::encode(admission_.standing()); }
 
-  Bytes answer(const LabelRequest& request, ByteView) {
+  Bytes answer(const LabelRequest& request, const Call&) {
     admission_.write_label(request);
     return {};
   }
 
-  Bytes answer(const AdmitRequest& request, ByteView) {
+  Bytes answer(const AdmitRequest& request, const Call&) {
     admission_.admit(request);
     return {};
   }

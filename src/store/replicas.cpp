@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "store/requests.h"
+#include "store/seals.h"
 
 namespace loomsplit::store {
 namespace {
@@ -69,7 +70,7 @@ std::optional<Bytes> search(NodeSet& nodes, const ChunkRef& chunk, ByteView requ
 Bytes find_copy(NodeSet& nodes, const ChunkRef& chunk, const Request& wanted, uint64_t bytes,
                 const std::stop_token& stop) {
   require(chunk.bytes <= kMaxChunkBytes, "a chunk of {} bytes is over the limit of {}", chunk.bytes, kMaxChunkBytes);
-  const Bytes request = encode_request(wanted);
+  const Bytes request = encode_request(wanted, seals_of({&chunk, 1}));
   // Look twice: repair may have moved the chunk to a node that had answered, from one that hadn't yet.
   for (int round = 0; round < 2; ++round) {
     if (std::optional<Bytes> found = search(nodes, chunk, request, bytes, stop)) return std::move(*found);
@@ -80,7 +81,7 @@ Bytes find_copy(NodeSet& nodes, const ChunkRef& chunk, const Request& wanted, ui
 }  // namespace
 
 /// A large chunk goes to two homes, of which one passes it on later. At any sign of trouble the third gets it at once.
-void write_copies(NodeSet& nodes, const Digest& digest, ByteView bytes, Grace grace, Claim claim) {
+Seal write_copies(NodeSet& nodes, const Digest& digest, ByteView bytes, Grace grace, Claim claim) {
   const std::vector<size_t> homes = nodes.write_order(digest);
   const PutRequest put{digest, grace, claim};
   bool third_waits = bytes.size() >= kLargeBytes && homes.size() > nodes.majority();
@@ -95,6 +96,7 @@ void write_copies(NodeSet& nodes, const Digest& digest, ByteView bytes, Grace gr
   const auto latest = [&] { return std::ranges::min(awaited, {}, overdue_at); };
 
   const size_t tolerated = nodes.copies() - nodes.majority();
+  Seal seal = kNoSeal;
   bool is_known_kind = !third_waits;
   Failures failures;
   for (size_t stored = 0; stored < nodes.majority();) {
@@ -107,18 +109,20 @@ void write_copies(NodeSet& nodes, const Digest& digest, ByteView bytes, Grace gr
       nodes.avoid(latest());
     } else if (!answer->error) {
       ++stored;
+      seal = std::max(seal, seal_at(answer->reply, 0));
       std::erase(awaited, answer->node);
     } else if (is_first && answer->error->kind() == ErrorKind::invalid && !std::exchange(is_known_kind, true)) {
       inquiry.ask(homes[0], plain, bytes);  // It is of an earlier release.
     } else {
       failures.add(*answer->error);
     }
-    if (third_waits && (!answer || answer->error || (is_first && answer->reply.empty()))) {
+    if (third_waits && (!answer || answer->error || (is_first && !will_pass_on(answer->reply)))) {
       third_waits = false;
       inquiry.ask(homes.back(), plain, bytes);
       inquiry.flush();
     }
   }
+  return seal;
 }
 
 Bytes read_any_copy(NodeSet& nodes, const ChunkRef& chunk, uint64_t offset, uint64_t bytes,
@@ -147,7 +151,7 @@ std::vector<ChunkRef> keep_copies(NodeSet& nodes, std::span<const ChunkRef> chun
   for (size_t node = 0; node < asked_about.size(); ++node) {
     KeepRequest request{.grace = grace, .claim = claim};
     for (const size_t i : asked_about[node]) request.chunks.push_back(chunks[i]);
-    if (!request.chunks.empty()) inquiry.ask(node, requests[node] = encode_request(request));
+    if (!request.chunks.empty()) inquiry.ask(node, requests[node] = encode_request(request, seals_of(request.chunks)));
   }
 
   const size_t tolerated = nodes.copies() - nodes.majority();

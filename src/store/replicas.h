@@ -5,8 +5,8 @@
 
 namespace loomsplit::store {
 
-/// Returns once a majority of the homes hold the chunk durably.
-void write_copies(NodeSet& nodes, const Digest& digest, ByteView bytes, Grace grace, Claim claim);
+/// Returns once a majority of the homes hold the chunk durably. Gives its seal, if one of them did.
+Seal write_copies(NodeSet& nodes, const Digest& digest, ByteView bytes, Grace grace, Claim claim);
 
 /// Part or all of a chunk, from the first node to answer with a good copy.
 Bytes read_any_copy(NodeSet& nodes, const ChunkRef& chunk, uint64_t offset, uint64_t bytes,

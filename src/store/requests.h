@@ -23,7 +23,7 @@ constexpr std::string_view kShortOfRoom = " short of room";
 /// Moving this much takes longer than a round trip.
 constexpr uint64_t kLargeBytes = 256 << 10;
 
-/// Stores the request's payload durably. The reply is empty.
+/// Stores the request's payload durably. The reply is the chunk's seal, if the node has the key.
 struct PutRequest {
   Digest digest{};
   Grace grace{};
@@ -31,7 +31,7 @@ struct PutRequest {
   void serialize(auto& archive) { archive(digest, grace, claim); }
 };
 
-/// The reply is those bytes, from a copy that the node has verified as a whole.
+/// The reply is those bytes, from a copy that the node has verified as a whole. The payload is the chunk's seal.
 struct ReadRequest {
   ChunkRef chunk;
   uint64_t offset = 0;
@@ -40,6 +40,7 @@ struct ReadRequest {
 };
 
 /// Restarts the grace of the chunks that are held durably. The reply has a byte for each chunk: 1 if it is held.
+/// The payload is their seals.
 ///
 /// The node first hashes those that are not in steady use. If time runs out, the rest count as held only without a
 /// claim: whoever has one has the bytes too, and puts them again.
@@ -131,12 +132,15 @@ struct GatherRequest {
   void serialize(auto& archive) { archive(chunk, ranges); }
 };
 
-/// A put that also asks the node to copy the chunk to another home later. The reply is empty if it won't.
+/// A put that also asks the node to copy the chunk to another home later. Its reply also says whether it will.
 struct PassOnRequest {
   PutRequest put;
   std::string home;
   void serialize(auto& archive) { archive(put, home); }
 };
+
+constexpr std::string_view kWillPassOn = "later";
+inline bool will_pass_on(ByteView reply) { return reply.size() % sizeof(Seal) == kWillPassOn.size(); }
 
 /// Lets a node that is short of room end graces early. See `SweepGuard::hurry`. The reply is empty.
 struct HurryRequest {
@@ -156,7 +160,8 @@ struct Standing {
   bool has_chunks = false;       ///< Taken for granted of a labelled store that serves.
   bool has_had_a_store = false;  ///< Since the node started. An empty disk is then one that has dropped out.
   bool is_accepted = false;      ///< See `NodeOptions::accept_file`.
-  void serialize(auto& archive) { archive(disk, serves, has_chunks, has_had_a_store, is_accepted); }
+  Bytes key;                     ///< As it was last admitted with.
+  void serialize(auto& archive) { archive(disk, serves, has_chunks, has_had_a_store, is_accepted, key); }
 };
 
 /// Labels the disk, if it is still the one that was judged. The reply is empty.
@@ -170,7 +175,8 @@ struct LabelRequest {
 struct AdmitRequest {
   Disk judged;
   std::string refusal;
-  void serialize(auto& archive) { archive(judged, refusal); }
+  Bytes key;  ///< For seals. With none, workers need none.
+  void serialize(auto& archive) { archive(judged, refusal, key); }
 };
 
 /// New kinds go last, so that nodes of two releases can serve together.
@@ -179,7 +185,7 @@ using Request = std::variant<PutRequest, ReadRequest, KeepRequest, BeginSweepReq
                              PingRequest, ScrubRequest, ReleaseRequest, GatherRequest, PassOnRequest, HurryRequest,
                              StandingRequest, LabelRequest, AdmitRequest>;
 
-/// Workers may add chunks, and read those whose digests they know. All else is for coordinators.
+/// Workers may add chunks, and read or keep those whose seals they have. All else is for coordinators.
 inline bool is_for_any_member(const Request& request) {
   return std::holds_alternative<PutRequest>(request) || std::holds_alternative<ReadRequest>(request) ||
          std::holds_alternative<KeepRequest>(request) || std::holds_alternative<DirectoryRequest>(request) ||

@@ -98,12 +98,13 @@ class Process final : Host {
                                                 .credentials = options.credentials,
                                                 .max_threads = kShelfThreads},
                           [this](ByteView request) { return serve_shelf(request); });
-    worker_.emplace(static_cast<Host&>(*this),
-                    protocol::Hello{options.id, incarnation_, options.machine, getpid(), mesh_.address(),
-                                    options.memory_bytes, options.shared_memory ? transport::local_domain() : 0,
-                                    options.index, speed, protocol::this_build(), shelf_server_->address(),
-                                    options.credentials.own_name(), drawn_at_random<store::Digest>()},
-                    options.coordinators.size());
+    worker_.emplace(
+        static_cast<Host&>(*this),
+        protocol::Hello{options.id, incarnation_, options.machine, getpid(), mesh_.address(), options.memory_bytes,
+                        options.shared_memory ? transport::local_domain() : 0, options.index, speed,
+                        protocol::this_build(), shelf_server_->address(), options.credentials.own_name(),
+                        drawn_at_random<store::Digest>(), options.supervisor},
+        options.coordinators.size());
     serving_ = true;
   }
 

@@ -16,7 +16,8 @@ namespace loomsplit::worker {
 
 struct Options {
   protocol::WorkerId id;
-  std::string machine;  ///< The same for all workers of one machine.
+  std::string machine;      ///< The same for all workers of one machine.
+  uint64_t supervisor = 0;  ///< See `protocol::Hello`.
   net::Credentials credentials;
   std::vector<net::Address> coordinators;     ///< Where each takes workers' channels.
   std::vector<store::NodeRef> storage_nodes;  ///< The same list on every member of the cluster.

@@ -4,6 +4,7 @@ import re
 import signal
 import socket
 import subprocess
+import time
 
 import pytest
 import requests
@@ -78,6 +79,23 @@ def test_a_second_machine_of_one_name_waits_until_the_first_has_gone(tmp_path, j
         own = {child.pid for child in second.children()}
         eventually(lambda: {worker["pid"] for worker in client.workers()} == own)
         assert not coordinator.health()["warnings"]
+
+
+def test_a_larger_machine_of_one_name_waits_whole_though_it_shares_the_folder(tmp_path):
+    with machines(tmp_path, 1) as group:
+        assert run_program("add-machine", tmp_path, "pool", "--shared").returncode == 0
+        flags = "--name", "twin", "--worker-port", "0", "--workers"
+        group += [Machine(tmp_path, "pool", *flags, count) for count in ("1", "3")]
+        coordinator, first, second = group
+        coordinator.start(), first.start()
+        eventually(lambda: coordinator.health()["workers"] == 1)
+        second.start()
+        for _ in range(30):
+            assert "name" in eventually(lambda: coordinator.health()["warnings"])[0]
+            assert coordinator.health()["workers"] == 1
+            time.sleep(0.1)
+        first.kill()
+        eventually(lambda: coordinator.health()["workers"] == 3)
 
 
 def test_a_machines_folder_serves_under_no_other_name(tmp_path):

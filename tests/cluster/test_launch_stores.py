@@ -182,6 +182,17 @@ def test_the_only_coordinator_serves_nothing_from_a_disk_that_was_rolled_back(tm
         assert is_whole()
 
 
+def test_a_recovered_coordinator_is_healthy_before_the_storage_nodes_are_started(tmp_path):
+    """The steps of a recovery wait for that."""
+    with cluster_with_upload(tmp_path, 1, storage=1) as ((only, node), is_whole):
+        kill(only, node)
+        assert tool("recover", only).returncode == 0
+        only.start()
+        eventually(lambda: node.host in "".join(only.health()["warnings"]))
+        node.start()
+        assert is_whole()
+
+
 def test_a_machine_waits_for_the_mount_that_its_data_was_under(tmp_path):
     with machines(tmp_path, 1, storage=1) as (only, node):
         disk = node.folder / "disk"

@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import shutil
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -12,7 +11,7 @@ import numpy as np
 import pytest
 import requests
 from issue_support import has_ended, known_issue, reach
-from launch_support import API_PORT, PROGRAM, Machine, admin_login, http, machines
+from launch_support import API_PORT, PROGRAM, admin_login, http, machines
 from testbed import run, wait_until
 
 import loomsplit as ls
@@ -58,23 +57,6 @@ def test_restart_with_one_away_stops_cluster(tmp_path):
         reach(lambda: health(second) and health(third))
         restart(second)
         assert wait_until(lambda: health(second) and health(third), 30)
-
-
-@known_issue
-def test_second_machine_of_one_name(tmp_path):
-    with machines(tmp_path, 1) as everyone:
-        (coordinator,) = everyone
-        run(PROGRAM, "add-machine", tmp_path, "pool", "--shared")
-        shutil.copytree(tmp_path / "machines/pool", tmp_path / "machines/copy")
-        for folder, workers in ("pool", "2"), ("pool", "2"), ("copy", "4"):
-            everyone.append(Machine(tmp_path, folder, "--name", "twin", "--worker-port", "0", "--workers", workers))
-        first, same_folder, larger = everyone[1:]
-        start([coordinator, first])
-        reach(lambda: health(coordinator).get("workers") == 2)
-        start([same_folder, larger])
-        time.sleep(5)
-        exit_code, workers = same_folder.process.poll(), reach(lambda: health(coordinator))["workers"]
-        assert (exit_code, workers) == (None, 2)
 
 
 @known_issue

@@ -1,6 +1,6 @@
 #include "coordinator/scheduler/save_order.h"
 
-#include "base/codec.h"
+#include "protocol/sealed_blobs.h"
 
 namespace loomsplit::coordinator {
 
@@ -11,7 +11,7 @@ std::vector<store::ChunkRef> SaveOrder::add(const protocol::LoggedValue& piece) 
     return {};
   }
   const Type& type = plan_->logged.at(last).type;
-  auto blob = codec::decode<store::Blob>(piece.data);
+  store::Blob blob = protocol::blob_of(piece);
   require(std::cmp_equal(blob.bytes(), box.elements() * size_of(type.dtype)), "a saved piece has the wrong size");
   const auto partial = partial_.try_emplace({last, piece.path}).first;
   partial->second[piece.node] = {box, std::move(blob)};

@@ -127,6 +127,12 @@ void Scheduler::join(ChannelId channel, protocol::Hello hello) {
     }
     return context_.host.send(channel, protocol::Welcome{epoch_});
   }
+  for (auto& [id, other] : context_.pool.all()) {
+    if (other.hello.machine != hello.machine || other.hello.supervisor == hello.supervisor) continue;
+    if (!other.connected() || other.suspect(context_.now())) continue;
+    other.namesake_heard = context_.now();
+    return context_.host.disconnect(channel);
+  }
   if (Worker* old = context_.pool.find(hello.id); old != nullptr && old->connected()) {
     const bool is_same = old->mark == mark_of(hello);
     // Two that share a name would keep throwing each other out. One that has restarted calls again.

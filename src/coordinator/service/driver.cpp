@@ -18,12 +18,14 @@ constexpr Duration kRestartAfter = std::chrono::seconds(1);
 
 class Driver::Impl {
  public:
-  Impl(const Policy& policy, state::Etcd& etcd, store::Client& store, Compilers& compilers, const Descriptor& black_box)
+  Impl(const Policy& policy, state::Etcd& etcd, store::Client& store, Compilers& compilers, const Descriptor& black_box,
+       std::function<store::Sealing()> sealing)
       : policy_(policy),
         resources_{{},
                    etcd,
                    store,
                    compilers,
+                   std::move(sealing),
                    BlackBox(black_box),
                    net::ThreadPool(kEtcdThreads),
                    net::ThreadPool(kStoreThreads),
@@ -84,8 +86,8 @@ class Driver::Impl {
 };
 
 Driver::Driver(const Policy& policy, state::Etcd& etcd, store::Client& store, Compilers& compilers,
-               const Descriptor& black_box)
-    : impl_(std::make_unique<Impl>(policy, etcd, store, compilers, black_box)) {}
+               const Descriptor& black_box, std::function<store::Sealing()> sealing)
+    : impl_(std::make_unique<Impl>(policy, etcd, store, compilers, black_box, std::move(sealing))) {}
 
 Driver::~Driver() = default;
 

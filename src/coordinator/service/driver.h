@@ -10,14 +10,16 @@
 #include "net/channel.h"
 #include "state/election.h"
 #include "store/client.h"
+#include "store/seals.h"
 
 namespace loomsplit::coordinator {
 
 /// Thread-safe, and never blocks.
 class Driver {
  public:
-  Driver(const Policy& policy, state::Etcd& etcd, store::Client& store, Compilers& compilers,
-         const Descriptor& black_box);
+  Driver(
+      const Policy& policy, state::Etcd& etcd, store::Client& store, Compilers& compilers, const Descriptor& black_box,
+      std::function<store::Sealing()> sealing = [] { return store::Sealing(); });
   ~Driver();
 
   void begin_term(const state::Term& term);

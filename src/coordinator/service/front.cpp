@@ -11,7 +11,7 @@ namespace loomsplit::coordinator {
 namespace {
 
 constexpr Duration kProbeTimeout = std::chrono::seconds(2);
-/// The steps of a recovery start the other coordinators only once the first is healthy.
+/// The steps of a recovery start the other machines only once the first is healthy.
 constexpr Duration kTimeToJoinARecovery = std::chrono::seconds(30);
 
 }  // namespace
@@ -184,13 +184,13 @@ void Front::add_store_troubles(Health& health, const CoordinatorsHealth& coordin
   for (const std::string& trouble : coordinators.troubles) health.problem += "; " + trouble;
 }
 
-void Front::add_recovery(Health& health, const CoordinatorsHealth& coordinators) {
-  if (coordinators.against_changes.empty()) return recovery_seen_at_.store({});
+bool Front::has_just_recovered(const CoordinatorsHealth& coordinators) {
+  if (coordinators.against_changes.empty() && !coordinators.awaits_stores) {
+    recovery_seen_at_ = Instant();
+    return false;
+  }
   Instant since;
-  if (!health.ok || recovery_seen_at_.compare_exchange_strong(since, Clock::now())) return;
-  if (Clock::now() < since + kTimeToJoinARecovery) return;
-  health.ok = false;
-  health.problem = coordinators.against_changes;
+  return recovery_seen_at_.compare_exchange_strong(since, Clock::now()) || Clock::now() < since + kTimeToJoinARecovery;
 }
 
 Health Front::health() {
@@ -203,8 +203,13 @@ Health Front::health() {
               .warnings = census.problems};
     const CoordinatorsHealth coordinators = router_.coordinators_health();
     std::ranges::copy(coordinators.troubles, std::back_inserter(health.warnings));
+    const bool schedules = health.ok;
     add_store_troubles(health, coordinators);
-    add_recovery(health, coordinators);
+    if (health.ok && !coordinators.against_changes.empty()) {
+      health.ok = false;
+      health.problem = coordinators.against_changes;
+    }
+    if (schedules && has_just_recovered(coordinators) && !health.lacks_only_room) health.ok = true;
   } catch (const Error& error) {
     health.problem = error.what();
   }

@@ -5,6 +5,7 @@
 
 #include "coordinator/service/documents.h"
 #include "protocol/encoding.h"
+#include "protocol/sealed_blobs.h"
 
 namespace loomsplit::coordinator {
 
@@ -58,7 +59,8 @@ net::ChannelHandlers SchedulerHost::accept(const std::shared_ptr<net::Channel>& 
     channels_[id] = channel;
   }
   const auto on_message = [self = shared_from_this(), id, holder = channel->peer_holder()](const Bytes& bytes) {
-    protocol::ToScheduler decoded = protocol::decode_to_scheduler(bytes);
+    protocol::ToScheduler decoded =
+        protocol::unless_forged(protocol::decode_to_scheduler(bytes), self->resources_.sealing());
     if (const auto* hello = std::get_if<protocol::Hello>(&decoded)) check_identity(*hello, holder);
     Event event = [id, message = std::move(decoded)](Scheduler& scheduler) mutable {
       scheduler.receive(id, std::move(message));
@@ -97,7 +99,10 @@ void SchedulerHost::send(ChannelId channel, protocol::ToWorker message) {
 void SchedulerHost::send_later(ChannelId channel, const std::function<protocol::ToWorker()>& make) {
   resources_.for_sending.submit([self = shared_from_this(), channel, make] {
     try {
-      if (!self->stop_.stop_requested()) self->transmit(channel, make());
+      if (self->stop_.stop_requested()) return;
+      protocol::ToWorker order = make();
+      protocol::seal_blobs(order, self->resources_.sealing());
+      self->transmit(channel, order);
     } catch (const std::exception& error) {
       spdlog::error("scheduler: can't make an order for a worker: {}", error.what());
       self->close(channel);

@@ -14,6 +14,7 @@
 #include "net/thread_pool.h"
 #include "state/election.h"
 #include "store/client.h"
+#include "store/seals.h"
 
 namespace loomsplit::coordinator {
 
@@ -23,6 +24,7 @@ struct HostResources {
   state::Etcd& etcd;
   store::Client& store;
   Compilers& compilers;
+  std::function<store::Sealing()> sealing;
   BlackBox black_box;
   net::ThreadPool for_etcd;
   net::ThreadPool for_store;

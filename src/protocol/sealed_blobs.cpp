@@ -1,0 +1,61 @@
+#include "protocol/sealed_blobs.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+
+namespace loomsplit::protocol {
+namespace {
+
+struct SealedBlob {
+  store::Blob blob;
+
+  void serialize(auto& archive) {
+    archive(blob);
+    blob.serialize_seals(archive);
+  }
+};
+
+AttemptFailed failure_of(AttemptId attempt) {
+  return {.attempt = attempt, .kind = FailureKind::store, .message = "it named a chunk that no storage node confirmed"};
+}
+
+}  // namespace
+
+void seal_blobs(ToWorker& order, const store::Sealing& sealing) {
+  auto* start = std::get_if<StartAttempt>(&order);
+  if (start == nullptr) return;
+  start->for_each_blob([&](store::Blob& blob) {
+    for (store::ChunkRef& chunk : blob.chunks) chunk.seal = store::seal_of(sealing.key, chunk);
+  });
+}
+
+ToScheduler unless_forged(ToScheduler report, const store::Sealing& sealing) {
+  if (!sealing.is_complete) return report;
+  const auto is_forged = [&](const store::Blob& blob) {
+    return std::ranges::any_of(
+        blob.chunks, [&](const store::ChunkRef& chunk) { return chunk.seal != store::seal_of(sealing.key, chunk); });
+  };
+  if (const auto* finished = std::get_if<AttemptFinished>(&report)) {
+    if (is_forged(finished->timeline) || std::ranges::any_of(finished->outputs, is_forged)) {
+      return failure_of(finished->attempt);
+    }
+  } else if (const auto* logged = std::get_if<Logged>(&report)) {
+    const auto names_forgery = [&](const LoggedValue& value) { return value.is_stored && is_forged(blob_of(value)); };
+    if (std::ranges::any_of(logged->values, names_forgery)) return failure_of(logged->attempt);
+  } else if (const auto* spread = std::get_if<CopySpread>(&report)) {
+    if (is_forged(spread->blob)) return CopySpread{spread->copy, spread->claim};
+  }
+  return report;
+}
+
+LoggedValue stored_piece(NodeId node, Path path, store::Blob blob) {
+  return {.node = node, .path = std::move(path), .data = codec::encode(SealedBlob{std::move(blob)}), .is_stored = true};
+}
+
+store::Blob blob_of(const LoggedValue& piece) {
+  require(piece.is_stored, "a saved piece isn't in the store");
+  return codec::decode<SealedBlob>(piece.data).blob;
+}
+
+}  // namespace loomsplit::protocol

@@ -1,0 +1,22 @@
+// The seals of the chunks that messages name. See store/seals.h.
+#pragma once
+
+#include "protocol/to_scheduler.h"
+#include "protocol/to_worker.h"
+#include "store/seals.h"
+
+namespace loomsplit::protocol {
+
+/// Lets the worker read what the order names.
+void seal_blobs(ToWorker& order, const store::Sealing& sealing);
+
+/// A report that names a chunk without its seal becomes one of a failure. Otherwise a worker could pass off another's
+/// chunk as a result or a checkpoint, and so have it read.
+ToScheduler unless_forged(ToScheduler report, const store::Sealing& sealing);
+
+/// For a piece of a saved value.
+LoggedValue stored_piece(NodeId node, Path path, store::Blob blob);
+/// Throws `invalid` for any other value.
+store::Blob blob_of(const LoggedValue& piece);
+
+}  // namespace loomsplit::protocol

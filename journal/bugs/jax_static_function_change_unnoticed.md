@@ -20,7 +20,22 @@ An independent tester (a model) found these. Their tests are at the end of the s
 | `jax_static_function_globals_hang_or_refuse` (regression), its mesh | Settings were walked along every path of linked objects, and so were sets of them | Each list, mapping and object is listed once, without recursion, and only the outermost set's items are hashed apart (`test_a_setting_counts_among_linked_objects`). So it now counts whether two settings are one list or two equal ones |
 | `jax_other_statics_still_pass` | Every library object, and a function's callable attributes, were left out | Numbers of any class, the arrays of a library's pytree, and all public attributes of a user's function count (`test_a_setting_counts_wherever_it_is_kept`) |
 
-**Still open:** the cache, counter and logger of `jax_static_function_globals_hang_or_refuse`. A global of the user's that the function writes fails the run once it has changed again (`test_a_global_cache_that_grows_fails_the_run`, expected to fail).
-No fix was tried, as a cache is read just as a table of settings is. The fix wasn't undone, since a changed setting then silently gave the old values.
+## What the function uses
 
-Also open, from `jax_other_statics_still_pass`: a jaxpr's `custom_jvp` rules don't count (`test_another_derivative_rule_in_a_static_jaxpr_passes`, expected to fail), nor do other library objects in globals. No fix was tried: JAX traces such a rule only when it is needed.
+An independent tester (a model) found these too. The tests are in `test_equinox_usage.py` and `test_equinox_statics.py`.
+
+Counting too little gave old values, and counting too much refused good runs. So `_from_jax/usage.py` now finds, by their names, the methods that the imported function may call. The graph notes them, and a run hashes accordingly. A file without that note is checked as before.
+
+| Script or symptom | Cause | Fix |
+| --- | --- | --- |
+| `global_read_by_a_method_changes_unnoticed` | Only the globals of `__call__` counted | Those of each named method count, and of operators and overrides of a library's methods |
+| `second_instance_of_a_model_fails_the_run` (regression) | The generator that `__init__` closed over was hashed | A module's constructor counts by its code, unless the function may make a copy. Then, and in methods that aren't named, generators are left out |
+| `numpy_string_setting_is_refused` (regression) | `np.str_` was taken for an array | It counts as the `str` that it equals |
+| `jax_static_function_globals_hang_or_refuse` (regression), its counter and logger | A global that was only written counted, and so did all of an object whose method was called | Assignments and `+=` are no reads, and a method is followed to the attributes that it reads |
+| The same script's cache | A cache is read as a table of settings is | Of a global dict that the code only fills and looks up, the entries count that it had after the import |
+| `jax_other_statics_still_pass`, its `custom_jvp` | JAX traces a rule only when it is needed | The rule's Python function and static arguments count, also for `custom_vjp` |
+| A `singledispatch` function was refused, a deleted array stopped the import, and a global `np.matrix` didn't count | Its cache was hashed, its data were read, and it was taken for a library's object | They count by registry, by type and by value |
+
+- **Cost.** An import walks its static parts once more, and its function's closure. A method that only shares its name with an attribute that the function uses has its globals counted too.
+- **Not chosen.** Leaving out every dict that the code fills: `PARAMS.setdefault(name, ...)` would then hide changed parameters. Watching the calls while tracing: `jit` skips those that it has cached.
+- **Still open,** with tests that are expected to fail: a cache in a closure or an attribute fails the run once it has grown, and a library's global object, such as a `DataFrame`, doesn't count. Those can't be told from generators, handles and logs, which change all the time.

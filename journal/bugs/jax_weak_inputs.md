@@ -12,10 +12,21 @@
 
 An independent tester (a model) found two, both tested in that file.
 
-- `jax_list_argument_wraps`: the first fix traced a list as one weak array, so `uint8 + jnp.asarray(list)` wrapped. It is strong again. So its elements are too, unlike in JAX; a tuple's are weak. The `[c, c]` case of `test_a_weak_argument_stays_weak` became `(c, c)`.
-- `jax_weak_example_narrows_strong_input`: a weak example narrowed a run's strong input. Such an import is now also traced as strong. If any dtype differs, the graph marks its weak inputs, and Python refuses strong ones. That costs one more tracing, and files and HTTP aren't checked.
+- `jax_list_argument_wraps`: the first fix traced a list as one weak array, so `uint8 + jnp.asarray(list)` wrapped. It is strong again. The `[c, c]` case of `test_a_weak_argument_stays_weak` became `(c, c)`.
+- `jax_weak_example_narrows_strong_input`: a weak example narrowed a run's strong input. Such an import is now also traced as strong. If any dtype differs, the graph marks its weak inputs, and Python refuses strong ones. That costs one more tracing.
 
 That fix had a regression of its own, which an independent tester (a model) showed with `jax_weak_example_traces_three_times`. The third tracing was kept, so a function that draws its constants got later ones than under `jax.jit`.
 Now the first is kept, and the second is only compared with it (`test_a_weak_example_gets_the_constants_that_are_drawn_first`). If the second fails in any way, the inputs are marked as weak.
 
-**Still open:** the second call advances the function's generators, which a later import sees (`test_a_weak_example_calls_the_function_twice`, expected to fail). Not chosen: marking every weak example without a second call would refuse runs that are right.
+## Lists, files and the second call
+
+A model listed these while it mended the above. Their tests are the last four in that file.
+
+| Showed as | Fix | Cost |
+| --- | --- | --- |
+| `uint8 + c[0]` was an `int32`, for a list `c` | If the first trace indexes and has a dtype to which a weak element would give way, the function is traced with a real list. That trace is kept if it computes more or less in that dtype | One more tracing there, with a slice for each element |
+| A file's `int32` was narrowed to a weak example | Where weakness decides a dtype, the graph has the input `NAME.__weakly_typed__`, which only Python adds | Such a graph takes no files |
+| Every weak example called the function twice | It is called again only if the first trace has a dtype to which the example would give way | None |
+
+**Still open:** in those cases the second call advances the function's generators (`test_a_weak_example_beside_a_narrow_array_calls_the_function_twice`, expected to fail), and a list's trace has the later draws.
+A jaxpr doesn't tell promotion from `astype`, so marking without a second call would refuse runs that are right. Tracing with a real list first would break programs that use it as an array, as the docs allow.

@@ -1,13 +1,27 @@
-# Differences from JAX and TensorFlow that remain
+# Differences from JAX and TensorFlow on special values
 
 - **Found by** a model, while it mended the neighbouring bugs. There are no scripts.
-- **Shows as** other values, with no warning:
-  - which elements are NaN in factorisations, and in TensorFlow's `softmax`, of input that isn't finite;
-  - `polygamma` and `zeta` at infinite or huge arguments, and TensorFlow's gradient kernels near overflow;
-  - TensorFlow's signs of some zeros, its raw `Round` of integers, which gives 0, and `-inf` after a NaN in `UnsortedSegmentMax`.
-
-  Also, `bad_indices_policy="IGNORE"` fails the run on a bad index.
+- **Showed as** other values, with no warning. Also, `bad_indices_policy="IGNORE"` failed the run on a bad index.
 - **Cause.** Imports are composed of Loomsplit's own operations, which meet special values in another order than the frameworks' kernels.
-- **Open: not tried yet.**
-- **Tests,** expected to fail: `tests/frameworks/test_jax_and_tensorflow_known_issues.py`.
-- **Also tested there:** a list's strong elements ([jax_weak_inputs.md](jax_weak_inputs.md)), and `top_k` of a NaN that is discarded later ([imports_rank_nan_and_zeros_otherwise.md](imports_rank_nan_and_zeros_otherwise.md)).
+- **Tests.** The last four in `tests/frameworks/test_jax_and_tensorflow_corners.py`, and `test_tensorflow_orders_nan_and_zeros`.
+
+| Mended | Fix |
+| --- | --- |
+| `polygamma` and `zeta` at infinities | Each framework has its own poles, and `polygamma` goes by that `zeta` |
+| `polygamma` of a high even order at -0.5 was 3% off | The two terms that cancel are subtracted first |
+| `UnsortedSegmentMax` gave the least number for `-inf` after a NaN | A NaN lifts that floor |
+| `RsqrtGrad` overflowed | It multiplies in TensorFlow's order, which may change the last bit |
+| A zero from `FloorMod` had the divisor's sign | It has the dividend's |
+| The raw `Round` of integers, where TensorFlow gives 0 | It is refused. `tf.round` never makes it |
+| `bad_indices_policy="IGNORE"` | `GatherNd` gives zeros, and scatters write to a spare row, which costs a copy |
+
+## Still open
+
+Each was compared on a grid of special values, and no rule was found to match. The tests are in `test_jax_and_tensorflow_known_issues.py`, expected to fail.
+
+| Differs | Why it was left |
+| --- | --- |
+| Factorisations of matrices that aren't finite | The result is whatever LAPACK's loops leave: `eigvalsh` of `[[nan, 1], [0, 0]]` gives two finite numbers. Failing the run would break programs that discard the NaN of a failed `cholesky` |
+| TensorFlow's `float32` `softmax` of `[inf, 1, 2]` | With oneDNN it gives `[nan, 0, 0]`. Without, and in `float16` and `float64`, it gives three NaN, as the import does |
+| Zeros from TensorFlow's `Maximum`, `Minimum` and `Xlogy`, and overflow in `SigmoidGrad` | They depend on whether an element falls in a full vector |
+| `zeta` and `polygamma` of huge orders or arguments | The frameworks' intermediate values overflow, underflow or cancel. JAX's `zeta(1e10, 1)` is NaN, and the import's is 1 |

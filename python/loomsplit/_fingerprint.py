@@ -6,6 +6,7 @@ an installed library exports counts by its name. An object that shows nothing of
 """
 
 import argparse
+import contextlib
 import copyreg
 import dataclasses
 import enum
@@ -19,8 +20,8 @@ import site
 import sys
 import sysconfig
 import types
-from collections.abc import Iterable, Iterator, Mapping
-from typing import Any
+from collections.abc import Collection, Iterable, Iterator, Mapping
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -28,7 +29,7 @@ from ._conversion import to_numpy
 from ._reads import attributes_read, globals_read
 from ._tracing import Trace
 
-_ATOMS = type(None), bool, int, float, complex, str, bytes, type(...), type(NotImplemented)
+_ATOMS = type(None), bool, int, float, complex, str, bytes, np.str_, np.bytes_, type(...), type(NotImplemented)
 _HEAP_TYPE = 1 << 9  # Py_TPFLAGS_HEAPTYPE: the class was made while the program ran.
 _LIBRARIES = tuple(
     folder + os.sep for folder in (sysconfig.get_path("stdlib"), *site.getsitepackages(), site.getusersitepackages())
@@ -36,8 +37,21 @@ _LIBRARIES = tuple(
 # These have done their work once there is an instance, or only describe it. But `replace` calls a dataclass's
 # `__init__` again.
 _IDLE_MEMBERS = {"__init__", "__new__", "__repr__", "_abc_impl", "_abc_cache", "_value2member_map_"}
+CONSTRUCTORS = {"__init__", "__new__", "__post_init__", "__check_init__"}
 
 _opaque: dict[int, tuple[Any, bytes]] = {}  # By id. Each object is kept, so that no other gets its id.
+
+
+class Usage(NamedTuple):
+    """What an imported function may use of its static parts, as far as its code shows."""
+
+    methods: Collection[str]
+    cache_sizes: Mapping[str, int]  # By the name of a global dict, its entries at the end of the import.
+
+
+class _View(NamedTuple):
+    is_outline: bool = False
+    usage: Usage | None = None
 
 
 def find_by_name(module: str, name: str) -> Any:
@@ -48,7 +62,7 @@ def find_by_name(module: str, name: str) -> Any:
     return found
 
 
-def _is_library(module: str) -> bool:
+def is_library(module: str) -> bool:
     """An extension's inner modules have no file of their own."""
     files = [str(getattr(sys.modules.get(name), "__file__", "")) for name in (module, module.partition(".")[0])]
     is_installed = module in sys.builtin_module_names or any(file.startswith(_LIBRARIES) for file in files)
@@ -60,7 +74,7 @@ def _exported_name(value: Any) -> tuple[str, str] | None:
         module, name = value.__module__, value.__qualname__
     except Exception:  # A class's own `__getattr__` may raise anything.
         return None
-    if not (isinstance(module, str) and isinstance(name, str) and _is_library(module)):
+    if not (isinstance(module, str) and isinstance(name, str) and is_library(module)):
         return None
     is_compiled = isinstance(value, type) and not value.__flags__ & _HEAP_TYPE
     return (module, name) if is_compiled or find_by_name(module, name) is value else None
@@ -69,16 +83,20 @@ def _exported_name(value: Any) -> tuple[str, str] | None:
 def _is_array(value: Any) -> bool:
     jax = sys.modules.get("jax")
     if jax and isinstance(value, jax.Array):
-        return not isinstance(value, jax.core.Tracer)
-    return (type(value) is np.ndarray or isinstance(value, np.generic)) and not value.dtype.hasobject
+        return not isinstance(value, jax.core.Tracer) and not value.is_deleted()
+    return (type(value) in (np.ndarray, np.matrix) or isinstance(value, np.generic)) and not value.dtype.hasobject
 
 
-def _is_users(value: Any) -> bool:
+def is_users(value: Any) -> bool:
     """Whether it is a module of the user's, or an object that is made of the user's attributes."""
     if isinstance(value, types.ModuleType):
-        return not _is_library(value.__name__)
+        return not is_library(value.__name__)
     is_namespace = isinstance(value, argparse.Namespace | types.SimpleNamespace)
-    return is_namespace or (not isinstance(value, type) and not _is_library(type(value).__module__))
+    return is_namespace or (not isinstance(value, type) and not is_library(type(value).__module__))
+
+
+def is_equinox(kind: type) -> bool:
+    return "equinox" in sys.modules and issubclass(kind, sys.modules["equinox"].Module)
 
 
 def _settings(whole: Any) -> Any:
@@ -98,7 +116,7 @@ def _settings(whole: Any) -> Any:
             return value.__name__
         if isinstance(value, tuple):
             return list(map(refer, value))
-        if not (isinstance(value, list | Mapping) or _is_users(value)):
+        if not (isinstance(value, list | Mapping) or is_users(value)):
             if jax and not jax.tree_util.all_leaves([value]):
                 return refer(jax.tree_util.tree_leaves(value))  # A library's pytree, such as a sparse matrix.
             return None
@@ -117,25 +135,38 @@ def _settings(whole: Any) -> Any:
     return parts
 
 
-def _function_parts(function: types.FunctionType, with_globals: bool, is_outline: bool) -> Iterator[Any]:
-    code, scope = function.__code__, function.__globals__
+def _closure(function: types.FunctionType) -> dict[str, Any]:
+    values: dict[str, Any] = dict.fromkeys(function.__code__.co_freevars, ...)
+    for name, cell in zip(values, function.__closure__ or ()):
+        with contextlib.suppress(ValueError):  # It hasn't been assigned yet.
+            values[name] = cell.cell_contents
+    return values
+
+
+def _function_parts(function: types.FunctionType, with_globals: bool, view: _View) -> Iterator[Any]:
+    code, scope, is_outline = function.__code__, function.__globals__, view.is_outline
     yield from (code, function.__defaults__, function.__kwdefaults__)
-    is_users = not _is_library(scope.get("__name__") or "")
+    is_own = not is_library(scope.get("__name__") or "")
     attributes = {name: x for name, x in vars(function).items() if not name.startswith("_")}
-    yield _settings({name: x for name, x in attributes.items() if is_users or not callable(x)})
-    for name, cell in zip(code.co_freevars, function.__closure__ or ()):
-        try:
-            value = cell.cell_contents
-        except ValueError:
-            value = ...  # It hasn't been assigned yet.
-        if is_outline and _is_users(value) and not isinstance(value, tuple | list | dict | enum.Enum):
+    yield _settings({name: x for name, x in attributes.items() if is_own or not callable(x)})
+    for name, value in _closure(function).items():
+        if is_outline and is_users(value) and not isinstance(value, tuple | list | dict | enum.Enum):
             value = type(value).__qualname__, _settings(attributes_read(code, name, value))
         yield value
-    if with_globals and not is_outline and is_users:
-        yield _settings(list(globals_read(code, scope, _is_library)))
+    if with_globals and not is_outline and is_own:
+        yield _settings(list(globals_read(code, scope, is_library, view.usage.cache_sizes if view.usage else {})))
 
 
-def _method_of(member: Any) -> Any:
+def _without_generators(function: types.FunctionType, is_outer: bool = True) -> Any:
+    """Its code and settings. Helpers that it closes over, such as fields' factories, count likewise."""
+    values = *(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values(), *_closure(function).values()
+    return function.__code__, [
+        _without_generators(x, False) if is_outer and isinstance(x, types.FunctionType) else _settings(x)
+        for x in values
+    ]
+
+
+def method_of(member: Any) -> Any:
     if isinstance(member, staticmethod | classmethod):
         return member.__func__
     if isinstance(member, property | functools.cached_property):
@@ -143,20 +174,50 @@ def _method_of(member: Any) -> Any:
     return member
 
 
-def _member_parts(kind: type, name: str, member: Any, is_outline: bool) -> Any:
-    """A class has methods that no graph calls, so only the globals that `__call__` reads count."""
+def _method_parts(kind: type, name: str, method: types.FunctionType, view: _View) -> Any:
+    """A class has methods that no graph calls. Without a usage, only the globals that `__call__` reads count."""
+    if view.usage is None:
+        return list(_function_parts(method, name == "__call__", view))
+    if name in CONSTRUCTORS:  # Only Equinox puts a pytree together again without them.
+        is_idle = is_equinox(kind) and "__init__" not in view.usage.methods
+        return method.__code__ if is_idle else _without_generators(method)
+    return list(_function_parts(method, True, view)) if name in view.usage.methods else _without_generators(method)
+
+
+def _member_parts(kind: type, name: str, member: Any, view: _View) -> Any:
     is_note = name.startswith("__") and not callable(member)
     is_idle = name in _IDLE_MEMBERS and not (name == "__init__" and dataclasses.is_dataclass(kind))
     if is_idle or is_note or isinstance(member, types.MemberDescriptorType):
         return None
-    if isinstance(method := _method_of(member), types.FunctionType):
-        return name, type(member), list(_function_parts(method, name == "__call__", is_outline))
+    if isinstance(method := method_of(member), types.FunctionType):
+        return name, type(member), _method_parts(kind, name, method, view)
     return name, member if hasattr(type(member), "__get__") else _settings(member)
 
 
-def _class_parts(kind: type, is_outline: bool) -> Iterator[Any]:
+def _class_parts(kind: type, view: _View) -> Iterator[Any]:
     yield from (kind.__qualname__, kind.__bases__)
-    yield from filter(None, (_member_parts(kind, name, x, is_outline) for name, x in sorted(vars(kind).items())))
+    yield from filter(None, (_member_parts(kind, name, x, view) for name, x in sorted(vars(kind).items())))
+
+
+def _rule_parts(rule: Any) -> Iterator[Any]:
+    """The user's functions and static arguments in a custom derivative, which JAX has wrapped and not yet traced."""
+    jax, pending, seen = sys.modules["jax"], [rule], {}
+    while pending:
+        if id(value := pending.pop()) in seen:
+            continue
+        seen[id(value)] = value
+        if isinstance(value, jax._src.linear_util.WrappedFun):
+            pending += [value.f, value.transforms]
+        elif isinstance(value, jax._src.util.Unhashable):
+            yield _settings(value.val)
+        elif isinstance(value, tuple | list):
+            pending += value
+        elif isinstance(value, types.FunctionType) and is_library(value.__globals__.get("__name__") or ""):
+            pending += _closure(value).values()
+        elif isinstance(value, types.FunctionType | types.MethodType | functools.partial | jax.stages.Wrapped):
+            yield value
+        elif callable(value) and is_users(value):
+            yield value
 
 
 def _jaxpr_parts(jaxpr: Any) -> Iterator[Any]:
@@ -168,9 +229,11 @@ def _jaxpr_parts(jaxpr: Any) -> Iterator[Any]:
         for option in equation.params.values():
             options = option if isinstance(option, tuple) else [option]
             yield [x for x in options if isinstance(x, core.Jaxpr | core.ClosedJaxpr)]
+            if isinstance(option, sys.modules["jax"]._src.linear_util.WrappedFun):
+                yield from _rule_parts(option)
 
 
-def _parts(value: Any, is_outline: bool) -> Any:
+def _parts(value: Any, view: _View) -> Any:
     """What makes it differ from others of its type."""
     jax = sys.modules.get("jax")
     match value:
@@ -180,11 +243,13 @@ def _parts(value: Any, is_outline: bool) -> Any:
             names = value.co_names, value.co_varnames, value.co_freevars
             return value.co_code, value.co_exceptiontable, value.co_consts, names, value.co_argcount, value.co_flags
         case types.FunctionType():
-            return list(_function_parts(value, True, is_outline))
+            if hasattr(value, "dispatch") and isinstance(getattr(value, "registry", None), types.MappingProxyType):
+                return getattr(value, "registry")  # `singledispatch` also closes over a cache.
+            return list(_function_parts(value, True, view))
         case types.MethodType():
             return value.__func__, value.__self__
         case type():
-            return list(_class_parts(value, is_outline))
+            return list(_class_parts(value, view))
         case property():
             return value.fget
         case functools.cached_property():
@@ -193,7 +258,7 @@ def _parts(value: Any, is_outline: bool) -> Any:
             return dict(value)
         case Trace():
             return None  # What is being traced has no value yet.
-    if jax and isinstance(value, jax.core.Tracer):
+    if jax and isinstance(value, jax.Array):  # A tracer, or one that is deleted.
         return str(value.aval)
     if jax and isinstance(value, jax._src.core.ClosedJaxpr):
         return value.jaxpr, [np.asarray(x) for x in value.consts]
@@ -234,8 +299,8 @@ class _Reached:
 class _Hasher:
     """Nothing recurses along links, since any number of objects may be linked."""
 
-    def __init__(self, is_outline: bool) -> None:
-        self._is_outline = is_outline
+    def __init__(self, view: _View = _View()) -> None:
+        self._view = view
         self._seen: dict[int, tuple[Any, bytes]] = {}
         self._sets: list[Any] = []  # Of linked objects, which wait until all else has been walked.
 
@@ -248,7 +313,7 @@ class _Hasher:
 
     def _known(self, value: Any) -> bytes | None:
         if type(value) in _ATOMS:
-            return _hash(repr(value).encode())
+            return _hash(repr(value.item() if isinstance(value, np.generic) else value).encode())
         return self._seen[id(value)][1] if id(value) in self._seen else None
 
     def _in_order(self, root: Any, depth: int) -> bytes:
@@ -324,23 +389,32 @@ class _Hasher:
         if name := _exported_name(value):
             return [b"export"], [name]
         try:
-            return [], [kind, _parts(value, self._is_outline)]
+            return [], [kind, _parts(value, self._view)]
         except Exception:  # Any class may refuse to be pickled, in its own way.
-            return [] if self._is_outline else [_opaque.setdefault(id(value), (value, secrets.token_bytes(32)))[1]], []
+            if self._view.is_outline:
+                return [], []
+            return [_opaque.setdefault(id(value), (value, secrets.token_bytes(32)))[1]], []
 
 
-def fingerprint(value: Any) -> bytes:
+def made_of(value: Any) -> Iterable[Any]:
+    """One step of a fingerprint's walk, which enters no method."""
+    if type(value) in _ATOMS or _is_array(value) or _exported_name(value):
+        return ()
+    return _Hasher(_View(usage=Usage((), {})))._opened(value)[1]
+
+
+def fingerprint(value: Any, usage: Usage | None = None) -> bytes:
     """16 bytes."""
-    return _Hasher(is_outline=False).whole(value)[:16]
+    return _Hasher(_View(usage=usage)).whole(value)[:16]
 
 
 def have_like_member(a: type, b: type, name: str) -> bool:
     """What counts for nothing in a class's fingerprint does here, too. Nor does a method's reference to its class."""
 
     def digest(kind: type) -> bytes:
-        hasher = _Hasher(is_outline=False)
+        hasher = _Hasher()
         hasher.leave_out(*kind.__mro__)
-        return hasher.whole(_member_parts(kind, name, inspect.getattr_static(kind, name), is_outline=False))
+        return hasher.whole(_member_parts(kind, name, inspect.getattr_static(kind, name), _View()))
 
     return digest(a) == digest(b)
 
@@ -350,4 +424,4 @@ def outline(kind: type) -> str:
 
     It leaves out globals, objects that show nothing, and the attributes of a closure's objects that no method can read.
     """
-    return _Hasher(is_outline=True).whole(kind)[:16].hex()
+    return _Hasher(_View(is_outline=True)).whole(kind)[:16].hex()

@@ -15,7 +15,7 @@ from ._dtypes import CODES, DTYPES, PYTHON_SCALARS, ArrayType, NDArray, as_buffe
 from ._inputs import Matrices, argument_type, as_input, flat_inputs, map_arguments, type_of
 from ._outputs import (
     STRUCTURE, describe_records, expect_like_arguments, expect_traced_records, expect_weak_inputs, flat_outputs,
-    identity_without_fingerprints, nested_outputs,
+    identity_without_fingerprints, nested_outputs, noted_usage,
 )
 from ._scipy import is_scipy_sparse
 from ._sparse.argument import SparseArgument
@@ -85,11 +85,12 @@ class Graph:
     def _arrays(self, inputs: Mapping[str, Any]) -> dict[str, Any]:
         if not isinstance(inputs, Mapping):
             raise InvalidType(f"the inputs must be a dict of arrays by name, but are {type(inputs).__name__}")
+        usage = None if self._structure is None else noted_usage(self._structure)
         if self._structure is not None:
-            expect_like_arguments(self._structure, inputs)
+            expect_like_arguments(self._structure, inputs, usage)
             expect_traced_records(self._structure, inputs, self._classes)
         types = self.inputs
-        flat = flat_inputs(inputs, types, self._matrices)
+        flat = flat_inputs(inputs, types, self._matrices, usage)
         if self._structure is not None:
             expect_weak_inputs(self._structure, flat)
         return {name: as_input(name, value, types.get(name)) for name, value in flat.items()}

@@ -12,6 +12,7 @@ from ._arguments import Shape, integers
 from ._array import fits
 from ._conversion import holds_only_numbers, refuse_numpy_matrix, refuse_rounded_integers, to_numpy
 from ._dtypes import PYTHON_SCALARS, ArrayType, NDArray, converted, promote, supported
+from ._fingerprint import Usage
 from ._hierarchy import is_hierarchy, levels_of
 from ._nest import map_leaves
 from ._pytrees import STATIC_SUFFIX, hash_of_names, is_pytree, map_data, static_hash
@@ -23,6 +24,8 @@ from ._sparse.origin import fitted
 from .errors import Invalid, InvalidType
 
 BINDING_ADVICE = "every argument becomes an input, so bind sizes and options with functools.partial"
+# An import has such an input beside each that must be weakly typed. Files and HTTP lack it, and so are refused.
+WEAK_SUFFIX = ".__weakly_typed__"
 
 # By the name of a matrix's indices: its columns, and whether its order matters. By the name of a note: its number.
 Matrices = Mapping[str, tuple[int, bool]]
@@ -132,7 +135,9 @@ def _sparse_inputs(name: str, matrix: Any, types: Mapping[str, ArrayType], matri
     return inputs
 
 
-def flat_inputs(arguments: Mapping[str, Any], types: Mapping[str, ArrayType], matrices: Matrices) -> dict[str, Any]:
+def flat_inputs(
+    arguments: Mapping[str, Any], types: Mapping[str, ArrayType], matrices: Matrices, usage: Usage | None
+) -> dict[str, Any]:
     """The inputs by name, for a graph with these inputs."""
     inputs: dict[str, Any] = {}
 
@@ -142,7 +147,7 @@ def flat_inputs(arguments: Mapping[str, Any], types: Mapping[str, ArrayType], ma
                 raise InvalidType(f"the input {name!r} must be a pytree like the one that was imported")
             map_data(add, value, name)
             name += STATIC_SUFFIX
-            value = static_hash(value) if types[name].shape else hash_of_names(value)
+            value = static_hash(value, usage) if types[name].shape else hash_of_names(value)
         if f"{name}_indices" in matrices and name not in types and not is_scipy_sparse(value):
             raise InvalidType(f"the input {name!r} must be a SciPy sparse matrix, but is {type(value).__name__}")
         parts = _sparse_inputs(name, value, types, matrices) if is_scipy_sparse(value) else {name: value}
@@ -155,4 +160,4 @@ def flat_inputs(arguments: Mapping[str, Any], types: Mapping[str, ArrayType], ma
         return (isinstance(value, list | tuple) and name in types) or name + STATIC_SUFFIX in types
 
     _map_inputs(add, arguments, is_leaf)
-    return inputs
+    return {name + WEAK_SUFFIX: True for name in inputs if name + WEAK_SUFFIX in types} | inputs

@@ -20,7 +20,7 @@ import numpy as np
 
 from . import _core
 from ._dtypes import PYTHON_SCALARS, NDArray
-from ._fingerprint import find_by_name, fingerprint, outline
+from ._fingerprint import Usage, find_by_name, fingerprint, outline
 from ._inputs import is_list_of_numbers
 from ._nest import build, child_name, children, is_record, map_leaves, plain_key
 from ._pytrees import TreeData, is_pytree, restore_tree
@@ -31,6 +31,7 @@ STRUCTURE = _core.STRUCTURE_OUTPUT
 _STANDS_IN = "__stands_in__"  # A record has this attribute if its own class wasn't found.
 WEAK = "weak"  # The mark of an argument whose weak type has decided a dtype.
 _RECORDS = "records"
+_USAGE = "usage"
 _FINGERPRINT = re.compile(rb'"fingerprint":"[0-9a-f]{32}')
 _HEADER_BYTES = 32  # Of a graph file. It ends in a hash of the rest.
 _LONE_OUTPUT = "result"  # The name of a result that is no nest.
@@ -120,22 +121,22 @@ def _containers(name: str, nest: Any) -> Iterator[tuple[str, Any]]:
             yield from _containers(child_name(name, key), item)
 
 
-def _records(arguments: Mapping[str, Any]) -> dict[str, type]:
+def record_classes(arguments: Mapping[str, Any]) -> dict[str, type]:
     """Their classes by path. A stand-in has no methods of its own."""
     found = _containers("", dict(arguments))
     return {name: type(nest) for name, nest in found if is_record(type(nest)) and not hasattr(nest, _STANDS_IN)}
 
 
-def argument_marks(arguments: Mapping[str, Any]) -> dict[str, str]:
+def argument_marks(arguments: Mapping[str, Any], usage: Usage | None) -> dict[str, str]:
     """By path, fingerprints of what JAX counts as static in a nest: records' classes, and `OrderedDict`s' orders."""
     ordered = {name: x for name, x in _containers("", dict(arguments)) if isinstance(x, collections.OrderedDict)}
-    static = {name: list(map(plain_key, x)) for name, x in ordered.items()} | _records(arguments)
-    return {name: fingerprint(part).hex() for name, part in static.items()}
+    static = {name: list(map(plain_key, x)) for name, x in ordered.items()} | record_classes(arguments)
+    return {name: fingerprint(part, usage).hex() for name, part in static.items()}
 
 
 def describe_records(arguments: Mapping[str, Any], classes: Classes) -> dict[str, dict[str, str]]:
     """By path, the classes of a traced function's records. One that its name leads to is known by that, too."""
-    kinds = _records(arguments)
+    kinds = record_classes(arguments)
     classes.update({(_RECORDS, name): kind for name, kind in kinds.items()})
     described = {kind: {"class": kind.__qualname__, "fingerprint": outline(kind)} for kind in set(kinds.values())}
     for kind, description in described.items():
@@ -147,7 +148,7 @@ def describe_records(arguments: Mapping[str, Any], classes: Classes) -> dict[str
 def expect_traced_records(structure: bytes, arguments: Mapping[str, Any], classes: Classes) -> None:
     """The graph has what the traced record's methods did. A plain dict may stand for it."""
     traced = _noted(structure, _RECORDS)
-    for name, kind in _records(arguments).items() if traced else ():
+    for name, kind in record_classes(arguments).items() if traced else ():
         if name not in traced or classes.get((_RECORDS, name)) is kind:
             continue
         with _read_as_structure():
@@ -165,6 +166,12 @@ def _noted(structure: bytes, what: str) -> dict[str, Any]:
         return dict(described.get(what, {})) if isinstance(described, dict) else {}
 
 
+def noted_usage(structure: bytes) -> Usage | None:
+    with _read_as_structure():
+        noted = _noted(structure, _USAGE)
+        return Usage(set(noted["methods"]), dict(noted["cache_sizes"])) if noted else None
+
+
 def expect_weak_inputs(structure: bytes, inputs: Mapping[str, Any]) -> None:
     for name, mark in _noted(structure, "arguments").items():
         value = inputs.get(name, 0)
@@ -175,16 +182,17 @@ def expect_weak_inputs(structure: bytes, inputs: Mapping[str, Any]) -> None:
             )
 
 
-def expect_like_arguments(structure: bytes, arguments: Mapping[str, Any]) -> None:
+def expect_like_arguments(structure: bytes, arguments: Mapping[str, Any], usage: Usage | None) -> None:
     """A plain dict or tuple may stand for a record, since it brings no methods of its own."""
     imported = _noted(structure, "arguments")
-    for name, mark in argument_marks(arguments).items() if imported else ():
-        if imported.get(name, mark) != mark:
+    for name, mark in argument_marks(arguments, usage).items() if imported else ():
+        if mark not in str(imported.get(name, mark)).split():
             raise InvalidType(f"the input {name!r} has another class or order than the one that was imported")
 
 
 def flat_outputs(
-    result: Any, classes: Classes, marks: Mapping[str, str] | None = None, records: Mapping[str, Any] | None = None
+    result: Any, classes: Classes, marks: Mapping[str, str] | None = None, records: Mapping[str, Any] | None = None,
+    usage: Usage | None = None,
 ) -> dict[str, Any]:
     """The outputs by name. `marks` are those of an import's arguments, and `records` those of a traced function's."""
     if result is None:
@@ -192,7 +200,8 @@ def flat_outputs(
     outputs, structure = describe_nest(result, classes, lambda nest: nest is not result and is_list_of_numbers(nest))
     if isinstance(structure, str):
         outputs, structure = {_LONE_OUTPUT: result}, _LONE_OUTPUT
-    if notes := {name: note for name, note in (("arguments", marks), (_RECORDS, records)) if note}:
+    given = ("arguments", marks), (_RECORDS, records), (_USAGE, usage and usage._asdict())
+    if notes := {name: note for name, note in given if note}:
         structure = {"kind": "array", "output": structure} if isinstance(structure, str) else structure
         structure.update(notes)
     if structure != {"kind": "dict", "items": [[repr(name), name] for name in outputs]}:

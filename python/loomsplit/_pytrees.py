@@ -13,7 +13,7 @@ from typing import Any
 import numpy as np
 
 from ._dtypes import PYTHON_SCALARS, NDArray
-from ._fingerprint import fingerprint
+from ._fingerprint import Usage, fingerprint, is_equinox
 from ._nest import children
 
 STATIC_SUFFIX = ".__static__"
@@ -24,10 +24,6 @@ _results: dict[int, Statics] = {}  # Of the results that this process has traced
 _namesakes: dict[int, set[int]] = {}  # Those hashes, by the one that the files of release 0.2.0 have.
 
 
-def _is_module(value: Any) -> bool:
-    return "equinox" in sys.modules and isinstance(value, sys.modules["equinox"].Module)
-
-
 def is_pytree(value: Any) -> bool:
     """Whether JAX takes it apart, and not as an ordinary nest would be."""
     if "jax" not in sys.modules:
@@ -36,13 +32,13 @@ def is_pytree(value: Any) -> bool:
     if (items is not None and not dataclasses.is_dataclass(value)) or trees.all_leaves([value]):
         return False
     fields = trees.tree_leaves(value, is_leaf=lambda part: part is not value)
-    return items is None or _is_module(value) or len(fields) < len(items)
+    return items is None or is_equinox(type(value)) or len(fields) < len(items)
 
 
 def _is_data(leaf: Any, tree: Any) -> bool:
     """As in `equinox.filter_jit`, a module's Python scalars are static."""
     if type(leaf) in PYTHON_SCALARS:
-        return not _is_module(tree)
+        return not is_equinox(type(tree))
     return hasattr(leaf, "shape") and hasattr(leaf, "dtype") and not isinstance(leaf, type)
 
 
@@ -56,18 +52,18 @@ def map_data(change: Callable[[str, Any], Any], tree: Any, name: str) -> Any:
     )
 
 
-def _statics(tree: Any) -> Statics:
+def statics_of(tree: Any) -> Statics:
     leaves, structure = sys.modules["jax"].tree_util.tree_flatten(tree)
     return structure, [None if _is_data(leaf, tree) else leaf for leaf in leaves]
 
 
-def static_hash(tree: Any) -> NDArray:
-    return np.frombuffer(fingerprint(_statics(tree)), np.int32)
+def static_hash(tree: Any, usage: Usage | None) -> NDArray:
+    return np.frombuffer(fingerprint(statics_of(tree), usage), np.int32)
 
 
 def hash_of_names(tree: Any) -> np.int32:
     """What the graph files of release 0.2.0 check."""
-    structure, leaves = _statics(tree)
+    structure, leaves = statics_of(tree)
     names = [getattr(leaf, "__qualname__", leaf) for leaf in leaves]
     return np.int32(zlib.crc32(re.sub(" at 0x[0-9a-f]+", "", f"{structure}{names}").encode()) >> 1)
 
@@ -78,7 +74,7 @@ class TreeData(dict[str, Any]):
     def __init__(self, tree: Any) -> None:
         pairs = sys.modules["jax"].tree_util.tree_leaves_with_path(tree)
         super().__init__((_name(path), leaf) for path, leaf in pairs if _is_data(leaf, tree))
-        self.statics = _statics(tree)
+        self.statics = statics_of(tree)
         self.hash = int.from_bytes(fingerprint(self.statics), "little")
         _results[self.hash] = self.statics
         _namesakes.setdefault(int(hash_of_names(tree)), set()).add(self.hash)

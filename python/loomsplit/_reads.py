@@ -2,12 +2,23 @@
 
 import dis
 import inspect
+import itertools
 import types
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any
 
 _ONLY_WRITE = {"add", "append", "clear", "extend", "insert", "update"}
-_USE_ATTRIBUTES = "LOAD_ATTR", "LOAD_METHOD", "STORE_ATTR"
+_LOAD_ATTRIBUTE = "LOAD_ATTR", "LOAD_METHOD"
+_USE_ATTRIBUTES = *_LOAD_ATTRIBUTE, "STORE_ATTR"
+_LOAD_LOCAL = "LOAD_DEREF", "LOAD_FAST"
+# What follows the load of `x` in `x.a = y`, `x.a += y`, `x[k] = y` and `x[k] += y`.
+_ASSIGNMENTS = [
+    ["STORE_ATTR"], ["COPY", "LOAD_ATTR"],
+    *([key, *rest] for key in ("LOAD_CONST", *_LOAD_LOCAL) for rest in (["STORE_SUBSCR"], ["COPY", "COPY"])),
+]
+_MOST_METHODS = 50  # Linked objects may call one another to any depth.
+
+Steps = Sequence[dis.Instruction]
 
 
 def _codes(code: types.CodeType) -> Iterator[types.CodeType]:
@@ -17,40 +28,136 @@ def _codes(code: types.CodeType) -> Iterator[types.CodeType]:
             yield from _codes(inner)
 
 
-def _follow(value: Any, steps: Sequence[dis.Instruction], is_library: Callable[[str], bool]) -> Any:
-    """The part that these steps take of it, as in `CONFIG.layers["slope"]`. A list that is only added to has none."""
-    if len(steps) < 2 or (isinstance(value, types.ModuleType) and is_library(value.__name__)):
-        return value
-    try:
-        if steps[0].opname in ("LOAD_ATTR", "LOAD_METHOD"):
-            if isinstance(value, list | set | dict) and steps[0].argval in _ONLY_WRITE:
-                return None
-            part, steps = getattr(value, steps[0].argval), steps[1:]
-            if inspect.isroutine(part) and getattr(part, "__self__", None) is value:
-                return (value, part.__func__) if isinstance(value, type) and inspect.ismethod(part) else value
-        elif (steps[0].opname, steps[1].opname) == ("LOAD_CONST", "BINARY_SUBSCR") and type(value) in (dict, list):
-            part, steps = value[steps[0].argval], steps[2:]
-        else:
+def _steps(code: types.CodeType) -> list[dis.Instruction]:
+    return [step for step in dis.get_instructions(code) if step.opname != "EXTENDED_ARG"]
+
+
+def _loads(code: types.CodeType, *opnames: str) -> Iterator[tuple[str, Steps]]:
+    """Each name that it loads in these ways, with the steps from there on."""
+    for steps in map(_steps, _codes(code)):
+        yield from ((step.argval, steps[i:]) for i, step in enumerate(steps) if step.opname in opnames)
+
+
+def _is_library_module(value: Any, is_library: Callable[[str], bool]) -> bool:
+    return isinstance(value, types.ModuleType) and is_library(value.__name__)
+
+
+def _only_loads_first_argument(code: types.CodeType) -> bool:
+    """`super()` takes it with no step, and later versions of Python have steps that load it in other ways."""
+    steps = [step for part in _codes(code) for step in _steps(part) if "FAST" in step.opname]
+    others = {name for step in steps if step.opname != "LOAD_FAST" for name in step.argrepr.split(", ")}
+    return code.co_argcount > 0 and "super" not in code.co_names and code.co_varnames[0] not in others
+
+
+class _Follower:
+    def __init__(self, is_library: Callable[[str], bool]) -> None:
+        self._is_library = is_library
+        self._entered: dict[tuple[int, int], Any] = {}
+
+    def part(self, value: Any, steps: Steps) -> Any:
+        """What these steps take of it, as in `CONFIG.layers["slope"]`. Of what they only write to, that is nothing."""
+        if len(steps) < 2 or _is_library_module(value, self._is_library):
             return value
-    except Exception:  # The function may never get there.
-        return value
-    return _follow(part, steps, is_library)
+        opnames = [step.opname for step in steps[:3]]
+        if any(opnames[: len(assignment)] == assignment for assignment in _ASSIGNMENTS):
+            return None
+        try:
+            if opnames[0] in _LOAD_ATTRIBUTE:
+                if isinstance(value, list | set | dict) and steps[0].argval in _ONLY_WRITE:
+                    return None
+                if method := self._own_method(value, steps[0].argval):
+                    return self._read_by(method, value) if len(self._entered) < _MOST_METHODS else value
+                part, steps = getattr(value, steps[0].argval), steps[1:]
+                if inspect.isroutine(part) and getattr(part, "__self__", None) is value:
+                    return (value, part.__func__) if isinstance(value, type) and inspect.ismethod(part) else value
+            elif opnames[:2] == ["LOAD_CONST", "BINARY_SUBSCR"] and type(value) in (dict, list):
+                part, steps = value[steps[0].argval], steps[2:]
+            else:
+                return value
+        except Exception:  # The function may never get there.
+            return value
+        return self.part(part, steps)
+
+    def _own_method(self, instance: Any, name: str) -> types.FunctionType | None:
+        """A method or property of the user's that reaches the instance only through its first argument."""
+        member = inspect.getattr_static(instance, name, None)
+        method = member.fget if isinstance(member, property) else member
+        if not isinstance(method, types.FunctionType) or member is not inspect.getattr_static(type(instance), name, 0):
+            return None
+        is_own = not self._is_library(method.__globals__.get("__name__") or "")
+        return method if is_own and _only_loads_first_argument(method.__code__) else None
+
+    def _read_by(self, method: types.FunctionType, instance: Any) -> Any:
+        if (id(method), id(instance)) in self._entered:
+            return None
+        self._entered[id(method), id(instance)] = instance
+        code = method.__code__
+        uses = [steps for name, steps in _loads(code, *_LOAD_LOCAL) if name == code.co_varnames[0]]
+        return method, *(self.part(instance, steps[1:]) for steps in uses)
 
 
-def globals_read(code: types.CodeType, scope: Mapping[str, Any], is_library: Callable[[str], bool]) -> Iterator[Any]:
-    for part in _codes(code):
-        steps = [step for step in dis.get_instructions(part) if step.opname != "EXTENDED_ARG"]
-        for i, step in enumerate(steps):
-            if step.opname == "LOAD_GLOBAL" and step.argval in scope:
-                yield _follow(scope[step.argval], steps[i + 1 :], is_library)
+def _only_counts(name: str, steps: Steps) -> bool:
+    """As in `global CALLS; CALLS += 1`."""
+    opnames = [step.opname for step in steps[1:4]]
+    is_update = opnames[1:] == ["BINARY_OP", "STORE_GLOBAL"] and opnames[0] in ("LOAD_CONST", *_LOAD_LOCAL)
+    return is_update and steps[3].argval == name
+
+
+def _use_of_dict(steps: Steps) -> str:
+    """The first one loads it. A key may take any steps, so the subscript is known by where its text starts."""
+    if steps[1].opname in _LOAD_ATTRIBUTE:
+        return str(steps[1].argval)
+    if steps[1].opname == "CONTAINS_OP":
+        return "get"
+    uses = {"BINARY_SUBSCR": "get", "STORE_SUBSCR": "setdefault"}
+    start = steps[0].positions and steps[0].positions[::2]
+    found = (step for step in steps if step.opname in uses and step.positions and step.positions[::2] == start)
+    return next((uses[step.opname] for step in found if start and None not in start), "")
+
+
+def caches_filled(code: types.CodeType, scope: Mapping[str, Any]) -> list[str]:
+    """The global dicts that it stores in, and otherwise only looks keys up in."""
+    uses: dict[str, set[str]] = {}
+    for name, steps in _loads(code, "LOAD_GLOBAL"):
+        if type(scope.get(name)) is dict:
+            uses.setdefault(name, set()).add(_use_of_dict(steps))
+    return [name for name, kinds in uses.items() if kinds - {"get"} == {"setdefault"}]
+
+
+def globals_read(
+    code: types.CodeType, scope: Mapping[str, Any], is_library: Callable[[str], bool], cache_sizes: Mapping[str, int]
+) -> Iterator[Any]:
+    """Of a cache, only so many of the first entries count."""
+    caches = cache_sizes.keys() & caches_filled(code, scope) if cache_sizes else ()
+    follower = _Follower(is_library)
+    for name, steps in _loads(code, "LOAD_GLOBAL"):
+        if name in scope and not _only_counts(name, steps):
+            value = dict(itertools.islice(scope[name].items(), cache_sizes[name])) if name in caches else scope[name]
+            yield follower.part(value, steps[1:])
+
+
+def names_used(code: types.CodeType, scope: Mapping[str, Any], is_library: Callable[[str], bool]) -> Iterator[str]:
+    """Its variables from outside and, after a dot, the attributes that it takes of anything but a library's module."""
+
+    def loads_library(step: dis.Instruction) -> bool:
+        return step.opname == "LOAD_GLOBAL" and _is_library_module(scope.get(step.argval), is_library)
+
+    yield from (name for name in code.co_freevars if name != "__class__")  # `super()` has that one.
+    for steps in map(_steps, _codes(code)):
+        is_in_library = False
+        for step, after in zip(steps, steps[1:]):
+            is_in_library = loads_library(step) or (is_in_library and step.opname in _LOAD_ATTRIBUTE)
+            is_name = step.opname in ("LOAD_GLOBAL", "LOAD_SUPER_ATTR", *_LOAD_ATTRIBUTE)
+            is_librarys = is_in_library or (step.argval == "getattr" and loads_library(after))
+            if is_name and (not is_librarys or step.argval == "replace"):  # That one may call a constructor.
+                yield step.argval if step.opname == "LOAD_GLOBAL" else "." + step.argval
 
 
 def _passes_on(code: types.CodeType, variable: str) -> bool:
     """Whether the code does more with it than to use its attributes, or to call it."""
-    for part in _codes(code):
-        steps = [step for step in dis.get_instructions(part) if step.opname != "EXTENDED_ARG"]
+    for steps in map(_steps, _codes(code)):
         for before, step, after in zip(steps, steps[1:], steps[2:]):
-            if step.opname in ("LOAD_DEREF", "LOAD_FAST") and step.argval == variable:
+            if step.opname in _LOAD_LOCAL and step.argval == variable:
                 if after.opname not in _USE_ATTRIBUTES and before.opname != "PUSH_NULL":
                     return True
     return False

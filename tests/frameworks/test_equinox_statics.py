@@ -91,7 +91,16 @@ FORCES = {
     "JAX array": lambda k: Spring(jnp.full(3, k)),
     "library": lambda k: jax.nn.relu if k == 2 else jnp.tanh,
     "recursive": recursive,
+    "singledispatch": lambda k: functools.singledispatch(lambda x: k * x),
+    "NumPy string": lambda k: lambda x, name=np.str_("abs" if k == 2 else "sin"): getattr(jnp, name)(x),
+    "deleted array": lambda k: lambda x, spent=deleted(): k * x,
 }
+
+
+def deleted():
+    array = jnp.ones(2)
+    array.delete()
+    return array
 
 
 def with_derivative(function):
@@ -200,6 +209,8 @@ def holding(value, holder):
     (lambda x: float(GAIN) * x, fractions.Fraction),
     (lambda x: GAIN @ x, lambda k: sparse.BCOO.fromdense(k * jnp.eye(3))),
     (lambda x: GAIN(x), lambda k: holding(Spring(k), calling_its_attribute())),
+    (lambda x: np.asarray(GAIN)[0] * x, lambda k: np.ones((1, 1)).view(np.matrix) * k),
+    (lambda x: GAIN(x) + GAIN.__call__(x), Spring),
     (lambda x: GAIN["k"] * x, lambda k: {"k": k, "unread": [os.urandom(4)]}),
     (lambda x: GAIN.get("k") * x, lambda k: {"k": k, "widths": [4]}),
 ])
@@ -274,3 +285,25 @@ def test_a_model_may_name_a_random_key():
     inputs = {"model": Noisy(jnp.ones(2)), "x": np.float32([1, 2])}
     graph = ls.from_jax(lambda model, x: model(x), **inputs)
     np.testing.assert_allclose(ls.run_local(graph, inputs), inputs["model"](inputs["x"]), rtol=1e-6)
+
+
+def with_jvp(k):
+    f = jax.custom_jvp(lambda x: x)
+    f.defjvp(lambda primals, tangents: (primals[0], k * tangents[0]))
+    return f
+
+
+def with_vjp(k):
+    f = jax.custom_vjp(lambda k, x: x, nondiff_argnums=(0,))
+    f.defvjp(lambda k, x: (x, None), lambda k, _, cotangent: (k * cotangent,))
+    return lambda x: jax.jit(lambda x: f(k, jax.nn.relu(x)))(x)
+
+
+@pytest.mark.parametrize("make", [with_jvp, with_vjp])
+def test_a_static_jaxpr_counts_by_its_derivative_rules(make):
+    one = jnp.float32(1)
+    first, like, other = (eqx.filter_closure_convert(make(k), one) for k in (2.0, 2.0, 3.0))
+    graph = ls.from_jax(lambda f: jax.grad(f)(one), f=first)
+    assert ls.run_local(graph, {"f": first}) == ls.run_local(graph, {"f": like}) == 2
+    with pytest.raises(ls.RunFailed, match="static parts"):
+        ls.run_local(graph, {"f": other})

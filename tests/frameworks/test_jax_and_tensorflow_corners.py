@@ -48,7 +48,7 @@ TENSORFLOW_ORDERINGS = {
     "argmax": lambda x: (tf.argmax(x, 1), tf.argmin(x, 1), tf.argmax(tf.cast(x, tf.float16), 1)),
     "scatter max": lambda x: tf.tensor_scatter_nd_max(x[:, 0], TWICE[:, None], tf.concat([x[:, 1], x[:, 2]], 0)),
     "scatter min": lambda x: tf.tensor_scatter_nd_min(x[:, 0], TWICE[:, None], tf.concat([x[:, 1], x[:, 2]], 0)),
-    "segments": lambda x: tf.math.unsorted_segment_max(tf.maximum(x, -9), np.indices(ROWS.shape)[0] - 3, len(ROWS)),
+    "segments": lambda x: tf.math.unsorted_segment_max(x, np.indices(ROWS.shape)[0] - 3, len(ROWS)),
     "clip": lambda x: tf.raw_ops.ClipByValue(t=x[:, 0], clip_value_min=x[:, 1], clip_value_max=x[:, 2]),
     "two zeros": lambda x: [1 / f(x[i, 2], x[7 - i, 2]) for f in (tf.maximum, tf.minimum) for i in (3, 4)],
 }
@@ -260,3 +260,75 @@ def test_nan_needs_no_rank_in_a_row_that_is_discarded(guard):
     assert_close(*from_jax(guard, x=x, takes=np.bool_([1, 0])))
     with pytest.raises(ls.RunFailed, match="met NaN"):
         from_jax(guard, x=x, takes=np.bool_([0, 1]))
+
+
+def neighbours(x):
+    return (x[lax.top_k(-x, 2)[1]] ** 2).mean()
+
+
+@pytest.mark.parametrize("run, guard", [
+    (from_jax, lambda x, takes: jnp.where(takes, 2 * lax.top_k(x, 2)[0][:, 1] + 1, 0)),
+    (from_jax, lambda x, takes: jnp.where(takes, lax.top_k(x, 2)[1].sum(1), 0).sum()),
+    (from_jax, lambda x, takes: jax.vmap(lambda x, t: lax.cond(t, neighbours, lambda _: 0.0, x))(x, takes)),
+    (from_jax, lambda x, takes: lax.map(lambda k: jnp.where(takes, jax.vmap(neighbours)(k * x), 0), x[0])),
+    (from_tensorflow, lambda x, takes: tf.where(takes, tf.reduce_mean(2 * tf.math.top_k(x, 2)[0], 1), 0)),
+    (from_tensorflow, lambda x, takes: tf.where(takes, tf.math.top_k(x, 2)[1][:, 0], -1)),
+])
+def test_a_row_with_nan_may_be_discarded_after_further_operations(run, guard):
+    x = np.float32([[1, 4, 2], [np.nan, 4, 2]])
+    assert_close(*run(guard, x=x, takes=np.bool_([1, 0])))
+    with pytest.raises(ls.RunFailed, match="met NaN"):
+        run(guard, x=x, takes=np.bool_([0, 1]))
+
+
+@pytest.mark.parametrize("use", [
+    lambda best: best, jnp.cumsum, lambda best: jnp.where(best > 0, 1, 0), lambda best: best[::-1, :1] * 0,
+    lambda best: lax.while_loop(lambda s: s.sum() < 9, lambda s: s + 1, best),
+    lambda best: lax.cond(best[0, 0] > 0, lambda: best.min(), lambda: 0.0),
+])
+def test_a_row_with_nan_fails_if_another_use_keeps_it(use):
+    def fn(x, takes):
+        best = lax.top_k(x, 2)[0]
+        return jnp.where(takes[:, None], best, 0), use(best)
+
+    assert_close(*from_jax(fn, x=np.float32([[1, 4, 2], [0, 4, 2]]), takes=np.bool_([1, 0])))
+    with pytest.raises(ls.RunFailed, match="met NaN"):
+        from_jax(fn, x=np.float32([[1, 4, 2], [np.nan, 4, 2]]), takes=np.bool_([1, 0]))
+
+
+@pytest.mark.parametrize("run, functions", [(from_jax, lax), (from_tensorflow, tf.math)])
+def test_zeta_and_polygamma_at_poles_and_infinities(run, functions):
+    orders, points = [0, 1, 2, 3, 30, -1, 0.5, np.inf, np.nan], [np.inf, -np.inf, np.nan, 0, -2, 1, 0.5, -0.5, 2.5]
+    n, x = np.array(list(itertools.product(orders, points))).T
+    with jax.enable_x64():
+        assert_close(*run(lambda n, x: (functions.zeta(n, x), functions.polygamma(n, x)), n=n, x=x))
+
+
+def test_tensorflows_zero_remainders_and_steep_roots():
+    x = np.float32([-2, 2, 0, -0.0, 3])
+    assert_close(*from_tensorflow(lambda x: (1 / (x % 2), 1 / (x % -2)), x=x))
+    assert_close(*from_tensorflow(lambda y: tf.raw_ops.RsqrtGrad(y=y, dy=1e-7 / y), y=np.float32([1e13, 2])))
+
+
+def test_tensorflows_round_of_integers_is_refused():
+    assert_close(*from_tensorflow(lambda x: tf.round(x), x=np.int32([3, 4])))
+    with pytest.raises(ls.Invalid, match="Round of integers"):
+        from_tensorflow(lambda x: tf.raw_ops.Round(x=x), x=np.int32([3, 4]))
+
+
+@pytest.mark.parametrize("indices", [[[1], [7], [-1], [0]], [[1, 0], [0, 3], [2, 1], [0, -1], [0, 2]]])
+@pytest.mark.parametrize("kind", ["GatherNd", "ScatterNd", "Update", "Add", "Sub", "Min", "Max"])
+def test_tensorflow_may_ignore_bad_indices(kind, indices):
+    def fn(x, indices, policy="IGNORE"):
+        options = {"indices": indices, "bad_indices_policy": policy}
+        if kind == "GatherNd":
+            return tf.raw_ops.GatherNd(params=x, **options)
+        options["updates"] = tf.fill([*indices.shape[:1], *x.shape[indices.shape[1] :]], 3.5)
+        if kind == "ScatterNd":
+            return tf.raw_ops.ScatterNd(shape=x.shape, **options)
+        return getattr(tf.raw_ops, "TensorScatter" + kind)(tensor=x, **options)
+
+    inputs = {"x": np.float32([[1, 5, 3], [4, 2, 6]]), "indices": np.int32(indices)}
+    assert_close(*from_tensorflow(fn, **inputs))
+    with pytest.raises(ls.RunFailed):
+        from_tensorflow(lambda x, indices: fn(x, indices, "ERROR"), **inputs)

@@ -3,6 +3,7 @@
 import collections
 import dataclasses
 import itertools
+import subprocess
 import typing
 
 import jax
@@ -14,6 +15,7 @@ from jax import lax
 from jax.experimental import sparse
 
 import loomsplit as ls
+from loomsplit.cluster import find_program
 from loomsplit import _pytrees
 from loomsplit._foreign.program import Rule
 from loomsplit._from_jax import primitives
@@ -230,3 +232,39 @@ def test_a_weak_example_gets_the_constants_that_are_drawn_first(draws):
     factors, x = iter(np.float32([2, 3, 5])[:draws]), jnp.full(2, 1.5)
     graph = ls.from_jax(lambda x: (x * next(factors),), x=x)
     assert ls.run_local(graph, {"x": x})[0].tolist() == [3, 3]
+
+
+@pytest.mark.parametrize("x, y", [(1.5, np.float32(1)), (1, np.int32(1)), (1.5, np.uint8(1)), (1, np.float16(1))])
+def test_a_weak_example_that_gives_way_to_nothing_calls_the_function_once(x, y):
+    calls = []
+    ls.from_jax(lambda x, y, c: calls.append(1) or x * y * c[0], x=jnp.full(2, x), y=y, c=[x])
+    assert len(calls) == 1
+
+
+@pytest.mark.parametrize("wrap", [lambda fn: fn, jax.jit])
+@pytest.mark.parametrize("x, c", [(np.uint8([200, 3]), [100, 7]), (np.float16([1, 2]), [0.1, 3.0])])
+@pytest.mark.parametrize("fn", [
+    lambda x, c: x + c[0], lambda x, c: sum(x * k for k in c), lambda x, c: (x * c[1], x * jnp.asarray(c)),
+    lambda x, c: x * jnp.asarray(c)[0], lambda x, c: lax.fori_loop(0, 2, lambda i, s: s + (x * c[0]).sum(), 0.0),
+])
+def test_the_elements_of_a_list_are_weak(fn, x, c, wrap):
+    fn, inputs = leaves_of(wrap(fn)), {"x": x, "c": c}
+    assert_close(ls.run_local(ls.from_jax(fn, x=x, c=c[::-1]), inputs), jax.jit(fn)(**inputs))
+
+
+def test_a_list_may_be_used_as_an_array():
+    inputs = {"x": np.uint8([200]), "c": [100, 1]}
+    assert ls.run_local(ls.from_jax(lambda x, c: x + c[0] + c.sum(), **inputs), inputs).tolist() == [401]
+
+
+@pytest.mark.parametrize("dtype", ["uint8", "int32"])
+def test_a_file_is_not_narrowed_to_a_weak_example(dtype, tmp_path):
+    x = np.array([200, 100], dtype)
+    ls.from_jax(lambda x, gain: x * gain, x=x, gain=jnp.full(2, 1)).save(tmp_path / "graph")
+    np.savez(tmp_path / "inputs.npz", x=x, gain=np.int32([3, 1000]))
+    command = [find_program(), "run", "graph", "--local", "-i", "inputs.npz", "--out", "result.npz"]
+    done = subprocess.run(command, cwd=tmp_path, timeout=60, capture_output=True, text=True)
+    if dtype == "uint8":
+        assert done.returncode == 2 and "gain.__weakly_typed__" in done.stderr
+    else:
+        assert np.load(tmp_path / "result.npz")["result"].tolist() == [600, 100_000]

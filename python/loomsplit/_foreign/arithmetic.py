@@ -126,13 +126,6 @@ def running_product(x: Array, axis: int) -> Array:
     return ls.where(count > 0, (products * factors).astype(x.dtype), results)
 
 
-def expect_rankable(x: Array, reason: str) -> None:
-    """For `top_k` along the last axis."""
-    if is_inexact(x.dtype):
-        is_nan = ls.isnan(x)
-        ls.check(is_nan.all(-1) | ~is_nan.any(-1), f"top_k or a sort met NaN, and {reason}; replace NaN first")
-
-
 def positions(shape: Sequence[int], axis: int) -> Array:
     """Each element's index along `axis`, with the other axes left to broadcast."""
     return ls.arange(shape[axis]).reshape([size if i == axis else 1 for i, size in enumerate(shape)])

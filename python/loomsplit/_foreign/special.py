@@ -1,7 +1,7 @@
 """Special functions that both frameworks have, and that Loomsplit composes from its kernels."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from .. import _namespace as ls
@@ -98,14 +98,15 @@ def zeta(x: Array, offset: Array) -> Array:
     s, q = x.astype(FLOAT64), offset.astype(FLOAT64)
     fraction, is_even = q - ls.floor(q), s % 2 == 0
     right = _zeta_of_positive(s, ls.where(q > 0, q, fraction))
-    mirrored = _zeta_of_positive(s, 1 - fraction) - _zeta_of_positive(s, 1 + abs(q))
-    left = right + ls.where(is_even, mirrored, -mirrored)
+    mirrored, beyond = _zeta_of_positive(s, 1 - fraction), _zeta_of_positive(s, 1 + abs(q))
+    left = ls.where(is_even, right + mirrored - beyond, right - mirrored + beyond)  # The first two may cancel.
     left = ls.where(fraction == 0, ls.where(is_even, math.inf, math.nan), left)
     result = ls.where(q > 0, right, ls.where(s % 1 == 0, left, math.nan))
     return ls.where(s == 1, math.inf, ls.where(s < 1, math.nan, result)).astype(offset.dtype)
 
 
-def polygamma(order: Array, x: Array) -> Array:
+def polygamma(order: Array, x: Array, zeta: Callable[[Array, Array], Array]) -> Array:
+    """By a framework's own `zeta`."""
     n, wide = order.astype(FLOAT64), x.astype(FLOAT64)
     higher = (2 * (n % 2) - 1) * ls.exp(ls.lgamma(n + 1)) * zeta(n + 1, wide)
     return ls.where((n < 0) | (n % 1 != 0), math.nan, ls.where(n == 0, digamma(wide), higher)).astype(x.dtype)

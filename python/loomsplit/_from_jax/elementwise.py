@@ -117,7 +117,8 @@ _FUNCTIONS: dict[str, Callable[..., Array]] = {
     "real": ls.real, "imag": ls.imag, "complex": arithmetic.from_parts,
     "conj": lambda x: ls.conj(x if x.dtype.kind == "c" else x + 0j),
     "eq": ls.equal, "ne": ls.not_equal, "lt": ls.less, "le": ls.less_equal, "gt": ls.greater, "ge": ls.greater_equal,
-    "erf_inv": special.erf_inv, "digamma": special.digamma, "polygamma": special.polygamma, "zeta": _zeta,
+    "erf_inv": special.erf_inv, "digamma": special.digamma, "zeta": _zeta,
+    "polygamma": functools.partial(special.polygamma, zeta=_zeta),
     "bessel_i1e": special.bessel_i1e, "eq_to": lambda a, b: ls.equal(a, b) | (ls.isnan(a) & ls.isnan(b)),
     "lt_to": _sorts_before, "le_to": lambda a, b: ~_sorts_before(b, a),
 }

@@ -1,7 +1,7 @@
 """Has JAX trace a function, with the dtypes that its inputs really have."""
 
 import contextlib
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Mapping
 from typing import Any, NamedTuple
 
 import jax
@@ -9,20 +9,24 @@ import numpy as np
 
 from .. import _namespace as ls
 from .._conversion import is_typed_key
-from .._dtypes import CODES, COMPLEX128, FLOAT64, PYTHON_SCALARS, DType, NDArray, is_inexact
+from .._dtypes import BOOL, CODES, COMPLEX128, FLOAT64, PYTHON_SCALARS, DType, NDArray, is_inexact
+from .._fingerprint import Usage
 from .._foreign.errors import as_invalid
 from .._foreign.program import Block, Op, Rule, Statement, Value, values
+from .._foreign.ranks import check_ranks_after_selections
 from .._foreign.replay import collector_paused, to_graph
-from .._inputs import BINDING_ADVICE, argument_type, is_list_of_numbers, map_arguments
+from .._inputs import BINDING_ADVICE, WEAK_SUFFIX, argument_type, is_list_of_numbers, map_arguments
 from .._nest import map_leaves
-from .._outputs import STRUCTURE, WEAK, argument_marks, flat_outputs
-from .._pytrees import STATIC_SUFFIX, TreeData, is_pytree, map_data, static_hash
+from .._outputs import STRUCTURE, WEAK, argument_marks, flat_outputs, record_classes
+from .._pytrees import STATIC_SUFFIX, TreeData, is_pytree, map_data, static_hash, statics_of
 from .._scipy import is_sparse
 from .._tracing import Classes
 from ..errors import Invalid, InvalidType
 from .definitions import without_refs
 from .jaxpr import Caller, hinted, inline
-from .ranks import check_ranks_where_selected
+from .ranks import OPERATIONS
+from .usage import Survey
+from .weakness import computed_dtypes, count_operations, prevailing_dtypes, takes_elements
 
 _CANNOT_TRACE = f"JAX can't trace the function ({BINDING_ADVICE})"
 
@@ -32,6 +36,8 @@ class _Traced(NamedTuple):
     names: list[str]  # of its outputs
     structure: NDArray | None
     marked_structure: NDArray | None  # It also says that the weak inputs must stay weak.
+    usage: Usage | None
+    lists: Collection[str]  # The inputs that it got as Python's lists of weak scalars.
 
 
 def _as_output(name: str, value: Any) -> Any:
@@ -50,12 +56,12 @@ def _plain(result: Any) -> Any:
 
 
 def _map_leaves(change: Callable[[str, Any], Any], arguments: Mapping[str, Any]) -> Any:
-    """A pytree has one more leaf, for its static parts."""
+    """A pytree has one more leaf, for its static parts. Its value is the pytree itself."""
 
     def visit(name: str, value: Any) -> Any:
         if not is_pytree(value):
             return change(name, value)
-        change(name + STATIC_SUFFIX, static_hash(value))
+        change(name + STATIC_SUFFIX, value)
         return map_data(change, value, name)
 
     return map_arguments(visit, arguments, is_pytree)
@@ -70,49 +76,65 @@ def _as_given(tracer: Any, example: Any) -> Any:
 def import_function(fn: Callable[..., Any], arguments: Mapping[str, Any]) -> ls.Graph:
     arrays: dict[str, Any] = {}
     declared: dict[str, ls.ArrayType] = {}
-    classes, marks = Classes(), argument_marks(arguments)
+    trees: dict[str, Any] = {}
+    map_arguments(lambda name, x: is_pytree(x) and trees.setdefault(name + STATIC_SUFFIX, x), arguments, is_pytree)
+    survey = Survey(fn, [*map(statics_of, trees.values()), *record_classes(arguments).values()])
+    classes, marks = Classes(), argument_marks(arguments, survey.usage())
 
     def declare(name: str, value: Any) -> None:
         if is_sparse(value):
             raise InvalidType(f"the input {name!r}: JAX can't take a SciPy matrix; use ls.trace, or pass a BCSR")
         if name in arrays:
             raise Invalid(f"two inputs are named {name!r}")
-        arrays[name] = value
+        arrays[name] = value = static_hash(value, survey.usage()) if name in trees else value
         if type(value) not in PYTHON_SCALARS:
             declared[name] = argument_type(name, value)
 
-    def accept_as_traced(name: str, value: Any) -> None:
-        """Tracing may have filled caches in the static parts. A run can have them either way."""
-        if name.endswith(STATIC_SUFFIX):
-            arrays[name] = np.stack([arrays[name], value])
-
-    def trace(weak: Collection[str]) -> _Traced:
+    def trace(weak: Collection[str], lists: Collection[str] = ()) -> _Traced:
         outputs: dict[str, Any] = {}
-        structures: list[NDArray | None] = []
+        notes: list[Any] = []
 
         def flat(*tracers: Any) -> list[Any]:
             by_name = {name: _as_given(tracer, arrays[name]) for name, tracer in zip(arrays, tracers)}
+            by_name.update({name: _as_list(by_name[name]) for name in lists})
             result = _plain(fn(**_map_leaves(lambda name, _: by_name[name], arguments)))
-            outputs.update(flat_outputs(result, classes, marks))
-            marked = flat_outputs(result, classes, marks | dict.fromkeys(weak, WEAK)) if weak else outputs
-            structures[:] = outputs.get(STRUCTURE), marked.get(STRUCTURE)
-            outputs.pop(STRUCTURE, None)
+            usage = survey.usage()
+            both = _either(marks, argument_marks(arguments, usage))
+            outputs.update(flat_outputs(result, classes, both, usage=usage))
+            marked = flat_outputs(result, classes, both | dict.fromkeys(weak, WEAK), usage=usage) if weak else outputs
+            notes[:] = outputs.pop(STRUCTURE, None), marked.get(STRUCTURE), usage, lists
             return [_as_output(name, value) for name, value in outputs.items()]
 
-        examples = [_example(x, declared[name], name in weak) if name in declared else x for name, x in arrays.items()]
-        return _Traced(jax.make_jaxpr(flat)(*examples), list(outputs), *structures)
+        examples = [
+            _example(x, declared[name], name in weak or name in lists) if name in declared else x
+            for name, x in arrays.items()
+        ]
+        return _Traced(jax.make_jaxpr(flat)(*examples), list(outputs), *notes)
 
     _map_leaves(declare, arguments)
     is_double = any(x.dtype in (FLOAT64, COMPLEX128) and not _is_pythons(arrays[name]) for name, x in declared.items())
     with jax.enable_x64(jax.config.jax_enable_x64 or is_double):
-        weak = [name for name, x in arrays.items() if getattr(x, "weak_type", False)]
-        first = trace(weak)  # Only this one is kept: a function that draws its constants would draw others next time.
-        needs_weak = weak and not _has_same_dtypes(first.jaxpr, lambda: trace(()).jaxpr)
-        structure = first.marked_structure if needs_weak else first.structure
-        _map_leaves(accept_as_traced, arguments)
-        graph = _converted(without_refs(first.jaxpr), arrays, declared, first.names, structure)
+        weak = {name: x.dtype for name, x in arrays.items() if getattr(x, "weak_type", False)}
+        first = trace(weak)
+        seen = zip(arrays.items(), first.jaxpr.in_avals)
+        lists = {name: like.dtype for (name, x), like in seen if isinstance(x, list) and _is_pythons(x)}
+        kept = _with_weak_elements(first, set(lists.values()), lambda: trace(weak, lists))
+        needs_weak = _relies_on_weakness(kept, set(weak.values()), lambda: trace((), kept.lists))
+        for name, tree in trees.items():  # Tracing may have filled caches in them. A run can have them either way.
+            arrays[name] = np.stack([arrays[name], static_hash(tree, kept.usage)])
+        structure, flags = (kept.marked_structure, list(weak)) if needs_weak else (kept.structure, [])
+        graph = _converted(without_refs(kept.jaxpr), arrays, declared, kept.names, structure, flags)
     graph._classes.update(classes)
     return graph
+
+
+def _either(before: Mapping[str, str], after: Mapping[str, str]) -> dict[str, str]:
+    """Tracing may have filled the caches of records' methods."""
+    return {name: mark if after.get(name, mark) == mark else f"{mark} {after[name]}" for name, mark in before.items()}
+
+
+def _as_list(tracer: Any) -> Any:
+    return [_as_list(tracer[i]) for i in range(len(tracer))] if tracer.ndim else tracer
 
 
 def _sharding(value: Any) -> Any:
@@ -131,27 +153,31 @@ def _example(value: Any, like: ls.ArrayType, is_weak: bool) -> Any:
     return jax.ShapeDtypeStruct(*like, sharding=_sharding(value), weak_type=is_weak)
 
 
-def _dtypes(jaxpr: Any) -> Iterator[Any]:
-    """Those that it computes in, and gives."""
-    for equation in jaxpr.eqns:
-        if inner := list(jax.core.jaxprs_in_params(equation.params)):
-            for part in inner:
-                yield from _dtypes(part)
-        elif equation.primitive.name != "convert_element_type":
-            yield [getattr(x.aval, "dtype", None) for x in equation.invars]
-    yield [getattr(x.aval, "dtype", None) for x in jaxpr.outvars]
+def _with_weak_elements(first: _Traced, dtypes: set[DType], trace_lists: Callable[[], _Traced]) -> _Traced:
+    """An array stands for a list, unless its strong elements have widened something.
+
+    Otherwise the first trace is kept: a function that draws its constants would draw others next time.
+    """
+    jaxpr = first.jaxpr.jaxpr
+    if dtypes and (narrow := prevailing_dtypes(jaxpr, dtypes)) and takes_elements(jaxpr, dtypes):
+        with contextlib.suppress(Exception):  # It may use the list as an array too, which JAX doesn't allow.
+            if count_operations((second := trace_lists()).jaxpr.jaxpr, narrow) != count_operations(jaxpr, narrow):
+                return second
+    return first
 
 
-def _has_same_dtypes(traced: Any, trace_again: Callable[[], Any]) -> bool:
+def _relies_on_weakness(traced: _Traced, dtypes: set[DType], trace_strong: Callable[[], _Traced]) -> bool:
+    if not dtypes or not prevailing_dtypes(traced.jaxpr.jaxpr, dtypes):
+        return False
     with contextlib.suppress(Exception):  # The user's function may fail in any way when it is called again.
-        return list(_dtypes(traced.jaxpr)) == list(_dtypes(trace_again().jaxpr))
-    return False
+        return list(computed_dtypes(traced.jaxpr.jaxpr)) != list(computed_dtypes(trace_strong().jaxpr.jaxpr))
+    return True
 
 
 @collector_paused()
 def _converted(
     traced: Any, examples: Mapping[str, Any], declared: Mapping[str, ls.ArrayType], names: list[str],
-    structure: NDArray | None,
+    structure: NDArray | None, weak: Collection[str],
 ) -> ls.Graph:
     statements: list[Statement] = []
     inputs, arguments = {}, []
@@ -166,13 +192,14 @@ def _converted(
             options = {"name": name, "dtype": seen.dtype}
             statements.append(Op("input", Rule(_narrowed), [wide], [argument], f"input {name!r}", options))
         arguments.append(hinted(argument, seen, _sharding(example), statements, f"input {name!r}"))
+    inputs.update({name + WEAK_SUFFIX: (Value(), ls.ArrayType((), BOOL)) for name in weak})
     results = inline(traced, arguments, statements, Caller())
     for name, seen, result in zip(names, traced.out_avals, results):
         if seen.dtype not in CODES:
             statements.append(Op(f"output of {seen.dtype}", None, [result], [], repr(name), has_effect=True))
     if structure is not None:
         names, results = [*names, STRUCTURE], [*results, Value(structure)]
-    check_ranks_where_selected(program := Block(statements, results))
+    check_ranks_after_selections(program := Block(statements, results), OPERATIONS)
     return to_graph(program, inputs, names, "JAX")
 
 

@@ -44,7 +44,7 @@ RULES: dict[str, Rule] = {
     "StridedSliceGrad": Rule(_strided_slice, range(4)),
     "ReciprocalGrad": _zero_with_dy(lambda y, dy: -dy * ls.conj(y * y)),
     "ReluGrad": Rule(lambda dy, x, node: dy * (x > 0)),
-    "RsqrtGrad": _zero_with_dy(lambda y, dy: -0.5 * dy * ls.conj(y * y * y)),
+    "RsqrtGrad": _zero_with_dy(lambda y, dy: -0.5 * ((dy * ls.conj(y)) * ls.conj(y * y))),
     "SigmoidGrad": Rule(lambda y, dy, node: dy * y * (1 - y)),
     "SqrtGrad": _zero_with_dy(lambda y, dy: 0.5 * dy / ls.conj(y)),
     "TanhGrad": Rule(lambda y, dy, node: dy * (1 - y * y)),

@@ -9,11 +9,13 @@ from .. import _namespace as ls
 from .._arguments import text
 from .._foreign.errors import as_invalid
 from .._foreign.program import Block, Statement, Value
+from .._foreign.ranks import check_ranks_after_selections
 from .._foreign.replay import collector_paused, to_graph
 from .._inputs import argument_type
 from ..errors import Invalid, InvalidType
 from .dataflow import Dataflow
 from .nodes import Library, Node, Tensor, numpy_dtype, parse_tensor, reachable
+from .operations import OPERATIONS
 
 
 @collector_paused()
@@ -35,7 +37,8 @@ def import_graph(
     statements: list[Statement] = []
     nodes = reachable(protos, list(fetched.values()), [], feeds, parse_tensor)
     results = Dataflow(library, statements, feeds).convert(nodes, list(fetched.values()))
-    return to_graph(Block(statements, results), typed, list(fetched), "TensorFlow", _number_devices)
+    check_ranks_after_selections(program := Block(statements, results), OPERATIONS)
+    return to_graph(program, typed, list(fetched), "TensorFlow", _number_devices)
 
 
 def _tensors(names: Mapping[str, str], role: str, protos: Mapping[str, Any]) -> dict[str, Tensor]:

@@ -97,13 +97,33 @@ def _columns(indices: Array, shape: Sequence[int]) -> tuple[Array, ...]:
     return tuple(not_wrapped(indices[..., k], size) for k, size in enumerate(shape[: indices.shape[-1]]))
 
 
+def _without_bad(indices: Array, shape: Sequence[int], node: Node) -> tuple[Array, Array | None]:
+    """If the node ignores indices out of range, they become zeros, and it gives which were in range too."""
+    policy = node.proto.attr.get("bad_indices_policy")
+    if policy is None or policy.s != b"IGNORE" or not indices.size:
+        return indices, None
+    wide = ls.asarray(indices, np.int64)
+    is_good = ((wide >= 0) & (wide < np.array(shape[: indices.shape[-1]]))).all(-1, keepdims=True)
+    return ls.where(is_good, wide, 0), is_good
+
+
 def _gather_nd(x: Array, indices: Array, node: Node) -> Array:
-    return ls.broadcast_to(x[_columns(indices, x.shape)], indices.shape[:-1] + x.shape[indices.shape[-1] :])
+    indices, is_good = _without_bad(indices, x.shape, node)
+    rest = x.shape[indices.shape[-1] :]
+    taken = ls.broadcast_to(x[_columns(indices, x.shape)], indices.shape[:-1] + rest)
+    if is_good is None:
+        return taken
+    return ls.where(is_good.reshape([*indices.shape[:-1], *[1] * len(rest)]), taken, ls.zeros((), x.dtype))
 
 
 def _scatter(method: str, x: Array, indices: Array, updates: Array, node: Node) -> Array:
-    updated: Array = getattr(x.at[_columns(indices, x.shape)], method)(updates)
-    return updated
+    indices, is_good = _without_bad(indices, x.shape, node)
+    columns, rows = _columns(indices, x.shape), len(x) if x.ndim else 0
+    if is_good is not None:  # The others go to a spare row.
+        x = ls.pad(x, [(0, 1)] + [(0, 0)] * (x.ndim - 1))
+        columns = ls.where(is_good[..., 0], columns[0], rows), *columns[1:]
+    updated: Array = getattr(x.at[columns], method)(updates)
+    return updated if is_good is None else updated[:rows]
 
 
 def _scatter_extreme(method: str, x: Array, indices: Array, updates: Array, node: Node) -> Array:
@@ -132,10 +152,15 @@ def _segments(data: Array, ids: Array, count: Operand, node: Node) -> Array:
     present = (flat >= 0).reshape([ids.size, *[1] * (rows.ndim - 1)])
     if node.kind == "UnsortedSegmentSum":
         return ls.segment_sum(ls.where(present, rows, 0), ls.maximum(flat, 0), static(count))
-    if is_inexact(data.dtype):
-        present = present & _after_the_last_nan(rows, ls.maximum(flat, 0), present, static(count))
-    least = np.asarray(tf.as_dtype(data.dtype).min, data.dtype)
-    return ls.maximum(ls.segment_max(ls.where(present, rows, least), ls.maximum(flat, 0), static(count)), least)
+    floor = np.asarray(tf.as_dtype(data.dtype).min, data.dtype)
+    least: Operand = floor
+    groups, size = ls.maximum(flat, 0), static(count)
+    if is_inexact(data.dtype):  # A NaN replaces that number too.
+        has_nan = ls.segment_max((present & ls.isnan(rows)).astype(np.int8), groups, size) > 0
+        floor = np.asarray(-math.inf, data.dtype)
+        least = ls.where(has_nan, floor, least)
+        present = present & _after_the_last_nan(rows, groups, present, size)
+    return ls.maximum(ls.segment_max(ls.where(present, rows, floor), groups, size), least)
 
 
 RULES: dict[str, Rule] = {

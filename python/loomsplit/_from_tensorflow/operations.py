@@ -12,10 +12,12 @@ from .._dtypes import CODES, is_inexact, kind_of
 from .._foreign import arithmetic, special
 from .._foreign.arithmetic import along
 from .._foreign.program import Rule
+from .._foreign.ranks import Operations, expect_rankable
 from .._foreign.replay import static
 from . import gradients, indexing, shapes, tensor_arrays
 from .nodes import Node
 
+_NO_RANK = "TensorFlow's order of NaN among numbers is undefined"
 _LOOP_GRADIENT = "the gradient of a loop, or another list that grows (from_jax takes gradients of scans)"
 # Users write none of these operations themselves, so an error names what makes them.
 _CAUSES = {
@@ -45,6 +47,8 @@ def rule_for(node: Node) -> tuple[str, Rule | None]:
         return "TensorArrayV3 with dynamic_size", None
     if node.kind == "Cast" and node["Truncate"] and is_inexact(node["SrcT"]) and is_inexact(node["DstT"]):
         return "Cast with Truncate", None
+    if node.kind == "Round" and not is_inexact(node["T"]):
+        return "Round of integers, for which TensorFlow gives 0 (tf.round leaves them as they are)", None
     if node.kind == "BiasAdd" and node["data_format"] != b"NHWC":
         return "BiasAdd with channels first", None
     if node.kind in ("AddN", "ZerosLike") and node.dtype_name("T") == "variant":
@@ -70,6 +74,17 @@ def _clip(x: Array, low: Array, high: Array) -> Array:
     return ls.where(x < low, low, x)
 
 
+def _zeta(x: Array, offset: Array) -> Array:
+    """TensorFlow counts -inf among the whole offsets, and inf among the even orders."""
+    is_pole = (offset <= 0) & ls.equal(offset, ls.floor(offset)) & (x > 1) & ((x % 2 == 0) | (x == np.inf))
+    beside_poles = ls.where((x == np.inf) & (offset < 0) & (offset > -np.inf), np.inf, special.zeta(x, offset))
+    return ls.where(is_pole, np.inf, beside_poles)
+
+
+def _polygamma(order: Array, x: Array) -> Array:
+    return ls.where((order == np.inf) & (x <= 1), np.inf, special.polygamma(order, x, _zeta))
+
+
 def _division(function: arithmetic.Combine) -> Rule:
     """As in TensorFlow, an integer division by zero fails."""
 
@@ -79,6 +94,12 @@ def _division(function: arithmetic.Combine) -> Rule:
         return function(a, ls.asarray(b))
 
     return Rule(divide, [1])
+
+
+def _floor_remainder(a: Array, b: Array) -> Array:
+    """A zero has the sign of `a`."""
+    remainder = ls.mod(a, b)
+    return ls.where(remainder == 0, ls.copysign(remainder, a), remainder) if is_inexact(a.dtype) else remainder
 
 
 def _reduction(function: Callable[[Array, Sequence[int]], Array]) -> Rule:
@@ -134,8 +155,9 @@ def _matmul(turn: Callable[[Array], Array], *flags: str) -> Rule:
     return Rule(multiply)
 
 
-def _top_k(x: Array, k: Operand, node: Node) -> list[Array]:
-    arithmetic.expect_rankable(x, "TensorFlow's order of NaN among numbers is undefined")
+def _top_k(x: Array, k: Operand, node: Node, is_checked: bool = True) -> list[Array]:
+    if is_checked:
+        expect_rankable(x, _NO_RANK)
     best, indices = ls.top_k(x, static(k))
     return [best, indices.astype(node["index_type"])]
 
@@ -177,7 +199,7 @@ _ELEMENTWISE: dict[str, Callable[..., Array]] = {
     "Round": ls.round, "Rint": ls.round,
     "Sigmoid": ls.sigmoid, "Relu": ls.relu, "Relu6": lambda x: ls.clip(x, 0, 6),
     "Softplus": lambda x: ls.logaddexp(x, 0.0), "Softmax": ls.softmax, "LogSoftmax": ls.log_softmax,
-    "Erfinv": special.erf_inv, "Digamma": special.digamma, "Polygamma": special.polygamma, "Zeta": special.zeta,
+    "Erfinv": special.erf_inv, "Digamma": special.digamma, "Polygamma": _polygamma, "Zeta": _zeta,
     "L2Loss": lambda x: ls.sum(x * x) / 2,
     "IsNan": ls.isnan, "IsFinite": ls.isfinite, "IsInf": ls.isinf,
     "Less": ls.less, "LessEqual": ls.less_equal, "Greater": ls.greater, "GreaterEqual": ls.greater_equal,
@@ -196,7 +218,7 @@ _RULES: dict[str, Rule] = {
     "Div": _division(arithmetic.truncated_divide),
     "TruncateDiv": _division(lambda a, b: ls.trunc(arithmetic.truncated_divide(a, b))),
     "FloorDiv": _division(lambda a, b: ls.floor(a / b) if is_inexact(a.dtype) else a // b),
-    "FloorMod": _division(ls.mod),
+    "FloorMod": _division(_floor_remainder),
     "Mod": _division(arithmetic.truncated_remainder),
     "TruncateMod": _division(arithmetic.truncated_remainder),
     "Sum": _reduction(lambda x, axes: ls.sum(x, axes, x.dtype)),
@@ -224,3 +246,10 @@ _RULES: dict[str, Rule] = {
     **indexing.RULES,
     **tensor_arrays.RULES,
 }
+
+_MOVERS = "BroadcastTo", "ExpandDims", "Reshape", "Squeeze", "StridedSlice", "Transpose", "Max", "Mean", "Min", "Sum"
+_MIXING = {"Cholesky", "L2Loss", "LogSoftmax", "MatrixDeterminant", "Select", "Softmax"}
+OPERATIONS = Operations(
+    "TopKV2", _NO_RANK, selections=["SelectV2"], elementwise={"Cast", *_ELEMENTWISE} - _MIXING,
+    movers=dict.fromkeys(_MOVERS, [0]),
+)

@@ -1,0 +1,231 @@
+"""What the graph has used of a model's surroundings must stay as it was. All else may change."""
+
+import dataclasses
+import typing
+
+import equinox as eqx
+import jax
+import jax.numpy as jnp
+import numpy as np
+import pytest
+
+import loomsplit as ls
+
+X = np.float32([1, 2, 3])
+NU, EPOCH, CALLS, STATS, CACHE, LOG = 2.0, 0, 0, None, None, None
+
+
+def call(model):
+    return model(X)
+
+
+def imported(fn, model):
+    return ls.Graph.from_bytes(ls.from_jax(fn, model=model).to_bytes())
+
+
+def assert_runs(graph, model, fn=call):
+    np.testing.assert_allclose(ls.run_local(graph, {"model": model}), fn(model), rtol=1e-6)
+
+
+def assert_refused(graph, model):
+    with pytest.raises((ls.RunFailed, ls.Invalid), match="static parts of the input|has another class"):
+        ls.run_local(graph, {"model": model})
+
+
+class Physics:
+    def rhs(self, x):
+        return NU * self.w * x
+
+    @property
+    def nu(self):
+        return NU
+
+    def loss(self):
+        return jnp.zeros(()) + self.rhs(X).sum()
+
+    def report(self):
+        return EPOCH
+
+    @classmethod
+    def zeros(cls):
+        return cls(0 * EPOCH * X)
+
+
+class Heat(Physics, eqx.Module):
+    w: jax.Array
+
+    def __call__(self, x):
+        return x + self.rhs(x)
+
+
+class Operator(Physics, eqx.Module):
+    w: jax.Array
+
+    def __matmul__(self, x):
+        return self.nu * x
+
+
+@jax.tree_util.register_dataclass
+@dataclasses.dataclass
+class Record(Physics):
+    w: jax.Array
+
+
+def objective(model):
+    return model.loss()
+
+
+@pytest.mark.parametrize("kind, fn", [
+    (Heat, call), (Operator, lambda model: model @ X), (Record, objective), (Record, jax.jit(objective)),
+    (Heat, lambda model: eqx.filter_grad(objective)(model).w),
+])
+def test_the_globals_of_a_method_count_if_it_may_be_called(kind, fn, monkeypatch):
+    graph = imported(fn, kind(X))
+    monkeypatch.setitem(globals(), "EPOCH", 1)
+    assert_runs(graph, kind(-X), fn)
+    monkeypatch.setitem(globals(), "NU", 3.0)
+    assert_refused(graph, kind(X))
+
+
+def test_a_method_may_be_found_by_a_string(monkeypatch):
+    graph = imported(lambda model, name="rhs": getattr(model, name)(X), Record(X))
+    monkeypatch.setitem(globals(), "NU", 3.0)
+    assert_refused(graph, Record(X))
+
+
+def makers():
+    rng, key = np.random.default_rng(0), jax.random.key(0)
+
+    def draw():
+        return jnp.asarray(rng.normal(size=3), "float32")
+
+    class Scaling(eqx.Module):
+        def __call__(self, x):
+            return self.w * x
+
+    class Closes(Scaling):
+        w: jax.Array
+
+        def __init__(self, other=np.random.default_rng(1)):
+            nonlocal key
+            key, own = jax.random.split(key)
+            self.w = draw() + jax.random.normal(own, 3) + other.normal()
+
+    class Factory(Scaling):
+        w: jax.Array = eqx.field(default_factory=draw)
+
+        @classmethod
+        def create(cls):
+            return cls(draw() + rng.normal())
+
+    @jax.tree_util.register_dataclass
+    @dataclasses.dataclass
+    class Plain:
+        w: jax.Array = dataclasses.field(default_factory=draw)
+
+        def __call__(self, x):
+            return self.w * x
+
+    return [Closes, Factory, Factory.create, Plain]
+
+
+@pytest.mark.parametrize("which", range(4))
+def test_another_instance_may_have_drawn_its_weights(which):
+    make = makers()[which]
+    assert_runs(imported(call, make()), make())
+
+
+def test_a_constructor_counts_if_the_function_makes_a_copy():
+    def model(k):
+        class Scaled(eqx.Module):
+            w: jax.Array
+
+            def __post_init__(self):
+                self.w = k * self.w
+
+        return Scaled(X)
+
+    graph = imported(fn := lambda model: dataclasses.replace(model).w, model(2))
+    assert_runs(graph, model(2), fn)
+    assert_refused(graph, model(3))
+
+
+class Logger:
+    def __init__(self):
+        self.lines, self.count, self.gain = [], 0, 2.0
+
+    def info(self, text):
+        self.write(text)
+        self.count += 1
+
+    def write(self, text):
+        self.lines.append(text)
+
+    def scaled(self, x):
+        return self.gain * x
+
+
+class Noting(eqx.Module):
+    w: jax.Array
+
+    def __call__(self, x):
+        global CALLS
+        CALLS += 1
+        STATS["calls"] += 1
+        STATS["last"] = size = x.size
+        LOG.info(f"called with {size}")
+        return LOG.scaled(x) * STATS["gain"]
+
+
+@pytest.mark.parametrize("change", [lambda: STATS.update(gain=2.0), lambda: setattr(LOG, "gain", 3.0)])
+def test_what_is_only_written_is_no_setting(change, monkeypatch):
+    monkeypatch.setitem(globals(), "STATS", {"calls": 0, "gain": 1.0})
+    monkeypatch.setitem(globals(), "LOG", Logger())
+    graph = imported(call, Noting(X))
+    for _ in range(3):
+        assert_runs(graph, Noting(X))
+    change()
+    assert_refused(graph, Noting(X))
+
+
+def test_a_counter_that_is_read_is_a_setting():
+    def counted(x):
+        global CALLS
+        CALLS += 1
+        return CALLS * x
+
+    graph = imported(call, model := eqx.nn.Lambda(counted))
+    counted(X)
+    assert_refused(graph, model)
+
+
+def weights(size):
+    if size not in CACHE:
+        CACHE[size] = np.arange(size, dtype="float32")
+    return CACHE[size]
+
+
+class Cached(typing.NamedTuple):
+    w: jax.Array
+
+    def __call__(self, x):
+        return x * CACHE.setdefault(x.size, np.arange(x.size, dtype="float32"))
+
+
+@pytest.mark.parametrize("model", [Cached(X), eqx.nn.Lambda(lambda x: x * weights(x.size))])
+def test_a_cache_may_grow_but_not_change(model, monkeypatch):
+    monkeypatch.setitem(globals(), "CACHE", {})
+    graph = imported(call, model)
+    CACHE.clear()
+    assert_runs(graph, model)
+    model(np.ones(5))
+    assert_runs(graph, model)
+    CACHE[3] += 1
+    assert_refused(graph, model)
+
+
+def test_a_dict_that_is_read_whole_is_no_cache(monkeypatch):
+    monkeypatch.setitem(globals(), "CACHE", {})
+    graph = imported(call, model := eqx.nn.Lambda(lambda x: x * CACHE.setdefault(x.size, 1) * len(CACHE)))
+    model(np.ones(5))
+    assert_refused(graph, model)

@@ -1,4 +1,7 @@
 // The subcommands that fetch a run's saved values and its loops' states.
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include <functional>
 #include <set>
 
@@ -96,6 +99,8 @@ void expect_no_longer_series(const std::filesystem::path& folder, size_t count) 
 /// An earlier series stays whole until all that replaces it is here, and is emptied before any of that is put in place.
 /// So wherever this is stopped, the folder holds values of one series alone.
 void fetch_series(const Context& context, const Arguments& arguments, Json& values) {
+  const Descriptor folder = open_file(arguments.out, O_RDONLY);
+  ::flock(folder.get(), LOCK_EX);  // Fetches take turns, where the file system has locks.
   expect_no_longer_series(arguments.out, values.size());
   const auto file = std::bind_front(file_of_value, arguments.out);
   const auto aside = [&](size_t number) { return file(number) += kUnfinishedSuffix; };
@@ -104,15 +109,20 @@ void fetch_series(const Context& context, const Arguments& arguments, Json& valu
     arrays::Array array = client::download_array(context.session, target, api::type_from(values[number]));
     return std::move(array.data.insert(0, arrays::npy_header(array.type)));
   };
-  std::set<size_t> replaced;
+  std::set<size_t> replaced, unchanged;
   for (size_t number = 0; number < values.size(); ++number) {
     if (!std::filesystem::is_regular_file(file(number))) continue;
-    write_file_durably(aside(number), download(number), 0600);
-    replaced.insert(number);
+    if (const Bytes contents = download(number); contents == read_file(file(number))) {
+      unchanged.insert(number);
+    } else {
+      write_file_durably(aside(number), contents, 0600);
+      replaced.insert(number);
+    }
   }
   for (const size_t number : replaced) save_file(file(number), ByteView());
   for (size_t number = 0; number < values.size(); ++number) {
-    save_file(file(number), replaced.contains(number) ? read_file(aside(number)) : download(number));
+    if (!unchanged.contains(number))
+      save_file(file(number), replaced.contains(number) ? read_file(aside(number)) : download(number));
     std::filesystem::remove(aside(number));
     values[number]["out"] = file(number).string();
   }

@@ -1,9 +1,12 @@
 """Getting data out of a run: `ls.save`, `run.saved` and `run.state`."""
 
+import contextlib
+import fcntl
 import itertools
 import json
 import os
 import signal
+import subprocess
 from typing import NamedTuple
 
 import numpy as np
@@ -289,6 +292,21 @@ def test_a_fetch_that_fails_leaves_values_of_one_run_alone(cluster, cli, tmp_pat
     assert np.array_equal(fetched(), expected)
     cli("saved", later.id, "u", "--out", "u", url=cluster.url)
     assert np.array_equal(fetched(), list(later.saved("u"))) and len(list(tmp_path.glob("u/*"))) == 4
+
+
+def test_fetches_into_one_folder_take_turns_and_leave_equal_files_alone(cluster, program, cli, tmp_path):
+    run = cluster.submit(stepper(U, axis=0), {"u": U, "steps": 2})
+    run.result()
+    cli("saved", run.id, "u", "--out", "u", url=cluster.url)
+    before, folder = (tmp_path / "u/000000.npy").stat(), os.open(tmp_path / "u", os.O_RDONLY)
+    fcntl.flock(folder, fcntl.LOCK_EX)
+    with subprocess.Popen([program, "saved", run.id, "u", "--out", tmp_path / "u", "--url", cluster.url]) as fetch:
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            fetch.wait(1)
+        has_waited = fetch.poll() is None
+        os.close(folder)
+    assert has_waited and fetch.returncode == 0
+    assert (tmp_path / "u/000000.npy").stat().st_ctime_ns == before.st_ctime_ns
 
 
 def test_another_build_keeps_what_was_saved_and_logged_and_never_mixes_it_with_its_own(tmp_path, monkeypatch):

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/rounding.h"
 #include "kernels/kernel.h"
 #include "runtime/tracks.h"
 
@@ -65,7 +66,6 @@ class Executor::Engine {
 
   void finish_long_block() {
     context_.space = *std::exchange(long_space_, std::nullopt);
-    side_scratch_bytes_ = 0;
     const ReadyTask block = *std::exchange(long_block_, std::nullopt);
     durations_[block.task] = context_.host.now() - long_block_began_;
     block.frame->end_block(*block.step, *block.task, long_failure_);
@@ -152,8 +152,7 @@ class Executor::Engine {
   /// A block runs under the cutoff if it takes this long, and this much more for each statement, which hides the cost.
   static constexpr std::chrono::microseconds kWatchedBlock{100}, kWatchedStatement{2};
 
-  /// Of a task that runs beside a long block. No plan counts it.
-  static constexpr uint64_t kMostSideScratchBytes = 1 << 20;
+  static constexpr uint64_t kScratchAlignment = 64;
   /// A block that takes this many times as long as a long one would keep errors and logged values waiting.
   static constexpr int kVeryLong = 20;
   /// Earlier work may yet need such a block, while a later loop that never ends keeps the worker busy.
@@ -176,17 +175,10 @@ class Executor::Engine {
     return timed != durations_.end() ? timed->second : cost_of(task);
   }
 
-  /// Makes room for its scratch if it does.
-  bool fits_beside_long_block(const plan::Task& task) {
+  bool fits_beside_long_block(const plan::Task& task) const {
     if (task.kind != plan::TaskKind::compute) return true;
-    const uint64_t scratch = plan_->plan.tapes[task.target].scratch_bytes;
-    if (scratch > kMostSideScratchBytes || (is_watched(task) && duration_of(task) >= context_.start.long_block))
-      return false;
-    if (scratch > side_scratch_bytes_) {
-      context_.space.scratch = allocate_aligned(scratch);
-      side_scratch_bytes_ = scratch;
-    }
-    return true;
+    return plan_->plan.tapes[task.target].scratch_bytes <= context_.space.scratch.size() &&
+           (!is_watched(task) || duration_of(task) < context_.start.long_block);
   }
 
   /// Whether it is a very long block that waits for other tasks, since something before it may still fail or log.
@@ -219,7 +211,9 @@ class Executor::Engine {
     const Instant began = context_.host.now();
     giving_way_since_.erase(task);
     if (duration_of(*task) >= context_.start.long_block) {
-      long_space_ = std::exchange(context_.space, {plan_->max_block_buffers, 0});
+      const uint64_t taken = round_up(plan_->plan.tapes[task->target].scratch_bytes, kScratchAlignment);
+      const std::span<char> rest = context_.space.scratch.subspan(std::min(taken, context_.scratch_bytes));
+      long_space_ = std::exchange(context_.space, {plan_->max_block_buffers, rest});
       long_block_ = ready;
       long_block_began_ = began;
       return;
@@ -257,8 +251,7 @@ class Executor::Engine {
   Duration passed_over_{};                           ///< The quick work done in a row while a slow task was ready.
   std::map<const plan::Task*, Duration> durations_;  ///< Of watched blocks, the last time. Estimates can be far out.
   std::optional<ReadyTask> long_block_;
-  std::optional<BlockSpace> long_space_;  ///< The context has a smaller one meanwhile.
-  uint64_t side_scratch_bytes_ = 0;
+  std::optional<BlockSpace> long_space_;  ///< The context has the rest of the scratch meanwhile.
   Instant long_block_began_;
   std::vector<ReadyTask> put_off_;
   std::map<const plan::Task*, Instant> giving_way_since_;

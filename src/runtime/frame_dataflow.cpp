@@ -195,7 +195,7 @@ std::optional<tape::Failure> FrameRunner::compute_block(const plan::Task& task, 
   const tape::Program& program = context_.plan.programs[task.target];
   char* const* buffers = space.buffers.data();
   try {
-    cutoff ? program.run(buffers, space.scratch.get(), *cutoff) : program.run(buffers, space.scratch.get());
+    cutoff ? program.run(buffers, space.scratch.data(), *cutoff) : program.run(buffers, space.scratch.data());
   } catch (const tape::Failure& failure) {
     return failure;
   }

@@ -23,13 +23,13 @@ class Tracks;
 
 /// What one block needs while it is under way.
 struct BlockSpace {
-  BlockSpace(size_t most_buffers, uint64_t scratch_bytes)
-      : buffers(most_buffers), outputs(most_buffers), scratch(allocate_aligned(scratch_bytes)) {}
+  BlockSpace(size_t most_buffers, std::span<char> scratch)
+      : buffers(most_buffers), outputs(most_buffers), scratch(scratch) {}
 
   std::vector<char*> buffers;
   /// They fill their slots only when the block ends, since an `exit` may meanwhile take away all their readers.
   std::vector<Buffer*> outputs;
-  AlignedBytes scratch;
+  std::span<char> scratch;
 };
 
 /// What the frames of one executor share.
@@ -40,7 +40,9 @@ struct Context {
   BufferPool pool{plan.size_classes};
   Outbox outbox{plan.plan, host};
   ReadyQueue ready;
-  BlockSpace space{plan.max_block_buffers, plan.scratch_bytes};
+  uint64_t scratch_bytes = std::max(plan.scratch_bytes, plan.plan.memory.scratch);
+  AlignedBytes scratch = allocate_aligned(scratch_bytes);
+  BlockSpace space{plan.max_block_buffers, {scratch.get(), scratch_bytes}};
   std::vector<std::unique_ptr<Tracks>> frames;
   std::vector<FrameRunner*> awake;             ///< Frames that may be able to enter, gate or retire.
   std::vector<FrameRunner*> talking;           ///< Frames that may have control records to send.

@@ -251,6 +251,16 @@ void fit_windows(plan::Plan& plan, const Target& target) {
   }
 }
 
+/// A long block may take all the scratch, and the blocks that run beside it need some. A full worker does without.
+void add_side_scratch(plan::WorkerPlan& worker, const Target& target) {
+  constexpr uint64_t kSideScratchBytes = 1 << 20;
+  constexpr uint32_t kMayBeLongNanoseconds = 10'000'000;
+  const auto may_be_long = [](const plan::Task& task) { return task.nanoseconds >= kMayBeLongNanoseconds; };
+  const auto has_one = [&](const plan::Frame& frame) { return std::ranges::any_of(frame.tasks, may_be_long); };
+  const uint64_t room = target.memory_bytes - std::min(target.memory_bytes, worker.memory.without_overhead());
+  if (std::ranges::any_of(worker.frames, has_one)) worker.memory.scratch += std::min(kSideScratchBytes, room);
+}
+
 /// It never keeps a plan from fitting: a full worker takes no quick checkpoints, and has room for the program beside.
 void add_overhead(plan::Plan& plan, const Target& target) {
   uint64_t largest_state = 0;
@@ -269,6 +279,7 @@ void add_overhead(plan::Plan& plan, const Target& target) {
 
 void plan_memory(plan::Plan& plan, const Target& target) {
   fit_windows(plan, target);
+  for (plan::WorkerPlan& worker : plan.workers) add_side_scratch(worker, target);
   add_overhead(plan, target);
 }
 

@@ -7,3 +7,4 @@
   A recovered coordinator that awaits the others still gives 200 with its warnings, since recovery waits for that. A disk that fails writes but stays writable isn't noticed.
 - **Tests.** `test_health_fails_while_the_store_takes_no_writes`. Only the script covers read-only disks.
 - **Cost.** None. Coordinators of earlier builds take the longer mark for any other.
+- **Two more of its kind,** from an independent tester (a model): `health` stayed plain 200 when etcd was too full for runs, and after a chunk was lost. It now fails on the first, and the scheduler's warns of the second (`Janitors.KeepNewRunsOutOfACrowdedEtcdUntilItHasRoom`, `test_it_names_what_a_lost_or_damaged_chunk_belongs_to`).

@@ -207,6 +207,11 @@ void add_upgrade_etcd(CLI::App& app) {
   });
 }
 
+/// So that all maintenance commands take the flags of `node`.
+void add_needless_directory(CLI::App& command) {
+  command.add_option("--dir", "Allowed as for `loomsplit node`, though this command reads no data")->type_name("TEXT");
+}
+
 void add_await_repair(CLI::App& app) {
   struct Arguments {
     fs::path file;
@@ -215,6 +220,7 @@ void add_await_repair(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
   CLI::App& await = add_command(app, "await-repair", "Wait until a coordinator or storage node may be taken down");
   await.add_option("--config", arguments->file, "Any coordinator's node.toml")->required();
+  add_needless_directory(await);
   await.add_option("--timeout", arguments->seconds, "Seconds to wait at most")
       ->check(CLI::Range(0.0, 1e9).description(""))
       ->capture_default_str();
@@ -236,6 +242,7 @@ void add_hold_store(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
   CLI::App& hold = add_command(app, "hold-store", "Keep what is stored now from collection, for a backup");
   hold.add_option("--config", arguments->file, "Any coordinator's node.toml")->required();
+  add_needless_directory(hold);
   hold.add_option("--for", arguments->seconds, "Seconds that the copying may take")->capture_default_str();
   hold.callback([arguments] {
     launch::hold_store(launch::read_config(arguments->file), arguments->seconds);

@@ -4,6 +4,7 @@
 #include <absl/strings/str_join.h>
 #include <grp.h>
 #include <pwd.h>
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -203,12 +204,16 @@ std::string obstacle(net::HttpClient& api, store::Client& store, uint32_t worker
 bool wait_until_ready(Supervisor& supervisor, const std::vector<net::Url>& urls, store::Client& store,
                       uint32_t workers) {
   const Instant deadline = Clock::now() + kReadyTimeout;
+  Instant next_word = Clock::now() + 10s;
   for (const net::Url& url : urls) {
     net::HttpClient api({.address = url.address});
     for (std::string cause; !(cause = obstacle(api, store, workers)).empty();) {
       if (!supervisor.tend()) return false;
       supervisor.check_health();
       if (Clock::now() > deadline) fail(ErrorKind::unavailable, "the cluster didn't become ready: {}", cause);
+      if (Clock::now() < next_word) continue;
+      spdlog::warn("waiting: {}", cause);
+      next_word = Clock::now() + 30s;
     }
   }
   return true;

@@ -166,7 +166,7 @@ void start_machine(Supervisor& supervisor, Config config, const std::string& suf
                     true,
                     role == "coordinator" ? black_box : scoreboard,
                     role == "worker" ? shared_chunks : nullptr};
-    if (role == "coordinator" && !config.started_note.empty()) command.arguments.push_back(config.started_note);
+    if (role != "worker" && !config.started_note.empty()) command.arguments.push_back(config.started_note);
     if (role == "worker") command.arguments.push_back(fmt::format("--supervisor={}", id));
     return Service{name, command, order, mend_file};
   };
@@ -184,7 +184,7 @@ void start_machine(Supervisor& supervisor, Config config, const std::string& suf
 }
 
 void run_node(Config config) {
-  await_mounts(config);
+  await_mounts_of_machine(config);
   const std::unique_ptr<Supervisor> owned = supervise(config);
   Supervisor& supervisor = *owned;
   const std::vector<PortReservation> ports = reserve_ports(config);

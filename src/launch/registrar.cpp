@@ -136,7 +136,8 @@ store::Standing Registrar::standing_of(size_t node) {
     return codec::decode<store::Standing>(ask(node, store::StandingRequest{}));
   } catch (const Error& error) {
     if (error.kind() != ErrorKind::invalid) throw;
-    return {.disk = {store::Disk::unlabelled}, .serves = true, .has_chunks = true};  // It is of an earlier release.
+    // It is of an earlier release, and can't be refused.
+    return {.disk = {store::Disk::unlabelled}, .serves = true, .has_chunks = true, .is_accepted = true};
   }
 }
 
@@ -187,7 +188,8 @@ Duration Registrar::tend(size_t node, const store::Standing& standing) {
   // Several coordinators witness each other. A lone one has only the nodes on other machines.
   if (is_alone && is_welcome && name != config_.name) {
     Place& place = draft.roster.places.at(name);
-    judgement.label = {draft.roster.cluster, place.store, ++place.mark};
+    if (!judgement.label) judgement.label = standing.disk.label;
+    judgement.label->mark = ++place.mark;
   }
 
   const coordinator::CoordinatorsHealth health = coordinators_health_();
@@ -231,9 +233,11 @@ void open_roster_after_recovery(const Config& config, state::Etcd& etcd) {
   // Marks grow by one a second, so the date passes those that any store has seen.
   const auto now = std::chrono::floor<std::chrono::milliseconds>(std::chrono::system_clock::now()).time_since_epoch();
   Draft draft(etcd);
-  if (!draft.entry) draft.roster.inherited = draft.roster.remade = true;
+  if (!draft.entry) draft.roster.inherited = true;
   for (const store::NodeRef& node : config.storage_nodes()) {
+    const bool is_unseen = draft.roster.inherited && !draft.roster.places.contains(node.name);
     Place& place = draft.roster.places[node.name];
+    place.unseen |= is_unseen;
     place.recovered = true;
     place.given_up =
         node.name != config.name && std::ranges::count(config.coordinators, node.name, &CoordinatorRef::name) > 0;

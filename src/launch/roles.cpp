@@ -20,6 +20,7 @@
 #include "launch/host.h"
 #include "launch/log_sink.h"
 #include "launch/registrar.h"
+#include "launch/start_note.h"
 #include "launch/store_probe.h"
 #include "launch/witness.h"
 #include "state/quota.h"
@@ -55,6 +56,11 @@ void limit_arenas() {
 
 void run_store(const Config& config) {
   limit_arenas();
+  const auto pause = [signals = termination()] {
+    const timespec time{.tv_nsec = 200'000'000};
+    return sigtimedwait(&signals, nullptr, &time) != SIGTERM;
+  };
+  if (!await_mounts_of_store(config, pause)) return;
   const store::NodeRef self = config.own_storage_node().value();
   const bool has_workers = config.workers.count > 0U;
   const store::StoreNode node({.address = config.listen_address(self.address),

@@ -7,8 +7,8 @@
 
 namespace loomsplit::launch {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Place, store, mark, on_trial, recovered, given_up, seals)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Roster, cluster, key, inherited, remade, places)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Place, store, mark, on_trial, recovered, given_up, unseen, adopted, seals)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Roster, cluster, key, inherited, places)
 
 namespace {
 
@@ -36,9 +36,21 @@ Welcome welcome_for(const Roster& roster, const std::string& node, const store::
 bool is_foreign(const Roster& roster, const std::string& node, const store::Standing& standing) {
   const auto place = roster.places.find(node);
   const bool has_place = place != roster.places.end();
-  if (standing.disk.kind == Disk::unlabelled) return has_place && !roster.inherited && !standing.is_accepted;
+  if (standing.disk.kind == Disk::unlabelled) {
+    return has_place && (!roster.inherited || place->second.adopted) && !standing.is_accepted;
+  }
   if (standing.disk.kind != Disk::labelled || standing.disk.label.cluster == roster.cluster) return false;
-  return !(roster.remade && has_place && place->second.recovered);
+  return !(has_place && place->second.recovered && (place->second.unseen || standing.is_accepted));
+}
+
+/// A disk may have come from another node.
+uint64_t highest_mark_of(const Roster& roster, const std::string& store) {
+  const bool is_named = std::ranges::any_of(roster.places, [&](const auto& one) { return one.second.store == store; });
+  uint64_t highest = 0;
+  for (const auto& [node, place] : roster.places) {
+    if (!is_named || place.store == store) highest = std::max(highest, place.mark);
+  }
+  return highest;
 }
 
 std::string refusal_of(const store::Standing& standing) {
@@ -67,9 +79,11 @@ Judgement judge_store(Roster& roster, const std::string& node, const store::Stan
   const Disk& disk = standing.disk;
   const bool foreign = is_foreign(roster, node, standing);
   if (foreign && standing.has_chunks) {
-    return {
-        "its store holds another cluster's data, and is left alone. Are all disks mounted? To give that data up, stop "
-        "its machine, and empty its data directory"};
+    return {fmt::format(
+        "its store seems to hold another cluster's data, and is left alone. Are the right disks mounted? If it is this "
+        "cluster's, {}create the file `store.accept` in its data directory",
+        disk.kind == Disk::labelled ? "the records have gone back in time: see `loomsplit recover --help`, and then "
+                                    : "")};
   }
   const Welcome welcome = welcome_for(roster, node, standing, nodes);
   if (foreign || disk.kind == Disk::empty) {
@@ -80,22 +94,26 @@ Judgement judge_store(Roster& roster, const std::string& node, const store::Stan
   const auto found = roster.places.find(node);
   const bool has_place = found != roster.places.end();
   const Place before = has_place ? found->second : Place{};
-  if (disk.label.mark > before.mark && !before.recovered) {
+  if (disk.label.mark > highest_mark_of(roster, disk.label.store) && !before.recovered) {
     return {.refusal = "its store has seen later records than the coordinator has", .knows_later_records = true};
   }
   std::string id = disk.label.store;
   if (disk.kind != Disk::labelled) id = disk.kind == Disk::unlabelled ? kInheritedStore : before.store;
-  const bool is_named = id == before.store && has_place;
+  const bool is_named =
+      has_place && (id == before.store || (before.store == kInheritedStore && id.starts_with(kInheritedStore)));
   if (!is_named && welcome == Welcome::none) return {refusal_of(standing)};
 
   roster.inherited |= disk.kind == Disk::unlabelled;
-  const store::Label label{roster.cluster, id, std::max(before.mark, disk.label.mark)};
-  // Until it bears the cluster's name, only `recovered` tells it from a foreign one.
+  const store::Label label{roster.cluster, id == kInheritedStore ? id + fresh_id : id,
+                           std::max(before.mark, disk.label.mark)};
+  // Until it bears the cluster's name, only the recovery tells it from a foreign one.
   const bool is_renamed = disk.kind == Disk::labelled && disk.label.cluster != roster.cluster;
   roster.places[node] = {.store = id,
                          .mark = label.mark,
                          .on_trial = is_named ? before.on_trial : welcome == Welcome::on_trial,
                          .recovered = is_renamed,
+                         .unseen = is_renamed,
+                         .adopted = before.adopted || (disk.kind == Disk::labelled && id.starts_with(kInheritedStore)),
                          .seals = before.seals || (!standing.key.empty() && standing.key == roster.key)};
   return {"", disk.kind == Disk::labelled && disk.label == label ? std::nullopt : std::optional(label)};
 }

@@ -16,7 +16,7 @@
 
 namespace loomsplit::launch {
 
-/// The id of every store that an earlier release made.
+/// The id of a store that an earlier release made, until it is labelled with one that begins so.
 inline constexpr char kInheritedStore[] = "inherited";
 
 /// What the records say of one node's store.
@@ -27,16 +27,17 @@ struct Place {
   bool recovered = false;  ///< The records may be older or newer than the store, and name another.
   bool given_up = false;   ///< An operator has declared its disk lost.
 
-  bool seals = false;  ///< Its node has been seen with the key.
+  bool unseen = false;   ///< Before that, these records had seen no store here, so it may bear another cluster's name.
+  bool adopted = false;  ///< The store that an earlier release made here has its label, so no other lacks one.
+  bool seals = false;    ///< Its node has been seen with the key.
 
   bool operator==(const Place&) const = default;
 };
 
 struct Roster {
   std::string cluster;
-  std::string key;         ///< For the chunks' seals.
-  bool inherited = false;  ///< The cluster has had stores without labels.
-  bool remade = false;     ///< By a recovery from records without one, so the stores may bear another name.
+  std::string key;                      ///< For the chunks' seals.
+  bool inherited = false;               ///< The cluster has had stores without labels.
   std::map<std::string, Place> places;  ///< By node.
 
   bool operator==(const Roster&) const = default;

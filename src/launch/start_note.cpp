@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <set>
 #include <thread>
 
 #include "base/file.h"
@@ -22,42 +23,63 @@ constexpr std::string_view kHeading = "While this file is here, an empty disk do
 /// systemd binds a service's folder onto itself, with or without a disk there, so the two kinds are told apart.
 enum class Mount : uint8_t { none, bound, file_system };
 
-Mount mount_at(const fs::path& path) {
+struct Folder {
+  Mount mount = Mount::none;
+  uint64_t inode = 0;
+};
+
+Folder folder_at(const fs::path& path) {
   struct statx own {};
   struct statx parent {};
-  if (statx(AT_FDCWD, path.c_str(), 0, 0, &own) != 0) return Mount::none;
-  if (statx(AT_FDCWD, path.parent_path().c_str(), 0, 0, &parent) != 0) return Mount::none;
-  if (own.stx_dev_major != parent.stx_dev_major || own.stx_dev_minor != parent.stx_dev_minor) return Mount::file_system;
-  return (own.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0 ? Mount::bound : Mount::none;
-}
-
-std::string line_for(Mount mount, const fs::path& path) {
-  return fmt::format("{} {}\n", mount == Mount::bound ? "Bound:" : "Mounted:", path.string());
-}
-
-/// The folder and all above it, but for the root.
-std::vector<fs::path> way_to(const fs::path& folder) {
-  std::vector<fs::path> way;
-  for (fs::path path = fs::weakly_canonical(folder); path.has_relative_path(); path = path.parent_path()) {
-    way.push_back(path);
+  if (statx(AT_FDCWD, path.c_str(), 0, STATX_INO, &own) != 0) return {};
+  if (statx(AT_FDCWD, path.parent_path().c_str(), 0, 0, &parent) != 0) return {};
+  if (own.stx_dev_major != parent.stx_dev_major || own.stx_dev_minor != parent.stx_dev_minor) {
+    return {Mount::file_system, own.stx_ino};
   }
-  return way;
+  return {(own.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0 ? Mount::bound : Mount::none, own.stx_ino};
 }
 
-std::optional<fs::path> missing_mount(const Config& config) {
-  if (!config.own_storage_node() || !fs::exists(config.started_note)) return std::nullopt;
-  const Bytes note = read_file(config.started_note);
-  std::vector<fs::path> empty;
-  if (!has_store(config)) empty.push_back(store_directory(config));
-  if (config.own_coordinator() && !has_log(config)) empty.push_back(etcd_data(config));
-  for (const fs::path& folder : empty) {
-    for (const fs::path& path : way_to(folder)) {
-      for (const Mount noted : {Mount::bound, Mount::file_system}) {
-        if (note.find(line_for(noted, path)) != Bytes::npos && mount_at(path) < noted) return path;
-      }
+std::string mounted_line(const fs::path& path) { return fmt::format("Mounted: {}\n", path.string()); }
+
+std::string bound_line(const fs::path& path, std::optional<uint64_t> inode = {}) {
+  return fmt::format("Bound: {}\t{}", path.string(), inode ? fmt::format("{}\n", *inode) : "");
+}
+
+/// The folders and all above them, but for the root.
+std::set<fs::path> ways_to(std::initializer_list<fs::path> folders) {
+  std::set<fs::path> ways;
+  for (const fs::path& folder : folders) {
+    for (fs::path path = fs::weakly_canonical(folder); path.has_relative_path(); path = path.parent_path()) {
+      ways.insert(path);
     }
   }
+  return ways;
+}
+
+/// Data that is there proves nothing: an older copy may lie under the mount point.
+std::optional<fs::path> missing_mount(const Config& config, const fs::path& folder) {
+  if (!config.own_storage_node() || !fs::exists(config.started_note)) return std::nullopt;
+  if (folder != etcd_data(config) && fs::exists(store_accept_file(config))) return std::nullopt;
+  const Bytes note = read_file(config.started_note);
+  const auto says = [&](const std::string& line) { return note.find(line) != Bytes::npos; };
+  for (const fs::path& path : ways_to({folder})) {
+    const auto [mount, inode] = folder_at(path);
+    if (says(mounted_line(path)) && mount != Mount::file_system) return path;
+    if (says(bound_line(path)) && mount == Mount::none && !says(bound_line(path, inode))) return path;
+  }
   return std::nullopt;
+}
+
+bool await_mounts(const Config& config, const fs::path& folder, const std::function<bool()>& pause) {
+  for (bool said = false; const std::optional<fs::path> mount = missing_mount(config, folder);) {
+    if (!std::exchange(said, true)) {
+      fmt::print(stderr,
+                 "{}: waiting: its data was on a disk at {}, where none is mounted. To go on without one, delete {}\n",
+                 config.name, mount->string(), config.started_note.string());
+    }
+    if (!pause()) return false;
+  }
+  return true;
 }
 
 }  // namespace
@@ -74,12 +96,11 @@ void require_first_start_can_be_noted(const Config& config) {
 bool note_start(const Config& config) {
   try {
     if (!(config.own_coordinator() ? has_log(config) : has_store(config))) return false;
+    if (missing_mount(config, store_directory(config))) return false;
     std::string note(kHeading);
-    for (const fs::path& folder : {store_directory(config), etcd_data(config)}) {
-      for (const fs::path& path : way_to(folder)) {
-        const Mount mount = mount_at(path);
-        if (mount != Mount::none && note.find(line_for(mount, path)) == Bytes::npos) note += line_for(mount, path);
-      }
+    for (const fs::path& path : ways_to({store_directory(config), etcd_data(config)})) {
+      const auto [mount, inode] = folder_at(path);
+      if (mount != Mount::none) note += mount == Mount::bound ? bound_line(path, inode) : mounted_line(path);
     }
     if (!fs::exists(config.started_note) || read_file(config.started_note) != note) {
       write_file_durably(config.started_note, note);
@@ -90,15 +111,15 @@ bool note_start(const Config& config) {
   return true;
 }
 
-void await_mounts(const Config& config) {
-  for (bool said = false; const std::optional<fs::path> mount = missing_mount(config);) {
-    if (!std::exchange(said, true)) {
-      fmt::print(stderr,
-                 "{}: waiting: its data was on a disk at {}, where none is mounted. To go on without one, delete {}\n",
-                 config.name, mount->string(), config.started_note.string());
-    }
+void await_mounts_of_machine(const Config& config) {
+  await_mounts(config, config.own_coordinator() ? etcd_data(config) : config.data, [] {
     std::this_thread::sleep_for(200ms);
-  }
+    return true;
+  });
+}
+
+bool await_mounts_of_store(const Config& config, const std::function<bool()>& pause) {
+  return await_mounts(config, store_directory(config), pause);
 }
 
 }  // namespace loomsplit::launch

@@ -2,6 +2,8 @@
 // and names the mount points that the data was under.
 #pragma once
 
+#include <functional>
+
 #include "launch/config.h"
 
 namespace loomsplit::launch {
@@ -12,7 +14,10 @@ void require_first_start_can_be_noted(const Config& config);
 /// Returns false while there is no data yet.
 bool note_start(const Config& config);
 
-/// Returns once the data is there, or all that it was under is mounted. It writes nothing meanwhile.
-void await_mounts(const Config& config);
+/// These return once all that a folder was under is mounted, and write nothing meanwhile. A store on a disk of its own
+/// holds up only its own process, since the other coordinators may need this one's records.
+void await_mounts_of_machine(const Config& config);
+/// `pause` waits a moment. If it gives false, so does this.
+bool await_mounts_of_store(const Config& config, const std::function<bool()>& pause);
 
 }  // namespace loomsplit::launch

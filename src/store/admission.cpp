@@ -37,6 +37,8 @@ Standing Admission::standing() {
   Standing standing{.disk = examine_disk(options_.directory)};
   standing.serves = objection_to(standing.disk).empty();
   standing.has_chunks = (standing.serves && standing.disk.kind == Disk::labelled) || has_chunks(options_.directory);
+  // An operator's word is for one wait. Left lying, it would admit a mount point later.
+  if (std::error_code absent; standing.serves) std::filesystem::remove(options_.accept_file, absent);
   standing.is_accepted = std::filesystem::exists(options_.accept_file);
   const std::lock_guard lock(mutex_);
   standing.has_had_a_store = opened_.kind != Disk::empty;
@@ -77,8 +79,6 @@ void Admission::admit(const AdmitRequest& request) {
   if (std::exchange(refusal_, request.refusal) != request.refusal && !request.refusal.empty()) {
     spdlog::warn("{}", request.refusal);
   }
-  lock.unlock();
-  if (std::error_code absent; request.refusal.empty()) std::filesystem::remove(options_.accept_file, absent);
 }
 
 }  // namespace loomsplit::store

@@ -193,16 +193,34 @@ def test_a_recovered_coordinator_is_healthy_before_the_storage_nodes_are_started
         assert is_whole()
 
 
-def test_a_machine_waits_for_the_mount_that_its_data_was_under(tmp_path):
+@pytest.mark.parametrize("left", ["nothing", "a copy"])
+def test_a_machine_waits_for_the_mount_that_its_data_was_under(tmp_path, left):
     with machines(tmp_path, 1, storage=1) as (only, node):
         disk = node.folder / "disk"
         disk.mkdir()
         with mounted(node, node.data, "--bind", disk):
             start(only, node)
             eventually((node.folder / "node.started").exists)
+        if left == "a copy":
+            shutil.copytree(disk, node.data, dirs_exist_ok=True)
         node.start()
         eventually(lambda: node.said("where none is mounted"))
-        assert not list(node.data.iterdir())
-        shutil.rmtree(node.data)
+        assert not node.children()
+        node.data.rename(node.folder / "bare")
         with mounted(node, node.data, "--bind", disk):
             await_repair(only)
+
+
+def test_a_store_without_its_mount_holds_up_only_itself(tmp_path):
+    with machines(tmp_path, 3) as (first, second, third):
+        disk = third.folder / "disk"
+        disk.mkdir()
+        with mounted(third, third.data / "store", "--bind", disk):
+            start(first, second, third)
+            await_repair(first)
+            kill(first, second)
+        start(first, second, third)
+        eventually(lambda: third.host in "".join(first.health()["warnings"]))
+        assert not list((third.data / "store").iterdir())
+        (third.data / "store.accept").touch()
+        await_repair(first)

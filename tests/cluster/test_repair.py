@@ -39,6 +39,7 @@ def test_it_names_what_a_lost_or_damaged_chunk_belongs_to(site):
     done = await_repair(site)
     assert done.returncode == 1 and not done.stdout
     assert f"upload {upload.id} of user 'ada', run {run.id} of user 'ada'." in done.stderr
+    eventually(lambda: any("has lost data" in "".join(each.health()["warnings"]) for each in site.coordinators))
 
     upload.delete()
     run.delete()

@@ -193,6 +193,16 @@ bool Front::has_just_recovered(const CoordinatorsHealth& coordinators) {
   return recovery_seen_at_.compare_exchange_strong(since, Clock::now()) || Clock::now() < since + kTimeToJoinARecovery;
 }
 
+void Front::add_full_records(Health& health) const {
+  try {
+    janitor_.check_room_in_etcd();
+  } catch (const Error& error) {
+    health.ok = false;
+    health.lacks_only_room = true;
+    health.problem = error.what();
+  }
+}
+
 Health Front::health() {
   Health health;
   try {
@@ -210,6 +220,10 @@ Health Front::health() {
       health.problem = coordinators.against_changes;
     }
     if (schedules && has_just_recovered(coordinators) && !health.lacks_only_room) health.ok = true;
+    if (const auto report = janitor_.last_report(); report && !report->lost.empty()) {
+      health.warnings.emplace_back("the store has lost data that is in use: `loomsplit await-repair` says whose");
+    }
+    if (health.ok) add_full_records(health);
   } catch (const Error& error) {
     health.problem = error.what();
   }

@@ -62,6 +62,7 @@ class Front : public RunService {
 
   static Duration capped(Duration wait) { return std::clamp<Duration>(wait, {}, kMaxWait); }
   void add_store_troubles(Health& health, const CoordinatorsHealth& coordinators) const;
+  void add_full_records(Health& health) const;
   bool has_just_recovered(const CoordinatorsHealth& coordinators);
   RunView with_report(RunView view);
   RunView settled_view(const Caller& caller, RunId run, bool awaits_checkpoint = false);

@@ -212,6 +212,7 @@ TEST_F(Janitors, KeepNewRunsOutOfACrowdedEtcdUntilItHasRoom) {
   EXPECT_TRUE(has_room());
   etcd.put("ballast", Bytes(5 << 20, 'x'));
   EXPECT_TRUE(eventually([&] { return !has_room(); }));
+  EXPECT_TRUE(eventually([&] { return runs.health().problem.starts_with("the cluster's records take over"); }));
   etcd.put("ballast", "");
   EXPECT_TRUE(eventually(has_room));
 }

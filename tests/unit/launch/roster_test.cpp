@@ -20,7 +20,7 @@ class Stores : public testing::Test {
   /// Labels and judges as a registrar does. Gives the refusal that remains.
   std::string settle(const std::string& node, Standing standing) {
     for (int step = 0; step < 3; ++step) {
-      const Judgement judgement = judge_store(roster_, node, standing, nodes_, "new " + std::to_string(++made_));
+      const Judgement judgement = judge_store(roster_, node, standing, nodes_, "new" + std::to_string(++made_));
       roster_ = roster_from_json(to_json(roster_));
       if (!judgement.label) return judgement.refusal;
       standing.disk = {Disk::labelled, *judgement.label};
@@ -58,9 +58,12 @@ TEST_F(Stores, NoEmptyDiskTakesThePlaceOfTheOnlyStoreOrOfOneThatDroppedOut) {
 
 TEST_F(Stores, AnotherClustersStoreIsRefusedUnlessItHoldsNothing) {
   Standing foreign = labelled("theirs", "a1");
-  foreign.is_accepted = roster_.places["a"].recovered = true;
+  roster_.places["b"].recovered = true;
+  EXPECT_THAT(settle("b", foreign), HasSubstr("another cluster"));
+  foreign.is_accepted = true;
   EXPECT_THAT(settle("a", foreign), HasSubstr("another cluster"));
   EXPECT_THAT(settle("b", kUnlabelled), HasSubstr("another cluster"));
+  EXPECT_EQ(settle("b", foreign), "");  // It takes both a recovery and an operator's word.
   foreign.has_chunks = false;
   EXPECT_EQ(settle("a", foreign), "");
 }
@@ -72,6 +75,24 @@ TEST_F(Stores, AnUpgradeAdoptsAllOldStoresButOnlyOneMountPoint) {
   EXPECT_EQ(settle("b", kUnlabelled), "");
   EXPECT_EQ(settle("c", {.disk = {Disk::unlabelled}}), "");
   EXPECT_EQ(settle("a", kUnlabelled), "");
+}
+
+TEST_F(Stores, AnotherOldStoreDoesNotPassForTheOneThatWasAdopted) {
+  roster_ = {.cluster = "ours", .inherited = true};
+  EXPECT_EQ(settle("a", kUnlabelled), "");
+  const Standing adopted = labelled("ours", roster_.places["a"].store);
+  EXPECT_EQ(settle("a", adopted), "");
+  EXPECT_THAT(settle("a", kUnlabelled), HasSubstr("another cluster"));
+}
+
+TEST_F(Stores, DisksThatChangePlacesShowNoRollback) {
+  roster_.places["a"].mark = 3;
+  roster_.places["b"].mark = 9;
+  EXPECT_EQ(settle("a", labelled("ours", "b1", 9)), "");
+  EXPECT_THAT(settle("b", labelled("ours", "a1", 3)), HasSubstr("isn't the one"));
+  EXPECT_EQ(settle("b", labelled("ours", "b1", 9)), "");
+  EXPECT_EQ(settle("a", labelled("ours", "a1", 3)), "");
+  EXPECT_TRUE(judge_store(roster_, "c", labelled("ours", "c1", 1), nodes_, "").knows_later_records);
 }
 
 TEST_F(Stores, ADamagedLabelIsWrittenAgain) {
@@ -97,7 +118,7 @@ TEST_F(Stores, ARecoveryTakesEmptyDisksOnlyForThoseThatItGaveUp) {
 }
 
 TEST_F(Stores, RecordsFromBeforeTheLabelsTakeTheStoresThatAreThere) {
-  roster_ = {.cluster = "anew", .inherited = true, .remade = true, .places = {{"a", {.recovered = true}}}};
+  roster_ = {.cluster = "anew", .inherited = true, .places = {{"a", {.recovered = true, .unseen = true}}}};
   EXPECT_EQ(settle("a", labelled("ours", kInheritedStore, 5)), "");
   EXPECT_THAT(settle("a", labelled("theirs", "a1")), HasSubstr("another cluster"));
 }

@@ -33,7 +33,10 @@ class AdmittedNode : public testing::Test {
     }
   }
 
-  TestCluster cluster_{1, {.needs_admission = true, .cache_bytes = 0, .lasting_grace = 0s}};
+  ScratchDirectory beside_;
+  const fs::path accept_file_ = beside_.path() / "accept";
+  TestCluster cluster_{1,
+                       {.needs_admission = true, .accept_file = accept_file_, .cache_bytes = 0, .lasting_grace = 0s}};
   const fs::path directory_ = cluster_.directory(0), away_ = directory_.parent_path() / "away";
   const ChunkRef chunk_ = chunk_of("result");
 };
@@ -58,6 +61,14 @@ TEST_F(AdmittedNode, ServesNothingWhileItsDiskIsAwayOrAnotherIsThere) {
   fs::remove_all(directory_);
   fs::rename(away_, directory_);
   EXPECT_EQ(put(), std::nullopt);
+}
+
+TEST_F(AdmittedNode, AnOperatorsWordIsNotKeptForALaterDisk) {
+  make_store("first");
+  write_file_durably(accept_file_, "");
+  disk();
+  fs::rename(directory_, away_);
+  EXPECT_FALSE(codec::decode<Standing>(ask(StandingRequest{})).is_accepted);
 }
 
 TEST_F(AdmittedNode, TakesNoVerdictAndNoSweepFromAnotherDisk) {

@@ -107,7 +107,9 @@ void SchedulerLink::on_welcome(size_t index, const protocol::Welcome& welcome) {
     return spdlog::error("can't join: the scheduler runs Loomsplit {}, and this is {}", welcome.build,
                          protocol::this_build());
   }
-  if (scheduler_ && welcome.epoch <= epoch_) return hang_up(from);
+  // A deposed scheduler would end what its successor began. Only after a restore is an earlier epoch the true one.
+  const bool is_deposed = welcome.epoch < epoch_ && periods_alone_ < kPeriodsUntilOrphaned;
+  if (is_deposed || (scheduler_ && welcome.epoch == epoch_)) return hang_up(from);
   if (scheduler_) lose_scheduler("another has been elected");
   spdlog::debug("joined the scheduler of epoch {}", welcome.epoch);
   scheduler_ = index;

@@ -481,6 +481,21 @@ TEST_F(Workers, RepeatAResultToASchedulerThatAdoptsIt) {
   EXPECT_EQ(line->next<protocol::AttemptFinished>().outputs, outputs);
 }
 
+TEST_F(Workers, DoNotGoBackToADeposedScheduler) {
+  first_.epoch = 2;
+  add_workers(1);
+  start(plan_for(counting_graph(1)), {1, 1}, kEndless);
+  await_iterations(*lines_[0]);
+  first_.epoch = 0;
+  second_.epoch = 1;
+  EXPECT_TRUE(eventually([&] { return lines_[0]->closed.load(); }));
+  const auto deposed = second_.joined.take();
+  EXPECT_TRUE(eventually([&] { return deposed->closed.load(); }));
+  first_.adopts = true;
+  first_.epoch = 3;
+  EXPECT_EQ(first_.joined.take()->hello.claims.size(), 1);
+}
+
 TEST_F(Workers, HangUpOnASilentSchedulerAndCallAgain) {
   add_workers(1);
   first_.silent = true;

@@ -10,5 +10,7 @@
 - **Regression.** An independent tester (a model) found with `warm_start_from_own_result_is_refused` that a loop refused a start whose class an earlier call defined with another closure. Comparing only code would silently give the body the old closure's methods.
   The loop is now traced again with a subclass of the later class, in which the members that differ raise an error. So are its results, since they have the old class if there was no iteration (`test_a_loop_may_start_from_an_earlier_calls_result`).
   `test_a_loop_or_branch_keeps_one_class` now uses such a member, in the body and afterwards.
+  The first version traced without end if the body made another class each time, so the class now changes only once (`test_a_body_that_defines_another_class_each_time_is_refused`).
 - **`ls.trace` had the same fault,** and now notes its records' classes too: by name, and by outline for a class that has moved or that a function defines (`test_an_input_keeps_its_class`).
+  The outline is taken before tracing and remembered, since a counter in a closure moves on (`test_an_inputs_class_may_count_its_calls`).
   Named tuples with only fields count as well, since `isinstance` tells them apart. So one that stood in for another must now be a dict, as in `test_leaves_are_named_by_their_paths`.

@@ -172,7 +172,7 @@ def trace_loop(
     trace = current_trace()
     window, name = integer(window, "a loop's window"), "loop" if name is None else text(name, "a loop's name")
     path, counters = f"in loop {name!r}, state", len(counter)
-    init = copy_nest(init)
+    init = given_start = copy_nest(init)
     initial = [("counter", start) for start in counter] + _operands(init, init, path)
     slots = [_Slot.of(value) for _, value in initial]
     on_trial = trace.on_trial or any(slot.weak for slot in slots[counters:])
@@ -191,7 +191,8 @@ def trace_loop(
                     raise Invalid(f"the condition of loop {name!r} can't change the state; do that in the body")
                 counted = [("counter", i + 1) for i in index]
                 next_state, added = body(*index, rebuild(init, _by_value(state)))
-                start, init = init, with_common_classes(init, next_state)
+                # Only once, since a class that the body defines may differ each time.
+                start, init = init, with_common_classes(init, next_state) if init is given_start else init
                 following = counted + _operands(next_state, init, path, may_rename=True)
             traced_with, slots = slots, _joined(slots, following)
             nodes = _nodes(following, slots) + passed_on + [node for array in added for node in _carried(array)]

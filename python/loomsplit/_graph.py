@@ -88,7 +88,7 @@ class Graph:
         usage = None if self._structure is None else noted_usage(self._structure)
         if self._structure is not None:
             expect_like_arguments(self._structure, inputs, usage)
-            expect_traced_records(self._structure, inputs, self._classes)
+            expect_traced_records(self._structure, inputs)
         types = self.inputs
         flat = flat_inputs(inputs, types, self._matrices, usage)
         if self._structure is not None:
@@ -145,13 +145,8 @@ def trace(fn: Callable[..., Any], /, *unnamed: NoReturn, **arrays: Any) -> Graph
     """
     if unnamed:
         raise InvalidType("inputs need names: write ls.trace(fn, x=x), or ls.trace(fn, **inputs)")
-
-    def outputs(**symbols: Any) -> dict[str, Any]:
-        classes = current_trace().classes
-        records = describe_records(arrays, classes)
-        return flat_outputs(fn(**symbols), classes, records=records)
-
-    return trace_flat(outputs, arrays)
+    records = describe_records(arrays)
+    return trace_flat(lambda **symbols: flat_outputs(fn(**symbols), current_trace().classes, records=records), arrays)
 
 
 def trace_flat(fn: Callable[..., Mapping[str, Any]], arguments: Mapping[str, Any]) -> Graph:

@@ -137,13 +137,19 @@ def _are_alike(a: Any, b: Any, may_rename: bool) -> bool:
     """Whether a record of one class can pass for one of the other."""
     if a is b or (_has_only_fields(a) and _has_only_fields(b) and (may_rename or a._fields == b._fields)):
         return True
-    return fingerprint(vars(a).get(_TWIN_OF, a)) == fingerprint(vars(b).get(_TWIN_OF, b))
+    return fingerprint(_written(a)) == fingerprint(_written(b))
+
+
+def _written(kind: type) -> type:
+    """The class as the user wrote it."""
+    written: type = vars(kind).get(_TWIN_OF, kind)
+    return written
 
 
 def _common_class(old: type, new: type, fields: Container[Any]) -> type | None:
     """For classes from two calls of one function: the later, without the members in which their closures differ."""
-    own = vars(old).get(_TWIN_OF, old)
-    is_namesake = (own.__module__, own.__qualname__, dir(own)) == (new.__module__, new.__qualname__, dir(new))
+    first, later = _written(old), _written(new)
+    is_namesake = len({(kind.__module__, kind.__qualname__, *dir(kind)) for kind in (first, later)}) == 1
     if not (is_record(new) and is_namesake) or _are_alike(old, new, may_rename=False):
         return None
 
@@ -156,9 +162,10 @@ def _common_class(old: type, new: type, fields: Container[Any]) -> type | None:
 
         return property(refuse)
 
-    members = {name: refused(name) for name in dir(new) if name not in fields and not have_like_member(old, new, name)}
-    notes = {"__slots__": (), "__module__": new.__module__, "__qualname__": new.__qualname__, _TWIN_OF: new}
-    return type(new.__name__, (new,), members | notes)
+    names = [name for name in dir(later) if name not in fields]
+    members = {name: refused(name) for name in names if not have_like_member(old, new, name)}
+    notes = {"__slots__": (), "__module__": new.__module__, "__qualname__": new.__qualname__, _TWIN_OF: later}
+    return type(new.__name__, (later,), members | notes)
 
 
 def with_common_classes(start: Any, following: Any) -> Any:

@@ -53,6 +53,8 @@ _CONTAINERS: dict[str, type] = {
 _ClassKey = tuple[str, str, tuple[str, ...], str | None]
 
 _traced_classes: weakref.WeakValueDictionary[_ClassKey, type] = weakref.WeakValueDictionary()
+# Those that an input's class has been traced with. A counter in its closure may have moved on since.
+_input_outlines: weakref.WeakKeyDictionary[type, set[str]] = weakref.WeakKeyDictionary()
 
 
 def _literal(key: Any, is_strict: bool) -> str:
@@ -134,30 +136,34 @@ def argument_marks(arguments: Mapping[str, Any], usage: Usage | None) -> dict[st
     return {name: fingerprint(part, usage).hex() for name, part in static.items()}
 
 
-def describe_records(arguments: Mapping[str, Any], classes: Classes) -> dict[str, dict[str, str]]:
+def describe_records(arguments: Mapping[str, Any]) -> dict[str, dict[str, str]]:
     """By path, the classes of a traced function's records. One that its name leads to is known by that, too."""
     kinds = record_classes(arguments)
-    classes.update({(_RECORDS, name): kind for name, kind in kinds.items()})
     described = {kind: {"class": kind.__qualname__, "fingerprint": outline(kind)} for kind in set(kinds.values())}
     for kind, description in described.items():
+        _input_outlines.setdefault(kind, set()).add(description["fingerprint"])
         if find_by_name(kind.__module__, kind.__qualname__) is kind:
             description["module"] = kind.__module__
     return {name: described[kind] for name, kind in kinds.items()}
 
 
-def expect_traced_records(structure: bytes, arguments: Mapping[str, Any], classes: Classes) -> None:
+def _is_traced_class(kind: type, traced: Mapping[str, str]) -> bool:
+    is_named = (traced.get("module"), traced["class"]) == (kind.__module__, kind.__qualname__)
+    return is_named or traced["fingerprint"] in _input_outlines.get(kind, ()) or traced["fingerprint"] == outline(kind)
+
+
+def expect_traced_records(structure: bytes, arguments: Mapping[str, Any]) -> None:
     """The graph has what the traced record's methods did. A plain dict may stand for it."""
     traced = _noted(structure, _RECORDS)
     for name, kind in record_classes(arguments).items() if traced else ():
-        if name not in traced or classes.get((_RECORDS, name)) is kind:
-            continue
         with _read_as_structure():
-            module, label, mark = traced[name].get("module"), traced[name]["class"], traced[name]["fingerprint"]
-        if (module, label) != (kind.__module__, kind.__qualname__) and mark != outline(kind):
-            raise InvalidType(
-                f"the input {name!r} has another class than the {label} that was traced, or other values in its "
-                "methods; trace the graph with this one, or pass its fields as a dict"
-            )
+            if name not in traced or _is_traced_class(kind, traced[name]):
+                continue
+            label = traced[name]["class"]
+        raise InvalidType(
+            f"the input {name!r} has another class than the {label} that was traced, or other values in its methods; "
+            "trace the graph with this one, or pass its fields as a dict"
+        )
 
 
 def _noted(structure: bytes, what: str) -> dict[str, Any]:

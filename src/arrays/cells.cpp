@@ -101,6 +101,7 @@ Cells::Cells(std::string_view text, char delimiter, size_t most_rows, bool skips
       progress.row.blank_lines = follows_comment ? 0 : blank_lines;
       blank_lines = 0;
       progress.row.line = number;
+      progress.row.is_indented = start.size() < line.size();
       progress.row.is_quoted = start.starts_with('"');
     }
     for (const std::string_view piece : {line, std::string_view("\n")}) {

@@ -15,6 +15,7 @@ class Cells {
   struct Row {
     size_t line = 0, first = 0, size = 0;
     bool is_quoted = false;  ///< Its first cell.
+    bool is_indented = false;
     size_t blank_lines = 0;  ///< Right above it, unless a comment lies between it and the row before.
   };
   struct Comment {

@@ -72,7 +72,7 @@ class Table {
 
   /// With no header to say that commas are the delimiter, "a 12,74" may be a label and one number.
   void expect_no_cut_number() const {
-    if (cells_.delimiter() != ',' || end_ < 2 || (header_ != nullptr && header_->size > 1)) return;
+    if (cells_.delimiter() != ',' || end_ < 2 || (header_ != nullptr ? header_->size > 1 : !names().empty())) return;
     const auto may_be_cut = [&](const Row& row) {
       const std::string_view first = cell(row, 0);
       const size_t space = first.rfind(' ');
@@ -145,7 +145,9 @@ class Table {
       if (rows_.size() == 1 || !counts_columns(0)) return;
       Table rest = *this;
       rest.drop_header();
-      return require(rest.any_cell([](auto cell) { return parse_integer(cell).has_value(); }),
+      // Lists of indices ordinarily start so too. They often have comments, spaces or one column.
+      const bool may_be_indices = end_ == 1 || cells_.delimiter() == ' ' || !cells_.comments().empty();
+      return require(may_be_indices && rest.any_cell([](auto cell) { return parse_integer(cell).has_value(); }),
                      "line {} may be data, or the columns' numbers as pandas writes them; name the columns, or give "
                      "the shape",
                      rows_[0].line);
@@ -156,7 +158,9 @@ class Table {
       return !column_at(column).any_cell([](auto cell) { return !parse_integer(cell); });
     };
     // The first column may be rows' names, or the second the decimals of the first.
-    const bool may_be_one_less = header_->size + 1 == end_ && (is_whole(0) || (end_ == 2 && is_whole(1)));
+    const bool lacks_first_name = header_->is_indented && !rows_[0].is_indented;
+    const bool may_be_one_less =
+        header_->size + 1 == end_ && (lacks_first_name || is_whole(0) || (end_ == 2 && is_whole(1)));
     require(
         may_be_title() && !may_be_one_less,
         "line {} has {} names, but line {} has {} cells; name each column, start a title with `# `, or give the shape",

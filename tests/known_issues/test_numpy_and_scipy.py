@@ -27,3 +27,10 @@ def test_infinity_times_coo_repeats_is_not_nan():
 @known_issue
 def test_infinity_times_dia_zero_is_not_nan():
     assert_same_or_refused(lambda A, x: A @ x, A=scipy.sparse.diags([[0.0, 1.0]], [0]), x=np.array([np.inf, 1]))
+
+
+@known_issue
+def test_header_of_an_unnamed_series_of_integers_passes_for_a_value(tmp_path):
+    (tmp_path / "table.csv").write_text("0\n7\n4\n")
+    with contextlib.suppress(ls.Invalid):
+        assert ls.read_array(tmp_path / "table.csv").tolist() == [7, 4]

@@ -134,6 +134,35 @@ def test_a_loop_may_start_from_an_earlier_calls_result(base):
         end.goes_on()
 
 
+def test_an_inner_loop_may_change_the_class_of_an_outer_ones_state():
+    early, late = model(2.0), model(3.0)
+
+    def nest(x):
+        return ls.fori_loop(0, 2, lambda i, s: ls.fori_loop(0, 2, lambda j, u: late(u.x + 1), s), early(x)).x
+
+    assert ls.run_local(ls.trace(nest, **INPUTS), INPUTS) == 5
+
+
+def test_an_inputs_class_may_count_its_calls():
+    calls = []
+
+    @dataclasses.dataclass
+    class Counted:
+        x: object
+
+        def doubled(self):
+            calls.append(1)
+            return 2 * self.x
+
+    inputs = {"state": Counted(1.0)}
+    assert ls.run_local(reloaded(ls.trace(lambda state: state.doubled(), **inputs)), inputs) == 2
+
+
+def test_a_body_that_defines_another_class_each_time_is_refused():
+    with pytest.raises(ls.Invalid, match="must keep its class"):
+        ls.trace(lambda x: ls.fori_loop(0, 2, lambda i, s: model(threading.Lock())(s.x), model(1)(x)).x, **INPUTS)
+
+
 Sum, Difference = collections.namedtuple("Sum", "x"), collections.namedtuple("Difference", "x")
 
 

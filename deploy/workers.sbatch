@@ -11,7 +11,7 @@
 # A node that fails takes only its own workers. The job and the step each need this.
 #SBATCH --no-kill
 #SBATCH --time=08:00:00
-# The workers leave half a minute before the time is up, and their runs move on.
+# Half a minute before the time is up, the workers store the checkpoints that they hold and leave. Their runs move on.
 #SBATCH --signal=TERM@30
 set -euo pipefail
 

@@ -18,7 +18,7 @@ from ._client import Client
 from .errors import LoomsplitError, Unavailable
 
 _START_SECONDS = 120.0
-_STOP_SECONDS = 30.0
+_STOP_SECONDS = 150.0  # It stays for up to 2 minutes while checkpoints are stored.
 
 # A cluster stops once the last copy of its pipe is closed, so a forked child must keep none.
 _lifelines: weakref.WeakSet[Any] = weakref.WeakSet()

@@ -90,6 +90,14 @@ struct Coordinator::Parts {
 Coordinator::Coordinator(const Options& options) : parts_(std::make_unique<Parts>(options)) {}
 Coordinator::~Coordinator() = default;
 
+bool Coordinator::may_leave() {
+  try {
+    return !parts_->router.leader() || !parts_->router.call({}, call::Count{}, std::chrono::seconds(1)).is_storing;
+  } catch (const Error&) {
+    return true;
+  }
+}
+
 RunService& Coordinator::runs() { return parts_->front; }
 Compilers& Coordinator::compilers() { return parts_->compilers; }
 store::Client& Coordinator::store() { return parts_->store; }

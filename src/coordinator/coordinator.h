@@ -45,6 +45,9 @@ class Coordinator {
   store::Client& store();
   state::Etcd& etcd();
 
+  /// Blocks briefly. False while a scheduler says that a stopped run's last checkpoint is on its way to the store.
+  bool may_leave();
+
   /// `Options::listen`, with the real port.
   net::Address address() const;
 

@@ -22,6 +22,7 @@
 #include "launch/registrar.h"
 #include "launch/start_note.h"
 #include "launch/store_probe.h"
+#include "launch/supervisor.h"
 #include "launch/witness.h"
 #include "state/quota.h"
 #include "state/revision_floor.h"
@@ -33,6 +34,7 @@ namespace {
 
 /// A few for each worker of the largest cluster. The table takes 8 bytes for each.
 constexpr int kExpectedDescriptors = 4096;
+constexpr Duration kLongestLinger = std::chrono::minutes(2);
 
 sigset_t termination() {
   sigset_t signals;
@@ -45,6 +47,15 @@ void wait_for_termination() {
   const sigset_t signals = termination();
   int received = 0;
   sigwait(&signals, &received);
+}
+
+/// After the signal, it stays while checkpoints that would be lost with it are stored.
+void await_end(const std::function<bool()>& may_leave) {
+  wait_for_termination();
+  for (const Instant deadline = Clock::now() + kLongestLinger; !may_leave() && Clock::now() < deadline;) {
+    kill(getppid(), kStillStopping);
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  }
 }
 
 /// Each of the allocator's arenas keeps the most that it ever held, and by default there are 8 for each core.
@@ -150,7 +161,7 @@ void run_coordinator(const Config& config) {
        .black_box = Descriptor(STDIN_FILENO)});
   const api::Server server(api, coordinator);
   const std::jthread quota_watch(watch_etcd_quota, std::cref(config));
-  wait_for_termination();
+  await_end([&] { return coordinator.may_leave(); });
 }
 
 std::string worker_host(const Config& config) {
@@ -186,12 +197,7 @@ void run_worker(const Config& config, uint32_t index, uint64_t supervisor) {
                           .scoreboard = Descriptor(STDIN_FILENO),
                           .shared_chunks = Descriptor(workers.count > 1U ? kExtraDescriptor : -1)};
   for (const CoordinatorRef& each : config.coordinators) options.coordinators.push_back(each.at(&Ports::workers));
-  const std::stop_source stop;
-  std::thread([stop]() mutable {
-    wait_for_termination();
-    stop.request_stop();
-  }).detach();
-  worker::run(options, stop.get_token());
+  worker::run(options, await_end);
 }
 
 }  // namespace

@@ -31,6 +31,7 @@ Descriptor take_stop_signals() {
   sigemptyset(&signals);
   sigaddset(&signals, SIGINT);
   sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, kStillStopping);
   struct sigaction hangup {};
   sigaction(SIGHUP, nullptr, &hangup);
   if (hangup.sa_handler != SIG_IGN) sigaddset(&signals, SIGHUP);  // It is ignored under nohup.
@@ -127,8 +128,11 @@ void Supervisor::check_health() const {
 bool Supervisor::told_to_stop(std::chrono::milliseconds wait) {
   pollfd sources[] = {{signals_.get(), POLLIN}, {watch_input_ ? STDIN_FILENO : -1, POLLIN}};
   poll(sources, std::size(sources), static_cast<int>(wait.count()));
+  if (signalfd_siginfo signal{}; sources[0].revents && read(signals_.get(), &signal, sizeof signal) > 0) {
+    if (signal.ssi_signo != kStillStopping) return true;
+    kill_at_ = Clock::now() + kStopGrace;
+  }
   char buffer[4096];
-  if (sources[0].revents) return read(signals_.get(), buffer, sizeof buffer) > 0;
   return sources[1].revents && read(STDIN_FILENO, buffer, sizeof buffer) <= 0;
 }
 
@@ -138,9 +142,9 @@ void Supervisor::stop(int stop_order, bool& hurry) {
     if (child.service.stop_order == stop_order && child.process) group.push_back(&child);
   }
   for (Child* child : group) child->process->ask_to_stop();
-  const Instant deadline = Clock::now() + kStopGrace;
+  kill_at_ = Clock::now() + kStopGrace;
   for (Child* child : group) {
-    while (!child->process->exit() && !hurry && Clock::now() < deadline) hurry = told_to_stop(2ms);
+    while (!child->process->exit() && !hurry && Clock::now() < kill_at_) hurry = told_to_stop(2ms);
     if (!child->process->exit() && !hurry) spdlog::warn("{} didn't stop in time; killing it", child->service.name);
     child->process.reset();
   }

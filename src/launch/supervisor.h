@@ -1,6 +1,7 @@
 // Keeps a directory's processes running, and stops them in order.
 #pragma once
 
+#include <csignal>
 #include <functional>
 #include <list>
 #include <memory>
@@ -11,6 +12,9 @@
 #include "launch/etcd_keeper.h"
 
 namespace loomsplit::launch {
+
+/// From a child that has been asked to stop, and needs more time. A process that doesn't expect it ignores it.
+constexpr int kStillStopping = SIGURG;
 
 struct Service {
   std::string name;
@@ -62,6 +66,7 @@ class Supervisor {
   std::vector<std::unique_ptr<EtcdKeeper>> keepers_;
   bool watch_input_ = false;
   bool stopping_ = false;
+  Instant kill_at_;
   Instant next_rotation_;
 };
 

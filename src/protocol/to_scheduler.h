@@ -257,9 +257,14 @@ struct RollCalled {
   void serialize(auto& archive) { archive(number, unreached, reaches_store); }
 };
 
+/// From a worker that has been told to stop, until a `LeaveAnswer` lets it.
+struct MayILeave {
+  void serialize(auto& /*archive*/) {}
+};
+
 using ToScheduler = std::variant<Hello, WorkerHeartbeat, NeedPlan, CheckpointPart, Logged, AttemptFinished,
                                  AttemptFailed, OperationFailed, AttemptGone, ProbeHeard, CopyHeld, CopySpread,
-                                 SettledBefore, ReplayDone, RoutesTimed, AttemptPulse, RollCalled>;
+                                 SettledBefore, ReplayDone, RoutesTimed, AttemptPulse, RollCalled, MayILeave>;
 
 /// Of the logged values in a message.
 inline size_t logged_bytes(const ToScheduler& message) {

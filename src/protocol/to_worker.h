@@ -212,8 +212,14 @@ struct CallRoll {
   void serialize(auto& archive) { archive(number, machines); }
 };
 
+struct LeaveAnswer {
+  bool is_needed = false;  ///< Checkpoints that it holds are on their way to the store.
+
+  void serialize(auto& archive) { archive(is_needed); }
+};
+
 using ToWorker =
     std::variant<Welcome, SchedulerHeartbeat, StartAttempt, EndAttempt, CheckpointSettled, FailureFound, LinkProbe,
-                 CheckpointsWanted, SpreadCopy, DropCopy, Adopt, LogSaved, LogHeard, TimeRoutes, CallRoll>;
+                 CheckpointsWanted, SpreadCopy, DropCopy, Adopt, LogSaved, LogHeard, TimeRoutes, CallRoll, LeaveAnswer>;
 
 }  // namespace loomsplit::protocol

@@ -120,9 +120,15 @@ class Process final : Host {
     shelf_server_.reset();
   }
 
-  void run(const std::stop_token& stop) {
+  void run(const AwaitEnd& await_end) {
+    std::stop_source stop;
+    // It can't be woken, and the process ends at once if the compute thread throws.
+    std::thread([this, await_end, stop]() mutable {
+      await_end([this] { return worker_->may_leave(); });
+      stop.request_stop();
+    }).detach();
     const std::jthread link(std::bind_front(&Process::keep_link, this));
-    compute_.run(stop);
+    compute_.run(stop.get_token());
   }
 
  private:
@@ -317,11 +323,11 @@ class Process final : Host {
 
 }  // namespace
 
-void run(const Options& options, std::stop_token stop) {
+void run(const Options& options, const AwaitEnd& await_end) {
   mallopt(M_ARENA_MAX, 1);        // `malloc_trim` leaves the free tops of any further arenas alone.
   std::signal(SIGXFSZ, SIG_IGN);  // The shared cache is a file, and does without what a limit on files' sizes refuses.
   const partition::MachineSpeed unmeasured{.cores = processor_count()};
-  Process(options, options.index == 0 ? measure_speed(options.count) : unmeasured).run(stop);
+  Process(options, options.index == 0 ? measure_speed(options.count) : unmeasured).run(await_end);
 }
 
 }  // namespace loomsplit::worker

@@ -2,7 +2,7 @@
 #pragma once
 
 #include <cstdint>
-#include <stop_token>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -30,9 +30,12 @@ struct Options {
   Descriptor shared_chunks{-1};                              ///< The same, if there are several. See `SharedChunks`.
 };
 
-/// Works until `stop` is requested, with the calling thread as the compute thread. Waits for a scheduler for as long
+/// Blocks until the process should end. It is given `Worker::may_leave`.
+using AwaitEnd = std::function<void(const std::function<bool()>& may_leave)>;
+
+/// Works until `await_end` returns, with the calling thread as the compute thread. Waits for a scheduler for as long
 /// as it takes. Ends the process with a failure status if the compute thread stays stuck, so that its supervisor
 /// starts a new one.
-void run(const Options& options, std::stop_token stop = {});
+void run(const Options& options, const AwaitEnd& await_end);
 
 }  // namespace loomsplit::worker

@@ -34,6 +34,14 @@ Instant SchedulerLink::tick() {
   return next_beat_;
 }
 
+bool SchedulerLink::send(protocol::ToScheduler message) {
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<Channel> channel = scheduler_ ? coordinators_[*scheduler_].channel : nullptr;
+  lock.unlock();
+  if (channel) channel->send(std::move(message));
+  return channel != nullptr;
+}
+
 /// Silence is counted in these beats, so time for which this process was paused doesn't count.
 void SchedulerLink::beat(std::unique_lock<std::mutex>& lock) {
   const bool measure = std::exchange(newly_welcomed_, false);

@@ -32,6 +32,8 @@ class SchedulerLink {
 
   /// Returns when it is next due.
   Instant tick();
+  /// Returns false if there is no scheduler.
+  bool send(protocol::ToScheduler message);
   void receive(size_t coordinator, protocol::ToWorker message);
   /// A part of a message has come.
   void hear(size_t coordinator);

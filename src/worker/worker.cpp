@@ -23,6 +23,10 @@ Instant Worker::tick() {
   return link_.tick();
 }
 
+bool Worker::may_leave() {
+  return !is_needed_ || (!holds_copies() && attempts().empty()) || !link_.send(protocol::MayILeave{});
+}
+
 void Worker::queue_order(protocol::ToWorker order, const Scheduler& scheduler) {
   host_.in_turn([this, order = std::move(order), scheduler]() mutable {
     try {

@@ -24,6 +24,9 @@ class Worker {
   void closed(size_t coordinator, const Error& why) { link_.closed(coordinator, why); }
   Bytes serve_shelf(ByteView request) { return shelf_.serve(request); }
 
+  /// For one that has been told to stop: ask again until it is true. It waits for no scheduler that is lost.
+  bool may_leave();
+
   void end_all();
   Attempts attempts();
   bool holds_copies() { return !shelf_.is_empty(); }
@@ -45,6 +48,7 @@ class Worker {
   void obey(const protocol::DropCopy& order, const Scheduler& /*scheduler*/) { shelf_.drop(order.copy); }
   void obey(const protocol::TimeRoutes& order, const Scheduler& scheduler);
   void obey(const protocol::CallRoll& order, const Scheduler& scheduler);
+  void obey(const protocol::LeaveAnswer& answer, const Scheduler& /*scheduler*/) { is_needed_ = answer.is_needed; }
   static void obey(const protocol::LinkProbe& order, const Scheduler& scheduler);
   static void obey(const protocol::SchedulerHeartbeat& /*order*/, const Scheduler& /*scheduler*/) {}
 
@@ -59,6 +63,7 @@ class Worker {
   Shelf shelf_;
   std::mutex mutex_;  ///< Never held while waiting for the mesh, which a stuck compute thread may have locked.
   Attempts attempts_;
+  std::atomic<bool> is_needed_ = true;
   SchedulerLink link_;
 };
 

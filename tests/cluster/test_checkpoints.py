@@ -74,6 +74,27 @@ def test_quick_checkpoints_add_at_most_three_copies_to_the_plan():
             assert peak - before <= planned + 3 * 8 * LENGTH + 8 * MIB
 
 
+def test_a_cluster_that_is_closed_at_once_stores_the_checkpoint_of_a_cancelled_run(tmp_path):
+    with ls.LocalCluster(workers=DEVICES, dir=tmp_path) as cluster:
+        run = cluster.submit(GRAPH, ENDLESS, workers=DEVICES, checkpoint_every=0.2)
+        eventually(lambda: run.status()["checkpoints"])
+        reached = run.cancel()["checkpoints"][-1]["iteration"]
+    with ls.LocalCluster(workers=1, dir=tmp_path) as cluster:
+        saved = cluster.run(run.id).status()["checkpoints"][-1]
+        assert saved["durable"] and saved["iteration"] >= reached
+
+
+def test_workers_that_are_all_told_to_stop_store_their_checkpoints_first():
+    with ls.LocalCluster(workers=DEVICES) as cluster:
+        run = cluster.submit(GRAPH, ENDLESS, workers=DEVICES, checkpoint_every=0.2)
+        reached = eventually(lambda: run.status()["checkpoints"])[-1]["iteration"]
+        old = [worker["pid"] for worker in cluster.workers()]
+        for pid in old:
+            os.kill(pid, signal.SIGTERM)
+        eventually(lambda: not any(map(psutil.pid_exists, old)))
+        assert run.state(run.status()["checkpoints"][-1]["loop"]).iteration >= reached
+
+
 def test_a_cancelled_run_saves_its_work_for_a_cluster_that_starts_afresh(tmp_path):
     with ls.LocalCluster(workers=DEVICES, dir=tmp_path) as cluster:
         run = cluster.submit(GRAPH, ENDLESS, workers=DEVICES, checkpoint_every=0.2)

@@ -115,6 +115,8 @@ class Run {
   void start_if_clear();
   bool depends_on(const protocol::CopyId& id) const { return !detail_ || checkpoints_->depends_on(id); }
   Unstored unstored() const;
+  /// Returns whether to wait for that.
+  bool store_before_holder_leaves(const protocol::CopyId& id);
   void hear_of_copy() { has_new_copies_ = true; }
   void receive(const Worker& sender, protocol::CopySpread spread);
   bool wants(const protocol::CopyId& id, const HeldCopy& copy) const;

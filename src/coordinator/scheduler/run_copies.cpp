@@ -32,6 +32,11 @@ void Run::start_if_clear() {
   if (!waits) begin_attempt();
 }
 
+bool Run::store_before_holder_leaves(const protocol::CopyId& id) {
+  if (!detail_ || covers(detail_->get().checkpoints, id.name) || has_ended(record().state)) return false;
+  return checkpoints_->evacuate() && detail_->trouble().empty();
+}
+
 Unstored Run::unstored() const {
   if (is_winding_down()) return Unstored::values;
   if (!in<phase::Ended>() && !(in<phase::Waiting>() && record().takes_turns()) && !is_being_set_aside())

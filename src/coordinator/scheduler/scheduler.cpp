@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "coordinator/scheduler/link_prober.h"
 
@@ -81,6 +82,8 @@ void Scheduler::receive(ChannelId channel, protocol::ToScheduler message) {
             hear(*worker, content);
           } else if constexpr (std::is_same_v<Message, protocol::ProbeHeard>) {
             hear_probe(*worker, context_.host);
+          } else if constexpr (std::is_same_v<Message, protocol::MayILeave>) {
+            context_.host.send(channel, protocol::LeaveAnswer{still_needs(*worker)});
           } else if constexpr (std::is_same_v<Message, protocol::RoutesTimed>) {
             route_timer_.hear(content);
           } else if constexpr (std::is_same_v<Message, protocol::RollCalled>) {
@@ -170,6 +173,19 @@ void Scheduler::hear(Worker& worker, const protocol::CopyHeld& held) {
   if (context_.pool.gathering()) context_.admission_due = true;
   const RunRecord* record = context_.registry.find(held.copy.attempt.run);
   if (record != nullptr && record->may_execute() && !fatal_runs_.contains(record->id)) run(record->id).hear_of_copy();
+}
+
+/// Its partners may be stopping too. A run that goes on keeps taking checkpoints, so its later ones aren't waited for.
+bool Scheduler::still_needs(Worker& worker) {
+  const auto ids = worker.copies | std::views::keys;
+  if (!worker.copies_when_stopped) worker.copies_when_stopped.emplace(ids.begin(), ids.end());
+  const auto is_storing = [this](RunId id) { return runs_.contains(id) && run(id).unstored() != Unstored::nothing; };
+  bool is_needed = std::ranges::any_of(worker.assignments | std::views::keys, is_storing);
+  for (const protocol::CopyId& id : ids) is_needed |= is_storing(id.attempt.run);
+  for (const protocol::CopyId& id : *worker.copies_when_stopped) {
+    if (runs_.contains(id.attempt.run)) is_needed |= run(id.attempt.run).store_before_holder_leaves(id);
+  }
+  return is_needed;
 }
 
 void Scheduler::tend_copies(Worker& worker) {

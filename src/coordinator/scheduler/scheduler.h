@@ -41,6 +41,7 @@ class Scheduler {
   void join(ChannelId channel, protocol::Hello hello);
   void hear(Worker& worker, const protocol::WorkerHeartbeat& heartbeat);
   void hear(Worker& worker, const protocol::CopyHeld& held);
+  bool still_needs(Worker& worker);
   void tend_copies(Worker& worker);
   template <class Message>
   void deliver(Worker& worker, Message message);

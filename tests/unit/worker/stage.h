@@ -3,6 +3,7 @@
 
 #include <list>
 
+#include "base/sleep.h"
 #include "net/channel.h"
 #include "partition/partition.h"
 #include "protocol/encoding.h"
@@ -104,7 +105,9 @@ class Stage : public testing::Test {
                       .storage_nodes = store_.nodes(),
                       .memory_bytes = 1 << 30,
                       .shared_memory = shared_memory};
-      workers_.emplace_back([options = std::move(options)](const std::stop_token& stop) { run(options, stop); });
+      workers_.emplace_back([options = std::move(options)](const std::stop_token& stop) {
+        run(options, [stop](const auto& /*may_leave*/) { sleep_for(std::chrono::hours(1), stop); });
+      });
       lines_.push_back(first_.joined.take());
     }
   }

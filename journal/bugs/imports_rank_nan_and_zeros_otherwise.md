@@ -12,3 +12,4 @@
 - **Regression.** An independent tester (a model) found with `jax_top_k_fails_on_a_discarded_nan` that a row failed the run though `where`, or `cond` under `vmap`, discarded it. The first fix moved the check to such a selection only if it took the results directly.
   Now `_foreign/ranks.py` carries marks through elementwise operations, reshaping, reductions and JAX's gathers, in both importers, and checks them where a value leaves those (`test_a_row_with_nan_may_be_discarded_after_further_operations`).
   That about doubles those operations, only where a selection follows. After any other, such as a product of matrices, the run still fails, as the docs say.
+- **Its regression.** An independent tester (a model) found with `top_k_then_softmax_is_refused` that the import was refused if two marked values of different shapes met, as in a softmax. Marks are now broadcast before they are added (the last two cases of that test).

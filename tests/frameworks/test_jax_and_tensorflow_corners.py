@@ -273,6 +273,8 @@ def neighbours(x):
     (from_jax, lambda x, takes: lax.map(lambda k: jnp.where(takes, jax.vmap(neighbours)(k * x), 0), x[0])),
     (from_tensorflow, lambda x, takes: tf.where(takes, tf.reduce_mean(2 * tf.math.top_k(x, 2)[0], 1), 0)),
     (from_tensorflow, lambda x, takes: tf.where(takes, tf.math.top_k(x, 2)[1][:, 0], -1)),
+    (from_jax, lambda x, takes: jnp.where(takes[:, None], jax.nn.softmax(lax.top_k(x, 2)[0]), 0)),
+    (from_tensorflow, lambda x, takes: tf.where(takes[:, None], (v := tf.math.top_k(x, 2)[0]) / v[:, :1], 0)),
 ])
 def test_a_row_with_nan_may_be_discarded_after_further_operations(run, guard):
     x = np.float32([[1, 4, 2], [np.nan, 4, 2]])

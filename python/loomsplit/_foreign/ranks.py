@@ -131,7 +131,7 @@ class _Marker:
             for i in (i for i in range(len(operands)) if i in moved):
                 operands[i] = marks[i] if i in marks else ls.zeros(operands[i].shape, FLOAT32)
             parts.append(op.rule.function(*operands, **op.options))
-        return ls.broadcast_to(ls.add_n(parts), result.shape)
+        return ls.add_n(ls.broadcast_to(part, result.shape) for part in parts)
 
 
 def check_ranks_after_selections(program: Block, operations: Operations) -> None:

@@ -26,7 +26,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from ._conversion import to_numpy
-from ._reads import attributes_read, globals_read
+from ._reads import attributes_read, globals_read, modules_imported
 from ._tracing import Trace
 
 _ATOMS = type(None), bool, int, float, complex, str, bytes, np.str_, np.bytes_, type(...), type(NotImplemented)
@@ -45,8 +45,9 @@ _opaque: dict[int, tuple[Any, bytes]] = {}  # By id. Each object is kept, so tha
 class Usage(NamedTuple):
     """What an imported function may use of its static parts, as far as its code shows."""
 
-    methods: Collection[str]
+    methods: Collection[str]  # A constructor that it calls has its class's name in front.
     cache_sizes: Mapping[str, int]  # By the name of a global dict, its entries at the end of the import.
+    modules: Mapping[str, Collection[str]]  # By the name of a user's module that is held or imported, its members.
 
 
 class _View(NamedTuple):
@@ -113,7 +114,7 @@ def _settings(whole: Any) -> Any:
         if is_plain or _is_array(value) or callable(value):
             return value
         if isinstance(value, types.ModuleType):
-            return value.__name__
+            return value if is_users(value) else value.__name__
         if isinstance(value, tuple):
             return list(map(refer, value))
         if not (isinstance(value, list | Mapping) or is_users(value)):
@@ -153,8 +154,24 @@ def _function_parts(function: types.FunctionType, with_globals: bool, view: _Vie
         if is_outline and is_users(value) and not isinstance(value, tuple | list | dict | enum.Enum):
             value = type(value).__qualname__, _settings(attributes_read(code, name, value))
         yield value
-    if with_globals and not is_outline and is_own:
-        yield _settings(list(globals_read(code, scope, is_library, view.usage.cache_sizes if view.usage else {})))
+    if with_globals and not is_outline:
+        yield from _global_settings(function, view.usage)
+
+
+def _global_settings(function: types.FunctionType, usage: Usage | None) -> Iterator[Any]:
+    code, scope = function.__code__, function.__globals__
+    if is_library(scope.get("__name__") or ""):
+        return
+    yield _settings(list(globals_read(code, scope, is_library, usage.cache_sizes if usage else {})))
+    if usage and usage.modules:
+        for name in filter(usage.modules.__contains__, modules_imported(code, scope)):
+            __import__(name, fromlist=list(usage.modules[name]))  # This process may not have called the function yet.
+            yield sys.modules[name]
+
+
+def with_helpers(function: types.FunctionType) -> list[types.FunctionType]:
+    """And the functions that it closes over, as a constructor does over its fields' factories."""
+    return [function, *(x for x in _closure(function).values() if isinstance(x, types.FunctionType))]
 
 
 def _without_generators(function: types.FunctionType, is_outer: bool = True) -> Any:
@@ -174,10 +191,16 @@ def method_of(member: Any) -> Any:
     return member
 
 
+def _is_called_constructor(kind: type, name: str, view: _View) -> bool:
+    return view.usage is not None and f"{kind.__name__}.{name}" in view.usage.methods
+
+
 def _method_parts(kind: type, name: str, method: types.FunctionType, view: _View) -> Any:
     """A class has methods that no graph calls. Without a usage, only the globals that `__call__` reads count."""
     if view.usage is None:
         return list(_function_parts(method, name == "__call__", view))
+    if _is_called_constructor(kind, name, view):
+        return _without_generators(method), [list(_global_settings(x, view.usage)) for x in with_helpers(method)]
     if name in CONSTRUCTORS:  # Only Equinox puts a pytree together again without them.
         is_idle = is_equinox(kind) and "__init__" not in view.usage.methods
         return method.__code__ if is_idle else _without_generators(method)
@@ -187,7 +210,9 @@ def _method_parts(kind: type, name: str, method: types.FunctionType, view: _View
 def _member_parts(kind: type, name: str, member: Any, view: _View) -> Any:
     is_note = name.startswith("__") and not callable(member)
     is_idle = name in _IDLE_MEMBERS and not (name == "__init__" and dataclasses.is_dataclass(kind))
-    if is_idle or is_note or isinstance(member, types.MemberDescriptorType):
+    if is_idle and not _is_called_constructor(kind, name, view):
+        return None
+    if is_note or isinstance(member, types.MemberDescriptorType):
         return None
     if isinstance(method := method_of(member), types.FunctionType):
         return name, type(member), _method_parts(kind, name, method, view)
@@ -238,7 +263,8 @@ def _parts(value: Any, view: _View) -> Any:
     jax = sys.modules.get("jax")
     match value:
         case types.ModuleType():
-            return value.__name__
+            members = view.usage.modules.get(value.__name__, ()) if view.usage else ()
+            return value.__name__, _settings([vars(value).get(name) for name in members])
         case types.CodeType():
             names = value.co_names, value.co_varnames, value.co_freevars
             return value.co_code, value.co_exceptiontable, value.co_consts, names, value.co_argcount, value.co_flags
@@ -400,7 +426,7 @@ def made_of(value: Any) -> Iterable[Any]:
     """One step of a fingerprint's walk, which enters no method."""
     if type(value) in _ATOMS or _is_array(value) or _exported_name(value):
         return ()
-    return _Hasher(_View(usage=Usage((), {})))._opened(value)[1]
+    return _Hasher(_View(usage=Usage((), {}, {})))._opened(value)[1]
 
 
 def fingerprint(value: Any, usage: Usage | None = None) -> bytes:

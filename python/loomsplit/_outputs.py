@@ -175,7 +175,9 @@ def _noted(structure: bytes, what: str) -> dict[str, Any]:
 def noted_usage(structure: bytes) -> Usage | None:
     with _read_as_structure():
         noted = _noted(structure, _USAGE)
-        return Usage(set(noted["methods"]), dict(noted["cache_sizes"])) if noted else None
+        if not noted:
+            return None
+        return Usage(set(noted["methods"]), dict(noted["cache_sizes"]), dict(noted.get("modules", {})))
 
 
 def expect_weak_inputs(structure: bytes, inputs: Mapping[str, Any]) -> None:

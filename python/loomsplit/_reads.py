@@ -1,6 +1,8 @@
 """What a function's code reads of the globals and objects around it."""
 
+import contextlib
 import dis
+import importlib.util
 import inspect
 import itertools
 import types
@@ -49,6 +51,12 @@ def _only_loads_first_argument(code: types.CodeType) -> bool:
     return code.co_argcount > 0 and "super" not in code.co_names and code.co_varnames[0] not in others
 
 
+def _assigns(steps: Steps) -> bool:
+    """To a part of what has just been loaded."""
+    opnames = [step.opname for step in steps[:3]]
+    return any(opnames[: len(assignment)] == assignment for assignment in _ASSIGNMENTS)
+
+
 class _Follower:
     def __init__(self, is_library: Callable[[str], bool]) -> None:
         self._is_library = is_library
@@ -58,9 +66,9 @@ class _Follower:
         """What these steps take of it, as in `CONFIG.layers["slope"]`. Of what they only write to, that is nothing."""
         if len(steps) < 2 or _is_library_module(value, self._is_library):
             return value
-        opnames = [step.opname for step in steps[:3]]
-        if any(opnames[: len(assignment)] == assignment for assignment in _ASSIGNMENTS):
+        if _assigns(steps):
             return None
+        opnames = [step.opname for step in steps[:2]]
         try:
             if opnames[0] in _LOAD_ATTRIBUTE:
                 if isinstance(value, list | set | dict) and steps[0].argval in _ONLY_WRITE:
@@ -70,7 +78,7 @@ class _Follower:
                 part, steps = getattr(value, steps[0].argval), steps[1:]
                 if inspect.isroutine(part) and getattr(part, "__self__", None) is value:
                     return (value, part.__func__) if isinstance(value, type) and inspect.ismethod(part) else value
-            elif opnames[:2] == ["LOAD_CONST", "BINARY_SUBSCR"] and type(value) in (dict, list):
+            elif opnames == ["LOAD_CONST", "BINARY_SUBSCR"] and type(value) in (dict, list):
                 part, steps = value[steps[0].argval], steps[2:]
             else:
                 return value
@@ -151,6 +159,36 @@ def names_used(code: types.CodeType, scope: Mapping[str, Any], is_library: Calla
             is_librarys = is_in_library or (step.argval == "getattr" and loads_library(after))
             if is_name and (not is_librarys or step.argval == "replace"):  # That one may call a constructor.
                 yield step.argval if step.opname == "LOAD_GLOBAL" else "." + step.argval
+
+
+def names_called(code: types.CodeType, scope: Mapping[str, Any]) -> Iterator[str]:
+    """Those in `a.b(...)`, which start where a call's text does. A global class goes by its own name."""
+    for steps in map(_steps, _codes(code)):
+        starts = {step.positions[::2] for step in steps if step.opname.startswith("CALL") and step.positions}
+        for step in steps:
+            is_name = step.opname in ("LOAD_GLOBAL", *_LOAD_LOCAL, *_LOAD_ATTRIBUTE)
+            if is_name and step.positions and step.positions[::2] in starts:
+                value = scope.get(step.argval) if step.opname == "LOAD_GLOBAL" else None
+                yield value.__name__ if isinstance(value, type) else step.argval
+
+
+def members_named(code: types.CodeType) -> Iterator[str]:
+    """What it may read of a module that it is handed or imports: its attributes' names, and its strings."""
+    for steps in map(_steps, _codes(code)):
+        for i, (before, step, after) in enumerate(zip(steps, steps[1:], steps[2:]), 1):
+            if step.opname in (*_LOAD_ATTRIBUTE, "IMPORT_FROM", "LOAD_CONST") and isinstance(step.argval, str):
+                adds = after.opname in _LOAD_ATTRIBUTE and after.argval in _ONLY_WRITE
+                if not (before.opname == "COPY" or adds or _assigns(steps[i + 1 : i + 4])):
+                    yield step.argval
+
+
+def modules_imported(code: types.CodeType, scope: Mapping[str, Any]) -> Iterator[str]:
+    """By statements inside it."""
+    for steps in map(_steps, _codes(code)):
+        for level, step in zip(steps, steps[2:]):
+            if step.opname == "IMPORT_NAME":
+                with contextlib.suppress(ImportError):
+                    yield importlib.util.resolve_name("." * level.argval + step.argval, scope.get("__package__"))
 
 
 def _passes_on(code: types.CodeType, variable: str) -> bool:

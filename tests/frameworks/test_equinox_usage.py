@@ -1,6 +1,8 @@
 """What the graph has used of a model's surroundings must stay as it was. All else may change."""
 
 import dataclasses
+import functools
+import sys
 import typing
 
 import equinox as eqx
@@ -229,3 +231,102 @@ def test_a_dict_that_is_read_whole_is_no_cache(monkeypatch):
     graph = imported(call, model := eqx.nn.Lambda(lambda x: x * CACHE.setdefault(x.size, 1) * len(CACHE)))
     model(np.ones(5))
     assert_refused(graph, model)
+
+
+@pytest.fixture
+def config(tmp_path, monkeypatch):
+    (tmp_path / "site_config.py").write_text("RATE, EPOCH, CALLS, SEEN = 2.0, 0, 0, []\ndef rate(): return RATE\n")
+    monkeypatch.syspath_prepend(tmp_path)
+    yield __import__("site_config")
+    sys.modules.pop("site_config", None)
+
+
+class Configured(eqx.Module):
+    config: object = eqx.field(static=True)
+    name: str = eqx.field(static=True, default="RATE")
+
+    def __call__(self, x):
+        self.config.CALLS += 1
+        self.config.SEEN.append(1)
+        return getattr(self.config, self.name) * x
+
+
+def imports_a_name(x):
+    from site_config import RATE
+    return RATE * x
+
+
+def imports_a_module(x):
+    import site_config
+    return site_config.rate() * x
+
+
+@pytest.mark.parametrize("make", [
+    Configured,
+    lambda config: eqx.nn.Lambda(lambda x: config.RATE * x),
+    lambda config: eqx.nn.Lambda(functools.partial(lambda given, x: given.rate() * x, config)),
+    lambda config: eqx.nn.Lambda(lambda x: vars(config)["RATE"] * x),
+    lambda _: eqx.nn.Lambda(imports_a_name),
+    lambda _: eqx.nn.Lambda(imports_a_module),
+])
+def test_what_is_read_of_a_module_counts_however_it_is_reached(make, config):
+    graph = imported(call, model := make(config))
+    config.EPOCH = 1
+    for _ in range(3):
+        assert_runs(graph, model)
+    config.RATE = 3.0
+    assert_refused(graph, model)
+
+
+def test_a_module_may_be_loaded_only_by_the_function(config):
+    del sys.modules["site_config"]
+    graph = imported(call, model := eqx.nn.Lambda(imports_a_module))
+    del sys.modules["site_config"]
+    assert_runs(graph, model)
+    sys.modules["site_config"].RATE = 3.0
+    assert_refused(graph, model)
+
+
+class Fluid:
+    def __init__(self):
+        self.nu = NU
+
+
+class Water(Fluid):
+    pass
+
+
+@dataclasses.dataclass
+class Oil:
+    nu: float = dataclasses.field(default_factory=lambda: NU)
+
+
+class Air(eqx.Module):
+    nu: float
+
+    def __init__(self):
+        self.nu = NU
+
+
+class Steam(eqx.Module):
+    nu: float = 0.0
+
+    def __post_init__(self):
+        self.nu = NU
+
+
+@pytest.mark.parametrize("force", [
+    lambda x: Fluid().nu * x, lambda x: Water().nu * x, lambda x: Oil().nu * x, lambda x: Air().nu * x,
+    lambda x: Steam().nu * x, lambda x, steam=Steam(): dataclasses.replace(steam).nu * x,
+])
+def test_the_globals_of_a_constructor_count_if_it_is_called(force, monkeypatch):
+    graph = imported(call, model := eqx.nn.Lambda(force))
+    assert_runs(graph, model)
+    monkeypatch.setitem(globals(), "NU", 3.0)
+    assert_refused(graph, model)
+
+
+def test_the_globals_of_a_constructor_are_idle_if_its_class_is_only_named(monkeypatch):
+    graph = imported(call, model := eqx.nn.Lambda(lambda x: x * isinstance(x, (Air, Fluid))))
+    monkeypatch.setitem(globals(), "NU", 3.0)
+    assert_runs(graph, model)

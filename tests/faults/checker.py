@@ -355,11 +355,11 @@ def spans_of(fault):
     return [(time, time + timeout) for time in fault.get("strikes", [fault["start"]])]
 
 
-def extended(deadline, spans, more=0):
+def extended(deadline, spans):
     """A fault that comes after the time has run out excuses nothing."""
     for since, until in sorted(spans):
         if since <= deadline:
-            deadline = max(deadline, until + more)
+            deadline = max(deadline, until)
     return deadline
 
 
@@ -375,18 +375,25 @@ def stall_deadline(history, run, start):
 
 
 def gets_its_turn(history):
-    """A run that is first among its user's, be it new or set aside, waits for no longer than a turn. The time starts
-    again with a new scheduler, which knows nothing of who has waited."""
+    """A run that is first among its user's, be it new or set aside, waits for no longer than a turn. Only the time
+    in which there may have been no scheduler doesn't count."""
 
     def is_next(event):
         return awaits_its_turn(event["got"]) and event["got"].get("queue", {}).get("place", 1) == 1
 
-    gaps = [span for fault in history.faults if hits_scheduler(fault) for span in spans_of(fault)]
+    def time_with_scheduler(start, end):
+        seconds = 0
+        for since, until in gaps:
+            seconds += max(0, min(since, end) - start)
+            start = max(start, until)
+        return seconds + max(0, end - start)
+
+    gaps = sorted(span for fault in history.faults if hits_scheduler(fault) for span in spans_of(fault))
     for run in history.submissions:
         statuses = (event for event in history.by_run[run] if event["op"] == "status" and "got" in event)
         for waits, group in itertools.groupby(statuses, is_next):
             first, *_, last = 2 * list(group)
-            if waits and last["start"] > extended(first["end"] + TURN_TIMEOUT, gaps, TURN_TIMEOUT):
+            if waits and time_with_scheduler(first["end"], last["start"]) > TURN_TIMEOUT:
                 yield f"run {run} waited {last['start'] - first['end']:.1f} s for its turn, from {first['end']:.1f}"
 
 
@@ -394,30 +401,37 @@ def outlives_scheduler(history):
     """An attempt that is iterating when a coordinator fails goes on, unless another fault or its owner ends it.
 
     A scheduler may also fail after it has stopped an attempt for a move, and before it has recorded that. No client
-    can tell, so for each move that was recorded, one attempt may be found gone.
+    can tell, so for each move that was recorded around its fault, one attempt may be found gone.
     """
 
-    def has_other_cause(run, at):
+    def has_other_cause(at):
         faults = [fault for fault in history.faults if fault["scope"] == "worker"]
         is_near = any(fault["start"] <= at <= fault["end"] + WORKER_TIMEOUT for fault in faults)
-        is_wanted = history.sent("cancel", run, at) or "time_limit" in history.submissions[run]["options"]
-        return is_near or is_wanted or history.under(["majority", "space"], at, at)
+        return is_near or history.under(["majority", "space"], at, at)
+
+    def was_wanted(run, failure):
+        """A cancel or a time limit excuses no attempt after the one that it has stopped."""
+        is_asked = history.sent("cancel", run, failure["at"]) or "time_limit" in history.submissions[run]["options"]
+        stopped = (view["got"]["attempts"] for view in history.views(run) if view["got"]["resumable"])
+        return is_asked and failure["attempt"] <= min(stopped, default=math.inf)
 
     lost, moves = {}, set()
     for run in history.submissions:
         views = history.views(run)
-        moves.update((run, move["attempt"]) for view in views for move in view["got"].get("moves", []))
+        moves.update((run, move["at"]) for view in views for move in view["got"].get("moves", []))
         polls = [view for view in views if view["op"] == "status" and view["got"]["state"] == "running"]
         iterating_by = {poll["got"]["attempts"]: poll["end"] for poll in reversed(polls) if is_iterating(poll["got"])}
         for failure in (each for view in views for each in view["got"].get("failures", [])):
-            since, at = iterating_by.get(failure["attempt"], math.inf), failure["at"]
-            for fault in (each for each in history.faults if each["scope"] == "coordinator"):
-                if since < fault["start"] <= at <= fault["end"] + SCHEDULER_TIMEOUT and not has_other_cause(run, at):
-                    lost[run, at] = failure["cause"]
-    gone = sum(cause == NOT_ADOPTED for cause in lost.values())
-    for (run, at), cause in lost.items():
-        if cause != NOT_ADOPTED or gone > len(moves):
-            yield f"run {run} lost an attempt to a coordinator's fault, at {at:.1f}: {cause}"
+            if not has_other_cause(failure["at"]) and not was_wanted(run, failure):
+                lost[run, iterating_by.get(failure["attempt"], math.inf), failure["at"]] = failure.get("cause")
+    for fault in (each for each in history.faults if each["scope"] == "coordinator"):
+        start, end = fault["start"], fault["end"] + SCHEDULER_TIMEOUT
+        causes = {(run, at): cause for (run, since, at), cause in lost.items() if since < start <= at <= end}
+        gone = sum(cause == NOT_ADOPTED for cause in causes.values())
+        moved = sum(start - SCHEDULER_TIMEOUT <= at <= end for _, at in moves)
+        for (run, at), cause in causes.items():
+            if cause != NOT_ADOPTED or gone > moved:
+                yield f"run {run} lost an attempt to a coordinator's fault, at {at:.1f}: {cause}"
 
 
 def no_hang(history):

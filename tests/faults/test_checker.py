@@ -127,6 +127,12 @@ def restart(record, saved, *starts, durable=True, shown_in="further"):
         record[name]["got"].update(attempts=2, resumed_from=list(starts))
 
 
+def count_too_few_after_a_restart(record):
+    restart(record, point(2), point(2))
+    for worker in inner(record)["workers"].values():
+        worker["iterations"] -= 1
+
+
 DOCTORINGS = {
     "mixed result": ("exact", mix_iterations),
     "partial result": ("exact", lambda r: r["result"]["got"].pop("first")),
@@ -143,6 +149,7 @@ DOCTORINGS = {
     "unequal digests": ("agreement", lambda r: inner(r)["workers"]["w1"].update(digest="cd")),
     "one worker too far": ("agreement", lambda r: one_more_iteration(inner(r)["workers"]["w1"])),
     "all workers too far": ("agreement", lambda r: one_more_iteration(*inner(r)["workers"].values())),
+    "skipped iterations uncounted": ("agreement", count_too_few_after_a_restart),
     "loop unreported": ("agreement", lambda r: r["report"]["got"]["loops"].clear()),
     "window exceeded": ("window", lambda r: inner(r).update(max_in_flight=5)),
     "shrunken window exceeded": ("window", lambda r: inner(r).update(window=2)),
@@ -228,6 +235,29 @@ def test_one_machines_fault_costs_no_quick_checkpoint(scopes, passes):
     for number, scope in enumerate(scopes):
         record[f"fault {number}"] = {**record["fault"], "scope": scope, "start": 104.6, "end": 104.9}
     assert broken_checks(record) == (set() if passes else {"keeps_progress"})
+
+
+@pytest.mark.parametrize("seconds, passes", [(39.9, True), (40.1, False)])
+def test_a_schedulers_fault_adds_only_its_timeout_to_a_wait(seconds, passes):
+    stall(record := true_record(), seconds)
+    record["running"]["got"] = record["further"]["got"] = status("queued", loops={})
+    record["fault"].update(scope="coordinator", start=record["running"]["end"] + 20)
+    assert broken_checks(record) == (set() if passes else {"gets_its_turn"})
+
+
+@pytest.mark.parametrize("moved_at, passes", [(100, True), (70, False)])
+def test_only_a_move_around_a_schedulers_fault_excuses_a_lost_attempt(moved_at, passes):
+    lose_an_attempt_to_the_scheduler(record := true_record())
+    record["stopped"]["got"]["moves"] = [{**SET_ASIDE, "at": moved_at}]
+    assert ("outlives_scheduler" not in broken_checks(record)) == passes
+
+
+@pytest.mark.parametrize("stopped_in, passes", [(1, True), (0, False)])
+def test_a_cancel_excuses_no_attempt_after_the_resume(stopped_in, passes):
+    lose_an_attempt_to_the_scheduler(record := true_record())
+    record["cancel"] = {**record["retry"], "op": "cancel", "run": "1"}
+    record["cancel"]["got"] = status("cancelled", stopped_in, resumable=True)
+    assert ("outlives_scheduler" not in broken_checks(record)) == passes
 
 
 def test_every_check_has_a_doctoring():

@@ -162,6 +162,7 @@ void FrameRunner::separate_twins(Step& step, const plan::Task& task) {
   for (const std::optional<uint32_t> input : overwrites) {
     if (!input) continue;
     const SlotId slot = task.inputs[*input].index;
+    if (step.slots[slot].uses > 1) continue;  // An inner loop or a long block may be reading its buffer.
     Buffer* shared = step.slots[slot].buffer;
     const auto is_twin = [&](std::optional<uint32_t> other) {
       return other && buffer_of(step, task.inputs[*other]) == shared;

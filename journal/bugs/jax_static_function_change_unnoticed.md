@@ -38,7 +38,7 @@ Counting too little gave old values, and counting too much refused good runs. So
 
 - **Cost.** An import walks its static parts once more, and its function's closure. A method that only shares its name with an attribute that the function uses has its globals counted too.
 - **Not chosen.** Leaving out every dict that the code fills: `PARAMS.setdefault(name, ...)` would then hide changed parameters. Watching the calls while tracing: `jit` skips those that it has cached.
-- **Still open,** with tests that are expected to fail: a cache in a closure or an attribute fails the run once it has grown, and a library's global object, such as a `DataFrame`, doesn't count. Those can't be told from generators, handles and logs, which change all the time.
+- **Still open,** with a test that is expected to fail: a cache in a closure or an attribute fails the run once it has grown.
 
 ## Modules and constructors
 
@@ -49,3 +49,12 @@ An independent tester (a model) found these with `static_check_misses_modules_an
 | A setting in a user's module that is held in a static field, a closure or a partial, or read by `getattr` | Such a module counted only by its name | The graph notes those of its members that reached code names, as attributes or in strings, and they count. Counting all would refuse a run once an epoch's counter had moved |
 | A setting that a function imports itself | Only globals were followed | That module counts likewise. A run imports it if it isn't loaded yet, but only where the given function's own code names it |
 | A global that a constructor or a field's factory reads, when the function makes such an object | No constructor's globals counted | They count if reached code calls the class by name, and those of `__post_init__` also if it calls `replace` |
+
+## Libraries' objects
+
+A changed global `DataFrame` gave the old values, since no library's object counted. Now pandas' tables, SciPy's matrices, masked and object arrays, deques, slices, dates and paths count by value, and other objects by their public arrays (`test_a_setting_counts_wherever_it_is_kept`).
+Of `TABLE["k"]`, only that column counts. A matrix counts in its sorted form, since SciPy sorts in place.
+
+- **Cost.** Each submission hashes those data: about half a second for a column of 200,000 strings.
+- **Still open:** an object whose state is private or plain numbers, and a mapped file's contents, which may not fit in memory (`test_a_changed_global_distribution_passes`, expected to fail).
+- **Failed attempts.** What `pickle` saves of `scipy.stats.norm(2)` changes with every draw from NumPy's global generator, and a progress bar's public numbers change with every step. Either rule would refuse runs that are right, and nothing in an object says which of its state is a setting.

@@ -6,15 +6,19 @@ an installed library exports counts by its name. An object that shows nothing of
 """
 
 import argparse
+import array
+import collections
 import contextlib
 import copyreg
 import dataclasses
+import datetime
 import enum
 import functools
 import hashlib
 import inspect
 import numbers
 import os
+import pathlib
 import secrets
 import site
 import sys
@@ -27,9 +31,14 @@ import numpy as np
 
 from ._conversion import to_numpy
 from ._reads import attributes_read, globals_read, modules_imported
+from ._scipy import as_csr, is_scipy_sparse
 from ._tracing import Trace
 
 _ATOMS = type(None), bool, int, float, complex, str, bytes, np.str_, np.bytes_, type(...), type(NotImplemented)
+_VALUES = (
+    *_ATOMS, numbers.Number, enum.Enum, set, frozenset, range, slice, bytearray, array.array, np.dtype, datetime.date,
+    datetime.timedelta, pathlib.PurePath,
+)
 _HEAP_TYPE = 1 << 9  # Py_TPFLAGS_HEAPTYPE: the class was made while the program ran.
 _LIBRARIES = tuple(
     folder + os.sep for folder in (sysconfig.get_path("stdlib"), *site.getsitepackages(), site.getusersitepackages())
@@ -100,8 +109,33 @@ def is_equinox(kind: type) -> bool:
     return "equinox" in sys.modules and issubclass(kind, sys.modules["equinox"].Module)
 
 
+def _data_in(value: Any) -> Any:
+    """The arrays in a library's object. Its other state may be a log's or a generator's, which always changes."""
+    if is_scipy_sparse(value):  # SciPy sorts a matrix in place when it likes.
+        matrix = as_csr(value if value.ndim == 2 else value.reshape(1, -1)).copy()
+        matrix.sum_duplicates()
+        return value.shape, matrix.indptr.astype(np.int64), matrix.indices.astype(np.int64), matrix.data
+    if isinstance(value, np.memmap):  # It may not fit in memory.
+        return value.filename, value.offset, value.shape
+    if isinstance(value, np.ma.MaskedArray):
+        masked: Any = value
+        return np.broadcast_to(masked.mask, masked.shape), masked.compressed()
+    if type(value).__module__.partition(".")[0] == "pandas" and hasattr(value, "to_numpy"):
+        columns = [column for _, column in value.items()] if value.ndim == 2 else [value]
+        return tuple(map(_elements, (*getattr(value, "axes", ()), *columns)))
+    if isinstance(value, np.ndarray):
+        return _elements(value)
+    members = sorted(getattr(value, "__dict__", {}).items())
+    return tuple((name, x) for name, x in members if not name.startswith("_") and _is_array(x)) or None
+
+
+def _elements(values: Any) -> Any:
+    elements = np.asarray(values)
+    return elements if _is_array(elements) else (elements.shape, *elements.ravel().tolist())
+
+
 def _settings(whole: Any) -> Any:
-    """Without libraries' objects, such as logs and generators, which change without changing what a function gives.
+    """Of libraries' objects, only the data count.
 
     Lists, mappings and the user's objects may be linked in any way. So each is listed once, and known by its number.
     """
@@ -110,24 +144,23 @@ def _settings(whole: Any) -> Any:
     jax = sys.modules.get("jax")
 
     def refer(value: Any) -> Any:
-        is_plain = isinstance(value, (*_ATOMS, numbers.Number, enum.Enum, set, frozenset, range, np.dtype))
-        if is_plain or _is_array(value) or callable(value):
+        if isinstance(value, _VALUES) or _is_array(value) or callable(value):
             return value
         if isinstance(value, types.ModuleType):
             return value if is_users(value) else value.__name__
         if isinstance(value, tuple):
             return list(map(refer, value))
-        if not (isinstance(value, list | Mapping) or is_users(value)):
+        if not (isinstance(value, list | collections.deque | Mapping) or is_users(value)):
             if jax and not jax.tree_util.all_leaves([value]):
                 return refer(jax.tree_util.tree_leaves(value))  # A library's pytree, such as a sparse matrix.
-            return None
+            return refer(_data_in(value))
         if places.setdefault(id(value), len(linked)) == len(linked):
             linked.append(value)
         return (places[id(value)],)
 
     parts = [refer(whole)]
     for value in linked:  # It grows meanwhile.
-        if isinstance(value, list):
+        if isinstance(value, list | collections.deque):
             parts.append(list(map(refer, value)))
         elif isinstance(value, Mapping):
             parts.append({key: refer(item) for key, item in value.items()})

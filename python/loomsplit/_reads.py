@@ -1,15 +1,17 @@
 """What a function's code reads of the globals and objects around it."""
 
+import collections
 import contextlib
 import dis
 import importlib.util
 import inspect
 import itertools
+import sys
 import types
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any
 
-_ONLY_WRITE = {"add", "append", "clear", "extend", "insert", "update"}
+_ONLY_WRITE = {"add", "append", "appendleft", "clear", "extend", "insert", "update"}
 _LOAD_ATTRIBUTE = "LOAD_ATTR", "LOAD_METHOD"
 _USE_ATTRIBUTES = *_LOAD_ATTRIBUTE, "STORE_ATTR"
 _LOAD_LOCAL = "LOAD_DEREF", "LOAD_FAST"
@@ -57,6 +59,10 @@ def _assigns(steps: Steps) -> bool:
     return any(opnames[: len(assignment)] == assignment for assignment in _ASSIGNMENTS)
 
 
+def _has_plain_subscripts(value: Any) -> bool:
+    return type(value) in (dict, list, getattr(sys.modules.get("pandas"), "DataFrame", None))
+
+
 class _Follower:
     def __init__(self, is_library: Callable[[str], bool]) -> None:
         self._is_library = is_library
@@ -71,14 +77,14 @@ class _Follower:
         opnames = [step.opname for step in steps[:2]]
         try:
             if opnames[0] in _LOAD_ATTRIBUTE:
-                if isinstance(value, list | set | dict) and steps[0].argval in _ONLY_WRITE:
+                if isinstance(value, list | set | dict | collections.deque) and steps[0].argval in _ONLY_WRITE:
                     return None
                 if method := self._own_method(value, steps[0].argval):
                     return self._read_by(method, value) if len(self._entered) < _MOST_METHODS else value
                 part, steps = getattr(value, steps[0].argval), steps[1:]
                 if inspect.isroutine(part) and getattr(part, "__self__", None) is value:
                     return (value, part.__func__) if isinstance(value, type) and inspect.ismethod(part) else value
-            elif opnames == ["LOAD_CONST", "BINARY_SUBSCR"] and type(value) in (dict, list):
+            elif opnames == ["LOAD_CONST", "BINARY_SUBSCR"] and _has_plain_subscripts(value):
                 part, steps = value[steps[0].argval], steps[2:]
             else:
                 return value

@@ -1,6 +1,8 @@
 """A run computes with the static parts that were imported, so it must be given the same ones."""
 
 import argparse
+import collections
+import datetime
 import enum
 import fractions
 import functools
@@ -17,7 +19,10 @@ import equinox as eqx
 import jax
 import jax.numpy as jnp
 import numpy as np
+import pandas as pd
 import pytest
+import scipy.sparse
+import scipy.spatial
 from jax.experimental import sparse
 
 import loomsplit as ls
@@ -213,6 +218,16 @@ def holding(value, holder):
     (lambda x: GAIN(x) + GAIN.__call__(x), Spring),
     (lambda x: GAIN["k"] * x, lambda k: {"k": k, "unread": [os.urandom(4)]}),
     (lambda x: GAIN.get("k") * x, lambda k: {"k": k, "widths": [4]}),
+    (lambda x: float(GAIN["k"][0]) * x, lambda k: pd.DataFrame({"k": [k], "unread": [os.urandom(4)]})),
+    (lambda x: len(GAIN.query("name == '2.0'")) * x, lambda k: pd.DataFrame({"name": [str(k)]})),
+    (lambda x: float(GAIN[2.0]) * x, lambda k: pd.Series([4, 5], index=[k, 5 - k])),
+    (lambda x: GAIN.toarray() @ x, lambda k: k * scipy.sparse.eye(3)),
+    (lambda x: float(GAIN.sum()) * x, lambda k: np.ma.masked_greater([1, 2, 3], k)),
+    (lambda x: float(GAIN[0]) * x, lambda k: np.array([k, None])),
+    (lambda x: int(GAIN.find_simplex([2, 0.1])) * x, lambda k: scipy.spatial.Delaunay([[0, 0], [k, 0], [0, 1]])),
+    (lambda x: x[GAIN].sum(), lambda k: slice(int(k))),
+    (lambda x: sum(GAIN) * x, lambda k: collections.deque([k])),
+    (lambda x: GAIN.total_seconds() * x, datetime.timedelta),
 ])
 def test_a_setting_counts_wherever_it_is_kept(force, setting, monkeypatch):
     monkeypatch.setitem(globals(), "GAIN", setting(2.0))
@@ -223,8 +238,16 @@ def test_a_setting_counts_wherever_it_is_kept(force, setting, monkeypatch):
     assert_refused(graph, model)
 
 
-def test_a_list_that_is_only_added_to_is_no_setting(monkeypatch):
-    monkeypatch.setitem(globals(), "GAIN", [])
+def test_a_global_matrix_may_be_sorted_in_place(monkeypatch):
+    monkeypatch.setitem(globals(), "GAIN", scipy.sparse.csr_matrix(([1.0, 2.0], [2, 0], [0, 2]), (1, 3)))
+    graph = imported(model := Leaf(X, lambda x: GAIN.toarray() @ x))
+    GAIN.sort_indices()
+    assert_runs(graph, model)
+
+
+@pytest.mark.parametrize("kind", [list, collections.deque])
+def test_a_list_that_is_only_added_to_is_no_setting(kind, monkeypatch):
+    monkeypatch.setitem(globals(), "GAIN", kind())
     graph = imported(model := Leaf(X, lambda x: GAIN.append(1) or x))
     for _ in range(3):
         assert_runs(graph, model)

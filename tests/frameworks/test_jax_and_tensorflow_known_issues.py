@@ -6,8 +6,8 @@ import equinox as eqx
 import jax
 import jax.numpy as jnp
 import numpy as np
-import pandas as pd
 import pytest
+import scipy.stats
 import tensorflow as tf
 from jax.scipy import special
 from test_jax_and_tensorflow_corners import from_jax, from_tensorflow
@@ -16,7 +16,7 @@ import loomsplit as ls
 
 pytestmark = pytest.mark.xfail(reason="a known issue", strict=False)
 INF, NAN = np.inf, np.nan
-TABLE = pd.DataFrame({"gain": [2.0]})
+PRIOR = scipy.stats.norm(2.0)
 
 SPECIAL_VALUES = {
     "cholesky": (from_jax, jnp.linalg.cholesky, [[1, 0], [0, NAN]]),
@@ -40,10 +40,10 @@ def test_a_weak_example_beside_a_narrow_array_calls_the_function_twice():
     assert len(calls) == 1
 
 
-def test_a_changed_global_data_frame_passes(monkeypatch):
-    inputs = {"model": eqx.nn.Lambda(lambda x: x * float(TABLE.iloc[0, 0])), "x": np.float32(1)}
+def test_a_changed_global_distribution_passes(monkeypatch):
+    inputs = {"model": eqx.nn.Lambda(lambda x: x * float(PRIOR.mean())), "x": np.float32(1)}
     graph = ls.from_jax(lambda model, x: model(x), **inputs)
-    monkeypatch.setitem(globals(), "TABLE", 2 * TABLE)
+    monkeypatch.setitem(globals(), "PRIOR", scipy.stats.norm(4.0))
     with contextlib.suppress(ls.RunFailed):
         assert ls.run_local(graph, inputs) == 4
 

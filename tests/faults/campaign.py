@@ -38,6 +38,7 @@ def inject(scene, recorder, name, seconds):
     healed = wait_until(scene.cluster.is_whole, HEALING_SECONDS)
     problems = scene.cluster.new_crashes() + ([] if healed else [f"it wasn't whole after {HEALING_SECONDS} s"])
     fields = {"kind": name, "scope": KINDS[name].scope, "victim": victim, "problems": problems}
+    fields["stops_store"] = KINDS[name].stops_store
     has_hit = scheduler.host in re.findall(r"[\d.]+", victim)
     fields["hit_scheduler"] = has_hit or not healed or scene.cluster.scheduler() is not scheduler
     strikes = [struck, undone] if KINDS[name].strikes_twice else [struck]

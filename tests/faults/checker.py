@@ -6,7 +6,8 @@ If you cause the faults yourself, give each a line in the record's faults.jsonl,
     {"op": "fault", "kind": "power cut", "scope": "majority", "start": 1800000000.0, "end": 1800000020.0}
 
 The scope selects the timeout: `worker`, `coordinator`, or none for `majority` and `space`. A coordinator's fault
-that left the scheduler alone should say `"hit_scheduler": false`.
+that left the scheduler alone should say `"hit_scheduler": false`, and one that took most storage nodes
+`"stops_store": true`.
 """
 
 import argparse
@@ -347,12 +348,15 @@ def hits_scheduler(fault):
     return fault["scope"] != "worker" and (fault["scope"] != "coordinator" or fault.get("hit_scheduler", True))
 
 
+def timeout_of(fault):
+    return WORKER_TIMEOUT if fault["scope"] == "worker" else SCHEDULER_TIMEOUT
+
+
 def spans_of(fault):
     """When it struck, and when the runs that it touched must be back."""
     if fault["scope"] in ("majority", "space"):
         return [(fault["start"], fault["end"] + SCHEDULER_TIMEOUT)]
-    timeout = SCHEDULER_TIMEOUT if fault["scope"] == "coordinator" else WORKER_TIMEOUT
-    return [(time, time + timeout) for time in fault.get("strikes", [fault["start"]])]
+    return [(time, time + timeout_of(fault)) for time in fault.get("strikes", [fault["start"]])]
 
 
 def extended(deadline, spans):
@@ -401,12 +405,13 @@ def outlives_scheduler(history):
     """An attempt that is iterating when a coordinator fails goes on, unless another fault or its owner ends it.
 
     A scheduler may also fail after it has stopped an attempt for a move, and before it has recorded that. No client
-    can tell, so for each move that was recorded around its fault, one attempt may be found gone.
+    can tell, so one attempt may be found gone for each move that was recorded around its fault, or one in all if
+    the record's moves were at other times. An attempt that needs the store ends when that is down.
     """
 
     def has_other_cause(at):
-        faults = [fault for fault in history.faults if fault["scope"] == "worker"]
-        is_near = any(fault["start"] <= at <= fault["end"] + WORKER_TIMEOUT for fault in faults)
+        faults = [fault for fault in history.faults if fault["scope"] == "worker" or fault.get("stops_store")]
+        is_near = any(fault["start"] <= at <= fault["end"] + timeout_of(fault) for fault in faults)
         return is_near or history.under(["majority", "space"], at, at)
 
     def was_wanted(run, failure):
@@ -428,7 +433,7 @@ def outlives_scheduler(history):
         start, end = fault["start"], fault["end"] + SCHEDULER_TIMEOUT
         causes = {(run, at): cause for (run, since, at), cause in lost.items() if since < start <= at <= end}
         gone = sum(cause == NOT_ADOPTED for cause in causes.values())
-        moved = sum(start - SCHEDULER_TIMEOUT <= at <= end for _, at in moves)
+        moved = sum(start - SCHEDULER_TIMEOUT <= at <= end for _, at in moves) or bool(moves)
         for (run, at), cause in causes.items():
             if cause != NOT_ADOPTED or gone > moved:
                 yield f"run {run} lost an attempt to a coordinator's fault, at {at:.1f}: {cause}"

@@ -29,14 +29,16 @@ class Kind(NamedTuple):
     seconds: float  # Past that timeout, where the run must not wait for the fault to end.
     quiet_after: float  # So that the next fault doesn't excuse a slow recovery.
     strikes_twice: bool  # Undoing it kills processes too.
+    stops_store: bool  # It kills all storage nodes, though too briefly for the timeouts of a lost majority.
 
 
 KINDS = {}
 
 
-def fault(scope, seconds, quiet_after=0, strikes_twice=False):
+def fault(scope, seconds, quiet_after=0, strikes_twice=False, stops_store=False):
     def register(function):
-        KINDS[function.__name__] = Kind(contextlib.contextmanager(function), scope, seconds, quiet_after, strikes_twice)
+        inject = contextlib.contextmanager(function)
+        KINDS[function.__name__] = Kind(inject, scope, seconds, quiet_after, strikes_twice, stops_store)
         return function
 
     return register
@@ -299,13 +301,13 @@ def _wrongly_dated(machines, offset):
         machine.start()
 
 
-@fault("coordinator", 5, strikes_twice=True)
+@fault("coordinator", 5, strikes_twice=True, stops_store=True)
 def clocks_ahead(scene):
     """By more than runs and uploads are kept for. All coordinators, so that the scheduler is among them."""
     yield from _wrongly_dated(scene.cluster.coordinators, "+400d")
 
 
-@fault("coordinator", 5, strikes_twice=True)
+@fault("coordinator", 5, strikes_twice=True, stops_store=True)
 def clocks_behind(scene):
     yield from _wrongly_dated(scene.cluster.coordinators, "-400d")
 

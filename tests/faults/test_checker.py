@@ -245,11 +245,19 @@ def test_a_schedulers_fault_adds_only_its_timeout_to_a_wait(seconds, passes):
     assert broken_checks(record) == (set() if passes else {"gets_its_turn"})
 
 
-@pytest.mark.parametrize("moved_at, passes", [(100, True), (70, False)])
-def test_only_a_move_around_a_schedulers_fault_excuses_a_lost_attempt(moved_at, passes):
+@pytest.mark.parametrize("moved_at, passes", [([100, 101], True), ([100], False), ([60, 70], False)])
+def test_only_moves_around_a_schedulers_fault_excuse_two_lost_attempts(moved_at, passes):
     lose_an_attempt_to_the_scheduler(record := true_record())
-    record["stopped"]["got"]["moves"] = [{**SET_ASIDE, "at": moved_at}]
+    record["also running"] = {**record["running"], "run": "2"}
+    record["failed"]["got"]["failures"] = record["ended"]["got"]["failures"]
+    record["stopped"]["got"]["moves"] = [{**SET_ASIDE, "attempt": i, "at": at} for i, at in enumerate(moved_at)]
     assert ("outlives_scheduler" not in broken_checks(record)) == passes
+
+
+def test_an_attempt_may_end_while_the_store_is_down():
+    lose_an_attempt_to_the_scheduler(record := true_record())
+    record["fault"]["stops_store"] = True
+    assert "outlives_scheduler" not in broken_checks(record)
 
 
 @pytest.mark.parametrize("stopped_in, passes", [(1, True), (0, False)])

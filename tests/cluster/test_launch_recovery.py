@@ -142,6 +142,17 @@ def test_recoveries_of_all_coordinators_become_one(cluster):
     assert all(machine.has("first") for machine in cluster)
 
 
+def test_recoveries_that_start_together_become_one_whichever_goes_ahead(cluster):
+    kill(*cluster)
+    for machine in cluster:
+        recover(machine)
+    start(*cluster)
+    eventually(lambda: sum(machine.said("votes again") for machine in cluster) >= 2)
+    for machine in cluster:
+        machine.put(machine.host)
+    assert all(machine.has(key) for machine in cluster for key in ["first", *(each.host for each in cluster)])
+
+
 def test_a_recovery_waits_for_a_machine_that_runs_unheard(cluster):
     a, b, _ = cluster
     kill(*cluster)

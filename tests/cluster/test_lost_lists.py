@@ -17,7 +17,8 @@ def test_health_names_the_upload_only_to_an_admin_until_it_is_deleted(tmp_path):
         def warnings(user):
             return [each for each in ls.connect(cluster.url, user=user).health()["warnings"] if "collected" in each]
 
-        assert f"ada/{upload} is of an upload that is lost" in eventually(lambda: warnings("admin"))[0]
+        (warning,) = eventually(lambda: warnings("admin"))
+        assert f"ada/{upload} is of an upload that is lost; its owner must delete it" in warning
         assert "ada" not in warnings("bob")[0] and upload not in warnings("bob")[0]
         ls.connect(cluster.url, user="ada").uploads()[0].delete()
         eventually(lambda: not warnings("admin"))

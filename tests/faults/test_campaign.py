@@ -3,6 +3,7 @@
 import os
 import subprocess
 import sys
+from collections import Counter
 from pathlib import Path
 
 import pytest
@@ -31,7 +32,8 @@ def test_every_promise_holds_under_every_fault(tmp_path):
         assert exercised[part], part
     assert exercised["interrupted_on"].keys() == {"one machine", "several machines"}
     assert {"all_solvers", "row"} <= exercised["restarted_shapes"].keys()
-    assert any(tally.get("survived") for tally in exercised["scheduler_faults"].values())
+    met = sum(map(Counter, exercised["scheduler_faults"].values()), Counter())
+    assert met["survived"] > met["restarted"], "only a cancel, a time limit or a move should end an attempt meanwhile"
     assert {"Refused", "Unavailable", "RunFailed", "NotFound", "Denied"} <= exercised["errors"].keys()
 
 

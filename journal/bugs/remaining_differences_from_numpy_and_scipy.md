@@ -1,8 +1,19 @@
-# An infinity times a zero that SciPy stores (open)
+# An infinity times a zero that SciPy stores (partly open)
 
 - **Found by** a model, while it mended the neighbouring bugs. There are no scripts.
-- **Shows as** the product of `A.tocsr()`, where SciPy's own has NaN: an infinity or NaN meets a DIA matrix's zeros, or COO repeats of two signs that the traced matrix lacked.
-- **Cause.** Every matrix becomes compressed rows on its way in, without those entries.
-- **Considered, and not built.** Failing on every such `x` would stop loops that meet a NaN and then retry with a shorter step, on the ordinary stencils that `diags` makes. They are right today.
-  Giving SciPy's NaN needs a second pattern as an input, whose size isn't known while tracing for COO, and a second product. Keeping the zeros in the one pattern would make `A.tocsr() @ x` and `ilu` differ instead.
-- **Tests,** expected to fail: `tests/known_issues/test_numpy_and_scipy.py`.
+- **Showed as** the product of `A.tocsr()`, where SciPy's own has NaN: an infinity or NaN met a DIA matrix's zeros, or COO repeats of two signs that the traced matrix lacked. `A.power(-1)` left out the infinities of those zeros.
+- **Cause.** Every matrix became compressed rows on its way in, without those entries.
+- **Fix.** A traced DIA matrix already has room for its zeros. If the program never compresses it, the graph notes `with_zeros`, and a run's DIA matrix keeps them. So does a closed-over one in a product. SciPy 1.10 compresses first if `x` has columns, so the release is probed. A negative power of such a matrix is refused.
+- **Tests.** The last two in `tests/python/test_sparse_formats.py`, run with SciPy 1.10 and 1.17.
+- **Cost.** Products also multiply those zeros, as SciPy's do. A Poisson matrix of 90,000 rows gave the bits of 0.2.0 in plain steps and in `cg`, with `jacobi` and with `ilu`.
+
+## Still open
+
+The tests are in `tests/known_issues/test_numpy_and_scipy.py`, expected to fail.
+
+| Case | Why no fix fits |
+| --- | --- |
+| The traced matrix had no such zeros or repeats | The graph's shapes have no room for them, and whether `x` will hold an infinity isn't known at submission. So the matrix could only be refused, also in all the runs that are finite and right. Room in every graph would be a fourth input, which callers who send the three documented ones lack |
+| The program also uses `tocsr`, a sum, `ilu`, `ssor` or the entries, carries the matrix in a loop, or scales a closed-over one by a traced value | SciPy then has two matrices, with and without the zeros, and the graph has one pattern. Keeping the zeros in it would make `A.tocsr() @ x` and `ilu` differ instead |
+
+Failing on every `x` that isn't finite would stop loops that meet a NaN and then retry with a shorter step, on the ordinary stencils that `diags` makes. They are right today.

@@ -21,7 +21,7 @@ Each was compared on a grid of special values, and no rule was found to match. T
 
 | Differs | Why it was left |
 | --- | --- |
-| Factorisations of matrices that aren't finite | The result is whatever LAPACK's loops leave: `eigvalsh` of `[[nan, 1], [0, 0]]` gives two finite numbers. Failing the run would break programs that discard the NaN of a failed `cholesky` |
+| Factorisations of matrices that aren't finite | The result is whatever LAPACK's loops leave: `eigvalsh` of `[[nan, 1], [0, 0]]` gives two finite numbers. Failing the run would break programs that discard the NaN of a failed `cholesky`. On 18 symmetric matrices with a NaN or an infinity, `cholesky` differed from JAX's for 5, `lu`, `qr`, `inv` and `solve` for 2 each, and `eigvalsh`, `svd` and `det` for none. Neither result was ever all finite where they differed |
 | TensorFlow's `float32` `softmax` of `[inf, 1, 2]` | With oneDNN it gives `[nan, 0, 0]`. Without, and in `float16` and `float64`, it gives three NaN, as the import does |
 | Zeros from TensorFlow's `Maximum`, `Minimum` and `Xlogy`, and overflow in `SigmoidGrad` | They depend on whether an element falls in a full vector |
-| `zeta` and `polygamma` of huge orders or arguments | The frameworks' intermediate values overflow, underflow or cancel. JAX's `zeta(1e10, 1)` is NaN, and the import's is 1 |
+| `zeta` and `polygamma` of huge orders or arguments, or below about -10 | The frameworks' intermediate values overflow, underflow or cancel, or their series stop early. JAX's `zeta(1e10, 1)` is NaN, and the import's is 1. JAX's `zeta(2, -20.25)` is -0.048, and SciPy's, the import's and TensorFlow's in `float64` are 19.69. On a grid of 224 points in both precisions, the import had SciPy's value wherever it differed, but for orders of 1e10 or more and for terms that cancel at -1000.5. Matching would turn right values into wrong ones |

@@ -10,7 +10,7 @@
 - **Cost.** The notes are more entries in the graph file's list of sparse arguments, which earlier builds ignore. Saved graphs have none, and must be traced again.
   `abs` and `power` of a COO argument now sort once, as for CSR. So does `astype` to integers, or from bools and small integers. `A.data` of a BSR or DIA matrix needs `tocsr()`.
 - **Not chosen.** Keeping COO's repeats would make products slower, and part graphs from the Matrix Market files that they were traced with. Giving the sorted order after `abs(A)` would silently change programs that pass `with_data` their own order.
-- **Limit.** An infinity times a repeated entry of two signs fails the run only if the traced matrix had such an entry. Otherwise, and for a DIA matrix's zeros, the product is that of `A.tocsr()`, where SciPy's own may be NaN.
+- **Limit.** An infinity times a repeated entry of two signs fails the run only if the traced matrix had such an entry. [The rest, and a DIA matrix's zeros,](remaining_differences_from_numpy_and_scipy.md) are partly open.
 - **Further finds,** by an independent tester (a model), tested in the same file. In `scaled_sparse_lists_other_entries`, SciPy 1.10's `multiply` by a number goes through `tocsr`; the release is now probed, as for arrays.
   In `sparse_update_misses_its_alias`, LIL's `+=` and a CSC matrix's `T.tocsr()` share memory in SciPy; the old name is now refused.
   In `dia_keeps_entries_that_became_zero`, SciPy drops entries that the program made zero; a run that lists them now fails, if the traced matrix was DIA.

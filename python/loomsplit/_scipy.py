@@ -106,9 +106,9 @@ def has_cancelling_repeats(matrix: Any) -> bool:
     return bool(((sums.imag > 1) & (abs(sums.real) != sums.imag)).any())
 
 
-def with_its_zeros(matrix: Any) -> Any:
+def with_its_zeros(matrix: Any, dtype: DType | None = None) -> Any:
     """As `as_csr` of a DIA matrix, which would drop the zeros that its `nnz` counts."""
-    numbered = _rebuilt(matrix, None)
+    numbered = _rebuilt(matrix, dtype)
     data, numbered.data = numbered.data, np.arange(1, numbered.data.size + 1).reshape(numbered.data.shape)
     csr = numbered.tocsr()
     csr.data = data.ravel()[csr.data - 1]

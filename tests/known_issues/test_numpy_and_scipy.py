@@ -26,7 +26,8 @@ def test_infinity_times_coo_repeats_is_not_nan():
 
 @known_issue
 def test_infinity_times_dia_zero_is_not_nan():
-    assert_same_or_refused(lambda A, x: A @ x, A=scipy.sparse.diags([[0.0, 1.0]], [0]), x=np.array([np.inf, 1]))
+    A, x = scipy.sparse.diags([[0.0, 1.0]], [0]), np.array([np.inf, 1])
+    assert_same_or_refused(lambda A, x: A @ x, example={"A": A.tocsr(), "x": x}, A=A, x=x)
 
 
 @known_issue

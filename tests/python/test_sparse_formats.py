@@ -214,3 +214,24 @@ def test_what_only_some_formats_truncate_share_or_drop(statements, dtype):
             answered.add(later)
             np.testing.assert_array_equal(got["y"], program(**inputs(later))["y"], f"{traced}, then {later}")
     assert "coo" in answered
+
+
+STENCIL, SPIKE = sp.diags([[1.0, 0], [2.0, 3, 4], [5.0, 0]], [-1, 0, 1]), np.array([1, 2, np.inf])
+
+
+@pytest.mark.parametrize("program", [
+    lambda A, x: A @ x, lambda A, x: x @ A, lambda A, x: (-2 * abs(A).T) @ x, lambda A, x: (A * x[2]).toarray(),
+    lambda A, x: A @ (x[:, None] * np.ones(2)), lambda A, x: A @ x[:, None], lambda A, x: STENCIL @ x,
+    lambda A, x: x @ STENCIL, lambda A, x: STENCIL @ (x[:, None] * np.ones(2)),
+    lambda A, x: A.tocsr() @ x, lambda A, x: (A + B) @ x,
+])
+def test_an_infinity_meets_a_dia_matrixs_zeros_as_in_scipy(program):
+    graph = ls.Graph.from_bytes(ls.trace(program, A=STENCIL, x=SPIKE).to_bytes())
+    for A in (STENCIL, STENCIL.tocsr(), sp.diags([[0.0, 1], [2.0, 3, 0], [5.0, 6]], [-1, 0, 1])):
+        np.testing.assert_array_equal(ls.run_local(graph, {"A": A, "x": SPIKE}), program(A, SPIKE))
+
+
+@pytest.mark.parametrize("traced", [STENCIL, STENCIL.tocsr()])
+def test_a_dia_matrixs_zeros_have_no_negative_power(traced):
+    with pytest.raises((ls.Invalid, ls.RunFailed), match="zero"):
+        ls.run_local(ls.trace(lambda A: A.power(-1.0).tocsr().toarray(), A=traced), {"A": STENCIL})

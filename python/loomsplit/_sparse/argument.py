@@ -39,5 +39,7 @@ class SparseArgument:
 
     def descriptions(self) -> list[tuple[str, int, bool]]:
         """For the graph's list of sparse arguments, once the program is traced."""
+        if "zeros" in self._origin.traits and not self._origin.drops_zeros:
+            self._origin.notes["with_zeros"] = 0  # An infinity times those gives NaN.
         notes = [(note_name(self._name, note), number, False) for note, number in sorted(self._origin.notes.items())]
         return [(f"{self._name}_indices", self.matrix.shape[1], self._order_matters), *notes]

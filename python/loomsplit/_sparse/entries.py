@@ -125,6 +125,10 @@ class Listing(NamedTuple):
         if self.origin is not None:
             self.origin.exclude(*traits, **why)
 
+    def drop_zeros(self) -> None:
+        if self.origin is not None:
+            self.origin.drops_zeros = True
+
     def given(self, *conditions: Callable[[], None]) -> "Listing":
         return self._replace(conditions=tuple(dict.fromkeys(self.conditions + conditions)))
 

@@ -26,13 +26,13 @@ from .._matrix_class import AsMatrix, expect_no_column
 from .._reductions import accumulable
 from .._scipy import (
     REPEATS_HAVE_NO_PLACE, as_csr, count_repeats, entry_places, is_array_class, is_scipy_sparse, is_sparse,
-    listed_format,
+    listed_format, with_its_zeros,
 )
 from .._shapes import arange, broadcast_to, ones, pad, zeros
 from .._tracing import user_operator
 from ..errors import Invalid, InvalidType
 from .entries import Entries, Gaps, Listing, RowTie, Tie
-from .origin import Origin, format_of_dia, sorts_coo_by_columns
+from .origin import Origin, format_of_dia, multiplies_dia_zeros, sorts_coo_by_columns
 from .pattern import Pattern, rises, union
 from .protocols import Protocols, refuse
 
@@ -109,6 +109,7 @@ class SparseMatrix(Protocols):
 
     @property
     def pattern(self) -> Pattern:
+        self._listing.drop_zeros()
         return self._pattern
 
     @property
@@ -294,6 +295,8 @@ class SparseMatrix(Protocols):
     def power(self, exponent: ArrayLike) -> SparseMatrix:
         """Of each entry."""
         p = _scalar(exponent)
+        if not isinstance(p, Array) and p <= 0:
+            self._listing.exclude("zeros")
         if isinstance(p, Array) or p <= 0:
             # SciPy drops the entries that cancel in a sum, so whether it would give an infinity can't be known.
             zeros_held = _derived(Array.any, self._mapped_by_cell(equal, 0)._values())
@@ -411,6 +414,7 @@ class SparseMatrix(Protocols):
     def _new_listing(self) -> Listing:
         """For the entries in a new order. SciPy drops a DIA matrix's zeros on the way."""
         own = self._listing
+        own.drop_zeros()
         listing = Listing().given(*own.conditions, *[] if own.origin is None else [own.origin.exclude_filled])
         if own.may_be_emptied:
             return listing.given(self.copy()._expect_not_emptied)
@@ -428,6 +432,7 @@ class SparseMatrix(Protocols):
             check(_derived(Array.any, self.stored), _EMPTIED)
 
     def _expect_scipys_cells(self, in_order: bool = True) -> None:
+        self._listing.drop_zeros()
         self._expect_not_emptied()
         for expect in self._listing.conditions:
             expect()
@@ -653,6 +658,8 @@ class SparseMatrix(Protocols):
         """Each row's products are added in their stored order, whichever of these ways is taken."""
         if self.dtype == x.dtype == BOOL:
             return self._times(x.astype(INT64)).astype(BOOL)
+        if self._listing.kind == "dia" and not multiplies_dia_zeros(x.shape):
+            self._listing.drop_zeros()
         data = self._promoted(x.dtype).stored
         if self._gaps is not None and is_inexact(x.dtype):
             check(isfinite(x) | self._columns_without(self._gaps).reshape(len(x), *[1] * (x.ndim - 1)), _MEETS_A_GAP)
@@ -730,7 +737,9 @@ def sparse_product(a: Any, b: Any) -> Array:
     if is_scipy_sparse(matrix):
         dtype = promote_pair(matrix.dtype, inexact(x.dtype) if is_half(x.dtype) else x.dtype)
         csr = as_csr(matrix, dtype)
-        listing = Listing(origin=Origin(matrix, csr))
+        listing = Listing(origin=(origin := Origin(matrix, csr)))
+        if "zeros" in origin.traits and multiplies_dia_zeros(x.shape if is_sparse(a) else x.shape[::-1]):
+            csr = with_its_zeros(matrix, dtype)
         matrix = (_of_csr(csr) if is_sparse(a) else _of_csr(csr.T.tocsr()).T)._with(_listing=listing)
     if not is_sparse(a):
         matrix, x = matrix.T, x.T
@@ -752,6 +761,8 @@ def _combined(function: Callable[[Any, Any], Array], a: Any, b: Any) -> SparseMa
     a, b = as_matrix(a), as_matrix(b)
     if a.shape != b.shape:
         raise Invalid(f"{a!r} and {b!r} must have the same shape")
+    for term in (a, b):
+        term._listing.drop_zeros()
     by_columns, (a, b) = a._compression() == "csc", (a._promoted(b.dtype), b._promoted(a.dtype))
     # SciPy lists the sum in the order of its cells only if both terms are listed so.
     listing = a._listing.given(*b._listing.conditions, a._expect_canonical, b._expect_canonical)

@@ -37,6 +37,7 @@ class Origin:
         self.format: str = matrix.format
         self.nnz: int = max(matrix.nnz, csr.nnz) if self.format in ("coo", "dia") else csr.nnz
         self.traits, self.notes = {self.format}, dict[str, int]()
+        self.drops_zeros = False  # The program uses it somewhere without the zeros that a DIA matrix stores.
         if self.nnz > csr.nnz:
             self.traits.add("zeros" if self.format == "dia" else "repeats")
         if "repeats" in self.traits and has_cancelling_repeats(matrix):
@@ -84,6 +85,8 @@ def fitted(name: str, matrix: Any, entries: int, notes: Mapping[str, int]) -> tu
     if matrix.format == "dia" and csr.nnz != entries and not has_spares:
         if (filled := with_its_zeros(matrix)).nnz == entries:
             traits.add("filled")
+    elif matrix.format == "dia" and note("with_zeros") is not None:
+        csr = filled if (filled := with_its_zeros(matrix)).nnz <= entries else csr
     if any(key.startswith(note_name(name, "")) for key in notes):
         origin = Origin(matrix, csr)
         _expect_notes(origin, origin.traits | traits, note)
@@ -93,6 +96,12 @@ def fitted(name: str, matrix: Any, entries: int, notes: Mapping[str, int]) -> tu
 def format_of_dia(operation: Callable[[Any], Any]) -> str:
     """What it makes of a DIA matrix. SciPy's releases differ."""
     return str(operation(sys.modules["scipy.sparse"].dia_matrix(np.eye(2))).format)
+
+
+def multiplies_dia_zeros(shape: tuple[int, ...]) -> bool:
+    """By an array of that shape. Some of SciPy's releases compress the matrix first, if the array has columns."""
+    zero = sys.modules["scipy.sparse"].dia_matrix((np.zeros((1, 1)), [0]), (1, 1))
+    return bool(np.isnan(zero @ np.full((1, *(min(size, 2) for size in shape[1:2])), np.nan)).any())
 
 
 def sorts_coo_by_columns() -> bool:

@@ -50,6 +50,9 @@ An independent tester (a model) found these with `static_check_misses_modules_an
 | A setting that a function imports itself | Only globals were followed | That module counts likewise. A run imports it if it isn't loaded yet, but only where the given function's own code names it |
 | A global that a constructor or a field's factory reads, when the function makes such an object | No constructor's globals counted | They count if reached code calls the class by name, and those of `__post_init__` also if it calls `replace` |
 
+- **Regression.** The tester found with `static_method_call_counts_as_constructor` that `Net.act(x)` passed for a call of `Net`, so that a second instance was refused. Only the last name counts now, and a class method that calls its class.
+- **Still open:** a class that is called under a variable's name, as in `self.kind()`, and `os.environ`. Counting the constructor of every class at hand, or the whole environment, would refuse a second instance or another process (`test_a_class_in_a_variable_misses_its_constructors_globals`, expected to fail).
+
 ## Libraries' objects
 
 A changed global `DataFrame` gave the old values, since no library's object counted. Now pandas' tables, SciPy's matrices, masked and object arrays, deques, slices, dates and paths count by value, and other objects by their public arrays (`test_a_setting_counts_wherever_it_is_kept`).

@@ -168,12 +168,12 @@ def names_used(code: types.CodeType, scope: Mapping[str, Any], is_library: Calla
 
 
 def names_called(code: types.CodeType, scope: Mapping[str, Any]) -> Iterator[str]:
-    """Those in `a.b(...)`, which start where a call's text does. A global class goes by its own name."""
+    """The `b` of `a.b(...)`: the last that starts where a call's text does. A global class goes by its own name."""
     for steps in map(_steps, _codes(code)):
         starts = {step.positions[::2] for step in steps if step.opname.startswith("CALL") and step.positions}
-        for step in steps:
+        for step, after in zip(steps, steps[1:]):
             is_name = step.opname in ("LOAD_GLOBAL", *_LOAD_LOCAL, *_LOAD_ATTRIBUTE)
-            if is_name and step.positions and step.positions[::2] in starts:
+            if is_name and after.opname not in _LOAD_ATTRIBUTE and step.positions and step.positions[::2] in starts:
                 value = scope.get(step.argval) if step.opname == "LOAD_GLOBAL" else None
                 yield value.__name__ if isinstance(value, type) else step.argval
 

@@ -291,6 +291,18 @@ class Fluid:
     def __init__(self):
         self.nu = NU
 
+    @classmethod
+    def create(cls):
+        return cls()
+
+    @classmethod
+    def halved(cls, x):
+        return cls.same(x) / 2
+
+    @staticmethod
+    def same(x):
+        return x
+
 
 class Water(Fluid):
     pass
@@ -318,6 +330,7 @@ class Steam(eqx.Module):
 @pytest.mark.parametrize("force", [
     lambda x: Fluid().nu * x, lambda x: Water().nu * x, lambda x: Oil().nu * x, lambda x: Air().nu * x,
     lambda x: Steam().nu * x, lambda x, steam=Steam(): dataclasses.replace(steam).nu * x,
+    lambda x: Water.create().nu * x,
 ])
 def test_the_globals_of_a_constructor_count_if_it_is_called(force, monkeypatch):
     graph = imported(call, model := eqx.nn.Lambda(force))
@@ -327,6 +340,6 @@ def test_the_globals_of_a_constructor_count_if_it_is_called(force, monkeypatch):
 
 
 def test_the_globals_of_a_constructor_are_idle_if_its_class_is_only_named(monkeypatch):
-    graph = imported(call, model := eqx.nn.Lambda(lambda x: x * isinstance(x, (Air, Fluid))))
+    graph = imported(call, model := eqx.nn.Lambda(lambda x: Fluid.same(x) + Fluid.halved(x) * isinstance(x, Air)))
     monkeypatch.setitem(globals(), "NU", 3.0)
     assert_runs(graph, model)

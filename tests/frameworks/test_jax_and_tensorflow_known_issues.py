@@ -16,7 +16,7 @@ import loomsplit as ls
 
 pytestmark = pytest.mark.xfail(reason="a known issue", strict=False)
 INF, NAN = np.inf, np.nan
-PRIOR = scipy.stats.norm(2.0)
+PRIOR, GAIN = scipy.stats.norm(2.0), 2.0
 
 SPECIAL_VALUES = {
     "cholesky": (from_jax, jnp.linalg.cholesky, [[1, 0], [0, NAN]]),
@@ -44,6 +44,19 @@ def test_a_changed_global_distribution_passes(monkeypatch):
     inputs = {"model": eqx.nn.Lambda(lambda x: x * float(PRIOR.mean())), "x": np.float32(1)}
     graph = ls.from_jax(lambda model, x: model(x), **inputs)
     monkeypatch.setitem(globals(), "PRIOR", scipy.stats.norm(4.0))
+    with contextlib.suppress(ls.RunFailed):
+        assert ls.run_local(graph, inputs) == 4
+
+
+class Amplifier:
+    def __init__(self):
+        self.gain = GAIN
+
+
+def test_a_class_in_a_variable_misses_its_constructors_globals(monkeypatch):
+    inputs = {"model": eqx.nn.Lambda(lambda x, kind=Amplifier: x * kind().gain), "x": np.float32(1)}
+    graph = ls.from_jax(lambda model, x: model(x), **inputs)
+    monkeypatch.setitem(globals(), "GAIN", 4.0)
     with contextlib.suppress(ls.RunFailed):
         assert ls.run_local(graph, inputs) == 4
 

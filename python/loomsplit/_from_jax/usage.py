@@ -89,9 +89,16 @@ class Survey:
         self._imports.update(modules_imported(code, scope))
         self._caches += [(name, scope) for name in caches_filled(code, scope)]
 
+    def _is_built(self, kind: type) -> bool:
+        """By a call of the class, or of a class method that calls it."""
+        members = [x for base in kind.__mro__ for name, x in vars(base).items() if name in self._callees]
+        codes = [getattr(x.__func__, "__code__", None) for x in members if isinstance(x, classmethod)]
+        builds = any(code and code.co_argcount and code.co_varnames[0] in names_called(code, {}) for code in codes)
+        return builds or kind.__name__ in self._callees
+
     def _constructors_called(self, kind: type) -> Iterator[tuple[str, types.FunctionType]]:
         on_copies = {"__post_init__"} if self._names & _REPLACING else set()
-        names = CONSTRUCTORS if kind.__name__ in self._callees else on_copies
+        names = CONSTRUCTORS if self._is_built(kind) else on_copies
         for base, name in itertools.product(kind.__mro__, names):
             own = method_of(vars(base).get(name))
             if isinstance(own, types.FunctionType) and not is_library(base.__module__):

@@ -8,16 +8,22 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/pages.h"
 
 namespace loomsplit::runtime {
 
 struct AlignedDelete {
-  void operator()(char* data) const { ::operator delete[](data, std::align_val_t{64}); }
+  void operator()(char* data) const {
+    give_back_pages({data, bytes});
+    ::operator delete[](data, std::align_val_t{64});
+  }
+
+  uint64_t bytes = 0;
 };
 using AlignedBytes = std::unique_ptr<char[], AlignedDelete>;
 
 inline AlignedBytes allocate_aligned(uint64_t bytes) {
-  return AlignedBytes(static_cast<char*>(::operator new[](bytes, std::align_val_t{64})));
+  return {static_cast<char*>(::operator new[](bytes, std::align_val_t{64})), {bytes}};
 }
 
 /// Slots share a buffer instead of copying it. A block may overwrite one that only it can still read.

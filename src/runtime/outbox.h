@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/pages.h"
 #include "runtime/executor.h"
 #include "runtime/wire.h"
 
@@ -38,6 +39,8 @@ class Outbox {
 
  private:
   struct Packet {
+    ~Packet() { give_back_pages({bytes.data(), bytes.capacity()}); }
+
     Bytes bytes;
     bool has_value = false;
     bool listed = false;

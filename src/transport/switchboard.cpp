@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/pages.h"
 #include "transport/system.h"
 
 namespace loomsplit::transport {
@@ -386,7 +387,11 @@ bool Switchboard::deliver_held(Lock& lock) {
   std::rotate(due, due + 1, communicators_.end());  // The others are next.
   lock.unlock();
   if (options_.on_long_delivery) options_.on_long_delivery(true);
-  for (CommunicatorState::Held& held : packets) receiver.receive(held.from, std::exchange(held.packet, {}));
+  for (CommunicatorState::Held& held : packets) {
+    Bytes packet = std::move(held.packet);
+    receiver.receive(held.from, packet);
+    give_back_pages(packet);
+  }
   if (options_.on_long_delivery) options_.on_long_delivery(false);
   lock.lock();
   delivering_to_ = nullptr;

@@ -28,5 +28,6 @@ These were mended later. Their tests are in `tests/python/test_result_classes.py
 | `RecursionError` for about a hundred objects linked through sets or keys, or through a closure's list (a regression) | The hash recursed along links | It keeps a stack, and gives the same digests. What lies behind a set is walked breadth first, so the set's order doesn't matter |
 | `from_jax` refused a model that names a `jax.random.key` (`model_with_a_random_key_cannot_be_imported`, a regression) | The key's data were read while JAX was tracing | They are read eagerly (`test_a_model_may_name_a_random_key`, in `tests/frameworks`) |
 
-`graph_identity` is a new optional field of a submission. The command line doesn't send it, so for such a graph a retry must come from the same kind of client.
+`graph_identity` is a new optional field of a submission. The command line doesn't send it, so at first a key from Python was refused there, and the reverse. An independent tester (a model) showed that regression with `key_differs_between_python_and_cli`.
+Now half of a submission's fingerprint goes by the graph's bytes and half by its identity, and either may match (`test_a_key_holds_between_python_and_the_command_line`). Without an identity it is the one that 0.2.0 stored. A match now rests on 128 bits, among the submissions of one user's key.
 Sets of a user's objects have new digests, so a model whose static parts hold one must be imported again.

@@ -66,7 +66,7 @@ struct Submission {
   SmallInputs small_inputs;
   /// An input is gone, so this may only give the key's run, and must start none.
   bool only_repeats = false;
-  /// What the key goes by in place of the graph's bytes, if those hold notes that may differ in a retry.
+  /// What the key may go by in place of the graph's bytes, if those hold notes that may differ in a retry.
   std::optional<store::Digest> graph_identity;
 
   void serialize(auto& archive) { archive(graph, inputs, options, key); }

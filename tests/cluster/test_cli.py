@@ -1,6 +1,7 @@
 """The command line's client side, on a cluster."""
 
 import functools
+import collections
 import json
 import os
 import pty
@@ -104,3 +105,20 @@ def test_run_follows_the_log_and_shows_scalars(cli, tmp_path, where):
     ls.trace(count, x=0.0).save(tmp_path / "count.graph")
     lines = cli("run", "count.graph", "-i", "x=6", "-o", "out.npz", "--follow", *where).stdout.splitlines()
     assert lines[:2] + lines[-1:] == ["halve 0  x = 6", "halve 1  x = 3", "  x: float64[] = 1.5"]
+
+
+def test_a_key_holds_between_python_and_the_command_line(cli, cluster, tmp_path):
+    state = collections.namedtuple("State", "x")(np.ones(3))
+    graph = ls.trace(lambda state: state.x + 1, state=state)
+    graph.save(tmp_path / "record.graph")
+    np.savez(tmp_path / "state.npz", **{"state.x": state.x})
+
+    def command(key):
+        return cli("submit", "record.graph", "-i", "state.npz", "--key", key, url=cluster.url).stdout.strip()
+
+    def python(key):
+        return str(cluster.submit(graph, {"state": state}, key=key).id)
+
+    assert python("python first") == command("python first") != command("python last") == python("python last")
+    with pytest.raises(ls.Refused, match="other inputs"):
+        cluster.submit(graph, {"state.x": 2 * state.x}, key="python first")

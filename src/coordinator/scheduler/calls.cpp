@@ -1,5 +1,7 @@
 #include "coordinator/scheduler/calls.h"
 
+#include <algorithm>
+
 #include "base/codec.h"
 #include "store/digest.h"
 
@@ -8,13 +10,24 @@ namespace {
 
 constexpr size_t kMaxKeyBytes = 256;
 constexpr double kMaxSeconds = 1e9;
+constexpr size_t kHalf = sizeof(store::Digest) / 2;
 
+/// Only some clients send the graph's identity. So the first half goes by its bytes, and only the second by that.
 store::Digest fingerprint_of(Submission submission) {
-  if (submission.graph_identity) submission.graph = {{{*submission.graph_identity, 0}}};
-  return store::digest_of(codec::encode(submission));
+  const store::Digest by_bytes = store::digest_of(codec::encode(submission));
+  if (!submission.graph_identity) return by_bytes;
+  submission.graph = {{{*submission.graph_identity, 0}}};
+  store::Digest fingerprint = store::digest_of(codec::encode(submission));
+  std::copy_n(by_bytes.begin(), kHalf, fingerprint.begin());
+  return fingerprint;
 }
 
 }  // namespace
+
+bool is_same_submission(const store::Digest& a, const store::Digest& b) {
+  return std::equal(a.begin(), a.begin() + kHalf, b.begin()) ||
+         std::equal(a.begin() + kHalf, a.end(), b.begin() + kHalf);
+}
 
 void check_time_limit(std::optional<double> seconds) {
   if (!seconds) return;

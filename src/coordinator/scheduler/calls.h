@@ -356,6 +356,8 @@ using Reply =
 
 /// Checks the submission's options, and gives it an inline document. Throws `invalid`.
 NewRun make_new_run(Submission submission);
+/// By the fingerprints of two `NewRun`s.
+bool is_same_submission(const store::Digest& a, const store::Digest& b);
 void check_time_limit(std::optional<double> seconds);
 
 Bytes encode(const Request& request);

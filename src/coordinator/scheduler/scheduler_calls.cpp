@@ -65,7 +65,7 @@ std::monostate Scheduler::answer(const Caller& caller, call::Foresee& foresee) {
 
 RunId Scheduler::accept(const std::string& user, NewRun submission) {
   if (const RunRecord* earlier = context_.registry.find(user, submission.key)) {
-    if (earlier->fingerprint == submission.fingerprint) return earlier->id;
+    if (is_same_submission(earlier->fingerprint, submission.fingerprint)) return earlier->id;
     fail(ErrorKind::refused, "the key '{}' belongs to run {}, which has another graph, other inputs or other options",
          submission.key, earlier->id);
   }

@@ -25,3 +25,5 @@ The first `gets_its_turn` allowed 30 s for any wait, and the first `outlives_sch
 - One attempt was found gone. Its scheduler had stopped it to set it aside, and lost the store before it could record that. The run resumed from its checkpoint within the 10 s.
 
 Both checks were new, and had never been part of the project in their first form.
+
+The second versions were too loose, and [have been tightened](changed_tests_checked.md#the-fault-suite).

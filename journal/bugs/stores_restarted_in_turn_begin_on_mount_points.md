@@ -4,6 +4,6 @@
 - **Shows as** an acknowledged upload that vanishes under the mounts. All stores' disks had dropped out, and the machines were restarted one at a time.
 - **Cause.** The earlier fix supposed that a node answers only if it has its disk. That holds at its start, but not if the disk leaves later.
 - **Fix.** An empty node asks the others for a chunk that doesn't exist. Only a node with its disk says that it has no copy.
-- **Test.** `test_a_running_store_whose_disk_is_away_lets_no_other_begin_empty`.
+- **Test.** `test_a_running_store_whose_disk_is_away_lets_no_other_begin_empty` (since replaced by `test_a_store_that_crashes_on_a_bare_mount_point_begins_no_other`).
 - **Cost.** None measured.
 - **Since replaced** by [labels on the stores](missing_disks_that_go_unnoticed.md), with tests of their own.

@@ -15,8 +15,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::chrono::seconds kLookupTimeout{5};
-
 sockaddr* generic(auto& address) { return reinterpret_cast<sockaddr*>(&address); }
 
 }  // namespace
@@ -28,7 +26,7 @@ std::string host_name() {
 }
 
 std::string address_towards(const net::Address& remote) {
-  net::Endpoint endpoint = net::resolve(remote, kLookupTimeout);
+  net::Endpoint endpoint = net::resolve(remote, net::kLongestLookup);
   const Descriptor probe(socket(endpoint.storage.ss_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   if (connect(probe.get(), generic(endpoint.storage), endpoint.size) != 0) {
     fail(ErrorKind::unavailable, "there is no route to {}: {}", remote.host, std::strerror(errno));
@@ -46,7 +44,7 @@ PortReservation::PortReservation(const net::Address& address, Duration patience)
       std::this_thread::sleep_for(std::chrono::milliseconds(20));
     }
   };
-  net::Endpoint endpoint = net::resolve(address, kLookupTimeout);
+  net::Endpoint endpoint = net::resolve(address, net::kLongestLookup);
   socket_ = Descriptor(socket(endpoint.storage.ss_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
   const int on = 1;
   setsockopt(socket_.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);

@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <atomic>
 #include <cstring>
+#include <map>
+#include <mutex>
 #include <thread>
 #include <vector>
 
@@ -40,21 +42,54 @@ Descriptor open_socket(const Endpoint& endpoint) {
   return socket;
 }
 
-/// Returns getaddrinfo's code.
-int look_up(const Address& address, int flags, size_t turn, Endpoint& endpoint) {
-  const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
-  const char* host = address.host == "localhost" ? "127.0.0.1" : address.host.c_str();
+/// Gives the host's addresses, IPv4 first. Returns getaddrinfo's code.
+int look_up(const std::string& host, int flags, std::vector<Endpoint>& endpoints) {
+  const addrinfo hints{.ai_flags = flags, .ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
-  if (const int code = ::getaddrinfo(host, std::to_string(address.port).c_str(), &hints, &found)) return code;
-  std::vector<const addrinfo*> all;
-  for (const addrinfo* each = found; each != nullptr; each = each->ai_next) all.push_back(each);
-  std::ranges::stable_partition(all, [](const addrinfo* each) { return each->ai_family == AF_INET; });
-  const addrinfo* const chosen = all[turn % all.size()];
-  std::memcpy(&endpoint.storage, chosen->ai_addr, chosen->ai_addrlen);
-  endpoint.size = chosen->ai_addrlen;
+  if (const int code = ::getaddrinfo(host == "localhost" ? "127.0.0.1" : host.c_str(), nullptr, &hints, &found))
+    return code;
+  for (const addrinfo* each = found; each != nullptr; each = each->ai_next)
+    std::memcpy(&endpoints.emplace_back(Endpoint{.size = each->ai_addrlen}).storage, each->ai_addr, each->ai_addrlen);
   ::freeaddrinfo(found);
+  std::ranges::stable_partition(endpoints, [](const Endpoint& each) { return each.storage.ss_family == AF_INET; });
   return 0;
 }
+
+Endpoint with_port(Endpoint endpoint, uint16_t port) {
+  static_assert(offsetof(sockaddr_in, sin_port) == offsetof(sockaddr_in6, sin6_port));
+  reinterpret_cast<sockaddr_in&>(endpoint.storage).sin_port = htons(port);
+  return endpoint;
+}
+
+/// The latest answer for each name, however late it came. Thread-safe.
+class KnownHosts {
+ public:
+  /// Never destroyed, since lookups may outlive `main`.
+  static KnownHosts& get() {
+    static auto* const hosts = new KnownHosts;
+    return *hosts;
+  }
+
+  /// Returns getaddrinfo's code. A name server that fails says nothing against its last answer.
+  int refresh(const std::string& host) {
+    std::vector<Endpoint> found;
+    const int code = look_up(host, 0, found);
+    const std::lock_guard lock(mutex_);
+    if (code == 0) endpoints_[host] = std::move(found);
+    if (code == EAI_NONAME) endpoints_.erase(host);
+    return code;
+  }
+
+  std::optional<Endpoint> find(const std::string& host, size_t turn) {
+    const std::lock_guard lock(mutex_);
+    const auto known = endpoints_.find(host);
+    return known == endpoints_.end() ? std::nullopt : std::optional(known->second[turn % known->second.size()]);
+  }
+
+ private:
+  std::mutex mutex_;
+  std::map<std::string, std::vector<Endpoint>> endpoints_;
+};
 
 Address address_of(int fd, int (*get_name)(int, sockaddr*, socklen_t*)) {
   Endpoint endpoint{.size = sizeof endpoint.storage};
@@ -71,34 +106,37 @@ Address address_of(int fd, int (*get_name)(int, sockaddr*, socklen_t*)) {
 }  // namespace
 
 std::optional<Endpoint> resolve_at_once(const Address& address) {
-  if (Endpoint endpoint; look_up(address, AI_NUMERICHOST, 0, endpoint) == 0) return endpoint;
-  return std::nullopt;
+  std::vector<Endpoint> found;
+  if (look_up(address.host, AI_NUMERICHOST, found) != 0) return std::nullopt;
+  return with_port(found.front(), address.port);
 }
 
 Endpoint resolve(const Address& address, Duration timeout, const std::stop_token& stop, size_t turn) {
   if (const auto endpoint = resolve_at_once(address)) return *endpoint;
 
+  constexpr Duration kWaitForNews = std::chrono::milliseconds(500);
+  KnownHosts& known = KnownHosts::get();
+  if (known.find(address.host, turn)) timeout = std::min(timeout / 2, kWaitForNews);
+
   // getaddrinfo has no deadline, so it gets a thread that can be left behind.
   struct Answer {
     std::stop_source arrival;
     std::atomic<int> code = EAI_AGAIN;
-    Endpoint endpoint;
   };
   const auto answer = std::make_shared<Answer>();
-  std::thread([address, turn, answer] {
-    answer->code = look_up(address, 0, turn, answer->endpoint);
+  std::thread([host = address.host, answer] {
+    answer->code = KnownHosts::get().refresh(host);
     answer->arrival.request_stop();
   }).detach();
   const std::stop_callback on_stop(stop, [&] { answer->arrival.request_stop(); });
   sleep_for(timeout, answer->arrival.get_token());
-  const int code = answer->code;
-  if (code != 0) fail(ErrorKind::unavailable, "can't look up the host '{}': {}", address.host, ::gai_strerror(code));
-  return answer->endpoint;
+  if (const auto endpoint = known.find(address.host, turn)) return with_port(*endpoint, address.port);
+  fail(ErrorKind::unavailable, "can't look up the host '{}': {}", address.host, ::gai_strerror(answer->code));
 }
 
 Listener listen_on(const Address& address) {
   raise_descriptor_limit();
-  const Endpoint endpoint = resolve(address, std::chrono::seconds(10));
+  const Endpoint endpoint = resolve(address, kLongestLookup);
   Descriptor socket = open_socket(endpoint);
   set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
   if (::bind(socket.get(), raw(endpoint), endpoint.size) != 0 || ::listen(socket.get(), SOMAXCONN) != 0) {

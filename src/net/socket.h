@@ -22,7 +22,11 @@ struct Endpoint {
   socklen_t size = 0;
 };
 
+/// For a process that can't start without the answer. Each name server that is down takes 5 s of it, by default.
+constexpr Duration kLongestLookup = std::chrono::seconds(30);
+
 /// Blocks only if the host is a name other than "localhost". `turn` picks among its addresses, IPv4 first.
+/// If the name server is slow or fails, its last answer serves, even one that came too late for its own call.
 Endpoint resolve(const Address& address, Duration timeout, const std::stop_token& stop = {}, size_t turn = 0);
 /// Never blocks, and so gives nothing for such a name.
 std::optional<Endpoint> resolve_at_once(const Address& address);

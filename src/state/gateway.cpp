@@ -16,7 +16,7 @@ using namespace std::chrono_literals;
 constexpr Duration kHedgeAfter = 400ms;
 /// After one member has answered, another gets as long again and this much more.
 constexpr Duration kLagAllowed = 50ms;
-constexpr Duration kRetryPause = 20ms;
+constexpr Duration kShortestPause = 20ms, kLongestPause = 200ms;
 constexpr Duration kTrustedFor = 1s;
 constexpr Duration kGivenUpAfter = 1500ms;
 
@@ -73,7 +73,7 @@ Json Gateway::poll(size_t needed, const char* path, const Json& request, Instant
       } catch (const std::exception& error) {
         if (!stop.stop_requested()) ballot.stumble(error.what());
       }
-    } while (!ballot.wait(std::min(deadline, Clock::now() + kRetryPause)) && Clock::now() < deadline);
+    } while (!ballot.wait(std::min(deadline, Clock::now() + pause_for(member))) && Clock::now() < deadline);
   };
   if (members_.size() == 1) {
     ask(stop_, 0);
@@ -107,6 +107,13 @@ std::variant<Json, Error> Gateway::answer_of(size_t member, const char* path, co
 bool Gateway::is_only_voter(size_t member, Instant deadline, const std::stop_token& stop) {
   const Json list = call(member, "/v3/cluster/member/list", Json::object(), deadline - Clock::now(), stop);
   return std::ranges::count_if(list.at("members"), [](const Json& one) { return !one.value("isLearner", false); }) == 1;
+}
+
+/// Every waiting call asks every member, which in a long outage could take the processors from what would end it.
+Duration Gateway::pause_for(size_t member) {
+  const std::lock_guard lock(mutex_);
+  const Instant now = Clock::now();
+  return std::clamp((now - members_[member].failing_since.value_or(now)) / 5, kShortestPause, kLongestPause);
 }
 
 std::vector<size_t> Gateway::order() {

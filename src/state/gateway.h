@@ -54,6 +54,7 @@ class Gateway {
   std::variant<Json, Error> answer_of(size_t member, const char* path, const Json& request, Instant deadline,
                                       const std::stop_token& stop);
   bool is_only_voter(size_t member, Instant deadline, const std::stop_token& stop);
+  Duration pause_for(size_t member);
   std::vector<size_t> order();
   void prefer(const std::vector<size_t>& members);
   Json call(size_t member, const char* path, const Json& request, Duration timeout, std::stop_token stop);

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "net/socket.h"
 #include "state/membership.h"
 #include "state/shared_reads.h"
 #include "unit/state/etcd_server.h"
@@ -22,6 +23,21 @@ class EtcdTest : public testing::Test {
   EtcdServer server;
   Etcd etcd{server.options()};
 };
+
+TEST(EtcdOutage, AMemberThatKeepsFailingIsAskedLessOften) {
+  const net::Listener member = net::listen_on({"127.0.0.1", 0});
+  std::atomic<int> calls = 0;
+  const std::jthread hangs_up([&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(1ms)) calls += net::accept_from(member) ? 1 : 0;
+  });
+  Etcd etcd({.endpoints = {member.address}});
+  const auto read_for_a_second = [&] { etcd.get("key", Clock::now() + 1s); };
+  EXPECT_THAT(read_for_a_second, fails_as(ErrorKind::unavailable));
+  EXPECT_THAT(read_for_a_second, fails_as(ErrorKind::unavailable));
+  calls = 0;
+  EXPECT_THAT(read_for_a_second, fails_as(ErrorKind::unavailable));
+  EXPECT_LT(calls, 15);
+}
 
 TEST_F(EtcdTest, KeepsAnyBytes) {
   const Bytes key("k\0\xff", 3), value("\0\x80\"\n", 4);

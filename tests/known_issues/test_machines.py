@@ -60,6 +60,17 @@ def test_restart_with_one_away_stops_cluster(tmp_path):
 
 
 @known_issue
+def test_majority_waits_for_the_last_after_all_lost_power(tmp_path):
+    with machines(tmp_path, 3) as everyone:
+        start(everyone)
+        reach(lambda: all(map(health, everyone)))
+        for machine in everyone:
+            machine.kill()
+        start(everyone[1:])
+        assert wait_until(lambda: all(map(health, everyone[1:])), 30)
+
+
+@known_issue
 def test_lone_coordinator_serves_a_rolled_back_disk(tmp_path):
     """The machine's folder is on that disk too."""
     with machines(tmp_path, 1) as (coordinator,):

@@ -121,6 +121,8 @@ struct Context {
   /// By user, as of the last pass over the store in this term, with the values that runs have saved since.
   std::map<std::string, uint64_t> stored_bytes = registry.usage();
   std::map<std::string, CountedChunks> counted_chunks;
+  /// So many storage nodes are silent that some chunks can't be written.
+  bool store_lacks_nodes = false;
   /// See `Run::evacuate`.
   std::function<bool(RunId)> evacuate;
   /// Something has happened that may let a waiting run start.

@@ -358,9 +358,9 @@ void Run::tick() {
     preparing->not_before.reset();
     context_.admission_due = true;
   }
-  if (const auto* waiting = in<phase::Waiting>();
-      waiting && waiting->awaited == Awaited::roll_call && !context_.roll_call.is_awaited(now))
-    end_fetch();
+  const Awaited awaited = in<phase::Waiting>() ? in<phase::Waiting>()->awaited : Awaited::nothing;
+  if (awaited == Awaited::roll_call && !context_.roll_call.is_awaited(now)) end_fetch();
+  if (awaited == Awaited::store && detail_->trouble().empty() && !context_.store_lacks_nodes) end_fetch();
   if (has_ended(record().state) || is_winding_down()) return;
   if (is_held_up_by_compiler()) context_.admission_due = true;
   if (doubts_.is_outlasted_by(stint()) && attempt().reading().all_iterations > 0)

@@ -133,12 +133,15 @@ void Run::do_without(const runtime::CheckpointName& name, const Setback& setback
   if (is_known) if_store_works([this, name] { checkpoints_->forget_durable(name); });
 }
 
-/// An outage of the whole store says nothing against one checkpoint or one worker. The next attempt waits to know.
+/// An outage of the store says nothing against one checkpoint or one worker, and further attempts would only be used
+/// up. So the next waits to know, and for the outage's end.
 void Run::if_store_works(std::function<void()> action) {
   if (!in<phase::Waiting>()) return;
   in<phase::Waiting>()->awaited = phase::Preparing::Awaited::store_check;
   detail_->save(in_this_phase([this, action = std::move(action)](bool saved) {
-    if (saved) action();
+    if (!saved || context_.store_lacks_nodes)
+      return await(phase::Preparing::Awaited::store, "the store is unavailable");
+    action();
     if (!context_.roll_call.is_awaited(context_.now())) return end_fetch();
     await(phase::Preparing::Awaited::roll_call, "the machines are checking whether they reach the store");
   }));

@@ -35,7 +35,7 @@ namespace phase {
 
 /// The phases in which the run fetches what it needs, one thing at a time.
 struct Preparing {
-  enum class Awaited : uint8_t { nothing, document, forecast, plan, store_check, roll_call };
+  enum class Awaited : uint8_t { nothing, document, forecast, plan, store_check, store, roll_call };
 
   Awaited awaited = Awaited::nothing;
   std::optional<Instant> not_before;

@@ -103,16 +103,38 @@ TEST_F(Blame, TheSideThatLacksTheStoreSitsOutThoughItIsLarger) {
 
 TEST_F(Blame, AnOutageOfTheStorePutsNobodyOut) {
   const RunId run = world_.submit({.devices = 8});
-  world_.store_down = true;
   for (int attempt = 0; attempt < 4; ++attempt) {
+    world_.store_down = true;
     fail_on(0, run, FailureKind::store);
     world_.pass(1s);
+    world_.store_down = false;
+    world_.pass(1s);
   }
-  world_.store_down = false;
-  world_.pass(1s);
+  EXPECT_EQ(world_.record(run).attempts, 5);
   EXPECT_THAT(world_.crew(run), SizeIs(8));
   world_.finish(run);
   EXPECT_THAT(warnings(), IsEmpty());
+}
+
+TEST_F(Blame, ARunWaitsOutAnOutageOfTheStoreOrOfSomeOfItsChunks) {
+  for (const bool is_whole : {true, false}) {
+    const auto set_outage = [&](bool is_on) {
+      world_.store_down = is_on && is_whole;
+      world_.ask(call::Reach{.elected = true, .store_shortfall = is_on && !is_whole});
+    };
+    const RunId run = world_.submit({.devices = 8});
+    set_outage(true);
+    for (int second = 0; second < 200; ++second, world_.pass(1s)) {
+      if (world_.executing(run)) fail_on(0, run, FailureKind::store);
+    }
+    ASSERT_EQ(world_.record(run).attempts, 1);
+    EXPECT_EQ(world_.view(run).waiting->reason, "the store is unavailable");
+    set_outage(false);
+    world_.pass(1s);
+    EXPECT_THAT(world_.crew(run), SizeIs(8));
+    world_.finish(run);
+    EXPECT_EQ(world_.record(run).state, RunState::succeeded);
+  }
 }
 
 TEST_F(Blame, ARunThatFailsEverywherePutsNobodyOut) {

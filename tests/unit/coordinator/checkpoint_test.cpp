@@ -77,6 +77,8 @@ TEST(Checkpoint, IsNotGivenUpBecauseTheWholeStoreIsDown) {
   world.say(0, protocol::AttemptFailed{.attempt = world.order(run).attempt,
                                        .kind = protocol::FailureKind::checkpoint_unreadable,
                                        .checkpoint = outer(1)});
+  world.store_down = false;
+  world.pass(1s);
   EXPECT_EQ(world.order(run).attempt.number, 3);
   EXPECT_THAT(names(world.order(run).resumes), ElementsAre(outer(1)));
 }

@@ -392,9 +392,9 @@ TEST(Failure, AWorkerSitsOutIfItAloneCannotUseTheStore) {
   const RunId run = world.submit({.devices = 3});
   world.store_down = true;
   world.say(1, AttemptFailed{world.order(run).attempt, FailureKind::store});
-  EXPECT_THAT(world.crew(run), ElementsAre(0, 1, 2));
   world.store_down = false;
   world.pass(1s);
+  EXPECT_THAT(world.crew(run), ElementsAre(0, 1, 2));
   world.say(1, AttemptFailed{world.order(run).attempt, FailureKind::store});
   EXPECT_THAT(world.crew(run), ElementsAre(0, 1, 2)) << "the store may just have come back";
   world.say(1, AttemptFailed{world.order(run).attempt, FailureKind::store});

@@ -57,6 +57,7 @@ An independent tester (a model) found these with `static_check_misses_modules_an
 
 A changed global `DataFrame` gave the old values, since no library's object counted. Now pandas' tables, SciPy's matrices, masked and object arrays, deques, slices, dates and paths count by value, and other objects by their public arrays (`test_a_setting_counts_wherever_it_is_kept`).
 Of `TABLE["k"]`, only that column counts. A matrix counts in its sorted form, since SciPy sorts in place.
+An independent tester (a model) found with `static_check_misreads_pandas_indexers` that `TABLE.at` counted for nothing, as did a JAX array's `at` and NumPy's `flat`. Such an accessor now counts as its table or array.
 
 - **Cost.** Each submission hashes those data: about half a second for a column of 200,000 strings.
 - **Still open:** an object whose state is private or plain numbers, and a mapped file's contents, which may not fit in memory (`test_a_changed_global_distribution_passes`, expected to fail).

@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any
 
 _ONLY_WRITE = {"add", "append", "appendleft", "clear", "extend", "insert", "update"}
+_ACCESSORS = {"at", "iat", "loc", "iloc", "flat", "str", "dt", "cat"}  # They stand for their array or table.
 _LOAD_ATTRIBUTE = "LOAD_ATTR", "LOAD_METHOD"
 _USE_ATTRIBUTES = *_LOAD_ATTRIBUTE, "STORE_ATTR"
 _LOAD_LOCAL = "LOAD_DEREF", "LOAD_FAST"
@@ -79,6 +80,8 @@ class _Follower:
             if opnames[0] in _LOAD_ATTRIBUTE:
                 if isinstance(value, list | set | dict | collections.deque) and steps[0].argval in _ONLY_WRITE:
                     return None
+                if steps[0].argval in _ACCESSORS and hasattr(type(value), "__array__"):
+                    return value
                 if method := self._own_method(value, steps[0].argval):
                     return self._read_by(method, value) if len(self._entered) < _MOST_METHODS else value
                 part, steps = getattr(value, steps[0].argval), steps[1:]

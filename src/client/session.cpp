@@ -22,6 +22,11 @@ constexpr Duration kFirstPatience = 3s;
 constexpr double kSlowestBytesPerSecond = 128 << 10;
 /// Of a request's time. A cluster that takes each slow upload and then fails it is given up on too.
 constexpr int kMostRenewals = 4;
+/// A smaller body adds too little to its request's time to need watching.
+constexpr size_t kWatchedBytes = 128 << 10;
+constexpr Duration kProbeEvery = 1s;
+/// A coordinator that has no majority takes 2 s to say so.
+constexpr Duration kProbePatience = 4s;
 
 std::string header_word(std::string_view what, const std::string& text) {
   std::string word(absl::StripAsciiWhitespace(text));
@@ -141,6 +146,7 @@ std::optional<Bytes> Session::ask(size_t server, const net::HttpCall& call, Pend
     net::HttpReply reply = change != nullptr ? change->send(http, call) : checked(http.call(call));
     answered = true;
     served = reply.status < 500;
+    if (served) last_served_ = Clock::now();
     if (reply.status == 400) {
       servers_[server].has_other_release->store(reply.headers["loomsplit-release"] != reference::this_release());
       // In an upgrade, another may have this one.
@@ -162,6 +168,61 @@ std::optional<Bytes> Session::ask(size_t server, const net::HttpCall& call, Pend
 }
 
 Bytes Session::repeat(const Request& request, PendingChange* change) {
+  if (request.body.size() < kWatchedBytes) return ask_in_turn(request, change);
+  std::stop_source either;
+  const std::stop_callback on_stop(request.stop, [&] { either.request_stop(); });
+  std::optional<std::vector<std::string>> outage;
+  try {
+    const std::jthread watcher([&](const std::stop_token& done) {
+      if ((outage = await_outage(done))) either.request_stop();
+    });
+    Request watched = request;
+    watched.stop = either.get_token();
+    return ask_in_turn(watched, change);
+  } catch (const Stopped&) {
+    if (!outage || request.stop.stop_requested()) throw;
+    give_up(*outage);
+  }
+}
+
+std::optional<std::vector<std::string>> Session::await_outage(const std::stop_token& stop) {
+  const Instant began = Clock::now();
+  const auto deadline = [&] { return std::max(began, last_served_.load()) + give_up_after_.load(); };
+  const std::vector<size_t> order = roster_.order();
+  std::vector<std::string> problems(servers_.size());
+  Instant refused;
+  for (size_t turn = 0; sleep_for(kProbeEvery, stop);) {
+    if (Clock::now() < last_served_.load() + kProbeEvery) continue;
+    const size_t server = order[turn % order.size()];
+    try {
+      const net::HttpReply reply =
+          servers_[server].http->call({.target = "/v1/health",
+                                       .headers = headers_,
+                                       .timeout = std::clamp<Duration>(deadline() - Clock::now(), 1s, kProbePatience),
+                                       .stop = stop});
+      if (reply.status < 500) {
+        last_served_ = Clock::now();
+        continue;
+      }
+      refused = Clock::now();
+      problems[server].clear();
+      throw_failure(servers_[server].url, reply);
+    } catch (const std::exception& error) {
+      if (problems[server].empty()) problems[server] = error.what();
+    }
+    ++turn;
+    // On a full link, it may be just the probes that don't get through.
+    const bool is_refused = refused > last_served_.load();
+    const auto is_quiet = [](const Server& each) { return Clock::now() > each.http->last_transfer() + kProbeEvery; };
+    if (Clock::now() >= deadline() && (is_refused || std::ranges::all_of(servers_, is_quiet))) {
+      last_outage_ = Clock::now();
+      return problems;
+    }
+  }
+  return std::nullopt;
+}
+
+Bytes Session::ask_in_turn(const Request& request, PendingChange* change) {
   net::HttpCall call{.method = request.method,
                      .target = request.target,
                      .headers = headers_,
@@ -170,7 +231,8 @@ Bytes Session::repeat(const Request& request, PendingChange* change) {
                      .is_patient = true,
                      .stop = request.stop};
   call.headers["Content-Type"] = request.content_type;
-  Instant deadline = Clock::now() + give_up_after_.load();
+  const Instant began = Clock::now();
+  Instant deadline = began + give_up_after_.load();
   int renewals = 0;
   std::vector<std::string> problems(servers_.size());
   const std::vector<size_t> order = roster_.order();
@@ -193,6 +255,7 @@ Bytes Session::repeat(const Request& request, PendingChange* change) {
       // The cluster wasn't away while bytes were moving.
       const Instant moved = servers_[server].http->last_transfer();
       if (moved > start + kFirstPatience && renewals++ < kMostRenewals) deadline = moved + give_up_after_.load();
+      if (last_outage_.load() > began) deadline = began + give_up_after_.load();
       time_left = deadline - Clock::now();
       if (time_left <= 0s && !request.stop.stop_requested()) give_up(problems);
     }

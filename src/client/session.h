@@ -84,7 +84,11 @@ class Session {
     std::unique_ptr<std::atomic<bool>> has_other_release = std::make_unique<std::atomic<bool>>();
   };
 
+  /// A large body may take any time to send or store, so it is also given up on an outage.
   Bytes repeat(const Request& request, PendingChange* change);
+  Bytes ask_in_turn(const Request& request, PendingChange* change);
+  /// Gives each coordinator's problem once the cluster has served nothing for too long, or nothing on a stop.
+  std::optional<std::vector<std::string>> await_outage(const std::stop_token& stop);
   /// Gives nothing if it is worth trying again, and then may have put a better account in `problem`.
   std::optional<Bytes> ask(size_t server, const net::HttpCall& call, PendingChange* change, std::string& problem);
 
@@ -97,6 +101,7 @@ class Session {
   Roster roster_;
   std::atomic<Duration> give_up_after_{kGiveUpAfter};
   std::atomic<bool> uploads_are_slow_ = false;
+  std::atomic<Instant> last_served_{}, last_outage_{};
   std::atomic<uint64_t> given_up_ = 0;  ///< Changes so far that may arrive late,
   std::atomic<uint64_t> voided_ = 0;    ///< and how many of them no longer can.
 };

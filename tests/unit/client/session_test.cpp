@@ -8,13 +8,36 @@ namespace {
 
 TEST(Session, TriesAgainAfterAnUploadThatTookAllItsTime) {
   std::atomic<int> tries = 0;
-  const net::HttpServer server({.address = {"127.0.0.1", 0}}, [&](net::HttpRequest& /*request*/) {
+  const net::HttpServer server({.address = {"127.0.0.1", 0}}, [&](net::HttpRequest& request) {
+    if (request.method == "GET") return net::HttpResponse{};
     return net::HttpResponse{.status = ++tries == 1 ? 503 : 200, .body = "stored"};
   });
   net::Tunnel tunnel(server.address());
   tunnel.forward_bytes = 200;
   Session session({.url = "http://" + to_string(tunnel.address())});
   session.give_up_after(4s);
+  EXPECT_EQ(session.exchange({.method = "POST", .target = "/", .body = Bytes(1 << 20, 'x')}), "stored");
+}
+
+TEST(Session, GivesUpASlowUploadToAClusterThatIsAway) {
+  const net::HttpServer server({.address = {"127.0.0.1", 0}},
+                               [](net::HttpRequest& /*request*/) { return net::HttpResponse{.status = 503}; });
+  net::Tunnel tunnel(server.address());
+  tunnel.forward_bytes = 100;  // One try would take over 40 s.
+  Session session({.url = "http://" + to_string(tunnel.address())});
+  session.give_up_after(2s);
+  const Instant start = Clock::now();
+  EXPECT_THROW(session.exchange({.method = "POST", .target = "/", .body = Bytes(4 << 20, 'x')}), Error);
+  EXPECT_LT(Clock::now() - start, 20s);
+}
+
+TEST(Session, WaitsForAnUploadThatAHealthyClusterIsSlowToStore) {
+  const net::HttpServer server({.address = {"127.0.0.1", 0}}, [](net::HttpRequest& request) {
+    if (request.method == "POST") std::this_thread::sleep_for(4s);
+    return net::HttpResponse{.body = "stored"};
+  });
+  Session session({.url = "http://" + to_string(server.address())});
+  session.give_up_after(2s);
   EXPECT_EQ(session.exchange({.method = "POST", .target = "/", .body = Bytes(1 << 20, 'x')}), "stored");
 }
 

@@ -43,6 +43,11 @@ void NetworkCuts::set_storeless(std::set<std::string> machines) {
   next_update_ = {};
 }
 
+void NetworkCuts::set_drained(std::set<std::string> names) {
+  drained_ = std::move(names);
+  next_update_ = {};
+}
+
 void NetworkCuts::forget(const protocol::WorkerId& worker) {
   if (std::erase_if(cuts_, [&](const auto& cut) { return cut.second.workers.contains(worker); })) next_update_ = {};
 }
@@ -58,9 +63,11 @@ bool NetworkCuts::update(Instant now) {
   }
 
   // A greedy vertex cover.
-  const auto is_storeless = [&](const Party& party) { return party.is_machine && storeless_.contains(party.name); };
+  const auto is_out = [&](const Party& party) {
+    return drained_.contains(party.name) || (party.is_machine && storeless_.contains(party.name));
+  };
   const auto before = std::exchange(shunned_, {});
-  while (!open.empty()) shunned_.insert(open.take_most_to_blame(is_storeless));
+  while (!open.empty()) shunned_.insert(open.take_most_to_blame(is_out));
   return std::exchange(storeless_changed_, false) ||
          !std::ranges::equal(std::views::keys(before), std::views::keys(shunned_));
 }

@@ -27,6 +27,8 @@ class NetworkCuts {
   /// The machines that can't reach the store, while others can.
   const std::set<std::string>& storeless() const { return storeless_; }
   void set_storeless(std::set<std::string> machines);
+  /// These take the blame for a cut first, since they get no runs anyway.
+  void set_drained(std::set<std::string> names);
   /// A worker that has left explains the cuts that it was reported in.
   void forget(const protocol::WorkerId& worker);
   /// Reports and departures come by the hundred, and take effect together here. Returns whether others sit out now.
@@ -57,6 +59,7 @@ class NetworkCuts {
 
   std::map<Pair, Cut> cuts_;
   std::set<std::string> storeless_;
+  std::set<std::string> drained_;
   std::map<Party, std::set<Party>> shunned_;  ///< With those that each is parted from.
   bool storeless_changed_ = false;
   Instant next_update_;

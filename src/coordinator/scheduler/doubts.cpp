@@ -29,6 +29,14 @@ std::set<protocol::WorkerId> Doubts::avoided(Instant now) const {
   return workers;
 }
 
+std::set<protocol::WorkerId> Doubts::distrusted(WorkerPool& pool, Instant now) const {
+  std::set<protocol::WorkerId> workers = avoided(now);
+  for (const auto& [id, mark] : found_faulty_) {
+    if (const Worker* worker = pool.find(id); worker != nullptr && worker->mark == mark) workers.insert(id);
+  }
+  return workers;
+}
+
 bool Doubts::is_outlasted_by(Duration attempt_age) const {
   return !by_machine_.empty() && std::ranges::all_of(by_machine_, [&](const auto& entry) {
     return attempt_age > 2 * entry.second.latest.attempt_age + protocol::kHeartbeatPeriod;
@@ -39,8 +47,11 @@ void Doubts::settle(std::span<Worker* const> crew, WorkerPool& pool, Instant now
   has_given_in_ = false;
   for (const auto& [machine, doubt] : std::exchange(by_machine_, {})) {
     const auto is_cleared = [&](const Worker* worker) { return doubt.workers.contains(worker->hello.id); };
-    if (doubt.is_serious() && !doubt.latest.fault.empty() && std::ranges::none_of(crew, is_cleared))
-      pool.bench(machine, doubt.workers, doubt.latest.fault, now);
+    if (!doubt.is_serious() || doubt.latest.fault.empty() || std::ranges::any_of(crew, is_cleared)) continue;
+    pool.bench(machine, doubt.workers, doubt.latest.fault, now);
+    for (const protocol::WorkerId& id : doubt.workers) {
+      if (const Worker* worker = pool.find(id)) found_faulty_[id] = worker->mark;
+    }
   }
 }
 

@@ -19,6 +19,8 @@ class Doubts {
   bool note(const protocol::Hello& worker, Mishap mishap, Instant now);
   /// The workers whose machines the run should avoid.
   std::set<protocol::WorkerId> avoided(Instant now) const;
+  /// The same, and those that have sat out for failing it, until they are restarted.
+  std::set<protocol::WorkerId> distrusted(WorkerPool& pool, Instant now) const;
   /// It can't run without them.
   void give_in() { has_given_in_ = true; }
   /// Whether an attempt of that age is surely past the point at which the others failed.
@@ -36,6 +38,7 @@ class Doubts {
   };
 
   std::map<std::string, Doubt> by_machine_;
+  std::map<protocol::WorkerId, ProcessMark> found_faulty_;
   Instant noted_;
   bool has_given_in_ = false;
 };

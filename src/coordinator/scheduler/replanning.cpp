@@ -11,6 +11,14 @@ namespace {
 constexpr double kLeastGain = 0.2;
 constexpr uint32_t kLapsToBeSure = 2;
 constexpr double kRestartSeconds = 0.5;
+constexpr Duration kStintWorthRedoing = std::chrono::minutes(1);
+
+/// For a run that has a makeshift plan and no checkpoints. Its length may be only a guess, so a young one goes by pace.
+bool should_begin_again(const Run& run, const partition::Prediction& better) {
+  const partition::Prediction& own = run.placement().prediction;
+  if (!(better.iteration <= (1 - kLeastGain) * own.iteration)) return false;
+  return run.stint() <= kStintWorthRedoing || better.executing < own.executing - to_seconds(run.stint());
+}
 
 /// Of its iteration with the offer to that now.
 double time_ratio(const Run& run, const Offer& offer) {
@@ -31,7 +39,8 @@ double time_ratio(const Run& run, const Offer& offer) {
 bool replan(Context& context, Run& run, const std::shared_ptr<const partition::Target>& cluster, Placement& placement) {
   Stint& stint = run.current_stint();
   const uint32_t promising_laps = std::exchange(stint.promising_laps, 0);
-  if (!run.may_move()) return false;
+  if (std::ranges::any_of(run.crew(), &Worker::drained)) return false;  // `Run::leave_drained` decides.
+  if (run.has_checkpoints() ? !run.may_move() : !run.has_makeshift_plan()) return false;
   const RunRecord& record = run.record();
   const uint32_t allowed = *context.limits_of(record.user).max_workers;
   const uint32_t widest = widest_for(run, std::min(run.wanted_workers(), allowed), placement);
@@ -48,6 +57,7 @@ bool replan(Context& context, Run& run, const std::shared_ptr<const partition::T
   if (!offer.candidate->fits() || !placement.in_the_way(offer.demand, {{record.id, 0}})) return false;
 
   if (run.has_makeshift_plan()) {
+    if (!run.has_checkpoints() && !should_begin_again(run, predicted)) return false;
     run.move(/*set_aside=*/false, "it restarted with a makeshift plan, and a better one is ready");
     return true;
   }

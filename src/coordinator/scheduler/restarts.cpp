@@ -26,7 +26,7 @@ std::vector<Worker*> make_do(const Run& run, const Demand& best, Placement& plac
 }
 
 /// A plan is right on any workers, unless it sends through one machine's memory. One that is made for other machines,
-/// or for fewer workers, is only a makeshift, and so is of use only to a run that can move later.
+/// or for fewer workers, is only a makeshift.
 bool restart_with_plan_at_hand(Context& context, Run& run, Placement& placement) {
   const RunRecord& record = run.record();
   const size_t held_by_others = context.slots.held(record.user) - run.booked_workers().size();
@@ -46,7 +46,6 @@ bool restart_with_plan_at_hand(Context& context, Run& run, Placement& placement)
     const partition::Target actual = context.pool.target_for(workers);
     if (target.has_bulletin() && actual.within_machine != partition::kSharedMemory) continue;
     const bool is_makeshift = target.is_hasty || actual.machines != target.machines || 8 * width < 7 * record.workers;
-    if (is_makeshift && !run.has_checkpoints()) continue;
     run.restart_with(plan, is_makeshift, workers, placement);
     return true;
   }

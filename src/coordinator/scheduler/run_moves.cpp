@@ -73,8 +73,9 @@ bool Run::measure() {
     measured.counted = stint();
   }
   const std::optional<Lap> lap = measured.timer.add(std::move(reading));
+  if ((lap || is_slow_to_tune_) && !std::exchange(measured.has_standby, true)) compile_standby();
   if (!lap) return false;
-  if (!std::exchange(measured.has_standby, true)) compile_standby();
+  if (attempt().plan().target.is_hasty) return true;  // Its pace would be taken for the tuned plan's.
   const double slowed = learn(*lap);
   if (width_when_slowed_ > 0) return true;
   const partition::Prediction& predicted = placement().prediction;

@@ -44,6 +44,10 @@ bool Run::began_to_stop_within(Duration time) const {
 }
 
 void Run::move(bool set_aside, std::string reason) {
+  if (!has_checkpoints()) {
+    dismiss_workers(/*returning=*/true);
+    return secure_for({Purpose::move, std::move(reason)});
+  }
   const Stint& measured = current_stint();
   const Duration iteration = std::max(measured.iteration, stint() - measured.counted - protocol::kHeartbeatPeriod);
   begin_stop(set_aside ? Purpose::set_aside : Purpose::move, std::move(reason),
@@ -96,10 +100,13 @@ bool Run::weigh_checkpoint(const CheckpointLedger::Gathered& gathered) {
   if (!std::ranges::all_of(attempt().loops_under_way().since, is_saved)) return false;
 
   if (!stopping->stop.is_voluntary()) return true;
-  // More machines may have been drained meanwhile, and a run can't go back to its own.
+  // Other machines may have been drained or filled meanwhile, and a run can't go back to its own.
+  const size_t wanted = stopping->stint.workers_to_move_to;
+  const auto has_room = [&](const Worker* other) { return other->room_for(id_) >= needed_bytes(wanted); };
   const bool has_lost_room =
       stopping->stop.purpose == Purpose::move &&
-      context_.pool.usable(context_.now()).size() < std::max<size_t>(1, stopping->stint.workers_to_move_to);
+      (context_.pool.usable(context_.now()).empty() ||
+       std::cmp_less(std::ranges::count_if(context_.pool.sound(context_.now()), has_room), wanted));
   if (!has_lost_room && gathered.span.to >= kStintsAMove * redo) return true;
   call_off_stop();
   return false;

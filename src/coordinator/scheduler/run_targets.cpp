@@ -20,8 +20,8 @@ void Run::try_fewer_workers() {
   set_memory_floor({});
 }
 
-/// It moves to the tuned plan once that is compiled, so it needs checkpoints.
-bool Run::restarts_in_haste() const { return is_slow_to_tune_ && checkpoints_->is_on() && !record().has_just_moved(); }
+/// It moves to the tuned plan once that is compiled.
+bool Run::restarts_in_haste() const { return is_slow_to_tune_ && !record().has_just_moved(); }
 
 void Run::review_needs(const Placement& placement) {
   if (std::exchange(needs_known_among_, placement.mark()) == placement.mark()) return;
@@ -58,15 +58,21 @@ partition::Target Run::target_on(const std::vector<Worker*>& workers, const Fore
 }
 
 /// A run that has all the machines, or all the workers, can only get narrower when one fails. It then needn't wait for
-/// its plan.
+/// its plan. If that is slow to tune, a hasty one comes first.
 void Run::compile_standby() {
   // Fewer are compiled in a moment, and more would push other plans out of the cache.
   constexpr size_t kFewestNodes = 10'000, kMostNodes = 1'000'000;
   const auto compile_for = [this](const std::vector<Worker*>& survivors) {
     partition::Target target = context_.pool.target_for(survivors);
     target.use_every_worker = chose_its_width();
-    context_.plans.plan(source_, context_.plans.plan_like(source_, target), requester(),
-                        [](const Result<PlanPtr>& /*plan*/) {});
+    const auto compile = [this](const partition::Target& wanted, Done<PlanPtr> then) {
+      context_.plans.plan(source_, context_.plans.plan_like(source_, wanted), requester(), std::move(then));
+    };
+    const auto tune = [compile, target, is_next = !has_makeshift_plan()](const Result<PlanPtr>& /*hasty*/) {
+      if (is_next) compile(target, [](const Result<PlanPtr>& /*plan*/) {});
+    };
+    target.is_hasty = is_slow_to_tune_;
+    compile(target, in_this_phase(tune));
   };
   const CompiledPlan& own = attempt().plan();
   std::vector<Worker*> survivors(crew().begin(), crew().end());

@@ -84,6 +84,11 @@ uint64_t Worker::spare_bytes() const {
   return total;
 }
 
+uint64_t Worker::room_for(RunId run) const {
+  const auto own = assignments.find(run);
+  return free_bytes() + (own == assignments.end() ? 0 : own->second.bytes);
+}
+
 std::string_view Worker::state() const {
   if (!connected() || stuck) return "lost";
   const bool free = assignments.empty() && leaving.empty();
@@ -176,6 +181,7 @@ void WorkerPool::mark_slow(const std::string& machine, double slowdown, Instant 
 
 void WorkerPool::set_drained(const std::set<std::string>& names) {
   drained_ = names;
+  cuts_.set_drained(names);
   for (auto& [id, worker] : workers_) worker.drained = is_drained(id, worker.hello.machine);
 }
 
@@ -199,6 +205,20 @@ std::vector<Worker*> WorkerPool::usable(Instant now) {
   }
   leave_out(culprits, usable);
   return usable;
+}
+
+std::vector<Worker*> WorkerPool::sound(Instant now, std::set<protocol::WorkerId> culprits) {
+  for (const auto& [machine, bench] : benches_) {
+    for (const auto& [id, mark] : bench.culprits) culprits.insert(id);
+  }
+  // Among all workers, since the drained ones would otherwise seem not to be there.
+  std::vector<Worker*> innocent = ordered(), sound = usable(now);
+  std::erase_if(innocent, [](const Worker* worker) { return !worker->connected(); });
+  leave_out(culprits, innocent);
+  std::erase_if(sound, [&](const Worker* worker) {
+    return !culprits.empty() && (culprits.contains(worker->hello.id) || std::ranges::count(innocent, worker) == 0);
+  });
+  return sound;
 }
 
 void WorkerPool::expect_rejoining(Instant now) {

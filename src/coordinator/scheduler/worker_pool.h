@@ -97,6 +97,8 @@ struct Worker {
   uint64_t planned_bytes() const;
   uint64_t spare_bytes() const;
   uint64_t free_bytes() const { return hello.memory_bytes - std::min(hello.memory_bytes, planned_bytes()); }
+  /// What is free once that run has left.
+  uint64_t room_for(RunId run) const;
   std::string_view state() const;
   protocol::Peer as_peer(plan::Rank rank) const {
     return {rank, hello.id, hello.incarnation, hello.machine, hello.address, hello.place};
@@ -145,6 +147,8 @@ class WorkerPool {
   const std::vector<Worker*>& ordered();
   /// Those that may be given work, in rank order.
   std::vector<Worker*> usable(Instant now);
+  /// The same, without those that sit out but are usable for want of any other, or that would for these `culprits`.
+  std::vector<Worker*> sound(Instant now, std::set<protocol::WorkerId> culprits = {});
   /// Whether workers that should be here may still be on their way.
   bool gathering() const { return gathering_; }
   Instant last_arrival() const { return last_arrival_; }

@@ -397,6 +397,52 @@ TEST_F(Moves, ADrainedRunStaysIfTheOtherMachinesAreDrainedBeforeItsCheckpoint) {
   EXPECT_EQ(world.record(run).attempts, 1);
 }
 
+TEST_F(Moves, ADrainedRunStaysWhileTheOnlyOtherMachineSitsOut) {
+  for (const Duration until_drained : {200ms, 5000ms}) {
+    World& world = start(2);
+    const RunId run = world.submit(heavy(2));
+    world.say(1, protocol::AttemptFailed{world.order(run).attempt, protocol::FailureKind::out_of_memory});
+    work(until_drained);
+    world.ask(call::Drain{"m0"});
+    work(5min);
+    EXPECT_THAT(world.crew(run), ElementsAre(0));
+    EXPECT_EQ(world.record(run).attempts, 2);
+    world.crash(1);
+    ++world.workers[1].hello.incarnation;
+    world.join(1);
+    work(15s);
+    EXPECT_THAT(world.crew(run), ElementsAre(1));
+  }
+}
+
+TEST_F(Moves, ADrainedRunWaitsWhileTheOnlyOtherMachineSitsOutForFailingAnother) {
+  World& world = start(4, {}, /*per_machine=*/2);
+  const RunId other = world.submit(heavy(4, "bob"));
+  world.say(2, protocol::AttemptFailed{world.order(other).attempt, protocol::FailureKind::out_of_memory});
+  world.finish(other);
+  const RunId run = world.submit(heavy(2));
+  world.ask(call::Drain{"m0"});
+  work(25s);
+  EXPECT_THAT(world.crew(run), ElementsAre(0, 1));
+  work(10s);
+  EXPECT_THAT(world.crew(run), ElementsAre(2, 3));
+}
+
+TEST_F(Moves, ADrainedMachineTakesTheBlameForACut) {
+  World& world = start(2);
+  const RunId first = world.submit(heavy(2));
+  world.parted = {"m1"};
+  world.complain(first, 0, 1);
+  work(5s);
+  const size_t kept = world.crew(first).at(0);
+  world.ask(call::Drain{world.workers[kept].hello.machine});
+  const RunId second = world.submit(heavy(2, "bob"));
+  work(5s);
+  EXPECT_THAT(world.crew(second), ElementsAre(1 - kept));
+  ASSERT_THAT(world.crew(first), ElementsAre(1 - kept));
+  EXPECT_THAT(world.order(first).resumes, SizeIs(1));
+}
+
 TEST_F(Moves, ARunWidensWhenMachinesJoinUnlessItChoseItsWidth) {
   for (const bool chose : {false, true}) {
     World& world = start(8);
@@ -532,20 +578,53 @@ TEST_F(Moves, ARestartWaitsForNoSlowTuningAndMovesToTheTunedPlanLater) {
     World& world = start(8);
     Job job = heavy(8);
     job.is_slow_to_tune = true;
+    job.hasty_slowdown = 2;
     if (!has_checkpoints) job.options.checkpoint_every = 0;
     const RunId run = world.submit(job);
     const auto is_hasty = [&] { return world.order(run).charter.target->is_hasty; };
     EXPECT_FALSE(is_hasty());
     world.crash(3);
-    EXPECT_EQ(is_hasty(), has_checkpoints);
+    EXPECT_TRUE(is_hasty());
     world.hold_compiles = true;
     work(10s);
     EXPECT_EQ(world.record(run).attempts, 2);
     world.hold_compiles = false;
     work(30s);
     EXPECT_FALSE(is_hasty());
-    EXPECT_THAT(world.record(run).moves, SizeIs(has_checkpoints ? 1 : 0));
+    EXPECT_THAT(world.record(run).moves, SizeIs(1));
   }
+}
+
+TEST_F(Moves, ARunWithoutCheckpointsKeepsItsMakeshiftPlanUnlessBeginningAgainPays) {
+  for (const auto& [hasty_slowdown, compiling] : {std::pair(1.1, 5s), std::pair(2.0, 600s)}) {
+    World& world = start(8);
+    Job job = heavy(8);
+    job.is_slow_to_tune = true;
+    job.hasty_slowdown = hasty_slowdown;
+    job.options.checkpoint_every = 0;
+    job.options.workers = 8;
+    job.work_us = 100;  // So that it is predicted to end within minutes.
+    const RunId run = world.submit(job);
+    world.crash(3);
+    world.hold_compiles = true;
+    work(compiling);
+    world.hold_compiles = false;
+    work(30s);
+    EXPECT_TRUE(world.order(run).charter.target->is_hasty);
+    EXPECT_EQ(world.record(run).attempts, 2);
+  }
+}
+
+TEST_F(Moves, ARunThatIsSlowToTuneHasAStandbyPlanFromItsStart) {
+  World& world = start(8);
+  Job job = heavy(8);
+  job.is_slow_to_tune = true;
+  job.options.workers = 8;
+  const RunId run = world.submit(job);
+  world.pass(500ms);
+  world.hold_compiles = true;
+  world.crash(3);
+  EXPECT_THAT(world.crew(run), SizeIs(7));
 }
 
 TEST_F(Moves, ARestartWaitsForNoCompilerIfAnEarlierPlanWillDo) {

@@ -85,6 +85,20 @@ TEST(Room, ARunStaysOnADrainedMachineWhileTheOthersAreFull) {
   EXPECT_THAT(world.workers[own].stopping, ElementsAre(run));
 }
 
+TEST(Room, ARunStaysOnADrainedMachineIfTheOthersFillUpBeforeItsCheckpoint) {
+  World world(2, {}, /*per_machine=*/1);
+  const Job job{.devices = 1, .bytes = kWorkerMemory * 3 / 4};
+  const RunId run = world.submit(job);
+  const size_t own = world.crew(run).at(0);
+  world.pass(5s);
+  world.ask(call::Drain{world.workers[own].hello.machine});
+  world.pass(1s);
+  ASSERT_THAT(world.workers[own].stopping, ElementsAre(run));
+  ASSERT_TRUE(world.executing(world.submit(job)));
+  world.checkpoint(run, {kOuter, {}, 1});
+  EXPECT_THAT(world.crew(run), ElementsAre(own));
+}
+
 TEST(Room, ARunThatNeedsItsDrainedMachineIsNotSetAside) {
   World world(2, {}, /*per_machine=*/1);
   const RunId run = world.submit({.bytes = kWorkerMemory * 3 / 2});

@@ -341,6 +341,7 @@ void World::compile(Source source, partition::Target target, Requester requester
     if (compiler_broken) return done(Problem{ErrorKind::internal, "out of memory"});
     Job job = jobs_.at(source.graph.chunks[0].digest);
     if (job.gathers && target.machines.size() > 1) job.bytes *= 2 * target.machines.size();
+    if (job.work_us && target.is_hasty) *job.work_us *= job.hasty_slowdown;
     const auto plan = fake_plan(target.machines.size(), job.bytes);
     for (RankPlan& rank : plan->ranks) rank.state_bytes = {{kOuter, copy_bytes}, {kInner, copy_bytes}};
     if (job.bytes_if_roomy > 0 && job.bytes_if_roomy <= target.memory_bytes) {

@@ -35,6 +35,7 @@ struct Job {
   std::string key;
   double loading = 0;  ///< In seconds on one machine, for a large input. More machines share that.
   bool is_slow_to_tune = false;
+  double hasty_slowdown = 1;    ///< Of a plan that isn't tuned.
   bool gathers = false;         ///< On several workers it takes twice its `bytes` on each.
   uint64_t bytes_if_roomy = 0;  ///< What a plan takes on each worker, where those have that much.
 };

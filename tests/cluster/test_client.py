@@ -7,6 +7,7 @@ import re
 import subprocess
 import sys
 import urllib.request
+import warnings
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -299,6 +300,20 @@ def test_a_log_that_was_cut_short_says_so(cluster):
     run = cluster.submit(ls.trace(lambda x: {"y": ls.fori_loop(0, 1100, body, x)}, x=x), {"x": x})
     with pytest.warns(UserWarning, match="logged more than the cluster keeps"):
         assert 0 < sum(1 for _ in run.logs(follow=True)) < 1100
+
+
+def test_a_log_that_was_cut_short_says_so_while_its_run_goes_on():
+    def count(trips):
+        return ls.fori_loop(0, trips, lambda i, _: (ls.log("i", i), i)[1], 0)
+
+    def warns():
+        with warnings.catch_warnings(record=True, action="always") as caught:
+            list(run.logs())
+        return any("logged more than the cluster keeps" in str(warning.message) for warning in caught)
+
+    with ls.LocalCluster(workers=1, max_logged_bytes=1 << 16) as cluster:
+        run = cluster.submit(ls.trace(count, trips=0), {"trips": 2**62})
+        eventually(warns)
 
 
 def test_progress_is_drawn_only_on_a_terminal_or_on_request(cluster, job, capsys):

@@ -67,7 +67,8 @@ LogPage Front::logged(const Caller& caller, RunId run, uint64_t from, Duration w
   if (would_mislead())
     fail(ErrorKind::unavailable, "run {} has ended, but the end of its log has yet to be stored", run);
   LogPage page{.next = from, .end = view.record.logged};
-  if (has_no_news()) return page;
+  // A caller who doesn't wait stops at this page, so it must say whether the log was cut.
+  if (has_no_news() && wait > Duration{}) return page;
   Log log = read_detail(store_, view.record.detail).log;
   require(from == 0 || from > log.dropped(), "an upgrade has started the log of run {} afresh: read it again from 0",
           run);

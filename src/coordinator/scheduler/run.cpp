@@ -404,7 +404,7 @@ void Run::store_outcome(RunState state, std::string error) {
 void Run::end(RunState state, std::string error, bool resumable) {
   const auto* storing = in<phase::Storing>();
   std::vector<ChannelId> finishers = storing ? storing->finishers : std::vector<ChannelId>();
-  if (resumable && can_checkpoint() && stint() >= kTick) {
+  if (resumable && can_checkpoint() && (stint() >= kTick || attempt().was_adopted())) {
     begin_stop(phase::Stop::Purpose::ended, "", kLastCheckpointWait);
   } else if (!resumable || !in<phase::Adopting>()) {
     dismiss_workers();

@@ -16,6 +16,8 @@ constexpr Duration kWorkerWait = std::chrono::minutes(5);
 /// An attempt gets at least this long before it is moved or set aside.
 constexpr Duration kShortestStint = std::chrono::seconds(3);
 constexpr Duration kRetryFetchAfter = std::chrono::seconds(1);
+/// An adopted attempt that must stop gets this long for a last checkpoint.
+constexpr Duration kLastCheckpointAfterAdoption = std::chrono::seconds(2);
 
 /// The life of one run, from when it reaches the head of its user's queue until it is at rest. See run_phases.h.
 class Run {

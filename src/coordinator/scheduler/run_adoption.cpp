@@ -4,9 +4,8 @@
 namespace loomsplit::coordinator {
 namespace {
 
-/// A run that has ended waits this long for its attempt to be adopted, and then so long for a last checkpoint.
+/// A run that has ended waits this long for its attempt to be adopted.
 constexpr Duration kLongestLastAdoption = std::chrono::seconds(10);
-constexpr Duration kLastCheckpointAfterAdoption = std::chrono::seconds(2);
 
 }  // namespace
 

@@ -64,10 +64,10 @@ void Run::acknowledge_log() {
 }
 
 void Run::draw_conclusions() {
+  checkpoints_->clear_doubts([this](const runtime::CheckpointName& name) { return attempt().vouches_for(name); });
   if (attempt().must_save_again())
     return set_back({.cause = "more saved values waited for an earlier loop than the scheduler holds", .strikes = 0});
   if (std::optional<std::string> error = attempt().error()) return store_outcome(RunState::failed, std::move(*error));
-  checkpoints_->clear_doubts([this](const runtime::CheckpointName& name) { return attempt().vouches_for(name); });
   while (auto gathered = attempt().take_checkpoint()) {
     const bool is_last = weigh_checkpoint(*gathered);
     checkpoints_->add(std::move(*gathered), is_last);

@@ -57,11 +57,15 @@ void Run::move(bool set_aside, std::string reason) {
 void Run::reach_time_limit() {
   if (in<phase::Storing>()) return;  // Its work is done.
   if (const auto* stopping = in<phase::Stopping>(); stopping && !stopping->stop.is_voluntary()) return;
-  std::string error = fmt::format("it reached its time limit of {:g} s", record().time_limit);
-  if (!can_checkpoint() || attempt().reading().all_iterations == 0)
+  const RunRecord& record = this->record();
+  std::string error = fmt::format("it reached its time limit of {:g} s", record.time_limit);
+  // The workers of an adopted attempt may have yet to tell of their iterations, and of their time.
+  if (!can_checkpoint() || (!attempt().was_adopted() && attempt().reading().all_iterations == 0))
     return end(RunState::failed, std::move(error), /*resumable=*/true);
-  begin_stop(Purpose::time_limit, std::move(error),
-             std::clamp(from_seconds(record().time_limit), kPatience, kMostOvertime));
+  if (!attempt().age()) return;
+  const Duration allowed = std::clamp(from_seconds(record.time_limit), kPatience, kMostOvertime);
+  const Duration used = from_seconds(record.seconds.execute - record.limit_from - record.time_limit);
+  begin_stop(Purpose::time_limit, std::move(error), std::max(allowed - used, kLastCheckpointAfterAdoption));
 }
 
 void Run::begin_stop(Purpose purpose, std::string reason, Duration patience) {

@@ -18,7 +18,7 @@ protocol::LoggedValue loss(int64_t parent, int64_t iteration) {
 
 const uint64_t kEntryBytes = footprint_of({"loss", {{"outer", 0}, {"inner", 0}}, {}, "x"});
 
-void change_scheduler(World& world, bool workers_go_on, Duration gap = {}) {
+void change_scheduler(World& world, bool workers_go_on, Duration gap = {}, Duration then = kForClaims) {
   std::vector<FakeWorker> before = world.workers;
   world.replace_scheduler();
   world.pass(gap);
@@ -31,7 +31,7 @@ void change_scheduler(World& world, bool workers_go_on, Duration gap = {}) {
     world.join(index);
     if (workers_go_on) worker.attempts = before[index].attempts;
   }
-  world.pass(kForClaims);
+  world.pass(then);
 }
 
 /// Of a run on one worker.
@@ -65,6 +65,18 @@ TEST(State, IsInDoubtUntilNothingBeforeItCanFail) {
   for (const size_t worker : {0, 1})
     world.say(worker, protocol::Logged{world.order(run).attempt, {}, moment_of(kLoss, 2, 5)});
   EXPECT_THAT(doubts(), ElementsAre(false, false));
+}
+
+TEST(State, IsClearedByTheFrontierThatConfirmsALaterFailure) {
+  World world(1);
+  const RunId run = world.submit();
+  const protocol::AttemptId id = world.order(run).attempt;
+  world.checkpoint(run, inner(2, 5));
+  ASSERT_TRUE(world.durable_detail(run).checkpoints.at(0).provenance.is_in_doubt);
+  world.say(0, protocol::OperationFailed{id, {kTake, {{kOuter, 2}, {kInner, 7}}, "no", moment_of(kTake, 2, 7)}});
+  world.say(0, protocol::Logged{id, {}, plan::end_of_run()});
+  ASSERT_EQ(world.record(run).state, RunState::failed);
+  EXPECT_FALSE(world.durable_detail(run).checkpoints.at(0).provenance.is_in_doubt);
 }
 
 TEST(LaterLoop, TakesCheckpointsHoweverManyOfItsValuesWait) {
@@ -140,6 +152,18 @@ TEST(SpareCheckpoint, IsDroppedWhereItHasNoRoom) {
   EXPECT_THAT(world.workers[0].copies, IsEmpty());
 }
 
+TEST(Cancel, TakesACheckpointOfAnAttemptThatHasJustBeenAdopted) {
+  World world(1);
+  const RunId run = world.submit();
+  world.pass(10s);
+  change_scheduler(world, /*workers_go_on=*/true, /*gap=*/0s, /*then=*/0s);
+  for (int tick = 0; tick < 100 && world.ask(call::Count{}).counters.attempts_adopted == 0; ++tick) world.pass(kTick);
+  world.ask(call::Cancel{run});
+  ASSERT_TRUE(world.executing(run));
+  world.checkpoint(run, outer(1));
+  EXPECT_THAT(world.durable_detail(run).checkpoints, SizeIs(1));
+}
+
 TEST(Counts, IncludeWhatEveryEarlierAttemptDid) {
   World world(1);
   const RunId run = world.submit();
@@ -190,6 +214,36 @@ TEST(TimeLimit, CountsWhatAnAttemptDidUnderEarlierSchedulers) {
   }
   EXPECT_THAT(seconds_until_it_fails(world, run), DoubleNear(6, 1.5));
   EXPECT_EQ(world.record(run).attempts, 1);
+}
+
+/// With a limit of 20 s, and so as much overtime, of which it has had 5 s.
+RunId run_in_overtime(World& world) {
+  const RunId run = world.submit({.options = {.time_limit = 20}});
+  const protocol::AttemptId id = world.order(run).attempt;
+  world.workers[0].pulses[id] = {.attempt = id, .working = true, .stats = {{{kOuter, 0, 2}}}};
+  world.pass(25s);
+  return run;
+}
+
+TEST(TimeLimit, WaitsForTheLastCheckpointUnderANewScheduler) {
+  World world(1);
+  const RunId run = run_in_overtime(world);
+  change_scheduler(world, /*workers_go_on=*/true);
+  world.pass(5s);
+  ASSERT_TRUE(world.executing(run));
+  world.checkpoint(run, outer(3));
+  EXPECT_THAT(world.record(run).error, HasSubstr("time limit"));
+  EXPECT_THAT(world.durable_detail(run).checkpoints, SizeIs(1));
+}
+
+TEST(TimeLimit, GivesOvertimeOnceHoweverManySchedulersThereAre) {
+  World world(1);
+  const RunId run = run_in_overtime(world);
+  for (int round = 0; round < 2; ++round) {
+    change_scheduler(world, /*workers_go_on=*/true);
+    world.pass(5s - kForClaims);
+  }
+  EXPECT_THAT(seconds_until_it_fails(world, run), DoubleNear(5, 1.5));
 }
 
 TEST(TimeLimit, LeavesOutWhatIsRedoneAfterTheWholeClusterRestarts) {

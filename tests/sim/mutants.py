@@ -2,7 +2,8 @@
 """Shows that the simulator notices broken rules.
 
 Each mutant is a copy of one source file with a small edit. It is compiled, linked ahead of the built libraries, and
-must make the simulator fail. The script also fails if an edit no longer fits its file. Build `simulate` first.
+must make the simulator fail, or the unit tests that it names. The script also fails if an edit no longer fits its file.
+Build the tests first.
 """
 
 import argparse
@@ -40,6 +41,10 @@ def mutate(mutant: Mutant) -> str:
     return text
 
 
+def target_of(mutant: Mutant) -> str:
+    return mutant.unit[0] if mutant.unit else "simulate"
+
+
 class Build:
     """Repeats the commands of a Ninja build, with other files."""
 
@@ -47,8 +52,8 @@ class Build:
         self.folder = folder
         entries = json.loads((folder / "compile_commands.json").read_text())
         self.compile = {Path(entry["file"]).resolve(): shlex.split(entry["command"]) for entry in entries}
-        self.link = [word for word in shlex.split(self.run(["ninja", "-t", "commands", "-s", "simulate"]))
-                     if word not in (":", "&&")]
+        self.link = {target: [word for word in shlex.split(self.run(["ninja", "-t", "commands", "-s", target]))
+                              if word not in (":", "&&")] for target in set(map(target_of, MUTANTS))}
 
     def run(self, command: list[str]) -> str:
         done = subprocess.run(command, cwd=self.folder, capture_output=True, text=True)
@@ -56,13 +61,13 @@ class Build:
             raise Problem(f"doesn't build:\n{done.stderr}")
         return done.stdout
 
-    def simulator_with(self, mutant: Mutant, scratch: Path) -> Path:
-        source, compiled, program = scratch / "mutant.cpp", scratch / "mutant.o", scratch / "simulate"
+    def program_with(self, mutant: Mutant, scratch: Path) -> Path:
+        source, compiled, program = scratch / "mutant.cpp", scratch / "mutant.o", scratch / "mutant"
         source.write_text(mutate(mutant))
         command = self.compile[ROOT / "src" / mutant.file]
         self.run([*with_argument(with_argument(command, "-c", source), "-o", compiled), "-w", "-O1"])
         # The linker takes from an archive only what is still missing, so this object replaces the original.
-        linker, *arguments = with_argument(self.link, "-o", program)
+        linker, *arguments = with_argument(self.link[target_of(mutant)], "-o", program)
         self.run([linker, str(compiled), *arguments])
         return program
 
@@ -86,17 +91,35 @@ def first_failure(simulator: Path, mutant: Mutant, seeds: str) -> str | None:
     return found.group()
 
 
+def caught_by_seed(real: Path, mutated: Path, mutant: Mutant, seeds: str) -> str:
+    failure = first_failure(mutated, mutant, str(mutant.seed)) if mutant.seed else None
+    failure = failure or first_failure(mutated, mutant, seeds)
+    if failure is None:
+        raise Problem(f"survives seeds {seeds}")
+    # A seed that fails anyway would seem to catch every mutant.
+    if first_failure(real, mutant, failure.split()[1].rstrip(":")):
+        raise Problem(f"the real code fails too, at {failure}")
+    return failure
+
+
+def caught_by_tests(real: Path, mutated: Path, tests: str) -> str:
+    def pass_in(program: Path) -> bool:
+        command = [str(program), f"--gtest_filter={tests}"]
+        return subprocess.run(command, capture_output=True, timeout=TIMEOUT_SECONDS).returncode == 0
+
+    if pass_in(mutated):
+        raise Problem(f"survives {tests}")
+    if not pass_in(real):
+        raise Problem(f"the real code fails {tests} too")
+    return tests
+
+
 def judge(build: Build, mutant: Mutant, seeds: str) -> bool:
     try:
         with tempfile.TemporaryDirectory() as scratch:
-            simulator = build.simulator_with(mutant, Path(scratch))
-            failure = first_failure(simulator, mutant, str(mutant.seed)) if mutant.seed else None
-            failure = failure or first_failure(simulator, mutant, seeds)
-        if failure is None:
-            raise Problem(f"survives seeds {seeds}")
-        # A seed that fails anyway would seem to catch every mutant.
-        if first_failure(build.folder / "simulate", mutant, failure.split()[1].rstrip(":")):
-            raise Problem(f"the real code fails too, at {failure}")
+            programs = build.folder / target_of(mutant), build.program_with(mutant, Path(scratch))
+            failure = (caught_by_tests(*programs, mutant.unit[1]) if mutant.unit
+                       else caught_by_seed(*programs, mutant, seeds))
     except (Problem, subprocess.TimeoutExpired) as problem:
         print(f"FAILED  {mutant.name}: {problem}", flush=True)
         return False

@@ -12,6 +12,7 @@ class Mutant(NamedTuple):
     rows: bool = False  # Or `simulate --rows`.
     halos: bool = False  # Or `simulate --halos`.
     seed: int | None = None  # A rare one that noticed, to try before the search.
+    unit: tuple[str, str] | None = None  # The program and the tests that notice, if random programs don't reach it.
 
 
 CONTROL = "runtime/control_loop.cpp"
@@ -381,4 +382,19 @@ MUTANTS = [
     Mutant("parcels_are_cut_short", "runtime/frame_dataflow.cpp", {
         "used_part(view(step, id))": "used_part(view(step, id)).substr(0, 64)"}, arrays=True),
     Mutant("rounds_take_checkpoints", "runtime/tracks.cpp", {"linked.plan->is_rounds ?": "false ?"}, arrays=True),
+    # Rules that random programs don't reach.
+    Mutant("failure_goes_ahead_of_group", GROUPS, {" && !may_fail(graph_, node)": ""},
+           unit=("partition_test", "Groups.*")),
+    Mutant("batch_moves_failures", REROLL + "alike.cpp", {" || may_fail(graph_, node)": ""},
+           unit=("partition_test", "Reroll.ABatchMovesNothingThatCanFail")),
+    Mutant("batch_across_depths", REROLL + "alike.cpp", {
+        "share_a_block(id, operand) ? kinds_[operand]": "false ? id + operand"},
+        unit=("partition_test", "Reroll.WhatLeavesEarlyIsNotBatchedWithItsReaders")),
+    Mutant("butterfly_skips_a_short_run", TRAFFIC + "sum_route.cpp", {
+        "run < std::min(first + group,": "run + hub % stride < std::min(first + group,"},
+        unit=("partition_test", "PartialSums.EveryHubOfAnyButterflyAddsInTheSameOrder")),
+    Mutant("speed_over_a_moment", LEADER, {"std::exchange(newer_, {now, progress})": "newer_ = {now, progress}"},
+           unit=("runtime_test", "Leader.ReportsThatArriveTogetherDoNotOpenTheWindow")),
+    Mutant("collect_while_adopting", SCHEDULER + "run.cpp", {"if (in<phase::Adopting>() || (in<": "if ((in<"},
+           unit=("coordinator_test", "Adoptions.*")),
 ]

@@ -27,3 +27,11 @@ The first `gets_its_turn` allowed 30 s for any wait, and the first `outlives_sch
 Both checks were new, and had never been part of the project in their first form.
 
 The second versions were too loose, and [have been tightened](changed_tests_checked.md#the-fault-suite).
+
+## And a second
+
+An independent reviewer (a model) then saw `gets_its_turn` fail on busy cores, with a wait of 34.5 s. On quieter ones the longest was 27.7 s. That had two causes:
+
+- **The system** let only one overdue run go first every 10 s, so each further wide run added 10 s. Past 20 s they now follow each other by 3 s (`Queue.LongOverdueRunsFollowEachOtherClosely`). Shares count a little less where waits are that long.
+- **The check** didn't know that a run which was set aside claims no room for as long as it has executed, up to a minute. Release 0.2.0 does that on purpose, so that long runs don't keep changing places, but no document said so.
+  It is now documented, and the 30 s count from its end. **For such a run that is a looser limit than before.** Cutting that minute to suit the check would have cost long runs a restart every few seconds.

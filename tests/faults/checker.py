@@ -27,6 +27,7 @@ from record import describe_logs, describe_outputs, describe_saved, read_record
 # The stated timeouts, in seconds.
 WORKER_TIMEOUT, SCHEDULER_TIMEOUT, ERROR_TIMEOUT = 5, 10, 30
 TURN_TIMEOUT = 30  # The half-life of a user's past use.
+LONGEST_YIELD = 60
 NOT_ADOPTED = "the scheduler changed"
 ANSWER_TIMEOUT = SCHEDULER_TIMEOUT + 5  # With a majority. A client may wait for 5 s on a silent coordinator.
 REQUESTS_IN_CALL = {"submit": 3, "sweep": 3, "upload": 3, "result": 3, "download": 3, "logs": 2, "saved": 5, "state": 3}
@@ -379,8 +380,8 @@ def stall_deadline(history, run, start):
 
 
 def gets_its_turn(history):
-    """A run that is first among its user's, be it new or set aside, waits for no longer than a turn. Only the time
-    in which there may have been no scheduler doesn't count."""
+    """A run that is first among its user's waits for no longer than a turn, once it claims room. One that was set
+    aside first yields for as long as it has executed. Time in which there may have been no scheduler doesn't count."""
 
     def is_next(event):
         return awaits_its_turn(event["got"]) and event["got"].get("queue", {}).get("place", 1) == 1
@@ -397,7 +398,8 @@ def gets_its_turn(history):
         statuses = (event for event in history.by_run[run] if event["op"] == "status" and "got" in event)
         for waits, group in itertools.groupby(statuses, is_next):
             first, *_, last = 2 * list(group)
-            if waits and time_with_scheduler(first["end"], last["start"]) > TURN_TIMEOUT:
+            yields = min(last["got"]["seconds"]["execute"], LONGEST_YIELD) if last["got"]["state"] == "running" else 0
+            if waits and time_with_scheduler(first["end"], last["start"]) > yields + TURN_TIMEOUT:
                 yield f"run {run} waited {last['start'] - first['end']:.1f} s for its turn, from {first['end']:.1f}"
 
 

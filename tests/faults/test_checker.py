@@ -10,7 +10,8 @@ SET_ASIDE = {"attempt": 1, "set_aside": True, "at": 70}
 
 
 def status(state, attempts=1, error=None, **more):
-    return {"state": state, "attempts": attempts, "error": error, "resumable": False, "resumed_from": [], **more}
+    usual = {"resumable": False, "resumed_from": [], "seconds": {"execute": 0}}
+    return {"state": state, "attempts": attempts, "error": error, **usual, **more}
 
 
 def report():
@@ -111,8 +112,8 @@ def mix_iterations(record):
     record["result"]["got"]["last"] = reference(JOB._replace(trips=110)).outputs["last"]
 
 
-def wait_for_a_turn(record, **waiting):
-    stall(record, 30.1)
+def wait_for_a_turn(record, wait=30.1, **waiting):
+    stall(record, wait)
     record["running"]["got"] = record["further"]["got"] = status(loops={}, **waiting)
 
 
@@ -202,6 +203,13 @@ def test_a_doctored_record_fails(name):
     check, doctor = DOCTORINGS[name]
     doctor(record := true_record())
     assert check in broken_checks(record)
+
+
+@pytest.mark.parametrize("state, executed, limit", [("queued", 20, 30), ("running", 20, 50), ("running", 500, 90)])
+def test_only_a_run_that_was_set_aside_yields(state, executed, limit):
+    for wait in limit - 0.1, limit + 0.1:
+        wait_for_a_turn(record := true_record(), wait, state=state, moves=[SET_ASIDE], seconds={"execute": executed})
+        assert ("gets_its_turn" in broken_checks(record)) == (wait > limit)
 
 
 @pytest.mark.parametrize(

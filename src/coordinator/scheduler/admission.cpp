@@ -11,6 +11,8 @@ namespace {
 
 /// A run that has had no room for this long may take the reservation out of turn, and one may do so this often.
 constexpr Duration kOverdue = std::chrono::seconds(10);
+/// Past this, one may do so each `kShortestStint`.
+constexpr Duration kLongOverdue = 2 * kOverdue;
 /// How many of its user's runs are tried behind the one that has the reservation.
 constexpr size_t kLookAhead = 4;
 /// A user's small run passes their first, once that has waited so long for something other than room.
@@ -357,11 +359,14 @@ bool Admission::make_way_for_restart(const std::vector<Run*>& running, const Pla
 
 /// Usage alone could pass a run over for ever. This is rare enough to leave the shares as they are.
 void Admission::promote_overdue(Instant now) {
-  if (blocked_.empty() || now - promoted_ < kOverdue || (reservation_ && reservation_->firm)) return;
+  if (blocked_.empty() || now - promoted_ < kShortestStint || (reservation_ && reservation_->firm)) return;
+  const bool is_urgent = now - std::ranges::min(blocked_, {}, &Blocked::since).since >= kLongOverdue;
+  if (!is_urgent && now - promoted_ < kOverdue) return;
+  const Duration overdue = is_urgent ? kLongOverdue : kOverdue;
   const Blocked& longest = *std::ranges::max_element(blocked_, {}, [&](const Blocked& blocked) {
     // The wider a run is, the less likely it is to find room by chance.
     const double weight = blocked.demand.width * *context_.limits_of(blocked.user).share;
-    return now - blocked.since < kOverdue ? 0 : weight * to_seconds(now - blocked.since);
+    return now - blocked.since < overdue ? 0 : weight * to_seconds(now - blocked.since);
   });
   if (now - longest.since < kOverdue) return;
   reservation_ = {longest.user, longest.run, now, longest.demand.width, /*firm=*/true};

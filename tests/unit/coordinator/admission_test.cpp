@@ -399,6 +399,24 @@ TEST(Queue, PastUsageDelaysARunOnlySoLong) {
   EXPECT_TRUE(world.executing(next));
 }
 
+TEST(Queue, LongOverdueRunsFollowEachOtherClosely) {
+  World world(2, exclusive());
+  const std::vector<std::string> users{"ann", "bob", "cy", "dee"};
+  for (const std::string& user : users) {
+    const RunId past = world.submit({.user = user});
+    world.pass(20s);
+    world.finish(past);
+  }
+  world.submit({.user = "newcomer"});
+  std::vector<RunId> waiting;
+  for (const std::string& user : users) waiting.push_back(world.submit({.user = user}));
+  for (int second = 0; second < 30; ++second) {
+    world.submit({.user = std::to_string(second)});
+    finish_current(world);
+  }
+  for (const RunId run : waiting) EXPECT_EQ(world.record(run).attempts, 1);
+}
+
 TEST(Memory, ARunThatCanNeverFitFailsAndLetsTheNextGo) {
   World world(2);
   const RunId huge = world.submit({.bytes = kWorkerMemory * 3});

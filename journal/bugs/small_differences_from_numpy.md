@@ -15,4 +15,5 @@ Found by an independent tester (a model), with `small_differences_from_numpy`. I
 - **Test.** `tests/python/test_numpy_corners.py`. An earlier test took `np.tensordot`'s result for a scalar, though NumPy gives an array, so that case moved there.
 - **Cost.** `x * dt`, with a `float32` array and a Python float as arguments, is now `float32`. Pass `np.float64(dt)` for the old dtype.
 - **Later fix.** `where` and `asarray` of scalars gave scalars, so `+=` missed their other names. For users they now give arrays without axes, as in NumPy (`_without_axes.py`). The package's own calls don't, or `det` and `trunc` would too.
+  An independent tester (a model) found the same for `s[...]` and `pad` of a scalar (`test_an_array_without_axes_is_changed_in_place`).
 - **Regression.** An independent tester (a model) found with `scalar_argument_no_longer_fits` that a weak argument had to fit the other operand in `isclose`, `hypot`, `arctan2` and `fori_loop`. Functions of floats now convert straight to floats, and a loop with a weak bound and one of 8 or 16 bits counts in a weak integer. The tests are the last two of that file.

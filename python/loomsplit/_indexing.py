@@ -99,6 +99,8 @@ def index(x: Array, key: Any) -> Array:
     result = reshape(result, shape)
     if not shape and not any(item is ... for item in (key if isinstance(key, tuple) else (key,))):
         return +result.with_weakness(False)  # A scalar, as in NumPy.
+    if x.is_scalar and not shape:
+        return result.copy().as_array()
     return result if index_arrays else as_view(result, x, box)
 
 

@@ -185,4 +185,5 @@ def pad(x: ArrayLike, pad_width: Any, mode: str = "constant", *, constant_values
             widths = np.broadcast_to(to_numpy(pad_width), (array.ndim, 2)).ravel().tolist()
         except ValueError:
             raise Invalid(f"the widths {pad_width!r} don't give a pair for each axis of {array!r}") from None
-    return apply("pad", [array, asarray(constant_values, array.dtype)], integers(widths, "a width"))
+    padded = apply("pad", [array, asarray(constant_values, array.dtype)], integers(widths, "a width"))
+    return padded if padded.ndim else padded.copy().as_array()

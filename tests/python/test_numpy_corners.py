@@ -114,6 +114,7 @@ def aliased(make):
     lambda x: np.zeros_like(x[0]), lambda x: np.full_like(x[0], 2), lambda x: np.copy(x[0]), lambda x: x[0, ...].copy(),
     lambda x: np.ones_like(x[0]).astype("float32"), lambda x: np.tensordot(x, x, 1),
     lambda x: np.where(x[0] > 0, x[0], 0.0), lambda x: (np if isinstance(x, np.ndarray) else ls).asarray(x[0]),
+    lambda x: x[0][...], lambda x: np.pad(x[0], 0),
 ])
 def test_an_array_without_axes_is_changed_in_place(make):
     assert aliased(make)(X.copy()) != make(X)

@@ -1,6 +1,7 @@
 """Long rows of loops, which the compiler wraps in groups so that one checkpoint skips many."""
 
 import os
+import re
 
 import numpy as np
 import pytest
@@ -60,17 +61,40 @@ def test_a_restart_on_another_width_skips_the_row_and_keeps_all_that_it_made():
 
 def test_a_row_whose_large_results_are_all_read_at_its_end_is_saved_too():
     def program(x, trips):
-        kept = [x := ls.fori_loop(0, trips[stage], lambda _, x: ls.sin(x), x) for stage in range(40)]
+        kept = [x := ls.fori_loop(0, trips[i], lambda _, x: ls.sin(x), x, name=f"stage{i}") for i in range(80)]
         return ls.fori_loop(0, 2**62, lambda _, x: ls.sin(x), ls.add_n([each * x for each in kept]), name="last")
 
-    inputs = {"x": np.tile(X, 4), "trips": np.full(40, 50)}
+    inputs = {"x": np.tile(X, 4), "trips": np.full(80, 5)}
     with ls.LocalCluster(workers=1, worker_memory="2GB") as cluster:
-        run = cluster.submit(ls.trace(program, **inputs), inputs, checkpoint_every=0.4)
+        run = cluster.submit(ls.trace(program, **inputs), inputs, checkpoint_every=0.05)
         eventually(lambda: run.status().get("loops", {}).get("last", {}).get("iterations"), 60)
         run.cancel()
         run.resume()
         status = eventually(lambda: (now := run.status())["attempts"] == 2 and now, 60)
-        assert any(" to " in point["loop"] for point in status["resumed_from"])
+    ends = [re.findall(r"stage(\d+)", point["loop"]) for point in status["resumed_from"]]
+    skipped = {stage for each in ends if each for stage in range(int(each[0]), int(each[-1]) + 1)}
+    assert len(skipped) >= 40
+
+
+def test_a_row_that_can_afford_no_group_is_compiled_and_resumed():
+    def program(x):
+        kept = [x := ls.fori_loop(0, 1000, lambda _, x: 3.9 * x * (1 - x), x) for _ in range(60)]
+        return ls.sum(ls.stack(kept) * x, axis=0)
+
+    inputs = {"x": np.linspace(0.1, 0.9, 500_000)}
+    graph = ls.trace(program, **inputs)
+    with ls.LocalCluster(workers=2, compiler_memory_bytes=1 << 30) as cluster:
+        run = cluster.submit(graph, inputs, checkpoint_every=0.05)
+
+        def is_under_way():
+            status = run.status()
+            assert status["state"] != "failed", status["error"]
+            return status.get("loops", {}).get("loop_5", {}).get("iterations")
+
+        eventually(is_under_way, 60)
+        run.cancel()
+        run.resume()
+        assert eventually(lambda: (now := run.status())["attempts"] == 2 and now, 60)["resumed_from"]
 
 
 def test_a_failure_and_a_report_name_no_group(cluster):

@@ -385,7 +385,10 @@ std::optional<Graph> group_loops(const Graph& graph, const Grouping& grouping) {
     const std::optional<Row> row = find_row(graph, region, grouping);
     if (row) (grouper ? *grouper : grouper.emplace(graph)).group(*row);
   }
-  return grouper ? std::optional(std::move(*grouper).finish()) : std::nullopt;
+  if (!grouper) return std::nullopt;
+  Graph grouped = std::move(*grouper).finish();
+  if (grouped.loops.size() == graph.loops.size()) return std::nullopt;  // No group was affordable.
+  return grouped;
 }
 
 }  // namespace loomsplit::partition

@@ -22,7 +22,7 @@ struct Grouping {
   double loop_nanoseconds = 5e8;
 };
 
-/// Nothing if no row is long enough, or the graph has its groups. Its loops keep their numbers. Checkpoints name the
+/// Nothing if no group is made, as when the graph has its groups. Its loops keep their numbers. Checkpoints name the
 /// groups and their state, so those depend on nothing but the graph.
 std::optional<Graph> group_loops(const Graph& graph, const Grouping& grouping = {});
 

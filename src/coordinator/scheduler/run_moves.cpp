@@ -73,8 +73,10 @@ bool Run::measure() {
     measured.counted = stint();
   }
   const std::optional<Lap> lap = measured.timer.add(std::move(reading));
-  if ((lap || is_slow_to_tune_) && !std::exchange(measured.has_standby, true)) compile_standby();
-  if (!lap) return false;
+  // Laps are of the main loop, which may come late in the run.
+  const bool is_established = lap || (stint() >= kShortestStint && measured.iterations > 0);
+  if ((is_established || is_slow_to_tune_) && !std::exchange(measured.has_standby, true)) compile_standby();
+  if (!lap) return has_makeshift_plan() && measured.iterations > 0;
   if (attempt().plan().target.is_hasty) return true;  // Its pace would be taken for the tuned plan's.
   const double slowed = learn(*lap);
   if (width_when_slowed_ > 0) return true;
@@ -103,6 +105,7 @@ const Forecast* Run::outlook(const std::shared_ptr<const partition::Target>& clu
   if (last.second != width) measured.outlook.reset();
   partition::Target target = partition::first_workers(*cluster, width);
   target.use_every_worker = chose_its_width();
+  if (has_makeshift_plan()) target = context_.plans.forecast_like(source_, target);  // Its compile may outlast a drift.
   // If compiling fails, the run stays where it is.
   context_.plans.forecast(source_, target, requester(), in_this_phase([this, key](const Result<ForecastPtr>& result) {
                             const auto* forecast = std::get_if<ForecastPtr>(&result);

@@ -34,7 +34,8 @@ class Moves : public ::testing::Test {
 
   std::vector<double> slowdown, link;  ///< By worker.
   bool takes_checkpoints = true;
-  double wait_a_worker = 0;  ///< Which no prediction knows of.
+  LoopId loop_under_way = kInner;  ///< Predictions are of the inner one.
+  double wait_a_worker = 0;        ///< Which no prediction knows of.
 
  private:
   void iterate(RunId run) {
@@ -49,7 +50,7 @@ class Moves : public ::testing::Test {
     const double done = iterations_[attempt] += 0.1 / iteration;
     for (const size_t i : crew) {
       protocol::AttemptPulse& pulse = world.workers[i].pulses[attempt];
-      pulse = {attempt, true, {.loops = {{kInner, 0, static_cast<uint64_t>(done)}}}, pulse.effort};
+      pulse = {attempt, true, {.loops = {{loop_under_way, 0, static_cast<uint64_t>(done)}}}, pulse.effort};
       pulse.effort.elapsed += 0.1;
       pulse.effort.computing += 0.1 * (0.1 / width * slowdown[i]) / iteration;
     }
@@ -592,6 +593,22 @@ TEST_F(Moves, ARestartWaitsForNoSlowTuningAndMovesToTheTunedPlanLater) {
     work(30s);
     EXPECT_FALSE(is_hasty());
     EXPECT_THAT(world.record(run).moves, SizeIs(1));
+  }
+}
+
+TEST_F(Moves, ARunLeavesItsMakeshiftPlanBeforeItsMainLoopHasBegun) {
+  loop_under_way = kOuter;
+  for (const bool has_checkpoints : {true, false}) {
+    World& world = start(8);
+    Job job = heavy(8);
+    job.is_slow_to_tune = true;
+    job.hasty_slowdown = 2;
+    if (!has_checkpoints) job.options.checkpoint_every = 0;
+    const RunId run = world.submit(job);
+    world.crash(3);
+    ASSERT_TRUE(world.order(run).charter.target->is_hasty);
+    work(10s);
+    EXPECT_FALSE(world.order(run).charter.target->is_hasty);
   }
 }
 

@@ -9,7 +9,7 @@ A wrong test may give way only to one as strict. An independent reviewer (a mode
 | --- | --- |
 | `outlives_scheduler` | **It was nearly empty, and is tightened.** Any move in a record excused a lost attempt at any time. With the loss of every iterating attempt planted at seven faults of a real record, it reported none of the 35. It now reports all. A cancel or a time limit also excused its run for good, and now only up to the attempt that it stopped. |
 | Adoption needs only `survived > restarted` | **Even that had gone,** for "one survived". It is back. |
-| `gets_its_turn` | **It was too loose, and is tightened.** Each fault of the scheduler gave a waiting run 40 s more. It now stops the clock for its 10 s. |
+| `gets_its_turn` | **It was too loose, and is tightened.** Each fault of the scheduler gave a waiting run 40 s more. It now stops the clock for its 10 s. **It was then loosened after a failure:** a run that was set aside also gets the time that it has executed, up to 60 s. That is exactly the scheduler's rule, which is now documented, and doctored records lie either side of each bound. So it is right, but not as strict. The system's part of that change was planted. |
 | The stall rule | Stricter than in 0.2.0: a fault that spares the run and its scheduler gives no time. It is still one limit for each fault, which no system can better under faults that keep coming. |
 | `keeps_progress` | Stricter. It catches a lost quick checkpoint, and one that no poll saw, where 0.2.0's checker passes both records. It knows groups. It excuses a checkpoint that counted between a failure and the next start. |
 | `agreement` | Stricter. Planted: too few iterations after a restart, which 0.2.0's checker passes. That doctoring is now a test. |
@@ -35,6 +35,7 @@ The seven that were looked into are of `all_solvers`, while a new scheduler read
 | --- | --- |
 | Batches' memory, and multigrid's gathers | Bounded again, but [not in full](bounds_on_plans_gave_way.md): 0.344 for one worker where it was a third, and 256 KiB for one halo where it was 128. Neither is a promise. |
 | The page's count after a resume | Stricter. It must equal the report's. |
+| The six dropped mutants | Six are back, each caught by named unit tests and not by the simulator. They weren't run here. |
 | Rows of loops in the bound on redone work | The exception is gone. See the next table for its test. |
 
 ## Changed tests
@@ -54,6 +55,9 @@ The seven that were looked into are of `all_solvers`, while a new scheduler read
 | Classes in loops, and `test_leaves_are_named_by_their_paths` | As strict about answers. A loop now takes another closure's class if no member that differs is used. An input of another class is refused, with an upgrade step. |
 | Threefry's published answers | The same vectors, on the operation itself, since `fold_in` now takes 32 bits as JAX does. |
 | `Claimed.…LeavesAsMuchRoom…`, uploads' expiry, `ARestartDoesWithoutHolders…`, closed communicators, a timeout of 0, a scheduler's hung log, tables' spellings, `tensordot`, `History.*` | Each follows a changed rule, and asks as much of the new one. |
+| `AnOutageOfTheStorePutsNobodyOut`, `IsNotGivenUpBecauseTheWholeStoreIsDown` | As strict. They look after the outage, since no attempt starts during one. Planted: blame during an outage fails both, and `AWorkerSitsOut…` too. |
+| `test_groups_leave_a_pipeline_of_loops_full` | The same on 4 cores or more. **Looser on fewer,** with 2 iterations in flight for 3. |
+| `ARestartWaitsForNoSlowTuning…` | Stricter. A run without checkpoints must restart in haste too. |
 | `MappedBlob` | It went with its class. |
 
 ## Known issues whose tests were deleted
@@ -69,6 +73,7 @@ The deleted tests were run again, unchanged, on the mended code. All passed but 
 | Integer LIL quotients | It passes by a refusal, which the promise allows. |
 
 Not run again: `slow_crasher_fails_its_neighbour` (25 minutes), `large_value_silences_its_worker` (12 GB), `minority_build_takes_over_during_upgrade` and `bcsr_padding`. Each has a successor.
+`small_stencil_stalls_while_compiling` didn't get its 64 workers going on 3 cores, so it shows nothing either way.
 
 **Most successors for cuts, slow links, time limits and workers' memory are unit tests.** They hold the mended rule, but `make test` no longer runs those cases on real processes.
 
@@ -80,7 +85,7 @@ Not run again: `slow_crasher_fails_its_neighbour` (25 minutes), `large_value_sil
 | `lone_log_loses_records_silently`, `table_is_trimmed_to_fit`, `float64_input_changes_jax_random` | As strict. |
 | `lost_list_stops_all_collection` | As strict, now that it asks for the cure. |
 | `singular_solve_gives_finite_numbers` | Stricter. The manual's own line must stop all 300 matrices. |
-| The two rolling upgrades from 0.1.0 | **Not met.** Runs were to wait, and they fail. It is a known issue, with both tests. |
+| The two rolling upgrades from 0.1.0 | **Met in part.** Runs now wait out an outage of the store (planted). They still fail under 0.1.0's own scheduler if the stores go first, which is a known issue. `test_store_outages.py` has the other orders, but only with a build of 0.1.0, and wasn't run here. |
 | `given_up_submission_lands_after_read`, `removed_name_passes_on_its_limits` | No change and no test, as decided. |
 
 ## The documents

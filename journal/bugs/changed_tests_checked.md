@@ -56,7 +56,8 @@ The seven that were looked into are of `all_solvers`, while a new scheduler read
 | Threefry's published answers | The same vectors, on the operation itself, since `fold_in` now takes 32 bits as JAX does. |
 | `Claimed.…LeavesAsMuchRoom…`, uploads' expiry, `ARestartDoesWithoutHolders…`, closed communicators, a timeout of 0, a scheduler's hung log, tables' spellings, `tensordot`, `History.*` | Each follows a changed rule, and asks as much of the new one. |
 | `AnOutageOfTheStorePutsNobodyOut`, `IsNotGivenUpBecauseTheWholeStoreIsDown` | As strict. They look after the outage, since no attempt starts during one. Planted: blame during an outage fails both, and `AWorkerSitsOut…` too. |
-| `test_groups_leave_a_pipeline_of_loops_full` | The same on 4 cores or more. **Looser on fewer,** with 2 iterations in flight for 3. |
+| `test_groups_leave_a_pipeline_of_loops_full` | The same on 4 cores or more. On 2 or 3 it asks for 2 iterations in flight, not 3, and still catches its bug there (planted). |
+| `Session.TriesAgainAfterAnUpload…` | As strict. Only the new probes of health go uncounted. |
 | `ARestartWaitsForNoSlowTuning…` | Stricter. A run without checkpoints must restart in haste too. |
 | `MappedBlob` | It went with its class. |
 

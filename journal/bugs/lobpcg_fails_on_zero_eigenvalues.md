@@ -12,3 +12,5 @@
 - **Measured.** Of 560 Gram matrices in both precisions, 2 fail within 1,500 iterations, where 75 of 112 did. Both are of the kind of which 0.2.0 fails 1 in 8: the least eigenvalues of an ill-conditioned matrix. None of 256 Laplacians fails, and no answer is wrong.
 - **Cost.** Each iteration has one more reduction.
 - **Tried first.** A floor of 100 times the rounding left an eighth of the Gram matrices failing. With no cap on the others' rounding, a `float32` penalty of 1e10 among the largest eigenvalues excused one that was 20 times too large.
+- **Still open.** A zero's residual can be far above what 0.2.0 left: about 14,000 times `eps * norm(A)` against 25, for Gram matrices of 60 rows and rank 40 in `float64` (`test_lobpcg_leaves_a_zero_more_than_rounding`, expected to fail).
+  Going on while the residual falls left the worst case as it was, since it doesn't fall in every step. So did going on while it halves within a tenth of the iterations, and one more of 1,200 solves then failed.

@@ -8,3 +8,4 @@
 - **Test.** `test_a_sparse_state_comes_row_by_row` in `tests/cluster/test_values.py`.
 - **Cost.** None in a run. `run.state` downloads the patterns too. The command line and the HTTP API list them, and leave the entries as they are stored.
 - **Not chosen.** Carrying the other order would permute the entries twice in each iteration, and a sum's count isn't known until the run.
+- **Still open** for computed indices: a checkpoint would have to hold them, though no iteration reads them (`test_state_lacks_a_transpose_whose_indices_are_computed`, expected to fail).

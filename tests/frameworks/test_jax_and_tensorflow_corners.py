@@ -334,3 +334,13 @@ def test_tensorflow_may_ignore_bad_indices(kind, indices):
     assert_close(*from_tensorflow(fn, **inputs))
     with pytest.raises(ls.RunFailed):
         from_tensorflow(lambda x, indices: fn(x, indices, "ERROR"), **inputs)
+
+
+@pytest.mark.parametrize("fn", [
+    jnp.linalg.inv, lambda a: a[:, a[0].argmax()], jax.grad(lambda a: (a[:, a[0].argmax()] ** 2).sum()),
+    lambda a: a.at[:, a[0].argmax() + 1].set(0), lambda a: lax.dynamic_slice(a, (a[0].argmax(), 1), (2, 2)),
+])
+def test_windows_under_three_batch_axes_stay_within_the_limit_of_axes(fn):
+    a = np.random.default_rng(0).random((2, 3, 4, 3, 3)) + np.eye(3)[::-1] / 2
+    with jax.enable_x64():
+        assert_close(*from_jax(lambda a: jax.vmap(jax.vmap(jax.vmap(fn)))(a), a=a))

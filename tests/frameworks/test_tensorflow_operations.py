@@ -142,3 +142,22 @@ def test_a_zero_gradient_stays_zero_on_an_infinite_slope(gradient):
     inputs = {"y": np.array([0, np.inf, 2]), "dy": np.array([0.0, 0, 3])}
     model = Model(lambda y, dy: gradient(y=y, dy=dy), "functional", **inputs)
     assert_close(ls.run_local(model.imported(), inputs), model.run(**inputs))
+
+
+@pytest.mark.parametrize("dtype", ["float32", "float64"])
+@pytest.mark.parametrize("name", ["elu", "selu", "softsign", "relu6", "leaky_relu"])
+def test_an_activation_and_its_gradient(name, dtype):
+    def fn(x, dy):
+        return [y := getattr(tf.nn, name)(x), *tf.gradients(y, x, dy)]
+
+    x = np.concatenate([ARRAYS["wild"], [6, 7, -30]]).astype(dtype)
+    inputs = {"x": x, "dy": normal(len(x)).astype(dtype)}
+    model = Model(fn, "functional", **inputs)
+    assert_close(ls.run_local(model.imported(), inputs), model.run(**inputs))
+
+
+@pytest.mark.parametrize("axes", [None, 1, -1, (0, 2), ()])
+def test_the_gradient_of_a_product(axes):
+    inputs = {"t": np.where(ARRAYS["t"] > 2, 0, ARRAYS["t"])}
+    model = Model(lambda t: tf.gradients(tf.reduce_prod(t, axes), t), "functional", **inputs)
+    assert_close(ls.run_local(model.imported(), inputs), model.run(**inputs))

@@ -3,8 +3,9 @@
 import contextlib
 
 import numpy as np
+import pytest
 import scipy.sparse
-from issue_support import known_issue
+from issue_support import ENDLESS, known_issue, reach
 
 import loomsplit as ls
 
@@ -35,3 +36,36 @@ def test_header_of_an_unnamed_series_of_integers_passes_for_a_value(tmp_path):
     (tmp_path / "table.csv").write_text("0\n7\n4\n")
     with contextlib.suppress(ls.Invalid):
         assert ls.read_array(tmp_path / "table.csv").tolist() == [7, 4]
+
+
+@known_issue
+def test_lobpcg_leaves_a_zero_more_than_rounding():
+    rng = np.random.default_rng(0)
+    factor = rng.normal(size=(60, 40))
+    inputs = {"A": (A := factor @ factor.T), "X": rng.normal(size=(60, 3))}
+    values, vectors = ls.run_local(ls.trace(lambda A, X: ls.solvers.lobpcg(A, X, largest=False), **inputs), inputs)
+    assert np.linalg.norm(A @ vectors - vectors * values) <= 1000 * np.finfo(float).eps * np.linalg.norm(A, 2)
+
+
+@known_issue
+@pytest.mark.parametrize("make", [ls.solvers.ssor, ls.solvers.ilu])
+def test_a_complex_matrix_has_no_ssor_or_ilu(make):
+    inputs, x = {"A": scipy.sparse.diags([1j, 4, -1j], [-1, 0, 1], (5, 5), "csr"), "b": np.ones(5, complex)}, None
+    with contextlib.suppress(ls.Invalid):
+        x = ls.run_local(ls.trace(lambda A, b: ls.solvers.gmres(A, b, M=make(A), rtol=1e-9)[0], **inputs), inputs)
+    assert x is not None and np.allclose(inputs["A"] @ x, 1)
+
+
+@known_issue
+def test_state_lacks_a_transpose_whose_indices_are_computed():
+    def program(A):
+        start = ls.csr_matrix((A.data, A.indices + 0 * A.indices[0], A.indptr), A.shape).T
+        return ls.fori_loop(0, ENDLESS, lambda i, M: M * ls.where(i < 0, 2.0, 1.0), start, name="steps") @ ls.ones(2)
+
+    A = scipy.sparse.csr_matrix([[1.0, 2], [3, 4]])
+    with ls.LocalCluster(workers=1) as cluster:
+        job = cluster.submit(ls.trace(program, A=A), {"A": A}, checkpoint_every=0.02)
+        reach(lambda: job.status()["checkpoints"])
+        job.cancel()
+        job.wait()
+        assert np.array_equal(job.state("steps").value, [1, 3, 2, 4])

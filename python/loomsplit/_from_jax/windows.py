@@ -73,23 +73,24 @@ class _Windows(NamedTuple):
         return range(cut[0], cut[-1] + 1)
 
     def places(self, x: Array, span: range) -> Array:
-        """Indices into the flattened `span`, of the shape batch + window."""
+        """Indices into the flattened `span`, of the shape batch + window, without the window's axes of size 1."""
         shape, window = [x.shape[axis] for axis in span], [self.sizes[axis] for axis in span]
         if self.batched and len(span) > 1:
             return self._places_by_axis(shape, window)
         corner = ls.broadcast_to(flat_index([self.starts.get(axis, 0) for axis in span], shape), self.batch)
         if math.prod(window) == 1:
             return corner
+        spread = [size for size in window if size != 1]
         offsets = flat_index([positions(window, i) for i in range(len(window))], shape)
-        return corner.reshape([*self.batch, *[1] * len(window)]) + offsets
+        return corner.reshape([*self.batch, *[1] * len(spread)]) + offsets.reshape(spread)
 
     def _places_by_axis(self, shape: Sequence[int], window: Sequence[int]) -> Array:
         """In this form the compiler sees that each stays in its row."""
-        spread = window if math.prod(window) > 1 else []
+        spread = [size for size in window if size != 1]
         indices = []
         for axis, size in enumerate(window):
             index = ls.broadcast_to(self.starts.get(axis, 0), self.batch).reshape([*self.batch, *[1] * len(spread)])
-            index = index + positions(window, axis) if size > 1 else index
+            index = index + positions(spread, axis - window[:axis].count(1)) if size > 1 else index
             indices.append(ls.broadcast_to(index, [*self.batch, *spread]))
         return apply("ravel_index", indices, shape)
 

@@ -198,6 +198,8 @@ _ELEMENTWISE: dict[str, Callable[..., Array]] = {
     "ClipByValue": _clip,
     "Round": ls.round, "Rint": ls.round,
     "Sigmoid": ls.sigmoid, "Relu": ls.relu, "Relu6": lambda x: ls.clip(x, 0, 6),
+    "Elu": lambda x: ls.where(x < 0, ls.expm1(x), x), "Softsign": lambda x: ls.divide(x, abs(x) + 1),
+    "Selu": lambda x: ls.where(x < 0, gradients.SELU_DEPTH * ls.expm1(x), gradients.SELU_SCALE * x),
     "Softplus": lambda x: ls.logaddexp(x, 0.0), "Softmax": ls.softmax, "LogSoftmax": ls.log_softmax,
     "Erfinv": special.erf_inv, "Digamma": special.digamma, "Polygamma": _polygamma, "Zeta": _zeta,
     "L2Loss": lambda x: ls.sum(x * x) / 2,

@@ -99,6 +99,13 @@ These promise less than 0.2.0's documents did, and **are not among the known iss
 | --- | --- |
 | Faults | Checkpoints of a row with large results may cost over 5%. A later loop whose saved values pass 256 MiB of entries takes no more checkpoints. |
 | Maintenance | A recovered cluster takes no change until a majority has joined. Several new disks at once need `store.accept`. Both are the price of losing no data. |
-| Running | `run.state` lacks a sparse transpose or sum whose indices the program computes. |
-| Solvers | An eigenvalue of zero may keep 160,000 times its rounding. `ssor` and `ilu` take only real matrices. A singular solve may give finite numbers. |
-| Frameworks | "Activations" and "their common gradients" became lists, without `elu`, `selu`, `softsign`, and the gradients of `relu6`, `leaky_relu` and `reduce_prod`. 0.2.0's importer lacked the first three too. |
+
+These did too, and are settled:
+
+| Page | What was less | Now |
+| --- | --- | --- |
+| Running | `run.state` lacks a sparse transpose or sum whose indices the program computes. | [A known issue](state_of_sparse_transpose_goes_by_columns.md), with its test. |
+| Solvers | An eigenvalue of zero may keep 160,000 times its rounding. | [A known issue](lobpcg_fails_on_zero_eigenvalues.md), with its test, after two more attempts. |
+| Solvers | `ssor` and `ilu` take only real matrices. | A known issue, with its test. 0.2.0 refused them too, and they would need complex kernels. |
+| Solvers | A singular solve may give finite numbers. | No elimination in floating point can keep the old sentence. |
+| Frameworks | "Activations" and "their common gradients" became shorter lists. | [Mended](imports_refused_what_the_manual_promised.md). |

@@ -48,7 +48,7 @@ def says_nothing_is_collected(cause, *group):
 
 
 def wait_for_ticks(machine, count):
-    mark = machine.marks()[machine.host]
+    mark = eventually(lambda: machine.marks().get(machine.host))
     eventually(lambda: machine.marks()[machine.host] >= mark + count)
 
 

@@ -198,11 +198,11 @@ Duration Registrar::tend(size_t node, const store::Standing& standing) {
   if (draft.is_changed() && !draft.save()) return kNextStepAfter;
   note_roster(draft.roster);
 
-  // While an earlier release serves, its coordinators admit no store, and its workers have no seals.
+  // While release 0.2.0 serves, its coordinators admit no store, and its workers have no seals.
   const bool is_serving_build = is_alone || health.most_have_this_build;
   if (standing.disk.kind == store::Disk::unlabelled && !is_serving_build) judgement.label.reset();
-  Bytes key = config_.encrypt && is_welcome && !health.most_have_another_build ? draft.roster.key : "";
-  if (standing.serves && !is_serving_build && !health.most_have_another_build) key = standing.key;
+  Bytes key = config_.encrypt && is_welcome && !health.most_predate_seals ? draft.roster.key : "";
+  if (standing.serves && !is_serving_build && !health.most_predate_seals) key = standing.key;
   note(node, judgement.label ? "" : judgement.refusal);
   try {
     if (standing.serves != is_welcome || standing.key != key || (!is_welcome && !judgement.label))

@@ -27,6 +27,11 @@ int64_t wall_time() {
   return std::chrono::floor<std::chrono::milliseconds>(std::chrono::system_clock::now()).time_since_epoch().count();
 }
 
+/// Release 0.1.0 names no build.
+bool predates_seals(std::string_view build) {
+  return build.empty() || build.starts_with("0.1.") || build.starts_with("0.2.");
+}
+
 Bytes read_saved(const Config& config) {
   return fs::exists(state_file(config)) ? read_file(state_file(config)) : Bytes();
 }
@@ -178,22 +183,27 @@ coordinator::CoordinatorsHealth Witness::coordinators_health() const {
   all[self.name] = {self, Clock::now()};
   std::vector<MemberState> peers;
   coordinator::CoordinatorsHealth coordinators_health;
-  std::map<std::string, size_t> builds;
+  std::map<std::string, size_t> last_builds;
+  size_t with_this_build = 0;
   for (const auto& [name, news] : all) {
     const auto& [state, heard_at] = news;
+    ++last_builds[state.build];
     if (Clock::now() - heard_at > kNewsHoldsFor) continue;
     if (name != self.name) peers.push_back(state);
     if (!state.trouble.empty())
       coordinators_health.troubles.push_back(fmt::format("the coordinator {} {}", name, state.trouble));
-    ++builds[state.build];
-    if (state.build != protocol::this_build()) {
+    if (state.build == protocol::this_build()) {
+      ++with_this_build;
+    } else {
       coordinators_health.troubles.push_back(fmt::format("the coordinator {} has another build", name));
     }
   }
-  for (const auto& [build, count] : builds) {
-    if (count <= config_.coordinators.size() / 2) continue;
-    coordinators_health.most_have_this_build = build == protocol::this_build();
-    coordinators_health.most_have_another_build = build != protocol::this_build();
+  // Old news is enough to hold back, but not to take over: two builds might both count the silent one as theirs.
+  coordinators_health.most_have_this_build = with_this_build > config_.coordinators.size() / 2;
+  for (const auto& [build, count] : last_builds) {
+    if (count <= config_.coordinators.size() / 2 || build == protocol::this_build()) continue;
+    coordinators_health.most_have_another_build = true;
+    coordinators_health.most_predate_seals = predates_seals(build);
   }
   coordinators_health.against_changes = objection_to_changes(self, peers);
   if (self.history.tentative && !coordinators_health.against_changes.empty()) {
@@ -232,9 +242,12 @@ coordinator::CoordinatorsHealth WitnessAsker::ask() {
     const auto health = codec::decode<coordinator::CoordinatorsHealth>(witness_.call({}, kAnswerTimeout / 2));
     const std::lock_guard lock(mutex_);
     against_changes_ = health.against_changes;
+    builds_ = {.most_have_another_build = health.most_have_another_build,
+               .most_predate_seals = health.most_predate_seals};
     return health;
   } catch (const Error&) {
-    return {};
+    const std::lock_guard lock(mutex_);
+    return builds_;
   }
 }
 

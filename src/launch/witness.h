@@ -58,7 +58,7 @@ class WitnessAsker {
  public:
   explicit WitnessAsker(const Config& config);
 
-  /// Nothing is known if the witness doesn't answer at once.
+  /// If the witness doesn't answer at once, nothing is known but what it last said of other builds.
   coordinator::CoordinatorsHealth ask();
   /// Throws `unavailable` unless the witness's latest word allows changes.
   void check_may_change();
@@ -68,6 +68,7 @@ class WitnessAsker {
   std::mutex mutex_;
   std::string against_changes_ = "this coordinator is starting";
   Instant allowed_until_;
+  coordinator::CoordinatorsHealth builds_;
 };
 
 /// See `MemberState::disk`.

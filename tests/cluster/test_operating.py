@@ -4,12 +4,13 @@ import json
 import os
 import re
 import shutil
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
 from launch_support import API_PORT, Machine, admin_login, eventually, http, machines, program_of_another_build
-from launch_support import run_program
+from launch_support import paused, run_program
 from operating_support import back_up, restore, site_in_use
 
 import loomsplit as ls
@@ -49,6 +50,39 @@ def test_recovery_leaves_no_file_that_the_service_cannot_read(tmp_path):
 def another_build(tmp_path_factory):
     with ls.LocalCluster(workers=1) as cluster:
         return program_of_another_build(cluster.health()["build"], tmp_path_factory.mktemp("old"))
+
+
+def test_an_upgraded_coordinator_costs_the_others_runs_no_attempt(tmp_path, another_build):
+    def step(_, x):
+        ls.save("x", x)
+        return x + 1
+
+    with machines(tmp_path, 3, workers=1) as (upgraded, *others):
+        for machine in others:
+            machine.start(another_build)
+        upgraded.start()
+        eventually(lambda: others[0].health()["workers"] == 2)
+        cluster, x = ls.connect(**admin_login(tmp_path, f"{others[0].host}:{API_PORT}")), np.arange(20_000.0)
+        graph = ls.trace(lambda x: {"y": ls.fori_loop(0, 10, step, x)}, x=x)
+        end = time.monotonic() + 5
+        while time.monotonic() < end:
+            x += 10
+            status = cluster.submit(graph, {"x": x}).wait(60)
+            assert status["state"] == "succeeded"
+            assert not [each for each in status["failures"] if "no storage node confirmed" in each["cause"]]
+
+
+def test_an_upgraded_coordinator_leaves_the_place_to_a_majority_of_which_one_is_away(tmp_path, another_build):
+    with machines(tmp_path, 3) as (upgraded, staying, away):
+        staying.start(another_build), away.start(another_build), upgraded.start()
+        eventually(lambda: staying.health() and away.health())
+        away.stop()
+        eventually(staying.health)
+        time.sleep(10)  # News of the absent one holds for so long.
+        with paused([child for child in staying.children() if "coordinator" in child.cmdline()]):
+            time.sleep(6)
+        assert "elected as the scheduler" not in (upgraded.data / "logs/coordinator.log").read_text()
+        assert eventually(staying.health)["scheduler"] == staying.host
 
 
 def test_the_build_of_most_coordinators_takes_runs_and_the_other_says_that_it_does_not(tmp_path, another_build):

@@ -43,14 +43,18 @@ void ReplayBuffer::heard(const LogSaved& order) {
 
 AttemptClaim ReplayBuffer::claim() const {
   AttemptClaim claim = claim_;
-  claim.broken = !is_whole() || (failed_ && !finished_);
+  claim.broken = lacks_plan_ || (failed_ && !finished_);
   return claim;
 }
 
 /// A checkpoint and a frontier each vouch for the values and the fault before them, so they come after those.
-std::vector<ToScheduler> ReplayBuffer::take_back(size_t piece_bytes) {
+std::vector<ToScheduler> ReplayBuffer::take_back(const Adopt& order, size_t piece_bytes) {
   const AttemptId attempt = claim_.attempt;
-  if (!is_whole()) return {AttemptFailed{.attempt = attempt, .kind = FailureKind::not_adoptable}};
+  const auto is_kept = [&](const auto& last) {
+    return std::ranges::any_of(order.kept, [&](const auto& name) { return name.skips(last.second); });
+  };
+  if (lacks_plan_ || !std::ranges::all_of(dropped_, is_kept))
+    return {AttemptFailed{.attempt = attempt, .kind = FailureKind::not_adoptable}};
   std::vector<ToScheduler> messages;
   size_t batch_bytes = piece_bytes;
   for (LoggedValue& value : std::exchange(log_, {})) {

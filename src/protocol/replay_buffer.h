@@ -14,7 +14,7 @@ namespace loomsplit::protocol {
 ///
 /// Only logged values can pile up. The attempt can't wait for them to be saved, since the log may be waiting for an
 /// earlier loop of this very worker. So at twice `log_backlog_bytes` the oldest values are dropped, and the attempt
-/// can't be adopted until they are saved.
+/// can't be adopted until they are saved, in the log or with a checkpoint.
 class ReplayBuffer {
  public:
   explicit ReplayBuffer(const StartAttempt& order)
@@ -31,10 +31,9 @@ class ReplayBuffer {
   size_t room() const { return max_log_bytes_ - std::min(log_bytes_, max_log_bytes_); }
   AttemptClaim claim() const;
   /// The answer to `Adopt`. It counts as unsaid, until it is said again.
-  std::vector<ToScheduler> take_back(size_t piece_bytes = kLogPieceBytes);
+  std::vector<ToScheduler> take_back(const Adopt& order, size_t piece_bytes = kLogPieceBytes);
 
  private:
-  bool is_whole() const { return !lacks_plan_ && dropped_.empty(); }
   void keep(Logged logged);
 
   AttemptClaim claim_;

@@ -116,8 +116,10 @@ struct StartAttempt {
 /// The attempt is now this scheduler's. The worker repeats all that may not have been saved, and then reports as usual.
 struct Adopt {
   AttemptId attempt;
+  /// Of each one's loop, the scheduler needs no logged value from before it, in that instance or an earlier one.
+  std::vector<runtime::CheckpointName> kept;
 
-  void serialize(auto& archive) { archive(attempt); }
+  void serialize(auto& archive) { archive(attempt, kept); }
 };
 
 /// The answer to each `Logged` that has values: the worker may send so many more of their `logged_bytes`.

@@ -18,6 +18,13 @@ struct CheckpointName {
   Path path;
   int64_t iteration = 0;
 
+  /// Whether that place lies in an iteration that resuming from here skips.
+  bool skips(const Path& place) const {
+    const size_t depth = path.size();
+    return place.size() > depth && std::equal(path.begin(), path.end(), place.begin()) && place[depth].loop == loop &&
+           place[depth].iteration < iteration;
+  }
+
   auto operator<=>(const CheckpointName&) const = default;
   void serialize(auto& archive) { archive(loop, path, iteration); }
 };

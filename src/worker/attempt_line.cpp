@@ -63,9 +63,9 @@ void AttemptLine::detach() {
   scheduler_ = nullptr;
 }
 
-void AttemptLine::hand_to(std::shared_ptr<Channel> scheduler) {
+void AttemptLine::hand_to(std::shared_ptr<Channel> scheduler, const protocol::Adopt& order) {
   const std::lock_guard lock(mutex_);
-  std::vector<protocol::ToScheduler> missed = replay_buffer_.take_back(limits_.log_piece_bytes);
+  std::vector<protocol::ToScheduler> missed = replay_buffer_.take_back(order, limits_.log_piece_bytes);
   for (const protocol::ToScheduler& message : missed) unsent_bytes_ += protocol::logged_bytes(message);
   unsent_.insert(unsent_.begin(), std::move_iterator(missed.begin()), std::move_iterator(missed.end()));
   std::erase_if(unsent_, [](const auto& message) { return std::holds_alternative<protocol::ReplayDone>(message); });

@@ -42,7 +42,7 @@ class AttemptLine {
   /// Later messages wait.
   void detach();
   /// They go to this scheduler, after all that it has missed.
-  void hand_to(std::shared_ptr<Channel> scheduler);
+  void hand_to(std::shared_ptr<Channel> scheduler, const protocol::Adopt& order);
   /// This scheduler wants to hear only that the attempt is gone.
   void end(std::shared_ptr<Channel> scheduler);
   void tell_gone();

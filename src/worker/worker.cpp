@@ -64,7 +64,7 @@ void Worker::obey(const protocol::Welcome& welcome, const Scheduler& scheduler) 
 void Worker::obey(const protocol::Adopt& order, const Scheduler& scheduler) {
   const auto attempt = find(order.attempt);
   if (!attempt) return scheduler->send(protocol::AttemptFailed{order.attempt, protocol::FailureKind::not_adoptable});
-  attempt->line().hand_to(scheduler);
+  attempt->line().hand_to(scheduler, order);
 }
 
 void Worker::obey(const protocol::EndAttempt& order, const Scheduler& scheduler) {

@@ -5,6 +5,7 @@ import time
 
 import psutil
 import pytest
+from waiting_log import attempts_with_a_waiting_log
 
 import loomsplit as ls
 
@@ -40,3 +41,7 @@ def test_a_run_goes_on_and_logs_each_value_once(coordinators, harm):
         assert (status["attempts"], status["failures"]) == (1, [])
         values = [int(entry.value) for entry in run.logs()]
     assert values == list(range(len(values)))
+
+
+def test_a_run_goes_on_though_much_of_its_log_waits_for_an_earlier_loop():
+    assert attempts_with_a_waiting_log(checkpoint_every=0.2) == 1

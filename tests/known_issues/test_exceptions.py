@@ -11,6 +11,7 @@ import scipy.sparse
 from issue_support import churn, has_ended, iterating, known_issue, processes, traced
 from operating_support import back_up, restore, site_in_use
 from testbed import run, wait_until
+from waiting_log import attempts_with_a_waiting_log
 
 import loomsplit as ls
 
@@ -84,3 +85,8 @@ def test_run_goes_on_past_its_time_limit():
     with ls.LocalCluster(workers=1) as cluster:
         job = cluster.submit(*traced(program, (4000, 4000)), time_limit=2)
         assert job.wait(60)["seconds"]["execute"] < 3
+
+
+@known_issue
+def test_waiting_log_that_no_checkpoint_has_kept_costs_an_attempt():
+    assert attempts_with_a_waiting_log(checkpoint_every=0) == 1

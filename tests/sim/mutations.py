@@ -274,7 +274,7 @@ MUTANTS = [
     Mutant("window_stays_full", LINE, {"  unheard_bytes_ = 0;": ""}, cluster=True),
     Mutant("logger_sleeps_on", LINE, {"host_.wake();": "{}"}, cluster=True),
     Mutant("tell_a_scheduler_unasked", WORKER + "worker.cpp", {
-        "== 0) end(id);": "== 0) end(id); else attempt->line().hand_to(scheduler);"}, cluster=True),
+        "== 0) end(id);": "== 0) end(id); else attempt->line().hand_to(scheduler, {});"}, cluster=True),
     Mutant("keep_unclaimed_attempts", WORKER + "worker.cpp", {"== 0) end(id);": "== 0) {}"}, cluster=True),
     Mutant("hide_copies_from_successor", WORKER + "shelf.cpp", {": entries_) announce(id, entry);": ": entries_) {}"},
            cluster=True),

@@ -8,7 +8,7 @@
 // - A worker tells of an attempt only the scheduler that started or adopted it (`AttemptLine`), so no scheduler hears
 //   the end of a stream without its beginning.
 // - A worker forgets a value that it has sent only when told that it is durable. If it must drop one sooner, it refuses
-//   adoption until then (`ReplayBuffer`).
+//   adoption until then, or until a checkpoint in the detail skips it, and so has kept it (`ReplayBuffer`).
 // - On adoption it replays values, then the failure, frontier, parts and result, ahead of the messages that wait. They
 //   could have been said in that order at first. That holds again if this adoption is cut short.
 // - The leader names the last checkpoint that was settled (`SettledBefore`), so each mark is settled once. A repeated

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "coordinator/scheduler/blame.h"
+#include "coordinator/scheduler/exposure.h"
 #include "plan/checkpoint_limits.h"
 
 namespace loomsplit::coordinator {
@@ -126,9 +127,11 @@ void Attempt::start() {
 void Attempt::adopt() {
   started_ = adopted_ = true;
   last_work_ = context_.now();
+  protocol::Adopt order{id_};
+  if (!plan_->logged.empty()) order.kept = all_reached_directly(detail_);
   for (size_t rank = 0; rank < members_.size(); ++rank) {
     replaying_.insert(rank);
-    context_.host.send(members_[rank].worker->channel, protocol::Adopt{id_});
+    context_.host.send(members_[rank].worker->channel, order);
   }
 }
 

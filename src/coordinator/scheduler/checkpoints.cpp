@@ -3,18 +3,8 @@
 #include <algorithm>
 
 namespace loomsplit::coordinator {
-namespace {
 
 using runtime::CheckpointName;
-
-/// Whether `inner` lies in an iteration that resuming from `outer` skips.
-bool skipped_by(const CheckpointName& inner, const CheckpointName& outer) {
-  const size_t depth = outer.path.size();
-  return inner.path.size() > depth && std::equal(outer.path.begin(), outer.path.end(), inner.path.begin()) &&
-         inner.path[depth].loop == outer.loop && inner.path[depth].iteration < outer.iteration;
-}
-
-}  // namespace
 
 void CheckpointLedger::add(const plan::LoopSummary& loop, plan::Rank rank, protocol::CheckpointPart part) {
   if (!std::ranges::binary_search(loop.participants, rank) || dismissed_.contains(part.name)) return;
@@ -48,7 +38,7 @@ bool same_instance(const CheckpointName& left, const CheckpointName& right) {
 }
 
 bool supersedes(const CheckpointName& newer, const CheckpointName& older) {
-  return skipped_by(older, newer) || (same_instance(newer, older) && older.iteration < newer.iteration);
+  return newer.skips(older.path) || (same_instance(newer, older) && older.iteration < newer.iteration);
 }
 
 bool covers(const std::vector<Checkpoint>& checkpoints, const CheckpointName& name) {
@@ -64,7 +54,7 @@ bool record_checkpoint(std::vector<Checkpoint>& checkpoints, Checkpoint checkpoi
     if (same_instance(name, other.name)) fallback = std::max(fallback, other.name.iteration);
   }
   std::erase_if(checkpoints, [&](const Checkpoint& other) {
-    return skipped_by(other.name, name) || (same_instance(other.name, name) && other.name.iteration < fallback);
+    return name.skips(other.name.path) || (same_instance(other.name, name) && other.name.iteration < fallback);
   });
   checkpoints.push_back(std::move(checkpoint));
   return true;

@@ -19,6 +19,15 @@ std::set<CheckpointName> listed(const RunDetail& detail, Least least) {
   return names;
 }
 
+bool lead_to(const std::set<CheckpointName>& names, const CheckpointName& name) {
+  Path outer;
+  for (const LoopIteration& step : name.path) {
+    if (step.iteration > 0 && !names.contains({step.loop, outer, step.iteration})) return false;
+    outer.push_back(step);
+  }
+  return true;
+}
+
 using Spans = std::map<CheckpointName, Span>;
 
 Spans spans_of(const RunDetail& detail, Least least, const Weakened& left_out = {}) {
@@ -110,13 +119,14 @@ Duration redone_after(const RunDetail& detail, const CheckpointLedger::Gathered&
 }
 
 bool is_reached_directly(const RunDetail& detail, const CheckpointName& name) {
+  return lead_to(listed(detail, Least::taken), name);
+}
+
+std::vector<CheckpointName> all_reached_directly(const RunDetail& detail) {
   const std::set<CheckpointName> names = listed(detail, Least::taken);
-  Path outer;
-  for (const LoopIteration& step : name.path) {
-    if (step.iteration > 0 && !names.contains({step.loop, outer, step.iteration})) return false;
-    outer.push_back(step);
-  }
-  return true;
+  std::vector<CheckpointName> reached;
+  std::ranges::copy_if(names, std::back_inserter(reached), [&](const auto& name) { return lead_to(names, name); });
+  return reached;
 }
 
 // An outer loop's next iteration is often decided before the present one's work, so its checkpoint comes one late.

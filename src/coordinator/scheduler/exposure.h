@@ -34,6 +34,7 @@ WorkAtRisk work_at_risk(const RunDetail& detail, Duration age, const Weakened& w
 Duration redone_after(const RunDetail& detail, const CheckpointLedger::Gathered& next);
 /// Whether a restart reaches this checkpoint without repeating an iteration of a loop around it.
 bool is_reached_directly(const RunDetail& detail, const runtime::CheckpointName& name);
+std::vector<runtime::CheckpointName> all_reached_directly(const RunDetail& detail);
 /// Whether it repeats no more than `slack` on the way, as the inner loops of those iterations have checkpoints.
 bool is_reached_by_jumps(const RunDetail& detail, const CheckpointLedger::Gathered& next, Duration slack);
 /// The outermost loops that have had a checkpoint, at any depth, since then.

@@ -51,17 +51,12 @@ void Node::watch_message(const Call& call, ToScheduler& message) {
     coverage.note(Feature::adopted_fault, std::holds_alternative<OperationFailed>(message));
     coverage.note(Feature::adopted_checkpoint, std::holds_alternative<CheckpointPart>(message));
   }
-  if (const auto* hello = std::get_if<Hello>(&message)) {
-    const worker::Worker::Attempts attempts = worker_->attempts();
-    for (const AttemptClaim& claim : hello->claims) {
-      coverage.note(Feature::log_dropped, claim.broken && attempts.at(claim.attempt)->running());
-    }
-  }
   if (const auto* logged = std::get_if<protocol::Logged>(&message)) {
     coverage.note(Feature::logged_in_pieces, std::ranges::any_of(logged->values, &LoggedValue::offset));
   }
   if (const auto* failed = std::get_if<AttemptFailed>(&message)) {
     coverage.note(Feature::damaged_checkpoint, failed->kind == FailureKind::checkpoint_unreadable);
+    coverage.note(Feature::log_dropped, failed->kind == FailureKind::not_adoptable && parts_.contains(*attempt));
     if (failed->kind == FailureKind::internal) violate(failed->message);
   }
   if (auto* spread = std::get_if<CopySpread>(&message)) {

@@ -376,6 +376,7 @@ class Trial {
   void overtaking() {
     stage_.round_trip_us = 0;
     stage_.policy = {.max_waiting_saves_bytes = random_.among<uint64_t>({3000, 1 << 20})};
+    if (seed_ % 256 == 191) stage_.log_backlog_bytes = 20'000;
     Cluster cluster(stage_, 3);
     cluster.submit(overtaking_job(), 0s);
     for (int64_t faults = random_.between(0, 3); faults > 0; --faults) {

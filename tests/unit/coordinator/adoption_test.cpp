@@ -1,3 +1,4 @@
+#include "coordinator/scheduler/exposure.h"
 #include "protocol/replay_buffer.h"
 #include "unit/coordinator/world.h"
 
@@ -55,6 +56,26 @@ TEST_F(Adoptions, NeedTheLogThatWorkersWereToldIsSaved) {
   EXPECT_FALSE(change_scheduler([](protocol::AttemptClaim& claim) { claim.saved_entries = 1; }));
 }
 
+bool refuses(protocol::ReplayBuffer replay_buffer, const protocol::Adopt& order = {}) {
+  return std::holds_alternative<protocol::AttemptFailed>(replay_buffer.take_back(order).at(0));
+}
+
+TEST(ReplayBuffer, DoesWithoutDroppedValuesOnlyIfACheckpointHasKeptThemAll) {
+  protocol::ReplayBuffer replay_buffer({.log_backlog_bytes = 10});
+  for (const int64_t outer : {0, 1})
+    replay_buffer.said(protocol::Logged{{}, {{kLoss, {{kOuter, outer}, {kInner, 7}}, Bytes(100, 'x')}}});
+  const auto refuses_with = [&](const std::vector<runtime::CheckpointName>& names) {
+    RunDetail detail;
+    for (const runtime::CheckpointName& name : names) detail.checkpoints.push_back({name});
+    return refuses(replay_buffer, {.kept = all_reached_directly(detail)});
+  };
+  const Path second{{kOuter, 1}};
+  EXPECT_FALSE(refuses_with({{kOuter, {}, 2}}));
+  EXPECT_FALSE(refuses_with({{kOuter, {}, 1}, {kInner, second, 8}}));
+  EXPECT_TRUE(refuses_with({{kOuter, {}, 1}, {kInner, second, 7}}));
+  EXPECT_TRUE(refuses_with({{kInner, second, 8}}));
+}
+
 TEST(ReplayBuffer, KeepsABoundedLogAndIsWholeAgainOnceThatIsSaved) {
   constexpr size_t kLimit = 10'000;
   protocol::ReplayBuffer replay_buffer({.log_backlog_bytes = kLimit});
@@ -62,12 +83,12 @@ TEST(ReplayBuffer, KeepsABoundedLogAndIsWholeAgainOnceThatIsSaved) {
     replay_buffer.said(protocol::Logged{{}, {{kLoss, {{kOuter, iteration}}, Bytes(kLimit / 10, 'x')}}});
   }
   EXPECT_EQ(replay_buffer.room(), 0);
-  EXPECT_TRUE(replay_buffer.claim().broken);
+  EXPECT_TRUE(refuses(replay_buffer));
   replay_buffer.heard(protocol::LogSaved{{}, {{kLoss, {{kOuter, 70}}}}});
-  EXPECT_TRUE(replay_buffer.claim().broken);
+  EXPECT_TRUE(refuses(replay_buffer));
   replay_buffer.heard(protocol::LogSaved{{}, {{kLoss, {{kOuter, 97}}}}});
-  EXPECT_FALSE(replay_buffer.room() == 0 || replay_buffer.claim().broken);
-  EXPECT_EQ(std::get<protocol::Logged>(replay_buffer.take_back().at(0)).values.size(), 2);
+  EXPECT_FALSE(replay_buffer.room() == 0 || refuses(replay_buffer));
+  EXPECT_EQ(std::get<protocol::Logged>(replay_buffer.take_back({}).at(0)).values.size(), 2);
 }
 
 }  // namespace

@@ -48,8 +48,8 @@ export function logsCard(session, id) {
   function withPlot(entry, use) {
     const values = decode(entry);
     if (!values.length) return;
-    // One name may be used in several loops, or for several shapes.
-    const key = JSON.stringify([entry.name, entry.path.at(-1)?.loop, entry.shape]);
+    // One name may be used in several loops, or for several shapes or dtypes.
+    const key = JSON.stringify([entry.name, entry.path.at(-1)?.loop, entry.shape, entry.dtype]);
     if (!plots.has(key)) {
       hasLeftOut = plots.size === MOST_PLOTS;
       if (hasLeftOut) return;

@@ -11,3 +11,4 @@
   Errors and keys are shown as they are, so the list has no column for a sweep's case. Search compares inputs by value.
   The counts are [the report's](counts_are_wrong_after_resume.md), a row's loops are listed in the program's order, and a run that has had an attempt is never said not to have started.
 - **Tests.** `test_a_confirmed_cancel_outlives_its_view`, `test_values_are_shown_exactly` and `test_a_search_finds_values_however_they_are_spelled_and_errors_as_they_are_shown`, in Chromium. So are `test_the_skipped_loops_of_a_row_keep_their_counts_and_their_order` and `test_loops_counts_hold_for_failed_and_resumed_runs`, which had been loosened (1afac0d), and now wants the report's very counts.
+- **One more,** from another independent tester (a model): a name that was logged as a flag and then as a number had one plot, which showed 7.5 as `true`. Each dtype now has its own (`test_a_name_that_is_logged_in_two_dtypes_has_two_plots`).

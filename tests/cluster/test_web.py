@@ -311,6 +311,17 @@ def test_values_are_shown_exactly(browser, cluster):
     browser.find(".legend", "Magnitudes")
 
 
+def test_a_name_that_is_logged_in_two_dtypes_has_two_plots(browser, cluster):
+    def program(x):
+        ls.log("both", x > 0)
+        ls.log("both", x)
+        return x
+
+    run = cluster.submit(ls.trace(program, x=7.5), {"x": 7.5})
+    browser.get(f"{cluster.url}/#/runs/{run.id}")
+    browser.until(lambda: [each.text for each in browser.all(".latest")] == ["true", "7.5"])
+
+
 def test_a_confirmed_cancel_outlives_its_view(browser, cluster, job):
     has_left = threading.Event()
     with Relay(cluster.url) as relay:

@@ -10,3 +10,4 @@
 - **Later fix.** Loop states, branch results and the user's subscripts lost the mark, and now keep it (`test_a_column_stays_one_through_loops_branches_and_subscripts`). The solvers drop it on the way in.
 - **Beside a vector.** `x / A.sum(1)` stayed a vector, where SciPy gives a square, and is now refused too. Products, solves and updates still take the sums as a vector, and what SciPy keeps a column stays one (`takes_columns`).
   Programs that meant the vector need `ravel()`. The manual of 0.2.0 promised SciPy's values, and no example had this form.
+- **`transpose()`.** An independent tester (a model) found that only `.T` turned a row into a column, so `A.sum(0).transpose() + D` went by columns. The rule is now in `transpose` itself (`test_what_an_np_matrix_would_change_is_refused`).

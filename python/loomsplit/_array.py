@@ -152,8 +152,6 @@ class Array:
 
     @property
     def T(self) -> Array:
-        if self.as_matrix is not None and self.ndim == 1:
-            return as_view(self.copy().standing_for(self.as_matrix.transposed), self)
         return _call("transpose", self)
 
     @property

@@ -47,7 +47,7 @@ An independent tester (a model) found these with `static_check_misses_modules_an
 | Missed | Cause | Fix |
 | --- | --- | --- |
 | A setting in a user's module that is held in a static field, a closure or a partial, or read by `getattr` | Such a module counted only by its name | The graph notes those of its members that reached code names, as attributes or in strings, and they count. Counting all would refuse a run once an epoch's counter had moved |
-| A setting that a function imports itself | Only globals were followed | That module counts likewise. A run imports it if it isn't loaded yet, but only where the given function's own code names it |
+| A setting that a function imports itself | Only globals were followed | That module counts likewise. The graph also takes the hash of a process that hasn't loaded it. At first a run imported it, and the tester saw that a foreign graph could so name submodules to import |
 | A global that a constructor or a field's factory reads, when the function makes such an object | No constructor's globals counted | They count if reached code calls the class by name, and those of `__post_init__` also if it calls `replace` |
 
 - **Regression.** The tester found with `static_method_call_counts_as_constructor` that `Net.act(x)` passed for a call of `Net`, so that a second instance was refused. Only the last name counts now, and a class method that calls its class.

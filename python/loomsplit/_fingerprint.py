@@ -57,11 +57,17 @@ class Usage(NamedTuple):
     methods: Collection[str]  # A constructor that it calls has its class's name in front.
     cache_sizes: Mapping[str, int]  # By the name of a global dict, its entries at the end of the import.
     modules: Mapping[str, Collection[str]]  # By the name of a user's module that is held or imported, its members.
+    imports: Collection[str]  # Those that count where a function imports them, if they are loaded.
 
 
 class _View(NamedTuple):
     is_outline: bool = False
     usage: Usage | None = None
+
+
+def as_in_any_process(usage: Usage | None) -> list[Usage | None]:
+    """One that hasn't called the function may not have loaded what that imports."""
+    return [usage, usage._replace(imports=())] if usage and usage.imports else [usage]
 
 
 def find_by_name(module: str, name: str) -> Any:
@@ -196,10 +202,9 @@ def _global_settings(function: types.FunctionType, usage: Usage | None) -> Itera
     if is_library(scope.get("__name__") or ""):
         return
     yield _settings(list(globals_read(code, scope, is_library, usage.cache_sizes if usage else {})))
-    if usage and usage.modules:
-        for name in filter(usage.modules.__contains__, modules_imported(code, scope)):
-            __import__(name, fromlist=list(usage.modules[name]))  # This process may not have called the function yet.
-            yield sys.modules[name]
+    if usage and usage.imports:  # A graph may come from anyone, so nothing is imported.
+        names = [name for name in modules_imported(code, scope) if name in usage.imports]
+        yield from (sys.modules[name] for name in names if name in sys.modules)
 
 
 def with_helpers(function: types.FunctionType) -> list[types.FunctionType]:
@@ -459,7 +464,7 @@ def made_of(value: Any) -> Iterable[Any]:
     """One step of a fingerprint's walk, which enters no method."""
     if type(value) in _ATOMS or _is_array(value) or _exported_name(value):
         return ()
-    return _Hasher(_View(usage=Usage((), {}, {})))._opened(value)[1]
+    return _Hasher(_View(usage=Usage((), {}, {}, ())))._opened(value)[1]
 
 
 def fingerprint(value: Any, usage: Usage | None = None) -> bytes:

@@ -177,7 +177,8 @@ def noted_usage(structure: bytes) -> Usage | None:
         noted = _noted(structure, _USAGE)
         if not noted:
             return None
-        return Usage(set(noted["methods"]), dict(noted["cache_sizes"]), dict(noted.get("modules", {})))
+        modules, imports = dict(noted.get("modules", {})), set(noted.get("imports", ()))
+        return Usage(set(noted["methods"]), dict(noted["cache_sizes"]), modules, imports)
 
 
 def expect_weak_inputs(structure: bytes, inputs: Mapping[str, Any]) -> None:

@@ -278,10 +278,22 @@ def test_what_is_read_of_a_module_counts_however_it_is_reached(make, config):
     assert_refused(graph, model)
 
 
-def test_a_module_may_be_loaded_only_by_the_function(config):
+class Importing(typing.NamedTuple):
+    w: jax.Array
+
+    def __call__(self, x):
+        return imports_a_module(x)
+
+
+@pytest.mark.parametrize("model", [eqx.nn.Lambda(imports_a_module), Importing(X)])
+@pytest.mark.parametrize("is_loaded", [False, True])
+def test_a_module_may_be_loaded_only_by_the_function(is_loaded, model, config):
+    if not is_loaded:
+        del sys.modules["site_config"]
+    graph = imported(call, model)
     del sys.modules["site_config"]
-    graph = imported(call, model := eqx.nn.Lambda(imports_a_module))
-    del sys.modules["site_config"]
+    assert ls.run_local(graph, {"model": model}).tolist() == [2, 4, 6] and "site_config" not in sys.modules
+    model(X)
     assert_runs(graph, model)
     sys.modules["site_config"].RATE = 3.0
     assert_refused(graph, model)

@@ -10,7 +10,7 @@ import numpy as np
 from .. import _namespace as ls
 from .._conversion import is_typed_key
 from .._dtypes import BOOL, CODES, COMPLEX128, FLOAT64, PYTHON_SCALARS, DType, NDArray, is_inexact
-from .._fingerprint import Usage
+from .._fingerprint import Usage, as_in_any_process
 from .._foreign.errors import as_invalid
 from .._foreign.program import Block, Op, Rule, Statement, Value, values
 from .._foreign.ranks import check_ranks_after_selections
@@ -99,7 +99,7 @@ def import_function(fn: Callable[..., Any], arguments: Mapping[str, Any]) -> ls.
             by_name.update({name: _as_list(by_name[name]) for name in lists})
             result = _plain(fn(**_map_leaves(lambda name, _: by_name[name], arguments)))
             usage = survey.usage()
-            both = _either(marks, argument_marks(arguments, usage))
+            both = _either(marks, [argument_marks(arguments, each) for each in as_in_any_process(usage)])
             outputs.update(flat_outputs(result, classes, both, usage=usage))
             marked = flat_outputs(result, classes, both | dict.fromkeys(weak, WEAK), usage=usage) if weak else outputs
             notes[:] = outputs.pop(STRUCTURE, None), marked.get(STRUCTURE), usage, lists
@@ -121,16 +121,16 @@ def import_function(fn: Callable[..., Any], arguments: Mapping[str, Any]) -> ls.
         kept = _with_weak_elements(first, set(lists.values()), lambda: trace(weak, lists))
         needs_weak = _relies_on_weakness(kept, set(weak.values()), lambda: trace((), kept.lists))
         for name, tree in trees.items():  # Tracing may have filled caches in them. A run can have them either way.
-            arrays[name] = np.stack([arrays[name], static_hash(tree, kept.usage)])
+            arrays[name] = np.stack([arrays[name], *(static_hash(tree, x) for x in as_in_any_process(kept.usage))])
         structure, flags = (kept.marked_structure, list(weak)) if needs_weak else (kept.structure, [])
         graph = _converted(without_refs(kept.jaxpr), arrays, declared, kept.names, structure, flags)
     graph._classes.update(classes)
     return graph
 
 
-def _either(before: Mapping[str, str], after: Mapping[str, str]) -> dict[str, str]:
+def _either(before: Mapping[str, str], after: list[dict[str, str]]) -> dict[str, str]:
     """Tracing may have filled the caches of records' methods."""
-    return {name: mark if after.get(name, mark) == mark else f"{mark} {after[name]}" for name, mark in before.items()}
+    return {name: " ".join(dict.fromkeys(x[name] for x in (before, *after) if name in x)) for name in before}
 
 
 def _as_list(tracer: Any) -> Any:

@@ -47,7 +47,7 @@ class Survey:
         for name, scope in self._caches:
             if isinstance(scope.get(name), dict):
                 sizes[name] = max(sizes.get(name, 0), len(scope[name]))
-        usage = Usage(sorted(methods), dict(sorted(sizes.items())), modules)
+        usage = Usage(sorted(methods), dict(sorted(sizes.items())), modules, sorted(self._imports & modules.keys()))
         return usage if self._classes or sizes or modules else None
 
     def _reached(self) -> Iterator[Any]:

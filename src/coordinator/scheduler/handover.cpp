@@ -17,6 +17,20 @@ constexpr Duration kBetterFor = 2s;
 /// A worker calls every coordinator until it has joined, and is still listed for this long after that.
 constexpr Duration kListedFor = kFreshFor + 2 * kReachPeriod;
 
+bool has_namesake(const Worker& worker, Instant now) {
+  return worker.namesake_heard && now - *worker.namesake_heard < protocol::kSilenceTimeout;
+}
+
+/// Workers that are turned away call the others too, under the ids of those that serve.
+void overlook_namesakes(std::vector<StrandedWorker>& stranded, WorkerPool& pool, Instant now) {
+  if (stranded.empty()) return;
+  std::set<std::string> machines;
+  for (const auto& [id, worker] : pool.all()) {
+    if (has_namesake(worker, now) && worker.connected() && !worker.suspect(now)) machines.insert(worker.hello.machine);
+  }
+  std::erase_if(stranded, [&](const StrandedWorker& worker) { return machines.contains(worker.machine); });
+}
+
 bool lists(const call::Reach& reach, const protocol::WorkerId& worker) {
   return std::ranges::binary_search(reach.stranded, worker, {}, &StrandedWorker::id);
 }
@@ -45,6 +59,7 @@ bool Handover::Rival::is_fresh(Instant now) const { return now - heard <= kFresh
 
 std::optional<Successor> Handover::hear(call::Reach reach, Instant now) {
   if (!reach.elected) {
+    overlook_namesakes(reach.stranded, pool_, now);
     Rival& rival = rivals_[reach.name];
     const Instant since = rival.is_fresh(now) ? rival.better_since.value_or(now) : now;
     rival = {.reach = std::move(reach), .heard = now};
@@ -121,10 +136,8 @@ void Handover::describe(Census& census, Instant now) const {
   } else if (pool_.connected() == 0 && census.unfinished > 0) {
     census.problems.emplace_back("runs are waiting, and there is no worker");
   }
-  const auto has_namesake = [&](const auto& entry) {
-    return entry.second.namesake_heard && now - *entry.second.namesake_heard < protocol::kSilenceTimeout;
-  };
-  if (const auto taken = std::ranges::find_if(pool_.all(), has_namesake); taken != pool_.all().end()) {
+  const auto is_taken = [&](const auto& entry) { return has_namesake(entry.second, now); };
+  if (const auto taken = std::ranges::find_if(pool_.all(), is_taken); taken != pool_.all().end()) {
     census.problems.push_back(fmt::format(
         "two machines have the name {}, so one can't join: give it another with --name", taken->second.hello.machine));
   }

@@ -122,7 +122,7 @@ Recovery recover(const Config& config, bool drop_damaged) {
   const EtcdProgram program = admit_etcd(config);
   if (config.coordinators.size() == 1) {
     const Recovery found = prepare_data(program, config, drop_damaged);
-    if (fs::remove(revision_note(config))) sync_directory(revision_note(config).parent_path());
+    void_revision_note(config);
     fs::remove(revision_file(config));
     sync_directory(revision_file(config).parent_path());
     return found;

@@ -32,6 +32,8 @@ bool predates_seals(std::string_view build) {
   return build.empty() || build.starts_with("0.1.") || build.starts_with("0.2.");
 }
 
+std::string new_disk_id() { return absl::BytesToHexString(net::random_bytes(8)); }
+
 Bytes read_saved(const Config& config) {
   return fs::exists(state_file(config)) ? read_file(state_file(config)) : Bytes();
 }
@@ -49,8 +51,7 @@ MemberState lasting_part(MemberState state) {
 MemberState load(const Config& config, ByteView saved) {
   const bool has_peers = config.coordinators.size() > 1;
   // Data whose history is unknown counts as old.
-  MemberState state{
-      .name = config.name, .disk = absl::BytesToHexString(net::random_bytes(8)), .old = has_peers && has_log(config)};
+  MemberState state{.name = config.name, .disk = new_disk_id(), .old = has_peers && has_log(config)};
   try {
     if (!saved.empty()) state = member_state_from_json(saved);
   } catch (const Error& error) {
@@ -263,6 +264,14 @@ void WitnessAsker::check_may_change() {
 }
 
 std::string disk_of(const Config& config) { return load(config, read_saved(config)).disk; }
+
+void void_revision_note(const Config& config) {
+  const fs::path note = revision_note(config);
+  if (!fs::exists(note)) return;
+  if (std::error_code read_only; fs::remove(note, read_only)) return sync_directory(note.parent_path());
+  // Only as a last resort, since earlier copies of this disk then pass for another's.
+  edit_member_state(config, [](MemberState& self) { self.disk = new_disk_id(); });
+}
 
 void edit_member_state(const Config& config, const std::function<void(MemberState&)>& change) {
   const Bytes saved = read_saved(config);

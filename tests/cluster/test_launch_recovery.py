@@ -424,3 +424,21 @@ def test_two_sound_disks_serve_after_a_restart_though_the_third_is_full(tmp_path
             subprocess.run(["dd", "if=/dev/zero", f"of={volume}/filler", "bs=1M"], capture_output=True)
             start(a, b, full)
             assert a.has("first")
+
+
+def test_the_only_coordinator_is_restored_though_its_folder_is_read_only(tmp_path):
+    with machines(tmp_path, 1) as (only,):
+        only.start()
+        only.put("first")
+        only.copy_disk()
+        eventually(only.health)
+        client = ls.connect(**admin_login(tmp_path, f"{only.host}:{API_PORT}"))
+        for length in range(10):
+            client.upload(np.arange(100.0 + length))
+        only.put_old_disk_back()
+        with mounted(only, tmp_path / "view", "--bind", "-o", "ro", only.folder):
+            done = run_program("recover", "--config", tmp_path / "view/node.toml", "--dir", only.data)
+        assert done.returncode == 0, done.stderr
+        only.start()
+        eventually(only.health)
+        assert only.has("first")

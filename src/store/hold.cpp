@@ -13,8 +13,8 @@
 namespace loomsplit::store {
 namespace {
 
-/// Long enough to stop a coordinator, and short enough that superseded checkpoints don't fill the disk.
-constexpr auto kTakesNewChunksFor = std::chrono::minutes(2);
+/// Two minutes to begin stopping a coordinator, and the longest stop. Any more only keeps superseded checkpoints.
+constexpr auto kTakesNewChunksFor = std::chrono::minutes(7);
 constexpr auto kRewrittenEvery = std::chrono::minutes(1);
 constexpr auto kIfDamaged = std::chrono::hours(24);
 

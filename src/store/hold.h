@@ -25,7 +25,7 @@ class Hold {
 
   /// Durably, or it throws. It shortens no earlier hold.
   void begin(Duration time);
-  /// For a chunk that is put or kept. Returns whether the hold takes it in, as it does for its first two minutes.
+  /// For a chunk that is put or kept. Returns whether the hold takes it in, as it does for its first minutes.
   bool note_use(const Digest& digest);
   /// Also brings the file up to date now and then, and removes it at the end.
   void begin_sweep();

@@ -52,7 +52,7 @@ class Maintenance {
   /// its homes, except for those that are lost. It is that pass's `MaintenanceReport::loss`.
   std::optional<std::string> loss_after_repair(size_t node);
 
-  /// For a backup: spares for `seconds` what is stored now or in the next two minutes. If a node doesn't answer, the
+  /// For a backup: spares for `seconds` what is stored now or in the next few minutes. If a node doesn't answer, the
   /// others still do so, and it throws.
   void hold(uint32_t seconds);
 

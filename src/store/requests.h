@@ -80,7 +80,7 @@ struct DirectoryRequest {
   void serialize(auto&) {}
 };
 
-/// Gives this grace to all chunks that are here, and to those that are put or kept in the next two minutes. The reply
+/// Gives this grace to all chunks that are here, and to those that are put or kept in the next few minutes. The reply
 /// is empty.
 struct HoldRequest {
   uint32_t seconds = 0;

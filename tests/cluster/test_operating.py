@@ -6,6 +6,7 @@ import re
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -187,3 +188,14 @@ def test_the_keys_are_changed(tmp_path):
         site.assert_nothing_is_lost()
         eventually(lambda: any("other credentials" in log.read_text() for log in expelled.data.glob("logs/worker-*")))
         assert site.workers[0].host in (listed := site.command("workers")) and expelled.host not in listed
+
+
+def test_a_hold_takes_new_chunks_until_the_slowest_stop_has_ended(tmp_path):
+    """The operator has two minutes to begin it, and the coordinator's records grow until its end."""
+    service = (Path(__file__).parents[2] / "deploy/loomsplit.service").read_text()
+    with machines(tmp_path, 1) as (only,):
+        only.start()
+        eventually(only.health)
+        assert run_program("hold-store", "--config", only.folder / "node.toml").returncode == 0
+        takes_new_for = int((only.data / "store/HOLD").read_text().split()[-1])
+    assert takes_new_for >= 120 + int(re.search(r"TimeoutStopSec=(\d+)", service)[1])

@@ -36,6 +36,7 @@ The seven that were looked into are of `all_solvers`, while a new scheduler read
 | Batches' memory, and multigrid's gathers | Bounded again, but [not in full](bounds_on_plans_gave_way.md): 0.344 for one worker where it was a third, and 256 KiB for one halo where it was 128. Neither is a promise. |
 | The page's count after a resume | Stricter. It must equal the report's. |
 | The six dropped mutants | Six are back, each caught by named unit tests and not by the simulator. They weren't run here. |
+| The second excuse of the simulator's `rework` | Not checked here. |
 | Rows of loops in the bound on redone work | The exception is gone. See the next table for its test. |
 
 ## Changed tests

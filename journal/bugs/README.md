@@ -7,13 +7,14 @@ The open ones are the [README's known issues](../../README.md#known-issues).
 
 `python -m bench.submit` on an otherwise idle virtual machine of 32 cores, by turns, three times each after one warm-up. Each figure is the median of three turns' medians, with their range, in seconds.
 
-| Graph | Release 0.2.0 | With the fixes up to 364de9d |
+| Graph | Release 0.2.0 | With the fixes up to 26deb09 |
 | --- | --- | --- |
-| New | 0.53 (0.50 to 0.68) | 0.56 (0.50 to 0.71) |
-| Seen | 0.30 (0.25 to 0.36) | 0.33 (0.30 to 0.36) |
-| Set-up of a seen one | 0.017 (0.016 to 0.018) | 0.021 (0.019 to 0.021) |
+| New | 0.49 (0.47 to 0.56) | 0.51 (0.49 to 0.53) |
+| Seen | 0.259 (0.259 to 0.264) | 0.276 (0.265 to 0.288) |
+| Set-up of a seen one | 0.016 (0.016 to 0.017) | 0.018 (0.018 to 0.018) |
+| The whole command, with the cluster's start and stop | 7.1 (6.9 to 7.2) | 7.8 (7.7 to 7.8) |
 
-Only the last row's ranges don't overlap. A lone coordinator's [extra sync](lone_log_loses_records_silently.md) is the likely cause, but wasn't timed apart. Both gave the same bits. Other costs are in each bug's file, and few of them were measured.
+Only the first row's ranges overlap. A lone coordinator's [extra sync](lone_log_loses_records_silently.md) is a likely cause, but no fix was timed apart. Both gave the same bits. Other costs are in each bug's file, and few of them were measured.
 
 ## Fixes bring bugs
 

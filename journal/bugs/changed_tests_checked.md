@@ -17,7 +17,7 @@ A wrong test may give way only to one as strict. An independent reviewer (a mode
 | The 1 s for a crash | Held on real processes. The main job's case is skipped under 32 cores. |
 | `recovery.py`, `testbed.py` | As strict. Counts no longer start from 0, and a full store's health is a refusal. |
 | "It never hangs" | It is back. "Plus the time to compile" is gone only up to the main job's size, and the rest is a known issue. |
-| Failures that left the docs | Attempts lost after a cut are mended. **Late heartbeats under back-to-back checkpoints of 16 GiB, and 30 s at risk on a slow link, haven't been measured again,** and are no known issue. |
+| Failures that left the docs | Attempts lost after a cut are mended. **Late heartbeats under back-to-back checkpoints of 16 GiB, and 30 s at risk on a slow link, haven't been measured again,** and are no known issue. [Since then](risks_that_remain.md), the second is one. |
 
 **Were the first versions wrong?**
 

@@ -1,8 +1,8 @@
-"""A cluster reports errors promptly."""
+"""A cluster reports errors promptly, and keeps little work at risk."""
 
 import numpy as np
-from issue_support import has_ended, known_issue, reach
-from testbed import wait_until
+from issue_support import Network, churn, has_ended, iterating, known_issue, reach, traced
+from testbed import run, wait_until
 
 import loomsplit as ls
 
@@ -32,3 +32,17 @@ def test_error_in_large_steps_waits_for_long_operation_that_has_begun():
         job = cluster.submit(ls.trace(program, **inputs), inputs, workers=2)
         reach(lambda: job.status()["attempts"])
         assert wait_until(lambda: has_ended(job), 15)
+
+
+@known_issue
+def test_slow_link_leaves_more_work_at_risk(tmp_path):
+    def program(x, trips):
+        return churn(ls.arange(1 << 22) * 1e-7 + x, trips).sum()
+
+    cluster = Network(tmp_path, [1, 1])
+    for machine in cluster.worker_machines:
+        run(*machine.inside("tc", "qdisc", "add", "dev", "eth0", "root", "tbf", "rate", "20mbit", "burst", "64kb",
+                            "latency", "100ms"))
+    job = cluster.admin.submit(*traced(program, 1), workers=1)
+    iterating(job)
+    assert not wait_until(lambda: job.status()["work_at_risk"]["seconds"] > 15, 45), job.status()["checkpoints"]

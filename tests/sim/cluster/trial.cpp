@@ -576,11 +576,12 @@ class Trial {
 
     // A worker that goes silent as it saves looks like a slow store, for which a loop must not wait. So the others may
     // finish the iteration after that checkpoint, as well as the one before it, where iterations are so long that
-    // each has a checkpoint.
+    // each has a checkpoint. One that is cut off in one direction can take part in an iteration more than it saves.
     const bool worker_silent = fault > worker_crash;
     const auto is_redone = [&](const std::optional<Path>& path) { return std::ranges::count(job.redone, path) > 0; };
-    const bool excused = worker_silent && ((iteration > intervals && is_redone(job.unsettled)) ||
-                                           (fault != pair_cut && iteration > depth * interval && is_redone(under_way)));
+    const bool excused =
+        worker_silent && ((iteration > intervals && is_redone(job.unsettled)) ||
+                          (fault == one_way_cut && iteration > depth * interval && is_redone(under_way)));
     limit_redone(job, "rework", job.redone.size() - (excused ? 1 : 0), intervals + iteration);
     const double outer_trips = job.truth.instances[0].at(0).trips;
     outcome_.coverage.note(long_flat_loop, depth == 1 && iteration > interval);

@@ -146,7 +146,8 @@ class Run {
   bool measure();
   const partition::PlacementOption& placement() const { return attempt().plan().placement.chosen; }
   /// It should move as soon as a proper one is compiled.
-  bool has_makeshift_plan() const { return is_makeshift_ || attempt().plan().target.is_hasty; }
+  bool has_makeshift_plan() const { return is_makeshift_ || has_hasty_plan(); }
+  bool has_hasty_plan() const { return attempt().plan().target.is_hasty; }
   /// How many times slower other runs and slow machines should make it.
   double hindrance() const;
   /// In seconds, where it is.

@@ -612,23 +612,21 @@ TEST_F(Moves, ARunLeavesItsMakeshiftPlanBeforeItsMainLoopHasBegun) {
   }
 }
 
-TEST_F(Moves, ARunWithoutCheckpointsKeepsItsMakeshiftPlanUnlessBeginningAgainPays) {
-  for (const auto& [hasty_slowdown, compiling] : {std::pair(1.1, 5s), std::pair(2.0, 600s)}) {
+TEST_F(Moves, ARunWithoutCheckpointsBeginsAgainWithItsTunedPlanUnlessItIsFarAlong) {
+  for (const Duration compiling : {5s, 600s}) {
     World& world = start(8);
     Job job = heavy(8);
     job.is_slow_to_tune = true;
-    job.hasty_slowdown = hasty_slowdown;
     job.options.checkpoint_every = 0;
     job.options.workers = 8;
-    job.work_us = 100;  // So that it is predicted to end within minutes.
     const RunId run = world.submit(job);
     world.crash(3);
     world.hold_compiles = true;
     work(compiling);
     world.hold_compiles = false;
     work(30s);
-    EXPECT_TRUE(world.order(run).charter.target->is_hasty);
-    EXPECT_EQ(world.record(run).attempts, 2);
+    EXPECT_EQ(world.order(run).charter.target->is_hasty, compiling == 600s);
+    EXPECT_EQ(world.record(run).attempts, compiling == 600s ? 2 : 3);
   }
 }
 

@@ -13,7 +13,9 @@
 
 **Tests.** Cases in `tests/python/test_files.py`, with `test_one_letter_keeps_its_case` and `test_a_dense_file_counts_as_compressed_rows`.
 
-**Still open.** That header stays a row in a single column, between spaces and beside comments, since lists of indices and edges ordinarily start so (`test_header_of_an_unnamed_series_of_integers_passes_for_a_value`, expected to fail).
+An independent tester (a model) found two gaps with `pandas_tables_gain_a_row_or_column`. `to_string` indents the rows whose index isn't negative, so any row that isn't indented now counts. And any comment made `0,1,2` a row again.
+
+**Still open.** That header stays a row in a single column, between spaces, between tabs beside a comment, and beside a comment that may name the columns, since lists of indices and edges ordinarily start so (`test_header_of_an_unnamed_series_of_integers_passes_for_a_value`, expected to fail).
 No reader can mend it: `pd.Series([7, 4]).to_csv(index=False)` and `np.savetxt` of `[0, 7, 4]` with `%d` write the same bytes. Refusing those would refuse every `indptr` and most lists of indices, which are read right today.
 
 **Not changed.** The entries of a DIA matrix's transpose, or of its sum with a CSC matrix, stay refused, since SciPy's releases order them differently. The message now says when to call `tocsr()`.

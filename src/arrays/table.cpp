@@ -145,8 +145,12 @@ class Table {
       if (rows_.size() == 1 || !counts_columns(0)) return;
       Table rest = *this;
       rest.drop_header();
-      // Lists of indices ordinarily start so too. They often have comments, spaces or one column.
-      const bool may_be_indices = end_ == 1 || cells_.delimiter() == ' ' || !cells_.comments().empty();
+      // Lists of indices ordinarily start so too. They have one column, spaces, a comment and tabs, or a commented
+      // header.
+      const char delimiter = cells_.delimiter();
+      const auto speaks_for_it = [&](const auto& comment) { return delimiter == '\t' || has(comment.text, delimiter); };
+      const bool may_be_indices =
+          end_ == 1 || delimiter == ' ' || std::ranges::any_of(cells_.comments(), speaks_for_it);
       return require(may_be_indices && rest.any_cell([](auto cell) { return parse_integer(cell).has_value(); }),
                      "line {} may be data, or the columns' numbers as pandas writes them; name the columns, or give "
                      "the shape",
@@ -158,7 +162,7 @@ class Table {
       return !column_at(column).any_cell([](auto cell) { return !parse_integer(cell); });
     };
     // The first column may be rows' names, or the second the decimals of the first.
-    const bool lacks_first_name = header_->is_indented && !rows_[0].is_indented;
+    const bool lacks_first_name = header_->is_indented && !std::ranges::all_of(rows_, &Row::is_indented);
     const bool may_be_one_less =
         header_->size + 1 == end_ && (lacks_first_name || is_whole(0) || (end_ == 2 && is_whole(1)));
     require(

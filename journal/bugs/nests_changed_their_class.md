@@ -14,3 +14,4 @@
 - **`ls.trace` had the same fault,** and now notes its records' classes too: by name, and by outline for a class that has moved or that a function defines (`test_an_input_keeps_its_class`).
   The outline is taken before tracing and remembered, since a counter in a closure moves on (`test_an_inputs_class_may_count_its_calls`).
   Named tuples with only fields count as well, since `isinstance` tells them apart. So one that stood in for another must now be a dict, as in `test_leaves_are_named_by_their_paths`.
+- **Nested.** An independent tester (a model) found with `record_of_inner_loop_passes_for_its_class` that such a subclass passed for the plain class in an outer loop or in a branch's second arm, so the wrong closure's method was computed. Those now take on its refusals (`test_a_record_of_two_classes_stays_so_in_an_outer_loop_or_branch`).

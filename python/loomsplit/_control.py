@@ -22,7 +22,9 @@ from ._array import (
 from ._dtypes import INT64, DType, order_of, promote
 from ._elementwise import less
 from ._matrix_class import AsMatrix, strictest
-from ._nest import children, copy_nest, leaves, loses_its_class, map_leaves, rebuild, with_common_classes
+from ._nest import (
+    children, copy_nest, leaves, loses_its_class, map_leaves, rebuild, refusing_class, with_common_classes,
+)
 from ._outputs import describe_state
 from ._scipy import is_sparse
 from ._shapes import zeros
@@ -301,7 +303,8 @@ def cond(pred: ArrayLike, if_true: Callable[..., Any], if_false: Callable[..., A
         first = _operands(like, like, path)
         alone = [_Slot.of(value) for _, value in first]
         trace.builder.begin_else(_nodes(first, alone))
-        second = _operands(arm(if_false), like, path)
+        like = with_common_classes(like, other := arm(if_false), refusing_class)
+        second = _operands(other, like, path)
         slots = _joined(alone, second)
         if any(old.dtype != new.dtype for old, new in zip(alone, slots)):
             trace.builder.amend_if_true(lambda: _nodes(first, slots))

@@ -16,6 +16,7 @@ from ._scipy import is_scipy_sparse
 from .errors import InvalidType
 
 _TWIN_OF = "__twin_of__"  # A class from `_common_class` has the later of its two under this name.
+_REFUSED = "__refused__"  # And the names of the members that it refuses under this.
 
 
 def is_record(kind: type) -> bool:
@@ -134,10 +135,14 @@ def _has_only_fields(kind: Any) -> bool:
 
 
 def _are_alike(a: Any, b: Any, may_rename: bool) -> bool:
-    """Whether a record of one class can pass for one of the other."""
+    """Whether a record of the first class can pass for one of the second."""
     if a is b or (_has_only_fields(a) and _has_only_fields(b) and (may_rename or a._fields == b._fields)):
         return True
-    return fingerprint(_written(a)) == fingerprint(_written(b))
+    return _refused(a) <= _refused(b) and fingerprint(_written(a)) == fingerprint(_written(b))
+
+
+def _refused(kind: type) -> set[str]:
+    return set(vars(kind).get(_REFUSED, ()))
 
 
 def _written(kind: type) -> type:
@@ -150,7 +155,7 @@ def _common_class(old: type, new: type, fields: Container[Any]) -> type | None:
     """For classes from two calls of one function: the later, without the members in which their closures differ."""
     first, later = _written(old), _written(new)
     is_namesake = len({(kind.__module__, kind.__qualname__, *dir(kind)) for kind in (first, later)}) == 1
-    if not (is_record(new) and is_namesake) or _are_alike(old, new, may_rename=False):
+    if not (is_record(new) and is_namesake) or _are_alike(new, old, may_rename=False):
         return None
 
     def refused(name: str) -> property:
@@ -163,20 +168,27 @@ def _common_class(old: type, new: type, fields: Container[Any]) -> type | None:
         return property(refuse)
 
     names = [name for name in dir(later) if name not in fields]
-    members = {name: refused(name) for name in names if not have_like_member(old, new, name)}
+    differing = {name for name in names if not have_like_member(first, later, name)} | _refused(old) | _refused(new)
+    members = {name: refused(name) for name in sorted(differing)} | {_REFUSED: tuple(sorted(differing))}
     notes = {"__slots__": (), "__module__": new.__module__, "__qualname__": new.__qualname__, _TWIN_OF: later}
     return type(new.__name__, (later,), members | notes)
 
 
-def with_common_classes(start: Any, following: Any) -> Any:
+def refusing_class(old: type, new: type, fields: Container[Any]) -> type | None:
+    """For a branch, whose arms must have one class: it refuses what a loop has made either refuse."""
+    is_twin = _refused(new) and _are_alike(_written(old), _written(new), may_rename=False)
+    return _common_class(old, new, fields) if is_twin else None
+
+
+def with_common_classes(start: Any, following: Any, join: Callable[..., type | None] = _common_class) -> Any:
     """A loop's start, with each record fit for the class that follows it. It is the same object if all are already."""
     items, others = children(start), children(following)
     if not items or not others:
         return start
     if isinstance(start, tuple | list) and isinstance(following, tuple | list):
         others = dict(zip(items, following))
-    parts = {key: with_common_classes(item, others.get(key)) for key, item in items.items()}
-    if is_record(type(start)) and (common := _common_class(type(start), type(following), parts)):
+    parts = {key: with_common_classes(item, others.get(key), join) for key, item in items.items()}
+    if is_record(type(start)) and (common := join(type(start), type(following), parts)):
         return build(common, parts)
     return start if all(parts[key] is item for key, item in items.items()) else _build_like(start, parts)
 

@@ -143,6 +143,22 @@ def test_an_inner_loop_may_change_the_class_of_an_outer_ones_state():
     assert ls.run_local(ls.trace(nest, **INPUTS), INPUTS) == 5
 
 
+@pytest.mark.parametrize("join", [
+    lambda plain, mixed, use: ls.fori_loop(0, 2, lambda i, s: mixed(use(s) / use(s)), plain).x,
+    lambda plain, mixed, use: (y := use(ls.cond(plain.x < 0, lambda: plain, lambda: mixed(plain.x)))) / y,
+    lambda plain, mixed, use: (y := use(ls.cond(plain.x > 0, lambda: mixed(plain.x), lambda: plain))) / y,
+])
+def test_a_record_of_two_classes_stays_so_in_an_outer_loop_or_branch(join):
+    early, late = model(2.0), model(3.0)
+
+    def mixed(x):
+        return ls.fori_loop(0, 0, lambda j, s: late(s.x), early(x))
+
+    assert ls.run_local(ls.trace(lambda x: join(late(x), mixed, lambda s: s.x), **INPUTS), INPUTS) == 1
+    with pytest.raises(ls.Invalid, match="whose energy differs"):
+        ls.trace(lambda x: join(late(x), mixed, lambda s: s.energy()), **INPUTS)
+
+
 def test_an_inputs_class_may_count_its_calls():
     calls = []
 

@@ -6,3 +6,6 @@ Each was seen by a developer (a model), and none left a log.
   But it pauses etcd for 3 s, and Linux hangs up a process group that is orphaned while one of it is paused, as when the shell that began a background job exits.
   With that done on purpose it failed 4 times of 4, with etcd dead of SIGHUP. Each test's etcd now has a session of its own, and it passed 3 times of 3. That the first failure had this cause is likely, but can't be shown.
 - **`test_workloads_full[nested]`** timed out at a load near 100. Its 64 workers go in step, so each iteration waits for the last to get a core. It is marked `every_core`, and runs alone.
+
+**The simulator judged a plan by another's graph.** Once a plan that doesn't fit had a third try, `test_a_random_program[46]` failed every time, with a task "which should not run".
+The simulator takes the trips of the compiler's own loops from the expanded graph, and knew only two tries. It now finds the one that won. No check was changed.

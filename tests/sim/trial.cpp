@@ -32,8 +32,10 @@ partition::LinkCost random_link(Random& random) {
           .message_us = random.among({0.01, 0.2, 6.0, 50.0})};
 }
 
-partition::Target low_memory(partition::Target target) {
+/// What a graph whose plan doesn't fit is compiled for, the second or third time.
+partition::Target low_memory(partition::Target target, size_t further_tries) {
   target.spare_bytes = 0;
+  if (further_tries > 1) target.between_machines = partition::kSharedMemory;
   return target;
 }
 
@@ -163,7 +165,9 @@ class Trial {
     };
     plan::Plan plan = partition::partition(program_.graph, target, known_inputs(program_), watch);
     partition::verify(plan);
-    note_rounds(plan, in_pieces.size() > 1 && is_made_for(plan, low_memory(target)) ? in_pieces[1] : in_pieces[0]);
+    size_t chosen = in_pieces.size() - 1;
+    while (chosen > 0 && !is_made_for(plan, low_memory(target, chosen))) --chosen;
+    note_rounds(plan, in_pieces[chosen]);
     if (random_.chance(0.05)) expect(is_made_for(plan, target), "plan: the same graph and target give another plan");
     plan_ = std::make_shared<plan::Plan>(std::move(plan));
     note_plan(*plan_, target, outcome_.coverage);

@@ -13,7 +13,7 @@ inline constexpr char kCollectionHolds[] = "keeper/holds/";
 struct CoordinatorsHealth {
   std::vector<std::string> troubles;  ///< For an operator, such as why one waits.
   bool most_have_this_build = false;
-  bool most_have_another_build = false;     ///< One and the same, when they were last heard.
+  bool most_have_another_build = false;     ///< One and the same, as far as is known.
   bool most_predate_seals = false;          ///< Their workers can't read from a store that has the key.
   std::string against_changes;              ///< Why none may be acknowledged just now, if so.
   std::vector<std::string> waiting_stores;  ///< The storage nodes that have yet to be admitted.

@@ -35,6 +35,11 @@ uint32_t checksum_of(const nlohmann::json& json) {
 
 size_t count(std::span<const MemberState> peers, auto predicate) { return std::ranges::count_if(peers, predicate); }
 
+/// Release 0.1.0 names no build.
+bool predates_seals(std::string_view build) {
+  return build.empty() || build.starts_with("0.1.") || build.starts_with("0.2.");
+}
+
 bool is_blank(const MemberState& state) { return state.founders.empty() && !state.has_log; }
 
 bool all_answer(const Situation& now) { return now.peers.size() + 1 == now.coordinators; }
@@ -220,6 +225,18 @@ std::string objection_to_changes(const MemberState& self, std::span<const Member
   if (!is_being_tried(self) && count(peers, is_being_tried) == 0) return "";
   return "after a recovery, changes wait until a majority of the coordinators has joined. Start them, even with empty "
          "disks";
+}
+
+OtherBuilds weigh_builds(std::span<const std::string> heard, std::string_view own, size_t coordinators) {
+  OtherBuilds others;
+  for (const std::string& build : heard) {
+    if (build == own) continue;
+    const size_t known = std::ranges::count(heard, build),
+                 presumed = predates_seals(build) ? coordinators - std::min(coordinators, heard.size()) : 0;
+    others.outnumber |= known + presumed > coordinators / 2;
+    others.most_predate_seals |= predates_seals(build) && known > coordinators / 2;
+  }
+  return others;
 }
 
 bool is_superseded(const MemberState& self, std::span<const MemberState> peers, size_t coordinators) {

@@ -79,6 +79,14 @@ size_t fellow_voters(const MemberState& self, std::span<const MemberState> peers
 /// Why a coordinator may acknowledge no change, or nothing.
 std::string objection_to_changes(const MemberState& self, std::span<const MemberState> peers);
 
+struct OtherBuilds {
+  bool outnumber = false;  ///< Most coordinators have one and the same other build.
+  bool most_predate_seals = false;
+};
+/// `heard` has each coordinator's last known build, this one's included. While some have release 0.2.0 or earlier,
+/// which can't read what a later scheduler writes, those that were never heard count as theirs.
+OtherBuilds weigh_builds(std::span<const std::string> heard, std::string_view own, size_t coordinators);
+
 struct Situation {
   const MemberState& self;             ///< Having heard `peers`.
   std::span<const MemberState> peers;  ///< Those that answer.

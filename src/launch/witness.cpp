@@ -27,11 +27,6 @@ int64_t wall_time() {
   return std::chrono::floor<std::chrono::milliseconds>(std::chrono::system_clock::now()).time_since_epoch().count();
 }
 
-/// Release 0.1.0 names no build.
-bool predates_seals(std::string_view build) {
-  return build.empty() || build.starts_with("0.1.") || build.starts_with("0.2.");
-}
-
 std::string new_disk_id() { return absl::BytesToHexString(net::random_bytes(8)); }
 
 Bytes read_saved(const Config& config) {
@@ -184,11 +179,11 @@ coordinator::CoordinatorsHealth Witness::coordinators_health() const {
   all[self.name] = {self, Clock::now()};
   std::vector<MemberState> peers;
   coordinator::CoordinatorsHealth coordinators_health;
-  std::map<std::string, size_t> last_builds;
+  std::vector<std::string> last_builds;
   size_t with_this_build = 0;
   for (const auto& [name, news] : all) {
     const auto& [state, heard_at] = news;
-    ++last_builds[state.build];
+    last_builds.push_back(state.build);
     if (Clock::now() - heard_at > kNewsHoldsFor) continue;
     if (name != self.name) peers.push_back(state);
     if (!state.trouble.empty())
@@ -201,11 +196,9 @@ coordinator::CoordinatorsHealth Witness::coordinators_health() const {
   }
   // Old news is enough to hold back, but not to take over: two builds might both count the silent one as theirs.
   coordinators_health.most_have_this_build = with_this_build > config_.coordinators.size() / 2;
-  for (const auto& [build, count] : last_builds) {
-    if (count <= config_.coordinators.size() / 2 || build == protocol::this_build()) continue;
-    coordinators_health.most_have_another_build = true;
-    coordinators_health.most_predate_seals = predates_seals(build);
-  }
+  const OtherBuilds others = weigh_builds(last_builds, protocol::this_build(), config_.coordinators.size());
+  coordinators_health.most_have_another_build = others.outnumber;
+  coordinators_health.most_predate_seals = others.most_predate_seals;
   coordinators_health.against_changes = objection_to_changes(self, peers);
   if (self.history.tentative && !coordinators_health.against_changes.empty()) {
     coordinators_health.troubles.push_back(coordinators_health.against_changes);

@@ -258,5 +258,19 @@ TEST(MemberState, EveryFlippedBitIsDamage) {
   }
 }
 
+TEST(Builds, ACoordinatorThatWasNeverHeardCountsForAnEarlierReleaseThatOthersHave) {
+  const std::string own = "0.3.0+a", sibling = "0.3.0+b", earlier = "0.2.0+c";
+  const auto of_five = [&](const std::vector<std::string>& heard) { return weigh_builds(heard, own, 5); };
+  EXPECT_TRUE(of_five({own, own, earlier, earlier}).outnumber);
+  EXPECT_FALSE(of_five({own, own, own, earlier}).outnumber);
+  EXPECT_FALSE(of_five({own, own}).outnumber);
+  EXPECT_FALSE(of_five({own, own, sibling, sibling}).outnumber) << "each pair would wait for the other";
+  EXPECT_TRUE(of_five({own, sibling, sibling, sibling}).outnumber);
+
+  EXPECT_TRUE(of_five({own, earlier, earlier, earlier}).most_predate_seals);
+  EXPECT_FALSE(of_five({own, own, earlier, earlier}).most_predate_seals);
+  EXPECT_FALSE(of_five({own, sibling, sibling, sibling}).most_predate_seals);
+}
+
 }  // namespace
 }  // namespace loomsplit::launch

@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 import requests
 from issue_support import has_ended, known_issue, reach
-from launch_support import API_PORT, PROGRAM, admin_login, http, machines
+from launch_support import API_PORT, PROGRAM, Machine, admin_login, http, machines
 from testbed import run, wait_until
 
 import loomsplit as ls
@@ -98,6 +98,21 @@ def test_health_is_ok_on_a_recovered_coordinator_alone(tmp_path):
         with contextlib.suppress(ls.Unavailable):
             takes_uploads = bool(ls.connect(**login(tmp_path, [survivor])).upload(np.arange(20_000.0)))
         assert bool(health(survivor)) == takes_uploads
+
+
+@known_issue
+def test_a_waiting_namesake_takes_the_name_at_an_election(tmp_path):
+    with machines(tmp_path, 1, workers=1) as everyone:
+        coordinator, first = everyone
+        start(everyone)
+        reach(lambda: have_workers([coordinator]))
+        everyone.append(second := Machine(tmp_path, first.host, "--dir", tmp_path / "second", "--worker-port", "0"))
+        second.start()
+        own = {child.pid for child in first.children()}
+        for _ in range(8):
+            reach(lambda: health(coordinator).get("warnings") and have_workers([coordinator]))
+            assert {worker["pid"] for worker in ls.connect(**login(tmp_path, [coordinator])).workers()} <= own
+            restart(coordinator)
 
 
 @upgrade_issue

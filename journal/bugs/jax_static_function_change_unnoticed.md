@@ -51,6 +51,8 @@ An independent tester (a model) found these with `static_check_misses_modules_an
 | A global that a constructor or a field's factory reads, when the function makes such an object | No constructor's globals counted | They count if reached code calls the class by name, and those of `__post_init__` also if it calls `replace` |
 
 - **Regression.** The tester found with `static_method_call_counts_as_constructor` that `Net.act(x)` passed for a call of `Net`, so that a second instance was refused. Only the last name counts now, and a class method that calls its class.
+- **Another.** An independent tester (a model) found with `static_check_depends_on_loaded_modules` that a process with only some of those modules loaded was refused. The graph now takes every choice of up to four, at up to 16 hashes for each import (`test_a_process_may_have_loaded_only_some_of_the_functions_modules`).
+  An edit to one that isn't loaded still passes, since only importing it would tell, and a graph must cause no import (`test_an_edited_module_that_is_not_loaded_yet_passes`, expected to fail).
 - **Still open:** a class that is called under a variable's name, as in `self.kind()`, and `os.environ`. Counting the constructor of every class at hand, or the whole environment, would refuse a second instance or another process (`test_a_class_in_a_variable_misses_its_constructors_globals`, expected to fail).
 
 ## Libraries' objects

@@ -11,3 +11,5 @@
 - **Beside a vector.** `x / A.sum(1)` stayed a vector, where SciPy gives a square, and is now refused too. Products, solves and updates still take the sums as a vector, and what SciPy keeps a column stays one (`takes_columns`).
   Programs that meant the vector need `ravel()`. The manual of 0.2.0 promised SciPy's values, and no example had this form.
 - **`transpose()`.** An independent tester (a model) found that only `.T` turned a row into a column, so `A.sum(0).transpose() + D` went by columns. The rule is now in `transpose` itself (`test_what_an_np_matrix_would_change_is_refused`).
+  Another found the same for `swapaxes`, `moveaxis` and a row times a matrix, with `matrix_row_forgets_its_direction`; they are in that test too.
+- **Still open:** `ravel().T`. The manual gives `ravel()` as the way to a plain vector, so marking it would refuse programs that follow it (`test_a_matrixs_ravelled_sums_have_no_transpose`, expected to fail).

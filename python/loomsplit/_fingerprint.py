@@ -16,6 +16,7 @@ import enum
 import functools
 import hashlib
 import inspect
+import itertools
 import numbers
 import os
 import pathlib
@@ -47,6 +48,7 @@ _LIBRARIES = tuple(
 # `__init__` again.
 _IDLE_MEMBERS = {"__init__", "__new__", "__repr__", "_abc_impl", "_abc_cache", "_value2member_map_"}
 CONSTRUCTORS = {"__init__", "__new__", "__post_init__", "__check_init__"}
+_MOST_CHOSEN_IMPORTS = 4
 
 _opaque: dict[int, tuple[Any, bytes]] = {}  # By id. Each object is kept, so that no other gets its id.
 
@@ -66,8 +68,12 @@ class _View(NamedTuple):
 
 
 def as_in_any_process(usage: Usage | None) -> list[Usage | None]:
-    """One that hasn't called the function may not have loaded what that imports."""
-    return [usage, usage._replace(imports=())] if usage and usage.imports else [usage]
+    """One that hasn't called the function may have loaded any of what that imports. Each choice costs a hash."""
+    if not usage:
+        return [None]
+    count = len(usage.imports)
+    sizes = range(count, -1, -1) if count <= _MOST_CHOSEN_IMPORTS else (count, 0)
+    return [usage._replace(imports=some) for size in sizes for some in itertools.combinations(usage.imports, size)]
 
 
 def find_by_name(module: str, name: str) -> Any:

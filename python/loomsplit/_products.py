@@ -5,7 +5,7 @@ from typing import Any
 
 from ._array import Array, apply, asarray, promoted
 from ._dtypes import BOOL, FLOAT32, INT64, is_half
-from ._matrix_class import takes_columns
+from ._matrix_class import AsMatrix, takes_columns
 from ._reductions import sum
 from ._scipy import is_sparse
 from ._shapes import reshape, transpose
@@ -33,7 +33,8 @@ def matmul(a: Any, b: Any) -> Array:
         return sum(x * y, dtype=x.dtype)
     product = apply("matmul", [x[None] if x.ndim == 1 else x, y[:, None] if y.ndim == 1 else y])
     *batch, rows, columns = product.shape
-    return reshape(product, batch + [rows] * (x.ndim > 1) + [columns] * (y.ndim > 1))
+    product = reshape(product, batch + [rows] * (x.ndim > 1) + [columns] * (y.ndim > 1))
+    return product.copy().standing_for(AsMatrix.ROW) if x.as_matrix is AsMatrix.ROW and y.ndim == 2 else product
 
 
 def dot(a: Any, b: Any) -> Array:

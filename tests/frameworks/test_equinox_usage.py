@@ -2,6 +2,7 @@
 
 import dataclasses
 import functools
+import importlib
 import sys
 import typing
 
@@ -296,6 +297,23 @@ def test_a_module_may_be_loaded_only_by_the_function(is_loaded, model, config):
     model(X)
     assert_runs(graph, model)
     sys.modules["site_config"].RATE = 3.0
+    assert_refused(graph, model)
+
+
+def imports_two_modules(x):
+    import site_config
+    import site_units
+    return site_config.RATE * site_units.METRE * x
+
+
+def test_a_process_may_have_loaded_only_some_of_the_functions_modules(config, tmp_path):
+    (tmp_path / "site_units.py").write_text("METRE = 1.0\n")
+    importlib.invalidate_caches()
+    imports_two_modules(X)
+    graph = imported(call, model := eqx.nn.Lambda(imports_two_modules))
+    del sys.modules["site_units"]
+    assert ls.run_local(graph, {"model": model}).tolist() == [2, 4, 6]
+    config.RATE = 3.0
     assert_refused(graph, model)
 
 

@@ -1,6 +1,7 @@
 """The README's known issues with imports. Each case asserts the framework's values, and is expected to fail."""
 
 import contextlib
+import sys
 
 import equinox as eqx
 import jax
@@ -59,6 +60,21 @@ def test_a_class_in_a_variable_misses_its_constructors_globals(monkeypatch):
     monkeypatch.setitem(globals(), "GAIN", 4.0)
     with contextlib.suppress(ls.RunFailed):
         assert ls.run_local(graph, inputs) == 4
+
+
+def test_an_edited_module_that_is_not_loaded_yet_passes(tmp_path, monkeypatch):
+    def amplified(x):
+        from late_settings import GAIN
+        return GAIN * x
+
+    (tmp_path / "late_settings.py").write_text("GAIN = 2\n")
+    monkeypatch.syspath_prepend(tmp_path)
+    inputs = {"model": eqx.nn.Lambda(amplified), "x": np.float32(1)}
+    graph = ls.from_jax(lambda model, x: model(x), **inputs)
+    del sys.modules["late_settings"]
+    (tmp_path / "late_settings.py").write_text("GAIN = 40\n")
+    with contextlib.suppress(ls.RunFailed):
+        assert ls.run_local(graph, inputs) == 40
 
 
 def test_a_cache_in_a_closure_that_grows_fails_the_run():

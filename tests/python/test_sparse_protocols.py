@@ -111,7 +111,8 @@ def test_numpys_functions_of_operators_mean_the_operators():
     "A.multiply(A.sum(0).T)", "np.multiply(D, (A + D).sum(1))", "A.multiply(B @ A.sum(-1))", "(A + D) * D",
     "own_D * (D - A)", "(2 * (A + D)) ** 2", "(A + D).T * D", "A.sum(0) * D", "A.multiply((1j * A).sum(1) + 1)",
     "x / A.sum(1)", "A.sum(1) - A.diagonal()", "A.sum(0) + A.sum(1)", "np.maximum(x, D @ A.sum(1))",
-    "A.sum(0).transpose() + D", "np.transpose(A.sum(0)) + D",
+    "A.sum(0).transpose() + D", "np.transpose(A.sum(0)) + D", "(A.sum(0) @ D).T + D",
+    "A.sum(0).swapaxes(0, -1) + D", "np.moveaxis(A.sum(0), 0, -1) + D",
 ])
 def test_what_an_np_matrix_would_change_is_refused(expression):
     assert not outcome(expression) and (outcome(expression, sp.csr_array) or "sum" not in expression)
@@ -122,7 +123,7 @@ def test_what_an_np_matrix_would_change_is_refused(expression):
     "A.multiply(A.sum(1).T)", "D / A.sum(0)", "2 * A.sum(1) + B.sum(1)", "np.multiply(A + D, D)", "(A + D) @ D * 2",
     "x @ A.sum(1)", "x / A.sum(1).ravel()", "x / A.sum(0)", "A.sum(1) + np.flip(A.sum(1)) + D @ A.sum(1)",
     "np.maximum(A.sum(1), np.ones_like(A.sum(1)))", "A.sum(1) + abs((1j * A).sum(1))", "x + np.cumsum(A.sum(1))",
-    "A.sum(1).transpose() + D", "np.transpose(A.sum(1)) + D",
+    "A.sum(1).transpose() + D", "np.transpose(A.sum(1)) + D", "A.sum(0) @ D + D", "A.sum(0).swapaxes(0, 0) + D",
 ])
 def test_what_it_would_not_change_is_kept(expression):
     assert outcome(expression)

@@ -29,6 +29,8 @@ def moveaxis(x: ArrayLike, source: Ints, destination: Ints) -> Array:
     sources, places = many_axes(source, array.ndim), many_axes(destination, array.ndim)
     if len(sources) != len(places):
         raise Invalid(f"moveaxis got {len(sources)} axes for {len(places)} places")
+    if array.ndim == 1 and integers(source, "an axis") != integers(destination, "an axis"):
+        return transpose(array)  # It may stand for an `np.matrix`, whose first axis isn't its last.
     order = [i for i in range(array.ndim) if i not in sources]
     for place, axis in sorted(zip(places, sources)):
         order.insert(place, axis)
@@ -38,6 +40,8 @@ def moveaxis(x: ArrayLike, source: Ints, destination: Ints) -> Array:
 def swapaxes(x: ArrayLike, axis1: int, axis2: int) -> Array:
     array = asarray(x)
     a, b = one_axis(axis1, array.ndim), one_axis(axis2, array.ndim)
+    if array.ndim == 1:
+        return moveaxis(array, axis1, axis2)
     return transpose(array, [b if i == a else a if i == b else i for i in range(array.ndim)])
 
 

@@ -22,6 +22,8 @@ Found by a model, with the same script.
 
 **Cost.** A long run without checkpoints ends no sooner than before, since it throws away what it did meanwhile. It gains only if it ends on the makeshift. No slow machine is detected during a hasty attempt. A run that has every machine compiles one more plan.
 
+**What this broke.** An independent tester (a model) found that a new scheduler took any adopted attempt for a young one, and began it again (failover_restarts_old_run_from_zero.py). It now goes by the attempt's own age, which the first test above holds.
+
 **Rejected.** Keeping the hasty plan for good would be four times slower here, and could take the run past its time limit.
 
 **Still open.** A crash before the standby plan is ready waits for the hasty compile. Test, expected to fail: `test_crash_before_a_standby_plan_waits_for_the_compiler`.

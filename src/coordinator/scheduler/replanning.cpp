@@ -11,14 +11,15 @@ namespace {
 constexpr double kLeastGain = 0.2;
 constexpr uint32_t kLapsToBeSure = 2;
 constexpr double kRestartSeconds = 0.5;
-constexpr Duration kStintWorthRedoing = std::chrono::minutes(1);
+constexpr Duration kAgeWorthRedoing = std::chrono::minutes(1);
 
 /// For a run that has a makeshift plan and no checkpoints. Its length may be only a guess, so a young one goes by pace.
 /// Tuning was found to pay, which predictions from two different measurements of the links can hide.
 bool should_begin_again(const Run& run, const partition::Prediction& better) {
   const partition::Prediction& own = run.placement().prediction;
   if (!run.has_hasty_plan() && !(better.iteration < (1 - kLeastGain) * own.iteration)) return false;
-  return run.stint() <= kStintWorthRedoing || better.executing < own.executing - to_seconds(run.stint());
+  const std::optional<Duration> age = run.attempt_age();
+  return age && (*age <= kAgeWorthRedoing || better.executing < own.executing - to_seconds(*age));
 }
 
 /// Of its iteration with the offer to that now.

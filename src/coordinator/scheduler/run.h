@@ -136,6 +136,8 @@ class Run {
   Instant assigned_at() const { return assigned_at_; }
   /// For how long its attempt has been executing.
   Duration stint() const;
+  /// The same, with the time under earlier schedulers. Empty until a worker of an adopted attempt has told it.
+  std::optional<Duration> attempt_age() const { return attempt().age(); }
   /// It will be back in its user's queue once its checkpoint is saved.
   bool is_being_set_aside() const { return in<phase::Securing>() && in<phase::Securing>()->for_setting_aside; }
   /// It was told to stop no longer ago than that.

@@ -627,6 +627,17 @@ TEST_F(Moves, ARunWithoutCheckpointsBeginsAgainWithItsTunedPlanUnlessItIsFarAlon
     work(30s);
     EXPECT_EQ(world.order(run).charter.target->is_hasty, compiling == 600s);
     EXPECT_EQ(world.record(run).attempts, compiling == 600s ? 2 : 3);
+
+    const std::vector<size_t> crew = world.crew(run);
+    for (const size_t i : crew)
+      world.workers[i].hello.claims = {protocol::ReplayBuffer(world.workers[i].attempts.at(run)).claim()};
+    const std::vector<FakeWorker> before = world.workers;
+    world.replace_scheduler();
+    for (const size_t i : crew) world.join(i);
+    for (const size_t i : crew) world.workers[i].attempts = before[i].attempts;
+    work(30s);
+    EXPECT_EQ(world.ask(call::Count{}).counters.attempts_adopted, 1);
+    EXPECT_EQ(world.record(run).attempts, compiling == 600s ? 2 : 3);
   }
 }
 

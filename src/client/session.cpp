@@ -27,6 +27,12 @@ constexpr size_t kWatchedBytes = 128 << 10;
 constexpr Duration kProbeEvery = 1s;
 /// A coordinator that has no majority takes 2 s to say so.
 constexpr Duration kProbePatience = 4s;
+/// If so much is answered before a probe is due, no tunnel is clogged.
+constexpr size_t kTellingBytes = 2 << 20;
+
+Duration slowest_upload(const Request& request) {
+  return from_seconds(static_cast<double>(request.body.size()) / kSlowestBytesPerSecond);
+}
 
 std::string header_word(std::string_view what, const std::string& text) {
   std::string word(absl::StripAsciiWhitespace(text));
@@ -174,7 +180,7 @@ Bytes Session::repeat(const Request& request, PendingChange* change) {
   std::optional<std::vector<std::string>> outage;
   try {
     const std::jthread watcher([&](const std::stop_token& done) {
-      if ((outage = await_outage(done))) either.request_stop();
+      if ((outage = await_outage(slowest_upload(request), done))) either.request_stop();
     });
     Request watched = request;
     watched.stop = either.get_token();
@@ -185,7 +191,7 @@ Bytes Session::repeat(const Request& request, PendingChange* change) {
   }
 }
 
-std::optional<std::vector<std::string>> Session::await_outage(const std::stop_token& stop) {
+std::optional<std::vector<std::string>> Session::await_outage(Duration slow_upload, const std::stop_token& stop) {
   const Instant began = Clock::now();
   const auto deadline = [&] { return std::max(began, last_served_.load()) + give_up_after_.load(); };
   const std::vector<size_t> order = roster_.order();
@@ -201,7 +207,7 @@ std::optional<std::vector<std::string>> Session::await_outage(const std::stop_to
                                        .timeout = std::clamp<Duration>(deadline() - Clock::now(), 1s, kProbePatience),
                                        .stop = stop});
       if (reply.status < 500) {
-        last_served_ = Clock::now();
+        last_unclogged_ = last_served_ = Clock::now();
         continue;
       }
       refused = Clock::now();
@@ -211,10 +217,12 @@ std::optional<std::vector<std::string>> Session::await_outage(const std::stop_to
       if (problems[server].empty()) problems[server] = error.what();
     }
     ++turn;
-    // On a full link, it may be just the probes that don't get through.
+    // On a full link, it may be just the probes that don't get through. A tunnel even hides that bytes move.
     const bool is_refused = refused > last_served_.load();
     const auto is_quiet = [](const Server& each) { return Clock::now() > each.http->last_transfer() + kProbeEvery; };
-    if (Clock::now() >= deadline() && (is_refused || std::ranges::all_of(servers_, is_quiet))) {
+    const bool means_silence = last_unclogged_.load() > began || Clock::now() >= deadline() + slow_upload;
+    const bool is_silent = means_silence && std::ranges::all_of(servers_, is_quiet);
+    if (Clock::now() >= deadline() && (is_refused || is_silent || last_outage_.load() > began)) {
       last_outage_ = Clock::now();
       return problems;
     }
@@ -237,7 +245,7 @@ Bytes Session::ask_in_turn(const Request& request, PendingChange* change) {
   std::vector<std::string> problems(servers_.size());
   const std::vector<size_t> order = roster_.order();
   // The system takes megabytes at once, so a slow upload looks like silence.
-  const Duration slow_upload = from_seconds(static_cast<double>(request.body.size()) / kSlowestBytesPerSecond);
+  const Duration slow_upload = slowest_upload(request);
   Duration patience = servers_.size() > 1 ? kFirstPatience : kGiveUpAfter, time_left = patience;
   for (Duration pause = 50ms;; pause = std::min<Duration>(2 * pause, 500ms)) {
     // Until there is a sign of a slow link or disk, silence more likely means a coordinator that has stopped.
@@ -249,6 +257,7 @@ Bytes Session::ask_in_turn(const Request& request, PendingChange* change) {
       if (is_slow) call.timeout += slow_upload;
       if (auto answer = ask(server, call, change, problems[server])) {
         if (slow_upload > 1s) uploads_are_slow_ = Clock::now() - start > kFirstPatience / 2;
+        if (request.body.size() >= kTellingBytes && Clock::now() - start < kProbeEvery) last_unclogged_ = Clock::now();
         return *std::move(answer);
       }
       if (server == order.back()) sleep_for(pause, request.stop);

@@ -88,7 +88,7 @@ class Session {
   Bytes repeat(const Request& request, PendingChange* change);
   Bytes ask_in_turn(const Request& request, PendingChange* change);
   /// Gives each coordinator's problem once the cluster has served nothing for too long, or nothing on a stop.
-  std::optional<std::vector<std::string>> await_outage(const std::stop_token& stop);
+  std::optional<std::vector<std::string>> await_outage(Duration slow_upload, const std::stop_token& stop);
   /// Gives nothing if it is worth trying again, and then may have put a better account in `problem`.
   std::optional<Bytes> ask(size_t server, const net::HttpCall& call, PendingChange* change, std::string& problem);
 
@@ -102,8 +102,9 @@ class Session {
   std::atomic<Duration> give_up_after_{kGiveUpAfter};
   std::atomic<bool> uploads_are_slow_ = false;
   std::atomic<Instant> last_served_{}, last_outage_{};
-  std::atomic<uint64_t> given_up_ = 0;  ///< Changes so far that may arrive late,
-  std::atomic<uint64_t> voided_ = 0;    ///< and how many of them no longer can.
+  std::atomic<Instant> last_unclogged_{};  ///< When an answer last showed that uploads hold no probe up.
+  std::atomic<uint64_t> given_up_ = 0;     ///< Changes so far that may arrive late,
+  std::atomic<uint64_t> voided_ = 0;       ///< and how many of them no longer can.
 };
 
 }  // namespace loomsplit::client

@@ -41,5 +41,16 @@ TEST(Session, WaitsForAnUploadThatAHealthyClusterIsSlowToStore) {
   EXPECT_EQ(session.exchange({.method = "POST", .target = "/", .body = Bytes(1 << 20, 'x')}), "stored");
 }
 
+TEST(Session, WaitsForAnUploadThatHoldsUpItsProbes) {
+  const Instant unclogged = Clock::now() + 5s;
+  const net::HttpServer server({.address = {"127.0.0.1", 0}}, [&](net::HttpRequest& /*request*/) {
+    std::this_thread::sleep_until(unclogged);
+    return net::HttpResponse{.body = "stored"};
+  });
+  Session session({.url = "http://" + to_string(server.address())});
+  session.give_up_after(2s);
+  EXPECT_EQ(session.exchange({.method = "POST", .target = "/", .body = Bytes(4 << 20, 'x')}), "stored");
+}
+
 }  // namespace
 }  // namespace loomsplit::client

@@ -7,6 +7,9 @@
   Each tells its supervisor that it needs more than the 5 s. Neither waits for a lost scheduler or a store that refuses.
 - **Tests.** `test_a_cluster_that_is_closed_at_once_stores_the_checkpoint_of_a_cancelled_run` and `test_workers_that_are_all_told_to_stop_store_their_checkpoints_first`.
   Each failed in three tries of three without the fix. The tester's script is gone; the first test repeats its steps with a cancel.
-- **Cost.** Each of the two can stay for 2 minutes, so the systemd unit waits for 270 s. With 96 MB of state on four cores, closing a local cluster took 0.3 s under a running run and 0.9 s after a cancel.
+- **Cost.** Each of the two can stay for 2 minutes, so the systemd unit waits for 270 s. With 96 MB of state on four cores, closing a local cluster took 0.9 s after a cancel.
   Closing, or ending the workers, took up to 4 s with a worker or the scheduler paused, 20 s with etcd paused, and 30 s with the only store paused.
-- **Left.** Closing a local cluster stops its coordinator first, so a run that is still running restarts from its durable checkpoints. Power that fails while the status says "being saved" still loses that checkpoint.
+- **Incomplete at first.** Another tester (a model) found that running runs still lost their quick checkpoints if the coordinators stopped too, as in a local cluster. Script: orderly_stop_loses_quick_checkpoints.py.
+  A coordinator can't know whether the others are stopping, so each now has all quick checkpoints stored, unless its cluster is temporary. That makes a rolling restart slower by that time for each.
+  Test: `test_a_cluster_that_is_closed_stores_the_checkpoint_of_a_running_run`. Workers also wait while a new scheduler reads a run's detail, which has no test.
+- **Left.** Power that fails while the status says "being saved" still loses that checkpoint.

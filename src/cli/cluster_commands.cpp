@@ -258,6 +258,7 @@ void add_role(CLI::App& app) {
   process.add_option("index", arguments->index);
   process.add_option("note", arguments->started_note);
   process.add_option("--supervisor", arguments->supervisor);
+  process.add_flag("--temporary", arguments->is_temporary);
   process.callback([arguments] { launch::run_role(*arguments); });
 }
 

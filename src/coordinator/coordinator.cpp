@@ -1,5 +1,7 @@
 #include "coordinator/coordinator.h"
 
+#include <random>
+
 #include "coordinator/service/front.h"
 #include "coordinator/service/lookout.h"
 #include "protocol/build.h"
@@ -72,6 +74,7 @@ struct Coordinator::Parts {
     driver.end_term();
   }
 
+  const uint64_t leaver = std::random_device()();
   state::Etcd etcd;
   store::Client store;
   store::NodeWatch store_watch;
@@ -92,7 +95,8 @@ Coordinator::~Coordinator() = default;
 
 bool Coordinator::may_leave() {
   try {
-    return !parts_->router.leader() || !parts_->router.call({}, call::Count{}, std::chrono::seconds(1)).is_storing;
+    return !parts_->router.leader() ||
+           !parts_->router.call({}, call::Count{parts_->leaver}, std::chrono::seconds(1)).is_storing;
   } catch (const Error&) {
     return true;
   }

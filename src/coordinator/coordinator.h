@@ -45,7 +45,8 @@ class Coordinator {
   store::Client& store();
   state::Etcd& etcd();
 
-  /// Blocks briefly. False while a scheduler says that a stopped run's last checkpoint is on its way to the store.
+  /// Blocks briefly. Has the quick checkpoints stored, and is false while those or a stopped run's last are on their
+  /// way.
   bool may_leave();
 
   /// `Options::listen`, with the real port.

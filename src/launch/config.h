@@ -68,6 +68,7 @@ struct Config {
   Settings settings;
   /// Kept apart from `data`, and written once the machine has some. It tells a lost disk from a first start.
   std::filesystem::path started_note;
+  bool is_temporary = false;  ///< `data` is deleted when it stops. No file says so.
 
   /// The copy of this configuration that the running processes read.
   std::filesystem::path running_file() const { return data / "running.toml"; }

@@ -231,7 +231,8 @@ void run_local_cluster(const LocalOptions& options, const OnReady& on_ready) {
   Supervisor supervisor(directory);
   if (options.until_input_closes) supervisor.stop_when_input_closes();
   std::vector<PortReservation> ports;
-  const Config config = lay_out(options, directory, ports);
+  Config config = lay_out(options, directory, ports);
+  config.is_temporary = options.temporary;
   store::Client store(config.storage_nodes(), start_all(supervisor, config, directory), {.timeout = 500ms});
 
   std::vector<net::Url> urls;

@@ -168,6 +168,7 @@ void start_machine(Supervisor& supervisor, Config config, const std::string& suf
                     role == "worker" ? shared_chunks : nullptr};
     if (role != "worker" && !config.started_note.empty()) command.arguments.push_back(config.started_note);
     if (role == "worker") command.arguments.push_back(fmt::format("--supervisor={}", id));
+    if (config.is_temporary) command.arguments.emplace_back("--temporary");
     return Service{name, command, order, mend_file};
   };
   const bool workers_first = leaving == ShutdownOrder::workers_first;

@@ -161,7 +161,7 @@ void run_coordinator(const Config& config) {
        .black_box = Descriptor(STDIN_FILENO)});
   const api::Server server(api, coordinator);
   const std::jthread quota_watch(watch_etcd_quota, std::cref(config));
-  await_end([&] { return coordinator.may_leave(); });
+  await_end([&] { return config.is_temporary || coordinator.may_leave(); });
 }
 
 std::string worker_host(const Config& config) {
@@ -203,7 +203,7 @@ void run_worker(const Config& config, uint32_t index, uint64_t supervisor) {
 }  // namespace
 
 void run_role(const RoleArguments& arguments) {
-  const auto& [role, config_file, index, started_note, supervisor] = arguments;
+  const auto& [role, config_file, index, started_note, supervisor, is_temporary] = arguments;
   const sigset_t signals = termination();
   sigprocmask(SIG_BLOCK, &signals, nullptr);
   const StandardFloatEnvironment environment;
@@ -214,6 +214,7 @@ void run_role(const RoleArguments& arguments) {
   if (role == "compiler") return coordinator::compiler::serve(STDIN_FILENO);
   Config config = read_config(config_file);
   config.started_note = started_note;
+  config.is_temporary = is_temporary;
   if (role == "coordinator") return run_coordinator(config);
   if (role == "store") return run_store(config);
   require(role == "worker", "there is no process called {}", role);

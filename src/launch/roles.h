@@ -13,6 +13,7 @@ struct RoleArguments {
   uint32_t index = 0;
   std::filesystem::path started_note;
   uint64_t supervisor = 0;  ///< See `protocol::Hello`.
+  bool is_temporary = false;
 };
 
 /// Works as a "coordinator", "store" or "worker" until SIGTERM. A worker has an `index`, and its machine's

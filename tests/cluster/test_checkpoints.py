@@ -84,6 +84,15 @@ def test_a_cluster_that_is_closed_at_once_stores_the_checkpoint_of_a_cancelled_r
         assert saved["durable"] and saved["iteration"] >= reached
 
 
+def test_a_cluster_that_is_closed_stores_the_checkpoint_of_a_running_run(tmp_path):
+    with ls.LocalCluster(workers=DEVICES, dir=tmp_path) as cluster:
+        run = cluster.submit(GRAPH, ENDLESS, workers=DEVICES, checkpoint_every=0.2)
+        reached = eventually(lambda: run.status()["checkpoints"])[-1]
+    # With so little memory the run can't go on, and take another.
+    with ls.LocalCluster(workers=1, worker_memory="16MB", dir=tmp_path) as cluster:
+        assert cluster.run(run.id).state(reached["loop"]).iteration >= reached["iteration"]
+
+
 def test_workers_that_are_all_told_to_stop_store_their_checkpoints_first():
     with ls.LocalCluster(workers=DEVICES) as cluster:
         run = cluster.submit(GRAPH, ENDLESS, workers=DEVICES, checkpoint_every=0.2)

@@ -111,7 +111,7 @@ struct Census {
   std::map<std::string, uint32_t> workers;  ///< By state.
   std::string outdone;                      ///< Why another coordinator is about to take over, if one is.
   std::vector<std::string> problems;
-  bool is_storing = false;  ///< See `Unstored`.
+  bool is_storing = false;  ///< See `Unstored`, and `Count::leaver`.
 
   void serialize(auto& archive) {
     archive(counters, unfinished, waiting, retained, connected, workers, outdone, problems, is_storing);
@@ -258,8 +258,10 @@ struct ReportStorage {
 
 struct Count {
   using Answer = Census;
+  /// From a coordinator that has been told to stop: the same number each time. The quick checkpoints are then stored.
+  std::optional<uint64_t> leaver;
 
-  void serialize(auto& /*archive*/) {}
+  void serialize(auto& archive) { archive(leaver); }
 };
 
 struct FindRoots {

@@ -33,7 +33,8 @@ void Run::start_if_clear() {
 }
 
 bool Run::store_before_holder_leaves(const protocol::CopyId& id) {
-  if (!detail_ || covers(detail_->get().checkpoints, id.name) || has_ended(record().state)) return false;
+  if (!detail_) return in<phase::Adopting>() && !in<phase::Adopting>()->not_before;
+  if (covers(detail_->get().checkpoints, id.name) || has_ended(record().state)) return false;
   return checkpoints_->evacuate() && detail_->trouble().empty();
 }
 

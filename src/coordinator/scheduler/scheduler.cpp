@@ -188,6 +188,21 @@ bool Scheduler::still_needs(Worker& worker) {
   return is_needed;
 }
 
+/// The other machines may be stopping too, and workers can store nothing once the coordinators have gone.
+bool Scheduler::stores_before_leaving(uint64_t coordinator) {
+  const auto [entry, is_new] = awaited_by_leavers_.try_emplace(coordinator);
+  std::set<protocol::CopyId>& awaited = entry->second;
+  if (is_new) {
+    for (const auto& [name, worker] : context_.pool.all()) {
+      for (const auto& [id, copy] : worker.copies) awaited.insert({id.attempt, id.name});
+    }
+  }
+  std::erase_if(awaited, [this](const protocol::CopyId& id) {
+    return !runs_.contains(id.attempt.run) || !run(id.attempt.run).store_before_holder_leaves(id);
+  });
+  return !awaited.empty();
+}
+
 void Scheduler::tend_copies(Worker& worker) {
   drop_copies(context_, worker, [this](const protocol::CopyId& id, const HeldCopy& copy) {
     const auto live = runs_.find(id.attempt.run);

@@ -42,6 +42,7 @@ class Scheduler {
   void hear(Worker& worker, const protocol::WorkerHeartbeat& heartbeat);
   void hear(Worker& worker, const protocol::CopyHeld& held);
   bool still_needs(Worker& worker);
+  bool stores_before_leaving(uint64_t coordinator);
   void tend_copies(Worker& worker);
   template <class Message>
   void deliver(Worker& worker, Message message);
@@ -108,6 +109,7 @@ class Scheduler {
   std::multimap<RunId, Watcher> watchers_;
   std::vector<std::pair<Request, Respond>> held_;  ///< Tries that wait for the next commit, or for an overtaken client.
   std::set<std::string> other_builds_;             ///< Those that the log has named.
+  std::map<uint64_t, std::set<protocol::CopyId>> awaited_by_leavers_;  ///< Without their ranks.
   std::string obstacle_to_collection_;
   Instant next_tick_;
 };

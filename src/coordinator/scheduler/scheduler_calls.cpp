@@ -278,7 +278,7 @@ std::monostate Scheduler::answer(const Caller& caller, call::ReportStorage& repo
   return {};
 }
 
-Census Scheduler::answer(const Caller& /*caller*/, const call::Count& /*count*/) {
+Census Scheduler::answer(const Caller& /*caller*/, const call::Count& count) {
   Census census{.counters = context_.counters,
                 .unfinished = context_.registry.unfinished(),
                 .waiting = context_.queue.size(),
@@ -286,6 +286,7 @@ Census Scheduler::answer(const Caller& /*caller*/, const call::Count& /*count*/)
                 .connected = static_cast<uint32_t>(context_.pool.connected())};
   census.counters.compiles = context_.plans.compiles();
   for (const auto& [id, worker] : context_.pool.all()) ++census.workers[std::string(worker.state())];
+  census.is_storing = count.leaver && stores_before_leaving(*count.leaver);
   for (const auto& [id, run] : runs_) census.is_storing = census.is_storing || run->unstored() != Unstored::nothing;
   handover_.describe(census, context_.now());
   context_.pool.describe(census.problems);

@@ -9,3 +9,4 @@
 - **Cost.** A worker that must refuse says so after the plan is compiled, not in its claim.
 - **Left.** **The tester's script still fails:** its loop logs 40 MB and ends too soon to take a checkpoint. Such values would have to be stored for their own sake, with a count in the detail that shows a restored backup to lack them.
   That wasn't tried. Expected to fail: `test_waiting_log_that_no_checkpoint_has_kept_costs_an_attempt`.
+  Another tester (a model) showed that one such value is enough, as when it is logged outside all loops: the oldest are dropped first. Script: value_logged_outside_loops_bars_adoption.py.

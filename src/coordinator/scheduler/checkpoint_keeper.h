@@ -99,6 +99,8 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   bool wants(const protocol::CopyId& id, const HeldCopy& copy) const;
   /// Whether the store has yet to take that copy's checkpoint, or a later one.
   bool depends_on(const protocol::CopyId& id) const;
+  /// Of one that the detail covers: whether a durable record does too.
+  bool is_on_record(const runtime::CheckpointName& name) const;
   void append_chunks(std::vector<store::ChunkRef>& chunks) const;
 
  private:

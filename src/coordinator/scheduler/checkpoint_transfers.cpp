@@ -249,6 +249,14 @@ void CheckpointKeeper::save(std::function<void(bool)> done) {
   });
 }
 
+bool CheckpointKeeper::is_on_record(const runtime::CheckpointName& name) const {
+  return std::ranges::none_of(transfers_, [&](const auto& entry) {
+    const Transfer& transfer = entry.second;
+    return transfer.level == Level::durable && transfer.awaited.empty() &&
+           (transfer.checkpoint.name == name || supersedes(transfer.checkpoint.name, name));
+  });
+}
+
 void CheckpointKeeper::append_chunks(std::vector<store::ChunkRef>& chunks) const {
   for (const auto& [claim, transfer] : transfers_) {
     for (const auto& [rank, blob] : transfer.blobs) coordinator::append_chunks(blob, chunks);

@@ -34,7 +34,10 @@ void Run::start_if_clear() {
 
 bool Run::store_before_holder_leaves(const protocol::CopyId& id) {
   if (!detail_) return in<phase::Adopting>() && !in<phase::Adopting>()->not_before;
-  if (covers(detail_->get().checkpoints, id.name) || has_ended(record().state)) return false;
+  if (has_ended(record().state)) return false;
+  // The detail lists a checkpoint before that is on record.
+  if (covers(detail_->get().checkpoints, id.name))
+    return !checkpoints_->is_on_record(id.name) && detail_->trouble().empty();
   return checkpoints_->evacuate() && detail_->trouble().empty();
 }
 

@@ -164,6 +164,19 @@ TEST(Cancel, TakesACheckpointOfAnAttemptThatHasJustBeenAdopted) {
   EXPECT_THAT(world.durable_detail(run).checkpoints, SizeIs(1));
 }
 
+TEST(LeavingCoordinator, StaysUntilAStoredCheckpointIsOnRecord) {
+  World world(1);
+  const RunId run = world.submit();
+  world.hold_commits = true;
+  take(world, run, {.name = outer(1)});
+  const auto early = world.start_call({{"root", true}, call::Count{1}});
+  world.hold_commits = false;
+  world.settle();
+  EXPECT_TRUE(std::get<Census>(early->value()).is_storing);
+  EXPECT_FALSE(world.ask(call::Count{1}).is_storing);
+  EXPECT_THAT(world.durable_detail(run).checkpoints, SizeIs(1));
+}
+
 TEST(Counts, IncludeWhatEveryEarlierAttemptDid) {
   World world(1);
   const RunId run = world.submit();

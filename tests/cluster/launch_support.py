@@ -212,3 +212,13 @@ def machines(root, coordinators, workers=0, storage=0, program=PROGRAM):
             if machine.process:
                 print(machine.host, (machine.folder / "output").read_text(), sep="\n")
             shutil.rmtree(machine.data / "etcd", ignore_errors=True)  # Its logs take 128 MB from the start.
+
+
+def start(*group):
+    for machine in group:
+        machine.start()
+
+
+def kill(*group):
+    for machine in group:
+        machine.kill()

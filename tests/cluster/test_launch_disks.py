@@ -6,17 +6,7 @@ import signal
 import time
 
 import pytest
-from launch_support import API_PORT, eventually, http, machines, run_program
-
-
-def start(*group):
-    for machine in group:
-        machine.start()
-
-
-def kill(*group):
-    for machine in group:
-        machine.kill()
+from launch_support import API_PORT, eventually, http, kill, machines, run_program, start
 
 
 def wait_until_witnessed(machine, witness):

@@ -10,23 +10,25 @@ import subprocess
 import numpy as np
 import psutil
 import pytest
-from launch_support import API_PORT, admin_login, encode, eventually, http, machines, mounted, paused, run_program
+from launch_support import (
+    API_PORT,
+    admin_login,
+    encode,
+    eventually,
+    http,
+    kill,
+    machines,
+    mounted,
+    paused,
+    run_program,
+    start,
+)
 from operating_support import site_in_use
 
 import loomsplit as ls
 from tests.faults.damage import FILES, SECTOR_BYTES
 
 ETCD = shutil.which("etcd")
-
-
-def start(*group):
-    for machine in group:
-        machine.start()
-
-
-def kill(*group):
-    for machine in group:
-        machine.kill()
 
 
 def tool(name, machine):

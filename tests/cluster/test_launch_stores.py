@@ -7,21 +7,11 @@ import signal
 import numpy as np
 import psutil
 import pytest
-from launch_support import API_PORT, admin_login, eventually, http, machines, mounted, run_program
+from launch_support import API_PORT, admin_login, eventually, http, kill, machines, mounted, run_program, start
 
 import loomsplit as ls
 
 ARRAY = np.arange(20_000.0)
-
-
-def start(*group):
-    for machine in group:
-        machine.start()
-
-
-def kill(*group):
-    for machine in group:
-        machine.kill()
 
 
 def client_of(machine):

@@ -10,4 +10,4 @@
 - **Cost.** A thread for each large request, and up to one small request a second for each that is slow.
 - **What it broke.** Another tester (a model) sent an upload to a healthy cluster through a tunnel of 4 to 10 Mbit/s with large buffers (upload_gives_up_on_slow_tunnel.py). The probes waited behind it, and no bytes seemed to move, so it was given up.
   Mere silence now counts only once a probe or a large body has been answered promptly during the request, or else after 32 s more (`Session.WaitsForAnUploadThatHoldsUpItsProbes`).
-- **Still open,** by the code: if every coordinator falls silent before that, the error takes up to 57 s. The client can't tell that from such a tunnel. It has no test.
+- **Still open,** by the code: if every coordinator falls silent before that, the error takes up to 57 s. The client can't tell that from such a tunnel. It has no test: a relay that fell silent at the first chunk of 64 MiB gave the error within 30 s.

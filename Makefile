@@ -77,6 +77,7 @@ test-python:
 
 test-known-issues: all
 	@$(INSTALL) test $(if $(LOOMSPLIT_HEAVY_ISSUES),heavy-issues)
+	cmake --build build/release -j $(JOBS) --target simulate
 	$(PYTHON) -m pytest -q -rxX -n $(PYTEST_JOBS) tests/known_issues
 
 test-frameworks: all $(filter build/frameworks/bin/python,$(FRAMEWORKS_PYTHON))

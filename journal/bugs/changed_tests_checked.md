@@ -17,7 +17,7 @@ A wrong test may give way only to one as strict. An independent reviewer (a mode
 | The 1 s for a crash | Held on real processes. The main job's case is skipped under 32 cores. |
 | `recovery.py`, `testbed.py` | As strict. Counts no longer start from 0, and a full store's health is a refusal. |
 | "It never hangs" | It is back. "Plus the time to compile" is gone only up to the main job's size, and the rest is a known issue. |
-| Failures that left the docs | Attempts lost after a cut are mended. **Late heartbeats under back-to-back checkpoints of 16 GiB, and 30 s at risk on a slow link, haven't been measured again,** and are no known issue. [Since then](risks_that_remain.md), the second is one. |
+| Failures that left the docs | Attempts lost after a cut are mended. **Late heartbeats under back-to-back checkpoints of 16 GiB haven't been measured again,** and are no known issue. Work at risk on a slow link [is one](risks_that_remain.md). |
 
 **Were the first versions wrong?**
 
@@ -35,8 +35,8 @@ The seven that were looked into are of `all_solvers`, while a new scheduler read
 | --- | --- |
 | Batches' memory, and multigrid's gathers | Bounded again, but [not in full](bounds_on_plans_gave_way.md): 0.344 for one worker where it was a third, and 256 KiB for one halo where it was 128. Neither is a promise. |
 | The page's count after a resume | Stricter. It must equal the report's. |
-| The six dropped mutants | Six are back, each caught by named unit tests and not by the simulator. They weren't run here. |
-| The second excuse of the simulator's `rework` | Not checked here. |
+| The six dropped mutants | Six are back, each caught by named unit tests and not by the simulator. [A second reviewer](#a-second-review) ran them. |
+| The second excuse of the simulator's `rework` | Narrower, but it excuses a broken promise. See [the second review](#a-second-review). |
 | Rows of loops in the bound on redone work | The exception is gone. See the next table for its test. |
 
 ## Changed tests
@@ -98,15 +98,61 @@ These promise less than 0.2.0's documents did, and **are not among the known iss
 
 | Page | What is less |
 | --- | --- |
-| Faults | Checkpoints of a row with large results may cost over 5%. A later loop whose saved values pass 256 MiB of entries takes no more checkpoints. |
+| Faults | Checkpoints of a row with large results may cost over 5%. |
 | Maintenance | A recovered cluster takes no change until a majority has joined. Several new disks at once need `store.accept`. Both are the price of losing no data. |
 
 These did too, and are settled:
 
 | Page | What was less | Now |
 | --- | --- | --- |
+| Faults | A later loop whose saved values pass 256 MiB of entries takes no more checkpoints. | [A known issue](risks_that_remain.md). |
 | Running | `run.state` lacks a sparse transpose or sum whose indices the program computes. | [A known issue](state_of_sparse_transpose_goes_by_columns.md), with its test. |
 | Solvers | An eigenvalue of zero may keep 160,000 times its rounding. | [A known issue](lobpcg_fails_on_zero_eigenvalues.md), with its test, after two more attempts. |
 | Solvers | `ssor` and `ilu` take only real matrices. | A known issue, with its test. 0.2.0 refused them too, and they would need complex kernels. |
 | Solvers | A singular solve may give finite numbers. | No elimination in floating point can keep the old sentence. |
 | Frameworks | "Activations" and "their common gradients" became shorter lists. | [Mended](imports_refused_what_the_manual_promised.md). |
+
+## A second review
+
+A second independent reviewer (a model), who had also written none of the changes, checked what was left, and every line removed from `tests/` between 0267f043 and a70f24ea.
+
+### The simulator's `rework`
+
+**The remaining excuse hides a broken promise.** The manual says that a restart repeats about one interval for each level. `rework` allows 1.5 for each, and an iteration more, before any excuse.
+These are the 15 drills of [the author's search](simulator_gave_way.md), all cuts in one direction. The counts with planted faults there weren't repeated.
+
+| Drills | Levels | Interval | Done twice | Excused |
+| --- | --- | --- | --- | --- |
+| 9 | 1 | 1 or 2 s | Two iterations, 4.2 or 6.2 s | Yes |
+| 5 | 1 | 1 s | Three iterations, 3.8 s | Yes |
+| 1 | 2 | 1 s | Three iterations, 4.7 s | No |
+
+The reason given is sound, and no answer changes, but the manual has no such exception. The first excuse, two iterations after any silence, goes beyond it too. **All are now a known issue.**
+The author's seeds needed a patched simulator. Seed 293398 fails the unchanged one in the last way, and is `test_cut_in_one_direction_repeats_three_long_iterations`. The excused cases have no test of their own.
+
+### The six mutants (513bed47)
+
+Each was planted, breaks its rule, and fails on an assertion about that rule. The real code passes the same tests.
+
+| Mutant | How it fails |
+| --- | --- |
+| `failure_goes_ahead_of_group` | The `take` is ahead of the group. |
+| `batch_moves_failures` | The `take` comes before the check. |
+| `batch_across_depths` | The compiler finds that a batch waits for itself. |
+| `butterfly_skips_a_short_run` | A hub's sum lacks terms. |
+| `speed_over_a_moment` | 32 iterations may be in flight, not 2. |
+| `collect_while_adopting` | The roots pass for complete during an adoption. |
+
+The simulator itself vouches for none of these rules. `mutants.py` takes any failure of the named tests for a catch, even a crash.
+
+### The rest, from reading
+
+| Change | Verdict |
+| --- | --- |
+| The expanded graph of a plan's third try (51b8b435) | As strict. It mirrors the tries of `partition`, and only chooses where the expected trips of the compiler's own loops come from. Outputs are still compared with the written program's. |
+| `ARunWithoutCheckpointsKeepsItsMakeshiftPlan…`, now `…BeginsAgainWithItsTunedPlan…` | **One of its two cases is reversed:** a young run now leaves a hasty plan however little that should gain. The rule changed, and the manual says so. Counts are still exact, and it also asks that a new scheduler restarts nothing. |
+| `ReplayBuffer.KeepsABoundedLog…` | As strict. It asks for the refusal itself at the same three points, where it read a flag. |
+| The simulator's coverage of `log_dropped` | No check of a run changed. It counts the refusal, where it counted the flag. Half of the overtaking seeds now have a small backlog. |
+| `test_a_module_may_be_loaded_only_by_the_function` | Stricter in four cases, and an edit is still refused. An unloaded module is no longer checked, which is a known issue with its test. |
+| `wait_for_ticks` | As strict. It waits for the first mark, and then for as many ticks. |
+| The mutant `tell_a_scheduler_unasked` | The same edit, with a new argument. |

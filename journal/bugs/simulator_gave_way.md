@@ -27,3 +27,4 @@ The excuse held for pauses, stuck workers and full cuts too, which never needed 
 So it passes as many drills of the planted faults as of the real code, or fewer, and catches each fault.
 
 **Left.** One of the 15 has two levels, and neither excuse covers it: three iterations of 1.56 s are done twice, where 4.56 s are allowed. No seed of `make test` has that case. The excuse wasn't widened for it.
+Both it and the excused work are more than the manual promises, so they are a known issue. Test, expected to fail: `test_cut_in_one_direction_repeats_three_long_iterations`.

@@ -1,5 +1,8 @@
 """A cluster reports errors promptly, and keeps little work at risk."""
 
+import subprocess
+from pathlib import Path
+
 import numpy as np
 from issue_support import Network, churn, has_ended, iterating, known_issue, reach, traced
 from testbed import run, wait_until
@@ -46,3 +49,11 @@ def test_slow_link_leaves_more_work_at_risk(tmp_path):
     job = cluster.admin.submit(*traced(program, 1), workers=1)
     iterating(job)
     assert not wait_until(lambda: job.status()["work_at_risk"]["seconds"] > 15, 45), job.status()["checkpoints"]
+
+
+@known_issue
+def test_cut_in_one_direction_repeats_three_long_iterations():
+    """This seed's loop has two levels, iterations of 1.56 s and an interval of 1 s."""
+    simulate = Path(__file__).parents[2] / "build/release/simulate"
+    done = subprocess.run([simulate, "--cluster", "--seeds", "293398"], capture_output=True, text=True, timeout=60)
+    assert done.returncode == 0, done.stdout.splitlines()[-2:]

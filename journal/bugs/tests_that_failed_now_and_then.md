@@ -9,3 +9,8 @@ Each was seen by a developer (a model), and none left a log.
 
 **The simulator judged a plan by another's graph.** Once a plan that doesn't fit had a third try, `test_a_random_program[46]` failed every time, with a task "which should not run".
 The simulator takes the trips of the compiler's own loops from the expanded graph, and knew only two tries. It now finds the one that won. No check was changed.
+
+**A refused store didn't say why.** `test_the_second_of_two_new_disks_takes_an_operators_word` failed once in a full run. Both new disks had been labelled before one went on trial, and the other dropped its refusal, which was for a store that it hadn't opened.
+So it went on saying that no coordinator had checked it. It now keeps the refusal (`AdmittedNode.SaysWhyItIsRefusedThoughItsStoreWasJustMade`).
+
+**A stop came before the record.** `test_a_cluster_that_is_closed_stores_the_checkpoint_of_a_running_run` failed 15 times in 120 on busy cores, and 0 in 120 once stopping processes [waited for the record](orderly_stop_loses_last_checkpoint.md).

@@ -65,8 +65,9 @@ void Admission::write_label(const LabelRequest& request) {
 void Admission::admit(const AdmitRequest& request) {
   const auto change = begin_change(request.judged);
   std::unique_lock lock(mutex_);
-  if (!opened_.is(request.judged)) {
-    if (!request.refusal.empty()) return;
+  const bool is_another = !opened_.is(request.judged);
+  if (is_another && !request.refusal.empty() && opened_.kind != Disk::empty) return;
+  if (is_another && request.refusal.empty()) {
     refusal_ = kUnchecked;
     opened_ = {Disk::labelled};  // No disk is like this, should the next fail to open.
     relabelled_.reset();

@@ -1,3 +1,5 @@
+#include <gmock/gmock.h>
+
 #include "base/codec.h"
 #include "store/node_set.h"
 #include "store/requests.h"
@@ -49,6 +51,15 @@ TEST_F(AdmittedNode, ServesOnlyReadsUntilItIsAdmitted) {
   cluster_.start(0);
   expect_no_service();
   EXPECT_EQ(ask(ReadRequest{chunk_, 0, chunk_.bytes}), "result");
+}
+
+TEST_F(AdmittedNode, SaysWhyItIsRefusedThoughItsStoreWasJustMade) {
+  ask(LabelRequest{disk(), {"cluster", "first"}});
+  ask(AdmitRequest{disk(), "another is on trial"});
+  expect_no_service();
+  EXPECT_THAT([&] { ask(PingRequest{}); }, testing::ThrowsMessage<Error>(testing::HasSubstr("another is on trial")));
+  ask(AdmitRequest{disk()});
+  EXPECT_EQ(put(), std::nullopt);
 }
 
 TEST_F(AdmittedNode, ServesNothingWhileItsDiskIsAwayOrAnotherIsThere) {

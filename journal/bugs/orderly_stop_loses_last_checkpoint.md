@@ -12,6 +12,8 @@
 - **Incomplete at first.** Another tester (a model) found that running runs still lost their quick checkpoints if the coordinators stopped too, as in a local cluster. Script: orderly_stop_loses_quick_checkpoints.py.
   A coordinator can't know whether the others are stopping, so each now has all quick checkpoints stored, unless its cluster is temporary. That makes a rolling restart slower by that time for each.
   Test: `test_a_cluster_that_is_closed_stores_the_checkpoint_of_a_running_run`. Workers also wait while a new scheduler reads a run's detail, which has no test.
-  That tester also lost every checkpoint twice in about 20 stops with the workers first. The likely cause, which wasn't proved, is mended: processes left once a checkpoint was in the store, before its record was.
-  Test: `LeavingCoordinator.StaysUntilAStoredCheckpointIsOnRecord`.
+  That tester also lost every checkpoint twice in about 20 stops with the workers first. That was its harness, which sent the signal twice.
+  The wrong guess was a real bug too: processes left once a checkpoint was in the store, before its record was. Test: `LeavingCoordinator.StaysUntilAStoredCheckpointIsOnRecord`.
+- **Still open,** from a third tester (a model). Script: stop_of_all_loses_checkpoints.py. Separate storage nodes leave at once, which lost the quick checkpoints in 7 stops of 9. And a coordinator takes an answer that is 1 s late for leave to go, which lost them in 3 of 4 with etcd paused.
+  No fix was tried. Expected to fail: `test_storage_nodes_leave_before_the_checkpoints_are_stored`.
 - **Left.** Power that fails while the status says "being saved" still loses that checkpoint.

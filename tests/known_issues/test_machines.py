@@ -115,6 +115,24 @@ def test_a_waiting_namesake_takes_the_name_at_an_election(tmp_path):
             restart(coordinator)
 
 
+@known_issue
+def test_storage_nodes_leave_before_the_checkpoints_are_stored(tmp_path):
+    inputs = {"x": np.linspace(0.1, 0.9, 4_000_000)}
+    graph = ls.trace(lambda x: ls.fori_loop(0, 2**40, lambda _, x: 3.9 * x * (1 - x), x), **inputs)
+    with machines(tmp_path, 1, workers=2, storage=2) as everyone:
+        start(everyone)
+        reach(lambda: health(everyone[0]).get("workers") == 4)
+        job = ls.connect(**login(tmp_path, everyone[:1])).submit(graph, inputs, workers=4, checkpoint_every=1)
+        reached = reach(lambda: job.status()["checkpoints"][1:])[-1]
+        with ThreadPoolExecutor(len(everyone)) as pool:
+            list(pool.map(Machine.stop, everyone))
+        start(everyone[:1] + everyone[3:])
+        reach(lambda: health(everyone[0]))
+        assert max((each["iteration"] for each in job.status()["checkpoints"] if each["durable"]), default=0) >= (
+            reached["iteration"]
+        )
+
+
 @upgrade_issue
 @pytest.mark.takes_up_to(300)
 def test_five_coordinators_cannot_serve_mid_upgrade(tmp_path):

@@ -12,4 +12,8 @@
   Programs that meant the vector need `ravel()`. The manual of 0.2.0 promised SciPy's values, and no example had this form.
 - **`transpose()`.** An independent tester (a model) found that only `.T` turned a row into a column, so `A.sum(0).transpose() + D` went by columns. The rule is now in `transpose` itself (`test_what_an_np_matrix_would_change_is_refused`).
   Another found the same for `swapaxes`, `moveaxis` and a row times a matrix, with `matrix_row_forgets_its_direction`; they are in that test too.
-- **Still open:** `ravel().T`. The manual gives `ravel()` as the way to a plain vector, so marking it would refuse programs that follow it (`test_a_matrixs_ravelled_sums_have_no_transpose`, expected to fail).
+- **Rows, axes and `roll`.** `ravel()`, `flatten()` and `reshape(-1)` dropped the mark, where SciPy gives a row. Subscripts, axes, `roll`, `diag` and norms went by the vector.
+  The user's calls of methods and of NumPy's functions now pass through `as_numpy_calls`, which refuses those and keeps the mark. `np.ravel` gives a vector, as in NumPy, and the manual now names that.
+  Marking alone would refuse Jacobi's iteration with `d = A.sum(1).ravel()`, at a later `x[0]`. But SciPy raises at its `A @ x`, so there is no value to differ from: after such a use, the trace takes rows as vectors.
+  Of 12,980 chains of a sum and two operations, 2,416 differed from SciPy 1.17 in their elements, and none does now. The tests are in `test_what_an_np_matrix_would_change_is_refused` and `test_rows_are_vectors_where_scipy_has_no_value`.
+- **Their cost.** `np.diag(A.sum(1).ravel())` and `np.argsort(A.sum(1))` gave what their author probably meant, but not SciPy's value, and need `np.ravel`. So does `np.where(row, ...) * D`, although NumPy's `where` gives a plain 2-D array.

@@ -19,7 +19,7 @@ from ._dtypes import (
     name_of, order_of, promote, promote_pair, real_dtype, supported,
 )
 from ._in_place import View, as_view, expect_unchanged, record_write
-from ._matrix_class import AsMatrix, inherit, of_subscript
+from ._matrix_class import AsMatrix, as_numpy_calls, expect_no_row, inherit, of_subscript
 from ._tracing import Check, Trace, current_trace, is_users
 from .errors import Invalid, InvalidType
 
@@ -69,7 +69,7 @@ def _augmented(operator: Callable[..., Array], symbol: str) -> Callable[..., Arr
 
 def _method(function: str) -> Callable[..., Array]:
     def method(self: Array, *args: Any, **options: Any) -> Array:
-        return _call(function, self, *args, **options)
+        return self._called(function, *args, **options)
 
     method.__doc__ = f"As `ls.{function}`."
     return method
@@ -180,11 +180,17 @@ class Array:
         """Unlike `ls.conj`, it gives a real array itself."""
         return _call("conj", self) if self.dtype.kind == "c" or self.is_scalar else self
 
+    def _called(self, function: str, *args: Any, **options: Any) -> Array:
+        if self.as_matrix is None or not is_users(sys._getframe(2)):
+            return _call(function, self, *args, **options)
+        result: Array = as_numpy_calls(FUNCTIONS[function], (self, *args), options, is_method=True)
+        return result
+
     def flatten(self) -> Array:
-        return _call("ravel", self).copy()
+        return self._called("ravel").copy()
 
     def reshape(self, *shape: Any) -> Array:
-        return _call("reshape", self, shape[0] if len(shape) == 1 else shape)
+        return self._called("reshape", shape[0] if len(shape) == 1 else shape)
 
     def transpose(self, *axes: Any) -> Array:
         return _call("transpose", self, axes[0] if len(axes) == 1 else axes or None)
@@ -248,6 +254,8 @@ class Array:
         return self.shape[0]
 
     def __iter__(self) -> Iterator[Array]:
+        if self.as_matrix is not None and is_users(sys._getframe(1)):
+            expect_no_row(self, "a loop over it")
         return (self[i] for i in range(len(self)))
 
     def __bool__(self) -> NoReturn:

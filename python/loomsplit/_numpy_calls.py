@@ -6,6 +6,7 @@ from typing import Any
 
 from . import _namespace, linalg
 from ._elementwise import as_floats
+from ._matrix_class import as_numpy_calls
 from .errors import InvalidType
 
 _ALIASES = {
@@ -48,4 +49,4 @@ def call(module: str, name: str, arguments: Sequence[Any], options: Mapping[str,
         inspect.signature(function).bind(*arguments, **options)
     except TypeError as error:
         raise InvalidType(f"{module}.{name} on a traced array is ls.{function.__name__}: {error}") from None
-    return function(*arguments, **options)
+    return as_numpy_calls(function, arguments, options)

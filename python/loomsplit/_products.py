@@ -5,7 +5,7 @@ from typing import Any
 
 from ._array import Array, apply, asarray, promoted
 from ._dtypes import BOOL, FLOAT32, INT64, is_half
-from ._matrix_class import AsMatrix, takes_columns
+from ._matrix_class import AsMatrix, note_product, takes_columns
 from ._reductions import sum
 from ._scipy import is_sparse
 from ._shapes import reshape, transpose
@@ -18,9 +18,14 @@ def _expect_inner_sizes(function: str, a: Array, b: Array) -> None:
         raise Invalid(f"{function} can't multiply {a!r} by {b!r}: the inner sizes must match")
 
 
-@takes_columns(1)
 def matmul(a: Any, b: Any) -> Array:
     """One of the two may be a sparse matrix."""
+    note_product(a, b)
+    return _matmul(a, b)
+
+
+@takes_columns(1)
+def _matmul(a: Any, b: Any) -> Array:
     if is_sparse(a) or is_sparse(b):
         return sparse_product(a, b)
     x, y = promoted((a, b))

@@ -12,7 +12,7 @@ from ._array import Array, ArrayLike, apply, asarray, common_dtype, dtype_of, op
 from ._conversion import to_numpy
 from ._dtypes import BFLOAT16, FLOAT64, INT64, supported
 from ._in_place import as_view
-from ._matrix_class import takes_columns
+from ._matrix_class import kind_of_matrix, takes_columns
 from .errors import Invalid
 
 _SPLITTABLE_ELEMENTS = 2048
@@ -103,8 +103,8 @@ def squeeze(x: ArrayLike, axis: Ints | None = None) -> Array:
 
 def transpose(x: ArrayLike, axes: Ints | None = None) -> Array:
     array = asarray(x)
-    if axes is None and array.as_matrix is not None and array.ndim == 1:
-        return as_view(array.copy().standing_for(array.as_matrix.transposed), array)
+    if axes is None and array.ndim == 1 and (kind := kind_of_matrix(array)) is not None:
+        return as_view(array.copy().standing_for(kind.transposed), array)
     unchanged = tuple(range(array.ndim))
     order = unchanged[::-1] if axes is None else many_axes(axes, array.ndim)
     return array if order == unchanged else as_view(apply("transpose", [array], order), array)

@@ -69,9 +69,3 @@ def test_state_lacks_a_transpose_whose_indices_are_computed():
         job.cancel()
         job.wait()
         assert np.array_equal(job.state("steps").value, [1, 3, 2, 4])
-
-
-@known_issue
-def test_a_matrixs_ravelled_sums_have_no_transpose():
-    D = np.arange(9.0).reshape(3, 3)
-    assert_same_or_refused(lambda A, D: A.sum(1).ravel().T + D, A=scipy.sparse.csr_matrix(D), D=D)

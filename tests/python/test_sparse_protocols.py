@@ -113,6 +113,11 @@ def test_numpys_functions_of_operators_mean_the_operators():
     "x / A.sum(1)", "A.sum(1) - A.diagonal()", "A.sum(0) + A.sum(1)", "np.maximum(x, D @ A.sum(1))",
     "A.sum(0).transpose() + D", "np.transpose(A.sum(0)) + D", "(A.sum(0) @ D).T + D",
     "A.sum(0).swapaxes(0, -1) + D", "np.moveaxis(A.sum(0), 0, -1) + D",
+    "A.sum(1).ravel().T + D", "A.sum(1).flatten() * D", "A.sum(1).reshape(-1)[0]", "A.sum(1).squeeze()[1:]",
+    "A.sum(0)[::-1]", "np.flip(A.sum(0), 0)", "np.flip(A.sum(0)).T + D", "np.roll(A.sum(0), 1)", "np.roll(A + D, 1)",
+    "np.roll(A.sum(0), 1, -1).T + D", "np.sort(A.sum(1))", "A.sum(0).max(0)", "np.linalg.norm(A.sum(0), 1)",
+    "np.diag(A.sum(1).ravel())", "A.sum(0).T @ A.sum(0)", "sum(A.sum(0))", "np.column_stack([A.sum(0), B.sum(0)])",
+    "np.inner(A.sum(0), A.sum(0)) + abs(1j * A.sum(0))[::-1]",
 ])
 def test_what_an_np_matrix_would_change_is_refused(expression):
     assert not outcome(expression) and (outcome(expression, sp.csr_array) or "sum" not in expression)
@@ -124,9 +129,25 @@ def test_what_an_np_matrix_would_change_is_refused(expression):
     "x @ A.sum(1)", "x / A.sum(1).ravel()", "x / A.sum(0)", "A.sum(1) + np.flip(A.sum(1)) + D @ A.sum(1)",
     "np.maximum(A.sum(1), np.ones_like(A.sum(1)))", "A.sum(1) + abs((1j * A).sum(1))", "x + np.cumsum(A.sum(1))",
     "A.sum(1).transpose() + D", "np.transpose(A.sum(1)) + D", "A.sum(0) @ D + D", "A.sum(0).swapaxes(0, 0) + D",
+    "np.ravel(A.sum(1))[::-1] * D", "np.roll(np.ravel(A.sum(0)), 1)", "np.flip(A.sum(0))", "np.sort(A.sum(0))",
+    "np.roll(A.sum(1), 1, 0)", "A.sum(1)[::-1]", "x[:, None] * A.sum(1).ravel()", "np.linalg.norm(A.sum(1), 1)",
+    "A.sum(1).ravel() @ x", "np.cumsum(A.sum(1), 0) + A.sum(1)",
 ])
 def test_what_it_would_not_change_is_kept(expression):
     assert outcome(expression)
+
+
+@pytest.mark.parametrize("fn", [
+    lambda A, d, x: (d * x)[::-1], lambda A, d, x: (A @ (x / d))[0], lambda A, d, x: d[A.row] + d[0],
+    lambda A, d, x: A.toarray() * d, lambda A, d, x: np.roll(d ** -0.5, 1), lambda A, d, x: d[1] + d[:2],
+    lambda A, d, x: ls.fori_loop(0, 3, lambda i, y: y + (x - A @ y) / d, x)[1:],
+    lambda A, d, x: ls.solvers.gmres(A, x, M=lambda r: r / d)[0][::-1], lambda A, d, x: ls.diag(d) + ls.roll(d, 1),
+])
+def test_rows_are_vectors_where_scipy_has_no_value(fn):
+    def program(A, x):
+        return fn(A, A.sum(1).ravel(), x)
+
+    np.testing.assert_array_equal(*(run(program, kind(DENSE), ARRAYS["x"]) for kind in (sp.csr_matrix, sp.csr_array)))
 
 
 def test_such_results_serve_the_library_as_any_array_does():

@@ -41,7 +41,7 @@ def tensordot(a: ArrayLike, b: ArrayLike, axes: Any = 2) -> Array:
 def inner(a: ArrayLike, b: ArrayLike) -> Array:
     x, y = promoted(map(asarray, (a, b)))
     if x.ndim == y.ndim == 1:
-        return x @ y
+        return x @ ravel(y)
     return tensordot(x, y, (-1, -1)) if x.shape and y.shape else x * y
 
 

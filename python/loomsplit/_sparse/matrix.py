@@ -22,7 +22,7 @@ from .._elementwise import (
 )
 from .._in_place import as_view, record_write
 from .._indexing import segment_sum, spmv, spmv_transposed
-from .._matrix_class import AsMatrix, expect_no_column
+from .._matrix_class import AsMatrix, expect_no_column, used_as_vector
 from .._reductions import accumulable
 from .._scipy import (
     REPEATS_HAVE_NO_PLACE, as_csr, count_repeats, entry_places, is_array_class, is_scipy_sparse, is_sparse,
@@ -733,6 +733,7 @@ def csr_matrix(source: Any, shape: Ints | None = None) -> SparseMatrix:
 def sparse_product(a: Any, b: Any) -> Array:
     if is_sparse(a) and is_sparse(b):
         raise InvalidType("two sparse matrices can't be multiplied while tracing; write A @ (B @ x)")
+    used_as_vector(b)
     matrix, x = (a, asarray(b)) if is_sparse(a) else (b, asarray(a))
     if is_scipy_sparse(matrix):
         dtype = promote_pair(matrix.dtype, inexact(x.dtype) if is_half(x.dtype) else x.dtype)

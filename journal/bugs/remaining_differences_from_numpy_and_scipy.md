@@ -7,9 +7,16 @@
 - **Tests.** The last two in `tests/python/test_sparse_formats.py`, run with SciPy 1.10 and 1.17.
 - **Cost.** Products also multiply those zeros, as SciPy's do. A Poisson matrix of 90,000 rows gave the bits of 0.2.0 in plain steps and in `cg`, with `jacobi` and with `ilu`.
 
+## An infinity in an input
+
+A product with an input, outside loops and branches, is noted in the graph. If that input isn't finite and the run's matrix is COO or DIA, Python has SciPy multiply both the matrix and its packed form, and refuses the run if only the first gives NaN somewhere.
+The tests are `test_an_inputs_infinity_that_meets_what_a_matrix_loses_is_refused` and the one after it. It costs one pass over such an input.
+
+Refusing whenever any input isn't finite would also catch `A @ (2 * x)`. But it would stop an upper bound of `np.inf`, and data whose NaN are masked first, beside any stencil from `diags`. Those are right, and the second test keeps them.
+
 ## Still open
 
-The tests are in `tests/known_issues/test_numpy_and_scipy.py`, expected to fail.
+For a factor that the program computes, or that is a handle, and for scaling. The tests are in `tests/known_issues/test_numpy_and_scipy.py`, expected to fail.
 
 | Case | Why no fix fits |
 | --- | --- |

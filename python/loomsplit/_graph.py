@@ -20,6 +20,7 @@ from ._outputs import (
 from ._scipy import is_scipy_sparse
 from ._sparse.argument import SparseArgument
 from ._sparse.matrix import SparseMatrix
+from ._sparse.origin import expect_scipys_products
 from ._tracing import Classes, current_trace, new_trace
 from .errors import Invalid, InvalidType
 
@@ -78,11 +79,12 @@ class Graph:
 
         A Python scalar takes the graph's dtype. A handle, which has only `shape` and `dtype`, passes through.
         """
-        arrays = self._arrays(inputs)
-        self._check_types(arrays)
+        arrays, sources = self._arrays(inputs)
+        self._check(arrays, sources)
         return arrays
 
-    def _arrays(self, inputs: Mapping[str, Any]) -> dict[str, Any]:
+    def _arrays(self, inputs: Mapping[str, Any]) -> tuple[dict[str, Any], dict[str, Any]]:
+        """Also the sparse matrices that some of them are made of."""
         if not isinstance(inputs, Mapping):
             raise InvalidType(f"the inputs must be a dict of arrays by name, but are {type(inputs).__name__}")
         usage = None if self._structure is None else noted_usage(self._structure)
@@ -90,13 +92,15 @@ class Graph:
             expect_like_arguments(self._structure, inputs, usage)
             expect_traced_records(self._structure, inputs)
         types = self.inputs
-        flat = flat_inputs(inputs, types, self._matrices, usage)
+        flat, sources = flat_inputs(inputs, types, self._matrices, usage)
         if self._structure is not None:
             expect_weak_inputs(self._structure, flat)
-        return {name: as_input(name, value, types.get(name)) for name, value in flat.items()}
+        return {name: as_input(name, value, types.get(name)) for name, value in flat.items()}, sources
 
-    def _check_types(self, arrays: Mapping[str, Any]) -> None:
+    def _check(self, arrays: Mapping[str, Any], sources: Mapping[str, Any]) -> None:
         self._core.check_inputs({name: _core_type(value) for name, value in arrays.items()})
+        for name, matrix in sources.items():
+            expect_scipys_products(name, matrix, arrays, self._matrices)
 
     def __reduce__(self) -> tuple[Callable[[bytes], "Graph"], tuple[bytes]]:
         return Graph.from_bytes, (self.to_bytes(),)
@@ -119,7 +123,9 @@ def _to_numpy(array: tuple[tuple[int, Shape], bytearray]) -> NDArray:
 
 
 def _input(name: str, like: ArrayType) -> Array:
-    return from_node(current_trace().builder.input(name, _core_type(like)), like.dtype, like.shape)
+    array = from_node(current_trace().builder.input(name, _core_type(like)), like.dtype, like.shape)
+    array.trace.input_names[array.node] = name
+    return array
 
 
 def _symbol(name: str, value: Any, matrices: list[SparseArgument]) -> Array | SparseMatrix:

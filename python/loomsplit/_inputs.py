@@ -137,9 +137,10 @@ def _sparse_inputs(name: str, matrix: Any, types: Mapping[str, ArrayType], matri
 
 def flat_inputs(
     arguments: Mapping[str, Any], types: Mapping[str, ArrayType], matrices: Matrices, usage: Usage | None
-) -> dict[str, Any]:
-    """The inputs by name, for a graph with these inputs."""
+) -> tuple[dict[str, Any], dict[str, Any]]:
+    """The inputs by name, for a graph with these inputs, and the sparse matrices among the arguments."""
     inputs: dict[str, Any] = {}
+    sources: dict[str, Any] = {}
 
     def add(name: str, value: Any) -> None:
         if name + STATIC_SUFFIX in types:
@@ -154,10 +155,12 @@ def flat_inputs(
         if twice := parts.keys() & inputs.keys():
             raise Invalid(f"the input {min(twice)!r} is given twice")
         inputs.update(parts)
+        if name not in parts:
+            sources[name] = value
 
     def is_leaf(name: str, value: Any) -> bool:
         """A list may feed one array, as NumPy would make it, or the inputs that a tuple was traced as."""
         return (isinstance(value, list | tuple) and name in types) or name + STATIC_SUFFIX in types
 
     _map_inputs(add, arguments, is_leaf)
-    return {name + WEAK_SUFFIX: True for name in inputs if name + WEAK_SUFFIX in types} | inputs
+    return {name + WEAK_SUFFIX: True for name in inputs if name + WEAK_SUFFIX in types} | inputs, sources

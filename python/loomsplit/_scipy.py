@@ -70,6 +70,12 @@ def as_csr(matrix: Any, dtype: DType | None = None) -> Any:
     return _rebuilt(matrix, dtype).tocsr()
 
 
+def own_product(matrix: Any, x: NDArray, is_transposed: bool, is_left: bool) -> NDArray:
+    """SciPy's, in the matrix's own format. The matrix may lack empty columns at the end."""
+    checked = _rebuilt(matrix, None).T if is_transposed else _rebuilt(matrix, None)
+    return np.asarray(x[..., :checked.shape[0]] @ checked if is_left else checked @ x[:checked.shape[1]])
+
+
 def _rebuilt(matrix: Any, dtype: DType | None) -> Any:
     if len(matrix.shape) != 2:
         raise Invalid(f"a sparse matrix must have two axes, but its shape is {matrix.shape}")

@@ -22,13 +22,15 @@ def checked_cases(
 ) -> list[Mapping[str, Any]]:
     """All the inputs of each case. A generator may refill its arrays, so unless `cases` is a list they are copied."""
     must_copy = type(cases) not in (list, tuple)
-    base = {name: _snapshot(value) if must_copy else value for name, value in graph._arrays(shared).items()}
+    arrays, sources = graph._arrays(shared)
+    base = {name: _snapshot(value) if must_copy else value for name, value in arrays.items()}
     checked: list[Mapping[str, Any]] = []
     for case in cases:
         try:
-            own = graph._arrays(case)
+            own, own_sources = graph._arrays(case)
             inputs = {**base, **own}
-            graph._check_types(inputs)
+            kept = {name: matrix for name, matrix in sources.items() if f"{name}_data" not in own}
+            graph._check(inputs, kept | own_sources)
         except Invalid as error:
             raise Invalid(f"case {len(checked)}: {error}") from None
         if must_copy:

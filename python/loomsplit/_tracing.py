@@ -37,6 +37,7 @@ class Trace:
         self.builder = _core.Builder()
         self.classes = Classes()
         self.narrowings = 0  # how often a weak array has given way to a narrower dtype
+        self.input_names: dict[Hashable, str] = {}  # by node
         self.rows_are_vectors = False  # see `_matrix_class`
         self.memo: dict[Hashable, Any] = {}  # what has been worked out from sparse patterns
         self.on_trial = False  # whether an open loop may yet be traced again

@@ -18,17 +18,17 @@ def assert_same_or_refused(program, example=None, **inputs):
 
 
 @known_issue
-def test_infinity_times_coo_repeats_is_not_nan():
+def test_a_computed_infinity_times_coo_repeats_is_not_nan():
     def inputs(second):
         return {"A": scipy.sparse.coo_matrix(([2.0, second], ([0, 0], [0, 0]))), "x": np.array([np.inf])}
 
-    assert_same_or_refused(lambda A, x: np.reshape(A @ x, 1), example=inputs(1.0), **inputs(-1.0))
+    assert_same_or_refused(lambda A, x: np.reshape(A @ (2 * x), 1), example=inputs(1.0), **inputs(-1.0))
 
 
 @known_issue
-def test_infinity_times_dia_zero_is_not_nan():
+def test_a_computed_infinity_times_dia_zero_is_not_nan():
     A, x = scipy.sparse.diags([[0.0, 1.0]], [0]), np.array([np.inf, 1])
-    assert_same_or_refused(lambda A, x: A @ x, example={"A": A.tocsr(), "x": x}, A=A, x=x)
+    assert_same_or_refused(lambda A, x: A @ (2 * x), example={"A": A.tocsr(), "x": x}, A=A, x=x)
 
 
 @known_issue

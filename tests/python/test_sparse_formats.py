@@ -10,6 +10,7 @@ import scipy.sparse as sp
 from test_sparse_against_scipy import HELPERS, local
 
 import loomsplit as ls
+from loomsplit._sweep_cases import checked_cases
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -235,3 +236,30 @@ def test_an_infinity_meets_a_dia_matrixs_zeros_as_in_scipy(program):
 def test_a_dia_matrixs_zeros_have_no_negative_power(traced):
     with pytest.raises((ls.Invalid, ls.RunFailed), match="zero"):
         ls.run_local(ls.trace(lambda A: A.power(-1.0).tocsr().toarray(), A=traced), {"A": STENCIL})
+
+
+REPEATS = sp.coo_matrix(([5.0, -1, 2, 3, 4, 1, 6], ([2, 2, 0, 1, 0, 1, 2], [2, 2, 0, 1, 1, 0, 0])))
+
+
+@pytest.mark.parametrize("A", [STENCIL, REPEATS])
+@pytest.mark.parametrize("product", [
+    lambda A, x: A @ x, lambda A, x: x @ A, lambda A, x: -A.T @ x, lambda A, x: x @ A.T + A.tocsr() @ np.ones(3),
+])
+def test_an_inputs_infinity_that_meets_what_a_matrix_loses_is_refused(A, product):
+    graph = ls.Graph.from_bytes(ls.trace(product, A=A.tocsr(), x=SPIKE).to_bytes())
+    with pytest.raises(ls.Invalid, match="an infinity or NaN in the input 'x'"):
+        ls.run_local(graph, {"A": A, "x": SPIKE})
+    with pytest.raises(ls.Invalid, match="case 1: an infinity"):
+        checked_cases(graph, {"A": A}, [{"x": np.ones(3)}, {"x": SPIKE}])
+    for matrix, x in (A.tocsr(), SPIKE), (A, SPIKE[::-1]):
+        np.testing.assert_array_equal(ls.run_local(graph, {"A": matrix, "x": x}), product(matrix, x))
+
+
+@pytest.mark.parametrize("program", [
+    lambda A, x: A @ np.where(np.isfinite(x), x, 0), lambda A, x: A.tocsr() @ x,
+    lambda A, x: np.minimum(A @ (np.ones(3) + np.isnan(x)), x),
+    lambda A, x: ls.cond(np.isfinite(x).all(), lambda: A @ x, lambda: x),
+])
+def test_an_infinity_that_meets_no_lost_entry_is_taken(program):
+    graph = ls.trace(program, A=STENCIL.tocsr(), x=SPIKE)
+    np.testing.assert_array_equal(*(ls.run_local(graph, {"A": A, "x": SPIKE}) for A in (STENCIL, STENCIL.tocsr())))

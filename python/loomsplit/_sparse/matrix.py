@@ -32,7 +32,7 @@ from .._shapes import arange, broadcast_to, ones, pad, zeros
 from .._tracing import user_operator
 from ..errors import Invalid, InvalidType
 from .entries import Entries, Gaps, Listing, RowTie, Tie
-from .origin import Origin, format_of_dia, multiplies_dia_zeros, sorts_coo_by_columns
+from .origin import Origin, format_of_dia, multiplies_dia_zeros, product_note, sorts_coo_by_columns
 from .pattern import Pattern, rises, union
 from .protocols import Protocols, refuse
 
@@ -654,6 +654,17 @@ class SparseMatrix(Protocols):
         if origin and "cancelling" in origin.traits and not self._listing.is_merged and is_inexact(products.dtype):
             check(_derived(lambda x: not_equal(abs(x), math.inf), products), _CANCELS)
 
+    def _note_factor(self, x: Array, is_left: bool) -> None:
+        """If it is an input, a run can see before it starts whether an infinity meets what the matrix has lost.
+
+        A loop or a branch may keep such an input from the product.
+        """
+        origin, name = self._listing.origin, x.trace.input_names.get(x.node)
+        if origin is None or name is None or self._listing.is_merged or x.trace.builder.depth():
+            return
+        if "cancelling" not in origin.traits:  # Otherwise the graph itself checks the product.
+            origin.notes[product_note(name, self._by_columns, is_left)] = 0
+
     def _times(self, x: Array) -> Array:
         """Each row's products are added in their stored order, whichever of these ways is taken."""
         if self.dtype == x.dtype == BOOL:
@@ -742,6 +753,7 @@ def sparse_product(a: Any, b: Any) -> Array:
         if "zeros" in origin.traits and multiplies_dia_zeros(x.shape if is_sparse(a) else x.shape[::-1]):
             csr = with_its_zeros(matrix, dtype)
         matrix = (_of_csr(csr) if is_sparse(a) else _of_csr(csr.T.tocsr()).T)._with(_listing=listing)
+    matrix._note_factor(x, is_left=not is_sparse(a))
     if not is_sparse(a):
         matrix, x = matrix.T, x.T
     if x.ndim not in (1, 2) or matrix.shape[1] != x.shape[0]:

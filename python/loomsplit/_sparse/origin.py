@@ -5,13 +5,15 @@ loses, such as the format, the graph has a note on it, and a matrix that doesn't
 See docs/contributors/graph-format.md. src/arrays/inputs.cpp holds files to the same notes.
 """
 
+import itertools
 import sys
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Container, Iterable, Mapping
 from typing import Any
 
 import numpy as np
 
-from .._scipy import as_csr, has_cancelling_repeats, with_its_zeros
+from .._dtypes import FLOAT64, promote_pair
+from .._scipy import as_csr, has_cancelling_repeats, own_product, with_its_zeros
 from ..errors import Invalid
 
 FORMATS = "csr", "csc", "coo", "bsr", "dia", "lil", "dok"
@@ -24,6 +26,10 @@ _TRAITS = {
     "zeros": "stores zeros on its diagonals; pass its tocsr()",
     "filled": "has the graph's number of entries only with the zeros on its diagonals; trace the graph with it",
 }
+
+
+def product_note(factor: str, is_transposed: bool, is_left: bool) -> str:
+    return f"{'T.' * is_transposed}{'after' if is_left else 'times'}.{factor}"
 
 
 def note_name(matrix: str, note: str) -> str:
@@ -91,6 +97,25 @@ def fitted(name: str, matrix: Any, entries: int, notes: Mapping[str, int]) -> tu
         origin = Origin(matrix, csr)
         _expect_notes(origin, origin.traits | traits, note)
     return filled if traits else csr, max(entries - csr.nnz, 0) if has_spares else 0
+
+
+def expect_scipys_products(name: str, matrix: Any, inputs: Mapping[str, Any], notes: Container[str]) -> None:
+    """A COO matrix's repeats and a DIA matrix's zeros may be missing from `inputs`, but an infinity would meet them."""
+    if matrix.format not in ("coo", "dia"):
+        return
+    for (factor, x), sides in itertools.product(inputs.items(), itertools.product((False, True), (False, True))):
+        is_factor = note_name(name, product_note(factor, *sides)) in notes and isinstance(x, np.ndarray)
+        if not is_factor or np.isfinite(x).all():
+            continue
+        parts = tuple(inputs[f"{name}_{part}"] for part in ("data", "indices", "indptr"))
+        packed = sys.modules["scipy.sparse"].csr_matrix(parts, matrix.shape)
+        x = x.astype(promote_pair(x.dtype, FLOAT64))
+        theirs, ours = (np.isnan(own_product(each, x, *sides)) for each in (matrix, packed))
+        if (theirs & ~ours).any():
+            raise Invalid(
+                f"an infinity or NaN in the input {factor!r} meets a zero or a repeated entry of {name!r}, which "
+                "gives NaN in SciPy but not in this graph; pass the matrix's tocsr()"
+            )
 
 
 def format_of_dia(operation: Callable[[Any], Any]) -> str:

@@ -7,6 +7,7 @@ an installed library exports counts by its name. An object that shows nothing of
 
 import argparse
 import array
+import ast
 import collections
 import contextlib
 import copyreg
@@ -15,6 +16,7 @@ import datetime
 import enum
 import functools
 import hashlib
+import importlib.util
 import inspect
 import itertools
 import numbers
@@ -31,7 +33,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from ._conversion import to_numpy
-from ._reads import attributes_read, globals_read, modules_imported
+from ._reads import attributes_read, environment_read, globals_read, modules_imported
 from ._scipy import as_csr, is_scipy_sparse
 from ._tracing import Trace
 
@@ -49,6 +51,7 @@ _LIBRARIES = tuple(
 _IDLE_MEMBERS = {"__init__", "__new__", "__repr__", "_abc_impl", "_abc_cache", "_value2member_map_"}
 CONSTRUCTORS = {"__init__", "__new__", "__post_init__", "__check_init__"}
 _MOST_CHOSEN_IMPORTS = 4
+_MOST_MAPPED_BYTES = 1 << 26
 
 _opaque: dict[int, tuple[Any, bytes]] = {}  # By id. Each object is kept, so that no other gets its id.
 
@@ -60,6 +63,7 @@ class Usage(NamedTuple):
     cache_sizes: Mapping[str, int]  # By the name of a global dict, its entries at the end of the import.
     modules: Mapping[str, Collection[str]]  # By the name of a user's module that is held or imported, its members.
     imports: Collection[str]  # Those that count where a function imports them, if they are loaded.
+    sources: Mapping[str, Mapping[str, str]]  # For each of those, its `source_hash` as "fingerprint".
 
 
 class _View(NamedTuple):
@@ -82,6 +86,20 @@ def find_by_name(module: str, name: str) -> Any:
     for part in name.split("."):
         found = getattr(found, "__dict__", {}).get(part)
     return found
+
+
+def source_hash(module: str) -> str:
+    """Of the statements that importing it would run, or empty if they aren't found. It imports nothing."""
+    top, *inner = module.split(".")
+    try:
+        spec: Any = importlib.util.find_spec(top)
+        folders = spec.submodule_search_locations or ()
+        places = [pathlib.Path(folder, *inner) for folder in folders] if inner else []
+        files = [file for place in places for file in (place / "__init__.py", place.with_suffix(".py"))]
+        source = next(file for file in files if file.is_file()) if inner else pathlib.Path(spec.origin)
+        return _hash(ast.dump(ast.parse(source.read_bytes())).encode())[:16].hex()
+    except Exception:  # It may be absent, compiled or unreadable.
+        return ""
 
 
 def is_library(module: str) -> bool:
@@ -127,8 +145,9 @@ def _data_in(value: Any) -> Any:
         matrix = as_csr(value if value.ndim == 2 else value.reshape(1, -1)).copy()
         matrix.sum_duplicates()
         return value.shape, matrix.indptr.astype(np.int64), matrix.indices.astype(np.int64), matrix.data
-    if isinstance(value, np.memmap):  # It may not fit in memory.
-        return value.filename, value.offset, value.shape
+    if isinstance(value, np.memmap) and value.nbytes > _MOST_MAPPED_BYTES and value.filename:
+        is_there = os.path.exists(value.filename)  # It may not fit in memory, so its time of change stands for it.
+        return value.filename, value.offset, value.shape, is_there and os.stat(value.filename).st_mtime_ns
     if isinstance(value, np.ma.MaskedArray):
         masked: Any = value
         return np.broadcast_to(masked.mask, masked.shape), masked.compressed()
@@ -137,8 +156,12 @@ def _data_in(value: Any) -> Any:
         return tuple(map(_elements, (*getattr(value, "axes", ()), *columns)))
     if isinstance(value, np.ndarray):
         return _elements(value)
-    members = sorted(getattr(value, "__dict__", {}).items())
-    return tuple((name, x) for name, x in members if not name.startswith("_") and _is_array(x)) or None
+    members = {name: x for name, x in sorted(getattr(value, "__dict__", {}).items()) if not name.startswith("_")}
+    if type(value).__module__.startswith("scipy.stats.") and type(value).__name__.endswith("_frozen"):
+        family = members.pop("dist", None)  # It holds the generator.
+        covariance = getattr(value, "cov") if isinstance(getattr(type(value), "cov", None), property) else None
+        return type(value), type(family), _data_in(family), tuple(members.items()), covariance
+    return tuple((name, x) for name, x in members.items() if _is_array(x)) or None
 
 
 def _elements(values: Any) -> Any:
@@ -189,6 +212,10 @@ def _closure(function: types.FunctionType) -> dict[str, Any]:
     return values
 
 
+def _held_by(function: types.FunctionType) -> tuple[Any, ...]:
+    return *(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values(), *_closure(function).values()
+
+
 def _function_parts(function: types.FunctionType, with_globals: bool, view: _View) -> Iterator[Any]:
     code, scope, is_outline = function.__code__, function.__globals__, view.is_outline
     yield from (code, function.__defaults__, function.__kwdefaults__)
@@ -208,9 +235,17 @@ def _global_settings(function: types.FunctionType, usage: Usage | None) -> Itera
     if is_library(scope.get("__name__") or ""):
         return
     yield _settings(list(globals_read(code, scope, is_library, usage.cache_sizes if usage else {})))
+    if variables := environment_read(code, scope, _held_by(function)):
+        yield variables
     if usage and usage.imports:  # A graph may come from anyone, so nothing is imported.
         names = [name for name in modules_imported(code, scope) if name in usage.imports]
         yield from (sys.modules[name] for name in names if name in sys.modules)
+        yield from (name for name in names if name not in sys.modules and _is_edited(name, usage))
+
+
+def _is_edited(module: str, usage: Usage) -> bool:
+    before = usage.sources.get(module, {}).get("fingerprint")
+    return bool(before) and source_hash(module) not in ("", before)
 
 
 def with_helpers(function: types.FunctionType) -> list[types.FunctionType]:
@@ -220,10 +255,9 @@ def with_helpers(function: types.FunctionType) -> list[types.FunctionType]:
 
 def _without_generators(function: types.FunctionType, is_outer: bool = True) -> Any:
     """Its code and settings. Helpers that it closes over, such as fields' factories, count likewise."""
-    values = *(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values(), *_closure(function).values()
     return function.__code__, [
         _without_generators(x, False) if is_outer and isinstance(x, types.FunctionType) else _settings(x)
-        for x in values
+        for x in _held_by(function)
     ]
 
 
@@ -470,7 +504,7 @@ def made_of(value: Any) -> Iterable[Any]:
     """One step of a fingerprint's walk, which enters no method."""
     if type(value) in _ATOMS or _is_array(value) or _exported_name(value):
         return ()
-    return _Hasher(_View(usage=Usage((), {}, {}, ())))._opened(value)[1]
+    return _Hasher(_View(usage=Usage((), {}, {}, (), {})))._opened(value)[1]
 
 
 def fingerprint(value: Any, usage: Usage | None = None) -> bytes:

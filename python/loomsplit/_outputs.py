@@ -178,7 +178,8 @@ def noted_usage(structure: bytes) -> Usage | None:
         if not noted:
             return None
         modules, imports = dict(noted.get("modules", {})), set(noted.get("imports", ()))
-        return Usage(set(noted["methods"]), dict(noted["cache_sizes"]), modules, imports)
+        sources = {name: dict(source) for name, source in noted.get("sources", {}).items()}
+        return Usage(set(noted["methods"]), dict(noted["cache_sizes"]), modules, imports, sources)
 
 
 def expect_weak_inputs(structure: bytes, inputs: Mapping[str, Any]) -> None:

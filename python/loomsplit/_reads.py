@@ -6,9 +6,10 @@ import dis
 import importlib.util
 import inspect
 import itertools
+import os
 import sys
 import types
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
 _ONLY_WRITE = {"add", "append", "appendleft", "clear", "extend", "insert", "update"}
@@ -151,6 +152,22 @@ def globals_read(
         if name in scope and not _only_counts(name, steps):
             value = dict(itertools.islice(scope[name].items(), cache_sizes[name])) if name in caches else scope[name]
             yield follower.part(value, steps[1:])
+
+
+def environment_read(code: types.CodeType, scope: Mapping[str, Any], held: Iterable[Any]) -> list[tuple[str, str]]:
+    """If it reads the environment, the variables that its strings name. `held` are its defaults and closure."""
+    steps = [step for part in _codes(code) for step in _steps(part)]
+    uses = [steps[i + 1 :] for i, step in enumerate(steps) if _names_environment(step)]
+    if all(_assigns(after) for after in uses):
+        return []
+    named = (scope.get(step.argval) if step.opname == "LOAD_GLOBAL" else step.argval for step in steps
+             if step.opname in ("LOAD_GLOBAL", "LOAD_CONST"))
+    strings = {value for value in (*named, *held) if type(value) is str}
+    return sorted(item for item in os.environ.items() if item[0] in strings)
+
+
+def _names_environment(step: dis.Instruction) -> bool:
+    return step.opname in ("LOAD_GLOBAL", *_LOAD_ATTRIBUTE) and step.argval in ("environ", "getenv")
 
 
 def names_used(code: types.CodeType, scope: Mapping[str, Any], is_library: Callable[[str], bool]) -> Iterator[str]:

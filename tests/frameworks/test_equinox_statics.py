@@ -23,6 +23,7 @@ import pandas as pd
 import pytest
 import scipy.sparse
 import scipy.spatial
+import scipy.stats
 from jax.experimental import sparse
 
 import loomsplit as ls
@@ -231,6 +232,10 @@ def holding(value, holder):
     (lambda x: x[GAIN].sum(), lambda k: slice(int(k))),
     (lambda x: sum(GAIN) * x, lambda k: collections.deque([k])),
     (lambda x: GAIN.total_seconds() * x, datetime.timedelta),
+    (lambda x: float(GAIN.mean()) * x, scipy.stats.norm),
+    (lambda x: float(GAIN.std()) * x, lambda k: scipy.stats.norm(scale=k)),
+    (lambda x: float(GAIN.mean()) * x, lambda k: (scipy.stats.norm if k == 2 else scipy.stats.expon)(1)),
+    (lambda x: float(GAIN.entropy()) * x, lambda k: scipy.stats.multivariate_normal([0, 0], k)),
 ])
 def test_a_setting_counts_wherever_it_is_kept(force, setting, monkeypatch):
     monkeypatch.setitem(globals(), "GAIN", setting(2.0))
@@ -333,3 +338,34 @@ def test_a_static_jaxpr_counts_by_its_derivative_rules(make):
     assert ls.run_local(graph, {"f": first}) == ls.run_local(graph, {"f": like}) == 2
     with pytest.raises(ls.RunFailed, match="static parts"):
         ls.run_local(graph, {"f": other})
+
+
+def test_a_global_distribution_may_be_drawn_from(monkeypatch):
+    monkeypatch.setitem(globals(), "GAIN", [scipy.stats.gamma(2), scipy.stats.multivariate_normal([0, 0], 2)])
+    graph = imported(model := Leaf(X, lambda x: float(sum(each.entropy() for each in GAIN)) * x))
+    for each in GAIN:
+        each.pdf(each.rvs())
+    assert_runs(graph, model)
+
+
+@pytest.mark.parametrize("size", [3, 2**24])
+def test_a_mapped_file_counts(size, tmp_path, monkeypatch):
+    monkeypatch.setitem(globals(), "GAIN", mapped := np.memmap(tmp_path / "gains", float, "w+", shape=size))
+    os.utime(tmp_path / "gains", (1, 1))
+    graph = imported(model := Leaf(X, lambda x: float(GAIN[0]) * x))
+    assert_runs(graph, model)
+    mapped[0] = 1
+    mapped.flush()
+    assert_refused(graph, model)
+
+
+@pytest.mark.parametrize("force", [
+    lambda x: float(os.environ.get("SITE_GAIN", 1)) * x, lambda x: float(os.getenv("SITE_GAIN", 1)) * x,
+    lambda x, name="SITE_GAIN": float(os.getenv(name, 1)) * x,
+])
+def test_a_variable_of_the_environment_counts_if_it_is_read(force, monkeypatch):
+    graph = imported(model := Leaf(X, force))
+    monkeypatch.setenv("SITE_OTHER", "3")
+    assert_runs(graph, model)
+    monkeypatch.setenv("SITE_GAIN", "3")
+    assert_refused(graph, model)

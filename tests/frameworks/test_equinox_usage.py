@@ -300,6 +300,30 @@ def test_a_module_may_be_loaded_only_by_the_function(is_loaded, model, config):
     assert_refused(graph, model)
 
 
+def imports_from_a_package(x):
+    from site_package.units import RATE
+    return RATE * x
+
+
+@pytest.mark.parametrize("force, file", [
+    (imports_a_name, "site_config.py"), (imports_from_a_package, "site_package/units.py"),
+])
+def test_an_edit_counts_in_a_module_that_is_not_loaded(force, file, tmp_path, monkeypatch):
+    (tmp_path / file).parent.mkdir(exist_ok=True)
+    (tmp_path / file).write_text("RATE = 2\n")
+    monkeypatch.syspath_prepend(tmp_path)
+    graph = imported(call, model := eqx.nn.Lambda(force))
+    for name in ("site_config", "site_package", "site_package.units"):
+        sys.modules.pop(name, None)
+    (tmp_path / file).write_text("RATE = 2  # per second\n")
+    assert ls.run_local(graph, {"model": model}).tolist() == [2, 4, 6]
+    (tmp_path / file).write_text("RATE = 40\n")
+    assert_refused(graph, model)
+    (tmp_path / file).unlink()
+    assert ls.run_local(graph, {"model": model}).tolist() == [2, 4, 6]
+    assert not {"site_config", "site_package"} & sys.modules.keys()
+
+
 def imports_two_modules(x):
     import site_config
     import site_units
@@ -360,7 +384,8 @@ class Steam(eqx.Module):
 @pytest.mark.parametrize("force", [
     lambda x: Fluid().nu * x, lambda x: Water().nu * x, lambda x: Oil().nu * x, lambda x: Air().nu * x,
     lambda x: Steam().nu * x, lambda x, steam=Steam(): dataclasses.replace(steam).nu * x,
-    lambda x: Water.create().nu * x,
+    lambda x: Water.create().nu * x, lambda x, kind=Fluid: kind().nu * x,
+    lambda x: sum(kind().nu for kind in (Oil, Air)) * x, functools.partial(lambda kind, x: kind().nu * x, Steam),
 ])
 def test_the_globals_of_a_constructor_count_if_it_is_called(force, monkeypatch):
     graph = imported(call, model := eqx.nn.Lambda(force))
@@ -373,3 +398,20 @@ def test_the_globals_of_a_constructor_are_idle_if_its_class_is_only_named(monkey
     graph = imported(call, model := eqx.nn.Lambda(lambda x: Fluid.same(x) + Fluid.halved(x) * isinstance(x, Air)))
     monkeypatch.setitem(globals(), "NU", 3.0)
     assert_runs(graph, model)
+
+
+@dataclasses.dataclass
+class Numbered:
+    w: jax.Array
+
+    def __post_init__(self):
+        self.epoch = EPOCH
+
+    def __call__(self, x):
+        return self.w * x
+
+
+def test_the_globals_of_a_records_constructor_are_idle(monkeypatch):
+    graph = imported(call, Numbered(X))
+    monkeypatch.setitem(globals(), "EPOCH", 1)
+    assert_runs(graph, Numbered(X))

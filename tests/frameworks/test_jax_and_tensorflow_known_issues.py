@@ -1,14 +1,13 @@
 """The README's known issues with imports. Each case asserts the framework's values, and is expected to fail."""
 
 import contextlib
-import sys
+import statistics
 
 import equinox as eqx
 import jax
 import jax.numpy as jnp
 import numpy as np
 import pytest
-import scipy.stats
 import tensorflow as tf
 from jax.scipy import special
 from test_jax_and_tensorflow_corners import from_jax, from_tensorflow
@@ -17,7 +16,7 @@ import loomsplit as ls
 
 pytestmark = pytest.mark.xfail(reason="a known issue", strict=False)
 INF, NAN = np.inf, np.nan
-PRIOR, GAIN = scipy.stats.norm(2.0), 2.0
+PRIOR, GAIN = statistics.NormalDist(2.0), 2.0
 
 SPECIAL_VALUES = {
     "cholesky": (from_jax, jnp.linalg.cholesky, [[1, 0], [0, NAN]]),
@@ -41,12 +40,12 @@ def test_a_weak_example_beside_a_narrow_array_calls_the_function_twice():
     assert len(calls) == 1
 
 
-def test_a_changed_global_distribution_passes(monkeypatch):
-    inputs = {"model": eqx.nn.Lambda(lambda x: x * float(PRIOR.mean())), "x": np.float32(1)}
+def test_a_changed_global_object_without_arrays_passes(monkeypatch):
+    inputs = {"model": eqx.nn.Lambda(lambda x: x * PRIOR.cdf(2.0)), "x": np.float32(1)}
     graph = ls.from_jax(lambda model, x: model(x), **inputs)
-    monkeypatch.setitem(globals(), "PRIOR", scipy.stats.norm(4.0))
+    monkeypatch.setitem(globals(), "PRIOR", statistics.NormalDist(-50.0))
     with contextlib.suppress(ls.RunFailed):
-        assert ls.run_local(graph, inputs) == 4
+        assert ls.run_local(graph, inputs) == 1
 
 
 class Amplifier:
@@ -54,27 +53,12 @@ class Amplifier:
         self.gain = GAIN
 
 
-def test_a_class_in_a_variable_misses_its_constructors_globals(monkeypatch):
-    inputs = {"model": eqx.nn.Lambda(lambda x, kind=Amplifier: x * kind().gain), "x": np.float32(1)}
+def test_a_class_in_a_variable_beside_an_instance_misses_its_constructors_globals(monkeypatch):
+    inputs = {"model": eqx.nn.Lambda(lambda x, like=Amplifier(): x * type(like)().gain), "x": np.float32(1)}
     graph = ls.from_jax(lambda model, x: model(x), **inputs)
     monkeypatch.setitem(globals(), "GAIN", 4.0)
     with contextlib.suppress(ls.RunFailed):
         assert ls.run_local(graph, inputs) == 4
-
-
-def test_an_edited_module_that_is_not_loaded_yet_passes(tmp_path, monkeypatch):
-    def amplified(x):
-        from late_settings import GAIN
-        return GAIN * x
-
-    (tmp_path / "late_settings.py").write_text("GAIN = 2\n")
-    monkeypatch.syspath_prepend(tmp_path)
-    inputs = {"model": eqx.nn.Lambda(amplified), "x": np.float32(1)}
-    graph = ls.from_jax(lambda model, x: model(x), **inputs)
-    del sys.modules["late_settings"]
-    (tmp_path / "late_settings.py").write_text("GAIN = 40\n")
-    with contextlib.suppress(ls.RunFailed):
-        assert ls.run_local(graph, inputs) == 40
 
 
 def test_a_cache_in_a_closure_that_grows_fails_the_run():

@@ -78,7 +78,7 @@ def import_function(fn: Callable[..., Any], arguments: Mapping[str, Any]) -> ls.
     declared: dict[str, ls.ArrayType] = {}
     trees: dict[str, Any] = {}
     map_arguments(lambda name, x: is_pytree(x) and trees.setdefault(name + STATIC_SUFFIX, x), arguments, is_pytree)
-    survey = Survey(fn, [*map(statics_of, trees.values()), *record_classes(arguments).values()])
+    survey = Survey(fn, map(statics_of, trees.values()), record_classes(arguments).values())
     classes, marks = Classes(), argument_marks(arguments, survey.usage())
 
     def declare(name: str, value: Any) -> None:

@@ -6,10 +6,12 @@ A method counts by the globals that it reads only if the graph may have called i
 import itertools
 import sys
 import types
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from typing import Any
 
-from .._fingerprint import CONSTRUCTORS, Usage, is_library, is_users, made_of, method_of, with_helpers
+import jax
+
+from .._fingerprint import CONSTRUCTORS, Usage, is_library, is_users, made_of, method_of, source_hash, with_helpers
 from .._reads import caches_filled, members_named, modules_imported, names_called, names_used
 
 _REPLACING = {"replace", ".replace", ".__replace__"}
@@ -22,16 +24,17 @@ def _may_hold_code(value: Any) -> bool:
 
 
 class Survey:
-    def __init__(self, function: Any, statics: Any) -> None:
+    def __init__(self, function: Any, statics: Any, records: Collection[type]) -> None:
         self._seen: dict[int, Any] = {}
         self._names: set[str] = set()
         self._callees: set[str] = set()
         self._members: set[str] = set()
         self._classes: list[type] = []
+        self._with_instances = {base for kind in records for base in kind.__mro__}
         self._modules: dict[str, types.ModuleType] = {}
         self._imports: set[str] = set()
         self._caches: list[tuple[str, dict[str, Any]]] = []
-        self._walk(statics, is_static=True)
+        self._walk([*statics, *records], is_static=True)
         if self._classes or self._modules:
             self._walk(function, is_static=False)
 
@@ -47,7 +50,9 @@ class Survey:
         for name, scope in self._caches:
             if isinstance(scope.get(name), dict):
                 sizes[name] = max(sizes.get(name, 0), len(scope[name]))
-        usage = Usage(sorted(methods), dict(sorted(sizes.items())), modules, sorted(self._imports & modules.keys()))
+        imports = sorted(self._imports & modules.keys())
+        sources = {name: {"fingerprint": source_hash(name)} for name in imports}
+        usage = Usage(sorted(methods), dict(sorted(sizes.items())), modules, imports, sources)
         return usage if self._classes or sizes or modules else None
 
     def _reached(self) -> Iterator[Any]:
@@ -73,6 +78,8 @@ class Survey:
             if is_static or _may_hold_code(value):
                 self._seen[id(value)] = value
                 pending += made_of(value)
+                node = value.node_data() if isinstance(value, jax.tree_util.PyTreeDef) else None
+                self._with_instances.update((node[0] if node else type(value)).__mro__)
                 if isinstance(value, type) and not is_library(value.__module__):
                     self._classes.append(value)
                 elif isinstance(value, types.ModuleType) and is_users(value):
@@ -94,7 +101,13 @@ class Survey:
         members = [x for base in kind.__mro__ for name, x in vars(base).items() if name in self._callees]
         codes = [getattr(x.__func__, "__code__", None) for x in members if isinstance(x, classmethod)]
         builds = any(code and code.co_argcount and code.co_varnames[0] in names_called(code, {}) for code in codes)
-        return builds or kind.__name__ in self._callees
+        return builds or kind.__name__ in self._callees or self._is_handed_on(kind)
+
+    def _is_handed_on(self, kind: type) -> bool:
+        """A class without an instance is there to be called, under any name, unless the code has another use for it."""
+        has_other_use = {"isinstance", "issubclass"} & self._names or any("." + x in self._names for x in vars(kind))
+        is_named = self._names & {kind.__name__, "." + kind.__name__}
+        return kind not in self._with_instances and not (is_named and has_other_use)
 
     def _constructors_called(self, kind: type) -> Iterator[tuple[str, types.FunctionType]]:
         on_copies = {"__post_init__"} if self._names & _REPLACING else set()

@@ -39,15 +39,6 @@ def test_header_of_an_unnamed_series_of_integers_passes_for_a_value(tmp_path):
 
 
 @known_issue
-def test_lobpcg_leaves_a_zero_more_than_rounding():
-    rng = np.random.default_rng(0)
-    factor = rng.normal(size=(60, 40))
-    inputs = {"A": (A := factor @ factor.T), "X": rng.normal(size=(60, 3))}
-    values, vectors = ls.run_local(ls.trace(lambda A, X: ls.solvers.lobpcg(A, X, largest=False), **inputs), inputs)
-    assert np.linalg.norm(A @ vectors - vectors * values) <= 1000 * np.finfo(float).eps * np.linalg.norm(A, 2)
-
-
-@known_issue
 @pytest.mark.parametrize("make", [ls.solvers.ssor, ls.solvers.ilu])
 def test_a_complex_matrix_has_no_ssor_or_ilu(make):
     inputs, x = {"A": scipy.sparse.diags([1j, 4, -1j], [-1, 0, 1], (5, 5), "csr"), "b": np.ones(5, complex)}, None

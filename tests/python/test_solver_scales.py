@@ -269,6 +269,29 @@ def test_lobpcg_finds_a_zero_for_each_component_of_a_graph(dtype):
         np.testing.assert_allclose(solve(A)[0], np.linalg.eigvalsh(A.toarray())[:8], rtol=1e-3, atol=1e-5)
 
 
+@pytest.mark.parametrize("seed", range(4))
+def test_lobpcg_leaves_a_zero_only_rounding(seed):
+    rng = np.random.default_rng(seed)
+    factor = rng.normal(size=(60, 40))
+    A, X = factor @ factor.T, rng.normal(size=(60, 3))
+    values, vectors = run(lambda A, X: solvers.lobpcg(A, X, largest=False), A, X)
+    assert np.linalg.norm(A @ vectors - vectors * values) <= 100 * np.finfo(float).eps * np.linalg.norm(A, 2)
+
+
+def test_lobpcg_stays_converged_if_maxiter_cuts_the_extra_cycle_short():
+    def solve(A, X, maxiter):
+        return solvers.lobpcg(A, X, largest=False, maxiter=maxiter, throw=False, return_info=True)[2]
+
+    rng = np.random.default_rng(0)
+    factor = rng.normal(size=(60, 40))
+    inputs = {"A": factor @ factor.T, "X": rng.normal(size=(60, 3))}
+    graph = ls.trace(solve, **inputs, maxiter=0)
+    infos = [ls.run_local(graph, {**inputs, "maxiter": limit}) for limit in range(40, 100)]
+    residuals = [float(info.residual) for info in infos if info.converged]
+    assert [bool(info.converged) for info in infos] == sorted(bool(info.converged) for info in infos)
+    assert max(residuals) == residuals[0] > 100 * residuals[-1]
+
+
 @both_precisions
 def test_lobpcg_keeps_its_basis_long_after_it_has_converged(dtype):
     links = sp.diags([1.0] * 4, [1, 7, -39, -33], (40, 40))

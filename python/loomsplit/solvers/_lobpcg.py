@@ -5,6 +5,7 @@ Shapes are static, so a direction that has become dependent stays in the basis a
 
 from __future__ import annotations
 
+import functools
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
@@ -20,7 +21,7 @@ from .._effects import check, log
 from .._elementwise import abs, add_n, clip, isfinite, maximum, sign, sqrt, where
 from .._products import matmul
 from .._reductions import max, sum
-from .._shapes import broadcast_to, concatenate, full, ones_like, stack, zeros, zeros_like
+from .._shapes import arange, broadcast_to, concatenate, full, ones_like, stack, zeros, zeros_like
 from ..errors import Invalid, InvalidType
 from ._operators import Map, Preconditioner, as_map, as_operator, definite, float_dtype, ratio
 from ._restarts import Info, scalar
@@ -56,6 +57,12 @@ class _Pairs(NamedTuple):
     norms: Array  # Of the residuals, with their rows weighted.
     allowed: Array  # By the tolerance.
 
+    def or_else(self, other: "_Pairs", is_kept: Array) -> "_Pairs":
+        def pick(x: Any, y: Any) -> Any:
+            return x.each(pick, y) if isinstance(x, _Block) else where(is_kept, x, y)
+
+        return _Pairs._make(map(pick, self, other))
+
 
 class _State(NamedTuple):
     """After a cycle, with new products."""
@@ -65,6 +72,7 @@ class _State(NamedTuple):
     converged: Array
     iterations: Array
     improves: Array
+    excess: Array  # The greatest residual of a zero that has converged short of its aim, or 0 once that is settled.
 
 
 def _within(pairs: _Pairs, floor: Array) -> Array:
@@ -191,6 +199,10 @@ class _Problem:
         floor: Array = rounding / self._eps ** (1 / 3)
         return floor
 
+    def inertia(self, state: _State, is_zero: Array) -> Array:
+        """So far above these eigenvalues' rounding that it can't turn their vectors, but far below the size of A."""
+        return max(where(is_zero, state.rounding / self._size(state.pairs.vectors.weighted), 0) / self._eps**0.75)
+
     def is_loose(self, pairs: _Pairs, rounding: Array) -> Array:
         """For each, whether only rounding excuses a residual so large that a mixture of modes would have it too."""
         is_large = pairs.norms > _LOOSE * abs(pairs.values) * self._size(pairs.vectors.weighted)
@@ -233,7 +245,8 @@ class _Problem:
         is_independent = ~(sum(block.plain * block.weighted, 0) < 0.5).any()
         return self._pairs(self._sign * values, block @ weights), is_independent
 
-    def improved(self, pairs: _Pairs, directions: _Block) -> tuple[_Pairs, _Block]:
+    def improved(self, pairs: _Pairs, directions: _Block, inertia: Array) -> tuple[_Pairs, _Block]:
+        """A new direction must gain `inertia` on the present vectors to take their place."""
         count = len(pairs.values)
         corrections = self._M(pairs.residuals * shrinker(pairs.residuals, 0))
         blocks = [pairs.vectors, directions, self._basis(corrections, [pairs.vectors, directions])]
@@ -244,7 +257,9 @@ class _Problem:
         ])
         # A column of zeros gets an eigenvalue above all others.
         lengths = concatenate([full(count, 1, absent.dtype), *(sum(x.plain * x.weighted, 0) for x in blocks[1:])])
-        values, weights = eigh(lower + diag(where(lengths < 0.5, 4 * sum(abs(lower)) + np.finfo(lower.dtype).tiny, 0)))
+        shifts = where(arange(3 * count) < count, 0, inertia)
+        shifts = where(lengths < 0.5, 4 * sum(abs(lower)) + np.finfo(lower.dtype).tiny + inertia, shifts)
+        values, weights = eigh(lower + diag(shifts))
         best, rest = weights[:, :count], weights[:, count:]
         steps = rest @ rest[:count].T  # The part of the old vectors that the new ones leave out.
         for _ in range(2):
@@ -279,7 +294,7 @@ def lobpcg(
         raise Invalid(f"lobpcg needs a Y of shape [{len(guess)}, k], but got {constraints!r}")
     problem = _Problem(A, B, M, constraints, -1 if largest else 1, None if tol is None else scalar(tol, "tol"), guess)
     limit = scalar(10_000 if maxiter is None else maxiter, "maxiter", "i")
-    pairs, _, converged, iterations, _ = _solve(problem, guess, limit, log)
+    pairs, _, converged, iterations, *_ = _solve(problem, guess, limit, log)
     worst = where(isfinite(pairs.norms).all(), max(length(pairs.residuals, 0)), np.nan)
     if throw:
         check(converged | isfinite(worst), "lobpcg met a NaN or an infinity")
@@ -295,8 +310,8 @@ def _solve(problem: _Problem, guess: Array, limit: Array, name: str | None) -> _
     def may_go_on(pairs: _Pairs, iterations: Array) -> Array:
         return isfinite(pairs.norms).all() & (iterations < limit)
 
-    def step(state: Any) -> Any:
-        pairs, directions = problem.improved(state[0], state[2])
+    def step(state: Any, inertia: Array) -> Any:
+        pairs, directions = problem.improved(state[0], state[2], inertia)
         if name is not None:
             log(name, max(length(pairs.residuals, 0)))
         return pairs, state[1] + 1, directions
@@ -306,36 +321,47 @@ def _solve(problem: _Problem, guess: Array, limit: Array, name: str | None) -> _
         # Where its residual says too little, an eigenvalue must stay put for as many iterations again.
         was_loose = problem.is_loose(old.pairs, old.rounding)
         least, blur = 2 * old.iterations + 10, problem.blur(old.pairs, old.rounding)
-        goals_of_zeros = maximum(goals, problem.floor_of_zeros(old.rounding) / 2)
+        # After convergence, zeros get one more cycle, of limited length. It counts only if it helps.
+        is_extra = old.converged
+        aim = where(is_extra, _SLACK * old.rounding, problem.floor_of_zeros(old.rounding) / 2)
+        goals_of_zeros = maximum(goals, aim)
+        stays_zero = is_extra & problem.is_zero(old.pairs, old.rounding, blur)
 
         def is_due(state: tuple[_Pairs, Array, _Block]) -> Array:
-            is_zero = problem.is_zero(state[0], old.rounding, blur)
+            is_zero = stays_zero | problem.is_zero(state[0], old.rounding, blur)
             can_improve = problem.can_improve(state[0], where(is_zero, goals_of_zeros, goals))
-            return (can_improve | ((was_loose & ~is_zero).any() & (state[1] < least))) & may_go_on(*state[:2])
+            is_early = state[1] < least
+            is_wanted = where(is_extra, can_improve & is_early, can_improve | ((was_loose & ~is_zero).any() & is_early))
+            return is_wanted & may_go_on(*state[:2])
 
-        reached, iterations, _ = while_loop(is_due, step, (old.pairs, old.iterations, directions), name="lobpcg")
+        improve = functools.partial(step, inertia=problem.inertia(old, stays_zero))
+        reached, iterations, _ = while_loop(is_due, improve, (old.pairs, old.iterations, directions), name="lobpcg")
         pairs, is_independent = problem.refreshed(problem.without_specks(reached, goals))
         pairs = pairs._replace(norms=where(is_independent, pairs.norms, np.nan))
         rounding = problem.rounding(pairs)
         # More rounding is excused only where the recurrences show that nothing else is left.
         is_spent = _within(reached, 2 * _AIM * rounding)
-        is_zero = problem.is_zero(pairs, rounding, problem.blur(pairs, rounding))
+        is_zero = stays_zero | problem.is_zero(pairs, rounding, problem.blur(pairs, rounding))
         floor = where(is_spent, _SLACK * rounding, _AIM * rounding)
         converged = _within(pairs, where(is_zero, problem.floor_of_zeros(rounding), floor)).all()
         improves = (pairs.norms < old.pairs.norms) & ~_within(old.pairs, _AIM * old.rounding)
         improves = improves | (problem.is_zero(reached, old.rounding, blur) & ~is_zero)  # The cycle ended too soon.
         has_settled = was_loose & (iterations >= least) & problem.has_settled(old.pairs, pairs, rounding)
-        is_open = (problem.is_loose(pairs, rounding) & ~has_settled).any()
+        is_open = (problem.is_loose(pairs, rounding) & ~has_settled & ~stays_zero).any()
         iterations = maximum(iterations, old.iterations + 1)
-        return _State(pairs, rounding, converged & ~is_open, iterations, improves.any() | is_open)
+        excess = max(where(is_zero & ~_within(pairs, _SLACK * rounding), pairs.norms, 0))
+        is_kept = ~is_extra | (converged & ~is_open & (excess < old.excess))
+        pairs = pairs.or_else(old.pairs, is_kept)
+        converged, excess = is_extra | (converged & ~is_open), where(is_extra, 0, excess)
+        return _State(pairs, rounding, converged, iterations, improves.any() | is_open, excess)
 
     def goes_on(state: _State) -> Array:
-        return ~state.converged & state.improves & may_go_on(state.pairs, state.iterations)
+        return where(state.converged, state.excess > 0, state.improves) & may_go_on(state.pairs, state.iterations)
 
     first, is_independent = problem.refreshed(guess)
     check(is_independent, "lobpcg needs the columns of X, and of Y, to be linearly independent")
     rounding = problem.rounding(first)
     converged = (_within(first, _AIM * rounding) & ~problem.is_loose(first, rounding)).all()
-    start = _State(first, rounding, converged, zeros((), INT64), full((), True))
+    start = _State(first, rounding, converged, zeros((), INT64), full((), True), zeros((), guess.dtype))
     end: _State = while_loop(goes_on, restart, start, name="lobpcg_restarts")
     return end

@@ -251,8 +251,9 @@ def _record_class(kind: str, key: _ClassKey) -> type:
     module, name, fields, mark = key
     found = find_by_name(module, name)
     if isinstance(found, type) and is_record(found) and (mark is None or mark == outline(found)):
-        declared = getattr(found, "_fields", None) or tuple(field.name for field in dataclasses.fields(found))
-        if declared == (fields if issubclass(found, tuple) else fields[: len(declared)]):
+        is_tuple = issubclass(found, tuple)
+        declared = getattr(found, "_fields") if is_tuple else tuple(field.name for field in dataclasses.fields(found))
+        if declared == (fields if is_tuple else fields[: len(declared)]):
             return found
     # The files of release 0.2.0 have no fingerprints, so they get a class only where there is no choice.
     namesakes = [traced for other, traced in _traced_classes.items() if mark is None and other[:3] == key[:3]]

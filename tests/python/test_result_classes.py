@@ -339,3 +339,13 @@ def test_a_retry_may_close_over_another_start_time(cluster):
     assert len({cluster.sweep(each, [INPUTS], key=key)[0].id for each in graphs}) == 1
     with pytest.raises(ls.Refused, match="another graph"):
         cluster.submit(graph(1.5, step=2), INPUTS, key=key)
+
+
+class Empty(typing.NamedTuple):
+    pass
+
+
+def test_a_record_without_fields_is_found_by_its_name():
+    """As by a process that hasn't traced it."""
+    structure = {"kind": "namedtuple", "items": [], "module": __name__, "class": "Empty"}
+    assert type(restore_nest(structure, {}, Classes())) is Empty

@@ -30,4 +30,6 @@ A model listed these while it mended the above. Their tests are the last four in
 
 **Still open:** in those cases the second call advances the function's generators (`test_a_weak_example_beside_a_narrow_array_calls_the_function_twice`, expected to fail), and a list's trace has the later draws.
 A jaxpr doesn't tell promotion from `astype`, so marking without a second call would refuse runs that are right. Tracing with a real list first would break programs that use it as an array, as the docs allow.
+With a weak `float32` `x` and a `float16` `y`, `x * y` and `x.astype("float16") * y` have the same jaxpr, but only the first changes with a strong `x`.
+Reading the conversions' tracebacks was tried, and failed: that of `x * y` showed no promotion, and `jnp.ones(2, jnp.result_type(x, y)) * y` relies on the weakness with no conversion at all.
 Nor can the generators be put back: a function may reach one in any way, and another thread that shares it would then draw the same numbers twice.

@@ -25,3 +25,12 @@ Each was compared on a grid of special values, and no rule was found to match. T
 | TensorFlow's `float32` `softmax` of `[inf, 1, 2]` | With oneDNN it gives `[nan, 0, 0]`. Without, and in `float16` and `float64`, it gives three NaN, as the import does |
 | Zeros from TensorFlow's `Maximum`, `Minimum` and `Xlogy`, and overflow in `SigmoidGrad` | They depend on whether an element falls in a full vector |
 | `zeta` and `polygamma` of huge orders or arguments, or below about -10 | The frameworks' intermediate values overflow, underflow or cancel, or their series stop early. JAX's `zeta(1e10, 1)` is NaN, and the import's is 1. JAX's `zeta(2, -20.25)` is -0.048, and SciPy's, the import's and TensorFlow's in `float64` are 19.69. On a grid of 224 points in both precisions, the import had SciPy's value wherever it differed, but for orders of 1e10 or more and for terms that cancel at -1000.5. Matching would turn right values into wrong ones |
+
+JAX has no one answer for such factorisations, since it calls whichever LAPACK SciPy was built with. Two builds were compared on the tests' matrices:
+
+| | Reference LAPACK 3.11 | OpenBLAS 0.3.34 | The import |
+| --- | --- | --- | --- |
+| `spotrf` of `[[1, 0], [0, nan]]` | Reports a failure, for which JAX gives NaN throughout | Reports none, and keeps the 1 | NaN throughout |
+| `sgetrf` of `[[1, 2, 3], [nan, 1, 1], [2, inf, 5]]` | The first row is `[2, inf, 5]` | It is `[1, 2, 3]` | The reference's factors |
+
+So matching the one would part from the other. The same holds for `softmax`, which goes by a setting of TensorFlow's, and for the zeros, which go by the processor's vectors.

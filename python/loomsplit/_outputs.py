@@ -115,17 +115,18 @@ def describe_state(counted: bool, state: Any, classes: Classes, orders: Mapping[
     return json.dumps(structure | ({"orders": orders} if orders else {}), separators=(",", ":"))
 
 
-def _containers(name: str, nest: Any) -> Iterator[tuple[str, Any]]:
-    """With their paths."""
-    if not is_list_of_numbers(nest) and not is_pytree(nest) and (items := children(nest)) is not None:
+def _containers(name: str, nest: Any, is_import: bool = True) -> Iterator[tuple[str, Any]]:
+    """With their paths. Only an import has another check for the mappings and sequences that are JAX's own."""
+    is_shut = (is_import or dataclasses.is_dataclass(nest)) and is_pytree(nest)
+    if not is_list_of_numbers(nest) and not is_shut and (items := children(nest)) is not None:
         yield name, nest
         for key, item in items.items():
-            yield from _containers(child_name(name, key), item)
+            yield from _containers(child_name(name, key), item, is_import)
 
 
-def record_classes(arguments: Mapping[str, Any]) -> dict[str, type]:
+def record_classes(arguments: Mapping[str, Any], is_import: bool = True) -> dict[str, type]:
     """Their classes by path. A stand-in has no methods of its own."""
-    found = _containers("", dict(arguments))
+    found = _containers("", dict(arguments), is_import)
     return {name: type(nest) for name, nest in found if is_record(type(nest)) and not hasattr(nest, _STANDS_IN)}
 
 
@@ -138,7 +139,7 @@ def argument_marks(arguments: Mapping[str, Any], usage: Usage | None) -> dict[st
 
 def describe_records(arguments: Mapping[str, Any]) -> dict[str, dict[str, str]]:
     """By path, the classes of a traced function's records. One that its name leads to is known by that, too."""
-    kinds = record_classes(arguments)
+    kinds = record_classes(arguments, is_import=False)
     described = {kind: {"class": kind.__qualname__, "fingerprint": outline(kind)} for kind in set(kinds.values())}
     for kind, description in described.items():
         _input_outlines.setdefault(kind, set()).add(description["fingerprint"])
@@ -155,7 +156,7 @@ def _is_traced_class(kind: type, traced: Mapping[str, str]) -> bool:
 def expect_traced_records(structure: bytes, arguments: Mapping[str, Any]) -> None:
     """The graph has what the traced record's methods did. A plain dict may stand for it."""
     traced = _noted(structure, _RECORDS)
-    for name, kind in record_classes(arguments).items() if traced else ():
+    for name, kind in record_classes(arguments, is_import=False).items() if traced else ():
         with _read_as_structure():
             if name not in traced or _is_traced_class(kind, traced[name]):
                 continue

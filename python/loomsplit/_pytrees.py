@@ -3,20 +3,21 @@
 Their static parts become part of the program. So a hash of those is one more input, which the graph checks.
 """
 
-import dataclasses
+import collections
 import re
 import sys
 import zlib
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 import numpy as np
 
 from ._dtypes import PYTHON_SCALARS, NDArray
 from ._fingerprint import Usage, fingerprint, is_equinox
-from ._nest import children
+from ._nest import children, is_record
 
 STATIC_SUFFIX = ".__static__"
+_PLAIN = type(None), tuple, list, dict, collections.OrderedDict, collections.defaultdict
 
 Statics = tuple[Any, list[Any]]  # A tree's structure, and its leaves with `None` for the data.
 
@@ -29,10 +30,19 @@ def is_pytree(value: Any) -> bool:
     if "jax" not in sys.modules:
         return False
     trees, items = sys.modules["jax"].tree_util, children(value)
-    if (items is not None and not dataclasses.is_dataclass(value)) or trees.all_leaves([value]):
+    if type(value) in _PLAIN or trees.all_leaves([value]):
         return False
-    fields = trees.tree_leaves(value, is_leaf=lambda part: part is not value)
-    return items is None or is_equinox(type(value)) or len(fields) < len(items)
+    if items is None or is_equinox(type(value)) or not is_record(type(value)):
+        return True
+    # A record keeps its class as an ordinary nest, which will do if all its fields are data.
+    parts = trees.tree_leaves(value, is_leaf=lambda part: part is not value)
+    if len(parts) < len(items):
+        return True
+    return not _are_among(items.values(), parts) and not _are_among(*map(trees.tree_leaves, ([*items.values()], parts)))
+
+
+def _are_among(some: Iterable[Any], others: Iterable[Any]) -> bool:
+    return collections.Counter(map(id, some)) <= collections.Counter(map(id, others))
 
 
 def _is_data(leaf: Any, tree: Any) -> bool:

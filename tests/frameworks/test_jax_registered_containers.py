@@ -1,0 +1,111 @@
+"""A mapping, list or tuple that is registered with JAX is taken apart as its registration says."""
+
+import dataclasses
+import typing
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+import pytest
+from jax.example_libraries import optimizers
+from jax.flatten_util import ravel_pytree
+
+import loomsplit as ls
+
+X = np.float32([1, 2])
+
+
+@jax.tree_util.register_pytree_node_class
+class Params(dict):
+    def tree_flatten(self):
+        return tuple(self.values()), tuple(self)
+
+    @classmethod
+    def tree_unflatten(cls, keys, values):
+        return cls(zip(keys, values))
+
+    def total(self):
+        return sum(x.sum() for x in self.values())
+
+
+@jax.tree_util.register_pytree_node_class
+class Fields(list):
+    dt = 0.1
+
+    def tree_flatten(self):
+        return tuple(self), self.dt
+
+    @classmethod
+    def tree_unflatten(cls, dt, items):
+        made = cls(items)
+        made.dt = dt
+        return made
+
+
+@jax.tree_util.register_static
+class Options(typing.NamedTuple):
+    steps: int
+
+
+@jax.tree_util.register_pytree_node_class
+@dataclasses.dataclass
+class Stack:
+    layers: list
+    steps: int
+
+    def tree_flatten(self):
+        return self.layers, self.steps
+
+    @classmethod
+    def tree_unflatten(cls, steps, layers):
+        return cls(list(layers), steps)
+
+
+START, UPDATE, CURRENT = optimizers.adam(0.1)
+
+
+@pytest.mark.parametrize("fn, p", [
+    (lambda p: ravel_pytree(p)[0], Params(w=X, b=3 * X)),
+    (lambda p: p.total(), Params(w=X, b=3 * X)),
+    (lambda p: jax.tree.map(jnp.add, p, Params(w=X, b=X)), Params(w=X, b=3 * X)),
+    (lambda p: p.dt * sum(p), Fields.tree_unflatten(0.5, [X, X])),
+    (lambda p: {"next": jax.tree.map(jnp.sin, p["u"])}, {"u": Fields.tree_unflatten(0.5, [X, X])}),
+    (lambda p: jnp.arange(p[0].steps) * p[1], (Options(2), X)),
+    (lambda p: jnp.arange(p.steps) * p.layers[1], Stack([X, 2 * X], 2)),
+    (lambda p: UPDATE(0, CURRENT(p), p), START(jnp.asarray(X))),
+])
+def test_it_gives_jaxs_result(fn, p):
+    got, want = ls.run_local(ls.from_jax(fn, p=p), {"p": p}), jax.jit(fn)(p)
+    assert jax.tree.structure(got) == jax.tree.structure(want)
+    np.testing.assert_allclose(ravel_pytree(got)[0], ravel_pytree(want)[0], rtol=1e-6)
+
+
+def test_its_static_parts_are_checked():
+    graph = ls.from_jax(lambda p: p.dt * sum(p), p=Fields.tree_unflatten(0.5, [X]))
+    with pytest.raises(ls.RunFailed, match="static parts"):
+        ls.run_local(graph, {"p": Fields.tree_unflatten(0.25, [X])})
+
+
+def test_a_record_of_data_keeps_its_inputs():
+    class Pair(typing.NamedTuple):
+        a: object
+        b: object
+
+    jax.tree_util.register_pytree_node(Pair, lambda p: ((p.b, p.a), None), lambda _, x: Pair(*x[::-1]))
+    graph = ls.from_jax(lambda p: ravel_pytree(p)[0], p=Pair(X, 3 * X))
+    assert ls.run_local(graph, {"p": {"a": X, "b": 3 * X}}).tolist() == [3, 6, 1, 2]
+
+
+def test_a_traced_function_still_checks_the_records_in_it():
+    def record(k):
+        class Scaled(typing.NamedTuple):
+            x: object
+
+            def value(self):
+                return k * self.x
+
+        return Params(s=Scaled(X))
+
+    graph = ls.trace(lambda p: p["s"].value(), p=record(2))
+    with pytest.raises(ls.Invalid, match="another class"):
+        ls.run_local(graph, {"p": record(3)})

@@ -374,6 +374,8 @@ def _parts(value: Any, view: _View) -> Any:
         return value.node_data(), value.children()
     if isinstance(value, staticmethod | classmethod) or (jax and isinstance(value, jax.stages.Wrapped)):
         return value.__wrapped__
+    if type(value).__module__ == "flax.ids":  # Each of Flax's modules has a serial number, which `==` leaves out.
+        return None
     reduce = copyreg.dispatch_table.get(type(value))
     saved = reduce(value) if reduce else value.__reduce_ex__(4)
     if isinstance(saved, str):

@@ -369,3 +369,16 @@ def test_a_variable_of_the_environment_counts_if_it_is_read(force, monkeypatch):
     assert_runs(graph, model)
     monkeypatch.setenv("SITE_GAIN", "3")
     assert_refused(graph, model)
+
+
+def test_the_serial_number_of_a_flax_module_does_not_count():
+    """Flax isn't installed, so a class of the same module stands for its number."""
+    serial = type("FlaxId", (), {"__module__": "flax.ids"})
+
+    def model(number, k):
+        (own := serial()).id = number
+        return Leaf(X, functools.partial(lambda _id, k, x: k * x, own, k))
+
+    graph = imported(model(1, 2.0))
+    assert_runs(graph, model(2, 2.0))
+    assert_refused(graph, model(2, 3.0))

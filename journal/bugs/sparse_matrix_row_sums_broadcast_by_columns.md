@@ -17,3 +17,4 @@
   Marking alone would refuse Jacobi's iteration with `d = A.sum(1).ravel()`, at a later `x[0]`. But SciPy raises at its `A @ x`, so there is no value to differ from: after such a use, the trace takes rows as vectors.
   Of 12,980 chains of a sum and two operations, 2,416 differed from SciPy 1.17 in their elements, and none does now. The tests are in `test_what_an_np_matrix_would_change_is_refused` and `test_rows_are_vectors_where_scipy_has_no_value`.
 - **Their cost.** `np.diag(A.sum(1).ravel())` and `np.argsort(A.sum(1))` gave what their author probably meant, but not SciPy's value, and need `np.ravel`. So does `np.where(row, ...) * D`, although NumPy's `where` gives a plain 2-D array.
+- An independent tester (a model) found `k @ k.T`, `A.sum(0)[0]` and `np.broadcast_to` at the same time, with `matrix_sums_outer_product_and_first_row`. The same rules refuse them.

@@ -138,8 +138,8 @@ def _expect_one_meaning(name: str, array: Array, arguments: Mapping[str, Any]) -
 
 
 def note_product(a: Any, b: Any) -> None:
-    if kind_of_matrix(b) is AsMatrix.ROW and _is_column(a):
-        expect_no_row(b, "a column times a row")
+    if _is_column(a) and getattr(b, "as_matrix", None) is AsMatrix.ROW and b.size > 1:
+        _refuse("a column times a row")
     used_as_vector(b)
 
 

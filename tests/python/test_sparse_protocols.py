@@ -117,6 +117,7 @@ def test_numpys_functions_of_operators_mean_the_operators():
     "A.sum(0)[::-1]", "np.flip(A.sum(0), 0)", "np.flip(A.sum(0)).T + D", "np.roll(A.sum(0), 1)", "np.roll(A + D, 1)",
     "np.roll(A.sum(0), 1, -1).T + D", "np.sort(A.sum(1))", "A.sum(0).max(0)", "np.linalg.norm(A.sum(0), 1)",
     "np.diag(A.sum(1).ravel())", "A.sum(0).T @ A.sum(0)", "sum(A.sum(0))", "np.column_stack([A.sum(0), B.sum(0)])",
+    "D - A.sum(1) @ A.sum(1).T", "np.dot(A.sum(1), A.sum(0))", "D / np.broadcast_to(A.sum(1), A.shape)",
     "np.inner(A.sum(0), A.sum(0)) + abs(1j * A.sum(0))[::-1]",
 ])
 def test_what_an_np_matrix_would_change_is_refused(expression):
@@ -148,6 +149,10 @@ def test_rows_are_vectors_where_scipy_has_no_value(fn):
         return fn(A, A.sum(1).ravel(), x)
 
     np.testing.assert_array_equal(*(run(program, kind(DENSE), ARRAYS["x"]) for kind in (sp.csr_matrix, sp.csr_array)))
+
+
+def test_a_column_times_a_row_is_refused_even_where_rows_are_vectors():
+    assert not outcome("A @ A.sum(0) + A.sum(1) @ A.sum(1).T")
 
 
 def test_such_results_serve_the_library_as_any_array_does():

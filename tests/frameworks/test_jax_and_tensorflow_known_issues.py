@@ -69,3 +69,13 @@ def test_a_cache_in_a_closure_that_grows_fails_the_run():
     with contextlib.suppress(ls.RunFailed):
         found = ls.run_local(graph, inputs).tolist()
     assert found == [0, 1]
+
+
+@pytest.mark.parametrize("fn", [
+    lambda x: tf.linalg.slogdet(x)[1], tf.math.reduce_euclidean_norm, tf.linalg.tensor_diag_part,
+    lambda x: tf.gradients(tf.einsum("ii", x), x)[0],
+    lambda x: tf.gradients(tf.slice(x, [tf.argmax(x[0], output_type=tf.int32), 0], [1, 2]), x)[0],
+])
+def test_tensorflow_operations_of_listed_kinds_are_refused(fn):
+    found, wanted = from_tensorflow(lambda x: fn(x), x=np.float32([[1, 2], [3, 5]]))
+    np.testing.assert_allclose(found["00"], wanted["00"], atol=1e-5)

@@ -4,7 +4,7 @@
 - **Showed as** a resume from the very beginning, with no fault: a run timed out or was cancelled, and its `LocalCluster` was closed at once. SIGTERM of all workers lost every quick checkpoint too.
 - **Cause.** A run ends while its last checkpoint is still on its way to the store, and processes ended as soon as they were told to.
 - **Fix.** A worker that is told to stop asks the scheduler, which stores the checkpoints that it holds before letting it go. A coordinator stays while any stopped run is storing.
-  Each tells its supervisor that it needs more than the 5 s. Neither waits for a lost scheduler or a store that refuses.
+  Each tells its supervisor that it needs more than the 5 s. Neither waits for a store that refuses.
 - **Tests.** `test_a_cluster_that_is_closed_at_once_stores_the_checkpoint_of_a_cancelled_run` and `test_workers_that_are_all_told_to_stop_store_their_checkpoints_first`.
   Each failed in three tries of three without the fix. The tester's script is gone; the first test repeats its steps with a cancel.
 - **Cost.** Each of the two can stay for 2 minutes, so the systemd unit waits for 270 s. With 96 MB of state on four cores, closing a local cluster took 0.9 s after a cancel.
@@ -14,6 +14,5 @@
   Test: `test_a_cluster_that_is_closed_stores_the_checkpoint_of_a_running_run`. Workers also wait while a new scheduler reads a run's detail, which has no test.
   That tester also lost every checkpoint twice in about 20 stops with the workers first. That was its harness, which sent the signal twice.
   The wrong guess was a real bug too: processes left once a checkpoint was in the store, before its record was. Test: `LeavingCoordinator.StaysUntilAStoredCheckpointIsOnRecord`.
-- **Still open,** from a third tester (a model). Script: stop_of_all_loses_checkpoints.py. Separate storage nodes leave at once, which lost the quick checkpoints in 7 stops of 9. And a coordinator takes an answer that is 1 s late for leave to go, which lost them in 3 of 4 with etcd paused.
-  No fix was tried. Expected to fail: `test_storage_nodes_leave_before_the_checkpoints_are_stored`.
+- **Incomplete again,** if [all machines stopped at once](stop_of_all_loses_checkpoints.md).
 - **Left.** Power that fails while the status says "being saved" still loses that checkpoint.

@@ -1,9 +1,8 @@
 #include "coordinator/coordinator.h"
 
-#include <random>
-
 #include "coordinator/service/front.h"
 #include "coordinator/service/lookout.h"
+#include "coordinator/service/usher.h"
 #include "protocol/build.h"
 
 namespace loomsplit::coordinator {
@@ -60,6 +59,7 @@ struct Coordinator::Parts {
         election(std::in_place, etcd, election_options(options, peers.address(), driver)),
         router(driver, *election, options.credentials.among_coordinators(), options.coordinators_health),
         lookout(std::in_place, router, *election, doorman, store_watch),
+        usher(std::in_place, router, driver, store_watch),
         janitor(std::in_place, router, etcd, store,
                 JanitorOptions{.next_return = [this] { return store_watch.next_return(); },
                                .short_of_room = [this] { return store_watch.short_of_room(); },
@@ -69,12 +69,12 @@ struct Coordinator::Parts {
   /// Ending the term lets forwarded calls return, and keeps the workers' leaving from being recorded as their failure.
   ~Parts() {
     janitor.reset();
+    usher.reset();
     lookout.reset();
     election.reset();
     driver.end_term();
   }
 
-  const uint64_t leaver = std::random_device()();
   state::Etcd etcd;
   store::Client store;
   store::NodeWatch store_watch;
@@ -86,6 +86,7 @@ struct Coordinator::Parts {
   std::optional<state::Election> election;
   Router router;
   std::optional<Lookout> lookout;
+  std::optional<Usher> usher;
   std::optional<Janitor> janitor;
   Front front;
 };
@@ -93,14 +94,7 @@ struct Coordinator::Parts {
 Coordinator::Coordinator(const Options& options) : parts_(std::make_unique<Parts>(options)) {}
 Coordinator::~Coordinator() = default;
 
-bool Coordinator::may_leave() {
-  try {
-    return !parts_->router.leader() ||
-           !parts_->router.call({}, call::Count{parts_->leaver}, std::chrono::seconds(1)).is_storing;
-  } catch (const Error&) {
-    return true;
-  }
-}
+bool Coordinator::may_leave(const std::function<bool()>& is_deserted) { return parts_->usher->may_leave(is_deserted); }
 
 RunService& Coordinator::runs() { return parts_->front; }
 Compilers& Coordinator::compilers() { return parts_->compilers; }

@@ -46,8 +46,8 @@ class Coordinator {
   state::Etcd& etcd();
 
   /// Blocks briefly. Has the quick checkpoints stored, and is false while those or a stopped run's last are on their
-  /// way.
-  bool may_leave();
+  /// way. It waits `kLeaversPatience` for an answer, unless `is_deserted` says that none can come. For one thread.
+  bool may_leave(const std::function<bool()>& is_deserted);
 
   /// `Options::listen`, with the real port.
   net::Address address() const;

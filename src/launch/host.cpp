@@ -1,5 +1,6 @@
 #include "launch/host.h"
 
+#include <poll.h>
 #include <sys/un.h>
 #include <unistd.h>
 
@@ -32,6 +33,22 @@ std::string address_towards(const net::Address& remote) {
     fail(ErrorKind::unavailable, "there is no route to {}: {}", remote.host, std::strerror(errno));
   }
   return net::local_address(probe).host;
+}
+
+bool refuses_connections(const net::Address& remote) {
+  constexpr std::chrono::milliseconds kTimeout{250};
+  try {
+    net::Endpoint endpoint = net::resolve(remote, kTimeout);
+    const Descriptor probe(socket(endpoint.storage.ss_family, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+    int error = connect(probe.get(), generic(endpoint.storage), endpoint.size) == 0 ? 0 : errno;
+    if (pollfd outcome{probe.get(), POLLOUT}; error == EINPROGRESS && poll(&outcome, 1, kTimeout.count()) > 0) {
+      socklen_t size = sizeof error;
+      getsockopt(probe.get(), SOL_SOCKET, SO_ERROR, &error, &size);
+    }
+    return error == ECONNREFUSED;
+  } catch (const Error&) {
+    return false;
+  }
 }
 
 PortReservation::PortReservation(const net::Address& address, Duration patience) {

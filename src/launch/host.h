@@ -15,6 +15,9 @@ std::string host_name();
 /// This machine's address on the route to `remote`. Sends nothing.
 std::string address_towards(const net::Address& remote);
 
+/// Whether that machine says at once that nothing listens there. One that is silent may only be slow.
+bool refuses_connections(const net::Address& remote);
+
 /// Holds a port without listening on it. The kernel then gives it to no other socket by chance, while a server that
 /// names it can still listen there, also after a restart.
 class PortReservation {

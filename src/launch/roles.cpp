@@ -5,11 +5,13 @@
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 
+#include <atomic>
 #include <csignal>
 #include <thread>
 
 #include "api/server.h"
 #include "base/float_environment.h"
+#include "base/parallel.h"
 #include "base/process.h"
 #include "base/sleep.h"
 #include "base/system.h"
@@ -58,6 +60,19 @@ void await_end(const std::function<bool()>& may_leave) {
   }
 }
 
+/// Tells whether so many coordinators have closed this port that no scheduler is worth waiting for.
+std::function<bool()> desertion_check(const Config& config, uint16_t Ports::*port) {
+  return [coordinators = config.coordinators, port, next_look = Instant()]() mutable {
+    if (Clock::now() < next_look) return false;
+    std::atomic<size_t> left = coordinators.size();
+    parallel_for(coordinators.size(), coordinators.size(), [&](size_t index) {
+      if (refuses_connections(coordinators[index].at(port))) --left;
+    });
+    next_look = Clock::now() + std::chrono::milliseconds(200);
+    return left <= coordinators.size() / 2;
+  };
+}
+
 /// Each of the allocator's arenas keeps the most that it ever held, and by default there are 8 for each core.
 void limit_arenas() {
   mallopt(M_ARENA_MAX, 4);
@@ -74,14 +89,16 @@ void run_store(const Config& config) {
   if (!await_mounts_of_store(config, pause)) return;
   const store::NodeRef self = config.own_storage_node().value();
   const bool has_workers = config.workers.count > 0U;
-  const store::StoreNode node({.address = config.listen_address(self.address),
-                               .directory = store_directory(config),
-                               .credentials = config.member_credentials(),
-                               .peers = config.storage_nodes(),
-                               .needs_admission = true,
-                               .accept_file = store_accept_file(config),
-                               .large_chunks = has_workers ? Caching::use : Caching::bypass});
-  wait_for_termination();
+  store::StoreNode node({.address = config.listen_address(self.address),
+                         .directory = store_directory(config),
+                         .credentials = config.member_credentials(),
+                         .peers = config.storage_nodes(),
+                         .needs_admission = true,
+                         .accept_file = store_accept_file(config),
+                         .large_chunks = has_workers ? Caching::use : Caching::bypass});
+  // A coordinator has done the waiting for its own machine's store. Of its ports, only that store's is open to all.
+  const auto is_deserted = desertion_check(config, &Ports::store);
+  await_end([&] { return config.own_coordinator() || node.may_leave(protocol::kLeaversPatience) || is_deserted(); });
 }
 
 api::ServerOptions api_options(const Config& config) {
@@ -161,7 +178,8 @@ void run_coordinator(const Config& config) {
        .black_box = Descriptor(STDIN_FILENO)});
   const api::Server server(api, coordinator);
   const std::jthread quota_watch(watch_etcd_quota, std::cref(config));
-  await_end([&] { return config.is_temporary || coordinator.may_leave(); });
+  const auto is_deserted = desertion_check(config, &Ports::etcd);
+  await_end([&] { return config.is_temporary || coordinator.may_leave(is_deserted); });
 }
 
 std::string worker_host(const Config& config) {
@@ -195,7 +213,8 @@ void run_worker(const Config& config, uint32_t index, uint64_t supervisor) {
                           .index = index,
                           .count = workers.count.value(),
                           .scoreboard = Descriptor(STDIN_FILENO),
-                          .shared_chunks = Descriptor(workers.count > 1U ? kExtraDescriptor : -1)};
+                          .shared_chunks = Descriptor(workers.count > 1U ? kExtraDescriptor : -1),
+                          .is_deserted = desertion_check(config, &Ports::workers)};
   for (const CoordinatorRef& each : config.coordinators) options.coordinators.push_back(each.at(&Ports::workers));
   worker::run(options, await_end);
 }

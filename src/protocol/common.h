@@ -26,6 +26,8 @@ constexpr std::chrono::milliseconds kSilenceTimeout{3000};
 constexpr std::chrono::milliseconds kRollCallTime{1000};
 /// A worker that has had no scheduler for this long drops its attempts.
 constexpr std::chrono::seconds kOrphanTimeout{30};
+/// A process that has been told to stop waits this long for a scheduler that is silent or lost.
+constexpr std::chrono::seconds kLeaversPatience{20};
 /// By a worker that has room for them, for later runs.
 constexpr std::chrono::minutes kInputsKeptFor{10};
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <atomic>
 #include <mutex>
 #include <random>
 #include <thread>
@@ -40,6 +41,7 @@ struct Call {
   ByteView payload;
   bool from_coordinator = false;
   Admission& admission;
+  bool is_leaving = false;
 
   bool may_know_of(const ChunkRef& chunk, size_t index) const {
     if (from_coordinator) return true;
@@ -161,11 +163,11 @@ class OpenStore {
     return {};
   }
 
-  Bytes answer(const PingRequest&, const Call&) {
+  Bytes answer(const PingRequest&, const Call& call) {
     const Bytes writing(store_.is_read_only() ? kReadOnly : "");
     const Bytes room = Bytes(store_.is_full() ? kFull : "") + Bytes(store_.is_short_of_room() ? kShortOfRoom : "");
     const std::lock_guard lock(repair_mutex_);
-    return repair_.mark + writing + room;
+    return repair_.mark + Bytes(call.is_leaving ? kLeaving : "") + writing + room;
   }
 
   Bytes answer(const HurryRequest& request, const Call&) {
@@ -236,13 +238,22 @@ class StoreNode::Impl {
 
   const net::Address& address() const { return server_.address(); }
 
+  bool may_leave(Duration patience) {
+    const Instant now = Clock::now();
+    if (!is_leaving_.exchange(true)) needed_at_ = now;
+    return is_dismissed_ || std::min(served_at_.load(), needed_at_.load()) < now - patience;
+  }
+
  private:
   Bytes handle(ByteView message, bool from_coordinator) {
     const Request request = decode_request(message);
     if (!from_coordinator && !is_for_any_member(request)) {
       fail(ErrorKind::denied, "only a coordinator may list or maintain the store");
     }
-    const Call call{message, from_coordinator, admission_};
+    const Call call{message, from_coordinator, admission_, is_leaving_};
+    // Checkpoints can fill the link, and keep the scheduler's word out.
+    if (std::holds_alternative<PutRequest>(request) || std::holds_alternative<PassOnRequest>(request))
+      needed_at_ = Clock::now();
     try {
       return std::visit([&](const auto& alternative) { return answer(alternative, call); }, request);
     } catch (const FileError& error) {
@@ -257,7 +268,14 @@ class StoreNode::Impl {
     const std::shared_ptr<OpenStore> store = open_store();
     Bytes reply = store->handle(request, call);
     check_still_serves(store);
+    served_at_ = Clock::now();
     return reply;
+  }
+
+  Bytes answer(const LeaveRequest& request, const Call& call) {
+    needed_at_ = Clock::now();
+    if (call.is_leaving && !request.is_needed) is_dismissed_ = true;
+    return answer(PingRequest{}, call);
   }
 
   /// A chunk vouches for itself, whatever the disk. Only its absence says nothing.
@@ -303,6 +321,8 @@ class StoreNode::Impl {
 
   const NodeOptions options_;
   std::atomic<std::shared_ptr<OpenStore>> store_;
+  std::atomic<bool> is_leaving_ = false, is_dismissed_ = false;
+  std::atomic<Instant> served_at_ = Instant::min(), needed_at_ = Instant::min();
   Admission admission_;
   net::RpcServer server_;
 };
@@ -312,5 +332,7 @@ StoreNode::StoreNode(const NodeOptions& options) : impl_(std::make_unique<Impl>(
 StoreNode::~StoreNode() = default;
 
 const net::Address& StoreNode::address() const { return impl_->address(); }
+
+bool StoreNode::may_leave(Duration patience) { return impl_->may_leave(patience); }
 
 }  // namespace loomsplit::store

@@ -41,6 +41,10 @@ class StoreNode {
 
   const net::Address& address() const;
 
+  /// For one that has been told to stop: ask again until it is true. It serves on until the scheduler lets it go, or
+  /// has shown no need of it for `patience`.
+  bool may_leave(Duration patience);
+
  private:
   class Impl;
   std::unique_ptr<Impl> impl_;

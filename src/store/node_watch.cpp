@@ -60,6 +60,30 @@ std::stop_token NodeWatch::next_return() const {
   return next_return_.get_token();
 }
 
+std::vector<uint64_t> NodeWatch::leavers() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<uint64_t> leavers;
+  for (const State& state : states_) {
+    if (state.leaver) leavers.push_back(*state.leaver);
+  }
+  return leavers;
+}
+
+void NodeWatch::tell_leaver(uint64_t leaver, bool is_needed) {
+  const std::lock_guard lock(mutex_);
+  for (State& state : states_) {
+    if (state.leaver == leaver) state.is_needed = is_needed;
+  }
+}
+
+Bytes NodeWatch::next_request(State& state) {
+  const std::lock_guard lock(mutex_);
+  const std::optional<bool> is_needed = std::exchange(state.is_needed, std::nullopt);
+  if (!is_needed) return encode_request(PingRequest{});
+  if (!*is_needed) state.leaver.reset();
+  return encode_request(LeaveRequest{*is_needed});
+}
+
 /// After a miss it connects afresh, since TCP's own retries could hide the end of a cut for seconds.
 void NodeWatch::watch(const std::stop_token& stop) {
   enum class Call : uint8_t { failed, under_way, answered };
@@ -67,7 +91,6 @@ void NodeWatch::watch(const std::stop_token& stop) {
     std::atomic<Call> last = Call::failed;
     std::optional<net::RpcClient> client;
   };
-  const Bytes request = encode_request(PingRequest{});
   std::vector<Line> lines(nodes_.size());
   do {
     for (size_t node = 0; node < nodes_.size(); ++node) {
@@ -75,7 +98,7 @@ void NodeWatch::watch(const std::stop_token& stop) {
       const Call last = line.last.exchange(Call::under_way);
       if (last == Call::under_way) continue;
       if (last == Call::failed) line.client.emplace(nodes_[node].address, credentials_.towards(nodes_[node].name));
-      line.client->start_call(request, kTimeout, [this, node, &line](net::RpcResult result) {
+      line.client->start_call(next_request(states_[node]), kTimeout, [this, node, &line](net::RpcResult result) {
         const Bytes* mark = std::get_if<Bytes>(&result);
         note(states_[node], mark != nullptr ? std::optional(*mark) : std::nullopt);
         line.last = mark != nullptr ? Call::answered : Call::failed;
@@ -85,14 +108,20 @@ void NodeWatch::watch(const std::stop_token& stop) {
 }
 
 /// One miss is no silence, since this process may have been paused.
-void NodeWatch::note(State& state, const std::optional<Bytes>& mark) {
+void NodeWatch::note(State& state, std::optional<Bytes> mark) {
   const std::lock_guard lock(mutex_);
   if (!mark) {
     state.silent = ++state.misses > 1 && Clock::now() - state.answered > kSilentAfter;
     return;
   }
+  std::optional<uint64_t> leaver;
+  if (const size_t place = mark->find(kLeaving); place != Bytes::npos) {
+    leaver = std::hash<Bytes>()(mark->substr(0, place));
+    mark->erase(place, kLeaving.size());
+  }
+  const std::optional<bool> is_needed = leaver == state.leaver ? state.is_needed : std::nullopt;
   if (state.silent || state.mark != *mark) std::exchange(next_return_, {}).request_stop();
-  state = {.misses = 0, .mark = *mark};
+  state = {.misses = 0, .mark = *mark, .leaver = leaver, .is_needed = is_needed};
 }
 
 }  // namespace loomsplit::store

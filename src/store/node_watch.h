@@ -27,17 +27,25 @@ class NodeWatch {
   /// Is stopped when next a node comes back, turns out to have restarted, asks for repair, or runs short of room.
   std::stop_token next_return() const;
 
+  /// A number for each node that has been told to stop, and has yet to be let go. A restart changes it.
+  std::vector<uint64_t> leavers() const;
+  /// The node hears this once, with the next ping.
+  void tell_leaver(uint64_t leaver, bool is_needed);
+
  private:
   struct State {
     uint32_t misses = 1;
     Instant answered = Clock::now();
     Bytes mark;
     bool silent = false;
+    std::optional<uint64_t> leaver;
+    std::optional<bool> is_needed;
   };
 
   std::vector<std::string> names_where(const std::function<bool(const State&)>& holds) const;
   void watch(const std::stop_token& stop);
-  void note(State& state, const std::optional<Bytes>& mark);
+  Bytes next_request(State& state);
+  void note(State& state, std::optional<Bytes> mark);
 
   const std::vector<NodeRef> nodes_;
   const net::Credentials credentials_;

@@ -19,6 +19,7 @@ constexpr uint32_t kShards = 256;
 constexpr size_t kBatchChunks = 4096;
 constexpr std::string_view kReadOnly = " read-only";
 constexpr std::string_view kFull = " full";
+constexpr std::string_view kLeaving = " leaving";
 constexpr std::string_view kShortOfRoom = " short of room";
 /// Moving this much takes longer than a round trip.
 constexpr uint64_t kLargeBytes = 256 << 10;
@@ -108,6 +109,7 @@ struct WantRepairRequest {
 
 /// The reply is a mark that changes whenever the node starts or wants repair. While the node is short of room, it
 /// ends in `kShortOfRoom`. While its disk is read-only, it has `kReadOnly`, and while no chunk fits, `kFull`.
+/// Once it has been told to stop, it has `kLeaving`.
 struct PingRequest {
   void serialize(auto&) {}
 };
@@ -179,11 +181,17 @@ struct AdmitRequest {
   void serialize(auto& archive) { archive(judged, refusal, key); }
 };
 
+/// A ping that also gives the scheduler's word to a node that is leaving.
+struct LeaveRequest {
+  bool is_needed = false;
+  void serialize(auto& archive) { archive(is_needed); }
+};
+
 /// New kinds go last, so that nodes of two releases can serve together.
 using Request = std::variant<PutRequest, ReadRequest, KeepRequest, BeginSweepRequest, ListRequest, RemoveRequest,
                              DirectoryRequest, RepairedRequest, WasRepairedRequest, HoldRequest, WantRepairRequest,
                              PingRequest, ScrubRequest, ReleaseRequest, GatherRequest, PassOnRequest, HurryRequest,
-                             StandingRequest, LabelRequest, AdmitRequest>;
+                             StandingRequest, LabelRequest, AdmitRequest, LeaveRequest>;
 
 /// Workers may add chunks, and read or keep those whose seals they have. All else is for coordinators.
 inline bool is_for_any_member(const Request& request) {

@@ -120,11 +120,11 @@ class Process final : Host {
     shelf_server_.reset();
   }
 
-  void run(const AwaitEnd& await_end) {
+  void run(const AwaitEnd& await_end, const std::function<bool()>& is_deserted) {
     std::stop_source stop;
     // It can't be woken, and the process ends at once if the compute thread throws.
-    std::thread([this, await_end, stop]() mutable {
-      await_end([this] { return worker_->may_leave(); });
+    std::thread([this, await_end, is_deserted, stop]() mutable {
+      await_end([&] { return worker_->may_leave(is_deserted); });
       stop.request_stop();
     }).detach();
     const std::jthread link(std::bind_front(&Process::keep_link, this));
@@ -327,7 +327,7 @@ void run(const Options& options, const AwaitEnd& await_end) {
   mallopt(M_ARENA_MAX, 1);        // `malloc_trim` leaves the free tops of any further arenas alone.
   std::signal(SIGXFSZ, SIG_IGN);  // The shared cache is a file, and does without what a limit on files' sizes refuses.
   const partition::MachineSpeed unmeasured{.cores = processor_count()};
-  Process(options, options.index == 0 ? measure_speed(options.count) : unmeasured).run(await_end);
+  Process(options, options.index == 0 ? measure_speed(options.count) : unmeasured).run(await_end, options.is_deserted);
 }
 
 }  // namespace loomsplit::worker

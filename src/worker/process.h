@@ -28,6 +28,7 @@ struct Options {
   uint32_t count = 1;
   Descriptor scoreboard = cores::Scoreboard::make_memory();  ///< The same for all workers of one machine.
   Descriptor shared_chunks{-1};                              ///< The same, if there are several. See `SharedChunks`.
+  std::function<bool()> is_deserted = [] { return true; };   ///< See `Worker::may_leave`.
 };
 
 /// Blocks until the process should end. It is given `Worker::may_leave`.

@@ -42,6 +42,11 @@ bool SchedulerLink::send(protocol::ToScheduler message) {
   return channel != nullptr;
 }
 
+Duration SchedulerLink::time_alone() {
+  const std::lock_guard lock(mutex_);
+  return periods_alone_ * kHeartbeatPeriod;
+}
+
 /// Silence is counted in these beats, so time for which this process was paused doesn't count.
 void SchedulerLink::beat(std::unique_lock<std::mutex>& lock) {
   const bool measure = std::exchange(newly_welcomed_, false);

@@ -34,6 +34,8 @@ class SchedulerLink {
   Instant tick();
   /// Returns false if there is no scheduler.
   bool send(protocol::ToScheduler message);
+  /// Since it last had a scheduler.
+  Duration time_alone();
   void receive(size_t coordinator, protocol::ToWorker message);
   /// A part of a message has come.
   void hear(size_t coordinator);

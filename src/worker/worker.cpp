@@ -23,8 +23,10 @@ Instant Worker::tick() {
   return link_.tick();
 }
 
-bool Worker::may_leave() {
-  return !is_needed_ || (!holds_copies() && attempts().empty()) || !link_.send(protocol::MayILeave{});
+bool Worker::may_leave(const std::function<bool()>& is_deserted) {
+  if (!is_needed_ || (!holds_copies() && attempts().empty())) return true;
+  if (link_.send(protocol::MayILeave{})) return false;
+  return !holds_copies() || link_.time_alone() >= protocol::kLeaversPatience || is_deserted();
 }
 
 void Worker::queue_order(protocol::ToWorker order, const Scheduler& scheduler) {

@@ -24,8 +24,9 @@ class Worker {
   void closed(size_t coordinator, const Error& why) { link_.closed(coordinator, why); }
   Bytes serve_shelf(ByteView request) { return shelf_.serve(request); }
 
-  /// For one that has been told to stop: ask again until it is true. It waits for no scheduler that is lost.
-  bool may_leave();
+  /// For one that has been told to stop: ask again until it is true. Its copies wait `kLeaversPatience` for a lost
+  /// scheduler, unless `is_deserted` says that none can come.
+  bool may_leave(const std::function<bool()>& is_deserted);
 
   void end_all();
   Attempts attempts();

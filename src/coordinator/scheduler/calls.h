@@ -258,7 +258,7 @@ struct ReportStorage {
 
 struct Count {
   using Answer = Census;
-  /// From a coordinator that has been told to stop: the same number each time. The quick checkpoints are then stored.
+  /// For a coordinator or storage node that is stopping: the same number each time. The quick checkpoints are stored.
   std::optional<uint64_t> leaver;
 
   void serialize(auto& archive) { archive(leaver); }

@@ -117,6 +117,8 @@ class Run {
   void start_if_clear();
   bool depends_on(const protocol::CopyId& id) const { return !detail_ || checkpoints_->depends_on(id); }
   Unstored unstored() const;
+  /// Whether it may have a checkpoint that isn't stored, on workers that are about to be heard from.
+  bool awaits_holders() const;
   /// Returns whether to wait for that.
   bool store_before_holder_leaves(const protocol::CopyId& id);
   void hear_of_copy() { has_new_copies_ = true; }

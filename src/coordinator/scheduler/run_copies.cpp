@@ -32,13 +32,26 @@ void Run::start_if_clear() {
   if (!waits) begin_attempt();
 }
 
+bool Run::awaits_holders() const {
+  if (record().state != RunState::running) return false;
+  const auto is_out_of_reach = [&](const QuickCheckpoint& quick) {
+    return quick.counts && !covers(detail_->get().checkpoints, quick.name) && !find_holders(context_, id_, quick);
+  };
+  return (!detail_ || std::ranges::any_of(detail_->get().quick_checkpoints, is_out_of_reach)) &&
+         context_.pool.is_unsettled(context_.now());
+}
+
 bool Run::store_before_holder_leaves(const protocol::CopyId& id) {
-  if (!detail_) return in<phase::Adopting>() && !in<phase::Adopting>()->not_before;
+  if (!detail_) {
+    const auto* preparing = in<phase::Preparing>();
+    return preparing && !preparing->not_before &&
+           (in<phase::Adopting>() || preparing->awaited == phase::Preparing::Awaited::document);
+  }
   if (has_ended(record().state)) return false;
   // The detail lists a checkpoint before that is on record.
   if (covers(detail_->get().checkpoints, id.name))
     return !checkpoints_->is_on_record(id.name) && detail_->trouble().empty();
-  return checkpoints_->evacuate() && detail_->trouble().empty();
+  return (checkpoints_->evacuate() || awaits_holders()) && detail_->trouble().empty();
 }
 
 Unstored Run::unstored() const {

@@ -178,6 +178,7 @@ void Scheduler::hear(Worker& worker, const protocol::CopyHeld& held) {
 /// Its partners may be stopping too. A run that goes on keeps taking checkpoints, so its later ones aren't waited for.
 bool Scheduler::still_needs(Worker& worker) {
   const auto ids = worker.copies | std::views::keys;
+  if (!worker.copies_when_stopped && awaits_holders()) return true;
   if (!worker.copies_when_stopped) worker.copies_when_stopped.emplace(ids.begin(), ids.end());
   const auto is_storing = [this](RunId id) { return runs_.contains(id) && run(id).unstored() != Unstored::nothing; };
   bool is_needed = std::ranges::any_of(worker.assignments | std::views::keys, is_storing);
@@ -189,10 +190,10 @@ bool Scheduler::still_needs(Worker& worker) {
 }
 
 /// The other machines may be stopping too, and workers can store nothing once the coordinators have gone.
-bool Scheduler::stores_before_leaving(uint64_t coordinator) {
-  const auto [entry, is_new] = awaited_by_leavers_.try_emplace(coordinator);
-  std::set<protocol::CopyId>& awaited = entry->second;
-  if (is_new) {
+bool Scheduler::stores_before_leaving(uint64_t leaver) {
+  auto& [awaited, is_listed] = leavers_[leaver];
+  if (!is_listed) {
+    is_listed = !awaits_holders();
     for (const auto& [name, worker] : context_.pool.all()) {
       for (const auto& [id, copy] : worker.copies) awaited.insert({id.attempt, id.name});
     }
@@ -200,7 +201,11 @@ bool Scheduler::stores_before_leaving(uint64_t coordinator) {
   std::erase_if(awaited, [this](const protocol::CopyId& id) {
     return !runs_.contains(id.attempt.run) || !run(id.attempt.run).store_before_holder_leaves(id);
   });
-  return !awaited.empty();
+  return !is_listed || !awaited.empty();
+}
+
+bool Scheduler::awaits_holders() {
+  return std::ranges::any_of(runs_, [](const auto& entry) { return entry.second->awaits_holders(); });
 }
 
 void Scheduler::tend_copies(Worker& worker) {

@@ -38,11 +38,18 @@ class Scheduler {
     Respond respond;
   };
 
+  /// What a coordinator or storage node that is stopping waits for.
+  struct Leaver {
+    std::set<protocol::CopyId> awaited;  ///< Without their ranks.
+    bool is_listed = false;              ///< No more will be added.
+  };
+
   void join(ChannelId channel, protocol::Hello hello);
   void hear(Worker& worker, const protocol::WorkerHeartbeat& heartbeat);
   void hear(Worker& worker, const protocol::CopyHeld& held);
   bool still_needs(Worker& worker);
-  bool stores_before_leaving(uint64_t coordinator);
+  bool stores_before_leaving(uint64_t leaver);
+  bool awaits_holders();
   void tend_copies(Worker& worker);
   template <class Message>
   void deliver(Worker& worker, Message message);
@@ -109,7 +116,7 @@ class Scheduler {
   std::multimap<RunId, Watcher> watchers_;
   std::vector<std::pair<Request, Respond>> held_;  ///< Tries that wait for the next commit, or for an overtaken client.
   std::set<std::string> other_builds_;             ///< Those that the log has named.
-  std::map<uint64_t, std::set<protocol::CopyId>> awaited_by_leavers_;  ///< Without their ranks.
+  std::map<uint64_t, Leaver> leavers_;
   std::string obstacle_to_collection_;
   Instant next_tick_;
 };

@@ -227,6 +227,13 @@ void WorkerPool::expect_rejoining(Instant now) {
   expected_ = std::max<uint32_t>(expected_, workers_.size());
 }
 
+bool WorkerPool::is_unsettled(Instant now) const {
+  return now - last_arrival_ < kGatherQuiet || std::ranges::any_of(workers_, [&](const auto& entry) {
+           const Worker& worker = entry.second;
+           return worker.connected() ? worker.suspect(now) : now - worker.heard < kGatherQuiet;
+         });
+}
+
 bool WorkerPool::tick(Instant now) {
   const auto long_gone = [&](const auto& entry) {
     return !entry.second.connected() && now - entry.second.heard > kForgetLostAfter;

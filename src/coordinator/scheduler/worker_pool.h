@@ -151,6 +151,8 @@ class WorkerPool {
   std::vector<Worker*> sound(Instant now, std::set<protocol::WorkerId> culprits = {});
   /// Whether workers that should be here may still be on their way.
   bool gathering() const { return gathering_; }
+  /// Whether a worker is silent, or one has just come or gone, or the scheduler is new. More may soon be heard from.
+  bool is_unsettled(Instant now) const;
   Instant last_arrival() const { return last_arrival_; }
   /// After a pause of the scheduler, workers may have given up on it. They will be back.
   void expect_rejoining(Instant now);

@@ -94,6 +94,22 @@ TEST_F(Preserving, HoldsUpNoReaderOfTheLogAndSaysThatItGoesOn) {
   EXPECT_TRUE(world_.ask(call::Count{}).is_storing);
 }
 
+TEST_F(Preserving, ANewSchedulerLetsNobodyLeaveBeforeItHasHeardOfTheCopies) {
+  replace_scheduler();
+  world_.pass(300ms);
+  EXPECT_TRUE(world_.ask(call::Count{1}).is_storing);
+  rejoin();
+  for (int tick = 0; tick < 100 && world_.ask(call::Count{1}).is_storing; ++tick) world_.pass(kTick);
+  EXPECT_EQ(durable(), 1);
+  EXPECT_FALSE(world_.ask(call::Count{1}).is_storing);
+}
+
+TEST_F(Preserving, KeepsNobodyForHoldersThatStayAway) {
+  replace_scheduler();
+  world_.pass(3s);
+  EXPECT_FALSE(world_.ask(call::Count{1}).is_storing);
+}
+
 TEST_F(Preserving, EndsWhenTheRunIsDeleted) {
   world_.store_full = true;
   cancel();

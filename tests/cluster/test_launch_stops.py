@@ -1,0 +1,114 @@
+"""An orderly stop of all machines keeps running runs' latest checkpoints, and waits for nothing else."""
+
+import contextlib
+import subprocess
+import sys
+import time
+
+import pytest
+from launch_support import API_PORT, admin_login, eventually, kill, machines, paused, start
+from testbed import Cluster, isolated, run, wait_until, why_no_namespaces
+
+import loomsplit as ls
+
+PROMPT_SECONDS = 15  # Less than a process waits for a scheduler that says nothing.
+
+
+def churn(seed):
+    return ls.fori_loop(0, 2**40, lambda _, x: 3.9 * x * (1 - x), ls.arange(4_000_000) * 1e-7 + seed, name="churn")
+
+
+def login(root, everyone):
+    return ls.connect(**admin_login(root, f"{everyone[0].host}:{API_PORT}"))
+
+
+def children(machine, word):
+    return [child for child in machine.children() if word in (child.name(), *child.cmdline())]
+
+
+def tell_to_stop(*group):
+    for machine in group:
+        machine.process.terminate()
+
+
+def await_ends(*group, seconds=60):
+    deadline = time.monotonic() + seconds
+    assert [machine.process.wait(deadline - time.monotonic()) for machine in group] == [0] * len(group)
+
+
+def reach_a_quick_checkpoint(client):
+    job = client.submit(ls.trace(churn, seed=0.1), {"seed": 0.1}, workers=4, checkpoint_every=1)
+    (latest,) = eventually(lambda: [each for each in job.status()["checkpoints"][-1:] if not each["durable"]])
+    return job, latest["iteration"]
+
+
+@contextlib.contextmanager
+def keeps_its_checkpoint(root, coordinators=1, storage=0):
+    """Yields the machines when a run's latest checkpoint is a quick one. Those that are left running are killed."""
+    with machines(root, coordinators, workers=2, storage=storage) as everyone:
+        start(*everyone)
+        eventually(lambda: everyone[0].health()["workers"] == 4)
+        job, latest = reach_a_quick_checkpoint(login(root, everyone))
+        yield everyone
+        kill(*everyone)
+        start(*everyone[:coordinators], *everyone[coordinators + 2 :])
+        eventually(everyone[0].health)
+        assert login(root, everyone).run(job.id).state("churn").iteration >= latest
+
+
+def test_storage_nodes_stay_until_the_checkpoints_are_stored(tmp_path):
+    with keeps_its_checkpoint(tmp_path, storage=2) as everyone:
+        tell_to_stop(*everyone)
+        await_ends(*everyone)
+
+
+def test_storage_nodes_that_go_first_have_the_checkpoints_stored(tmp_path):
+    with keeps_its_checkpoint(tmp_path, storage=2) as everyone:
+        tell_to_stop(*everyone[3:])
+        await_ends(*everyone[3:])
+
+
+def test_a_coordinator_stays_through_a_pause_of_etcd(tmp_path):
+    with keeps_its_checkpoint(tmp_path) as everyone:
+        with paused(children(everyone[0], "etcd")):
+            tell_to_stop(*everyone)
+            time.sleep(3)
+            assert children(everyone[0], "coordinator")
+        await_ends(*everyone)
+
+
+def test_workers_wait_for_a_scheduler_that_they_have_lost(tmp_path):
+    with keeps_its_checkpoint(tmp_path) as (coordinator, *workers):
+        with paused(children(coordinator, "coordinator")):
+            tell_to_stop(*workers)
+            for machine in workers:
+                eventually(lambda: "lost the scheduler" in (machine.data / "logs/worker-0.log").read_text())
+            time.sleep(0.5)
+        await_ends(*workers)
+
+
+def stop_on_a_slow_link(root):
+    cluster = Cluster(root, [2, 2])
+    job, latest = reach_a_quick_checkpoint(cluster.admin)
+    for port in "port1", "port2", "port3":  # Towards the coordinators.
+        run("tc", "qdisc", "add", "dev", port, "root", "tbf", "rate", "40mbit", "burst", "64kb", "latency", "2s")
+    tell_to_stop(*cluster.machines)
+    await_ends(*cluster.machines)
+    start(*cluster.coordinators)
+    assert wait_until(lambda: job.state("churn"), 60).iteration >= latest
+
+
+def test_a_coordinator_stays_while_checkpoints_fill_its_link(tmp_path):
+    if reason := why_no_namespaces():
+        pytest.skip(reason)
+    script = f"import pathlib, {__name__}; {__name__}.stop_on_a_slow_link(pathlib.Path({str(tmp_path)!r}))"
+    subprocess.run(isolated("env", f"PYTHONPATH={':'.join(sys.path)}", sys.executable, "-c", script), check=True)
+
+
+def test_an_idle_cluster_waits_for_no_machine_that_has_gone(tmp_path):
+    with machines(tmp_path, 3, storage=2) as everyone:
+        start(*everyone)
+        eventually(lambda: not everyone[0].health().get("warnings"))
+        for machine in everyone[-1:] + everyone[:-1]:
+            tell_to_stop(machine)
+            await_ends(machine, seconds=PROMPT_SECONDS)

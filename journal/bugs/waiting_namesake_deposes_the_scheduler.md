@@ -5,4 +5,6 @@
 - **Cause.** Workers that [wait for their name](second_machine_of_one_name.md) call the other coordinators, which report them as cut off, under the ids of the workers that serve.
 - **Fix.** The scheduler ignores such reports about a machine that is in touch, and whose namesake it has just turned away.
 - **Test.** `Handover.WorkersThatWaitForTheirNamesakeAreNotCutOff`.
-- **Left.** After an election, whichever of the two calls first has the name. That costs the other's runs an attempt. Expected to fail: `test_a_waiting_namesake_takes_the_name_at_an_election`.
+- **Incomplete at first.** After an election, whichever of the two called first had the name, which cost the other's runs an attempt. A worker that is turned away is now told why, and says so in its greetings until it joins.
+  A new scheduler admits no such worker in its first second. So a waiting machine joins that much later if the other has gone, and still takes the name of one that is over a second late.
+  Tests: `test_a_waiting_namesake_takes_no_name_at_an_election`, `Handover.AMachineThatWaitedGetsItsNameFromANewSchedulerOnlyIfTheOtherStaysAway`.

@@ -47,11 +47,12 @@ struct Hello {
   store::Digest shelf_secret{};  ///< Random for each process. See passes.h.
   uint64_t supervisor = 0;       ///< Random for each start of its machine. It tells two machines of one name apart.
   std::vector<AttemptClaim> claims;
+  bool waits_for_name = false;  ///< It has heard `NameTaken` since it last joined.
 
   /// The first two are the same in every build.
   void serialize(auto& archive) {
     archive(build, id, incarnation, machine, pid, address, memory_bytes, local_domain, place, speed, shelf, holder,
-            shelf_secret, supervisor, claims);
+            shelf_secret, supervisor, claims, waits_for_name);
   }
 };
 

@@ -220,8 +220,13 @@ struct LeaveAnswer {
   void serialize(auto& archive) { archive(is_needed); }
 };
 
-using ToWorker =
-    std::variant<Welcome, SchedulerHeartbeat, StartAttempt, EndAttempt, CheckpointSettled, FailureFound, LinkProbe,
-                 CheckpointsWanted, SpreadCopy, DropCopy, Adopt, LogSaved, LogHeard, TimeRoutes, CallRoll, LeaveAnswer>;
+/// In place of a `Welcome`, while another machine of the worker's name serves.
+struct NameTaken {
+  void serialize(auto&) {}
+};
+
+using ToWorker = std::variant<Welcome, SchedulerHeartbeat, StartAttempt, EndAttempt, CheckpointSettled, FailureFound,
+                              LinkProbe, CheckpointsWanted, SpreadCopy, DropCopy, Adopt, LogSaved, LogHeard, TimeRoutes,
+                              CallRoll, LeaveAnswer, NameTaken>;
 
 }  // namespace loomsplit::protocol

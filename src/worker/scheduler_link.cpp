@@ -88,6 +88,7 @@ void SchedulerLink::call(size_t index, Instant now) {
   coordinator.channel = host_.call(index);
   protocol::Hello hello = hello_;
   hello.claims = handlers_.claims();
+  hello.waits_for_name = waits_for_name_;
   coordinator.channel->send(std::move(hello));
 }
 
@@ -99,6 +100,7 @@ void SchedulerLink::receive(size_t coordinator, protocol::ToWorker message) {
   const std::lock_guard lock(mutex_);
   if (coordinators_[coordinator].closing) return;
   if (const auto* welcome = std::get_if<protocol::Welcome>(&message)) return on_welcome(coordinator, *welcome);
+  if (!scheduler_ && std::holds_alternative<protocol::NameTaken>(message)) waits_for_name_ = true;
   if (coordinator != scheduler_) return;
   silent_periods_ = 0;
   const auto* heartbeat = std::get_if<protocol::SchedulerHeartbeat>(&message);
@@ -128,7 +130,7 @@ void SchedulerLink::on_welcome(size_t index, const protocol::Welcome& welcome) {
   scheduler_ = index;
   epoch_ = welcome.epoch;
   silent_periods_ = periods_alone_ = 0;
-  is_missed_ = false;
+  is_missed_ = waits_for_name_ = false;
   newly_welcomed_ = true;
   handlers_.on_order(welcome, from.channel);
   host_.tick_soon();

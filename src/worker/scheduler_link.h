@@ -68,6 +68,7 @@ class SchedulerLink {
   int64_t silent_periods_ = 0;
   int64_t periods_alone_ = 0;
   bool is_missed_ = false;  ///< By the scheduler, as of its last heartbeat.
+  bool waits_for_name_ = false;
   bool newly_welcomed_ = false;
   double round_trip_us_ = 0;
 };

@@ -51,6 +51,7 @@ class Worker {
   void obey(const protocol::CallRoll& order, const Scheduler& scheduler);
   void obey(const protocol::LeaveAnswer& answer, const Scheduler& /*scheduler*/) { is_needed_ = answer.is_needed; }
   static void obey(const protocol::LinkProbe& order, const Scheduler& scheduler);
+  static void obey(const protocol::NameTaken& /*order*/, const Scheduler& /*scheduler*/) {}
   static void obey(const protocol::SchedulerHeartbeat& /*order*/, const Scheduler& /*scheduler*/) {}
 
   std::shared_ptr<Attempt> find(const protocol::AttemptId& id);

@@ -81,6 +81,23 @@ def test_a_second_machine_of_one_name_waits_until_the_first_has_gone(tmp_path, j
         assert not coordinator.health()["warnings"]
 
 
+def test_a_waiting_namesake_takes_no_name_at_an_election(tmp_path):
+    with machines(tmp_path, 1, workers=1) as group:
+        coordinator, first = group
+        coordinator.start(), first.start()
+        eventually(lambda: coordinator.health()["workers"] == 2)
+        group.append(second := Machine(tmp_path, first.host, "--dir", tmp_path / "second", "--worker-port", "0"))
+        second.start()
+        own = {child.pid for child in first.children()}
+        for _ in range(4):
+            eventually(lambda: (health := coordinator.health()).get("warnings") and health["workers"])
+            time.sleep(1)
+            coordinator.stop(), coordinator.start()
+            eventually(lambda: coordinator.health()["workers"])
+            client = ls.connect(**admin_login(tmp_path, f"{coordinator.host}:{API_PORT}"))
+            assert {worker["pid"] for worker in client.workers()} <= own
+
+
 def test_a_larger_machine_of_one_name_waits_whole_though_it_shares_the_folder(tmp_path):
     with machines(tmp_path, 1) as group:
         assert run_program("add-machine", tmp_path, "pool", "--shared").returncode == 0

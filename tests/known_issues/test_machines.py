@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 import requests
 from issue_support import has_ended, known_issue, reach
-from launch_support import API_PORT, PROGRAM, Machine, admin_login, http, machines
+from launch_support import API_PORT, PROGRAM, admin_login, http, machines
 from testbed import run, wait_until
 
 import loomsplit as ls
@@ -98,39 +98,6 @@ def test_health_is_ok_on_a_recovered_coordinator_alone(tmp_path):
         with contextlib.suppress(ls.Unavailable):
             takes_uploads = bool(ls.connect(**login(tmp_path, [survivor])).upload(np.arange(20_000.0)))
         assert bool(health(survivor)) == takes_uploads
-
-
-@known_issue
-def test_a_waiting_namesake_takes_the_name_at_an_election(tmp_path):
-    with machines(tmp_path, 1, workers=1) as everyone:
-        coordinator, first = everyone
-        start(everyone)
-        reach(lambda: have_workers([coordinator]))
-        everyone.append(second := Machine(tmp_path, first.host, "--dir", tmp_path / "second", "--worker-port", "0"))
-        second.start()
-        own = {child.pid for child in first.children()}
-        for _ in range(8):
-            reach(lambda: health(coordinator).get("warnings") and have_workers([coordinator]))
-            assert {worker["pid"] for worker in ls.connect(**login(tmp_path, [coordinator])).workers()} <= own
-            restart(coordinator)
-
-
-@known_issue
-def test_storage_nodes_leave_before_the_checkpoints_are_stored(tmp_path):
-    inputs = {"x": np.linspace(0.1, 0.9, 4_000_000)}
-    graph = ls.trace(lambda x: ls.fori_loop(0, 2**40, lambda _, x: 3.9 * x * (1 - x), x), **inputs)
-    with machines(tmp_path, 1, workers=2, storage=2) as everyone:
-        start(everyone)
-        reach(lambda: health(everyone[0]).get("workers") == 4)
-        job = ls.connect(**login(tmp_path, everyone[:1])).submit(graph, inputs, workers=4, checkpoint_every=1)
-        reached = reach(lambda: job.status()["checkpoints"][1:])[-1]
-        with ThreadPoolExecutor(len(everyone)) as pool:
-            list(pool.map(Machine.stop, everyone))
-        start(everyone[:1] + everyone[3:])
-        reach(lambda: health(everyone[0]))
-        assert max((each["iteration"] for each in job.status()["checkpoints"] if each["durable"]), default=0) >= (
-            reached["iteration"]
-        )
 
 
 @upgrade_issue

@@ -18,6 +18,10 @@ Setback failure_of(const Worker& worker, std::string cause) {
   return setback;
 }
 
+/// For the machines that had them under the last scheduler, which call five times a second. If this were longer,
+/// `Handover` would take those that wait for cut off.
+constexpr Duration kNamesKeptFor = std::chrono::seconds(1);
+
 /// From the failures that runs met under earlier schedulers.
 void recall_faults(Context& context) {
   constexpr double kRecentSeconds = 3600;
@@ -134,8 +138,10 @@ void Scheduler::join(ChannelId channel, protocol::Hello hello) {
     if (other.hello.machine != hello.machine || other.hello.supervisor == hello.supervisor) continue;
     if (!other.connected() || other.suspect(context_.now())) continue;
     other.namesake_heard = context_.now();
+    context_.host.send(channel, protocol::NameTaken{});
     return context_.host.disconnect(channel);
   }
+  if (hello.waits_for_name && context_.now() - began_ < kNamesKeptFor) return context_.host.disconnect(channel);
   if (Worker* old = context_.pool.find(hello.id); old != nullptr && old->connected()) {
     const bool is_same = old->mark == mark_of(hello);
     // Two that share a name would keep throwing each other out. One that has restarted calls again.

@@ -107,6 +107,7 @@ class Scheduler {
   const std::set<RunId> fatal_runs_;
   Context context_;
   const uint64_t epoch_;
+  const Instant began_ = context_.now();
   Admission admission_;
   RouteTimer route_timer_{context_.pool, context_.host, term_};
   LogTurns log_turns_;

@@ -24,5 +24,16 @@ TEST(Handover, WorkersThatWaitForTheirNamesakeAreNotCutOff) {
   }
 }
 
+TEST(Handover, AMachineThatWaitedGetsItsNameFromANewSchedulerOnlyIfTheOtherStaysAway) {
+  World world(1);
+  world.workers[0].hello.waits_for_name = true;
+  world.replace_scheduler();
+  world.join(0);
+  EXPECT_EQ(world.ask(call::Count{}).connected, 0);
+  world.pass(1s);
+  world.join(0);
+  EXPECT_EQ(world.ask(call::Count{}).connected, 1);
+}
+
 }  // namespace
 }  // namespace loomsplit::coordinator

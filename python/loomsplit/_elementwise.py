@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 
+import numpy as np
 import numpy.typing as npt
 
 from ._array import (
@@ -134,7 +135,13 @@ def isfinite(x: ArrayLike) -> Array:
 
 def clip(x: ArrayLike, min: "ArrayLike | None" = None, max: "ArrayLike | None" = None) -> Array:
     """Where the bounds cross, `max` wins."""
-    result, *bounds = promoted([asarray(x), *(bound for bound in (min, max) if bound is not None)])
+    array, (min, max) = asarray(x), (None if bound is None else operand(bound) for bound in (min, max))
+    dtype = common_dtype([array, *(bound for bound in (min, max) if bound is not None)])
+    if dtype.kind in "iu":  # As in NumPy, a Python integer that bounds nothing may be out of range.
+        limits = np.iinfo(dtype.name)
+        min = limits.min if type(min) is int and min < limits.min else min
+        max = limits.max if type(max) is int and max > limits.max else max
+    result, *bounds = promoted([array, *(bound for bound in (min, max) if bound is not None)])
     if min is not None:
         result = maximum(result, bounds[0])
     return result if max is None else minimum(result, bounds[-1])

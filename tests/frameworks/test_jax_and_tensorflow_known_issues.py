@@ -79,3 +79,8 @@ def test_a_cache_in_a_closure_that_grows_fails_the_run():
 def test_tensorflow_operations_of_listed_kinds_are_refused(fn):
     found, wanted = from_tensorflow(lambda x: fn(x), x=np.float32([[1, 2], [3, 5]]))
     np.testing.assert_allclose(found["00"], wanted["00"], atol=1e-5)
+
+
+def test_a_ref_that_is_closed_over_is_refused():
+    table, x = jax.new_ref(jnp.ones(2)), np.float32([1, 2])
+    assert ls.run_local(ls.from_jax(lambda x: table[...] * x, x=x), {"x": x}).tolist() == [1, 2]

@@ -227,6 +227,13 @@ def test_prints_become_logs():
     assert logs == [("print1", 3), ("step", 0), ("r", 1), ("step", 1), ("r", 0.5)]
 
 
+def test_a_prints_colours_are_no_part_of_its_name():
+    logs = []
+    graph = ls.from_jax(lambda x: jax.debug.print("\033[1;31mloss\033[0m\a: {}", x) or x, x=1.0)
+    ls.run_local(graph, {"x": 1.0}, on_log=lambda name, *_: logs.append(name))
+    assert logs == ["loss"]
+
+
 def test_bad_arguments():
     with pytest.raises(ls.InvalidType, match="inputs need names"):
         ls.from_jax(jnp.sin, normal(2))

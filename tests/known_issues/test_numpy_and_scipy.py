@@ -60,3 +60,11 @@ def test_state_lacks_a_transpose_whose_indices_are_computed():
         job.cancel()
         job.wait()
         assert np.array_equal(job.state("steps").value, [1, 3, 2, 4])
+
+
+@known_issue
+def test_complex_numbers_have_no_multiply_at_indices():
+    z, found = np.array([1j, 2]), None
+    with contextlib.suppress(ls.Invalid):
+        found = ls.run_local(ls.trace(lambda z: z.at[[0, 1]].multiply(2), z=z), {"z": z}).tolist()
+    assert found == [2j, 4]

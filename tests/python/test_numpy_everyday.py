@@ -76,3 +76,20 @@ def test_unravelling_an_index_out_of_range():
 def test_a_mistake_gets_advice_and_the_users_line(mistake, advice):
     with pytest.raises(ls.Invalid, match=rf"{advice}.*\(at test_numpy_everyday.py:{mistake.__code__.co_firstlineno}\)"):
         run(mistake, np.ones(3))
+
+
+@pytest.mark.parametrize("shape, counts", [
+    ((2, 3, 1, 2, 2), 2), ((2, 3), (2, 1, 2, 3, 2)), ((2,) * 8, (2, 1) * 4), ((2, 3, 1, 2, 2), (2, 0, 1)),
+])
+def test_tile_takes_many_axes(shape, counts):
+    x = np.arange(np.prod(shape)).reshape(shape)
+    got = ls.run_local(ls.trace(lambda x: np.tile(x, counts), x=x), {"x": x})
+    np.testing.assert_array_equal(got, np.tile(x, counts), strict=True)
+
+
+def test_a_bound_of_clip_may_be_out_of_range_if_it_bounds_nothing():
+    x = np.uint8([0, 7, 255])
+    got = ls.run_local(ls.trace(lambda x: [np.clip(x, 1, 300), np.clip(x, -5, 9)], x=x), {"x": x})
+    np.testing.assert_array_equal(np.stack(got), np.uint8([[1, 7, 255], [0, 7, 9]]), strict=True)
+    with pytest.raises(ls.Invalid, match="out of range"):
+        ls.trace(lambda x: np.clip(x, 300, 400), x=x)

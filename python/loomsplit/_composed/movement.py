@@ -48,6 +48,11 @@ def swapaxes(x: ArrayLike, axis1: int, axis2: int) -> Array:
 def tile(x: ArrayLike, reps: Ints) -> Array:
     array, counts = asarray(x), integers(reps, "a number of repeats")
     shape, counts = (1,) * (len(counts) - array.ndim) + array.shape, (1,) * (array.ndim - len(counts)) + counts
+    if len(shape) > 4:  # Twice as many axes would pass the limit.
+        for axis, count in enumerate(counts):
+            rows = tile(reshape(array, (math.prod(shape[:axis]), math.prod(shape[axis:]))), count)
+            array = reshape(rows, shape := (*shape[:axis], count * shape[axis], *shape[axis + 1:]))
+        return array.copy()
     spaced = reshape(array, [n for size in shape for n in (1, size)])
     copies = broadcast_to(spaced, [n for pair in zip(counts, shape) for n in pair])
     return reshape(copies, [count * size for count, size in zip(counts, shape)]).copy()

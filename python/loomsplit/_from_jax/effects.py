@@ -1,6 +1,7 @@
 """Callbacks that Loomsplit has its own form of: printing becomes `ls.log`, and a raised error `ls.check`."""
 
 import inspect
+import re
 import string
 from collections.abc import Sequence
 from typing import Any, NamedTuple
@@ -12,13 +13,18 @@ from .._array import Array
 from .calls import opened
 
 
+def _plain(text: str) -> str:
+    """Without a terminal's colours and other control characters, which no name or message may hold."""
+    return " ".join(re.sub(r"[\x00-\x1f\x7f-\x9f]", " ", re.sub(r"\x1b\[[0-9;]*[A-Za-z]", "", text)).split())
+
+
 def log(*arrays: Array, fmt: str, in_tree: Any, static_args: Sequence[tuple[int, Any]], **_: Any) -> list[Array]:
     """`debug.print`. A value is named by its keyword, or else by the text before it."""
     static, remaining = dict(static_args), iter(arrays)
     args, kwargs = in_tree.unflatten([None if i in static else next(remaining) for i in range(in_tree.num_leaves)])
     fields = [(text, field) for text, field, _, _ in string.Formatter().parse(fmt) if field is not None]
     by_position = [(text, field) for text, field in fields if not field[:1].isidentifier()]
-    labels = {field or str(i): " ".join(text.split()).strip(" ,;:=") for i, (text, field) in enumerate(by_position)}
+    labels = {field or str(i): _plain(text).strip(" ,;:=") for i, (text, field) in enumerate(by_position)}
     named = [(labels.get(str(i)) or f"print{i}", value) for i, value in enumerate(args)]
     for name, value in (*named, *kwargs.items()):
         for path, leaf in jax.tree.leaves_with_path(value):
@@ -44,7 +50,7 @@ def failure_in(arm: Any) -> Failure | None:
 
 def fail_if(happened: Array, index: Array, messages: Sequence[str]) -> Array:
     def check(i: int, holds: Array) -> None:
-        ls.check(holds, " ".join(messages[i].split()) or "error_if failed")
+        ls.check(holds, _plain(messages[i]) or "error_if failed")
 
     def pick() -> None:
         for i in range(len(messages)):

@@ -14,8 +14,8 @@ from ._array import Array, asarray, from_node, node_of
 from ._dtypes import CODES, DTYPES, PYTHON_SCALARS, ArrayType, NDArray, as_buffer
 from ._inputs import Matrices, argument_type, as_input, flat_inputs, map_arguments, type_of
 from ._outputs import (
-    STRUCTURE, describe_records, expect_like_arguments, expect_traced_records, expect_weak_inputs, flat_outputs,
-    identity_without_fingerprints, nested_outputs, noted_usage,
+    STRUCTURE, describe_records, expect_like_arguments, expect_no_overrides, expect_traced_records, expect_weak_inputs,
+    flat_outputs, identity_without_fingerprints, nested_outputs, noted_usage, order_marks,
 )
 from ._scipy import is_scipy_sparse
 from ._sparse.argument import SparseArgument
@@ -151,8 +151,9 @@ def trace(fn: Callable[..., Any], /, *unnamed: NoReturn, **arrays: Any) -> Graph
     """
     if unnamed:
         raise InvalidType("inputs need names: write ls.trace(fn, x=x), or ls.trace(fn, **inputs)")
-    records = describe_records(arrays)
-    return trace_flat(lambda **symbols: flat_outputs(fn(**symbols), current_trace().classes, records=records), arrays)
+    expect_no_overrides(arrays)
+    marks, records = order_marks(arrays), describe_records(arrays)
+    return trace_flat(lambda **symbols: flat_outputs(fn(**symbols), current_trace().classes, marks, records), arrays)
 
 
 def trace_flat(fn: Callable[..., Mapping[str, Any]], arguments: Mapping[str, Any]) -> Graph:

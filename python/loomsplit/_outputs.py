@@ -132,9 +132,23 @@ def record_classes(arguments: Mapping[str, Any], is_import: bool = True) -> dict
 
 def argument_marks(arguments: Mapping[str, Any], usage: Usage | None) -> dict[str, str]:
     """By path, fingerprints of what JAX counts as static in a nest: records' classes, and `OrderedDict`s' orders."""
+    classes = {name: fingerprint(kind, usage).hex() for name, kind in record_classes(arguments).items()}
+    return order_marks(arguments, usage) | classes
+
+
+def order_marks(arguments: Mapping[str, Any], usage: Usage | None = None) -> dict[str, str]:
     ordered = {name: x for name, x in _containers("", dict(arguments)) if isinstance(x, collections.OrderedDict)}
-    static = {name: list(map(plain_key, x)) for name, x in ordered.items()} | record_classes(arguments)
-    return {name: fingerprint(part, usage).hex() for name, part in static.items()}
+    return {name: fingerprint(list(map(plain_key, x)), usage).hex() for name, x in ordered.items()}
+
+
+def expect_no_overrides(arguments: Mapping[str, Any]) -> None:
+    """A traced function gets a tuple or list without its instance's attributes, and so would read the class's."""
+    for name, nest in _containers("", dict(arguments), is_import=False):
+        for key, own in getattr(nest, "__dict__", {}).items() if isinstance(nest, tuple | list) else ():
+            usual = getattr(type(nest), key, own)
+            if usual is own or isinstance(usual, functools.cached_property) or fingerprint(usual) == fingerprint(own):
+                continue
+            raise InvalidType(f"the input {name!r} overrides its class's {key!r}; make that a field of a dataclass")
 
 
 def describe_records(arguments: Mapping[str, Any]) -> dict[str, dict[str, str]]:
@@ -155,7 +169,8 @@ def _is_traced_class(kind: type, traced: Mapping[str, str]) -> bool:
 
 def expect_traced_records(structure: bytes, arguments: Mapping[str, Any]) -> None:
     """The graph has what the traced record's methods did. A plain dict may stand for it."""
-    traced = _noted(structure, _RECORDS)
+    if traced := _noted(structure, _RECORDS):
+        expect_no_overrides(arguments)
     for name, kind in record_classes(arguments, is_import=False).items() if traced else ():
         with _read_as_structure():
             if name not in traced or _is_traced_class(kind, traced[name]):
@@ -198,14 +213,14 @@ def expect_like_arguments(structure: bytes, arguments: Mapping[str, Any], usage:
     imported = _noted(structure, "arguments")
     for name, mark in argument_marks(arguments, usage).items() if imported else ():
         if mark not in str(imported.get(name, mark)).split():
-            raise InvalidType(f"the input {name!r} has another class or order than the one that was imported")
+            raise InvalidType(f"the input {name!r} has another class or order than the one that the graph was made for")
 
 
 def flat_outputs(
     result: Any, classes: Classes, marks: Mapping[str, str] | None = None, records: Mapping[str, Any] | None = None,
     usage: Usage | None = None,
 ) -> dict[str, Any]:
-    """The outputs by name. `marks` are those of an import's arguments, and `records` those of a traced function's."""
+    """The outputs by name. `marks` are those of the arguments, and `records` those of a traced function's."""
     if result is None:
         raise InvalidType("a traced function must return an array, a dict of outputs or another nest, not None")
     outputs, structure = describe_nest(result, classes, lambda nest: nest is not result and is_list_of_numbers(nest))

@@ -349,3 +349,26 @@ def test_a_record_without_fields_is_found_by_its_name():
     """As by a process that hasn't traced it."""
     structure = {"kind": "namedtuple", "items": [], "module": __name__, "class": "Empty"}
     assert type(restore_nest(structure, {}, Classes())) is Empty
+
+
+def test_an_ordered_dict_must_have_the_traced_order():
+    layers = collections.OrderedDict(first=np.ones(1), second=np.zeros(1))
+    graph = reloaded(ls.trace(lambda p: np.concatenate(list(p.values())), p=layers))
+    for same in (layers, dict(layers)):
+        assert ls.run_local(graph, {"p": same}).tolist() == [1, 0]
+    with pytest.raises(ls.Invalid, match="another class or order"):
+        ls.run_local(graph, {"p": collections.OrderedDict(reversed(layers.items()))})
+
+
+def test_a_tuple_may_not_override_its_classs_attribute():
+    class Fields(collections.namedtuple("Fields", "u")):
+        dt = 0.1
+
+    plain, own = Fields(np.ones(1)), Fields(np.ones(1))
+    plain.dt, plain.note, own.dt = float("0.1"), "unread", 0.5
+    graph = ls.trace(lambda p: p.u * p.dt, p=plain)
+    assert ls.run_local(graph, {"p": plain}) == 0.1
+    with pytest.raises(ls.Invalid, match="overrides its class's 'dt'"):
+        ls.run_local(graph, {"p": own})
+    with pytest.raises(ls.Invalid, match="overrides its class's 'dt'"):
+        ls.trace(lambda p: p.u * p.dt, p=own)

@@ -87,8 +87,9 @@ class Relay {
     while (!stop.stop_requested() && !(near = net::accept_from(listener_))) std::this_thread::sleep_for(1ms);
     const Descriptor far = net::start_connecting(net::resolve(target_, kPatience));
     for (; !stop.stop_requested(); std::this_thread::sleep_for(1ms)) {
-      pass(near, far, forward_bytes);
+      // In this order, an answer always waits for the next turn.
       pass(far, near, backward_bytes);
+      pass(near, far, forward_bytes);
     }
   }
 

@@ -14,3 +14,7 @@ The simulator takes the trips of the compiler's own loops from the expanded grap
 So it went on saying that no coordinator had checked it. It now keeps the refusal (`AdmittedNode.SaysWhyItIsRefusedThoughItsStoreWasJustMade`).
 
 **A stop came before the record.** `test_a_cluster_that_is_closed_stores_the_checkpoint_of_a_running_run` failed 15 times in 120 on busy cores, and 0 in 120 once stopping processes [waited for the record](orderly_stop_loses_last_checkpoint.md).
+
+**The thread sanitizer reported a race in spdlog.** Two threads of `Session.WaitsForAnUploadThatHoldsUpItsProbes` were the first to log. The library guards the making of its logger, but isn't instrumented. Unit tests now make it before any thread starts.
+
+**A relay passed a ping and its answer in one turn.** `Relayed.MeasuresTheRoundTripOfThePathThatPacketsTake` measured 371 µs on busy cores, where it expects over 500. The relay now passes answers first, so each waits out its pause of 1 ms. The limit is unchanged.

@@ -8,3 +8,5 @@
 - **Incomplete at first.** After an election, whichever of the two called first had the name, which cost the other's runs an attempt. A worker that is turned away is now told why, and says so in its greetings until it joins.
   A new scheduler admits no such worker in its first second. So a waiting machine joins that much later if the other has gone, and still takes the name of one that is over a second late.
   Tests: `test_a_waiting_namesake_takes_no_name_at_an_election`, `Handover.AMachineThatWaitedGetsItsNameFromANewSchedulerOnlyIfTheOtherStaysAway`.
+- **Still open,** from another tester (a model). Script: namesake_takes_the_name_after_a_pause.py. After a lone coordinator's pause of 4.5 s the waiting machine can still take the name.
+  No fix was tried. Expected to fail: `test_a_waiting_namesake_takes_the_name_after_a_pause`.

@@ -4,7 +4,7 @@ Here they are plain arrays, as with SciPy's array classes. A use that means some
 refused, so an array remembers what it would be through the operations that keep its shape.
 
 A program that uses a row as SciPy allows only for a vector, as in `A @ row`, has no value there. So from then on, rows
-are plain vectors.
+are plain vectors. That can be mistaken, so a `*` that would multiply matrices is still refused.
 """
 
 from __future__ import annotations
@@ -185,8 +185,7 @@ def _has_no_product(op: str, symbol: str, sides: Sequence[Array]) -> bool:
 
 def inherit(result: Array, op: str, operands: Sequence[Array], attrs: Sequence[int]) -> None:
     """For an operation of which some operand would be an `np.matrix`."""
-    if not (kinds := set(map(kind_of_matrix, operands)) - {None}):
-        return
+    kinds = {x.as_matrix for x in operands} - {None}
     if op in _REDUCTIONS and AsMatrix.WHOLE in kinds and result.ndim == 1:
         result.as_matrix = AsMatrix.COLUMN if attrs[0] == 1 else AsMatrix.ROW
     if op not in _BROADCASTING and [x.shape for x in operands] != [result.shape]:
@@ -194,7 +193,8 @@ def inherit(result: Array, op: str, operands: Sequence[Array], attrs: Sequence[i
     symbol, sides = user_operator().rstrip("="), [x for x in operands if x.shape]
     if kinds == {AsMatrix.ROW} and _has_no_product(op, symbol, sides):
         current_trace().rows_are_vectors = True
-        return
+        if result.ndim > 1:
+            return
     is_outer = len(sides) == 2 and sides[0].shape[1:] == (1,) and sides[1].as_matrix is AsMatrix.ROW
     is_product = symbol == "*" and len(sides) > 1 and (result.ndim > 1 or len(kinds) > 1) and not is_outer
     if is_product or (symbol == "**" and AsMatrix.WHOLE in kinds):

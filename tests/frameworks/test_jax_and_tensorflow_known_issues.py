@@ -92,3 +92,29 @@ def test_a_table_has_an_arrays_methods():
     with contextlib.suppress(ls.Invalid):
         found = ls.run_local(ls.trace(lambda p: p - p.mean(), p=table), {"p": table})
         np.testing.assert_allclose(found, table - table.mean())
+
+
+@jax.tree_util.register_pytree_node_class
+class Layers(list):
+    def tree_flatten(self):
+        return list(self), None
+
+    @classmethod
+    def tree_unflatten(cls, _, parts):
+        return cls(parts)
+
+
+def test_a_registered_list_of_modules_is_refused():
+    inputs = {"layers": Layers([eqx.nn.Dropout(0.1, inference=True)]), "x": np.ones(3, "f4")}
+    assert ls.run_local(ls.from_jax(lambda layers, x: layers[0](x), **inputs), inputs).tolist() == [1, 1, 1]
+
+
+class Amplified(eqx.Module):
+    gain: jax.Array
+    maker: type = eqx.field(static=True)
+
+
+def test_a_static_class_that_is_never_called_fails_the_run_once_its_globals_change(monkeypatch):
+    graph = ls.from_jax(lambda model: model.gain, model=Amplified(jnp.float32(2), Amplifier))
+    monkeypatch.setitem(globals(), "GAIN", 3.0)
+    assert ls.run_local(graph, {"model": Amplified(jnp.float32(3), Amplifier)}) == 3

@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 import requests
 from issue_support import has_ended, known_issue, reach
-from launch_support import API_PORT, PROGRAM, admin_login, http, machines
+from launch_support import API_PORT, PROGRAM, Machine, admin_login, http, machines, paused
 from testbed import run, wait_until
 
 import loomsplit as ls
@@ -46,6 +46,23 @@ def restart(machine, program=PROGRAM):
 
 def have_workers(coordinators):
     return all(health(machine).get("workers") for machine in coordinators)
+
+
+@known_issue
+def test_a_waiting_namesake_takes_the_name_after_a_pause(tmp_path):
+    with machines(tmp_path, 1, workers=1) as group:
+        coordinator, first = group
+        start(group)
+        reach(lambda: health(coordinator).get("workers") == 2)
+        group.append(second := Machine(tmp_path, first.host, "--dir", tmp_path / "second", "--worker-port", "0"))
+        second.start()
+        own = {child.pid for child in first.children()}
+        for _ in range(4):
+            reach(lambda: health(coordinator).get("warnings"))
+            with paused(coordinator.children()):
+                time.sleep(4.5)
+            time.sleep(3)
+            assert {worker["pid"] for worker in ls.connect(**login(tmp_path, [coordinator])).workers()} <= own
 
 
 @known_issue

@@ -155,6 +155,23 @@ def test_a_column_times_a_row_is_refused_even_where_rows_are_vectors():
     assert not outcome("A @ A.sum(0) + A.sum(1) @ A.sum(1).T")
 
 
+@pytest.mark.parametrize("step", ["np.where(s > 0, s, 1) ** -0.5", "np.take(s, 0, axis=0)", "s[np.argmin(x)]"])
+def test_a_row_times_a_matrix_is_refused_even_where_rows_are_vectors(step):
+    def program(A, D, x):
+        s = A.sum(0)
+        return eval(step, {"np": np, "s": s, "x": x}).sum() + (2 * s) * D
+
+    with pytest.raises(ls.Invalid, match="multiplies matrices"):
+        run(program, sp.csr_matrix(DENSE), ARRAYS["D"], ARRAYS["x"])
+
+
+def test_a_product_takes_inputs_with_long_names():
+    a, b = "a" * 130, "b" * 130
+    inputs = {a: sp.csr_array(DENSE), b: ARRAYS["x"]}
+    graph = ls.trace(lambda **named: named[a] @ named[b], **inputs)
+    np.testing.assert_array_equal(ls.run_local(graph, inputs), DENSE @ ARRAYS["x"])
+
+
 def test_such_results_serve_the_library_as_any_array_does():
     def fn(A, D):
         s, M = abs(A).sum(1), A + D

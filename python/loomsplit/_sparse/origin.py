@@ -5,6 +5,7 @@ loses, such as the format, the graph has a note on it, and a matrix that doesn't
 See docs/contributors/graph-format.md. src/arrays/inputs.cpp holds files to the same notes.
 """
 
+import hashlib
 import itertools
 import sys
 from collections.abc import Callable, Container, Iterable, Mapping
@@ -29,7 +30,8 @@ _TRAITS = {
 
 
 def product_note(factor: str, is_transposed: bool, is_left: bool) -> str:
-    return f"{'T.' * is_transposed}{'after' if is_left else 'times'}.{factor}"
+    digest = hashlib.sha256(factor.encode()).hexdigest()[:8]  # Two whole names may be too long for one.
+    return f"{'T.' * is_transposed}{'after' if is_left else 'times'}.{digest}"
 
 
 def note_name(matrix: str, note: str) -> str:

@@ -9,4 +9,4 @@
   A new scheduler admits no such worker in its first second. So a waiting machine joins that much later if the other has gone, and still takes the name of one that is over a second late.
   Tests: `test_a_waiting_namesake_takes_no_name_at_an_election`, `Handover.AMachineThatWaitedGetsItsNameFromANewSchedulerOnlyIfTheOtherStaysAway`.
 - **Still open,** from another tester (a model). Script: namesake_takes_the_name_after_a_pause.py. After a lone coordinator's pause of 4.5 s the waiting machine can still take the name.
-  No fix was tried. Expected to fail: `test_a_waiting_namesake_takes_the_name_after_a_pause`.
+  No fix was tried. The second could start again when a scheduler drops all its workers. It showed in four pauses of five, but two attempts at a test didn't show it, so it has none.

@@ -15,6 +15,7 @@ import numpy as np
 from ._dtypes import PYTHON_SCALARS, NDArray
 from ._fingerprint import Usage, fingerprint, is_equinox
 from ._nest import children, is_record
+from .errors import Invalid
 
 STATIC_SUFFIX = ".__static__"
 _PLAIN = type(None), tuple, list, dict, collections.OrderedDict, collections.defaultdict
@@ -82,8 +83,13 @@ class TreeData(dict[str, Any]):
     """A result's arrays by path."""
 
     def __init__(self, tree: Any) -> None:
-        pairs = sys.modules["jax"].tree_util.tree_leaves_with_path(tree)
-        super().__init__((_name(path), leaf) for path, leaf in pairs if _is_data(leaf, tree))
+        super().__init__()
+        for path, leaf in sys.modules["jax"].tree_util.tree_leaves_with_path(tree):
+            if not _is_data(leaf, tree):
+                continue
+            if _name(path) in self:
+                raise Invalid(f"two outputs are named {_name(path)!r}")
+            self[_name(path)] = leaf
         self.statics = statics_of(tree)
         self.hash = int.from_bytes(fingerprint(self.statics), "little")
         _results[self.hash] = self.statics

@@ -109,3 +109,8 @@ def test_a_traced_function_still_checks_the_records_in_it():
     graph = ls.trace(lambda p: p["s"].value(), p=record(2))
     with pytest.raises(ls.Invalid, match="another class"):
         ls.run_local(graph, {"p": record(3)})
+
+
+def test_results_whose_paths_are_spelled_alike_are_refused():
+    with pytest.raises(ls.Invalid, match="two outputs are named '0.a.b'"):
+        ls.from_jax(lambda x: Params(first={"a": {"b": x}, "a.b": 2 * x}, last=3 * x), x=X)

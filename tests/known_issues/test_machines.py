@@ -10,8 +10,8 @@ from pathlib import Path
 import numpy as np
 import pytest
 import requests
-from issue_support import has_ended, known_issue, reach, ring
-from launch_support import API_PORT, PROGRAM, Machine, admin_login, http, machines, paused
+from issue_support import has_ended, known_issue, reach
+from launch_support import API_PORT, PROGRAM, admin_login, http, machines
 from testbed import run, wait_until
 
 import loomsplit as ls
@@ -46,25 +46,6 @@ def restart(machine, program=PROGRAM):
 
 def have_workers(coordinators):
     return all(health(machine).get("workers") for machine in coordinators)
-
-
-@known_issue
-def test_a_waiting_namesake_takes_the_name_after_a_pause(tmp_path):
-    with machines(tmp_path, 1, workers=2) as group:
-        coordinator, first, other = group
-        start(group)
-        reach(lambda: health(coordinator).get("workers") == 4)
-        client = ls.connect(**login(tmp_path, [coordinator]))
-        client.submit(*ring(4), workers=4)
-        group.append(second := Machine(tmp_path, first.host, "--dir", tmp_path / "second", "--worker-port", "0"))
-        second.start()
-        own = {child.pid for child in first.children() + other.children()}
-        for _ in range(4):
-            reach(lambda: health(coordinator).get("warnings"))
-            with paused(coordinator.children()):
-                time.sleep(4.5)
-            time.sleep(3)
-            assert {worker["pid"] for worker in client.workers()} <= own
 
 
 @known_issue

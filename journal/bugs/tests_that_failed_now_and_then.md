@@ -18,3 +18,6 @@ So it went on saying that no coordinator had checked it. It now keeps the refusa
 **The thread sanitizer reported a race in spdlog.** Two threads of `Session.WaitsForAnUploadThatHoldsUpItsProbes` were the first to log. The library guards the making of its logger, but isn't instrumented. Unit tests now make it before any thread starts.
 
 **A relay passed a ping and its answer in one turn.** `Relayed.MeasuresTheRoundTripOfThePathThatPacketsTake` measured 371 µs on busy cores, where it expects over 500. The relay now passes answers first, so each waits out its pause of 1 ms. The limit is unchanged.
+
+**A tunnel passed a ping after it was told to stall.** `OneConnection.IsReplacedIfItDiedWhileItWasIdle` failed under the thread sanitizer, in about half of 400 runs on crowded cores. The ping ended the link's trial, so the connection hadn't died while idle.
+The tunnel now stalls halfway through the same idle time. The wrong guess was a race between the two ends' dials.

@@ -384,8 +384,9 @@ TEST_F(OneConnection, IsReplacedIfItDiedWhileItWasIdle) {
   ASSERT_EQ(b_->packets.take().second, "hello");
   a_.reset();
   b_.reset();
-  std::this_thread::sleep_for(kTimeout);
-  tunnel_.stalled = 1;
+  std::this_thread::sleep_for(kTimeout / 2);
+  tunnel_.stalled = 1;  // Well ahead, since the tunnel still finishes its turn.
+  std::this_thread::sleep_for(kTimeout / 2);
   begin(kNextAttempt);
   tunnel_.closed = 1;
   EXPECT_EQ(b_->packets.take().second, "hello");

@@ -23,3 +23,5 @@
   | One storage node, under a scheduler of 0.2.0 | 0 | 20 |
 
 - **Left.** A run goes on after most storage nodes have stopped, and its later checkpoints have nowhere to go. It resumes from the latest that it had when they were told to stop.
+- **Still open,** from another tester (a model). Script: stop_in_an_election_loses_a_cancelled_runs_checkpoint.py. Workers that stop during an election lost a cancelled run's checkpoints in 8 tries of 9 if a worker machine had crashed too, and in 2 of 6 if not.
+  The likely cause is that `Run::awaits_holders` heeds only running runs. No fix was tried. Expected to fail: `test_stop_in_an_election_loses_a_cancelled_runs_checkpoint`.

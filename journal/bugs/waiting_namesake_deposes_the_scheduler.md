@@ -10,3 +10,4 @@
   Tests: `test_a_waiting_namesake_takes_no_name_at_an_election`, `Handover.AMachineThatWaitedGetsItsNameFromANewSchedulerOnlyIfTheOtherStaysAway`.
 - **Still open,** from another tester (a model). Script: namesake_takes_the_name_after_a_pause.py. After a lone coordinator's pause of 4.5 s the waiting machine can still take the name.
   No fix was tried. The second could start again when a scheduler drops all its workers. It showed in four pauses of five, but two attempts at a test didn't show it, so it has none.
+- **Its test is weaker** than the expected failure that it replaced, says an independent reviewer (a model): it checks four elections for seven, sleeps 1 s before each, and asserts before the namesake is heard again. That isn't restored.

@@ -452,7 +452,8 @@ def no_hang(history):
             yield f"run {run} never ended: {views[-1]['got']}"
         for start, end in stalls(history, run):
             if end > stall_deadline(history, run, start):
-                yield f"run {run} stood still for {end - start:.1f} s, from {start:.1f}"
+                near = [each["kind"] for each in history.faults if each["start"] <= end and start <= each["end"] + 5]
+                yield f"run {run} stood still for {end - start:.1f} s, from {start:.1f}, near {near}"
 
 
 def explicit_errors(history):

@@ -1,6 +1,7 @@
 """Every kind of fault once, under load, with real processes."""
 
 import os
+import re
 import subprocess
 import sys
 from collections import Counter
@@ -8,10 +9,17 @@ from pathlib import Path
 
 import pytest
 
-from checker import summary
+from checker import CHECKS, summary
 from injector import KINDS
 from record import read_record
 from testbed import why_no_namespaces
+
+
+def verdict(output):
+    """The exceptions and the broken promises, on one line, which is all that pytest's summary shows."""
+    exceptions = re.findall(r"^Traceback .*\n(?: .*\n)*(.*)", output, re.MULTILINE)
+    broken = [line for line in output.splitlines() if line.partition(": ")[0] in {check.__name__ for check in CHECKS}]
+    return " | ".join(line[:300] for line in (exceptions[-3:] + broken[:8] + output.splitlines()[-1:]))
 
 
 def campaign(folder, *options):
@@ -19,8 +27,11 @@ def campaign(folder, *options):
     if reason := why_no_namespaces():
         pytest.skip(f"namespaces can't be made here: {reason}")
     environment = {**os.environ, "PYTHONPATH": os.pathsep.join(sys.path)}
-    done = subprocess.run([sys.executable, Path(__file__).with_name("campaign.py"), folder, *options], env=environment)
-    assert done.returncode == 0, f"the record and the logs are in {folder}"
+    command = [sys.executable, Path(__file__).with_name("campaign.py"), folder, *options]
+    with open(folder / "output", "w") as file:
+        done = subprocess.run(command, env=environment, stdout=file, stderr=file)
+    print(output := (folder / "output").read_text())
+    assert done.returncode == 0, f"{verdict(output)}\nThe record and the logs are in {folder}"
     return summary(read_record(folder / "record"))
 
 

@@ -97,7 +97,9 @@ export function showRun(session, id) {
     showStatus(status);
     const lastCheckpoint = hasEnded(status) && status.checkpoints.at(-1)?.at;
     const stage = [status.attempts, status.state, Object.keys(status.computing), Boolean(status.queue), lastCheckpoint].join();
-    if (stage !== known.stage) {
+    // A new scheduler that is still adopting the attempt may have answered, and left them empty.
+    const lacks = ({ workers }) => workers.length < Object.keys(status.computing).length;
+    if (stage !== known.stage || lacks(known.layout) || lacks(known.report)) {
       const [layout, report] = await Promise.all([`runs/${id}/partition`, `runs/${id}/report`].map(session.get));
       known = { stage, layout, report };
       partition.show(layout, status);

@@ -1,4 +1,4 @@
-# Three tests that failed now and then
+# Tests that failed now and then
 
 Each was seen by a developer (a model), and none left a log.
 
@@ -21,3 +21,9 @@ So it went on saying that no coordinator had checked it. It now keeps the refusa
 
 **A tunnel passed a ping after it was told to stall.** `OneConnection.IsReplacedIfItDiedWhileItWasIdle` failed under the thread sanitizer, in about half of 400 runs on crowded cores. The ping ended the link's trial, so the connection hadn't died while idle.
 The tunnel now stalls halfway through the same idle time. The wrong guess was a race between the two ends' dials.
+
+**A test wrote to etcd before its coordinator had.** `test_no_start_converts_the_data_unasked[1]` lost its key in CI. A lone coordinator [makes its log again](interrupted_first_up_never_starts_again.md) until it has itself had an answer, and the test's own write doesn't count.
+With the coordinator paused from its start, the key was lost at once. `Machine.put` now waits for that first answer. No user can write before it.
+
+**A spare plan was counted.** `test_a_graph_is_compiled_while_its_floats_are_uploaded` saw two compiles in CI, and in 3 of 100 runs on crowded cores. The first guesses were a drift in measured speeds, and the standby plan.
+The second was for one worker: when a heartbeat is late, the scheduler compiles for the others. The test now wants one compile on any of five clusters, and all else on each. Compiling the run's own plan twice would show on all five.

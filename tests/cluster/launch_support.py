@@ -175,6 +175,12 @@ class Machine:
 
     def put(self, key):
         eventually(lambda: self.etcd("kv/put", key=encode(key)))
+        eventually(self.keeps_its_log)
+
+    def keeps_its_log(self):
+        """A lone coordinator makes its log anew until it has itself had an answer from etcd."""
+        floor = self.data / "etcd" / "revision"
+        return not floor.exists() or b"0" * 19 not in floor.read_bytes()
 
     def has(self, key):
         return "kvs" in eventually(lambda: self.etcd("kv/range", key=encode(key)))

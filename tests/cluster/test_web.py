@@ -11,7 +11,7 @@ import psutil
 import pytest
 import requests
 from browser_support import open_browser
-from launch_support import paused
+from launch_support import eventually, paused
 from relay import Relay
 from selenium.webdriver import ActionChains
 
@@ -445,6 +445,26 @@ def test_the_page_rides_out_hung_coordinators(browser):
         with paused([by_url[served]]):
             browser.find("#trouble", "doesn't answer")
         goes_on()
+
+
+@pytest.mark.parametrize("route, nothing", [("partition", []), ("report", {})])
+def test_an_empty_answer_from_a_scheduler_that_adopts_the_run_is_not_kept(browser, own_cluster, route, nothing):
+    run = submit_lopsided(own_cluster)
+    eventually(lambda: run.status()["computing"])
+    browser.get(own_cluster.url)
+    empty_once = """
+        const [route, loops] = arguments, usual = fetch;
+        fetch = async (url, options) => {
+          const answer = await usual(url, options);
+          if (!String(url).endsWith(route)) return answer;
+          fetch = usual;
+          return Response.json({ ...(await answer.json()), workers: [], loops });
+        };
+    """
+    browser.execute_script(empty_once, route, nothing)
+    browser.find(".runs a", f"Run {run.id}").click()
+    browser.find(".loops td", "ring")
+    assert browser.execute_script("return String(fetch).includes('native code')")
 
 
 def test_64_workers_are_shown(browser):

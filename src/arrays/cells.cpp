@@ -57,6 +57,17 @@ bool fits_a_header(const Cells& cells) {
   return first->size > 1 && std::all_of(first - 1, end, [&](const auto& row) { return row.size == first->size; });
 }
 
+/// Counted in characters.
+std::vector<size_t> word_ends(std::string_view line) {
+  std::vector<size_t> ends;
+  size_t width = 0;
+  for (size_t at = 0; at < line.size(); ++at) {
+    width += (line[at] & 0xc0) != 0x80;
+    if (line[at] != ' ' && (at + 1 == line.size() || line[at + 1] == ' ')) ends.push_back(width);
+  }
+  return ends;
+}
+
 }  // namespace
 
 Cells::Cells(std::string_view text, char delimiter, size_t most_rows, bool skips_comments) : delimiter_(delimiter) {
@@ -101,7 +112,7 @@ Cells::Cells(std::string_view text, char delimiter, size_t most_rows, bool skips
       progress.row.blank_lines = follows_comment ? 0 : blank_lines;
       blank_lines = 0;
       progress.row.line = number;
-      progress.row.is_indented = start.size() < line.size();
+      progress.row.text = line;
       progress.row.is_quoted = start.starts_with('"');
     }
     for (const std::string_view piece : {line, std::string_view("\n")}) {
@@ -135,6 +146,13 @@ char find_delimiter(std::string_view text) {
     if (splits && first_that_splits == kNoDelimiter) first_that_splits = delimiter;
   }
   return best_score.first || best_score.second > 0 ? best : first_that_splits;
+}
+
+size_t words_under_blanks(std::string_view heading, std::string_view row) {
+  const std::vector<size_t> names = word_ends(heading), words = word_ends(row);
+  if (names.empty() || words.empty() || names.back() != words.back()) return 0;
+  const auto named = std::ranges::upper_bound(words, heading.find_first_not_of(' '));
+  return std::includes(names.begin(), names.end(), named, words.end()) ? named - words.begin() : 0;
 }
 
 bool is_missing(std::string_view cell) {

@@ -15,15 +15,17 @@ class Cells {
   struct Row {
     size_t line = 0, first = 0, size = 0;
     bool is_quoted = false;  ///< Its first cell.
-    bool is_indented = false;
+    std::string_view text;   ///< Its first line.
     size_t blank_lines = 0;  ///< Right above it, unless a comment lies between it and the row before.
+
+    bool is_indented() const { return text.starts_with(' ') || text.starts_with('\t'); }
   };
   struct Comment {
     size_t line = 0;
     std::string_view text;  ///< From the `#` on.
   };
 
-  /// Leaves out blank lines. Several spaces count as one delimiter. The text must outlast the comments.
+  /// Leaves out blank lines. Several spaces count as one delimiter. The text must outlast the rows and comments.
   Cells(std::string_view text, char delimiter, size_t most_rows = SIZE_MAX, bool skips_comments = true);
 
   const std::vector<Row>& rows() const { return rows_; }
@@ -47,6 +49,10 @@ class Cells {
 
 /// The delimiter that makes numbers of most of the first lines.
 char find_delimiter(std::string_view text);
+
+/// pandas and R print names flush right above their columns, and blanks above the rows' labels. Gives the number of
+/// the row's words that stand under such blanks.
+size_t words_under_blanks(std::string_view heading, std::string_view row);
 
 /// Whether the cell is how R, spreadsheets or databases write that there is no value.
 bool is_missing(std::string_view cell);

@@ -95,10 +95,10 @@ class Table {
     const bool fits_without = wanted.shape && fitting_shape(rows(), columns() - 1, wanted);
     if (first_column_is_labels() && (fits_without || (header_ != nullptr && !first_column_is_quantities()))) first_ = 1;
     if (header_ == nullptr) return;
-    // As R marks the names of rows. Only a shape can tell such a header from a title.
-    const bool lacks_one_name =
-        header_->size + 1 == end_ && first_column_is_index() && (!may_be_title() || fits_without);
-    if (has_unnamed_index() || lacks_one_name) first_ = 1;
+    // As R marks the names of rows. Only a shape or its alignment can tell such a header from a title.
+    const bool lacks_one_name = header_->size + 1 == end_ && first_column_is_index() &&
+                                (!may_be_title() || fits_without || printed_labels() == 1);
+    if (has_unnamed_index() || lacks_one_name || (fits_without && printed_labels() == 1)) first_ = 1;
   }
 
   /// A line that was left out must not be a row of data, whatever shape is wanted.
@@ -162,13 +162,23 @@ class Table {
       return !column_at(column).any_cell([](auto cell) { return !parse_integer(cell); });
     };
     // The first column may be rows' names, or the second the decimals of the first.
-    const bool lacks_first_name = header_->is_indented && !std::ranges::all_of(rows_, &Row::is_indented);
+    const bool lacks_first_name = header_->is_indented() && !std::ranges::all_of(rows_, &Row::is_indented);
     const bool may_be_one_less =
         header_->size + 1 == end_ && (lacks_first_name || is_whole(0) || (end_ == 2 && is_whole(1)));
     require(
         may_be_title() && !may_be_one_less,
         "line {} has {} names, but line {} has {} cells; name each column, start a title with `# `, or give the shape",
         header_->line, count, rows_[0].line, end_);
+  }
+
+  bool has_labels_left() const { return printed_labels() > first_; }
+
+  void expect_aligned_names() const {
+    if (printed_labels() == 0 || !names().empty()) return;
+    fail(ErrorKind::invalid,
+         "line {}: names and labels that are aligned with spaces can't be told apart here; save it with commas, or "
+         "without the index",
+         header_->line);
   }
 
   void expect_one_index() const {
@@ -184,6 +194,7 @@ class Table {
     const size_t count = filled(*header_);
     const bool as_in_r = first_ == 1 && count + 1 == end_ && header_->size < rows_[0].size;
     if (count != end_ && !as_in_r) return {};
+    if (printed_labels() > 0 && !(as_in_r && words_under_blanks(header_->text, rows_[0].text) == 1)) return {};
     std::vector<std::string> names(as_in_r);
     for (size_t column = 0; column < count; ++column) names.emplace_back(cell(*header_, column));
     return names;
@@ -277,6 +288,16 @@ class Table {
     require(later.size() > 1 && std::ranges::all_of(later, is_spaced),
             "line {} may be blank or a missing value; delete it, write nan for NaN, or give the shape",
             found->line - 1);
+  }
+
+  /// How many cells start each row of a printed table and have no name. The index's own name may have a line below.
+  size_t printed_labels() const {
+    if (cells_.delimiter() != ' ' || header_ == nullptr) return 0;
+    const auto under = [&](const Row& heading) {
+      const auto count = [&](const Row& row) { return words_under_blanks(heading.text, row.text); };
+      return std::min(count(rows_.front()), count(rows_.back()));
+    };
+    return std::max(under(*header_), header_ != cells_.rows().data() ? under(header_[-1]) : 0);
   }
 
   bool has_no_name(size_t column) const {
@@ -457,6 +478,7 @@ Array parse_with(std::string_view text, char delimiter, const Wanted& wanted) {
   if (!wanted.shape) {
     table.expect_clear_rows();
     table.expect_clear_columns();
+    if (table.has_labels_left()) table.expect_aligned_names();
   }
   table.expect_shape(wanted);
   return table.read(wanted);
@@ -476,6 +498,7 @@ Arrays parse_columns(std::string_view text, const InputTypes& types) {
   table.drop_names();
   table.expect_no_lost_row();
   if (types.empty()) table.expect_clear_rows();
+  table.expect_aligned_names();
   const std::vector<std::string> names = table.names();
   const std::multiset<std::string_view> sorted_names(names.begin(), names.end());
   Arrays columns;

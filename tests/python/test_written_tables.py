@@ -93,3 +93,17 @@ def test_separators_of_thousands_are_never_taken_for_decimals(tmp_path, sep, tho
         lines = [f"{x:,}{sep}{y:,.2f}".translate(marks) for x, y in zip(frame["x"], frame["y"])]
         (tmp_path / "table.csv").write_text("\n".join([f"x{sep}y", *lines]))
         outcomes(tmp_path / "table.csv", frame)
+
+
+@pytest.mark.parametrize("index", ["counting", "a subset", "labels", "two levels", "spaced labels"])
+@pytest.mark.parametrize("index_name", [None, "année", "time step"])
+@pytest.mark.parametrize("last_name", ["v", "température", "wind speed", "t in s"])
+def test_printed_frames_are_never_misread(tmp_path, index, index_name, last_name):
+    indices = {**INDICES, "spaced labels": lambda rows: pd.Index([f"run {i}" for i in range(rows)])}
+    for frame in frames(4):
+        frame = frame.round(3).assign(**{last_name: 7}).set_axis(indices[index](len(frame)))
+        frame = frame.rename_axis([index_name] * frame.index.nlevels)
+        (tmp_path / "table.txt").write_text(frame.to_string(sparsify=False))
+        accepted = outcomes(tmp_path / "table.txt", frame)
+        if index in ("counting", "labels") and " " not in last_name:
+            assert all(accepted) if index_name is None else accepted[1]

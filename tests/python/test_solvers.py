@@ -421,6 +421,14 @@ def test_multigrid_takes_complex_levels(dtype):
     np.testing.assert_allclose(A @ run(lambda A, b: solvers.multigrid([{"A": A}])(b), A, b), b, atol=1e-4)
 
 
+def test_classic_gmres_hands_over_where_its_basis_decays():
+    line, inside = sp.diags([-1, 2, -1.0], [-1, 0, 1], (50, 50)), np.pad(np.ones(2400), 50)
+    A = sp.diags(2500 * inside) @ (sp.eye(2500) + sp.kronsum(line, line)) + sp.diags(1 - inside)
+    A, b = A.tocsr().astype("f4"), np.ones(2500, "f4")
+    x = run(lambda A, b: solvers.gmres(A, b, rtol=1e-3, M=solvers.jacobi(A), variant="classic")[0], A, b)
+    assert np.linalg.norm(b - A @ x) <= 1.1e-3 * np.linalg.norm(b)
+
+
 @pytest.mark.parametrize("sign", [1, -1])
 @pytest.mark.parametrize("size, decades", [(40, 10), (60, 10), (100, 8)])
 def test_pipelined_cg_hands_over_where_it_drifts_too_fast(sign, size, decades):

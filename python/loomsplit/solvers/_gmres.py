@@ -148,4 +148,5 @@ def gmres(
         raise Invalid(f"restart must be 1 or more, but is {length}")
     start = choose({"classic": _classic, "single": _single}, variant, "gmres")
     method = functools.partial(_gmres, start=start, restart=length)
-    return solve(method, "gmres", A, b, x0, rtol, atol, maxiter, M, throw, log)
+    fallback = functools.partial(method, start=_single) if start is _classic else None  # For where its basis decays.
+    return solve(method, "gmres", A, b, x0, rtol, atol, maxiter, M, throw, log, fallback=fallback)

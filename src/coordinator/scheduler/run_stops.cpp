@@ -89,11 +89,15 @@ void Run::tend_stop() {
 bool Run::weigh_checkpoint(const CheckpointLedger::Gathered& gathered) {
   const RunDetail& detail = detail_->get();
   const Duration redo = redone_after(detail, gathered);
-  if (redo > kNegligibleRedo && !is_reached_directly(detail, gathered.name) &&
+  const auto* stopping = in<phase::Stopping>();
+  // A long step after cheap ones gives no better checkpoint until it ends.
+  const bool is_worth_it = stopping != nullptr && stopping->stop.is_voluntary() &&
+                           context_.now() - stopping->stop.began >= std::max(kPatience / 2, redo) &&
+                           gathered.span.to >= kStintsAMove * redo;
+  if (redo > kNegligibleRedo && !is_worth_it && !is_reached_directly(detail, gathered.name) &&
       !is_reached_by_jumps(detail, gathered, kNegligibleRedo))
     return false;
   unavoidable_redo_ = redo;
-  const auto* stopping = in<phase::Stopping>();
   if (stopping == nullptr) return false;
 
   // Loops can run side by side. One that seems to be under way may have exited since the last pulse.

@@ -106,6 +106,21 @@ TEST_F(Moves, ARunMakesWayOnlyAtACheckpointThatLosesNoOuterIteration) {
   EXPECT_EQ(world.record(old).attempts, 1);
 }
 
+TEST_F(Moves, ALittleIsRedoneIfNoBetterCheckpointComes) {
+  World& world = start(2, exclusive(), 2);
+  const RunId old = world.submit();
+  takes_checkpoints = false;
+  world.entered = 1s;
+  work(10s);
+  const RunId brief = world.submit({.user = "bob"});
+  work(3s);
+  world.checkpoint(old, {kInner, {{kOuter, 120}}, 7});
+  work(5s);
+  EXPECT_TRUE(world.executing(old));
+  world.checkpoint(old, {kInner, {{kOuter, 120}}, 8});
+  EXPECT_TRUE(world.executing(brief));
+}
+
 TEST_F(Moves, AnInnerCheckpointServesIfItsOuterIterationIsSaved) {
   World& world = start(2, exclusive(), 2);
   const RunId old = world.submit();

@@ -7,4 +7,13 @@
 | A run's `OrderedDict` in another order was iterated in the traced one | Only imports noted the order | `ls.trace` notes it too, and a run refuses another | So does a function that only looks keys up. A plain dict still stands for it |
 | An attribute of a named tuple's or list's instance gave way to its class's | The function gets a copy without the instance's attributes | Such an override is refused when tracing, and by a run of a graph that was traced with a record | None |
 
-**Still open:** a pandas argument has NumPy's methods (`test_a_table_has_an_arrays_methods`, expected to fail). No fix was tried. The manual takes such arguments by position, so they can't be refused whole; a mark like that of `_matrix_class.py` could refuse just the methods that differ.
+## pandas
+
+A `Series` or `DataFrame` reached the function as a plain array, so `df - df.mean()`, `s.std()`, `s[0]` and `s[1:] - s[:-1]` had NumPy's values.
+
+- **Fix.** `_pandas.py` has an array that keeps the labels through the user's operators, methods, NumPy calls, loops and branches. A reduction is tried on a 3 by 4 sample in the installed pandas, which shows its axis, its `ddof` and whether it skips NaN. Subscripts and operands that go by labels are refused.
+- **Tests.** The five before `test_an_error_inside_pandas_names_the_users_line` in `tests/frameworks/test_conversion.py`, with pandas 1.5 and 3.0.
+- **Cost.** A reduction of floats that skips NaN in pandas also checks its operand. A loop whose state gains labels is traced twice. A function that was written for NumPy's `df.mean()` now gets pandas'.
+  A result that was right only since a difference vanished later, as in `(s + shuffled).sum()`, is refused.
+- **Failed attempt.** Refusing the reductions whose defaults differ stopped `df.sum().sum()` and `df.max().max()`, which were right.
+- **Limit.** Labels are those of the trace. A run's inputs are read by position, as the manual says.

@@ -13,7 +13,7 @@ import numpy.typing as npt
 
 from . import _scipy
 from ._arguments import Shape
-from ._conversion import refuse_numpy_matrix, to_numpy
+from ._conversion import has_labels, refuse_numpy_matrix, to_numpy
 from ._dtypes import (
     CODES, COMPLEX64, COMPUTED, DTYPES, FLOAT32, PYTHON_SCALARS, DType, NDArray, as_buffer, converted, is_half, kind_of,
     name_of, order_of, promote, promote_pair, real_dtype, supported,
@@ -44,8 +44,11 @@ def _operator(function: str, reflected: bool = False) -> Callable[..., Array]:
 
     def method(self: Array, *others: ArrayLike) -> Array:
         operands = (*others, self) if reflected else (self, *others)
-        if others and type(others[0]) is not Array and _scipy.is_sparse(others[0]):
-            return _call("sparse", function, *operands)
+        if others and type(others[0]) is not Array:
+            if _scipy.is_sparse(others[0]):
+                return _call("sparse", function, *operands)
+            if has_labels(others[0]) and type(self) is Array:
+                return _call("pandas", function, FUNCTIONS[function](*operands), operands)
         result: Array = FUNCTIONS[function](*operands)
         return result.with_weakness(True) if self.weak and all(map(is_weak, others)) else result
 
@@ -57,11 +60,12 @@ def _augmented(operator: Callable[..., Array], symbol: str) -> Callable[..., Arr
 
     def method(self: Array, other: ArrayLike) -> Array:
         result = operator(self, other)
-        if self.is_scalar:
-            return result
-        result = result.astype(self.dtype if order_of(result.dtype) == order_of(self.dtype) else result.dtype)
-        result.is_scalar = False
-        record_write(self, symbol)
+        if not self.is_scalar:
+            result = result.astype(self.dtype if order_of(result.dtype) == order_of(self.dtype) else result.dtype)
+            result.is_scalar = False
+        result = _call("pandas", symbol, result, (self, other))
+        if not self.is_scalar:
+            record_write(self, symbol)
         return result
 
     return method

@@ -26,6 +26,7 @@ from ._nest import (
     children, copy_nest, leaves, loses_its_class, map_leaves, rebuild, refusing_class, with_common_classes,
 )
 from ._outputs import describe_state
+from ._pandas import Axes, axes_of, either_axes, with_labels
 from ._scipy import is_sparse
 from ._shapes import zeros
 from ._sparse.carried import describe_order
@@ -46,11 +47,13 @@ class _Slot(NamedTuple):
     weak: bool
     matrix: SparseMatrix | None = None  # Only its entries are carried.
     as_matrix: AsMatrix | None = None
+    axes: Axes = ()
 
     @staticmethod
     def of(value: Operand) -> "_Slot":
         matrix = value if is_sparse(value) else None
-        return _Slot(dtype_of(value), shape_of(value), is_weak(value), matrix, getattr(value, "as_matrix", None))
+        as_matrix = getattr(value, "as_matrix", None)
+        return _Slot(dtype_of(value), shape_of(value), is_weak(value), matrix, as_matrix, axes_of(value))
 
     def join(self, other: "_Slot", path: str) -> "_Slot":
         """The type that holds both. Only a weak side may give way."""
@@ -62,12 +65,12 @@ class _Slot(NamedTuple):
             raise InvalidType(f"{path} must keep its shape and dtype, but is {first} and then {second}")
         matrix = None if self.matrix is None or other.matrix is None else self.matrix.either(other.matrix)
         as_matrix = strictest(self.as_matrix, other.as_matrix)
-        return _Slot(dtype, self.shape, self.weak and other.weak, matrix, as_matrix)
+        return _Slot(dtype, self.shape, self.weak and other.weak, matrix, as_matrix, either_axes(self.axes, other.axes))
 
     @property
-    def traits(self) -> tuple[DType, tuple[bool, ...], AsMatrix | None]:
+    def traits(self) -> tuple[DType, tuple[bool, ...], AsMatrix | None, list[int]]:
         """What a function that was traced with it has relied on, besides its weakness."""
-        return self.dtype, () if self.matrix is None else self.matrix.doubts, self.as_matrix
+        return self.dtype, () if self.matrix is None else self.matrix.doubts, self.as_matrix, list(map(id, self.axes))
 
     def nodes(self, value: Operand) -> list[int]:
         return _carried(convert(value if self.matrix is None else value.stored, self.dtype))
@@ -79,7 +82,8 @@ class _Slot(NamedTuple):
         node: int | Parts = Parts(next(nodes), next(nodes)) if self.dtype.kind == "c" else next(nodes)
         if self.matrix is not None:
             return self.matrix.passed_on(Array(trace, node, self.dtype, (self.matrix.stored_count,)))
-        return Array(trace, node, self.dtype, self.shape, self.weak).standing_for(self.as_matrix)
+        array = Array(trace, node, self.dtype, self.shape, self.weak).standing_for(self.as_matrix)
+        return with_labels(array, self.axes)
 
 
 def _carried(array: Array) -> list[int]:

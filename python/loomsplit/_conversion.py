@@ -19,6 +19,11 @@ def _is_pandas(value: Any) -> bool:
     )
 
 
+def has_labels(value: Any) -> bool:
+    pandas = sys.modules.get("pandas")
+    return pandas is not None and isinstance(value, (pandas.DataFrame, pandas.Series))
+
+
 def is_typed_key(value: Any) -> bool:
     """One of `jax.random.key`."""
     jax = sys.modules.get("jax")

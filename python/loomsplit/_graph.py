@@ -17,6 +17,7 @@ from ._outputs import (
     STRUCTURE, describe_records, expect_like_arguments, expect_no_overrides, expect_traced_records, expect_weak_inputs,
     flat_outputs, identity_without_fingerprints, nested_outputs, noted_usage, order_marks,
 )
+from ._pandas import axes_of, with_labels
 from ._scipy import is_scipy_sparse
 from ._sparse.argument import SparseArgument
 from ._sparse.matrix import SparseMatrix
@@ -140,6 +141,8 @@ def _symbol(name: str, value: Any, matrices: list[SparseArgument]) -> Array | Sp
     if is_scipy_sparse(value):
         return declare(value)
     array = _input(name, argument_type(name, value))
+    if axes := axes_of(value):
+        return with_labels(array, axes)
     return array.as_array() if isinstance(value, np.ndarray) else array.with_weakness(type(value) in PYTHON_SCALARS)
 
 

@@ -1,5 +1,6 @@
 """NumPy hands a call such as `np.exp(x)` to the function of the same name here, if `x` is being traced."""
 
+import functools
 import inspect
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any
@@ -7,6 +8,7 @@ from typing import Any
 from . import _namespace, linalg
 from ._elementwise import as_floats
 from ._matrix_class import as_numpy_calls
+from ._pandas import as_pandas_calls
 from .errors import InvalidType
 
 _ALIASES = {
@@ -49,4 +51,5 @@ def call(module: str, name: str, arguments: Sequence[Any], options: Mapping[str,
         inspect.signature(function).bind(*arguments, **options)
     except TypeError as error:
         raise InvalidType(f"{module}.{name} on a traced array is ls.{function.__name__}: {error}") from None
-    return as_numpy_calls(function, arguments, options)
+    plain = functools.partial(as_numpy_calls, function, arguments, options)
+    return as_pandas_calls(name, plain, arguments, options) if module == "numpy" else plain()

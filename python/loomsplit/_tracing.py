@@ -163,6 +163,10 @@ def is_users(frame: FrameType) -> bool:
     return not _is_library(frame.f_code.co_filename)
 
 
+def is_loomsplits(frame: FrameType) -> bool:
+    return frame.f_code.co_filename.startswith(_PACKAGE_FOLDER)
+
+
 def _user_frame(frame: FrameType | None) -> FrameType | None:
     while frame is not None and _is_library(frame.f_code.co_filename):
         frame = frame.f_back

@@ -125,6 +125,74 @@ def test_a_wrong_list(value, cause):
         ls.trace(lambda: {"y": ls.asarray(value, np.int32)})
 
 
+TABLES = {
+    "F": pd.DataFrame([[1.0, 2], [4, 8], [9, 3]]), "G": pd.DataFrame({"a": [1.0, 5, 2], "b": [7.0, 3, 4]}),
+    "s": pd.Series(V), "shuffled": pd.Series(V, [2, 0, 1]), "holed": pd.Series([1, np.nan, 2]), "x": V,
+    "k": np.array([2, 0, 1]),
+}
+
+
+def with_tables(expression):
+    def program(**tables):
+        return {"y": eval(expression, {"np": np, "ls": ls, "operator": operator, "own": TABLES["s"], **tables})}
+
+    return program
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("expression", [
+    "G - G.mean()", "(G - G.mean(0)) / G.std(0)", "G.sum()", "G.sum().sum()", "G.max().max()", "G.cumsum()", "s.std()",
+    "s.var(ddof=0)", "np.std(s)", "np.mean(G)", "np.sum(G)", "G.T.mean()", "np.exp(-G).var(axis=1)", "(x * own).std()",
+    "(x - s).std()", "(G @ x[:2]).std()", "operator.imul(x + 1, s).std()", "operator.iadd(x.sum(), s).std()",
+    "np.where(s > 1, s, 0).std()", "np.dot(G, x[:2]).std()", "s[0] + s[1:]", "s[k] + (2 * s)[k]", "shuffled[1:]",
+    "shuffled * x + shuffled", "G[1:].sum()", "G.T @ (G @ x[:2] - s)", "np.diff(s)", "holed + 1", "(holed > 1).sum()",
+    "s.astype(int) // 3",
+])
+def test_pandas_objects_give_pandas_values(expression):
+    program = with_tables(expression)
+    np.testing.assert_allclose(local(program, **TABLES), program(**TABLES)["y"], rtol=1e-14)
+
+
+@pytest.mark.parametrize("expression", [
+    "F[0]", "F[k[:2] // 2]", "sum(F)", "shuffled[0]", "shuffled[k]", "s[1:][1]", "s[1:] - s[:-1]", "s + shuffled",
+    "np.maximum(s, shuffled)", "s @ shuffled", "shuffled * own", "G.T - G.mean(1)[::-1]", "G.take([1])",
+    "shuffled[[k[0]]]", "ls.cond(x[0] > 0, lambda: s, lambda: shuffled) + s",
+])
+def test_what_pandas_would_take_by_labels_is_refused(expression):
+    with pytest.raises(ls.Invalid, match="stands for a pandas object"):
+        ls.trace(with_tables(expression), **TABLES)
+
+
+@pytest.mark.parametrize("expression", ["holed.sum()", "np.max(2 * holed)", "holed.cumsum()", "s.astype(int) // k"])
+def test_a_run_fails_where_pandas_would_skip_a_nan_or_make_one(expression):
+    with pytest.raises(ls.RunFailed, match="pandas"):
+        local(with_tables(expression), **TABLES)
+
+
+@pytest.mark.parametrize("expression", [
+    "ls.asarray(G).std()", "ls.mean(G)", "ls.asarray(s) + shuffled", "ls.asarray(F)[0]", "G[:, 0]", "G[0]",
+    "G.mean(0, keepdims=True)", "ls.sum(holed)", "ls.solve(G.T @ G, G.T @ x)", "ls.linalg.lstsq(G, shuffled)[0]",
+    "ls.solvers.cg(G.T @ G, G.T @ s)[0]", "ls.softmax(G)", "G.at[0].set(1)",
+    "ls.scan(lambda a, b: (a + b, a), 0.0, s)[1]",
+])
+def test_numpys_meaning_holds_where_pandas_has_none(expression):
+    arrays = {name: np.asarray(value) for name, value in TABLES.items()}
+    np.testing.assert_array_equal(*(local(with_tables(expression), **inputs) for inputs in (TABLES, arrays)))
+
+
+def test_labels_last_through_loops_and_branches():
+    def step(y, s):
+        y -= s / y.std()
+        return y
+
+    def program(x, s):
+        looped = ls.fori_loop(0, 2, lambda i, y: step(y, s), x + s)
+        return {"y": ls.cond(x[0] > 0, lambda y: y, lambda y: x, looped).std()}
+
+    wanted = step(step(V + TABLES["s"], TABLES["s"]), TABLES["s"]).std()
+    np.testing.assert_allclose(local(program, x=V, s=TABLES["s"]), wanted, rtol=1e-14)
+
+
 def test_an_error_inside_pandas_names_the_users_line():
     with pytest.raises(ls.Invalid, match="at test_conversion.py"):
         ls.trace(lambda x: {"y": pd.DataFrame(np.eye(3)).dot(x)}, x=V)

@@ -7,7 +7,6 @@ import equinox as eqx
 import jax
 import jax.numpy as jnp
 import numpy as np
-import pandas as pd
 import pytest
 import tensorflow as tf
 from jax.scipy import special
@@ -85,13 +84,6 @@ def test_tensorflow_operations_of_listed_kinds_are_refused(fn):
 def test_a_ref_that_is_closed_over_is_refused():
     table, x = jax.new_ref(jnp.ones(2)), np.float32([1, 2])
     assert ls.run_local(ls.from_jax(lambda x: table[...] * x, x=x), {"x": x}).tolist() == [1, 2]
-
-
-def test_a_table_has_an_arrays_methods():
-    table = pd.DataFrame({"height": [1.0, 2], "mass": [70.0, 80]})
-    with contextlib.suppress(ls.Invalid):
-        found = ls.run_local(ls.trace(lambda p: p - p.mean(), p=table), {"p": table})
-        np.testing.assert_allclose(found, table - table.mean())
 
 
 @jax.tree_util.register_pytree_node_class

@@ -5,7 +5,6 @@
 
   | Check | It misses | Expected to fail |
   | --- | --- | --- |
-  | A `csr_matrix`'s sums | `A.sum(0).reshape(1, -1) * X`, and a subscript of joined rows | `test_a_reshaped_row_times_a_matrix_goes_by_elements` |
   | Containers | An `OrderedDict` for a traced dict, and an override that only the run's list has | `test_an_ordered_dict_takes_the_order_of_a_traced_dict` |
   | Static parts | A large mapped file, `scipy.stats.Normal`, `rv_histogram`, and a `getenv` that the function imports | `test_a_changed_global_object_without_arrays_passes` is of that kind |
 

@@ -18,3 +18,18 @@
   Of 12,980 chains of a sum and two operations, 2,416 differed from SciPy 1.17 in their elements, and none does now. The tests are in `test_what_an_np_matrix_would_change_is_refused` and `test_rows_are_vectors_where_scipy_has_no_value`.
 - **Their cost.** `np.diag(A.sum(1).ravel())` and `np.argsort(A.sum(1))` gave what their author probably meant, but not SciPy's value, and need `np.ravel`. So does `np.where(row, ...) * D`, although NumPy's `where` gives a plain 2-D array.
 - An independent tester (a model) found `k @ k.T`, `A.sum(0)[0]` and `np.broadcast_to` at the same time, with `matrix_sums_outer_product_and_first_row`. The same rules refuse them.
+
+## Reshapes, joins and products
+
+An independent tester (a model) found these with `gaps_in_the_new_checks`, `valid_scipy_turns_row_checks_off` and `newly_refused_programs`.
+
+| Showed as | Cause | Fix |
+| --- | --- | --- |
+| `A.sum(0).reshape(1, -1) * X` went element by element | Results with two axes lost the mark | They keep it, as do products. `*` and `**` are refused only where SciPy's shapes fit, so `s.reshape(-1, 1) * X` still scales rows |
+| `np.concatenate([row, row])[-1]` was an element, and `np.tile` of a column was refused | Sums were joined as vectors | They are joined with SciPy's axes |
+| A step that SciPy allows made rows pass for vectors | `np.where` kept the matrix's mark, and an index of 0 counted as an error | `where` gives a row or column of the plain class. An index that may pick the only row is refused, and a run checks an array of them |
+
+- **Tests.** More cases in `test_what_an_np_matrix_would_change_is_refused` and the two after it, and `test_a_run_fails_if_computed_indices_pick_a_whole_row`.
+- **Cost.** `A.sum(0)[i]` with a computed `i` needs `np.ravel`. A program that joined sums as vectors gets SciPy's shape.
+- **Measured.** Of 15,266 random chains of up to three steps, 516 differed from SciPy 1.17 before, and 23 do now.
+- **Still open** (`test_one_of_a_matrixs_sums_is_a_scalar`). SciPy keeps `A.sum(1)[0]` as a 1×1 matrix, and `np.expand_dims` or `None` gives three axes. No fix was built. A mark on scalars would make a row of every vector that one scales, and `s[:, None]` is how programs ask for a column.

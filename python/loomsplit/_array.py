@@ -185,7 +185,7 @@ class Array:
         return _call("conj", self) if self.dtype.kind == "c" or self.is_scalar else self
 
     def _called(self, function: str, *args: Any, **options: Any) -> Array:
-        if self.as_matrix is None or not is_users(sys._getframe(2)):
+        if not any(getattr(x, "as_matrix", None) for x in (self, *args)) or not is_users(sys._getframe(2)):
             return _call(function, self, *args, **options)
         result: Array = as_numpy_calls(FUNCTIONS[function], (self, *args), options, is_method=True)
         return result
@@ -246,6 +246,9 @@ class Array:
         part = _call("index", self, key)
         if self.as_matrix is None or not is_users(sys._getframe(1)):
             return part
+        return self._marked_part(key, part)
+
+    def _marked_part(self, key: Any, part: Array) -> Array:
         marked = part.copy().standing_for(of_subscript(self, key, part))
         return as_view(marked, part) if marked.ndim else part
 
@@ -260,6 +263,7 @@ class Array:
     def __iter__(self) -> Iterator[Array]:
         if self.as_matrix is not None and is_users(sys._getframe(1)):
             expect_no_row(self, "a loop over it")
+            return (self._marked_part(i, self[i]) for i in range(len(self)))
         return (self[i] for i in range(len(self)))
 
     def __bool__(self) -> NoReturn:
@@ -459,13 +463,13 @@ def add_node(op: str, operands: Sequence[Array], attrs: Sequence[int] = ()) -> A
     trace = current_trace()
     nodes = [node_of(array, trace) for array in operands]
     node, (code, shape) = trace.here().op(op, nodes, attrs)
-    return _of_operands(Array(trace, node, DTYPES[code], shape), op, operands, attrs)
+    return _of_operands(Array(trace, node, DTYPES[code], shape), op, operands)
 
 
-def _of_operands(result: Array, op: str, operands: Sequence[Array], attrs: Sequence[int]) -> Array:
+def _of_operands(result: Array, op: str, operands: Sequence[Array]) -> Array:
     for array in operands:
         if array.as_matrix is not None:
-            inherit(result, op, operands, attrs)
+            inherit(result, op, operands)
             break
     return result
 
@@ -474,7 +478,7 @@ def apply(op: str, operands: Sequence[Array], attrs: Sequence[int] = ()) -> Arra
     """As `add_node`, but for any dtype."""
     for array in operands:
         if array.dtype not in COMPUTED:
-            return _of_operands(_call("spell_out", op, operands, attrs), op, operands, attrs)
+            return _of_operands(_call("spell_out", op, operands, attrs), op, operands)
     return add_node(op, operands, attrs)
 
 

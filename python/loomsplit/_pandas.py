@@ -115,7 +115,7 @@ def _reduced(name: str, x: Array, args: Sequence[Any], options: Mapping[str, Any
     if (wanted := theirs(sample)) is None:
         return function(x, *args, **options)
     named = dict(list(inspect.signature(function).bind(x, *args, **options).arguments.items())[1:])
-    choices = (named | axis | ddof for ddof in ({}, {"ddof": 1}) for axis in ({}, {"axis": 0}))
+    choices = [named, named | {"axis": 0}, named | {"ddof": 1}, named | {"axis": 0, "ddof": 1}]
     fitting = [given for given in choices if _agree(wanted, got := ours(sample, given)) and got.ndim == np.ndim(wanted)]
     if not fitting:
         _refuse(f"pandas gives another {name}")
@@ -225,7 +225,7 @@ def _of_method(name: str, result: Array, x: Any, args: Sequence[Any], options: M
 
 def as_pandas_calls(name: str, plain: Callable[[], Any], args: Sequence[Any], options: Mapping[str, Any]) -> Any:
     """For the user's call of NumPy's function, which hands some on to pandas' methods and gives arrays for the rest."""
-    function = getattr(np, name, None)
+    function: Any = getattr(np, name, None)
     if function is None or isinstance(function, np.ufunc):  # SciPy has further ufuncs.
         return of_operator(name, plain(), args)
     if not args or not isinstance(x := args[0], Labelled) or name == "copy":
@@ -255,9 +255,9 @@ def _following_labels(name: str, plain: Callable[..., Any]) -> Callable[..., Any
     return method
 
 
-for _name in (
+for _member in (
     *(f"__{name}__" for name in (*_OPERATORS, *_REFLECTED, *_COMPARISONS, *"pos neg abs invert getitem iter".split())),
     *_REDUCTIONS, *"astype clip copy round view dot transpose swapaxes squeeze repeat take".split(),
 ):
-    setattr(Labelled, _name, _following_labels(_name.strip("_"), getattr(Array, _name)))
-setattr(Labelled, "T", property(_following_labels("T", vars(Array)["T"].fget)))
+    setattr(Labelled, _member, _following_labels(_member.strip("_"), getattr(Array, _member)))
+setattr(Labelled, "T", property(_following_labels("T", Array.transpose)))

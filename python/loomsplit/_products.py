@@ -5,11 +5,12 @@ from typing import Any
 
 from ._array import Array, apply, asarray, promoted
 from ._dtypes import BOOL, FLOAT32, INT64, is_half
-from ._matrix_class import AsMatrix, note_product, takes_columns
+from ._matrix_class import AsMatrix, note_product, of_product, takes_columns
 from ._reductions import sum
 from ._scipy import is_sparse
 from ._shapes import reshape, transpose
 from ._sparse.matrix import sparse_product
+from ._tracing import user_operator
 from .errors import Invalid
 
 
@@ -21,7 +22,9 @@ def _expect_inner_sizes(function: str, a: Array, b: Array) -> None:
 def matmul(a: Any, b: Any) -> Array:
     """One of the two may be a sparse matrix."""
     note_product(a, b)
-    return _matmul(a, b)
+    product = _matmul(a, b)
+    is_marked = any(getattr(x, "as_matrix", None) for x in (a, b))
+    return of_product(a, b, product) if is_marked and user_operator() in ("@", "@=") else product
 
 
 @takes_columns(1)

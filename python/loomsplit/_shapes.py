@@ -103,8 +103,8 @@ def squeeze(x: ArrayLike, axis: Ints | None = None) -> Array:
 
 def transpose(x: ArrayLike, axes: Ints | None = None) -> Array:
     array = asarray(x)
-    if axes is None and array.ndim == 1 and (kind := kind_of_matrix(array)) is not None:
-        return as_view(array.copy().standing_for(kind.transposed), array)
+    if axes is None and array.ndim == 1 and array.as_matrix is not None and kind_of_matrix(array) is not None:
+        return as_view(array.copy().standing_for(array.as_matrix.transposed), array)
     unchanged = tuple(range(array.ndim))
     order = unchanged[::-1] if axes is None else many_axes(axes, array.ndim)
     return array if order == unchanged else as_view(apply("transpose", [array], order), array)

@@ -72,9 +72,9 @@ def test_complex_numbers_have_no_multiply_at_indices():
 
 
 @known_issue
-def test_a_reshaped_row_times_a_matrix_goes_by_elements():
+def test_one_of_a_matrixs_sums_is_a_scalar():
     matrix = scipy.sparse.csr_matrix([[1.0, 2], [3, 4]])
-    assert_same_or_refused(lambda A, X: A.sum(0).reshape(1, -1) * X, A=matrix, X=np.ones((2, 2)))
+    assert_same_or_refused(lambda A, x: (x / A.sum(1)[0]).max(0), A=matrix, x=np.arange(2.0))
 
 
 @known_issue

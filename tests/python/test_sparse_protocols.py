@@ -119,6 +119,10 @@ def test_numpys_functions_of_operators_mean_the_operators():
     "np.diag(A.sum(1).ravel())", "A.sum(0).T @ A.sum(0)", "sum(A.sum(0))", "np.column_stack([A.sum(0), B.sum(0)])",
     "D - A.sum(1) @ A.sum(1).T", "np.dot(A.sum(1), A.sum(0))", "D / np.broadcast_to(A.sum(1), A.shape)",
     "np.inner(A.sum(0), A.sum(0)) + abs(1j * A.sum(0))[::-1]",
+    "A.sum(0).reshape(1, -1) * D", "D * A.sum(1).reshape(-1, 1)", "A.sum(1).reshape(-1, 1).T * D", "((A + D) @ D) * D",
+    "np.vstack([A.sum(0)] * 3) ** 2", "np.concatenate([A.sum(1), A.sum(1)]) + np.ones(6)", "((A + D) @ x)[::-1]",
+    "(np.where(A.sum(0) > 0, 1, 2) * x).sum() + A.sum(0)[::-1]", "np.split(A.sum(0), 1)[0][0]", "sum(A + D)[0]",
+    "A.sum(0)[np.argmin(x)]", "np.take(A.sum(0), 0, axis=0)", "(A + D).diagonal()[0]", "np.linalg.solve(D, A + D) * D",
 ])
 def test_what_an_np_matrix_would_change_is_refused(expression):
     assert not outcome(expression) and (outcome(expression, sp.csr_array) or "sum" not in expression)
@@ -133,6 +137,11 @@ def test_what_an_np_matrix_would_change_is_refused(expression):
     "np.ravel(A.sum(1))[::-1] * D", "np.roll(np.ravel(A.sum(0)), 1)", "np.flip(A.sum(0))", "np.sort(A.sum(0))",
     "np.roll(A.sum(1), 1, 0)", "A.sum(1)[::-1]", "x[:, None] * A.sum(1).ravel()", "np.linalg.norm(A.sum(1), 1)",
     "A.sum(1).ravel() @ x", "np.cumsum(A.sum(1), 0) + A.sum(1)",
+    "np.tile(A.sum(1), (2, 1))", "np.tile(A.sum(1), (1, 3)) + D", "np.tile(A.sum(1), 2)", "np.hstack([D, A.sum(1)])",
+    "np.concatenate([A.sum(0), 2 * A.sum(0)])[-1]", "np.vstack([A.sum(1), B.sum(1)])[1]", "D / A.sum(1).reshape(-1, 1)",
+    "np.where(A.sum(0) > 0, 1 / A.sum(0), 0) * D", "np.where(A + D > 2, D, 0) * D", "np.linalg.norm(A + D, axis=0)[0]",
+    "A.sum(1).reshape(-1, 1) * A.sum(0).reshape(1, -1)", "np.hstack([A.sum(0), B.sum(0)]) + np.ones(6)",
+    "np.round(A + D, 1) * D",
 ])
 def test_what_it_would_not_change_is_kept(expression):
     assert outcome(expression)
@@ -143,6 +152,7 @@ def test_what_it_would_not_change_is_kept(expression):
     lambda A, d, x: A.toarray() * d, lambda A, d, x: np.roll(d ** -0.5, 1), lambda A, d, x: d[1] + d[:2],
     lambda A, d, x: ls.fori_loop(0, 3, lambda i, y: y + (x - A @ y) / d, x)[1:],
     lambda A, d, x: ls.solvers.gmres(A, x, M=lambda r: r / d)[0][::-1], lambda A, d, x: ls.diag(d) + ls.roll(d, 1),
+    lambda A, d, x: d.reshape(-1, 1) * A.toarray(), lambda A, d, x: (A.toarray()[:, :2] / d.reshape(-1, 1)) ** 2,
 ])
 def test_rows_are_vectors_where_scipy_has_no_value(fn):
     def program(A, x):
@@ -155,14 +165,19 @@ def test_a_column_times_a_row_is_refused_even_where_rows_are_vectors():
     assert not outcome("A @ A.sum(0) + A.sum(1) @ A.sum(1).T")
 
 
-@pytest.mark.parametrize("step", ["np.where(s > 0, s, 1) ** -0.5", "np.take(s, 0, axis=0)", "s[np.argmin(x)]"])
+@pytest.mark.parametrize("step", ["np.where(s > 0, s, 1) ** -0.5", "s ** -0.5", "s[A.row]"])
 def test_a_row_times_a_matrix_is_refused_even_where_rows_are_vectors(step):
     def program(A, D, x):
         s = A.sum(0)
-        return eval(step, {"np": np, "s": s, "x": x}).sum() + (2 * s) * D
+        return eval(step, {"np": np, "s": s, "A": A}).sum() + (2 * s) * D
 
     with pytest.raises(ls.Invalid, match="multiplies matrices"):
         run(program, sp.csr_matrix(DENSE), ARRAYS["D"], ARRAYS["x"])
+
+
+def test_a_run_fails_if_computed_indices_pick_a_whole_row():
+    with pytest.raises(ls.RunFailed, match="whole row"):
+        run(lambda A, i: A.sum(0)[i], sp.csr_matrix(DENSE), np.array([0, -1]))
 
 
 def test_a_product_takes_inputs_with_long_names():
@@ -180,6 +195,7 @@ def test_such_results_serve_the_library_as_any_array_does():
             ls.solvers.gmres(M, s, s, M=ls.solvers.jacobi(M))[0], ls.solvers.lobpcg(M @ M.T, M[:, :1])[0], ls.tril(M),
             ls.softmax(M, 1), ls.var(M, 1), ls.linalg.det(M), ls.linalg.pinv(M), ls.linalg.lstsq(M, s)[0],
             ls.einsum("i,ij->j", s, M), ls.norm(M, axis=1), ls.logsumexp(M, 1), ls.linalg.inv(M), M.sum(1) @ D,
+            ls.sum(D / s.reshape(-1, 1), 1) + D[0],
         ]
 
     for got, want in zip(*(run(fn, kind(DENSE), ARRAYS["D"]) for kind in (sp.csr_matrix, sp.csr_array))):

@@ -5,7 +5,6 @@
 
   | Check | It misses | Expected to fail |
   | --- | --- | --- |
-  | Containers | An `OrderedDict` for a traced dict, and an override that only the run's list has | `test_an_ordered_dict_takes_the_order_of_a_traced_dict` |
   | Static parts | A large mapped file, `scipy.stats.Normal`, `rv_histogram`, and a `getenv` that the function imports | `test_a_changed_global_object_without_arrays_passes` is of that kind |
 
 - **No fix was tried,** and the causes weren't traced.

@@ -1,11 +1,19 @@
-# Three containers gave other values when traced (partly open)
+# Three containers gave other values when traced
 
-**Found by** an independent tester (a model), with `traced_containers_lose_their_meaning`. The tests are the last two in `tests/python/test_result_classes.py`.
+**Found by** an independent tester (a model), with `traced_containers_lose_their_meaning`. The tests are the last five in `tests/python/test_result_classes.py`.
 
 | Showed as | Cause | Fix | Cost |
 | --- | --- | --- | --- |
 | A run's `OrderedDict` in another order was iterated in the traced one | Only imports noted the order | `ls.trace` notes it too, and a run refuses another | So does a function that only looks keys up. A plain dict still stands for it |
 | An attribute of a named tuple's or list's instance gave way to its class's | The function gets a copy without the instance's attributes | Such an override is refused when tracing, and by a run of a graph that was traced with a record | None |
+
+An independent tester (a model) found gaps and regressions in those fixes, with `gaps_in_the_new_checks` and `newly_refused_programs`.
+
+| Showed as | Cause | Fix | Cost |
+| --- | --- | --- | --- |
+| An `OrderedDict` took the order of a traced plain dict, and a sweep refused part of one | Only a traced `OrderedDict` was noted, by a hash of all its keys | The note is gone. Keys must follow the order of the graph's inputs | A function that only looks keys up refuses another order too. Telling that would take a subclass of `dict`, which JAX's trees treat as a leaf |
+| A run's list overrode its class's attribute unnoticed | Only records were noted | So are subclasses of lists and tuples | A run refuses another subclass |
+| A registered list's Equinox modules had their options traced, and a `DataFrame` in a registered mapping was static | The outermost tree decided which leaves are data | Each item of a list or mapping decides, as in a plain one (`tests/frameworks/test_jax_registered_containers.py`) | None |
 
 ## pandas
 

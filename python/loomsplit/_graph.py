@@ -14,8 +14,8 @@ from ._array import Array, asarray, from_node, node_of
 from ._dtypes import CODES, DTYPES, PYTHON_SCALARS, ArrayType, NDArray, as_buffer
 from ._inputs import Matrices, argument_type, as_input, flat_inputs, map_arguments, type_of
 from ._outputs import (
-    STRUCTURE, describe_records, expect_like_arguments, expect_no_overrides, expect_traced_records, expect_weak_inputs,
-    flat_outputs, identity_without_fingerprints, nested_outputs, noted_usage, order_marks,
+    STRUCTURE, describe_records, expect_like_arguments, expect_no_overrides, expect_traced_order, expect_traced_records,
+    expect_weak_inputs, flat_outputs, identity_without_fingerprints, nested_outputs, noted_usage,
 )
 from ._pandas import axes_of, with_labels
 from ._scipy import is_scipy_sparse
@@ -93,6 +93,7 @@ class Graph:
             expect_like_arguments(self._structure, inputs, usage)
             expect_traced_records(self._structure, inputs)
         types = self.inputs
+        expect_traced_order(inputs, types)
         flat, sources = flat_inputs(inputs, types, self._matrices, usage)
         if self._structure is not None:
             expect_weak_inputs(self._structure, flat)
@@ -155,8 +156,8 @@ def trace(fn: Callable[..., Any], /, *unnamed: NoReturn, **arrays: Any) -> Graph
     if unnamed:
         raise InvalidType("inputs need names: write ls.trace(fn, x=x), or ls.trace(fn, **inputs)")
     expect_no_overrides(arrays)
-    marks, records = order_marks(arrays), describe_records(arrays)
-    return trace_flat(lambda **symbols: flat_outputs(fn(**symbols), current_trace().classes, marks, records), arrays)
+    records = describe_records(arrays)
+    return trace_flat(lambda **symbols: flat_outputs(fn(**symbols), current_trace().classes, records=records), arrays)
 
 
 def trace_flat(fn: Callable[..., Mapping[str, Any]], arguments: Mapping[str, Any]) -> Graph:

@@ -13,7 +13,7 @@ import hashlib
 import json
 import re
 import weakref
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from typing import Any
 
 import numpy as np
@@ -125,20 +125,42 @@ def _containers(name: str, nest: Any, is_import: bool = True) -> Iterator[tuple[
 
 
 def record_classes(arguments: Mapping[str, Any], is_import: bool = True) -> dict[str, type]:
-    """Their classes by path. A stand-in has no methods of its own."""
-    found = _containers("", dict(arguments), is_import)
-    return {name: type(nest) for name, nest in found if is_record(type(nest)) and not hasattr(nest, _STANDS_IN)}
+    """Their classes by path, for a trace also those of lists and tuples. A stand-in has no methods of its own."""
+
+    def has_own_class(nest: Any) -> bool:
+        is_subclass = isinstance(nest, tuple | list) and type(nest) not in (tuple, list)
+        return (is_record(type(nest)) or (is_subclass and not is_import)) and not hasattr(nest, _STANDS_IN)
+
+    return {name: type(nest) for name, nest in _containers("", dict(arguments), is_import) if has_own_class(nest)}
 
 
 def argument_marks(arguments: Mapping[str, Any], usage: Usage | None) -> dict[str, str]:
-    """By path, fingerprints of what JAX counts as static in a nest: records' classes, and `OrderedDict`s' orders."""
-    classes = {name: fingerprint(kind, usage).hex() for name, kind in record_classes(arguments).items()}
-    return order_marks(arguments, usage) | classes
+    """By path, fingerprints of records' classes, which JAX counts as static."""
+    return {name: fingerprint(kind, usage).hex() for name, kind in record_classes(arguments).items()}
 
 
-def order_marks(arguments: Mapping[str, Any], usage: Usage | None = None) -> dict[str, str]:
-    ordered = {name: x for name, x in _containers("", dict(arguments)) if isinstance(x, collections.OrderedDict)}
-    return {name: fingerprint(list(map(plain_key, x)), usage).hex() for name, x in ordered.items()}
+def expect_traced_order(arguments: Mapping[str, Any], inputs: Collection[str]) -> None:
+    """A graph lists its inputs in the order in which its function got them. A sweep's case may have only some."""
+    places: dict[str, int] = {}
+    for name, nest in _containers("", dict(arguments)):
+        if isinstance(nest, collections.OrderedDict):
+            places = places or _first_places(inputs)
+            order = [places[path] for key in nest if (path := child_name(name, key)) in places]
+            if order != sorted(order):
+                raise InvalidType(
+                    f"the input {name!r} has another class or order than the one that the graph was made for; "
+                    "a plain dict takes the traced order"
+                )
+
+
+def _first_places(inputs: Collection[str]) -> dict[str, int]:
+    """Of each input, sparse matrix and nest."""
+    places = {name: place for place, name in enumerate(inputs)}
+    for place, name in enumerate(inputs):
+        places.setdefault(name.removesuffix("_indptr"), place)
+        while name := name.rpartition(".")[0]:
+            places.setdefault(name, place)
+    return places
 
 
 def expect_no_overrides(arguments: Mapping[str, Any]) -> None:
@@ -178,7 +200,7 @@ def expect_traced_records(structure: bytes, arguments: Mapping[str, Any]) -> Non
             label = traced[name]["class"]
         raise InvalidType(
             f"the input {name!r} has another class than the {label} that was traced, or other values in its methods; "
-            "trace the graph with this one, or pass its fields as a dict"
+            "trace the graph with this one, or pass its fields as a dict or a plain list"
         )
 
 

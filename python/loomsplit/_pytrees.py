@@ -4,6 +4,7 @@ Their static parts become part of the program. So a hash of those is one more in
 """
 
 import collections
+import dataclasses
 import re
 import sys
 import zlib
@@ -12,6 +13,7 @@ from typing import Any
 
 import numpy as np
 
+from ._conversion import has_labels
 from ._dtypes import PYTHON_SCALARS, NDArray
 from ._fingerprint import Usage, fingerprint, is_equinox
 from ._nest import children, is_record
@@ -57,15 +59,27 @@ def _name(path: Any) -> str:
     return str(sys.modules["jax"].tree_util.keystr(path, simple=True, separator="."))
 
 
+def _is_container(value: Any) -> bool:
+    return children(value) is not None and not (dataclasses.is_dataclass(value) and is_pytree(value))
+
+
+def _flattened(tree: Any) -> tuple[list[tuple[Any, Any, bool]], Any]:
+    """Each leaf with its path and whether it is data, and the structure. A list's or mapping's items count alone."""
+    trees = sys.modules["jax"].tree_util
+    parts = trees.tree_leaves(tree, is_leaf=lambda part: not _is_container(part))
+    flags = [has_labels(part) or _is_data(leaf, part) for part in parts for leaf in trees.tree_leaves(part)]
+    leaves, structure = trees.tree_flatten_with_path(tree)
+    return [(path, leaf, is_data) for (path, leaf), is_data in zip(leaves, flags)], structure
+
+
 def map_data(change: Callable[[str, Any], Any], tree: Any, name: str) -> Any:
-    return sys.modules["jax"].tree_util.tree_map_with_path(
-        lambda path, leaf: change(f"{name}.{_name(path)}", leaf) if _is_data(leaf, tree) else leaf, tree
-    )
+    leaves, structure = _flattened(tree)
+    return structure.unflatten([change(f"{name}.{_name(path)}", x) if is_data else x for path, x, is_data in leaves])
 
 
 def statics_of(tree: Any) -> Statics:
-    leaves, structure = sys.modules["jax"].tree_util.tree_flatten(tree)
-    return structure, [None if _is_data(leaf, tree) else leaf for leaf in leaves]
+    leaves, structure = _flattened(tree)
+    return structure, [None if is_data else leaf for _, leaf, is_data in leaves]
 
 
 def static_hash(tree: Any, usage: Usage | None) -> NDArray:
@@ -84,8 +98,8 @@ class TreeData(dict[str, Any]):
 
     def __init__(self, tree: Any) -> None:
         super().__init__()
-        for path, leaf in sys.modules["jax"].tree_util.tree_leaves_with_path(tree):
-            if not _is_data(leaf, tree):
+        for path, leaf, is_data in _flattened(tree)[0]:
+            if not is_data:
                 continue
             if _name(path) in self:
                 raise Invalid(f"two outputs are named {_name(path)!r}")

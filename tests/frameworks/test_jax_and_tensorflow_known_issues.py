@@ -86,21 +86,6 @@ def test_a_ref_that_is_closed_over_is_refused():
     assert ls.run_local(ls.from_jax(lambda x: table[...] * x, x=x), {"x": x}).tolist() == [1, 2]
 
 
-@jax.tree_util.register_pytree_node_class
-class Layers(list):
-    def tree_flatten(self):
-        return list(self), None
-
-    @classmethod
-    def tree_unflatten(cls, _, parts):
-        return cls(parts)
-
-
-def test_a_registered_list_of_modules_is_refused():
-    inputs = {"layers": Layers([eqx.nn.Dropout(0.1, inference=True)]), "x": np.ones(3, "f4")}
-    assert ls.run_local(ls.from_jax(lambda layers, x: layers[0](x), **inputs), inputs).tolist() == [1, 1, 1]
-
-
 class Amplified(eqx.Module):
     gain: jax.Array
     maker: type = eqx.field(static=True)

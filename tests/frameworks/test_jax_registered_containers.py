@@ -3,9 +3,11 @@
 import dataclasses
 import typing
 
+import equinox as eqx
 import jax
 import jax.numpy as jnp
 import numpy as np
+import pandas as pd
 import pytest
 from jax.example_libraries import optimizers
 from jax.flatten_util import ravel_pytree
@@ -78,6 +80,22 @@ def test_it_gives_jaxs_result(fn, p):
     got, want = ls.run_local(ls.from_jax(fn, p=p), {"p": p}), jax.jit(fn)(p)
     assert jax.tree.structure(got) == jax.tree.structure(want)
     np.testing.assert_allclose(ravel_pytree(got)[0], ravel_pytree(want)[0], rtol=1e-6)
+
+
+def test_the_modules_in_it_keep_their_options():
+    def fn(p):
+        return Params(y=p["layers"][0](X) * p["gain"], same=p["layers"][0])
+
+    def params(gain):
+        return Params(layers=Fields([eqx.nn.Dropout(0.1, inference=True)]), gain=gain)
+
+    result = ls.run_local(ls.from_jax(fn, p=params(2.0)), {"p": params(3.0)})
+    assert result["y"].tolist() == [3, 6] and result["same"].inference is True
+
+
+def test_a_table_in_it_is_an_input():
+    graph = ls.from_jax(lambda p: p["table"] @ X, p=Params(table=pd.DataFrame([X])))
+    assert ls.run_local(graph, {"p": Params(table=pd.DataFrame([2 * X]))}).tolist() == [10]
 
 
 def test_its_static_parts_are_checked():

@@ -1,7 +1,6 @@
 """A traced function gives what it gives on NumPy's and SciPy's objects, or is refused."""
 
 import contextlib
-from collections import OrderedDict
 
 import numpy as np
 import pytest
@@ -75,19 +74,3 @@ def test_complex_numbers_have_no_multiply_at_indices():
 def test_one_of_a_matrixs_sums_is_a_scalar():
     matrix = scipy.sparse.csr_matrix([[1.0, 2], [3, 4]])
     assert_same_or_refused(lambda A, x: (x / A.sum(1)[0]).max(0), A=matrix, x=np.arange(2.0))
-
-
-@known_issue
-def test_an_ordered_dict_takes_the_order_of_a_traced_dict():
-    a, b = np.zeros(1), np.ones(1)
-    assert_same_or_refused(lambda p: np.concatenate(list(p.values())), {"p": {"a": a, "b": b}}, p=OrderedDict(b=b, a=a))
-
-
-@known_issue
-def test_a_sweep_refuses_part_of_an_ordered_dict():
-    whole, found = OrderedDict(x=3.0, rate=1.0), None
-    graph = ls.trace(lambda p: p["x"] * p["rate"], p=whole)
-    with ls.LocalCluster(workers=1) as cluster, contextlib.suppress(ls.Invalid):
-        (job,) = cluster.sweep(graph, [{"p": OrderedDict(rate=2.0)}], shared={"p": whole})
-        found = job.result()
-    assert found == 6

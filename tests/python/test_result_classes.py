@@ -11,6 +11,7 @@ import typing
 
 import numpy as np
 import pytest
+import scipy.sparse
 
 import loomsplit as ls
 from loomsplit._fingerprint import fingerprint
@@ -358,6 +359,39 @@ def test_an_ordered_dict_must_have_the_traced_order():
         assert ls.run_local(graph, {"p": same}).tolist() == [1, 0]
     with pytest.raises(ls.Invalid, match="another class or order"):
         ls.run_local(graph, {"p": collections.OrderedDict(reversed(layers.items()))})
+
+
+@pytest.mark.parametrize("last", [np.ones(1), {"w.0": [np.ones(1)]}, scipy.sparse.eye(1, format="csr")])
+def test_an_ordered_dict_must_have_the_order_of_a_traced_dict(last):
+    layers = {"z": np.zeros(1), "a": last}
+    graph = reloaded(ls.trace(lambda p: next(iter(p.values())), p=layers))
+    assert ls.run_local(graph, {"p": collections.OrderedDict(layers)}) == 0
+    with pytest.raises(ls.Invalid, match="another class or order"):
+        ls.run_local(graph, {"p": collections.OrderedDict(reversed(layers.items()))})
+
+
+def test_a_sweep_takes_part_of_an_ordered_dict(cluster):
+    whole = collections.OrderedDict(x=3.0, rate=1.0)
+    graph = ls.trace(lambda p: p["x"] * p["rate"], p=whole)
+    (job,) = cluster.sweep(graph, [{"p": collections.OrderedDict(rate=2.0)}], shared={"p": whole})
+    assert job.result() == 6
+
+
+def test_a_runs_list_must_act_as_the_traced_one():
+    class Layers(list):
+        scale = 2
+
+    class Others(list):
+        scale = 3
+
+    plain, own = Layers([np.ones(1)]), Layers([np.ones(1)])
+    own.scale = 5
+    graph = reloaded(ls.trace(lambda p: p[0] * p.scale, p=plain))
+    assert ls.run_local(graph, {"p": plain}) == ls.run_local(graph, {"p": list(plain)}) == 2
+    assert ls.run_local(ls.trace(lambda p: p[0], p=list(plain)), {"p": own}) == 1
+    for other, cause in (own, "overrides its class's 'scale'"), (Others(plain), "another class"):
+        with pytest.raises(ls.Invalid, match=cause):
+            ls.run_local(graph, {"p": other})
 
 
 def test_a_tuple_may_not_override_its_classs_attribute():

@@ -51,12 +51,12 @@ An independent tester (a model) found these with `static_check_misses_modules_an
 | A global that a constructor or a field's factory reads, when the function makes such an object | No constructor's globals counted | They count if reached code calls the class by name, and those of `__post_init__` also if it calls `replace` |
 
 - **Regression.** The tester found with `static_method_call_counts_as_constructor` that `Net.act(x)` passed for a call of `Net`, so that a second instance was refused. Only the last name counts now, and a class method that calls its class.
-- **Another.** An independent tester (a model) found with `static_check_depends_on_loaded_modules` that a process with only some of those modules loaded was refused. The graph now takes every choice of up to four, at up to 16 hashes for each import (`test_a_process_may_have_loaded_only_some_of_the_functions_modules`).
+- **Another.** An independent tester (a model) found with `static_check_depends_on_loaded_modules` that a process with only some of those modules loaded was refused (`test_a_process_may_have_loaded_only_some_of_the_functions_modules`).
 - **A module that isn't loaded.** An edit to it passed, since a graph must cause no import. The graph now has a hash of its file's syntax tree, which a run compares while the module isn't loaded (`test_an_edit_counts_in_a_module_that_is_not_loaded`).
-  So an edit to an unused statement is refused too, until the module is imported. The files that it imports in turn aren't read.
+  So an edit to an unused statement is refused too, until the module is imported.
 - **A class under a variable's name,** as in `self.kind()`. Counting the constructor of every class at hand would refuse a second instance. So it counts if the static parts have no instance of the class, and the code shows no other use for it (`test_the_globals_of_a_constructor_count_if_it_is_called`).
 - **`os.environ`.** The whole of it differs in each process. So in a function that names `environ` or `getenv`, the variables count that its strings name (`test_a_variable_of_the_environment_counts_if_it_is_read`).
-- **Still open:** a class in a variable beside an instance (`test_a_class_in_a_variable_beside_an_instance_misses_its_constructors_globals`, expected to fail), and a variable of the environment whose name is computed or passed in.
+- [Further gaps](static_check_missed_edits.md) have their own page.
 
 ## Libraries' objects
 
@@ -65,6 +65,5 @@ Of `TABLE["k"]`, only that column counts. A matrix counts in its sorted form, si
 An independent tester (a model) found with `static_check_misreads_pandas_indexers` that `TABLE.at` counted for nothing, as did a JAX array's `at` and NumPy's `flat`. Such an accessor now counts as its table or array.
 
 - **Cost.** Each submission hashes those data: about half a second for a column of 200,000 strings.
-- **Later fixes.** SciPy's frozen distributions count by their family and parameters. A mapped file counts by its contents up to 64 MiB, and beyond that by its time of change, since it may not fit in memory (`test_a_mapped_file_counts`).
-- **Still open:** any other object whose state is private or plain numbers (`test_a_changed_global_object_without_arrays_passes`, expected to fail).
+- **Later fixes.** SciPy's frozen distributions count by their family and parameters. A mapped file counts by its contents (`test_a_mapped_file_counts`).
 - **Failed attempts.** What `pickle` saves of `scipy.stats.norm(2)` changes with every draw from NumPy's global generator, and a progress bar's public numbers change with every step. Either rule would refuse runs that are right, and nothing in an object says which of its state is a setting.

@@ -7,7 +7,6 @@ an installed library exports counts by its name. An object that shows nothing of
 
 import argparse
 import array
-import ast
 import collections
 import contextlib
 import copyreg
@@ -16,9 +15,7 @@ import datetime
 import enum
 import functools
 import hashlib
-import importlib.util
 import inspect
-import itertools
 import numbers
 import os
 import pathlib
@@ -33,8 +30,9 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from ._conversion import to_numpy
-from ._reads import attributes_read, environment_read, globals_read, modules_imported
+from ._reads import attributes_read, code_names, environment_read, globals_read, imports_in
 from ._scipy import as_csr, is_scipy_sparse
+from ._sources import imported_in_turn, source_of
 from ._tracing import Trace
 
 _ATOMS = type(None), bool, int, float, complex, str, bytes, np.str_, np.bytes_, type(...), type(NotImplemented)
@@ -50,10 +48,13 @@ _LIBRARIES = tuple(
 # `__init__` again.
 _IDLE_MEMBERS = {"__init__", "__new__", "__repr__", "_abc_impl", "_abc_cache", "_value2member_map_"}
 CONSTRUCTORS = {"__init__", "__new__", "__post_init__", "__check_init__"}
-_MOST_CHOSEN_IMPORTS = 4
-_MOST_MAPPED_BYTES = 1 << 26
+_MOST_COPIED_BYTES = 1 << 26
+_RANDOM_VARIABLE = "_original_parameters", "_dist", "_repr_pattern", "_components", "_weights"  # As SciPy defines one.
 
 _opaque: dict[int, tuple[Any, bytes]] = {}  # By id. Each object is kept, so that no other gets its id.
+
+
+Note = Mapping[str, Any]  # Its "values" have a "fingerprint" from before tracing, which fills caches, and from after.
 
 
 class Usage(NamedTuple):
@@ -62,22 +63,16 @@ class Usage(NamedTuple):
     methods: Collection[str]  # A constructor that it calls has its class's name in front.
     cache_sizes: Mapping[str, int]  # By the name of a global dict, its entries at the end of the import.
     modules: Mapping[str, Collection[str]]  # By the name of a user's module that is held or imported, its members.
-    imports: Collection[str]  # Those that count where a function imports them, if they are loaded.
-    sources: Mapping[str, Mapping[str, str]]  # For each of those, its `source_hash` as "fingerprint".
+    imports: Collection[str]  # Those that a function imports itself, or takes from a package.
+    sources: Mapping[str, Note]  # For those, and all that they import in turn. Its own "fingerprint" is the file's.
+    variables: Mapping[str, Note]  # By a function's name, with the "names" that it asked the environment for.
 
 
-class _View(NamedTuple):
+@dataclasses.dataclass(frozen=True)
+class _View:
     is_outline: bool = False
     usage: Usage | None = None
-
-
-def as_in_any_process(usage: Usage | None) -> list[Usage | None]:
-    """One that hasn't called the function may have loaded any of what that imports. Each choice costs a hash."""
-    if not usage:
-        return [None]
-    count = len(usage.imports)
-    sizes = range(count, -1, -1) if count <= _MOST_CHOSEN_IMPORTS else (count, 0)
-    return [usage._replace(imports=some) for size in sizes for some in itertools.combinations(usage.imports, size)]
+    imports: set[str] = dataclasses.field(default_factory=set)  # Those of the usage's that the walk has come to.
 
 
 def find_by_name(module: str, name: str) -> Any:
@@ -86,20 +81,6 @@ def find_by_name(module: str, name: str) -> Any:
     for part in name.split("."):
         found = getattr(found, "__dict__", {}).get(part)
     return found
-
-
-def source_hash(module: str) -> str:
-    """Of the statements that importing it would run, or empty if they aren't found. It imports nothing."""
-    top, *inner = module.split(".")
-    try:
-        spec: Any = importlib.util.find_spec(top)
-        folders = spec.submodule_search_locations or ()
-        places = [pathlib.Path(folder, *inner) for folder in folders] if inner else []
-        files = [file for place in places for file in (place / "__init__.py", place.with_suffix(".py"))]
-        source = next(file for file in files if file.is_file()) if inner else pathlib.Path(spec.origin)
-        return _hash(ast.dump(ast.parse(source.read_bytes())).encode())[:16].hex()
-    except Exception:  # It may be absent, compiled or unreadable.
-        return ""
 
 
 def is_library(module: str) -> bool:
@@ -145,9 +126,8 @@ def _data_in(value: Any) -> Any:
         matrix = as_csr(value if value.ndim == 2 else value.reshape(1, -1)).copy()
         matrix.sum_duplicates()
         return value.shape, matrix.indptr.astype(np.int64), matrix.indices.astype(np.int64), matrix.data
-    if isinstance(value, np.memmap) and value.nbytes > _MOST_MAPPED_BYTES and value.filename:
-        is_there = os.path.exists(value.filename)  # It may not fit in memory, so its time of change stands for it.
-        return value.filename, value.offset, value.shape, is_there and os.stat(value.filename).st_mtime_ns
+    if isinstance(value, np.memmap) and value.nbytes > _MOST_COPIED_BYTES:
+        return value.dtype, value.shape, _hash_in_pieces(value)
     if isinstance(value, np.ma.MaskedArray):
         masked: Any = value
         return np.broadcast_to(masked.mask, masked.shape), masked.compressed()
@@ -157,11 +137,53 @@ def _data_in(value: Any) -> Any:
     if isinstance(value, np.ndarray):
         return _elements(value)
     members = {name: x for name, x in sorted(getattr(value, "__dict__", {}).items()) if not name.startswith("_")}
-    if type(value).__module__.startswith("scipy.stats.") and type(value).__name__.endswith("_frozen"):
-        family = members.pop("dist", None)  # It holds the generator.
+    if type(value).__module__.startswith("scipy.stats.") and (parts := _distribution_parts(value, members)):
+        return parts
+    arrays = tuple((name, x) for name, x in members.items() if _is_array(x))
+    return arrays or _as_value(value)
+
+
+def _hash_in_pieces(values: Any) -> bytes:
+    """It may not fit in memory."""
+    digest = hashlib.sha256()
+    pieces: Any = np.nditer(values, ["external_loop", "buffered"], order="C", buffersize=1 << 18)
+    for piece in pieces:
+        digest.update(piece.tobytes())
+    return digest.digest()
+
+
+def _distribution_parts(value: Any, members: dict[str, Any]) -> Any:
+    """Without its generator and its caches."""
+    if type(value).__name__.endswith("_frozen"):
+        family = members.pop("dist", None)
         covariance = getattr(value, "cov") if isinstance(getattr(type(value), "cov", None), property) else None
-        return type(value), type(family), _data_in(family), tuple(members.items()), covariance
-    return tuple((name, x) for name, x in members.items() if _is_array(x)) or None
+        histogram = getattr(family, "_hpdf", None), getattr(family, "_hbins", None)
+        return type(value), type(family), _data_in(family), tuple(members.items()), covariance, histogram
+    parts = tuple(map(getattr(value, "__dict__", {}).get, _RANDOM_VARIABLE))
+    if any(part is not None for part in parts):  # The class of `make_distribution` shows its name only in `repr`.
+        return repr(value).partition("(")[0] if "<locals>" in type(value).__qualname__ else type(value), parts
+    return None
+
+
+def _as_value(value: Any) -> Any:
+    """What its class hashes and compares by value never changes, so it is no log or generator."""
+    kind: Any = type(value)
+    if kind.__hash__ in (None, object.__hash__) or kind.__eq__ is object.__eq__:
+        return None
+    with contextlib.suppress(Exception):
+        saved = _saved(value)[1:3]
+        return (kind.__qualname__, saved) if _is_plain(saved) else None
+    return None
+
+
+def _is_plain(value: Any) -> bool:
+    """A dict of attributes may gain caches."""
+    return all(map(_is_plain, value)) if type(value) is tuple else isinstance(value, (*_VALUES, type))
+
+
+def _saved(value: Any) -> Any:
+    reduce = copyreg.dispatch_table.get(type(value))
+    return reduce(value) if reduce else value.__reduce_ex__(4)
 
 
 def _elements(values: Any) -> Any:
@@ -212,6 +234,13 @@ def _closure(function: types.FunctionType) -> dict[str, Any]:
     return values
 
 
+def variables_of(function: types.FunctionType) -> dict[str, Any]:
+    """Its defaults and closure, by name."""
+    positional = reversed(function.__code__.co_varnames[: function.__code__.co_argcount])
+    defaults = dict(zip(positional, reversed(function.__defaults__ or ())))
+    return defaults | (function.__kwdefaults__ or {}) | _closure(function)
+
+
 def _held_by(function: types.FunctionType) -> tuple[Any, ...]:
     return *(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values(), *_closure(function).values()
 
@@ -227,25 +256,50 @@ def _function_parts(function: types.FunctionType, with_globals: bool, view: _Vie
             value = type(value).__qualname__, _settings(attributes_read(code, name, value))
         yield value
     if with_globals and not is_outline:
-        yield from _global_settings(function, view.usage)
+        yield from _global_settings(function, view)
 
 
-def _global_settings(function: types.FunctionType, usage: Usage | None) -> Iterator[Any]:
-    code, scope = function.__code__, function.__globals__
+def _global_settings(function: types.FunctionType, view: _View) -> Iterator[Any]:
+    code, scope, usage = function.__code__, function.__globals__, view.usage
     if is_library(scope.get("__name__") or ""):
         return
     yield _settings(list(globals_read(code, scope, is_library, usage.cache_sizes if usage else {})))
     if variables := environment_read(code, scope, _held_by(function)):
         yield variables
-    if usage and usage.imports:  # A graph may come from anyone, so nothing is imported.
-        names = [name for name in modules_imported(code, scope) if name in usage.imports]
-        yield from (sys.modules[name] for name in names if name in sys.modules)
-        yield from (name for name in names if name not in sys.modules and _is_edited(name, usage))
+    if usage:
+        statements = imports_in(code, scope.get("__package__"))
+        view.imports.update(name for statement in statements for name in statement.modules() if name in usage.imports)
+        for note in filter(None, map(usage.variables.get, code_names(code))):
+            yield from _if_new(variables_hash(note.get("names", ()), os.environ), note)
 
 
-def _is_edited(module: str, usage: Usage) -> bool:
-    before = usage.sources.get(module, {}).get("fingerprint")
-    return bool(before) and source_hash(module) not in ("", before)
+def variables_hash(names: Iterable[str], environment: Mapping[str, str]) -> str:
+    return fingerprint([environment.get(name) for name in names]).hex()
+
+
+def _if_new(digest: str, note: Note) -> list[str]:
+    return [digest] if "values" in note and {"fingerprint": digest} not in note["values"] else []
+
+
+def members_hash(module: str, usage: Usage, imports: set[str]) -> str:
+    """Adds what they import to `imports`."""
+    return _Hasher(_View(usage=usage, imports=imports)).whole(sys.modules[module])[:16].hex()
+
+
+def _changed_imports(imports: set[str], usage: Usage) -> Iterator[str]:
+    """A process may have loaded any of them. So each is compared apart, by its members or else by its files."""
+    done: set[str] = set()
+    while pending := imports - done:
+        done |= pending
+        loaded = {name for name in pending if sys.modules.get(name)}
+        for name in loaded:
+            yield from _if_new(members_hash(name, usage, imports), usage.sources.get(name, {}))
+        for name in imported_in_turn(pending - loaded, lambda x: usage.sources.keys() & x.modules()):
+            if name in usage.imports:
+                imports.add(name)
+            before = usage.sources.get(name, {}).get("fingerprint")
+            if before and (now := source_of(name).fingerprint) not in ("", before):
+                yield now
 
 
 def with_helpers(function: types.FunctionType) -> list[types.FunctionType]:
@@ -278,7 +332,7 @@ def _method_parts(kind: type, name: str, method: types.FunctionType, view: _View
     if view.usage is None:
         return list(_function_parts(method, name == "__call__", view))
     if _is_called_constructor(kind, name, view):
-        return _without_generators(method), [list(_global_settings(x, view.usage)) for x in with_helpers(method)]
+        return _without_generators(method), [list(_global_settings(x, view)) for x in with_helpers(method)]
     if name in CONSTRUCTORS:  # Only Equinox puts a pytree together again without them.
         is_idle = is_equinox(kind) and "__init__" not in view.usage.methods
         return method.__code__ if is_idle else _without_generators(method)
@@ -336,13 +390,22 @@ def _jaxpr_parts(jaxpr: Any) -> Iterator[Any]:
                 yield from _rule_parts(option)
 
 
+def _members(module: types.ModuleType, view: _View, usage: Usage) -> Iterator[Any]:
+    """A package lacks a submodule until that is loaded."""
+    for name in usage.modules.get(module.__name__, ()):
+        inner, member = f"{module.__name__}.{name}", vars(module).get(name)
+        if inner in usage.imports and member is sys.modules.get(inner):
+            view.imports.add(inner)
+        else:
+            yield member
+
+
 def _parts(value: Any, view: _View) -> Any:
     """What makes it differ from others of its type."""
     jax = sys.modules.get("jax")
     match value:
         case types.ModuleType():
-            members = view.usage.modules.get(value.__name__, ()) if view.usage else ()
-            return value.__name__, _settings([vars(value).get(name) for name in members])
+            return value.__name__, _settings(list(_members(value, view, view.usage)) if view.usage else [])
         case types.CodeType():
             names = value.co_names, value.co_varnames, value.co_freevars
             return value.co_code, value.co_exceptiontable, value.co_consts, names, value.co_argcount, value.co_flags
@@ -376,9 +439,9 @@ def _parts(value: Any, view: _View) -> Any:
         return value.__wrapped__
     if type(value).__module__ == "flax.ids":  # Each of Flax's modules has a serial number, which `==` leaves out.
         return None
-    reduce = copyreg.dispatch_table.get(type(value))
-    saved = reduce(value) if reduce else value.__reduce_ex__(4)
-    if isinstance(saved, str):
+    if value is getattr(sys.modules.get("numpy.random.mtrand"), "_rand", ...):  # Each of SciPy's families holds it.
+        return None
+    if isinstance(saved := _saved(value), str):
         return saved, getattr(value, "__wrapped__", None)
     return [list(part) if isinstance(part, Iterator) else part for part in saved]
 
@@ -506,12 +569,14 @@ def made_of(value: Any) -> Iterable[Any]:
     """One step of a fingerprint's walk, which enters no method."""
     if type(value) in _ATOMS or _is_array(value) or _exported_name(value):
         return ()
-    return _Hasher(_View(usage=Usage((), {}, {}, (), {})))._opened(value)[1]
+    return _Hasher(_View(usage=Usage((), {}, {}, (), {}, {})))._opened(value)[1]
 
 
 def fingerprint(value: Any, usage: Usage | None = None) -> bytes:
     """16 bytes."""
-    return _Hasher(_View(usage=usage)).whole(value)[:16]
+    digest = _Hasher(view := _View(usage=usage)).whole(value)
+    changes = "".join(sorted(_changed_imports(view.imports, usage))) if usage else ""
+    return (_hash(digest, changes.encode()) if changes else digest)[:16]
 
 
 def have_like_member(a: type, b: type, name: str) -> bool:

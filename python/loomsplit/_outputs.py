@@ -216,8 +216,8 @@ def noted_usage(structure: bytes) -> Usage | None:
         if not noted:
             return None
         modules, imports = dict(noted.get("modules", {})), set(noted.get("imports", ()))
-        sources = {name: dict(source) for name, source in noted.get("sources", {}).items()}
-        return Usage(set(noted["methods"]), dict(noted["cache_sizes"]), modules, imports, sources)
+        sources, variables = ({k: dict(x) for k, x in noted.get(part, {}).items()} for part in ("sources", "variables"))
+        return Usage(set(noted["methods"]), dict(noted["cache_sizes"]), modules, imports, sources, variables)
 
 
 def expect_weak_inputs(structure: bytes, inputs: Mapping[str, Any]) -> None:

@@ -9,8 +9,9 @@ import itertools
 import os
 import sys
 import types
+import zlib
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 _ONLY_WRITE = {"add", "append", "appendleft", "clear", "extend", "insert", "update"}
 _ACCESSORS = {"at", "iat", "loc", "iloc", "flat", "str", "dt", "cat"}  # They stand for their array or table.
@@ -25,6 +26,19 @@ _ASSIGNMENTS = [
 _MOST_METHODS = 50  # Linked objects may call one another to any depth.
 
 Steps = Sequence[dis.Instruction]
+
+
+class Import(NamedTuple):
+    """A statement."""
+
+    module: str
+    names: tuple[str, ...] | None  # Those after `from module import`.
+
+    def modules(self) -> list[str]:
+        """All that it may give."""
+        if self.names:
+            return [self.module, *(f"{self.module}.{name}" for name in self.names)]
+        return [self.module, self.module.partition(".")[0]]
 
 
 def _codes(code: types.CodeType) -> Iterator[types.CodeType]:
@@ -149,6 +163,8 @@ def globals_read(
     caches = cache_sizes.keys() & caches_filled(code, scope) if cache_sizes else ()
     follower = _Follower(is_library)
     for name, steps in _loads(code, "LOAD_GLOBAL"):
+        if name == "environ" and scope.get(name) is os.environ and _use_of_dict(steps) in ("get", "setdefault"):
+            continue  # Only the variables count that it names.
         if name in scope and not _only_counts(name, steps):
             value = dict(itertools.islice(scope[name].items(), cache_sizes[name])) if name in caches else scope[name]
             yield follower.part(value, steps[1:])
@@ -167,7 +183,17 @@ def environment_read(code: types.CodeType, scope: Mapping[str, Any], held: Itera
 
 
 def _names_environment(step: dis.Instruction) -> bool:
-    return step.opname in ("LOAD_GLOBAL", *_LOAD_ATTRIBUTE) and step.argval in ("environ", "getenv")
+    return step.opname in ("LOAD_GLOBAL", "IMPORT_FROM", *_LOAD_ATTRIBUTE) and step.argval in ("environ", "getenv")
+
+
+def code_name(code: types.CodeType) -> str:
+    """It tells a script's lambdas apart."""
+    return f"{code.co_qualname} {zlib.crc32(code.co_code + repr(code.co_names).encode()):x}"
+
+
+def code_names(code: types.CodeType) -> Iterator[str]:
+    """Its own, and those of the functions and comprehensions in it."""
+    return map(code_name, _codes(code))
 
 
 def names_used(code: types.CodeType, scope: Mapping[str, Any], is_library: Callable[[str], bool]) -> Iterator[str]:
@@ -198,6 +224,27 @@ def names_called(code: types.CodeType, scope: Mapping[str, Any]) -> Iterator[str
                 yield value.__name__ if isinstance(value, type) else step.argval
 
 
+def attributes_taken(code: types.CodeType) -> Iterator[str]:
+    """As values, and not just on the way to an attribute of theirs or to be compared."""
+    for steps in map(_steps, _codes(code)):
+        for step, after in zip(steps, steps[1:]):
+            if step.opname in _LOAD_ATTRIBUTE and after.opname not in (*_LOAD_ATTRIBUTE, "IS_OP"):
+                yield step.argval
+
+
+def classes_of_called(code: types.CodeType) -> Iterator[str]:
+    """The `x` of `type(x)(...)` and `x.__class__(...)`."""
+    for part in _codes(code):
+        steps = [step for step in _steps(part) if step.opname != "PRECALL"]
+        calls = [step.positions[::2] for step in steps if step.opname.startswith("CALL") and step.positions]
+        for before, step, after, last in zip(steps, steps[1:], steps[2:], steps[3:]):
+            is_by_type = (before.opname, before.argval, after.opname) == ("LOAD_GLOBAL", "type", "CALL")
+            place = (before if is_by_type else step).positions
+            is_class = step.opname in ("LOAD_GLOBAL", *_LOAD_LOCAL) and (is_by_type or after.argval == "__class__")
+            if is_class and last.opname not in _LOAD_ATTRIBUTE and place and calls.count(place[::2]) > is_by_type:
+                yield step.argval
+
+
 def members_named(code: types.CodeType) -> Iterator[str]:
     """What it may read of a module that it is handed or imports: its attributes' names, and its strings."""
     for steps in map(_steps, _codes(code)):
@@ -208,13 +255,12 @@ def members_named(code: types.CodeType) -> Iterator[str]:
                     yield step.argval
 
 
-def modules_imported(code: types.CodeType, scope: Mapping[str, Any]) -> Iterator[str]:
-    """By statements inside it."""
+def imports_in(code: types.CodeType, package: str | None) -> Iterator[Import]:
     for steps in map(_steps, _codes(code)):
-        for level, step in zip(steps, steps[2:]):
+        for level, names, step in zip(steps, steps[1:], steps[2:]):
             if step.opname == "IMPORT_NAME":
                 with contextlib.suppress(ImportError):
-                    yield importlib.util.resolve_name("." * level.argval + step.argval, scope.get("__package__"))
+                    yield Import(importlib.util.resolve_name("." * level.argval + step.argval, package), names.argval)
 
 
 def _passes_on(code: types.CodeType, variable: str) -> bool:

@@ -8,11 +8,14 @@ import fractions
 import functools
 import os
 import pickle
+import re
+import statistics
 import subprocess
 import sys
 import threading
 import types
 import typing
+from os import environ
 from pathlib import Path
 
 import equinox as eqx
@@ -236,6 +239,14 @@ def holding(value, holder):
     (lambda x: float(GAIN.std()) * x, lambda k: scipy.stats.norm(scale=k)),
     (lambda x: float(GAIN.mean()) * x, lambda k: (scipy.stats.norm if k == 2 else scipy.stats.expon)(1)),
     (lambda x: float(GAIN.entropy()) * x, lambda k: scipy.stats.multivariate_normal([0, 0], k)),
+    (lambda x: float(GAIN.mean()) * x, lambda k: scipy.stats.Normal(mu=k, sigma=1)),
+    (lambda x: float(GAIN.median()) * x, lambda k: scipy.stats.Uniform(a=1, b=2) ** k + 1),
+    (lambda x: float(GAIN.mean()) * x, lambda k: scipy.stats.make_distribution(scipy.stats.gamma)(a=k)),
+    (lambda x: float(GAIN.mean()) * x, lambda k: scipy.stats.Mixture([scipy.stats.Normal(mu=k), scipy.stats.Normal()])),
+    (lambda x: float(GAIN.mean()) * x, lambda k: scipy.stats.rv_histogram(([1, k], [0, 1, 2]))()),
+    (lambda x: float(GAIN.mean()) * x, lambda k: scipy.stats.rv_histogram(([1, k], [0, 1, 2]))),
+    (lambda x: GAIN.cdf(2) * x, statistics.NormalDist),
+    (lambda x: bool(GAIN.match("2.0")) * x, lambda k: re.compile(str(k))),
 ])
 def test_a_setting_counts_wherever_it_is_kept(force, setting, monkeypatch):
     monkeypatch.setitem(globals(), "GAIN", setting(2.0))
@@ -341,7 +352,8 @@ def test_a_static_jaxpr_counts_by_its_derivative_rules(make):
 
 
 def test_a_global_distribution_may_be_drawn_from(monkeypatch):
-    monkeypatch.setitem(globals(), "GAIN", [scipy.stats.gamma(2), scipy.stats.multivariate_normal([0, 0], 2)])
+    kinds = [scipy.stats.gamma(2), scipy.stats.multivariate_normal([0, 0], 2), scipy.stats.norm]
+    monkeypatch.setitem(globals(), "GAIN", kinds)
     graph = imported(model := Leaf(X, lambda x: float(sum(each.entropy() for each in GAIN)) * x))
     for each in GAIN:
         each.pdf(each.rvs())
@@ -359,7 +371,32 @@ def test_a_mapped_file_counts(size, tmp_path, monkeypatch):
     assert_refused(graph, model)
 
 
+@pytest.mark.parametrize("row", [0, 1])
+def test_a_large_mapped_file_counts_by_what_it_shows(row, tmp_path, monkeypatch):
+    rows = np.memmap(tmp_path / "gains", float, "w+", shape=(2, 2**23 + 1))
+    rows[:, -1] = 1
+    monkeypatch.setitem(globals(), "GAIN", rows[0])
+    graph = imported(model := Leaf(X, lambda x: float(GAIN[-1]) * x))
+    assert_runs(graph, model)
+    rows[row, -1] = 7  # Its page is dirty already, so the file's time stays.
+    monkeypatch.setitem(globals(), "GAIN", rows[row])
+    assert_refused(graph, model)
+
+
+def imports_getenv(x):
+    from os import getenv
+    return float(getenv("SITE_GAIN", 1)) * x
+
+
+def variable(name):
+    return float(os.environ[name]) if name in os.environ else 1.0
+
+
 @pytest.mark.parametrize("force", [
+    imports_getenv, lambda x: variable("SITE_GAIN") * x, lambda x: float(environ.get("SITE_GAIN", 1)) * x,
+    lambda x: sum([float(os.getenv(f"SITE_{name.upper()}", 1)) for name in ["gain"]]) * x,
+    lambda x: sum(float(os.getenv("SITE_" + name, 1)) for name in ["OFTEN"] * 9999 + ["GAIN"]) * x,  # Specialised.
+    lambda x: bool(dict(os.environ)) * variable("SITE_GAIN") * x,
     lambda x: float(os.environ.get("SITE_GAIN", 1)) * x, lambda x: float(os.getenv("SITE_GAIN", 1)) * x,
     lambda x, name="SITE_GAIN": float(os.getenv(name, 1)) * x,
 ])

@@ -362,6 +362,11 @@ class Water(Fluid):
     pass
 
 
+class Ice(Fluid):
+    def __call__(self, x):
+        return super().same(x)
+
+
 @dataclasses.dataclass
 class Oil:
     nu: float = dataclasses.field(default_factory=lambda: NU)
@@ -415,3 +420,123 @@ def test_the_globals_of_a_records_constructor_are_idle(monkeypatch):
     graph = imported(call, Numbered(X))
     monkeypatch.setitem(globals(), "EPOCH", 1)
     assert_runs(graph, Numbered(X))
+
+
+class Fitted(eqx.Module):
+    w: jax.Array
+    kind: type = eqx.field(static=True, default=Fluid)
+    others: tuple = eqx.field(static=True, default=(Air, Oil))
+
+
+@jax.tree_util.register_dataclass
+@dataclasses.dataclass(frozen=True)
+class Kept:
+    w: jax.Array
+    kind: type = dataclasses.field(metadata={"static": True})
+
+
+class Remade(Air):
+    def __call__(self, x):
+        return type(self)().nu * x
+
+
+class Holder(eqx.Module):
+    kind: type
+    example: object
+
+    def __call__(self, x):
+        return self.kind().nu * x
+
+
+@pytest.mark.parametrize("fn", [
+    lambda model: jnp.sin(model.w), lambda model: model.kind.halved(model.w) * len(model.kind.__name__),
+])
+@pytest.mark.parametrize("kind", [Fluid, Water, Ice])
+@pytest.mark.parametrize("holder", [Fitted, Kept])
+def test_the_globals_of_a_constructor_are_idle_if_its_class_is_only_kept(holder, kind, fn, monkeypatch):
+    graph = imported(fn, holder(X, kind))
+    monkeypatch.setitem(globals(), "NU", 3.0)
+    assert_runs(graph, holder(-X, kind), fn)
+
+
+@pytest.mark.parametrize("fn, model", [
+    (lambda model: model.kind().nu * model.w, Fitted(X, Water)),
+    (lambda model: model.kind.create().nu * model.w, Fitted(X, Water)),
+    (lambda model: (lambda make: make().nu)(model.kind) * model.w, Fitted(X, Water)),
+    (lambda model: getattr(model, "kind")().nu * model.w, Fitted(X, Water)),
+    (lambda model, kinds=(Water,): kinds[0]().nu * model.w, Fitted(X, Water)),
+    (lambda model: model.others[1]().nu * model.w, Fitted(X)),
+    (call, Holder(Fluid, Fluid())), (call, Remade()),
+    (call, eqx.nn.Lambda(lambda x, like=Fluid(): type(like)().nu * x)),
+    (call, eqx.nn.Lambda(lambda x, like=Fluid(): like.__class__().nu * x)),
+    (call, eqx.nn.Lambda(lambda x, like=Fluid(), kind=Fluid: kind().nu * x)),
+])
+def test_the_globals_of_a_constructor_count_under_any_name(fn, model, monkeypatch):
+    graph = imported(fn, model)
+    assert_runs(graph, model, fn)
+    monkeypatch.setitem(globals(), "NU", 3.0)
+    assert_refused(graph, model)
+
+
+def test_the_class_of_an_instance_may_be_looked_at(monkeypatch):
+    model = eqx.nn.Lambda(lambda x, like=Fluid(): type(like).same(x) + like.__class__.same(x) * len(str(type(like))))
+    graph = imported(call, model)
+    monkeypatch.setitem(globals(), "NU", 3.0)
+    assert_runs(graph, model)
+
+
+@pytest.fixture
+def project(tmp_path, monkeypatch):
+    files = {"__init__": "", "cfg": "from .base import RATE", "base": "from . import units\nRATE = 2 * units.METRE"}
+    files |= {"units": "METRE = 1", "plots": "WIDTH = 1", **{name: "RATE = 1" for name in "abcde"}}
+    (folder := tmp_path / "site_project").mkdir()
+    for name, text in files.items():
+        (folder / f"{name}.py").write_text(text)
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.setattr(sys, "dont_write_bytecode", True)
+    yield folder
+    start_again()
+
+
+def start_again(*loaded):
+    for name in [name for name in sys.modules if name.startswith("site_project")]:
+        del sys.modules[name]
+    for name in loaded:
+        importlib.import_module(name)
+
+
+def takes_a_submodule(x):
+    from site_project import cfg
+    return cfg.RATE * x
+
+
+def goes_through_the_package(x):
+    import site_project.cfg
+    return site_project.cfg.RATE * x
+
+
+@pytest.mark.parametrize("force", [takes_a_submodule, goes_through_the_package])
+@pytest.mark.parametrize("loaded", ["sys", "site_project", "site_project.base", "site_project.cfg"])
+@pytest.mark.parametrize("file, text", [("cfg.py", "RATE = 3"), ("units.py", "METRE = 3")])
+def test_an_edit_counts_in_all_that_an_import_would_run(force, loaded, file, text, project):
+    importlib.import_module("site_project.plots")
+    graph = imported(call, model := eqx.nn.Lambda(force))
+    (project / "plots.py").write_text("WIDTH = 2")
+    start_again(loaded)
+    assert ls.run_local(graph, {"model": model}).tolist() == [2, 4, 6]
+    (project / file).write_text(text)
+    start_again(loaded)
+    assert_refused(graph, model)
+
+
+def imports_five_modules(x):
+    from site_project import a, b, c, d, e
+    return a.RATE * b.RATE * c.RATE * d.RATE * e.RATE * x
+
+
+def test_any_of_many_modules_may_be_loaded(project):
+    graph = imported(call, model := eqx.nn.Lambda(imports_five_modules))
+    start_again("site_project.b", "site_project.e")
+    assert ls.run_local(graph, {"model": model}).tolist() == [1, 2, 3]
+    sys.modules["site_project.e"].RATE = 2
+    assert_refused(graph, model)

@@ -1,7 +1,8 @@
 """The README's known issues with imports. Each case asserts the framework's values, and is expected to fail."""
 
 import contextlib
-import statistics
+import os
+import sys
 
 import equinox as eqx
 import jax
@@ -10,13 +11,14 @@ import numpy as np
 import pytest
 import tensorflow as tf
 from jax.scipy import special
+from scipy.spatial.transform import Rotation
 from test_jax_and_tensorflow_corners import from_jax, from_tensorflow
 
 import loomsplit as ls
 
 pytestmark = pytest.mark.xfail(reason="a known issue", strict=False)
 INF, NAN = np.inf, np.nan
-PRIOR, GAIN = statistics.NormalDist(2.0), 2.0
+TURN, GAIN = Rotation.identity(), 2.0
 
 SPECIAL_VALUES = {
     "cholesky": (from_jax, jnp.linalg.cholesky, [[1, 0], [0, NAN]]),
@@ -40,12 +42,44 @@ def test_a_weak_example_beside_a_narrow_array_calls_the_function_twice():
     assert len(calls) == 1
 
 
-def test_a_changed_global_object_without_arrays_passes(monkeypatch):
-    inputs = {"model": eqx.nn.Lambda(lambda x: x * PRIOR.cdf(2.0)), "x": np.float32(1)}
+def test_a_changed_global_object_with_private_state_passes(monkeypatch):
+    inputs = {"model": eqx.nn.Lambda(lambda x: x * float(TURN.magnitude())), "x": np.float32(1)}
     graph = ls.from_jax(lambda model, x: model(x), **inputs)
-    monkeypatch.setitem(globals(), "PRIOR", statistics.NormalDist(-50.0))
+    monkeypatch.setitem(globals(), "TURN", Rotation.from_rotvec([1, 0, 0]))
     with contextlib.suppress(ls.RunFailed):
         assert ls.run_local(graph, inputs) == 1
+
+
+def test_a_computed_variable_is_missed_if_jit_has_cached_its_reader(monkeypatch):
+    force = jax.jit(lambda x: x * float(os.getenv("site_gain".upper(), 1)))
+    inputs = {"model": eqx.nn.Lambda(force), "x": jnp.ones(())}
+    inputs["model"](inputs["x"])
+    graph = ls.from_jax(lambda model, x: model(x), **inputs)
+    monkeypatch.setenv("SITE_GAIN", "3")
+    with contextlib.suppress(ls.RunFailed):
+        assert ls.run_local(graph, inputs) == 3
+
+
+def imports_its_gain(x):
+    from site_gain import GAIN
+    return GAIN * x
+
+
+@pytest.mark.parametrize("source", ["os.environ['SITE_GAIN']", "pathlib.Path(__file__).with_name('gain').read_text()"])
+def test_what_a_module_would_read_is_missed_until_it_is_loaded(source, tmp_path, monkeypatch):
+    def set_gain(text):
+        (tmp_path / "gain").write_text(text)
+        monkeypatch.setenv("SITE_GAIN", text)
+
+    (tmp_path / "site_gain.py").write_text(f"import os, pathlib\nGAIN = float({source})")
+    monkeypatch.syspath_prepend(tmp_path)
+    set_gain("2")
+    inputs = {"model": eqx.nn.Lambda(imports_its_gain), "x": np.float32(1)}
+    graph = ls.from_jax(lambda model, x: model(x), **inputs)
+    del sys.modules["site_gain"]
+    set_gain("3")
+    with contextlib.suppress(ls.RunFailed):
+        assert ls.run_local(graph, inputs) == 3
 
 
 class Amplifier:
@@ -54,7 +88,7 @@ class Amplifier:
 
 
 def test_a_class_in_a_variable_beside_an_instance_misses_its_constructors_globals(monkeypatch):
-    inputs = {"model": eqx.nn.Lambda(lambda x, like=Amplifier(): x * type(like)().gain), "x": np.float32(1)}
+    inputs = {"model": eqx.nn.Lambda(lambda x, like=[Amplifier()]: x * type(like[0])().gain), "x": np.float32(1)}
     graph = ls.from_jax(lambda model, x: model(x), **inputs)
     monkeypatch.setitem(globals(), "GAIN", 4.0)
     with contextlib.suppress(ls.RunFailed):
@@ -91,7 +125,7 @@ class Amplified(eqx.Module):
     maker: type = eqx.field(static=True)
 
 
-def test_a_static_class_that_is_never_called_fails_the_run_once_its_globals_change(monkeypatch):
-    graph = ls.from_jax(lambda model: model.gain, model=Amplified(jnp.float32(2), Amplifier))
+def test_a_static_class_that_is_only_passed_on_fails_the_run_once_its_globals_change(monkeypatch):
+    graph = ls.from_jax(lambda model: model.gain * callable(model.maker), model=Amplified(jnp.float32(2), Amplifier))
     monkeypatch.setitem(globals(), "GAIN", 3.0)
     assert ls.run_local(graph, {"model": Amplified(jnp.float32(3), Amplifier)}) == 3

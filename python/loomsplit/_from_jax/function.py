@@ -10,7 +10,7 @@ import numpy as np
 from .. import _namespace as ls
 from .._conversion import is_typed_key
 from .._dtypes import BOOL, CODES, COMPLEX128, FLOAT64, PYTHON_SCALARS, DType, NDArray, is_inexact
-from .._fingerprint import Usage, as_in_any_process
+from .._fingerprint import Usage
 from .._foreign.errors import as_invalid
 from .._foreign.program import Block, Op, Rule, Statement, Value, values
 from .._foreign.ranks import check_ranks_after_selections
@@ -18,11 +18,12 @@ from .._foreign.replay import collector_paused, to_graph
 from .._inputs import BINDING_ADVICE, WEAK_SUFFIX, argument_type, is_list_of_numbers, map_arguments
 from .._nest import map_leaves
 from .._outputs import STRUCTURE, WEAK, argument_marks, flat_outputs, record_classes
-from .._pytrees import STATIC_SUFFIX, TreeData, is_pytree, map_data, static_hash, statics_of
+from .._pytrees import STATIC_SUFFIX, TreeData, is_pytree, map_data, static_hash
 from .._scipy import is_sparse
 from .._tracing import Classes
 from ..errors import Invalid, InvalidType
 from .definitions import without_refs
+from .environment import watching_environment
 from .jaxpr import Caller, hinted, inline
 from .ranks import OPERATIONS
 from .usage import Survey
@@ -78,7 +79,7 @@ def import_function(fn: Callable[..., Any], arguments: Mapping[str, Any]) -> ls.
     declared: dict[str, ls.ArrayType] = {}
     trees: dict[str, Any] = {}
     map_arguments(lambda name, x: is_pytree(x) and trees.setdefault(name + STATIC_SUFFIX, x), arguments, is_pytree)
-    survey = Survey(fn, map(statics_of, trees.values()), record_classes(arguments).values())
+    survey = Survey(fn, trees.values(), record_classes(arguments).values())
     classes, marks = Classes(), argument_marks(arguments, survey.usage())
 
     def declare(name: str, value: Any) -> None:
@@ -97,9 +98,10 @@ def import_function(fn: Callable[..., Any], arguments: Mapping[str, Any]) -> ls.
         def flat(*tracers: Any) -> list[Any]:
             by_name = {name: _as_given(tracer, arrays[name]) for name, tracer in zip(arrays, tracers)}
             by_name.update({name: _as_list(by_name[name]) for name in lists})
-            result = _plain(fn(**_map_leaves(lambda name, _: by_name[name], arguments)))
+            with watching_environment(survey.variables):
+                result = _plain(fn(**_map_leaves(lambda name, _: by_name[name], arguments)))
             usage = survey.usage()
-            both = _either(marks, [argument_marks(arguments, each) for each in as_in_any_process(usage)])
+            both = _either(marks, argument_marks(arguments, usage))
             outputs.update(flat_outputs(result, classes, both, usage=usage))
             marked = flat_outputs(result, classes, both | dict.fromkeys(weak, WEAK), usage=usage) if weak else outputs
             notes[:] = outputs.pop(STRUCTURE, None), marked.get(STRUCTURE), usage, lists
@@ -121,16 +123,16 @@ def import_function(fn: Callable[..., Any], arguments: Mapping[str, Any]) -> ls.
         kept = _with_weak_elements(first, set(lists.values()), lambda: trace(weak, lists))
         needs_weak = _relies_on_weakness(kept, set(weak.values()), lambda: trace((), kept.lists))
         for name, tree in trees.items():  # Tracing may have filled caches in them. A run can have them either way.
-            arrays[name] = np.stack([arrays[name], *(static_hash(tree, x) for x in as_in_any_process(kept.usage))])
+            arrays[name] = np.stack([arrays[name], static_hash(tree, kept.usage)])
         structure, flags = (kept.marked_structure, list(weak)) if needs_weak else (kept.structure, [])
         graph = _converted(without_refs(kept.jaxpr), arrays, declared, kept.names, structure, flags)
     graph._classes.update(classes)
     return graph
 
 
-def _either(before: Mapping[str, str], after: list[dict[str, str]]) -> dict[str, str]:
+def _either(before: Mapping[str, str], after: Mapping[str, str]) -> dict[str, str]:
     """Tracing may have filled the caches of records' methods."""
-    return {name: " ".join(dict.fromkeys(x[name] for x in (before, *after) if name in x)) for name in before}
+    return {name: " ".join(dict.fromkeys(x[name] for x in (before, after) if name in x)) for name in before}
 
 
 def _as_list(tracer: Any) -> Any:

@@ -1,0 +1,32 @@
+# The check of static parts missed edits, and refused unchanged models
+
+- **Found by** independent testers (models), with `unloaded_submodule_edit_is_missed` and `gaps_in_the_new_checks`. The model that mended those found the refusals of `norm` and `environ`, by submitting 19 unchanged models from a second process.
+- **Showed as** runs that succeeded with the imported values, or that failed though nothing had changed.
+- **Tests.** `test_equinox_usage.py` from `Fitted` on, and new cases of the tests of settings, mapped files and the environment in `test_equinox_statics.py`.
+
+| Bug | Cause | Fix |
+| --- | --- | --- |
+| An edit to the `cfg` of `from project import cfg`, or to what an unloaded module imports, passed | One file was hashed | `_sources.py` follows the import statements through all of the user's files |
+| A process was refused that had loaded some of five modules, or a package without its submodule | The graph had a hash for each choice of loaded modules | Each module is compared apart: by its members if it is loaded, and else by its files |
+| A changed `NormalDist` or regular expression passed | Only public arrays counted | An object that is hashed and compared by value counts by the plain values that `pickle` saves |
+| So did `scipy.stats.Normal`, its transforms and a frozen `rv_histogram` | Their parameters are private | Those count, without the caches |
+| `from scipy.stats import norm` was refused in another process | It holds NumPy's global generator | That generator doesn't count |
+| A write to a large mapped file, or another view of it, passed | Its time of change stood for it | It is hashed in pieces |
+| A variable whose name is computed or passed in passed, as did a `getenv` imported in the function | Only strings beside the global `environ` or `getenv` counted | `_from_jax/environment.py` notes the names that each function asks for while it is traced |
+| `from os import environ` was refused in another process | All of that mapping counted | If it is only looked up in, the variables count that are asked for |
+| A constructor's globals were missed beside an instance | The class was known only by its name | It also goes by the field, default or closure that holds it, and by `type(x)` of `self` or of such a value |
+| A class in a static field was refused once its constructor's globals changed (regression) | Any class without an instance was taken to be called | Not if it is only in fields that no code takes as values |
+
+- **Cost.** Each submission reads a whole mapped file, and an import reads it twice. While a module isn't loaded, an edit to any file that it imports is refused. While a function is traced, `os.environ` has a subclass.
+
+## Still open
+
+Each has a test in `test_jax_and_tensorflow_known_issues.py`, expected to fail.
+
+| Gap | Why |
+| --- | --- |
+| What an unloaded module would read: data files, variables, and values changed in memory | Only running the module tells, and a graph must cause no import |
+| A library's mutable object with private state | Nothing says which of its state is a setting. Counting all that `pickle` saves refuses a progress bar or a cache |
+| A computed variable's name in a function that `jit` has cached | The function isn't run. JAX itself gives the old value in that process |
+| A class that is reached as `type(layers[0])` | Counting every class for such a call would refuse a second instance whose constructor has drawn from a global key |
+| A class that is passed on, or kept in a dict or closure, and never called, is refused | The code doesn't show who calls it. Watching calls would miss those that `jit` has cached, and so give old values |

@@ -9,14 +9,21 @@
 
 ## An infinity in an input
 
-A product with an input, outside loops and branches, is noted in the graph. If that input isn't finite and the run's matrix is COO or DIA, Python has SciPy multiply both the matrix and its packed form, and refuses the run if only the first gives NaN somewhere.
-The tests are `test_an_inputs_infinity_that_meets_what_a_matrix_loses_is_refused` and the one after it. It costs one pass over such an input.
+A product with an input, outside loops and branches, is noted in the graph. If that input isn't finite and the run's matrix is COO or DIA, Python has SciPy multiply both the matrix and its packed form, and refuses the run if only one gives NaN somewhere.
+The tests are `test_an_inputs_infinity_that_meets_what_a_matrix_loses_is_refused` and the two after it. It costs one pass over such an input.
+
+An independent tester (a model) found with `infinity_check_has_gaps` that uploads passed, as did a NaN that only the graph gives: SciPy 1.17 skips a COO matrix's stored zeros if the factor has columns (`test_a_stored_zero_gives_nan_only_where_scipys_does`).
+An upload or a run's output is now downloaded for the check, in each case of a sweep, but only if the matrix has entries that could matter.
 
 Refusing whenever any input isn't finite would also catch `A @ (2 * x)`. But it would stop an upper bound of `np.inf`, and data whose NaN are masked first, beside any stencil from `diags`. Those are right, and the second test keeps them.
 
 ## Still open
 
-For a factor that the program computes, or that is a handle, and for scaling. The tests are in `tests/known_issues/test_numpy_and_scipy.py`, expected to fail.
+For a factor that the program computes, and for scaling. The tests are in `tests/known_issues/test_numpy_and_scipy.py`, expected to fail.
+The command line doesn't check even an input. That could be added to `src/arrays/inputs.cpp`, and wasn't tried.
+
+A check in the graph can't be exact: such a matrix and its `tocsr()` give a run the same bytes, and SciPy gives NaN for only one of them.
+A check that every sparse product's factor is finite was tried. It passed both known-issue tests, but failed 40 of the 56 other tests of infinities and NaN in sparse products and solvers, among them those in which a solver reports a NaN.
 
 | Case | Why no fix fits |
 | --- | --- |

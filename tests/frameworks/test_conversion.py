@@ -297,3 +297,14 @@ def test_scipys_matrix_leaves_arithmetic_to_a_traced_operand(kind):
 def test_a_sparse_matrix_is_no_upload(cluster):
     with pytest.raises(ls.Invalid, match="pass a sparse matrix to submit"):
         cluster.upload(sp.eye(2))
+
+
+def test_a_stored_zero_gives_nan_only_where_scipys_does():
+    """Some releases skip a COO matrix's zeros if the factor has columns."""
+    inputs = {"A": sp.coo_matrix(([0.0, 3], ([0, 1], [0, 1]))), "X": np.array([[np.inf, 1], [1, 1]])}
+    graph, wanted = ls.trace(lambda A, X: A @ X, **inputs), inputs["A"] @ inputs["X"]
+    if np.isnan(wanted).any():
+        np.testing.assert_array_equal(ls.run_local(graph, inputs), wanted)
+    else:
+        with pytest.raises(ls.Invalid, match="an infinity or NaN in the input 'X'"):
+            ls.run_local(graph, inputs)

@@ -255,6 +255,17 @@ def test_an_inputs_infinity_that_meets_what_a_matrix_loses_is_refused(A, product
         np.testing.assert_array_equal(ls.run_local(graph, {"A": matrix, "x": x}), product(matrix, x))
 
 
+@pytest.mark.parametrize("A", [STENCIL, REPEATS])
+def test_an_infinity_in_the_cluster_that_meets_what_a_matrix_loses_is_refused(cluster, A):
+    graph = ls.trace(lambda A, x: A @ x, A=A.tocsr(), x=SPIKE)
+    earlier = cluster.submit(ls.trace(lambda x: +x, x=SPIKE), {"x": SPIKE})
+    for x in cluster.upload(SPIKE), earlier.output("result"):
+        with pytest.raises(ls.Invalid, match="an infinity or NaN in the input 'x'"):
+            cluster.submit(graph, {"A": A, "x": x})
+    harmless = cluster.upload(SPIKE[::-1])
+    np.testing.assert_array_equal(cluster.submit(graph, {"A": A, "x": harmless}).result(), A @ SPIKE[::-1])
+
+
 @pytest.mark.parametrize("program", [
     lambda A, x: A @ np.where(np.isfinite(x), x, 0), lambda A, x: A.tocsr() @ x,
     lambda A, x: np.minimum(A @ (np.ones(3) + np.isnan(x)), x),

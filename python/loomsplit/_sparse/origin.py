@@ -5,6 +5,7 @@ loses, such as the format, the graph has a note on it, and a matrix that doesn't
 See docs/contributors/graph-format.md. src/arrays/inputs.cpp holds files to the same notes.
 """
 
+import contextlib
 import hashlib
 import itertools
 import sys
@@ -13,9 +14,9 @@ from typing import Any
 
 import numpy as np
 
-from .._dtypes import FLOAT64, promote_pair
+from .._dtypes import FLOAT64, is_inexact, promote_pair
 from .._scipy import as_csr, has_cancelling_repeats, own_product, with_its_zeros
-from ..errors import Invalid
+from ..errors import Invalid, NotFound
 
 FORMATS = "csr", "csc", "coo", "bsr", "dia", "lil", "dok"
 _TRAITS = {
@@ -101,22 +102,33 @@ def fitted(name: str, matrix: Any, entries: int, notes: Mapping[str, int]) -> tu
     return filled if traits else csr, max(entries - csr.nnz, 0) if has_spares else 0
 
 
+def _may_multiply_otherwise(matrix: Any, kept: int) -> bool:
+    """Than its compressed rows, which have that many entries, if it meets an infinity."""
+    if matrix.format == "dia":
+        return bool(kept != matrix.nnz or kept != as_csr(matrix).nnz and not multiplies_dia_zeros((1, 2)))
+    return not np.all(matrix.data) or (kept < matrix.nnz and has_cancelling_repeats(matrix))
+
+
 def expect_scipys_products(name: str, matrix: Any, inputs: Mapping[str, Any], notes: Container[str]) -> None:
     """A COO matrix's repeats and a DIA matrix's zeros may be missing from `inputs`, but an infinity would meet them."""
     if matrix.format not in ("coo", "dia"):
         return
     for (factor, x), sides in itertools.product(inputs.items(), itertools.product((False, True), (False, True))):
-        is_factor = note_name(name, product_note(factor, *sides)) in notes and isinstance(x, np.ndarray)
-        if not is_factor or np.isfinite(x).all():
+        if note_name(name, product_note(factor, *sides)) not in notes:
             continue
-        parts = tuple(inputs[f"{name}_{part}"] for part in ("data", "indices", "indptr"))
-        packed = sys.modules["scipy.sparse"].csr_matrix(parts, matrix.shape)
+        data, indices, indptr = (inputs[f"{name}_{part}"] for part in ("data", "indices", "indptr"))
+        if hasattr(x, "read") and is_inexact(x.dtype) and _may_multiply_otherwise(matrix, indptr[-1]):
+            with contextlib.suppress(NotFound):  # A retry finds its run without the upload, and any other is refused.
+                x = x.read(progress=False)
+        if not isinstance(x, np.ndarray) or np.isfinite(x).all():
+            continue
+        packed = sys.modules["scipy.sparse"].csr_matrix((data, indices, indptr), matrix.shape)
         x = x.astype(promote_pair(x.dtype, FLOAT64))
         theirs, ours = (np.isnan(own_product(each, x, *sides)) for each in (matrix, packed))
-        if (theirs & ~ours).any():
+        if (theirs != ours).any():
             raise Invalid(
                 f"an infinity or NaN in the input {factor!r} meets a zero or a repeated entry of {name!r}, which "
-                "gives NaN in SciPy but not in this graph; pass the matrix's tocsr()"
+                "gives NaN in only one of SciPy and this graph; pass the matrix's tocsr()"
             )
 
 

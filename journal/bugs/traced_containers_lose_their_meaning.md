@@ -20,7 +20,7 @@ An independent tester (a model) found gaps and regressions in those fixes, with 
 A `Series` or `DataFrame` reached the function as a plain array, so `df - df.mean()`, `s.std()`, `s[0]` and `s[1:] - s[:-1]` had NumPy's values.
 
 - **Fix.** `_pandas.py` has an array that keeps the labels through the user's operators, methods, NumPy calls, loops and branches. A reduction is tried on a 3 by 4 sample in the installed pandas, which shows its axis, its `ddof` and whether it skips NaN. Subscripts and operands that go by labels are refused.
-- **Tests.** The five before `test_an_error_inside_pandas_names_the_users_line` in `tests/frameworks/test_conversion.py`, with pandas 1.5 and 3.0.
+- **Tests.** The six before `test_an_error_inside_pandas_names_the_users_line` in `tests/frameworks/test_conversion.py`, with pandas 1.5 and 3.0.
 - **Cost.** A reduction of floats that skips NaN in pandas also checks its operand. A loop whose state gains labels is traced twice. A function that was written for NumPy's `df.mean()` now gets pandas'.
   A result that was right only since a difference vanished later, as in `(s + shuffled).sum()`, is refused.
 - **Failed attempt.** Refusing the reductions whose defaults differ stopped `df.sum().sum()` and `df.max().max()`, which were right.

@@ -139,7 +139,8 @@ def _picked(labels: Any, key: Any) -> Any:
 def _may_hold_numbers(labels: Any) -> bool:
     if isinstance(labels, _Picked):
         return labels.among is None or _may_hold_numbers(labels.among)
-    return labels.get_level_values(0).astype(object).inferred_type not in ("string", "datetime", "date", "period")
+    kind = labels.get_level_values(0).astype(object).inferred_type
+    return kind not in ("string", "datetime", "date", "period", "timedelta")
 
 
 def _subscripted(x: Array, key: Any) -> Axes:

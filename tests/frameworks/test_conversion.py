@@ -180,6 +180,11 @@ def test_numpys_meaning_holds_where_pandas_has_none(expression):
     np.testing.assert_array_equal(*(local(with_tables(expression), **inputs) for inputs in (TABLES, arrays)))
 
 
+@pytest.mark.parametrize("labels", [list("abc"), pd.date_range("2020", periods=3), pd.to_timedelta([2, 1, 0], "s")])
+def test_computed_indices_go_by_position_among_labels_that_are_no_numbers(labels):
+    assert local(with_tables("s[k]"), s=pd.Series(V, labels), k=TABLES["k"]).tolist() == [100, 1, 10]
+
+
 def test_labels_last_through_loops_and_branches():
     def step(y, s):
         y -= s / y.std()

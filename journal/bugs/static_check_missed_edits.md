@@ -10,6 +10,7 @@
 | A process was refused that had loaded some of five modules, or a package without its submodule | The graph had a hash for each choice of loaded modules | Each module is compared apart: by its members if it is loaded, and else by its files |
 | A changed `NormalDist` or regular expression passed | Only public arrays counted | An object that is hashed and compared by value counts by the plain values that `pickle` saves |
 | So did `scipy.stats.Normal`, its transforms and a frozen `rv_histogram` | Their parameters are private | Those count, without the caches |
+| So did SciPy's `Rotation`, `KDTree` and `splu` | They have no public array among their attributes | Their data count |
 | `from scipy.stats import norm` was refused in another process | It holds NumPy's global generator | That generator doesn't count |
 | A write to a large mapped file, or another view of it, passed | Its time of change stood for it | It is hashed in pieces |
 | A variable whose name is computed or passed in passed, as did a `getenv` imported in the function | Only strings beside the global `environ` or `getenv` counted | `_from_jax/environment.py` notes the names that each function asks for while it is traced |
@@ -25,7 +26,7 @@ Each has a test in `test_jax_and_tensorflow_known_issues.py`, expected to fail.
 
 | Gap | Why |
 | --- | --- |
-| What an unloaded module would read: data files, variables, and values changed in memory | Only running the module tells, and a graph must cause no import |
+| What an unloaded module would read: data files, variables, and values changed in memory | Only running the module tells, and a graph must cause no import. Hashing the variables that the file names was tried. It refused four unchanged models in a second process, since their module sets a default with `environ.setdefault` |
 | A library's mutable object with private state | Nothing says which of its state is a setting. Counting all that `pickle` saves refuses a progress bar or a cache |
 | A computed variable's name in a function that `jit` has cached | The function isn't run. JAX itself gives the old value in that process |
 | A class that is reached as `type(layers[0])` | Counting every class for such a call would refuse a second instance whose constructor has drawn from a global key |

@@ -108,6 +108,11 @@ def _is_array(value: Any) -> bool:
     return (type(value) in (np.ndarray, np.matrix) or isinstance(value, np.generic)) and not value.dtype.hasobject
 
 
+def _is_ref(value: Any) -> bool:
+    jax = sys.modules.get("jax")
+    return isinstance(value, getattr(jax, "Ref", ())) and not isinstance(value, sys.modules["jax"].core.Tracer)
+
+
 def is_users(value: Any) -> bool:
     """Whether it is a module of the user's, or an object that is made of the user's attributes."""
     if isinstance(value, types.ModuleType):
@@ -139,8 +144,19 @@ def _data_in(value: Any) -> Any:
     members = {name: x for name, x in sorted(getattr(value, "__dict__", {}).items()) if not name.startswith("_")}
     if type(value).__module__.startswith("scipy.stats.") and (parts := _distribution_parts(value, members)):
         return parts
-    arrays = tuple((name, x) for name, x in members.items() if _is_array(x))
-    return arrays or _as_value(value)
+    return tuple((name, x) for name, x in members.items() if _is_array(x)) or _hidden_data(value) or _as_value(value)
+
+
+def _hidden_data(value: Any) -> Any:
+    """Of SciPy's trees, factorisations and rotations, which keep no public array among their attributes."""
+    package = getattr(type(value), "__module__", "")
+    if package.startswith("scipy.spatial.transform."):
+        return tuple((name, x) for name, x in sorted(getattr(value, "__dict__", {}).items()) if _is_array(x))
+    if type(value).__name__ in ("KDTree", "cKDTree") and package.startswith("scipy."):
+        return value.data, value.boxsize
+    if isinstance(value, getattr(sys.modules.get("scipy.sparse.linalg"), "SuperLU", ())):
+        return value.L, value.U, value.perm_r, value.perm_c
+    return None
 
 
 def _hash_in_pieces(values: Any) -> bytes:
@@ -201,7 +217,7 @@ def _settings(whole: Any) -> Any:
     jax = sys.modules.get("jax")
 
     def refer(value: Any) -> Any:
-        if isinstance(value, _VALUES) or _is_array(value) or callable(value):
+        if isinstance(value, _VALUES) or _is_array(value) or _is_ref(value) or callable(value):
             return value
         if isinstance(value, types.ModuleType):
             return value if is_users(value) else value.__name__
@@ -425,6 +441,9 @@ def _parts(value: Any, view: _View) -> Any:
             return dict(value)
         case Trace():
             return None  # What is being traced has no value yet.
+    if jax and _is_ref(value):
+        with jax.core.eval_context():
+            return value[...]
     if jax and isinstance(value, jax.Array):  # A tracer, or one that is deleted.
         return str(value.aval)
     if jax and isinstance(value, jax._src.core.ClosedJaxpr):

@@ -25,6 +25,7 @@ import numpy as np
 import pandas as pd
 import pytest
 import scipy.sparse
+import scipy.sparse.linalg
 import scipy.spatial
 import scipy.stats
 from jax.experimental import sparse
@@ -245,6 +246,10 @@ def holding(value, holder):
     (lambda x: float(GAIN.mean()) * x, lambda k: scipy.stats.Mixture([scipy.stats.Normal(mu=k), scipy.stats.Normal()])),
     (lambda x: float(GAIN.mean()) * x, lambda k: scipy.stats.rv_histogram(([1, k], [0, 1, 2]))()),
     (lambda x: float(GAIN.mean()) * x, lambda k: scipy.stats.rv_histogram(([1, k], [0, 1, 2]))),
+    (lambda x: GAIN[0] * x, lambda k: jax.new_ref(jnp.full(3, k))),
+    (lambda x: float(GAIN.magnitude()) * x, lambda k: scipy.spatial.transform.Rotation.from_rotvec([k, 0, 0])),
+    (lambda x: GAIN.query([0, 0])[0] * x, lambda k: scipy.spatial.KDTree([[k, 0]])),
+    (lambda x: float(GAIN.solve(X)[0]) * x, lambda k: scipy.sparse.linalg.splu(k * scipy.sparse.eye(3, format="csc"))),
     (lambda x: GAIN.cdf(2) * x, statistics.NormalDist),
     (lambda x: bool(GAIN.match("2.0")) * x, lambda k: re.compile(str(k))),
 ])

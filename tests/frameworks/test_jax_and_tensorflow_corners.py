@@ -344,3 +344,25 @@ def test_windows_under_three_batch_axes_stay_within_the_limit_of_axes(fn):
     a = np.random.default_rng(0).random((2, 3, 4, 3, 3)) + np.eye(3)[::-1] / 2
     with jax.enable_x64():
         assert_close(*from_jax(lambda a: jax.vmap(jax.vmap(jax.vmap(fn)))(a), a=a))
+
+
+@pytest.mark.parametrize("dtype", ["float32", "float64"])
+@pytest.mark.parametrize("run, functions", [(from_jax, lax), (from_tensorflow, tf.math)])
+def test_zeta_and_polygamma_stop_and_overflow_where_the_framework_does(run, functions, dtype):
+    pairs = itertools.product([2, 3, 4], [-9.4, -20.25, -100.125, 7, 1e10])
+    n, x = np.array([*pairs, (1e10, 2), (1e30, 2), (1e30, 0.5), (40, 2)], dtype).T
+    with jax.enable_x64():
+        found, wanted = run(lambda n, x: (functions.zeta(n, x), functions.polygamma(n, x)), n=n, x=x)
+    for name in wanted:
+        np.testing.assert_allclose(found[name], wanted[name], rtol=1e-4, atol=1e-25)
+
+
+def test_a_ref_that_is_closed_over_may_only_be_read():
+    table, x = jax.new_ref(jnp.float32([3, 4])), np.float32([1, 2])
+    assert_close(*from_jax(lambda x: (table[...] * x, lax.fori_loop(0, 2, lambda i, s: s + table[i], x)), x=x))
+    assert_close(*from_jax(lambda x: jax.jit(lambda x: table[1] * x)(x), x=x))
+    for write in (lambda x: table.__setitem__(0, x[0]), lambda x: jax.ref.addupdate(table, ..., x)):
+        for call in (write, jax.jit(write)):
+            with pytest.raises(ls.Invalid, match="writes to a ref"):
+                ls.from_jax(lambda x: call(x) or x, x=x)
+    assert table[...].tolist() == [3, 4]

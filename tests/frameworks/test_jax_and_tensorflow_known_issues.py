@@ -1,6 +1,7 @@
 """The README's known issues with imports. Each case asserts the framework's values, and is expected to fail."""
 
 import contextlib
+import decimal
 import os
 import sys
 
@@ -11,19 +12,18 @@ import numpy as np
 import pytest
 import tensorflow as tf
 from jax.scipy import special
-from scipy.spatial.transform import Rotation
 from test_jax_and_tensorflow_corners import from_jax, from_tensorflow
 
 import loomsplit as ls
 
 pytestmark = pytest.mark.xfail(reason="a known issue", strict=False)
 INF, NAN = np.inf, np.nan
-TURN, GAIN = Rotation.identity(), 2.0
+DIGITS, GAIN = decimal.Context(1), 2.0
 
 SPECIAL_VALUES = {
     "cholesky": (from_jax, jnp.linalg.cholesky, [[1, 0], [0, NAN]]),
     "lu": (from_jax, lambda x: jax.scipy.linalg.lu_factor(x)[0], [[1, 2, 3], [NAN, 1, 1], [2, INF, 5]]),
-    "zeta": (from_jax, lambda x: special.zeta(x, 2.0), [1e30, 1e10]),
+    "zeta": (from_jax, lambda x: special.zeta(x, -9.4), [100]),
     "softmax": (from_tensorflow, tf.nn.softmax, [INF, 1, 2]),
     "signs_of_zeros": (from_tensorflow, lambda x: 1 / tf.maximum(x, -x), [0.0, -0.0] * 9),
 }
@@ -43,11 +43,11 @@ def test_a_weak_example_beside_a_narrow_array_calls_the_function_twice():
 
 
 def test_a_changed_global_object_with_private_state_passes(monkeypatch):
-    inputs = {"model": eqx.nn.Lambda(lambda x: x * float(TURN.magnitude())), "x": np.float32(1)}
+    inputs = {"model": eqx.nn.Lambda(lambda x: x * float(DIGITS.divide(1, 4))), "x": np.float32(1)}
     graph = ls.from_jax(lambda model, x: model(x), **inputs)
-    monkeypatch.setitem(globals(), "TURN", Rotation.from_rotvec([1, 0, 0]))
+    monkeypatch.setitem(globals(), "DIGITS", decimal.Context(2))
     with contextlib.suppress(ls.RunFailed):
-        assert ls.run_local(graph, inputs) == 1
+        assert ls.run_local(graph, inputs) == 0.25
 
 
 def test_a_computed_variable_is_missed_if_jit_has_cached_its_reader(monkeypatch):
@@ -82,6 +82,17 @@ def test_what_a_module_would_read_is_missed_until_it_is_loaded(source, tmp_path,
         assert ls.run_local(graph, inputs) == 3
 
 
+def test_a_change_in_memory_is_missed_until_the_module_is_loaded(tmp_path, monkeypatch):
+    (tmp_path / "site_gain.py").write_text("GAIN = 3")
+    monkeypatch.syspath_prepend(tmp_path)
+    __import__("site_gain").GAIN = 2
+    inputs = {"model": eqx.nn.Lambda(imports_its_gain), "x": np.float32(1)}
+    graph = ls.from_jax(lambda model, x: model(x), **inputs)
+    del sys.modules["site_gain"]
+    with contextlib.suppress(ls.RunFailed):
+        assert ls.run_local(graph, inputs) == 3
+
+
 class Amplifier:
     def __init__(self):
         self.gain = GAIN
@@ -106,18 +117,12 @@ def test_a_cache_in_a_closure_that_grows_fails_the_run():
 
 
 @pytest.mark.parametrize("fn", [
-    lambda x: tf.linalg.slogdet(x)[1], tf.math.reduce_euclidean_norm, tf.linalg.tensor_diag_part,
-    lambda x: tf.gradients(tf.einsum("ii", x), x)[0],
-    lambda x: tf.gradients(tf.slice(x, [tf.argmax(x[0], output_type=tf.int32), 0], [1, 2]), x)[0],
+    lambda x: tf.linalg.det(tf.complex(x, x)), lambda x: tf.linalg.banded_triangular_solve(x, x),
+    lambda x: tf.linalg.tridiagonal_solve(x, x, "matrix"),
 ])
 def test_tensorflow_operations_of_listed_kinds_are_refused(fn):
     found, wanted = from_tensorflow(lambda x: fn(x), x=np.float32([[1, 2], [3, 5]]))
     np.testing.assert_allclose(found["00"], wanted["00"], atol=1e-5)
-
-
-def test_a_ref_that_is_closed_over_is_refused():
-    table, x = jax.new_ref(jnp.ones(2)), np.float32([1, 2])
-    assert ls.run_local(ls.from_jax(lambda x: table[...] * x, x=x), {"x": x}).tolist() == [1, 2]
 
 
 class Amplified(eqx.Module):

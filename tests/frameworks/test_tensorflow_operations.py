@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 import tensorflow as tf
 from agreement import assert_close, normal, positive_definite
-from tensorflow_support import Model, v1
+from tensorflow_support import STYLES, Model, v1
 
 import loomsplit as ls
 
@@ -161,3 +161,59 @@ def test_the_gradient_of_a_product(axes):
     inputs = {"t": np.where(ARRAYS["t"] > 2, 0, ARRAYS["t"])}
     model = Model(lambda t: tf.gradients(tf.reduce_prod(t, axes), t), "functional", **inputs)
     assert_close(ls.run_local(model.imported(), inputs), model.run(**inputs))
+
+
+def window_gradient(m, k):
+    return tf.gradients(tf.sin(tf.slice(m, [k - 1, k], [2, 3])), m)
+
+
+def written(m):
+    rows = tf.TensorArray(m.dtype, size=4)
+    return tf.while_loop(lambda i, _: i < 4, lambda i, rows: (i + 1, rows.write(i, 2 * m[i])), [0, rows])[1]
+
+
+LISTED = {
+    "slogdet": lambda a, t: [
+        tf.linalg.slogdet(x) for x in (a, -a[1:, 1:], t[:, :, :4], 0 * a, np.nan * a, a[:1, :1] / 0)
+    ],
+    "euclidean norm": lambda t, n, wild: [
+        tf.math.reduce_euclidean_norm(x, axes, keepdims=axes == 0)
+        for x in (t, n, wild[:, None], tf.complex(t, t * t), tf.cast(t, tf.float16)) for axes in (None, 0, -1, [])
+    ],
+    "tensor diagonals": lambda a, m, n, wild: (
+        [tf.linalg.tensor_diag(x) for x in (m, n, wild)], tf.linalg.tensor_diag_part(a),
+        tf.linalg.tensor_diag_part(tf.reshape(a, [2, 3, 2, 3])), tf.gradients(tf.linalg.tensor_diag_part(a * a), a),
+    ),
+    "repeated labels": lambda a, t, m, wild: (
+        tf.gradients(tf.einsum("ii", a * a), a), tf.gradients(tf.einsum("...ii->...i", t[..., :4] ** 2), t),
+        [raw.Einsum(inputs=[x], equation=f) for x, f in [(wild, "i->iii"), (m, "ij->jiji"), (t, "i...->i...i")]],
+        raw.Einsum(inputs=[m], equation="ij...->...jij"), raw.Einsum(inputs=[m, a], equation="ij,jk->kik"),
+    ),
+    "a slice's gradient": lambda m, k: (
+        window_gradient(m, k), tf.cond(k > 0, lambda: window_gradient(m * 2, k), lambda: [m]),
+        tf.while_loop(lambda i, _: i < 4, lambda i, m: (i + 1, m + window_gradient(m, i)[0]), [1, m]),
+    ),
+    "whole TensorArrays": lambda m, t, k: (
+        written(m).concat(), written(tf.transpose(t, [1, 0, 2])).concat(),
+        tf.TensorArray(m.dtype, size=2).split(m, [2, 2]).stack(),
+        tf.TensorArray(t.dtype, size=3).scatter([k, 0, 1], t).concat(),
+    ),
+}
+
+
+@pytest.mark.parametrize("style", STYLES)
+@pytest.mark.parametrize("name", LISTED)
+def test_other_operations_of_the_listed_kinds(name, style):
+    inputs = {key: ARRAYS[key] for key in inspect.signature(LISTED[name]).parameters}
+    model = Model(LISTED[name], style, **inputs)
+    assert_close(ls.run_local(model.imported(), inputs), model.run(**inputs))
+
+
+def test_a_scatter_that_would_grow_its_array_fails():
+    def size(m, k):
+        return tf.TensorArray(m.dtype, size=4, dynamic_size=True).scatter([k, 0, 1, 2], m).size()
+
+    inputs = {"m": ARRAYS["m"], "k": np.int32(7)}
+    model = Model(size, "functional", **inputs)
+    with pytest.raises(ls.RunFailed, match="can't grow"):
+        ls.run_local(model.imported(), inputs)

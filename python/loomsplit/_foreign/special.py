@@ -61,6 +61,9 @@ _ERF_INV = {
 
 # The Bernoulli numbers B2, B4 and so on. From `_SHIFT` on, the series with these have all the digits of a float64.
 _BERNOULLI = (1 / 6, -1 / 30, 1 / 42, -1 / 30, 5 / 66, -691 / 2730, 7 / 6, -3617 / 510, 43867 / 798)
+_WEIGHTS = [  # Of the corrections in the formula of Euler and Maclaurin.
+    b / math.factorial(2 * k) for k, b in enumerate((*_BERNOULLI, -174611 / 330, 854513 / 138, -236364091 / 2730), 1)
+]
 _SHIFT = 12
 
 
@@ -86,8 +89,8 @@ def _zeta_of_positive(s: Array, q: Array) -> Array:
     """By the formula of Euler and Maclaurin."""
     far = q + _SHIFT
     total, factor = far / (s - 1) + 0.5, s / far
-    for k, b in enumerate(_BERNOULLI, 1):
-        total = total + b / math.factorial(2 * k) * factor
+    for k, weight in enumerate(_WEIGHTS[: len(_BERNOULLI)], 1):
+        total = total + weight * factor
         factor = factor * (s + 2 * k - 1) * (s + 2 * k) / (far * far)
     last = ls.power(far, -s)
     return ls.add_n(ls.power(q + k, -s) for k in range(_SHIFT)) + ls.where(last == 0, 0, last * total)
@@ -105,11 +108,49 @@ def zeta(x: Array, offset: Array) -> Array:
     return ls.where(s == 1, math.inf, ls.where(s < 1, math.nan, result)).astype(offset.dtype)
 
 
-def polygamma(order: Array, x: Array, zeta: Callable[[Array, Array], Array]) -> Array:
-    """By a framework's own `zeta`."""
-    n, wide = order.astype(FLOAT64), x.astype(FLOAT64)
-    higher = (2 * (n % 2) - 1) * ls.exp(ls.lgamma(n + 1)) * zeta(n + 1, wide)
-    return ls.where((n < 0) | (n % 1 != 0), math.nan, ls.where(n == 0, digamma(wide), higher)).astype(x.dtype)
+def zeta_from_ten_terms(s: Array, q: Array) -> Array:
+    """As XLA cuts that formula short, in the operands' dtype. It is far from the sum unless `q + 10` is large."""
+    total, far = ls.power(q, -s), q + 1
+    for _ in range(9):
+        total, far = total + ls.power(far, -s), far + 1
+    last, inverse_square = ls.power(far, -s), 1 / (far * far)
+    series: Array | float = 0.0
+    for k in range(len(_WEIGHTS) - 1, 0, -1):
+        series = (s + 2 * k) * (s + (2 * k - 1)) * (inverse_square * (series + _WEIGHTS[k]))
+    return _with_poles(total + last * far / (s - 1) + last * (s / far * (series + _WEIGHTS[0]) + 0.5), s, q)
+
+
+def zeta_until_negligible(s: Array, q: Array) -> Array:
+    """As TensorFlow does in `float32`: at most ten terms, and the corrections, until one makes no difference."""
+    total, far, is_done = ls.power(q, -s), q, ls.zeros((), bool)
+
+    def add(term: Array) -> None:
+        nonlocal total, is_done
+        total = ls.where(is_done, total, total + term)
+        is_done = is_done | (abs(term / total) < 2.0**-24)
+
+    for _ in range(9):
+        far = far + 1
+        add(last := ls.power(far, -s))
+    is_done = is_done | (last == 0)
+    total, rising = ls.where(is_done, total, total + last * far / (s - 1) - last / 2), s
+    for k, weight in enumerate(_WEIGHTS):
+        add(rising * (last / far) * weight)
+        rising, last = rising * (s + (2 * k + 1)) * (s + (2 * k + 2)), last / far / far
+    return _with_poles(total, s, q)
+
+
+def _with_poles(result: Array, s: Array, q: Array) -> Array:
+    result = ls.where((s < 1) | ((q <= 0) & ls.not_equal(s, ls.floor(s))), math.nan, result)
+    result = ls.where((q <= 0) & ls.equal(q, ls.floor(q)), ls.where(s % 2 == 0, math.inf, math.nan), result)
+    return ls.where(s == 1, math.inf, result).astype(q.dtype)
+
+
+def polygamma(n: Array, x: Array, zeta: Callable[[Array, Array], Array]) -> Array:
+    """By a framework's own `zeta`. The factorial overflows in the operands' dtype, as it does there."""
+    factorial = ls.exp(ls.lgamma(n.astype(FLOAT64) + 1)).astype(x.dtype)
+    higher = (2 * (n % 2) - 1) * factorial * zeta(n + 1, x)
+    return ls.where((n < 0) | (n % 1 != 0), math.nan, ls.where(n == 0, digamma(x), higher))
 
 
 def bessel_i1e(x: Array) -> Array:

@@ -101,8 +101,23 @@ _DEFINITIONS: dict[str, Callable[..., Any]] = {
 }
 
 
+def _with_own_refs(traced: Any) -> Any:
+    """A ref that the function closes over is a constant, as an array would be. A run can't write to it."""
+    if any(type(effect).__name__ in ("WriteEffect", "AccumEffect") for effect in traced.effects):
+        raise Invalid("the function writes to a ref that it closes over; pass its value in, and return the new one")
+    values = [x[...] if isinstance(x, jax.Ref) else x for x in traced.consts]
+
+    def with_copies(*arguments: Any) -> Any:
+        constants = [jax.new_ref(x) if isinstance(old, jax.Ref) else x for x, old in zip(values, traced.consts)]
+        return jax.core.eval_jaxpr(traced.jaxpr, constants, *arguments)
+
+    return jax.make_jaxpr(with_copies)(*traced.in_avals)
+
+
 def without_refs(traced: Any) -> Any:
     """Reads and writes of `jax.new_ref` become functions of arrays, as they do in `jit`."""
+    if any(isinstance(constant, jax.Ref) for constant in traced.consts):
+        traced = _with_own_refs(traced)
     has_refs = any(type(effect).__name__ == "InternalMutableArrayEffect" for effect in traced.effects)
     return pxla._discharge_internal_refs(traced) if has_refs else traced
 

@@ -37,12 +37,6 @@ def minimum(a: Array, b: Array) -> Array:
     return -maximum(-a, -b) if is_inexact(a.dtype) else ls.minimum(a, b)
 
 
-def _zeta(x: Array, offset: Array) -> Array:
-    """XLA takes no limits at infinity, and has its poles for any even order."""
-    result = ls.where((x == np.inf) | ((offset == np.inf) & (x != 1)), np.nan, special.zeta(x, offset))
-    return ls.where((offset <= 0) & ls.equal(offset, ls.floor(offset)) & (x % 2 == 0), np.inf, result)
-
-
 def convert(x: Array, new_dtype: DType, **_: Any) -> Array:
     """From float to integer it saturates, and NaN gives 0."""
     if x.dtype.kind == "c" and new_dtype.kind != "c":
@@ -117,8 +111,8 @@ _FUNCTIONS: dict[str, Callable[..., Array]] = {
     "real": ls.real, "imag": ls.imag, "complex": arithmetic.from_parts,
     "conj": lambda x: ls.conj(x if x.dtype.kind == "c" else x + 0j),
     "eq": ls.equal, "ne": ls.not_equal, "lt": ls.less, "le": ls.less_equal, "gt": ls.greater, "ge": ls.greater_equal,
-    "erf_inv": special.erf_inv, "digamma": special.digamma, "zeta": _zeta,
-    "polygamma": functools.partial(special.polygamma, zeta=_zeta),
+    "erf_inv": special.erf_inv, "digamma": special.digamma, "zeta": special.zeta_from_ten_terms,
+    "polygamma": functools.partial(special.polygamma, zeta=special.zeta_from_ten_terms),
     "bessel_i1e": special.bessel_i1e, "eq_to": lambda a, b: ls.equal(a, b) | (ls.isnan(a) & ls.isnan(b)),
     "lt_to": _sorts_before, "le_to": lambda a, b: ~_sorts_before(b, a),
 }

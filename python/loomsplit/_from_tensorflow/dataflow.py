@@ -17,6 +17,7 @@ from .flows import unchained
 from .nodes import Library, Node, Tensor
 from .operations import rule_for
 from .scopes import Arm, Frame, Scope, in_order, is_loop_merge, keep_needed
+from .shapes import note_room_of_pads
 
 # `parallel_iterations` is an upper bound, so the largest window honours any larger one.
 _MAX_WINDOW = 1024
@@ -46,6 +47,7 @@ class Dataflow:
 
     def convert(self, nodes: Mapping[str, Node], results: Sequence[Tensor]) -> list[Value]:
         self.unchained = unchained(nodes)
+        note_room_of_pads(nodes)
         for batch in in_order(nodes):
             if batch[0].kind == "Merge" and not is_loop_merge(batch[0], nodes):
                 self.end_conds(batch)

@@ -8,8 +8,8 @@ from typing import Any
 
 from .nodes import Node, Tensor
 
-_WRITES = {"TensorArrayWriteV3", "TensorArrayScatterV3"}
-_READS = {"TensorArrayReadV3", "TensorArrayGatherV3"}
+_WRITES = {"TensorArrayWriteV3", "TensorArrayScatterV3", "TensorArraySplitV3"}
+_READS = {"TensorArrayReadV3", "TensorArrayGatherV3", "TensorArrayConcatV3"}
 _PASS_ON = "Enter", "Identity", "Merge", "Switch"
 _FLOW = -1  # Its place among the inputs of all those.
 

@@ -77,12 +77,16 @@ def _clip(x: Array, low: Array, high: Array) -> Array:
 def _zeta(x: Array, offset: Array) -> Array:
     """TensorFlow counts -inf among the whole offsets, and inf among the even orders."""
     is_pole = (offset <= 0) & ls.equal(offset, ls.floor(offset)) & (x > 1) & ((x % 2 == 0) | (x == np.inf))
+    if x.dtype == np.float32:
+        return ls.where(is_pole, np.inf, ls.where(x < 1, np.nan, special.zeta_until_negligible(x, offset)))
     beside_poles = ls.where((x == np.inf) & (offset < 0) & (offset > -np.inf), np.inf, special.zeta(x, offset))
     return ls.where(is_pole, np.inf, beside_poles)
 
 
 def _polygamma(order: Array, x: Array) -> Array:
-    return ls.where((order == np.inf) & (x <= 1), np.inf, special.polygamma(order, x, _zeta))
+    """Its sign goes by `order + 1`, which is even once it is rounded."""
+    result = special.polygamma(order, x, _zeta)
+    return ls.where((order == np.inf) & (x <= 1), np.inf, ls.where(ls.equal(order + 1, order), -result, result))
 
 
 def _division(function: arithmetic.Combine) -> Rule:
@@ -116,6 +120,10 @@ def _mean(x: Array, axes: Sequence[int]) -> Array:
     count = ls.asarray(np.prod([x.shape[axis] for axis in axes]), np.int64)
     total = ls.sum(x, axes)
     return arithmetic.truncated_divide(total, count.astype(total.dtype)).astype(x.dtype)
+
+
+def _euclidean_norm(x: Array, axes: Sequence[int]) -> Array:
+    return ls.sqrt(ls.sum(ls.real(x * ls.conj(x)), axes, ls.real(x).dtype)).astype(x.dtype)
 
 
 def _locating(function: Callable[[Array, int], Array], beats: arithmetic.Combine, limit: str) -> Rule:
@@ -173,6 +181,22 @@ def _solve(a: Array, b: Array, node: Node) -> Array:
     return both[..., :-1].astype(a.dtype)
 
 
+def _einsum(*operands: Array, node: Node) -> Array:
+    """A label that the result repeats, as in the gradient of a trace, puts the values on a diagonal."""
+    terms, arrow, output = node["equation"].decode().replace(" ", "").partition("->")
+    labels = output.replace("...", ".")
+    once = "".join(dict.fromkeys(labels))
+    result = ls.einsum(terms + arrow + once.replace(".", "..."), *operands)
+    batch = result.ndim - len(once)
+    for i, label in enumerate(labels):
+        if (first := labels.index(label)) < i:
+            old, new = (place + batch * ("." in labels[:place]) for place in (first, i))
+            shape = [*result.shape[:new], result.shape[old], *result.shape[new:]]
+            is_diagonal = ls.equal(arithmetic.positions(shape, old), arithmetic.positions(shape, new))
+            result = ls.where(is_diagonal, ls.expand_dims(result, new), ls.zeros((), result.dtype))
+    return result
+
+
 def _check_numerics(x: Array, node: Node) -> Array:
     ls.check(ls.isfinite(x), f"a value is not finite: {ascii(node['message'].decode(errors='replace')[:200])}")
     return x
@@ -225,6 +249,7 @@ _RULES: dict[str, Rule] = {
     "TruncateMod": _division(arithmetic.truncated_remainder),
     "Sum": _reduction(lambda x, axes: ls.sum(x, axes, x.dtype)),
     "Mean": _reduction(_mean),
+    "EuclideanNorm": _reduction(_euclidean_norm),
     "Prod": _reduction(arithmetic.product),
     "Max": _reduction(ls.max),
     "Min": _reduction(ls.min),
@@ -237,7 +262,8 @@ _RULES: dict[str, Rule] = {
     "TopKV2": Rule(_top_k, [1]),
     "MatMul": _matmul(lambda a: a.mT, "transpose_a", "transpose_b"),
     **dict.fromkeys(["BatchMatMul", "BatchMatMulV2"], _matmul(_adjoint, "adj_x", "adj_y")),
-    "Einsum": Rule(lambda *operands, node: ls.einsum(node["equation"].decode(), *operands)),
+    "Einsum": Rule(_einsum),
+    "LogMatrixDeterminant": Rule(lambda a, node: list(ls.linalg.slogdet(a))),
     "MatrixSolve": Rule(_solve),
     "MatrixInverse": Rule(lambda a, node: _solve(a, ls.eye(a.shape[-1], dtype=a.dtype), node)),
     "MatrixTriangularSolve": Rule(_triangular_solve),

@@ -1,5 +1,7 @@
 """Operations that make arrays or rearrange them. Those that give a shape give it as a constant."""
 
+import math
+from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
@@ -39,6 +41,25 @@ def _split(x: Array, sizes: Operand, axis: Operand, node: Node) -> list[Array]:
 def _unpack(x: Array, node: Node) -> list[Array]:
     axis = node["axis"] % x.ndim
     return [x[(*[slice(None)] * axis, i)] for i in range(node["num"])]
+
+
+def note_room_of_pads(nodes: Mapping[str, Node]) -> None:
+    """A slice's gradient pads by `start` and `room - start`. Such a `Pad` gets `room`, which fixes its shape."""
+    for pad in (node for node in nodes.values() if node.kind == "Pad" and len(node.inputs) == 2):
+        node = pad
+        for kind, position in ("ConcatV2", 1), ("Reshape", 1), ("Sub", 0):
+            if (source := nodes.get(node.inputs[position][0])) is None or source.kind != kind:
+                break
+            node = source
+        else:
+            pad.inputs.append(node.inputs[0])
+
+
+def _pad(x: Array, widths: Operand, room: Operand | None = None, *, node: Node) -> Array:
+    if isinstance(widths, np.ndarray) or not isinstance(room, np.ndarray) or room.shape != (x.ndim,):
+        return ls.pad(x, static(widths))
+    ls.check(ls.equal(ls.sum(widths, 1), room), "a Pad's widths give a shape that depends on the data")
+    return ls.dynamic_update_slice(ls.zeros((room + x.shape).tolist(), x.dtype), x, ls.asarray(widths)[:, 0])
 
 
 def _mirror_pad(x: Array, widths: Operand, node: Node) -> Array:
@@ -99,6 +120,17 @@ def _set_diagonal(x: Array, diagonal: Array, k: Operand, node: Node) -> Array:
     return ls.where(diagonal_numbers(x.shape) == 0, spread, x)
 
 
+def _diagonal_tensor(x: Array, node: Node) -> Array:
+    square = ls.where(diagonal_numbers([x.size, x.size]) == 0, ls.ravel(x), ls.zeros((), x.dtype))
+    return square.reshape(x.shape * 2)
+
+
+def _tensor_diagonal(x: Array, node: Node) -> Array:
+    if (half := x.shape[: x.ndim // 2]) * 2 != x.shape:
+        raise Invalid(f"{x!r} has no diagonal")
+    return ls.diagonal(x.reshape([math.prod(half)] * 2)).reshape(half)
+
+
 def _ensure_shape(x: Array, node: Node) -> Array:
     if not (shape := tf.TensorShape(node["shape"])).is_compatible_with(x.shape):
         raise Invalid(f"{x!r} doesn't have the shape {shape}")
@@ -133,10 +165,12 @@ RULES: dict[str, Rule] = {
     "ConcatV2": Rule(_concatenate, EVERY),
     "Split": Rule(lambda axis, x, node: ls.split(x, node["num_split"], static(axis)), [0]),
     "SplitV": Rule(_split, [1, 2]),
-    "Pad": Rule(lambda x, widths, node: ls.pad(x, static(widths)), [1]),
+    "Pad": Rule(_pad, [1, 2]),
     "PadV2": Rule(lambda x, widths, fill, node: ls.pad(x, static(widths), constant_values=fill), [1]),
     "MirrorPad": Rule(_mirror_pad, [1]),
     "MatrixBandPart": Rule(_band),
+    "Diag": Rule(_diagonal_tensor),
+    "DiagPart": Rule(_tensor_diagonal),
     "MatrixDiagV3": Rule(_diagonal_matrix, [1, 2, 3]),
     "MatrixDiagPartV3": Rule(_diagonal_part, [1]),
     "MatrixSetDiagV3": Rule(_set_diagonal, [2]),

@@ -75,6 +75,31 @@ def _scatter(handle: Operand, indices: Operand, rows: Array, flow: Operand, node
     return rows if _is_all_rows(indices, array) else array.at[not_wrapped(indices, len(array))].set(rows)
 
 
+def _scatter_into(stack: Operand, rows: Array, indices: Operand, node: Node) -> Array:
+    """TensorFlow would let the list grow."""
+    ls.check(ls.less(indices, _length(stack)), "a TensorArray can't grow; give it a size that holds all its elements")
+    return _scatter(stack, indices, rows, stack, node)
+
+
+def _concatenate(stack: Operand, shape: Any) -> list[Any]:
+    """And the elements' lengths."""
+    array = _with_rows_like(stack, shape)
+    count, length, *rest = array.shape
+    return [array.reshape([count * length, *rest]), np.full(count, length, np.int64)]
+
+
+def _split(x: Array, lengths: Operand) -> Array:
+    if len(set(sizes := static(lengths))) != 1:
+        raise Invalid(f"the elements of a TensorArray must have one shape, but it is split into the lengths {sizes}")
+    return x.reshape([len(sizes), sizes[0], *x.shape[1:]])
+
+
+def _old_split(handle: Operand, x: Array, lengths: Operand, flow: Operand, node: Node) -> Array:
+    if len(rows := _split(x, lengths)) != _length(flow):
+        raise Invalid(f"a TensorArray of size {_length(flow)} is split into {len(rows)} elements")
+    return rows
+
+
 def _old_new(size: Operand, node: Node) -> list[Any]:
     return [np.zeros(()), _new(static(size), _declared_shape(node), node["dtype"])]
 
@@ -87,10 +112,15 @@ RULES: dict[str, Rule] = {
     "TensorListGetItem": Rule(lambda stack, i, shape, node: _read(stack, i, static(shape)), [0, 1, 2]),
     "TensorListGather": Rule(lambda stack, i, shape, node: _read(stack, i, static(shape)), [0, 1, 2]),
     "TensorListSetItem": Rule(_set_item, [0]),
+    "TensorListScatterIntoExistingList": Rule(_scatter_into, [0, 2]),
+    "TensorListConcatV2": Rule(lambda stack, shape, lengths, node: _concatenate(stack, static(shape)), [0, 1, 2]),
+    "TensorListSplit": Rule(lambda x, shape, lengths, node: _split(x, lengths), [1, 2]),
     "TensorArrayV3": Rule(_old_new, [0]),
     "TensorArraySizeV3": Rule(lambda handle, flow, node: _length(flow), [0, 1]),
     "TensorArrayReadV3": Rule(lambda handle, i, flow, node: _read(flow, i, None), [0, 1, 2]),
     "TensorArrayGatherV3": Rule(lambda handle, i, flow, node: _read(flow, i, _declared_shape(node)), [0, 1, 2]),
     "TensorArrayWriteV3": Rule(lambda handle, i, row, flow, node: _write(flow, i, row), [0, 3]),
     "TensorArrayScatterV3": Rule(_scatter, [0, 1, 3]),
+    "TensorArrayConcatV3": Rule(lambda handle, flow, node: _concatenate(flow, None), [0, 1]),
+    "TensorArraySplitV3": Rule(_old_split, [0, 2, 3]),
 }

@@ -14,6 +14,15 @@ constexpr Duration kProbeTimeout = std::chrono::seconds(2);
 /// The steps of a recovery start the other machines only once the first is healthy.
 constexpr Duration kTimeToJoinARecovery = std::chrono::seconds(30);
 
+auto unless_gone(const auto& read) -> std::optional<decltype(read())> {
+  try {
+    return read();
+  } catch (const Error& error) {
+    if (error.kind() != ErrorKind::not_found) throw;
+    return std::nullopt;
+  }
+}
+
 }  // namespace
 
 std::vector<Receipt> Front::submit_batch(const Change& change, std::vector<Submission> submissions) {
@@ -91,15 +100,24 @@ store::Blob Front::timeline(const Caller& caller, RunId run) {
   return std::move(detail.timeline);
 }
 
+/// The change has taken effect, even if the detail that its answer names is lost, or a repeat finds it replaced or the
+/// run deleted. The answer has no loops, which the status of a running run does.
+JsonText Front::status_after(const Change& change, RunView answer) {
+  const auto first = [&] { return *with_report(answer).report; };
+  const auto present = [&] { return *with_report(router_.call(change.caller, call::Watch{answer.record.id})).report; };
+  answer.report = unless_gone(first);
+  if (!answer.report || answer.record.state == RunState::running) {
+    answer.report = unless_gone(present).value_or(answer.report.value_or(Report{}));
+  }
+  return status_json(answer);
+}
+
 JsonText Front::cancel(const Change& change, RunId run) {
-  return status_json(with_report(router_.change(change, call::Cancel{run})));
+  return status_after(change, router_.change(change, call::Cancel{run}));
 }
 
 JsonText Front::resume(const Change& change, RunId run, std::optional<double> time_limit) {
-  RunView view = router_.change(change, call::Resume{run, time_limit});
-  // The answer to a change has no loops, and the status of a run that was running already does.
-  return view.record.state == RunState::running ? status(change.caller, run, {})
-                                                : status_json(with_report(std::move(view)));
+  return status_after(change, router_.change(change, call::Resume{run, time_limit}));
 }
 
 void Front::erase(const Change& change, RunId run) { router_.change(change, call::Erase{run}); }

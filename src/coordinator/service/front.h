@@ -65,6 +65,7 @@ class Front : public RunService {
   void add_full_records(Health& health) const;
   bool has_just_recovered(const CoordinatorsHealth& coordinators);
   RunView with_report(RunView view);
+  JsonText status_after(const Change& change, RunView answer);
   RunView settled_view(const Caller& caller, RunId run, bool awaits_checkpoint = false);
 
   Router& router_;

@@ -7,6 +7,7 @@
 
 #include "base/parallel.h"
 #include "base/sleep.h"
+#include "coordinator/service/stored_answers.h"
 #include "net/credentials.h"
 #include "store/digest.h"
 
@@ -49,7 +50,8 @@ Steps steps_of(const Changes& changes) {
   Steps steps;
   std::set<RunId> named;
   if (changes.cluster) steps.at_once.push_back(TransactionOp::put(kClusterKey, to_stored(*changes.cluster)));
-  for (const RequestRecord& request : changes.requests) {
+  for (RequestRecord request : changes.requests) {
+    request.answer = to_stored_answer(request.answer);
     steps.at_once.push_back(TransactionOp::put(key_of(request.id), to_stored(request)));
     named.insert(request.run);
   }
@@ -154,6 +156,7 @@ std::vector<RequestRecord> RecordTable::read_requests() {
   for (const std::vector<state::Entry>& shard : shards) {
     for (const state::Entry& entry : shard) requests.push_back(from_stored<RequestRecord>(entry.value));
   }
+  for (RequestRecord& request : requests) request.answer = from_stored_answer(request.answer);
   return requests;
 }
 

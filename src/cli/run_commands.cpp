@@ -1,4 +1,6 @@
 // The subcommands for runs that have been submitted.
+#include <absl/strings/numbers.h>
+
 #include "arrays/npz.h"
 #include "base/file.h"
 #include "cli/interrupt_watch.h"
@@ -44,8 +46,17 @@ void cancel(const Context& context, const Arguments& arguments) {
   context.print(context.session.send("POST", arguments.path("/cancel")), format_state);
 }
 
+/// Unlike a status, the list reads nothing from the store, which may have lost the run's data.
+bool is_listed(const Context& context, const std::string& run) {
+  uint64_t id = 0;
+  if (!absl::SimpleAtoi(run, &id)) return false;
+  const Json runs = context.session.get(fmt::format("/v1/runs?limit=1&before={}", id + 1)).at("runs");
+  return !runs.empty() && runs.front().at("id") == run;
+}
+
 void erase(const Context& context, const Arguments& arguments) {
-  context.session.get(arguments.path(""));  // Deleting alone wouldn't tell of a mistyped id.
+  // Deleting alone wouldn't tell of a mistyped id.
+  if (!is_listed(context, arguments.run)) context.session.get(arguments.path());
   context.session.send("DELETE", arguments.path(""));
   context.print({{"id", arguments.run}}, [&](const Json&) { return "deleted run " + arguments.run + "\n"; });
 }

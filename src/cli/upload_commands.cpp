@@ -35,12 +35,16 @@ std::string format_uploads(const Json& arrays) {
 }
 
 void uploads(const Context& context, const Arguments& arguments) {
+  const auto list = [&] { return context.session.get("/v1/arrays").at("arrays"); };
+  const Json before = list();
   for (const std::string& id : arguments.doomed) {
     const std::string path = "/v1/arrays/" + net::url_encode(id);
-    context.session.get(path);  // Deleting alone wouldn't tell of a mistyped id.
+    // Deleting alone wouldn't tell of a mistyped id, and an array whose data is lost is only listed.
+    if (std::ranges::none_of(before, [&](const Json& array) { return array.at("id") == id; }))
+      context.session.get(path);
     context.session.send("DELETE", path);
   }
-  context.print(context.session.get("/v1/arrays").at("arrays"), format_uploads);
+  context.print(arguments.doomed.empty() ? before : list(), format_uploads);
 }
 
 }  // namespace

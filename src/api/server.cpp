@@ -4,6 +4,8 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <system_error>
+
 #include "api/body_digest.h"
 #include "api/browser_guard.h"
 #include "api/change.h"
@@ -49,6 +51,25 @@ net::HttpResponse failure(int status, Json problem) {
   return response;
 }
 
+/// Whether the system refused memory or a thread.
+bool is_shortage(const std::exception_ptr& thrown) {
+  try {
+    if (thrown) std::rethrow_exception(thrown);
+    return false;
+  } catch (const std::bad_alloc&) {
+    return true;
+  } catch (const std::system_error& error) {
+    return error.code() == std::errc::resource_unavailable_try_again || error.code() == std::errc::not_enough_memory;
+  } catch (const std::exception&) {
+    return false;
+  }
+}
+
+/// It can strike after a change has taken effect, so the outcome is unknown.
+net::HttpResponse answer_shortage() {
+  return failure(503, to_json(Error(ErrorKind::unavailable, "the coordinator is short of memory or threads")));
+}
+
 net::HttpResponse answer_current_exception(bool authenticated) {
   try {
     throw;
@@ -64,12 +85,15 @@ net::HttpResponse answer_current_exception(bool authenticated) {
     if (error.kind() == ErrorKind::internal) spdlog::error("a request met a bug: {}", error.what());
     return failure(status_of(error.kind(), authenticated), to_json(error));
   } catch (const std::exception& error) {
+    if (is_shortage(std::current_exception())) return answer_shortage();
     spdlog::error("a request met a bug: {}", error.what());
     return failure(500, to_json(Error(ErrorKind::internal, error.what())));
   }
 }
 
 net::HttpResponse word_http_error(int status, const std::string& message) {
+  // The server words a 500 while it handles the cause, such as a body that it had no room for.
+  if (status == 500 && is_shortage(std::current_exception())) return answer_shortage();
   const ErrorKind kind = status == 503 || status == 408 ? ErrorKind::unavailable
                          : status < 500                 ? ErrorKind::invalid
                                                         : ErrorKind::internal;

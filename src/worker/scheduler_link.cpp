@@ -34,12 +34,9 @@ Instant SchedulerLink::tick() {
   return next_beat_;
 }
 
-bool SchedulerLink::send(protocol::ToScheduler message) {
-  std::unique_lock lock(mutex_);
-  const std::shared_ptr<Channel> channel = scheduler_ ? coordinators_[*scheduler_].channel : nullptr;
-  lock.unlock();
-  if (channel) channel->send(std::move(message));
-  return channel != nullptr;
+std::shared_ptr<Channel> SchedulerLink::scheduler() {
+  const std::lock_guard lock(mutex_);
+  return scheduler_ ? coordinators_[*scheduler_].channel : nullptr;
 }
 
 Duration SchedulerLink::time_alone() {

@@ -32,8 +32,8 @@ class SchedulerLink {
 
   /// Returns when it is next due.
   Instant tick();
-  /// Returns false if there is no scheduler.
-  bool send(protocol::ToScheduler message);
+  /// Null if there is none.
+  std::shared_ptr<Channel> scheduler();
   /// Since it last had a scheduler.
   Duration time_alone();
   void receive(size_t coordinator, protocol::ToWorker message);

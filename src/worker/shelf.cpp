@@ -37,6 +37,11 @@ void Shelf::report_to(std::shared_ptr<Channel> scheduler) {
   for (const auto& [id, entry] : entries_) announce(id, entry);
 }
 
+bool Shelf::reports_to(const std::shared_ptr<Channel>& scheduler) {
+  const std::lock_guard lock(mutex_);
+  return scheduler_ == scheduler;
+}
+
 void Shelf::announce(const CopyId& id, const Entry& entry, bool just_taken) {
   using enum CopyHeld::State;
   const CopyHeld::State state = just_taken ? taken : entry.missing_bytes > 0 ? arriving : kept;

@@ -18,6 +18,7 @@ class Shelf {
 
   /// Tells a new scheduler what is here.
   void report_to(std::shared_ptr<Channel> scheduler);
+  bool reports_to(const std::shared_ptr<Channel>& scheduler);
 
   void add_taken(const protocol::CopyId& id, std::shared_ptr<CheckpointCopy> copy);
   void drop(const protocol::CopyId& id);

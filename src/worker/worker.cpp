@@ -25,7 +25,11 @@ Instant Worker::tick() {
 
 bool Worker::may_leave(const std::function<bool()>& is_deserted) {
   if (!is_needed_ || (!holds_copies() && attempts().empty())) return true;
-  if (link_.send(protocol::MayILeave{})) return false;
+  if (const Scheduler scheduler = link_.scheduler()) {
+    // One that has yet to hear of the copies would let them go.
+    if (shelf_.reports_to(scheduler)) scheduler->send(protocol::MayILeave{});
+    return false;
+  }
   return !holds_copies() || link_.time_alone() >= protocol::kLeaversPatience || is_deserted();
 }
 

@@ -36,8 +36,8 @@ def await_ends(*group, seconds=60):
     assert [machine.process.wait(deadline - time.monotonic()) for machine in group] == [0] * len(group)
 
 
-def reach_a_quick_checkpoint(client):
-    job = client.submit(ls.trace(churn, seed=0.1), {"seed": 0.1}, workers=4, checkpoint_every=1)
+def reach_a_quick_checkpoint(client, workers=4):
+    job = client.submit(ls.trace(churn, seed=0.1), {"seed": 0.1}, workers=workers, checkpoint_every=1)
     (latest,) = eventually(lambda: [each for each in job.status()["checkpoints"][-1:] if not each["durable"]])
     return job, latest["iteration"]
 
@@ -85,6 +85,22 @@ def test_workers_wait_for_a_scheduler_that_they_have_lost(tmp_path):
                 eventually(lambda: "lost the scheduler" in (machine.data / "logs/worker-0.log").read_text())
             time.sleep(0.5)
         await_ends(*workers)
+
+
+def test_workers_that_stop_in_an_election_store_a_cancelled_runs_checkpoint(tmp_path):
+    with machines(tmp_path, 3, workers=3) as everyone:
+        coordinators, (crashing, *others) = everyone[:3], everyone[3:]
+        start(*everyone)
+        eventually(lambda: all(machine.health()["workers"] == 6 for machine in coordinators))
+        client = ls.connect(**admin_login(tmp_path, *(f"{machine.host}:{API_PORT}" for machine in coordinators)))
+        job, latest = reach_a_quick_checkpoint(client, workers=6)
+        scheduler = eventually(lambda: next((machine for machine in coordinators if machine.health()["elected"]), None))
+        job.cancel()
+        kill(crashing, scheduler)
+        tell_to_stop(*others)
+        await_ends(*others)
+        scheduler.start()
+        assert job.state("churn").iteration >= latest
 
 
 def stop_on_a_slow_link(root):

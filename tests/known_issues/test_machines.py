@@ -49,30 +49,6 @@ def have_workers(coordinators):
 
 
 @known_issue
-def test_stop_in_an_election_loses_a_cancelled_runs_checkpoint(tmp_path):
-    def churn(seed):
-        return ls.fori_loop(0, 2**40, lambda _, x: 3.9 * x * (1 - x), ls.arange(4_000_000) * 1e-8 + seed, name="churn")
-
-    with machines(tmp_path, 3, workers=3) as everyone:
-        coordinators, (crashing, *others), kept = everyone[:3], everyone[3:], 0
-        start(everyone)
-        reach(lambda: all(health(machine).get("workers") == 6 for machine in coordinators))
-        (scheduler,) = [machine for machine in coordinators if health(machine).get("elected")]
-        client = ls.connect(**login(tmp_path, coordinators))
-        job = client.submit(ls.trace(churn, seed=0.1), {"seed": 0.1}, workers=6, checkpoint_every=1)
-        reach(lambda: (shown := job.status()["checkpoints"]) and not shown[-1]["durable"])
-        had = job.status()["checkpoints"][-1]["iteration"]
-        job.cancel()
-        crashing.kill(), scheduler.kill()
-        with ThreadPoolExecutor() as pool:
-            list(pool.map(lambda machine: machine.stop(), others))
-        scheduler.start()
-        with contextlib.suppress(ls.NotFound):
-            kept = job.state("churn").iteration
-        assert kept >= had
-
-
-@known_issue
 def test_restart_with_one_away_stops_cluster(tmp_path):
     with machines(tmp_path, 3) as (first, second, third):
         start([first, second, third])

@@ -33,21 +33,20 @@ void Run::start_if_clear() {
 }
 
 bool Run::awaits_holders() const {
-  if (record().state != RunState::running) return false;
+  if (!record().may_have_checkpoints()) return false;
   const auto is_out_of_reach = [&](const QuickCheckpoint& quick) {
-    return quick.counts && !covers(detail_->get().checkpoints, quick.name) && !find_holders(context_, id_, quick);
+    // An attempt's last checkpoint has had no partners.
+    return (quick.counts || !is_working()) && !covers(detail_->get().checkpoints, quick.name) &&
+           !find_holders(context_, id_, quick);
   };
   return (!detail_ || std::ranges::any_of(detail_->get().quick_checkpoints, is_out_of_reach)) &&
          context_.pool.is_unsettled(context_.now());
 }
 
 bool Run::store_before_holder_leaves(const protocol::CopyId& id) {
-  if (!detail_) {
-    const auto* preparing = in<phase::Preparing>();
-    return preparing && !preparing->not_before &&
-           (in<phase::Adopting>() || preparing->awaited == phase::Preparing::Awaited::document);
-  }
-  if (has_ended(record().state)) return false;
+  if (!record().may_execute()) return false;
+  if (!detail_) return has_new_copies_ && !(in<phase::Preparing>() && in<phase::Preparing>()->not_before);
+  if (has_ended(record().state) && unstored() != Unstored::nothing) return true;
   // The detail lists a checkpoint before that is on record.
   if (covers(detail_->get().checkpoints, id.name))
     return !checkpoints_->is_on_record(id.name) && detail_->trouble().empty();
@@ -60,7 +59,7 @@ Unstored Run::unstored() const {
     return Unstored::nothing;
   if (detail_ && !detail_->trouble().empty()) return Unstored::nothing;
   if (detail_ && !detail_->at_rest()) return Unstored::values;
-  return (detail_ ? checkpoints_->is_storing() : has_new_copies_) ? Unstored::checkpoint : Unstored::nothing;
+  return has_new_copies_ || (detail_ && checkpoints_->is_storing()) ? Unstored::checkpoint : Unstored::nothing;
 }
 
 void Run::preserve_checkpoints() {
@@ -70,11 +69,15 @@ void Run::preserve_checkpoints() {
 
 /// No attempt is about to use them, and an earlier scheduler may have died before they were in the store.
 void Run::tend_new_copies() {
-  const bool is_in_queue = in<phase::Waiting>() && record().takes_turns();
-  if (!has_new_copies_ || !(is_in_queue || in<phase::Ended>())) return;
-  if (detail_) return preserve_checkpoints();
-  if (!is_in_queue) return fetch_ended_detail();
-  if (in<phase::Waiting>()->is_ready()) fetch_detail();
+  if (!has_new_copies_) return;
+  const auto* waiting = in<phase::Waiting>();
+  if (detail_) {
+    if (in<phase::Ended>() || (waiting && record().takes_turns())) preserve_checkpoints();
+  } else if (in<phase::Ended>()) {
+    fetch_ended_detail();
+  } else if (waiting && waiting->is_ready()) {
+    fetch_detail();
+  }
 }
 
 void Run::fetch_ended_detail() {

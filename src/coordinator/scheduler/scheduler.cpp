@@ -199,7 +199,7 @@ bool Scheduler::still_needs(Worker& worker) {
 bool Scheduler::stores_before_leaving(uint64_t leaver) {
   auto& [awaited, is_listed] = leavers_[leaver];
   if (!is_listed) {
-    is_listed = !awaits_holders();
+    is_listed = !awaits_holders() && !may_hear_of_other_runs();
     for (const auto& [name, worker] : context_.pool.all()) {
       for (const auto& [id, copy] : worker.copies) awaited.insert({id.attempt, id.name});
     }
@@ -212,6 +212,13 @@ bool Scheduler::stores_before_leaving(uint64_t leaver) {
 
 bool Scheduler::awaits_holders() {
   return std::ranges::any_of(runs_, [](const auto& entry) { return entry.second->awaits_holders(); });
+}
+
+/// A run that has ended, or waits its turn, is just a record until a worker tells of its copies.
+bool Scheduler::may_hear_of_other_runs() const {
+  return is_new_ && std::ranges::any_of(context_.registry.runs(), [this](const auto& entry) {
+           return entry.second.may_have_checkpoints() && !runs_.contains(entry.first);
+         });
 }
 
 void Scheduler::tend_copies(Worker& worker) {
@@ -305,6 +312,7 @@ void Scheduler::advance() {
 
 void Scheduler::tick() {
   const Instant now = context_.now();
+  is_new_ = is_new_ && now - context_.pool.last_arrival() < kGatherQuiet;
   tend_workers();
   probe_links(context_.pool, context_.host);
   route_timer_.tick(now);

@@ -50,6 +50,7 @@ class Scheduler {
   bool still_needs(Worker& worker);
   bool stores_before_leaving(uint64_t leaver);
   bool awaits_holders();
+  bool may_hear_of_other_runs() const;
   void tend_copies(Worker& worker);
   template <class Message>
   void deliver(Worker& worker, Message message);
@@ -120,6 +121,7 @@ class Scheduler {
   std::map<uint64_t, Leaver> leavers_;
   std::string obstacle_to_collection_;
   Instant next_tick_;
+  bool is_new_ = true;  ///< Its workers are still joining for the first time.
 };
 
 }  // namespace loomsplit::coordinator

@@ -342,6 +342,7 @@ struct RunRecord {
   Seconds in_metrics;  ///< What `seconds` were when it last ended.
 
   bool may_execute() const { return !has_ended(state) || resumable; }
+  bool may_have_checkpoints() const { return may_execute() && attempts > 0; }
   bool has_just_moved() const { return !moves.empty() && moves.back().attempt == attempts; }
   /// Whether it waits for its turn, when it has no workers.
   bool takes_turns() const {

@@ -11,7 +11,6 @@ namespace loomsplit::coordinator {
 namespace {
 
 constexpr size_t kPlansRemembered = 16;
-constexpr Duration kGatherQuiet = std::chrono::seconds(2);
 constexpr Duration kForgetLostAfter = std::chrono::minutes(10);
 
 ProcessMark mark_from(const auto& value) {

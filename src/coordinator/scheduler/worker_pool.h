@@ -18,6 +18,8 @@ namespace loomsplit::coordinator {
 
 /// A worker that has been silent for this long gets no new work, and is to blame if a peer complains of it.
 constexpr Duration kSuspectAfter = std::chrono::seconds(2);
+/// Once no worker has come for this long, no more are waited for.
+constexpr Duration kGatherQuiet = std::chrono::seconds(2);
 
 struct Assignment {
   plan::Rank rank = 0;

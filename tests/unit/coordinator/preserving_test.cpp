@@ -13,11 +13,11 @@ CheckpointName outer(int64_t iteration) { return {kOuter, {}, iteration}; }
 /// Four machines with a worker each, and a run whose only checkpoint is a quick one.
 class Preserving : public testing::Test {
  protected:
-  Preserving() {
+  explicit Preserving(std::optional<double> time_limit = {}) {
     world_.copy_bytes = 50 << 20;
     world_.quick_cost = 100ms;
     world_.durable_cost = 2s;
-    run_ = world_.submit({.devices = 4});
+    run_ = world_.submit({.devices = 4, .options = {.time_limit = time_limit}});
     world_.pass(1s);
     world_.checkpoint(run_, outer(1));
   }
@@ -326,6 +326,76 @@ TEST_F(Preserving, AQuickCheckpointOutlastsAnOutageOfTheStoreBeforeItMakesRoom) 
   EXPECT_EQ(durable(), 1);
   EXPECT_TRUE(world_.executing(other));
 }
+
+enum class Plight : uint8_t { cancelled, cancelled_at_a_checkpoint, timed_out, resumed, set_aside, between_attempts };
+
+/// The scheduler dies before it has stored the checkpoint, and machines are told to stop before the next is elected.
+class StoppingInAnElection : public Preserving, public testing::WithParamInterface<Plight> {
+ protected:
+  static constexpr double kTimeLimit = 20;
+
+  StoppingInAnElection() : Preserving(kTimeLimit) {}
+
+  void SetUp() override {
+    set_spreading(false);
+    world_.hold_compiles = true;
+    switch (GetParam()) {
+      case Plight::cancelled:
+        cancel();
+        break;
+      case Plight::cancelled_at_a_checkpoint:
+        world_.ask(call::Cancel{run_});
+        world_.checkpoint(run_, outer(latest_ = 2));
+        break;
+      case Plight::timed_out:
+        world_.pass(from_seconds(kTimeLimit) + 1s);
+        ASSERT_EQ(world_.record(run_).state, RunState::failed);
+        break;
+      case Plight::resumed:
+        cancel();
+        world_.ask(call::Resume{run_});
+        break;
+      case Plight::set_aside:
+        world_.records.at(run_).moves.push_back({1, /*set_aside=*/true});
+        break;
+      case Plight::between_attempts:
+        world_.crash(1);
+    }
+    ASSERT_EQ(durable(), 0);
+    replace_scheduler();
+  }
+
+  /// One comes every third tick.
+  void let_workers_join(int tick) {
+    if (tick % 3 == 0 && tick / 3 < 4) world_.join(tick / 3);
+  }
+
+  int64_t latest_ = 1;
+};
+
+TEST_P(StoppingInAnElection, WorkersStayUntilTheCheckpointIsStored) {
+  for (int tick = 0; tick < 60; ++tick, world_.pass(kTick)) {
+    let_workers_join(tick);
+    for (size_t index = 0; index < 4; ++index) {
+      if (world_.workers[index].channel == 0) continue;
+      world_.say(index, protocol::MayILeave{});
+      if (!world_.workers[index].is_needed) world_.crash(index);
+    }
+  }
+  EXPECT_EQ(durable(), latest_);
+  EXPECT_EQ(world_.ask(call::Count{}).connected, 0);
+}
+
+TEST_P(StoppingInAnElection, ACoordinatorStaysUntilTheCheckpointIsStored) {
+  int tick = 0;
+  for (; tick < 60 && world_.ask(call::Count{1}).is_storing; ++tick, world_.pass(kTick)) let_workers_join(tick);
+  EXPECT_EQ(durable(), latest_);
+  EXPECT_LT(tick, 60);
+}
+
+INSTANTIATE_TEST_SUITE_P(Preserving, StoppingInAnElection,
+                         testing::Values(Plight::cancelled, Plight::cancelled_at_a_checkpoint, Plight::timed_out,
+                                         Plight::resumed, Plight::set_aside, Plight::between_attempts));
 
 TEST(CrowdedWorkers, KeepAQuickCheckpointThroughACrashInTheNext) {
   World world(2, {}, /*per_machine=*/1);

@@ -56,6 +56,7 @@ struct FakeWorker {
   std::map<protocol::AttemptId, protocol::AttemptPulse> pulses;  ///< What it reports, if not just that it works.
   int heartbeats = 0;                                            ///< From the scheduler.
   bool is_missed = false;
+  bool is_needed = true;  ///< From the last `LeaveAnswer`.
   std::optional<protocol::TimeRoutes> trial;
   bool probed = false;
   size_t probed_bytes = 0;  ///< Of the probe that it has yet to answer.

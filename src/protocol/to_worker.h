@@ -34,8 +34,10 @@ struct SchedulerHeartbeat {
   /// It hasn't heard this worker lately. The worker then calls the other coordinators, so that they can tell it whether
   /// the fault is its own.
   bool misses_worker = false;
+  /// A coordinator or storage node has lately been let go, so the scheduler may end with no fault.
+  bool others_stop = false;
 
-  void serialize(auto& archive) { archive(misses_worker); }
+  void serialize(auto& archive) { archive(misses_worker, others_stop); }
 };
 
 struct Peer {

@@ -44,6 +44,11 @@ Duration SchedulerLink::time_alone() {
   return periods_alone_ * kHeartbeatPeriod;
 }
 
+bool SchedulerLink::has_heard_of_a_stop() {
+  const std::lock_guard lock(mutex_);
+  return others_stop_;
+}
+
 /// Silence is counted in these beats, so time for which this process was paused doesn't count.
 void SchedulerLink::beat(std::unique_lock<std::mutex>& lock) {
   const bool measure = std::exchange(newly_welcomed_, false);
@@ -97,11 +102,13 @@ void SchedulerLink::receive(size_t coordinator, protocol::ToWorker message) {
   const std::lock_guard lock(mutex_);
   if (coordinators_[coordinator].closing) return;
   if (const auto* welcome = std::get_if<protocol::Welcome>(&message)) return on_welcome(coordinator, *welcome);
-  if (!scheduler_ && std::holds_alternative<protocol::NameTaken>(message)) waits_for_name_ = true;
+  if (!scheduler_ && std::holds_alternative<protocol::NameTaken>(message) && !std::exchange(waits_for_name_, true))
+    spdlog::warn("another machine has this name, so this one waits until that has gone");
   if (coordinator != scheduler_) return;
   silent_periods_ = 0;
   const auto* heartbeat = std::get_if<protocol::SchedulerHeartbeat>(&message);
   if (heartbeat == nullptr) return handlers_.on_order(std::move(message), coordinators_[coordinator].channel);
+  others_stop_ = heartbeat->others_stop;
   is_missed_ = heartbeat->misses_worker;
   if (is_missed_) host_.tick_soon();
 }

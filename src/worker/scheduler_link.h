@@ -36,6 +36,8 @@ class SchedulerLink {
   std::shared_ptr<Channel> scheduler();
   /// Since it last had a scheduler.
   Duration time_alone();
+  /// See `SchedulerHeartbeat::others_stop`.
+  bool has_heard_of_a_stop();
   void receive(size_t coordinator, protocol::ToWorker message);
   /// A part of a message has come.
   void hear(size_t coordinator);
@@ -67,7 +69,8 @@ class SchedulerLink {
   Instant next_beat_;
   int64_t silent_periods_ = 0;
   int64_t periods_alone_ = 0;
-  bool is_missed_ = false;  ///< By the scheduler, as of its last heartbeat.
+  bool is_missed_ = false;    ///< By the scheduler, as of its last heartbeat.
+  bool others_stop_ = false;  ///< So is this.
   bool waits_for_name_ = false;
   bool newly_welcomed_ = false;
   double round_trip_us_ = 0;

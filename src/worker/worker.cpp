@@ -24,13 +24,14 @@ Instant Worker::tick() {
 }
 
 bool Worker::may_leave(const std::function<bool()>& is_deserted) {
-  if (!is_needed_ || (!holds_copies() && attempts().empty())) return true;
-  if (const Scheduler scheduler = link_.scheduler()) {
-    // One that has yet to hear of the copies would let them go.
-    if (shelf_.reports_to(scheduler)) scheduler->send(protocol::MayILeave{});
-    return false;
-  }
-  return !holds_copies() || link_.time_alone() >= protocol::kLeaversPatience || is_deserted();
+  if (!is_needed_) return true;
+  const Scheduler scheduler = link_.scheduler();
+  // One that has yet to hear of the copies would let them go. An idle worker asks only so as not to seem to crash.
+  if (scheduler && shelf_.reports_to(scheduler)) scheduler->send(protocol::MayILeave{});
+  if (!holds_copies()) return !scheduler || attempts().empty();
+  if (scheduler) return false;
+  // A coordinator that has crashed refuses connections too, until it is restarted.
+  return link_.time_alone() >= protocol::kLeaversPatience || (link_.has_heard_of_a_stop() && is_deserted());
 }
 
 void Worker::queue_order(protocol::ToWorker order, const Scheduler& scheduler) {

@@ -25,7 +25,7 @@ class Worker {
   Bytes serve_shelf(ByteView request) { return shelf_.serve(request); }
 
   /// For one that has been told to stop: ask again until it is true. Its copies wait `kLeaversPatience` for a lost
-  /// scheduler, unless `is_deserted` says that none can come.
+  /// scheduler, unless coordinators have stopped in order, and `is_deserted` says that too few are left.
   bool may_leave(const std::function<bool()>& is_deserted);
 
   void end_all();

@@ -89,11 +89,12 @@ def test_a_waiting_namesake_takes_no_name_at_an_election(tmp_path):
         group.append(second := Machine(tmp_path, first.host, "--dir", tmp_path / "second", "--worker-port", "0"))
         second.start()
         own = {child.pid for child in first.children()}
-        for _ in range(4):
-            eventually(lambda: (health := coordinator.health()).get("warnings") and health["workers"])
-            time.sleep(1)
+        # Until a worker has been told so, it is a newcomer like any other.
+        for log in (tmp_path / f"second/logs/worker-{index}.log" for index in range(2)):
+            eventually(lambda: log.exists() and "another machine has this name" in log.read_text())
+        for _ in range(8):
             coordinator.stop(), coordinator.start()
-            eventually(lambda: coordinator.health()["workers"])
+            eventually(lambda: (health := coordinator.health())["warnings"] and health["workers"] == 2)
             client = ls.connect(**admin_login(tmp_path, f"{coordinator.host}:{API_PORT}"))
             assert {worker["pid"] for worker in client.workers()} <= own
 

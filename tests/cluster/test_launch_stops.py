@@ -53,7 +53,10 @@ def keeps_its_checkpoint(root, coordinators=1, storage=0):
         kill(*everyone)
         start(*everyone[:coordinators], *everyone[coordinators + 2 :])
         eventually(everyone[0].health)
-        assert login(root, everyone).run(job.id).state("churn").iteration >= latest
+        job = login(root, everyone).run(job.id)
+        kept = job.state("churn").iteration
+        assert kept >= latest
+        assert kept in [each["iteration"] for each in job.status()["checkpoints"] if each["durable"]]
 
 
 def test_storage_nodes_stay_until_the_checkpoints_are_stored(tmp_path):
@@ -85,6 +88,21 @@ def test_workers_wait_for_a_scheduler_that_they_have_lost(tmp_path):
                 eventually(lambda: "lost the scheduler" in (machine.data / "logs/worker-0.log").read_text())
             time.sleep(0.5)
         await_ends(*workers)
+
+
+def test_workers_wait_for_a_lone_coordinator_that_has_crashed(tmp_path):
+    with keeps_its_checkpoint(tmp_path) as (coordinator, *workers):
+        coordinator.kill()
+        tell_to_stop(*workers)
+        coordinator.start()
+        await_ends(*workers)
+
+
+def test_workers_wait_for_no_coordinator_that_has_stopped(tmp_path):
+    with keeps_its_checkpoint(tmp_path) as (coordinator, *workers):
+        coordinator.stop()
+        tell_to_stop(*workers)
+        await_ends(*workers, seconds=PROMPT_SECONDS)
 
 
 def test_workers_that_stop_in_an_election_store_a_cancelled_runs_checkpoint(tmp_path):

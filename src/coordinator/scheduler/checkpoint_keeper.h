@@ -176,6 +176,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   void call_off(const std::function<bool(const Transfer&)>& goes);
   void record(store::Claim claim);
   void count(store::Claim claim, bool saved);
+  CheckpointNote note_of(const Transfer& transfer) const;
   void note(const Transfer& transfer);
   void keep_durable(std::vector<Checkpoint> checkpoints);
 

@@ -9,7 +9,6 @@
 namespace loomsplit::coordinator {
 namespace {
 
-constexpr size_t kNotesKept = 8;
 /// Workers that can't write to their partners, as behind a firewall, don't try each time.
 constexpr Duration kNoPartnersFor = std::chrono::minutes(1);
 constexpr Duration kJustBegun = std::chrono::milliseconds(250);
@@ -117,7 +116,9 @@ void CheckpointKeeper::fail(store::Claim claim) {
   Transfer transfer = take_out(claim);
   if (transfer.level == Level::durable) context_.host.release(claim);
   if (std::optional<Open>& open = transfer.open) {
-    if (transfer.level == Level::quick) attempt_->no_partners_until = context_.now() + kNoPartnersFor;
+    // Partners refuse a copy that they have had under the last scheduler.
+    if (transfer.level == Level::quick && open->taken >= attempt_->replaying_until)
+      attempt_->no_partners_until = context_.now() + kNoPartnersFor;
     const Level other = transfer.level == Level::quick ? Level::durable : Level::quick;
     if (!std::exchange(open->tried_a_level, true) && start(transfer.checkpoint, other, open)) return;
     settle(transfer.checkpoint, transfer.level, *open);
@@ -191,12 +192,14 @@ void CheckpointKeeper::record(store::Claim claim) {
   } else {
     for (QuickCheckpoint& quick : detail().quick_checkpoints) quick.counts |= quick.name == checkpoint.name;
   }
+  detail_->expect(claim, note_of(transfer));
   save([this, claim](bool saved) { count(claim, saved); });
 }
 
 void CheckpointKeeper::count(store::Claim claim, bool saved) {
   const Transfer transfer = take_out(claim);
   const QuickCheckpoint& checkpoint = transfer.checkpoint;
+  detail_->stop_expecting(claim);
   // A quick one serves this scheduler even if the store can't record it.
   if (saved || transfer.level == Level::quick) {
     note(transfer);
@@ -209,19 +212,15 @@ void CheckpointKeeper::count(store::Claim claim, bool saved) {
   carry_on();
 }
 
-void CheckpointKeeper::note(const Transfer& transfer) {
+CheckpointNote CheckpointKeeper::note_of(const Transfer& transfer) const {
   const QuickCheckpoint& checkpoint = transfer.checkpoint;
-  const bool durable = transfer.level == Level::durable;
+  return {checkpoint.attempt, checkpoint.point, transfer.bytes, context_.host.date(), transfer.level == Level::durable};
+}
+
+void CheckpointKeeper::note(const Transfer& transfer) {
   ++context_.counters.checkpoints;
   if (transfer.open && context_.registry.at(run_).strikes > 0) context_.registry.edit(run_).strikes = 0;
-
-  std::vector<CheckpointNote>& notes = detail().report.activity.checkpoints;
-  notes.push_back({checkpoint.attempt, checkpoint.point, transfer.bytes, context_.host.date(), durable});
-  if (notes.size() > kNotesKept) {
-    const bool first_is_last_durable =
-        notes[0].durable && std::ranges::count(notes, true, &CheckpointNote::durable) == 1;
-    notes.erase(notes.begin() + (first_is_last_durable ? 1 : 0));
-  }
+  add_note(detail(), note_of(transfer));
   if (!attempt_ && context_.registry.at(run_).state != RunState::succeeded) detail_->save();
 }
 

@@ -1,5 +1,7 @@
 #include "coordinator/scheduler/detail_keeper.h"
 
+#include <algorithm>
+
 #include "coordinator/scheduler/log_order.h"
 
 namespace loomsplit::coordinator {
@@ -24,6 +26,19 @@ Front front_of(const std::deque<LogEntry>& tail) {
 }
 
 }  // namespace
+
+void add_note(RunDetail& detail, CheckpointNote note) {
+  constexpr size_t kNotesKept = 8;
+  std::vector<CheckpointNote>& notes = detail.report.activity.checkpoints;
+  notes.push_back(std::move(note));
+  if (notes.size() <= kNotesKept) return;
+  const bool first_is_last_durable = notes[0].durable && std::ranges::count(notes, true, &CheckpointNote::durable) == 1;
+  notes.erase(notes.begin() + (first_is_last_durable ? 1 : 0));
+}
+
+void DetailKeeper::stop_expecting(store::Claim claim) {
+  std::erase_if(expected_, [&](const auto& entry) { return entry.first == claim; });
+}
 
 void DetailKeeper::give_up() {
   given_up_ = true;
@@ -106,7 +121,9 @@ void DetailKeeper::seal_segment(Log& log, size_t entries) {
 
 void DetailKeeper::write_detail() {
   changed_ = false;
-  context_.host.save([detail = detail_] { return to_stored(detail); },
+  RunDetail detail = detail_;
+  for (const auto& [claim, note] : expected_) add_note(detail, note);
+  context_.host.save([detail = std::move(detail)] { return to_stored(detail); },
                      [this, self = shared_from_this(), logged = detail_.log.entries, saves = detail_.saved.entries,
                       truncated = detail_.log.truncated, bytes = detail_.log.bytes, samples = detail_.log_samples.seen,
                       waiting = std::exchange(waiting_, {})](const Result<store::Blob>& result) {

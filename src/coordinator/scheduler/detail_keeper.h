@@ -6,6 +6,9 @@
 
 namespace loomsplit::coordinator {
 
+/// Keeps the latest few.
+void add_note(RunDetail& detail, CheckpointNote note);
+
 /// Holds a run's detail in memory, and writes it behind: first to the store, and then its name into the run's record.
 class DetailKeeper : public std::enable_shared_from_this<DetailKeeper> {
  public:
@@ -18,6 +21,9 @@ class DetailKeeper : public std::enable_shared_from_this<DetailKeeper> {
   /// Saves at once. `done` is told whether the record now names a detail that has all changes up to this call, so that
   /// what it changes in the record is committed with it. After a failure the save is repeated regardless.
   void save(std::function<void(bool saved)> done = {});
+  /// Of a checkpoint that is being recorded. The status lists it only afterwards, but it is saved with the checkpoint.
+  void expect(store::Claim claim, CheckpointNote note) { expected_.emplace_back(claim, std::move(note)); }
+  void stop_expecting(store::Claim claim);
   /// Saves if a log has grown, or a save failed, and the last try isn't too recent.
   void tick();
   /// Whether the record names a log that has come this far.
@@ -49,6 +55,7 @@ class DetailKeeper : public std::enable_shared_from_this<DetailKeeper> {
   RunDetail detail_;
   uint64_t saves_written_;
   std::vector<store::ChunkRef> sealed_chunks_;
+  std::vector<std::pair<store::Claim, CheckpointNote>> expected_;
   Waiting waiting_;
   bool changed_ = false;
   bool saving_ = false;

@@ -60,6 +60,8 @@ bool Handover::Rival::is_fresh(Instant now) const { return now - heard <= kFresh
 std::optional<Successor> Handover::hear(call::Reach reach, Instant now) {
   if (!reach.elected) {
     overlook_namesakes(reach.stranded, pool_, now);
+    std::erase_if(waiting_, [&](const auto& entry) { return now - entry.second > kFreshFor; });
+    std::erase_if(reach.stranded, [&](const StrandedWorker& worker) { return waiting_.contains(worker.machine); });
     Rival& rival = rivals_[reach.name];
     const Instant since = rival.is_fresh(now) ? rival.better_since.value_or(now) : now;
     rival = {.reach = std::move(reach), .heard = now};

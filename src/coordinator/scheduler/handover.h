@@ -39,6 +39,9 @@ class Handover {
   /// Gives the scheduler's own coordinator a successor, once one has been better for a while.
   std::optional<Successor> hear(call::Reach reach, Instant now);
 
+  /// That machine's name is being kept for another, so it has a reason to call the other coordinators.
+  void note_waiting(const std::string& machine, Instant now) { waiting_[machine] = now; }
+
   /// Whether another coordinator hears this worker look for a scheduler.
   bool is_stranded(const protocol::WorkerId& worker, Instant now) const;
   /// Whether one hears more such workers than the scheduler has.
@@ -62,6 +65,7 @@ class Handover {
   WorkerPool& pool_;
   call::Reach own_;
   std::map<std::string, Rival> rivals_;
+  std::map<std::string, Instant> waiting_;  ///< By machine, when it was last turned away.
 };
 
 }  // namespace loomsplit::coordinator

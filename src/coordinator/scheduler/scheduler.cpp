@@ -18,9 +18,11 @@ Setback failure_of(const Worker& worker, std::string cause) {
   return setback;
 }
 
-/// For the machines that had them under the last scheduler, which call five times a second. If this were longer,
-/// `Handover` would take those that wait for cut off.
-constexpr Duration kNamesKeptFor = std::chrono::seconds(1);
+/// For a machine that has lost its connection or its scheduler: as long as for one that is silent.
+constexpr Duration kNamesKeptFor = kSuspectAfter;
+
+/// Longer than a scheduler lasts once most coordinators have gone.
+constexpr Duration kStopToldFor = std::chrono::seconds(10);
 
 /// From the failures that runs met under earlier schedulers.
 void recall_faults(Context& context) {
@@ -87,6 +89,7 @@ void Scheduler::receive(ChannelId channel, protocol::ToScheduler message) {
           } else if constexpr (std::is_same_v<Message, protocol::ProbeHeard>) {
             hear_probe(*worker, context_.host);
           } else if constexpr (std::is_same_v<Message, protocol::MayILeave>) {
+            worker->is_stopping = true;
             context_.host.send(channel, protocol::LeaveAnswer{still_needs(*worker)});
           } else if constexpr (std::is_same_v<Message, protocol::RoutesTimed>) {
             route_timer_.hear(content);
@@ -122,7 +125,13 @@ void Scheduler::note_transfer(ChannelId channel, bool from_worker) {
 }
 
 void Scheduler::closed(ChannelId channel) {
-  if (Worker* worker = context_.pool.find(channel)) lose(*worker, "crashed, or closed its connection");
+  Worker* worker = context_.pool.find(channel);
+  if (worker == nullptr) return;
+  if (!worker->is_stopping) return lose(*worker, "crashed, or closed its connection");
+  context_.host.note(fmt::format("worker {} was stopped", worker->hello.id));
+  Setback setback = failure_of(*worker, "was stopped");
+  setback.strikes = 0;
+  drop(*worker, setback);
 }
 
 void Scheduler::join(ChannelId channel, protocol::Hello hello) {
@@ -141,7 +150,10 @@ void Scheduler::join(ChannelId channel, protocol::Hello hello) {
     context_.host.send(channel, protocol::NameTaken{});
     return context_.host.disconnect(channel);
   }
-  if (hello.waits_for_name && context_.now() - began_ < kNamesKeptFor) return context_.host.disconnect(channel);
+  if (hello.waits_for_name && keeps_name_from(hello)) {
+    handover_.note_waiting(hello.machine, context_.now());
+    return context_.host.disconnect(channel);
+  }
   if (Worker* old = context_.pool.find(hello.id); old != nullptr && old->connected()) {
     const bool is_same = old->mark == mark_of(hello);
     // Two that share a name would keep throwing each other out. One that has restarted calls again.
@@ -161,6 +173,16 @@ void Scheduler::join(ChannelId channel, protocol::Hello hello) {
   }
   context_.host.send(channel, std::move(welcome));
   context_.admission_due = true;
+}
+
+/// Whether the machine that had it may be about to join again.
+bool Scheduler::keeps_name_from(const protocol::Hello& hello) {
+  const Instant now = context_.now();
+  return now - began_ < kNamesKeptFor || std::ranges::any_of(context_.pool.all(), [&](const auto& entry) {
+           const Worker& other = entry.second;
+           return other.hello.machine == hello.machine && other.hello.supervisor != hello.supervisor &&
+                  now - other.heard < kNamesKeptFor;
+         });
 }
 
 void Scheduler::hear(Worker& worker, const protocol::WorkerHeartbeat& heartbeat) {
@@ -356,10 +378,25 @@ void Scheduler::tend_workers() {
       lose(worker, handover_.is_stranded(id, now) ? "was cut off from the scheduler" : "went silent");
       continue;
     }
-    if (beat) context_.host.send(worker.channel, protocol::SchedulerHeartbeat{now - worker.heard > kMissedAfter});
+    if (beat) send_heartbeat(worker);
     tend_copies(worker);
     if (!worker.drained) continue;
     for (const auto& [run_id, assignment] : std::map(worker.assignments)) run(run_id).leave_drained(id);
+  }
+}
+
+void Scheduler::send_heartbeat(const Worker& worker) {
+  const Instant now = context_.now();
+  context_.host.send(worker.channel,
+                     protocol::SchedulerHeartbeat{now - worker.heard > kMissedAfter, now < others_stop_until_});
+}
+
+/// At once, since the leaver may be this scheduler's own coordinator.
+void Scheduler::tell_of_leaver() {
+  const Instant now = context_.now();
+  if (now < std::exchange(others_stop_until_, now + kStopToldFor)) return;
+  for (const auto& [id, worker] : context_.pool.all()) {
+    if (worker.connected()) send_heartbeat(worker);
   }
 }
 

@@ -45,6 +45,7 @@ class Scheduler {
   };
 
   void join(ChannelId channel, protocol::Hello hello);
+  bool keeps_name_from(const protocol::Hello& hello);
   void hear(Worker& worker, const protocol::WorkerHeartbeat& heartbeat);
   void hear(Worker& worker, const protocol::CopyHeld& held);
   bool still_needs(Worker& worker);
@@ -60,6 +61,8 @@ class Scheduler {
   void evict(Worker& worker, const Setback& setback);
   void tick();
   void tend_workers();
+  void send_heartbeat(const Worker& worker);
+  void tell_of_leaver();
   void review_suspects();
   void admit();
   void answer_watchers(RunId id);
@@ -121,6 +124,7 @@ class Scheduler {
   std::map<uint64_t, Leaver> leavers_;
   std::string obstacle_to_collection_;
   Instant next_tick_;
+  Instant others_stop_until_;
   bool is_new_ = true;  ///< Its workers are still joining for the first time.
 };
 

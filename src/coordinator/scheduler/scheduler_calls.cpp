@@ -288,6 +288,7 @@ Census Scheduler::answer(const Caller& /*caller*/, const call::Count& count) {
   for (const auto& [id, worker] : context_.pool.all()) ++census.workers[std::string(worker.state())];
   census.is_storing = count.leaver && stores_before_leaving(*count.leaver);
   for (const auto& [id, run] : runs_) census.is_storing = census.is_storing || run->unstored() != Unstored::nothing;
+  if (count.leaver && !census.is_storing) tell_of_leaver();
   handover_.describe(census, context_.now());
   context_.pool.describe(census.problems);
   if (!obstacle_to_collection_.empty()) census.problems.push_back("nothing is collected: " + obstacle_to_collection_);

@@ -28,11 +28,37 @@ TEST(Handover, AMachineThatWaitedGetsItsNameFromANewSchedulerOnlyIfTheOtherStays
   World world(1);
   world.workers[0].hello.waits_for_name = true;
   world.replace_scheduler();
-  world.join(0);
-  EXPECT_EQ(world.ask(call::Count{}).connected, 0);
-  world.pass(1s);
-  world.join(0);
-  EXPECT_EQ(world.ask(call::Count{}).connected, 1);
+  const protocol::Hello& hello = world.workers[0].hello;
+  for (Duration waited{}; waited < 3 * kSuspectAfter; waited += kTick, world.pass(kTick)) {
+    const bool calls = world.workers[0].channel == 0;
+    if (calls) world.join(0);
+    ASSERT_EQ(world.ask(call::Count{}).connected, waited < kSuspectAfter ? 0 : 1);
+    call::Reach rival{.name = "rival"};
+    if (calls) rival.stranded = {{hello.id, hello.machine}};
+    world.ask(rival);
+    EXPECT_EQ(world.ask(call::Count{}).outdone, "");
+    EXPECT_FALSE(world.ask(call::Reach{.name = "own", .elected = true}).has_value());
+  }
+}
+
+TEST(Handover, AMachineKeepsItsNameThroughAPauseOfTheScheduler) {
+  World world(1);
+  FakeWorker second{.hello = world.workers[0].hello};
+  ++second.hello.supervisor;
+  ++second.hello.incarnation;
+  second.hello.waits_for_name = true;
+  world.workers.push_back(second);
+  world.pass(1min);
+  world.pause_scheduler(5s);
+  world.hang_up(0);
+  for (const size_t worker : {1, 0, 1}) world.join(worker);
+  EXPECT_NE(world.workers[0].channel, 0);
+  EXPECT_EQ(world.workers[1].channel, 0);
+
+  world.crash(0);
+  world.pass(kSuspectAfter);
+  world.join(1);
+  EXPECT_NE(world.workers[1].channel, 0);
 }
 
 }  // namespace

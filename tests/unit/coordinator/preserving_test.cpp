@@ -110,6 +110,41 @@ TEST_F(Preserving, KeepsNobodyForHoldersThatStayAway) {
   EXPECT_FALSE(world_.ask(call::Count{1}).is_storing);
 }
 
+TEST_F(Preserving, ACheckpointIsStoredTogetherWithItsLineInTheStatus) {
+  world_.say(0, protocol::MayILeave{});
+  ASSERT_EQ(durable(), 1);
+  const std::vector<CheckpointNote> notes = world_.durable_detail(run_).report.activity.checkpoints;
+  ASSERT_THAT(notes, SizeIs(2));
+  EXPECT_TRUE(notes.back().durable);
+  EXPECT_THAT(world_.view(run_).report.value().activity.checkpoints, SizeIs(2));
+}
+
+TEST_F(Preserving, ACopyThatTheLastSchedulerSpreadDoesNotTurnPartnersOff) {
+  replace_scheduler();
+  rejoin();
+  world_.partners_refuse = true;
+  world_.checkpoint(run_, outer(2));
+  ASSERT_EQ(durable(), 2);
+  world_.partners_refuse = false;
+  world_.pass(5s);
+  world_.checkpoint(run_, outer(3));
+  EXPECT_FALSE(world_.view(run_).report.value().activity.checkpoints.back().durable);
+}
+
+TEST_F(Preserving, WorkersThatStopInOrderUseUpNoAttempts) {
+  for (uint32_t stop = 0; stop <= world_.policy.max_fruitless_attempts; ++stop) {
+    const size_t worker = world_.crew(run_).at(0);
+    world_.say(worker, protocol::MayILeave{});
+    world_.crash(worker);
+    world_.join(worker);
+    world_.pass(8s);
+  }
+  const RunRecord record = world_.record(run_);
+  EXPECT_EQ(record.state, RunState::running);
+  EXPECT_EQ(record.strikes, 0);
+  EXPECT_THAT(record.failures.back().cause, testing::StartsWith("was stopped"));
+}
+
 TEST_F(Preserving, EndsWhenTheRunIsDeleted) {
   world_.store_full = true;
   cancel();

@@ -102,6 +102,10 @@ void World::join(size_t worker) {
 void World::crash(size_t worker) {
   ++workers[worker].hello.incarnation;
   workers[worker].copies.clear();
+  hang_up(worker);
+}
+
+void World::hang_up(size_t worker) {
   scheduler_->closed(workers[worker].channel);
   settle();
 }
@@ -210,7 +214,9 @@ void World::checkpoint(RunId run, const runtime::CheckpointName& name) {
 void World::spread(ChannelId channel, const protocol::SpreadCopy& order) {
   using enum protocol::CopySpread::Outcome;
   protocol::CopySpread result{order.copy, order.claim, done};
-  if (order.partner) {
+  if (order.partner && partners_refuse) {
+    result.outcome = failed;
+  } else if (order.partner) {
     FakeWorker& partner = workers.at(order.partner->address.port);
     result.cost = quick_cost;
     partner.copies.insert(order.copy);

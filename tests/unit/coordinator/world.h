@@ -70,6 +70,7 @@ class World : public Host {
   void replace_scheduler();
   void join(size_t worker);
   void crash(size_t worker);
+  void hang_up(size_t worker);
   void say(size_t worker, protocol::ToScheduler message);
   void note_transfer(size_t worker, bool from_worker) {
     scheduler_->note_transfer(workers[worker].channel, from_worker);
@@ -123,6 +124,7 @@ class World : public Host {
   std::set<ChannelId> cut_from_store;
   std::set<std::string> parted;  ///< Machines that roll calls find cut from all others.
   size_t roll_calls = 0;
+  bool partners_refuse = false;
   bool store_full = false;  ///< For checkpoints.
   uint64_t copy_bytes = 1;  ///< Of each worker's pieces of a checkpoint.
   Duration entered{};       ///< When, in its attempt, a checkpoint's instance began.

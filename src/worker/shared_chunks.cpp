@@ -34,8 +34,9 @@ constexpr size_t kEntries = 1 << 15;
 /// Fewer than a load has threads, so that the workers share the fetching among their connections.
 constexpr ptrdiff_t kFetchesAtOnce = 6;
 constexpr Duration kLookEvery = std::chrono::milliseconds(2);
-/// The worker that is fetching may be paused.
-constexpr Duration kLongestWait = std::chrono::seconds(5);
+/// The worker that is fetching may be paused. This counts from when it began, so it is over by the time that the pause
+/// is noticed, and the run restarts on the others.
+constexpr Duration kLongestWait = std::chrono::seconds(3);
 
 struct Range {
   off_t start = 0;
@@ -133,6 +134,7 @@ struct SharedChunks::Index {
   struct Entry {
     std::atomic<uint64_t> fingerprint;
     std::atomic<uint64_t> position;
+    std::atomic<Instant> fetched_since;  ///< Zero unless a fetch is under way, or its worker died. Only a hint.
   };
 
   std::atomic<uint64_t> head;  ///< First, where `tidy` reads it.
@@ -168,7 +170,7 @@ SharedChunks::SharedChunks(const Descriptor& memory)
     : file_(open_again(memory)),
       index_(static_cast<Index*>(mmap(nullptr, sizeof(Index), PROT_READ | PROT_WRITE, MAP_SHARED, file_.get(), 0))),
       fetches_(kFetchesAtOnce) {
-  static_assert(sizeof(Index) <= kIndexBytes);
+  static_assert(sizeof(Index) <= kIndexBytes && std::atomic<Instant>::is_always_lock_free);
   if (index_ == MAP_FAILED) fail_on_file("map", "shared memory");
   try_lock(file_, F_RDLCK, kUsers);
 }
@@ -182,12 +184,19 @@ SharedChunks::~SharedChunks() {
 void SharedChunks::read(const store::ChunkRef& chunk, std::span<char> out, bool may_map,
                         const std::function<void()>& fetch, const std::function<void()>& check) {
   const Descriptor lock = open_again(file_);
+  std::atomic<Instant>& fetched_since = index_->entries[fingerprint_of(chunk) % kEntries].fetched_since;
   for (std::optional<Instant> give_up; !take(chunk, out, may_map); std::this_thread::sleep_for(kLookEvery)) {
     fetches_.acquire();
     const absl::Cleanup release = [this] { fetches_.release(); };
     check();
     if (!give_up) give_up = Clock::now() + kLongestWait;
-    if (!try_lock(lock, F_WRLCK, {static_cast<off_t>(fingerprint_of(chunk))}) && Clock::now() < *give_up) continue;
+    const bool has_lock = try_lock(lock, F_WRLCK, {static_cast<off_t>(fingerprint_of(chunk))});
+    if (has_lock) fetched_since = Clock::now();
+    if (const Instant since = fetched_since; since != Instant()) give_up = std::min(*give_up, since + kLongestWait);
+    if (!has_lock && Clock::now() < *give_up) continue;
+    const absl::Cleanup done = [&] {
+      if (has_lock) fetched_since = Instant();
+    };
     if (take(chunk, out, may_map)) return;
     fetch();
     return offer(chunk, out);

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <list>
+#include <thread>
 
 #include "base/error.h"
 #include "base/parallel.h"
@@ -88,6 +89,21 @@ TEST_F(Siblings, ShareMappedPagesThatLastAsLongAsABufferDoes) {
     EXPECT_EQ(chunks_held(), 2);
   }
   EXPECT_EQ(status().st_blocks, 0);
+}
+
+TEST_F(Siblings, DontWaitAgainForOneThatWasPausedLongAgo) {
+  SharedChunks paused(memory_), restarted(memory_);
+  const store::ChunkRef chunk = store::chunk_of(chunks_[0]);
+  Bytes out(chunks_[0].size(), '\0');
+  size_t looks = 0;
+  const auto fetch = [&] { ++fetches_; };
+  const auto stay_paused = [&] {
+    std::this_thread::sleep_for(std::chrono::seconds(3));  // Until the scheduler would have noticed.
+    restarted.read(chunk, out, /*may_map=*/false, fetch, [&] { ++looks; });
+  };
+  paused.read(chunk, out, /*may_map=*/false, stay_paused, [] {});
+  EXPECT_EQ(fetches_, 1);
+  EXPECT_EQ(looks, 1);
 }
 
 TEST_F(Siblings, TakeOverFromOneThatFails) {

@@ -159,7 +159,8 @@ Admission::Try Admission::try_to_restart(Run& run, Placement& placement) {
   }
   Placement& where = elsewhere ? *elsewhere : placement;
   const InHand in_hand(context_.host, run.record().id);
-  if (run.is_held_up_by_compiler() && restart_with_plan_at_hand(context_, run, where)) return {Outcome::left_queue};
+  if (run.is_held_up_by_compiler() && !may_hear_of_holders(run) && restart_with_plan_at_hand(context_, run, where))
+    return {Outcome::left_queue};
   return run.restarting() ? try_to_start(run, where) : Try{};
 }
 
@@ -425,10 +426,12 @@ Admission::Try Admission::try_to_start(Run& run, Placement& placement, bool only
   const uint32_t wanted = std::min(*most, allowed);
   const auto widest = widest_for(run, wanted, placement);
   if (widest == 0) return wait("no worker is available");
-  if (context_.pool.gathering() && (widest < wanted || run.lacks_holders())) return wait("workers are still joining");
+  const bool may_get_more = run.restarting() ? context_.pool.misses_known_workers() : context_.pool.gathering();
+  if (may_get_more && widest < wanted) return wait("workers are still joining");
   run.review_needs(placement);
   const Forecast* forecast = forecast_for(run, widest, placement);
   if (forecast == nullptr) return not_ready();
+  if (may_hear_of_holders(run)) return wait("workers are still joining");
 
   // A restart leaves its user's other restarts their workers if it can, but doesn't wait for them.
   const uint64_t held = context_.slots.held(user), owed = owed_.contains(user) ? owed_.at(user) : 0;
@@ -515,6 +518,9 @@ Admission::Try Admission::settle_too_large(Run& run, const Demand& demand, uint3
   run.end(RunState::failed, need, /*resumable=*/true);
   return {Outcome::left_queue};
 }
+
+/// Starting now would give up a quick checkpoint. It can be compiled meanwhile.
+bool Admission::may_hear_of_holders(const Run& run) const { return context_.pool.gathering() && run.lacks_holders(); }
 
 bool Admission::may_go_express(const Run& run, const Demand& demand) const {
   return demand.width <= context_.policy.express_workers && context_.slots.held(run.record().user) == 0;

@@ -78,6 +78,7 @@ class Admission {
   bool make_way(const std::vector<Run*>& running, const Placement& placement);
   bool make_way_for_restart(const std::vector<Run*>& running, const Placement& placement);
   Try settle_too_large(Run& run, const Demand& demand, uint32_t wanted, Placement& placement);
+  bool may_hear_of_holders(const Run& run) const;
   bool may_go_express(const Run& run, const Demand& demand) const;
 
   Context& context_;

@@ -43,7 +43,7 @@ bool Adoption::is_hopeless(bool stranded) const {
   const WorkerPool& pool = context_.pool;
   // With no claim at all the attempt has probably ended, and a new one needn't wait for more workers than it uses.
   const bool could_start_anew = members_.empty() && pool.connected() >= width_;
-  return !stranded && (could_start_anew || !pool.gathering()) &&
+  return !stranded && (could_start_anew || !pool.misses_known_workers()) &&
          now - std::max(changed_, pool.last_arrival()) > kForStragglers;
 }
 

@@ -82,7 +82,7 @@ struct Context {
         policy(rules),
         clock(world),
         registry(world, std::move(snapshot)),
-        pool(rules, clock.now()),
+        pool(rules, clock.now(), registry.cluster().workers_bytes),
         plans(world, rules.plan_cache_bytes) {}
 
   Instant now() { return clock.now(); }

@@ -255,6 +255,7 @@ void Run::begin_attempt() {
 /// Keeps its figures. The phase must change next.
 void Run::close_attempt() {
   lost_workers_at_ = context_.now();
+  was_drained_ = std::ranges::any_of(crew(), &Worker::drained);
   RunDetail& detail = detail_->get();
   detail.report = attempt_report(/*is_final=*/true);
   detail.report.activity.computing = attempt().computing_overall();

@@ -83,7 +83,7 @@ class Run {
   /// While it is being compiled for them.
   std::span<Worker* const> booked_workers() const;
   bool has_checkpoints() const { return checkpoints_->is_on(); }
-  /// After a fault, for more than a moment.
+  /// After a fault or a drain, for more than a moment.
   bool is_held_up_by_compiler() const;
   std::vector<PlanPtr> plans_at_hand() const { return context_.plans.plans_of(source_); }
   void restart_with(const PlanPtr& plan, bool is_makeshift, const std::vector<Worker*>& workers,
@@ -321,6 +321,7 @@ class Run {
   Instant workers_seen_;
   Instant assigned_at_;
   Instant lost_workers_at_ = context_.now();
+  bool was_drained_ = false;     ///< Its last attempt had a drained worker.
   bool has_new_copies_ = false;  ///< Workers have told of some since its checkpoints were last preserved.
 
   // What has been fetched.

@@ -15,9 +15,13 @@ std::span<Worker* const> Run::booked_workers() const {
 
 bool Run::is_held_up_by_compiler() const {
   constexpr Duration kMoment = std::chrono::milliseconds(300);
+  // A makeshift costs a second move. Any other move is for the sake of the plan that it waits for.
+  constexpr Duration kAfterDrain = std::chrono::milliseconds(1500);
   const auto* waiting = in<phase::Waiting>();
   const bool compiles = in<phase::Compiling>() || (waiting && waiting->awaited == phase::Preparing::Awaited::forecast);
-  return compiles && is_coming_back() && !record().has_just_moved() && context_.now() - lost_workers_at_ >= kMoment;
+  if (!compiles || !is_coming_back()) return false;
+  const Duration waited = context_.now() - lost_workers_at_;
+  return record().has_just_moved() ? was_drained_ && waited >= kAfterDrain : waited >= kMoment;
 }
 
 void Run::restart_with(const PlanPtr& plan, bool is_makeshift, const std::vector<Worker*>& workers,

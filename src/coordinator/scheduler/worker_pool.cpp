@@ -103,8 +103,9 @@ bool Worker::remember_plan(const store::Digest& key) {
   return known;
 }
 
-WorkerPool::WorkerPool(const Policy& policy, Instant now)
+WorkerPool::WorkerPool(const Policy& policy, Instant now, uint64_t known_bytes)
     : expected_(policy.expected_workers),
+      known_bytes_(known_bytes),
       max_logged_bytes_(policy.max_logged_bytes),
       affordable_pieces_(affordable_pieces(policy)),
       last_arrival_(now) {}
@@ -224,6 +225,13 @@ void WorkerPool::expect_rejoining(Instant now) {
   gathering_ = true;
   last_arrival_ = now;
   expected_ = std::max<uint32_t>(expected_, workers_.size());
+}
+
+bool WorkerPool::misses_known_workers() const {
+  if (!gathering_ || expected_ > 0 || known_bytes_ == 0) return gathering_;
+  uint64_t bytes = 0;
+  for (const auto& [channel, worker] : channels_) bytes += worker->hello.memory_bytes;
+  return bytes < known_bytes_;
 }
 
 bool WorkerPool::is_unsettled(Instant now) const {

@@ -123,7 +123,7 @@ ProcessMark mark_of(const std::vector<Worker*>& crew);
 /// A `Worker` keeps its address while it has an assignment.
 class WorkerPool {
  public:
-  WorkerPool(const Policy& policy, Instant now);
+  WorkerPool(const Policy& policy, Instant now, uint64_t known_bytes = 0);
 
   std::map<protocol::WorkerId, Worker>& all() { return workers_; }
   Worker* find(ChannelId channel);
@@ -154,6 +154,8 @@ class WorkerPool {
   std::vector<Worker*> sound(Instant now, std::set<protocol::WorkerId> culprits = {});
   /// Whether workers that should be here may still be on their way.
   bool gathering() const { return gathering_; }
+  /// The same, unless as much memory has joined as the last scheduler's workers had.
+  bool misses_known_workers() const;
   /// Whether a worker is silent, or one has just come or gone, or the scheduler is new. More may soon be heard from.
   bool is_unsettled(Instant now) const;
   Instant last_arrival() const { return last_arrival_; }
@@ -194,6 +196,7 @@ class WorkerPool {
   std::map<std::string, Bench> benches_;  ///< By machine.
 
   uint32_t expected_;
+  uint64_t known_bytes_;
   uint64_t max_logged_bytes_;
   uint32_t affordable_pieces_;
   bool gathering_ = true;

@@ -128,9 +128,11 @@ std::vector<RunRecord> RecordTable::read_runs() {
   std::vector<RunRecord> runs;
   state::KeyRange rest = state::KeyRange::with_prefix(kRunsPrefix);
   for (size_t page_count = 1;;) {
-    const std::vector<state::Entry> next = persist([&] { return etcd_.range(rest, 1); });
-    if (next.empty()) return runs;
-    const RunId first = from_stored<RunRecord>(next.front().value).id;
+    // Each scheduler's ids lie far from the last one's. This takes those of many short terms in one read.
+    const std::vector<state::Entry> next = persist([&] { return etcd_.range(rest, kIdsInPage); });
+    for (const state::Entry& entry : next) runs.push_back(from_stored<RunRecord>(entry.value));
+    if (next.size() < kIdsInPage) return runs;
+    const RunId first = runs.back().id + 1;
     std::vector<std::vector<RunRecord>> pages(page_count);
     parallel_for(pages.size(), kPagesAtOnce, [&](size_t page) {
       const state::KeyRange keys{key_of(first + page * kIdsInPage), key_of(first + (page + 1) * kIdsInPage)};
@@ -139,7 +141,6 @@ std::vector<RunRecord> RecordTable::read_runs() {
     });
     for (std::vector<RunRecord>& page : pages) std::ranges::move(page, std::back_inserter(runs));
     rest.begin = key_of(first + page_count * kIdsInPage);
-    // Each scheduler's ids lie far from the last one's, and most fit in a page.
     const bool goes_on = runs.back().id >= first + page_count * kIdsInPage - kIdsInPage / 2;
     page_count = goes_on ? kPagesInRound : 1;
   }

@@ -49,6 +49,21 @@ TEST(Width, WaitsForWorkersThatAreStillJoining) {
   EXPECT_EQ(world.crew(run).size(), 1);
 }
 
+TEST(Width, ARestartWaitsForNoMoreWorkersThanTheLastSchedulerHad) {
+  World world(4);
+  world.policy.expected_workers = 0;
+  const RunId run = world.submit({.devices = 64});
+  world.pass(1s);
+  world.replace_scheduler();
+  for (size_t i = 0; i < 4; ++i) {
+    world.pass(1s);
+    EXPECT_FALSE(world.executing(run));
+    world.join(i);
+  }
+  world.pass(kForClaims);
+  EXPECT_EQ(world.crew(run).size(), 4);
+}
+
 TEST(Placement, PrefersIdleWorkersThenFewMachinesInRankOrder) {
   World world(24, {}, /*per_machine=*/8);
   EXPECT_THAT(world.crew(world.submit({.devices = 5})), ElementsAre(0, 1, 2, 3, 4));

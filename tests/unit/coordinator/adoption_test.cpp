@@ -56,6 +56,19 @@ TEST_F(Adoptions, NeedTheLogThatWorkersWereToldIsSaved) {
   EXPECT_FALSE(change_scheduler([](protocol::AttemptClaim& claim) { claim.saved_entries = 1; }));
 }
 
+TEST_F(Adoptions, AreGivenUpOnceAllKnownWorkersHaveJoined) {
+  world_.policy.expected_workers = 0;
+  world_.pass(1s);
+  world_.workers[0].hello.claims = {protocol::ReplayBuffer(world_.workers[0].attempts.at(run_)).claim()};
+  world_.replace_scheduler();
+  world_.join(0);
+  world_.pass(1500ms);
+  EXPECT_THAT(world_.record(run_).failures, IsEmpty());
+  world_.join(1);
+  world_.pass(kForClaims);
+  EXPECT_EQ(world_.record(run_).attempts, 2);
+}
+
 bool refuses(protocol::ReplayBuffer replay_buffer, const protocol::Adopt& order = {}) {
   return std::holds_alternative<protocol::AttemptFailed>(replay_buffer.take_back(order).at(0));
 }

@@ -26,6 +26,28 @@ class Levels : public testing::Test {
   RunId run_ = 0;
 };
 
+TEST_F(Levels, ARestartIsCompiledWhileItWaitsToHearOfCopies) {
+  submit();
+  world_.checkpoint(run_, outer(1));
+  world_.policy.expected_workers = 0;
+  world_.replace_scheduler();
+  world_.compiled.clear();
+  std::vector<std::set<protocol::CopyId>> copies;
+  for (size_t worker = 0; worker < 4; ++worker) {
+    copies.push_back(std::exchange(world_.workers[worker].copies, {}));
+    world_.join(worker);
+  }
+  world_.pass(1500ms);
+  EXPECT_THAT(world_.compiled, SizeIs(1));
+  EXPECT_FALSE(world_.executing(run_));
+  for (size_t worker = 0; worker < 4; ++worker) {
+    for (const protocol::CopyId& copy : copies[worker]) world_.say(worker, protocol::CopyHeld{copy, world_.copy_bytes});
+  }
+  world_.pass(kTick);
+  EXPECT_EQ(resume().name, outer(1));
+  EXPECT_THAT(world_.compiled, SizeIs(1));
+}
+
 TEST_F(Levels, AQuickCheckpointSurvivesAMachineAndTheScheduler) {
   submit();
   for (const int iteration : {1, 2}) world_.checkpoint(run_, outer(iteration));

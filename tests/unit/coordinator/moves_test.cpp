@@ -685,6 +685,25 @@ TEST_F(Moves, ARestartWaitsForNoCompilerIfAnEarlierPlanWillDo) {
   EXPECT_THAT(world.record(run).moves, SizeIs(1));
 }
 
+TEST_F(Moves, ADrainedRunWaitsOnlySoLongForTheCompiler) {
+  World& world = start(6, {}, /*per_machine=*/2);
+  Job job = heavy(4);
+  job.options.workers = 4;
+  const RunId run = world.submit(job);
+  work(5s);
+  world.hold_compiles = true;
+  world.ask(call::Drain{"m2/5"});
+  world.ask(call::Drain{"m0/0"});
+  work(1s);
+  EXPECT_FALSE(world.executing(run));
+  work(1s);
+  EXPECT_THAT(world.crew(run), testing::UnorderedElementsAre(1, 2, 3, 4));
+  EXPECT_THAT(world.record(run).failures, IsEmpty());
+  world.hold_compiles = false;
+  work(30s);
+  EXPECT_EQ(world.order(run).charter.target->machine_count(), 3);
+}
+
 TEST_F(Moves, NoiseMovesNothing) {
   World& world = start(8);
   const RunId run = world.submit(heavy(8));

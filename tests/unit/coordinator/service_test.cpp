@@ -6,6 +6,7 @@
 #include "coordinator/service/record_table.h"
 #include "graph/builder.h"
 #include "graph/file.h"
+#include "net/http_client.h"
 #include "unit/coordinator/world.h"
 #include "unit/state/etcd_server.h"
 #include "unit/store/test_cluster.h"
@@ -61,6 +62,34 @@ TEST_F(Records, AreAllReadHoweverFarApartTheirIdsAre) {
   std::vector<RunId> found;
   for (const RunRecord& run : new_term().open().runs) found.push_back(run.id);
   EXPECT_EQ(found, ids);
+}
+
+TEST_F(Records, AreEachReadOnceAcrossPagesAndGaps) {
+  RecordTable table = new_term();
+  table.open();
+  Changes changes;
+  for (const auto& [first, count] : {std::pair<RunId, RunId>{7, 1000}, {9'000, 2'600}, {5'000'000'000, 1001}}) {
+    for (RunId id = first; id < first + count; ++id) changes.runs.push_back({.id = id});
+  }
+  table.commit(changes);
+  EXPECT_TRUE(std::ranges::equal(new_term().open().runs, changes.runs, {}, &RunRecord::id, &RunRecord::id));
+}
+
+TEST_F(Records, TakeNoMoreReadsAfterManySchedulers) {
+  const auto reads_so_far = [&] {
+    const std::string_view name = "\netcd_mvcc_range_total ";
+    const Bytes text = net::HttpClient({server.options().endpoints[0]}).call({.target = "/metrics"}).body;
+    return std::stoi(text.substr(text.find(name) + name.size(), 20));
+  };
+  constexpr RunId kTerms = 200;
+  RecordTable table = new_term();
+  table.open();
+  Changes changes;
+  for (RunId term = 1; term <= kTerms; ++term) changes.runs.push_back({.id = term * 1'000'000'000});
+  table.commit(changes);
+  const int before = reads_so_far();
+  EXPECT_EQ(new_term().open().runs.size(), kTerms);
+  EXPECT_THAT(reads_so_far() - before, testing::AllOf(testing::Gt(0), testing::Lt(kTerms / 2)));
 }
 
 TEST_F(Records, ThatNeverSawALaterRunDontGiveItsIdAgain) {

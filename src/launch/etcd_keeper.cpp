@@ -72,6 +72,14 @@ void check_may_join(const EtcdRelease& own, std::span<const MemberState> members
           members.front().etcd);
 }
 
+/// A joining etcd looks up every member's name, and goes on after 30 s without those that are unknown. But Go 1.19's
+/// own resolver makes it panic on one if the system has only `/etc/hosts`, and the C library's doesn't.
+Command with_system_resolver(Command etcd) {
+  etcd.arguments.front() = std::exchange(etcd.program, "/bin/sh");
+  etcd.arguments.insert(etcd.arguments.begin(), {"sh", "-c", R"(export GODEBUG=netdns=cgo; exec "$0" "$@")"});
+  return etcd;
+}
+
 /// Of those that the chosen disks have for this coordinator.
 uint64_t highest_mark(const std::string& name, const MemberState& self, std::span<const MemberState> peers,
                       auto counts) {
@@ -302,7 +310,7 @@ void EtcdKeeper::launch(const InitialCluster& initial, bool force_new_cluster) {
   check_not_replaced(program_);
   Command command = etcd_command(program_, config_, initial, log_);
   if (force_new_cluster) command.arguments.push_back("--force-new-cluster");
-  etcd_.emplace(command);
+  etcd_.emplace(witness_.state().learner == 0 ? command : with_system_resolver(command));
   has_opened_log_ = said_it_rejoins_ = false;
   forbids_collection_.reset();
   unreadable_since_.reset();

@@ -32,6 +32,16 @@ void for_each_participant(const CompiledPlan& plan, const std::vector<Shared<run
   }
 }
 
+/// A state after all iterations of a loop that only groups enclose.
+runtime::CheckpointName end_of(const CompiledPlan& plan, LoopId loop) {
+  runtime::CheckpointName name{.loop = loop, .iteration = INT64_MAX};
+  while (plan.layout.loops[loop].parent != plan::kRootFrame) {
+    loop = plan::loop_of(plan.layout.loops[loop].parent);
+    name.path.insert(name.path.begin(), {loop, 0});
+  }
+  return name;
+}
+
 /// What earlier attempts did, and this one skips.
 runtime::Tally skipped_work(const CompiledPlan& plan, const std::vector<Resumption>& resumes) {
   std::map<plan::Moment, const Resumption*> in_order;
@@ -395,6 +405,8 @@ UnderWay Attempt::loops_under_way() const {
   // A leader that holds only a counter enters long before the others.
   std::erase_if(all.since,
                 [&](const auto& loop) { return members[loop.first] < plan_->loops[loop.first].participants.size(); });
+  // What follows a failure is never saved, and no restart needs it.
+  if (fault_) std::erase_if(all.since, [&](const auto& loop) { return follows_fault(end_of(*plan_, loop.first)); });
   return all;
 }
 

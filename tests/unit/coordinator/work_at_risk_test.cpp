@@ -107,6 +107,48 @@ TEST(LaterLoop, IsAtRiskThoughAnotherTakesCheckpoints) {
   EXPECT_EQ(work_at_risk(detail, 30s, {}, {plan.get(), {{0, 2s}, {1, 2s}}}).any, 26);
 }
 
+TEST(LaterLoop, IsNotUnderWayOnceItOrAnEarlierOneHasFailed) {
+  class Deaf : public World {
+    using World::World;
+    void send(ChannelId /*channel*/, protocol::ToWorker /*message*/) override {}
+  };
+  // Loop 0 comes first. Loops 1 and 2 follow in a group, and loop 3 comes last. Node n fails in loop n.
+  constexpr LoopId kGroup = 4;
+  Graph graph;
+  graph.nodes.resize(2 * kGroup + 1);
+  graph.regions = {{.nodes = {4, 8, 7}}, {}, {.nodes = {0}}, {.nodes = {1}}, {.nodes = {2}}, {.nodes = {3}}};
+  graph.regions.push_back({.nodes = {5, 6}});
+  for (LoopId loop = 0; loop <= kGroup; ++loop) {
+    graph.nodes[kGroup + loop].op = Op::loop;
+    graph.nodes[kGroup + loop].attrs = {loop};
+    graph.loops.push_back({.condition = 1, .body = 2 + loop});
+  }
+  const auto plan = fake_plan(1, 0);
+  plan->order = plan::ProgramOrder(graph);
+  plan->names.nodes.resize(graph.nodes.size());
+  plan->loops.assign(kGroup + 1, {.participants = {0}});
+  plan->loops[kGroup].is_group = true;
+  plan->layout.loops = {{"a"}, {"b", plan::frame_of(kGroup)}, {"c", plan::frame_of(kGroup)}, {"d"}, {"b to c"}};
+
+  Deaf world(0);
+  Context context(world, {}, {});
+  Worker worker{.assignments = {{1, {}}}};
+  RunDetail detail;
+  Attempt attempt(context, {1, 1}, plan, {&worker}, detail, {});
+  protocol::AttemptPulse pulse;
+  for (LoopId loop = 0; loop < kGroup; ++loop) pulse.stats.loops.push_back({.loop = loop, .iterations = 1});
+  attempt.pulse(0, pulse);
+  EXPECT_THAT(attempt.loops_under_way().since, SizeIs(4));
+  for (const LoopId loop : {3, 2, 1, 0}) {
+    Path path{{loop, 7}};
+    if (loop == 1 || loop == 2) path.insert(path.begin(), {kGroup, 0});
+    attempt.add_fault({loop, path, "no", plan->order.moment_of(loop, path)});
+    const UnderWay left = attempt.loops_under_way();
+    EXPECT_THAT(left.since, SizeIs(loop));
+    EXPECT_EQ(left.since.lower_bound(loop), left.since.end());
+  }
+}
+
 TEST(ListOfSavedValues, HasNoBoundAndGoesOnAfterThoseThatHadNoRoomToWait) {
   const PlanPtr plan = fake_plan(1, 0);
   const LogOrder::Room room{4 * kEntryBytes, /*is_for_waiting=*/true};

@@ -13,7 +13,7 @@ namespace loomsplit::runtime {
 FrameRunner::FrameRunner(Context& context, const LinkedFrame& linked, uint32_t track, Marking& marking)
     : context_(context), linked_(linked), frame_(*linked.plan), control_(frame_, track), turns_(frame_.strands) {
   if (frame_.id != plan::kRootFrame && frame_.control.leads()) {
-    leader_.emplace(frame_, marking);
+    leader_.emplace(frame_, marking, most_ahead(context.plan, frame_));
   }
 }
 

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "runtime/linked_plan.h"
+
 namespace loomsplit::runtime {
 namespace {
 
@@ -13,12 +15,41 @@ constexpr Duration kMostAhead = std::chrono::milliseconds(250);
 constexpr Duration kLongestHeldExit = std::chrono::seconds(1);
 /// A cancel waits little longer than this for the work that is released.
 constexpr Duration kTooLongToAwait = std::chrono::milliseconds(400);
+/// What the released iterations may come to, if each turns out as long as the plan allows.
+constexpr Duration kMostAheadAtWorst = std::chrono::seconds(2);
+/// So many hide the wait for progress, where an iteration has an exchange or much work.
+constexpr uint32_t kFewIterations = 4;
+
+bool is_shared(const plan::Frame& frame) { return !frame.control.leads() || !frame.control.progress_from.empty(); }
+
+/// The seconds of this worker's part of an iteration that takes every arm. An open-ended inner loop counts as endless
+/// only if it is shared: one that isn't can be far quicker than a message.
+double longest_iteration(const LinkedPlan& plan, const plan::Frame& frame) {
+  double seconds = 0;
+  for (const plan::Task& task : frame.tasks) {
+    seconds += task.nanoseconds * 1e-9;
+    if (task.kind != plan::TaskKind::enter) continue;
+    const plan::Frame& inner = plan.plan.frames[plan.find(task.target).value()];
+    if (!inner.control.trips && !inner.is_group && !inner.is_rounds && is_shared(inner)) return INFINITY;
+    if (const int64_t trips = inner.control.trips.value_or(1); trips > 0)
+      seconds += static_cast<double>(trips) * longest_iteration(plan, inner);
+  }
+  return seconds;
+}
 
 }  // namespace
 
-Leader::Leader(const plan::Frame& frame, Marking& marking)
+// A released iteration can't be marked, and the pace of the last ones doesn't tell how long the next will take.
+uint32_t most_ahead(const LinkedPlan& plan, const plan::Frame& frame) {
+  if (!is_shared(frame)) return 1;  // It has no wait to hide.
+  const double fitting = to_seconds(kMostAheadAtWorst) / (longest_iteration(plan, frame) + 1e-9);
+  return std::max({static_cast<uint32_t>(fitting), kFewIterations, 2 * frame.depth});
+}
+
+Leader::Leader(const plan::Frame& frame, Marking& marking, uint32_t most_ahead)
     : window_(frame.window / frame.tracks),
       least_limit_(std::min(std::max(frame.depth, frame.control.least_in_flight), window_)),
+      most_limit_(std::clamp(most_ahead, least_limit_, window_)),
       reserve_(frame.control.reserve),
       is_group_(frame.is_group),
       marking_(marking),
@@ -152,7 +183,7 @@ void Leader::pace(uint64_t progress, Instant now) {
   iteration_time_ = (now - older_.at) / static_cast<int64_t>(progress - older_.progress);
   const Duration ahead = std::min(*marking_.every / 2, kMostAhead);
   const double iterations = to_seconds(ahead) / to_seconds(iteration_time_ + Duration{1});
-  limit_ = static_cast<uint32_t>(std::clamp<double>(std::ceil(iterations), least_limit_, window_));
+  limit_ = static_cast<uint32_t>(std::clamp<double>(std::ceil(iterations), least_limit_, most_limit_));
   // A reading can be an iteration stale, so it takes a whole interval to tell the speed well enough.
   if (now - newer_.at >= *marking_.every) older_ = std::exchange(newer_, {now, progress});
 }

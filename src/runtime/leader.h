@@ -35,9 +35,14 @@ struct Marking {
   void settle() { *open_in_all -= std::exchange(open, false) ? 1 : 0; }
 };
 
+class LinkedPlan;
+
+/// With checkpoints on: the most iterations that the loop's leader releases ahead, however quick the last ones were.
+uint32_t most_ahead(const LinkedPlan& plan, const plan::Frame& frame);
+
 class Leader {
  public:
-  Leader(const plan::Frame& frame, Marking& marking);
+  Leader(const plan::Frame& frame, Marking& marking, uint32_t most_ahead = UINT32_MAX);
 
   void enter(Tag first, bool resumed, Instant now);
 
@@ -72,6 +77,7 @@ class Leader {
 
   uint32_t window_;
   uint32_t least_limit_;
+  uint32_t most_limit_;
   uint32_t reserve_;
   bool is_group_;
   Marking& marking_;

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import numpy as np
 import psutil
+import pytest
 from operating_support import eventually
 
 import loomsplit as ls
@@ -128,3 +129,35 @@ def test_the_store_holds_three_copies_at_most_and_none_after_success():
             assert chunk_bytes(cluster) < 3 * DEVICES * 8 * LENGTH + MIB
         assert status["state"] == "succeeded" and seen
         eventually(lambda: chunk_bytes(cluster) < MIB)
+
+
+def churn(_, x):
+    return 3.9 * x * (1 - x)
+
+
+def costly(x):
+    square = ls.sin(x[:4000, None] * x[None, :4000])
+    return x + (square @ square).mean()
+
+
+STEPS = {
+    "even": lambda x, is_slow: churn(0, x),
+    "inner loop": lambda x, is_slow: ls.fori_loop(0, ls.where(is_slow, 10**6, 2), churn, x),
+    "loop in an arm": lambda x, is_slow: ls.cond(is_slow, lambda: ls.fori_loop(0, 10**6, churn, x), lambda: x / 2),
+    "costly arm": lambda x, is_slow: ls.cond(is_slow, lambda: costly(x), lambda: churn(0, x)),
+}
+
+
+@pytest.mark.parametrize("workers, few", [(1, 1), (2, 4)])
+def test_steps_that_may_get_slow_are_released_a_few_at_a_time(workers, few):
+    """A step that is released can no longer be given a checkpoint."""
+    inputs = {"x": np.linspace(0.1, 0.9, 20_000), "quick": np.int64(1000)}
+    with ls.LocalCluster(workers=workers) as cluster:
+        for name, step in STEPS.items():
+            def program(x, quick):
+                return ls.fori_loop(0, 1000, lambda t, x: step(x, t >= quick), x, name="time")
+
+            run = cluster.submit(ls.trace(program, **inputs), inputs, workers=workers)
+            run.result()
+            most = run.report()["loops"]["time"]["max_in_flight"]
+            assert most > few if (name, workers) == ("even", 2) else most <= few, (name, most)

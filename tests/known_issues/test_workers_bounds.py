@@ -4,7 +4,7 @@ import subprocess
 from pathlib import Path
 
 import numpy as np
-from issue_support import Network, churn, has_ended, iterating, known_issue, reach, traced
+from issue_support import Network, churn, has_ended, iterating, iteration, known_issue, reach, traced
 from testbed import run, wait_until
 
 import loomsplit as ls
@@ -49,6 +49,24 @@ def test_slow_link_leaves_more_work_at_risk(tmp_path):
     job = cluster.admin.submit(*traced(program, 1), workers=1)
     iterating(job)
     assert not wait_until(lambda: job.status()["work_at_risk"]["seconds"] > 15, 45), job.status()["checkpoints"]
+
+
+@known_issue
+def test_steps_that_get_slow_on_another_device_take_no_checkpoint():
+    """The leader has only the counter, and so doesn't know of the inner loop."""
+
+    def program(x, trips):
+        def step(t, x):
+            with ls.device(1):
+                return churn(x, ls.where(t < trips, 2, 50_000), "inner")
+
+        with ls.device(0):
+            return ls.fori_loop(0, 10**9, step, x, name="steps")
+
+    with ls.LocalCluster(workers=2) as cluster:
+        job = cluster.submit(*traced(program, trips=2000), workers=2, checkpoint_every=1)
+        reach(lambda: iteration(job) > 2000)
+        assert not wait_until(lambda: job.status()["work_at_risk"]["seconds"] > 4, 15)
 
 
 @known_issue

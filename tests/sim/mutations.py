@@ -395,6 +395,10 @@ MUTANTS = [
         unit=("partition_test", "PartialSums.EveryHubOfAnyButterflyAddsInTheSameOrder")),
     Mutant("speed_over_a_moment", LEADER, {"std::exchange(newer_, {now, progress})": "newer_ = {now, progress}"},
            unit=("runtime_test", "Leader.ReportsThatArriveTogetherDoNotOpenTheWindow")),
+    Mutant("pace_by_the_past_alone", LEADER, {"least_limit_, most_limit_": "least_limit_, window_"},
+           unit=("runtime_test", "Leader.MarksIterationsThatGetSlowAfterManyQuickOnes")),
+    Mutant("failed_loop_is_under_way", SCHEDULER + "attempt.cpp", {"if (fault_) std::erase_if": "if (0) std::erase_if"},
+           unit=("coordinator_test", "LaterLoop.*")),
     Mutant("collect_while_adopting", SCHEDULER + "run.cpp", {"if (in<phase::Adopting>() || (in<": "if ((in<"},
            unit=("coordinator_test", "Adoptions.*")),
 ]

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 namespace loomsplit::runtime {
 namespace {
 
@@ -27,6 +29,23 @@ TEST(Leader, ReportsThatArriveTogetherDoNotOpenTheWindow) {
   }
   EXPECT_GT(progress, 100);
   EXPECT_EQ(leader.max_in_flight(), 2);
+}
+
+TEST(Leader, MarksIterationsThatGetSlowAfterManyQuickOnes) {
+  for (const uint32_t ahead : {1, 4}) {
+    constexpr int64_t kQuick = 2000;
+    Marking marking{.every = 2s};
+    Leader leader({.window = 32}, marking, ahead);
+    Instant now;
+    leader.enter({}, /*resumed=*/false, now);
+    std::set<int64_t> marks{0};
+    for (int64_t done = 0; done < kQuick + 40; now += done++ < kQuick ? 100us : 1s) {
+      if (*marks.rbegin() <= done) marking.settle();
+      while (leader.may_release(done)) marks.insert(leader.decide(true, done, now).mark);
+      const int64_t saved = std::max(*std::prev(marks.upper_bound(done)), kQuick);
+      EXPECT_LE(done - saved, 2 + ahead) << "slow iterations are at risk at " << done;
+    }
+  }
 }
 
 TEST(Leader, MarksTheExitOfAShortInstanceUnlessAnOuterCheckpointWillSkipItSoon) {

@@ -195,7 +195,7 @@ MUTANTS = [
     Mutant("forget_the_durable_level", KEEPER, {"std::ranges::none_of(latest, is_as_new)": "false && is_as_new({})"},
            cluster=True),
     Mutant("give_up_at_the_first_level", TRANSFERS, {"!std::exchange(open->tried_a_level, true)": "false"},
-           cluster=True, seed=2956),
+           cluster=True, seed=2514),
     Mutant("exit_without_waiting", LEADER, {"now - *exit_held_since_ < kLongestHeldExit": "false"}, cluster=True,
            seed=1113),
     Mutant("excuse_no_suspect", SCHEDULER + "run.cpp", {"if (context_.suspects.": "if (false && context_.suspects."},
@@ -228,7 +228,8 @@ MUTANTS = [
     Mutant("set_aside_and_forgotten", SCHEDULER + "run_stops.cpp", {
         "reason));\n    wait_again();": "reason));\n    enter(phase::Waiting{});"}, cluster=True),
     Mutant("stop_at_any_checkpoint", SCHEDULER + "run_stops.cpp", {
-        "redo > kNegligibleRedo &&": "false &&", "gathered.span.to >= kStintsAMove * redo": "true"}, cluster=True),
+        "redo > kNegligibleRedo &&": "false &&",
+        "!has_lost_room && gathered.span.to >= kStintsAMove * redo": "!has_lost_room"}, cluster=True),
     Mutant("short_loops_save_nothing", LEADER, {"unsaved >= marking_.extra.exit_after": "false"}, cluster=True),
     Mutant("rows_get_no_groups", "partition/partition.cpp", {"= group_loops(source)": "= std::nullopt"}, cluster=True,
            seed=185),

@@ -7,9 +7,10 @@
 | Two campaigns | Both passed, one by 0.6 s | |
 | Two, with builds or the mutants | | Four passed, the nearest by 0.1 s |
 | Two, with 24 processes that spin in bursts, and disk writes | Both failed | Both passed, by 1.2 s |
+| One, with crowded ones in turn, and those bursts | | **It failed,** by 0.6 s, and so did one of five crowded ones |
 | Three, partly with a build | All failed | Not repeated |
 
-**Showed as** 14 stalls, 13 of them of `all_solvers`, and all under a new scheduler or after a drain. No answer was wrong, and nothing was lost.
+**Showed as** 14 stalls before the fixes, 13 of them of `all_solvers`, and all under a new scheduler or after a drain. No answer was wrong, and nothing was lost.
 
 **Cause.** That graph compiles in 0.25 s of processor time. But a busy coordinator's compiler got a seventh of a core or less, so it took 1 to 6 s, and that came after waits that weren't needed:
 
@@ -25,4 +26,6 @@ The margins also showed [a stall that needs no load](restart_waits_for_a_paused_
 **Cost.** A drain with a slow compile can take two moves.
 
 **What remains.** A new scheduler still compiles an attempt's plan before it adopts it, and shows no iterations until then, though the run goes on. After `scheduler_without_store`, the handover leaves about 5 s for that.
-Storing plans would end this, but needs a new stored format, and roots for collection. It wasn't tried.
+The later failure was such an adoption, which took 7 s. Storing plans would end this, but needs a new stored format, and roots for collection. It wasn't tried.
+
+In the crowded failure, two long runs were still iterating 180 s after the load had stopped. They held both slots, and one belonged to the user of a queued run, which waited 32 and 48 s. Nothing is set aside for a user who holds their share, and `gets_its_turn` doesn't allow for that. That is open too.

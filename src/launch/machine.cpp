@@ -144,6 +144,20 @@ std::unique_ptr<Supervisor> supervise(Config& config) {
   }
 }
 
+/// A coordinator that was replaced may boot again, and the two would expel each other. Nothing listens here yet, so a
+/// store that answers under its name is another machine's. It then stays out even if that one goes down for a while.
+/// Returns false in that case, once it is told to stop.
+bool has_own_name(Supervisor& supervisor, const Config& config) {
+  const CoordinatorRef* self = config.own_coordinator();
+  if (self == nullptr || is_numeric_host(self->host) || !store_answers(config, {self->name, self->at(&Ports::store)}))
+    return true;
+  spdlog::error("{}: another machine answers to this name, so this one does nothing until it is restarted",
+                config.name);
+  while (supervisor.tend()) {
+  }
+  return false;
+}
+
 }  // namespace
 
 void start_machine(Supervisor& supervisor, Config config, const std::string& suffix, ShutdownOrder leaving) {
@@ -189,6 +203,7 @@ void run_node(Config config) {
   const std::unique_ptr<Supervisor> owned = supervise(config);
   Supervisor& supervisor = *owned;
   const std::vector<PortReservation> ports = reserve_ports(config);
+  if (!has_own_name(supervisor, config)) return;
   start_machine(supervisor, config, "", ShutdownOrder::workers_first);
   spdlog::info("{} has started; its logs are in {}", config.name, supervisor.logs().string());
   bool noted = !config.own_storage_node();

@@ -22,7 +22,8 @@ class Pass {
   Pass(NodeSet& nodes, std::stop_token stop) : nodes_(nodes), stop_(std::move(stop)), views_(nodes.refs().size()) {}
 
   MaintenanceReport run(const CheckStore& check, const LiveChunks& live_chunks,
-                        const std::function<bool()>& may_collect, const DescribeLoss& describe, const Hurry& hurry) {
+                        const std::function<bool()>& may_collect, const DescribeLoss& describe, const Hurry& hurry,
+                        const std::function<bool()>& awaits_names) {
     // The order matters: see `SweepGuard`.
     begin_sweeps();
     if (check) on_each_node(check);  // A sweep is good only for the store that it began on.
@@ -53,6 +54,7 @@ class Pass {
       report_.loss = fmt::format("the store has no copy left of {} chunks that are in use", report_.lost.size());
       if (describe) report_.loss += ": " + describe(report_.lost);
     }
+    if (awaits_names && awaits_names()) return std::move(report_);
     // No amount of waiting brings back a lost chunk.
     if (report_.unreachable_nodes.empty() && report_.short_of_copies == report_.lost.size()) {
       on_each_node([this](size_t node) {
@@ -255,9 +257,9 @@ class Pass {
 
 MaintenanceReport Maintenance::run(const LiveChunks& live, const std::stop_token& stop,
                                    const std::function<bool()>& may_collect, const DescribeLoss& describe,
-                                   const Hurry& hurry) {
+                                   const Hurry& hurry, const std::function<bool()>& awaits_names) {
   try {
-    return Pass(*client_.nodes_, stop).run(check_, live, may_collect, describe, hurry);
+    return Pass(*client_.nodes_, stop).run(check_, live, may_collect, describe, hurry, awaits_names);
   } catch (const Error&) {
     if (stop.stop_requested()) return {};
     throw;

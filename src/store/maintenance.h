@@ -37,10 +37,11 @@ class Maintenance {
   /// that lack them. It blocks, so give it its own thread, and repeat it every 10 to 30 s. Nodes that don't answer
   /// are skipped. If `live` throws, nothing is removed and the exception passes on. A stopped pass reports nothing.
   /// `may_collect` is asked after `live`; if it says no, the pass only repairs. `hurry` is asked after that.
+  /// If `awaits_names` says that stored chunks have yet to be named, the pass doesn't count for `loss_after_repair`.
   MaintenanceReport run(
       const LiveChunks& live, const std::stop_token& stop = {},
       const std::function<bool()>& may_collect = [] { return true; }, const DescribeLoss& describe = {},
-      const Hurry& hurry = {});
+      const Hurry& hurry = {}, const std::function<bool()>& awaits_names = {});
 
   // In these three, `node` is an index into the client's nodes. They throw if it doesn't answer.
 

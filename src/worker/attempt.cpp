@@ -148,7 +148,13 @@ protocol::AttemptPulse Attempt::pulse() const {
   const std::lock_guard lock(stats_mutex_);
   // An attempt with tasks ready hasn't stalled, however long it waits for its turn.
   const bool working = loading_ || resuming_ || ready_ || long_block_moves_ || storing || attempt_host_->receiving();
-  return {id_, !over_ && working, stats_, effort_.read(host_.now()), host_.now() - began_, unsent && has_stored_};
+  return {id_,
+          !over_ && working,
+          stats_,
+          effort_.read(host_.now()),
+          host_.now() - began_,
+          unsent && has_stored_,
+          storing_outputs_};
 }
 
 void Attempt::tell_if_iterating_again() {

@@ -1,13 +1,17 @@
 """`loomsplit await-repair` tells of lost chunks, and repair follows a storage node's return."""
 
+import contextlib
 import hashlib
 import shutil
 import time
 
 import numpy as np
+import psutil
 import pytest
-from launch_support import eventually, run_program
+from launch_support import Machine, alive, eventually, free_ports, kill, paused, run_program
 from operating_support import MODULUS, MULTIPLIER, SEEDS, site_in_use
+
+import loomsplit as ls
 
 
 @pytest.fixture(scope="module")
@@ -63,3 +67,52 @@ def test_health_names_a_silent_node_and_repair_follows_its_return(site):
         shutil.rmtree(node.data)
     node.start()
     eventually(lambda: not site.user().health()["warnings"])
+
+
+def test_it_waits_for_a_run_that_is_being_adopted(site):
+    """The scheduler doesn't know what its workers store meanwhile."""
+
+    def step(_, x):
+        for _ in range(20_000):
+            x = ls.sin(x + ls.roll(x, 1))
+        return x
+
+    def coordinator():
+        return next(child for child in site.coordinators[0].children() if "coordinator" in child.cmdline())
+
+    def busy_compiler():
+        with contextlib.suppress(psutil.Error, StopIteration):
+            return [each for each in coordinator().children() if each.memory_info().rss > 60 << 20]
+
+    inputs = {"x": np.ones(64)}
+    graph = ls.trace(lambda x: ls.fori_loop(0, 2**62, step, ls.shard(x, 2)), **inputs)
+    run = site.user().submit(graph, inputs, workers=2)
+    eventually(lambda: run.status()["checkpoints"])
+    old = coordinator()
+    compilers = old.children()
+    old.kill()
+    eventually(lambda: not alive([old, *compilers]))
+    with paused(eventually(busy_compiler, pause=0.002)):
+        assert "being checked and repaired" in await_repair(site, "--timeout", 0).stderr
+    site.await_repair()
+    assert run.status()["attempts"] == 1
+    run.cancel()
+
+
+def test_a_replaced_coordinator_that_boots_again_stays_out(tmp_path):
+    assert run_program("init", tmp_path / "cluster", "--coordinators", f"localhost:{free_ports()}").returncode == 0
+    (folder,) = (tmp_path / "cluster" / "machines").iterdir()
+    shutil.copytree(folder, folder.with_name("old"))
+    new, old = Machine(tmp_path / "cluster", folder.name), Machine(tmp_path / "cluster", "old")
+    for machine, address in [(new, "127.0.0.1"), (old, "127.0.0.2")]:
+        config = machine.folder / "node.toml"
+        config.write_text(f'listen = "{address}"\n{config.read_text()}')
+    try:
+        new.start()
+        assert run_program("await-repair", "--config", folder / "node.toml").returncode == 0
+        old.start()
+        eventually(lambda: old.said("another machine answers to this name") or old.children())
+        assert not old.children()
+        old.stop()
+    finally:
+        kill(new, old)

@@ -49,7 +49,7 @@ class Janitor {
 
   void compact(const std::stop_token& stop);
   void maintain(const std::stop_token& stop);
-  /// Returns whether it got through.
+  /// Returns whether it got through, and knew of all chunks.
   bool pass(const std::optional<state::ElectedMember>& leader, const std::stop_token& stop,
             const std::stop_token& interrupt);
   std::string describe_loss(const std::vector<store::ChunkRef>& lost);
@@ -67,6 +67,7 @@ class Janitor {
   std::map<RunId, Known> known_;
   std::vector<std::string> doubts_;  ///< Why the last list of live chunks may lack some.
   bool roots_are_partial_ = false;
+  bool awaits_names_ = false;  ///< Of chunks that workers have stored, which may be short of copies.
   std::optional<std::vector<store::Claim>> attempts_;  ///< Of the last list, if that was made in a hurry.
 
   std::mutex roots_mutex_;

@@ -50,6 +50,9 @@ TEST(Repair, CountsForANodeOnlyIfItIsWholeAndBeganAfterTheNodeStarted) {
 
   cluster.start(0);
   EXPECT_FALSE(was_repaired());
+  const auto yes = [] { return true; };
+  Maintenance(client).run([&] { return live; }, {}, yes, {}, {}, /*awaits_names=*/yes);
+  EXPECT_FALSE(was_repaired());
   maintain(client, live);
   EXPECT_TRUE(was_repaired());
 

@@ -35,9 +35,11 @@ class Credentials {
 
   /// The same, for channels to the machine of this name, which needn't be a coordinator.
   Credentials towards(const std::string& machine) const;
-  /// Whether a channel may lead to `holder`: a coordinator, or the machine given to `towards`. So a worker machine
-  /// that takes another's address can pose neither as a scheduler nor as a storage node.
-  bool may_serve(const Holder& holder) const { return holder.is_coordinator || holder.name == server_name_; }
+  /// Whether a channel may lead to `holder`: the machine given to `towards`, or without that, a coordinator. So a
+  /// machine that takes another's address can't pose as a storage node, nor a worker machine as a scheduler.
+  bool may_serve(const Holder& holder) const {
+    return server_name_ ? holder.name == *server_name_ : holder.is_coordinator;
+  }
 
   /// In its own certificate. Empty without TLS.
   std::string own_name() const { return context_ ? own_holder(context_).name : ""; }

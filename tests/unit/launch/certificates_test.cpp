@@ -49,6 +49,12 @@ TEST_F(Certificates, LetAWorkerPoseAsNeitherASchedulerNorAStorageNode) {
   EXPECT_TRUE(reaches(other.towards(long_name), machine(long_name)));
 }
 
+TEST_F(Certificates, LetNoCoordinatorStandInForAnotherStorageNode) {
+  const net::Credentials worker = machine("w"), coordinator = machine("c", "127.0.0.1");
+  EXPECT_TRUE(reaches(worker.towards("c"), coordinator));
+  EXPECT_FALSE(reaches(worker.towards("s"), coordinator));
+}
+
 TEST_F(Certificates, LetOnlyCoordinatorsListAndRemoveChunks) {
   const net::Credentials worker = machine("w"), coordinator = machine("c", "127.0.0.1");
   const store::StoreNode node({.address = {"127.0.0.1", 0},

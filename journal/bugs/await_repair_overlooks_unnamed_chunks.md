@@ -4,6 +4,6 @@
 - **How it showed.** Three coordinators were replaced in quick turn, each followed by `await-repair`. A run succeeded, but its result or a tenth of its saved values were gone.
 - **Cause.** A pass repairs only what the scheduler knows of. It knows nothing of an attempt that it is adopting, or of outputs that are being stored, yet the pass counted as whole.
 - **Fix.** Such a pass doesn't count for `await-repair`. Pulses say when a worker stores its outputs. That doesn't stop collection, since the outputs may need the room.
-- **Tests.** `test_it_waits_for_a_run_that_is_being_adopted`, `Adoptions.AreNotTheOnlyCauseOfUnnamedChunks`, `Repair.CountsForANodeOnlyIfItIsWholeAndBeganAfterTheNodeStarted`. The first passed without the fix while it waited only 10 s, since no pass came in that time.
+- **Tests.** `test_it_waits_for_a_run_that_is_being_adopted`, `Adoptions.AreNotTheOnlyCauseOfUnnamedChunks`, `Repair.CountsForANodeOnlyIfItIsWholeAndBeganAfterTheNodeStarted`. The first passed without the fix while it looked only at the message, which is also shown as progress. A longer wait was the wrong guess.
 - **Cost.** `await-repair` waits for a pass in which no run does either.
 - **Left.** One saved value or checkpoint whose writing outlasts two replacements isn't waited for. That wasn't tried. Runs store those all the time, so the same rule could wait for ever.

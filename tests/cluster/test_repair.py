@@ -93,8 +93,8 @@ def test_it_waits_for_a_run_that_is_being_adopted(site):
     old.kill()
     eventually(lambda: not alive([old, *compilers]))
     with paused(eventually(busy_compiler, pause=0.002)):
-        # That is time enough for a routine pass.
-        assert "being checked and repaired" in await_repair(site, "--timeout", 25).stderr
+        done = await_repair(site, "--timeout", 0)
+        assert done.returncode == 1 and "being checked and repaired" in done.stderr
     site.await_repair()
     assert run.status()["attempts"] == 1
     run.cancel()

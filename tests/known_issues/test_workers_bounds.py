@@ -75,3 +75,13 @@ def test_cut_in_one_direction_repeats_three_long_iterations():
     simulate = Path(__file__).parents[2] / "build/release/simulate"
     done = subprocess.run([simulate, "--cluster", "--seeds", "293398"], capture_output=True, text=True, timeout=60)
     assert done.returncode == 0, done.stdout.splitlines()[-2:]
+
+
+@known_issue
+def test_underestimated_operation_holds_its_worker():
+    x = np.linspace(1, 2, 1500)
+    with ls.LocalCluster(workers=1) as cluster:
+        job = cluster.submit(ls.trace(lambda x: (x[:, None] * 1e300 % (x * 1e-300)).sum(), x=x), {"x": x})
+        reach(lambda: job.status()["computing"])
+        other = ls.connect(cluster.url, user="bob").submit(ls.trace(lambda x: x + 1, x=1.0), {"x": 1.0})
+        assert wait_until(lambda: has_ended(other), 2)

@@ -26,4 +26,4 @@ The tunnel now stalls halfway through the same idle time. The wrong guess was a 
 With the coordinator paused from its start, the key was lost at once. `Machine.put` now waits for that first answer. No user can write before it.
 
 **A spare plan was counted.** `test_a_graph_is_compiled_while_its_floats_are_uploaded` saw two compiles in CI, and in 3 of 100 runs on crowded cores. The first guesses were a drift in measured speeds, and the standby plan.
-The second was for one worker: when a heartbeat is late, the scheduler compiles for the others. The test now wants one compile on any of five clusters, and all else on each. Compiling the run's own plan twice would show on all five.
+The second was for one worker: when a heartbeat is late, the scheduler compiles for the others. The test now wants one compile on most of five clusters, and all else on each. A reviewer (a model) found "any of five" too weak. A rare second compile of the run's own plan can still pass.

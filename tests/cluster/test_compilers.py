@@ -4,6 +4,7 @@ import json
 import contextlib
 import re
 import signal
+import statistics
 
 import numpy as np
 import psutil
@@ -125,8 +126,8 @@ def compiles_for_a_run_with_uploads():
 
 
 def test_a_graph_is_compiled_while_its_floats_are_uploaded():
-    # A late heartbeat has a plan for the other worker compiled too. Compiling the run's own again would show each time.
-    assert any(compiles_for_a_run_with_uploads() == 1 for _ in range(5))
+    # A late heartbeat has a plan for the other worker compiled too, now and then.
+    assert statistics.median(compiles_for_a_run_with_uploads() for _ in range(5)) == 1
 
 
 @pytest.mark.parametrize(

@@ -27,3 +27,6 @@ With the coordinator paused from its start, the key was lost at once. `Machine.p
 
 **A spare plan was counted.** `test_a_graph_is_compiled_while_its_floats_are_uploaded` saw two compiles in CI, and in 3 of 100 runs on crowded cores. The first guesses were a drift in measured speeds, and the standby plan.
 The second was for one worker: when a heartbeat is late, the scheduler compiles for the others. The test now wants one compile on most of five clusters, and all else on each. A reviewer (a model) found "any of five" too weak. A rare second compile of the run's own plan can still pass.
+
+**A status was read before the scheduler had the detail.** A new check in `keeps_its_checkpoint` found no checkpoints listed just after a restart, in two tests of a full run and in 15 of 24 runs on busy cores. The scheduler had started before its store, and the status said so. The checkpoint itself was there.
+The check now takes the first list that isn't empty. That a status is empty meanwhile is a known issue, with no fix tried: reading the detail for each status would make statuses fail while the store is away.

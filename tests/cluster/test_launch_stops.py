@@ -56,7 +56,8 @@ def keeps_its_checkpoint(root, coordinators=1, storage=0):
         job = login(root, everyone).run(job.id)
         kept = job.state("churn").iteration
         assert kept >= latest
-        assert kept in [each["iteration"] for each in job.status()["checkpoints"] if each["durable"]]
+        listed = eventually(lambda: job.status()["checkpoints"])  # Once the scheduler has read the run's detail.
+        assert kept in [each["iteration"] for each in listed if each["durable"]]
 
 
 def test_storage_nodes_stay_until_the_checkpoints_are_stored(tmp_path):

@@ -7,3 +7,5 @@
 - **Fix.** Where the names end flush right with their columns, the cells under the header's leading blanks are labels. One such column is a marked index. Otherwise the names aren't used, and only a shape can tell which columns are data.
 - **Test.** `test_printed_frames_are_never_misread`.
 - **Cost.** 16 bytes a row while a table is read.
+- **Left, with no fix tried.** A last column of values like `1,234.50` is cut at its commas (`to_string_loses_its_thousands.py`). Names still shift where the last cells have a space or are empty.
+  `test_table_with_spaces_is_cut_in_the_wrong_places` is expected to fail. The index of `to_csv(sep=" ")` is still refused where columns are taken by name.

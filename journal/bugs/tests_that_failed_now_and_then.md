@@ -30,3 +30,5 @@ The second was for one worker: when a heartbeat is late, the scheduler compiles 
 
 **A status was read before the scheduler had the detail.** A new check in `keeps_its_checkpoint` found no checkpoints listed just after a restart, in two tests of a full run and in 15 of 24 runs on busy cores. The scheduler had started before its store, and the status said so. The checkpoint itself was there.
 The check now takes the first list that isn't empty. That a status is empty meanwhile is a known issue, with no fix tried: reading the detail for each status would make statuses fail while the store is away.
+
+**The main job ended before its last crash.** `test_a_run_iterates_again_within_a_second_of_each_crash[main_job-64]` waited for a seventh attempt of a run that had succeeded in its sixth. Probably it now keeps more work through each crash; that wasn't measured. The job has 100,000 steps instead of 1,000. The crashes and the limit are unchanged.

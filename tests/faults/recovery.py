@@ -185,7 +185,7 @@ def small_job(workers):
 def main_job(workers):
     from bench.workloads import tidewell
 
-    function, inputs = tidewell(ls, workers, steps=1000)
+    function, inputs = tidewell(ls, workers, steps=100_000)  # It must outlast every crash.
     return ls.trace(function, **inputs), inputs
 
 

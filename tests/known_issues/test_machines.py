@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -11,7 +12,7 @@ import numpy as np
 import pytest
 import requests
 from issue_support import has_ended, known_issue, reach
-from launch_support import API_PORT, PROGRAM, admin_login, http, machines
+from launch_support import API_PORT, PROGRAM, Machine, admin_login, http, machines
 from testbed import run, wait_until
 
 import loomsplit as ls
@@ -151,3 +152,19 @@ def test_rolling_upgrade_fails_accepted_runs(tmp_path):
         jobs = [reach(lambda: ls.connect(**admin).run(each)) for each in ids.split()]
         reach(lambda: all(map(has_ended, jobs)), 120)
         assert [job.status()["error"] for job in jobs] == [None] * 4
+
+
+@known_issue
+def test_replaced_coordinator_that_boots_while_its_successor_is_down_takes_part(tmp_path):
+    run(PROGRAM, "init", tmp_path / "cluster", "--coordinators", "127.0.0.1")
+    (folder,) = (tmp_path / "cluster/machines").iterdir()
+    shutil.copytree(folder, folder.with_name("old"))
+    new, old = Machine(tmp_path / "cluster", folder.name), Machine(tmp_path / "cluster", "old")
+    for machine, address in (new, "127.0.0.1"), (old, "127.0.0.2"):
+        config = machine.folder / "node.toml"
+        config.write_text(f'listen = "{address}"\n{config.read_text()}')
+    new.start()
+    reach(lambda: health(new))
+    new.stop()
+    old.start()
+    assert not wait_until(old.children, 5)

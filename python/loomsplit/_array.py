@@ -19,7 +19,7 @@ from ._dtypes import (
     name_of, order_of, promote, promote_pair, real_dtype, supported,
 )
 from ._in_place import View, as_view, expect_unchanged, record_write
-from ._matrix_class import AsMatrix, as_numpy_calls, expect_no_row, inherit, of_subscript
+from ._matrix_class import AsMatrix, as_numpy_calls, as_plain_array, expect_no_row, inherit, of_subscript
 from ._tracing import Check, Trace, current_trace, is_users
 from .errors import Invalid, InvalidType
 
@@ -408,7 +408,7 @@ def asarray(x: ArrayLike, dtype: npt.DTypeLike = None) -> Array:
 
 def array(x: ArrayLike, dtype: npt.DTypeLike = None) -> Array:
     """As `asarray`, but always a copy."""
-    return asarray(x, dtype).copy().as_array()
+    return as_plain_array(asarray(x, dtype)).copy().as_array()
 
 
 def snapshot(value: Any) -> Operand:

@@ -34,7 +34,7 @@ def _refuse_units(value: Any) -> None:
     """Those of Pint and `quantities`, which NumPy strips, also inside xarray's and pandas' containers."""
     inner = getattr(value, "data", None) if type(value).__module__.startswith("xarray.") else value
     inner = getattr(inner, "quantity", inner) if type(inner).__module__.startswith("pint_pandas.") else inner
-    if hasattr(inner, "magnitude") and hasattr(inner, "units"):
+    if not has_labels(inner) and hasattr(inner, "magnitude") and hasattr(inner, "units"):  # Labels are attributes too.
         raise InvalidType(f"{type(inner).__name__} has units; convert it as you need, and pass its magnitude")
     if inner is not value and isinstance(inner, np.ndarray):
         _from_subclass(inner)

@@ -66,6 +66,7 @@ class Usage(NamedTuple):
     imports: Collection[str]  # Those that a function imports itself, or takes from a package.
     sources: Mapping[str, Note]  # For those, and all that they import in turn. Its own "fingerprint" is the file's.
     variables: Mapping[str, Note]  # By a function's name, with the "names" that it asked the environment for.
+    counters: Collection[str] = ()  # The attributes of classes that are added to, and never read.
 
 
 @dataclasses.dataclass(frozen=True)
@@ -360,7 +361,8 @@ def _member_parts(kind: type, name: str, member: Any, view: _View) -> Any:
     is_idle = name in _IDLE_MEMBERS and not (name == "__init__" and dataclasses.is_dataclass(kind))
     if is_idle and not _is_called_constructor(kind, name, view):
         return None
-    if is_note or isinstance(member, types.MemberDescriptorType):
+    is_counter = view.usage is not None and name in view.usage.counters and type(member) in (int, list, set, dict)
+    if is_note or is_counter or isinstance(member, types.MemberDescriptorType):
         return None
     if isinstance(method := method_of(member), types.FunctionType):
         return name, type(member), _method_parts(kind, name, method, view)

@@ -1,12 +1,13 @@
 """PyAMG's hierarchies, as nests of their matrices. PyAMG itself is never imported."""
 
+from collections.abc import Mapping
 from typing import Any
 
 from ._scipy import is_scipy_sparse
 
 
 def is_hierarchy(value: Any) -> bool:
-    levels = getattr(value, "levels", None)
+    levels = None if isinstance(value, Mapping) else getattr(value, "levels", None)  # Its attributes may be its keys.
     return isinstance(levels, list) and bool(levels) and is_scipy_sparse(getattr(levels[0], "A", None))
 
 

@@ -91,6 +91,11 @@ def _marked(result: Array, kind: AsMatrix | None, is_matrix: bool) -> Array:
     return as_view(result.copy().standing_for(kind and kind.of_class(is_matrix)), result)
 
 
+def as_plain_array(x: Array) -> Array:
+    """What `np.asarray` makes of an `np.matrix`. A row or column still lies as it did."""
+    return _marked(x, x.as_matrix, is_matrix=False) if _has_matrix([x]) else x
+
+
 def used_as_vector(value: object) -> None:
     """In a way that SciPy refuses for a row."""
     if kind_of_matrix(value) is AsMatrix.ROW and getattr(value, "size") > 1:

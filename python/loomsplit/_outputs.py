@@ -217,7 +217,8 @@ def noted_usage(structure: bytes) -> Usage | None:
             return None
         modules, imports = dict(noted.get("modules", {})), set(noted.get("imports", ()))
         sources, variables = ({k: dict(x) for k, x in noted.get(part, {}).items()} for part in ("sources", "variables"))
-        return Usage(set(noted["methods"]), dict(noted["cache_sizes"]), modules, imports, sources, variables)
+        counters = set(noted.get("counters", ()))
+        return Usage(set(noted["methods"]), dict(noted["cache_sizes"]), modules, imports, sources, variables, counters)
 
 
 def expect_weak_inputs(structure: bytes, inputs: Mapping[str, Any]) -> None:

@@ -255,6 +255,11 @@ def members_named(code: types.CodeType) -> Iterator[str]:
                     yield step.argval
 
 
+def attributes_loaded(code: types.CodeType) -> Iterator[str]:
+    """Even if only to be added to."""
+    return (name for name, _ in _loads(code, *_LOAD_ATTRIBUTE))
+
+
 def imports_in(code: types.CodeType, package: str | None) -> Iterator[Import]:
     for steps in map(_steps, _codes(code)):
         for level, names, step in zip(steps, steps[1:], steps[2:]):

@@ -7,6 +7,7 @@ import numpy.typing as npt
 
 from . import _array, _elementwise
 from ._array import Array, ArrayLike
+from ._matrix_class import as_plain_array
 
 
 def _as_array(x: Array) -> Array:
@@ -15,7 +16,7 @@ def _as_array(x: Array) -> Array:
 
 def asarray(x: ArrayLike, dtype: npt.DTypeLike = None) -> Array:
     """`x` as a symbolic array. Python and NumPy values become constants."""
-    return _as_array(_array.asarray(x, dtype))
+    return _as_array(as_plain_array(_array.asarray(x, dtype)))
 
 
 def where(condition: ArrayLike, x: ArrayLike, y: ArrayLike) -> Array:

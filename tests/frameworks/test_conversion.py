@@ -313,3 +313,10 @@ def test_a_stored_zero_gives_nan_only_where_scipys_does():
     else:
         with pytest.raises(ls.Invalid, match="an infinity or NaN in the input 'X'"):
             ls.run_local(graph, inputs)
+
+
+@pytest.mark.parametrize("value", [
+    pd.DataFrame({"magnitude": [1.0, 2], "units": [3, 4]}), pd.Series([1.0, 2], ["magnitude", "units"]),
+])
+def test_labels_are_no_units(value):
+    np.testing.assert_array_equal(ls.run_local(ls.trace(lambda d: 2 * d, d=value), {"d": value}), 2 * value)

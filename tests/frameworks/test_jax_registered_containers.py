@@ -132,3 +132,56 @@ def test_a_traced_function_still_checks_the_records_in_it():
 def test_results_whose_paths_are_spelled_alike_are_refused():
     with pytest.raises(ls.Invalid, match="two outputs are named '0.a.b'"):
         ls.from_jax(lambda x: Params(first={"a": {"b": x}, "a.b": 2 * x}, last=3 * x), x=X)
+
+
+@jax.tree_util.register_pytree_node_class
+class Attributes(Params):
+    __getattr__ = dict.__getitem__
+
+
+@pytest.mark.parametrize("fn", [lambda p: {"y": 2 * p["w"]}, lambda p: {"y": 2 * p.w}, lambda p: Attributes(y=2 * p.w)])
+def test_its_attributes_may_be_its_keys(fn):
+    assert ls.run_local(ls.from_jax(fn, p=Attributes(w=X)), {"p": Attributes(w=2 * X)})["y"].tolist() == [4, 8]
+
+
+@jax.tree_util.register_pytree_node_class
+class Grid:
+    made, sizes, scale = 0, [], 2
+
+    def __init__(self, u):
+        self.u = u
+        Grid.made += 1
+        self.sizes.append(np.size(u))
+
+    def tree_flatten(self):
+        return (self.u,), None
+
+    @classmethod
+    def tree_unflatten(cls, _, leaves):
+        return cls(*leaves)
+
+
+@jax.tree_util.register_pytree_node_class
+class Numbered(Grid):
+    def __init__(self, u):
+        super().__init__(u)
+        self.number = self.made
+
+
+def test_a_class_may_count_its_instances(monkeypatch):
+    graph = ls.Graph.from_bytes(ls.from_jax(lambda g: g.scale * g.u, g=Grid(X)).to_bytes())
+    assert ls.run_local(graph, {"g": Grid(2 * X)}).tolist() == [4, 8]
+    assert ls.run_local(ls.from_jax(lambda g: Grid(2 * g.u), g=Grid(X)), {"g": Grid(X)}).u.tolist() == [2, 4]
+    monkeypatch.setattr(Grid, "scale", 3)
+    with pytest.raises(ls.RunFailed, match="static parts"):
+        ls.run_local(graph, {"g": Grid(X)})
+
+
+@pytest.mark.parametrize("fn, kind", [
+    (lambda g: g.made * g.u, Grid), (lambda g: len(Grid.sizes) * g.u, Grid), (lambda g: g.number * g.u, Numbered),
+    (lambda g: getattr(g, "MADE".lower()) * g.u, Grid),
+])
+def test_a_count_that_is_read_is_checked(fn, kind):
+    graph = ls.from_jax(fn, g=kind(X))
+    with pytest.raises(ls.RunFailed, match="static parts"):
+        ls.run_local(graph, {"g": kind(X)})

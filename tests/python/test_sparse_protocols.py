@@ -219,3 +219,15 @@ def test_a_column_stays_one_through_loops_branches_and_subscripts(through):
     for shaped in (lambda column: column[:, None], lambda column: column.ravel()):
         got, want = (run(lambda A, D: scaled(A, D, shaped), kind(DENSE), D) for kind in (sp.csr_matrix, sp.csr_array))
         np.testing.assert_array_equal(got, want)
+
+
+@pytest.mark.parametrize("name", ["asarray", "array"])
+@pytest.mark.parametrize("fn", [
+    lambda f, A, D: f(A + D) * D, lambda f, A, D: f(A + D, "float32") ** 2, lambda f, A, D: f(A.sum(0)) * D,
+    lambda f, A, D: f(A.sum(1)).ravel()[::-1], lambda f, A, D: f(A + D)[0][0],
+])
+def test_asarray_gives_a_plain_array(name, fn):
+    A, D = sp.csr_matrix(DENSE), ARRAYS["D"]
+    np.testing.assert_array_equal(run(lambda A, D: fn(getattr(ls, name), A, D), A, D), fn(getattr(np, name), A, D))
+    with pytest.raises(ls.Invalid, match="a column in SciPy's matrix classes"):
+        run(lambda A, D: D / getattr(ls, name)(A.sum(1)), A, D)

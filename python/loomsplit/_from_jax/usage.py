@@ -19,8 +19,8 @@ from .._fingerprint import (
     with_helpers,
 )
 from .._reads import (
-    Import, attributes_taken, caches_filled, classes_of_called, code_name, code_names, globals_read, imports_in,
-    members_named, names_called, names_used,
+    Import, attributes_loaded, attributes_taken, caches_filled, classes_of_called, code_name, code_names, globals_read,
+    imports_in, members_named, names_called, names_used,
 )
 from .._pytrees import statics_of
 from .._sources import imported_in_turn, source_of
@@ -89,7 +89,8 @@ class Survey:
         self._callees: set[str] = set()
         self._taken: set[str] = set()
         self._built: set[type] = set()  # Those that are called under another name.
-        self._members: set[str] = set()
+        self._named: set[str] = set()  # The attributes that code may read.
+        self._members: set[str] = set()  # Those, and all strings.
         self._classes: list[type] = []
         self._with_instances = {base for kind in records for base in kind.__mro__}
         self._modules: dict[str, types.ModuleType] = {}
@@ -118,8 +119,23 @@ class Survey:
         inner = {f"{name}.{member}" for name, members in modules.items() for member in members}
         imports = sorted((self._imported() | set(filter(_is_submodule, inner))) & modules.keys())
         usage = Usage(sorted(methods), dict(sorted(sizes.items())), modules, imports, {}, self._variables_asked())
+        usage = usage._replace(counters=self._counters())
         usage = usage._replace(sources=self._sources(usage))
         return usage if self._classes or sizes or modules or usage.variables else None
+
+    def _counters(self) -> list[str]:
+        """JAX calls constructors and other methods that no code names, so any method may be a reader."""
+        loaded, read, names = set[str](), set(self._named), set(self._names)
+        for name, member in (item for kind in self._classes for item in vars(kind).items()):
+            if isinstance(method := method_of(member), types.FunctionType) and name not in _DESCRIBING:
+                for function in with_helpers(method):
+                    if not is_library(function.__globals__.get("__name__") or ""):
+                        loaded.update(attributes_loaded(function.__code__))
+                        read.update(members_named(function.__code__))
+                        names.update(names_used(function.__code__, function.__globals__, is_library))
+        own = {name for kind in self._classes for name in _own_fields(kind) or ()}
+        own |= {name for kind in self._classes for name, x in vars(kind).items() if type(x) is int}
+        return [] if names & _TAKING_ANY else sorted((loaded & own) - read)
 
     def _variables_asked(self) -> dict[str, Note]:
         asked: dict[str, set[str]] = {}
@@ -187,7 +203,8 @@ class Survey:
         self._taken.update(attributes_taken(code) if code.co_name not in ("__eq__", "__hash__") else ())
         self._names.update(names_used(code, scope, is_library))
         self._callees.update(names_called(code, scope))
-        self._members.update(members_named(code))
+        self._named.update(members := set(members_named(code)))
+        self._members.update(members)
         self._statements.update(imports_in(code, scope.get("__package__")))
         self._code_names.update(code_names(code))
         self._caches += [(name, scope) for name in caches_filled(code, scope)]

@@ -25,3 +25,12 @@ A `Series` or `DataFrame` reached the function as a plain array, so `df - df.mea
   A result that was right only since a difference vanished later, as in `(s + shuffled).sum()`, is refused.
 - **Failed attempt.** Refusing the reductions whose defaults differ stopped `df.sum().sum()` and `df.max().max()`, which were right.
 - **Limit.** Labels are those of the trace. A run's inputs are read by position, as the manual says.
+
+### Loops and branches
+
+An independent tester (a model) found with `loop_keeps_pandas_labels` that `X / X.sum()` divided by each column's sum after a loop of `A @ X` that began with a `DataFrame`. That was a regression.
+
+- **Cause.** A state or result that had labels on only one side counted as labelled. A pandas object that the function closed over lost its labels there.
+- **Fix.** Such an array is in doubt, as is what is computed from it, and a reduction whose defaults differ is refused. A loop with constant bounds gives what its body gives, or its start if it has no step.
+- **Tests.** `test_labels_come_and_go_in_loops_and_branches` and the two after it. `test_labels_last_through_loops_and_branches` took `std()` of a branch with one plain arm, and now has labels in both.
+- **Cost.** After a `while_loop` or `cond` that changes the kind, `std()` needs `ls.asarray` or `ddof`, even if every run goes the same way. A loop whose state loses labels is traced twice.

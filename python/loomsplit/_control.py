@@ -19,6 +19,7 @@ from ._array import (
     Array, ArrayLike, Operand, Parts, asarray, convert, dtype_of, is_weak, node_of, operand, parts, shape_of, snapshot,
     type_name,
 )
+from ._conversion import has_labels
 from ._dtypes import INT64, DType, order_of, promote
 from ._elementwise import less
 from ._matrix_class import AsMatrix, strictest
@@ -26,7 +27,7 @@ from ._nest import (
     children, copy_nest, leaves, loses_its_class, map_leaves, rebuild, refusing_class, with_common_classes,
 )
 from ._outputs import describe_state
-from ._pandas import Axes, axes_of, either_axes, with_labels
+from ._pandas import Axes, axes_of, either_axes, may_be_plain, with_labels
 from ._scipy import is_sparse
 from ._shapes import zeros
 from ._sparse.carried import describe_order
@@ -68,9 +69,10 @@ class _Slot(NamedTuple):
         return _Slot(dtype, self.shape, self.weak and other.weak, matrix, as_matrix, either_axes(self.axes, other.axes))
 
     @property
-    def traits(self) -> tuple[DType, tuple[bool, ...], AsMatrix | None, list[int]]:
+    def traits(self) -> tuple[DType, tuple[bool, ...], AsMatrix | None, bool, list[int]]:
         """What a function that was traced with it has relied on, besides its weakness."""
-        return self.dtype, () if self.matrix is None else self.matrix.doubts, self.as_matrix, list(map(id, self.axes))
+        doubts = () if self.matrix is None else self.matrix.doubts
+        return self.dtype, doubts, self.as_matrix, may_be_plain(self.axes), list(map(id, self.axes))
 
     def nodes(self, value: Operand) -> list[int]:
         return _carried(convert(value if self.matrix is None else value.stored, self.dtype))
@@ -131,8 +133,14 @@ def _uncopied(nest: Any) -> list[tuple[Any, int]]:
     return own + [entry for item in (items or {}).values() for entry in _uncopied(item)]
 
 
+def _kept(leaf: Any) -> Operand:
+    if has_labels(leaf):
+        return with_labels(asarray(leaf), axes_of(leaf))
+    return as_matrix(leaf) if is_sparse(leaf) else snapshot(leaf)
+
+
 def _operands(nest: Any, like: Any, path: str, may_rename: bool = False) -> list[tuple[str, Operand]]:
-    return [(place, as_matrix(x) if is_sparse(x) else snapshot(x)) for place, x in leaves(nest, like, path, may_rename)]
+    return [(place, _kept(x)) for place, x in leaves(nest, like, path, may_rename)]
 
 
 def _joined(slots: Sequence[_Slot], values: Sequence[tuple[str, Operand]]) -> list[_Slot]:
@@ -168,7 +176,7 @@ def _is_settled(changes: Sequence[tuple[_Slot, _Slot]], slots: Sequence[_Slot]) 
 
 def trace_loop(
     cond: Callable[..., ArrayLike], body: Callable[..., tuple[Any, Sequence[Array]]], init: Any,
-    counter: Sequence[Operand], window: int, name: str | None,
+    counter: Sequence[Operand], window: int, name: str | None, trips: int | None = None,
 ) -> tuple[Any, list[Array]]:
     """`cond` and `body` take the counter, if there is one, and the state. The counter goes up by one.
 
@@ -217,6 +225,10 @@ def trace_loop(
             nodes = [node for slot in all_slots for node in slot.stand_ins()]
             break
         on_trial, trace.stand_ins = trace.on_trial, stand_ins
+    if trips is not None:  # Then it is known whether the result is the start or what the body gives.
+        for i, (_, last) in enumerate(following if trips > 0 else initial):
+            if may_be_plain(slots[i].axes):
+                all_slots[i] = slots[i]._replace(axes=axes_of(last))
     results = _values(trace, nodes, all_slots)
     return rebuild(init, results[counters:]), results[len(slots):]
 
@@ -274,6 +286,7 @@ def counted_loop(
         if dtype_of(bound).kind not in "iu" or shape_of(bound):
             found = type_name(dtype_of(bound), shape_of(bound))
             raise InvalidType(f"the bounds of fori_loop must be integer scalars, but one is {found}")
+    trips = None if isinstance(start, Array) or isinstance(stop, Array) else int(stop) - int(start)
     # The counter must be able to reach `stop`, so it takes the wider dtype.
     dtype = promote([(dtype_of(start), is_weak(start)), (dtype_of(stop), is_weak(stop))])
     if dtype.kind == "f":
@@ -286,7 +299,7 @@ def counted_loop(
     def in_range(i: Array, _: Any) -> Array:
         return less(i, stop)
 
-    return trace_loop(in_range, body, init, [start], window, name)
+    return trace_loop(in_range, body, init, [start], window, name, trips)
 
 
 def cond(pred: ArrayLike, if_true: Callable[..., Any], if_false: Callable[..., Any], *operands: Any) -> Any:

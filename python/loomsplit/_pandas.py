@@ -46,6 +46,10 @@ class _Picked(NamedTuple):
 _UNKNOWN = _Picked()
 
 
+class _Doubtful(tuple[Any, ...]):
+    """The axes of an array that is plain in some iterations of a loop, or after one arm of a branch."""
+
+
 class Labelled(Array):
     __slots__ = ("axes",)
     axes: Axes
@@ -59,7 +63,20 @@ class Labelled(Array):
 
 
 def axes_of(value: object) -> Axes:
-    return tuple(getattr(value, "axes")) if isinstance(value, Labelled) or has_labels(value) else ()
+    if isinstance(value, Labelled):
+        return value.axes
+    return tuple(getattr(value, "axes")) if has_labels(value) else ()
+
+
+def may_be_plain(axes: Axes) -> bool:
+    return not axes or isinstance(axes, _Doubtful)
+
+
+def _derived(axes: Axes, *sources: object) -> Axes:
+    """A result surely has labels if a source with as many axes has, or if none is in doubt."""
+    given = list(filter(None, map(axes_of, sources)))
+    is_sure = all(not may_be_plain(x) for x in given) or any(not may_be_plain(x) and len(x) >= len(axes) for x in given)
+    return tuple(axes) if is_sure else _Doubtful(axes)
 
 
 def with_labels(array: Array, axes: Axes) -> Array:
@@ -79,7 +96,8 @@ def _are_equal(a: Any, b: Any) -> bool:
 
 def either_axes(a: Axes, b: Axes) -> Axes:
     """For an array that may have the one or the other."""
-    return tuple(x if _are_equal(x, y) else _UNKNOWN for x, y in zip(a, b)) or a or b
+    axes = tuple(x if _are_equal(x, y) else _UNKNOWN for x, y in zip(a, b)) or a or b
+    return _Doubtful(axes) if axes and (may_be_plain(a) or may_be_plain(b)) else axes
 
 
 def _refuse(why: str) -> NoReturn:
@@ -119,11 +137,13 @@ def _reduced(name: str, x: Array, args: Sequence[Any], options: Mapping[str, Any
     fitting = [given for given in choices if _agree(wanted, got := ours(sample, given)) and got.ndim == np.ndim(wanted)]
     if not fitting:
         _refuse(f"pandas gives another {name}")
+    if may_be_plain(axes) and fitting[0] is not named:
+        _refuse(f"after a loop's step or a branch it may also be a plain array, which has another {name}")
     holed = np.where(sample == _SAMPLE[0, 0], np.nan, 0)
     if is_inexact(x.dtype) and not _agree(theirs(holed), ours(holed, fitting[0])):
         check(~isnan(x), f"{name} meets a NaN, which pandas would skip; replace it first, or {_ADVICE}")
     kept = tuple(axes[0] if labels.equals(rows) else axes[-1] for labels in axes_of(wanted))
-    return with_labels(function(x, **fitting[0]), kept)
+    return with_labels(function(x, **fitting[0]), _derived(kept, x))
 
 
 def _picked(labels: Any, key: Any) -> Any:
@@ -194,8 +214,9 @@ def of_operator(name: str, result: Any, operands: Sequence[Any]) -> Any:
     if name in _DIVISIONS and result.dtype.kind in "iu":
         check(not_equal(operands[1], 0), f"an integer is divided by zero, for which pandas gives a float; {_ADVICE}")
     if name in ("matmul", "dot", "@="):
-        return with_labels(result, _multiplied(operands[0], operands[1], result))
-    return with_labels(result, _aligned(operands, result))
+        axes = _multiplied(operands[0], operands[1], result)
+        return with_labels(result, _derived(axes, *(x for x in operands if len(axes_of(x)) == 2)))
+    return with_labels(result, _derived(_aligned(operands, result), *operands))
 
 
 def _of_method(name: str, result: Array, x: Any, args: Sequence[Any], options: Mapping[str, Any]) -> Array:
@@ -221,7 +242,7 @@ def _of_method(name: str, result: Array, x: Any, args: Sequence[Any], options: M
         axes = tuple(_picked(y, given["indices"]) if i == (axis or 0) % x.ndim else y for i, y in enumerate(axes))
     else:
         axes = ()
-    return with_labels(result, axes)
+    return with_labels(result, _derived(axes, x))
 
 
 def as_pandas_calls(name: str, plain: Callable[[], Any], args: Sequence[Any], options: Mapping[str, Any]) -> Any:
@@ -244,7 +265,8 @@ def _following_labels(name: str, plain: Callable[..., Any]) -> Callable[..., Any
             return _reduced(name, x, args, options, lambda each: getattr(each, name)(*args, **options))
         result = plain(x, *args, **options)
         if name == "getitem":
-            return with_labels(result, _subscripted(x, operand(args[0]) if isinstance(args[0], list) else args[0]))
+            key = operand(args[0]) if isinstance(args[0], list) else args[0]
+            return with_labels(result, _derived(_subscripted(x, key), x))
         if name == "iter":
             return _refuse("a loop over a DataFrame gives its columns' labels") if x.ndim == 2 else result
         if name in _REFLECTED:

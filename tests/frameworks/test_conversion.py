@@ -192,10 +192,51 @@ def test_labels_last_through_loops_and_branches():
 
     def program(x, s):
         looped = ls.fori_loop(0, 2, lambda i, y: step(y, s), x + s)
-        return {"y": ls.cond(x[0] > 0, lambda y: y, lambda y: x, looped).std()}
+        return {"y": ls.cond(x[0] > 0, lambda y: y, lambda y: s, looped).std()}
 
     wanted = step(step(V + TABLES["s"], TABLES["s"]), TABLES["s"]).std()
     np.testing.assert_allclose(local(program, x=V, s=TABLES["s"]), wanted, rtol=1e-14)
+
+
+def repeated(body, state):
+    return ls.fori_loop(0, 2, lambda i, y: body(y), state) if isinstance(state, ls.Array) else body(body(state))
+
+
+def chosen(pred, first, second):
+    return ls.cond(pred, lambda: first, lambda: second) if isinstance(pred, ls.Array) else first if pred else second
+
+
+SERIES = pd.Series(V, [2, 0, 1])
+
+
+@pytest.mark.parametrize("fn", [
+    lambda x, s, d: repeated(lambda y: np.roll(y, 1), s).std(), lambda x, s, d: repeated(lambda y: np.roll(y, 1), s)[0],
+    lambda x, s, d: repeated(lambda y: np.roll(y, 1, 0), d).sum(), lambda x, s, d: repeated(lambda y: y + s, x).std(),
+    lambda x, s, d: repeated(lambda y: y + s / (y + s).std(), x), lambda x, s, d: chosen(x[0] > 0, x, s).mean(),
+    lambda x, s, d: repeated(lambda y: repeated(lambda z: np.roll(z, 1), y), s).std(),
+    lambda x, s, d: chosen(x[0] > 0, SERIES, 2 * SERIES).std(), lambda x, s, d: chosen(x[0] > 0, s, x).std(ddof=0),
+])
+def test_labels_come_and_go_in_loops_and_branches(fn):
+    inputs = {"x": V, "s": SERIES, "d": pd.DataFrame(DENSE)}
+    found = local(lambda **named: {"y": fn(**named)}, **inputs)
+    assert found.shape == np.shape(fn(**inputs)) and np.allclose(found, fn(**inputs))
+
+
+@pytest.mark.parametrize("fn", [
+    lambda x, s, d: chosen(x[0] > 0, x, s).std(), lambda x, s, d: (2 * abs(chosen(x[0] > 0, s, x))[1:] + x[1:]).var(),
+    lambda x, s, d: chosen(x[0] > 0, np.roll(d, 1), d).T.mean(), lambda x, s, d: chosen(x[0] > 0, SERIES, x).std(),
+    lambda x, s, d: repeated(lambda y: s + y.std(), x), lambda x, s, d: repeated(lambda y: np.roll(y, 1) / y.std(), s),
+    lambda x, s, d: ls.while_loop(lambda y: y.max() < 0, lambda y: np.roll(y, 1), s).std(),
+    lambda x, s, d: chosen(x[0] > 0, np.roll(d, 1), d).sum(axis=0).std(),
+    lambda x, s, d: (chosen(x[0] > 0, np.roll(d, 1), d) @ np.ones(4)).std(),
+])
+def test_a_reduction_is_refused_if_only_a_run_knows_whose_defaults_it_has(fn):
+    with pytest.raises(ls.Invalid, match="may also be a plain array"):
+        ls.trace(fn, x=V, s=SERIES, d=pd.DataFrame(DENSE))
+
+
+def test_a_loop_that_never_runs_keeps_the_labels():
+    assert local(lambda s: {"y": ls.fori_loop(0, 0, lambda i, y: np.roll(y, 1), s).std()}, s=SERIES) == SERIES.std()
 
 
 def test_an_error_inside_pandas_names_the_users_line():

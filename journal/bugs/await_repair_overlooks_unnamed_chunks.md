@@ -6,4 +6,5 @@
 - **Fix.** Such a pass doesn't count for `await-repair`. Pulses say when a worker stores its outputs. That doesn't stop collection, since the outputs may need the room.
 - **Tests.** `test_it_waits_for_a_run_that_is_being_adopted`, `Adoptions.AreNotTheOnlyCauseOfUnnamedChunks`, `Repair.CountsForANodeOnlyIfItIsWholeAndBeganAfterTheNodeStarted`. The first passed without the fix while it looked only at the message, which is also shown as progress. A longer wait was the wrong guess.
 - **Cost.** `await-repair` waits for a pass in which no run does either.
-- **Left.** One saved value or checkpoint whose writing outlasts two replacements isn't waited for. That wasn't tried. Runs store those all the time, so the same rule could wait for ever.
+- **Checked.** Each of the two unit tests fails with its line of the fix taken out.
+- **Saved values and checkpoints** are stored all the time, so the same rule could wait for ever. They have [another](write_outlasts_replaced_stores.md).

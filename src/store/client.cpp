@@ -23,6 +23,8 @@ constexpr size_t kReadsAtOnce = 2;
 constexpr int kMostRounds = 5;
 /// That leaves half of the briefest grace for recording the chunks.
 constexpr int kRenewalsInABriefRound = 3;
+/// No node is replaced and repaired in less.
+constexpr Duration kTooShortForAReplacement = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -71,7 +73,11 @@ std::vector<Blob> Client::put_all(std::span<const ByteView> values, Grace grace,
       if (is_gone.contains(*chunk)) put_one(bytes);
     });
     stored = renewal.finish();
-    if (Clock::now() - began <= kRenewalsInABriefRound * nodes_->options().renew_every) return blobs;
+    const Duration took = Clock::now() - began;
+    if (took > kRenewalsInABriefRound * nodes_->options().renew_every) continue;
+    // Repair doesn't know these chunks yet, so a disk that was replaced since they were put has taken its copies along.
+    const bool found_all = round > 0 && gone.empty();
+    if (found_all || took < kTooShortForAReplacement || round + 1 == kMostRounds) return blobs;
   }
   fail(ErrorKind::unavailable, "the store answers too slowly to keep {} chunks until they are recorded", parts.size());
 }

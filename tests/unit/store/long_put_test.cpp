@@ -52,5 +52,25 @@ TEST_F(LongPut, StoresAgainWhatWasCollectedAllTheSame) {
   });
 }
 
+/// Repair knows nothing of the first value, and one of its copies leaves with each disk.
+TEST(PutAll, StoresAgainWhatLeftWithReplacedDisks) {
+  constexpr std::array<ByteView, 2> kValues{"first", "second"};
+  for (const size_t replaced : {2, 3}) {
+    TestCluster cluster(3);
+    Client client(cluster.refs, cluster.credentials);
+    const auto copies = [&](size_t value) { return cluster.good_copies(chunk_of(kValues[value])); };
+    std::atomic<int> begun = 0;
+    client.put_all(kValues, Grace::of_attempt, holder_for(1, 1), [&] {
+      if (++begun != 2) return;
+      EXPECT_TRUE(eventually([&] { return copies(0) + copies(1) == 3; }));
+      for (size_t node = 0; node < replaced; ++node) cluster.restart_empty(node);
+      EXPECT_TRUE(eventually([&] { return client.directories().size() == 3; }));
+      std::this_thread::sleep_for(100ms);  // A real replacement takes longer still.
+    });
+    EXPECT_GE(copies(0), 2);
+    EXPECT_GE(copies(1), 2);
+  }
+}
+
 }  // namespace
 }  // namespace loomsplit::store

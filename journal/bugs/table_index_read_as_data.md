@@ -22,7 +22,9 @@
 | --- | --- |
 | `pd.Series([7, 4]).to_csv(index=False)` | `np.savetxt(file, [0, 7, 4], fmt="%d")` |
 | `pd.DataFrame([[5, 6, 7]]).to_csv(index=False, sep=" ")` | `np.savetxt(file, [[0, 1, 2], [5, 6, 7]], fmt="%d")` |
-| The same with commas or tabs, after the line `# a,b` or its like with a tab | `np.savetxt` with that `delimiter` and `header` |
+| `pd.DataFrame([[15, 16]]).to_string(index=False)`, and a newline | `np.savetxt(file, [[0, 1], [15, 16]], fmt="%2d")` |
+| `pd.DataFrame({0: [1], 1: [2.5]}).to_csv(index=False, sep=" ")` | `np.savetxt(file, [[0, 1], [1, 2.5]], fmt="%g")` |
+| The second with commas or tabs, after the line `# a,b` or its like with a tab | `np.savetxt` with that `delimiter` and `header` |
 
 A reader sees only the bytes, so it gives both files of a pair the same table, or refuses both. The right-hand files are ordinary, and must be read: every `indptr`, every list of classes that starts with 0, and a mesh whose first triangle is `0 1 2`.
-So no reader is right for both without a shape. With one, the count of rows decides. Where the headerless reading isn't ordinary, as with bare commas or with floats below, the file is refused.
+So no reader is right for both without a shape. With one, the count of rows decides. Where the headerless reading isn't ordinary, as with bare commas, with only floats below, or with a `2.0` or `2.50` whose format would have given the first row points too, the file is refused.

@@ -57,22 +57,11 @@ bool fits_a_header(const Cells& cells) {
   return first->size > 1 && std::all_of(first - 1, end, [&](const auto& row) { return row.size == first->size; });
 }
 
-/// Counted in characters.
-std::vector<size_t> word_ends(std::string_view line) {
-  std::vector<size_t> ends;
-  size_t width = 0;
-  for (size_t at = 0; at < line.size(); ++at) {
-    width += (line[at] & 0xc0) != 0x80;
-    if (line[at] != ' ' && (at + 1 == line.size() || line[at + 1] == ' ')) ends.push_back(width);
-  }
-  return ends;
-}
-
 }  // namespace
 
 Cells::Cells(std::string_view text, char delimiter, size_t most_rows, bool skips_comments) : delimiter_(delimiter) {
   csv_parser parser{};
-  csv_init(&parser, 0);
+  csv_init(&parser, CSV_EMPTY_IS_NULL);
   const absl::Cleanup release = [&] { csv_free(&parser); };
   csv_set_delim(&parser, delimiter);
   csv_set_blk_size(&parser, size_t{1} << 16);
@@ -85,7 +74,8 @@ Cells::Cells(std::string_view text, char delimiter, size_t most_rows, bool skips
   const auto on_cell = [](void* data, size_t size, void* context) {
     auto& [cells, row] = *static_cast<Progress*>(context);
     const auto cell = trimmed({static_cast<const char*>(data), size});
-    if (cell.empty() && cells.delimiter_ == ' ') return;
+    const bool is_empty_quote = data != nullptr && size == 0;
+    if (cell.empty() && !is_empty_quote && cells.delimiter_ == ' ') return;
     cells.bounds_.push_back(cells.contents_.append(cell.data(), cell.size()).size());
     ++row.size;
   };
@@ -148,8 +138,20 @@ char find_delimiter(std::string_view text) {
   return best_score.first || best_score.second > 0 ? best : first_that_splits;
 }
 
+Layout::Layout(std::string_view line) {
+  for (size_t at = 0; at < line.size(); ++at) {
+    if (line[at] != ' ' && (at == 0 || line[at - 1] == ' ')) starts.push_back(width);
+    width += (line[at] & 0xc0) != 0x80;
+    if (line[at] != ' ' && (at + 1 == line.size() || line[at + 1] == ' ')) ends.push_back(width);
+  }
+}
+
+bool Layout::leaves_room(size_t word, size_t start, size_t end) const {
+  return (word == 0 || ends[word - 1] <= start) && (word + 1 == ends.size() || end <= starts[word + 1]);
+}
+
 size_t words_under_blanks(std::string_view heading, std::string_view row) {
-  const std::vector<size_t> names = word_ends(heading), words = word_ends(row);
+  const std::vector<size_t> names = Layout(heading).ends, words = Layout(row).ends;
   if (names.empty() || words.empty() || names.back() != words.back()) return 0;
   const auto named = std::ranges::upper_bound(words, heading.find_first_not_of(' '));
   return std::includes(names.begin(), names.end(), named, words.end()) ? named - words.begin() : 0;

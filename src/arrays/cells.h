@@ -50,6 +50,17 @@ class Cells {
 /// The delimiter that makes numbers of most of the first lines.
 char find_delimiter(std::string_view text);
 
+/// Where a line's words stand, counted in characters.
+struct Layout {
+  explicit Layout(std::string_view line);
+
+  /// Whether that stretch lies between the word's neighbours.
+  bool leaves_room(size_t word, size_t start, size_t end) const;
+
+  std::vector<size_t> starts, ends;
+  size_t width = 0;
+};
+
 /// pandas and R print names flush right above their columns, and blanks above the rows' labels. Gives the number of
 /// the row's words that stand under such blanks.
 size_t words_under_blanks(std::string_view heading, std::string_view row);

@@ -44,6 +44,16 @@ std::optional<std::string_view> unit_of(std::string_view cell) {
   return std::string_view(parts[2].first, parts[2].second);
 }
 
+size_t unquoted_spaces(std::string_view line) {
+  size_t count = 0;
+  bool is_quoted = false;
+  for (const char letter : line) {
+    is_quoted ^= letter == '"';
+    count += letter == ' ' && !is_quoted;
+  }
+  return count;
+}
+
 void expect_one_column(size_t count, std::string_view name) {
   require(count == 1, "several columns are named {}", excerpt(name));
 }
@@ -70,22 +80,58 @@ class Table {
     }
   }
 
-  /// With no header to say that commas are the delimiter, "a 12,74" may be a label and one number.
+  /// With no header to say that commas are the delimiter, "a 12,74" or "a 1,234.5" may be a label and one number.
   void expect_no_cut_number() const {
     if (cells_.delimiter() != ',' || end_ < 2 || (header_ != nullptr ? header_->size > 1 : !names().empty())) return;
     const auto may_be_cut = [&](const Row& row) {
       const std::string_view first = cell(row, 0);
       const size_t space = first.rfind(' ');
-      if (row.is_quoted || row.size < 2 || space == first.npos || !is_number(first.substr(space + 1))) return false;
-      return is_fraction(cell(row, 1));
+      if (row.is_quoted || row.size < 2) return false;
+      const bool is_printed = header_ != nullptr && header_->is_indented() && header_->text.size() == row.text.size();
+      if (space == first.npos && !is_printed) return false;
+      const std::string_view last = space == first.npos ? first : first.substr(space + 1);
+      const bool has_one_comma = row.size == 2 && row.text.find(", ") == row.text.npos;
+      return (space != first.npos && is_number(last) && is_fraction(cell(row, 1))) ||
+             (has_one_comma && is_adorned_number(fmt::format("{},{}", last, cell(row, 1))));
     };
     require(!std::ranges::all_of(rows_, may_be_cut),
             "line {}: its cells may end at commas or at spaces; save it with semicolons or tabs, or name its columns",
             rows_[0].line);
   }
 
+  /// Several spaces count as one, so an empty cell would leave its place to the index.
+  void expect_no_lost_cell() const {
+    const size_t levels = empty_names();
+    if (levels == 0 || levels > 2 || header_->size < 2 || header_->size + levels == end_) return;
+    const std::vector<size_t> name_ends = Layout(header_->text).ends;
+    require(std::ranges::all_of(rows_, [&](const Row& row) { return Layout(row.text).ends == name_ends; }),
+            "line {} may have an index and an empty cell between its spaces; save it with commas, or write nan for NaN",
+            rows_[0].line);
+  }
+
+  /// In a printed table, a cell or name with a space, or an empty cell, moves the names away from their columns.
+  void expect_names_in_place(const auto& is_used) const {
+    if (!may_be_printed_askew()) return;
+    const std::vector<std::string> all = names();
+    if (all.empty()) return;
+    const Layout heading(header_->text);
+    const size_t unnamed = end_ - filled(*header_);
+    for (const Row& row : rows_) {
+      const Layout line(row.text);
+      for (size_t column = unnamed; column < end_; ++column) {
+        const size_t name = column - unnamed;
+        const bool is_in_place = line.leaves_room(column, heading.starts[name], heading.ends[name]) &&
+                                 heading.leaves_room(name, line.starts[column], line.ends[column]);
+        if (is_in_place || !is_used(all[column])) continue;
+        require(is_label(cell(row, column)),  // Words are never read.
+                "line {}: {} doesn't stand above its cell, so a cell may be empty or have a space; save it with commas",
+                row.line, excerpt(all[column]));
+      }
+    }
+  }
+
   /// Drops what the file itself marks as names of rows and columns.
-  void drop_names(const Wanted& wanted = {}) {
+  void drop_names(const Wanted& wanted, bool by_name) {
     if (header_ == nullptr && end_ > 1 && rows_.size() > 1 && cell(rows_[0], 0).empty()) {
       Table rest = *this;
       rest.drop_header();
@@ -95,9 +141,10 @@ class Table {
     const bool fits_without = wanted.shape && fitting_shape(rows(), columns() - 1, wanted);
     if (first_column_is_labels() && (fits_without || (header_ != nullptr && !first_column_is_quantities()))) first_ = 1;
     if (header_ == nullptr) return;
-    // As R marks the names of rows. Only a shape or its alignment can tell such a header from a title.
-    const bool lacks_one_name = header_->size + 1 == end_ && first_column_is_index() &&
-                                (!may_be_title() || fits_without || printed_labels() == 1);
+    // As R marks the names of rows. Only a shape, a name or its alignment can tell such a header from a title.
+    const bool lacks_one_name =
+        header_->size + 1 == end_ && first_column_is_index() &&
+        (!may_be_title() || fits_without || printed_labels() == 1 || (by_name && empty_names() == 1));
     if (has_unnamed_index() || lacks_one_name || (fits_without && printed_labels() == 1)) first_ = 1;
   }
 
@@ -151,7 +198,12 @@ class Table {
       const auto speaks_for_it = [&](const auto& comment) { return delimiter == '\t' || has(comment.text, delimiter); };
       const bool may_be_indices =
           end_ == 1 || delimiter == ' ' || std::ranges::any_of(cells_.comments(), speaks_for_it);
-      return require(may_be_indices && rest.any_cell([](auto cell) { return parse_integer(cell).has_value(); }),
+      // A format that writes 2.0 or 2.50 would have given the first row points too.
+      const auto keeps_zeros = [](auto cell) {
+        return has(cell, '.') && cell.ends_with('0') && cell.find_first_of("eEdD") == cell.npos;
+      };
+      const auto is_integer = [](auto cell) { return parse_integer(cell).has_value(); };
+      return require(may_be_indices && rest.any_cell(is_integer) && !rest.any_cell(keeps_zeros),
                      "line {} may be data, or the columns' numbers as pandas writes them; name the columns, or give "
                      "the shape",
                      rows_[0].line);
@@ -166,11 +218,17 @@ class Table {
     const bool may_be_one_less =
         header_->size + 1 == end_ && (lacks_first_name || is_whole(0) || (end_ == 2 && is_whole(1)));
     require(
-        may_be_title() && !may_be_one_less,
+        may_be_title() && !may_be_one_less && empty_names() < 2,
         "line {} has {} names, but line {} has {} cells; name each column, start a title with `# `, or give the shape",
         header_->line, count, rows_[0].line, end_);
   }
 
+  bool has_index() const { return first_ > 0; }
+  bool has_name_for_each() const { return header_ != nullptr && first_ + header_->size == end_; }
+  /// Whether the header starts with that name, too far from the next word to make one name with it.
+  bool has_name_apart(const std::string& name) const {
+    return header_ != nullptr && trimmed(header_->text).starts_with(name + "  ");
+  }
   bool has_labels_left() const { return printed_labels() > first_; }
 
   void expect_aligned_names() const {
@@ -298,6 +356,29 @@ class Table {
       return std::min(count(rows_.front()), count(rows_.back()));
     };
     return std::max(under(*header_), header_ != cells_.rows().data() ? under(header_[-1]) : 0);
+  }
+
+  /// How many empty names start the header, if single spaces part the cells as in pandas' `to_csv(sep=" ")`.
+  size_t empty_names() const {
+    if (cells_.delimiter() != ' ' || header_ == nullptr || printed_labels() == 1) return 0;
+    const size_t indent = header_->text.find_first_not_of(' '), spaces = unquoted_spaces(header_->text);
+    const auto fits = [&](const Row& row) { return !row.is_indented() && unquoted_spaces(row.text) == spaces; };
+    return indent > 0 && indent + header_->size == spaces + 1 && std::ranges::all_of(rows_, fits) ? indent : 0;
+  }
+
+  /// Whether all lines are padded to one width, and words or an index may have upset the count of cells.
+  bool may_be_printed_askew() const {
+    if (cells_.delimiter() != ' ' || header_ == nullptr) return false;
+    const Layout heading(header_->text);
+    const auto is_padded = [](const Row& row) { return row.text.find("  ") != row.text.npos; };
+    const auto fits = [&](const Row& row) {
+      const Layout line(row.text);
+      return line.width == heading.width && line.ends.size() == row.size;
+    };
+    if (!fits(*header_) || !std::ranges::all_of(rows_, fits)) return false;
+    return (count_from(0, rows_[0], is_label) > 0 || Layout(rows_[0].text).ends[0] <= heading.starts[0]) &&
+           (is_padded(*header_) || std::ranges::any_of(rows_, is_padded) ||
+            std::ranges::any_of(rows_, &Row::is_indented));
   }
 
   bool has_no_name(size_t column) const {
@@ -469,16 +550,21 @@ Array parse_with(std::string_view text, char delimiter, const Wanted& wanted) {
   }
   table.expect_rectangle();
   table.expect_no_cut_number();
-  table.drop_names(wanted);
+  const bool wants_column = wanted.shape && fitting_shape(table.rows(), 1, wanted);
+  table.drop_names(wanted, /*by_name=*/wants_column);
+  if (wants_column || !wanted.shape || !table.has_index()) table.expect_no_lost_cell();
   table.expect_no_lost_row();
-  if (wanted.shape && fitting_shape(table.rows(), 1, wanted)) {
+  if (wants_column) {
+    table.expect_names_in_place([&](const std::string& name) { return equal_ignoring_case(name, wanted.name); });
     if (const auto column = table.column(wanted.name)) return read_column(*column, wanted);
+    if (table.has_name_apart(wanted.name)) table.expect_aligned_names();
   }
   table.expect_one_index();
   if (!wanted.shape) {
     table.expect_clear_rows();
     table.expect_clear_columns();
     if (table.has_labels_left()) table.expect_aligned_names();
+    if (table.has_name_for_each()) table.expect_names_in_place([](const std::string& /*name*/) { return true; });
   }
   table.expect_shape(wanted);
   return table.read(wanted);
@@ -495,10 +581,12 @@ Arrays parse_columns(std::string_view text, const InputTypes& types) {
   Table table(cells);
   table.expect_rectangle();
   table.expect_no_cut_number();
-  table.drop_names();
+  table.expect_no_lost_cell();
+  table.drop_names({}, /*by_name=*/true);
   table.expect_no_lost_row();
   if (types.empty()) table.expect_clear_rows();
   table.expect_aligned_names();
+  table.expect_names_in_place([&](const std::string& name) { return types.empty() || types.contains(name); });
   const std::vector<std::string> names = table.names();
   const std::multiset<std::string_view> sorted_names(names.begin(), names.end());
   Arrays columns;

@@ -77,12 +77,7 @@ def test_one_of_a_matrixs_sums_is_a_scalar():
 
 
 @known_issue
-@pytest.mark.parametrize("text, want", [
-    ("          x\n0  1,234.50\n1 56,789.25\n", [1234.5, 56789.25]),
-    ("name   x    y   z  case\n   a 1.5 10.5 7.5 run 1\n   b 2.5 20.5 8.5 run 2\n", [1.5, 2.5]),
-    (" x y z note\n0 1.5 10.5 7.5 \n1 2.5 20.5 8.5 \n", [1.5, 2.5]),
-])
-def test_table_with_spaces_is_cut_in_the_wrong_places(tmp_path, text, want):
-    (tmp_path / "table.txt").write_text(text)
+def test_header_without_the_indexs_name_passes_for_one_with_it(tmp_path):
+    (tmp_path / "table.txt").write_text("x note\n0 1.5 \n1 2.5 \n")  # to_csv(sep=" ", index_label=False)
     with contextlib.suppress(ls.Invalid):
-        assert ls.read_inputs(ls.trace(lambda x: x, x=np.zeros(2)), x=tmp_path / "table.txt")["x"].tolist() == want
+        assert ls.read_columns(tmp_path / "table.txt")["x"].tolist() == [1.5, 2.5]

@@ -107,3 +107,59 @@ def test_printed_frames_are_never_misread(tmp_path, index, index_name, last_name
         accepted = outcomes(tmp_path / "table.txt", frame)
         if index in ("counting", "labels") and " " not in last_name:
             assert all(accepted) if index_name is None else accepted[1]
+
+
+def read_x(path, text):
+    path.write_text(text)
+    return ls.read_inputs(ls.trace(lambda x: x, x=np.zeros(2)), x=path)["x"].tolist()
+
+
+@pytest.mark.parametrize("text, cause", [
+    ("          x\n0  1,234.50\n1 56,789.25\n", "line 2: its cells may end at commas or at spaces"),
+    ("           x\na  $1,234.50\nb $56,789.25\n", "line 2: its cells may end at commas or at spaces"),
+    ("       x\n1,234.50\n2,789.25\n", "line 2: its cells may end at commas or at spaces"),
+    ("name   x    y   z  case\n   a 1.5 10.5 7.5 run 1\n   b 2.5 20.5 8.5 run 2\n", 'line 2: "x" doesn.t stand above'),
+    (" wind speed   x    y  case\n        7.5 1.5 10.5 run 1\n        8.5 2.5 20.5 run 2\n", "line 2: .* stand above"),
+    ("     x     y note\n0  1.5  10.5     \n1  2.5  20.5     \n", "line 2: .* stand above"),
+    (" x y z note\n0 1.5 10.5 7.5 \n1 2.5 20.5 8.5 \n", "line 2 may have an index and an empty cell"),
+    (" x note y\n2 1.5  10.5\n5 2.5  20.5\n", "line 2 may have an index and an empty cell"),
+    ('"x" "note"\n"1" 1.5 ""\n"2" 2.5 ""\n', "line 2 has a cell more than its header"),
+    (" x  time\n3   1.05\n1   1.06\n", "line 1: names and labels that are aligned"),
+])
+def test_table_with_spaces_is_never_cut_in_the_wrong_places(tmp_path, text, cause):
+    with pytest.raises(ls.Invalid, match=cause):
+        read_x(tmp_path / "table.txt", text)
+    with pytest.raises(ls.Invalid):
+        ls.read_columns(tmp_path / "table.txt")
+
+
+@pytest.mark.parametrize("text", [
+    "2024-01-01 10:00,100.0\n2024-01-01 11:00,200.0\n",
+    "name,x\nrun 1,100.0\nrun 2,200.0\n",
+    " case   x\nrun 1 100\nrun 2 200\n",
+    "name x yy\na 100 2.5\nb 200 3.5\n",
+    "x y \n100 1 \n200 2 \n",
+    " yyy x\n1 100\n2 200\n",
+    '"" "x" "note"\n2 100 ""\n5 200 ""\n',
+])
+def test_like_tables_that_leave_no_doubt_are_read(tmp_path, text):
+    assert read_x(tmp_path / "table.txt", text) == [100, 200]
+
+
+def test_a_printed_table_may_have_as_many_spaces_in_every_line(tmp_path):
+    (tmp_path / "table.txt").write_text("  val n\n0  10 6\n1  66 4\n")
+    assert ls.read_columns(tmp_path / "table.txt")["val"].tolist() == [10, 66]
+
+
+@pytest.mark.parametrize("index", ["counting", "labels"])
+def test_names_pick_columns_beside_an_index_with_single_spaces(tmp_path, index):
+    for frame in frames(5):
+        frame.set_axis(INDICES[index](len(frame))).to_csv(tmp_path / "table.txt", sep=" ")
+        assert all(outcomes(tmp_path / "table.txt", frame)[1:])
+
+
+@pytest.mark.parametrize("text", ["0 1\n5 2.0\n7 2.5\n", "  x y\n0 0 1.5 2.5\n0 1 3.5 4.5\n"])
+def test_pandas_numbers_of_columns_and_rows_are_no_data(tmp_path, text):
+    (tmp_path / "table.txt").write_text(text)
+    with pytest.raises(ls.Invalid, match="line 1 .* give the shape"):
+        ls.read_array(tmp_path / "table.txt")

@@ -216,7 +216,11 @@ void run_worker(const Config& config, uint32_t index, uint64_t supervisor) {
                           .shared_chunks = Descriptor(workers.count > 1U ? kExtraDescriptor : -1),
                           .is_deserted = desertion_check(config, &Ports::workers)};
   for (const CoordinatorRef& each : config.coordinators) options.coordinators.push_back(each.at(&Ports::workers));
-  worker::run(options, await_end);
+  // A temporary cluster's coordinators announce no stop, since its data ends with it.
+  const auto is_deserted = desertion_check(config, &Ports::workers);
+  worker::run(options, [&](const std::function<bool()>& may_leave) {
+    await_end([&] { return may_leave() || (config.is_temporary && is_deserted()); });
+  });
 }
 
 }  // namespace

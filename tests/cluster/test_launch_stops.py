@@ -147,3 +147,10 @@ def test_an_idle_cluster_waits_for_no_machine_that_has_gone(tmp_path):
         for machine in everyone[-1:] + everyone[:-1]:
             tell_to_stop(machine)
             await_ends(machine, seconds=PROMPT_SECONDS)
+
+
+def test_a_temporary_cluster_closes_without_waiting_for_its_checkpoints():
+    with ls.LocalCluster(workers=4) as cluster:
+        reach_a_quick_checkpoint(cluster)
+        began = time.monotonic()
+    assert time.monotonic() - began < PROMPT_SECONDS

@@ -75,9 +75,8 @@ struct AttemptPulse {
   Duration age{};  ///< As in `Span`.
   /// Messages that name chunks which it has stored may be waiting behind logged values.
   bool withholds_chunks = false;
-  bool stores_outputs = false;
 
-  void serialize(auto& archive) { archive(attempt, working, stats, effort, age, withholds_chunks, stores_outputs); }
+  void serialize(auto& archive) { archive(attempt, working, stats, effort, age, withholds_chunks); }
 };
 
 struct WorkerHeartbeat {

@@ -148,13 +148,7 @@ protocol::AttemptPulse Attempt::pulse() const {
   const std::lock_guard lock(stats_mutex_);
   // An attempt with tasks ready hasn't stalled, however long it waits for its turn.
   const bool working = loading_ || resuming_ || ready_ || long_block_moves_ || storing || attempt_host_->receiving();
-  return {id_,
-          !over_ && working,
-          stats_,
-          effort_.read(host_.now()),
-          host_.now() - began_,
-          unsent && has_stored_,
-          storing_outputs_};
+  return {id_, !over_ && working, stats_, effort_.read(host_.now()), host_.now() - began_, unsent && has_stored_};
 }
 
 void Attempt::tell_if_iterating_again() {
@@ -342,8 +336,15 @@ void Attempt::finish() {
   }
   finished_ = true;
   report();
-  if (!failure_) host_.in_background(Chore::store_outputs, [self = shared_from_this()] { self->store_outputs(); });
+  outputs_wait_ = !failure_;
+  store_outputs_after_saves();
   attempt_host_->finish();
+}
+
+/// Their names would wait behind the saves, and repair knows only of chunks that have been named.
+void Attempt::store_outputs_after_saves() {
+  if (outputs_wait_ && saves_.is_empty() && outputs_wait_.exchange(false))
+    host_.in_background(Chore::store_outputs, [self = shared_from_this()] { self->store_outputs(); });
 }
 
 void Attempt::store_saves() {
@@ -351,6 +352,7 @@ void Attempt::store_saves() {
   const auto put = [&](std::span<const ByteView> pieces) { return host_.put(id_, pieces, over_); };
   guarded(kStoreFailure, [&] {
     for (bool more = true; more && !over_; host_.wake()) more = saves_.store_next(put);
+    store_outputs_after_saves();
   });
 }
 
@@ -358,8 +360,13 @@ void Attempt::store_outputs() {
   has_stored_ = true;
   guarded(kStoreFailure, [&] {
     protocol::AttemptFinished result{.attempt = id_, .stats = executor_->stats(), .effort = effort_.read(host_.now())};
-    result.outputs = host_.put(id_, executor_->outputs(), over_);
-    if (timeline_) result.timeline = host_.put(id_, std::array<ByteView, 1>{timeline_->render()}, over_).front();
+    // In one write, so that nothing stored stays unnamed during another.
+    std::vector<ByteView> values = executor_->outputs();
+    const Bytes timeline = timeline_ ? timeline_->render() : Bytes();
+    values.emplace_back(timeline);
+    result.outputs = host_.put(id_, values, over_);
+    result.timeline = std::move(result.outputs.back());
+    result.outputs.pop_back();
     if (!over_) saves_.tell(std::move(result));
   });
   executor_.reset();

@@ -112,6 +112,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   void send_frontier();
   void begin_long_block();
   void finish();
+  void store_outputs_after_saves();
   void store_outputs();
   void store_saves();
 
@@ -132,6 +133,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   std::atomic<bool> loading_ = false;
   std::atomic<bool> resuming_ = false;
   std::atomic<bool> storing_outputs_ = false;
+  std::atomic<bool> outputs_wait_ = false;
   std::atomic<bool> has_stored_ = false;
   std::atomic<bool> ready_ = false;
   std::atomic<bool> long_block_moves_ = false;

@@ -3,6 +3,8 @@
 import contextlib
 import hashlib
 import shutil
+import subprocess
+import sys
 import time
 
 import numpy as np
@@ -10,6 +12,7 @@ import psutil
 import pytest
 from launch_support import Machine, alive, eventually, free_ports, kill, paused, run_program
 from operating_support import MODULUS, MULTIPLIER, SEEDS, site_in_use
+from testbed import Cluster, isolated, why_no_namespaces
 
 import loomsplit as ls
 
@@ -98,6 +101,27 @@ def test_it_waits_for_a_run_that_is_being_adopted(site):
     site.await_repair()
     assert run.status()["attempts"] == 1
     run.cancel()
+
+
+def await_repair_beside_a_slow_write(root):
+    cluster = Cluster(root, [1])
+    (machine,) = cluster.worker_machines
+    slow_down = "tc qdisc add dev eth0 root tbf rate 2mbit burst 64kb latency 50ms"
+    subprocess.run(machine.inside(*slow_down.split()), check=True)
+    received = psutil.net_io_counters(pernic=True)["port4"].bytes_recv
+    job = cluster.admin.submit(ls.trace(lambda k: ls.arange(8_000_000) + k, k=0), {"k": 1})  # That takes 8 minutes.
+    eventually(lambda: psutil.net_io_counters(pernic=True)["port4"].bytes_recv > received + 10**6)
+    done = run_program("await-repair", "--config", cluster.coordinators[0].config, "--timeout", 40)
+    assert done.returncode == 0, done.stderr
+    assert job.status()["state"] in ("queued", "running")
+
+
+def test_it_waits_for_no_run_that_stores_its_outputs(tmp_path):
+    """In a sweep, some run always does."""
+    if reason := why_no_namespaces():
+        pytest.skip(reason)
+    script = f"import pathlib, {__name__}; {__name__}.await_repair_beside_a_slow_write(pathlib.Path({str(tmp_path)!r}))"
+    subprocess.run(isolated("env", f"PYTHONPATH={':'.join(sys.path)}", sys.executable, "-c", script), check=True)
 
 
 def test_a_replaced_coordinator_that_boots_again_stays_out(tmp_path):

@@ -230,7 +230,6 @@ void Attempt::pulse(plan::Rank rank, const protocol::AttemptPulse& pulse) {
   if (!began_) began_ = context_.now() - pulse.age;
   if (pulse.working) last_computed_ = last_work_ = context_.now();
   member.withholds_chunks = pulse.withholds_chunks;
-  member.stores_outputs = pulse.stores_outputs;
   member.last_pulse = context_.now();
   update_stats(member, pulse.stats);
   member.effort.update(pulse.effort);
@@ -543,10 +542,6 @@ Outputs Attempt::assemble_outputs() const {
     ensure(std::cmp_equal(filled, array.type.bytes()), "output '{}' has the wrong size", name);
   }
   return outputs;
-}
-
-bool Attempt::stores_outputs() const {
-  return std::ranges::any_of(members_, [](const Member& member) { return member.stores_outputs && !member.finished; });
 }
 
 bool Attempt::has_unknown_chunks() const {

@@ -38,7 +38,6 @@ class Attempt {
   bool was_adopted() const { return adopted_; }
   /// Some worker has yet to repeat all that it has said, or to name chunks that it has stored.
   bool has_unknown_chunks() const;
-  bool stores_outputs() const;
   void end_replay(plan::Rank rank) { replaying_.erase(rank); }
   /// That of an adopted attempt is unknown until a worker has told it.
   std::optional<Duration> age() const { return began_ ? std::optional(context_.now() - *began_) : std::nullopt; }
@@ -111,7 +110,6 @@ class Attempt {
     plan::Moment frontier;
     bool logs = false;
     bool withholds_chunks = false;
-    bool stores_outputs = false;
     Instant last_pulse;
   };
   struct Complaint {

@@ -152,9 +152,8 @@ struct Roots {
   bool partial = false;  ///< An attempt that is being adopted may need others.
   /// The holders of those that may have put others. Only with these may the pass hurry.
   std::optional<std::vector<store::Claim>> attempts;
-  bool lacks_outputs = false;  ///< That are being stored. Their grace keeps them, but they can't be repaired.
 
-  void serialize(auto& archive) { archive(chunks, documents, submissions, partial, attempts, lacks_outputs); }
+  void serialize(auto& archive) { archive(chunks, documents, submissions, partial, attempts); }
 };
 
 /// What became of a try that had a ticket.

@@ -523,7 +523,6 @@ void Run::append_roots(Roots& roots) const {
   if (detail_) checkpoints_->append_chunks(roots.chunks);
   if (in<phase::Attempting>()) attempt().append_chunks(roots.chunks);
   if (in<phase::Adopting>() || (in<phase::Attempting>() && attempt().has_unknown_chunks())) roots.partial = true;
-  if (in<phase::Attempting>() && attempt().stores_outputs()) roots.lacks_outputs = true;
 }
 
 }  // namespace loomsplit::coordinator

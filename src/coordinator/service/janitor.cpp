@@ -116,13 +116,13 @@ bool Janitor::pass(const std::optional<state::ElectedMember>& leader, const std:
         store::Maintenance(store_, options_.check_store)
             .run([&] { return live_chunks(either.get_token()); }, either.get_token(), [this] { return may_collect(); },
                  std::bind_front(&Janitor::describe_loss, this), [this] { return attempts_; },
-                 [this] { return awaits_names_; });
+                 [this] { return roots_are_partial_; });
     if (either.stop_requested()) return false;
     if (!report.loss.empty()) spdlog::error("{}", report.loss);
     const std::lock_guard lock(report_mutex_);
     last_report_ = std::move(report);
     reported_by_ = leader;
-    return !awaits_names_;
+    return !roots_are_partial_;
   } catch (const std::exception& error) {
     spdlog::warn("the store wasn't repaired and collected this time: {}", error.what());
     return false;
@@ -148,7 +148,6 @@ std::vector<store::ChunkRef> Janitor::live_chunks(const std::stop_token& stop) {
   Roots roots = router_.call({.admin = true}, call::FindRoots{hurried});
   attempts_ = std::move(roots.attempts);
   roots_are_partial_ = roots.partial;
-  awaits_names_ = roots.partial || roots.lacks_outputs;
   for (const Shared<Submission>& submission : roots.submissions) append_chunks(*submission, roots.chunks);
   std::erase_if(known_, [&](const auto& entry) {
     return !std::ranges::binary_search(roots.documents, entry.first, {}, &RootDocument::run);

@@ -67,7 +67,6 @@ class Janitor {
   std::map<RunId, Known> known_;
   std::vector<std::string> doubts_;  ///< Why the last list of live chunks may lack some.
   bool roots_are_partial_ = false;
-  bool awaits_names_ = false;  ///< Of chunks that workers have stored, which may be short of copies.
   std::optional<std::vector<store::Claim>> attempts_;  ///< Of the last list, if that was made in a hurry.
 
   std::mutex roots_mutex_;

@@ -36,16 +36,6 @@ TEST_F(Adoptions, KeepTheAttemptAndRecordNoFailure) {
   EXPECT_EQ(world_.ask(call::Workers{})[0].state, "busy");
 }
 
-TEST_F(Adoptions, AreNotTheOnlyCauseOfUnnamedChunks) {
-  EXPECT_FALSE(world_.ask(call::FindRoots{}).lacks_outputs);
-  const protocol::AttemptId attempt = world_.order(run_).attempt;
-  world_.workers[0].pulses[attempt] = {.attempt = attempt, .working = true, .stores_outputs = true};
-  world_.pass(1s);
-  const Roots roots = world_.ask(call::FindRoots{});
-  EXPECT_TRUE(roots.lacks_outputs);
-  EXPECT_FALSE(roots.partial);  // The outputs may need the room that collection frees.
-}
-
 TEST_F(Adoptions, NeedTheProcessesThatWereGivenTheAttempt) {
   world_.workers[1].hello.shelf_secret[0] ^= 1;
   EXPECT_FALSE(change_scheduler());

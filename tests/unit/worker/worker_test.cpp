@@ -82,6 +82,28 @@ TEST_F(Workers, RunALoopOverSharedMemoryAndTcpAtOnce) {
   EXPECT_EQ(total(), 600);
 }
 
+/// Outputs are named only after the saved values, and until then nothing would repair them.
+TEST_F(Workers, StoreTheirOutputsAfterTheirSavedValues) {
+  constexpr int64_t kChunks = 16;
+  add_workers(1);
+  GraphBuilder b;
+  const NodeId limit = b.input("limit", {DType::int64});
+  b.save("large", b.op(Op::add, {b.op(Op::iota, {}, {kChunks * store::kMaxChunkBytes / 8}), limit}));
+  b.output("total", b.op(Op::add, {limit, limit}));
+  const plan::Plan plan = plan_for(prune(b.finish()));
+  start(plan, {1, 1}, 5, [&](StartAttempt& order) {
+    for (NodeId node = 0; node < plan.graph.nodes.size(); ++node) {
+      if (plan.graph[node].op == Op::emit) order.saves.insert(node);
+    }
+  });
+  const int64_t sum = 10;
+  const store::ChunkRef output = store::chunk_of({reinterpret_cast<const char*>(&sum), sizeof sum});
+  ASSERT_TRUE(eventually([&] { return store_.missing({&output, 1}).empty(); }));
+  const auto files = std::filesystem::recursive_directory_iterator(directory_.path() / "chunks");
+  EXPECT_EQ(std::ranges::count_if(files, [](const auto& file) { return file.is_regular_file(); }), kChunks + 2);
+  EXPECT_EQ(total(), sum);
+}
+
 TEST_F(Workers, AskForAPlanOnlyIfTheyLackIt) {
   add_workers(1);
   const plan::Plan plan = plan_for(counting_graph(1));

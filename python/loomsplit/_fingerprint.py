@@ -44,6 +44,7 @@ _HEAP_TYPE = 1 << 9  # Py_TPFLAGS_HEAPTYPE: the class was made while the program
 _LIBRARIES = tuple(
     folder + os.sep for folder in (sysconfig.get_path("stdlib"), *site.getsitepackages(), site.getusersitepackages())
 )
+_FRAMEWORKS = {"equinox", "jax", "jaxlib", "numpy", "scipy"}  # Libraries, even in a checkout of their source.
 # These have done their work once there is an instance, or only describe it. But `replace` calls a dataclass's
 # `__init__` again.
 _IDLE_MEMBERS = {"__init__", "__new__", "__repr__", "_abc_impl", "_abc_cache", "_value2member_map_"}
@@ -84,11 +85,35 @@ def find_by_name(module: str, name: str) -> Any:
     return found
 
 
-def is_library(module: str) -> bool:
-    """An extension's inner modules have no file of their own."""
-    files = [str(getattr(sys.modules.get(name), "__file__", "")) for name in (module, module.partition(".")[0])]
-    is_installed = module in sys.builtin_module_names or any(file.startswith(_LIBRARIES) for file in files)
-    return is_installed and module != "__main__"
+@functools.cache
+def _installed_in(folder: pathlib.Path) -> set[str]:
+    """The files that an installer has put there, as `pip install --target` does."""
+    files: set[str] = set()
+    with contextlib.suppress(OSError):
+        for record in folder.glob("*.dist-info/RECORD"):
+            files.update(line.partition(",")[0] for line in record.read_text("utf-8", "replace").splitlines())
+    return files
+
+
+@functools.cache
+def _is_installed(module: str, file: str) -> bool:
+    if file.startswith(_LIBRARIES):
+        return True
+    path = pathlib.Path(os.path.realpath(file))
+    depth = module.count(".") + (path.stem == "__init__")
+    if not os.path.isabs(file) or depth >= len(path.parents):
+        return False
+    return str(path.relative_to(folder := path.parents[depth])) in _installed_in(folder)
+
+
+def is_library(module: Any) -> bool:
+    """An extension's inner modules have no file of their own, and the class of Cython's functions has no module."""
+    if not isinstance(module, str):
+        return module is not None
+    if (package := module.partition(".")[0]) in _FRAMEWORKS or module in sys.builtin_module_names:
+        return True
+    files = ((name, str(getattr(sys.modules.get(name), "__file__", ""))) for name in (module, package))
+    return module != "__main__" and any(_is_installed(*each) for each in files)
 
 
 def _exported_name(value: Any) -> tuple[str, str] | None:

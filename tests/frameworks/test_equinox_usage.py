@@ -540,3 +540,26 @@ def test_any_of_many_modules_may_be_loaded(project):
     assert ls.run_local(graph, {"model": model}).tolist() == [1, 2, 3]
     sys.modules["site_project.e"].RATE = 2
     assert_refused(graph, model)
+
+
+def test_its_code_may_name_a_compiled_function():
+    draw = np.random.default_rng  # The class of Cython's functions has no module.
+
+    def fn(model):
+        return model(X) + draw(0).normal(size=3)
+
+    assert_runs(imported(fn, Heat(X)), Heat(2 * X), fn)
+
+
+@pytest.mark.parametrize("is_installed", [True, False])
+def test_a_library_may_be_installed_outside_site_packages(is_installed, tmp_path, monkeypatch):
+    name = f"site_library_{is_installed}"
+    (tmp_path / name).mkdir()
+    (tmp_path / name / "__init__.py").write_text("SEEN = []\ndef act(x):\n    SEEN.append(1)\n    return x * any(SEEN)")
+    (tmp_path / "some-1.dist-info").mkdir()
+    (tmp_path / "some-1.dist-info" / "RECORD").write_text(f"{name if is_installed else 'other'}/__init__.py,,\n")
+    monkeypatch.syspath_prepend(tmp_path)
+    model = eqx.nn.Lambda(importlib.import_module(name).act)
+    graph = imported(call, model)
+    model(X)
+    (assert_runs if is_installed else assert_refused)(graph, model)

@@ -143,7 +143,8 @@ py::tuple to_python(arrays::Array array) { return py::make_tuple(array.type, Sto
 
 py::dict to_python(arrays::Arrays arrays) {
   py::dict named;
-  for (auto& [name, array] : arrays) named[py::str(name)] = to_python(std::move(array));
+  for (auto& [name, array] : arrays)
+    named[py::bytes(name).attr("decode")("utf-8", "backslashreplace")] = to_python(std::move(array));
   return named;
 }
 

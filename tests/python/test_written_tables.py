@@ -163,3 +163,9 @@ def test_pandas_numbers_of_columns_and_rows_are_no_data(tmp_path, text):
     (tmp_path / "table.txt").write_text(text)
     with pytest.raises(ls.Invalid, match="line 1 .* give the shape"):
         ls.read_array(tmp_path / "table.txt")
+
+
+def test_a_name_that_is_not_utf8_keeps_its_bytes_as_escapes(tmp_path):
+    (tmp_path / "table.csv").write_bytes("t,°C,µC\n1,20.5,3\n2,21.5,4\n".encode("latin-1"))
+    columns = {name: column.tolist() for name, column in ls.read_columns(tmp_path / "table.csv").items()}
+    assert columns == {"t": [1, 2], r"\xb0C": [20.5, 21.5], r"\xb5C": [3, 4]}

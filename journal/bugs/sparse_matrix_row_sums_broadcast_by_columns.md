@@ -32,4 +32,19 @@ An independent tester (a model) found these with `gaps_in_the_new_checks`, `vali
 - **Tests.** More cases in `test_what_an_np_matrix_would_change_is_refused` and the two after it, and `test_a_run_fails_if_computed_indices_pick_a_whole_row`.
 - **Cost.** `A.sum(0)[i]` with a computed `i` needs `np.ravel`. A program that joined sums as vectors gets SciPy's shape.
 - **Measured.** Of 15,266 random chains of up to three steps, 516 differed from SciPy 1.17 before, and 23 do now.
-- **Still open** (`test_one_of_a_matrixs_sums_is_a_scalar`). SciPy keeps `A.sum(1)[0]` as a 1×1 matrix, and `np.expand_dims` or `None` gives three axes. No fix was built. A mark on scalars would make a row of every vector that one scales, and `s[:, None]` is how programs ask for a column.
+
+## One element, and new axes
+
+SciPy keeps `A.sum(1)[0]`, `x @ A.sum(1)` and `A.sum(1).max(0)` as 1×1 matrices, so a vector that one scales becomes a row. Here they were scalars, and `(x / A.sum(1)[0]).max(0)` had another value.
+
+- **Fix.** Such a scalar keeps the mark, and passes it on as SciPy does. It doesn't where SciPy has no value, as in `x * s[0]`, nor to a sparse matrix's entries, an update or a random draw.
+- **Tests.** The last cases of `test_what_an_np_matrix_would_change_is_refused` and of the next test, and `test_one_of_the_sums_is_a_scalar_where_scipy_has_no_value`.
+- **Measured.** Of 11,575 random chains of up to three steps without `None` or `expand_dims`, 206 differed from SciPy 1.17 before, and 24 do now. Of those, 21 stack elements, and three roll or reshape one. Three that happened to be right are now refused.
+- **Cost.** `(x / s[0])[0]` needs `np.ravel(s)`. A loop that sums such elements is traced twice.
+
+**Still open** (`test_a_new_axis_gives_a_matrixs_sums_two_axes_for_three`): `None` and `np.expand_dims` give three axes in SciPy, and two here.
+
+| Way | Why it failed |
+| --- | --- |
+| Refusing `expand_dims`, and a `None` that turns a row into a column or the reverse | It was built. It refused about 1,900 chains that differed, but also 2,286 that had SciPy's elements and 1,341 for which SciPy has no value. Such programs include `s[:, None] - s[None, :]`, and `X / s.ravel()[:, None]` for an `X` that isn't square. Over 600 still differed |
+| Giving SciPy's three axes | `X / s[:, None]` is how programs scale rows, and SciPy raises there. NumPy also drops such a matrix's short axes at its next operation, which turns a column into a row, and NumPy 2.4 corrupted its heap on some of these chains |

@@ -250,7 +250,7 @@ class Array:
 
     def _marked_part(self, key: Any, part: Array) -> Array:
         marked = part.copy().standing_for(of_subscript(self, key, part))
-        return as_view(marked, part) if marked.ndim else part
+        return as_view(marked, part) if marked.ndim or marked.as_matrix else part
 
     def __setitem__(self, key: Any, value: Any) -> NoReturn:
         raise InvalidType("an array can't be changed in place; write x = x.at[key].set(value)")

@@ -37,11 +37,15 @@ _SEE_COLUMNS = {"broadcast_to", "inner"}
 _GIVE_ARRAYS = {
     "array", "broadcast_to", "diag", "einsum", "expand_dims", "norm", "outer", "pad", "tensordot", "tril", "triu",
 }
+_REDUCE = {"all", "any", "argmax", "argmin", "max", "mean", "min", "prod", "std", "sum", "var"}
 _JOIN = {"append", "column_stack", "concatenate", "hstack", "tile", "vstack"}
 
 
 class AsMatrix(enum.Enum):
-    """The last two are plain arrays with two axes, which `np.where` makes of a row or a column."""
+    """The last two are plain arrays with two axes, which `np.where` makes of a row or a column.
+
+    A scalar that is `WHOLE` stands for a matrix of one element.
+    """
 
     ROW, COLUMN, WHOLE, ARRAY_ROW, ARRAY_COLUMN = range(5)
 
@@ -79,7 +83,8 @@ def _has_matrix(values: Iterable[object]) -> bool:
 
 def kind_of_matrix(value: object) -> AsMatrix | None:
     kind = _lies(value)
-    return None if kind is AsMatrix.ROW and current_trace().rows_are_vectors else kind
+    is_row = kind is AsMatrix.ROW or (kind and not getattr(value, "ndim"))
+    return None if is_row and current_trace().rows_are_vectors else kind
 
 
 def _scipys_shape(x: Array) -> tuple[int, ...]:
@@ -133,7 +138,11 @@ def of_subscript(whole: Array, key: object, part: Array) -> AsMatrix | None:
     items = key if isinstance(key, tuple) else (key,)
     if len(items) == 1 and items[0] is not None and items[0] is not ...:
         _pick_rows(whole, items[0], "this subscript")
-    if any(item is None for item in items) or part.ndim not in (1, whole.ndim):
+    if any(item is None for item in items):
+        return None
+    if not part.ndim and whole.as_matrix is AsMatrix.COLUMN:
+        return AsMatrix.WHOLE
+    if not part.ndim or part.ndim not in (1, whole.ndim):
         return None
     if part.ndim == whole.ndim:
         return whole.as_matrix
@@ -142,9 +151,9 @@ def of_subscript(whole: Array, key: object, part: Array) -> AsMatrix | None:
 
 def of_product(a: Any, b: Any, product: Array) -> Array:
     """For the user's `@` or `dot`."""
-    if not (_lies(a) or _lies(b)) or _is_column(a) or product.ndim not in (1, 2) or 0 in (np.ndim(a), np.ndim(b)):
+    if not (_lies(a) or _lies(b)) or _is_column(a) or product.ndim > 2 or 0 in (np.ndim(a), np.ndim(b)):
         return product
-    kind = AsMatrix.WHOLE if product.ndim == 2 else AsMatrix.COLUMN if _is_column(b) else AsMatrix.ROW
+    kind = AsMatrix.WHOLE if product.ndim != 1 else AsMatrix.COLUMN if _is_column(b) else AsMatrix.ROW
     return product.copy().standing_for(kind.of_class(_has_matrix((a, b))))
 
 
@@ -190,6 +199,8 @@ def as_numpy_calls(
     if name == "solve" and len(args) == 2:
         return _marked(result, AsMatrix.WHOLE, _has_matrix(args[1:])) if result.ndim == 2 else result
     kind = kind_of_matrix(args[0]) if args else None
+    if kind and not args[0].ndim and name in (*_REDUCE, "norm") and len(args) == 1 and not options:
+        return as_scalar(result)
     if kind is None or args[0].size == 1 or (name == "ravel" and not is_method):
         return result
     bound = inspect.signature(function).bind(*args, **options)
@@ -199,7 +210,8 @@ def as_numpy_calls(
     is_matrix, ndim = _has_matrix(args) and not gives_array, getattr(result, "ndim", None)
     if name == "split":
         return [_marked(part, kind, is_matrix) for part in result]
-    if ndim == 2:
+    keeps_axes = name == "take" or (name in _REDUCE and isinstance(bound.arguments.get("axis"), int))
+    if ndim == 2 or (ndim == 0 and keeps_axes):
         return _marked(result, AsMatrix.WHOLE, is_matrix)
     if ndim != 1:
         return result
@@ -246,11 +258,16 @@ def _is_column(value: object) -> bool:
     return _lies(value) is AsMatrix.COLUMN
 
 
+def as_scalar(value: Any) -> Any:
+    """For a function to which a matrix of one element means that element."""
+    return value.copy().standing_for(None) if _lies(value) and not value.ndim else value
+
+
 def takes_columns(like: int | None = None) -> Callable[[Function], Function]:
     """For a function to which a column means its vector. Its vector lies as the argument at place `like` does."""
 
     def plain(value: Any) -> Any:
-        return as_view(value.copy().standing_for(None), value) if _is_column(value) else value
+        return as_view(value.copy().standing_for(None), value) if _is_column(value) else as_scalar(value)
 
     def decorate(function: Any) -> Any:
         @functools.wraps(function)
@@ -285,12 +302,28 @@ def _multiplies_matrices(op: str, sides: Sequence[Array]) -> bool | None:
     return shapes[0][-1] > 1
 
 
+def _is_only_scaled(operands: Sequence[Array]) -> bool:
+    """By a matrix of one element, in a program for which SciPy has no value."""
+    if any(x.ndim and x.as_matrix for x in operands):
+        return False
+    if current_trace().rows_are_vectors:
+        return True
+    if len(operands) != 2 or user_operator().rstrip("=") != "*":
+        return False
+    left, right = (_scipys_shape(x) or (1, 1) for x in operands)
+    return left[-1] != right[-2]
+
+
 def inherit(result: Array, op: str, operands: Sequence[Array]) -> None:
     """For an operation of which some operand would be an `np.matrix`."""
     kinds = set(map(_lies, operands))
     if op == "transpose" and result.ndim == 2:
         result.as_matrix = AsMatrix.WHOLE
     if op not in _BROADCASTING and [x.shape for x in operands] != [result.shape]:
+        return
+    if not result.ndim:
+        result.as_matrix = AsMatrix.WHOLE
+    if not result.ndim or _is_only_scaled(operands):
         return
     if is_product := _multiplies_matrices(op, [x for x in operands if x.shape]):
         raise InvalidType(

@@ -71,9 +71,9 @@ def test_complex_numbers_have_no_multiply_at_indices():
 
 
 @known_issue
-def test_one_of_a_matrixs_sums_is_a_scalar():
+def test_a_new_axis_gives_a_matrixs_sums_two_axes_for_three():
     matrix = scipy.sparse.csr_matrix([[1.0, 2], [3, 4]])
-    assert_same_or_refused(lambda A, x: (x / A.sum(1)[0]).max(0), A=matrix, x=np.arange(2.0))
+    assert_same_or_refused(lambda A, x: np.expand_dims(A.sum(0), 1) + x, A=matrix, x=np.arange(2.0))
 
 
 @known_issue

@@ -123,6 +123,8 @@ def test_numpys_functions_of_operators_mean_the_operators():
     "np.vstack([A.sum(0)] * 3) ** 2", "np.concatenate([A.sum(1), A.sum(1)]) + np.ones(6)", "((A + D) @ x)[::-1]",
     "(np.where(A.sum(0) > 0, 1, 2) * x).sum() + A.sum(0)[::-1]", "np.split(A.sum(0), 1)[0][0]", "sum(A + D)[0]",
     "A.sum(0)[np.argmin(x)]", "np.take(A.sum(0), 0, axis=0)", "(A + D).diagonal()[0]", "np.linalg.solve(D, A + D) * D",
+    "(x / A.sum(1)[0]).max(0)", "(np.sqrt(A.sum(1)[0]) * x)[1:]", "(D / (x @ A.sum(1))) * D", "(x + sum(A.sum(1)))[0]",
+    "(x / A.sum(1).max(0))[0]", "(x / np.take(A.sum(1), 0))[0]", "(x / A.sum(1)[0]).T + D",
 ])
 def test_what_an_np_matrix_would_change_is_refused(expression):
     assert not outcome(expression) and (outcome(expression, sp.csr_array) or "sum" not in expression)
@@ -141,7 +143,8 @@ def test_what_an_np_matrix_would_change_is_refused(expression):
     "np.concatenate([A.sum(0), 2 * A.sum(0)])[-1]", "np.vstack([A.sum(1), B.sum(1)])[1]", "D / A.sum(1).reshape(-1, 1)",
     "np.where(A.sum(0) > 0, 1 / A.sum(0), 0) * D", "np.where(A + D > 2, D, 0) * D", "np.linalg.norm(A + D, axis=0)[0]",
     "A.sum(1).reshape(-1, 1) * A.sum(0).reshape(1, -1)", "np.hstack([A.sum(0), B.sum(0)]) + np.ones(6)",
-    "np.round(A + D, 1) * D",
+    "np.round(A + D, 1) * D", "x / A.sum(1)[0]", "(x / A.sum(1)[0].max())[0]",
+    "(x / A.sum(1).max())[0]", "A.sum(1) * A.sum(1)[0] + A.sum(1)",
 ])
 def test_what_it_would_not_change_is_kept(expression):
     assert outcome(expression)
@@ -157,6 +160,17 @@ def test_what_it_would_not_change_is_kept(expression):
 def test_rows_are_vectors_where_scipy_has_no_value(fn):
     def program(A, x):
         return fn(A, A.sum(1).ravel(), x)
+
+    np.testing.assert_array_equal(*(run(program, kind(DENSE), ARRAYS["x"]) for kind in (sp.csr_matrix, sp.csr_array)))
+
+
+@pytest.mark.parametrize("fn", [
+    lambda A, c, x: (x * c)[0], lambda A, c, x: (A / c).data[0], lambda A, c, x: x.at[0].add(c)[0],
+    lambda A, c, x: (A @ (x / c))[0], lambda A, c, x: ls.random.uniform(ls.random.key(0), (3,), maxval=c)[0],
+])
+def test_one_of_the_sums_is_a_scalar_where_scipy_has_no_value(fn):
+    def program(A, x):
+        return fn(A, A.sum(1)[0], x)
 
     np.testing.assert_array_equal(*(run(program, kind(DENSE), ARRAYS["x"]) for kind in (sp.csr_matrix, sp.csr_array)))
 

@@ -22,7 +22,7 @@ from .._elementwise import (
 )
 from .._in_place import as_view, record_write
 from .._indexing import segment_sum, spmv, spmv_transposed
-from .._matrix_class import AsMatrix, expect_no_column, used_as_vector
+from .._matrix_class import AsMatrix, as_scalar, expect_no_column, used_as_vector
 from .._reductions import accumulable
 from .._scipy import (
     REPEATS_HAVE_NO_PLACE, as_csr, count_repeats, entry_places, is_array_class, is_scipy_sparse, is_sparse,
@@ -605,7 +605,7 @@ class SparseMatrix(Protocols):
     def _scaled(self, function: Callable[..., Array], *others: Operand) -> SparseMatrix:
         """The factor comes last. SciPy drops what cancels in a sum, so that stays zero even times an infinity."""
         matrix = self if is_weak(others[-1]) else self._promoted(others[-1].dtype)
-        scaled = matrix._mapped(function, *others)
+        scaled = matrix._mapped(function, *map(as_scalar, others))
         self._expect_finite_if_it_cancels(scaled.stored)
         if self._gaps is None or not is_inexact(scaled.dtype):
             return scaled

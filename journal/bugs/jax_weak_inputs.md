@@ -28,8 +28,11 @@ A model listed these while it mended the above. Their tests are the last four in
 | A file's `int32` was narrowed to a weak example | Where weakness decides a dtype, the graph has the input `NAME.__weakly_typed__`, which only Python adds | Such a graph takes no files |
 | Every weak example called the function twice | It is called again only if the first trace has a dtype to which the example would give way | None |
 
-**Still open:** in those cases the second call advances the function's generators (`test_a_weak_example_beside_a_narrow_array_calls_the_function_twice`, expected to fail), and a list's trace has the later draws.
+After a second call that is discarded, `generators.py` puts back all of Python's and NumPy's generators, which it finds through the garbage collector (`test_a_second_call_leaves_generators_alone_unless_threads_may_share_them`). That takes about 30 ms.
+
+**Still open:** the second call advances any other state, such as a counter or a global key, and generators too beside another thread (`test_a_weak_example_beside_a_narrow_array_calls_the_function_twice`, expected to fail), and a list's trace has the later draws.
 A jaxpr doesn't tell promotion from `astype`, so marking without a second call would refuse runs that are right. Tracing with a real list first would break programs that use it as an array, as the docs allow.
 With a weak `float32` `x` and a `float16` `y`, `x * y` and `x.astype("float16") * y` have the same jaxpr, but only the first changes with a strong `x`.
 Reading the conversions' tracebacks was tried, and failed: that of `x * y` showed no promotion, and `jnp.ones(2, jnp.result_type(x, y)) * y` relies on the weakness with no conversion at all.
-Nor can the generators be put back: a function may reach one in any way, and another thread that shares it would then draw the same numbers twice.
+A thread that shares a generator would draw the same numbers twice if that were put back.
+Rewinding them before a list's trace was considered and not built: a part that `jit` has cached draws nothing the second time, so the rest would get that part's numbers.

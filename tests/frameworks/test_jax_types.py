@@ -3,7 +3,9 @@
 import collections
 import dataclasses
 import itertools
+import random
 import subprocess
+import threading
 import typing
 
 import jax
@@ -268,3 +270,14 @@ def test_a_file_is_not_narrowed_to_a_weak_example(dtype, tmp_path):
         assert done.returncode == 2 and "gain.__weakly_typed__" in done.stderr
     else:
         assert np.load(tmp_path / "result.npz")["result"].tolist() == [600, 100_000]
+
+
+@pytest.mark.parametrize("make", [np.random.default_rng, np.random.RandomState, random.Random])
+@pytest.mark.parametrize("c, use", [(jnp.full(2, 1.5), lambda c: c), ([1.5, 2.5], lambda c: jnp.asarray(c)[0])])
+@pytest.mark.parametrize("threads, drawn", [(1, 1), (2, 2)])
+def test_a_second_call_leaves_generators_alone_unless_threads_may_share_them(make, c, use, threads, drawn, monkeypatch):
+    monkeypatch.setattr(threading, "active_count", lambda: threads)  # Other tests may have left some.
+    generator, twin, y = make(0), make(0), np.ones(2, "float16")
+    wanted = [twin.random() for _ in range(3)]
+    graph = ls.from_jax(lambda c, y: (use(c) * y, jnp.float32(generator.random())), c=c, y=y)
+    assert ls.run_local(graph, {"c": c, "y": y})[1] == np.float32(wanted[0]) and generator.random() == wanted[drawn]

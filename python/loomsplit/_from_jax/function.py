@@ -24,6 +24,7 @@ from .._tracing import Classes
 from ..errors import Invalid, InvalidType
 from .definitions import without_refs
 from .environment import watching_environment
+from .generators import saved_generators
 from .jaxpr import Caller, hinted, inline
 from .ranks import OPERATIONS
 from .usage import Survey
@@ -162,18 +163,22 @@ def _with_weak_elements(first: _Traced, dtypes: set[DType], trace_lists: Callabl
     """
     jaxpr = first.jaxpr.jaxpr
     if dtypes and (narrow := prevailing_dtypes(jaxpr, dtypes)) and takes_elements(jaxpr, dtypes):
+        put_back = saved_generators()
         with contextlib.suppress(Exception):  # It may use the list as an array too, which JAX doesn't allow.
             if count_operations((second := trace_lists()).jaxpr.jaxpr, narrow) != count_operations(jaxpr, narrow):
                 return second
+        put_back()
     return first
 
 
 def _relies_on_weakness(traced: _Traced, dtypes: set[DType], trace_strong: Callable[[], _Traced]) -> bool:
     if not dtypes or not prevailing_dtypes(traced.jaxpr.jaxpr, dtypes):
         return False
+    put_back, differs = saved_generators(), True
     with contextlib.suppress(Exception):  # The user's function may fail in any way when it is called again.
-        return list(computed_dtypes(traced.jaxpr.jaxpr)) != list(computed_dtypes(trace_strong().jaxpr.jaxpr))
-    return True
+        differs = list(computed_dtypes(traced.jaxpr.jaxpr)) != list(computed_dtypes(trace_strong().jaxpr.jaxpr))
+    put_back()
+    return differs
 
 
 @collector_paused()

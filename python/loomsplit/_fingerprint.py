@@ -243,6 +243,8 @@ def _settings(whole: Any) -> Any:
     jax = sys.modules.get("jax")
 
     def refer(value: Any) -> Any:
+        if type(value) is tuple:  # There may be millions, and the other tests are slow.
+            return list(map(refer, value))
         if isinstance(value, _VALUES) or _is_array(value) or _is_ref(value) or callable(value):
             return value
         if isinstance(value, types.ModuleType):

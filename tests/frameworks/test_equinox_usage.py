@@ -13,6 +13,7 @@ import numpy as np
 import pytest
 
 import loomsplit as ls
+from loomsplit._from_jax import usage
 
 X = np.float32([1, 2, 3])
 NU, EPOCH, CALLS, STATS, CACHE, LOG = 2.0, 0, 0, None, None, None
@@ -563,3 +564,12 @@ def test_a_library_may_be_installed_outside_site_packages(is_installed, tmp_path
     graph = imported(call, model)
     model(X)
     (assert_runs if is_installed else assert_refused)(graph, model)
+
+
+def test_the_functions_own_data_are_not_searched_for_code(monkeypatch):
+    edges, names, asked = [(i, i + 1) for i in range(5000)], ["name"] * 5000, []
+    is_users = usage.is_users
+    monkeypatch.setattr(usage, "is_users", lambda value: asked.append(1) or is_users(value))
+    graph = imported(lambda model: model(X) * len(edges) / len(names), Heat(X))
+    assert len(asked) < len(edges)
+    assert_runs(graph, Heat(X))

@@ -25,6 +25,7 @@ from .._reads import (
 from .._pytrees import statics_of
 from .._sources import imported_in_turn, source_of
 
+_ATOMS = type(None), bool, int, float, str
 _REPLACING = {"replace", ".replace", ".__replace__"}
 _COPYING = _REPLACING | {"type", ".__class__"}
 _TAKING_ANY = {"getattr", "vars", ".__dict__"}
@@ -32,7 +33,15 @@ _DESCRIBING = {"__repr__", "__str__", "__format__"}
 
 
 def _may_hold_code(value: Any) -> bool:
-    return callable(value) or is_users(value) or isinstance(value, tuple | list | dict)
+    return type(value) not in _ATOMS and (callable(value) or is_users(value) or isinstance(value, tuple | list | dict))
+
+
+def _is_table(value: Any) -> bool:
+    """Numbers or strings, alone or in rows. There may be millions."""
+    if type(value) not in (tuple, list):
+        return False
+    cells = (cell for row in value for cell in (row if type(row) in (tuple, list) else [row]))
+    return all(type(cell) in _ATOMS for cell in cells)
 
 
 def _own_fields(value: Any) -> dict[str, Any] | None:
@@ -183,7 +192,7 @@ class Survey:
         while pending:
             if id(value := pending.pop()) in self._seen or isinstance(value, types.CodeType):
                 continue
-            if is_static or _may_hold_code(value):
+            if is_static or (_may_hold_code(value) and not _is_table(value)):
                 self._seen[id(value)] = value
                 pending += made_of(value)
                 node = value.node_data() if isinstance(value, jax.tree_util.PyTreeDef) else None
@@ -227,7 +236,7 @@ class Survey:
         seen: dict[int, Any] = {}
         idle, called, is_any_taken = set[type](), set[type](), self._names & _TAKING_ANY
         while pending:
-            if id(value := pending.pop()) in seen or not _may_hold_code(value):
+            if id(value := pending.pop()) in seen or not _may_hold_code(value) or _is_table(value):
                 continue
             seen[id(value)] = value
             fields = _own_fields(value)

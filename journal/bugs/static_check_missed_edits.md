@@ -20,6 +20,12 @@
 
 - **Cost.** Each submission reads a whole mapped file, and an import reads it twice. While a module isn't loaded, an edit to any file that it imports is refused. While a function is traced, `os.environ` has a subclass.
 
+## A setting's class
+
+An independent tester (a model) found with `global_settings_lose_their_class` that a run gave the old values after a global named tuple had changed its class, or a `BCOO` its shape.
+Only the items of a tuple, list or mapping counted, and only the leaves of a library's pytree. Now the class and attributes of a user's container count, as do a pytree's classes and static data, a `defaultdict`'s factory, and whether an array is a matrix (`test_the_class_and_structure_of_a_setting_count`).
+So a change from `csr_matrix` to `csr_array` is refused, even if the function only uses `@`.
+
 ## Still open
 
 Each has a test in `test_jax_and_tensorflow_known_issues.py`, expected to fail.

@@ -34,3 +34,9 @@ An independent tester (a model) found with `loop_keeps_pandas_labels` that `X / 
 - **Fix.** Such an array is in doubt, as is what is computed from it, and a reduction whose defaults differ is refused. A loop with constant bounds gives what its body gives, or its start if it has no step.
 - **Tests.** `test_labels_come_and_go_in_loops_and_branches` and the two after it. `test_labels_last_through_loops_and_branches` took `std()` of a branch with one plain arm, and now has labels in both.
 - **Cost.** After a `while_loop` or `cond` that changes the kind, `std()` needs `ls.asarray` or `ddof`, even if every run goes the same way. A loop whose state loses labels is traced twice.
+
+### `clip` and bits
+
+The same tester found with `small_pandas_and_table_slips` that `s.clip(0, cap)` gave NaN for a NaN in `cap`, which pandas ignores, and that `bools | integers` gave integers for pandas' bools. pandas also swaps crossed scalar bounds. A run now checks all three (`test_a_run_fails_where_pandas_clips_or_joins_bits_otherwise`).
+
+**Still open,** with no fix tried: `s[k + 1] * t[k + 1]` is refused, since computed keys are compared by their nodes (`test_series_that_are_picked_by_a_key_computed_twice_are_refused`, expected to fail).

@@ -156,7 +156,8 @@ def _data_in(value: Any) -> Any:
     if is_scipy_sparse(value):  # SciPy sorts a matrix in place when it likes.
         matrix = as_csr(value if value.ndim == 2 else value.reshape(1, -1)).copy()
         matrix.sum_duplicates()
-        return value.shape, matrix.indptr.astype(np.int64), matrix.indices.astype(np.int64), matrix.data
+        kind = value.shape, type(value).__name__.endswith("matrix")  # That decides what `*` means.
+        return kind, matrix.indptr.astype(np.int64), matrix.indices.astype(np.int64), matrix.data
     if isinstance(value, np.memmap) and value.nbytes > _MOST_COPIED_BYTES:
         return value.dtype, value.shape, _hash_in_pieces(value)
     if isinstance(value, np.ma.MaskedArray):
@@ -233,6 +234,19 @@ def _elements(values: Any) -> Any:
     return elements if _is_array(elements) else (elements.shape, *elements.ravel().tolist())
 
 
+def _nodes_of(structure: Any) -> Iterator[Any]:
+    """The class and static data of each."""
+    pending = [structure]
+    while pending:
+        yield (node := pending.pop()).node_data()
+        pending += node.children()
+
+
+def _own_attributes(container: Any) -> Any:
+    """A mapping of the user's that is no dict may keep caches beside the items that it shows."""
+    return getattr(object, "__getstate__")(container) if isinstance(container, tuple | list | dict) else None
+
+
 def _settings(whole: Any) -> Any:
     """Of libraries' objects, only the data count.
 
@@ -250,21 +264,27 @@ def _settings(whole: Any) -> Any:
         if isinstance(value, types.ModuleType):
             return value if is_users(value) else value.__name__
         if isinstance(value, tuple):
-            return list(map(refer, value))
+            return type(value), list(map(refer, value)), extras(value)
         if not (isinstance(value, list | collections.deque | Mapping) or is_users(value)):
             if jax and not jax.tree_util.all_leaves([value]):
-                return refer(jax.tree_util.tree_leaves(value))  # A library's pytree, such as a sparse matrix.
+                leaves, structure = jax.tree_util.tree_flatten(value)  # A library's pytree, such as a sparse matrix.
+                return refer(leaves), refer(tuple(_nodes_of(structure)))
             return refer(_data_in(value))
         if places.setdefault(id(value), len(linked)) == len(linked):
             linked.append(value)
         return (places[id(value)],)
 
+    def extras(container: Any) -> Any:
+        """What it has besides its items."""
+        own = (type(container), refer(_own_attributes(container))) if is_users(container) else None
+        return own, container.default_factory if isinstance(container, collections.defaultdict) else None
+
     parts = [refer(whole)]
     for value in linked:  # It grows meanwhile.
         if isinstance(value, list | collections.deque):
-            parts.append(list(map(refer, value)))
+            parts += [list(map(refer, value)), extras(value)]
         elif isinstance(value, Mapping):
-            parts.append({key: refer(item) for key, item in value.items()})
+            parts += [{key: refer(item) for key, item in value.items()}, extras(value)]
         else:
             parts.append((type(value), refer(getattr(object, "__getstate__")(value))))  # It has the slots too.
     return parts
@@ -602,7 +622,8 @@ class _Hasher:
         if kind in (tuple, list, dict, set, frozenset):
             return [kind.__name__.encode()], value.items() if kind is dict else value
         if _is_array(value):
-            return [f"array {value.dtype} {value.shape}".encode(), to_numpy(value).tobytes()], []
+            word = "matrix" if kind is np.matrix else "array"
+            return [f"{word} {value.dtype} {value.shape}".encode(), to_numpy(value).tobytes()], []
         if name := _exported_name(value):
             return [b"export"], [name]
         try:

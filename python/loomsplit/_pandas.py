@@ -15,11 +15,11 @@ from typing import Any, NamedTuple, NoReturn, TypeAlias
 
 import numpy as np
 
-from ._array import FUNCTIONS, Array, operand, shape_of
+from ._array import FUNCTIONS, Array, dtype_of, operand, shape_of
 from ._conversion import has_labels
 from ._dtypes import NDArray, is_inexact
 from ._effects import check
-from ._elementwise import isnan, not_equal
+from ._elementwise import equal, isnan, less_equal, not_equal, right_shift
 from ._in_place import as_view
 from ._tracing import is_loomsplits
 from .errors import InvalidType
@@ -33,6 +33,7 @@ _OPERATORS = "add sub mul truediv floordiv mod pow matmul and or xor lshift rshi
 _REFLECTED = [f"r{name}" for name in _OPERATORS]
 _COMPARISONS = "lt le gt ge eq ne".split()
 _DIVISIONS = {"floordiv", "floor_divide", "mod", "remainder", "divmod", "//=", "%="}
+_JOINING_BITS = {"or", "xor", "bitwise_or", "bitwise_xor", "|=", "^="}
 _SAMPLE = np.array([[3.0, 1, 4, 15], [9, 2, 6, 5], [35, 8, 97, 7]])
 
 
@@ -213,15 +214,29 @@ def of_operator(name: str, result: Any, operands: Sequence[Any]) -> Any:
         return result
     if name in _DIVISIONS and result.dtype.kind in "iu":
         check(not_equal(operands[1], 0), f"an integer is divided by zero, for which pandas gives a float; {_ADVICE}")
+    if name in _JOINING_BITS and result.dtype.kind in "iu" and any(dtype_of(operand(x)).kind == "b" for x in operands):
+        check(equal(right_shift(result, 1), 0), f"a bool meets an integer, for which pandas gives a bool; {_ADVICE}")
     if name in ("matmul", "dot", "@="):
         axes = _multiplied(operands[0], operands[1], result)
         return with_labels(result, _derived(axes, *(x for x in operands if len(axes_of(x)) == 2)))
     return with_labels(result, _derived(_aligned(operands, result), *operands))
 
 
+def _expect_plain_bounds(x: Array, args: Sequence[Any], options: Mapping[str, Any]) -> None:
+    given = list(inspect.signature(FUNCTIONS["clip"]).bind(x, *args, **options).arguments.values())[1:]
+    bounds = [operand(bound) for bound in given if bound is not None]
+    for bound in bounds:
+        if is_inexact(dtype_of(bound)):
+            check(~isnan(bound), f"a bound of clip is NaN, which pandas would ignore; {_ADVICE}")
+    if len(bounds) == 2 and not any(map(shape_of, bounds)):
+        check(less_equal(*bounds), f"the bounds of clip are crossed, and pandas would swap them; {_ADVICE}")
+
+
 def _of_method(name: str, result: Array, x: Any, args: Sequence[Any], options: Mapping[str, Any]) -> Array:
     """Of one that is no reduction."""
     axes = axes_of(x)
+    if name == "clip":
+        _expect_plain_bounds(x, args, options)
     if name in _KEEP_LABELS:
         axes = _aligned([x, *args, *options.values()], result)
     elif name in ("T", "transpose", "swapaxes"):

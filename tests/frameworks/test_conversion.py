@@ -361,3 +361,17 @@ def test_a_stored_zero_gives_nan_only_where_scipys_does():
 ])
 def test_labels_are_no_units(value):
     np.testing.assert_array_equal(ls.run_local(ls.trace(lambda d: 2 * d, d=value), {"d": value}), 2 * value)
+
+
+@pytest.mark.parametrize("fn, good, bad", [
+    (lambda s, t: s.clip(0, t), 2.0, np.nan), (lambda s, t: np.clip(s, t, None), 2.0, np.nan),
+    (lambda s, t: s.clip(t.max(), 5), 2.0, 20.0), (lambda s, t: (s > 5) | t, 1, 2), (lambda s, t: t ^ (s > 5), 1, 2),
+])
+def test_a_run_fails_where_pandas_clips_or_joins_bits_otherwise(fn, good, bad):
+    def both(value):
+        inputs = {"s": pd.Series(V), "t": pd.Series([value] * 3)}
+        return local(lambda s, t: {"y": fn(s, t)}, **inputs), fn(**inputs)
+
+    np.testing.assert_array_equal(*both(good))
+    with pytest.raises(ls.RunFailed, match="pandas"):
+        both(bad)

@@ -1,5 +1,6 @@
 """What the graph has used of a model's surroundings must stay as it was. All else may change."""
 
+import collections
 import dataclasses
 import functools
 import importlib
@@ -11,6 +12,8 @@ import jax
 import jax.numpy as jnp
 import numpy as np
 import pytest
+import scipy.sparse as sp
+from jax.experimental.sparse import BCOO
 
 import loomsplit as ls
 from loomsplit._from_jax import usage
@@ -573,3 +576,38 @@ def test_the_functions_own_data_are_not_searched_for_code(monkeypatch):
     graph = imported(lambda model: model(X) * len(edges) / len(names), Heat(X))
     assert len(asked) < len(edges)
     assert_runs(graph, Heat(X))
+
+
+class Power(typing.NamedTuple):
+    k: float
+
+    def of(self, x):
+        return x**self.k
+
+
+class Product(Power):
+    def of(self, x):
+        return x * self.k
+
+
+class Options(dict):
+    def __init__(self, gain):
+        self.gain = gain
+
+
+@pytest.mark.parametrize("read, make", [
+    (lambda laws: sum(law.of(X) for law in laws), lambda k: [{2: Power, 3: Product}[k](2.0)]),
+    (lambda A: (A @ X).mean(), lambda k: BCOO((jnp.ones(1), jnp.zeros((1, 2), int)), shape=(k, 3))),
+    (lambda options: options.gain, Options),
+    (lambda table: table.copy()["new"], lambda k: collections.defaultdict(lambda: k)),
+    (lambda A: (A * A).sum(), lambda k: {2: sp.csr_matrix, 3: sp.csr_array}[k](np.ones((2, 2)))),
+    (lambda A: (A * A).sum(), lambda k: np.ones((2, 2)).view({2: np.matrix, 3: np.ndarray}[k])),
+])
+def test_the_class_and_structure_of_a_setting_count(read, make, monkeypatch):
+    model = eqx.nn.Lambda(lambda x: x * read(STATS))
+    monkeypatch.setitem(globals(), "STATS", make(2))
+    graph = imported(call, model)
+    monkeypatch.setitem(globals(), "STATS", make(2))
+    assert_runs(graph, model)
+    monkeypatch.setitem(globals(), "STATS", make(3))
+    assert_refused(graph, model)

@@ -9,6 +9,7 @@ import equinox as eqx
 import jax
 import jax.numpy as jnp
 import numpy as np
+import pandas as pd
 import pytest
 import tensorflow as tf
 from jax.scipy import special
@@ -134,3 +135,8 @@ def test_a_static_class_that_is_only_passed_on_fails_the_run_once_its_globals_ch
     graph = ls.from_jax(lambda model: model.gain * callable(model.maker), model=Amplified(jnp.float32(2), Amplifier))
     monkeypatch.setitem(globals(), "GAIN", 3.0)
     assert ls.run_local(graph, {"model": Amplified(jnp.float32(3), Amplifier)}) == 3
+
+
+def test_series_that_are_picked_by_a_key_computed_twice_are_refused():
+    inputs = {"s": pd.Series([1.0, 2, 3]), "k": np.array([1, 0])}
+    assert ls.run_local(ls.trace(lambda s, k: s[k + 1] * s[k + 1], **inputs), inputs).tolist() == [9, 4]

@@ -6,3 +6,4 @@
 - **Fix.** The other run also waits until the restart has loaded, for 30 s at most. After a failed try the scheduler writes to the store itself. If that fails too, the tries start again, for up to 2 minutes.
 - **Tests.** `Preserving.CopiesThatARestartIsReadingMakeRoomOnlyOnceItHasThem` and `Preserving.AQuickCheckpointOutlastsAnOutageOfTheStoreBeforeItMakesRoom`.
 - **Cost.** A run that needs that very memory starts later by that much.
+- **Incomplete,** if [the store was full, or stayed down](full_store_loses_quick_checkpoints.md).

@@ -6,4 +6,12 @@
 - **Fix.** For 10 s after the scheduler has let a coordinator or storage node go, its heartbeats say so. Only a worker whose last heartbeat did draws that conclusion.
 - **Tests.** `test_workers_wait_for_a_lone_coordinator_that_has_crashed`, and `test_workers_wait_for_no_coordinator_that_has_stopped` for the other side.
 - **Cost.** A field in the scheduler's heartbeat. Workers with copies stay until 20 s after most coordinators were killed, where they left at once.
-- **Left.** A separate storage node that is stopped in the same moment still leaves at once.
+
+## Separate storage nodes
+
+- **Found by** a model, from reading. On a real cluster, the first try lost the checkpoint: the workers waited, but had too few storage nodes to write to.
+- **Cause.** The same: a storage node took refused connections for an orderly stop.
+- **Fix.** A coordinator that stops in order sends each separate storage node a `FarewellRequest`. A node draws that conclusion only if it has had one, and no write over 10 s later.
+- **Tests.** `test_storage_nodes_wait_for_a_lone_coordinator_that_has_crashed`, and `test_storage_nodes_wait_for_no_coordinator_that_has_stopped` for the other side.
+- **Cost.** A request, which nodes of 0.2.0 refuse. A silent node delays a coordinator's stop by its timeout of 0.5 s. A node that has had no farewell stays until 20 s after the coordinators have gone.
+- **Left.** If a lone coordinator stops in order, starts, and crashes, all within about 10 s, nodes still leave at once. That can cost the work of those seconds.

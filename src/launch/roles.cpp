@@ -98,7 +98,11 @@ void run_store(const Config& config) {
                          .large_chunks = has_workers ? Caching::use : Caching::bypass});
   // A coordinator has done the waiting for its own machine's store. Of its ports, only that store's is open to all.
   const auto is_deserted = desertion_check(config, &Ports::store);
-  await_end([&] { return config.own_coordinator() || node.may_leave(protocol::kLeaversPatience) || is_deserted(); });
+  await_end([&] {
+    // One that has crashed refuses connections too, until it is restarted.
+    return config.own_coordinator() || node.may_leave(protocol::kLeaversPatience) ||
+           (node.has_heard_of_a_stop() && is_deserted());
+  });
 }
 
 api::ServerOptions api_options(const Config& config) {
@@ -180,6 +184,7 @@ void run_coordinator(const Config& config) {
   const std::jthread quota_watch(watch_etcd_quota, std::cref(config));
   const auto is_deserted = desertion_check(config, &Ports::etcd);
   await_end([&] { return config.is_temporary || coordinator.may_leave(is_deserted); });
+  bid_stores_farewell(config);
 }
 
 std::string worker_host(const Config& config) {

@@ -1,14 +1,18 @@
 #include "launch/store_probe.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/codec.h"
+#include "base/parallel.h"
 #include "store/node_set.h"
 #include "store/requests.h"
 
 namespace loomsplit::launch {
 namespace {
 
-Bytes ask(const Config& config, const store::NodeRef& node, const store::Request& request) {
-  store::NodeSet nodes({node}, config.member_credentials(), {.timeout = std::chrono::seconds(2)});
+Bytes ask(const Config& config, const store::NodeRef& node, const store::Request& request,
+          Duration timeout = std::chrono::seconds(2)) {
+  store::NodeSet nodes({node}, config.member_credentials(), {.timeout = timeout});
   return store::call(nodes, 0, store::encode_request(request), {});
 }
 
@@ -48,6 +52,16 @@ bool store_answers(const Config& config, const store::NodeRef& node) {
   } catch (const Error&) {
     return false;
   }
+}
+
+void bid_stores_farewell(const Config& config) {
+  parallel_for(config.storage.size(), config.storage.size(), [&](size_t index) {
+    try {
+      ask(config, config.storage[index], store::FarewellRequest{}, std::chrono::milliseconds(500));
+    } catch (const std::exception& error) {
+      spdlog::debug("can't tell a storage node of the stop: {}", error.what());
+    }
+  });
 }
 
 }  // namespace loomsplit::launch

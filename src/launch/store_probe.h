@@ -17,4 +17,7 @@ bool has_store(const Config& config);
 
 bool store_answers(const Config& config, const store::NodeRef& node);
 
+/// Tells the separate storage nodes that this coordinator is stopping. Those that miss it only wait longer.
+void bid_stores_farewell(const Config& config);
+
 }  // namespace loomsplit::launch

@@ -244,6 +244,11 @@ class StoreNode::Impl {
     return is_dismissed_ || std::min(served_at_.load(), needed_at_.load()) < now - patience;
   }
 
+  bool has_heard_of_a_stop() const {
+    constexpr Duration kLastWritesWithin = std::chrono::seconds(10);
+    return written_at_.load() < farewell_at_.load() + kLastWritesWithin;
+  }
+
  private:
   Bytes handle(ByteView message, bool from_coordinator) {
     const Request request = decode_request(message);
@@ -253,7 +258,7 @@ class StoreNode::Impl {
     const Call call{message, from_coordinator, admission_, is_leaving_};
     // Checkpoints can fill the link, and keep the scheduler's word out.
     if (std::holds_alternative<PutRequest>(request) || std::holds_alternative<PassOnRequest>(request))
-      needed_at_ = Clock::now();
+      needed_at_ = written_at_ = Clock::now();
     try {
       return std::visit([&](const auto& alternative) { return answer(alternative, call); }, request);
     } catch (const FileError& error) {
@@ -276,6 +281,11 @@ class StoreNode::Impl {
     needed_at_ = Clock::now();
     if (call.is_leaving && !request.is_needed) is_dismissed_ = true;
     return answer(PingRequest{}, call);
+  }
+
+  Bytes answer(const FarewellRequest&, const Call&) {
+    farewell_at_ = Clock::now();
+    return {};
   }
 
   /// A chunk vouches for itself, whatever the disk. Only its absence says nothing.
@@ -323,6 +333,7 @@ class StoreNode::Impl {
   std::atomic<std::shared_ptr<OpenStore>> store_;
   std::atomic<bool> is_leaving_ = false, is_dismissed_ = false;
   std::atomic<Instant> served_at_ = Instant::min(), needed_at_ = Instant::min();
+  std::atomic<Instant> written_at_ = Clock::now(), farewell_at_ = Instant::min();
   Admission admission_;
   net::RpcServer server_;
 };
@@ -334,5 +345,7 @@ StoreNode::~StoreNode() = default;
 const net::Address& StoreNode::address() const { return impl_->address(); }
 
 bool StoreNode::may_leave(Duration patience) { return impl_->may_leave(patience); }
+
+bool StoreNode::has_heard_of_a_stop() const { return impl_->has_heard_of_a_stop(); }
 
 }  // namespace loomsplit::store

@@ -44,6 +44,8 @@ class StoreNode {
   /// For one that has been told to stop: ask again until it is true. It serves on until the scheduler lets it go, or
   /// has shown no need of it for `patience`.
   bool may_leave(Duration patience);
+  /// Whether a coordinator has stopped in order, and the cluster hasn't worked on without it.
+  bool has_heard_of_a_stop() const;
 
  private:
   class Impl;

@@ -187,11 +187,16 @@ struct LeaveRequest {
   void serialize(auto& archive) { archive(is_needed); }
 };
 
+/// From a coordinator that stops in order, once the quick checkpoints are stored. The reply is empty.
+struct FarewellRequest {
+  void serialize(auto&) {}
+};
+
 /// New kinds go last, so that nodes of two releases can serve together.
 using Request = std::variant<PutRequest, ReadRequest, KeepRequest, BeginSweepRequest, ListRequest, RemoveRequest,
                              DirectoryRequest, RepairedRequest, WasRepairedRequest, HoldRequest, WantRepairRequest,
                              PingRequest, ScrubRequest, ReleaseRequest, GatherRequest, PassOnRequest, HurryRequest,
-                             StandingRequest, LabelRequest, AdmitRequest, LeaveRequest>;
+                             StandingRequest, LabelRequest, AdmitRequest, LeaveRequest, FarewellRequest>;
 
 /// Workers may add chunks, and read or keep those whose seals they have. All else is for coordinators.
 inline bool is_for_any_member(const Request& request) {

@@ -73,6 +73,28 @@ def a_cancelled_run_is_read_and_deleted(cluster, disk):
     assert not cluster.runs()
 
 
+def a_run_waits_for_the_memory_of_a_checkpoint(cluster, disk):
+    def submit(size, **options):
+        def program(seed):
+            return ls.sum(ls.fori_loop(0, 2**60, lambda _, x: 3.9 * x * (1 - x), ls.arange(size) * 1e-8 + seed))
+
+        return cluster.submit(ls.trace(program, seed=0.1), {"seed": 0.1}, workers=2, **options)
+
+    with open(f"{disk}/filler", "wb") as filler:  # What is left is less than a checkpoint.
+        os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(disk).free - 40 * MIB)
+    first = submit(8_000_000, checkpoint_every=1)
+    had = eventually(lambda: first.status()["checkpoints"])[-1]["iteration"]
+    second = submit(24_000_000, checkpoint_every=0)
+    first.cancel()
+    eventually(lambda: "until the store takes them" in str(second.status().get("queue")))
+    assert second.status()["attempts"] == 0
+    os.remove(f"{disk}/filler")
+    eventually(lambda: second.status()["attempts"], seconds=120)
+    second.cancel()
+    first.resume()
+    assert eventually(lambda: first.status()["resumed_from"])[0]["iteration"] >= had
+
+
 def health_says_so_and_it_starts_again(cluster, disk):
     upload, graph = cluster.upload(noise(20)), ls.trace(lambda x: -x, x=0.0)
     earlier = cluster.submit(graph, {"x": 2.0}, key="earlier").wait(60)["id"]
@@ -90,7 +112,12 @@ def health_says_so_and_it_starts_again(cluster, disk):
         eventually(lambda: http("GET", f"{again.url}/v1/health").ok)
 
 
-SCENES = [one_user_fills_it_and_frees_it, a_cancelled_run_is_read_and_deleted, health_says_so_and_it_starts_again]
+SCENES = [
+    one_user_fills_it_and_frees_it,
+    a_cancelled_run_is_read_and_deleted,
+    a_run_waits_for_the_memory_of_a_checkpoint,
+    health_says_so_and_it_starts_again,
+]
 
 
 @pytest.mark.parametrize("scene", SCENES)

@@ -99,6 +99,21 @@ def test_workers_wait_for_a_lone_coordinator_that_has_crashed(tmp_path):
         await_ends(*workers)
 
 
+def test_storage_nodes_wait_for_a_lone_coordinator_that_has_crashed(tmp_path):
+    with keeps_its_checkpoint(tmp_path, storage=2) as (coordinator, *others):
+        coordinator.kill()
+        tell_to_stop(*others)
+        coordinator.start()
+        await_ends(*others)
+
+
+def test_storage_nodes_wait_for_no_coordinator_that_has_stopped(tmp_path):
+    with keeps_its_checkpoint(tmp_path, storage=2) as (coordinator, *others):
+        coordinator.stop()
+        tell_to_stop(*others)
+        await_ends(*others, seconds=PROMPT_SECONDS)
+
+
 def test_workers_wait_for_no_coordinator_that_has_stopped(tmp_path):
     with keeps_its_checkpoint(tmp_path) as (coordinator, *workers):
         coordinator.stop()

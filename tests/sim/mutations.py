@@ -204,7 +204,7 @@ MUTANTS = [
         "replaced_.push_back(old.claim);": "context_.host.release(old.claim);"}, cluster=True),
     Mutant("release_nothing", TRANSFERS, {"replaced_.push_back(old.claim);": "{}"}, cluster=True),
     Mutant("keep_copies_of_ended_runs", SCHEDULER + "scheduler.cpp", {
-        "live == runs_.end() || ": "live != runs_.end() && "}, cluster=True),
+        "return record == nullptr || !record->may_execute() || ": "return record == nullptr && "}, cluster=True),
     Mutant("cancel_takes_no_checkpoint", LEADER, {"marking_.wanted || ": ""}, cluster=True),
     Mutant("ignore_complaints", SCHEDULER + "attempt.cpp", {"now >= verdict_at_": "false"}, cluster=True),
     Mutant("log_again_after_restart", SCHEDULER + "log_order.cpp", {

@@ -453,7 +453,12 @@ Admission::Try Admission::try_to_start(Run& run, Placement& placement, bool only
     workers = placement.choose(demand, slot_class = SlotClass::express);
   if (workers.empty()) {
     const Shortage shortage = placement.shortage(demand, run.restarting() ? SlotClass::restart : SlotClass::normal);
-    return wait(in_words(shortage, demand), {Outcome::waits_for_room, demand});
+    const auto awaits_store = [](const auto& entry) { return entry.second.has_copies_that_await_store(); };
+    std::string reason = in_words(shortage, demand);
+    if ((shortage == Shortage::memory || shortage == Shortage::both) &&
+        std::ranges::any_of(context_.pool.all(), awaits_store))
+      reason += ", and checkpoints keep some until the store takes them";
+    return wait(std::move(reason), {Outcome::waits_for_room, demand});
   }
   if (slot_class == SlotClass::normal && !set_aside_.empty() && run.may_stay_put_beyond(kLongestTurn)) {
     Placement after_them = placement;

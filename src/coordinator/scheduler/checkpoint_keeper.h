@@ -84,6 +84,9 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   /// Stores the quick checkpoints that aren't durable, with three tries each, and more during an outage of the whole
   /// store. Returns whether any is still on its way.
   bool evacuate();
+  /// Once that is over: the copies that it didn't store keep their room, and are tried again, until the store has taken
+  /// a checkpoint. Returns whether any of them was spare.
+  bool hold_room();
   /// `done` waits until the run's record is durable too. Only then can what it no longer names be released.
   void save(std::function<void(bool)> done);
   void abandon_transfers();
@@ -143,6 +146,11 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
     bool has_work = false;
   };
 
+  struct Hold {
+    Instant next_try;
+    uint32_t tries = 0;
+  };
+
   RunDetail& detail() const { return detail_->get(); }
   double executed() const { return context_.registry.at(run_).seconds.execute; }
   bool is_unreachable(const QuickCheckpoint& quick) const;
@@ -162,8 +170,10 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   void end_round(bool all_count);
   void store_if_weakened();
   void look_for_outage();
-  /// Settles which of the run's copies other runs must leave room for.
-  void review_room();
+  std::vector<QuickCheckpoint> irreplaceable() const;
+  void tend_hold();
+  /// Settles which of the run's copies other runs must leave room for. Returns whether any of those was spare.
+  bool review_room();
   void drop_unwanted();
 
   /// Returns false if the checkpoint lacks a holder, or partners.
@@ -188,6 +198,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   std::optional<Current> attempt_;
   std::map<store::Claim, Transfer> transfers_;
   std::optional<Securing> securing_;
+  std::optional<Hold> hold_;
   std::vector<store::Claim> replaced_;  ///< Of checkpoints that the run's durable record may still name.
   uint64_t transfers_begun_ = 0;
   std::set<runtime::CheckpointName> unreachable_;

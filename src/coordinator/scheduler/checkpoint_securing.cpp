@@ -15,8 +15,8 @@ constexpr Duration kTriesForAFailedRun = std::chrono::seconds(10);
 /// A restart loads first, and its next checkpoint may come sooner.
 constexpr Duration kWeakenedFor = std::chrono::seconds(3);
 constexpr Duration kStoreWeakenedEvery = std::chrono::seconds(10);
-/// After this, other runs may take the memory of copies that are being preserved, between the tries.
-constexpr Duration kRoomKeptFor = std::chrono::minutes(2);
+/// After this, a run that needs the memory gives up its booking, and a process that is stopping leaves.
+constexpr Duration kOutageAwaitedFor = std::chrono::minutes(2);
 
 }  // namespace
 
@@ -108,21 +108,59 @@ void CheckpointKeeper::look_for_outage() {
     context_.admission_due = true;
     if (saved) return outage_since_.reset();
     if (!outage_since_) outage_since_ = context_.now();
-    if (context_.now() - *outage_since_ > kRoomKeptFor) return;
+    if (context_.now() - *outage_since_ > kOutageAwaitedFor) return;
     next_evacuation_ += kFirstPause;
     evacuations_.clear();
   });
 }
 
-void CheckpointKeeper::review_room() {
-  const bool keeps_all = is_preserving() && securing_->has_work && context_.now() - securing_->began < kRoomKeptFor;
+/// The quick checkpoints that a restart could use, and that the store lacks.
+std::vector<QuickCheckpoint> CheckpointKeeper::irreplaceable() const {
+  std::vector<QuickCheckpoint> found;
+  if (!context_.registry.at(run_).may_execute()) return found;
+  std::ranges::copy_if(detail().quick_checkpoints, std::back_inserter(found), [&](const QuickCheckpoint& quick) {
+    const bool is_settled = quick.counts || !attempt_ || quick.attempt != attempt_->number;
+    return is_settled && !covers(detail().checkpoints, quick.name) &&
+           (find_holders(context_, run_, quick) || context_.pool.is_unsettled(context_.now()));
+  });
+  return found;
+}
+
+bool CheckpointKeeper::hold_room() {
+  if (irreplaceable().empty()) return false;
+  if (!hold_) hold_ = Hold{};
+  return review_room();
+}
+
+void CheckpointKeeper::tend_hold() {
+  const std::vector<QuickCheckpoint> due = irreplaceable();
+  if (due.empty()) hold_.reset();
+  review_room();
+  if (!hold_ || securing_ || context_.now() < hold_->next_try) return;
+  hold_->next_try = context_.now() + kFirstPause * (1 << std::min(hold_->tries++, kMostDoublings));
+  for (const QuickCheckpoint& quick : due) {
+    if (!is_in_transfer(copy_id(run_, quick, 0))) start(quick, Level::durable);
+  }
+}
+
+bool CheckpointKeeper::review_room() {
+  const bool keeps_all = is_preserving() && securing_->has_work;
+  std::set<protocol::CopyId> held;  // Without their ranks.
+  if (hold_) {
+    for (const QuickCheckpoint& quick : irreplaceable()) held.insert(copy_id(run_, quick, 0));
+  }
+  bool takes_more = false;
   for (auto& [name, worker] : context_.pool.all()) {
     for (auto& [id, copy] : worker.copies) {
       if (id.attempt.run != run_) continue;
-      const bool keeps = keeps_all || (copy.spreading && is_in_transfer(id));
-      if (std::exchange(copy.spreading, keeps) && !keeps && !copy.planned) context_.admission_due = true;
+      const bool was_spare = copy.spare();
+      copy.awaits_store = keeps_all || held.contains({id.attempt, id.name, 0});
+      copy.spreading = copy.spreading && is_in_transfer(id);
+      takes_more |= was_spare && !copy.spare();
+      context_.admission_due |= !was_spare && copy.spare();
     }
   }
+  return takes_more;
 }
 
 }  // namespace loomsplit::coordinator

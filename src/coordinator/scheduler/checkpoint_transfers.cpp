@@ -100,6 +100,7 @@ void CheckpointKeeper::tick() {
     fail(lost->first);
   if (is_preserving() && securing_->next_round != Instant() && context_.now() >= securing_->next_round) carry_on();
   if (!securing_) store_if_weakened();
+  if (hold_) tend_hold();
 }
 
 CheckpointKeeper::Transfer CheckpointKeeper::take_out(store::Claim claim) {
@@ -146,6 +147,7 @@ void CheckpointKeeper::call_off(const std::function<bool(const Transfer&)>& goes
 
 void CheckpointKeeper::abandon_transfers() {
   securing_.reset();
+  hold_.reset();
   std::vector<store::Claim> under_way;
   for (const auto& [claim, transfer] : transfers_) {
     if (!transfer.awaited.empty()) under_way.push_back(claim);
@@ -182,6 +184,7 @@ void CheckpointKeeper::record(store::Claim claim) {
   if (transfer.level == Level::durable) {
     failed_writes_.clear();
     outage_since_.reset();
+    hold_.reset();
     std::vector<protocol::SavedPieces> parts;
     for (auto& [rank, blob] : std::exchange(transfer.blobs, {}))
       parts.push_back({std::move(blob), checkpoint.pieces->at(rank)});

@@ -125,6 +125,8 @@ struct Context {
   bool store_lacks_nodes = false;
   /// See `Run::evacuate`.
   std::function<bool(RunId)> evacuate;
+  /// See `CheckpointKeeper::hold_room`.
+  std::function<bool(RunId)> hold_room;
   /// Something has happened that may let a waiting run start.
   bool admission_due = true;
   /// Runs whose watchers may now have their answer, or which may have come to rest.

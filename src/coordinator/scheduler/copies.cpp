@@ -33,7 +33,10 @@ bool is_in_first_half(const Worker* worker, const std::vector<Worker*>& workers)
 bool has_room_twice(const Worker& worker, RunId run, const runtime::CheckpointName& name, uint64_t bytes) {
   uint64_t needed = worker.planned_bytes() + 2 * bytes;
   for (const auto& [id, copy] : worker.copies) {
-    if (copy.spare() && !(id.attempt.run == run && same_instance(id.name, name))) needed += copy.bytes;
+    if (copy.planned || copy.spreading) continue;
+    const bool is_the_old_one = id.attempt.run == run && same_instance(id.name, name);
+    if (copy.spare() && !is_the_old_one) needed += copy.bytes;
+    if (copy.awaits_store && is_the_old_one) needed -= copy.bytes;
   }
   return needed <= worker.hello.memory_bytes;
 }

@@ -111,6 +111,7 @@ class Run {
   bool lacks_holders() const { return checkpoints_->lacks_holders(); }
   /// Its copies are about to make room for a run. Returns whether that should wait while they are stored or read.
   bool evacuate();
+  bool hold_room() { return detail_ && checkpoints_->hold_room(); }
   /// It has its workers, and uses none of their memory yet.
   bool is_about_to_start() const { return in<phase::Compiling>() != nullptr; }
   /// If it has its plan, and the copies that are in its way may go.

@@ -22,14 +22,20 @@ void Run::start_if_clear() {
   const auto* compiling = in<phase::Compiling>();
   if (compiling == nullptr || !compiling->plan) return;
   std::set<RunId> in_the_way;
-  if (checkpoints_->has_unreachable()) in_the_way.insert(id_);
-  bool waits = false;
+  bool is_short = false, lacks_room = false;
   for (const Worker* worker : compiling->booking.workers()) {
     in_the_way.merge(runs_without_room(*worker, id_));
-    waits |= worker->planned_bytes() > worker->hello.memory_bytes;
+    if (worker->planned_bytes() <= worker->hello.memory_bytes) continue;
+    is_short = true;
+    lacks_room |= worker->has_copies_that_await_store();
   }
-  for (const RunId run : in_the_way) waits |= context_.evacuate(run);
-  if (!waits) begin_attempt();
+  // That may take hours, so others get its place meanwhile.
+  if (lacks_room) return wait_again();
+  bool is_storing = !in_the_way.contains(id_) && checkpoints_->has_unreachable() && evacuate();
+  for (const RunId run : in_the_way) is_storing |= context_.evacuate(run);
+  if (is_storing) return;
+  if (std::ranges::any_of(in_the_way, context_.hold_room)) return start_if_clear();
+  if (!is_short) begin_attempt();
 }
 
 bool Run::awaits_holders() const {
@@ -88,12 +94,14 @@ void Run::fetch_ended_detail() {
   if (record().detail.is_inline()) return give_up();  // It has never been saved, so it lists no checkpoint.
   if (context_.now() < in<phase::Ended>()->next_fetch) return;
   in<phase::Ended>()->next_fetch = Instant::max();
-  context_.host.load_detail(record().detail, in_this_phase([this, give_up](const Result<RunDetail>& result) {
-                              const auto* problem = std::get_if<Problem>(&result);
-                              if (problem == nullptr) return keep_detail(std::get<RunDetail>(result));
-                              in<phase::Ended>()->next_fetch = context_.now() + kRetryFetchAfter;
-                              if (problem->kind != ErrorKind::unavailable) give_up();
-                            }));
+  const auto keep = in_this_phase([this, give_up](const Result<RunDetail>& result) {
+    const auto* problem = std::get_if<Problem>(&result);
+    if (problem == nullptr) return keep_detail(std::get<RunDetail>(result));
+    in<phase::Ended>()->next_fetch = context_.now() + kRetryFetchAfter;
+    if (problem->kind != ErrorKind::unavailable) give_up();
+  });
+  // If it was set apart, and kills this scheduler too, the next must find that it has ended.
+  context_.registry.when_durable(in_this_phase([this, keep] { context_.host.load_detail(record().detail, keep); }));
 }
 
 }  // namespace loomsplit::coordinator

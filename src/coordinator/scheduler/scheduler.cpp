@@ -49,9 +49,10 @@ Scheduler::Scheduler(Host& host, const Policy& policy, uint64_t epoch, Snapshot 
       admission_(context_, [this](RunId id) -> Run& { return run(id); }) {
   context_.pool.set_drained(context_.registry.cluster().drained);
   context_.evacuate = [this](RunId id) { return runs_.contains(id) && run(id).evacuate(); };
+  context_.hold_room = [this](RunId id) { return runs_.contains(id) && run(id).hold_room(); };
   recall_faults(context_);
   for (const auto& [id, record] : context_.registry.runs()) {
-    if (fatal_runs_.contains(id) && !has_ended(record.state)) {
+    if (!has_ended(record.state) && fatal_runs_.erase(id) > 0) {
       run(id).end(
           RunState::failed,
           "several schedulers died while they worked on this run, so it was set apart: that is a bug in Loomsplit",
@@ -245,11 +246,13 @@ bool Scheduler::may_hear_of_other_runs() const {
 
 void Scheduler::tend_copies(Worker& worker) {
   drop_copies(context_, worker, [this](const protocol::CopyId& id, const HeldCopy& copy) {
-    const auto live = runs_.find(id.attempt.run);
-    return live == runs_.end() || !live->second->wants(id, copy);
+    if (const auto live = runs_.find(id.attempt.run); live != runs_.end()) return !live->second->wants(id, copy);
+    const RunRecord* record = context_.registry.find(id.attempt.run);
+    return record == nullptr || !record->may_execute() || !fatal_runs_.contains(record->id);
   });
   if (worker.drained) {
-    for (auto& [id, copy] : worker.copies) copy.is_stored = !run(id.attempt.run).depends_on(id);
+    for (auto& [id, copy] : worker.copies)
+      copy.is_stored = !runs_.contains(id.attempt.run) || !run(id.attempt.run).depends_on(id);
   }
   const auto is_about_to_start = [&](const auto& assignment) { return run(assignment.first).is_about_to_start(); };
   // An attempt that is leaving counts in full, and its last copy on top, though that is in its plan.

@@ -108,7 +108,8 @@ class Scheduler {
 
   const uint64_t term_;  ///< Tells this scheduler from every other.
   Leases leases_;
-  const std::set<RunId> fatal_runs_;
+  /// Those that had ended already, so that storing their checkpoints is what kills. Their copies are left alone.
+  std::set<RunId> fatal_runs_;
   Context context_;
   const uint64_t epoch_;
   const Instant began_ = context_.now();

@@ -73,7 +73,7 @@ uint64_t Worker::planned_bytes() const {
   uint64_t total = 0;
   for (const auto& [run, assignment] : assignments) total += assignment.bytes;
   for (const auto& [attempt, rest] : leaving) total += rest.bytes;
-  for (const auto& [id, copy] : copies) total += copy.spreading && !copy.planned ? copy.bytes : 0;
+  for (const auto& [id, copy] : copies) total += !copy.spare() && !copy.planned ? copy.bytes : 0;
   return total;
 }
 
@@ -81,6 +81,10 @@ uint64_t Worker::spare_bytes() const {
   uint64_t total = 0;
   for (const auto& [id, copy] : copies) total += copy.spare() ? copy.bytes : 0;
   return total;
+}
+
+bool Worker::has_copies_that_await_store() const {
+  return std::ranges::any_of(copies, [](const auto& entry) { return entry.second.awaits_store; });
 }
 
 uint64_t Worker::room_for(RunId run) const {

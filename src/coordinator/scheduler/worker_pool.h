@@ -35,17 +35,18 @@ struct Leaving {
   bool returning = false;  ///< Its run restarts, and does best on the workers that have its inputs.
 };
 
-/// A copy of a checkpoint's pieces in a worker's memory. One that is neither planned nor being spread is spare: it goes
-/// if a run needs the room.
+/// A copy of a checkpoint's pieces in a worker's memory. One that is not planned, being spread or awaiting the store
+/// is spare: it goes if a run needs the room.
 struct HeldCopy {
   uint64_t bytes = 0;
   bool whole = false;
   bool own = false;      ///< The worker is known to have taken it, and so to be no partner.
   bool planned = false;  ///< Its attempt's plan allows for it, until its checkpoint is settled.
   bool spreading = false;
-  bool is_stored = false;  ///< Its run could do without it. This is worked out only on a drained worker.
+  bool is_stored = false;     ///< Its run could do without it. This is worked out only on a drained worker.
+  bool awaits_store = false;  ///< It keeps its room until the store has taken a checkpoint of its run.
 
-  bool spare() const { return !planned && !spreading; }
+  bool spare() const { return !planned && !spreading && !awaits_store; }
 };
 
 struct Probing {
@@ -99,6 +100,7 @@ struct Worker {
   /// All but the spare copies.
   uint64_t planned_bytes() const;
   uint64_t spare_bytes() const;
+  bool has_copies_that_await_store() const;
   uint64_t free_bytes() const { return hello.memory_bytes - std::min(hello.memory_bytes, planned_bytes()); }
   /// What is free once that run has left.
   uint64_t room_for(RunId run) const;

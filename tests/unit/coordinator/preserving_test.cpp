@@ -333,8 +333,127 @@ TEST_F(Preserving, WorkIsAtRiskOnceItsCopiesHaveMadeRoom) {
   world_.pass(9s);
   world_.checkpoint(run_, outer(2));
   EXPECT_LT(world_.view(run_).work_at_risk->any, 1);
-  ASSERT_TRUE(world_.executing(world_.submit({.devices = 4, .bytes = 4 * kWorkerMemory})));
+  // Only a worker that is over its bound gives up copies that the store has refused.
+  for (size_t worker = 0; worker < 4; ++worker) {
+    for (const protocol::CopyId& id : std::set(world_.workers[worker].copies))
+      world_.say(worker, protocol::CopyHeld{id, kWorkerMemory + 1});
+  }
+  world_.pass(5 * kTick);
+  for (const FakeWorker& worker : world_.workers) EXPECT_THAT(worker.copies, IsEmpty());
   EXPECT_GT(world_.view(run_).work_at_risk->any, 9);
+}
+
+/// The store takes no checkpoints, and another run needs all the memory. The first may have been cancelled.
+class AwaitingTheStore : public Preserving, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    world_.store_full = true;
+    if (GetParam()) cancel();
+    large_ = world_.submit({.devices = 4, .bytes = 4 * kWorkerMemory});
+    world_.pass(5min);
+    expect_waiting();
+  }
+
+  void expect_waiting() {
+    ASSERT_FALSE(world_.executing(large_));
+    EXPECT_THAT(world_.view(large_).waiting.value().reason, HasSubstr("until the store takes them"));
+    for (const FakeWorker& worker : world_.workers) EXPECT_THAT(worker.copies, SizeIs(2));
+    for (const WorkerView& worker : world_.ask(call::Workers{})) EXPECT_LT(worker.planned_bytes, kWorkerMemory);
+  }
+
+  void expect_start_with_room(int64_t iteration) {
+    world_.store_down = world_.store_full = false;
+    world_.pass(35s);
+    EXPECT_EQ(durable(), iteration);
+    EXPECT_TRUE(world_.executing(large_));
+  }
+
+  RunId large_ = 0;
+};
+
+TEST_P(AwaitingTheStore, EndsOnceItHasRoom) { expect_start_with_room(1); }
+
+TEST_P(AwaitingTheStore, OutlastsALongOutage) {
+  world_.store_down = true;
+  world_.pass(5min);
+  expect_waiting();
+  expect_start_with_room(1);
+}
+
+TEST_P(AwaitingTheStore, OutlastsTheScheduler) {
+  replace_scheduler();
+  rejoin();
+  world_.pass(5min);
+  expect_waiting();
+  expect_start_with_room(1);
+}
+
+TEST_P(AwaitingTheStore, EndsWhenTheRunIsDeleted) {
+  cancel();
+  world_.start_call({{"ann"}, call::Erase{run_}});
+  world_.ask(call::Erase{run_});
+  world_.pass(1s);
+  EXPECT_TRUE(world_.executing(large_));
+}
+
+TEST_P(AwaitingTheStore, EndsWhenTheCheckpointIsLost) {
+  world_.crash(1);
+  world_.crash(2);
+  world_.crash(3);
+  for (size_t worker = 1; worker < 4; ++worker) world_.join(worker);
+  world_.pass(35s);
+  EXPECT_TRUE(world_.executing(large_));
+}
+
+TEST_P(AwaitingTheStore, HoldsUpNeitherARunThatFitsNorACancel) {
+  const RunId small = world_.submit({.devices = 4, .user = "bob"});
+  EXPECT_TRUE(world_.executing(small));
+  EXPECT_EQ(world_.ask(call::Cancel{large_}).record.state, RunState::cancelled);
+  world_.pass(kTick);
+  EXPECT_TRUE(world_.view(large_).at_rest);
+}
+
+TEST_P(AwaitingTheStore, LetsTheRunGoOnAndTakeQuickCheckpoints) {
+  world_.ask(call::Resume{run_});
+  world_.pass(1min);
+  world_.checkpoint(run_, outer(2));
+  world_.pass(1min);
+  expect_waiting();
+  expect_start_with_room(2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Preserving, AwaitingTheStore, testing::Bool());
+
+TEST_F(Preserving, ARunThatIsSetApartHasItsCheckpointStored) {
+  world_.fatal_runs = {run_};
+  replace_scheduler();
+  for (size_t worker = 0; worker < 4; ++worker) world_.join(worker);
+  EXPECT_THAT(world_.record(run_).error, HasSubstr("set apart"));
+  expect_rest_at(1);
+}
+
+TEST_F(Preserving, ARunThatIsSetApartIsLeftAloneUntilThatIsOnRecord) {
+  world_.fatal_runs = {run_};
+  world_.hold_commits = true;
+  replace_scheduler();
+  for (size_t worker = 0; worker < 4; ++worker) world_.join(worker);
+  world_.pass(1s);
+  EXPECT_THAT(world_.claims, IsEmpty());
+  world_.hold_commits = false;
+  expect_rest_at(1);
+}
+
+TEST_F(Preserving, AnEndedRunThatKillsSchedulersKeepsItsCopiesUntouched) {
+  set_spreading(false);
+  cancel();
+  world_.fatal_runs = {run_};
+  replace_scheduler();
+  rejoin();
+  world_.pass(1min);
+  EXPECT_THAT(world_.claims, IsEmpty());
+  world_.ask(call::Resume{run_});
+  world_.pass(1s);
+  EXPECT_EQ(world_.order(run_).resumes.at(0).name, outer(1));
 }
 
 TEST_F(Preserving, CopiesThatARestartIsReadingMakeRoomOnlyOnceItHasThem) {
@@ -431,6 +550,22 @@ TEST_P(StoppingInAnElection, ACoordinatorStaysUntilTheCheckpointIsStored) {
 INSTANTIATE_TEST_SUITE_P(Preserving, StoppingInAnElection,
                          testing::Values(Plight::cancelled, Plight::cancelled_at_a_checkpoint, Plight::timed_out,
                                          Plight::resumed, Plight::set_aside, Plight::between_attempts));
+
+TEST(CrowdedWorkers, KeepAQuickCheckpointFromItsOwnRestartWhileTheStoreIsFull) {
+  World world(2, {}, /*per_machine=*/1);
+  world.copy_bytes = 50 << 20;
+  const RunId run = world.submit({.bytes = 950 << 20});
+  world.checkpoint(run, outer(1));
+  ASSERT_THAT(world.durable_detail(run).checkpoints, IsEmpty());
+  world.store_full = true;
+  world.crash(1);
+  world.pass(5min);
+  EXPECT_FALSE(world.executing(run));
+  world.store_full = false;
+  world.pass(35s);
+  ASSERT_THAT(world.order(run).resumes, SizeIs(1));
+  EXPECT_EQ(world.order(run).resumes[0].name, outer(1));
+}
 
 TEST(CrowdedWorkers, KeepAQuickCheckpointThroughACrashInTheNext) {
   World world(2, {}, /*per_machine=*/1);

@@ -26,14 +26,19 @@ An independent tester (a model) found with `global_settings_lose_their_class` th
 Only the items of a tuple, list or mapping counted, and only the leaves of a library's pytree. Now the class and attributes of a user's container count, as do a pytree's classes and static data, a `defaultdict`'s factory, and whether an array is a matrix (`test_the_class_and_structure_of_a_setting_count`).
 So a change from `csr_matrix` to `csr_array` is refused, even if the function only uses `@`.
 
+## Constructors of other values' classes, and two more objects
+
+- `type(layers[0])()` beside an instance missed the constructor's globals. If reached code has such a call, a profile function now notes which constructors it runs while it is traced (`test_the_globals_of_a_constructor_count_if_it_is_reached_through_an_instance`). That slows the tracing of those imports.
+- A `decimal.Context` counts by its precision, rounding and range, and a `ShapeDtypeStruct` by its shape and dtype (`test_a_setting_counts_wherever_it_is_kept`).
+
 ## Still open
 
 Each has a test in `test_jax_and_tensorflow_known_issues.py`, expected to fail.
 
 | Gap | Why |
 | --- | --- |
-| What an unloaded module would read: data files, variables, and values changed in memory | Only running the module tells, and a graph must cause no import. Hashing the variables that the file names was tried. It refused four unchanged models in a second process, since their module sets a default with `environ.setdefault` |
+| What an unloaded module would read: data files, variables, and values changed in memory | Only running the module tells, and a graph must cause no import. Hashing the variables that the file names was tried. It refused four unchanged models in a second process, since their module sets a default with `environ.setdefault`. Comparing members with the file's literals was considered and not built: it would refuse a module whose setting another file assigns when that is loaded |
 | A library's mutable object with private state | Nothing says which of its state is a setting. Counting all that `pickle` saves refuses a progress bar or a cache |
-| A computed variable's name in a function that `jit` has cached | The function isn't run. JAX itself gives the old value in that process |
-| A class that is reached as `type(layers[0])` | Counting every class for such a call would refuse a second instance whose constructor has drawn from a global key |
+| A computed variable's name in a function that `jit` has cached | The function isn't run. JAX itself gives the old value in that process. Clearing JAX's caches was tried: a function that draws its constants then gets others than JAX has been using |
+| A class that is first put in a variable, as by `kind = type(layers[0])`, or whose call isn't seen, under a profiler or a cached `jit` | Watching every function that names `type` would slow many imports. Counting every class for such a call would refuse a second instance whose constructor has drawn from a global key |
 | A class that is passed on, or kept in a dict or closure, and never called, is refused | The code doesn't show who calls it. Watching calls would miss those that `jit` has cached, and so give old values |

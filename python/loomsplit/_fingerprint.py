@@ -175,7 +175,11 @@ def _data_in(value: Any) -> Any:
 
 
 def _hidden_data(value: Any) -> Any:
-    """Of SciPy's trees, factorisations and rotations, which keep no public array among their attributes."""
+    """Of SciPy's trees, factorisations and rotations, and other objects with no public array among their attributes."""
+    if isinstance(value, getattr(sys.modules.get("decimal"), "Context", ())):  # Its flags change with each use.
+        return value.prec, value.rounding, value.Emin, value.Emax, value.clamp
+    if isinstance(value, getattr(sys.modules.get("jax"), "ShapeDtypeStruct", ())):
+        return value.shape, str(value.dtype)
     package = getattr(type(value), "__module__", "")
     if package.startswith("scipy.spatial.transform."):
         return tuple((name, x) for name, x in sorted(getattr(value, "__dict__", {}).items()) if _is_array(x))

@@ -3,6 +3,7 @@
 import argparse
 import collections
 import datetime
+import decimal
 import enum
 import fractions
 import functools
@@ -247,6 +248,8 @@ def holding(value, holder):
     (lambda x: float(GAIN.mean()) * x, lambda k: scipy.stats.rv_histogram(([1, k], [0, 1, 2]))()),
     (lambda x: float(GAIN.mean()) * x, lambda k: scipy.stats.rv_histogram(([1, k], [0, 1, 2]))),
     (lambda x: GAIN[0] * x, lambda k: jax.new_ref(jnp.full(3, k))),
+    (lambda x: float(GAIN.divide(1, 7)) * x, lambda k: decimal.Context(int(k))),
+    (lambda x: len(GAIN) * x, lambda k: jax.ShapeDtypeStruct((int(k),), "float32")),
     (lambda x: float(GAIN.magnitude()) * x, lambda k: scipy.spatial.transform.Rotation.from_rotvec([k, 0, 0])),
     (lambda x: GAIN.query([0, 0])[0] * x, lambda k: scipy.spatial.KDTree([[k, 0]])),
     (lambda x: float(GAIN.solve(X)[0]) * x, lambda k: scipy.sparse.linalg.splu(k * scipy.sparse.eye(3, format="csc"))),

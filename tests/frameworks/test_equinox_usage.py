@@ -611,3 +611,28 @@ def test_the_class_and_structure_of_a_setting_count(read, make, monkeypatch):
     assert_runs(graph, model)
     monkeypatch.setitem(globals(), "STATS", make(3))
     assert_refused(graph, model)
+
+
+class Damper(eqx.Module):
+    nu: jax.Array
+
+    def __init__(self):
+        self.nu = jnp.float32(NU)
+
+
+class Dampers(eqx.Module):
+    layers: list
+
+    def __init__(self):
+        self.layers = [Damper(), jnp.float32(EPOCH)]
+
+
+@pytest.mark.parametrize("fn", [
+    lambda model: type(model.layers[0])().nu * X, lambda model: model.layers[0].__class__().nu * X,
+])
+def test_the_globals_of_a_constructor_count_if_it_is_reached_through_an_instance(fn, monkeypatch):
+    graph = imported(fn, Dampers())
+    monkeypatch.setitem(globals(), "EPOCH", 1)
+    assert_runs(graph, model := Dampers(), fn)
+    monkeypatch.setitem(globals(), "NU", 3.0)
+    assert_refused(graph, model)

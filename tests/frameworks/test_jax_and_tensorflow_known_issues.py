@@ -1,8 +1,8 @@
 """The README's known issues with imports. Each case asserts the framework's values, and is expected to fail."""
 
 import contextlib
-import decimal
 import os
+import string
 import sys
 
 import equinox as eqx
@@ -19,7 +19,7 @@ import loomsplit as ls
 
 pytestmark = pytest.mark.xfail(reason="a known issue", strict=False)
 INF, NAN = np.inf, np.nan
-DIGITS, GAIN = decimal.Context(1), 2.0
+DIGITS, GAIN = string.Template("0.$x"), 2.0
 
 SPECIAL_VALUES = {
     "cholesky": (from_jax, jnp.linalg.cholesky, [[1, 0], [0, NAN]]),
@@ -44,9 +44,9 @@ def test_a_weak_example_beside_a_narrow_array_calls_the_function_twice():
 
 
 def test_a_changed_global_object_with_private_state_passes(monkeypatch):
-    inputs = {"model": eqx.nn.Lambda(lambda x: x * float(DIGITS.divide(1, 4))), "x": np.float32(1)}
+    inputs = {"model": eqx.nn.Lambda(lambda x: x * float(DIGITS.substitute(x=5))), "x": np.float32(1)}
     graph = ls.from_jax(lambda model, x: model(x), **inputs)
-    monkeypatch.setitem(globals(), "DIGITS", decimal.Context(2))
+    monkeypatch.setitem(globals(), "DIGITS", string.Template("0.2$x"))
     with contextlib.suppress(ls.RunFailed):
         assert ls.run_local(graph, inputs) == 0.25
 
@@ -100,7 +100,11 @@ class Amplifier:
 
 
 def test_a_class_in_a_variable_beside_an_instance_misses_its_constructors_globals(monkeypatch):
-    inputs = {"model": eqx.nn.Lambda(lambda x, like=[Amplifier()]: x * type(like[0])().gain), "x": np.float32(1)}
+    def amplify(x, like=[Amplifier()]):
+        kind = type(like[0])
+        return x * kind().gain
+
+    inputs = {"model": eqx.nn.Lambda(amplify), "x": np.float32(1)}
     graph = ls.from_jax(lambda model, x: model(x), **inputs)
     monkeypatch.setitem(globals(), "GAIN", 4.0)
     with contextlib.suppress(ls.RunFailed):

@@ -99,7 +99,7 @@ def import_function(fn: Callable[..., Any], arguments: Mapping[str, Any]) -> ls.
         def flat(*tracers: Any) -> list[Any]:
             by_name = {name: _as_given(tracer, arrays[name]) for name, tracer in zip(arrays, tracers)}
             by_name.update({name: _as_list(by_name[name]) for name in lists})
-            with watching_environment(survey.variables):
+            with watching_environment(survey.variables), survey.watching_constructors():
                 result = _plain(fn(**_map_leaves(lambda name, _: by_name[name], arguments)))
             usage = survey.usage()
             both = _either(marks, argument_marks(arguments, usage))

@@ -4,6 +4,7 @@ A method counts by the globals that it reads only if the graph may have called i
 """
 
 import abc
+import contextlib
 import itertools
 import os
 import sys
@@ -19,8 +20,8 @@ from .._fingerprint import (
     with_helpers,
 )
 from .._reads import (
-    Import, attributes_loaded, attributes_taken, caches_filled, classes_of_called, code_name, code_names, globals_read,
-    imports_in, members_named, names_called, names_used,
+    Import, attributes_loaded, attributes_taken, caches_filled, callers_of_classes, classes_of_called, code_name,
+    code_names, globals_read, imports_in, members_named, names_called, names_used,
 )
 from .._pytrees import statics_of
 from .._sources import imported_in_turn, source_of
@@ -98,6 +99,7 @@ class Survey:
         self._callees: set[str] = set()
         self._taken: set[str] = set()
         self._built: set[type] = set()  # Those that are called under another name.
+        self._builders: set[types.CodeType] = set()  # They call the class of some value.
         self._named: set[str] = set()  # The attributes that code may read.
         self._members: set[str] = set()  # Those, and all strings.
         self._classes: list[type] = []
@@ -131,6 +133,28 @@ class Survey:
         usage = usage._replace(counters=self._counters())
         usage = usage._replace(sources=self._sources(usage))
         return usage if self._classes or sizes or modules or usage.variables else None
+
+    @contextlib.contextmanager
+    def watching_constructors(self) -> Iterator[None]:
+        """Only a call shows which class `type(layers[0])` is. Watching is slow, and would displace a profiler."""
+        if not self._builders or sys.getprofile() is not None:
+            yield
+            return
+        sys.setprofile(self._note_constructor)
+        try:
+            yield
+        finally:
+            sys.setprofile(None)
+
+    def _note_constructor(self, frame: types.FrameType, event: str, _: Any) -> None:
+        if event != "call" or (code := frame.f_code).co_name not in CONSTRUCTORS or not code.co_argcount:
+            return
+        caller = frame.f_back
+        while caller and is_library(caller.f_globals.get("__name__") or ""):
+            caller = caller.f_back
+        if caller and caller.f_code in self._builders:
+            made = frame.f_locals.get(code.co_varnames[0])
+            self._built.update(getattr(made, "__mro__") if issubclass(type(made), type) else type(made).__mro__)
 
     def _counters(self) -> list[str]:
         """JAX calls constructors and other methods that no code names, so any method may be a reader."""
@@ -209,6 +233,7 @@ class Survey:
     def _read(self, function: types.FunctionType) -> None:
         code, scope = function.__code__, function.__globals__
         self._built.update(_classes_called(function))
+        self._builders.update(callers_of_classes(code))
         self._taken.update(attributes_taken(code) if code.co_name not in ("__eq__", "__hash__") else ())
         self._names.update(names_used(code, scope, is_library))
         self._callees.update(names_called(code, scope))

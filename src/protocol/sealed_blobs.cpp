@@ -43,10 +43,26 @@ ToScheduler unless_forged(ToScheduler report, const store::Sealing& sealing) {
   } else if (const auto* logged = std::get_if<Logged>(&report)) {
     const auto names_forgery = [&](const LoggedValue& value) { return value.is_stored && is_forged(blob_of(value)); };
     if (std::ranges::any_of(logged->values, names_forgery)) return failure_of(logged->attempt);
+  } else if (const auto* stored = std::get_if<ChunksStored>(&report)) {
+    if (is_forged(stored->chunks)) return failure_of(stored->attempt);
   } else if (const auto* spread = std::get_if<CopySpread>(&report)) {
     if (is_forged(spread->blob)) return CopySpread{spread->copy, spread->claim};
   }
   return report;
+}
+
+store::Blob chunks_named_by(const ToScheduler& report) {
+  store::Blob named;
+  const auto add = [&](const store::Blob& blob) { std::ranges::copy(blob.chunks, std::back_inserter(named.chunks)); };
+  if (const auto* finished = std::get_if<AttemptFinished>(&report)) {
+    std::ranges::for_each(finished->outputs, add);
+    add(finished->timeline);
+  } else if (const auto* logged = std::get_if<Logged>(&report)) {
+    for (const LoggedValue& value : logged->values) {
+      if (value.is_stored) add(blob_of(value));
+    }
+  }
+  return named;
 }
 
 LoggedValue stored_piece(NodeId node, Path path, store::Blob blob) {

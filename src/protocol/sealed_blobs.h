@@ -14,6 +14,9 @@ void seal_blobs(ToWorker& order, const store::Sealing& sealing);
 /// chunk as a result or a checkpoint, and so have it read.
 ToScheduler unless_forged(ToScheduler report, const store::Sealing& sealing);
 
+/// Those of a report's saved values, outputs and timeline.
+store::Blob chunks_named_by(const ToScheduler& report);
+
 /// For a piece of a saved value.
 LoggedValue stored_piece(NodeId node, Path path, store::Blob blob);
 /// Throws `invalid` for any other value.

@@ -73,10 +73,8 @@ struct AttemptPulse {
   runtime::Stats stats;
   Effort effort;
   Duration age{};  ///< As in `Span`.
-  /// Messages that name chunks which it has stored may be waiting behind logged values.
-  bool withholds_chunks = false;
 
-  void serialize(auto& archive) { archive(attempt, working, stats, effort, age, withholds_chunks); }
+  void serialize(auto& archive) { archive(attempt, working, stats, effort, age); }
 };
 
 struct WorkerHeartbeat {
@@ -158,6 +156,17 @@ struct ReplayDone {
   AttemptId attempt;
 
   void serialize(auto& archive) { archive(attempt); }
+};
+
+/// Goes ahead of a message that names these chunks, if that has to wait behind logged values.
+struct ChunksStored {
+  AttemptId attempt;
+  store::Blob chunks;
+
+  void serialize(auto& archive) {
+    archive(attempt, chunks);
+    chunks.serialize_seals(archive);
+  }
 };
 
 /// Of a larger value, a full log keeps no samples.
@@ -265,7 +274,7 @@ struct MayILeave {
 
 using ToScheduler = std::variant<Hello, WorkerHeartbeat, NeedPlan, CheckpointPart, Logged, AttemptFinished,
                                  AttemptFailed, OperationFailed, AttemptGone, ProbeHeard, CopyHeld, CopySpread,
-                                 SettledBefore, ReplayDone, RoutesTimed, AttemptPulse, RollCalled, MayILeave>;
+                                 SettledBefore, ReplayDone, RoutesTimed, AttemptPulse, RollCalled, MayILeave, ChunksStored>;
 
 /// Of the logged values in a message.
 inline size_t logged_bytes(const ToScheduler& message) {

@@ -143,12 +143,11 @@ void Attempt::end() {
 }
 
 protocol::AttemptPulse Attempt::pulse() const {
-  const bool unsent = line_.has_unsent();
-  const bool storing = storing_outputs_ || !saves_.is_empty() || unsent;
+  const bool storing = storing_outputs_ || !saves_.is_empty() || line_.has_unsent();
   const std::lock_guard lock(stats_mutex_);
   // An attempt with tasks ready hasn't stalled, however long it waits for its turn.
   const bool working = loading_ || resuming_ || ready_ || long_block_moves_ || storing || attempt_host_->receiving();
-  return {id_, !over_ && working, stats_, effort_.read(host_.now()), host_.now() - began_, unsent && has_stored_};
+  return {id_, !over_ && working, stats_, effort_.read(host_.now()), host_.now() - began_};
 }
 
 void Attempt::tell_if_iterating_again() {
@@ -348,7 +347,6 @@ void Attempt::store_outputs_after_saves() {
 }
 
 void Attempt::store_saves() {
-  has_stored_ = true;
   const auto put = [&](std::span<const ByteView> pieces) { return host_.put(id_, pieces, over_); };
   guarded(kStoreFailure, [&] {
     for (bool more = true; more && !over_; host_.wake()) more = saves_.store_next(put);
@@ -357,7 +355,6 @@ void Attempt::store_saves() {
 }
 
 void Attempt::store_outputs() {
-  has_stored_ = true;
   guarded(kStoreFailure, [&] {
     protocol::AttemptFinished result{.attempt = id_, .stats = executor_->stats(), .effort = effort_.read(host_.now())};
     // In one write, so that nothing stored stays unnamed during another.

@@ -134,7 +134,6 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   std::atomic<bool> resuming_ = false;
   std::atomic<bool> storing_outputs_ = false;
   std::atomic<bool> outputs_wait_ = false;
-  std::atomic<bool> has_stored_ = false;
   std::atomic<bool> ready_ = false;
   std::atomic<bool> long_block_moves_ = false;
   std::atomic<bool> owes_pulse_ = false;

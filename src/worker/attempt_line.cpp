@@ -2,12 +2,18 @@
 
 #include <algorithm>
 
+#include "protocol/sealed_blobs.h"
+
 namespace loomsplit::worker {
 
 void AttemptLine::tell(protocol::ToScheduler message) {
   const std::lock_guard lock(mutex_);
   unsent_bytes_ += protocol::logged_bytes(unsent_.emplace_back(std::move(message)));
   send_what_may_go();
+  // Collection and repair can't wait as long as the message may. A scheduler that comes later waits for `ReplayDone`.
+  if (unsent_.empty() || !scheduler_) return;
+  if (store::Blob named = protocol::chunks_named_by(unsent_.back()); !named.chunks.empty())
+    scheduler_->send(protocol::ChunksStored{id_, std::move(named)});
 }
 
 void AttemptLine::tell_at_once(protocol::ToScheduler message) {

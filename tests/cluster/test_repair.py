@@ -103,6 +103,34 @@ def test_it_waits_for_a_run_that_is_being_adopted(site):
     run.cancel()
 
 
+def test_it_waits_for_no_run_whose_log_waits_for_an_earlier_loop(site):
+    def work(_, x):
+        return x * 1.0000001 + 1
+
+    def log(i, x):
+        ls.log("x", x)
+        return work(i, x)
+
+    def program(x):
+        def outer(_, x):
+            ls.save("front", x[:100])
+            return ls.fori_loop(0, 10**8, log, x)
+
+        with ls.device(0):
+            earlier = ls.fori_loop(0, 2**62, work, x, name="earlier")
+        with ls.device(1):
+            return earlier, ls.fori_loop(0, 10**9, outer, x + 1, name="later")
+
+    inputs = {"x": np.arange(20_000.0)}
+    run = site.user().submit(ls.trace(program, **inputs), inputs, workers=2)
+    try:
+        eventually(lambda: sum(loop["iterations"] for loop in run.status().get("loops", {}).values()) > 100_000)
+        done = await_repair(site, "--timeout", 40)
+        assert done.returncode == 0, done.stderr
+    finally:
+        run.cancel()
+
+
 def await_repair_beside_a_slow_write(root):
     cluster = Cluster(root, [1])
     (machine,) = cluster.worker_machines

@@ -7,6 +7,7 @@
 #include "coordinator/scheduler/blame.h"
 #include "coordinator/scheduler/exposure.h"
 #include "plan/checkpoint_limits.h"
+#include "protocol/sealed_blobs.h"
 
 namespace loomsplit::coordinator {
 namespace {
@@ -229,7 +230,6 @@ void Attempt::pulse(plan::Rank rank, const protocol::AttemptPulse& pulse) {
   if (member.finished) return;
   if (!began_) began_ = context_.now() - pulse.age;
   if (pulse.working) last_computed_ = last_work_ = context_.now();
-  member.withholds_chunks = pulse.withholds_chunks;
   member.last_pulse = context_.now();
   update_stats(member, pulse.stats);
   member.effort.update(pulse.effort);
@@ -298,6 +298,9 @@ uint64_t Attempt::add_logged(plan::Rank rank, protocol::Logged logged) {
   uint64_t saved_bytes = 0;
   const uint64_t held_before = saves_.whole().held_bytes();
   for (protocol::LoggedValue& value : logged.values) {
+    if (value.is_stored && !expected_chunks_.empty()) {
+      for (const store::ChunkRef& chunk : protocol::blob_of(value).chunks) expected_chunks_.extract(chunk);
+    }
     if (plan_->saved_pieces.contains(value.node)) {
       saved_bytes += context_.counted_chunks[context_.registry.at(id_.run).user].add(saves_.add(value));
     } else {
@@ -544,14 +547,10 @@ Outputs Attempt::assemble_outputs() const {
   return outputs;
 }
 
-bool Attempt::has_unknown_chunks() const {
-  const auto withholds = [](const Member& member) { return member.withholds_chunks && !member.finished; };
-  return !replaying_.empty() || std::ranges::any_of(members_, withholds);
-}
-
 void Attempt::append_chunks(std::vector<store::ChunkRef>& chunks) const {
   coordinator::append_chunks(plan_->annex, chunks);
   saves_.append_chunks(chunks);
+  chunks.insert(chunks.end(), expected_chunks_.begin(), expected_chunks_.end());
   for (const Member& member : members_) {
     if (!member.finished) continue;
     for (const store::Blob& output : member.finished->outputs) coordinator::append_chunks(output, chunks);

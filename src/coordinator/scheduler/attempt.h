@@ -36,8 +36,9 @@ class Attempt {
   /// In place of `start`, for an attempt that is under way.
   void adopt();
   bool was_adopted() const { return adopted_; }
-  /// Some worker has yet to repeat all that it has said, or to name chunks that it has stored.
-  bool has_unknown_chunks() const;
+  /// Some worker has yet to repeat all that it has said.
+  bool has_unknown_chunks() const { return !replaying_.empty(); }
+  void expect(const store::Blob& stored) { expected_chunks_.insert(stored.chunks.begin(), stored.chunks.end()); }
   void end_replay(plan::Rank rank) { replaying_.erase(rank); }
   /// That of an adopted attempt is unknown until a worker has told it.
   std::optional<Duration> age() const { return began_ ? std::optional(context_.now() - *began_) : std::nullopt; }
@@ -109,7 +110,6 @@ class Attempt {
     std::optional<protocol::AttemptFinished> finished;
     plan::Moment frontier;
     bool logs = false;
-    bool withholds_chunks = false;
     Instant last_pulse;
   };
   struct Complaint {
@@ -141,6 +141,7 @@ class Attempt {
   bool adopted_ = false;
   bool has_checkpoint_ = false;
   std::set<plan::Rank> replaying_;
+  std::multiset<store::ChunkRef> expected_chunks_;  ///< See `ChunksStored`.
   size_t finished_ = 0;
   std::optional<Instant> began_;
   Instant last_work_;

@@ -94,6 +94,7 @@ class Run {
   void receive(plan::Rank rank, protocol::CheckpointPart part);
   void receive(plan::Rank rank, const protocol::SettledBefore& settled);
   void receive(plan::Rank rank, const protocol::ReplayDone& done);
+  void receive(plan::Rank rank, const protocol::ChunksStored& stored);
   void receive(plan::Rank rank, protocol::Logged logged);
   void receive(plan::Rank rank, protocol::AttemptFinished finished);
   void receive(plan::Rank rank, const protocol::AttemptFailed& failed);

@@ -20,6 +20,8 @@ void Run::receive(plan::Rank rank, const protocol::NeedPlan& /*request*/) {
   attempt().send_start(rank, /*with_plan=*/true);
 }
 
+void Run::receive(plan::Rank /*rank*/, const protocol::ChunksStored& stored) { attempt().expect(stored.chunks); }
+
 void Run::receive(plan::Rank rank, protocol::Logged logged) {
   if (const uint64_t saved = attempt().add_logged(rank, std::move(logged)); saved > 0) {
     const std::string& user = record().user;

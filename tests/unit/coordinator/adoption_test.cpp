@@ -36,6 +36,14 @@ TEST_F(Adoptions, KeepTheAttemptAndRecordNoFailure) {
   EXPECT_EQ(world_.ask(call::Workers{})[0].state, "busy");
 }
 
+TEST_F(Adoptions, AreTheOnlyCauseOfUnnamedChunks) {
+  const store::ChunkRef chunk{{1}, 1};
+  world_.say(0, protocol::ChunksStored{world_.order(run_).attempt, {{chunk}}});
+  const Roots roots = world_.ask(call::FindRoots{});
+  EXPECT_THAT(roots.chunks, testing::Contains(chunk));
+  EXPECT_FALSE(roots.partial);
+}
+
 TEST_F(Adoptions, NeedTheProcessesThatWereGivenTheAttempt) {
   world_.workers[1].hello.shelf_secret[0] ^= 1;
   EXPECT_FALSE(change_scheduler());

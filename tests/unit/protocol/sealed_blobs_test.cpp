@@ -23,7 +23,7 @@ ToScheduler heard(const ToScheduler& report, const store::Sealing& sealing = kSe
 
 std::vector<ToScheduler> reports_naming(const store::Blob& blob) {
   return {AttemptFinished{.outputs = {blob}}, AttemptFinished{.timeline = blob},
-          Logged{.values = {stored_piece(1, {}, blob)}}};
+          Logged{.values = {stored_piece(1, {}, blob)}}, ChunksStored{.chunks = blob}};
 }
 
 TEST(SealedBlobs, AnOrderBringsTheSealsOfAllThatItNames) {

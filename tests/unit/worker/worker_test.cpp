@@ -325,6 +325,16 @@ TEST_F(Workers, SendALargeValueInPiecesAsTheSchedulerHearsThem) {
   EXPECT_GT(bytes_heard(), kBytes);
 }
 
+TEST_F(Workers, NameTheirOutputsAheadOfALogThatIsNotHeard) {
+  add_workers(1);
+  first_.deaf_to_logs = true;
+  start(plan_for(large_log(20 * kLogPieceBytes)), {1, 1}, 1);
+  const store::Blob named = lines_[0]->next<ChunksStored>().chunks;
+  first_.deaf_to_logs = false;
+  lines_[0]->say(LogHeard{{1, 1}, 3 * kLogPieceBytes});
+  EXPECT_EQ(lines_[0]->next<AttemptFinished>().outputs, std::vector{named});
+}
+
 TEST_F(Workers, LeaveOutAValueThatIsLargerThanTheWholeLog) {
   add_workers(1);
   start(plan_for(large_log(1000)), {1, 1}, 1, [](StartAttempt& order) { order.max_logged_bytes = 999; });

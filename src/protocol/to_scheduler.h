@@ -272,9 +272,10 @@ struct MayILeave {
   void serialize(auto& /*archive*/) {}
 };
 
-using ToScheduler = std::variant<Hello, WorkerHeartbeat, NeedPlan, CheckpointPart, Logged, AttemptFinished,
-                                 AttemptFailed, OperationFailed, AttemptGone, ProbeHeard, CopyHeld, CopySpread,
-                                 SettledBefore, ReplayDone, RoutesTimed, AttemptPulse, RollCalled, MayILeave, ChunksStored>;
+using ToScheduler =
+    std::variant<Hello, WorkerHeartbeat, NeedPlan, CheckpointPart, Logged, AttemptFinished, AttemptFailed,
+                 OperationFailed, AttemptGone, ProbeHeard, CopyHeld, CopySpread, SettledBefore, ReplayDone, RoutesTimed,
+                 AttemptPulse, RollCalled, MayILeave, ChunksStored>;
 
 /// Of the logged values in a message.
 inline size_t logged_bytes(const ToScheduler& message) {

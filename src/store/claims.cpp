@@ -72,6 +72,12 @@ bool Claims::is_released(Claim claim) const {
   return std::ranges::count(released_, claim) > 0;
 }
 
+bool Claims::is_all_that_keeps(const Digest& digest) const {
+  const std::lock_guard lock(mutex_);
+  const auto chunk = chunks_.find(digest);
+  return chunk != chunks_.end() && chunk->second.has_no_other_use;
+}
+
 bool Claims::forget_if_unclaimed(const Digest& digest) {
   const std::lock_guard lock(mutex_);
   const auto chunk = chunks_.find(digest);

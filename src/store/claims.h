@@ -37,6 +37,8 @@ class Claims {
   /// Returns the claim's chunks.
   std::vector<Digest> release(Claim claim);
   bool is_released(Claim claim) const;
+  /// Whether the chunk will be garbage once its claims are released.
+  bool is_all_that_keeps(const Digest& digest) const;
   /// Forgets the chunk if all its claims are released. Returns whether it is then garbage.
   bool forget_if_unclaimed(const Digest& digest);
   /// Of the chunks that were new with this claim.

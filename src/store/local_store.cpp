@@ -107,6 +107,13 @@ SharedBytes LocalStore::read(const ChunkRef& chunk) {
   return bytes;
 }
 
+SharedBytes LocalStore::read_unclaimed(const Digest& digest) {
+  const Turn turn(*this, digest);
+  SharedBytes bytes = claims_.is_all_that_keeps(digest) ? nullptr : load(digest);
+  if (!bytes) fail(ErrorKind::not_found, "no copy");
+  return bytes;
+}
+
 bool LocalStore::keep(const ChunkRef& chunk, Grace grace, Claim claim, Instant check_until) {
   const Turn turn(*this, chunk.digest);
   const std::optional<FileVersion> version = files_.version(chunk.digest);

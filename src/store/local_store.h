@@ -24,6 +24,8 @@ class LocalStore {
   void put(const Digest& digest, ByteView bytes, Grace grace, Claim claim = kNoClaim);
   /// Verified. Throws `not_found` if there is no good copy.
   SharedBytes read(const ChunkRef& chunk);
+  /// See `ReadWholeRequest`.
+  SharedBytes read_unclaimed(const Digest& digest);
   /// See `KeepRequest`. After `check_until` it hashes nothing.
   bool keep(const ChunkRef& chunk, Grace grace, Claim claim = kNoClaim, Instant check_until = Instant::max());
   /// See `ReleaseRequest`.

@@ -23,7 +23,7 @@ class Pass {
 
   MaintenanceReport run(const CheckStore& check, const LiveChunks& live_chunks,
                         const std::function<bool()>& may_collect, const DescribeLoss& describe, const Hurry& hurry,
-                        const std::function<bool()>& awaits_names) {
+                        const std::function<bool()>& awaits_names, const std::function<bool()>& has_other_records) {
     // The order matters: see `SweepGuard`.
     begin_sweeps();
     if (check) on_each_node(check);  // A sweep is good only for the store that it began on.
@@ -32,6 +32,7 @@ class Pass {
     live_.erase(std::unique(live_.begin(), live_.end()), live_.end());
 
     const bool collect = may_collect();
+    repairs_unnamed_ = !collect && has_other_records && has_other_records();
     const std::optional<std::vector<Claim>> attempts = collect && hurry ? hurry() : std::nullopt;
     on_each_node([&](size_t node) {
       if (attempts) call(nodes_, node, encode_request(HurryRequest{views_[node].sweep, *attempts}), stop_);
@@ -39,6 +40,7 @@ class Pass {
     });
     survey();
     repair();
+    repair_unnamed();
     on_each_node([this](size_t node) { remove_strays(node); });
 
     for (size_t node = 0; node < views_.size(); ++node) {
@@ -70,6 +72,7 @@ class Pass {
     std::atomic<bool> full = false;
     uint64_t sweep = 0;
     std::vector<Digest> digests;   ///< Of the live chunks that are here. Sorted.
+    std::vector<Digest> unnamed;   ///< The others, if they are to be repaired. Sorted.
     std::vector<ChunkRef> strays;  ///< Live chunks that are here, and also on all their homes.
   };
 
@@ -140,6 +143,7 @@ class Pass {
           listing.digests, std::back_inserter(views_[node].digests), std::back_inserter(garbage),
           [this](const Digest& digest) { return std::ranges::binary_search(live_, digest, {}, &ChunkRef::digest); });
       if (collect) remove(node, garbage);
+      if (repairs_unnamed_) std::ranges::copy(garbage, std::back_inserter(views_[node].unnamed));
       shard = listing.next_shard;
     }
   }
@@ -185,14 +189,60 @@ class Pass {
 
   /// Returns how many copies it made.
   size_t copy_home(const Shortage& shortage) {
-    const auto can_take = [this](size_t node) { return views_[node].reachable && !views_[node].full; };
-    if (std::ranges::none_of(shortage.lacking_homes, can_take)) return 0;
+    if (!any_can_take(shortage.lacking_homes)) return 0;
     const std::optional<Bytes> bytes = fetch(shortage);
-    if (!bytes) return 0;
+    return bytes ? put_on(shortage.lacking_homes, shortage.chunk.digest, *bytes) : 0;
+  }
 
-    const Bytes request = encode_request(PutRequest{shortage.chunk.digest, Grace::brief}, *bytes);
+  /// Named chunks go first, in this pass and in the nodes' room.
+  void repair_unnamed() {
+    if (report_.short_of_copies > report_.lost.size()) return;
+    std::vector<Digest> digests;
+    for (const View& view : views_) std::ranges::copy(view.unnamed, std::back_inserter(digests));
+    std::ranges::sort(digests);
+    digests.erase(std::unique(digests.begin(), digests.end()), digests.end());
+    const Instant deadline = Clock::now() + kRepairTime;
+    parallel_for(digests.size(), kRepairsAtOnce, [&](size_t i) {
+      std::vector<size_t> lacking = nodes_.homes(digests[i]);
+      std::erase_if(lacking, [&](size_t home) { return holds_unnamed(home, digests[i]); });
+      if (lacking.empty()) return;
+      const bool is_done = Clock::now() < deadline && any_can_take(lacking) && copy_unnamed(digests[i], lacking);
+      count(report_.short_of_copies, is_done ? 0 : 1);
+    });
+  }
+
+  bool holds_unnamed(size_t node, const Digest& digest) const {
+    return std::ranges::binary_search(views_[node].unnamed, digest);
+  }
+
+  /// Returns whether nothing is left to do. That the chunk has gone meanwhile is no loss.
+  bool copy_unnamed(const Digest& digest, const std::vector<size_t>& homes) {
+    bool is_gone = true;
+    for (const size_t node : nodes_.read_order(digest)) {
+      if (!holds_unnamed(node, digest)) continue;
+      try {
+        const size_t made = put_on(homes, digest, call(nodes_, node, encode_request(ReadWholeRequest{digest}), stop_));
+        count(report_.copies_made, made);
+        return made == homes.size();
+      } catch (const Error& error) {
+        if (stop_.stop_requested()) throw;
+        // A node of an earlier release calls the request invalid.
+        is_gone &= error.kind() == ErrorKind::not_found || error.kind() == ErrorKind::invalid;
+      }
+    }
+    return is_gone;
+  }
+
+  bool can_take(size_t node) const { return views_[node].reachable && !views_[node].full; }
+
+  bool any_can_take(const std::vector<size_t>& homes) const {
+    return std::ranges::any_of(homes, [this](size_t node) { return can_take(node); });
+  }
+
+  size_t put_on(const std::vector<size_t>& homes, const Digest& digest, ByteView bytes) {
+    const Bytes request = encode_request(PutRequest{digest, Grace::brief}, bytes);
     size_t made = 0;
-    for (const size_t home : shortage.lacking_homes) {
+    for (const size_t home : homes) {
       try {
         if (!can_take(home)) continue;
         call(nodes_, home, request, stop_);
@@ -249,6 +299,7 @@ class Pass {
   std::vector<View> views_;
   std::vector<ChunkRef> live_;  ///< Sorted.
   std::vector<Shortage> shortages_;
+  bool repairs_unnamed_ = false;
   std::mutex mutex_;
   MaintenanceReport report_;
 };
@@ -257,9 +308,10 @@ class Pass {
 
 MaintenanceReport Maintenance::run(const LiveChunks& live, const std::stop_token& stop,
                                    const std::function<bool()>& may_collect, const DescribeLoss& describe,
-                                   const Hurry& hurry, const std::function<bool()>& awaits_names) {
+                                   const Hurry& hurry, const std::function<bool()>& awaits_names,
+                                   const std::function<bool()>& has_other_records) {
   try {
-    return Pass(*client_.nodes_, stop).run(check_, live, may_collect, describe, hurry, awaits_names);
+    return Pass(*client_.nodes_, stop).run(check_, live, may_collect, describe, hurry, awaits_names, has_other_records);
   } catch (const Error&) {
     if (stop.stop_requested()) return {};
     throw;

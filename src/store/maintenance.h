@@ -38,10 +38,12 @@ class Maintenance {
   /// are skipped. If `live` throws, nothing is removed and the exception passes on. A stopped pass reports nothing.
   /// `may_collect` is asked after `live`; if it says no, the pass only repairs. `hurry` is asked after that.
   /// If `awaits_names` says that stored chunks have yet to be named, the pass doesn't count for `loss_after_repair`.
+  /// If `has_other_records` says that `live` leaves some out for good, whatever the nodes hold is repaired too.
   MaintenanceReport run(
       const LiveChunks& live, const std::stop_token& stop = {},
       const std::function<bool()>& may_collect = [] { return true; }, const DescribeLoss& describe = {},
-      const Hurry& hurry = {}, const std::function<bool()>& awaits_names = {});
+      const Hurry& hurry = {}, const std::function<bool()>& awaits_names = {},
+      const std::function<bool()>& has_other_records = {});
 
   // In these three, `node` is an index into the client's nodes. They throw if it doesn't answer.
 

@@ -110,6 +110,8 @@ class OpenStore {
     return std::move(reply.append(*bytes, request.offset, request.bytes));
   }
 
+  Bytes answer(const ReadWholeRequest& request, const Call&) { return *store_.read_unclaimed(request.digest); }
+
   Bytes answer(const KeepRequest& request, const Call& call) {
     const Instant check_until = Clock::now() + kCheckingTime;
     Bytes held;

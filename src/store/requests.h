@@ -192,11 +192,19 @@ struct FarewellRequest {
   void serialize(auto&) {}
 };
 
+/// For a chunk whose size isn't known. The reply is all its bytes, verified. One that only the claims of checkpoints
+/// keep is `not_found`, since a copy without them would outlast its release.
+struct ReadWholeRequest {
+  Digest digest{};
+  void serialize(auto& archive) { archive(digest); }
+};
+
 /// New kinds go last, so that nodes of two releases can serve together.
-using Request = std::variant<PutRequest, ReadRequest, KeepRequest, BeginSweepRequest, ListRequest, RemoveRequest,
-                             DirectoryRequest, RepairedRequest, WasRepairedRequest, HoldRequest, WantRepairRequest,
-                             PingRequest, ScrubRequest, ReleaseRequest, GatherRequest, PassOnRequest, HurryRequest,
-                             StandingRequest, LabelRequest, AdmitRequest, LeaveRequest, FarewellRequest>;
+using Request =
+    std::variant<PutRequest, ReadRequest, KeepRequest, BeginSweepRequest, ListRequest, RemoveRequest, DirectoryRequest,
+                 RepairedRequest, WasRepairedRequest, HoldRequest, WantRepairRequest, PingRequest, ScrubRequest,
+                 ReleaseRequest, GatherRequest, PassOnRequest, HurryRequest, StandingRequest, LabelRequest,
+                 AdmitRequest, LeaveRequest, FarewellRequest, ReadWholeRequest>;
 
 /// Workers may add chunks, and read or keep those whose seals they have. All else is for coordinators.
 inline bool is_for_any_member(const Request& request) {

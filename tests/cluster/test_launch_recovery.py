@@ -245,6 +245,31 @@ def test_differing_records_stop_collection_and_a_plain_move_goes_back_to_them(cl
     eventually(lambda: not c.has(f"keeper/holds/{a.host}"))
 
 
+def test_what_only_differing_records_name_is_repaired(tmp_path, cluster):
+    def chunks(machine):
+        return {path.name for path in machine.data.glob("store/chunks/*/*") if path.stat().st_size == x.nbytes}
+
+    def await_repair():
+        done = tool("await-repair", a)
+        assert done.returncode == 0, done.stderr
+
+    a, b, c = cluster
+    x = np.arange(100_000)
+    eventually(a.health)
+    upload = ls.connect(**admin_login(tmp_path, f"{b.host}:{API_PORT}")).upload(x)
+    await_repair()
+    a.kill()
+    shutil.copytree(a.data / "etcd/data", a.data / "etcd/differed")
+    a.start()
+    eventually(lambda: b.has(f"keeper/holds/{a.host}"))
+    await_repair()
+    upload.delete()
+    c.empty_disk()
+    c.start()
+    await_repair()
+    assert chunks(c) == chunks(a) != set()
+
+
 def test_one_good_database_heals_two_damaged_ones(tmp_path):
     with site_in_use(tmp_path, storage=0) as site:
         upload = site.user().upload(np.arange(5), name="needle-in-a-record")

@@ -116,7 +116,7 @@ bool Janitor::pass(const std::optional<state::ElectedMember>& leader, const std:
         store::Maintenance(store_, options_.check_store)
             .run([&] { return live_chunks(either.get_token()); }, either.get_token(), [this] { return may_collect(); },
                  std::bind_front(&Janitor::describe_loss, this), [this] { return attempts_; },
-                 [this] { return roots_are_partial_; });
+                 [this] { return roots_are_partial_; }, [this] { return has_other_records_; });
     if (either.stop_requested()) return false;
     if (!report.loss.empty()) spdlog::error("{}", report.loss);
     const std::lock_guard lock(report_mutex_);
@@ -189,7 +189,9 @@ bool Janitor::may_collect() {
   for (const Bytes& key : etcd_.damaged_keys()) {
     doubts_.push_back(fmt::format("the record {} is damaged", absl::CEscape(key)));
   }
-  for (const state::Entry& hold : etcd_.range(state::KeyRange::with_prefix(kCollectionHolds))) {
+  const auto holds = etcd_.range(state::KeyRange::with_prefix(kCollectionHolds));
+  has_other_records_ = !holds.empty();
+  for (const state::Entry& hold : holds) {
     doubts_.push_back(fmt::format("the coordinator {} has records that differ, or is being recovered",
                                   hold.key.substr(std::strlen(kCollectionHolds))));
   }

@@ -67,6 +67,7 @@ class Janitor {
   std::map<RunId, Known> known_;
   std::vector<std::string> doubts_;  ///< Why the last list of live chunks may lack some.
   bool roots_are_partial_ = false;
+  bool has_other_records_ = false;                     ///< Which an operator may go back to.
   std::optional<std::vector<store::Claim>> attempts_;  ///< Of the last list, if that was made in a hurry.
 
   std::mutex roots_mutex_;

@@ -9,7 +9,7 @@ Found by an independent reader of release 0.2.0 (a model), with no script. The t
 | Majority | Runs resume when a majority returns | **A known issue,** with [its own entry](restart_with_one_away_stops_cluster.md). |
 | Time limit | A run stops at its limit | **A known issue.** A run that stopped on the dot would lose its unsaved work, and one whose iteration is longer than its limit would never advance. `test_run_goes_on_past_its_time_limit`. |
 | Logs | Each value comes once | **A known issue.** A loop can log without end, so something must give. Failing the run at the limit, or at the quota, would cost a result for the sake of a plot. `test_values_past_a_full_log_are_dropped`. |
-| Revocation | It is final | **A known issue.** A restore puts back disks that never heard of it. Voiding every token at each `recover` would break the documented restore. `test_restore_undoes_a_revocation`. |
+| Revocation | It is final | **A known issue.** A restore puts back disks that never heard of it. Voiding every token at each `recover` would break the documented restore. A list of revocations beside `node.toml` would outlast only some restores, and wasn't tried. `test_restore_undoes_a_revocation`. |
 | Repeats | Every request may be repeated | **Impossible** for a submission with neither key nor id, which looks the same as a second run that is wanted. Refusing those would break the documented `curl`. The API's description now says so. |
 | Other matrices | Any with as many entries will do | **A known issue.** Shapes are static, so a block with room for any matrix would hold all entries, and each block would cost as much as the whole. `test_matrix_with_as_many_entries_overfills_a_block`. |
 | Other releases | Only other arithmetic is refused | **Kept.** `require_same_bits` compares just the hash, and the upgrade's page now agrees. |

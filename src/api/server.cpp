@@ -4,12 +4,11 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
-#include <system_error>
-
 #include "api/body_digest.h"
 #include "api/browser_guard.h"
 #include "api/change.h"
 #include "api/stored_record.h"
+#include "base/shortage.h"
 #include "coordinator/coordinator.h"
 #include "coordinator/scheduler/leases.h"
 #include "reference/release.h"
@@ -49,20 +48,6 @@ net::HttpResponse failure(int status, Json problem) {
   response.status = status;
   if (status == 401) response.headers["WWW-Authenticate"] = "Bearer";
   return response;
-}
-
-/// Whether the system refused memory or a thread.
-bool is_shortage(const std::exception_ptr& thrown) {
-  try {
-    if (thrown) std::rethrow_exception(thrown);
-    return false;
-  } catch (const std::bad_alloc&) {
-    return true;
-  } catch (const std::system_error& error) {
-    return error.code() == std::errc::resource_unavailable_try_again || error.code() == std::errc::not_enough_memory;
-  } catch (const std::exception&) {
-    return false;
-  }
 }
 
 /// It can strike after a change has taken effect, so the outcome is unknown.

@@ -3,6 +3,7 @@
 import json
 import contextlib
 import re
+import resource
 import signal
 import statistics
 
@@ -72,6 +73,24 @@ def test_a_graph_that_crashes_the_compiler(large, job):
         first.send_signal(signal.SIGABRT)
         hard_at_work(cluster, but=[first]).send_signal(signal.SIGABRT)
         assert_fails(run, "the compiler crashed twice")
+
+
+def test_a_submission_is_repeated_if_the_compilers_are_refused_memory(large):
+    def limit(soft):
+        for compiler, _ in processes(cluster, "compiler"):
+            with contextlib.suppress(psutil.Error):
+                _, hard = compiler.rlimit(resource.RLIMIT_DATA)
+                compiler.rlimit(resource.RLIMIT_DATA, (soft or hard, hard))
+
+    def relent(_, status, body):
+        if status >= 500:
+            limit(None)
+        return body
+
+    with ls.LocalCluster(workers=1) as cluster, proxy(cluster.url, relent) as url:
+        cluster.submit(ls.trace(lambda x: x + 1, **INPUTS), INPUTS).result(60)
+        limit(MIB)
+        ls.connect(url).submit(large, INPUTS).cancel()
 
 
 def test_a_graph_that_takes_too_much_memory(large, job):

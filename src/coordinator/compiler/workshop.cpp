@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "base/shortage.h"
 #include "coordinator/compiler/jobs.h"
 #include "coordinator/compiler/loop_states.h"
 #include "coordinator/compiler/warm_heap.h"
@@ -60,10 +61,13 @@ class Workshop {
 
   template <class Kind>
   Bytes answer(const Kind& job) {
-    return to_message(result_of([&] {
+    const auto work = [&] {
       if (!graph_ || graph_->blob() != job.graph) open(job.graph);
       return carry_out(job);
-    }));
+    };
+    // A client tries again only for a while. A run would for ever, so it fails, and can be resumed.
+    constexpr bool kIsForAClient = std::same_as<Kind, Check> || std::same_as<Kind, ListStates>;
+    return to_message(result_of([&] { return kIsForAClient ? unless_short(work) : work(); }));
   }
 
  private:

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include "base/shortage.h"
 #include "coordinator/service/documents.h"
 #include "protocol/encoding.h"
 #include "protocol/sealed_blobs.h"
@@ -151,8 +152,9 @@ template <class T>
 void SchedulerHost::offload(net::ThreadPool& pool, std::function<T()> work, Done<T> done) {
   pool.submit([self = shared_from_this(), work = std::move(work), done = std::move(done)]() mutable {
     if (self->stop_.stop_requested()) return;
+    Result<T> result = result_of([&] { return unless_short(work); });
     self->mailbox_.post(
-        [done = std::move(done), result = result_of(work)](Scheduler&) mutable { done(std::move(result)); });
+        [done = std::move(done), result = std::move(result)](Scheduler&) mutable { done(std::move(result)); });
   });
 }
 

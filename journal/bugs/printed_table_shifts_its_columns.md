@@ -28,3 +28,32 @@ The same tester's `to_string_loses_its_thousands.py` and `to_string_shifts_names
 - **What can't be told.** `to_csv(sep=" ", index_label=False)` with an empty last column writes `x note` above `0 1.5 `. So does a program that prints two columns with a space after each number, which is ordinary and must be read.
   With other delimiters that file is refused if its index is quoted, counts up or holds words. Likewise `x wind speed` above `0 1.5 7` is three columns, or two and an index.
   `test_header_without_the_indexs_name_passes_for_one_with_it` is expected to fail.
+
+## Names and cells that differ in number
+
+An independent tester (a model) broke the fixes above. Each of these silently gave wrong numbers.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| An empty cell in each row gave an input its neighbour's values, merged two columns, or made the index data | The header passed for a title, or the index filled the count | Where single spaces or flush ends show each cell's name, a gap is refused if rows differ in it, it is the wanted column, or it keeps the index. A vector whose name is in a padded header is never read by position |
+| A later timestamp, or `1 234.5`, shifted the names | A spare cell was always taken for the index | Unless the layout shows an index, it is refused where a later cell may have a space, or the first name is flush with the first cell |
+| `x` got the second column under `X id` | The check wanted the exact case and two spaces | It wants neither |
+| `R$1,234.50`, `$1,234,567.50` and `1,234.5` above `2,789.2` lost digits | Only known signs, one comma and an indented header counted | Any comma before a digit counts in a printed table, and a counting index must not read as thousands |
+| A title hid the names in `# x y`, and a printed pivot table's index was data | A title passed for a header, and an index's name for a title | Both are refused |
+
+Rows that end in `""` passed for titles, and are read again. The advice for a first row of `0,1,2` now says that a shape makes it data.
+
+- **Tests.** `test_an_input_never_gets_its_neighbours_cells` and the two after it.
+- **Cost.** Up to three more passes over a table with spaces. A differential fuzz of 23,412 files found no new wrong value. It had 51 files with a reading that was right and is now refused, and 101 wrong readings that now are.
+- **Tried.** Refusing every name above a gap also refused 83 of 11,585 files with an empty column, whose other columns were read rightly, and would catch titles that have as many spaces as the rows.
+- **Left.** Each pair has the same bytes, so one of its files is misread or refused:
+
+| Bytes | One writer | Another | Outcome |
+| --- | --- | --- | --- |
+| `x y z` above `1.5 10.5 ` | `to_csv(sep=" ", index=False)` with an empty column | A title of three words, and a space after each number | Two columns |
+| `var   x     y` above `0   1.5  10.5` | `to_string()` with `columns.name` | `printf` with a first column that is flush left | Three columns |
+| `x y` above `1 1.5 10.5` | R's `write.table(quote=FALSE)` | Two names, and a third column with none | Refused by name |
+| ` x y` above `1.5  10.5` | Two spaces between numbers | `to_csv(sep=" ")` with an index of floats and no `x` | Refused |
+
+A typed header that happens to be as wide as the rows is refused too if its names stray over other cells. No fix was tried for that, or for gaps under names that aren't flush right.
+`test_table_with_spaces_and_no_shape_has_the_frames_columns` and `test_sound_table_with_spaces_gives_its_columns_by_name` are expected to fail.

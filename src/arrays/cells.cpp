@@ -150,6 +150,12 @@ bool Layout::leaves_room(size_t word, size_t start, size_t end) const {
   return (word == 0 || ends[word - 1] <= start) && (word + 1 == ends.size() || end <= starts[word + 1]);
 }
 
+size_t Layout::spaces() const {
+  size_t count = width;
+  for (size_t word = 0; word < ends.size(); ++word) count -= ends[word] - starts[word];
+  return count;
+}
+
 size_t words_under_blanks(std::string_view heading, std::string_view row) {
   const std::vector<size_t> names = Layout(heading).ends, words = Layout(row).ends;
   if (names.empty() || words.empty() || names.back() != words.back()) return 0;

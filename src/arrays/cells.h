@@ -56,6 +56,7 @@ struct Layout {
 
   /// Whether that stretch lies between the word's neighbours.
   bool leaves_room(size_t word, size_t start, size_t end) const;
+  size_t spaces() const;
 
   std::vector<size_t> starts, ends;
   size_t width = 0;

@@ -22,6 +22,7 @@ constexpr std::string_view kPandasIndex = "Unnamed: 0";  // Saved again, it gain
 
 bool is_label(std::string_view cell) { return !is_number(cell) && !is_missing(cell); }
 bool has(std::string_view cell, char letter) { return cell.find(letter) != cell.npos; }
+bool has_padding(const Row& row) { return row.text.find("  ") != row.text.npos; }
 /// What may follow a decimal comma.
 bool is_fraction(std::string_view cell) { return !cell.empty() && absl::ascii_isdigit(cell[0]) && !has(cell, '.'); }
 
@@ -87,11 +88,13 @@ class Table {
       const std::string_view first = cell(row, 0);
       const size_t space = first.rfind(' ');
       if (row.is_quoted || row.size < 2) return false;
-      const bool is_printed = header_ != nullptr && header_->is_indented() && header_->text.size() == row.text.size();
-      if (space == first.npos && !is_printed) return false;
-      const std::string_view last = space == first.npos ? first : first.substr(space + 1);
+      const bool is_printed =
+          header_ != nullptr && header_->is_indented() && Layout(header_->text).width == Layout(row.text).width;
+      if (is_printed && is_fraction(cell(row, 1).substr(0, 1))) return true;
+      if (space == first.npos) return false;
+      const std::string_view last = first.substr(space + 1);
       const bool has_one_comma = row.size == 2 && row.text.find(", ") == row.text.npos;
-      return (space != first.npos && is_number(last) && is_fraction(cell(row, 1))) ||
+      return (is_number(last) && is_fraction(cell(row, 1))) ||
              (has_one_comma && is_adorned_number(fmt::format("{},{}", last, cell(row, 1))));
     };
     require(!std::ranges::all_of(rows_, may_be_cut),
@@ -107,6 +110,48 @@ class Table {
     require(std::ranges::all_of(rows_, [&](const Row& row) { return Layout(row.text).ends == name_ends; }),
             "line {} may have an index and an empty cell between its spaces; save it with commas, or write nan for NaN",
             rows_[0].line);
+  }
+
+  /// Where the layout shows which name each cell has, no other column may move into a gap.
+  void expect_no_gap(const std::string& wanted) const {
+    if (!has_spaced_header()) return;
+    const Cells words(header_->text, ' ');
+    const Layout heading(header_->text);
+    const size_t count = heading.ends.size();
+    if (count < 2 || words.rows().empty() || words.rows()[0].size != count) return;
+    const bool is_printed = heading.spaces() >= count;
+    std::vector<size_t> cells_below(count);
+    size_t labelled_rows = 0;
+    for (const Row& row : rows_) {
+      const Layout line(row.text);
+      if (line.ends.size() != row.size || (!is_printed && line.spaces() != heading.spaces())) return;
+      size_t spaces = 0;
+      for (size_t word = 0; word < row.size; ++word) {
+        spaces += line.starts[word] - (word == 0 ? 0 : line.ends[word - 1]);
+        const auto flush = std::ranges::lower_bound(heading.ends, line.ends[word]);
+        if (!is_printed) {
+          ++cells_below[spaces];
+        } else if (flush != heading.ends.end() && *flush == line.ends[word]) {
+          ++cells_below[flush - heading.ends.begin()];
+        } else if (line.ends[word] <= heading.starts[0]) {
+          labelled_rows += word == 0;
+        } else {
+          return;
+        }
+      }
+    }
+    const bool has_labels = labelled_rows > 0;
+    if (std::ranges::max(cells_below) == 0 || (has_labels && labelled_rows < rows_.size())) return;
+    for (size_t column = 0; column < count; ++column) {
+      const std::string_view name = words.at(words.rows()[0], column);
+      // As in "wind speed".
+      const bool may_go_on = is_printed && column + 1 < count && heading.starts[column + 1] == heading.ends[column] + 1;
+      const bool matters = equal_ignoring_case(name, wanted) || (has_labels && first_ == 0);
+      require(cells_below[column] == rows_.size() || (cells_below[column] == 0 && (may_go_on || !matters)),
+              "line {}: {} may have an empty cell below it; save it with commas, write nan for NaN, or start a title "
+              "with `# `",
+              header_->line, excerpt(name));
+    }
   }
 
   /// In a printed table, a cell or name with a space, or an empty cell, moves the names away from their columns.
@@ -130,6 +175,50 @@ class Table {
     }
   }
 
+  /// Where rows have a cell more than the header, it may be no index, but half of a later cell such as "New York".
+  void expect_spare_cell_first(const auto& is_used) const {
+    if (cells_.delimiter() != ' ' || header_ == nullptr || header_->is_quoted || header_->size + 1 != end_) return;
+    const std::vector<std::string> all = names();
+    if (all.empty() || printed_labels() == 1) return;
+    const Layout heading(header_->text);
+    const auto all_first_cells = [&](const auto& test) {
+      return has_padding(*header_) &&
+             std::ranges::all_of(rows_, [&](const Row& row) { return test(Layout(row.text).ends[0]); });
+    };
+    if (all_first_cells([&](size_t end) { return end < heading.starts[0]; })) return;
+    // If the first name is flush with the first cell, only a later word can account for the spare one.
+    bool is_unexplained = all_first_cells([&](size_t end) { return end == heading.ends[0]; });
+    const bool is_marked = empty_names() == 1;  // Then "run 1" would have quotes.
+    for (size_t column = 1; column < end_; ++column) {
+      const bool has_words = column_at(column).is_words();
+      is_unexplained = is_unexplained && !has_words;
+      if (has_words || !is_used(all[column])) continue;
+      const auto may_be_split = [&](const Row& row) {
+        for (size_t later = column + 1; later + 1 < end_ && !has(row.text, '"'); ++later) {
+          if (is_label(cell(row, later)) && (!is_marked || is_label(cell(row, later + 1)))) return true;
+        }
+        return false;
+      };
+      require(!is_unexplained && !std::ranges::all_of(rows_, may_be_split),
+              "line {} has a cell more than its header: it may have an index, or a cell with a space; save it with "
+              "commas",
+              rows_[0].line);
+    }
+  }
+
+  /// A header that holds the input's name among padded words names several columns, so position can't stand in.
+  void expect_not_among_names(const std::string& name) const {
+    if (!has_spaced_header() || trimmed(header_->text).find("  ") == std::string_view::npos) return;
+    const Cells words(header_->text, ' ');
+    for (const Row& row : words.rows()) {
+      for (size_t column = 0; column < row.size; ++column) {
+        require(row.size == end_ || !equal_ignoring_case(words.at(row, column), name),
+                "line {}: names and cells differ in number, so the column {} is unclear; save it with commas",
+                header_->line, excerpt(name));
+      }
+    }
+  }
+
   /// Drops what the file itself marks as names of rows and columns.
   void drop_names(const Wanted& wanted, bool by_name) {
     if (header_ == nullptr && end_ > 1 && rows_.size() > 1 && cell(rows_[0], 0).empty()) {
@@ -145,6 +234,7 @@ class Table {
     const bool lacks_one_name =
         header_->size + 1 == end_ && first_column_is_index() &&
         (!may_be_title() || fits_without || printed_labels() == 1 || (by_name && empty_names() == 1));
+    if (lacks_one_name && first_ == 0 && may_be_title() && printed_labels() == 0) expect_no_other_reading();
     if (has_unnamed_index() || lacks_one_name || (fits_without && printed_labels() == 1)) first_ = 1;
   }
 
@@ -205,10 +295,16 @@ class Table {
       const auto is_integer = [](auto cell) { return parse_integer(cell).has_value(); };
       return require(may_be_indices && rest.any_cell(is_integer) && !rest.any_cell(keeps_zeros),
                      "line {} may be data, or the columns' numbers as pandas writes them; name the columns, or give "
-                     "the shape",
+                     "the shape if it is data",
                      rows_[0].line);
     }
     const size_t count = filled(*header_);
+    // Printed, a pivot table has its columns' name above the index, and the index's name on the next line.
+    const Row* above = header_above(header_);
+    require(first_ == 1 || count == end_ || cells_.delimiter() != ' ' || above == nullptr ||
+                above->line + 1 < header_->line || !has_padding(*above) || printed_labels() > 0 ||
+                Layout(above->text).ends.back() != Layout(rows_[0].text).ends.back(),
+            "line {} may be a title or the name of an index; save it with commas, or delete that line", header_->line);
     if (count == end_ || (first_ == 1 && count + 1 == end_)) return;
     const auto is_whole = [&](size_t column) {
       return !column_at(column).any_cell([](auto cell) { return !parse_integer(cell); });
@@ -225,9 +321,8 @@ class Table {
 
   bool has_index() const { return first_ > 0; }
   bool has_name_for_each() const { return header_ != nullptr && first_ + header_->size == end_; }
-  /// Whether the header starts with that name, too far from the next word to make one name with it.
-  bool has_name_apart(const std::string& name) const {
-    return header_ != nullptr && trimmed(header_->text).starts_with(name + "  ");
+  bool starts_with_name(const std::string& name) const {
+    return header_ != nullptr && equal_ignoring_case(cell(*header_, 0), name);
   }
   bool has_labels_left() const { return printed_labels() > first_; }
 
@@ -366,19 +461,35 @@ class Table {
     return indent > 0 && indent + header_->size == spaces + 1 && std::ranges::all_of(rows_, fits) ? indent : 0;
   }
 
+  /// A first column that counts up is no index if a comment names it, or if it holds the thousands of the second.
+  void expect_no_other_reading() const {
+    require(names_in_comment().empty(), "line {} may be a title or a header; start a title with `# `", header_->line);
+    const auto is_one_number = [&](const Row& row) {
+      const std::string_view second = cell(row, 1);
+      return cell(row, 0) != "0" && second.substr(0, second.find('.')).size() == 3 && is_adorned_number(row.text);
+    };
+    require(cells_.delimiter() != ',' || !std::ranges::all_of(rows_, is_one_number),
+            "line {}: its comma may follow an index or mark thousands; name each column, or leave the commas out",
+            rows_[0].line);
+  }
+
   /// Whether all lines are padded to one width, and words or an index may have upset the count of cells.
   bool may_be_printed_askew() const {
     if (cells_.delimiter() != ' ' || header_ == nullptr) return false;
     const Layout heading(header_->text);
-    const auto is_padded = [](const Row& row) { return row.text.find("  ") != row.text.npos; };
     const auto fits = [&](const Row& row) {
       const Layout line(row.text);
       return line.width == heading.width && line.ends.size() == row.size;
     };
     if (!fits(*header_) || !std::ranges::all_of(rows_, fits)) return false;
     return (count_from(0, rows_[0], is_label) > 0 || Layout(rows_[0].text).ends[0] <= heading.starts[0]) &&
-           (is_padded(*header_) || std::ranges::any_of(rows_, is_padded) ||
+           (has_padding(*header_) || std::ranges::any_of(rows_, has_padding) ||
             std::ranges::any_of(rows_, &Row::is_indented));
+  }
+
+  /// A single column has no delimiter, but its header may still be several names.
+  bool has_spaced_header() const {
+    return header_ != nullptr && (cells_.delimiter() == ' ' || cells_.delimiter() == kNoDelimiter);
   }
 
   bool has_no_name(size_t column) const {
@@ -450,7 +561,7 @@ class Table {
     for (size_t column = 0; column < row.size; ++column) {
       const std::string_view text = cell(row, column);
       // Spaces also cut up a title, which may well have a number in it.
-      if (is_number(text) && !(cells_.delimiter() == ' ' && column > 0 && !is_number(cell(row, row.size - 1)))) {
+      if (is_number(text) && !(cells_.delimiter() == ' ' && column > 0 && !is_number(cell(row, filled(row) - 1)))) {
         return false;
       }
       worded = worded || is_word(text);
@@ -555,9 +666,16 @@ Array parse_with(std::string_view text, char delimiter, const Wanted& wanted) {
   if (wants_column || !wanted.shape || !table.has_index()) table.expect_no_lost_cell();
   table.expect_no_lost_row();
   if (wants_column) {
-    table.expect_names_in_place([&](const std::string& name) { return equal_ignoring_case(name, wanted.name); });
-    if (const auto column = table.column(wanted.name)) return read_column(*column, wanted);
-    if (table.has_name_apart(wanted.name)) table.expect_aligned_names();
+    const auto is_wanted = [&](const std::string& name) { return equal_ignoring_case(name, wanted.name); };
+    table.expect_names_in_place(is_wanted);
+    table.expect_spare_cell_first(is_wanted);
+    const auto column = table.column(wanted.name);
+    if (!column && table.starts_with_name(wanted.name)) table.expect_aligned_names();
+    table.expect_no_gap(wanted.name);
+    if (column) return read_column(*column, wanted);
+    if (table.shape(wanted)) table.expect_not_among_names(wanted.name);
+  } else {
+    table.expect_no_gap("");
   }
   table.expect_one_index();
   if (!wanted.shape) {
@@ -586,7 +704,10 @@ Arrays parse_columns(std::string_view text, const InputTypes& types) {
   table.expect_no_lost_row();
   if (types.empty()) table.expect_clear_rows();
   table.expect_aligned_names();
-  table.expect_names_in_place([&](const std::string& name) { return types.empty() || types.contains(name); });
+  const auto is_wanted = [&](const std::string& name) { return types.empty() || types.contains(name); };
+  table.expect_names_in_place(is_wanted);
+  table.expect_spare_cell_first(is_wanted);
+  table.expect_no_gap("");
   const std::vector<std::string> names = table.names();
   const std::multiset<std::string_view> sorted_names(names.begin(), names.end());
   Arrays columns;

@@ -81,3 +81,25 @@ def test_header_without_the_indexs_name_passes_for_one_with_it(tmp_path):
     (tmp_path / "table.txt").write_text("x note\n0 1.5 \n1 2.5 \n")  # to_csv(sep=" ", index_label=False)
     with contextlib.suppress(ls.Invalid):
         assert ls.read_columns(tmp_path / "table.txt")["x"].tolist() == [1.5, 2.5]
+
+
+@known_issue
+@pytest.mark.parametrize("text, columns", [
+    ("var   x     y\n0   1.5  10.5\n1   2.5  20.5\n", 2),  # rename_axis(columns="var").to_string()
+    ("x y z\n1.5 10.5 \n2.5 20.5 \n", 3),  # to_csv(sep=" ", index=False), with only NaN for z
+])
+def test_table_with_spaces_and_no_shape_has_the_frames_columns(tmp_path, text, columns):
+    (tmp_path / "table.txt").write_text(text)
+    with contextlib.suppress(ls.Invalid):
+        assert ls.read_array(tmp_path / "table.txt").shape == (2, columns)
+
+
+@known_issue
+@pytest.mark.parametrize("text", [
+    "x y\n1 1.5 10.5\n2 2.5 20.5\n",  # R's write.table(quote=FALSE)
+    " x y\n1.5  10.5\n2.5  20.5\n",
+    "element    x   y   z\nH  1.500 0.200 0.300\nO  2.500 1.200 1.300\n",
+])
+def test_sound_table_with_spaces_gives_its_columns_by_name(tmp_path, text):
+    (tmp_path / "table.txt").write_text(text)
+    assert ls.read_columns(tmp_path / "table.txt")["x"].tolist() == [1.5, 2.5]

@@ -169,3 +169,50 @@ def test_a_name_that_is_not_utf8_keeps_its_bytes_as_escapes(tmp_path):
     (tmp_path / "table.csv").write_bytes("t,°C,µC\n1,20.5,3\n2,21.5,4\n".encode("latin-1"))
     columns = {name: column.tolist() for name, column in ls.read_columns(tmp_path / "table.csv").items()}
     assert columns == {"t": [1, 2], r"\xb0C": [20.5, 21.5], r"\xb5C": [3, 4]}
+
+
+@pytest.mark.parametrize("text, cause", [
+    ("x y\n 10.5\n 20.5\n", 'line 1: "x" may have an empty cell'),
+    ("y x\n1.5 \n 20.5\n", 'line 1: "y" may have an empty cell'),
+    ("  x    y\n1.5     \n    20.5\n", 'line 1: "x" may have an empty cell'),
+    ("x     y\n      10.5\n      20.5\n", "line 1: names and cells differ in number"),
+    ("     x     y note\n0  1.5  10.5\n1  2.5  20.5\n", 'line 1: "note" may have an empty cell'),
+    (" step x y time\n1 1.5 10.5 2024-01-01 10:00\n2 2.5 20.5 2024-01-01 11:00\n", "line 2 has a cell more"),
+    ("city    x    y   case\nOslo    1.5  10  run 1\nBergen  2.5  20  run 12\n", "line 2 has a cell more"),
+    ("name       x\n   a 1 234.5\n   b 5 789.2\n", "line 2 has a cell more"),
+    (" X id\n4 386\n8 178\n", "line 1: names and labels that are aligned"),
+    ("           x\na R$1,234.50\nb R$5,789.25\n", "line 2: its cells may end at commas or at spaces"),
+    ("x\n1,234.5\n2,789.2\n", "line 2: its comma may follow an index or mark thousands"),
+    ("Results\n\n# x y\n0 10.5\n1 20.5\n", "line 1 may be a title or a header"),
+])
+def test_an_input_never_gets_its_neighbours_cells(tmp_path, text, cause):
+    with pytest.raises(ls.Invalid, match=cause):
+        read_x(tmp_path / "table.txt", text)
+
+
+@pytest.mark.parametrize("text, shape, cause", [
+    ("x y z\n1.5  7.5\n 2.5 8.5\n", None, "line 1: .* may have an empty cell"),
+    ("     x y    z\n0  1.5    7.5\n1  2.5    8.5\n", (2, 3), 'line 1: "y" may have an empty cell'),
+    ("              x\na $1,234,567.50\nb $2,789,123.25\n", (2, 2), "line 2: its cells may end at commas"),
+    ("var    x     y\nday           \n0    1.5  10.5\n1    2.5  20.5\n", None, "line 2 may be a title or the name"),
+    ("0,1\n1.5,2.5\n", None, "line 1 may be data, .* give the shape if it is data"),
+])
+def test_a_matrix_is_never_made_of_other_cells(tmp_path, text, shape, cause):
+    (tmp_path / "table.txt").write_text(text)
+    with pytest.raises(ls.Invalid, match=cause):
+        ls.read_array(tmp_path / "table.txt", shape=shape)
+
+
+@pytest.mark.parametrize("text", [
+    '"id" "x" "note"\n"a" 100 ""\n"b" 200 ""\n',
+    "    name    x\nok        100\nno        200\n",
+    "mean x\n 100\n 200\n",
+    "x [m]\n100 \n200 \n",
+    "   mean x\n0     100\n1     200\n",
+    " x note y\n0 100 a 1\n1 200 b 2\n",
+    "    x    note  y\nr0  100  a     1\nr1  200  b     2\n",
+    "name     city   x\n   a New York 100\n   b San Jose 200\n",
+    "x\n0,100.0\n1,200.0\n",
+])
+def test_gaps_and_spare_cells_that_shift_nothing_are_read(tmp_path, text):
+    assert read_x(tmp_path / "table.txt", text) == [100, 200]

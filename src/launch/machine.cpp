@@ -149,8 +149,9 @@ std::unique_ptr<Supervisor> supervise(Config& config) {
 /// Returns false in that case, once it is told to stop.
 bool has_own_name(Supervisor& supervisor, const Config& config) {
   const CoordinatorRef* self = config.own_coordinator();
-  if (self == nullptr || is_numeric_host(self->host) || !store_answers(config, {self->name, self->at(&Ports::store)}))
-    return true;
+  if (self == nullptr) return true;
+  const bool binds_its_name = is_numeric_host(self->host) && (config.listen.empty() || config.listen == self->host);
+  if (binds_its_name || !store_answers(config, {self->name, self->at(&Ports::store)})) return true;
   spdlog::error("{}: another machine answers to this name, so this one does nothing until it is restarted",
                 config.name);
   while (supervisor.tend()) {

@@ -152,8 +152,9 @@ def test_it_waits_for_no_run_that_stores_its_outputs(tmp_path):
     subprocess.run(isolated("env", f"PYTHONPATH={':'.join(sys.path)}", sys.executable, "-c", script), check=True)
 
 
-def test_a_replaced_coordinator_that_boots_again_stays_out(tmp_path):
-    assert run_program("init", tmp_path / "cluster", "--coordinators", f"localhost:{free_ports()}").returncode == 0
+@pytest.mark.parametrize("host", ["localhost", "127.0.0.1"])
+def test_a_replaced_coordinator_that_boots_again_stays_out(tmp_path, host):
+    assert run_program("init", tmp_path / "cluster", "--coordinators", f"{host}:{free_ports()}").returncode == 0
     (folder,) = (tmp_path / "cluster" / "machines").iterdir()
     shutil.copytree(folder, folder.with_name("old"))
     new, old = Machine(tmp_path / "cluster", folder.name), Machine(tmp_path / "cluster", "old")

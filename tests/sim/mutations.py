@@ -178,7 +178,7 @@ MUTANTS = [
     Mutant("forget_answers", SCHEDULER + "scheduler_requests.cpp", {"ledger.find(ticket.id)": "ledger.find({})"},
            cluster=True),
     Mutant("lose_answers_in_election", SCHEDULER + "ledger.cpp", {
-        "for (RequestRecord& record : records) insert(std::move(record));": ""}, cluster=True, seed=5740),
+        "for (RequestRecord& record : records) insert(std::move(record));": ""}, cluster=True, seed=8628),
     Mutant("accept_overtaken_tries", SCHEDULER + "leases.cpp", {
         "holder.floor = std::max(holder.floor, lease->born);": "",
         "changes_.undoes_any(aims, lease)": "false"}, cluster=True),
@@ -224,7 +224,7 @@ MUTANTS = [
     Mutant("plans_are_no_roots", SCHEDULER + "plan_cache.cpp", {"coordinator::append_chunks(plan.annex, chunks);": ""},
            cluster=True),
     Mutant("set_aside_unsaved", SCHEDULER + "run_stops.cpp", {"set_aside ? Level::durable :": ""}, cluster=True,
-           seed=761),
+           seed=377),
     Mutant("set_aside_and_forgotten", SCHEDULER + "run_stops.cpp", {
         "reason));\n    wait_again();": "reason));\n    enter(phase::Waiting{});"}, cluster=True),
     Mutant("stop_at_any_checkpoint", SCHEDULER + "run_stops.cpp", {
@@ -255,7 +255,7 @@ MUTANTS = [
     Mutant("blame_workers_for_own_pause", SCHEDULER + "scheduler.cpp", {"context_.clock.has_just_woken()": "false"},
            cluster=True),
     Mutant("release_finishers_early", SCHEDULER + "run.cpp", {"attempt().has_finished()": "false"}, cluster=True,
-           seed=605),
+           seed=637),
     Mutant("acknowledge_unsaved_log", SCHEDULER + "run_messages.cpp", {
         "!detail_->has_saved(pending->entries, pending->truncated)": "(pending->entries = 0)"},
         cluster=True),

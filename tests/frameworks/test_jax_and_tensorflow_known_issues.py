@@ -16,6 +16,7 @@ from jax.scipy import special
 from test_jax_and_tensorflow_corners import from_jax, from_tensorflow
 
 import loomsplit as ls
+from loomsplit import _fingerprint
 
 pytestmark = pytest.mark.xfail(reason="a known issue", strict=False)
 INF, NAN = np.inf, np.nan
@@ -144,3 +145,11 @@ def test_a_static_class_that_is_only_passed_on_fails_the_run_once_its_globals_ch
 def test_series_that_are_picked_by_a_key_computed_twice_are_refused():
     inputs = {"s": pd.Series([1.0, 2, 3]), "k": np.array([1, 0])}
     assert ls.run_local(ls.trace(lambda s, k: s[k + 1] * s[k + 1], **inputs), inputs).tolist() == [9, 4]
+
+
+def test_an_import_lists_the_text_of_a_table_that_only_its_function_reads(monkeypatch):
+    listed, elements = [], _fingerprint._elements
+    monkeypatch.setattr(_fingerprint, "_elements", lambda column: listed.append(1) or elements(column))
+    monkeypatch.setitem(globals(), "GAIN", pd.DataFrame({"name": ["a", "b"]}))
+    ls.from_jax(lambda model: model.gain * len(GAIN), model=Amplified(jnp.float32(2), float))
+    assert not listed

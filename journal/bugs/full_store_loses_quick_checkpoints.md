@@ -11,7 +11,7 @@
 - **A changed test.** `Preserving.WorkIsAtRiskOnceItsCopiesHaveMadeRoom` used this bug to lose its copies. It now puts the workers over their bound instead.
 - **Cost.** A run that needs that memory waits for as long as the store is full, and up to 32 s more. So does a restart that has no room beside its own copies.
 - **Left.** Copies still go after three tries if a worker is over its bound with no run starting, or if a restart can't read them and the store refuses them too.
-  Workers that are told to stop don't wait for a store that refuses.
+  Workers that are told to stop wait [only 20 s](store_blink_lets_stopping_workers_go.md) for a store that refuses.
 
 ## Two leads, from reading only
 

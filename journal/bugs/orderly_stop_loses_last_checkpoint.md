@@ -4,7 +4,7 @@
 - **Showed as** a resume from the very beginning, with no fault: a run timed out or was cancelled, and its `LocalCluster` was closed at once. SIGTERM of all workers lost every quick checkpoint too.
 - **Cause.** A run ends while its last checkpoint is still on its way to the store, and processes ended as soon as they were told to.
 - **Fix.** A worker that is told to stop asks the scheduler, which stores the checkpoints that it holds before letting it go. A coordinator stays while any stopped run is storing.
-  Each tells its supervisor that it needs more than the 5 s. Neither waits for a store that refuses.
+  Each tells its supervisor that it needs more than the 5 s. Neither waited for a store that refuses, which was [another bug](store_blink_lets_stopping_workers_go.md).
 - **Tests.** `test_a_cluster_that_is_closed_at_once_stores_the_checkpoint_of_a_cancelled_run` and `test_workers_that_are_all_told_to_stop_store_their_checkpoints_first`.
   Each failed in three tries of three without the fix. The tester's script is gone; the first test repeats its steps with a cancel.
 - **Cost.** Each of the two can stay for 2 minutes, so the systemd unit waits for 270 s. With 96 MB of state on four cores, closing a local cluster took 0.9 s after a cancel.

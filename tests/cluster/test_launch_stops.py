@@ -169,3 +169,12 @@ def test_a_temporary_cluster_closes_without_waiting_for_its_checkpoints():
         reach_a_quick_checkpoint(cluster)
         began = time.monotonic()
     assert time.monotonic() - began < PROMPT_SECONDS
+
+
+def test_workers_wait_for_a_store_that_is_restarting(tmp_path):
+    with keeps_its_checkpoint(tmp_path, storage=1) as (_, *workers, storage):
+        storage.kill()
+        tell_to_stop(*workers)
+        time.sleep(2)
+        storage.start()
+        await_ends(*workers)

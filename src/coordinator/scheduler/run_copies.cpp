@@ -49,14 +49,15 @@ bool Run::awaits_holders() const {
          context_.pool.is_unsettled(context_.now());
 }
 
-bool Run::store_before_holder_leaves(const protocol::CopyId& id) {
+bool Run::store_before_holder_leaves(const protocol::CopyId& id, bool awaits_store) {
   if (!record().may_execute()) return false;
-  if (!detail_) return has_new_copies_ && !(in<phase::Preparing>() && in<phase::Preparing>()->not_before);
+  if (!detail_)
+    return has_new_copies_ && (awaits_store || !(in<phase::Preparing>() && in<phase::Preparing>()->not_before));
   if (has_ended(record().state) && unstored() != Unstored::nothing) return true;
+  const bool may_be_stored = awaits_store || detail_->trouble().empty();
   // The detail lists a checkpoint before that is on record.
-  if (covers(detail_->get().checkpoints, id.name))
-    return !checkpoints_->is_on_record(id.name) && detail_->trouble().empty();
-  return (checkpoints_->evacuate() || awaits_holders()) && detail_->trouble().empty();
+  if (covers(detail_->get().checkpoints, id.name)) return !checkpoints_->is_on_record(id.name) && may_be_stored;
+  return (checkpoints_->evacuate() || awaits_holders()) && may_be_stored;
 }
 
 Unstored Run::unstored() const {

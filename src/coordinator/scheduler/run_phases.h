@@ -74,7 +74,9 @@ struct Working : Attempting {
   std::optional<protocol::LogSaved> log_receipt;  ///< For the workers, once the log that it speaks of is saved.
 };
 
-struct Executing : Working {};
+struct Executing : Working {
+  std::optional<Instant> hinders_collection_since;
+};
 
 struct Stop {
   /// A move or setting aside is called off at its deadline. The others then go ahead.

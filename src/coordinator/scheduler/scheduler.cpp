@@ -90,7 +90,7 @@ void Scheduler::receive(ChannelId channel, protocol::ToScheduler message) {
           } else if constexpr (std::is_same_v<Message, protocol::ProbeHeard>) {
             hear_probe(*worker, context_.host);
           } else if constexpr (std::is_same_v<Message, protocol::MayILeave>) {
-            worker->is_stopping = true;
+            if (!worker->stopping_since) worker->stopping_since = now;
             context_.host.send(channel, protocol::LeaveAnswer{still_needs(*worker)});
           } else if constexpr (std::is_same_v<Message, protocol::RoutesTimed>) {
             route_timer_.hear(content);
@@ -128,7 +128,7 @@ void Scheduler::note_transfer(ChannelId channel, bool from_worker) {
 void Scheduler::closed(ChannelId channel) {
   Worker* worker = context_.pool.find(channel);
   if (worker == nullptr) return;
-  if (!worker->is_stopping) return lose(*worker, "crashed, or closed its connection");
+  if (!worker->stopping_since) return lose(*worker, "crashed, or closed its connection");
   context_.host.note(fmt::format("worker {} was stopped", worker->hello.id));
   Setback setback = failure_of(*worker, "was stopped");
   setback.strikes = 0;
@@ -212,8 +212,9 @@ bool Scheduler::still_needs(Worker& worker) {
   const auto is_storing = [this](RunId id) { return runs_.contains(id) && run(id).unstored() != Unstored::nothing; };
   bool is_needed = std::ranges::any_of(worker.assignments | std::views::keys, is_storing);
   for (const protocol::CopyId& id : ids) is_needed |= is_storing(id.attempt.run);
+  const bool awaits_store = context_.now() - worker.stopping_since.value() < protocol::kLeaversPatience;
   for (const protocol::CopyId& id : *worker.copies_when_stopped) {
-    if (runs_.contains(id.attempt.run)) is_needed |= run(id.attempt.run).store_before_holder_leaves(id);
+    if (runs_.contains(id.attempt.run)) is_needed |= run(id.attempt.run).store_before_holder_leaves(id, awaits_store);
   }
   return is_needed;
 }

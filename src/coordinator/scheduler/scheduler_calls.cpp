@@ -307,7 +307,10 @@ Roots Scheduler::answer(const Caller& caller, const call::FindRoots& find) {
   context_.registry.confirm_by_writing();
   Roots roots;
   if (find.hurried && leases_.void_everyones()) roots.attempts.emplace();
-  for (const auto& [id, run] : runs_) run->append_roots(roots);
+  for (const auto& [id, run] : runs_) {
+    if (find.hurried) run->make_way_for_collection();
+    run->append_roots(roots);
+  }
   context_.plans.append_chunks(roots.chunks);
   roots.documents.reserve(context_.registry.runs().size());
   for (const auto& [id, record] : context_.registry.runs()) {

@@ -73,7 +73,7 @@ struct Worker {
   Instant last_transfer;                  ///< Orders or pulses may have been waiting behind it.
   std::optional<Instant> namesake_heard;  ///< Another process that wants to join under its name.
   std::optional<std::vector<protocol::CopyId>> copies_when_stopped;  ///< When it first asked to leave.
-  bool is_stopping = false;
+  std::optional<Instant> stopping_since;
   bool stuck = false;
   bool falters = false;  ///< This and the next are from its last heartbeat.
   std::vector<uint64_t> quiet_peers;

@@ -44,6 +44,33 @@ TEST_F(Adoptions, AreTheOnlyCauseOfUnnamedChunks) {
   EXPECT_FALSE(roots.partial);
 }
 
+TEST_F(Adoptions, MakeWayForCollectionIfAFullStoreHoldsUpTheirReplay) {
+  const auto parts = world_.workers;
+  world_.replays_end = false;
+  world_.replace_scheduler();
+  for (size_t index = 0; index < parts.size(); ++index) {
+    world_.workers[index].hello.claims = {protocol::ReplayBuffer(parts[index].attempts.at(run_)).claim()};
+    world_.join(index);
+    world_.workers[index].attempts = parts[index].attempts;
+  }
+  const auto is_partial_after = [&](int seconds, bool hurried) {
+    for (; seconds > 0; --seconds, world_.pass(1s)) world_.ask(call::FindRoots{hurried});
+    return world_.ask(call::FindRoots{hurried}).partial;
+  };
+  EXPECT_TRUE(is_partial_after(30, /*hurried=*/true)) << "its replay is only slow";
+  world_.store_down = true;
+  const protocol::LoggedValue value{kLoss, {{kOuter, 0}, {kInner, 0}}, "x"};
+  world_.say(0, protocol::Logged{world_.order(run_).attempt, {value}, moment_of(kTake, 0, 0)});
+  world_.say(1, protocol::Logged{world_.order(run_).attempt, {}, moment_of(kTake, 0, 0)});
+  EXPECT_TRUE(is_partial_after(30, /*hurried=*/false)) << "no room is wanted";
+  EXPECT_TRUE(is_partial_after(5, /*hurried=*/true));
+  EXPECT_FALSE(is_partial_after(10, /*hurried=*/true));
+  world_.store_down = false;
+  world_.pass(10s);
+  EXPECT_EQ(world_.order(run_).attempt.number, 2);
+  EXPECT_EQ(world_.record(run_).strikes, 0);
+}
+
 TEST_F(Adoptions, NeedTheProcessesThatWereGivenTheAttempt) {
   world_.workers[1].hello.shelf_secret[0] ^= 1;
   EXPECT_FALSE(change_scheduler());

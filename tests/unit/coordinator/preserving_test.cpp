@@ -52,6 +52,16 @@ class Preserving : public testing::Test {
     world_.pass(5 * kTick);
   }
 
+  /// Up to `limit`.
+  Duration stay_of_a_stopping_worker(Duration limit) {
+    Duration stay{};
+    for (; stay < limit; stay += kTick, world_.pass(kTick)) {
+      world_.say(0, protocol::MayILeave{});
+      if (!world_.workers[0].is_needed) break;
+    }
+    return stay;
+  }
+
   int64_t durable() {
     const std::vector<Checkpoint> latest = resume_list(world_.durable_detail(run_).checkpoints);
     return latest.empty() ? 0 : latest[0].name.iteration;
@@ -143,6 +153,28 @@ TEST_F(Preserving, WorkersThatStopInOrderUseUpNoAttempts) {
   EXPECT_EQ(record.state, RunState::running);
   EXPECT_EQ(record.strikes, 0);
   EXPECT_THAT(record.failures.back().cause, testing::StartsWith("was stopped"));
+}
+
+TEST_F(Preserving, AStoppingWorkerWaitsOutAShortOutageOfTheStore) {
+  world_.store_down = true;
+  EXPECT_GE(stay_of_a_stopping_worker(15s), 15s);
+  world_.store_down = false;
+  EXPECT_LT(stay_of_a_stopping_worker(5s), 5s);
+  EXPECT_EQ(durable(), 1);
+}
+
+TEST_F(Preserving, AStoppingWorkerWaitsOutAShortOutageForACancelledRun) {
+  world_.store_down = true;
+  cancel();
+  EXPECT_GE(stay_of_a_stopping_worker(15s), 15s);
+  world_.store_down = false;
+  EXPECT_LT(stay_of_a_stopping_worker(30s), 30s);
+  EXPECT_GE(durable(), 1);
+}
+
+TEST_F(Preserving, AStoppingWorkerLeavesAStoreThatStaysAway) {
+  world_.store_down = true;
+  EXPECT_LE(stay_of_a_stopping_worker(1min), protocol::kLeaversPatience + kTick);
 }
 
 TEST_F(Preserving, EndsWhenTheRunIsDeleted) {

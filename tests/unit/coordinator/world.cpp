@@ -274,7 +274,7 @@ void World::send(ChannelId channel, protocol::ToWorker message) {
     ++worker->heartbeats;
     worker->is_missed = beat->misses_worker;
   }
-  if (const auto* adopt = std::get_if<protocol::Adopt>(&message)) {
+  if (const auto* adopt = std::get_if<protocol::Adopt>(&message); adopt && replays_end) {
     others_.emplace_back(
         [this, channel, id = adopt->attempt] { scheduler_->receive(channel, protocol::ReplayDone{id}); });
   }

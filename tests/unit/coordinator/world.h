@@ -119,6 +119,7 @@ class World : public Host {
   double round_trip_us = 0;  ///< What heartbeats report.
   bool hold_commits = false;
   bool hold_compiles = false;
+  bool replays_end = true;
   std::optional<ErrorKind> compile_error;
   bool store_down = false;
   std::set<ChannelId> cut_from_store;

@@ -69,6 +69,9 @@ Config describe_cluster(const InitOptions& options) {
   Config common{.settings = options.settings};
   for (const std::string& text : options.coordinators) {
     const Machine machine = parse_machine(text);
+    // etcd can't read a certificate with an empty label.
+    require(!machine.host.ends_with('.') && machine.host.find("..") == std::string::npos,
+            "the coordinator \"{}\" has a stray dot in its name: leave that out", machine.host);
     CoordinatorRef& coordinator = common.coordinators.emplace_back(machine.name, machine.host);
     for (const auto& [name, port] : kPorts) coordinator.ports.*port = machine.port(Ports{}.*port);
   }

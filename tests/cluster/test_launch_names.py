@@ -1,4 +1,4 @@
-"""A coordinator joins while its etcd can't look up another's host name."""
+"""Host names that etcd can't look up, or can't read in a certificate."""
 
 import os
 import shutil
@@ -68,3 +68,10 @@ def test_an_old_disk_catches_up_though_a_peers_name_does_not_resolve(tmp_path):
 
 if __name__ == "__main__":
     join_without_a_peers_name(Path(sys.argv[1]))
+
+
+@pytest.mark.parametrize("host", ["c1.lab.test.", "c1.lab.test.:7070", "c1..test"])
+def test_init_refuses_a_coordinators_name_that_no_certificate_can_have(tmp_path, host):
+    done = run_program("init", tmp_path / "cluster", "--coordinators", host)
+    assert done.returncode != 0 and "stray dot" in done.stderr
+    assert not (tmp_path / "cluster").exists()

@@ -87,11 +87,12 @@ def find_by_name(module: str, name: str) -> Any:
 
 @functools.cache
 def _installed_in(folder: pathlib.Path) -> set[str]:
-    """The files that an installer has put there, as `pip install --target` does."""
+    """The files that `pip install --target` or the like has put there. What no index gave may be the user's own."""
     files: set[str] = set()
     with contextlib.suppress(OSError):
         for record in folder.glob("*.dist-info/RECORD"):
-            files.update(line.partition(",")[0] for line in record.read_text("utf-8", "replace").splitlines())
+            if not record.with_name("direct_url.json").exists():
+                files.update(line.partition(",")[0] for line in record.read_text("utf-8", "replace").splitlines())
     return files
 
 
@@ -251,6 +252,18 @@ def _own_attributes(container: Any) -> Any:
     return getattr(object, "__getstate__")(container) if isinstance(container, tuple | list | dict) else None
 
 
+def _readable_items(mapping: Mapping[Any, Any]) -> list[tuple[Any, Any]]:
+    """One that raises, as in an INI or `.npz` file, mustn't hide the others."""
+    with contextlib.suppress(Exception):
+        return list(mapping.items())
+    items = []
+    with contextlib.suppress(Exception):  # A closed file may not even have keys.
+        for key in mapping:
+            with contextlib.suppress(Exception):
+                items.append((key, mapping[key]))
+    return items
+
+
 def _settings(whole: Any) -> Any:
     """Of libraries' objects, only the data count.
 
@@ -258,6 +271,7 @@ def _settings(whole: Any) -> Any:
     """
     linked: list[Any] = []
     places: dict[int, int] = {}
+    entered: set[int] = set()  # A static pytree is its own node's data.
     jax = sys.modules.get("jax")
 
     def refer(value: Any) -> Any:
@@ -270,13 +284,23 @@ def _settings(whole: Any) -> Any:
         if isinstance(value, tuple):
             return type(value), list(map(refer, value)), extras(value)
         if not (isinstance(value, list | collections.deque | Mapping) or is_users(value)):
-            if jax and not jax.tree_util.all_leaves([value]):
-                leaves, structure = jax.tree_util.tree_flatten(value)  # A library's pytree, such as a sparse matrix.
-                return refer(leaves), refer(tuple(_nodes_of(structure)))
-            return refer(_data_in(value))
+            return of_library(value)
         if places.setdefault(id(value), len(linked)) == len(linked):
             linked.append(value)
         return (places[id(value)],)
+
+    def of_library(value: Any) -> Any:
+        try:
+            is_tree = jax and id(value) not in entered and not jax.tree_util.all_leaves([value])
+            data = jax.tree_util.tree_flatten(value) if jax and is_tree else _data_in(value)
+        except Exception:  # Then it counts by what `pickle` saves, or by its identity, and the rest still counts.
+            return value
+        if not is_tree:
+            return refer(data)
+        entered.add(id(value))
+        tree = refer(data[0]), refer(tuple(_nodes_of(data[1])))
+        entered.remove(id(value))
+        return tree
 
     def extras(container: Any) -> Any:
         """What it has besides its items."""
@@ -288,7 +312,7 @@ def _settings(whole: Any) -> Any:
         if isinstance(value, list | collections.deque):
             parts += [list(map(refer, value)), extras(value)]
         elif isinstance(value, Mapping):
-            parts += [{key: refer(item) for key, item in value.items()}, extras(value)]
+            parts += [{key: refer(item) for key, item in _readable_items(value)}, extras(value)]
         else:
             parts.append((type(value), refer(getattr(object, "__getstate__")(value))))  # It has the slots too.
     return parts

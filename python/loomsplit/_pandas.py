@@ -21,6 +21,7 @@ from ._dtypes import NDArray, is_inexact
 from ._effects import check
 from ._elementwise import equal, isnan, less_equal, not_equal, right_shift
 from ._in_place import as_view
+from ._scipy import is_sparse
 from ._tracing import is_loomsplits
 from .errors import InvalidType
 
@@ -190,7 +191,7 @@ def _aligned(operands: Sequence[Any], result: Array) -> Axes:
     """Of an operation on single elements."""
     widest = max(operands, key=lambda x: len(axes_of(x)))
     for x in operands:
-        if not all(map(_are_equal, axes_of(x)[::-1], axes_of(widest)[::-1])):
+        if x is not widest and not all(map(_are_equal, axes_of(x)[::-1], axes_of(widest)[::-1])):
             _refuse("its labels differ from the other operand's, which pandas would align")
     return axes_of(widest) if shape_of(widest) == result.shape else ()
 
@@ -212,12 +213,16 @@ def of_operator(name: str, result: Any, operands: Sequence[Any]) -> Any:
         return tuple(of_operator(name, part, operands) for part in result)
     if not isinstance(result, Array) or not any(map(axes_of, operands)):
         return result
+    if name in ("matmul", "dot", "@=") and any(map(is_sparse, operands)):  # SciPy's products are plain.
+        return result
     if name in _DIVISIONS and result.dtype.kind in "iu":
         check(not_equal(operands[1], 0), f"an integer is divided by zero, for which pandas gives a float; {_ADVICE}")
     if name in _JOINING_BITS and result.dtype.kind in "iu" and any(dtype_of(operand(x)).kind == "b" for x in operands):
         check(equal(right_shift(result, 1), 0), f"a bool meets an integer, for which pandas gives a bool; {_ADVICE}")
     if name in ("matmul", "dot", "@="):
         axes = _multiplied(operands[0], operands[1], result)
+        if name == "dot" and isinstance(axes_of(operands[0]), _Doubtful):  # A plain array's `dot` doesn't defer.
+            return with_labels(result, _Doubtful(axes))
         return with_labels(result, _derived(axes, *(x for x in operands if len(axes_of(x)) == 2)))
     return with_labels(result, _derived(_aligned(operands, result), *operands))
 
@@ -229,7 +234,10 @@ def _expect_plain_bounds(x: Array, args: Sequence[Any], options: Mapping[str, An
         if is_inexact(dtype_of(bound)):
             check(~isnan(bound), f"a bound of clip is NaN, which pandas would ignore; {_ADVICE}")
     if len(bounds) == 2 and not any(map(shape_of, bounds)):
-        check(less_equal(*bounds), f"the bounds of clip are crossed, and pandas would swap them; {_ADVICE}")
+        low, high = bounds  # Python's integers may fit no dtype.
+        is_traced = isinstance(low, Array) or isinstance(high, Array)
+        in_order: Any = less_equal(low, high) if is_traced else bool(low <= high)
+        check(in_order, f"the bounds of clip are crossed, and pandas would swap them; {_ADVICE}")
 
 
 def _of_method(name: str, result: Array, x: Any, args: Sequence[Any], options: Mapping[str, Any]) -> Array:

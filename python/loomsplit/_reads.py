@@ -249,7 +249,7 @@ def callers_of_classes(code: types.CodeType) -> Iterator[types.CodeType]:
     """Those of its parts that have a `type(...)(...)` or `....__class__(...)`, of any expression."""
     for part in _codes(code):
         steps = _steps(part)
-        calls = [step.positions[::2] for step in steps if step.opname == "CALL" and step.positions]
+        calls = [step.positions[::2] for step in steps if step.opname.startswith("CALL") and step.positions]
         needed = {("LOAD_GLOBAL", "type"): 2, **{(opname, "__class__"): 1 for opname in _LOAD_ATTRIBUTE}}
         named = (step for step in steps if isinstance(step.argval, str) and (step.opname, step.argval) in needed)
         if any(x.positions and calls.count(x.positions[::2]) >= needed[x.opname, x.argval] for x in named):

@@ -375,3 +375,25 @@ def test_a_run_fails_where_pandas_clips_or_joins_bits_otherwise(fn, good, bad):
     np.testing.assert_array_equal(*both(good))
     with pytest.raises(ls.RunFailed, match="pandas"):
         both(bad)
+
+
+@pytest.mark.parametrize("kind, product", [
+    (sp.csr_array, operator.matmul), (sp.csr_array, lambda A, X: A.dot(X)),
+    (sp.csr_matrix, lambda A, X: repeated(lambda Y: A @ Y, X)),
+])
+def test_a_closed_over_matrix_times_a_frame_is_plain(kind, product):
+    A, X = kind([[1.0, 2], [0, 3]]), pd.DataFrame(DENSE)
+    found = local(lambda X: {"y": product(A, X).sum()}, X=X)
+    assert found.shape == () and found == product(A, X).sum()
+
+
+def test_the_dot_of_what_may_be_plain_may_be_plain():
+    with pytest.raises(ls.Invalid, match="may also be a plain array"):
+        ls.trace(lambda x, s: chosen(x[0] > 0, x, s).dot(pd.DataFrame(np.eye(3))).var(), x=V, s=pd.Series(V))
+
+
+@pytest.mark.parametrize("fn", [
+    lambda x: 2 * chosen(x[0] > 0, SERIES, pd.Series(V)), lambda x: np.clip(x * SERIES, 2, 10**30),
+])
+def test_a_closed_over_series_is_not_refused_without_cause(fn):
+    assert local(lambda x: {"y": fn(x)}, x=V).tolist() == fn(V).tolist()

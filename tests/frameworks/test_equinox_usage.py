@@ -1,6 +1,7 @@
 """What the graph has used of a model's surroundings must stay as it was. All else may change."""
 
 import collections
+import configparser
 import dataclasses
 import functools
 import importlib
@@ -13,6 +14,7 @@ import jax.numpy as jnp
 import numpy as np
 import pytest
 import scipy.sparse as sp
+from jax._src.tree_util import Static
 from jax.experimental.sparse import BCOO
 
 import loomsplit as ls
@@ -629,10 +631,47 @@ class Dampers(eqx.Module):
 
 @pytest.mark.parametrize("fn", [
     lambda model: type(model.layers[0])().nu * X, lambda model: model.layers[0].__class__().nu * X,
+    lambda model: type(model.layers[0])(**{}).nu * X, lambda model: model.layers[0].__class__(*[]).nu * X,
 ])
 def test_the_globals_of_a_constructor_count_if_it_is_reached_through_an_instance(fn, monkeypatch):
     graph = imported(fn, Dampers())
     monkeypatch.setitem(globals(), "EPOCH", 1)
     assert_runs(graph, model := Dampers(), fn)
     monkeypatch.setitem(globals(), "NU", 3.0)
+    assert_refused(graph, model)
+
+
+def ini(rate):
+    config = configparser.ConfigParser()
+    config.read_string(f"[model]\nname = step_%04d.npy\nrate = {rate}\n")
+    return config
+
+
+@pytest.mark.parametrize("make", [lambda: Static(1), lambda: ini(1), lambda: np.ma.zeros(2, "f4,f4")])
+def test_a_setting_that_is_hard_to_read_hides_no_other(make, monkeypatch):
+    monkeypatch.setitem(globals(), "STATS", make())
+    graph = imported(call, model := eqx.nn.Lambda(lambda x: NU * x * (STATS is not None)))
+    monkeypatch.setitem(globals(), "STATS", make())
+    assert_runs(graph, model)
+    monkeypatch.setitem(globals(), "NU", 3.0)
+    assert_refused(graph, model)
+
+
+def test_an_entry_that_cannot_be_read_hides_no_other(monkeypatch):
+    monkeypatch.setitem(globals(), "STATS", ini(1))
+    graph = imported(call, model := eqx.nn.Lambda(lambda x: STATS.getfloat("model", "rate") * x))
+    assert_runs(graph, model)
+    STATS["model"]["rate"] = "2"
+    assert_refused(graph, model)
+
+
+def test_a_package_that_was_installed_from_a_folder_is_the_users(tmp_path, monkeypatch):
+    (tmp_path / "own_package.py").write_text("RATE = 1\ndef act(x):\n    return RATE * x")
+    (tmp_path / "own-1.dist-info").mkdir()
+    (tmp_path / "own-1.dist-info" / "RECORD").write_text("own_package.py,,\n")
+    (tmp_path / "own-1.dist-info" / "direct_url.json").write_text('{"dir_info": {}, "url": "file:///own"}')
+    monkeypatch.syspath_prepend(tmp_path)
+    graph = imported(call, model := eqx.nn.Lambda((own := importlib.import_module("own_package")).act))
+    assert_runs(graph, model)
+    own.RATE = 2
     assert_refused(graph, model)

@@ -1,6 +1,7 @@
 """The README's known issues with imports. Each case asserts the framework's values, and is expected to fail."""
 
 import contextlib
+import importlib
 import os
 import string
 import sys
@@ -11,12 +12,14 @@ import jax.numpy as jnp
 import numpy as np
 import pandas as pd
 import pytest
+import scipy.sparse as sp
 import tensorflow as tf
 from jax.scipy import special
 from test_jax_and_tensorflow_corners import from_jax, from_tensorflow
 
 import loomsplit as ls
 from loomsplit import _fingerprint
+from loomsplit._from_jax import usage
 
 pytestmark = pytest.mark.xfail(reason="a known issue", strict=False)
 INF, NAN = np.inf, np.nan
@@ -153,3 +156,38 @@ def test_an_import_lists_the_text_of_a_table_that_only_its_function_reads(monkey
     monkeypatch.setitem(globals(), "GAIN", pd.DataFrame({"name": ["a", "b"]}))
     ls.from_jax(lambda model: model.gain * len(GAIN), model=Amplified(jnp.float32(2), float))
     assert not listed
+
+
+@pytest.mark.parametrize("fn, a, b", [
+    (lambda a, b: np.clip(a, 0.5, b), pd.Series([0.7, 0.1]), np.array([0.9, 0.2])),
+    (lambda a, b: np.clip(a, b, 9).std(), np.array([0.7, 0.1]), pd.Series([0.2, 0.3])),
+    (lambda a, b: ~(a | b), pd.Series([True, False]), pd.Series([1, 0])),
+    (lambda a, b: (b / a.sum(axis=1)[1].ravel()) * b, sp.csr_matrix([[1.0, 2], [3, 4]]), np.array([[1.0, 2], [3, 5]])),
+])
+def test_some_uses_of_series_and_of_a_matrixs_sums_have_an_arrays_meaning(fn, a, b):
+    with contextlib.suppress(ls.Invalid, ls.RunFailed):
+        assert np.allclose(ls.run_local(ls.trace(fn, a=a, b=b), {"a": a, "b": b}), fn(a, b))
+
+
+def test_slices_are_refused_after_a_loop_that_may_have_dropped_their_labels():
+    def differences(limit):
+        u = ls.while_loop(lambda u: u.max() > limit, lambda u: ls.asarray(u) / 2, pd.Series([1.0, 2, 4]))
+        return u[1:] - u[:-1]
+
+    assert ls.run_local(ls.trace(differences, limit=1.0), {"limit": 1.0}).tolist() == [0.25, 0.5]
+
+
+def test_a_change_in_an_installed_package_of_the_users_passes(tmp_path, monkeypatch):
+    (tmp_path / "published.py").write_text("RATE = 1\ndef act(x):\n    return RATE * x")
+    (tmp_path / "published-1.dist-info").mkdir()
+    (tmp_path / "published-1.dist-info" / "RECORD").write_text("published.py,,\n")
+    monkeypatch.syspath_prepend(tmp_path)
+    inputs = {"model": eqx.nn.Lambda((package := importlib.import_module("published")).act), "x": np.float32(1)}
+    graph = ls.from_jax(lambda model, x: model(x), **inputs)
+    package.RATE = 2
+    with contextlib.suppress(ls.RunFailed):
+        assert ls.run_local(graph, inputs) == 2
+
+
+def test_an_import_searches_named_rows_for_code():
+    assert usage._is_table(list(pd.DataFrame(np.eye(2)).itertuples()))

@@ -281,3 +281,10 @@ def test_a_second_call_leaves_generators_alone_unless_threads_may_share_them(mak
     wanted = [twin.random() for _ in range(3)]
     graph = ls.from_jax(lambda c, y: (use(c) * y, jnp.float32(generator.random())), c=c, y=y)
     assert ls.run_local(graph, {"c": c, "y": y})[1] == np.float32(wanted[0]) and generator.random() == wanted[drawn]
+
+
+def test_a_second_call_spawns_no_generator(monkeypatch):
+    monkeypatch.setattr(threading, "active_count", lambda: 1)
+    seeds = np.random.SeedSequence(7, spawn_key=(3,))
+    ls.from_jax(lambda c, y: c * y * len(seeds.spawn(1)), c=jnp.full(2, 1.5), y=np.ones(2, "float16"))
+    assert seeds.spawn(1)[0].state == np.random.SeedSequence(7, spawn_key=(3, 1)).state

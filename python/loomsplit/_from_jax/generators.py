@@ -11,7 +11,14 @@ from typing import Any
 import numpy as np
 
 
+def _unspawn(seeds: Any, state: dict[str, Any]) -> None:
+    if seeds.n_children_spawned != state["n_children_spawned"]:  # It can't be assigned.
+        seeds.__init__(**state)
+
+
 def _setter(value: Any) -> Callable[[], None]:
+    if type(value) is np.random.SeedSequence:
+        return functools.partial(_unspawn, value, value.state)
     if type(value) is random.Random:
         return functools.partial(value.setstate, value.getstate())
     if type(value) is np.random.RandomState:  # It keeps a spare normal number besides.
@@ -19,7 +26,7 @@ def _setter(value: Any) -> Callable[[], None]:
     return functools.partial(setattr, value, "state", value.state)
 
 
-_KINDS = random.Random, np.random.RandomState, *(
+_KINDS = random.Random, np.random.RandomState, np.random.SeedSequence, *(
     getattr(np.random, name) for name in ("MT19937", "PCG64", "PCG64DXSM", "Philox", "SFC64")
 )
 

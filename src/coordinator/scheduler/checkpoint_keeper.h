@@ -84,8 +84,10 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   /// Stores the quick checkpoints that aren't durable, with three tries each, and more during an outage of the whole
   /// store. Returns whether any is still on its way.
   bool evacuate();
-  /// Once that is over: the copies that it didn't store keep their room, and are tried again, until the store has taken
-  /// a checkpoint. Returns whether any of them was spare.
+  /// For a leaver that can wait: more tries, however many have failed. Returns whether the store still lacks any.
+  bool insist();
+  /// Once an evacuation is over: the copies that it didn't store keep their room, and are tried again, until the store
+  /// has taken a checkpoint. Returns whether any of them was spare.
   bool hold_room();
   /// `done` waits until the run's record is durable too. Only then can what it no longer names be released.
   void save(std::function<void(bool)> done);
@@ -171,6 +173,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   void store_if_weakened();
   void look_for_outage();
   std::vector<QuickCheckpoint> irreplaceable() const;
+  void start_storing(const std::vector<QuickCheckpoint>& due);
   void tend_hold();
   /// Settles which of the run's copies other runs must leave room for. Returns whether any of those was spare.
   bool review_room();
@@ -205,6 +208,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   std::optional<Instant> store_weakened_at_;
   std::map<runtime::CheckpointName, int> evacuations_;
   Instant next_evacuation_;
+  Instant next_insistence_;
   std::optional<Instant> outage_since_;
   std::map<std::string, uint32_t>
       failed_writes_;  ///< By worker and by machine, since the store last took a checkpoint.

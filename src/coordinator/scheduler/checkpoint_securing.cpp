@@ -79,9 +79,7 @@ void CheckpointKeeper::store_if_weakened() {
   if (!store_weakened_at_) store_weakened_at_ = context_.now() + kWeakenedFor;
   if (context_.now() < *store_weakened_at_) return;
   store_weakened_at_ = context_.now() + kStoreWeakenedEvery;
-  for (const QuickCheckpoint& quick : due) {
-    if (!is_in_transfer(copy_id(run_, quick, 0))) start(quick, Level::durable);
-  }
+  start_storing(due);
 }
 
 bool CheckpointKeeper::evacuate() {
@@ -126,6 +124,21 @@ std::vector<QuickCheckpoint> CheckpointKeeper::irreplaceable() const {
   return found;
 }
 
+void CheckpointKeeper::start_storing(const std::vector<QuickCheckpoint>& due) {
+  for (const QuickCheckpoint& quick : due) {
+    if (!is_in_transfer(copy_id(run_, quick, 0))) start(quick, Level::durable);
+  }
+}
+
+bool CheckpointKeeper::insist() {
+  const std::vector<QuickCheckpoint> due = irreplaceable();
+  if (due.empty()) return false;
+  if (context_.now() < next_insistence_) return true;
+  next_insistence_ = context_.now() + kFirstPause;
+  start_storing(due);
+  return true;
+}
+
 bool CheckpointKeeper::hold_room() {
   if (irreplaceable().empty()) return false;
   if (!hold_) hold_ = Hold{};
@@ -138,9 +151,7 @@ void CheckpointKeeper::tend_hold() {
   review_room();
   if (!hold_ || securing_ || context_.now() < hold_->next_try) return;
   hold_->next_try = context_.now() + kFirstPause * (1 << std::min(hold_->tries++, kMostDoublings));
-  for (const QuickCheckpoint& quick : due) {
-    if (!is_in_transfer(copy_id(run_, quick, 0))) start(quick, Level::durable);
-  }
+  start_storing(due);
 }
 
 bool CheckpointKeeper::review_room() {

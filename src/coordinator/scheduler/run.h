@@ -122,7 +122,7 @@ class Run {
   /// Whether it may have a checkpoint that isn't stored, on workers that are about to be heard from.
   bool awaits_holders() const;
   /// Returns whether to wait for that. Only one that `awaits_store` waits while the store fails.
-  bool store_before_holder_leaves(const protocol::CopyId& id, bool awaits_store = false);
+  bool store_before_holder_leaves(const protocol::CopyId& id, bool awaits_store);
   void hear_of_copy() { has_new_copies_ = true; }
   void receive(const Worker& sender, protocol::CopySpread spread);
   bool wants(const protocol::CopyId& id, const HeldCopy& copy) const;
@@ -201,9 +201,10 @@ class Run {
   /// Of the attempt that `describe` reports on.
   std::optional<RunLayout> layout() const;
   void append_roots(Roots& roots) const;
-  /// The store is short of room. Ends an attempt whose chunks can't be named until some is freed, since none is freed
-  /// until they are.
-  void make_way_for_collection();
+  /// The store is short of room, and frees none during a replay. If it `refuses_values`, of whichever run, the replay
+  /// may wait for a turn that never comes, so the attempt ends.
+  void make_way_for_collection(bool refuses_values);
+  bool has_refused_values() const { return detail_ && !detail_->trouble().empty(); }
   /// Once it is at rest, and about to be destroyed.
   void retire() {
     checkpoints_.reset();

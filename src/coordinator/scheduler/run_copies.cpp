@@ -57,7 +57,7 @@ bool Run::store_before_holder_leaves(const protocol::CopyId& id, bool awaits_sto
   const bool may_be_stored = awaits_store || detail_->trouble().empty();
   // The detail lists a checkpoint before that is on record.
   if (covers(detail_->get().checkpoints, id.name)) return !checkpoints_->is_on_record(id.name) && may_be_stored;
-  return (checkpoints_->evacuate() || awaits_holders()) && may_be_stored;
+  return (checkpoints_->evacuate() || awaits_holders() || (awaits_store && checkpoints_->insist())) && may_be_stored;
 }
 
 Unstored Run::unstored() const {

@@ -72,11 +72,10 @@ struct Numbering : Attempting {};
 struct Working : Attempting {
   Stint stint;
   std::optional<protocol::LogSaved> log_receipt;  ///< For the workers, once the log that it speaks of is saved.
-};
-
-struct Executing : Working {
   std::optional<Instant> hinders_collection_since;
 };
+
+struct Executing : Working {};
 
 struct Stop {
   /// A move or setting aside is called off at its deadline. The others then go ahead.

@@ -166,12 +166,11 @@ void Run::secure_for(phase::Stop stop) {
   checkpoints_->secure(set_aside ? Level::durable : Level::quick, in_this_phase(note));
 }
 
-void Run::make_way_for_collection() {
+void Run::make_way_for_collection(bool refuses_values) {
   constexpr Duration kLongestHindrance = std::chrono::seconds(10);
-  auto* executing = in<phase::Executing>();
-  if (executing == nullptr) return;
-  std::optional<Instant>& since = executing->hinders_collection_since;
-  if (!attempt().has_unknown_chunks() || detail_->trouble().empty()) return since.reset();
+  if (!in<phase::Working>()) return;
+  std::optional<Instant>& since = in<phase::Working>()->hinders_collection_since;
+  if (!attempt().has_unknown_chunks() || !refuses_values) return since.reset();
   if (!since) since = context_.now();
   if (context_.now() - *since < kLongestHindrance) return;
   set_back({.cause = "the store has no room for its logged values, and can free none while they wait", .strikes = 0});

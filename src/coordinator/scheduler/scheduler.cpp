@@ -221,15 +221,16 @@ bool Scheduler::still_needs(Worker& worker) {
 
 /// The other machines may be stopping too, and workers can store nothing once the coordinators have gone.
 bool Scheduler::stores_before_leaving(uint64_t leaver) {
-  auto& [awaited, is_listed] = leavers_[leaver];
+  auto& [since, awaited, is_listed] = leavers_.try_emplace(leaver, Leaver{context_.now()}).first->second;
+  const bool awaits_store = context_.now() - since < protocol::kLeaversPatience;
   if (!is_listed) {
     is_listed = !awaits_holders() && !may_hear_of_other_runs();
     for (const auto& [name, worker] : context_.pool.all()) {
       for (const auto& [id, copy] : worker.copies) awaited.insert({id.attempt, id.name});
     }
   }
-  std::erase_if(awaited, [this](const protocol::CopyId& id) {
-    return !runs_.contains(id.attempt.run) || !run(id.attempt.run).store_before_holder_leaves(id);
+  std::erase_if(awaited, [&](const protocol::CopyId& id) {
+    return !runs_.contains(id.attempt.run) || !run(id.attempt.run).store_before_holder_leaves(id, awaits_store);
   });
   return !is_listed || !awaited.empty();
 }

@@ -40,6 +40,7 @@ class Scheduler {
 
   /// What a coordinator or storage node that is stopping waits for.
   struct Leaver {
+    Instant since;
     std::set<protocol::CopyId> awaited;  ///< Without their ranks.
     bool is_listed = false;              ///< No more will be added.
   };

@@ -307,8 +307,10 @@ Roots Scheduler::answer(const Caller& caller, const call::FindRoots& find) {
   context_.registry.confirm_by_writing();
   Roots roots;
   if (find.hurried && leases_.void_everyones()) roots.attempts.emplace();
+  const bool refuses_values =
+      std::ranges::any_of(runs_, [](const auto& entry) { return entry.second->has_refused_values(); });
   for (const auto& [id, run] : runs_) {
-    if (find.hurried) run->make_way_for_collection();
+    if (find.hurried) run->make_way_for_collection(refuses_values);
     run->append_roots(roots);
   }
   context_.plans.append_chunks(roots.chunks);

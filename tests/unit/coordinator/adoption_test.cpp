@@ -58,10 +58,12 @@ TEST_F(Adoptions, MakeWayForCollectionIfAFullStoreHoldsUpTheirReplay) {
     return world_.ask(call::FindRoots{hurried}).partial;
   };
   EXPECT_TRUE(is_partial_after(30, /*hurried=*/true)) << "its replay is only slow";
+  const RunId other = world_.submit({.devices = 1});
+  world_.pass(1s);
   world_.store_down = true;
+  // A replayed value comes with no frontier, so it is another run's that the store refuses.
   const protocol::LoggedValue value{kLoss, {{kOuter, 0}, {kInner, 0}}, "x"};
-  world_.say(0, protocol::Logged{world_.order(run_).attempt, {value}, moment_of(kTake, 0, 0)});
-  world_.say(1, protocol::Logged{world_.order(run_).attempt, {}, moment_of(kTake, 0, 0)});
+  world_.say(world_.crew(other).at(0), protocol::Logged{world_.order(other).attempt, {value}, moment_of(kTake, 0, 0)});
   EXPECT_TRUE(is_partial_after(30, /*hurried=*/false)) << "no room is wanted";
   EXPECT_TRUE(is_partial_after(5, /*hurried=*/true));
   EXPECT_FALSE(is_partial_after(10, /*hurried=*/true));

@@ -62,6 +62,12 @@ class Preserving : public testing::Test {
     return stay;
   }
 
+  Duration stay_of_a_stopping_coordinator(Duration limit) {
+    Duration stay{};
+    for (; stay < limit && world_.ask(call::Count{1}).is_storing; stay += kTick) world_.pass(kTick);
+    return stay;
+  }
+
   int64_t durable() {
     const std::vector<Checkpoint> latest = resume_list(world_.durable_detail(run_).checkpoints);
     return latest.empty() ? 0 : latest[0].name.iteration;
@@ -170,6 +176,28 @@ TEST_F(Preserving, AStoppingWorkerWaitsOutAShortOutageForACancelledRun) {
   world_.store_down = false;
   EXPECT_LT(stay_of_a_stopping_worker(30s), 30s);
   EXPECT_GE(durable(), 1);
+}
+
+TEST_F(Preserving, AStoppingWorkerWaitsForAFullStoreToHaveRoom) {
+  world_.store_full = true;
+  EXPECT_GE(stay_of_a_stopping_worker(10s), 10s);
+  world_.store_full = false;
+  EXPECT_LT(stay_of_a_stopping_worker(5s), 5s);
+  EXPECT_EQ(durable(), 1);
+}
+
+TEST_F(Preserving, TriesThatOneLeaverHasSpentDoNotLetTheNextGo) {
+  world_.store_full = true;
+  EXPECT_LE(stay_of_a_stopping_worker(1min), protocol::kLeaversPatience + kTick);
+  world_.store_full = false;
+  EXPECT_LT(stay_of_a_stopping_coordinator(5s), 5s);
+  EXPECT_EQ(durable(), 1);
+}
+
+TEST_F(Preserving, AStoppingCoordinatorWaitsOnlySoLongForAStoreThatIsAway) {
+  world_.store_down = true;
+  EXPECT_GE(stay_of_a_stopping_coordinator(15s), 15s);
+  EXPECT_LT(stay_of_a_stopping_coordinator(10s), 10s);
 }
 
 TEST_F(Preserving, AStoppingWorkerLeavesAStoreThatStaysAway) {

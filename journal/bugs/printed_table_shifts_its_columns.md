@@ -57,3 +57,34 @@ Rows that end in `""` passed for titles, and are read again. The advice for a fi
 
 A typed header that happens to be as wide as the rows is refused too if its names stray over other cells. No fix was tried for that, or for gaps under names that aren't flush right.
 `test_table_with_spaces_and_no_shape_has_the_frames_columns` and `test_sound_table_with_spaces_gives_its_columns_by_name` are expected to fail.
+
+## Units, notes and wide tables
+
+An independent tester (a model) tried the fixes above. The first four rows are bugs that those fixes brought, and the rest are older wrong values.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| `read_columns` took 96 s for 16,000 columns between spaces | Each column searched all later cells, and each step the whole line | One search for each row |
+| One column named `Price (EUR)` or `x [m]` was refused for that input | The unit passed for a second name | A name and a last word in brackets are one name, above a single column or flush with the last |
+| An aligned log with a timestamp and a column of words was refused | A later word might have been half of a cell | Not if each later name starts above its cell |
+| A Fortran matrix was refused though its shape was given | A padded number ended before its name, as an index does | An indented column of reals is no index there |
+| With `°C` in Latin-1, `x` got the index | The byte had no width | Only a byte that continues a character of UTF-8 has none |
+| `1.25,10.5,run 1` under `# x,y,name` was cut at its space | Only a header that was no comment counted | A comment with no spaces and as many commas counts |
+| `x` got the second column under `x,y` above `0 10.5` | The header seemed to lack an index's name | Refused |
+| `s` got the time under `t,s` and `s,m` | The last header gave the names | Refused, unless spaces are the delimiter |
+| `x` got the index under `x [mm]  z [mm]  time` | `x` stood between the index and its cell | Refused if its unit is flush with the next cell |
+| A first row with a note was left out | It passed for a title | Refused with no shape, as it was with one |
+
+- **Tests.** `test_units_and_words_leave_a_column_its_numbers` and the five after it.
+- **Cost.** A differential fuzz of about 55,000 files found no new wrong value. In the 48,000 that 0.2.0 read too, none is wrong where it was right. One right reading is now refused: R's unquoted `x value` above row numbers and tabs, which has the bytes of two names.
+- **Left,** with tests that are expected to fail in `tests/known_issues/test_numpy_and_scipy.py`. No fix was tried for these:
+
+| Case | Outcome | Why it stays |
+| --- | --- | --- |
+| A row of units between spaces or in comments | Wrong column | The rule above would refuse a title such as `Values of x` above `x y z` |
+| `# x y` above `10,7` | Decimal commas | `# x values` above decimal commas has the same form |
+| An empty cell under names that are flush left, beside a cell with a space | Wrong column | The counts of names and cells agree |
+| `x values` above ` 1.5`, or a title with a word that is flush with the numbers | Refused | A frame with an empty column has the same form |
+| Two adjacent columns of words in `to_csv(sep=" ")` | Refused by name | A timestamp has the same form |
+| Fortran's padded first column, by name | Refused | An index of floats beside an empty column is aligned so too |
+| Rows that end in a delimiter, under a header that doesn't | Refused, now with a remedy | R's row names beside an empty last column have the same bytes |

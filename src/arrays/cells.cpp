@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <ranges>
 
 #include "arrays/text.h"
@@ -55,6 +56,19 @@ bool fits_a_header(const Cells& cells) {
   // The last row of a sample may be cut short.
   const auto end = std::max(first + 1, cells.rows().end() - 1);
   return first->size > 1 && std::all_of(first - 1, end, [&](const auto& row) { return row.size == first->size; });
+}
+
+/// Whether rows such as "1.5,run 1" stand under a comment such as "# x,name", as `numpy.savetxt` writes them.
+bool fits_commented_commas(std::string_view text) {
+  const Cells commas(text, ',', 1), spaces(text, ' ', 1);
+  if (commas.rows().empty() || spaces.rows().empty() || commas.comments().empty()) return false;
+  for (size_t column = 0; column < commas.rows()[0].size; ++column) {
+    if (is_several_numbers(commas.at(commas.rows()[0], column))) return false;  // As in "1,234.5 10.5".
+  }
+  const std::string_view names = trimmed(commas.comments().back().text.substr(1));
+  const std::string_view label = spaces.at(spaces.rows()[0], 0);
+  return names.find(' ') == names.npos && std::ranges::count(names, ',') + size_t{1} == commas.rows()[0].size &&
+         !spaces.rows()[0].is_quoted && label.find(',') != label.npos && !is_number(label);
 }
 
 }  // namespace
@@ -135,13 +149,18 @@ char find_delimiter(std::string_view text) {
     const bool splits = !sample.rows().empty() && sample.rows().back().size > 1;
     if (splits && first_that_splits == kNoDelimiter) first_that_splits = delimiter;
   }
+  if (best == ' ' && fits_commented_commas(text.substr(0, kSampleBytes))) return ',';
   return best_score.first || best_score.second > 0 ? best : first_that_splits;
 }
 
 Layout::Layout(std::string_view line) {
+  int bytes_left = 0;  // Of a character in UTF-8. Where none is left, the byte is Latin-1's, such as its degree sign.
   for (size_t at = 0; at < line.size(); ++at) {
     if (line[at] != ' ' && (at == 0 || line[at - 1] == ' ')) starts.push_back(width);
-    width += (line[at] & 0xc0) != 0x80;
+    const int ones = std::countl_one(static_cast<unsigned char>(line[at]));
+    const bool continues = ones == 1 && bytes_left > 0;
+    bytes_left = continues ? bytes_left - 1 : ones - 1;
+    width += !continues;
     if (line[at] != ' ' && (at + 1 == line.size() || line[at + 1] == ' ')) ends.push_back(width);
   }
 }

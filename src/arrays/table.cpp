@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <ranges>
 #include <regex>
 #include <set>
 #include <span>
@@ -23,6 +24,9 @@ constexpr std::string_view kPandasIndex = "Unnamed: 0";  // Saved again, it gain
 bool is_label(std::string_view cell) { return !is_number(cell) && !is_missing(cell); }
 bool has(std::string_view cell, char letter) { return cell.find(letter) != cell.npos; }
 bool has_padding(const Row& row) { return row.text.find("  ") != row.text.npos; }
+bool is_bracketed(std::string_view word) {
+  return (word.starts_with('(') && word.ends_with(')')) || (word.starts_with('[') && word.ends_with(']'));
+}
 /// What may follow a decimal comma.
 bool is_fraction(std::string_view cell) { return !cell.empty() && absl::ascii_isdigit(cell[0]) && !has(cell, '.'); }
 
@@ -141,6 +145,9 @@ class Table {
       }
     }
     const bool has_labels = labelled_rows > 0;
+    // A printed index starts at the margin. Fortran pads a number on both sides, so it may end before its name.
+    const auto is_padded_real = [&](const Row& row) { return row.is_indented() && has(cell(row, 0), '.'); };
+    if (has_labels && first_ == 0 && wanted.empty() && std::ranges::all_of(rows_, is_padded_real)) return;
     if (std::ranges::max(cells_below) == 0 || (has_labels && labelled_rows < rows_.size())) return;
     for (size_t column = 0; column < count; ++column) {
       const std::string_view name = words.at(words.rows()[0], column);
@@ -165,7 +172,11 @@ class Table {
       const Layout line(row.text);
       for (size_t column = unnamed; column < end_; ++column) {
         const size_t name = column - unnamed;
-        const bool is_in_place = line.leaves_room(column, heading.starts[name], heading.ends[name]) &&
+        // As in "x [m]", which stands above the next cell.
+        const bool has_unit =
+            column + 1 < end_ && is_bracketed(all[column + 1]) && heading.ends[name + 1] == line.ends[column + 1] &&
+            heading.starts[name + 1] == heading.ends[name] + 1 && heading.ends[name] != line.ends[column];
+        const bool is_in_place = !has_unit && line.leaves_room(column, heading.starts[name], heading.ends[name]) &&
                                  heading.leaves_room(name, line.starts[column], line.ends[column]);
         if (is_in_place || !is_used(all[column])) continue;
         require(is_label(cell(row, column)),  // Words are never read.
@@ -188,18 +199,19 @@ class Table {
     if (all_first_cells([&](size_t end) { return end < heading.starts[0]; })) return;
     // If the first name is flush with the first cell, only a later word can account for the spare one.
     bool is_unexplained = all_first_cells([&](size_t end) { return end == heading.ends[0]; });
-    const bool is_marked = empty_names() == 1;  // Then "run 1" would have quotes.
+    const size_t split = last_split_cell();
+    const bool are_later_in_place =
+        has_padding(*header_) && heading.starts.size() == header_->size &&
+        std::ranges::all_of(rows_, [&](const Row& row) {
+          const std::vector<size_t> starts = Layout(row.text).starts;
+          return starts.size() == end_ &&
+                 std::equal(heading.starts.begin() + 1, heading.starts.end(), starts.begin() + 2);
+        });
     for (size_t column = 1; column < end_; ++column) {
       const bool has_words = column_at(column).is_words();
       is_unexplained = is_unexplained && !has_words;
       if (has_words || !is_used(all[column])) continue;
-      const auto may_be_split = [&](const Row& row) {
-        for (size_t later = column + 1; later + 1 < end_ && !has(row.text, '"'); ++later) {
-          if (is_label(cell(row, later)) && (!is_marked || is_label(cell(row, later + 1)))) return true;
-        }
-        return false;
-      };
-      require(!is_unexplained && !std::ranges::all_of(rows_, may_be_split),
+      require(!is_unexplained && (column >= split || (column > 1 && are_later_in_place)),
               "line {} has a cell more than its header: it may have an index, or a cell with a space; save it with "
               "commas",
               rows_[0].line);
@@ -216,6 +228,33 @@ class Table {
                 "line {}: names and cells differ in number, so the column {} is unclear; save it with commas",
                 header_->line, excerpt(name));
       }
+    }
+  }
+
+  /// Under "x,y", rows such as "0 1.5" have no index, though the header is one cell.
+  void expect_one_delimiter(const std::string& name) const {
+    if (header_ == nullptr || header_->size != 1 || header_->is_quoted || first_ == 0 || first_column_is_labels())
+      return;
+    const std::string_view text = cell(*header_, 0);
+    const size_t cut = text.find_first_of(",;\t ");
+    if (cut == text.npos || !equal_ignoring_case(text.substr(0, cut), name)) return;
+    const std::string_view rest = trimmed(text.substr(cut + 1));
+    require(rest.empty() || !absl::ascii_isalpha(rest[0]) || has(rest, ' '),
+            "line {} may be one name or two; give it the rows' delimiter, or quote it", header_->line);
+  }
+
+  /// In a row of units, "s" or "m" may pass for the name of another column. Spaces would cut up a title too.
+  void expect_one_header(const auto& is_used) const {
+    if (header_ == nullptr || has_spaced_header() || header_->size < end_) return;
+    const Row* above = header_above(header_);
+    if (above == nullptr || above->size != header_->size || above->line + 1 < header_->line) return;
+    std::set<std::string_view> upper;
+    for (size_t column = 0; column < end_; ++column) upper.insert(cell(*above, column));
+    for (size_t column = 0; column < end_; ++column) {
+      const std::string name(cell(*header_, column));
+      require(name.empty() || !is_used(name) || !upper.contains(name) || cell(*above, column) == name,
+              "lines {} and {} give the name {} to different columns; delete a row of units", above->line,
+              header_->line, excerpt(name));
     }
   }
 
@@ -254,7 +293,7 @@ class Table {
     const bool ends_empty = end_ < rows_[0].size && header_->size + 1 == rows_[0].size && filled(*header_) == end_;
     require(!ends_empty || !(rows_[0].is_quoted || first_column_is_index()),
             "line {} has a cell more than its header, and an empty one last: it may have a delimiter too many, or "
-            "a row's name and a missing value",
+            "a row's name and a missing value; end the header with a delimiter too, or start it with one",
             rows_[0].line);
   }
 
@@ -267,6 +306,12 @@ class Table {
            is_padded_above ? first[-1].line : end->line);
     }
     expect_no_blank_cell();
+    if (header_ != nullptr && first_ == 1 && header_->size > end_ && (end_ > 2 || header_ != cells_.rows().data())) {
+      const auto has_number = [&](size_t column) { return is_number(cell(*header_, column)); };
+      require(!std::ranges::all_of(std::views::iota(first_, end_), has_number),
+              "line {} may be a title or a row with a note; start a title with `# `, or delete the note",
+              header_->line);
+    }
     if (header_ == nullptr || header_->size != rows_[0].size) return;
     const Row* above = header_above(header_);
     require(above == nullptr || above->line + 1 < header_->line,
@@ -323,6 +368,19 @@ class Table {
   bool has_name_for_each() const { return header_ != nullptr && first_ + header_->size == end_; }
   bool starts_with_name(const std::string& name) const {
     return header_ != nullptr && equal_ignoring_case(cell(*header_, 0), name);
+  }
+  /// Whether the header ends as in "x (m)", and that can only be the last column's name.
+  bool ends_with_name_and_unit(const std::string& name) const {
+    if (!has_spaced_header()) return false;
+    const Cells words(header_->text, ' ');
+    if (words.rows().empty() || words.rows()[0].size < 2) return false;
+    const Row& line = words.rows()[0];
+    if (!equal_ignoring_case(words.at(line, line.size - 2), name) || !is_bracketed(words.at(line, line.size - 1))) {
+      return false;
+    }
+    const size_t end = Layout(header_->text).ends.back();
+    return (end_ == 1 && line.size == 2) ||
+           std::ranges::all_of(rows_, [&](const Row& row) { return Layout(row.text).ends.back() == end; });
   }
   bool has_labels_left() const { return printed_labels() > first_; }
 
@@ -451,6 +509,19 @@ class Table {
       return std::min(count(rows_.front()), count(rows_.back()));
     };
     return std::max(under(*header_), header_ != cells_.rows().data() ? under(header_[-1]) : 0);
+  }
+
+  /// Each row has a word that may be half of a cell, in this column or a later one. Gives 0 if a row has none.
+  size_t last_split_cell() const {
+    const bool is_marked = empty_names() == 1;  // Then "run 1" would have quotes.
+    size_t least = end_;
+    for (const Row& row : rows_) {
+      size_t last = has(row.text, '"') ? 0 : end_ - 2;
+      while (last > 0 && !(is_label(cell(row, last)) && (!is_marked || is_label(cell(row, last + 1))))) --last;
+      least = std::min(least, last);
+      if (least == 0) break;
+    }
+    return least;
   }
 
   /// How many empty names start the header, if single spaces part the cells as in pandas' `to_csv(sep=" ")`.
@@ -669,11 +740,17 @@ Array parse_with(std::string_view text, char delimiter, const Wanted& wanted) {
     const auto is_wanted = [&](const std::string& name) { return equal_ignoring_case(name, wanted.name); };
     table.expect_names_in_place(is_wanted);
     table.expect_spare_cell_first(is_wanted);
+    table.expect_one_header(is_wanted);
     const auto column = table.column(wanted.name);
-    if (!column && table.starts_with_name(wanted.name)) table.expect_aligned_names();
-    table.expect_no_gap(wanted.name);
-    if (column) return read_column(*column, wanted);
-    if (table.shape(wanted)) table.expect_not_among_names(wanted.name);
+    if (column || !table.shape(wanted) || !table.ends_with_name_and_unit(wanted.name)) {
+      if (!column && table.starts_with_name(wanted.name)) table.expect_aligned_names();
+      table.expect_no_gap(wanted.name);
+      if (column) return read_column(*column, wanted);
+      if (table.shape(wanted)) {
+        table.expect_not_among_names(wanted.name);
+        table.expect_one_delimiter(wanted.name);
+      }
+    }
   } else {
     table.expect_no_gap("");
   }
@@ -707,6 +784,7 @@ Arrays parse_columns(std::string_view text, const InputTypes& types) {
   const auto is_wanted = [&](const std::string& name) { return types.empty() || types.contains(name); };
   table.expect_names_in_place(is_wanted);
   table.expect_spare_cell_first(is_wanted);
+  table.expect_one_header(is_wanted);
   table.expect_no_gap("");
   const std::vector<std::string> names = table.names();
   const std::multiset<std::string_view> sorted_names(names.begin(), names.end());

@@ -103,3 +103,37 @@ def test_table_with_spaces_and_no_shape_has_the_frames_columns(tmp_path, text, c
 def test_sound_table_with_spaces_gives_its_columns_by_name(tmp_path, text):
     (tmp_path / "table.txt").write_text(text)
     assert ls.read_columns(tmp_path / "table.txt")["x"].tolist() == [1.5, 2.5]
+
+
+def read_x(path, text):
+    path.write_text(text)
+    return ls.read_inputs(ls.trace(lambda x: x, x=np.zeros(2)), x=path)["x"].tolist()
+
+
+@known_issue
+def test_empty_cell_under_names_that_are_flush_left_moves_no_column(tmp_path):
+    with pytest.raises(ls.Invalid):
+        read_x(tmp_path / "table.txt", "x      y      note\n       10.5   run 1\n       20.5   run 2\n")
+
+
+@known_issue
+@pytest.mark.parametrize("text", [
+    "t x\nx m\n0.5 10\n1.5 20\n",
+    "# t,x\n# x,m\n0.5,10\n1.5,20\n",
+    "# x y\n10,7\n20,25\n",  # savetxt(header="x y", delimiter=",", fmt="%d")
+])
+def test_second_header_or_one_with_another_delimiter_gives_the_named_column(tmp_path, text):
+    with contextlib.suppress(ls.Invalid):
+        assert read_x(tmp_path / "table.txt", text) == [10, 20]
+
+
+@known_issue
+@pytest.mark.parametrize("text", [
+    "Time,x,y\n10:00,1.5,10.5,\n10:01,2.5,20.5,\n",
+    "x values\n 1.5\n 2.5\n",
+    " Solution vector x\n   1.5000\n   2.5000\n",
+    " x kind ok\n0 1.5 a yes\n1 2.5 b no\n",
+    "         x         y\n  1.50      0.15E+02\n  2.50      0.25E+02\n",
+])
+def test_sound_table_feeds_its_input(tmp_path, text):
+    assert read_x(tmp_path / "table.txt", text) == [1.5, 2.5]

@@ -216,3 +216,53 @@ def test_a_matrix_is_never_made_of_other_cells(tmp_path, text, shape, cause):
 ])
 def test_gaps_and_spare_cells_that_shift_nothing_are_read(tmp_path, text):
     assert read_x(tmp_path / "table.txt", text) == [100, 200]
+
+
+@pytest.mark.parametrize("text", [
+    "# x,y,name\n100,10.5,run 1\n200,20.5,run 2\n",
+    "# x,status,y\n 100,ok,  10.5\n 200,ok,  20.5\n",
+    "Timestamp         x    status  y\n2024-01-01 10:00  100  OK      10.5\n2024-01-02 10:00  200  OK      20.5\n",
+    "   x [m]\n0    100\n1    200\n",
+    "  city  X (EUR)\n  Oslo      100\nBergen      200\n",
+    "x (m)\n 100\n 200\n",
+])
+def test_units_and_words_leave_a_column_its_numbers(tmp_path, text):
+    assert read_x(tmp_path / "table.txt", text) == [100, 200]
+
+
+@pytest.mark.parametrize("text, cause", [
+    ("x,y\n0 10.5\n1 20.5\n", "line 1 may be one name or two"),
+    ("x y\n0\t10.5\n1\t20.5\n", "line 1 may be one name or two"),
+    ("t,x\nx,m\n0.5,1.5\n1,2.5\n", 'lines 1 and 2 give the name "x" to different columns'),
+    ("   x [m]  z [m]      city\n0    1.5   10.5  New York\n1    2.5   20.5  San Jose\n", 'line 2: "x" doesn.t stand'),
+])
+def test_a_unit_or_another_delimiter_gives_no_input_another_column(tmp_path, text, cause):
+    with pytest.raises(ls.Invalid, match=cause):
+        read_x(tmp_path / "table.txt", text)
+
+
+def test_a_printed_table_in_latin_1_is_aligned_as_in_utf8(tmp_path):
+    (tmp_path / "table.txt").write_bytes("     x  T_°C\n0  1.5  10.5\n1  2.5  20.5\n".encode("latin-1"))
+    assert ls.read_columns(tmp_path / "table.txt")["x"].tolist() == [1.5, 2.5]
+    (tmp_path / "table.txt").write_bytes("     x  T (°C)\n0  1.5    10.5\n1  2.5    20.5\n".encode("latin-1"))
+    with pytest.raises(ls.Invalid, match="line 1: names and labels that are aligned"):
+        ls.read_columns(tmp_path / "table.txt")
+
+
+def test_a_first_row_with_a_note_is_no_title(tmp_path):
+    (tmp_path / "table.txt").write_text("name x y\na 1.5 10.5 # check\nb 2.5 20.5\nc 3.5 30.5\n")
+    with pytest.raises(ls.Invalid, match="line 2 may be a title or a row with a note"):
+        ls.read_array(tmp_path / "table.txt")
+
+
+def test_fortrans_padded_numbers_are_no_index(tmp_path):
+    (tmp_path / "table.txt").write_text("         x         y\n  1.50      0.15E+02\n  2.50      0.25E+02\n")
+    assert ls.read_array(tmp_path / "table.txt", shape=(2, 2)).tolist() == [[1.5, 15], [2.5, 25]]
+
+
+def test_a_wide_table_with_spaces_is_read(tmp_path):
+    """Time that grew with the square of the columns would pass the suite's limit."""
+    columns = 100_000
+    header = "".join(f" c{column}" for column in range(columns))
+    (tmp_path / "table.txt").write_text(header + "".join(f"\n{row}" + " 1.5" * columns for row in range(2)))
+    assert len(ls.read_columns(tmp_path / "table.txt")) == columns

@@ -60,7 +60,7 @@ A typed header that happens to be as wide as the rows is refused too if its name
 
 ## Units, notes and wide tables
 
-An independent tester (a model) tried the fixes above. The first four rows are bugs that those fixes brought, and the rest are older wrong values.
+An independent tester (a model) tried the fixes above. The first four rows are bugs that those fixes brought, and the rest are earlier wrong values.
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
@@ -73,9 +73,10 @@ An independent tester (a model) tried the fixes above. The first four rows are b
 | `x` got the second column under `x,y` above `0 10.5` | The header seemed to lack an index's name | Refused |
 | `s` got the time under `t,s` and `s,m` | The last header gave the names | Refused, unless spaces are the delimiter |
 | `x` got the index under `x [mm]  z [mm]  time` | `x` stood between the index and its cell | Refused if its unit is flush with the next cell |
+| Under `Measured data, sensor A`, a first column that counts up was dropped, which 0.2.0 kept | The title passed for a header without the index's name | Refused with no shape, if only that line has a space after a comma |
 | A first row with a note was left out | It passed for a title | Refused with no shape, as it was with one |
 
-- **Tests.** `test_units_and_words_leave_a_column_its_numbers` and the five after it.
+- **Tests.** `test_units_and_words_leave_a_column_its_numbers` and the six after it.
 - **Cost.** A differential fuzz of about 55,000 files found no new wrong value. In the 48,000 that 0.2.0 read too, none is wrong where it was right. One right reading is now refused: R's unquoted `x value` above row numbers and tabs, which has the bytes of two names.
 - **Left,** with tests that are expected to fail in `tests/known_issues/test_numpy_and_scipy.py`. No fix was tried for these:
 

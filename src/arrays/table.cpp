@@ -350,6 +350,14 @@ class Table {
                 above->line + 1 < header_->line || !has_padding(*above) || printed_labels() > 0 ||
                 Layout(above->text).ends.back() != Layout(rows_[0].text).ends.back(),
             "line {} may be a title or the name of an index; save it with commas, or delete that line", header_->line);
+    // R and pandas write no space after a comma, but a title has one.
+    const bool is_prose = cells_.delimiter() == ',' && !has(header_->text, '"') &&
+                          header_->text.find(", ") != header_->text.npos &&
+                          rows_[0].text.find(", ") == rows_[0].text.npos;
+    require(
+        !is_prose || first_ == 0 || count + 1 != end_ || first_column_is_labels(),
+        "line {} may be a title, or a header that lacks an index's name; start a title with `# `, or name each column",
+        header_->line);
     if (count == end_ || (first_ == 1 && count + 1 == end_)) return;
     const auto is_whole = [&](size_t column) {
       return !column_at(column).any_cell([](auto cell) { return !parse_integer(cell); });

@@ -7,15 +7,15 @@ The open ones are the [README's known issues](../../README.md#known-issues).
 
 `python -m bench.submit` on an otherwise idle virtual machine of 32 cores, by turns, three times each after one warm-up. Each figure is the median of three turns' medians, with their range, in seconds.
 
-| Graph | Release 0.2.0 | With the fixes up to bae7f2b |
+| Graph | Release 0.2.0 | With the fixes up to 2e62131 |
 | --- | --- | --- |
-| New | 0.515 (0.502 to 0.529) | 0.502 (0.500 to 0.523) |
-| Seen | 0.268 (0.258 to 0.271) | 0.275 (0.270 to 0.280) |
-| Set-up of a seen one | 0.017 (0.017 to 0.017) | 0.019 (0.018 to 0.019) |
-| The whole command, with the cluster's start and stop | 7.2 (7.1 to 7.4) | 8.0 (7.9 to 8.0) |
+| New | 0.613 (0.593 to 1.253) | 0.604 (0.540 to 0.654) |
+| Seen | 0.390 (0.304 to 0.609) | 0.316 (0.282 to 0.367) |
+| Set-up of a seen one | 0.018 (0.018 to 0.019) | 0.020 (0.019 to 0.021) |
+| The whole command, with the cluster's start and stop | 8.2 (8.1 to 22.5) | 8.7 (8.6 to 8.8) |
 
-Only the last two rows' ranges are apart. The same comparison at 26deb09 gave 0.49 against 0.51 for a new graph, and 0.259 against 0.276 for a seen one. A lone coordinator's [extra sync](lone_log_loses_records_silently.md) is a likely cause, but no fix was timed apart. Both gave the same bits. Other costs are in each bug's file, and few of them were measured.
+The host was busy during one turn of 0.2.0, and all ranges overlap. A quieter comparison at bae7f2b gave 0.515 against 0.502 for a new graph, 0.268 against 0.275 for a seen one, and 7.2 against 8.0 for the whole command. A lone coordinator's [extra sync](lone_log_loses_records_silently.md) is a likely cause, but no fix was timed apart. Both gave the same bits. Other costs are in each bug's file, and few of them were measured.
 
 ## Fixes bring bugs
 
-Each group of fixes was given to a tester who hadn't written it. Every one of them found something, and about twenty finds were regressions: most in the tracer, the importers and the table reader, where a new refusal or a new rule met a program that had been right.
+Each group of fixes was given to a tester who hadn't written it. Every one of them found something, and dozens of finds were regressions: most in the tracer, the importers and the table reader, where a new refusal or a new rule met a program that had been right.

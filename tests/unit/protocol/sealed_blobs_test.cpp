@@ -38,6 +38,13 @@ TEST(SealedBlobs, AnOrderBringsTheSealsOfAllThatItNames) {
   }
 }
 
+TEST(SealedBlobs, TheChunksOfSavedValuesOutputsAndTimelinesCanBeNamedAhead) {
+  const store::Blob blob = blob_with_seal_of("key");
+  EXPECT_EQ(chunks_named_by(Logged{.values = {stored_piece(1, {}, blob), {.data = "logged"}}}), blob);
+  EXPECT_EQ(chunks_named_by(AttemptFinished{.outputs = {blob}}), blob);
+  EXPECT_EQ(chunks_named_by(AttemptFinished{.timeline = blob}), blob);
+}
+
 TEST(SealedBlobs, AWorkerIsBelievedOnlyAboutChunksWhoseSealsItHas) {
   for (const ToScheduler& report : reports_naming(blob_with_seal_of("key"))) {
     EXPECT_EQ(heard(report).index(), report.index());

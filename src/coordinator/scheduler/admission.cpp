@@ -120,6 +120,7 @@ void Admission::pass(const std::vector<Run*>& restarts) {
   const std::set<Turn> turns = waiting_turns(restarts);
   take_turns(turns, placement, now);
   if (reservation_) start_behind_reservation(placement);
+  start_behind_runs_that_await_store(placement);
   start_small_runs_behind_held_up(turns, placement, now);
 }
 
@@ -135,7 +136,8 @@ void Admission::restart(std::vector<Run*> restarts, Placement& placement, Instan
     owed -= run->restarting() ? run->record().workers : 0;
     const Try result = try_to_restart(*run, placement);
     if (run->restarting()) owed += std::max(run->record().workers, result.demand.width);
-    if (result.outcome == Outcome::waits_for_workers) restart_awaits_workers_ = true;
+    if (result.outcome == Outcome::waits_for_workers || result.outcome == Outcome::waits_for_store)
+      restart_awaits_workers_ = true;
     if (result.outcome != Outcome::waits_for_room) continue;
     placement.reserve(result.demand);
     blocked_restarts_.push_back(as_blocked(*run, result.demand, run->lacks_room_since(now)));
@@ -199,6 +201,7 @@ std::optional<Admission::Reservation> Admission::take_reservation() {
 void Admission::take_turns(std::set<Turn> turns, Placement& placement, Instant now) {
   std::optional<Reservation> earlier = take_reservation();
   blocked_.clear();
+  awaiting_store_.clear();
   while (!turns.empty()) {
     Turn turn = *turns.begin();
     std::optional<Reservation> held;
@@ -213,6 +216,7 @@ void Admission::take_turns(std::set<Turn> turns, Placement& placement, Instant n
     const bool has_new_head = result.outcome == Outcome::left_queue || pass_over(turn, result, now);
     if (has_new_head && context_.queue.head(turn.user)) turns.insert(turn_of(turn.user));
     const bool keeps = held && held->run == turn.head;
+    if (result.outcome == Outcome::waits_for_store) awaiting_store_.push_back(turn.user);
     if (result.outcome != Outcome::waits_for_room) continue;
     if (run.record().state == RunState::running) set_aside_[turn.head] = result.demand;
     const Instant since = run.lacks_room_since(now) + patience_of(run.record());
@@ -266,6 +270,12 @@ void Admission::start_behind_reservation(Placement& placement) {
     if (try_to_start(run_(id), placement).outcome == Outcome::left_queue) {
       reservation_->firm = true;
     }
+  }
+}
+
+void Admission::start_behind_runs_that_await_store(Placement& placement) {
+  for (const std::string& user : awaiting_store_) {
+    for (const RunId id : context_.queue.behind_head(user, kLookAhead)) try_to_start(run_(id), placement);
   }
 }
 
@@ -458,6 +468,8 @@ Admission::Try Admission::try_to_start(Run& run, Placement& placement, bool only
     if ((shortage == Shortage::memory || shortage == Shortage::both) &&
         std::ranges::any_of(context_.pool.all(), awaits_store))
       reason += ", and checkpoints keep some until the store takes them";
+    if (!placement.fits_beside_unstored(demand, /*only_overdue=*/true))
+      return wait(std::move(reason), {Outcome::waits_for_store, {}});
     return wait(std::move(reason), {Outcome::waits_for_room, demand});
   }
   if (slot_class == SlotClass::normal && !set_aside_.empty() && run.may_stay_put_beyond(kLongestTurn)) {

@@ -63,6 +63,7 @@ const Blocked* set_aside_for_one(Context& context, const std::vector<Blocked>& w
   };
   for (const Blocked& waiter : std::span(waiting).first(std::min(waiting.size(), kMostTried))) {
     if (context.now() - waiter.since < kStagnantAfter) continue;
+    if (!placement.fits_beside_unstored(waiter.demand, /*only_overdue=*/false)) continue;
     const Placement::Ranking may_go = victims_for(context, waiter, running);
     auto victims = placement.in_the_way(waiter.demand, may_go);
     if (!victims && waiter.may_go_express) victims = placement.in_the_way(waiter.demand, may_go, /*express=*/true);

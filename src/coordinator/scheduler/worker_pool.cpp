@@ -12,6 +12,7 @@ namespace {
 
 constexpr size_t kPlansRemembered = 16;
 constexpr Duration kForgetLostAfter = std::chrono::minutes(10);
+constexpr Duration kStoreOverdueAfter = std::chrono::seconds(10);
 
 ProcessMark mark_from(const auto& value) {
   ProcessMark mark = 0;
@@ -24,6 +25,17 @@ uint32_t affordable_pieces(const Policy& policy) {
   if (policy.compiler_memory_bytes == 0) return partition::kMostPiecesIfNeeded;
   return std::clamp<uint64_t>(policy.compiler_memory_bytes / kBytesAPiece, partition::kMostPieces,
                               partition::kMostPiecesIfNeeded);
+}
+
+void time_store_waits(Worker& worker, Instant now) {
+  constexpr Duration kLongestGap = std::chrono::seconds(1);  // Between a copy and the one that replaces it.
+  for (const auto& [id, copy] : worker.copies) {
+    if (!copy.awaits_store) continue;
+    StoreWait& wait = worker.store_waits.try_emplace(id.attempt.run, StoreWait{.since = now}).first->second;
+    wait.last_seen = now;
+    wait.is_overdue = now - wait.since >= kStoreOverdueAfter;
+  }
+  std::erase_if(worker.store_waits, [&](const auto& entry) { return now - entry.second.last_seen > kLongestGap; });
 }
 
 }  // namespace
@@ -85,6 +97,16 @@ uint64_t Worker::spare_bytes() const {
 
 bool Worker::has_copies_that_await_store() const {
   return std::ranges::any_of(copies, [](const auto& entry) { return entry.second.awaits_store; });
+}
+
+uint64_t Worker::bytes_awaiting_store(bool only_overdue) const {
+  uint64_t total = 0;
+  for (const auto& [id, copy] : copies) {
+    if (!copy.awaits_store || copy.planned) continue;
+    const auto wait = store_waits.find(id.attempt.run);
+    if (!only_overdue || (wait != store_waits.end() && wait->second.is_overdue)) total += copy.bytes;
+  }
+  return total;
 }
 
 uint64_t Worker::room_for(RunId run) const {
@@ -253,6 +275,7 @@ bool WorkerPool::tick(Instant now) {
   if (changed) ordered_.clear();
   for (auto& [id, worker] : workers_) {
     if (now >= worker.slow_until) worker.slowdown = 1;
+    time_store_waits(worker, now);
   }
   for (auto& [machine, bench] : benches_) {
     changed |= 0 < std::erase_if(bench.culprits, [&](const auto& culprit) {

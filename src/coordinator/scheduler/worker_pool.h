@@ -49,6 +49,13 @@ struct HeldCopy {
   bool spare() const { return !planned && !spreading && !awaits_store; }
 };
 
+/// How long a run's copies on a worker have awaited the store. It outlasts them, since newer ones take their place.
+struct StoreWait {
+  Instant since;
+  Instant last_seen;
+  bool is_overdue = false;
+};
+
 struct Probing {
   std::optional<Instant> sent;  ///< Of the probe that is under way.
   uint32_t count = 0;
@@ -90,6 +97,7 @@ struct Worker {
   std::map<RunId, Assignment> assignments;
   std::map<protocol::AttemptId, Leaving> leaving;
   std::map<protocol::CopyId, HeldCopy> copies;
+  std::map<RunId, StoreWait> store_waits;
   std::deque<store::Digest> plans;  ///< Those that it was sent last.
 
   bool connected() const { return channel != 0; }
@@ -101,6 +109,8 @@ struct Worker {
   uint64_t planned_bytes() const;
   uint64_t spare_bytes() const;
   bool has_copies_that_await_store() const;
+  /// Of the copies that await the store. The overdue ones may do so for days.
+  uint64_t bytes_awaiting_store(bool only_overdue) const;
   uint64_t free_bytes() const { return hello.memory_bytes - std::min(hello.memory_bytes, planned_bytes()); }
   /// What is free once that run has left.
   uint64_t room_for(RunId run) const;

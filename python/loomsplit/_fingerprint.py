@@ -87,12 +87,11 @@ def find_by_name(module: str, name: str) -> Any:
 
 @functools.cache
 def _installed_in(folder: pathlib.Path) -> set[str]:
-    """The files that `pip install --target` or the like has put there. What no index gave may be the user's own."""
+    """The files that an installer has put there, as `pip install --target` does."""
     files: set[str] = set()
     with contextlib.suppress(OSError):
         for record in folder.glob("*.dist-info/RECORD"):
-            if not record.with_name("direct_url.json").exists():
-                files.update(line.partition(",")[0] for line in record.read_text("utf-8", "replace").splitlines())
+            files.update(line.partition(",")[0] for line in record.read_text("utf-8", "replace").splitlines())
     return files
 
 

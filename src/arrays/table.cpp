@@ -351,9 +351,8 @@ class Table {
                 Layout(above->text).ends.back() != Layout(rows_[0].text).ends.back(),
             "line {} may be a title or the name of an index; save it with commas, or delete that line", header_->line);
     // R and pandas write no space after a comma, but a title has one.
-    const bool is_prose = cells_.delimiter() == ',' && !has(header_->text, '"') &&
-                          header_->text.find(", ") != header_->text.npos &&
-                          rows_[0].text.find(", ") == rows_[0].text.npos;
+    const bool is_prose =
+        cells_.delimiter() == ',' && !has(header_->text, '"') && header_->text.find(", ") != header_->text.npos;
     require(
         !is_prose || first_ == 0 || count + 1 != end_ || first_column_is_labels(),
         "line {} may be a title, or a header that lacks an index's name; start a title with `# `, or name each column",

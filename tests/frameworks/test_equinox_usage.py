@@ -665,13 +665,12 @@ def test_an_entry_that_cannot_be_read_hides_no_other(monkeypatch):
     assert_refused(graph, model)
 
 
-def test_a_package_that_was_installed_from_a_folder_is_the_users(tmp_path, monkeypatch):
-    (tmp_path / "own_package.py").write_text("RATE = 1\ndef act(x):\n    return RATE * x")
-    (tmp_path / "own-1.dist-info").mkdir()
-    (tmp_path / "own-1.dist-info" / "RECORD").write_text("own_package.py,,\n")
-    (tmp_path / "own-1.dist-info" / "direct_url.json").write_text('{"dir_info": {}, "url": "file:///own"}')
+def test_a_library_that_was_installed_from_a_folder_is_not_the_users(tmp_path, monkeypatch):
+    (tmp_path / "built_library.py").write_text("CALLS = [0]\ndef act(x):\n    return x * len(CALLS) ** 0")
+    (tmp_path / "built-1.dist-info").mkdir()
+    (tmp_path / "built-1.dist-info" / "RECORD").write_text("built_library.py,,\n")
+    (tmp_path / "built-1.dist-info" / "direct_url.json").write_text('{"dir_info": {}, "url": "file:///built"}')
     monkeypatch.syspath_prepend(tmp_path)
-    graph = imported(call, model := eqx.nn.Lambda((own := importlib.import_module("own_package")).act))
+    graph = imported(call, model := eqx.nn.Lambda((library := importlib.import_module("built_library")).act))
+    library.CALLS.append(1)
     assert_runs(graph, model)
-    own.RATE = 2
-    assert_refused(graph, model)

@@ -1,5 +1,6 @@
 """The README's known issues with imports. Each case asserts the framework's values, and is expected to fail."""
 
+import configparser
 import contextlib
 import importlib
 import os
@@ -191,3 +192,35 @@ def test_a_change_in_an_installed_package_of_the_users_passes(tmp_path, monkeypa
 
 def test_an_import_searches_named_rows_for_code():
     assert usage._is_table(list(pd.DataFrame(np.eye(2)).itertuples()))
+
+
+def test_a_sum_after_a_loop_that_drops_a_frames_labels_is_refused():
+    def total(frame):
+        step = sp.csr_array(np.eye(2))
+        _, last = ls.while_loop(lambda state: state[0] < 3, lambda state: (state[0] + 1, step @ state[1]), (0, frame))
+        return last.sum()
+
+    inputs = {"frame": pd.DataFrame(np.eye(2))}
+    assert ls.run_local(ls.trace(total, **inputs), inputs) == 2
+
+
+def imported_model(function):
+    inputs = {"model": eqx.nn.Lambda(function), "x": np.float32(1)}
+    return ls.from_jax(lambda model, x: model(x), **inputs), inputs
+
+
+def test_closing_a_global_data_file_fails_the_run(tmp_path, monkeypatch):
+    np.savez(tmp_path / "data.npz", gain=np.float32(2))
+    with np.load(tmp_path / "data.npz") as data:
+        monkeypatch.setitem(globals(), "GAIN", data)
+        graph, inputs = imported_model(lambda x: GAIN["gain"] * x)
+    assert ls.run_local(graph, inputs) == 2
+
+
+def test_a_change_in_an_entry_that_only_raw_can_read_passes(monkeypatch):
+    monkeypatch.setitem(globals(), "GAIN", configparser.ConfigParser())
+    GAIN.read_string("[model]\nrate = 5%")
+    graph, inputs = imported_model(lambda x: float(GAIN.get("model", "rate", raw=True)[:-1]) * x)
+    GAIN.read_string("[model]\nrate = 7%")
+    with contextlib.suppress(ls.RunFailed):
+        assert ls.run_local(graph, inputs) == 7

@@ -129,6 +129,18 @@ def test_second_header_or_one_with_another_delimiter_gives_the_named_column(tmp_
 
 @known_issue
 @pytest.mark.parametrize("text", [
+    "# x, y, name\n10.0,1.5,run 1\n20.0,2.5,run 2\n",
+    "   x [deg C]   name\n0         10  run 1\n1         20  run 2\n",
+    "          x  y\n  0.5  10.0\n  1.0  20.0\n",
+    "Results\n# y,x\n487,10\n909,20\n",
+])
+def test_spaces_in_cells_or_a_title_move_no_column(tmp_path, text):
+    with contextlib.suppress(ls.Invalid):
+        assert read_x(tmp_path / "table.txt", text) == [10, 20]
+
+
+@known_issue
+@pytest.mark.parametrize("text", [
     "Time,x,y\n10:00,1.5,10.5,\n10:01,2.5,20.5,\n",
     "x values\n 1.5\n 2.5\n",
     " Solution vector x\n   1.5000\n   2.5000\n",

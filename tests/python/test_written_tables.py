@@ -268,7 +268,8 @@ def test_a_wide_table_with_spaces_is_read(tmp_path):
     assert len(ls.read_columns(tmp_path / "table.txt")) == columns
 
 
-def test_a_title_with_a_comma_makes_no_column_an_index(tmp_path):
-    (tmp_path / "table.csv").write_text("Measured data, sensor A\n1,1.5,10.5\n2,2.5,20.5\n")
+@pytest.mark.parametrize("rows", ["1,1.5,10.5\n2,2.5,20.5\n", "1, 1.5, 10.5\n2, 2.5, 20.5\n"])
+def test_a_title_with_a_comma_makes_no_column_an_index(tmp_path, rows):
+    (tmp_path / "table.csv").write_text("Measured data, sensor A\n" + rows)
     with pytest.raises(ls.Invalid, match="line 1 may be a title, or a header that lacks"):
         ls.read_array(tmp_path / "table.csv")

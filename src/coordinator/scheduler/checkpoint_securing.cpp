@@ -166,6 +166,7 @@ bool CheckpointKeeper::review_room() {
       if (id.attempt.run != run_) continue;
       const bool was_spare = copy.spare();
       copy.awaits_store = keeps_all || held.contains({id.attempt, id.name, 0});
+      copy.was_refused = copy.awaits_store && (hold_ || is_in_trouble());
       copy.spreading = copy.spreading && is_in_transfer(id);
       takes_more |= was_spare && !copy.spare();
       context_.admission_due |= !was_spare && copy.spare();

@@ -30,7 +30,7 @@ uint32_t affordable_pieces(const Policy& policy) {
 void time_store_waits(Worker& worker, Instant now) {
   constexpr Duration kLongestGap = std::chrono::seconds(1);  // Between a copy and the one that replaces it.
   for (const auto& [id, copy] : worker.copies) {
-    if (!copy.awaits_store) continue;
+    if (!copy.was_refused) continue;
     StoreWait& wait = worker.store_waits.try_emplace(id.attempt.run, StoreWait{.since = now}).first->second;
     wait.last_seen = now;
     wait.is_overdue = now - wait.since >= kStoreOverdueAfter;

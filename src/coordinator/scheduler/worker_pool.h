@@ -45,11 +45,13 @@ struct HeldCopy {
   bool spreading = false;
   bool is_stored = false;     ///< Its run could do without it. This is worked out only on a drained worker.
   bool awaits_store = false;  ///< It keeps its room until the store has taken a checkpoint of its run.
+  bool was_refused = false;   ///< And tries have failed, so the store isn't merely slow.
 
   bool spare() const { return !planned && !spreading && !awaits_store; }
 };
 
-/// How long a run's copies on a worker have awaited the store. It outlasts them, since newer ones take their place.
+/// How long a run's copies on a worker have awaited a store that refuses. It outlasts them, since newer ones take their
+/// place.
 struct StoreWait {
   Instant since;
   Instant last_seen;

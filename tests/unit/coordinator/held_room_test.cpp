@@ -89,6 +89,16 @@ TEST_F(HeldRoom, CostsNoReservationIfTheStoreTakesOnlyAMoment) {
   EXPECT_EQ(world_.record(middling).attempts, 0);
 }
 
+TEST_F(HeldRoom, CostsNoReservationIfTheStoreIsOnlySlow) {
+  world_.store_full = false;
+  for (FakeWorker& worker : world_.workers) worker.spreads = false;
+  cancel_holder();
+  submit("bob", 95);
+  const RunId middling = submit("cy", 40);
+  world_.pass(25s);
+  EXPECT_EQ(world_.record(middling).attempts, 0);
+}
+
 TEST_F(HeldRoom, CountsAgainstWhatMayStartBesideAReservation) {
   cancel_holder();
   const RunId first = submit("bob", 50);

@@ -10,3 +10,4 @@
   - Those tries stayed spent, so a later stop lost the checkpoint though the store had room again (`spent_tries_lose_a_checkpoint_beside_a_sound_store.py`, `stop_after_a_full_store_has_room_loses_held_checkpoint.py`).
 - **Tests.** `Preserving.AStoppingWorker…`, `Preserving.AStoppingCoordinatorWaitsOnlySoLongForAStoreThatIsAway`, `Preserving.TriesThatOneLeaverHasSpentDoNotLetTheNextGo`, `test_workers_wait_for_a_store_that_is_restarting`.
 - **Cost.** While runs have quick checkpoints, a machine takes 20 s to stop beside a store that stays away or full. After that, those that only it holds are lost.
+  A change of scheduler starts the 20 s again. With the storage nodes stopped first, a tester (a model) saw coordinators take up to 46 s, where they had taken 6 (`stopping_storage_first_takes_20_s.py`). A whole cluster with nearly full stores took 30 s, not 8.

@@ -64,11 +64,11 @@ demo: all
 	@$(PYTHON) -m bench.demo
 
 # Each stage has cores of its own. The longest come first.
-LONG_STAGES := test-cluster test-under-load test-campaign test-real-time
+LONG_STAGES := test-under-load test-cluster test-campaign test-real-time
 SHORT_STAGES := test-simulator test-python test-unit
 check: STAGES := $(SHORT_STAGES) quick-lint
 test: STAGES := $(LONG_STAGES) test-workloads $(SHORT_STAGES) --last test-every-core
-ci: STAGES := sanitize-address sanitize-thread $(LONG_STAGES) lint test-workloads test-known-issues test-frameworks \
+ci: STAGES := sanitize-address lint sanitize-thread $(LONG_STAGES) test-workloads test-known-issues test-frameworks \
   $(SHORT_STAGES) check-packages --last test-every-core
 check test ci: test-programs
 	@$(PYTHON) tools/stages.py --jobs $(JOBS) $(STAGES)

@@ -27,7 +27,8 @@ Sweeping with one node down lost too: writers who race leave different objects o
 A pointer whose object is missing counts as no copy, but stays. Dropping it, as a damaged chunk is dropped, would turn a restore that is half done into a loss: the sweep would delete each object as it came back.
 
 A node first confirmed a pointer to an upload by the pointer's own file, or else by the object's size. So an array that was sent again over a deleted or damaged object was acknowledged, and its run lost attempt after attempt.
-Now a node hashes an object whenever it would hash a file, and otherwise asks for its size, within the same half second. Workers' writes aren't charged that. Damage that keeps the size of an object in steady use shows only at a read.
+Asking for the size wasn't enough either, and a large upload's later chunks weren't asked about once half a second had passed. Now an upload asks for every object's version, 32 at a time: its ETag, or a file's time of change.
+An object is hashed, or sent again, unless that version is known to be good. Workers' writes aren't charged that.
 
 ## What a worker may read
 

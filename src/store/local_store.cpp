@@ -106,6 +106,11 @@ void LocalStore::point(const SiteObject& object, uint64_t reservation, Grace gra
   const bool is_good = is_vouched_for || (!is_unsynced(digest) && has_good_copy(digest));
   if (flaw_of(digest) && pointer_of(digest) == object) fail(ErrorKind::not_found, "the object is lost");
   take(digest, pointer_to(object), is_good, grace, claim);
+  // Its bytes have just been written or read, and the upload will ask about them.
+  const std::optional<SiteObject> kept = grace == Grace::sent ? pointer_of(digest) : std::nullopt;
+  const std::optional<FileVersion> pointer = files_.version(digest);
+  if (!kept || !pointer) return;
+  if (const std::optional<std::string> version = version_in_site(*kept)) set_object_checked(digest, *pointer, *version);
 }
 
 std::optional<SiteObject> LocalStore::locate(const Digest& digest) {
@@ -120,7 +125,7 @@ Need LocalStore::need_of(uint64_t sweep, const SiteObject& listed) {
   const Turn turn(*this, digest);
   const std::optional<SiteObject> own = pointer_of(digest);
   const bool was_absent = flaw_of(digest) == Flaw::absent;
-  if (own && (own == listed ? was_absent : !was_absent)) is_in_site(*own);
+  if (own && (own == listed ? was_absent : !was_absent)) version_in_site(*own);
   if (own == listed) return Need::pointed_to;
   return site_guard_.spares(sweep, listed) ? Need::spared : Need::none;
 }
@@ -141,21 +146,35 @@ Site& LocalStore::site() const {
   return *options_.site;
 }
 
-bool LocalStore::is_in_site(const SiteObject& object) {
-  const bool is_there = site().has(object);
+std::optional<std::string> LocalStore::version_in_site(const SiteObject& object) {
+  std::optional<std::string> version = site().version(object);
   const std::lock_guard lock(mutex_);
   const Digest& digest = object.chunk.digest;
-  if (!is_there) dangling_[digest] = Flaw::absent;
-  if (is_there && dangling_.contains(digest) && dangling_[digest] == Flaw::absent) dangling_.erase(digest);
-  return is_there;
+  if (!version) dangling_[digest] = Flaw::absent;
+  if (version && dangling_.contains(digest) && dangling_[digest] == Flaw::absent) dangling_.erase(digest);
+  return version;
 }
 
-std::optional<bool> LocalStore::check_in_site(const SiteObject& object, bool hashes) {
+std::optional<bool> LocalStore::check_in_site(const SiteObject& object, const FileVersion& pointer,
+                                              Instant hash_until) {
+  const Digest& digest = object.chunk.digest;
   try {
-    return is_in_site(object) && (!hashes || load(object));
+    const std::optional<std::string> version = version_in_site(object);
+    if (!version) return false;
+    std::unique_lock lock(mutex_);
+    if (checked_.contains(digest) && checked_[digest].object_version == version) return true;
+    lock.unlock();
+    if (Clock::now() >= hash_until || !load(object)) return false;
+    set_object_checked(digest, pointer, *version);
+    return true;
   } catch (const Error&) {
     return std::nullopt;
   }
+}
+
+void LocalStore::set_object_checked(const Digest& digest, const FileVersion& pointer, const std::string& version) {
+  const std::lock_guard lock(mutex_);
+  checked_[digest] = {pointer, Clock::now(), version};
 }
 
 SharedBytes LocalStore::load(const SiteObject& object) {
@@ -233,13 +252,15 @@ bool LocalStore::keep(const ChunkRef& chunk, Grace grace, Claim claim, Instant c
   const std::optional<SiteObject> object = version->bytes == chunk.bytes ? std::nullopt : pointer_of(chunk.digest);
   if ((object ? object->chunk.bytes : version->bytes) != chunk.bytes) return false;
   bool is_good = is_checked(chunk.digest, *version);
-  // An object can go without a trace in its pointer, and a user who is told that it is held may drop the last copy.
-  const bool needs_look = !is_good || (object && grace == Grace::sent);
-  if (needs_look && Clock::now() < check_until) {
+  if (object && grace == Grace::sent) {
+    // An object can change without a trace in its pointer, and a user who is told that it is held may drop the last
+    // copy.
+    is_good = check_in_site(*object, *version, check_until).value_or(is_good);
+  } else if (!is_good && Clock::now() < check_until) {
     const std::optional<bool> verdict =
-        object ? check_in_site(*object, /*hashes=*/!is_good) : has_good_copy(chunk.digest);
+        object ? check_in_site(*object, *version, Instant::max()) : has_good_copy(chunk.digest);
     if (verdict == false) return false;
-    is_good = verdict.value_or(is_good);
+    is_good = verdict.has_value();
   }
   if (is_good) set_checked(chunk.digest, version);
   claims_.add_use(chunk.digest, checkpoint_of(grace, claim));
@@ -353,7 +374,8 @@ bool LocalStore::counts_as_missing(const Digest& digest) {
 void LocalStore::set_checked(const Digest& digest, const std::optional<FileVersion>& version) {
   const std::lock_guard lock(mutex_);
   if (version) {
-    checked_[digest] = {*version, Clock::now()};
+    Checked& checked = checked_[digest];
+    checked = {*version, Clock::now(), checked.version == *version ? checked.object_version : std::nullopt};
   } else {
     checked_.erase(digest);
   }

@@ -27,7 +27,7 @@ class LocalStore {
   SharedBytes read(const ChunkRef& chunk);
   /// See `ReadWholeRequest`.
   SharedBytes read_unclaimed(const Digest& digest);
-  /// See `KeepRequest`. After `check_until` it hashes nothing.
+  /// See `KeepRequest`. After `check_until` it hashes nothing, but still asks for an upload's object.
   bool keep(const ChunkRef& chunk, Grace grace, Claim claim = kNoClaim, Instant check_until = Instant::max());
   /// See `ReleaseRequest`.
   void release(Claim claim);
@@ -66,6 +66,7 @@ class LocalStore {
   struct Checked {
     FileVersion version;
     Instant last_used;
+    std::optional<std::string> object_version;  ///< For a pointer, if it has been seen.
   };
 
   /// Null if there is no file, or there was a damaged one, which is now removed. Throws if the file can't be read.
@@ -79,9 +80,10 @@ class LocalStore {
   Site& site() const;
   SharedBytes load(const SiteObject& object);
   /// Looks afresh, but not at its bytes.
-  bool is_in_site(const SiteObject& object);
-  /// Nothing in an outage, which is no loss.
-  std::optional<bool> check_in_site(const SiteObject& object, bool hashes);
+  std::optional<std::string> version_in_site(const SiteObject& object);
+  /// Hashes the object unless its version is known to be good. Nothing in an outage, which is no loss.
+  std::optional<bool> check_in_site(const SiteObject& object, const FileVersion& pointer, Instant hash_until);
+  void set_object_checked(const Digest& digest, const FileVersion& pointer, const std::string& version);
   void write(const Digest& digest, ByteView bytes, uint64_t room_to_leave);
   bool erase(const Digest& digest);
   void set_checked(const Digest& digest, const std::optional<FileVersion>& version);

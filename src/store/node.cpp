@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/codec.h"
+#include "base/parallel.h"
 #include "base/sleep.h"
 #include "net/rpc.h"
 #include "net/spare_buffers.h"
@@ -29,6 +30,8 @@ constexpr size_t kThreads = 64;
 constexpr size_t kListingChunks = 100'000;
 /// For the hashing of one `KeepRequest`, which a client may be waiting for.
 constexpr Duration kCheckingTime = std::chrono::milliseconds(500);
+/// At the versions of objects in the site's store.
+constexpr size_t kLooksAtOnce = 32;
 /// What opening a file costs the scrubber, in bytes.
 constexpr uint64_t kScrubOverheadBytes = uint64_t{64} << 10;
 constexpr double kScrubBytesPerSecond = 4 << 20;
@@ -165,11 +168,12 @@ class OpenStore {
 
   Bytes answer(const KeepRequest& request, const Call& call) {
     const Instant check_until = Clock::now() + kCheckingTime;
-    Bytes held;
-    for (const ChunkRef& chunk : request.chunks) {
-      const bool may_know = call.may_know_of(chunk, held.size());
-      held.push_back(may_know && store_.keep(chunk, request.grace, request.claim, check_until) ? 1 : 0);
-    }
+    Bytes held(request.chunks.size(), 0);
+    parallel_for(held.size(), options_.site && request.grace == Grace::sent ? kLooksAtOnce : 1, [&](size_t index) {
+      const ChunkRef& chunk = request.chunks[index];
+      if (call.may_know_of(chunk, index) && store_.keep(chunk, request.grace, request.claim, check_until))
+        held[index] = 1;
+    });
     return held;
   }
 

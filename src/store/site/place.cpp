@@ -39,9 +39,12 @@ class Folder : public Site::Place {
     sync_directory(shard.parent_path());
   }
 
-  std::optional<uint64_t> size(const std::string& path) override {
+  std::optional<s3::Version> version(const std::string& path) override {
     struct stat status {};
-    if (::stat((root_ / path).c_str(), &status) == 0) return status.st_size;
+    if (::stat((root_ / path).c_str(), &status) == 0) {
+      return s3::Version{static_cast<uint64_t>(status.st_size),
+                         fmt::format("{}.{}", status.st_ctim.tv_sec, status.st_ctim.tv_nsec)};
+    }
     if (errno != ENOENT) fail_on_file("examine", path);
     return std::nullopt;
   }
@@ -89,10 +92,7 @@ class Bucket : public Site::Place {
   /// The server has confirmed it to the writer.
   void settle(const std::string&) override {}
 
-  std::optional<uint64_t> size(const std::string& path) override {
-    const std::optional<s3::Version> version = client_.find(at(path));
-    return version ? std::optional(version->bytes) : std::nullopt;
-  }
+  std::optional<s3::Version> version(const std::string& path) override { return client_.find(at(path)); }
 
   std::vector<std::string> list(const std::string& folder, const std::stop_token& stop) override {
     const s3::Object top = at(folder);

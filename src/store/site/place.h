@@ -13,7 +13,7 @@ class Site::Place {
   virtual SitePass pass_to_write(const std::string& path) = 0;
   virtual SitePass pass_to_read(const std::string& path) = 0;
   virtual void settle(const std::string& path) = 0;
-  virtual std::optional<uint64_t> size(const std::string& path) = 0;
+  virtual std::optional<s3::Version> version(const std::string& path) = 0;
   /// Gives what follows `folder`, which ends in a slash, in the path of each file.
   virtual std::vector<std::string> list(const std::string& folder, const std::stop_token& stop) = 0;
   virtual void remove(const std::string& path) = 0;

@@ -50,7 +50,7 @@ std::optional<std::string> Site::write_label() {
 
 void Site::check_label() {
   const std::string label = path_of(kLabelName);
-  visit([&] { was_labelled_ = place_->size(label).has_value(); });
+  visit([&] { was_labelled_ = place_->version(label).has_value(); });
   if (was_labelled_) return;
   fail(ErrorKind::unavailable,
        "the site's store lacks the file {}. Is it mounted, and its `location` right? To go on without its data, create "
@@ -74,8 +74,13 @@ bool Site::read(const SiteObject& object, std::span<char> out) {
          digest_of({out.data(), out.size()}) == object.chunk.digest;
 }
 
-bool Site::has(const SiteObject& object) {
-  return is_found([&, path = path_of(object)] { return place_->size(path) == object.chunk.bytes; });
+std::optional<std::string> Site::version(const SiteObject& object) {
+  std::optional<std::string> tag;
+  is_found([&, path = path_of(object)] {
+    if (const auto found = place_->version(path); found && found->bytes == object.chunk.bytes) tag = found->etag;
+    return tag.has_value();
+  });
+  return tag;
 }
 
 bool Site::is_found(const std::function<bool()>& look) {

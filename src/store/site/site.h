@@ -36,7 +36,8 @@ class Site {
 
   /// Returns whether the object is there, with its chunk's bytes.
   bool read(const SiteObject& object, std::span<char> out);
-  bool has(const SiteObject& object);
+  /// Changes whenever the object is written. Nothing unless it is there, with its chunk's size.
+  std::optional<std::string> version(const SiteObject& object);
   /// Leaves out files of other names.
   std::vector<SiteObject> list(const std::stop_token& stop);
   void remove(const SiteObject& object);

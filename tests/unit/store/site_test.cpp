@@ -169,6 +169,18 @@ TEST_F(SiteStore, AnUploadDoesNotSkipAChunkWhoseObjectIsCutShort) {
   EXPECT_THAT(client_.missing({&chunk, 1}, Grace::sent, kUsersData), ElementsAre(chunk));
 }
 
+TEST_F(SiteStore, AnUploadDoesNotSkipAChunkInSteadyUseWhoseObjectIsOverwritten) {
+  const ChunkRef chunk = client_.put_chunk(bytes_, Grace::sent, kUsersData);
+  EXPECT_TRUE(eventually([&] { return pointers(chunk) == 3; }));
+  EXPECT_THAT(client_.missing({&chunk, 1}, Grace::sent, kUsersData), IsEmpty());
+  const std::optional<std::string> before = site_->version(objects().at(0));
+  while (site_->version(objects().at(0)) == before) write_file_durably(only_file(), net::random_bytes(bytes_.size()));
+  EXPECT_THAT(client_.missing({&chunk, 1}, Grace::sent, kUsersData), ElementsAre(chunk));
+  client_.put_chunk(bytes_, Grace::sent, kUsersData);
+  EXPECT_THAT(client_.missing({&chunk, 1}, Grace::sent, kUsersData), IsEmpty());
+  EXPECT_EQ(client_.read_chunk(chunk), bytes_);
+}
+
 TEST_F(SiteStore, ANodeHashesAnObjectThatItHasNotUsedSinceItsStart) {
   const ChunkRef chunk = put_everywhere(bytes_);
   write_file_durably(only_file(), net::random_bytes(bytes_.size()));

@@ -13,7 +13,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr char kRosterKey[] = "stores/roster";
 /// A node that has started serves nothing until it is noticed.
 constexpr Duration kLookEvery = 100ms;
 constexpr Duration kNextStepAfter = 5ms;

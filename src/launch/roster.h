@@ -45,6 +45,8 @@ struct Roster {
   bool operator==(const Roster&) const = default;
 };
 
+inline constexpr char kRosterKey[] = "stores/roster";
+
 std::string to_json(const Roster& roster);
 Roster roster_from_json(std::string_view text);
 

@@ -56,7 +56,8 @@ bool store_answers(const Config& config, const store::NodeRef& node) {
 }
 
 void require_working_site(const Config& config) {
-  if (config.site_store.location.empty()) return;
+  if (config.site_store.location.empty())
+    fail(ErrorKind::unavailable, "data may be in the site's store, but {} has no [site_store]", config.name);
   for (const store::NodeRef& node : config.storage_nodes()) {
     const auto report = codec::decode<store::SiteReport>(ask(config, node, store::SiteTroubleRequest{}));
     if (!report.failure.empty()) fail(ErrorKind::unavailable, "storage node {}: {}", node.name, report.failure);

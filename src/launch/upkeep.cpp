@@ -3,6 +3,7 @@
 #include "base/parallel.h"
 #include "launch/auditor.h"
 #include "launch/etcd_keeper.h"
+#include "launch/roster.h"
 #include "launch/store_probe.h"
 #include "store/maintenance.h"
 
@@ -28,6 +29,12 @@ std::optional<std::string> doubt_about(const Config& config, const CoordinatorRe
   const state::Finding copy = audit_copy(config, coordinator);
   if (copy.kind == state::Finding::sound) return std::nullopt;
   return fmt::format("the records on {} are in doubt: {}", coordinator.name, copy.detail);
+}
+
+bool has_had_site(const Config& config) {
+  if (!config.site_store.location.empty()) return true;
+  const std::optional<state::Entry> entry = state::Etcd(config.etcd_options(config.coordinators)).get(kRosterKey);
+  return entry && roster_from_json(entry->value).has_site;
 }
 
 /// A node that has just started may have yet to be admitted.
@@ -57,7 +64,7 @@ class RepairCheck {
       // All are asked, since one that is down holds up the repair of the others.
       for (size_t node = 0; node < store_.nodes().size(); ++node)
         losses.push_back(maintenance_.loss_after_repair(node));
-      require_working_site(config_);
+      if (has_had_site(config_)) require_working_site(config_);
       if (!asked_at_) {
         ask();
         losses.assign(losses.size(), std::nullopt);

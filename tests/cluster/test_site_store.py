@@ -126,6 +126,19 @@ def test_a_backup_is_restored_to_another_location(tmp_path, group):
     assert is_right(client_of(coordinator).run(run.id), 1)
 
 
+def test_await_repair_does_not_vouch_for_data_in_a_store_whose_section_was_removed(tmp_path, group):
+    coordinator, config = group[0], group[0].folder / "node.toml"
+    without = config.read_text()
+    client = start_with(SiteFolder(tmp_path / "site"), *group)
+    client.upload(array(1))
+    await_repair(coordinator)
+    kill(*group)
+    config.write_text(without)
+    start(*group)
+    wait_for_word(coordinator, "has no [site_store]")
+    eventually(lambda: "has no [site_store]" in tool("await-repair", coordinator, "--timeout", 0).stderr)
+
+
 def test_throttling_and_lost_replies_cost_only_time_and_garbage_goes_from_every_page(s3_server, group):
     turns, faults = itertools.count(), {0: (503, "SlowDown"), 2: "drop the reply", 5: (500, "InternalError"), 7: "drop"}
     with FaultyEndpoint(s3_server, lambda _: faults.get(next(turns) % 16)) as relay:

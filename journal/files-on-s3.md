@@ -54,7 +54,7 @@ A part has at least 5 MiB, and one request must write it, but plans cut arrays a
 An object's metadata, or a store's `.zattrs`, names the run and the build. So a repeated publication knows its own work. Discarding never removes under the final name: against a slow publisher, that could leave an array with holes. It finishes what was begun.
 
 A tester who hadn't written this still got runs that succeeded with a wrong store: one was removed while its last chunk was being completed, and another program saved its own array just before the name was taken.
-Now every object bears the claim, and the chunks are listed before the metadata is written. S3 can't make that one step. If a store is removed just then, the metadata is taken back, unless the coordinator dies first.
+Now every object bears the claim, and the chunks are listed before the metadata is written. S3 can't make that one step. If a store is removed just then, the metadata is taken back: by its writer, or by whoever publishes or discards next.
 
 The same tester saw `submit` hang while the server was down: each word of progress renewed the client's patience. A slow failure now ends as a refusal.
 

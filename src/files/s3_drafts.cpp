@@ -232,11 +232,12 @@ class ZarrDrafts final : public S3Drafts {
 
   /// Removing chunks could race with a slow publisher, and give an array with holes. So what was begun is finished.
   void discard(uint32_t attempt, bool /*may_go_on*/) const override {
-    const Bytes attributes = client_.get(at(kZarrAttributes)).value_or("");
+    const Bytes claims = client_.get(at(kZarrAttributes)).value_or("") +
+                         client_.send({{"HEAD", at(kZarrMetadata)}}).headers[kClaimHeader];
     std::set<std::string> ended;
-    if (const size_t place = attributes.find(fmt::format("{:016x}", destination_.mark)); place != attributes.npos) {
+    if (const size_t place = claims.find(fmt::format("{:016x}", destination_.mark)); place != claims.npos) {
       try {
-        const std::string claim = attributes.substr(place, claim_of("").size());
+        const std::string claim = claims.substr(place, claim_of("").size());
         publish_as(attempt, claim);
         if (client_.find(draft(attempt, kPublished))) {
           for (const auto& [name, sent] : whole_chunks(attempt, claim)) ended.insert(sent.upload);
@@ -304,8 +305,10 @@ class ZarrDrafts final : public S3Drafts {
       expect_room();
       return false;
     } catch (const Error& error) {
-      if (error.kind() != ErrorKind::invalid || !has_the_name(claim)) throw;
-      return has_own(at(kZarrMetadata), claim);
+      if (error.kind() != ErrorKind::invalid) throw;
+      if (has_the_name(claim)) return has_own(at(kZarrMetadata), claim);
+      if (has_own(at(kZarrMetadata), claim)) take_back_unless_whole(claim);
+      throw;
     }
   }
 
@@ -321,23 +324,29 @@ class ZarrDrafts final : public S3Drafts {
   }
 
   /// The user may remove a store that looks half made.
-  bool are_there(const std::vector<UploadList::value_type>& chunks) const {
+  bool has_all_chunks() const {
     std::map<std::string, uint64_t> sizes;
     for (const s3::Listed& each : client_.list(s3::parse_object(destination_.path + "/")))
       sizes[each.key] = each.version.bytes;
-    return std::ranges::all_of(
-        chunks, [&](const auto& chunk) { return std::cmp_equal(sizes[at(chunk.first).key], chunks_.file_bytes()); });
+    for (uint64_t offset = 0; std::cmp_less(offset, destination_.type.bytes()); offset = chunks_.at(offset).end) {
+      if (std::cmp_not_equal(sizes[at(chunks_.at(offset).name).key], chunks_.file_bytes())) return false;
+    }
+    return true;
   }
 
-  void write_metadata(const std::string& claim, const std::vector<UploadList::value_type>& chunks) const {
+  /// For metadata without its attributes. The store may have been removed while that was on its way, and then reads as
+  /// zeros. Or its user has just changed the attributes.
+  void take_back_unless_whole(const std::string& claim) const {
+    const bool is_whole = has_all_chunks();
+    if (!is_whole && has_own(at(kZarrMetadata), claim)) client_.remove(at(kZarrMetadata));
+    expect_no_part_missing(is_whole);
+  }
+
+  void write_metadata(const std::string& claim) const {
     const s3::Request request{"PUT", at(kZarrMetadata), {}, {{"if-none-match", "*"}, {kClaimHeader, claim}}};
     const s3::Reply reply = client_.send({.request = request, .body = chunks_.metadata()});
     if (!reply.ok() && !has_own(request.object, claim)) throw reply.error();
-    if (client_.get(at(kZarrAttributes)) == attributes_of(claim)) return;
-    // The store may have been removed while that request was on its way. Or its user has just added attributes.
-    const bool is_whole = are_there(chunks);
-    if (!is_whole && has_own(request.object, claim)) client_.remove(request.object);
-    expect_no_part_missing(is_whole);
+    if (client_.get(at(kZarrAttributes)) != attributes_of(claim)) take_back_unless_whole(claim);
   }
 
   void publish_as(uint32_t attempt, const std::string& claim) const {
@@ -351,8 +360,9 @@ class ZarrDrafts final : public S3Drafts {
       expect_no_part_missing(has_own(upload.object, claim));
       client_.abort(upload);
     });
-    side_by_side([&] { expect_no_part_missing(are_there(all)); }, [&] { client_.put(draft(attempt, kPublished), ""); });
-    write_metadata(claim, all);
+    side_by_side([&] { expect_no_part_missing(has_all_chunks()); },
+                 [&] { client_.put(draft(attempt, kPublished), ""); });
+    write_metadata(claim);
   }
 
   const ZarrChunks chunks_{destination_.type};

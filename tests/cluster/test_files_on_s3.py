@@ -270,6 +270,38 @@ def test_a_store_that_is_removed_as_it_is_published_is_no_array(cluster, site, s
     assert s3_server.load(f"s3://{store}") is None
 
 
+def test_nor_is_one_whose_publisher_fails_before_it_sees_that(cluster, site, s3_server, bucket):
+    store, failures = f"{bucket}/u.zarr", []
+
+    def remove_and_fail(request):
+        if request.command == "PUT" and request.path.startswith(f"/{store}/.zarray"):
+            for path in s3_server.sizes(f"{store}/"):
+                s3_server.delete(path)
+            failures.append((403, "AccessDenied"))
+        elif failures and request.path.startswith(f"/{store}/.zattrs"):
+            return failures.pop()
+
+    site.endpoint.fault = remove_and_fail
+    with pytest.raises(ls.RunFailed, match="AccessDenied"):
+        cluster.submit(OUTER, {"x": X}, outputs={"u": f"s3://{store}"}).result()
+    eventually(lambda: not s3_server.sizes(f"{bucket}/.loomsplit-"))
+    assert not s3_server.sizes(f"{store}/")
+
+
+def test_a_run_that_waits_to_publish_says_why(cluster, site, s3_server, bucket):
+    def refuse_to_complete(request):
+        return (503, "ServiceUnavailable") if request.command == "POST" and "uploadId" in request.path else None
+
+    site.endpoint.fault = refuse_to_complete
+    run = cluster.submit(OUTER, {"x": X}, outputs={"u": f"s3://{bucket}/u.npy"})
+    limited = cluster.submit(OUTER, {"x": X}, outputs={"u": f"s3://{bucket}/v.npy"}, time_limit=20)
+    eventually(lambda: "ServiceUnavailable" in str(run.status()), 120)
+    with pytest.raises(ls.RunFailed, match="time limit"):
+        limited.result(120)
+    site.endpoint.fault = lambda request: None
+    assert np.array_equal(s3_server.load(run.result()["u"].location), X[:, None] + X)
+
+
 @pytest.mark.parametrize("name", [".zarray", "0.0"])
 def test_a_store_takes_nothing_of_another_writers_for_its_own(cluster, site, s3_server, bucket, name):
     store, foreign = f"{bucket}/u.zarr", bytes(700 * X.nbytes)  # As long as a chunk.

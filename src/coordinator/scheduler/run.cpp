@@ -375,6 +375,8 @@ void Run::describe(RunView& view) const {
 }
 
 std::string Run::reason_for_waiting() const {
+  if (const auto* storing = in<phase::Storing>(); storing && !storing->publishing_trouble.empty())
+    return "its output files can't appear yet: " + storing->publishing_trouble;
   if (in<phase::Storing>() && !detail_->trouble().empty())
     return "its result can't be stored yet: " + detail_->trouble();
   if (has_ended(record().state) && detail_ && !detail_->trouble().empty())

@@ -10,14 +10,17 @@ bool Run::writes_files() const { return detail_ && !detail_->get().submission->f
 /// The run succeeds only once they are there. If this scheduler ends first, the next one repeats it.
 void Run::publish_outputs() {
   const files::RunFiles& files = detail_->get().submission->files;
+  const auto on_result = [this](const Result<std::monostate>& result) {
+    const auto* problem = std::get_if<Problem>(&result);
+    if (problem == nullptr) return end(RunState::succeeded, "", /*resumable=*/false);
+    if (problem->kind != ErrorKind::unavailable) return end(RunState::failed, problem->message, /*resumable=*/true);
+    if (record().seconds.execute - record().limit_from > record().time_limit)
+      return end(RunState::failed, "it reached its time limit, as " + problem->message, /*resumable=*/true);
+    in<phase::Storing>()->publishing_trouble = problem->message;
+    publish_outputs();
+  };
   context_.host.tend_outputs(context_.pool.file_desks(), files.access,
-                             {TendOutputs::Step::publish, files.outputs, record().attempts},
-                             in_this_phase([this](const Result<std::monostate>& result) {
-                               const auto* problem = std::get_if<Problem>(&result);
-                               if (problem == nullptr) return end(RunState::succeeded, "", /*resumable=*/false);
-                               if (problem->kind == ErrorKind::unavailable) return publish_outputs();
-                               end(RunState::failed, problem->message, /*resumable=*/true);
-                             }));
+                             {TendOutputs::Step::publish, files.outputs, record().attempts}, in_this_phase(on_result));
 }
 
 /// Until the end is durable, the drafts' folders tell a later attempt which files are the run's own.

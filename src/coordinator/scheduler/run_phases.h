@@ -84,6 +84,7 @@ struct Stopping : Working {
 /// Its outcome is on its way to the store.
 struct Storing {
   std::vector<ChannelId> finishers;  ///< Workers that keep their finished parts until the result is durable.
+  std::string publishing_trouble;
 };
 
 struct Ended {

@@ -154,3 +154,6 @@ long enough to earn that. It waits up to 1 s for its previous checkpoint to coun
 - A run that is cancelled gets 0.6 s to reach a new checkpoint, and its latest is then saved. One that is iterating at its
   time limit goes on until a checkpoint leaves no iteration unsaved: for as long as its limit at most, within 10 s to 10 minutes.
   If it finishes first, it succeeds.
+
+`tests/faults/recovery.py --main-job` crashed, paused or cut off the scheduler 21 times, with 16 worker machines and three coordinators as network namespaces of one machine.
+The run never restarted, and a new scheduler showed it iterating after 3.5 to 6.1 s.

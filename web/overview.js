@@ -17,13 +17,15 @@ function queueTable({ runs, total }) {
 }
 
 function machine(host, workers) {
+  const { rack } = workers[0];
   const total = (field) => bytes(workers.reduce((sum, worker) => sum + worker[field], 0));
   const tile = ({ id, state, runs, planned_bytes: planned, memory_bytes: memory }) => {
     const title = `${id}: ${state}, ${count(runs, "run")}, ${bytes(planned)} of ${bytes(memory)} planned`;
     return h(`i.tile.${state}`, { title, role: "img", "aria-label": title });
   };
   const memory = h("span.muted", `${total("planned_bytes")} of ${total("memory_bytes")} planned`);
-  return h("div.machine", h("div.spread", h("strong", host), memory), h("div.tiles", workers.map(tile)));
+  const name = h("strong", rack ? `${host} in ${rack}` : host);
+  return h("div.machine", h("div.spread", name, memory), h("div.tiles", workers.map(tile)));
 }
 
 function workerTiles(workers) {

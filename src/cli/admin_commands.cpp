@@ -19,11 +19,11 @@ struct Arguments {
 };
 
 std::string format_workers(const Json& workers) {
-  Table rows{{"ID", "HOST", "PID", "STATE", "RUNS", "PLANNED", "MEMORY"}};
+  Table rows{{"ID", "HOST", "PID", "STATE", "RUNS", "PLANNED", "MEMORY", "RACK"}};
   for (const Json& worker : workers) {
     rows.push_back({cell(worker.at("id")), cell(worker.at("host")), cell(worker.at("pid")), cell(worker.at("state")),
                     cell(worker.at("runs")), format_bytes(worker.at("planned_bytes")),
-                    format_bytes(worker.at("memory_bytes"))});
+                    format_bytes(worker.at("memory_bytes")), worker.value("rack", "")});
   }
   return format_table(rows);
 }

@@ -105,6 +105,9 @@ void add_init(CLI::App& app) {
   add_machines("--coordinators", options->coordinators, "1, 3 or 5 machines, which also store the data")->required();
   add_machines("--workers", options->workers, "The machines that compute; more can be added later");
   add_machines("--storage", options->storage, "Further machines that store data");
+  init.add_option("--rack", options->racks, "Machines that may fail together; give it for each rack")
+      ->allow_extra_args(false)
+      ->type_name("RACK=HOST,...");
   init.add_option("--workers-per-machine", options->workers_per_machine, "Default: one for each processor");
   add_s3(init, options->s3);
   add_settings(init, options->settings);
@@ -128,6 +131,7 @@ void add_add_machine(CLI::App& app) {
     std::string machine;
     bool shared = false;
     std::optional<uint32_t> workers;
+    std::string rack;
   };
   const auto arguments = std::make_shared<Arguments>();
   CLI::App& add = add_command(app, "add-machine", "Write the configuration of a further worker machine");
@@ -135,16 +139,17 @@ void add_add_machine(CLI::App& app) {
   add.add_option("machine", arguments->machine, "HOST[:PORT], or with --shared a name for the folder")->required();
   add.add_flag("--shared", arguments->shared, "For any number of machines whose names aren't known yet");
   add.add_option("--workers-per-machine", arguments->workers, "Default: one for each processor");
+  add.add_option("--rack", arguments->rack, "The same name for all machines that may fail together");
   add.callback([arguments] {
-    const auto& [files, machine, shared, workers] = *arguments;
-    fmt::print("{}\n", launch::add_machine(files, machine, shared, workers).string());
+    const auto& [files, machine, shared, workers, rack] = *arguments;
+    fmt::print("{}\n", launch::add_machine(files, machine, shared, workers, rack).string());
   });
 }
 
 /// A configuration file, and the flags that override it.
 struct NodeArguments {
   fs::path file, directory;
-  std::string name;
+  std::string name, rack;
   std::optional<uint32_t> workers;
   std::optional<uint16_t> first_port;
   uint64_t memory_bytes = 0;
@@ -166,6 +171,7 @@ struct NodeArguments {
     }
     config.started_note = fs::absolute(file).replace_extension(".started");
     if (!directory.empty()) config.data = fs::absolute(directory);
+    if (!rack.empty()) launch::check_name(config.rack = rack, "rack");
     if (workers) config.workers.count = workers;
     if (first_port) config.workers.first_port = *first_port;
     if (memory_bytes != 0) config.workers.memory_bytes = memory_bytes;
@@ -178,6 +184,7 @@ void add_node(CLI::App& app) {
   CLI::App& node = add_command(app, "node", "Start and supervise this machine's part of a cluster");
   arguments->add_location(node);
   node.add_option("--name", arguments->name, "A worker machine's name (default: the file's, or else the host's)");
+  node.add_option("--rack", arguments->rack, "This machine's rack (default: as the file says)");
   node.add_option("--workers", arguments->workers, "Worker processes (default: as the file says)");
   node.add_option("--worker-port", arguments->first_port, "The first worker's port; 0 picks free ones");
   add_worker_memory(node, arguments->memory_bytes);

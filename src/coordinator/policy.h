@@ -30,6 +30,8 @@ struct Policy {
 
   /// Unless a run says. Costly checkpoints come less often.
   Duration checkpoint_every = std::chrono::seconds(2);
+  /// The most work that a run leaves without a durable checkpoint, whatever that costs, if the store is quick enough.
+  Duration durable_within = std::chrono::minutes(10);
   Duration time_limit = std::chrono::hours(24);
   /// A run fails once this many attempts have failed with no new checkpoint.
   uint32_t max_fruitless_attempts = 30;

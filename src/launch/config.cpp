@@ -63,8 +63,9 @@ bool is_numeric_host(const std::string& host) {
   return inet_pton(AF_INET, host.c_str(), &parsed) == 1 || inet_pton(AF_INET6, host.c_str(), &parsed) == 1;
 }
 
-void check_name(const std::string& name) {
-  require(is_label(name), "\"{}\" can't be a machine's name: use letters, digits, dots, dashes and underscores", name);
+void check_name(const std::string& name, std::string_view owner) {
+  require(is_label(name), "\"{}\" can't be a {}'s name: use letters, digits, dots, dashes and underscores", name,
+          owner);
 }
 
 void validate(const Config& config) {
@@ -72,6 +73,7 @@ void validate(const Config& config) {
   require(coordinators == 1 || coordinators == 3 || coordinators == 5, "a cluster has 1, 3 or 5 coordinators, not {}",
           coordinators);
   if (!config.name.empty()) check_name(config.name);
+  if (!config.rack.empty()) check_name(config.rack, "rack");
   validate_servers(config);
   validate_site_store(config.site_store);
   const uint32_t workers = config.workers.count.value_or(1);

@@ -65,6 +65,7 @@ struct SiteStoreConfig {
 
 struct Config {
   std::string name;  ///< The machine is the coordinator or storage node of this name, if there is one.
+  std::string rack;  ///< See `protocol::Hello`.
   std::filesystem::path data = "data";
   std::string listen;  ///< Overrides `listen_address`.
 
@@ -107,7 +108,7 @@ struct Config {
 bool is_numeric_host(const std::string& host);
 
 /// Throws `invalid` unless the text is safe as a file's name and in etcd's flags.
-void check_name(const std::string& name);
+void check_name(const std::string& name, std::string_view owner = "machine");
 
 /// Throws `invalid`, naming the cause.
 void validate(const Config& config);

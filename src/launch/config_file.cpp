@@ -111,6 +111,7 @@ Config read_top(Section top) {
   require(*version <= kVersion, "it has version {}, and this Loomsplit reads up to {}: upgrade it", *version, kVersion);
   Config config;
   top.read("name", config.name);
+  top.read("rack", config.rack);
   top.read("data", config.data);
   top.read("listen", config.listen);
   top.read("s3", config.s3);
@@ -193,7 +194,11 @@ Config read_config(const fs::path& file) {
 }
 
 std::string config_text(const Config& config) {
-  toml::table top = texts({{"name", config.name}, {"data", config.data}, {"listen", config.listen}, {"s3", config.s3}});
+  toml::table top = texts({{"name", config.name},
+                           {"rack", config.rack},
+                           {"data", config.data},
+                           {"listen", config.listen},
+                           {"s3", config.s3}});
   top.insert("version", kVersion);
   toml::table credentials = texts({{"secret", config.secret},
                                    {"ca", config.tls.ca},

@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 
 #include "api/token.h"
 #include "base/file.h"
@@ -84,6 +85,16 @@ Config describe_cluster(const InitOptions& options) {
   return common;
 }
 
+void put_in_rack(const std::string& text, std::map<std::string, Config>& machines) {
+  const auto [rack, members] = std::pair<std::string, std::string>(absl::StrSplit(text, absl::MaxSplits('=', 1)));
+  require(!rack.empty() && !members.empty(), "write a rack as RACK=HOST,..., not as \"{}\"", text);
+  for (const std::string& member : std::vector<std::string>(absl::StrSplit(members, ','))) {
+    const auto machine = machines.find(parse_machine(member).name);
+    require(machine != machines.end(), "{} is in the rack {}, but isn't among the cluster's machines", member, rack);
+    require(std::exchange(machine->second.rack, rack).empty(), "{} is given a rack twice", member);
+  }
+}
+
 std::map<std::string, Config> describe_machines(const Config& common, const InitOptions& options) {
   std::map<std::string, Config> machines;
   for (const store::NodeRef& node : common.storage_nodes()) (machines[node.name] = common).workers.count = 0;
@@ -91,6 +102,7 @@ std::map<std::string, Config> describe_machines(const Config& common, const Init
     const Machine machine = parse_machine(text);
     (machines[machine.name] = common).workers = workers_on(machine, options.workers_per_machine);
   }
+  for (const std::string& rack : options.racks) put_in_rack(rack, machines);
   for (auto& [name, config] : machines) {
     config.name = name;
     if (config.own_coordinator() && !options.s3.empty()) config.s3 = "s3.toml";
@@ -125,12 +137,14 @@ std::string init_cluster(const ClusterFiles& files, const InitOptions& options) 
   return common.url();
 }
 
-fs::path add_machine(const ClusterFiles& files, const std::string& text, bool shared, std::optional<uint32_t> workers) {
+fs::path add_machine(const ClusterFiles& files, const std::string& text, bool shared, std::optional<uint32_t> workers,
+                     const std::string& rack) {
   require(fs::exists(common_config(files)), "{} wasn't written by `loomsplit init`", files.root.string());
   const Descriptor lock = lock_directory(files.root);
   const Machine machine = parse_machine(text);
   const Config common = read_config(common_config(files));
   Config config{.name = shared ? "" : machine.name,
+                .rack = rack,
                 .coordinators = common.coordinators,
                 .storage = common.storage,
                 .workers = workers_on(machine, workers)};

@@ -10,6 +10,7 @@ struct InitOptions {
   std::vector<std::string> coordinators;
   std::vector<std::string> storage;  ///< Besides the coordinators.
   std::vector<std::string> workers;
+  std::vector<std::string> racks;  ///< Each is "RACK=MACHINE,...", with some of `workers`.
   std::optional<uint32_t> workers_per_machine;
   Settings settings;
   std::filesystem::path s3;  ///< Each coordinator gets a copy.
@@ -31,6 +32,6 @@ std::string init_cluster(const ClusterFiles& files, const InitOptions& options);
 /// Writes the folder of a further worker machine, and returns its configuration file. With `shared`, `machine` only
 /// names the folder, and any number of machines may use it, each under its own host name.
 std::filesystem::path add_machine(const ClusterFiles& files, const std::string& machine, bool shared,
-                                  std::optional<uint32_t> workers);
+                                  std::optional<uint32_t> workers, const std::string& rack = {});
 
 }  // namespace loomsplit::launch

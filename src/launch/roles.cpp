@@ -207,6 +207,7 @@ void run_worker(const Config& config, uint32_t index, uint64_t supervisor) {
   const auto port = static_cast<uint16_t>(workers.first_port == 0 ? 0 : workers.first_port + index);
   worker::Options options{.id = fmt::format("{}/{}", config.name, index),
                           .machine = config.name,
+                          .rack = config.rack,
                           .supervisor = supervisor,
                           .credentials = config.member_credentials(),
                           .storage_nodes = config.storage_nodes(),

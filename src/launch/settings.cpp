@@ -21,6 +21,8 @@ const Setting kSettings[] = {
     {"expected_workers", "Workers that a new scheduler waits briefly for", 0, &Policy::expected_workers},
     {"checkpoint_every", "The least seconds between a loop's checkpoints, unless a run says", 0.001,
      &Policy::checkpoint_every},
+    {"durable_within", "The most seconds of a run's work that may lack a durable checkpoint", 1,
+     &Policy::durable_within},
     {"time_limit", "Seconds that a run may take, unless it says", 0.001, &Policy::time_limit},
     {"max_fruitless_attempts", "Failed attempts with no new checkpoint that end a run", 1,
      &Policy::max_fruitless_attempts},

@@ -47,13 +47,14 @@ struct Hello {
   store::Digest shelf_secret{};  ///< Random for each process. See passes.h.
   uint64_t supervisor = 0;       ///< Random for each start of its machine. It tells two machines of one name apart.
   net::Address file_desk;        ///< See file_errands.h.
+  std::string rack;              ///< Machines that name the same one may fail together. It may be empty.
   std::vector<AttemptClaim> claims;
   bool waits_for_name = false;  ///< It has heard `NameTaken` since it last joined.
 
   /// The first two are the same in every build.
   void serialize(auto& archive) {
     archive(build, id, incarnation, machine, pid, address, memory_bytes, local_domain, place, speed, shelf, holder,
-            shelf_secret, supervisor, file_desk, claims, waits_for_name);
+            shelf_secret, supervisor, file_desk, rack, claims, waits_for_name);
   }
 };
 

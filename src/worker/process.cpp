@@ -109,7 +109,7 @@ class Process final : Host {
         protocol::Hello{options.id, incarnation_, options.machine, getpid(), mesh_.address(), options.memory_bytes,
                         options.shared_memory ? transport::local_domain() : 0, options.index, speed,
                         protocol::this_build(), shelf_server_->address(), options.credentials.own_name(),
-                        drawn_at_random<store::Digest>(), options.supervisor, file_desk_.address()},
+                        drawn_at_random<store::Digest>(), options.supervisor, file_desk_.address(), options.rack},
         options.coordinators.size());
     serving_ = true;
   }

@@ -17,8 +17,9 @@ namespace loomsplit::worker {
 
 struct Options {
   protocol::WorkerId id;
-  std::string machine;      ///< The same for all workers of one machine.
-  uint64_t supervisor = 0;  ///< See `protocol::Hello`.
+  std::string machine;  ///< The same for all workers of one machine.
+  std::string rack;     ///< For this and the next, see `protocol::Hello`.
+  uint64_t supervisor = 0;
   net::Credentials credentials;
   std::vector<net::Address> coordinators;     ///< Where each takes workers' channels.
   std::vector<store::NodeRef> storage_nodes;  ///< The same list on every member of the cluster.

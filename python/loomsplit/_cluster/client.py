@@ -157,7 +157,7 @@ class Client:
         return found
 
     def workers(self) -> list[dict[str, Any]]:
-        """Each has at least `id`, `host`, `pid` and `state`."""
+        """Each has at least `id`, `host`, `rack`, `pid` and `state`."""
         return list(self._session.call("GET", "/v1/workers")["workers"])
 
     def drain(self, name: str, drained: bool = True) -> None:

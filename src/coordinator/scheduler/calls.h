@@ -81,8 +81,9 @@ struct WorkerView {
   uint32_t runs = 0;
   uint64_t memory_bytes = 0;
   uint64_t planned_bytes = 0;
+  std::string rack;
 
-  void serialize(auto& archive) { archive(id, machine, pid, address, state, runs, memory_bytes, planned_bytes); }
+  void serialize(auto& archive) { archive(id, machine, pid, address, state, runs, memory_bytes, planned_bytes, rack); }
 };
 
 /// Since this scheduler was elected.

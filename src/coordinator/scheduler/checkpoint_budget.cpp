@@ -16,6 +16,8 @@ constexpr double kMostShare = 0.05;
 /// At which a cost beyond that is earned, so that large states are soon back at their share.
 constexpr double kExcessShare = 0.01;
 constexpr double kSpareShare = 0.005;
+/// A store that was too slow is left alone for as long as so many writes take. It may have had a bad moment.
+constexpr int kWritesBetweenTries = 10;
 
 /// Even one that costs its run nothing is a write for the scheduler.
 constexpr Duration kLeastPrice = std::chrono::milliseconds(10);
@@ -49,12 +51,13 @@ void CheckpointBudget::estimate(LoopId loop, uint64_t bytes, uint64_t most_on_a_
                            std::min(guess(kLostShareOfLink * byte_ns, most_on_a_machine).value, affordable))};
   prices.durable = std::ranges::max(guess(std::max(kStoreNs, byte_ns), most_on_a_machine), guess(kAllStoreNs, bytes),
                                     {}, &Price::value);
+  if (!prices.write.measured) prices.write = prices.durable;
 }
 
 double CheckpointBudget::promotions_share() const { return fixed_ ? kShare : kShare - kQuickShare; }
 
 bool CheckpointBudget::durable_is_cheap(LoopId loop) {
-  const auto& [pause, quick, durable] = prices_[loop];
+  const auto& [pause, quick, durable, write] = prices_[loop];
   if (time_to_earn(durable.value, promotions_share()) <= interval_) return true;
   // It then needs no promotion, whose share it may spend.
   return durable.measured && quick.measured && durable.value <= quick.value * (fixed_ ? 1 : kShare / kQuickShare);
@@ -94,6 +97,21 @@ bool CheckpointBudget::may_promote(Duration cost, Instant now) const {
 
 void CheckpointBudget::pay_for_promotion(Duration cost, Instant now) {
   promotions_paid_until_ = std::max(promotions_paid_until_ + time_to_earn(cost, promotions_share()), now);
+}
+
+/// Loops that have yet to take a checkpoint may never run.
+CheckpointBudget::Price CheckpointBudget::longest_write() const {
+  const auto longest = std::ranges::max_element(prices_, {}, [](const auto& entry) {
+    const Prices& prices = entry.second;
+    return std::pair(prices.pause.measured || prices.write.measured, prices.write.value);
+  });
+  return longest != prices_.end() ? longest->second.write : Price{};
+}
+
+Duration CheckpointBudget::age_to_store_at(Duration limit) const {
+  const auto [time, is_measured] = longest_write();
+  if (!is_measured) return std::clamp(limit - 2 * time, limit / 10, limit / 2);  // The guess may be far out.
+  return stores_within(limit) ? limit * 9 / 10 - time * 3 / 2 : kWritesBetweenTries * time;
 }
 
 }  // namespace loomsplit::coordinator

@@ -38,6 +38,14 @@ class CheckpointBudget {
   bool may_promote(Duration cost, Instant now) const;
   void pay_for_promotion(Duration cost, Instant now);
 
+  /// These are about how long the store takes, of which the run may lose little.
+  void measure_write(LoopId loop, Duration time) { prices_[loop].write.measure(time); }
+  Duration time_to_store() const { return longest_write().value; }
+  bool stores_within(Duration limit) const { return !longest_write().measured || time_to_store() <= limit; }
+  /// The age of the last durable checkpoint at which the next must begin, so as to be stored before that passes
+  /// `limit`.
+  Duration age_to_store_at(Duration limit) const;
+
  private:
   struct Price {
     Duration value{};
@@ -46,12 +54,13 @@ class CheckpointBudget {
     void measure(Duration cost);
   };
   struct Prices {
-    Price pause, quick, durable;
+    Price pause, quick, durable, write;
 
     Price& spread(Level level) { return level == Level::quick ? quick : durable; }
   };
 
   double promotions_share() const;
+  Price longest_write() const;
 
   const Duration interval_;
   const bool fixed_;

@@ -10,6 +10,7 @@ namespace {
 using runtime::CheckpointName;
 
 constexpr uint32_t kMostHalvings = 10;
+constexpr Duration kLeastTimeToASecondFault = std::chrono::seconds(30);
 /// Each checkpoint also costs the scheduler a write.
 constexpr Duration kShortestSavedLoop = std::chrono::milliseconds(50);
 
@@ -68,6 +69,7 @@ CheckpointOrders CheckpointKeeper::begin_attempt(uint32_t number, PlanPtr plan, 
   attempt_ = {number, std::move(plan), std::move(workers), transfers_begun_};
   CheckpointOrders orders{.resumes = choose_resumes()};
   if (orders.resumes.empty() && transfers_.empty()) detail().early_values = {};
+  if (detail().quick_checkpoints.empty()) detail().durable_at = executed();
   begin_exposure(detail(), number);
   if (!is_on()) return orders;
 
@@ -80,6 +82,12 @@ CheckpointOrders CheckpointKeeper::begin_attempt(uint32_t number, PlanPtr plan, 
     const Duration first = std::max(usual / haste, std::min(usual, interval_));
     if (first != interval_) orders.intervals[loop] = first;
     orders.extra_marks[loop].spare_after = budget_->time_to_earn_a_spare(loop);
+  }
+  // Where the store is slow, a fresh checkpoint is the quickest way back to two copies.
+  for (const CheckpointName& name : time_to_replace() > kWeakenedFor ? weakened() : Weakened()) {
+    const auto first = orders.intervals.find(name.loop);
+    if (first != orders.intervals.end() && first->second > interval_ && !covers(detail().checkpoints, name))
+      orders.intervals.erase(first);
   }
   for (const LoopId loop : followed_loops(*attempt_->plan)) {
     runtime::ExtraMarks& marks = orders.extra_marks[loop];
@@ -214,7 +222,11 @@ Duration CheckpointKeeper::time_to_carry() const {
 }
 
 std::optional<Duration> CheckpointKeeper::time_between_faults() const {
-  return context_.time_between_faults(attempt_->plan->target.machine_count());
+  const std::optional<Duration> lately = context_.time_between_faults(attempt_->plan->target.machine_count());
+  const auto is_a_workers = [](const Failure& failure) { return !failure.worker.empty(); };
+  if (lately || std::ranges::none_of(context_.registry.at(run_).failures, is_a_workers)) return lately;
+  // A first fault gives the cluster no rate, but the run can't wait for a second to take all its work again.
+  return std::max(from_seconds(executed()), kLeastTimeToASecondFault);
 }
 
 Level CheckpointKeeper::next_level(const CheckpointName& name) {

@@ -97,6 +97,8 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   bool is_storing() const { return failed_rounds_ == 0 && (has_transfers() || (needs_store() && !unstored().empty())); }
   /// The store should have a checkpoint, and has failed to take it from any holder.
   bool is_in_trouble() const { return failed_rounds_ > 0 && needs_store() && !unstored().empty(); }
+  /// More work than `Policy::durable_within` lacks a durable checkpoint, and the store is to blame.
+  bool outruns_store() const;
   /// `done` waits until the run's record is durable too. Only then can what it no longer names be released.
   void save(std::function<void(bool)> done);
   void abandon_transfers();
@@ -130,6 +132,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
     std::map<LoopId, int64_t> ungrouped;  ///< See `ungrouped_loops`.
     std::map<LoopId, Spacing> spacings;
     Instant next_spacing;
+    Instant next_wish;  ///< For a checkpoint to renew the durable one.
     std::optional<runtime::CheckpointName> last;
     std::optional<Instant> paused_at;
     bool may_be_loading = true;
@@ -153,6 +156,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
     std::map<plan::Rank, store::Blob> blobs;
     uint64_t bytes = 0;
     Duration cost{};
+    Instant began;
   };
 
   /// One try to store the latest quick checkpoints, or else those before them.
@@ -185,7 +189,11 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
 
   bool is_settled(const QuickCheckpoint& quick) const;
   std::vector<QuickCheckpoint> unstored() const;
+  Duration time_to_replace() const;
   bool needs_store() const;
+  Duration durable_age() const { return from_seconds(executed() - detail().durable_at); }
+  std::optional<Duration> overdue() const;
+  void renew_durable();
   bool has_earned_promotion();
   bool hasten(const Wait& wait);
   bool is_another_runs_turn() const;
@@ -227,10 +235,12 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   std::set<runtime::CheckpointName> unreachable_;
 
   Instant was_sound_ = context_.now();  ///< No unstored checkpoint was weakened.
+  bool is_weakness_inherited_ = false;  ///< All that are weakened are of earlier attempts.
   Instant was_held_ = was_sound_;       ///< The run wasn't parked, or an unstored checkpoint had its holders.
   std::optional<Round> round_;
   uint32_t failed_rounds_ = 0;  ///< In a row.
   Instant refused_at_;
+  Instant stored_at_;
   Instant next_round_;
   Instant gives_way_until_;
 };

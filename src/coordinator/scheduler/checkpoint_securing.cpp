@@ -1,7 +1,7 @@
 // When quick checkpoints go to the store, and for how long anyone waits for that.
 //
-// They must be durable while their run is parked, while they are weakened, and while someone waits for them. Whatever
-// the cause, they go in rounds, one at a time, so that writes never pile up.
+// They must be durable while their run is parked, while they are weakened, while someone waits for them, and once the
+// last durable one is too old. Whatever the cause, they go in rounds, one at a time, so that writes never pile up.
 #include <algorithm>
 
 #include "coordinator/scheduler/checkpoint_keeper.h"
@@ -16,6 +16,10 @@ constexpr uint32_t kMostDoublings = 4;
 /// A checkpoint that never fits fills the disks each time that it is tried.
 constexpr int kPauseAfterNoRoom = 20;
 constexpr int kRoundsInAWait = 60;
+/// Of `Policy::durable_within`.
+constexpr int kTriesInALimit = 10;
+/// To get its workers and its plan.
+constexpr Duration kForARestart = std::chrono::seconds(15);
 
 bool stands_for(const CheckpointName& one, const CheckpointName& other) {
   return one == other || supersedes(one, other);
@@ -37,10 +41,50 @@ std::vector<QuickCheckpoint> CheckpointKeeper::unstored() const {
   return found;
 }
 
-bool CheckpointKeeper::needs_store() const { return is_parked_() || context_.now() - was_sound_ >= kWeakenedFor; }
+/// A restart replaces a weakened checkpoint by a fresh one, and gets as long for that as the store would take. Writing
+/// meanwhile would hold up both the restart and the fresh one (journal/keeping-up.md).
+Duration CheckpointKeeper::time_to_replace() const {
+  if (!budget_) return kWeakenedFor;
+  return std::max(kWeakenedFor, std::min(budget_->time_to_store(), attempt_ ? kLongestWaitForStore : kForARestart));
+}
+
+bool CheckpointKeeper::needs_store() const {
+  return is_parked_() || context_.now() - was_sound_ >= (is_weakness_inherited_ ? time_to_replace() : kWeakenedFor);
+}
+
+/// For how long a durable checkpoint has been due, whatever it costs.
+std::optional<Duration> CheckpointKeeper::overdue() const {
+  const Duration limit = context_.policy.durable_within, age = durable_age();
+  if (!attempt_ || !budget_ || attempt_->paused_at) return std::nullopt;
+  if (std::min(age, context_.now() - refused_at_) < limit / kTriesInALimit) return std::nullopt;
+  const Duration late = age - budget_->age_to_store_at(limit);
+  return late >= Duration{} ? std::optional(late) : std::nullopt;
+}
+
+/// A fresh checkpoint lasts longest. If none comes soon, those at hand will do.
+void CheckpointKeeper::renew_durable() {
+  const std::optional<Duration> late = overdue();
+  if (!late || has_transfers()) return;
+  const Duration limit = context_.policy.durable_within, between_tries = limit / kTriesInALimit;
+  if (*late >= between_tries / 2) begin_round();
+  const bool is_chosen_by_user = detail().submission->options.checkpoint_every || interval_ >= limit;
+  if (round_ || is_chosen_by_user || context_.now() < attempt_->next_wish) return;
+  attempt_->next_wish = context_.now() + between_tries;
+  want_checkpoints();
+}
+
+bool CheckpointKeeper::outruns_store() const {
+  const Duration limit = context_.policy.durable_within;
+  if (!attempt_ || !budget_ || durable_age() <= limit) return false;
+  const auto is_long_write = [&](const auto& entry) {
+    return entry.second.level == Level::durable && context_.now() - entry.second.began > limit / kTriesInALimit;
+  };
+  return refused_at_ > stored_at_ || !budget_->stores_within(limit) || std::ranges::any_of(transfers_, is_long_write);
+}
 
 bool CheckpointKeeper::has_earned_promotion() {
   if (!attempt_ || !budget_ || attempt_->paused_at) return false;
+  if (overdue()) return true;
   Duration cost{};
   for (const QuickCheckpoint& quick : unstored()) cost += budget_->cost(quick.name.loop, Level::durable);
   return budget_->may_promote(cost, context_.now());
@@ -49,8 +93,12 @@ bool CheckpointKeeper::has_earned_promotion() {
 void CheckpointKeeper::tend() {
   const std::vector<QuickCheckpoint> due = unstored();
   const Weakened weak = due.empty() ? Weakened() : weakened();
-  if (std::ranges::none_of(due, [&](const QuickCheckpoint& quick) { return weak.contains(quick.name); }))
-    was_sound_ = context_.now();
+  std::set<uint32_t> weak_attempts;
+  for (const QuickCheckpoint& quick : due) {
+    if (weak.contains(quick.name)) weak_attempts.insert(quick.attempt);
+  }
+  if (weak_attempts.empty()) was_sound_ = context_.now();
+  is_weakness_inherited_ = !weak_attempts.empty() && !(attempt_ && weak_attempts.contains(attempt_->number));
   if (!due.empty() || !is_parked_()) was_held_ = context_.now();
   if (round_) continue_round();
   if (!due.empty() && needs_store()) begin_round();

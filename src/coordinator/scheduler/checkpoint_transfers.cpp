@@ -38,7 +38,8 @@ bool CheckpointKeeper::start(const QuickCheckpoint& checkpoint, Level level, std
       store::digest_of(fmt::format("{} {} {}", run_, context_.host.date(), ++transfers_begun_));
   store::Claim claim = store::kNoClaim;
   std::memcpy(&claim, unique.data(), sizeof claim);
-  Transfer& transfer = transfers_[claim] = {checkpoint, level, open};
+  Transfer& transfer =
+      transfers_[claim] = {.checkpoint = checkpoint, .level = level, .open = open, .began = context_.now()};
   for (size_t index = 0; const auto& [rank, workers] : *holders) {
     const protocol::CopyId id = copy_id(run_, checkpoint, rank);
     std::optional<protocol::ShelfPass> pass;
@@ -121,6 +122,7 @@ void CheckpointKeeper::tick() {
     if (transfers_.contains(claim)) hand_on(claim, rank);
   }
   if (attempt_) review_spacings();
+  renew_durable();
   tend();
 }
 
@@ -210,6 +212,8 @@ void CheckpointKeeper::record(store::Claim claim) {
   if (budget_ && attempt_ && attempt_->number == checkpoint.attempt)
     budget_->measure(checkpoint.name.loop, transfer.level, transfer.cost);
   if (transfer.level == Level::durable) {
+    stored_at_ = context_.now();
+    if (budget_) budget_->measure_write(checkpoint.name.loop, stored_at_ - transfer.began);
     failed_rounds_ = 0;
     next_round_ = {};
     std::vector<protocol::SavedPieces> parts;
@@ -219,6 +223,8 @@ void CheckpointKeeper::record(store::Claim claim) {
     if (!record_checkpoint(kept, {checkpoint.name, std::move(parts), claim, checkpoint.provenance}))
       replaced_.push_back(claim);
     keep_durable(std::move(kept));
+    if (std::ranges::none_of(unstored(), [&](const auto& other) { return other.executed < checkpoint.executed; }))
+      detail().durable_at = std::max(detail().durable_at, checkpoint.executed);
   } else {
     for (QuickCheckpoint& quick : detail().quick_checkpoints) quick.counts |= quick.name == checkpoint.name;
   }

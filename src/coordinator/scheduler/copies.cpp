@@ -7,28 +7,6 @@
 namespace loomsplit::coordinator {
 namespace {
 
-using Machines = std::vector<std::vector<Worker*>>;
-
-size_t place_of(const Worker& worker, const Machines& machines) {
-  return std::ranges::find(machines, worker.machine, [](const auto& workers) { return workers.front()->machine; }) -
-         machines.begin();
-}
-
-/// In the order in which they first come up.
-Machines by_machine(const std::vector<Worker*>& workers) {
-  Machines machines;
-  for (Worker* worker : workers) {
-    const size_t place = place_of(*worker, machines);
-    if (place == machines.size()) machines.emplace_back();
-    if (std::ranges::count(machines[place], worker) == 0) machines[place].push_back(worker);
-  }
-  return machines;
-}
-
-bool is_in_first_half(const Worker* worker, const std::vector<Worker*>& workers) {
-  return std::ranges::find(workers, worker) - workers.begin() < std::ssize(workers) / 2;
-}
-
 /// The old checkpoint stays until the new one is whole, and then goes.
 bool has_room_twice(const Room& room, RunId run, const runtime::CheckpointName& name, uint64_t bytes) {
   uint64_t needed = room.used_bytes() + 2 * bytes;
@@ -78,37 +56,23 @@ std::optional<Holders> find_sources(Context& context, RunId run, const QuickChec
 
 std::optional<std::vector<Worker*>> choose_partners(Context& context, RunId run, const runtime::CheckpointName& name,
                                                     const std::vector<Sender>& senders) {
-  const RosterPtr usable = context.pool.roster(context.now());
-  std::vector<Worker*> involved;
-  for (const Sender& sender : senders) {
-    if (usable->contains(sender.worker)) involved.push_back(sender.worker);
-  }
-  const Machines theirs = by_machine(involved);
-  const bool spans_machines = theirs.size() > 1;
-  const bool keeps_to_theirs = spans_machines || (usable->by_machine.size() < 2 && involved.size() > 1);
-  const Machines& machines = keeps_to_theirs ? theirs : usable->by_machine;
-
-  std::vector<Worker*> partners;
-  std::map<Room, uint64_t> bytes_in;
-  std::vector<size_t> turns(machines.size());
-  for (const auto& [sender, bytes, team] : senders) {
-    if (machines.empty()) return std::nullopt;
-    const size_t own = place_of(*sender, machines);
-    const bool goes_back = spans_machines && own < machines.size() && is_in_first_half(sender, machines[own]);
-    const size_t machine = (goes_back ? own + machines.size() - 1 : own + 1) % machines.size();
-    const std::vector<Worker*>& workers = machines[machine];
-    const auto place = std::ranges::find(workers, sender);
-    // Runs start their turns at different places, so that narrow ones don't all choose one worker.
-    const size_t turn = place != workers.end() ? place - workers.begin() + 1 : run + turns[machine]++;
-    Worker* partner = partners.emplace_back(workers[turn % workers.size()]);
-    if (partner == sender) return std::nullopt;
-    bytes_in[Room(*sender, team)] += bytes;
-    bytes_in[Room(*partner, team)] += bytes;
-  }
-  for (const auto& [room, bytes] : bytes_in) {
-    if (!has_room_twice(room, run, name, bytes)) return std::nullopt;
-  }
-  return partners;
+  const auto choose = [&](Apart apart) -> std::optional<std::vector<Worker*>> {
+    auto partners = pair_up(senders, *context.pool.roster(context.now()), apart, run);
+    if (!partners) return std::nullopt;
+    std::map<Room, uint64_t> bytes_in;
+    for (size_t index = 0; const auto& [sender, bytes, team] : senders) {
+      bytes_in[Room(*sender, team)] += bytes;
+      bytes_in[Room(*(*partners)[index++], team)] += bytes;
+    }
+    for (const auto& [room, bytes] : bytes_in) {
+      if (!has_room_twice(room, run, name, bytes)) return std::nullopt;
+    }
+    return partners;
+  };
+  const bool has_racks =
+      std::ranges::any_of(senders, [](const Sender& one) { return !one.worker->hello.rack.empty(); });
+  if (auto partners = has_racks ? choose(Apart::racks) : std::nullopt) return partners;
+  return choose(Apart::machines);
 }
 
 void drop_copies(Context& context, Worker& worker,

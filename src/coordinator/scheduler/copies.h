@@ -2,6 +2,7 @@
 #pragma once
 
 #include "coordinator/scheduler/context.h"
+#include "coordinator/scheduler/partners.h"
 #include "coordinator/scheduler/room.h"
 
 namespace loomsplit::coordinator {
@@ -19,17 +20,8 @@ std::optional<Holders> find_holders(Context& context, RunId run, const QuickChec
 /// The same for a new attempt to read from, which may not reach those that sit out for a cut.
 std::optional<Holders> find_sources(Context& context, RunId run, const QuickCheckpoint& checkpoint);
 
-struct Sender {
-  Worker* worker = nullptr;
-  uint64_t bytes = 0;
-  uint32_t team = 1;
-};
-
-/// A partner for each sender: on another of the senders' machines, or else on any other, or else beside it. Nothing if
-/// there is none, or if some worker has no room for two checkpoints of that instance.
-///
-/// The senders are in rank order. A machine's first half send to the machine before, and the rest to the next. When a
-/// machine is lost, the others' shares grow into their neighbours', so most of what they then need is at hand.
+/// A partner for each sender, in another rack if there is room there. Nothing if there is none, or if some worker has
+/// no room for two checkpoints of that instance.
 std::optional<std::vector<Worker*>> choose_partners(Context& context, RunId run, const runtime::CheckpointName& name,
                                                     const std::vector<Sender>& senders);
 

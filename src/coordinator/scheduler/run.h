@@ -124,6 +124,7 @@ class Run {
   /// See `CheckpointKeeper::is_worth_waiting_for`.
   bool holds_up_leaver(const protocol::CopyId& id, Instant since);
   bool cannot_store_checkpoint() const { return detail_ && checkpoints_->is_in_trouble(); }
+  bool outruns_store() const { return detail_ && checkpoints_->outruns_store(); }
   void hear_of_copy() { has_new_copies_ = !detail_; }
   void receive(const Worker& sender, protocol::CopySpread spread);
   bool wants(const protocol::CopyId& id, const HeldCopy& copy) const;

@@ -220,7 +220,7 @@ std::vector<WorkerView> Scheduler::answer(const Caller& /*caller*/, const call::
     const protocol::Hello& hello = worker->hello;
     views.push_back({hello.id, hello.machine, hello.pid, net::to_string(hello.address), std::string(worker->state()),
                      static_cast<uint32_t>(worker->assignments.size()), hello.memory_bytes,
-                     Room(*worker).used_bytes() + worker->room_left});
+                     Room(*worker).used_bytes() + worker->room_left, hello.rack});
   }
   return views;
 }
@@ -297,6 +297,11 @@ Census Scheduler::answer(const Caller& /*caller*/, const call::Count& count) {
   if (std::ranges::any_of(runs_, [](const auto& entry) { return entry.second->cannot_store_checkpoint(); }))
     census.problems.emplace_back(
         "a checkpoint that should be durable is only in workers' memory, since the store fails to take it");
+  if (std::ranges::any_of(runs_, [](const auto& entry) { return entry.second->outruns_store(); })) {
+    census.problems.push_back(fmt::format(
+        "a run has over {:g} s of work that no durable checkpoint holds, since the store is too slow, full or away",
+        to_seconds(context_.policy.durable_within)));
+  }
   if (!obstacle_to_collection_.empty()) census.problems.push_back("nothing is collected: " + obstacle_to_collection_);
   return census;
 }

@@ -237,6 +237,7 @@ struct RunDetail {
   Shared<std::vector<Emitted>> earlier_builds;  ///< The oldest first.
   Exposure exposure;
   LogSamples log_samples;
+  double durable_at = 0;  ///< The run's `Seconds::execute` when it had the state that the store holds.
 
   /// Another build may number loops and pieces differently, or round differently, so the run starts from its beginning.
   /// What users may have read moves to `earlier_builds`.
@@ -246,7 +247,7 @@ struct RunDetail {
   void serialize(auto& archive) {
     serialize_version_5(archive);
     files::RunFiles files = submission->files;
-    archive(files, report.lenders);
+    archive(files, report.lenders, durable_at);
     if (files.empty() == submission->files.empty()) return;
     Submission whole = *submission;
     whole.files = std::move(files);

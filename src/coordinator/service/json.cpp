@@ -247,6 +247,7 @@ JsonText to_json(const std::vector<WorkerView>& workers) {
   for (const WorkerView& worker : workers) {
     list.push_back({{"id", worker.id},
                     {"host", worker.machine},
+                    {"rack", worker.rack},
                     {"pid", worker.pid},
                     {"address", worker.address},
                     {"state", worker.state},

@@ -18,7 +18,8 @@ Node::Node(Stage& stage, Party party, std::string machine, uint32_t place)
              .memory_bytes = stage.worker_memory_bytes,
              .place = place,
              .shelf = {.port = static_cast<uint16_t>(party)},
-             .shelf_secret = store::digest_of(std::to_string(stage.random.below(SIZE_MAX)))} {
+             .shelf_secret = store::digest_of(std::to_string(stage.random.below(SIZE_MAX))),
+             .rack = stage.racks.empty() ? "" : stage.racks[party]} {
   worker_.emplace(static_cast<worker::Host&>(*this), hello_, kCoordinatorCount, stage.limits);
   tick_at(stage.world.now() + stage.world.delay(10ms));
 }

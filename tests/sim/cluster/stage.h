@@ -68,6 +68,7 @@ struct Stage {
   Duration uplink_latency = Wire::kLatency;  ///< From workers to schedulers.
   worker::Limits limits;
   std::optional<uint64_t> log_backlog_bytes;  ///< In place of what schedulers allow.
+  std::vector<std::string> racks;             ///< By worker, if they name any.
   std::string slow_machine;
   bool work_divides = false;  ///< A timed job is as many times quicker as it has workers, and is predicted to be.
   uint64_t stops = 0;         ///< How often a worker was asked for a last checkpoint.

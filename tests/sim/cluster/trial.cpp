@@ -23,6 +23,8 @@ constexpr size_t kMostRedoneAMove = 3;
 constexpr uint64_t kFirstRefusal = 1'000'000'000;
 /// And from here on, workers form teams.
 constexpr uint64_t kFirstWithTeams = 2'000'000'000;
+/// In the million before those, machines name their racks.
+constexpr uint64_t kFirstWithRacks = kFirstWithTeams - 1'000'000;
 
 Duration recovery_limit(Feature fault) {
   if (fault == worker_crash) return 1s;
@@ -40,6 +42,8 @@ class Trial {
     try {
       if (seed_ >= kFirstWithTeams) {
         with_teams();
+      } else if (seed_ >= kFirstWithRacks) {
+        loss_of_a_rack();
       } else if (seed_ >= kFirstRefusal) {
         refusal();
       } else if (seed_ % 16 == 5) {
@@ -519,6 +523,25 @@ class Trial {
     outcome_.coverage.note(extent);
     finish(cluster);
     if (extent == machine_lost && machine_of(partner) != machine_of(first)) check_rework(job, worker_crash, struck);
+  }
+
+  /// A rack costs no more work than a machine, however the ranks lie in the racks, and with no help from the store.
+  void loss_of_a_rack() {
+    stage_.racks = {"r0", "r0", "r1"};
+    for (int64_t more = random_.between(1, 6); more > 0; --more)
+      stage_.racks.insert(stage_.racks.begin() + random_.below(4), fmt::format("r{}", random_.below(4)));
+    stage_.round_trip_us = 0;
+    stage_.store.refuses_pieces = true;
+    Cluster cluster(stage_, std::ssize(stage_.racks), /*tight=*/true);
+    cluster.submit(timed_job(random_), 0s);
+    pass(4s + up_to(12s));
+    const std::string rack = stage_.racks[random_edge(random_.chance(0.5) ? await_spreading() : std::nullopt).first];
+    const Instant struck = stage_.world.now();
+    for (Party party = 0; party < std::ssize(stage_.racks); ++party) {
+      if (stage_.racks[party] == rack) cluster.inflict(worker_crash, party, 0, 12s);
+    }
+    finish(cluster);
+    check_rework(stage_.jobs[0], worker_crash, struck);
   }
 
   /// It frees the workers within a second, and saves the work that was done.

@@ -40,8 +40,11 @@ BY_PROMISE = {
         Mutant("keep_damaged_checkpoint", KEEPER, {"kept.name == name": "false"}, "cluster", seed=92),
     ],
     "keeps_progress": [
-        Mutant("partner_on_the_same_machine", SCHEDULER + "copies.cpp", {
-            "- 1 : own + 1)": "- 1 : own)"}, "cluster", seed=1338),
+        Mutant("partner_on_the_same_machine", SCHEDULER + "partners.cpp", {
+            "return (beyond + (target": "if (place < count) return place; return (beyond + (target",
+        }, "cluster", seed=1338),
+        Mutant("partner_in_the_same_rack", SCHEDULER + "copies.cpp", {
+            "choose(Apart::racks)": "choose(Apart::machines)"}, "cluster", seed=1_999_000_000),
         Mutant("drop_the_old_one_first", KEEPER, {
             "detail().quick_checkpoints.push_back(checkpoint);": "detail().quick_checkpoints = {checkpoint};",
         }, "cluster"),

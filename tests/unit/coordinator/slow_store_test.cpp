@@ -1,0 +1,113 @@
+// A large state, which the store takes long to write.
+#include "unit/coordinator/world.h"
+
+namespace loomsplit::coordinator {
+namespace {
+
+using ::testing::Not;
+
+class SlowStore : public testing::Test {
+ protected:
+  void submit(const Job& job = {.devices = 16}) {
+    world_.copy_bytes = 200 << 20;
+    world_.quick_cost = 20s;
+    world_.durable_cost = 1min;
+    world_.store_slow = true;
+    run_ = world_.submit(job);
+  }
+
+  FakeWorker& leader() { return world_.workers[world_.crew(run_).at(0)]; }
+  bool is_writing() { return !leader().unanswered.empty(); }
+  void checkpoint() { world_.checkpoint(run_, {kOuter, {}, ++iteration_}); }
+  std::vector<std::string> problems() { return world_.ask(call::Count{}).problems; }
+
+  /// The loop takes a checkpoint only when it is asked to. Returns the most seconds that weren't durable.
+  double live(Duration time, Duration write) {
+    double most = 0;
+    for (; time > 0s; time -= kStep) {
+      world_.pass(kStep);
+      most = std::max(most, world_.view(run_).work_at_risk->durable);
+      has_warned_ |= !problems().empty();
+      writing_for_ = is_writing() ? writing_for_ + kStep : 0s;
+      if (writing_for_ >= write) {
+        world_.finish_writes();
+        writing_for_ = 0s;
+      }
+      if (leader().stopping.erase(run_) > 0) checkpoint();
+    }
+    return most;
+  }
+
+  static constexpr Duration kStep = 1s;
+  World world_{16, {.durable_within = 100s}, /*per_machine=*/1};
+  RunId run_ = 0;
+  int iteration_ = 0;
+  Duration writing_for_{};
+  bool has_warned_ = false;
+};
+
+TEST_F(SlowStore, TheDurableCheckpointIsRenewedInTimeWhateverItCosts) {
+  submit();
+  EXPECT_LE(live(500s, /*write=*/20s), 100);
+  EXPECT_LE(iteration_, 8);
+  EXPECT_GE(world_.durable_detail(run_).durable_at, 400) << "for the next scheduler";
+  EXPECT_FALSE(has_warned_);
+}
+
+TEST_F(SlowStore, AlsoWithNoRoomForQuickOnes) {
+  submit({.devices = 16, .bytes = 16 * (kWorkerMemory - (100 << 20))});
+  EXPECT_LE(live(500s, /*write=*/45s), 100);
+  EXPECT_FALSE(has_warned_);
+}
+
+TEST_F(SlowStore, HealthSaysIfItCannotKeepUpAndTheRunIsLeftToCompute) {
+  submit();
+  live(500s, /*write=*/120s);
+  EXPECT_THAT(problems(), ElementsAre(HasSubstr("over 100 s of work that no durable checkpoint holds")));
+  EXPECT_EQ(iteration_, 1);
+  live(800s, /*write=*/10s);
+  EXPECT_THAT(problems(), IsEmpty());
+}
+
+TEST_F(SlowStore, HealthSaysIfItIsFull) {
+  submit();
+  world_.store_full = true;
+  live(110s, /*write=*/1s);
+  EXPECT_THAT(problems(), Not(IsEmpty()));
+  world_.store_full = false;
+  live(40s, /*write=*/1s);
+  EXPECT_THAT(problems(), IsEmpty());
+}
+
+TEST_F(SlowStore, AGivenIntervalIsKeptButItsCheckpointsAreStored) {
+  submit({.devices = 16, .options = {.checkpoint_every = 1000}});
+  live(10s, /*write=*/5s);
+  checkpoint();
+  live(200s, /*write=*/5s);
+  EXPECT_EQ(iteration_, 1);
+  EXPECT_THAT(world_.durable_detail(run_).checkpoints, Not(IsEmpty()));
+  EXPECT_FALSE(has_warned_);
+}
+
+TEST_F(SlowStore, ARestartReplacesAWeakenedCheckpointRatherThanStoreIt) {
+  submit();
+  checkpoint();
+  world_.crash(5);
+  const auto& intervals = world_.order(run_).intervals;
+  EXPECT_TRUE(!intervals.contains(kOuter) || intervals.at(kOuter) <= 2s);
+  world_.pass(5s);
+  checkpoint();
+  world_.pass(20s);
+  EXPECT_FALSE(is_writing());
+}
+
+TEST_F(SlowStore, ItIsStoredIfNoneComesInTheTimeOfAWrite) {
+  submit();
+  checkpoint();
+  world_.crash(5);
+  world_.pass(8s);
+  EXPECT_TRUE(is_writing());
+}
+
+}  // namespace
+}  // namespace loomsplit::coordinator

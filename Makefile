@@ -2,7 +2,8 @@
 # make demo      runs the main job on a real cluster, and checks its bits
 # make check     before each merge: unit tests, the simulator, Python's tests and the quick linters
 # make test      those tests, the simulator's mutants, and real clusters with and without faults
-# make test-frameworks  the tests against JAX and TensorFlow; FRAMEWORKS_PYTHON may name a Python that has them
+# make test-frameworks  the tests of the importers; FRAMEWORKS_PYTHON may name a Python with JAX and TensorFlow, and
+#                TORCH_PYTHON one with PyTorch and transformers
 # make test-known-issues  a test for each open bug, expected to fail
 # make lint      the direction of includes, clang-format, clang-tidy, flake8 and mypy
 # make sanitize  a quick subset under the address, undefined-behaviour and thread sanitizers
@@ -20,6 +21,7 @@ FUZZ_SECONDS ?= 60
 PYTHON := .venv/bin/python
 PYTEST := $(PYTHON) -m pytest -q --durations 10
 FRAMEWORKS_PYTHON ?= build/frameworks/bin/python
+TORCH_PYTHON ?= build/torch/bin/python
 S3_SERVER := build/s3-server/bin/minio
 SOURCES = $(shell find src tests bench python -name '*.cpp' -o -name '*.h')
 
@@ -40,7 +42,7 @@ export LOOMSPLIT_BIN := $(CURDIR)/build/release/loomsplit
 .PHONY: check ci quick-lint test-programs test-unit test-simulator test-mutants test-python test-cluster test-campaign
 .PHONY: test-workloads test-real-time test-any-load test-under-load test-every-core test-frameworks test-known-issues
 .PHONY: sanitize sanitize-address sanitize-thread sanitized-programs sanitized-address sanitized-thread fuzz
-.PHONY: wheel deb check-packages
+.PHONY: test-jax-tensorflow test-torch wheel deb check-packages
 ifeq ($(MAKELEVEL),0)
 .NOTPARALLEL:
 endif
@@ -68,8 +70,8 @@ LONG_STAGES := test-under-load test-cluster test-campaign test-real-time
 SHORT_STAGES := test-simulator test-python test-unit
 check: STAGES := $(SHORT_STAGES) quick-lint
 test: STAGES := $(LONG_STAGES) test-workloads $(SHORT_STAGES) --last test-every-core
-ci: STAGES := sanitize-address lint sanitize-thread $(LONG_STAGES) test-workloads test-known-issues test-frameworks \
-  $(SHORT_STAGES) check-packages --last test-every-core
+ci: STAGES := sanitize-address lint sanitize-thread $(LONG_STAGES) test-workloads test-known-issues \
+  test-jax-tensorflow test-torch $(SHORT_STAGES) check-packages --last test-every-core
 check test ci: test-programs
 	@$(PYTHON) tools/stages.py --jobs $(JOBS) $(STAGES)
 
@@ -122,17 +124,26 @@ test-known-issues: all
 	cmake --build build/release -j $(JOBS) --target simulate
 	$(PYTEST) -rfEX -n $(PYTEST_JOBS) tests/known_issues
 
-test-frameworks: all $(filter build/frameworks/bin/python,$(FRAMEWORKS_PYTHON))
+test-frameworks: test-jax-tensorflow test-torch
+
+test-jax-tensorflow: all $(filter build/frameworks/bin/python,$(FRAMEWORKS_PYTHON))
 	$(FRAMEWORKS_PYTHON) -c 'import equinox, jax, pandas, tensorflow'
 	$(FRAMEWORKS_PYTHON) -m pytest -q -rfEs -n $(PYTEST_JOBS) --dist loadfile tests/frameworks
 
-# The binding is built for one minor version of Python.
-build/frameworks/bin/python: | .venv/bin/loomsplit
+test-torch: all $(filter build/torch/bin/python,$(TORCH_PYTHON))
+	$(TORCH_PYTHON) -c 'import torch, transformers'
+	OMP_NUM_THREADS=1 $(TORCH_PYTHON) -m pytest -q -rfEs -n $(PYTEST_JOBS) -k torch tests/frameworks/test_torch_*.py \
+	  tests/frameworks/test_importers_page.py
+
+# The two need different releases of protobuf. The binding is built for one minor version of Python.
+build/frameworks/bin/python: PACKAGES := jax=0.9 'jaxlib=*=cpu*' equinox=0.13 tensorflow-cpu=2.19 pandas
+build/torch/bin/python: PACKAGES := pytorch-cpu=2.13 transformers=5.17 ml_dtypes psutil requests scipy
+build/frameworks/bin/python build/torch/bin/python: | .venv/bin/loomsplit
 	@command -v micromamba > /dev/null || \
-	  { echo "Install micromamba, or set FRAMEWORKS_PYTHON to a Python with the packages that the Makefile lists"; exit 1; }
-	micromamba create -y -q -p $(CURDIR)/build/frameworks --override-channels -c conda-forge \
+	  { echo "Install micromamba, or set FRAMEWORKS_PYTHON and TORCH_PYTHON: see the Makefile"; exit 1; }
+	micromamba create -y -q -p $(CURDIR)/$(@:/bin/python=) --override-channels -c conda-forge \
 	  python=$$($(PYTHON) -c 'import sysconfig; print(sysconfig.get_python_version())') \
-	  jax=0.9 'jaxlib=*=cpu*' equinox=0.13 tensorflow-cpu=2.19 pandas pytest pytest-timeout pytest-xdist tqdm
+	  $(PACKAGES) pytest pytest-timeout pytest-xdist tqdm
 
 lint: SLOW_LINTERS := clang-tidy
 lint quick-lint:

@@ -6,6 +6,7 @@ from ._dispatch import methods as _methods  # noqa: F401
 from ._dispatch.namespace import *  # noqa: F403
 from ._from_jax import from_jax
 from ._from_tensorflow import from_tensorflow
+from ._from_torch import from_torch
 from ._program.files import read_array, read_columns, read_inputs
 from ._program.references import FileArray, file
 from ._stand_ins.uses import following_matrices as _following_matrices
@@ -27,16 +28,16 @@ __all__ = [  # noqa: F405
     "complex64", "concatenate", "cond", "conj", "connect", "copysign", "cos", "cosh", "count_nonzero", "csr_matrix",
     "cumsum", "device", "diag", "diagonal", "diff", "divide", "divmod", "dot", "dynamic_slice", "dynamic_update_slice",
     "einsum", "equal", "erf", "erfc", "exp", "expand_dims", "expm1", "eye", "file", "flip", "float16", "float32",
-    "float64", "floor", "floor_divide", "fori_loop", "from_jax", "from_tensorflow", "full", "full_like", "greater",
-    "greater_equal", "hstack", "hypot", "imag", "inf", "inner", "int16", "int32", "int64", "int8", "invert", "isclose",
-    "isfinite", "isinf", "isnan", "left_shift", "less", "less_equal", "lgamma", "linalg", "load", "log", "log10",
-    "log1p", "log2", "log_softmax", "logaddexp", "logical_and", "logical_not", "logical_or", "logical_xor", "logsumexp",
-    "matmul", "max", "maximum", "mean", "min", "minimum", "mod", "moveaxis", "multiply", "nan", "nan_to_num",
-    "negative", "newaxis", "norm", "not_equal", "one_hot", "ones", "ones_like", "outer", "pad", "pi", "power", "prod",
-    "random", "ravel", "read_array", "read_columns", "read_inputs", "real", "relu", "repeat", "reshape", "right_shift",
-    "roll", "round", "run_local", "save", "scan", "segment_max", "segment_sum", "shard", "sigmoid", "sign", "sin",
-    "sinh", "softmax", "solve", "solve_triangular", "solvers", "sort", "split", "spmv", "sqrt", "square", "squeeze",
-    "stack", "std", "subtract", "sum", "swapaxes", "take", "take_along_axis", "tan", "tanh", "tensordot", "tile",
-    "top_k", "trace", "transpose", "tril", "triu", "trunc", "uint16", "uint32", "uint64", "uint8", "unravel_index",
-    "var", "vdot", "vstack", "where", "while_loop", "zeros", "zeros_like",
+    "float64", "floor", "floor_divide", "fori_loop", "from_jax", "from_tensorflow", "from_torch", "full", "full_like",
+    "greater", "greater_equal", "hstack", "hypot", "imag", "inf", "inner", "int16", "int32", "int64", "int8", "invert",
+    "isclose", "isfinite", "isinf", "isnan", "left_shift", "less", "less_equal", "lgamma", "linalg", "load", "log",
+    "log10", "log1p", "log2", "log_softmax", "logaddexp", "logical_and", "logical_not", "logical_or", "logical_xor",
+    "logsumexp", "matmul", "max", "maximum", "mean", "min", "minimum", "mod", "moveaxis", "multiply", "nan",
+    "nan_to_num", "negative", "newaxis", "nn", "norm", "not_equal", "one_hot", "ones", "ones_like", "outer", "pad",
+    "pi", "power", "prod", "random", "ravel", "read_array", "read_columns", "read_inputs", "real", "relu", "repeat",
+    "reshape", "right_shift", "roll", "round", "run_local", "save", "scan", "segment_max", "segment_sum", "shard",
+    "sigmoid", "sign", "sin", "sinh", "softmax", "solve", "solve_triangular", "solvers", "sort", "split", "spmv",
+    "sqrt", "square", "squeeze", "stack", "std", "subtract", "sum", "swapaxes", "take", "take_along_axis", "tan",
+    "tanh", "tensordot", "tile", "top_k", "trace", "transpose", "tril", "triu", "trunc", "uint16", "uint32", "uint64",
+    "uint8", "unravel_index", "var", "vdot", "vstack", "where", "while_loop", "zeros", "zeros_like",
 ]

@@ -10,14 +10,15 @@ import numpy.typing as npt
 
 from ._base.arguments import Ints, integers
 from ._base.dtypes import BFLOAT16, FLOAT64, INT64, UINT32, DType, kind_of, name_of, supported
+from ._composed.movement import moveaxis
 from ._operations.effects import check
-from ._operations.elementwise import cos, log1p, maximum, sqrt
-from ._operations.reductions import argsort
+from ._operations.elementwise import cos, log1p, logarithm, maximum, sqrt
+from ._operations.reductions import argmax, argsort
 from ._operations.shapes import arange, broadcast_to, reshape
 from ._symbolic.array import Array, ArrayLike, apply, asarray
 from .errors import Invalid, InvalidType
 
-__all__ = ["bernoulli", "bits", "fold_in", "key", "normal", "permutation", "randint", "split", "uniform"]
+__all__ = ["bernoulli", "bits", "categorical", "fold_in", "key", "normal", "permutation", "randint", "split", "uniform"]
 
 
 def _integer_scalar(value: ArrayLike, what: str) -> Array:
@@ -86,6 +87,16 @@ def bernoulli(key: ArrayLike, p: ArrayLike = 0.5, shape: Ints | None = None) -> 
     chance = asarray(p, FLOAT64)
     sizes = chance.shape if shape is None else shape
     return broadcast_to(_unit(key, sizes, FLOAT64) < chance, sizes)
+
+
+def categorical(key: ArrayLike, logits: ArrayLike, axis: int = -1, shape: Ints | None = None) -> Array:
+    """Indices along `axis`, with the probabilities `softmax(logits)`. The other axes broadcast to `shape`."""
+    scores = moveaxis(asarray(logits, FLOAT64), axis, -1)
+    best = scores.max(-1, keepdims=True)
+    check(abs(best) < math.inf, "categorical needs logits without NaN or +inf, and a finite one in each row")
+    sizes = scores.shape if shape is None else (*integers(shape, "a size"), scores.shape[-1])
+    gumbel = -logarithm(-logarithm(_unit(key, sizes, FLOAT64) + 2.0**-53))
+    return argmax(broadcast_to(scores - best, sizes) + gumbel, -1)
 
 
 def randint(key: ArrayLike, shape: Ints, minval: ArrayLike, maxval: ArrayLike, dtype: npt.DTypeLike = INT64) -> Array:

@@ -173,6 +173,16 @@ def written(m):
 
 
 LISTED = {
+    "convolutions": lambda t, m: (
+        tf.nn.conv2d(t[None], kernel := tf.reshape(t, [2, 3, 6, 2]), [2, 1], "SAME"),
+        tf.nn.conv2d(t[None], kernel, 1, [[0, 0], [1, 2], [2, 0], [0, 0]], dilations=2),
+        tf.nn.depthwise_conv2d(t[None], kernel, [1, 2, 2, 1], "SAME"), tf.nn.conv1d(t, kernel[0], 1, "VALID"),
+        tf.nn.conv3d(t[None, ..., None], tf.reshape(m, [2, 2, 3, 1, 2]), [1, 1, 2, 2, 1], "SAME"),
+    ),
+    "pools": lambda t: [
+        pool(tf.cast(x, tf.float32), 3, 2, padding) for padding in ("SAME", "VALID")
+        for pool in (tf.nn.max_pool, tf.nn.avg_pool) for x in (t, t[None], t[None, ..., None])
+    ],
     "slogdet": lambda a, t: [
         tf.linalg.slogdet(x) for x in (a, -a[1:, 1:], t[:, :, :4], 0 * a, np.nan * a, a[:1, :1] / 0)
     ],

@@ -8,6 +8,7 @@ import numpy as np
 
 from ..errors import InvalidType
 from .dtypes import COMPLEX128, PYTHON_SCALARS, NDArray, converted, is_inexact, kind_of, name_of
+from .tensors import from_tensor, is_tensor
 
 _SEQUENCES = list, tuple, deque, UserList
 
@@ -97,6 +98,8 @@ def to_numpy(value: Any) -> NDArray:
         array = _joined([to_numpy(item) for item in value])
     elif _is_pandas(value):
         array = _from_pandas(value)
+    elif is_tensor(value):
+        array = from_tensor(value)
     elif is_typed_key(value):
         with sys.modules["jax"].ensure_compile_time_eval():  # JAX may be tracing something else.
             array = np.asarray(sys.modules["jax"].random.key_data(value))

@@ -30,6 +30,7 @@ def checked_cases(
     """
     must_copy = type(cases) not in (list, tuple)
     base = {name: _snapshot(value) if must_copy else value for name, value in graph._arrays(shared).items()}
+    base = graph._with_weights(base)
     checked: list[Mapping[str, Any]] = []
     results: list[tuple[Graph, Classes]] = []
     traced: dict[Hashable, tuple[Graph, Classes]] = {}

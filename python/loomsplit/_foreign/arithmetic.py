@@ -7,7 +7,7 @@ from typing import Any, TypeAlias
 
 import numpy as np
 
-from .._base.dtypes import FLOAT64, is_inexact, promote_pair
+from .._base.dtypes import FLOAT64, converted, is_inexact, kind_of, promote_pair
 from .._dispatch import namespace as ls
 from .._symbolic import array as _array
 from .._symbolic.array import Array
@@ -124,6 +124,16 @@ def running_product(x: Array, axis: int) -> Array:
     count = ls.cumsum(is_out, axis)
     factors = ls.cumsum(ls.where(is_out & ls.equal(count, 1), abs(results), 0), axis)
     return ls.where(count > 0, (products * factors).astype(x.dtype), results)
+
+
+def neutral(method: str, x: Any) -> Any:
+    """The update that changes nothing."""
+    if method in ("add", "multiply"):
+        return converted(-0.0 if method == "add" else 1, x.dtype)
+    if kind_of(x.dtype) in "iu":
+        return converted(np.iinfo(x.dtype).max if method == "min" else np.iinfo(x.dtype).min, x.dtype)
+    least, most = (False, True) if x.dtype == bool else (-math.inf, math.inf)
+    return converted(most if method == "min" else least, x.dtype)
 
 
 def positions(shape: Sequence[int], axis: int) -> Array:

@@ -5,13 +5,13 @@ from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
 import jax
-import numpy as np
 from jax.extend.core import Literal
 
 from .._base.dtypes import CODES
 from .._dispatch import namespace as ls
 from .._foreign.doubts import doubted
 from .._foreign.program import DEFAULT_WINDOW, Block, Branch, Declared, Loop, Op, Rule, Statement, Value, values
+from .._foreign.scans import scan_loop
 from . import effects
 from .calls import callee, opened
 from .definitions import definition_of
@@ -193,22 +193,15 @@ class _Equation:
         return self.loop(inputs[first:], params, condition, body)
 
     def scan(self, inputs: list[Value]) -> list[Value]:
-        """A loop whose variables are a counter, the carry, and the stacks that it fills."""
         length, captured, carried = (self.params[name] for name in ("length", "num_consts", "num_carry"))
         carry, sequences = inputs[captured : captured + carried], inputs[captured + carried :]
         stacks = [self.zeros(var.aval) for var in self.equation.outvars[carried:]]
-        if length == 0:
-            return carry + stacks
-        counter, *params = values(1 + carried + len(stacks))
-        condition, body = Block([], []), Block([], [])
-        condition.results.append(self.add(condition.statements, lambda i: i < length, counter))
-        row = self.add(body.statements, lambda i: length - 1 - i, counter) if self.params["reverse"] else counter
-        items = [self.add(body.statements, lambda x, i: x[i], sequence, row) for sequence in sequences]
-        arguments = inputs[:captured] + params[:carried] + items
-        results = inline(self.params["jaxpr"], arguments, body.statements, self.caller)
-        filled = [self.add(body.statements, _with_row, *pair, row) for pair in zip(params[carried:], results[carried:])]
-        body.results.extend([self.add(body.statements, lambda i: i + 1, counter), *results[:carried], *filled])
-        return self.loop([Value(np.zeros((), np.int64)), *carry, *stacks], [counter, *params], condition, body)[1:]
+        rows, name = range(length)[::-1 if self.params["reverse"] else 1], self.caller.scope or "scan"
+
+        def step(arguments: list[Value], statements: list[Statement]) -> list[Value]:
+            return inline(self.params["jaxpr"], inputs[:captured] + arguments, statements, self.caller)
+
+        return scan_loop(step, carry, sequences, stacks, rows, self.statements, self.place, name)
 
     def zeros(self, like: Any) -> Value:
         kind, rule = ("scan", Rule(ls.zeros)) if held_as(like.dtype) in CODES else (f"scan on {like.dtype}", None)
@@ -244,7 +237,3 @@ class _Equation:
 
 def _if_active(active: ls.Array, new: ls.Array, old: ls.Array) -> ls.Array:
     return ls.where(ls.expand_dims(active, range(active.ndim, new.ndim)), new, old)
-
-
-def _with_row(stack: ls.Array, row: ls.Array, index: ls.Array) -> ls.Array:
-    return ls.dynamic_update_slice(stack, row[None], [index, *[0] * row.ndim])

@@ -13,7 +13,8 @@ from .._foreign import arithmetic
 from .._foreign.arithmetic import along, positions
 from .._foreign.program import Rule
 from .._symbolic.array import Array
-from . import effects, elementwise, fourier, keys, products, windows
+from ..nn._windows import spaced
+from . import effects, elementwise, fourier, keys, products, sliding, windows
 
 
 def _reduction(function: Callable[[Array, Sequence[int]], Array]) -> Rule:
@@ -24,7 +25,7 @@ def _extreme(function: Callable[[Array, Sequence[int]], Array], method: str) -> 
     def reduce(x: Array, axes: Sequence[int]) -> Array:
         if x.size or x.dtype.kind == "c":
             return function(x, axes)
-        return ls.full([size for axis, size in enumerate(x.shape) if axis not in axes], windows.neutral(method, x))
+        return ls.full([size for axis, size in enumerate(x.shape) if axis not in axes], arithmetic.neutral(method, x))
 
     return _reduction(reduce)
 
@@ -51,15 +52,7 @@ def _slice(x: Array, start_indices: Any, limit_indices: Any, strides: Any) -> Ar
 
 def _pad(x: Array, fill: Array, padding_config: Sequence[tuple[int, int, int]]) -> Array:
     """A width may be negative, and the third one goes between the elements."""
-    for axis, (_, _, between) in enumerate(padding_config):
-        if between and x.shape[axis] > 1:
-            widths = [(0, between if i == axis + 1 else 0) for i in range(x.ndim + 1)]
-            spaced = ls.pad(ls.expand_dims(x, axis + 1), widths, constant_values=fill)
-            shape = [size * (between + 1 if i == axis else 1) for i, size in enumerate(x.shape)]
-            x = along(spaced.reshape(shape), axis, 0, -between)
-    if x.ndim:
-        x = ls.pad(x, [(max(low, 0), max(high, 0)) for low, high, _ in padding_config], constant_values=fill)
-    return x[tuple(slice(max(-low, 0), min(high, 0) or None) for low, high, _ in padding_config)]
+    return spaced(x, fill, [axis[:2] for axis in padding_config], [axis[2] + 1 for axis in padding_config])
 
 
 def _iota(dtype: DType, shape: Sequence[int], dimension: int, **_: Any) -> Array:
@@ -167,6 +160,7 @@ _RULES: dict[str, Rule] = {
     **elementwise.RULES,
     **keys.RULES,
     **products.RULES,
+    **sliding.RULES,
     **windows.RULES,
 }
 _ONLY_REAL = {

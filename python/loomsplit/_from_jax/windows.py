@@ -9,7 +9,7 @@ import numpy as np
 
 from .._base.dtypes import kind_of
 from .._dispatch import namespace as ls
-from .._foreign.arithmetic import Combine, flat_index, positions
+from .._foreign.arithmetic import Combine, flat_index, neutral, positions
 from .._foreign.program import Rule
 from .._symbolic.array import Array, Operand, apply
 from .elementwise import maximum, minimum
@@ -172,16 +172,6 @@ def _without_dropped(rows: Array, places: Array, blocks: Array, inside: Array) -
     sources = ls.where(ls.ravel(inside), own, last_kept)
     places, blocks = (x.reshape([inside.size, *x.shape[inside.ndim :]])[sources] for x in (places, blocks))
     return places, ls.where(last_kept >= 0, blocks, rows[places])
-
-
-def neutral(method: str, x: Any) -> Any:
-    """The update that changes nothing."""
-    if method in ("add", "multiply"):
-        return np.asarray(-0.0 if method == "add" else 1, x.dtype)
-    if kind_of(x.dtype) in "iu":
-        return np.asarray(np.iinfo(x.dtype).max if method == "min" else np.iinfo(x.dtype).min, x.dtype)
-    least, most = (False, True) if x.dtype == bool else (-math.inf, math.inf)
-    return np.asarray(most if method == "min" else least, x.dtype)
 
 
 def _scatter_sub(x: Array, indices: Operand, updates: Array, **parameters: Any) -> Array:

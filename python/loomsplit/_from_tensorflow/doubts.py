@@ -16,10 +16,20 @@ def _is_partly_undefined(_: ls.Array, x: ls.Array, node: Node) -> ls.Array:
     return ~(x.max(-1) < np.inf) & ~ls.isnan(x).all(-1) if x.size else ls.asarray(False)
 
 
+def _has_no_maximum(result: ls.Array, _: ls.Array, node: Node) -> ls.Array:
+    """Some kernels of a pool start from the least finite number, and some skip NaN."""
+    return ~(result > -np.inf)
+
+
 _OF_FLOATS = {
     **dict.fromkeys(["MatrixInverse", "MatrixSolve"], doubts.OF_MATRIX),
     **dict.fromkeys(["Cumprod", "Prod"], doubts.of_products(lambda axes, node: np.unique(static(axes)).tolist())),
     **{name.capitalize(): doubt for name, doubt in special.doubts(zeta).items()},
+    **dict.fromkeys(["MaxPool", "MaxPool3D"], doubts.on_special_values(_has_no_maximum)),
+    **dict.fromkeys(
+        ["Conv2D", "Conv3D", "DepthwiseConv2dNative"],  # Some kernels skip the padding, and others multiply by it.
+        doubts.on_special_values(lambda _, x, kernel, node: (~ls.isfinite(kernel)).any()),
+    ),
     "Cholesky": doubts.OF_LOWER_HALF,
     "Softmax": doubts.on_special_values(_is_partly_undefined),
     "TopKV2": doubts.among_numbers("TensorFlow's order of NaN among numbers is undefined"),

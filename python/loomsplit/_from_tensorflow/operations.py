@@ -14,7 +14,7 @@ from .._foreign.doubts import Operations
 from .._foreign.program import Rule
 from .._foreign.replay import static
 from .._symbolic.array import Array, Operand
-from . import gradients, indexing, shapes, tensor_arrays
+from . import gradients, indexing, layers, shapes, tensor_arrays
 from .nodes import Node
 
 _LOOP_GRADIENT = "the gradient of a loop, or another list that grows (from_jax takes gradients of scans)"
@@ -269,6 +269,7 @@ _RULES: dict[str, Rule] = {
     **shapes.RULES,
     **gradients.RULES,
     **indexing.RULES,
+    **layers.RULES,
     **tensor_arrays.RULES,
 }
 

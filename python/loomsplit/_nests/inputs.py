@@ -16,9 +16,11 @@ from .._base.scipy import (
     ORDER_SUFFIX, REPEATS_HAVE_NO_PLACE, as_csr, count_repeats, csr_inputs, entry_places, is_scipy_sparse,
     listed_format,
 )
+from .._base.tensors import is_tensor, type_of_tensor
 from .._sparse.origin import fitted
 from .._symbolic.array import fits
 from ..errors import Invalid, InvalidType
+from .caches import is_cache, parts_of
 from .hierarchy import is_hierarchy, levels_of
 from .nest import map_leaves
 from .pytrees import data_of, is_pytree
@@ -52,6 +54,8 @@ def is_list_of_numbers(value: Any) -> bool:
 
 def _map_inputs(change: Callable[[str, Any], Any], nest: Any, is_leaf: Callable[[str, Any], bool]) -> Any:
     def visit(name: str, value: Any) -> Any:
+        if is_cache(value):
+            return map_leaves(change, parts_of(value), name)
         return map_leaves(change, levels_of(value), name) if is_hierarchy(value) else change(name, value)
 
     return map_leaves(visit, nest, is_leaf=is_leaf)
@@ -80,6 +84,8 @@ def argument_type(name: str, value: Any) -> ArrayType:
     with blamed_on_input(name):
         if isinstance(value, str) or callable(value):
             raise InvalidType(f"expected an array or a number, but got {value!r}; {BINDING_ADVICE}")
+        if is_tensor(value):
+            return type_of_tensor(value)
         refuse_numpy_matrix(value)
         is_plain = isinstance(getattr(value, "dtype", None), np.dtype) and not isinstance(value, np.ndarray)
         return type_of(value if is_plain or _is_handle(value) else to_numpy(value))

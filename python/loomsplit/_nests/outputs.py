@@ -122,16 +122,26 @@ def notes_in(structure: bytes | None) -> tuple[dict[str, dict[str, Any]], dict[s
         return {name: dict(note) for name, note in notes.get("records", {}).items()}, settings
 
 
-def flat_outputs(result: Any, classes: Classes, records: Mapping[str, Any], **notes: Any) -> dict[str, Any]:
+def other_names_in(structure: bytes | None) -> dict[str, str | None]:
+    """Those that a run may pass besides the inputs' own. Each is tied to an input, or else unused."""
+    with _read_as_structure():
+        return dict(notes.get("other_names", {})) if isinstance(notes := json.loads(structure or "{}"), dict) else {}
+
+
+def flat_outputs(
+    result: Any, classes: Classes, records: Mapping[str, Any], other_names: Mapping[str, str | None] | None = None,
+    **notes: Any,
+) -> dict[str, Any]:
     """The outputs by name. `records` describes the arguments' classes, and the other notes go only with that."""
     if result is None:
         raise InvalidType("a traced function must return an array, a dict of outputs or another nest, not None")
     outputs, structure = describe_nest(result, classes, lambda nest: nest is not result and is_list_of_numbers(nest))
     if isinstance(structure, str):
         outputs, structure = {_LONE_OUTPUT: result}, _LONE_OUTPUT
-    if records:
+    notes = (notes | {"records": records} if records else {}) | ({"other_names": other_names} if other_names else {})
+    if notes:
         structure = {"kind": "array", "output": structure} if isinstance(structure, str) else structure
-        structure.update(notes, records=records)
+        structure.update(notes)
     if structure != {"kind": "dict", "items": [[repr(name), name] for name in outputs]}:
         text = json.dumps(structure, separators=(",", ":")).encode()
         classes[STRUCTURE] = outputs[STRUCTURE] = np.frombuffer(text + b" " * (-len(text) % 4), "<i4")

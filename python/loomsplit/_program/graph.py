@@ -25,7 +25,9 @@ from .._nests.models import (
     Notes, describe_classes, expect_no_overrides, expect_traced_order, expect_weak_inputs, models_in,
     needing_the_function,
 )
-from .._nests.outputs import STRUCTURE, flat_outputs, identity_without_fingerprints, nested_outputs, notes_in
+from .._nests.outputs import (
+    STRUCTURE, flat_outputs, identity_without_fingerprints, nested_outputs, notes_in, other_names_in,
+)
 from .._sparse.matrix import SparseMatrix
 from .._stand_ins.stand_in import StandIn
 from .._stand_ins.uses import forms_of
@@ -48,6 +50,7 @@ class Graph:
     def __init__(self, core: _core.Graph, classes: Classes | None = None) -> None:
         self._core, self._classes = core, classes or Classes()
         self._origin: Origin | bytes | None = None  # It stays pickled until a model needs it.
+        self._weights: dict[str, Any] = {}
 
     @property
     def num_ops(self) -> int:
@@ -62,6 +65,26 @@ class Graph:
     def outputs(self) -> dict[str, ArrayType]:
         types = self._core.outputs()
         return {name: ArrayType(shape, DTYPES[code]) for name, (code, shape) in types.items() if name != STRUCTURE}
+
+    @property
+    def weights(self) -> dict[str, NDArray]:
+        """The inputs that a run may leave out: an imported module's tensors, as they are now. No file holds them."""
+        return self._with_weights({})
+
+    def _with_weights(self, arrays: Mapping[str, Any]) -> dict[str, Any]:
+        return {name: as_input(name, x, None) for name, x in self._weights.items() if name not in arrays} | dict(arrays)
+
+    @functools.cached_property
+    def _other_names(self) -> dict[str, str | None]:
+        return other_names_in(self._core.constant_output(STRUCTURE))
+
+    def _under_own_names(self, arrays: Mapping[str, Any]) -> dict[str, Any]:
+        renamed: dict[str, Any] = {}
+        for name, array in arrays.items():
+            own = self._other_names.get(name, name)
+            if own is not None and not _are_one(renamed.setdefault(own, array), array):
+                raise Invalid(f"the weight {own!r} was tied to another when it was imported, but now they differ")
+        return renamed
 
     @functools.cached_property
     def _matrices(self) -> Matrices:
@@ -121,7 +144,7 @@ class Graph:
 
     def _checked(self, inputs: Mapping[str, Any]) -> tuple[dict[str, Any], "Graph", Classes]:
         """Also the graph to run, and the classes for its result."""
-        arrays = self._arrays(inputs)
+        arrays = self._with_weights(self._arrays(inputs))
         self._check(arrays)
         graph, classes = self._with_models(self._models(inputs), inputs)
         return graph._with_own_hashes(arrays), graph, classes
@@ -177,14 +200,15 @@ class Graph:
         flat = flat_inputs(inputs, types, self._matrices, notes if self._is_import else ())
         expect_weak_inputs(flat)
         flat = self._with_own_hashes(flat)
-        return {name: as_input(name, value, types.get(name)) for name, value in flat.items()}
+        return self._under_own_names({name: as_input(name, value, types.get(name)) for name, value in flat.items()})
 
     def _check(self, arrays: Mapping[str, Any]) -> None:
         self._core.check_inputs({name: _core_type(value) for name, value in arrays.items()})
 
-    def __reduce__(self) -> tuple[Callable[[bytes], "Graph"], tuple[bytes], dict[str, bytes]]:
+    def __reduce__(self) -> tuple[Callable[[bytes], "Graph"], tuple[bytes], dict[str, Any]]:
         origin = self._origin.pickled() if isinstance(self._origin, Origin) else self._origin
-        return Graph.from_bytes, (self.to_bytes(),), {"_origin": origin} if origin else {}
+        state = {"_origin": origin, "_weights": self.weights}
+        return Graph.from_bytes, (self.to_bytes(),), {name: part for name, part in state.items() if part}
 
     def __str__(self) -> str:
         return self._core.text()
@@ -200,6 +224,13 @@ def _origin_of(file: bytes, function: Callable[..., Any] | None) -> Origin | Non
     if len(origins) == 1 or len({likeness(origin.function) for origin in origins}) == 1:
         return origins[-1]
     return None if function is None else Origin(function)
+
+
+def _are_one(a: Any, b: Any) -> bool:
+    if a is b or not (isinstance(a, np.ndarray) and isinstance(b, np.ndarray)):
+        return a is b or repr(a) == repr(b)  # A handle's text says where its data is.
+    is_same_memory = a.__array_interface__ == b.__array_interface__
+    return is_same_memory or (type_of(a) == type_of(b) and a.tobytes() == b.tobytes())
 
 
 def _core_type(value: Any) -> tuple[int, Shape]:

@@ -1,0 +1,110 @@
+"""An exported program's weights, arguments and results, as a graph's inputs and outputs."""
+
+import functools
+import os
+from collections.abc import Hashable, Mapping
+from typing import Any
+
+import torch
+from torch.export.graph_signature import InputKind, OutputKind
+
+from .._base.tracing import Classes
+from .._dispatch import namespace as ls
+from .._foreign.errors import as_invalid
+from .._foreign.program import Block, Op, Rule, Statement, Value, needed_by
+from .._foreign.replay import collector_paused, to_graph
+from .._nests.inputs import argument_type
+from .._nests.outputs import STRUCTURE, flat_outputs
+from ..errors import Invalid
+from .exporting import Call, call_of
+from .nodes import constant, inline
+
+
+def _expect_number(x: ls.Array, name: str, number: Any) -> list[ls.Array]:
+    is_same = ls.equal(x, number) if number == number else ls.isnan(x)
+    ls.check(is_same, f"the input {name!r} was imported as the Python number {number}; to vary it, import a tensor")
+    return []
+
+
+def _identity(tensor: Any) -> Hashable:
+    return tensor.untyped_storage(), tensor.storage_offset(), tensor.shape, tensor.stride(), tensor.dtype
+
+
+def _first_line(callee: Any) -> str:
+    """PyTorch notes only the lines of `forward` methods, and of loops and branches."""
+    code = getattr(getattr(callee, "func", callee), "__code__", None)
+    return f"{os.path.basename(code.co_filename)}:{code.co_firstlineno}" if code else "torch"
+
+
+class _Inputs:
+    def __init__(self, call: Call, program: Any, statements: list[Statement]) -> None:
+        self.call, self.statements = call, statements
+        self.values = {name: (Value(), like) for name, like in call.types.items()}
+        self.placeholders = dict(zip(program.graph_signature.user_inputs, call.types))
+        self.weights: dict[Hashable, tuple[list[str], Any, Value]] = {}  # A tied one has several names.
+        for path, tensor in call.state_dict(keep_vars=True).items():
+            self.add_weight(call.public_name(path), tensor)
+        for name, number in call.numbers.items():
+            self.values[name] = (value := Value()), argument_type(name, number)
+            rule = Rule(functools.partial(_expect_number, name=name, number=number))
+            statements.append(Op("input", rule, [value], [], f"input {name!r}", has_effect=True))
+        own = dict([*call.named_parameters(remove_duplicate=False), *call.named_buffers(remove_duplicate=False)])
+        tensors = {**program.state_dict, **program.constants, **own}
+        self.arguments = [self.argument(spec, tensors) for spec in program.graph_signature.input_specs]
+
+    def add_weight(self, name: str, tensor: Any) -> None:
+        self.weights.setdefault(_identity(tensor), ([], tensor, Value()))[0].append(name)
+
+    def argument(self, spec: Any, tensors: Mapping[str, Any]) -> Value:
+        if spec.kind == InputKind.USER_INPUT:
+            return self.values[self.placeholders[spec.arg.name]][0]
+        tensor = tensors.get(spec.target, torch.empty(0))  # A token, which only orders effects, has none.
+        if spec.kind == InputKind.PARAMETER and _identity(tensor) not in self.weights:
+            self.add_weight(self.call.public_name(spec.target), tensor)
+        if _identity(tensor) in self.weights:
+            return self.weights[_identity(tensor)][2]
+        return constant(tensor, self.statements, self.call.public_name(str(spec.target)))
+
+    def refuse_writes(self, specs: list[Any]) -> None:
+        """A run can't change its caller's tensors. An argument's new value is safe among the results."""
+        returned = {spec.arg.name for spec in specs if spec.kind == OutputKind.USER_OUTPUT}
+        for spec in specs:
+            if spec.kind == OutputKind.USER_INPUT_MUTATION:
+                if spec.arg.name not in returned:
+                    name = self.placeholders[spec.target]
+                    raise Invalid(f"the program changes the input {name!r} in place; return it, or work on its clone()")
+            elif spec.kind not in (OutputKind.USER_OUTPUT, OutputKind.TOKEN):
+                raise Invalid(
+                    f"the program changes the buffer {self.call.public_name(spec.target)!r}, which a run can't; call "
+                    "eval() if it is training, or else pass that tensor in and return its new value"
+                )
+
+
+def import_program(callee: Any, examples: Mapping[str, Any]) -> ls.Graph:
+    with as_invalid("PyTorch can't export it", Exception):
+        call = call_of(callee, examples)
+        program = call.exported()
+    return _converted(call, program, _first_line(callee))
+
+
+@collector_paused()
+def _converted(call: Call, program: Any, place: str) -> ls.Graph:
+    block, specs = Block([], []), program.graph_signature.output_specs
+    inputs = _Inputs(call, program, block.statements)
+    inputs.refuse_writes(specs)
+    results = inline(program.graph_module, inputs.arguments, block.statements, place)
+    block.results += [result for spec, result in zip(specs, results) if spec.kind == OutputKind.USER_OUTPUT]
+    needed, weights = needed_by(block, ()), {}
+    other_names: dict[str, str | None] = {}
+    for names, tensor, value in inputs.weights.values():
+        if taken := inputs.values.keys() & names:
+            raise Invalid(f"an input and a weight are both named {min(taken)!r}")
+        if value in needed:
+            inputs.values[names[0]], weights[names[0]] = (value, argument_type(names[0], tensor)), tensor
+        other_names |= dict.fromkeys(names[1:], names[0]) if value in needed else dict.fromkeys(names)
+    outputs = flat_outputs(call.result(), classes := Classes(), {}, other_names)
+    block.results += [Value(outputs[STRUCTURE])] if STRUCTURE in outputs else []
+    graph = to_graph(block, inputs.values, list(outputs), "PyTorch")
+    graph._classes.update(classes)
+    graph._weights = {name: tensor for name, tensor in weights.items() if not tensor.is_meta} | call.numbers
+    return graph

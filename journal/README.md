@@ -12,6 +12,7 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [weak-state.md](weak-state.md) | Python scalars in a loop's state |
 | [hints.md](hints.md) | Python without shards: sparse values, tracing once, and `shard_map` by way of `vmap` |
 | [frameworks.md](frameworks.md) | One program form between JAX, TensorFlow and the tracer; random numbers, libraries, and a sample of JAX's tests |
+| [pytorch.md](pytorch.md) | Importing through `torch.export`: weights, numbers and side effects; what its samples showed |
 | [tracing-again.md](tracing-again.md) | Checking a model by tracing it again, in place of fingerprints; weak types; versions of JAX |
 | [tracing-time.md](tracing-time.md) | Where the time of tracing went, what each change gained, and the roofline |
 | [special-values.md](special-values.md) | Where imports differed on NaN and infinities, and the checks that now fail there |

@@ -1,0 +1,37 @@
+# Importing from PyTorch
+
+**Problem.** Beam search's models live in PyTorch, and could only be rewritten by hand.
+
+## From `torch.export` to the common form
+
+A wrapper module turns any call into one from tensors to tensors, so nests, Hugging Face's caches and its result classes need no registration with PyTorch.
+`run_decompositions` then removes writes and views. It is given PyTorch's own table, less whatever has a rule here. So `linear`, `matmul` and attention stay whole:
+spelled out, they flatten the batch axis that the layout search needs, and attention copies each shared head of the cache.
+
+A rule is told its result's dtype and shape by PyTorch, and converts its operands to that. So promotion isn't written a second time, and a rule that disagrees is refused.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Weights | Constants, as a JAX closure's are; or inputs | Inputs that the `Graph` fills in. As constants, 4 GB would be copied into the file and into every compiler, and new weights would need a new plan. |
+| Tied and unused weights | An input for each name | One input, and a note of the other names. A `state_dict` can be passed as it is, and one whose tied weights differ is refused. |
+| Python numbers | Tensors without axes; `item()` of one; constants | Constants, which a run checks. A `float64` scalar promotes otherwise than a Python float. A symbolic integer fails `isinstance(n, int)`, by which Hugging Face's `logits_to_keep` silently means something else. |
+| Changed buffers | Return them; refuse | Refuse. The first run would be right, and the second would differ from PyTorch's second call. |
+| Random numbers | Draw with Threefry; refuse | Refuse, as they wouldn't be PyTorch's. |
+| Examples | The user's tensors; new ones | New, empty ones. Two examples that are one tensor would be exported as one. |
+
+## What PyTorch's samples showed
+
+Up to 12 `float32` samples of each of 671 `OpInfo`s, on the first version: 467 agreed, 186 were refused by name, PyTorch couldn't export 18, and none was wrong.
+The refused ones are mostly linear algebra, special functions, random numbers and shapes that depend on the data.
+
+Of 18 models, 17 imported at the first try: GPT-2, Llama, Mistral, Qwen3, Gemma 2, BLOOM, BERT, T5, ViT, Swin, ResNet, ConvNeXt, LSTM, GRU and others. Mixtral lacked `histc` and a grouped product, which now costs one product for each expert.
+
+## Wrong guesses
+
+- That export takes what PyTorch runs. A `torch.tensor` inside a `cond` breaks `run_decompositions` until it is moved out of the inner graph's buffers, and a loop that carries an integer needs `no_grad`. `torch.func.grad` doesn't export, though the graph that `make_fx` makes of it does.
+- That a `Parameter` in a closure keeps its identity. It comes back as a plain constant, so weights are matched by their storage.
+- That `avg_pool2d_backward` is decomposed because PyTorch's table lists it. A test now walks the core set.
+
+## Convolutions
+
+JAX's were written in JAX, which no other importer could use. They are now `ls.nn`'s. With one channel in a group they stay a sum of slices, so that stencils fuse. Otherwise the taps are joined along a last axis of channels for one product, which goes in strips.

@@ -80,6 +80,8 @@ The cost: behind a proxy that acknowledges bytes and then loses them, a worker w
 
 ## Full queues
 
+*This section's remedy is superseded by [cuts-and-crowds.md](cuts-and-crowds.md).*
+
 That wasn't enough. On 64 real machines, message passing among 512 workers lost eight attempts in 20 s, and 20 machines sat out. The links gave 43 MB/s while all sent.
 My tests had sent only small packets. Workers now log why they lost a peer; these didn't, so the cause is inferred from a local run with the same pattern: a first failure after seconds, and then one a second.
 

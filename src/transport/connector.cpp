@@ -16,8 +16,9 @@ using namespace std::chrono_literals;
 
 /// Besides one for each peer.
 constexpr size_t kMaxAccepted = 512;
+constexpr size_t kMaxKnocks = 1024;
 constexpr int kAcceptsPerTurn = 32;
-constexpr int kDeadlineCheckMs = 100;
+constexpr int kDeadlineCheckMs = 100, kDueCheckMs = 10;
 
 net::Listener listen_as_member(const Connector::Options& options) {
   options.credentials.check_may_listen(options.listen);
@@ -34,9 +35,9 @@ Connector::Connector(Options options, Owner owner)
       wake_(make_event()),
       thread_([this](const std::stop_token& stop) { serve(stop); }) {}
 
-void Connector::request(PeerAddress destination, Purpose purpose) {
+void Connector::request(PeerAddress destination, Purpose purpose, Instant due) {
   const std::lock_guard lock(mutex_);
-  requested_.emplace_back(std::move(destination), purpose);
+  requested_.push_back({std::move(destination), purpose, due});
   raise_event(wake_);
 }
 
@@ -58,6 +59,7 @@ void Connector::serve(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     try {
       wait_for_events();
+      end_knocks();
       start_dials();
       advance_all();
       accept_all();
@@ -74,15 +76,25 @@ void Connector::wait_for_events() {
     const short events = pending.wait == net::Wait::readable ? POLLIN : POLLOUT;
     watched.push_back({pending.handshake.fd(), events});
   }
+  for (const Knock& knock : knocks_) watched.push_back({knock.socket.get(), POLLOUT});
   for (const Descriptor* fd : {&wake_, &listener_.socket, &local_listener_}) watched.push_back({fd->get(), POLLIN});
-  ::poll(watched.data(), watched.size(), pending_.empty() ? -1 : kDeadlineCheckMs);
+  const bool has_deadlines = !pending_.empty() || !knocks_.empty();
+  ::poll(watched.data(), watched.size(), !put_off_.empty() ? kDueCheckMs : has_deadlines ? kDeadlineCheckMs : -1);
   auto result = watched.begin();
   for (Pending& pending : pending_) {
     pending.has_input = (result->revents & POLLIN) != 0;
     if ((result++)->revents != 0) pending.wait = net::Wait::none;
   }
+  for (Knock& knock : knocks_) knock.events = (result++)->revents;
   eventfd_t ignored = 0;
   eventfd_read(wake_.get(), &ignored);
+}
+
+void Connector::end_knocks() {
+  std::erase_if(knocks_, [this](const Knock& knock) {
+    if (knock.events == POLLOUT) owner_.knocked(knock.peer, tcp_state_of(knock.socket.get()));
+    return knock.events != 0 || Clock::now() - knock.began > options_.handshake_timeout;
+  });
 }
 
 void Connector::start_dials() {
@@ -95,15 +107,21 @@ void Connector::start_dials() {
     });
     abandoned_.clear();
   }
-  for (const auto& [to, purpose] : requested) {
+  std::ranges::move(std::exchange(put_off_, {}), std::back_inserter(requested));
+  for (const auto& [to, purpose, due] : requested) {
+    if (due > Clock::now()) {
+      put_off_.push_back({to, purpose, due});
+      continue;
+    }
     if (is_needless(to.incarnation, purpose)) continue;
     try {
       Descriptor local = options_.shared_memory && to.same_machine ? dial_local(to.incarnation) : Descriptor();
       if (local) {
         add(std::move(local), Medium::shared_memory, to.incarnation);
       } else {
-        add(net::start_connecting(net::resolve(to.address, options_.handshake_timeout)), Medium::tcp, to.incarnation,
-            purpose);
+        const net::Endpoint endpoint = net::resolve(to.address, options_.handshake_timeout);
+        if (purpose == Purpose::knock && overhearing_.has_heard(endpoint)) owner_.overheard(to.incarnation);
+        add(net::start_connecting(endpoint), Medium::tcp, to.incarnation, purpose);
       }
     } catch (const Error& error) {
       if (purpose == Purpose::link) owner_.dial_failed(to.incarnation, error.what());
@@ -127,6 +145,10 @@ void Connector::accept_all() {
 }
 
 void Connector::add(Descriptor socket, Medium medium, Incarnation peer, Purpose purpose) {
+  if (purpose == Purpose::knock) {
+    net::discard_unsent_at_close(socket.get());  // A reset leaves nothing behind at either end.
+    return knocks_.push_back({std::move(socket), peer, Clock::now()});
+  }
   pending_.push_back({LinkHandshake(std::move(socket), medium, options_.credentials, options_.key, options_.incarnation,
                                     peer, purpose),
                       Clock::now()});
@@ -165,10 +187,11 @@ bool Connector::advance(Pending& pending) {
 
 bool Connector::is_late(const Pending& pending) const {
   const bool may_queue = pending.handshake.has_reached_machine() && !pending.handshake.is_probe();
-  return Clock::now() - pending.began > (may_queue ? kTimeoutsInACrowd : 1) * options_.handshake_timeout;
+  return Clock::now() - pending.began > (may_queue ? kMostTimeouts : 1) * options_.handshake_timeout;
 }
 
 bool Connector::is_needless(Incarnation peer, Purpose purpose) const {
+  if (purpose == Purpose::knock) return knocks_.size() >= kMaxKnocks;
   if (purpose == Purpose::link) return dialing(peer) || owner_.is_connected(peer);
   return std::ranges::any_of(pending_, [peer](const Pending& pending) {
     return pending.handshake.is_probe() && pending.handshake.peer() == peer && pending.handshake.has_reached_machine();

@@ -11,6 +11,9 @@
 
 #include "base/time.h"
 #include "transport/handshake.h"
+#include "transport/overhearing.h"
+#include "transport/silence.h"
+#include "transport/tcp_state.h"
 
 namespace loomsplit::transport {
 
@@ -26,9 +29,6 @@ struct PeerAddress {
 /// If two workers dial each other at once, the connection from the lower incarnation is kept.
 class Connector {
  public:
-  /// A handshake that has reached the peer's machine may take so many timeouts, unless it is abandoned.
-  static constexpr int kTimeoutsInACrowd = 10;
-
   struct Options {
     Incarnation incarnation = 0;
     net::Credentials credentials;
@@ -47,6 +47,10 @@ class Connector {
     std::function<void(Incarnation, const std::string& why)> dial_failed;
     /// A probe got through, from either side.
     std::function<void(Incarnation)> answered;
+    /// So did a knock from this side.
+    std::function<void(Incarnation, const TcpState&)> knocked;
+    /// As it knocked, something had just come from the peer's machine, for any process.
+    std::function<void(Incarnation)> overheard;
   };
 
   Connector(Options options, Owner owner);
@@ -57,6 +61,7 @@ class Connector {
   void dial(PeerAddress destination) { request(std::move(destination), Purpose::link); }
   /// Does nothing while an earlier probe has reached the peer's machine: a busy peer would only get busier.
   void probe(PeerAddress destination) { request(std::move(destination), Purpose::probe); }
+  void knock(PeerAddress destination, Instant due) { request(std::move(destination), Purpose::knock, due); }
   /// Ends the dials of that peer, which a cut may have left in TCP's ever longer pauses.
   void abandon(Incarnation peer);
 
@@ -71,13 +76,27 @@ class Connector {
     bool has_input = false;
   };
 
-  void request(PeerAddress destination, Purpose purpose);
+  struct Knock {
+    Descriptor socket;
+    Incarnation peer = 0;
+    Instant began;
+    short events = 0;
+  };
+
+  struct Request {
+    PeerAddress destination;
+    Purpose purpose = Purpose::link;
+    Instant due;
+  };
+
+  void request(PeerAddress destination, Purpose purpose, Instant due = {});
   void serve(const std::stop_token& stop);
   void wait_for_events();
   void start_dials();
   void accept_all();
   void add(Descriptor socket, Medium medium, Incarnation peer, Purpose purpose = Purpose::link);
   void advance_all();
+  void end_knocks();
   bool advance(Pending& pending);
   bool is_late(const Pending& pending) const;
   bool is_needless(Incarnation peer, Purpose purpose) const;
@@ -89,9 +108,12 @@ class Connector {
   Descriptor local_listener_;
   Descriptor wake_;
   std::list<Pending> pending_;  ///< Oldest first.
+  std::vector<Knock> knocks_;
+  std::vector<Request> put_off_;
+  Overhearing overhearing_{options_.handshake_timeout / kTicksPerTimeout};
   std::mutex mutex_;
   std::map<const Pending*, Incarnation> heard_;
-  std::vector<std::pair<PeerAddress, Purpose>> requested_;
+  std::vector<Request> requested_;
   std::set<Incarnation> abandoned_;
   std::jthread thread_;
 };

@@ -27,8 +27,9 @@ Incarnation incarnation_for(const net::Credentials& credentials, const ProcessKe
 
 enum class Medium : uint64_t { tcp, shared_memory };
 
-/// A probe ends with the handshake, and only shows that the two processes reach each other.
-enum class Purpose : uint64_t { link, probe };
+/// A probe ends with the handshake, and only shows that the two processes reach each other. A knock ends before it,
+/// once the peer's system has taken the connection.
+enum class Purpose : uint64_t { link, probe, knock };
 
 class LinkHandshake {
  public:

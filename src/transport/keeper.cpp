@@ -1,15 +1,10 @@
 // The keeper's thread. It counts silence in its own ticks, not by the clock, so a worker that was paused accuses
 // nobody when it wakes. Any byte counts as a sign of life, so a slow transfer that holds up a heartbeat replaces it.
 //
-// TCP doubles its pauses, so a connection stays silent after a cut for up to as long as the cut lasted. A peer that
-// answers on a fresh connection therefore gets half as long again, and is then not called silent.
-//
 // A cut harms only a link that has bytes to deliver, and their sender sees that. So where a worker has many sockets,
 // those with none take turns to be asked.
-//
-// Where all talk to all, queues overflow, and the unluckiest of thousands of sound links is silent for seconds. So
-// a worker with many peers counts silence more slowly. The scheduler still notices a lost worker as soon as ever.
 
+#include <absl/hash/hash.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
 
@@ -28,8 +23,10 @@ constexpr uint64_t kTicksPerSample = 8;
 constexpr uint64_t kTicksPerReturn = 21;
 /// If all pinged all in each tick, 512 workers would send two million packets a second.
 constexpr uint64_t kTurnsPerTick = 8;
-/// On other machines, in one attempt. A 3D stencil has fewer.
-constexpr uint64_t kManyPeers = 32;
+/// Yet some link between each two machines has its turn this often.
+constexpr uint64_t kTicksPerMachinesTurn = 2;
+constexpr double kSwampedShare = 0.1, kKeptATick = 0.85;
+constexpr int kTicksOfALull = 3;
 /// While packets outgrow the system's buffers, it looks this often whether the compute thread is away.
 constexpr Duration kLookForBulk = std::chrono::milliseconds(1);
 
@@ -49,6 +46,29 @@ void publish_median(std::vector<Duration> times, std::atomic<Duration>& median) 
 }
 
 }  // namespace
+
+struct Switchboard::Survey {
+  struct Machine {
+    uint64_t sockets = 0;
+    bool is_heard = false;  ///< In any way, on any connection.
+    bool sends_data = false;
+  };
+
+  Machine machine_of(const Neighbour& other) const {
+    const auto found = machines.find(other.destination.address.host);
+    return found == machines.end() ? Machine() : found->second;
+  }
+
+  uint64_t ticks_per_turn(const Neighbour& other) const {
+    const uint64_t each = machine_of(other).sockets;  // About as many workers here have as many.
+    return std::max<uint64_t>(std::min(divide_up(sockets, kTurnsPerTick), kTicksPerMachinesTurn * each * each), 1);
+  }
+
+  absl::flat_hash_map<std::string, Machine> machines;  ///< By host.
+  uint64_t sockets = 0;                                ///< That are watched.
+  bool is_crowded = false;
+  LossCount sent;
+};
 
 void Switchboard::keep(const std::stop_token& stop) {
   uint64_t polls_seen = 0;
@@ -100,49 +120,75 @@ void Switchboard::tick() {
   if (doubted_.exchange(false)) {
     for (const auto& [incarnation, other] : neighbours_) other->in_doubt |= other->link.rings() == nullptr;
   }
-  const uint64_t sockets = std::ranges::count_if(neighbours_, [](const auto& each) {
-    return is_socket(*each.second) && (!each.second->users.empty() || each.second->in_doubt);
-  });
-  const uint64_t ticks_per_turn = std::max<uint64_t>(divide_up(sockets, kTurnsPerTick), 1);
-  const bool is_wide =
-      std::ranges::any_of(communicators_, [](const auto* each) { return each->far_peers >= kManyPeers; });
-  patient_ticks_ = is_wide ? Connector::kTimeoutsInACrowd * kTicksPerTimeout : std::max(patient_ticks_ - 1, 0);
+  const Survey survey = survey_links();
+  calm_ticks_ = survey.is_crowded ? 0 : std::min(calm_ticks_ + 1, kTicksToTrust);
+  sent_lately_.add(survey.sent, kKeptATick);
   const std::set<Incarnation> handshaking = connector_->take_heard();
   for (auto next = neighbours_.begin(); next != neighbours_.end();) {
     const std::shared_ptr other = (next++)->second;
-    is_in_crowd(*other, handshaking) ? excuse_users(*other, kTicksPerTimeout / 2) : check(*other, ticks_per_turn);
+    is_in_crowd(*other, handshaking) ? excuse_users(*other, kTicksPerTimeout / 2) : check(*other, survey);
   }
   early_.expire(Clock::now() - options_.early_packet_timeout);
   publish_link_times();
-  publish_quiet_peers();
+  publish_troubles();
+}
+
+Switchboard::Survey Switchboard::survey_links() {
+  Survey survey;
+  for (const auto& [incarnation, other] : neighbours_) {
+    if (other->link.rings() != nullptr || (other->users.empty() && !other->in_doubt)) continue;
+    Survey::Machine& machine = survey.machines[other->destination.address.host];
+    survey.sockets += is_socket(*other) ? 1 : 0;
+    machine.sockets += is_socket(*other) ? 1 : 0;
+    if (other->destination.same_machine) continue;
+    const Weather weather = is_socket(*other) ? other->link.take_weather() : Weather();
+    survey.is_crowded |= weather.is_crowded || other->signs.is_held_up;
+    survey.sent.add(weather.sent);
+    if (weather.has_arrivals) other->signs = {.is_reached = true, .is_held_up = true};
+    machine.is_heard |= std::exchange(other->was_overheard, false) || other->signs.is_reached;
+    machine.sends_data |= other->link.activity().got_packet || other->link.activity().receiving;
+  }
+  return survey;
 }
 
 /// Whether its link is missing only because handshakes take their time. Being late must not make more work.
 bool Switchboard::is_in_crowd(Neighbour& other, const std::set<Incarnation>& handshaking) {
   other.unconnected_ticks = other.link.is_established() ? 0 : other.unconnected_ticks + 1;
-  if (other.unconnected_ticks == 0 || other.unconnected_ticks > Connector::kTimeoutsInACrowd * kTicksPerTimeout)
-    return false;
-  if (handshaking.contains(other.destination.incarnation)) other.silent_ticks = 0;
+  if (other.unconnected_ticks == 0 || other.unconnected_ticks > kMostTimeouts * kTicksPerTimeout) return false;
+  if (handshaking.contains(other.destination.incarnation)) other.silence = {};
   return !handshaking.empty();
 }
 
-void Switchboard::check(Neighbour& other, uint64_t ticks_per_turn) {
+Silence::Signs Switchboard::take_signs(Neighbour& other, const Survey& survey) const {
+  Silence::Signs signs = std::exchange(other.signs, {});
+  if (calm_ticks_ == kTicksToTrust) return {};
+  const Survey::Machine machine = survey.machine_of(other);
+  // Its packets, and the answers to knocks, may be seconds behind that data in one queue.
+  if (machine.sends_data && calm_ticks_ < kTicksPerTimeout) return {.is_reached = true, .is_held_up = true};
+  // Pings go on once a run stands still, and would then hide a cut between two single workers.
+  signs.is_reached |= machine.is_heard && calm_ticks_ < kTicksOfALull;
+  signs.is_held_up |= survey.is_crowded;
+  return signs;
+}
+
+void Switchboard::check(Neighbour& other, const Survey& survey) {
   const Link::Activity activity = other.link.take_activity();
   // A peer that gives up during a cut can't say so. If this end stopped watching, it would keep a dead link.
   const bool watched = !other.users.empty() || other.link.has_backlog() || (other.in_doubt && !activity.heard);
   other.in_doubt = watched && !activity.heard;
   if (!other.link.connected() && other.users.empty()) return drop(other, false, {});
   const uint64_t own_ticks = ticks_ + other.destination.incarnation / 2;  // So that links take turns.
+  const uint64_t ticks_per_turn = survey.ticks_per_turn(other);
   const bool is_asked = watched && (!is_socket(other) || own_ticks % ticks_per_turn == 0 ||
-                                    (!activity.heard && (other.silent_ticks > 0 || other.link.has_undelivered())));
-  const bool counts = other.silent_ticks == 0 || patient_ticks_ == 0 || own_ticks % Connector::kTimeoutsInACrowd == 0;
-  other.silent_ticks = activity.heard || !is_asked ? 0 : other.silent_ticks + (counts ? 1 : 0);
+                                    (!activity.heard && (other.silence.ticks() > 0 || other.link.has_undelivered())));
+  other.silence.count(take_signs(other, survey));
+  if (activity.heard || !is_asked) other.silence = {};
   other.idle_ticks = activity.heard ? 0 : std::min(other.idle_ticks + 1, kTicksPerTimeout);
   other.one_way_ticks = activity.got_packet && !activity.sent ? other.one_way_ticks + 1 : 0;
   if (!judge_silence(other)) return;
-  if (activity.receiving || other.silent_ticks > 2) excuse_users(other, kTicksPerTimeout / 2);
+  if (activity.receiving || other.silence.ticks() > 2) excuse_users(other, kTicksPerTimeout / 2);
   if (!other.link.connected()) {
-    if (other.silent_ticks > 1) connector_->dial(other.destination);
+    if (other.silence.ticks() > 1) connector_->dial(other.destination);
     return;
   }
   // Links outlive communicators, and even short runs go round a ring in the end.
@@ -158,20 +204,25 @@ void Switchboard::check(Neighbour& other, uint64_t ticks_per_turn) {
 
 /// Returns whether the neighbour is kept.
 bool Switchboard::judge_silence(Neighbour& other) {
-  other.has_answered &= other.silent_ticks > 0;
-  // The last byte came up to a tick before the count began.
-  if (other.silent_ticks >= kTicksPerTimeout - 1 && !other.has_answered) {
-    give_up_on(other, true, fmt::format("nothing came from it for {:g} s", to_seconds(options_.silence_timeout)));
+  const Silence& silence = other.silence;
+  if (const Silence::Verdict verdict = silence.verdict(); verdict != Silence::Verdict::none) {
+    const bool is_reset = verdict == Silence::Verdict::dead_connection && silence.has_answered();
+    give_up_on(other, !is_reset,
+               fmt::format("nothing came from it for {:g} s{}",
+                           to_seconds(options_.silence_timeout) * (silence.ticks() + 1) / kTicksPerTimeout,
+                           verdict == Silence::Verdict::cut ? "" : ", except on new connections"));
     return false;
   }
-  if (other.silent_ticks >= 3 * kTicksPerTimeout / 2 - 1) {
-    give_up_on(other, false, "it answers only on new connections");
-    return false;
+  if (other.destination.address.port == 0 || other.destination.same_machine) return true;
+  // Each tick has its own, since TCP would repeat a lost one only after a second. A full queue drops all that come
+  // together, so they are spread out.
+  const bool may_be_crowded = other.link.is_established() || calm_ticks_ < kTicksToTrust;
+  for (int knock = 0; may_be_crowded && knock < silence.knocks_due(); ++knock) {
+    const size_t chance = absl::HashOf(other.destination.incarnation, ticks_, knock);
+    connector_->knock(other.destination,
+                      Clock::now() + Duration(chance % (options_.silence_timeout / kTicksPerTimeout).count()));
   }
-  // Each tick has a probe of its own, since TCP would repeat a lost one only after a second.
-  if (other.silent_ticks >= kTicksPerTimeout / 2 && !other.has_answered && !other.users.empty() &&
-      !other.destination.same_machine)
-    connector_->probe(other.destination);
+  if (silence.wants_probe() && !other.users.empty()) connector_->probe(other.destination);
   return true;
 }
 
@@ -191,17 +242,18 @@ void Switchboard::publish_link_times() {
   publish_median(std::move(messages), message_time_);
 }
 
-void Switchboard::publish_quiet_peers() {
-  const std::lock_guard lock(quiet_mutex_);
-  quiet_peers_.clear();
+void Switchboard::publish_troubles() {
+  const std::lock_guard lock(troubles_mutex_);
+  troubles_ = {.is_swamped = sent_lately_.lost > 1 + kSwampedShare * sent_lately_.delivered};
   for (const auto& [incarnation, other] : neighbours_) {
-    if (other->silent_ticks >= kTicksPerTimeout / 3 && !other->has_answered) quiet_peers_.push_back(incarnation);
+    if (other->silence.is_ominous()) troubles_.quiet_peers.push_back(incarnation);
+    if (!other->users.empty() && other->link.is_lossy()) troubles_.lossy_peers.push_back(incarnation);
   }
 }
 
-std::vector<Incarnation> Switchboard::quiet_peers() const {
-  const std::lock_guard lock(quiet_mutex_);
-  return quiet_peers_;
+LinkTroubles Switchboard::troubles() const {
+  const std::lock_guard lock(troubles_mutex_);
+  return troubles_;
 }
 
 }  // namespace loomsplit::transport

@@ -20,6 +20,7 @@ void Link::connect(std::unique_ptr<ByteStream> stream) {
   stream_ = std::move(stream);
   rings_ = dynamic_cast<SharedStream*>(stream_.get());
   activity_.heard = true;
+  gauge_ = {};
   watch(EPOLL_CTL_ADD);
   if (!write_error_.empty()) shutdown(stream_->fd(), SHUT_RDWR);
   flush();
@@ -115,7 +116,7 @@ Instant Link::watch_last_packet(Instant now) {
 
 Instant Link::nudge_if_overdue(Instant now) {
   if (!stream_ || on_trial_) return Instant::max();
-  if (now >= overdue_.due() && overdue_.wants_nudge(now, send_state_of(stream_->fd()))) send({}, FrameKind::nudge, {});
+  if (now >= overdue_.due() && overdue_.wants_nudge(now, tcp_state_of(stream_->fd()))) send({}, FrameKind::nudge, {});
   return overdue_.due();
 }
 

@@ -8,6 +8,7 @@
 #include "transport/link_timer.h"
 #include "transport/overdue.h"
 #include "transport/shared_stream.h"
+#include "transport/weather.h"
 
 namespace loomsplit::transport {
 
@@ -45,7 +46,7 @@ class Link {
   SharedStream* rings() const { return rings_; }
   bool has_backlog() const { return !backlog_.empty(); }
   /// For a socket: whether some bytes haven't reached the peer's machine.
-  bool has_undelivered() const { return has_backlog() || send_state_of(stream_->fd()).outstanding; }
+  bool has_undelivered() const { return has_backlog() || tcp_state_of(stream_->fd()).outstanding; }
 
   /// Never blocks or throws. A failure shows at the next `service`, after the input that came before it.
   void send(AttemptKey key, FrameKind kind, ByteView body);
@@ -73,8 +74,12 @@ class Link {
   /// See `FrameParser::keep`.
   Bytes keep(ByteView body) { return parser_.keep(body); }
 
+  const Activity& activity() const { return activity_; }
   /// Also frees the buffers that have had no use.
   Activity take_activity();
+  /// For a socket, once in each tick.
+  Weather take_weather() { return gauge_.read(tcp_state_of(stream_->fd())); }
+  bool is_lossy() const { return gauge_.is_lossy(); }
 
   LinkTimes times() const { return timer_.times(); }
 
@@ -102,6 +107,7 @@ class Link {
   std::string write_error_;
   LinkTimer timer_;
   Overdue overdue_;
+  WeatherGauge gauge_;
 };
 
 }  // namespace loomsplit::transport

@@ -38,7 +38,7 @@ void Mesh::end_batch() { switchboard_->end_batch(); }
 bool Mesh::uses_only_rings() const { return switchboard_->uses_only_rings(); }
 void Mesh::wake() { switchboard_->wake(); }
 void Mesh::doubt_links() { switchboard_->doubt_links(); }
-std::vector<uint64_t> Mesh::quiet_peers() const { return switchboard_->quiet_peers(); }
+LinkTroubles Mesh::troubles() const { return switchboard_->troubles(); }
 LinkTimes Mesh::link_times() const { return switchboard_->link_times(); }
 
 }  // namespace loomsplit::transport

@@ -44,6 +44,13 @@ struct PeerFailure {
   std::string message;
 };
 
+/// Of the watched peers, by incarnation.
+struct LinkTroubles {
+  std::vector<uint64_t> quiet_peers;  ///< Nothing has shown for a third of the timeout that they can be reached.
+  std::vector<uint64_t> lossy_peers;  ///< Packets for them keep getting lost.
+  bool is_swamped = false;            ///< So many are lost in all that a few dials may well fail too.
+};
+
 /// Called at most once for a communicator, on any thread, with the mesh locked. It must not block or call the mesh.
 using FailureHandler = std::function<void(const PeerFailure&)>;
 
@@ -143,9 +150,8 @@ class Mesh {
   /// Any thread. This machine may be cut off, so idle connections are dropped unless they answer. Takes no lock.
   void doubt_links();
 
-  /// Any thread. The watched peers, by incarnation, that have been silent for a third of the timeout. It never waits
-  /// for the compute thread.
-  std::vector<uint64_t> quiet_peers() const;
+  /// Any thread. It never waits for the compute thread.
+  LinkTroubles troubles() const;
 
   /// The medians over connected peers on other machines. Takes no lock.
   LinkTimes link_times() const;

@@ -1,9 +1,5 @@
 #include "transport/overdue.h"
 
-#include <linux/tcp.h>
-#include <netinet/in.h>
-#include <sys/socket.h>
-
 #include <algorithm>
 #include <utility>
 
@@ -26,15 +22,6 @@ constexpr uint32_t kMostNudges = 4;
 
 }  // namespace
 
-SendState send_state_of(int socket) {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);  // A broken socket has nothing outstanding.
-  // A repeat that arrived twice was no loss.
-  return {info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0,
-          info.tcpi_total_retrans - std::min(info.tcpi_dsack_dups, info.tcpi_total_retrans)};
-}
-
 void Overdue::packet_sent(Instant now, Duration round_trip) {
   round_trip = std::max(round_trip, kShortestRoundTrip);
   const Duration gap = now - std::exchange(last_sent_, now).value_or(now);
@@ -47,7 +34,7 @@ void Overdue::packet_sent(Instant now, Duration round_trip) {
   nudges_left_ = kMostNudges;
 }
 
-bool Overdue::wants_nudge(Instant now, SendState state) {
+bool Overdue::wants_nudge(Instant now, const TcpState& state) {
   if (std::exchange(losses_, state.losses) < state.losses) wary_packets_ = kWaryPackets;
   if (!state.outstanding || nudges_left_ == 0) {
     due_ = Instant::max();

@@ -6,16 +6,9 @@
 #include <optional>
 
 #include "base/time.h"
+#include "transport/tcp_state.h"
 
 namespace loomsplit::transport {
-
-/// What the kernel knows of a connection.
-struct SendState {
-  bool outstanding = false;  ///< Some bytes are not yet acknowledged.
-  uint32_t losses = 0;       ///< So far.
-};
-
-SendState send_state_of(int socket);
 
 class Overdue {
  public:
@@ -23,7 +16,7 @@ class Overdue {
 
   /// When `wants_nudge` is next worth asking.
   Instant due() const { return due_; }
-  bool wants_nudge(Instant now, SendState state);
+  bool wants_nudge(Instant now, const TcpState& state);
 
  private:
   Instant due_ = Instant::max();

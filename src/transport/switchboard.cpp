@@ -15,6 +15,8 @@ namespace {
 constexpr uint64_t kPollsPerSocketCheck = 512;
 /// Less is left to expire at a peer that never begins the attempt, which spares short runs a message.
 constexpr uint64_t kWorthWithdrawingBytes = 1 << 20;
+/// The peer's system answers a knock at once, so one that is this late has been in a queue.
+constexpr Duration kSlowKnock = std::chrono::milliseconds(20);
 
 /// Word goes from peer to peer, to reach the workers whose own peers are all on their machine.
 void note_spanning(CommunicatorState& communicator) {
@@ -51,11 +53,12 @@ Switchboard::Switchboard(const MeshOptions& options)
     return found != neighbours_.end() && found->second->link.connected();
   };
   const auto count_peers = [this] { return Lock(mutex_), neighbours_.size(); };
-  connector_.emplace(Connector::Options{options.incarnation, options.credentials, options.listen, options.shared_memory,
-                                        options.silence_timeout, options.key},
-                     Connector::Owner{count_peers, is_connected, std::bind_front(&Switchboard::connected, this),
-                                      std::bind_front(&Switchboard::dial_failed, this),
-                                      std::bind_front(&Switchboard::answered, this)});
+  connector_.emplace(
+      Connector::Options{options.incarnation, options.credentials, options.listen, options.shared_memory,
+                         options.silence_timeout, options.key},
+      Connector::Owner{count_peers, is_connected, std::bind_front(&Switchboard::connected, this),
+                       std::bind_front(&Switchboard::dial_failed, this), std::bind_front(&Switchboard::answered, this),
+                       std::bind_front(&Switchboard::knocked, this), std::bind_front(&Switchboard::overheard, this)});
   keeper_ = std::jthread(std::bind_front(&Switchboard::keep, this));
 }
 
@@ -73,8 +76,7 @@ void Switchboard::open(CommunicatorState& communicator, const std::vector<Peer>&
     // The higher of a pair dials only if nothing comes, which spares most pairs a second handshake.
     if (!other->link.connected() && options_.incarnation < peer.incarnation) connector_->dial(other->destination);
   }
-  communicator.far_peers = std::ranges::count(peers, false, &Peer::same_machine);
-  if (communicator.far_peers > 0) note_spanning(communicator);
+  if (!std::ranges::all_of(peers, &Peer::same_machine)) note_spanning(communicator);
   if (!peers.empty() && early_.ended(communicator.key)) {
     report(communicator, {peers.front().rank, false, "packets came so long before the attempt that they were dropped"});
   }
@@ -225,7 +227,22 @@ void Switchboard::dial_failed(Incarnation incarnation, const std::string& why) {
 
 void Switchboard::answered(Incarnation incarnation) {
   const Lock lock(mutex_);
-  if (const auto found = neighbours_.find(incarnation); found != neighbours_.end()) found->second->has_answered = true;
+  if (const auto found = neighbours_.find(incarnation); found != neighbours_.end())
+    found->second->silence.note_answer();
+}
+
+void Switchboard::knocked(Incarnation incarnation, const TcpState& knock) {
+  const Lock lock(mutex_);
+  const auto found = neighbours_.find(incarnation);
+  if (found == neighbours_.end()) return;
+  Neighbour& other = *found->second;
+  other.signs.is_reached = true;
+  other.signs.is_held_up |= knock.losses > 0 || knock.round_trip > other.link.times().round_trip + kSlowKnock;
+}
+
+void Switchboard::overheard(Incarnation incarnation) {
+  const Lock lock(mutex_);
+  if (const auto found = neighbours_.find(incarnation); found != neighbours_.end()) found->second->was_overheard = true;
 }
 
 /// The caller keeps `neighbour` alive.

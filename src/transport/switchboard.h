@@ -15,6 +15,7 @@
 #include "transport/early_frames.h"
 #include "transport/link.h"
 #include "transport/mesh.h"
+#include "transport/silence.h"
 
 namespace loomsplit::transport {
 
@@ -31,12 +32,13 @@ struct Neighbour {
   PeerAddress destination;  ///< Only its incarnation is known until a communicator names the neighbour.
   std::vector<User> users;  ///< A communicator leaves once the neighbour has said goodbye to it.
   uint32_t place = 0;
-  int silent_ticks = 0;
+  Silence silence;
+  Silence::Signs signs;  ///< These two are since the last tick.
+  bool was_overheard = false;
   int idle_ticks = 0;     ///< Since anything came, watched or not.
   int one_way_ticks = 0;  ///< In a row, in which packets came and none left.
   int64_t unconnected_ticks = 0;
-  bool has_answered = false;  ///< On a fresh connection, during the present silence.
-  bool in_doubt = false;      ///< It is watched until it answers, even with no users.
+  bool in_doubt = false;  ///< It is watched until it answers, even with no users.
 };
 
 struct CommunicatorState {
@@ -53,7 +55,6 @@ struct CommunicatorState {
   std::optional<Bulletin> bulletin;
   Receiver* receiver = nullptr;
   std::vector<Held> held;  ///< Packets that came before `start`, are long, or were read by another thread.
-  uint64_t far_peers = 0;
   uint64_t sent_bytes = 0;
   bool finished = false;
   std::atomic<int> receiving_ticks = 0;
@@ -79,11 +80,11 @@ class Switchboard {
   bool uses_only_rings() const { return !busy_sockets_.load(std::memory_order_relaxed); }
   void wake();
   void doubt_links() { doubted_ = true; }
-  std::vector<Incarnation> quiet_peers() const;
+  LinkTroubles troubles() const;
   LinkTimes link_times() const { return {round_trip_, message_time_}; }
 
  private:
-  static constexpr int kTicksPerTimeout = 12;
+  static constexpr int kTicksToTrust = kMostTimeouts * kTicksPerTimeout;
   /// The poller's key for events that only end a sleep.
   static constexpr uint64_t kWakeKey = 0;
 
@@ -91,11 +92,15 @@ class Switchboard {
   using Events = std::array<epoll_event, 64>;
   /// Only the compute thread may call receivers.
   enum class Delivery : bool { hold, direct };
+  /// What the keeper sees of all links together, in one tick.
+  struct Survey;
 
   const std::shared_ptr<Neighbour>& neighbour(Incarnation incarnation);
   void connected(Incarnation incarnation, std::unique_ptr<ByteStream> stream);
   void dial_failed(Incarnation incarnation, const std::string& why);
   void answered(Incarnation incarnation);
+  void knocked(Incarnation incarnation, const TcpState& knock);
+  void overheard(Incarnation incarnation);
   void drop(Neighbour& neighbour, bool silent, const std::string& why);
   void list_busy_links();
 
@@ -125,11 +130,13 @@ class Switchboard {
   void pump_for_compute_thread();
   void tick();
   bool is_in_crowd(Neighbour& neighbour, const std::set<Incarnation>& handshaking);
-  void check(Neighbour& neighbour, uint64_t ticks_per_turn);
+  Survey survey_links();
+  Silence::Signs take_signs(Neighbour& neighbour, const Survey& survey) const;
+  void check(Neighbour& neighbour, const Survey& survey);
   bool judge_silence(Neighbour& neighbour);
   void give_up_on(Neighbour& neighbour, bool silent, const std::string& why);
   void publish_link_times();
-  void publish_quiet_peers();
+  void publish_troubles();
 
   const MeshOptions options_;
   Descriptor poller_;
@@ -137,8 +144,8 @@ class Switchboard {
   std::atomic<bool> woken_ = false;
   std::atomic<bool> doubted_ = false;
   std::atomic<Duration> round_trip_{}, message_time_{};
-  mutable std::mutex quiet_mutex_;
-  std::vector<Incarnation> quiet_peers_;
+  mutable std::mutex troubles_mutex_;
+  LinkTroubles troubles_;
 
   std::recursive_mutex mutex_;  ///< Receivers send while it is held.
   absl::flat_hash_map<Incarnation, std::shared_ptr<Neighbour>> neighbours_;
@@ -158,8 +165,9 @@ class Switchboard {
   bool sleeping_ = false;
   uint64_t polls_ = 0;
   uint64_t ticks_ = 0;
-  int patient_ticks_ = 0;  ///< They outlast an attempt with many peers, as its bytes do in the queues.
-  int bulk_ticks_ = 0;     ///< The keeper's own: for so many more, it expects bulk.
+  LossCount sent_lately_;
+  int calm_ticks_ = kTicksToTrust;  ///< Since packets were lost or held up.
+  int bulk_ticks_ = 0;              ///< The keeper's own: for so many more, it expects bulk.
 
   std::optional<Connector> connector_;
   std::jthread keeper_;

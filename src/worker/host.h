@@ -62,7 +62,7 @@ struct WorkerHealth {
   Watchdog::Verdict verdict = Watchdog::Verdict::well;
   transport::LinkTimes links;
   bool falters = false;
-  std::vector<uint64_t> quiet_peers;
+  transport::LinkTroubles troubles;
 };
 
 /// Any thread may call these, and none calls back before it returns. Jobs must not throw.

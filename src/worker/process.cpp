@@ -257,7 +257,7 @@ class Process final : Host {
     return_memory();
     expire_inputs();
     expire_route_trial();
-    return {verdict, mesh_.link_times(), watchdog_.falters(), mesh_.quiet_peers()};
+    return {verdict, mesh_.link_times(), watchdog_.falters(), mesh_.troubles()};
   }
 
   /// Once an attempt is gone, and again a heartbeat later, when the links have freed their buffers too.

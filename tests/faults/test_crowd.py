@@ -1,8 +1,10 @@
-"""A run in which every worker talks to every other starts without a failure, though eight machines share each core."""
+"""Crowds of handshakes and of packets cost no attempt, and hide no cut."""
 
 import os
+import re
 import subprocess
 import sys
+import time
 
 import numpy as np
 import pytest
@@ -25,14 +27,47 @@ def talk_to_all(cluster):
     assert job.status()["failures"] == []
 
 
-@pytest.mark.every_core
-def test_the_first_handshakes_cost_no_attempt(tmp_path):
+def jam_then_cut(cluster):
+    x = np.linspace(0.1, 0.9, 1 << 14)
+    graph = ls.trace(lambda x: ls.fori_loop(0, 2**50, lambda _, x: (x + x[::-1]) % 1.0, x, name="steps"), x=x)
+    job = cluster.admin.submit(graph, {"x": x}, workers=2, checkpoint_every=0)
+    deaf, other = cluster.worker_machines
+
+    def iteration():
+        return job.status().get("loops", {}).get("steps", {}).get("iterations", 0)
+
+    def await_iterations():
+        for _ in range(3):  # A status may be behind.
+            before = iteration()
+            assert wait_until(lambda: job.status()["failures"] or iteration() > before, 60)
+        assert job.status()["failures"] == []
+
+    await_iterations()
+    deaf.lose(f"ip saddr {other.host} numgen inc mod 20 == 0")
+    await_iterations()
+    deaf.lose(f"ip saddr {other.host} meta length > 200")  # A queue that is nearly full still takes short packets.
+    time.sleep(6)
+    deaf.reconnect()
+    await_iterations()
+
+    deaf.stop_hearing(other.host)
+    logs = [machine.data / "logs" / "worker-0.log" for machine in (deaf, other)]
+    verdict = wait_until(lambda: re.search(r"from it for ([\d.]+) s", "".join(log.read_text() for log in logs)), 60)
+    assert float(verdict[1]) <= 3.5  # By the worker's own ticks, whatever the load.
+
+
+@pytest.mark.parametrize("case", [pytest.param("handshakes", marks=pytest.mark.every_core), "packets"])
+def test_a_crowd_costs_no_attempt(tmp_path, case):
     if reason := why_no_namespaces():
         pytest.skip(f"namespaces can't be made here: {reason}")
-    subprocess.run(["env", f"PYTHONPATH={os.pathsep.join(sys.path)}", sys.executable, __file__, tmp_path], check=True)
+    command = ["env", f"PYTHONPATH={os.pathsep.join(sys.path)}", sys.executable, __file__, tmp_path, case]
+    subprocess.run(command, check=True)
 
 
 if __name__ == "__main__":
     enter_namespaces()
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:CORES])
-    talk_to_all(Cluster(sys.argv[1], [1] * MACHINES))
+    if sys.argv[2] == "handshakes":
+        talk_to_all(Cluster(sys.argv[1], [1] * MACHINES))
+    else:
+        jam_then_cut(Cluster(sys.argv[1], [1, 1]))

@@ -117,6 +117,10 @@ class Machine:
         """Drops what other machines send from this port."""
         self._drop("input", f'iifname "eth0" tcp sport {port}')
 
+    def lose(self, match):
+        """Drops those arriving packets that this rule of nftables matches."""
+        self._drop("input", f'iifname "eth0" {match}')
+
     def stop_sending(self):
         self._drop("postrouting", 'oifname "eth0"')
 

@@ -11,7 +11,6 @@ constexpr Duration kFirstSitOut = std::chrono::seconds(30);
 constexpr Duration kLongestSitOut = std::chrono::minutes(10);
 constexpr Duration kRememberedFor = std::chrono::minutes(2);
 constexpr size_t kMostOutByChance = 2;
-constexpr Duration kQueuesDrainIn = std::chrono::seconds(5);
 
 }  // namespace
 

@@ -13,6 +13,9 @@
 
 namespace loomsplit::coordinator {
 
+/// After the end of an attempt that has filled the links.
+constexpr Duration kQueuesDrainIn = std::chrono::seconds(5);
+
 using WorkerIds = std::set<protocol::WorkerId>;
 
 /// An attempt has failed on a worker, for what may be that machine's fault.

@@ -69,7 +69,12 @@ bool RollCall::has_linked(const Worker& one, const Worker& other, Instant now) c
 void RollCall::report_to(Evidence& evidence, Instant now) const {
   if (!is_fresh(now)) return;
   evidence.set_outsiders(latest_->outsiders);
+  const auto is_swamped = [&](const std::string& machine) {
+    const auto found = pool_.machines().find(machine);
+    return found != pool_.machines().end() && latest_->began < found->second.swamped_until;
+  };
   for (const auto& [first, second] : latest_->parted) {
+    if (is_swamped(first) || is_swamped(second)) continue;
     if (first.empty()) {
       evidence.note_storeless(second);
       continue;

@@ -205,6 +205,8 @@ void Scheduler::hear(Worker& worker, const protocol::WorkerHeartbeat& heartbeat)
   worker.message_us = heartbeat.message_us;
   worker.falters = heartbeat.falters;
   worker.quiet_peers = heartbeat.quiet_peers;
+  worker.lossy_peers = heartbeat.lossy_peers;
+  if (heartbeat.is_swamped) worker.machine->swamped_until = context_.now() + kQueuesDrainIn;
   if (std::exchange(worker.stuck, heartbeat.stuck) != heartbeat.stuck) note_change_of_roster();
   if (std::exchange(worker.rests, false)) send_heartbeat(worker);
   const Instant now = context_.now();

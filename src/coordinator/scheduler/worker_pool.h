@@ -84,6 +84,7 @@ struct Machine {
   size_t assignments = 0;        ///< Of all its workers.
   size_t first_seats = 0;        ///< Among those: one for each run that begins here.
   Instant had_room;              ///< For all its copies.
+  Instant swamped_until;         ///< By what its workers last said. Until then, dials that fail prove nothing.
 
   bool holds_a_teams_copy() const;
   /// What that worker's process held of that attempt, or of any, is free. Returns whether there was something.
@@ -103,8 +104,8 @@ struct Worker {
   std::optional<std::vector<protocol::CopyId>> copies_when_stopped;  ///< When it first asked to leave.
   std::optional<Instant> stopping_since;
   bool stuck = false;
-  bool falters = false;  ///< This and the next are from its last heartbeat.
-  std::vector<uint64_t> quiet_peers;
+  bool falters = false;  ///< This and the next two are from its last heartbeat.
+  std::vector<uint64_t> quiet_peers, lossy_peers;
   bool drained = false;
   double slowdown = 1;  ///< What its machine was seen to do to a run. See `Evidence`.
   double round_trip_us = 0;

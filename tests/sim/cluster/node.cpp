@@ -115,9 +115,10 @@ worker::WorkerHealth Node::check_health() {
   if (stalls_ == 0) vitals_.processor_time += 1ms;
   if (stalls_ == 0 && !vitals_.computing) ++vitals_.beats;
   worker::WorkerHealth health{watchdog_.judge(vitals_), {.round_trip = from_seconds(stage_.round_trip_us / 1e6)}};
+  health.troubles.is_swamped = !stage_.jams.empty() && !parts_.empty();
   for (const auto& [id, part] : parts_) {
     for (const auto& [rank, peer] : part->peers()) {
-      if (peer.silent_periods > 2) health.quiet_peers.push_back(peer.node->incarnation());
+      if (peer.silence && peer.silence->is_ominous()) health.troubles.quiet_peers.push_back(peer.node->incarnation());
     }
   }
   return health;
@@ -205,7 +206,7 @@ void Node::send(Node& peer, AttemptId attempt, std::function<void(Part&)> arrive
   std::shared_ptr<Wire>& wire = wires_[&peer];
   if (!wire) {
     wire = std::make_shared<Wire>(stage_.world,
-                                  [this, &peer] { return stage_.reaches(party_, peer.party_) && !peer.paused(); });
+                                  [this, &peer] { return stage_.flows(party_, peer.party_) && !peer.paused(); });
   }
   wire->send([&peer, attempt, arrive = std::move(arrive)]() mutable { peer.take(attempt, std::move(arrive)); });
 }

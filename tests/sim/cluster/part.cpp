@@ -8,6 +8,10 @@ namespace loomsplit::sim::cluster {
 
 namespace {
 
+constexpr int64_t kTicksPerPeriod =
+    transport::kTicksPerTimeout * protocol::kHeartbeatPeriod / protocol::kSilenceTimeout;
+constexpr double kKnocksLostInACrowd = 0.3;
+
 struct TimedBlock final : worker::LongBlock {
   bool done() const override { return *finished; }
   bool has_moved() override { return true; }
@@ -184,14 +188,33 @@ void Part::notice_closed_peers() {
   }
 }
 
+bool Part::receiving() const {
+  return std::ranges::any_of(peers_,
+                             [](const auto& entry) { return entry.second.silence && !entry.second.said_goodbye; });
+}
+
 void Part::count_silence() {
   notice_closed_peers();
   for (auto& [rank, peer] : peers_) {
     if (!peer.node || peer.said_goodbye) continue;
-    const bool heard = !peer.node->paused() && stage_.reaches(peer.node->party(), node_.party());
-    peer.silent_periods = heard ? 0 : peer.silent_periods + 1;
-    if (peer.silent_periods > protocol::kSilenceTimeout / protocol::kHeartbeatPeriod) lose(rank, /*silent=*/true);
+    const Party other = peer.node->party();
+    if (!peer.node->paused() && stage_.flows(other, node_.party())) {
+      peer.silence.reset();
+    } else if (!peer.silence) {
+      peer.silence.emplace();  // It may have only just begun.
+    } else {
+      for (int tick = 0; tick < kTicksPerPeriod; ++tick)
+        peer.silence->count(signs_of(other, peer.silence->knocks_due()));
+      if (peer.silence->verdict() != transport::Silence::Verdict::none) lose(rank, /*silent=*/true);
+    }
   }
+}
+
+transport::Silence::Signs Part::signs_of(Party peer, int knocks) {
+  transport::Silence::Signs signs{.is_held_up = !stage_.jams.empty()};
+  for (; signs.is_held_up && knocks > 0; --knocks)
+    signs.is_reached |= stage_.talk(node_.party(), peer) && !stage_.random.chance(kKnocksLostInACrowd);
+  return signs;
 }
 
 }  // namespace loomsplit::sim::cluster

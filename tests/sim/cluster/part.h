@@ -1,6 +1,7 @@
 #pragma once
 
 #include "sim/cluster/call.h"
+#include "transport/silence.h"
 #include "worker/attempt.h"
 
 namespace loomsplit::sim::cluster {
@@ -12,7 +13,7 @@ class Part final : public worker::AttemptHost, runtime::Host, runtime::Observer 
  public:
   struct Peer {
     Node* node = nullptr;  ///< Null if that process was replaced before this part began.
-    int silent_periods = 0;
+    std::optional<transport::Silence> silence;
     bool said_goodbye = false;
   };
 
@@ -43,6 +44,7 @@ class Part final : public worker::AttemptHost, runtime::Host, runtime::Observer 
   void post(plan::Rank from, const Bytes& packet);
   void take(plan::Rank from, const Bytes& packet);
   void lose(plan::Rank peer, bool silent);
+  transport::Silence::Signs signs_of(Party peer, int knocks);
 
   std::unique_ptr<runtime::Executor> make_executor(std::shared_ptr<const runtime::LinkedPlan> plan,
                                                    runtime::Start start, runtime::Host& attempt) override;
@@ -51,7 +53,7 @@ class Part final : public worker::AttemptHost, runtime::Host, runtime::Observer 
   void send(runtime::Packets packets) override;
   void finish() override;
   void close() override;
-  bool receiving() const override { return false; }
+  bool receiving() const override;
   bool spans_machines() const override { return true; }
 
   Instant now() override { return stage_.world.now() + busy_; }

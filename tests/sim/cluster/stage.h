@@ -41,6 +41,7 @@ struct Stage {
   Stage(uint64_t number, Coverage& seen) : seed(number), world(seed), coverage(seen) {}
 
   bool reaches(Party from, Party to) const { return !cuts.contains({from, to}); }
+  bool flows(Party from, Party to) const { return reaches(from, to) && !jams.contains({from, to}); }
   bool talk(Party one, Party other) const { return reaches(one, other) && reaches(other, one); }
   bool reaches_store(int coordinator) const {
     return store.outages == 0 && talk(coordinator_party(coordinator), kCoordinators);
@@ -63,6 +64,8 @@ struct Stage {
   bool hears_machines = false;                                  ///< Schedulers expect that many workers.
   double round_trip_us = 200;                                   ///< Between machines, as workers report it.
   std::multiset<std::pair<Party, Party>> cuts;
+  /// While there are any, the network is crowded, and TCP has paused on these connections.
+  std::multiset<std::pair<Party, Party>> jams;
   std::set<Party> cut_from_store;  ///< Workers that still reach the scheduler.
   uint64_t worker_memory_bytes = uint64_t{1} << 32;
   Duration uplink_latency = Wire::kLatency;  ///< From workers to schedulers.

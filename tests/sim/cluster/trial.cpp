@@ -70,6 +70,8 @@ class Trial {
         troubled_cancellation();
       } else if (seed_ % 32 == 12) {
         partition();
+      } else if (seed_ % 128 == 19) {
+        crowding();
       } else if (seed_ % 128 == 63) {
         overtaking();
       } else {
@@ -207,6 +209,29 @@ class Trial {
     expect(stage_.etcd.runs.at(1).failures.size() == 1, "recovery: a partition cost {} attempts",
            stage_.etcd.runs.at(1).failures.size());
     if (!from_store_too) check_undone(job, struck);
+  }
+
+  /// Connections that stand still in full queues cost no attempt, and a cut among them is noticed as soon as ever.
+  void crowding() {
+    Cluster cluster(stage_, random_.between(3, 6), /*tight=*/true);
+    stage_.round_trip_us = 0;
+    cluster.submit(long_job(random_), 0s);
+    pass(4s + up_to(4s));
+    for (int64_t jams = random_.between(2, 6); jams > 0; --jams) {
+      const auto jam = stage_.jams.insert(random_edge(std::nullopt));
+      stage_.world.after(4s + up_to(8s), [this, jam] { stage_.jams.erase(jam); });
+      pass(up_to(3s));
+    }
+    const coordinator::RunRecord& record = stage_.etcd.runs.at(1);
+    const bool is_cut = random_.chance(0.5);
+    if (is_cut) {
+      const auto [victim, other] = random_edge(std::nullopt);
+      cluster.inflict(pair_cut, victim, other, 12s);
+      pass(recovery_limit(pair_cut));
+      expect(stage_.jobs[0].iterating > 1, "recovery: the run isn't iterating 5 s after a cut among crowded links");
+    }
+    finish(cluster);
+    expect(record.failures.size() == (is_cut ? 1 : 0), "recovery: crowded links cost an attempt");
   }
 
   /// The first job's first attempt goes on taking checkpoints, and is its last.

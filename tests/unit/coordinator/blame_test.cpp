@@ -86,6 +86,15 @@ TEST_F(Blame, LinksThatWereOnlyFullPutNobodyOutUnlessThatRecurs) {
   }
 }
 
+TEST_F(Blame, AmongSwampedLinksOnlyComplaintsCount) {
+  const RunId run = world_.submit({.devices = 8});
+  world_.parted = {"m2", "m3"};
+  for (const size_t worker : world_.crew(run)) world_.say(worker, protocol::WorkerHeartbeat{.is_swamped = true});
+  world_.complain(run, 0, 7);
+  world_.pass(600ms);
+  EXPECT_THAT(world_.crew(run), SizeIs(6));
+}
+
 TEST(RollCalls, ManyMachinesComeBackAtOnceIfTheirCutsEndWithTheAttempt) {
   for (const auto& [lasting, out] : {std::pair(1s, 0), {8s, 4}}) {
     World world(10, {}, /*per_machine=*/1);

@@ -1,4 +1,5 @@
 #include <gtest/gtest.h>
+#include <linux/filter.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -234,7 +235,7 @@ TEST_F(Relayed, NoticesAOneWayCut) {
 TEST_F(Relayed, NamesAQuietPeerBeforeItGivesUp) {
   relay_.forward_bytes = 0;
   const std::vector quiet{low_.as_peer(0).incarnation};
-  EXPECT_TRUE(eventually([&] { return high_.mesh.quiet_peers() == quiet; }));
+  EXPECT_TRUE(eventually([&] { return high_.mesh.troubles().quiet_peers == quiet; }));
   EXPECT_TRUE(b_.failures.take().silent);
 }
 
@@ -412,7 +413,7 @@ TEST(SlowHandshake, OutlastsTheTimeoutAndBringsNoFurtherConnections) {
 }
 
 TEST(ManyIdleLinks, TakeTurnsToBeAskedAndStillShowACut) {
-  constexpr Rank kPeers = 31;
+  constexpr Rank kPeers = 40;
   const MeshOptions patient{.credentials = net::Credentials("secret"), .silence_timeout = 100 * kPatience};
   const MeshOptions options{.credentials = patient.credentials, .silence_timeout = 3s};
   Member hub(options);
@@ -444,17 +445,18 @@ TEST(ManyIdleLinks, TakeTurnsToBeAskedAndStillShowACut) {
   EXPECT_LT(pings() - before, kPeers * (3 + ticks / 2));  // A new link takes three to be timed.
 }
 
-TEST(ManyPeers, EarnASilentOneSeveralTimeoutsWhichCountAsWork) {
+TEST(ManyPeers, EarnASilentOneNoMoreTime) {
   const MeshOptions options{.credentials = net::Credentials("secret"), .silence_timeout = 300ms};
-  const net::Listener mute = net::listen_on(net::kAnyPort);
   Member member(options);
+  const net::Listener deaf = net::listen_on(net::kAnyPort);
+  sock_filter drop BPF_STMT(BPF_RET | BPF_K, 0);
+  const sock_fprog filter{1, &drop};
+  ASSERT_EQ(setsockopt(deaf.socket.get(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter), 0);
   std::vector<Peer> peers;
-  for (Rank rank = 1; rank <= 32; ++rank) peers.push_back({rank, next_incarnation(), mute.address});
-  const Instant began = Clock::now();
-  Endpoint all(member, kAttempt, peers);
-  EXPECT_TRUE(eventually([&] { return all.communicator->receiving(); }));
-  EXPECT_TRUE(all.failures.take().silent);
-  EXPECT_GT(Clock::now() - began, 5 * options.silence_timeout);
+  for (Rank rank = 1; rank <= 64; ++rank) peers.push_back({rank, next_incarnation(), deaf.address});
+  const PeerFailure failure = Endpoint(member, kAttempt, peers).failures.take();
+  EXPECT_TRUE(failure.silent);
+  EXPECT_EQ(failure.message, "nothing came from it for 0.3 s");
 }
 
 TEST(EarlyPackets, AreLimited) {

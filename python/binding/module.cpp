@@ -15,6 +15,7 @@
 #include "graph/comparison.h"
 #include "graph/file.h"
 #include "graph/limits.h"
+#include "graph/map_form.h"
 #include "graph/prune.h"
 #include "graph/sum_order.h"
 #include "graph/text.h"
@@ -204,11 +205,40 @@ std::optional<py::bytes> constant_output(const Graph& graph, const std::string& 
   return py::bytes(Bytes(graph.constants[array_of(graph[output->node])].bytes()));
 }
 
+py::tuple node_at(const Graph& graph, NodeId id) {
+  const Node& node = graph.nodes.at(id);
+  return py::make_tuple(name_of(node.op), node.operands, node.attrs, node.type, static_cast<int32_t>(node.pin),
+                        graph.strings[node.source]);
+}
+
+py::tuple region_at(const Graph& graph, RegionId id) {
+  return py::make_tuple(graph.regions.at(id).nodes, graph.regions.at(id).results);
+}
+
+py::tuple loop_at(const Graph& graph, LoopId id) {
+  const Loop& loop = graph.loops.at(id);
+  return py::make_tuple(loop.name, loop.window, loop.params, loop.condition, loop.body, loop.structure);
+}
+
 void bind_graph(py::module_& module) {
   py::class_<Graph>(module, "Graph")
       .def("count_ops", &count_ops)
       .def("inputs", [](const Graph& graph) { return types_of(graph, graph.inputs); })
       .def("outputs", [](const Graph& graph) { return types_of(graph, graph.outputs); })
+      .def("node", &node_at)
+      .def("region", &region_at)
+      .def("loop", &loop_at)
+      .def("arms", [](const Graph& graph, size_t branch) { return graph.branches.at(branch).arms; })
+      .def("string", [](const Graph& graph, size_t index) { return graph.strings.at(index); })
+      .def("constant", [](const Graph& graph, size_t index) { return py::bytes(graph.constants.at(index).bytes()); })
+      .def("named_nodes",
+           [](const Graph& graph, bool outputs) {
+             py::dict nodes;
+             for (const auto& [name, node] : outputs ? graph.outputs : graph.inputs) nodes[py::str(name)] = node;
+             return nodes;
+           })
+      .def("as_map",
+           [](const Graph& body, size_t mapped, int64_t rows) { return MapForm::attrs_for(prune(body), mapped, rows); })
       .def("check_inputs", &check_inputs)
       .def("matrices",
            [](const Graph& graph) {
@@ -238,6 +268,7 @@ void bind_builder(py::module_& module) {
   module.def("find_user_code", [](py::function place_of) { return UserCode(std::move(place_of)).find(); });
   py::class_<Tracer>(module, "Builder")
       .def(py::init<py::function, py::function>())
+      .def("graph", &GraphBuilder::graph, py::return_value_policy::reference_internal)
       .def("follow", &Tracer::follow)
       .def("set_source", &GraphBuilder::set_source)
       .def("input", &GraphBuilder::input)

@@ -191,4 +191,6 @@ std::optional<Box> box_of_slice(Attributed slice);
 Attrs slice_attrs(std::span<const Progression> axes);
 inline Attrs slice_attrs(const Box& box) { return slice_attrs(progressions_of(box)); }
 
+inline size_t transformed_axis(Attributed node) { return node.of_family(is_fourier)[0]; }
+
 }  // namespace loomsplit

@@ -77,6 +77,8 @@ class GraphBuilder {
   /// Throws unless `value` may be used here.
   void expect_visible(NodeId value) const;
   Type type_of(NodeId value) const { return graph_.nodes.at(value).type; }
+  /// So far. What has been abandoned is still there to be read.
+  const Graph& graph() const { return graph_; }
 
   /// Leaves the builder empty.
   Graph finish();

@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "graph/forms.h"
 #include "graph/limits.h"
+#include "graph/map_form.h"
 #include "graph/validate.h"
 
 namespace loomsplit {
@@ -224,6 +225,9 @@ class Decoder {
     // The lists are empty, and adding to them is several times quicker than assigning.
     node.type.dtype = forms_[index].type.dtype;
     for (const int64_t extent : forms_[index].type.shape) node.type.shape.push_back(extent);
+    // Many nodes may share a form, and each gets its own copy.
+    if (node.op == Op::map) map_bytes_ += 8 * forms_[index].attrs.size();
+    require(map_bytes_ <= limits::kMaxOutlineBytes, "its maps' bodies are too large");
     for (const int64_t attribute : forms_[index].attrs) node.attrs.push_back(attribute);
   }
 
@@ -248,7 +252,7 @@ class Decoder {
   const std::shared_ptr<const StoredFile> file_;
   Cursor in_;
   const LargeConstants large_;
-  uint64_t left_bytes_ = 0;
+  uint64_t left_bytes_ = 0, map_bytes_ = 0;
   std::vector<Form> forms_;
 };
 
@@ -270,7 +274,7 @@ void transfer(auto& file, auto& graph, uint64_t version) {
     file.op(form.op);
     file.dtype(form.type.dtype);
     file.list(form.type.shape, limits::kMaxRank, number);
-    file.list(form.attrs, 3 * limits::kMaxRank, number);
+    file.list(form.attrs, form.op == Op::map ? MapForm::kMostWords : 3 * limits::kMaxRank, number);
   };
 
   int64_t id = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "graph/attributes.h"
+#include "graph/map_form.h"
 #include "graph/scatter_form.h"
 #include "graph/sum_order.h"
 #include "graph/window.h"
@@ -188,6 +189,25 @@ void matrices(const Graph& graph, const Node& node, Factors& factors) {
 
 void blocks(const Graph& /*graph*/, const Node& node, Factors& factors) {
   for (size_t operand = 0; operand < node.operands.size(); ++operand) tie(factors, operand, 0, {0});
+}
+
+void searchsorted(const Graph& /*graph*/, const Node& node, Factors& factors) {
+  for (size_t axis = 0; axis < node.type.shape.size(); ++axis) tie(factors, 1, axis, {axis});
+}
+
+void fourier(const Graph& graph, const Node& node, Factors& factors) {
+  const size_t rank = shape_of(graph, node, 0).size();
+  for (size_t operand = 0; operand < node.operands.size(); ++operand) {
+    for (size_t axis = 0; axis < rank; ++axis) {
+      if (axis != transformed_axis(node)) tie(factors, operand, axis, {axis + node.type.shape.size() - rank});
+    }
+  }
+}
+
+void map(const Graph& /*graph*/, const Node& node, Factors& factors) {
+  const MapForm form(node.attrs);
+  factors.factors[0].granule = form.lanes;
+  for (size_t operand = 0; operand < form.mapped; ++operand) tie(factors, operand, 0, {0});
 }
 
 void check(const Graph& graph, const Node& node, Factors& factors) {

@@ -9,6 +9,9 @@ namespace loomsplit::limits {
 constexpr size_t kMaxNodes = 4'000'000;
 constexpr size_t kMaxDepth = 32;  ///< Loops and branches inside one another.
 constexpr size_t kMaxRank = 8;
+constexpr int kMaxMapDepth = 4;                  ///< Maps inside one another.
+constexpr int64_t kMaxTransformLength = 65'536;  ///< Tracing makes a longer Fourier transform of shorter ones.
+constexpr int64_t kMaxSlots = 255;
 constexpr int64_t kMaxWindow = 1024;
 constexpr int64_t kMaxDevices = 65'536;
 /// Of one array. An empty axis counts as one element here, so that no stride can overflow either.

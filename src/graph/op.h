@@ -93,6 +93,8 @@ enum class Op : uint8_t {
   partial_tally,  ///< The same for a piece that starts at a leaf. Gives accumulators.
   /// (targets, sources, weights, x) [rows] `segment_sum(x[sources] * weights, targets)`, with all indices in range.
   edge_product,
+  /// As `slot_product`, but in place of b it has int32 indices, and two arrays whose rows those count through.
+  picked_slot_product,
   lean_matmul,  ///< (a, b, perhaps a counter) [see `LeanProduct`]
 
   check_row,  ///< (row, its first entry, its end) [entries, an operation] Fails in that one's name, as it would.
@@ -152,6 +154,7 @@ enum class Op : uint8_t {
   // Stable orderings. NaN is the greatest value.
   sort, argsort,  ///< (x) [axis]
   top_k,          ///< (x) [k] The indices of the greatest along the last axis; a tie goes to the lower index.
+  searchsorted,   ///< (rising vector, x) [whether equal ones count] How many of the vector's elements are less.
 
   // As for `take`, an index out of range fails the run, and a negative one counts from the end.
   ravel_index,  ///< (indices of one shape, for each axis...) [sizes...] Their places in row-major order.
@@ -166,6 +169,25 @@ enum class Op : uint8_t {
   eigh,              ///< (a) From the lower triangle. Each row is an eigenvector and then its value, the least first.
   svd,               ///< (a) Each row is a right singular vector and then its value, the greatest first.
   qr,                ///< (a[batch..., m, n]) [k] The first k columns of Q, and beside them R in [m, n].
+  lu_panel,          ///< (a[batch..., m, n]) As `lu`, with m >= n.
+
+  // Unscaled Fourier transforms along one axis. A complex result has its two parts along a new first axis.
+  fft,    ///< (real part, imaginary part) [axis] With the parts swapped on both sides, it is the inverse.
+  rfft,   ///< (x) [axis] Up to the middle frequency.
+  irfft,  ///< (real part, imaginary part) [axis, the result's length]
+
+  // Products of sparse matrices whose rows all have one number of slots. Each row is on its own, and none fails.
+  /// (columns[n, m], weights[n, m]) [slots] Gives [n, 2, slots]: the first column and the heaviest others, and their
+  /// summed weights. Spare slots have the first column again, with no weight.
+  heaviest_columns,
+  /// (a row's columns[n, slots], columns[n, u, v]) The uint8 place of each, or 0 if the row lacks it. From where one of
+  /// the u lists repeats its first column, it gets 255.
+  find_slots,
+  /// (counts[n], a[n, p, u, q], perhaps slots[n, u, v], b[n, u, q, v, r]) [slots] Gives [n, p, slots, r]. For so many of
+  /// each row's u, it adds each product of two blocks to its slot, up to a slot that doesn't exist. With no slots, v is 1.
+  slot_product,
+
+  map,  ///< (arrays with a row for each call..., arrays that all calls share...) [see `MapForm`]
 
   // Sweeps within each diagonal block of a sparse matrix: see block_factors.h. None fails.
   /// (starts[blocks, rows + 1], columns[blocks, room]) Both are int32 and count within the block. The diagonal, and what
@@ -205,6 +227,10 @@ constexpr bool is_packed(Op op) { return op >= Op::pack_pattern && op <= Op::bou
 /// Its kernel may trust its attributes, so no graph file may hold it.
 constexpr bool is_compilers_own(Op op) {
   return (op >= Op::partial_tally && op <= Op::boundary_product) || op == Op::scatter_open || op == Op::multiply_add;
+}
+constexpr bool is_fourier(Op op) { return op >= Op::fft && op <= Op::irfft; }
+constexpr bool has_slots(Op op) {
+  return (op >= Op::heaviest_columns && op <= Op::slot_product) || op == Op::picked_slot_product;
 }
 constexpr bool is_scatter(Op op) { return op >= Op::scatter && op <= Op::scatter_open; }
 /// Its result is its first operand with a part changed, so it is cheap only in place.

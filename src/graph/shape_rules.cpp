@@ -11,6 +11,7 @@
 #include "graph/hub_sums.h"
 #include "graph/lean_matmul.h"
 #include "graph/limits.h"
+#include "graph/map_form.h"
 #include "graph/packed_matrix.h"
 #include "graph/sum_order.h"
 #include "graph/window.h"
@@ -107,6 +108,22 @@ void expect_block(Op op, const Attrs& attrs, const Type& whole, const Shape& siz
 void expect_accumulators(const Type& type) {
   require(!type.shape.empty() && type.shape.back() == kAccumulatorWords, "an accumulator has {} words",
           kAccumulatorWords);
+}
+
+/// With so many elements along its axis, and a new first axis for the two parts.
+Type spectrum(Types operands, const Attrs& attrs, bool is_halved) {
+  Type result = *operands[0];
+  require(*operands.back() == result, "the parts must have one shape and dtype");
+  int64_t& length = result.shape[only_axis(result, attrs)];
+  require(length > 0 && length <= limits::kMaxTransformLength, "a transform can't have {} elements", length);
+  if (is_halved) length = length / 2 + 1;
+  result.shape.insert(result.shape.begin(), 2);
+  return result;
+}
+
+int64_t checked_slots(int64_t slots) {
+  require(slots > 0 && slots <= limits::kMaxSlots, "a row can't have {} slots", slots);
+  return slots;
 }
 
 }  // namespace
@@ -534,6 +551,85 @@ Type qr(Types operands, const Attrs& attrs) {
   require(attrs[0] >= 0 && attrs[0] <= result.shape[result.shape.size() - 2], "Q can't have {} columns", attrs[0]);
   result.shape.back() += attrs[0];
   return result;
+}
+
+Type lu_panel(Types operands, const Attrs& attrs) {
+  expect_attrs(attrs, 0);
+  Type result = *operands[0];
+  require(result.shape.size() >= 2 && result.shape.back() <= result.shape.rbegin()[1], "the matrix must not be wide");
+  ++result.shape.back();
+  return result;
+}
+
+Type searchsorted(Types operands, const Attrs& attrs) {
+  expect_attrs(attrs, 1);
+  expect_flag(attrs[0]);
+  expect_one_dtype(operands);
+  require(operands[0]->shape.size() == 1, "the sorted array needs one axis");
+  return {DType::int64, operands[1]->shape};
+}
+
+Type fft(Types operands, const Attrs& attrs) { return spectrum(operands, attrs, false); }
+
+Type rfft(Types operands, const Attrs& attrs) { return spectrum(operands, attrs, true); }
+
+Type irfft(Types operands, const Attrs& attrs) {
+  expect_attrs(attrs, 2);
+  const Type given = fft(operands, {attrs[0]});
+  Type result = *operands[0];
+  result.shape[attrs[0]] = attrs[1];
+  require(rfft(std::array{&std::as_const(result)}, {attrs[0]}) == given, "the parts are those of another length");
+  return result;
+}
+
+Type heaviest_columns(Types operands, const Attrs& attrs) {
+  expect_attrs(attrs, 1);
+  const Shape& shape = operands[0]->shape;
+  require(shape.size() == 2 && shape[1] > 0 && shape[1] <= INT32_MAX / 4, "each row needs a list of columns");
+  require(*operands[1] == Type{DType::float64, shape}, "each column needs a float64 weight");
+  return {DType::float64, {shape[0], 2, checked_slots(attrs[0])}};
+}
+
+Type find_slots(Types operands, const Attrs& attrs) {
+  expect_attrs(attrs, 0);
+  expect_one_dtype(operands);
+  checked_slots(block_extent(operands, 0));
+  block_extent(operands, 1, 3);
+  require(operands[1]->shape.size() == 3, "each row needs lists of columns");
+  return {DType::uint8, operands[1]->shape};
+}
+
+Type slot_product(Types operands, const Attrs& attrs) {
+  expect_attrs(attrs, 1);
+  const Shape &a = operands[1]->shape, &b = operands.back()->shape;
+  require(operands[1]->dtype == DType::float64 && operands.back()->dtype == DType::float64, "it needs float64 entries");
+  require(a.size() == 4 && b.size() == 5 && a == Shape{b[0], a[1], b[1], b[2]}, "the factors don't fit together");
+  require(*operands[0] == Type{DType::int32, {a[0]}}, "each row needs an int32 count");
+  const bool has_one_slot = operands.size() == 3 && b[3] == 1 && attrs[0] == 1;
+  require(has_one_slot || (operands.size() == 4 && *operands[2] == Type{DType::uint8, {b[0], b[1], b[3]}}),
+          "each two blocks need exactly one slot");
+  return picked_slot_product(operands, attrs);
+}
+
+Type picked_slot_product(Types operands, const Attrs& attrs) {
+  const Shape& a = operands[1]->shape;
+  return {DType::float64, {a[0], a[1], checked_slots(attrs[0]), operands.back()->shape.back()}};
+}
+
+Type map(Types operands, const Attrs& attrs) {
+  const MapForm form(attrs);
+  const Graph body = form.body();
+  require(form.mapped <= operands.size() && body.inputs.size() == operands.size(), "its body has other inputs");
+  require(!operands[0]->shape.empty(), "a scalar has no rows");
+  const auto with_rows = [&](Type type) {
+    type.shape.insert(type.shape.begin(), operands[0]->shape[0]);
+    return type;
+  };
+  for (size_t k = 0; k < operands.size(); ++k) {
+    const Type& input = body[body.inputs[k].node].type;
+    require(*operands[k] == (k < form.mapped ? with_rows(input) : input), "its body takes {}", to_string(input));
+  }
+  return with_rows(body[body.outputs[0].node].type);
 }
 
 Type block_pattern(Types operands, const Attrs& attrs) {

@@ -19,7 +19,8 @@ Rule spmv_transposed, edge_product, tally, partial_tally, open_sums, close_sums;
 Rule mark_rows, list_rows, renumber, find_terms, entry_rows, sort_entries;
 Rule one_boolean, one_integer, nothing, as_first, as_stated, words, route;
 Rule sparse_diagonal, pack_pattern, pack_entries, interior_product, boundary_product;
-Rule ravel_index, scatter, lu, cholesky, solve_triangular, qr;
+Rule ravel_index, scatter, lu, cholesky, solve_triangular, qr, lu_panel;
+Rule searchsorted, fft, rfft, irfft, heaviest_columns, find_slots, slot_product, picked_slot_product, map;
 Rule block_pattern, block_factors, block_solve;
 
 }  // namespace loomsplit::shape_rules

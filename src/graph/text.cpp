@@ -7,6 +7,7 @@
 
 #include "graph/attributes.h"
 #include "graph/elements.h"
+#include "graph/map_form.h"
 
 namespace loomsplit {
 namespace {
@@ -57,6 +58,8 @@ std::string format_attrs(const Graph& graph, const Node& node) {
       return fmt::format("{} '{}'", is_save(node) ? " saved" : "", graph.strings[string_of(node)]);
     case Op::check:
       return fmt::format(" '{}'", graph.strings[string_of(node)]);
+    case Op::map:
+      return fmt::format(" [{},{}]", MapForm(node.attrs).mapped, MapForm(node.attrs).lanes);
     case Op::branch:
     case Op::bitcast:
     case Op::cast:
@@ -88,6 +91,10 @@ void write_nodes(const Graph& graph, RegionId region, const std::string& indent,
       const Branch& branch = graph.branches[branch_id_of(node)];
       write_region(branch.period == 1 ? "then" : fmt::format("then, once in {}", branch.period), branch.arms[1]);
       write_region("else", branch.arms[0]);
+    } else if (node.op == Op::map) {
+      const Graph body = MapForm(node.attrs).body();
+      write_nodes(body, kRootRegion, indent + "    ", out);
+      out += fmt::format("{}    yield %{}\n", indent, body.outputs[0].node);
     }
   }
 }

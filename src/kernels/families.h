@@ -114,8 +114,13 @@ KernelPtr make_find_hubs(const Signature& signature);
 KernelPtr make_open_sums(const Signature& signature, const Loops& loops, bool copies = true);
 KernelPtr make_shared_scatter(const Share& share, Isa isa);
 KernelPtr make_tally(const Signature& signature, const Loops& loops);
-KernelPtr make_linear_algebra(const Signature& signature);
-KernelPtr make_orthogonal(const Signature& signature);
+KernelPtr make_linear_algebra(const Signature& signature, Isa isa, Portion portion = {});
+bool can_share_sides(const Signature& signature);
+KernelPtr make_orthogonal(const Signature& signature, Isa isa);
+KernelPtr make_fourier(const Signature& signature, Isa isa, Portion portion = {});
+KernelPtr make_searchsorted(const Signature& signature);
+KernelPtr make_slots(const Signature& signature);
+KernelPtr make_row_map(const Signature& signature, Isa isa);
 KernelPtr make_block_sweep(const Signature& signature);
 
 size_t add_n_workspace(const Signature& signature);
@@ -128,6 +133,10 @@ size_t spmv_workspace(const Signature& signature);
 size_t tally_workspace(const Signature& signature);
 size_t matmul_workspace(const Signature& signature);
 size_t ordering_workspace(const Signature& signature);
+size_t linear_algebra_workspace(const Signature& signature);
+size_t fourier_workspace(const Signature& signature);
+size_t slots_workspace(const Signature& signature);
+size_t row_map_workspace(const Signature& signature);
 size_t orthogonal_workspace(const Signature& signature);
 size_t block_sweep_workspace(const Signature& signature);
 

@@ -66,6 +66,8 @@ std::unique_ptr<Kernel> make_kernel(const Signature& signature, Isa isa) {
   if (is_scatter(op) || op == Op::segment_sum || op == Op::segment_max) return make_scatter(signature, loops);
   if (has_computed_indices(op)) return make_indexing(signature);
   if (makes_lists(op)) return make_list(signature);
+  if (is_fourier(op)) return make_fourier(signature, isa);
+  if (has_slots(op)) return make_slots(signature);
   switch (op) {
     case Op::pack_changes:
     case Op::apply_changes:
@@ -107,14 +109,19 @@ std::unique_ptr<Kernel> make_kernel(const Signature& signature, Isa isa) {
     case Op::argsort:
     case Op::top_k:
       return make_ordering(signature, loops);
+    case Op::searchsorted:
+      return make_searchsorted(signature);
+    case Op::map:
+      return make_row_map(signature, isa);
     case Op::lu:
+    case Op::lu_panel:
     case Op::cholesky:
     case Op::solve_triangular:
-      return make_linear_algebra(signature);
+      return make_linear_algebra(signature, isa);
     case Op::eigh:
     case Op::svd:
     case Op::qr:
-      return make_orthogonal(signature);
+      return make_orthogonal(signature, isa);
     case Op::block_pattern:
     case Op::block_factors:
     case Op::block_solve:
@@ -151,7 +158,8 @@ std::unique_ptr<Kernel> make_kernel(const Signature& signature, Isa isa) {
 bool can_share_rows(const Signature& signature) {
   const Op op = signature.op;
   if (is_dense_product(op)) return can_share_product(signature);
-  return op == Op::spmv || op == Op::interior_product || op == Op::dynamic_slice ||
+  if (op == Op::solve_triangular) return can_share_sides(signature);
+  return is_fourier(op) || op == Op::spmv || op == Op::interior_product || op == Op::dynamic_slice ||
          (is_movement(op) && op != Op::reshape && op != Op::shard);
 }
 
@@ -163,6 +171,8 @@ std::unique_ptr<Kernel> make_kernel(const Share& share, Isa isa) {
   const Op op = share.whole.op;
   const Portion portion{share.member, share.members};
   if (is_movement(op) || is_windowed(op)) return (is_movement(op) ? make_movement : make_window)(share.whole, portion);
+  if (is_fourier(op)) return make_fourier(share.whole, isa, portion);
+  if (op == Op::solve_triangular) return make_linear_algebra(share.whole, isa, portion);
   const auto make = is_dense_product(op) ? make_matmul : op == Op::spmv ? make_spmv : make_interior_product;
   return make(share.whole, loops_for(isa), portion);
 }
@@ -174,7 +184,16 @@ size_t workspace_bytes(const Signature& signature) {
   if (signature.op == Op::apply_terms) return apply_terms_workspace(signature);
   if (exchanges_by_indices(signature.op)) return phases_of(signature, 1).bytes;
   if (adds_to_places(signature.op)) return 8 * hub_space_of(signature).words();
+  if (is_fourier(signature.op)) return fourier_workspace(signature);
+  if (has_slots(signature.op)) return slots_workspace(signature);
   switch (signature.op) {
+    case Op::map:
+      return row_map_workspace(signature);
+    case Op::lu:
+    case Op::lu_panel:
+    case Op::cholesky:
+    case Op::solve_triangular:
+      return linear_algebra_workspace(signature);
     case Op::find_hubs:
       return find_hubs_workspace(signature);
     case Op::close_sums:

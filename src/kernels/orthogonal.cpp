@@ -1,93 +1,55 @@
-// QR by Householder's reflections, and eigenvalues and singular values by Jacobi's rotations. Sums are in index order,
-// so vectorising along a row changes no bit.
-#include <algorithm>
-#include <cmath>
+// `qr`, `eigh` and `svd`: see journal/dense-factors.md.
 #include <limits>
 
-#include "kernels/families.h"
+#include "kernels/tridiagonal.h"
 
 namespace loomsplit::kernels {
 namespace {
 
-/// Convergence is quadratic, and takes about ten.
+/// Of Jacobi's method. Convergence is quadratic, and takes about ten.
 constexpr int kMostSweeps = 60;
+/// Jacobi's method is slow, but keeps the digits of small values beside great ones. So it serves up to this size, and
+/// where the rows' scales differ by more than this.
+constexpr int64_t kMostForJacobi = 24;
+constexpr double kMostSpread = 0x1p16;
 
+/// Both are transposed, so that a column lies in one run. `r` starts as the matrix.
 template <class T>
-struct Matrix {
-  T* data;
-  int64_t rows, columns, stride;
-
-  T* operator[](int64_t row) const { return data + row * stride; }
-  Matrix from(int64_t row, int64_t column) const {
-    return {(*this)[row] + column, rows - row, columns - column, stride};
-  }
-  void fill(auto element) const {
-    for (int64_t i = 0; i < rows; ++i) {
-      for (int64_t j = 0; j < columns; ++j) (*this)[i][j] = element(i, j);
+void factor_qr(Matrix<T> q, Matrix<T> r, Reflection<T>* reflections, const Numerics<T>& numerics) {
+  const int64_t length = r.columns, steps = std::min(r.rows, length);
+  const auto reflect = [&](T* column, int64_t k) { reflections[k].apply(column + k, r[k] + k, length - k, numerics); };
+  for (int64_t first = 0; first < steps; first += kReflectionsAtOnce) {
+    const int64_t end = std::min(steps, first + kReflectionsAtOnce);
+    for (int64_t j = first; j < r.rows; ++j) {
+      for (int64_t k = first; k < std::min(j, end); ++k) reflect(r[j], k);
+      if (j < end) reflections[j] = Reflection<T>::clearing(r[j] + j, length - j, 0, numerics);
     }
-  }
-  void make_identity() const {
-    fill([](int64_t i, int64_t j) { return static_cast<T>(i == j); });
-  }
-
-  /// NaN if any is.
-  T greatest_magnitude() const {
-    T greatest = 0;
-    for (int64_t i = 0; i < rows; ++i) {
-      for (const T x : std::span((*this)[i], columns)) {
-        if (std::abs(x) > greatest || std::isnan(x)) greatest = std::abs(x);
-      }
-    }
-    return greatest;
-  }
-};
-
-/// Dividing by this power of two rounds nothing, and keeps squares from overflowing.
-template <class T>
-T unit_for(T magnitude) {
-  return magnitude > 0 && std::isfinite(magnitude) ? std::ldexp(T{1}, std::ilogb(magnitude)) : T{1};
-}
-
-/// Clears a column below its first element, as LAPACK does. The reflection's vector takes that room, less its
-/// leading 1. Gives the reflection's weight.
-template <class T>
-T make_reflection(Matrix<T> column) {
-  if (column.rows == 1 || column.from(1, 0).greatest_magnitude() == 0) return 0;
-  const T unit = unit_for(column.greatest_magnitude()), first = *column[0] / unit;
-  T squares = 0;
-  for (int64_t i = 0; i < column.rows; ++i) squares += (*column[i] / unit) * (*column[i] / unit);
-  const T image = first < 0 ? std::sqrt(squares) : -std::sqrt(squares);
-  for (int64_t i = 1; i < column.rows; ++i) *column[i] = *column[i] / unit / (first - image);
-  *column[0] = image * unit;
-  return (image - first) / image;
-}
-
-template <class T>
-void reflect(Matrix<T> target, Matrix<T> vector, T weight, T* __restrict sums) {
-  if (weight == 0) return;
-  std::copy_n(target[0], target.columns, sums);
-  for (int64_t i = 1; i < target.rows; ++i) {
-    const T factor = *vector[i], *row = target[i];
-    for (int64_t j = 0; j < target.columns; ++j) sums[j] += factor * row[j];
-  }
-  for (int64_t i = 0; i < target.rows; ++i) {
-    const T factor = i == 0 ? weight : weight * *vector[i];
-    T* row = target[i];
-    for (int64_t j = 0; j < target.columns; ++j) row[j] -= factor * sums[j];
-  }
-}
-
-template <class T>
-void factor_qr(Matrix<T> q, Matrix<T> r, T* workspace) {
-  const int64_t steps = std::min(r.rows, r.columns);
-  T *const weights = workspace, *const sums = workspace + steps;
-  for (int64_t k = 0; k < steps; ++k) {
-    weights[k] = make_reflection<T>({r[k] + k, r.rows - k, 1, r.stride});
-    reflect(r.from(k, k + 1), r.from(k, k), weights[k], sums);
   }
   q.make_identity();
-  for (int64_t k = std::min(steps, q.columns); k-- > 0;) reflect(q.from(k, k), r.from(k, k), weights[k], sums);
-  for (int64_t i = 1; i < r.rows; ++i) std::fill_n(r[i], std::min(i, r.columns), T{0});
+  for (int64_t end = steps; end > 0; end -= kReflectionsAtOnce) {
+    const int64_t first = std::max<int64_t>(0, end - kReflectionsAtOnce);
+    for (int64_t j = first; j < q.rows; ++j) {
+      for (int64_t k = std::min(j + 1, end); k-- > first;) reflect(q[j], k);
+    }
+  }
+  for (int64_t k = 0; k < steps; ++k) {
+    std::fill(r[k] + k, r[k] + length, T{0});
+    r[k][k] = reflections[k].image;
+  }
+}
+
+template <class T>
+KernelPtr make_qr(const Signature& signature, Isa isa) {
+  const AroundAxis a = around_axis(signature.operands[0].shape, std::ssize(signature.result.shape) - 2);
+  const int64_t rows = a.length, columns = a.inner, width = signature.result.shape.back();
+  return kernel_from([=, &numerics = numerics_for<T>(isa)](void* result, Operands in, void* workspace) {
+    const Matrix<T> both{static_cast<T*>(workspace), width, rows, rows}, r = both.from(width - columns, 0);
+    for (int64_t index = 0; index < a.outer; ++index) {
+      r.copy_transposed({static_cast<const T*>(in[0]) + index * rows * columns, rows, columns, columns});
+      factor_qr(both.part(0, 0, width - columns, rows), r, reinterpret_cast<Reflection<T>*>(both[width]), numerics);
+      Matrix<T>{static_cast<T*>(result) + index * rows * width, rows, width, width}.copy_transposed(both);
+    }
+  });
 }
 
 /// The smaller one that makes a symmetric matrix of two rows diagonal.
@@ -107,38 +69,28 @@ struct Rotation {
     return std::abs(between) <= std::max(least, std::numeric_limits<T>::min() / kEpsilon);
   }
 
-  /// In Rutishauser's form, in which a small rotation makes only a small error.
-  void apply(T* __restrict a, T* __restrict b, int64_t length) const {
-    const T sine = tangent * cosine, half_tangent = sine / (1 + cosine);
-    for (int64_t j = 0; j < length; ++j) {
-      const T x = a[j], y = b[j];
-      a[j] = x - sine * (y + half_tangent * x);
-      b[j] = y + sine * (x - half_tangent * y);
-    }
-  }
-
   T tangent, cosine;
 };
-
-template <class T>
-T dot(const T* a, const T* b, int64_t length) {
-  T sum = 0;
-  for (int64_t j = 0; j < length; ++j) sum += a[j] * b[j];
-  return sum;
-}
 
 /// Rotates `work` until it is diagonal or its rows are orthogonal, and the rows of `vectors` with it.
 template <class T>
 struct Jacobi {
+  const Numerics<T>& numerics;
   Matrix<T> work, vectors;
   int64_t n = work.rows;
+
+  T& value(int64_t row) const { return vectors[row][n]; }
+
+  void rotate(const Rotation<T>& rotation, int64_t p, int64_t q) const {
+    const T sine = rotation.tangent * rotation.cosine, half_tangent = sine / (1 + rotation.cosine);
+    for (const Matrix<T>& rows : {work, vectors}) numerics.rotate(rows[p], rows[q], n, sine, half_tangent);
+  }
 
   bool clear_element(int64_t p, int64_t q) const {
     const T first = work[p][p], between = work[p][q], second = work[q][q];
     if (Rotation<T>::is_needless(first, between, second)) return false;
     const Rotation<T> rotation(first, between, second);
-    rotation.apply(work[p], work[q], n);
-    rotation.apply(vectors[p], vectors[q], n);
+    rotate(rotation, p, q);
     work[p][p] = first - rotation.tangent * between;
     work[q][q] = second + rotation.tangent * between;
     work[p][q] = work[q][p] = 0;
@@ -146,19 +98,27 @@ struct Jacobi {
     return true;
   }
 
+  /// Until the end, a row's value is its squared length.
+  void measure(int64_t row) const { value(row) = numerics.dot(work[row], work[row], n); }
+
   bool separate_rows(int64_t p, int64_t q) const {
-    T first = 0, between = 0, second = 0;
-    for (int64_t j = 0; j < n; ++j) {
-      first += work[p][j] * work[p][j], between += work[p][j] * work[q][j], second += work[q][j] * work[q][j];
-    }
-    if (Rotation<T>::is_needless(first, between / 2, second)) return false;  // The sum has its own error.
-    const Rotation<T> rotation(first, between, second);
-    rotation.apply(work[p], work[q], n);
-    rotation.apply(vectors[p], vectors[q], n);
+    const T between = numerics.dot(work[p], work[q], n);
+    if (Rotation<T>::is_needless(value(p), between / 2, value(q))) return false;  // The sum has its own error.
+    rotate({value(p), between, value(q)}, p, q);
+    measure(p), measure(q);
     return true;
   }
 
-  T& value(int64_t row) const { return vectors[row][n]; }
+  void run(bool is_symmetric) const {
+    for (int64_t i = 0; i < n && !is_symmetric; ++i) measure(i);
+    bool moved = true;
+    for (int sweep = 0; sweep < kMostSweeps && std::exchange(moved, false); ++sweep) {
+      for (int64_t p = 0; p < n; ++p) {
+        for (int64_t q = p + 1; q < n; ++q) moved |= is_symmetric ? clear_element(p, q) : separate_rows(p, q);
+      }
+    }
+    for (int64_t i = 0; i < n; ++i) value(i) = is_symmetric ? work[i][i] : std::sqrt(value(i));
+  }
 
   void sort(bool rising) const {
     for (int64_t i = 0; i < n; ++i) {
@@ -167,57 +127,100 @@ struct Jacobi {
       if (best != i) std::swap_ranges(vectors[i], vectors[i] + n + 1, vectors[best]);
     }
   }
+};
 
-  void run(bool is_symmetric) const {
-    const T greatest = work.greatest_magnitude(), unit = unit_for(greatest);
-    if (!std::isfinite(greatest)) {
-      std::fill_n(vectors.data, n * (n + 1), std::numeric_limits<T>::quiet_NaN());
-      return;
-    }
-    work.fill([&](int64_t i, int64_t j) { return work[i][j] / unit; });
-    vectors.make_identity();
-    bool moved = true;
-    for (int sweep = 0; sweep < kMostSweeps && std::exchange(moved, false); ++sweep) {
-      for (int64_t p = 0; p < n; ++p) {
-        for (int64_t q = p + 1; q < n; ++q) moved |= is_symmetric ? clear_element(p, q) : separate_rows(p, q);
-      }
-    }
-    for (int64_t i = 0; i < n; ++i) value(i) = unit * (is_symmetric ? work[i][i] : std::sqrt(dot(work[i], work[i], n)));
-    sort(is_symmetric);
+/// `eigh` or `svd`. The workspace has the matrix, and for a large one what `Tridiagonal` and the products need.
+template <class T>
+class Spectrum {
+ public:
+  Spectrum(const Signature& signature, Isa isa)
+      : n_(signature.operands[0].shape.back()), is_symmetric_(signature.op == Op::eigh), products_(isa, n_) {}
+
+  int64_t workspace_bytes() const {
+    if (n_ <= kMostForJacobi) return square_bytes();
+    const int64_t bytes = square_bytes() + Tridiagonal<T>::workspace_bytes(n_);
+    return is_symmetric_ ? bytes : bytes + square_bytes() + Products<T>::workspace_bytes(n_);
   }
+
+  void operator()(T* out, const T* in, void* workspace) const {
+    const Jacobi<T> jacobi{products_.numerics, square_at(workspace), {out, n_, n_, n_ + 1}};
+    const Matrix<T> work = jacobi.work;
+    work.copy_transposed({in, n_, n_, n_});
+    for (int64_t i = 0; i < n_ && is_symmetric_; ++i) std::copy_n(in + i * n_, i, work[i]);
+    const T greatest = greatest_magnitude(work.data, n_ * n_), unit = unit_for(greatest);
+    if (!std::isfinite(greatest)) return std::fill(out, out + n_ * (n_ + 1), std::numeric_limits<T>::quiet_NaN());
+    for (T& x : std::span(work.data, n_ * n_)) x /= unit;
+    if (n_ <= kMostForJacobi || is_graded(work)) {
+      jacobi.vectors.make_identity();
+      jacobi.run(is_symmetric_);
+    } else if (is_symmetric_) {
+      diagonalize(work, jacobi, bytes(workspace) + square_bytes());
+    } else {
+      separate(jacobi, bytes(workspace) + square_bytes());
+    }
+    for (int64_t i = 0; i < n_; ++i) jacobi.value(i) *= unit;
+    jacobi.sort(is_symmetric_);
+  }
+
+ private:
+  int64_t square_bytes() const { return round_up<int64_t>(n_ * n_ * sizeof(T), 64); }
+  Matrix<T> square_at(void* memory) const { return {static_cast<T*>(memory), n_, n_, n_}; }
+
+  bool is_graded(Matrix<T> work) const {
+    for (int64_t i = 0; i < n_; ++i) {
+      const T size = greatest_magnitude(work[i], n_);
+      if (size > 0 && size * kMostSpread < 1) return true;
+    }
+    return false;
+  }
+
+  void diagonalize(Matrix<T> symmetric, const Jacobi<T>& into, char* workspace) const {
+    Tridiagonal<T> tridiagonal(products_.numerics, n_, workspace);
+    tridiagonal.run(symmetric);
+    into.vectors.copy(tridiagonal.vectors());
+    for (int64_t i = 0; i < n_; ++i) into.value(i) = tridiagonal.value(i);
+  }
+
+  /// The eigenvectors of the Gram matrix make the rows nearly orthogonal. Rotations then win back the digits that
+  /// squaring has lost.
+  void separate(const Jacobi<T>& jacobi, char* workspace) const {
+    char* const rest = workspace + Tridiagonal<T>::workspace_bytes(n_);
+    const Matrix<T> square = square_at(rest);
+    const Products<T> products = products_.in(rest + square_bytes());
+    jacobi.vectors.copy_transposed(jacobi.work);
+    products.multiply(square, jacobi.work, jacobi.vectors);
+    diagonalize(square, jacobi, workspace);
+    jacobi.sort(false);
+    products.multiply(square, jacobi.vectors, jacobi.work);
+    Jacobi<T>{jacobi.numerics, square, jacobi.vectors}.run(false);
+  }
+
+  int64_t n_;
+  bool is_symmetric_;
+  Products<T> products_;
 };
 
 template <class T>
-KernelPtr make_typed(const Signature& signature) {
-  const AroundAxis a = around_axis(signature.operands[0].shape, std::ssize(signature.result.shape) - 2);
-  const int64_t rows = a.length, columns = a.inner, stride = signature.result.shape.back();
-  return kernel_from([=, op = signature.op](void* result, Operands in, void* workspace) {
-    for (int64_t index = 0; index < a.outer; ++index) {
-      const Matrix<const T> given{static_cast<const T*>(in[0]) + index * rows * columns, rows, columns, columns};
-      const Matrix<T> out{static_cast<T*>(result) + index * rows * stride, rows, stride, stride};
-      if (op == Op::qr) {
-        const Matrix<T> r = out.from(0, stride - columns);
-        r.fill([&](int64_t i, int64_t j) { return given[i][j]; });
-        factor_qr<T>({out.data, rows, stride - columns, stride}, r, static_cast<T*>(workspace));
-      } else {
-        const Matrix<T> work{static_cast<T*>(workspace), rows, rows, rows};
-        work.fill([&](int64_t i, int64_t j) { return op == Op::eigh && j < i ? given[i][j] : given[j][i]; });
-        Jacobi<T>{work, {out.data, rows, rows, stride}}.run(op == Op::eigh);
-      }
-    }
+KernelPtr make_spectrum(const Signature& signature, Isa isa) {
+  const int64_t n = signature.operands[0].shape.back(), batch = signature.operands[0].elements() / (n * n);
+  return kernel_from([=, spectrum = Spectrum<T>(signature, isa)](void* result, Operands in, void* workspace) {
+    for (int64_t i = 0; i < batch; ++i)
+      spectrum(static_cast<T*>(result) + i * n * (n + 1), static_cast<const T*>(in[0]) + i * n * n, workspace);
   });
 }
 
 }  // namespace
 
 size_t orthogonal_workspace(const Signature& signature) {
-  const int64_t columns = signature.operands[0].shape.back();
-  const int64_t elements = signature.op == Op::qr ? columns + signature.result.shape.back() : columns * columns;
-  return elements * size_of(signature.result.dtype);
+  const Type& result = signature.result;
+  if (signature.op == Op::qr) return (result.shape.rbegin()[1] + 2) * result.shape.back() * size_of(result.dtype);
+  return result.dtype == DType::float64 ? Spectrum<double>(signature, Isa::baseline).workspace_bytes()
+                                        : Spectrum<float>(signature, Isa::baseline).workspace_bytes();
 }
 
-KernelPtr make_orthogonal(const Signature& signature) {
-  return with_float_type(signature, [&]<class T>() { return make_typed<T>(signature); });
+KernelPtr make_orthogonal(const Signature& signature, Isa isa) {
+  return with_float_type(
+      signature, [&]<class T>() { return (signature.op == Op::qr ? make_qr<T> : make_spectrum<T>)(signature, isa); });
 }
 
 }  // namespace loomsplit::kernels

@@ -6,6 +6,7 @@
 
 #include "graph/attributes.h"
 #include "graph/lean_matmul.h"
+#include "graph/map_form.h"
 #include "graph/sum_order.h"
 
 namespace loomsplit::tape {
@@ -181,6 +182,13 @@ class Cutter {
     return axis_ < axis_of(node_) + shape_of(1).size() && cut(1);
   }
 
+  bool cut_map() {
+    const MapForm form(node_.attrs);
+    cut_.granule = form.lanes;
+    for (size_t k = 0; k < form.mapped; ++k) cut(k);
+    return axis_ == 0;
+  }
+
   bool choose() {
     if (form_ == Form::stack) return (node_.attrs[0] >> axis_ & 1) == 0 && cut_all();
     if (form_ == Form::pairwise || is_elementwise(node_.op)) return cut_aligned();
@@ -212,7 +220,22 @@ class Cutter {
         return axis_ < axis_of(node_) && cut(0);
       case Op::top_k:
         return axis_ + 1 < rank() && cut(0);
+      case Op::searchsorted:
+        return cut(1);
+      case Op::heaviest_columns:
+      case Op::find_slots:
+      case Op::slot_product:
+        return axis_ == 0 && cut_all();
+      case Op::picked_slot_product:
+        for (size_t k = 0; k + 2 < operands_.size(); ++k) cut(k);
+        return axis_ == 0;
+      case Op::map:
+        return cut_map();
+      case Op::eigh:
+      case Op::svd:
+      case Op::qr:
       case Op::lu:
+      case Op::lu_panel:
       case Op::cholesky:
       case Op::solve_triangular:
         return axis_ + 2 < rank() && cut_aligned();

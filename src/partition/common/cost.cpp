@@ -81,14 +81,29 @@ double estimate_nanoseconds(Op op, const Type& result, absl::FunctionRef<const T
     case Op::apply_terms:
       return kStartingACall + elements_of(operands > 3 ? 3 : 1);
     case Op::lu:
+    case Op::lu_panel:
     case Op::cholesky:
     case Op::solve_triangular:
-      return kStartingACall + elements * (1 + kLightElement * static_cast<double>(operand(0).shape.back()));
+      return kStartingACall + elements * (3 + kMultiplyAdd * static_cast<double>(operand(0).shape.back()));
     case Op::qr:
       return kStartingACall + elements * (2 + 0.3 * static_cast<double>(operand(0).shape.back()));
     case Op::eigh:
     case Op::svd:
-      return kStartingACall + elements * (100 + 10 * static_cast<double>(operand(0).shape.back()));
+      return kStartingACall + elements * (150 + 0.5 * static_cast<double>(operand(0).shape.back()));
+    case Op::fft:
+    case Op::rfft:
+    case Op::irfft:
+      return kStartingACall + 1.5 * elements;
+    case Op::searchsorted:
+      return kStartingACall + elements * std::log2(elements_of(0) + 2);
+    case Op::heaviest_columns:
+    case Op::find_slots:
+      return kStartingACall + elements + 2 * elements_of(1);
+    case Op::slot_product:
+    case Op::picked_slot_product:  // Most slots are spare.
+      return kStartingACall + elements + (elements_of(1) + elements_of(2)) * static_cast<double>(result.shape[3]) / 4;
+    case Op::map:  // Its trips are unknown, but nobody maps what is cheap.
+      return kStartingACall + 50 * std::max(elements, elements_of(0));
     case Op::block_pattern:
     case Op::block_factors:
       return kStartingACall + 5 * elements;

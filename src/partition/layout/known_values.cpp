@@ -44,6 +44,7 @@ std::vector<NodeId> steps_behind(const Graph& graph, NodeId value) {
   for (const NodeId id : steps) {
     // Indices that come from measurements differ from run to run, and aren't worth a plan each.
     if (graph[id].op == Op::input && is_inexact(graph[id].type.dtype)) return {};
+    if (graph[id].op == Op::map) return {};  // It may never end.
     bytes += graph[id].type.bytes();
     nanoseconds += estimate_nanoseconds(graph, id);
   }

@@ -21,6 +21,7 @@ class Packer {
 
   void run() {
     const LeanProducts lean(graph_);
+    if (std::ranges::count(graph_.nodes, Op::slot_product, &Node::op) > 0) pick_in_products();
     for_each_node(graph_, [&](NodeId id) { can_pack(graph_[id]) ? pack(id) : lean.choose(graph_, editor_, id); });
     editor_.finish();
   }
@@ -108,6 +109,45 @@ class Packer {
       rows = add(id, product, Op::boundary_product, {rows, pattern, entries, low, own, high}, {});
     }
     editor_.replace(id, rows);
+  }
+
+  /// A product of slots reads the rows that it needs where they lie, if nothing else reads their copies.
+  void pick_in_products() {
+    std::vector<uint32_t> reads(graph_.nodes.size());
+    std::vector<NodeId> products;
+    for_each_node(graph_, [&](NodeId id) {
+      for (const NodeId operand : graph_[id].operands) ++reads[operand];
+      if (graph_[id].op == Op::slot_product) products.push_back(id);
+    });
+    for (const Region& region : graph_.regions) {
+      for (const NodeId result : region.results) ++reads[result];
+    }
+    for (const NamedValue& output : graph_.outputs) ++reads[output.node];
+    for (const NodeId id : products) {
+      if (reads[graph_[id].operands.back()] == 1) pick_in(id);
+    }
+  }
+
+  void pick_in(NodeId id) {
+    const NodeId rows = graph_[id].operands.back();
+    const Node lookup = graph_[rows];
+    if ((lookup.op != Op::take && lookup.op != Op::pick) || lookup.attrs != Attrs{0} ||
+        lookup.rank != graph_[id].rank || lookup.region != graph_[id].region)
+      return;
+    const NodeId table = lookup.operands[0], indices = lookup.operands[1];
+    const int64_t size = graph_[table].type.shape[0];
+    if (graph_[indices].type.dtype != DType::int32 || graph_[indices].type.shape.size() != 2 || size == 0) return;
+    graph_[id].op = Op::picked_slot_product;
+    graph_[id].operands.back() = indices;
+    graph_[id].operands.insert(graph_[id].operands.end(), {table, lookup.operands[lookup.operands.size() > 2 ? 2 : 0]});
+    if (lookup.op == Op::pick) return;
+    // What is left of it fails as it would have.
+    const NodeId stray = outermost_loop(lookup, {&indices, 1})
+                             ? add_outside(lookup, Op::first_stray, {indices}, {-size, size})
+                             : add(rows, lookup, Op::first_stray, {indices}, {-size, size});
+    Node& check = graph_[rows];
+    check.op = Op::ravel_index, check.type = graph_[stray].type;
+    check.operands = {stray}, check.attrs = index_check_attrs(size, Op::take);
   }
 
   Graph& graph_;

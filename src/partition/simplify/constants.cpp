@@ -24,6 +24,7 @@ std::optional<Bytes> evaluate(const Graph& graph, NodeId operation) {
   const auto is_known = [&](NodeId id) {
     return graph[id].op == Op::constant && graph[id].type.bytes() <= kSmallBytes;
   };
+  if (node.op == Op::map) return std::nullopt;  // It may never end.
   if (node.op == Op::check || node.type.bytes() > kTinyBytes || !std::ranges::all_of(node.operands, is_known)) {
     return std::nullopt;
   }

@@ -14,7 +14,7 @@ NodeId first(const Graph& graph, Op op) { return std::ranges::find(graph.nodes, 
 
 TEST(Op, NamesRoundTrip) {
   for (size_t i = 0; i < kOpCount; ++i) EXPECT_EQ(parse_op(name_of(static_cast<Op>(i))), static_cast<Op>(i));
-  EXPECT_THAT([] { parse_op("fft"); }, is_rejected("no operation 'fft'"));
+  EXPECT_THAT([] { parse_op("bessel"); }, is_rejected("no operation 'bessel'"));
 }
 
 TEST(Op, OnlyIntegerPowersCanFail) {

@@ -72,6 +72,9 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [fusion.md](fusion.md) | Generated machine code, with an interpreter behind it |
 | [short-axes.md](short-axes.md) | Unrolling short axes, running chains in strips, and the limits by hand |
 | [solvers.md](solvers.md) | Ready solvers: GMRES with one pass over its basis, the default forms, and triangular sweeps |
+| [multigrid.md](multigrid.md) | Algebraic multigrid with static shapes, set up in the run |
+| [dense-factors.md](dense-factors.md) | Cholesky, LU and QR in blocks, `eigh`, `svd`, and many eigenpairs |
+| [maps.md](maps.md) | A loop for each row, `vmap`, and calling a graph |
 | [updates-in-place.md](updates-in-place.md) | Indexed updates without a copy |
 | [closed-lists.md](closed-lists.md) | pandas objects and `np.matrix` allow a closed list of uses |
 | [sparse-infinities.md](sparse-infinities.md) | Infinities against the zeros and repeats that a conversion to CSR loses |

@@ -16,13 +16,14 @@ from time import perf_counter
 import loomsplit as ls
 
 from ..reference import digest
+from ..science.programs import SCIENCE
 from .everyday import EVERYDAY
 from .form import SCALES, Outputs
 from .held_out import HELD_OUT
 from .programs import PROGRAMS
 
-SOLVERS = PROGRAMS | EVERYDAY | HELD_OUT
-GROUPS = {"everyday": EVERYDAY, "held-out": HELD_OUT}
+SOLVERS = PROGRAMS | EVERYDAY | HELD_OUT | SCIENCE
+GROUPS = {"everyday": EVERYDAY, "held-out": HELD_OUT, "science": SCIENCE}
 
 
 def timed_run(client: ls.Client, graph: ls.Graph, inputs: Outputs, width: str) -> tuple[Outputs, str]:
@@ -51,6 +52,8 @@ def time_jax(python: str, name: str, scale: str, seed: int) -> float:
 def measure(client: ls.Client, name: str, arguments: argparse.Namespace) -> bool:
     fn, inputs, check = SOLVERS[name](ls, arguments.scale, arguments.seed)
     graph, right, checked = ls.trace(fn, **inputs), True, None
+    if arguments.in_place:
+        inputs = {key: client.upload(x, keep_for=3600, progress=False) for key, x in graph.check_inputs(inputs).items()}
     for _ in range(arguments.repeats):
         for width in arguments.widths.split(","):
             try:
@@ -74,10 +77,12 @@ def main(argv: list[str]) -> int:
     parser.add_argument("names", nargs="*", default=PROGRAMS,
                         help=f"some of {', '.join(PROGRAMS)}, which run by default,"
                              f" of {', '.join(EVERYDAY)}, which `everyday` stands for,"
+                             f" of {', '.join(SCIENCE)}, which `science` stands for,"
                              f" or of {', '.join(HELD_OUT)}, which `held-out` stands for")
     parser.add_argument("--scale", choices=SCALES, default="full")
     parser.add_argument("--widths", default="default", help="numbers of workers or `default`, separated by commas")
     parser.add_argument("--repeats", type=int, default=1)
+    parser.add_argument("--in-place", action="store_true", help="upload the inputs before the first run")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--url", help="of a cluster; without it, a local one is started")
     parser.add_argument("--workers", type=int, default=8, help="of the local cluster")

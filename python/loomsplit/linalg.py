@@ -1,4 +1,4 @@
-"""Norms, and dense solvers for small square matrices, which may have leading batch axes.
+"""Norms, and dense solvers for square matrices, which may have leading batch axes.
 
 As in JAX, nothing here fails a run: a pivot of zero gives infinities or NaN, and an indefinite matrix NaN.
 """
@@ -9,8 +9,9 @@ from typing import Any
 import numpy as np
 
 from ._base.arguments import Ints, many_axes
-from ._base.dtypes import FLOAT64, INT64, inexact, promote_pair, real_dtype
+from ._base.dtypes import FLOAT64, inexact, promote_pair, real_dtype
 from ._base.scipy import is_sparse
+from ._composed import blocked
 from ._composed.decompositions import eigh, eigvalsh, lstsq, matrix_rank, pinv, qr, svd, svdvals
 from ._composed.elementwise import linalg_floats, squared_size
 from ._composed.matrices import diagonal, eye, triu
@@ -18,13 +19,12 @@ from ._composed.movement import moveaxis, swapaxes
 from ._composed.reductions import prod
 from ._operations.effects import check
 from ._operations.elementwise import abs, conj, exp, isfinite, logarithm, sign, sqrt, where
-from ._operations.indexing import take, take_along_axis
 from ._operations.reductions import cumsum, max, min, sum
 from ._operations.shapes import arange, broadcast_to, expand_dims, squeeze
 from ._sparse.factors import solve_sparse_triangle
 from ._sparse.matrix import as_matrix
 from ._storage.complex_numbers import as_real_matrix, as_real_rows, from_real_rows
-from ._symbolic.array import Array, ArrayLike, apply, asarray, hoisted, promoted, rounded_once
+from ._symbolic.array import Array, ArrayLike, asarray, hoisted, promoted, rounded_once
 from .errors import Invalid
 
 __all__ = [
@@ -60,7 +60,7 @@ def norm(x: ArrayLike, ord: float | str | None = None, axis: Ints | None = None,
 
 def cholesky(a: ArrayLike, *, upper: bool = False) -> Array:
     """The lower factor `L` of `a = L @ L.T`, or its transpose. Only that triangle of `a` is read."""
-    return swapaxes(cholesky(swapaxes(a, -1, -2)), -1, -2) if upper else apply("cholesky", [linalg_floats(a)])
+    return swapaxes(cholesky(swapaxes(a, -1, -2)), -1, -2) if upper else blocked.cholesky(linalg_floats(a))
 
 
 def _system(function: str, a: ArrayLike, b: ArrayLike) -> tuple[Array, Array, bool]:
@@ -97,7 +97,7 @@ def solve_triangular(
     matrix, columns, is_vector = _system("solve_triangular", a, b)
     if transposes:
         matrix, lower = swapaxes(conj(matrix) if trans in (2, "C") else matrix, -1, -2), not lower
-    x = apply("solve_triangular", [matrix, columns], [bool(lower), bool(unit_diagonal)])
+    x = blocked.solve_triangular(matrix, columns, bool(lower), bool(unit_diagonal))
     return squeeze(x, -1) if is_vector else x
 
 
@@ -114,8 +114,7 @@ def lu_factor(a: ArrayLike) -> tuple[Array, Array]:
 
     SciPy's second result is a list of swaps instead.
     """
-    both = apply("lu", [linalg_floats(a)])
-    return both[..., :-1], both[..., -1].astype(INT64)
+    return blocked.lu(linalg_floats(a))
 
 
 def lu_solve(lu_and_order: tuple[ArrayLike, ArrayLike], b: ArrayLike) -> Array:
@@ -133,10 +132,7 @@ def lu_solve(lu_and_order: tuple[ArrayLike, ArrayLike], b: ArrayLike) -> Array:
 
 def _lu_solve(lu: ArrayLike, order: Array, b: ArrayLike) -> Array:
     lu, columns, is_vector = _system("lu_solve", lu, b)
-    if lu.ndim == 2:
-        columns = take(columns, order, 0)
-    else:
-        columns = take_along_axis(columns, broadcast_to(expand_dims(order, -1), columns.shape), -2)
+    columns = blocked.rows_in_order(columns, order)
     x = solve_triangular(lu, solve_triangular(lu, columns, lower=True, unit_diagonal=True))
     return squeeze(x, -1) if is_vector else x
 

@@ -12,7 +12,7 @@ ROWS = [*boxes.ROWS, *dtypes.ROWS, *indices.ROWS, *programs.ROWS, *solvers.ROWS]
 
 # Users can't write these. They are made of pieces that are already divided.
 MADE_BY_THE_COMPILER = {
-    "add_rows", "partial_sum", "partial_matmul", "merge_sums", "round_sum", "all_reduce",
+    "picked_slot_product", "add_rows", "partial_sum", "partial_matmul", "merge_sums", "round_sum", "all_reduce",
     "partial_tally", "edge_product", "mark_rows", "list_rows", "renumber", "find_terms", "entry_rows", "sort_entries",
     "multiply_add", "pick", "pack_pattern", "pack_entries", "interior_product", "boundary_product",
     "exchange", "receive", "first_stray", "make_room", "route_rows", "route_terms", "count_rounds", "unpack_rows",

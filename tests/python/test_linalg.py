@@ -59,15 +59,16 @@ def test_solve_triangular(system, trans, lower, unit):
     assert_near(got, np.reshape(inverses, a.shape) @ b, a.dtype)
 
 
-def test_lu_has_the_bits_of_plain_elimination():
-    a = np.random.default_rng(0).standard_normal((41, 41))
-    want, order = a.copy(), np.arange(41)
-    for k in range(41):
+@pytest.mark.parametrize("n", [16, 41])
+def test_lu_has_the_pivots_of_plain_elimination_and_if_small_its_bits(n):
+    a = np.random.default_rng(0).standard_normal((n, n))
+    want, order = a.copy(), np.arange(n)
+    for k in range(n):
         swap = [k, k + np.abs(want[k:, k]).argmax()]
         want[swap], order[swap] = want[swap[::-1]], order[swap[::-1]]
         want[k + 1:, k] /= want[k, k]
         want[k + 1:, k + 1:] -= np.outer(want[k + 1:, k], want[k, k + 1:])
-    assert_same(run(lambda a: ls.linalg.lu_factor(a)[0], a), want)
+    assert np.abs(run(lambda a: ls.linalg.lu_factor(a)[0], a) - want).max() <= (0 if n <= 16 else 1e-13)
     assert_same(run(lambda a: ls.linalg.lu_factor(a)[1], a), order)
 
 

@@ -105,7 +105,7 @@ def test_numpys_functions_take_traced_arrays():
 
 @pytest.mark.parametrize(
     "fn, cause",
-    [(np.fft.fft, "numpy.fft.fft can't"), (np.trace, "numpy.trace can't"), (np.add.reduce, "add.reduce can't"),
+    [(np.linalg.eig, "linalg.eig can't"), (np.trace, "numpy.trace can't"), (np.add.reduce, "add.reduce can't"),
      (lambda x: np.zeros(3).__iadd__(x), r"a = a \+ x"), (lambda x: np.max(x, initial=0), "ls.max: .*initial")],
 )
 def test_numpys_other_functions_say_why_not(fn, cause):

@@ -167,7 +167,7 @@ def test_a_pattern_may_be_computed_in_a_loop():
 @pytest.mark.parametrize("mistake, cause", [
     (lambda A, x: A * x, "write A @ x"),
     (lambda A, x: x * banded(4), "write A @ x"),
-    (lambda A, x: A @ A, r"A @ \(B @ x\)"),
+    (lambda A, x: A @ ls.csr_matrix((A.data, A.indices + 0, A.indptr), A.shape), r"A @ \(B @ x\)"),
     (lambda A, x: A + 1, "would fill"),
     (lambda A, x: A + banded(5), "same shape"),
     (lambda A, x: x < A, "less can't take a sparse matrix"),

@@ -106,6 +106,10 @@ def current_trace() -> Trace:
     return trace
 
 
+def is_tracing() -> bool:
+    return _trace.get() is not None
+
+
 def current_scope() -> object:
     """Outside a trace, it is none that any trace has."""
     trace = _trace.get()

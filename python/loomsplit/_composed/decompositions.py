@@ -1,7 +1,6 @@
-"""QR, eigenvalues and singular values of small matrices, which may have leading batch axes.
+"""QR, eigenvalues and singular values of matrices, which may have leading batch axes.
 
-As in NumPy, all work is in `float64`, and a `float32` result is rounded last. The kernels add in index order, and in
-`float32` a long column's sum would drift.
+As in NumPy, all work is in `float64`, and a `float32` result is rounded last.
 """
 
 from __future__ import annotations
@@ -16,6 +15,7 @@ from .._operations.reductions import sum
 from .._operations.shapes import pad
 from .._symbolic.array import Array, ArrayLike, apply, asarray, promoted
 from ..errors import Invalid
+from . import blocked
 from .elementwise import linalg_floats, power_of_two_below
 from .matrices import diagonal
 
@@ -56,9 +56,9 @@ def qr(a: ArrayLike, mode: str = "reduced") -> Any:
         raise Invalid(f"the mode of qr must be 'reduced', 'complete' or 'r', but is {mode!r}")
     inner = matrix.shape[-2] if mode == "complete" else min(matrix.shape[-2:])
     width = 0 if mode == "r" else inner
-    both = apply("qr", [matrix], [width]).astype(dtype)
-    r = both[..., :inner, width:].copy()
-    return r if mode == "r" else QRResult(both[..., :width].copy(), r)
+    q, r = blocked.qr(matrix, width)
+    r = r[..., :inner, :].astype(dtype)
+    return r if mode == "r" else QRResult(q.astype(dtype), r)
 
 
 def eigh(a: ArrayLike, UPLO: str = "L") -> EighResult:

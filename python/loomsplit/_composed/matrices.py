@@ -9,7 +9,7 @@ import numpy.typing as npt
 from .._base.arguments import integer, many_axes
 from .._base.dtypes import FLOAT64
 from .._operations.elementwise import conj, equal, where
-from .._operations.shapes import arange, ravel, reshape, transpose, zeros
+from .._operations.shapes import arange, ravel, reshape, stack, transpose, zeros
 from .._symbolic.array import Array, ArrayLike, asarray, promoted
 from ..errors import Invalid
 from .movement import moveaxis
@@ -18,6 +18,24 @@ from .products import dot
 
 def outer(a: ArrayLike, b: ArrayLike) -> Array:
     return ravel(a)[:, None] * ravel(b)
+
+
+def cross(
+    a: ArrayLike, b: ArrayLike, axisa: int = -1, axisb: int = -1, axisc: int = -1, axis: int | None = None
+) -> Array:
+    """Of vectors with 3 elements. Those with 2 lie in a plane, and two such give only the third element."""
+    if axis is not None:
+        axisa = axisb = axisc = axis
+    x, y = promoted((moveaxis(a, axisa, 0), moveaxis(b, axisb, 0)))
+    if len(x) not in (2, 3) or len(y) not in (2, 3):
+        raise Invalid(f"cross needs vectors of 2 or 3 elements, but they have {len(x)} and {len(y)}")
+
+    def element(i: int, j: int) -> Array:
+        if i >= len(x) or j >= len(y):
+            return -(x[j] * y[i])
+        return x[i] * y[j] - x[j] * y[i] if j < len(x) and i < len(y) else x[i] * y[j]
+
+    return element(0, 1) if len(x) == len(y) == 2 else stack([element(1, 2), element(2, 0), element(0, 1)], axisc)
 
 
 def vdot(a: ArrayLike, b: ArrayLike) -> Array:

@@ -100,6 +100,15 @@ def append(x: ArrayLike, values: ArrayLike, axis: int | None = None) -> Array:
     return concatenate([ravel(x), ravel(values)]) if axis is None else concatenate([x, values], axis)
 
 
+def meshgrid(*xi: ArrayLike, copy: bool = True, sparse: bool = False, indexing: str = "xy") -> tuple[Array, ...]:
+    if indexing not in ("xy", "ij"):
+        raise Invalid(f"indexing must be 'xy' or 'ij', but is {indexing!r}")
+    axes = [1, 0, *range(2, len(xi))] if indexing == "xy" and len(xi) > 1 else range(len(xi))
+    lines = [x.reshape([x.size if i == axis else 1 for i in range(len(xi))]) for x, axis in zip(map(asarray, xi), axes)]
+    grids = lines if sparse else [broadcast_to(x, [lines[axis].size for axis in axes]) for x in lines]
+    return tuple(x.copy() if copy else x for x in grids)
+
+
 def unravel_index(indices: ArrayLike, shape: Ints) -> tuple[Array, ...]:
     """An index out of range fails the run."""
     rest, sizes = asarray(indices), integers(shape, "a size")

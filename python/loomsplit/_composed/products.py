@@ -19,9 +19,10 @@ def _expect_inner_sizes(function: str, a: Array, b: Array) -> None:
 
 
 def matmul(a: Any, b: Any) -> Array:
-    """One of the two may be a sparse matrix."""
+    """Either may be a sparse matrix. If both are, so is the result."""
     if is_sparse(a) or is_sparse(b):
-        return sparse_product(a, b)
+        product: Array = sparse_product(a, b)
+        return product
     x, y = promoted((a, b))
     _expect_inner_sizes("matmul", x, y)
     if x.dtype == BOOL:

@@ -5,7 +5,7 @@ from numpy import (
     uint32, uint64,
 )
 
-from .. import linalg, nn, random, solvers
+from .. import fft, linalg, nn, random, solvers
 from .._base.dtypes import ArrayType, bfloat16
 from .._base.tracing import device
 from .._composed.einsum import einsum
@@ -13,12 +13,14 @@ from .._composed.elementwise import (
     arccosh, arcsinh, arctanh, ceil, copysign, cosh, divmod, hypot, isclose, isinf, logaddexp, logical_xor, nan_to_num,
     relu, round, sigmoid, sinh, trunc,
 )
-from .._composed.matrices import diag, diagonal, eye, inner, outer, tensordot, tril, triu, vdot
+from .._composed.matrices import cross, diag, diagonal, eye, inner, outer, tensordot, tril, triu, vdot
 from .._composed.movement import (
-    append, column_stack, flip, hstack, moveaxis, one_hot, repeat, split, swapaxes, tile, unravel_index, vstack,
+    append, column_stack, flip, hstack, meshgrid, moveaxis, one_hot, repeat, split, swapaxes, tile, unravel_index,
+    vstack,
 )
 from .._composed.products import dot, matmul
 from .._composed.reductions import allclose, count_nonzero, diff, log_softmax, prod, softmax, std, var
+from .._composed.tables import interp, searchsorted
 from .._operations.effects import check, log, save
 from .._operations.elementwise import (
     abs, add, add_n, angle, arccos, arcsin, arctan, arctan2, bitwise_and, bitwise_or, bitwise_xor, cbrt, clip, conj,
@@ -39,7 +41,9 @@ from .._operations.shapes import (
 from .._program.control import cond, fori_loop, while_loop
 from .._program.graph import Graph, load, run_local, trace
 from .._program.hints import shard
+from .._program.maps import map
 from .._program.scan import scan
+from .._program.vmap import vmap
 from .._sparse.matrix import SparseMatrix, csr_matrix
 from .._symbolic.array import Array, array
 from ..errors import (

@@ -4,7 +4,7 @@ import inspect
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
-from .. import linalg
+from .. import fft, linalg
 from .._operations.elementwise import as_floats
 from .._symbolic.array import use
 from ..errors import InvalidType
@@ -32,8 +32,8 @@ def _counterpart(module: str, name: str) -> Callable[..., Any] | None:
     if module == "numpy" and name in _ON_FLOATS:
         return lambda x: _ON_FLOATS[name](as_floats(x))
     name = _ALIASES.get(name, name)
-    if module == "numpy.linalg":
-        return getattr(linalg, name) if name in linalg.__all__ else None
+    if own := {"numpy.fft": fft, "numpy.linalg": linalg}.get(module):
+        return getattr(own, name) if name in own.__all__ else None
     return vars(namespace).get(name) if module == "numpy" and name not in _OTHER_MEANINGS else None
 
 

@@ -17,6 +17,7 @@ from .._base.scipy import (
     listed_format,
 )
 from .._base.tensors import is_tensor, type_of_tensor
+from .._sparse.matrix import SparseMatrix
 from .._sparse.origin import fitted
 from .._symbolic.array import fits
 from ..errors import Invalid, InvalidType
@@ -144,7 +145,8 @@ def _sparse_inputs(name: str, matrix: Any, types: Mapping[str, ArrayType], matri
 
 
 def flat_inputs(
-    arguments: Mapping[str, Any], types: Mapping[str, ArrayType], matrices: Matrices, trees: Container[str]
+    arguments: Mapping[str, Any], types: Mapping[str, ArrayType], matrices: Matrices, trees: Container[str],
+    of_traced_matrix: Callable[..., dict[str, Any]] | None = None,
 ) -> dict[str, Any]:
     """The inputs by name, for a graph with these inputs.
 
@@ -159,6 +161,8 @@ def flat_inputs(
             for item in data_of(value, name).items():
                 add(*item)
             return
+        if of_traced_matrix and isinstance(value, SparseMatrix):
+            return inputs.update(of_traced_matrix(name, value, types, matrices))
         if f"{name}_indices" in matrices and name not in types and not is_scipy_sparse(value):
             raise InvalidType(f"the input {name!r} must be a SciPy sparse matrix, but is {type(value).__name__}")
         parts = _sparse_inputs(name, value, types, matrices) if is_scipy_sparse(value) else {name: value}

@@ -18,7 +18,7 @@ from .._base.arguments import Shape
 from .._base.dtypes import CODES, DTYPES, PYTHON_SCALARS, ArrayType, NDArray, as_buffer
 from .._base.float_environment import standard_floats
 from .._base.scipy import is_scipy_sparse
-from .._base.tracing import Classes, current_trace, new_trace
+from .._base.tracing import Classes, current_trace, is_tracing, new_trace
 from .._nests.inputs import Matrices, argument_type, as_input, flat_inputs, map_arguments, type_of
 from .._nests.likeness import likeness
 from .._nests.models import (
@@ -31,8 +31,9 @@ from .._nests.outputs import (
 from .._sparse.matrix import SparseMatrix
 from .._stand_ins.stand_in import StandIn
 from .._stand_ins.uses import forms_of
-from .._symbolic.array import Array, asarray, from_node, node_of
+from .._symbolic.array import Array, asarray, from_node, is_weak, node_of
 from ..errors import Invalid, InvalidType
+from .calls import inline, matrix_inputs
 from .origin import Origin
 from .references import FileArray
 from .sparse_argument import SparseArgument
@@ -135,6 +136,17 @@ class Graph:
     def save(self, path: str | os.PathLike[str]) -> None:
         _core.save_file(os.fsencode(path), self.to_bytes())
 
+    def __call__(self, /, *unnamed: NoReturn, **inputs: Any) -> Any:
+        """Inside a function that is being traced: the graph's result for these inputs, which may be traced arrays."""
+        if unnamed:
+            raise InvalidType(f"a graph's inputs go by their names, which are {', '.join(self.inputs)}")
+        if not is_tracing():
+            raise Invalid("a graph can be called only inside a traced function; to run it, use ls.run_local or submit")
+        graph, classes = self._with_models(self._models(inputs), inputs)
+        flat = graph._with_own_hashes(graph._flat(inputs, matrix_inputs))
+        flat = graph._with_weights(graph._under_own_names(flat))
+        return nested_outputs(inline(graph._core, graph.inputs, flat), classes)
+
     def check_inputs(self, inputs: Mapping[str, Any]) -> dict[str, Any]:
         """The inputs as C-contiguous arrays in this machine's byte order, or `Invalid` if they don't fit the graph.
 
@@ -193,14 +205,17 @@ class Graph:
     def _arrays(self, inputs: Mapping[str, Any]) -> dict[str, Any]:
         if not isinstance(inputs, Mapping):
             raise InvalidType(f"the inputs must be a dict of arrays by name, but are {type(inputs).__name__}")
+        types, flat = self.inputs, self._with_own_hashes(self._flat(inputs))
+        return self._under_own_names({name: as_input(name, value, types.get(name)) for name, value in flat.items()})
+
+    def _flat(self, inputs: Mapping[str, Any], of_traced_matrix: Callable[..., Any] | None = None) -> dict[str, Any]:
         types, notes = self.inputs, self._notes[0]
         if notes and not self._is_import:
             expect_no_overrides(inputs)
         expect_traced_order(inputs, types, self._is_import)
-        flat = flat_inputs(inputs, types, self._matrices, notes if self._is_import else ())
-        expect_weak_inputs(flat)
-        flat = self._with_own_hashes(flat)
-        return self._under_own_names({name: as_input(name, value, types.get(name)) for name, value in flat.items()})
+        flat = flat_inputs(inputs, types, self._matrices, notes if self._is_import else (), of_traced_matrix)
+        expect_weak_inputs({name: 0 if is_weak(value) else value for name, value in flat.items()})
+        return flat
 
     def _check(self, arrays: Mapping[str, Any]) -> None:
         self._core.check_inputs({name: _core_type(value) for name, value in arrays.items()})
@@ -227,6 +242,8 @@ def _origin_of(file: bytes, function: Callable[..., Any] | None) -> Origin | Non
 
 
 def _are_one(a: Any, b: Any) -> bool:
+    if isinstance(a, Array) and isinstance(b, Array):
+        return a.node == b.node
     if a is b or not (isinstance(a, np.ndarray) and isinstance(b, np.ndarray)):
         return a is b or repr(a) == repr(b)  # A handle's text says where its data is.
     is_same_memory = a.__array_interface__ == b.__array_interface__

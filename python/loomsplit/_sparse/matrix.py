@@ -7,7 +7,7 @@ import functools
 import math
 import sys
 from collections.abc import Callable
-from typing import Any
+from typing import Any, overload
 
 import numpy as np
 import numpy.typing as npt
@@ -37,6 +37,7 @@ from ..errors import Invalid, InvalidType
 from .entries import Entries, Gaps, Listing, RowTie, Tie
 from .origin import Origin, format_of_dia, multiplies_zeros, sorts_coo_by_columns
 from .pattern import Pattern, rises, union
+from .products import terms_of_product
 from .protocols import Protocols, refuse
 from .zeros import Zeros
 
@@ -358,10 +359,15 @@ class SparseMatrix(Protocols):
     def __rsub__(self, other: Any) -> Any:
         return _combined(subtract, other, self)
 
-    def __matmul__(self, x: ArrayLike) -> Array:
+    @overload
+    def __matmul__(self, x: SparseMatrix) -> SparseMatrix: ...  # type: ignore[misc]
+    @overload
+    def __matmul__(self, x: ArrayLike) -> Array: ...
+
+    def __matmul__(self, x: Any) -> Any:
         return use("operator", "matmul", sparse_product, self, x)
 
-    def __rmatmul__(self, x: ArrayLike) -> Array:
+    def __rmatmul__(self, x: Any) -> Any:
         return use("operator", "matmul", sparse_product, x, self)
 
     __rmul__, dot = __mul__, __matmul__
@@ -389,6 +395,17 @@ class SparseMatrix(Protocols):
         example, format = self._to_scipy(), "coo" if self._listing.format == "coo" else self._compression()
         matrix = declare(example.asformat(format))._with(_is_array_class=self._is_array_class)
         return matrix.hinted() if self._is_hinted else matrix
+
+    def as_inputs(self, with_order: bool) -> tuple[Array, Array, Array, Array | None]:
+        """For a graph that is called: `indptr`, `indices`, the entries by rows, and the places of those of `data`."""
+        if with_order and self._by_columns:
+            raise Invalid("the graph takes a matrix's entries in their order, so give it A.T.tocsr() for A.T")
+        rows = self.tocsr()
+        indptr, indices = rows.pattern.sound_arrays()
+        data, count = rows.stored, rows.pattern.count()
+        if count < len(data):
+            indices, data = (_derived(lambda x: asarray(x[:count]).copy(), x) for x in (indices, data))
+        return indptr, indices, data, self._places() if with_order else None
 
     def _to_scipy(self) -> Any:
         arrays = self._entries.constant, self._pattern.indices, self._pattern.indptr
@@ -754,9 +771,28 @@ def csr_matrix(source: Any, shape: Ints | None = None) -> SparseMatrix:
     return SparseMatrix(Pattern.of_user(indptr, indices, (sizes[0], sizes[1])), data).with_data(data)
 
 
-def sparse_product(a: Any, b: Any) -> Array:
+def _product_of_matrices(a: SparseMatrix, b: SparseMatrix) -> SparseMatrix:
+    if a.shape[1] != b.shape[0]:
+        raise Invalid(f"matmul can't multiply {a!r} by {b!r}")
+    by_columns, (a, b) = a._compression() == "csc", (a._promoted(b.dtype).tocsr(), b._promoted(a.dtype).tocsr())
+    for one, other in ((a, b), (b, a)):
+        one._expect_scipys_zeros(other.stored)
+        if one._gaps is not None and is_inexact(other.dtype):
+            has_gaps = _derived(Array.any, one._gaps.mask())
+            check(isfinite(other._values()) | ~has_gaps, _MEETS_A_GAP)
+    pattern, *terms = terms_of_product(a.pattern, b.pattern)
+
+    def add_up(x: Array, y: Array, first: Array, second: Array, places: Array, is_used: Array) -> Array:
+        return zeros(pattern.nnz, x.dtype).at[places].add(where(is_used, x.take(first) * y.take(second), False))
+
+    product = SparseMatrix(pattern, _derived(add_up, a.stored, b.stored, *terms))
+    product = product._with(_is_array_class=a._is_array_class, _is_hinted=a._is_hinted)
+    return product._with_gaps_at_zeros(is_exact=True)._sorted(by_columns)
+
+
+def sparse_product(a: Any, b: Any) -> Any:
     if is_sparse(a) and is_sparse(b):
-        raise InvalidType("two sparse matrices can't be multiplied while tracing; write A @ (B @ x)")
+        return _product_of_matrices(as_matrix(a), as_matrix(b))
     matrix, factor = (a, operand(b)) if is_sparse(a) else (b, np.transpose(operand(a)))
     x = asarray(factor)
     if is_scipy_sparse(matrix):
@@ -809,7 +845,7 @@ def _combined(function: Callable[[Any, Any], Array], a: Any, b: Any) -> SparseMa
     return total._with(_listing=total._listing.tied(*ties)._replace(truncators=truncators))
 
 
-def sparse_operator(function: str, a: Any, b: Any) -> SparseMatrix | Array:
+def sparse_operator(function: str, a: Any, b: Any) -> Any:
     """An operator between a traced array and a sparse matrix, by the name of its function."""
     if function == "matmul":
         return sparse_product(a, b)

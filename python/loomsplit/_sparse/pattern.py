@@ -15,7 +15,7 @@ import numpy as np
 from .._base.dtypes import INT32, INT64, NDArray
 from .._base.tracing import current_trace, device
 from .._operations.effects import check
-from .._operations.elementwise import equal, not_equal, where
+from .._operations.elementwise import equal, minimum, not_equal, where
 from .._operations.reductions import argsort, cumsum
 from .._operations.shapes import arange, concatenate, full, zeros
 from .._symbolic.array import Array, Made, Operand, asarray, hoisted
@@ -66,6 +66,13 @@ class Pattern:
             raise Invalid("a sum of matrices with computed patterns has an unknown number of entries; use toarray()")
         return np.asarray(cells())
 
+    def example_lengths(self) -> NDArray:
+        """Of the rows. An argument's are at hand, without its cells."""
+        indptr = self.indptr if self.is_constant else current_trace().memo.get(("indptr", self.key()))
+        if indptr is None:
+            return np.bincount(self.example_cells() // self.shape[1], minlength=self.shape[0])
+        return np.diff(indptr)
+
     def count(self) -> int:
         """Without the spares. Shapes are static, so a run fails unless it has as many as the examples gave."""
 
@@ -113,7 +120,7 @@ class Pattern:
 
     def cells(self) -> Array:
         """Each entry's place in the dense matrix."""
-        return self.without_spares(self.rows() * self.shape[1] + self.columns(), _spare_cell(self.shape))
+        return self.without_spares(self.rows() * self.shape[1] + self.columns(), spare_cell(self.shape))
 
     def columns(self) -> Array:
         return once("columns", lambda: self.sound_arrays()[1].astype(INT64), self)
@@ -126,7 +133,7 @@ class Pattern:
         """Whether each row's columns rise, which leaves SciPy nothing to sort or merge."""
 
         def traced() -> Array:
-            return rises(self.without_spares(self.cells(), _spare_cell(self.shape) + arange(self.nnz)))
+            return rises(self.without_spares(self.cells(), spare_cell(self.shape) + arange(self.nnz)))
 
         return asarray(True) if self.is_merged else once("canonical", traced, self)
 
@@ -208,26 +215,31 @@ def _merge_constants(first: Pattern, second: Pattern) -> Union:
 
 def _merge(first: Pattern, second: Pattern) -> Union:
     """Shapes are static, so there is room for all entries of both."""
-    count, (height, width) = first.nnz + second.nnz, first.shape
     cells = concatenate([first.cells(), second.cells()])
     order = argsort(cells)
-    ordered = cells.take(order)
-    groups = _groups(ordered)
-    places = zeros(count, INT64).at[order].set(groups)
-    rows, columns = divmod(full(count, _spare_cell(first.shape)).at[groups].min(ordered), max(width, 1))
-    dtype = INT32 if max(count, width) < 2**31 else INT64
-    pattern = Pattern(_traced_starts(rows, height).astype(dtype), columns.astype(dtype), first.shape, has_spares=True)
-    pattern.is_merged, pattern.made_of = True, (first, second)
+    pattern, groups = of_sorted_cells(cells.take(order), first.shape, len(cells))
+    places, pattern.made_of = zeros(len(cells), INT64).at[order].set(groups), (first, second)
     if first.has_example() and second.has_example():
         pattern.like(lambda: np.union1d(first.example_cells(), second.example_cells()))
     return Union(pattern, places[:first.nnz], places[first.nnz:])
+
+
+def of_sorted_cells(cells: Array, shape: tuple[int, int], room: int) -> tuple[Pattern, Array]:
+    """The pattern of the first `room` distinct ones, and the entry of each cell."""
+    (height, width), groups = shape, _groups(cells)
+    groups = groups if room >= len(cells) else minimum(groups, room - 1)
+    rows, columns = divmod(full(room, spare_cell(shape)).at[groups].min(cells), max(width, 1))
+    dtype = INT32 if max(room, width) < 2**31 else INT64
+    pattern = Pattern(_traced_starts(rows, height).astype(dtype), columns.astype(dtype), shape, has_spares=True)
+    pattern.is_merged = True
+    return pattern, groups
 
 
 def rises(numbers: Array) -> Array:
     return (numbers[:-1] < numbers[1:]).all()
 
 
-def _spare_cell(shape: tuple[int, int]) -> int:
+def spare_cell(shape: tuple[int, int]) -> int:
     """The last of one more row, so that spares sort last and name a column that the last rows are likely to read."""
     return (shape[0] + 1) * shape[1] - 1
 

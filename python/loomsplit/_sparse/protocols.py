@@ -1,12 +1,13 @@
 """What Python and NumPy may ask of a sparse matrix. Their defaults would treat it as one opaque object."""
 
 import functools
+import sys
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any, NoReturn
 
 import numpy as np
 
-from .._base.scipy import Sparse, class_unless_compared, is_sparse
+from .._base.scipy import Sparse, class_unless_compared, is_sparse, opaque_operand
 from .._symbolic.array import FUNCTIONS, operand, shape_of, use
 from ..errors import Invalid, InvalidType
 
@@ -52,7 +53,10 @@ class Protocols(Sparse):
     __len__, __reversed__ = _refused("len"), _refused("reversed")
     __bool__, __contains__ = _refused("a test of truth"), _refused("the operator in")
     __int__ = __float__ = __complex__ = __index__ = __trunc__ = _refused("a Python number")
-    __array__ = _refused("NumPy")
+
+    def __array__(self, *args: Any, **options: Any) -> Any:
+        opaque = opaque_operand(sys._getframe(1))
+        return refuse("NumPy") if opaque is None else opaque
 
     def __iter__(self) -> NoReturn:
         """Not a `TypeError`, which NumPy would replace with its own."""

@@ -5,6 +5,7 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 from .._base.dtypes import BOOL
+from .._composed import blocked
 from .._composed.elementwise import arcsinh, copysign, cosh, hypot, isinf, sinh, turned
 from .._composed.matrices import diagonal, eye
 from .._operations.elementwise import (
@@ -183,7 +184,7 @@ def _cholesky(a: Array) -> Array:
     on_diagonal = eye(a.shape[-1], dtype=BOOL)
     if a.ndim < 2 or a.shape[-2] != a.shape[-1]:
         return apply("cholesky", [parts(a)[0]])  # Its rule says what is wrong.
-    factor = from_real_rows(apply("cholesky", [as_real_matrix(where(on_diagonal, parts(a)[0], a))])[..., ::2])
+    factor = from_real_rows(blocked.cholesky(as_real_matrix(where(on_diagonal, parts(a)[0], a)))[..., ::2])
     return where(on_diagonal, parts(factor)[0], factor)
 
 
@@ -193,7 +194,7 @@ def _solve_triangular(a: Array, b: Array, lower: int, unit_diagonal: int) -> Arr
         pivots = diagonal(a, 0, -2, -1)[..., None]
         a, b = a / pivots, b / pivots
     a = where(eye(a.shape[-1], dtype=BOOL), 1, a)
-    return from_real_rows(apply("solve_triangular", [as_real_matrix(a), as_real_rows(b)], [lower, True]))
+    return from_real_rows(blocked.solve_triangular(as_real_matrix(a), as_real_rows(b), bool(lower), True))
 
 
 def _equal(x: Array, y: Array) -> Array:

@@ -21,7 +21,7 @@ _IGNORE_THE_SIGN = {
     "scatter_add", "scatter_mul", "segment_sum", "shift_left", "sparse_diagonal", "spmv", "spmv_transposed", "sub",
     "sum",
 }
-_GIVE_INDICES = {"argmax", "argmin", "argsort", "top_k"}
+_GIVE_INDICES = {"argmax", "argmin", "argsort", "searchsorted", "top_k"}
 _SIGN_BIT = -(2**63)
 
 

@@ -1,5 +1,6 @@
 """Krylov solvers and their preconditioners. They are ordinary traced programs. See docs/researchers/solvers.md."""
 
+from ._amg import AlgebraicMultigrid, amg
 from ._bicgstab import bicgstab
 from ._cg import cg
 from ._gmres import gmres
@@ -11,6 +12,6 @@ from ._preconditioners import chebyshev, ilu, jacobi, ssor
 from ._restarts import Info
 
 __all__ = [
-    "Info", "Preconditioner", "bicgstab", "cg", "chebyshev", "gmres", "ilu", "jacobi", "lobpcg", "minres", "multigrid",
-    "ssor",
+    "AlgebraicMultigrid", "Info", "Preconditioner", "amg", "bicgstab", "cg", "chebyshev", "gmres", "ilu", "jacobi",
+    "lobpcg", "minres", "multigrid", "ssor",
 ]

@@ -21,14 +21,17 @@ from .._operations.elementwise import abs, add_n, clip, isfinite, maximum, sign,
 from .._operations.reductions import max, sum
 from .._operations.shapes import arange, broadcast_to, concatenate, full, ones_like, stack, zeros, zeros_like
 from .._program.control import while_loop
+from .._sparse.matrix import SparseMatrix
 from .._symbolic.array import Array, ArrayLike, asarray
 from ..errors import Invalid, InvalidType
-from ._operators import Map, Preconditioner, as_map, as_operator, definite, float_dtype, ratio
+from ._filtering import filtered
+from ._operators import Map, Matrix, Preconditioner, as_map, as_operator, definite, float_dtype, ratio
 from ._restarts import Info, scalar
 from ._scales import length, shrinker
 
 # As multiples of what rounding is expected to leave: what the iteration aims for, and the most that it may leave.
 _AIM, _SLACK = 4, 100
+_MANY = 16  # From so many vectors on, a step's dense products outweigh all else.
 _LOOSE, _SETTLED = 0.1, 0.01  # As shares of an eigenvalue: a residual that doesn't pin it down, and a change that does.
 
 
@@ -245,6 +248,23 @@ class _Problem:
         is_independent = ~(sum(block.plain * block.weighted, 0) < 0.5).any()
         return self._pairs(self._sign * values, block @ weights), is_independent
 
+    def filtered(self, matrix: Matrix, vectors: Array, limit: Array, name: str | None) -> tuple[Array, Array]:
+        """For a plain problem. It also gives the passes, which count as iterations."""
+        sizes = matrix.with_stored(abs(matrix.stored)) if isinstance(matrix, SparseMatrix) else abs(matrix)
+        bound = max(sizes @ ones_like(vectors[:, 0]))
+        factor = self._sign * ratio(1, bound)
+
+        def allowed(values: Array) -> Array:
+            """With a margin, since the vectors are made orthonormal again."""
+            given = self._eps ** (1 / 3) * abs(values) if self._tolerance is None else self._tolerance / bound
+            return maximum(0.9 * given, _SLACK * self._eps)
+
+        def report(residual: Array) -> None:
+            if name is not None:
+                log(name, residual * bound)
+
+        return filtered(lambda x: factor * self._A(x), vectors, allowed, limit, report)
+
     def improved(self, pairs: _Pairs, directions: _Block, inertia: Array) -> tuple[_Pairs, _Block]:
         """A new direction must gain `inertia` on the present vectors to take their place."""
         count = len(pairs.values)
@@ -298,7 +318,14 @@ def lobpcg(
         raise Invalid(f"lobpcg needs a Y of shape [{len(guess)}, k], but got {constraints!r}")
     problem = _Problem(A, B, M, constraints, -1 if largest else 1, None if tol is None else scalar(tol, "tol"), guess)
     limit = scalar(10_000 if maxiter is None else maxiter, "maxiter", "i")
-    pairs, _, converged, iterations, *_ = _solve(problem, guess, limit, log)
+    first, is_independent = problem.refreshed(guess)
+    check(is_independent, "lobpcg needs the columns of X, and of Y, to be linearly independent")
+    iterations, count = zeros((), INT64), guess.shape[1]
+    if not callable(A) and B is None and M is None and Y is None and _MANY <= count <= len(guess) // 4:
+        guess, iterations = problem.filtered(A, first.vectors.plain, limit, log)
+        better, is_independent = problem.refreshed(guess)
+        first = better.or_else(first, is_independent)
+    pairs, _, converged, iterations, *_ = _solve(problem, first, iterations, limit, log)
     worst = where(isfinite(pairs.norms).all(), max(length(pairs.residuals, 0)), np.nan)
     if throw:
         check(converged | isfinite(worst), "lobpcg met a NaN or an infinity")
@@ -308,7 +335,7 @@ def lobpcg(
     return (*found, Info(iterations, worst, converged)) if return_info else found
 
 
-def _solve(problem: _Problem, guess: Array, limit: Array, name: str | None) -> _State:
+def _solve(problem: _Problem, first: _Pairs, iterations: Array, limit: Array, name: str | None) -> _State:
     """As for the linear solvers, only residuals from new products count."""
 
     def may_go_on(pairs: _Pairs, iterations: Array) -> Array:
@@ -362,10 +389,8 @@ def _solve(problem: _Problem, guess: Array, limit: Array, name: str | None) -> _
     def goes_on(state: _State) -> Array:
         return where(state.converged, state.excess > 0, state.improves) & may_go_on(state.pairs, state.iterations)
 
-    first, is_independent = problem.refreshed(guess)
-    check(is_independent, "lobpcg needs the columns of X, and of Y, to be linearly independent")
     rounding = problem.rounding(first)
     converged = (_within(first, _AIM * rounding) & ~problem.is_loose(first, rounding)).all()
-    start = _State(first, rounding, converged, zeros((), INT64), full((), True), zeros((), guess.dtype))
+    start = _State(first, rounding, converged, iterations, full((), True), zeros((), first.values.dtype))
     end: _State = while_loop(goes_on, restart, start, name="lobpcg_restarts")
     return end

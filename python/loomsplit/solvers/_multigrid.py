@@ -33,6 +33,15 @@ def _coarsest(matrix: Matrix) -> Map:
     return (_pseudoinverse(dense) if size <= _MOST_FOR_PINV else inv(dense)).__matmul__
 
 
+def v_cycle(product: Map, smooth: Map, correct: Map) -> Map:
+    def solve(b: Array) -> Array:
+        x = smooth(b)
+        x = x + correct(b - product(x))
+        return x + smooth(b - product(x))
+
+    return solve
+
+
 def _cycle(levels: Sequence[Mapping[str, Any]], smoother: Callable[[Any], Map]) -> Map:
     level, *coarser = levels
     A = square_matrix(level["A"], "each level of multigrid")
@@ -43,13 +52,7 @@ def _cycle(levels: Sequence[Mapping[str, Any]], smoother: Callable[[Any], Map]) 
     given = level["P"], level.get("R", level["P"].T)
     P, R = (as_matrix(x).as_stored() if is_sparse(x) else asarray(x) for x in given)
     smooth, descend = smoother(A), _cycle(coarser, smoother)
-
-    def solve(b: Array) -> Array:
-        x = smooth(b)
-        x = x + P @ descend(R @ (b - A @ x))
-        return x + smooth(b - A @ x)
-
-    return solve
+    return v_cycle(lambda x: A @ x, smooth, lambda r: P @ descend(R @ r))
 
 
 def multigrid(hierarchy: Any, *, smoother: Callable[[Any], Map] = lambda A: chebyshev(A, 1)) -> Preconditioner:

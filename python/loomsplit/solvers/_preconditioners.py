@@ -34,18 +34,18 @@ def _diagonal(matrix: Matrix) -> Array:
     return asarray(matrix.diagonal()).astype(float_dtype(matrix))
 
 
-def _inverse_diagonal(matrix: Matrix) -> Array:
+def inverse_diagonal(matrix: Matrix) -> Array:
     diagonal = _diagonal(matrix)
     return 1 / where(equal(diagonal, 0), 1, diagonal)
 
 
 def jacobi(A: Any) -> Preconditioner:
     """Divides by the diagonal. A zero there counts as 1."""
-    inverse = _inverse_diagonal(square_matrix(A, "jacobi"))
+    inverse = inverse_diagonal(square_matrix(A, "jacobi"))
     return Preconditioner(len(inverse), lambda r: by_rows(inverse, r))
 
 
-def _greatest_eigenvalue(product: Map, like: Array) -> Array:
+def greatest_eigenvalue(product: Map, like: Array) -> Array:
     """Of a symmetric operator, by magnitude, with a margin."""
 
     def step(state: Any, _: None) -> tuple[Any, Any]:
@@ -63,7 +63,7 @@ def _greatest_eigenvalue(product: Map, like: Array) -> Array:
     return _MARGIN * values[argmax(abs(values))]
 
 
-def _polynomial(product: Map, scale: Map, degree: int, upper: Array, lower: Array | None) -> Map:
+def polynomial(product: Map, scale: Map, degree: int, upper: Array, lower: Array | None) -> Map:
     """Chebyshev's iteration from zero."""
     # A higher degree can afford to cover more of the spectrum.
     lower = upper / (1 + 2.5 * (degree + 1) ** 2) if lower is None else lower
@@ -91,7 +91,7 @@ def _of_function(product: Map, degree: int) -> Map:
 
     def solve(r: Array) -> Array:
         def make() -> Map:
-            return _polynomial(product, asarray, degree, _greatest_eigenvalue(product, r), None)
+            return polynomial(product, asarray, degree, greatest_eigenvalue(product, r), None)
 
         if (r.shape, r.dtype) not in made:
             made[r.shape, r.dtype] = trace.outside(depth, make)
@@ -111,18 +111,18 @@ def chebyshev(A: Any, degree: int = 3, *, bounds: tuple[ArrayLike, ArrayLike] | 
         product = as_map(A, "chebyshev's A")
         if bounds is None:
             return _of_function(product, degree)
-        return _polynomial(product, asarray, degree, asarray(bounds[1]), asarray(bounds[0]))
+        return polynomial(product, asarray, degree, asarray(bounds[1]), asarray(bounds[0]))
     matrix = square_matrix(A, "chebyshev")
-    inverse, product = _inverse_diagonal(matrix), as_map(matrix, "chebyshev's A")
+    inverse, product = inverse_diagonal(matrix), as_map(matrix, "chebyshev's A")
     if bounds is None:
         root = sqrt(abs(inverse))
-        upper, lower = abs(_greatest_eigenvalue(lambda v: root * product(root * v), inverse)), None
+        upper, lower = abs(greatest_eigenvalue(lambda v: root * product(root * v), inverse)), None
     else:
         upper, lower = asarray(bounds[1]).astype(inverse.dtype), asarray(bounds[0]).astype(inverse.dtype)
-    return Preconditioner(len(inverse), _polynomial(product, lambda r: by_rows(inverse, r), degree, upper, lower))
+    return Preconditioner(len(inverse), polynomial(product, lambda r: by_rows(inverse, r), degree, upper, lower))
 
 
-def _by_rows(matrix: Matrix) -> SparseMatrix:
+def by_compressed_rows(matrix: Matrix) -> SparseMatrix:
     if isinstance(matrix, SparseMatrix):
         return matrix.tocsr()
     size = len(matrix)
@@ -145,7 +145,7 @@ def _factored(name: str, matrix: Matrix, diagonal: Array, blocks: int | None, ki
         raise Invalid(f"{name} needs 1 block or more, but got {count}")
     if not size:
         return asarray
-    factors = Factors(_by_rows(matrix), diagonal, count, kind)
+    factors = Factors(by_compressed_rows(matrix), diagonal, count, kind)
 
     @_at_first_use
     def checked() -> Factors:
@@ -161,7 +161,7 @@ def _positive(matrix: Matrix, diagonal: Array) -> tuple[SparseMatrix, Array]:
 
     A row that isn't positive gains the diagonal of the Schur complement, since its own may be tiny or zero.
     """
-    rows = _by_rows(matrix)
+    rows = by_compressed_rows(matrix)
     signs, pattern = sign(diagonal), rows.pattern
     own, other = signs.take(minimum(pattern.rows(), len(signs) - 1)), signs.take(pattern.columns())
     coupling = where(not_equal(own, other) & (own <= 0), rows.stored, 0).astype(diagonal.dtype)

@@ -13,6 +13,7 @@ from .._operations.elementwise import abs, equal, isfinite, maximum, minimum, sq
 from .._operations.reductions import max, min
 from .._operations.shapes import ones, zeros, zeros_like
 from .._program.control import while_loop
+from .._program.vmap import vmap
 from .._symbolic.array import Array, ArrayLike, asarray
 from ..errors import Invalid, InvalidType
 from ._operators import Map, as_map, as_operator, float_dtype, inner, ratio
@@ -139,8 +140,16 @@ def solve(
     if A is None:
         raise InvalidType(f"{name} needs a matrix or a function, but A is None")
     A, M, given = as_operator(A, name), as_operator(M, f"{name}'s M"), asarray(b)
-    if not callable(A) and given.shape != A.shape[:1]:
-        raise Invalid(f"{name} needs a vector b of shape {A.shape[:1]}, but got {given!r}")
+    if not callable(A) and (given.shape[:1] != A.shape[:1] or given.ndim > 2):
+        raise Invalid(f"{name} needs a vector b of shape {A.shape[:1]}, or such columns, but got {given!r}")
+    if x0 is not None and (guess := asarray(x0)).shape != given.shape:
+        raise Invalid(f"{name} needs an x0 of the shape of b, {given.shape}, but got {guess!r}")
+    if not callable(A) and given.ndim == 2:
+        def of_column(b: Array, x0: Array | None) -> tuple[Array, Info]:
+            return solve(method, name, A, b, x0, rtol, atol, maxiter, M, throw, log_name, outlives_breakdowns, fallback)
+
+        solved: tuple[Array, Info] = vmap(of_column, 1, (1, 0))(given, None if x0 is None else guess)
+        return solved
     side, product = given.astype(float_dtype(A, given)), as_map(A, f"{name}'s A")
     real = real_dtype(side.dtype)
     maxiter = builtins.max(10 * side.size, 10_000) if maxiter is None else maxiter
@@ -162,8 +171,6 @@ def solve(
     size_of_b = size
     tolerance = maximum(scalar(rtol, "rtol").astype(FLOAT64) * size, scalar(atol, "atol").astype(FLOAT64) / unit)
     if x0 is not None:
-        if (guess := asarray(x0)).shape != side.shape:
-            raise Invalid(f"{name} needs an x0 of the shape of b, {side.shape}, but got {guess!r}")
         x = where(equal(size, 0), 0, guess.astype(x.dtype))
         r, size = measured(side - product(x))
     near_one = functools.partial(_near_one, None if M is None else as_map(M, f"{name}'s M"))

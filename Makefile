@@ -120,7 +120,7 @@ test-every-core:
 	$(PYTEST) -m every_core
 
 test-known-issues: all
-	@$(INSTALL) test $(if $(LOOMSPLIT_HEAVY_ISSUES),heavy-issues)
+	@$(INSTALL) test
 	cmake --build build/release -j $(JOBS) --target simulate
 	$(PYTEST) -rfEX -n $(PYTEST_JOBS) tests/known_issues
 

@@ -22,6 +22,8 @@ namespace loomsplit::protocol {
 constexpr std::chrono::milliseconds kHeartbeatPeriod{500};
 /// Silence for this long is a failure. Time for which the listener itself was paused doesn't count.
 constexpr std::chrono::milliseconds kSilenceTimeout{3000};
+/// In its place, between a worker and a scheduler whose link many writers have filled.
+constexpr std::chrono::seconds kSilenceInAFlood{30};
 /// A worker for which another speaks leaves out at most so many heartbeats in a row, so that its channel is tested.
 constexpr int64_t kMostRests = 20;
 /// A machine that can't be dialled within this time counts as out of reach.
@@ -43,9 +45,12 @@ using WorkerId = std::string;
 struct AttemptId {
   uint64_t run = 0;
   uint32_t number = 0;
+  /// A worker that runs several of its ranks has a part for each, and this counts them in rank order.
+  uint8_t berth = 0;
 
+  AttemptId whole() const { return {run, number}; }
   auto operator<=>(const AttemptId&) const = default;
-  void serialize(auto& archive) { archive(run, number); }
+  void serialize(auto& archive) { archive(run, number, berth); }
 };
 
 /// The attempt that a message is about, if any.

@@ -17,6 +17,7 @@
 #include "protocol/build.h"
 #include "protocol/common.h"
 #include "runtime/records.h"
+#include "store/digest.h"
 #include "store/excerpt.h"
 
 namespace loomsplit::protocol {
@@ -39,8 +40,9 @@ struct SchedulerHeartbeat {
   bool others_stop = false;
   /// The cluster is so large that each machine's first worker should speak for those with nothing to say.
   bool hears_machines = false;
+  bool is_flooded = false;  ///< See `kSilenceInAFlood`.
 
-  void serialize(auto& archive) { archive(misses_worker, others_stop, hears_machines); }
+  void serialize(auto& archive) { archive(misses_worker, others_stop, hears_machines, is_flooded); }
 };
 
 struct Peer {
@@ -50,8 +52,9 @@ struct Peer {
   std::string machine;
   net::Address address;
   uint32_t place = 0;
+  uint8_t berth = 0;
 
-  void serialize(auto& archive) { archive(rank, id, incarnation, machine, address, place); }
+  void serialize(auto& archive) { archive(rank, id, incarnation, machine, address, place, berth); }
 };
 
 /// Lets a worker read or write one copy on another's shelf. See passes.h.
@@ -82,6 +85,11 @@ struct ResumePoint {
   void serialize(auto& archive) { archive(name, parts, held); }
 };
 
+/// Names a plan as a team of that size links it.
+inline store::Digest key_of_linked(const store::Digest& plan_key, uint32_t team) {
+  return store::digest_of(Bytes(plan_key.begin(), plan_key.end()) + std::to_string(team));
+}
+
 /// The worker starts at once. Peers' packets may reach it before this does.
 struct StartAttempt {
   AttemptId attempt;
@@ -103,6 +111,7 @@ struct StartAttempt {
   uint64_t log_backlog_bytes = partition::Target().log_backlog_bytes();
   std::map<LoopId, runtime::ExtraMarks> extra_marks;  ///< For loops that this worker leads.
   files::WorkerFiles files;                           ///< These inputs are not among the others.
+  uint32_t team = 1;                                  ///< After a loss, it may be smaller than the plan's.
 
   void for_each_blob(const auto& visit) {
     if (stored_plan) visit(stored_plan->blob);
@@ -114,7 +123,8 @@ struct StartAttempt {
 
   void serialize(auto& archive) {
     archive(attempt, plan_key, plan, stored_plan, peers, inputs, resumes, checkpoint_every, timeline, local_rank,
-            local_count, logs, intervals, charter, saves, max_logged_bytes, log_backlog_bytes, extra_marks, files);
+            local_count, logs, intervals, charter, saves, max_logged_bytes, log_backlog_bytes, extra_marks, files,
+            team);
     for_each_blob([&](store::Blob& blob) { blob.serialize_seals(archive); });
   }
 };

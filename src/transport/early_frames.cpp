@@ -10,7 +10,7 @@ constexpr size_t kRememberedTags = 1024;
 }  // namespace
 
 void EarlyFrames::add(Frame frame) {
-  const AttemptKey key = frame.header.key();
+  const AttemptKey key = frame.header.key().addressee();
   if (!waiting_.contains(key) && ended(key)) return;
   Waiting& waiting = waiting_[key];
   if (frame.header.kind == FrameKind::withdrawn) return drop(waiting, frame.from);

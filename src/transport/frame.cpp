@@ -40,7 +40,7 @@ bool fill(Bytes& to, size_t size, ByteView& from) {
 }  // namespace
 
 std::vector<Bytes> cut_into_pieces(AttemptKey key, ByteView packet) {
-  const FrameHeader header{key.run, key.attempt, FrameKind::packet, packet.size()};
+  const FrameHeader header = FrameHeader::of(key, FrameKind::packet, packet.size());
   std::vector<Bytes> pieces;
   for (size_t at = 0; at < packet.size(); at += kPieceBytes) {
     const ByteView head = at == 0 ? bytes_of(header) : bytes_of(kFollows), part = packet.substr(at, kPieceBytes);

@@ -16,11 +16,14 @@ namespace loomsplit::transport {
 struct AttemptKey {
   uint64_t run = 0;
   uint32_t attempt = 0;
+  uint8_t berth = 0;          ///< Tells apart the attempt's ranks in one process.
+  uint8_t senders_berth = 0;  ///< Only of a frame.
 
+  AttemptKey addressee() const { return {run, attempt, berth}; }
   auto operator<=>(const AttemptKey&) const = default;
 };
 
-enum class FrameKind : uint32_t {
+enum class FrameKind : uint16_t {
   packet = 1,
   goodbye,         ///< The sender has sent all that it owes in this attempt, and needs nothing more.
   spanning,        ///< The attempt has workers on another machine.
@@ -35,9 +38,14 @@ struct FrameHeader {
   uint64_t run = 0;
   uint32_t attempt = 0;
   FrameKind kind = FrameKind::packet;
+  uint8_t berth = 0;
+  uint8_t senders_berth = 0;
   uint64_t bytes = 0;
 
-  AttemptKey key() const { return {run, attempt}; }
+  static FrameHeader of(AttemptKey key, FrameKind kind, uint64_t bytes) {
+    return {key.run, key.attempt, kind, key.berth, key.senders_berth, bytes};
+  }
+  AttemptKey key() const { return {run, attempt, berth, senders_berth}; }
 };
 
 static_assert(std::has_unique_object_representations_v<FrameHeader>);

@@ -56,7 +56,7 @@ void Link::send(AttemptKey key, FrameKind kind, ByteView body) {
 
 void Link::send_quietly(AttemptKey key, FrameKind kind, ByteView body) {
   send_gathered();
-  const FrameHeader header{key.run, key.attempt, kind, body.size()};
+  const FrameHeader header = FrameHeader::of(key, kind, body.size());
   activity_.sent |= kind == FrameKind::packet;
   write({bytes_of(header), body}, key);
 }
@@ -78,7 +78,7 @@ bool Link::can_gather(ByteView packet) const {
 }
 
 void Link::gather(AttemptKey key, ByteView packet) {
-  const FrameHeader header{key.run, key.attempt, FrameKind::packet, packet.size()};
+  const FrameHeader header = FrameHeader::of(key, FrameKind::packet, packet.size());
   gathered_.reserve(kGatherBytes);  // So a header is never left without its body.
   gathered_.append(bytes_of(header)).append(packet);
   activity_.sent = true;

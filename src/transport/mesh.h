@@ -36,6 +36,7 @@ struct Peer {
   net::Address address;
   bool same_machine = false;
   uint32_t place = 0;  ///< Among its machine's workers.
+  uint8_t berth = 0;   ///< See `AttemptKey`. The peer may be in this very process.
 };
 
 struct PeerFailure {

@@ -21,9 +21,9 @@ constexpr Duration kSlowKnock = std::chrono::milliseconds(20);
 /// Word goes from peer to peer, to reach the workers whose own peers are all on their machine.
 void note_spanning(CommunicatorState& communicator) {
   if (communicator.spans_machines.exchange(true) || communicator.finished) return;
-  for (const auto& peer : communicator.peers) {
-    if (peer && peer->destination.same_machine) peer->link.send(communicator.key, FrameKind::spanning, {});
-  }
+  communicator.for_each_peer([](Neighbour& peer, AttemptKey key) {
+    if (peer.destination.same_machine) peer.link.send(key, FrameKind::spanning, {});
+  });
 }
 
 Neighbour& peer_of(const CommunicatorState& communicator, Rank rank) {
@@ -66,13 +66,19 @@ void Switchboard::open(CommunicatorState& communicator, const std::vector<Peer>&
   const Lock lock(mutex_);
   communicators_.push_back(&communicator);
   for (const Peer& peer : peers) {
-    const std::shared_ptr<Neighbour>& other = neighbour(peer.incarnation);
     if (communicator.peers.size() <= peer.rank) communicator.peers.resize(peer.rank + 1);
+    communicator.berths.resize(communicator.peers.size());
+    communicator.berths[peer.rank] = peer.berth;
+    if (peer.incarnation == options_.incarnation) {
+      communicator.mates.push_back(peer.rank);
+      continue;
+    }
+    const std::shared_ptr<Neighbour>& other = neighbour(peer.incarnation);
     communicator.peers[peer.rank] = other;
     other->destination = {peer.incarnation, peer.address, peer.same_machine};
     other->place = peer.place;
     if (other->users.empty() && other->idle_ticks >= kTicksPerTimeout / 3) other->link.put_on_trial();
-    other->users.push_back({&communicator, peer.rank});
+    other->users.push_back({&communicator, peer.rank, communicator.key_from(peer.rank)});
     // The higher of a pair dials only if nothing comes, which spares most pairs a second handshake.
     if (!other->link.connected() && options_.incarnation < peer.incarnation) connector_->dial(other->destination);
   }
@@ -81,8 +87,12 @@ void Switchboard::open(CommunicatorState& communicator, const std::vector<Peer>&
     report(communicator, {peers.front().rank, false, "packets came so long before the attempt that they were dropped"});
   }
   for (EarlyFrames::Frame& frame : early_.take(communicator.key)) {
+    if (frame.from == options_.incarnation) {
+      hold_from_mate(communicator, frame.header.key(), std::move(frame.body));
+      continue;
+    }
     const std::shared_ptr<Neighbour> from = neighbour(frame.from);
-    const auto user = std::ranges::find(from->users, &communicator, &Neighbour::User::communicator);
+    const auto user = std::ranges::find(from->users, frame.header.key(), &Neighbour::User::key);
     if (user != from->users.end() && frame.header.kind == FrameKind::packet) {
       hold(communicator, user->rank, std::move(frame.body));
       continue;
@@ -105,21 +115,26 @@ void Switchboard::start(CommunicatorState& communicator, Receiver& receiver) {
 void Switchboard::send(CommunicatorState& communicator, Packets packets) {
   size_t bytes = 0;
   for (const auto& [peer, packet] : packets) bytes += packet.size();
-  if (bytes <= kPieceBytes) return send_short(communicator, packets);
+  if (bytes <= kPieceBytes && communicator.mates.empty()) return send_short(communicator, packets);
   for (const auto& each : packets) {
     const auto [peer, packet] = each;
-    packet.size() > kPieceBytes&& peer != kEveryone ? send_long(communicator, peer, packet)
-                                                    : send_short(communicator, {&each, 1});
+    if (std::ranges::count(communicator.mates, peer) > 0) {
+      send_to_mate(communicator, peer, packet);
+    } else if (packet.size() > kPieceBytes && peer != kEveryone) {
+      send_long(communicator, peer, packet);
+    } else {
+      send_short(communicator, {&each, 1});
+    }
   }
 }
 
 void Switchboard::send_long(CommunicatorState& communicator, Rank peer, ByteView packet) {
-  std::vector<Bytes> pieces = cut_into_pieces(communicator.key, packet);
+  std::vector<Bytes> pieces = cut_into_pieces(communicator.key_to(peer), packet);
   const Lock lock(mutex_);
   if (communicator.finished) return;
   Neighbour& other = peer_of(communicator, peer);
   communicator.sent_bytes += packet.size();
-  other.link.send_long(communicator.key, std::move(pieces));
+  other.link.send_long(communicator.key_to(peer), std::move(pieces));
   if (other.link.rings() != nullptr && options_.on_shared_packet) options_.on_shared_packet(other.place);
 }
 
@@ -142,9 +157,9 @@ void Switchboard::send_short(CommunicatorState& communicator, Packets packets) {
     Neighbour& other = *communicator.peers[peer];
     if (batching_ && other.link.can_gather(packet)) {
       if (!other.link.has_gathered()) batched_.push_back(communicator.peers[peer]);
-      other.link.gather(communicator.key, packet);
+      other.link.gather(communicator.key_to(peer), packet);
     } else {
-      other.link.send_quietly(communicator.key, FrameKind::packet, packet);
+      other.link.send_quietly(communicator.key_to(peer), FrameKind::packet, packet);
       watch_last_packet(other);
     }
   }
@@ -176,9 +191,7 @@ void Switchboard::finish(CommunicatorState& communicator) {
   if (std::exchange(communicator.finished, true)) return;
   communicator.held.clear();
   if (communicator.bulletin) communicator.bulletin->leave();
-  for (const auto& peer : communicator.peers) {
-    if (peer) peer->link.send(communicator.key, FrameKind::goodbye, {});
-  }
+  communicator.for_each_peer([](Neighbour& peer, AttemptKey key) { peer.link.send(key, FrameKind::goodbye, {}); });
 }
 
 void Switchboard::close(CommunicatorState& communicator) {
@@ -186,12 +199,11 @@ void Switchboard::close(CommunicatorState& communicator) {
   Lock lock(mutex_);
   delivered_.wait(lock, [&] { return delivering_to_ != &communicator; });
   if (std::erase(communicators_, &communicator) == 0) return;
-  for (const auto& peer : communicator.peers) {
-    if (!peer) continue;
-    std::erase_if(peer->users, [&](const Neighbour::User& user) { return user.communicator == &communicator; });
-    peer->link.withdraw(communicator.key);
-    if (communicator.sent_bytes >= kWorthWithdrawingBytes) peer->link.send(communicator.key, FrameKind::withdrawn, {});
-  }
+  communicator.for_each_peer([&](Neighbour& peer, AttemptKey key) {
+    std::erase_if(peer.users, [&](const Neighbour::User& user) { return user.communicator == &communicator; });
+    peer.link.withdraw(key);
+    if (communicator.sent_bytes >= kWorthWithdrawingBytes) peer.link.send(key, FrameKind::withdrawn, {});
+  });
   communicator.finished = true;
   communicator.peers.clear();
   communicator.bulletin.reset();
@@ -371,8 +383,7 @@ void Switchboard::service(std::span<const epoll_event> events, Delivery delivery
 }
 
 void Switchboard::route(Neighbour& from, const FrameHeader& header, ByteView body, Delivery delivery) {
-  const auto user =
-      std::ranges::find(from.users, header.key(), [](const auto& user) { return user.communicator->key; });
+  const auto user = std::ranges::find(from.users, header.key(), &Neighbour::User::key);
   if (user == from.users.end()) return early_.add({from.destination.incarnation, header, from.link.keep(body)});
   CommunicatorState& communicator = *user->communicator;
   if (header.kind == FrameKind::goodbye) {

@@ -23,7 +23,8 @@ namespace loomsplit::transport {
 struct Neighbour {
   struct User {
     CommunicatorState* communicator = nullptr;
-    Rank rank = 0;  ///< The neighbour's, in that communicator.
+    Rank rank = 0;   ///< The neighbour's, in that communicator.
+    AttemptKey key;  ///< Of that rank's frames.
   };
 
   Neighbour(int poller, Incarnation incarnation) : link(poller, incarnation), destination{incarnation} {}
@@ -49,9 +50,20 @@ struct CommunicatorState {
 
   CommunicatorState(AttemptKey key, FailureHandler on_failure) : key(key), on_failure(std::move(on_failure)) {}
 
+  AttemptKey key_to(Rank peer) const { return {key.run, key.attempt, berths.at(peer), key.berth}; }
+  AttemptKey key_from(Rank peer) const { return {key.run, key.attempt, key.berth, berths[peer]}; }
+  /// Calls `visit(neighbour, the key of frames to it)` for each peer in another process.
+  void for_each_peer(const auto& visit) const {
+    for (size_t rank = 0; rank < peers.size(); ++rank) {
+      if (peers[rank]) visit(*peers[rank], key_to(rank));
+    }
+  }
+
   const AttemptKey key;
   FailureHandler on_failure;                      ///< Empty once called.
   std::vector<std::shared_ptr<Neighbour>> peers;  ///< By rank, with gaps.
+  std::vector<uint8_t> berths;                    ///< So are these.
+  std::vector<Rank> mates;                        ///< The peers in this process, which are no neighbours.
   std::optional<Bulletin> bulletin;
   Receiver* receiver = nullptr;
   std::vector<Held> held;  ///< Packets that came before `start`, are long, or were read by another thread.
@@ -117,6 +129,10 @@ class Switchboard {
   void hold(CommunicatorState& communicator, Rank from, Bytes packet);
   bool deliver_held(Lock& lock);
   void want_bells(bool wanted);
+
+  // In mates.cpp.
+  void send_to_mate(CommunicatorState& communicator, Rank mate, ByteView packet);
+  void hold_from_mate(CommunicatorState& communicator, AttemptKey key, Bytes packet);
 
   // In posting.cpp.
   void pass_bulletin(CommunicatorState& communicator, Neighbour& to, ByteView request);

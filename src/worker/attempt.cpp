@@ -26,6 +26,7 @@ Attempt::Attempt(worker::Host& host, Shelf& shelf, const Limits& limits, const p
       shelf_(shelf),
       id_(order.attempt),
       local_rank_{order.local_rank, order.local_count},
+      team_(order.team),
       logs_(order.logs),
       resumes_loaded_first_(limits.resumes_loaded_first),
       log_piece_bytes_(limits.log_piece_bytes),
@@ -335,7 +336,7 @@ void Attempt::checkpoint_reached(const runtime::CheckpointName& name) {
   auto [entered, inner, is_spare] = executor_->describe(name);
   if (checkpoint.bytes > 0) {
     checkpoint.copy->resize(checkpoint.bytes);
-    shelf_.add_taken({id_, name, runtime::plan_of(*plan_).rank}, std::move(checkpoint.copy), team());
+    shelf_.add_taken({id_.whole(), name, runtime::plan_of(*plan_).rank}, std::move(checkpoint.copy), team());
   } else {
     checkpoint = {};
   }

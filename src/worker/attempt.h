@@ -71,7 +71,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   const protocol::AttemptId& id() const { return id_; }
   uint64_t run_id() const { return id_.run; }
   cores::LocalRank local_rank() const { return local_rank_; }
-  uint32_t team() const { return runtime::plan_of(*plan_).team; }
+  uint32_t team() const { return team_; }
   uint64_t memory_bytes() const { return memory_bytes_; }
   bool spans_machines() const { return attempt_host_->spans_machines(); }
   EffortMeter& effort() { return effort_; }
@@ -128,6 +128,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   Shelf& shelf_;
   const protocol::AttemptId id_;
   const cores::LocalRank local_rank_;
+  const uint32_t team_;
   const bool logs_;
   const size_t resumes_loaded_first_;
   const size_t log_piece_bytes_;

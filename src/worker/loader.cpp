@@ -161,15 +161,14 @@ Loader::Loader(store::Client& store, InputCache& cache, const Descriptor& shared
 }
 
 std::shared_ptr<const runtime::LinkedPlan> Loader::plan(const protocol::StartAttempt& order) {
-  auto linked = cache_.plans().find(order.plan_key);
+  const store::Digest key = protocol::key_of_linked(order.plan_key, order.team);
+  auto linked = cache_.plans().find(key);
   if (linked || (order.plan.empty() && !order.stored_plan)) return linked;
   Bytes fetched(order.stored_plan ? order.stored_plan->bytes : 0, '\0');
   if (order.stored_plan) store_.read(order.stored_plan->blob, order.stored_plan->skip, fetched);
   const Bytes& encoded = order.stored_plan ? fetched : order.plan;
-  plan::WorkerPlan decoded = plan::decode_worker_plan(encoded);
-  const std::shared_ptr<tape::Team> team = teams_.of(decoded.team);
-  linked = runtime::link(std::move(decoded), {.team = team});
-  return cache_.plans().insert(order.plan_key, linked, kLinkedGrowth * encoded.size() + kPlanOverheadBytes);
+  linked = runtime::link(plan::decode_worker_plan(encoded), {.team = teams_.of(order.team)});
+  return cache_.plans().insert(key, linked, kLinkedGrowth * encoded.size() + kPlanOverheadBytes);
 }
 
 LoadedInputs Loader::inputs(const plan::WorkerPlan& plan, const std::map<uint32_t, store::Excerpt>& arrays,

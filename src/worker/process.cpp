@@ -186,9 +186,10 @@ class Process final : Host {
                                                              transport::FailureHandler failed) {
     std::vector<transport::Peer> peers;
     for (const protocol::Peer& peer : named) {
-      peers.push_back({peer.rank, peer.incarnation, peer.address, peer.machine == options_.machine, peer.place});
+      peers.push_back(
+          {peer.rank, peer.incarnation, peer.address, peer.machine == options_.machine, peer.place, peer.berth});
     }
-    return mesh_.open({id.run, id.number}, peers, std::move(failed));
+    return mesh_.open({id.run, id.number, id.berth}, peers, std::move(failed));
   }
 
   std::shared_ptr<AttemptHost> open(const protocol::StartAttempt& order, transport::FailureHandler failed) override {

@@ -53,7 +53,8 @@ bool SchedulerLink::has_heard_of_a_stop() {
 /// Silence is counted in these beats, so time for which this process was paused doesn't count.
 void SchedulerLink::beat(std::unique_lock<std::mutex>& lock) {
   const bool measure = std::exchange(newly_welcomed_, false);
-  if (scheduler_ && ++silent_periods_ >= kPeriodsUntilLost) lose_scheduler("it fell silent");
+  const bool is_patient = is_flooded_ && silent_periods_ < protocol::kSilenceInAFlood / kHeartbeatPeriod;
+  if (scheduler_ && ++silent_periods_ >= kPeriodsUntilLost && !is_patient) lose_scheduler("it fell silent");
   if (!scheduler_ && ++periods_alone_ == kPeriodsUntilOrphaned) handlers_.on_orphaned();
   const std::optional<size_t> scheduler = scheduler_;
   const std::shared_ptr<Channel> channel = scheduler ? coordinators_[*scheduler].channel : nullptr;
@@ -143,6 +144,7 @@ void SchedulerLink::receive(size_t coordinator, protocol::ToWorker message) {
   others_stop_ = heartbeat->others_stop;
   is_missed_ = heartbeat->misses_worker;
   hears_machines_ = heartbeat->hears_machines;
+  is_flooded_ = heartbeat->is_flooded;
   rests_ = 0;
   if (hears_machines_ && hello_.place == 0) note_contact(!is_missed_);
   if (is_missed_) host_.tick_soon();
@@ -169,7 +171,7 @@ void SchedulerLink::on_welcome(size_t index, const protocol::Welcome& welcome) {
   scheduler_ = index;
   epoch_ = welcome.epoch;
   silent_periods_ = periods_alone_ = 0;
-  is_missed_ = waits_for_name_ = hears_machines_ = false;
+  is_missed_ = waits_for_name_ = hears_machines_ = is_flooded_ = false;
   newly_welcomed_ = true;
   handlers_.on_order(welcome, from.channel);
   host_.tick_soon();

@@ -76,7 +76,8 @@ class SchedulerLink {
   int64_t silent_periods_ = 0;
   int64_t periods_alone_ = 0;
   bool is_missed_ = false;    ///< By the scheduler, as of its last heartbeat.
-  bool others_stop_ = false;  ///< So are this and the next.
+  bool others_stop_ = false;  ///< So are this and the next two.
+  bool is_flooded_ = false;
   bool hears_machines_ = false;
   int64_t rests_ = 0;      ///< Since it heard the scheduler itself.
   bool had_news_ = false;  ///< In its last heartbeat, which the next one has to take back.

@@ -105,23 +105,24 @@ void Worker::obey(const protocol::LogSaved& order, const Scheduler& /*scheduler*
 }
 
 void Worker::obey(const protocol::CheckpointSettled& order, const Scheduler& /*scheduler*/) {
-  const auto attempt = find(order.attempt);
-  if (!attempt) return;
-  attempt->line().hear(order);
-  host_.on_compute_thread([attempt, order] { attempt->checkpoint_settled(order.loop, order.interval); });
+  const auto parts = parts_of(order.attempt);
+  for (const auto& attempt : parts) attempt->line().hear(order);
+  for (const auto& attempt : parts)
+    host_.on_compute_thread([attempt, order] { attempt->checkpoint_settled(order.loop, order.interval); });
 }
 
 void Worker::obey(const protocol::CheckpointsWanted& order, const Scheduler& /*scheduler*/) {
-  if (const auto attempt = find(order.attempt)) host_.on_compute_thread([attempt] { attempt->want_checkpoints(); });
+  for (const auto& attempt : parts_of(order.attempt))
+    host_.on_compute_thread([attempt] { attempt->want_checkpoints(); });
 }
 
 void Worker::obey(const protocol::CheckpointsSpaced& order, const Scheduler& /*scheduler*/) {
-  if (const auto attempt = find(order.attempt))
+  for (const auto& attempt : parts_of(order.attempt))
     host_.on_compute_thread([attempt, order] { attempt->space_checkpoints(order.loop, order.interval); });
 }
 
 void Worker::obey(const protocol::PauseAttempt& order, const Scheduler& /*scheduler*/) {
-  if (const auto attempt = find(order.attempt))
+  for (const auto& attempt : parts_of(order.attempt))
     host_.on_compute_thread([attempt, order] { attempt->set_paused(order.is_paused); });
 }
 
@@ -160,6 +161,15 @@ std::shared_ptr<Attempt> Worker::find(const protocol::AttemptId& id) {
   const std::lock_guard lock(mutex_);
   const auto found = attempts_.find(id);
   return found != attempts_.end() ? found->second : nullptr;
+}
+
+std::vector<std::shared_ptr<Attempt>> Worker::parts_of(const protocol::AttemptId& id) {
+  std::vector<std::shared_ptr<Attempt>> parts;
+  const std::lock_guard lock(mutex_);
+  for (const auto& [part, attempt] : attempts_) {
+    if (part.whole() == id.whole()) parts.push_back(attempt);
+  }
+  return parts;
 }
 
 Worker::Attempts Worker::attempts() {

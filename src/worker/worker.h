@@ -65,6 +65,8 @@ class Worker {
   static void obey(const protocol::SchedulerHeartbeat& /*order*/, const Scheduler& /*scheduler*/) {}
 
   std::shared_ptr<Attempt> find(const protocol::AttemptId& id);
+  /// In any berth.
+  std::vector<std::shared_ptr<Attempt>> parts_of(const protocol::AttemptId& id);
   void end(const protocol::AttemptId& id);
   void detach_all();
   std::vector<protocol::AttemptClaim> claims();

@@ -32,7 +32,7 @@ std::vector<Bytes> frame_seeds() {
   Bytes stream;
   for (const FrameKind kind : {FrameKind::packet, FrameKind::goodbye, FrameKind::ping, FrameKind::pong}) {
     const Bytes body(kind == FrameKind::goodbye ? 0 : 8, 'x');
-    stream.append(transport::bytes_of(FrameHeader{7, 1, kind, body.size()})).append(body);
+    stream.append(transport::bytes_of(FrameHeader::of({7, 1}, kind, body.size()))).append(body);
   }
   return {'\0' + stream, '\x1c' + stream, '\xff' + stream};
 }

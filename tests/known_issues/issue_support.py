@@ -4,7 +4,6 @@ A test's `assert` is the promise. A step of its set-up that goes wrong raises so
 """
 
 import os
-import subprocess
 import time
 
 import numpy as np
@@ -36,10 +35,10 @@ def reach(condition, seconds=60):
 
 
 class Network(testbed.Cluster):
-    """The fault suite's cluster, with a choice of the workers' memory and of their links' delay."""
+    """The fault suite's cluster, with a choice of the workers' memory."""
 
-    def __init__(self, root, workers, memory=512 << 20, delay=None):
-        self.memory, self.delay = memory, delay
+    def __init__(self, root, workers, memory=512 << 20):
+        self.memory = memory
         super().__init__(root, workers)
         time.sleep(2.5)  # The scheduler waits that long for more workers.
 
@@ -48,8 +47,6 @@ class Network(testbed.Cluster):
         run(PROGRAM, "add-machine", self.root / "cluster", machine.host, "--workers-per-machine", workers)
         settings = machine.config.read_text()
         machine.config.write_text(settings.replace("[workers]\n", f"[workers]\nmemory_bytes = {self.memory}\n"))
-        if self.delay:
-            self._delay(machine)
         machine.start()
         self.worker_machines.append(machine)
         return machine
@@ -57,28 +54,6 @@ class Network(testbed.Cluster):
     def crew(self, job):
         """The machines of a run's workers, by rank."""
         return [self.machine(worker.split("/")[0]) for worker in job.report()["workers"]]
-
-    def _delay(self, machine):
-        """Delays each direction by "MS+JITTER", outside the kernel, which may lack netem."""
-        near, far = _behind_a_switch(machine, "tuntap add {0} mode tap\ntuntap add {1} mode tap")
-        hub, quiet = self.root / near, {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
-        subprocess.run(["vde_switch", "--daemon", "--hub", "--tap", near, "--sock", hub], check=True, **quiet)
-        reach((hub / "ctl").exists)
-        subprocess.Popen(f"sleep infinity | wirefilter -v {hub}:tap://{far} -d {self.delay}", shell=True, **quiet)
-
-
-def _behind_a_switch(machine, make_link):
-    """Gives the two ends of a new link between the machine's own switch and the cluster's."""
-    port, edge, near, far = (name + machine.host.rpartition(".")[2] for name in ("port", "edge", "near", "far"))
-    steps = [
-        make_link.format(near, far),
-        f"link add {edge} up type bridge",
-        f"link set {near} master {edge} txqueuelen 10000 up",
-        f"link set {far} master switch txqueuelen 10000 up",
-        f"link set {port} master {edge}",
-    ]
-    run("ip", "-batch", "-", input="\n".join(steps) + "\n")
-    return near, far
 
 
 def part(some, others):

@@ -20,17 +20,23 @@ Adoption::Adoption(Context& context, const RunRecord& record, Setback if_given_u
 
 bool Adoption::accept(Worker& worker, protocol::AttemptClaim claim) {
   const uint32_t seat = claim.charter.seat;
-  if (claim.attempt != id_ || seat >= width_ || members_.contains(seat) || worker.assignments.contains(id_.run))
-    return false;
-  booking_.assign(worker, {seat, claim.charter.memory_bytes});
-  members_[seat] = {&worker, std::move(claim)};
+  const std::pair place(seat, claim.attempt.berth);
+  if (claim.attempt.whole() != id_ || seat >= width_ || members_.contains(place)) return false;
+  if (const Worker* holder = booking_.workers()[seat]; holder != &worker) {
+    if (holder != nullptr || worker.assignments.contains(id_.run)) return false;
+    booking_.assign(worker, {seat});
+    ++seated_;
+  }
+  worker.assignments.at(id_.run).bytes += claim.charter.memory_bytes;
+  members_[place] = {&worker, std::move(claim)};
   changed_ = context_.now();
   return true;
 }
 
 void Adoption::withdraw(Worker& worker) {
   const uint32_t seat = worker.assignments.at(id_.run).seat;
-  members_.erase(seat);
+  std::erase_if(members_, [&](const auto& entry) { return entry.second.worker == &worker; });
+  --seated_;
   booking_.unassign(seat);
   changed_ = context_.now();
 }
@@ -47,6 +53,12 @@ bool Adoption::is_hopeless(bool stranded) const {
          now - std::max(changed_, pool.last_arrival()) > kForStragglers;
 }
 
+std::vector<Team> Adoption::teams(size_t ranks) const {
+  std::vector<Team> teams(ranks);
+  for (const auto& [place, member] : members_) teams.at(member.claim.charter.rank).push_back(member.worker);
+  return teams;
+}
+
 /// The attempt may have resumed from a checkpoint that its scheduler had yet to save, with the values before it. And
 /// after a restore from a backup, the log may be shorter than the workers were told.
 bool Adoption::fits(const CompiledPlan& plan, const RunDetail& detail) const {
@@ -60,17 +72,19 @@ bool Adoption::fits(const CompiledPlan& plan, const RunDetail& detail) const {
     return claim.charter.rank < plan.ranks.size() && claim.plan_key == plan.ranks[claim.charter.rank].key &&
            claim.saved_entries <= detail.entries();
   };
-  return plan.width() == width_ && mark_of(booking_.workers()) == crew_ && std::ranges::all_of(members_, agrees) &&
+  return mark_of(booking_.workers()) == crew_ && std::ranges::all_of(members_, agrees) &&
+         std::ranges::none_of(teams(plan.ranks.size()), &Team::empty) &&
          std::ranges::all_of(charter().resumed, is_covered) &&
          charter().resumed_inner.size() == charter().resumed.size();
 }
 
 void Adoption::dismiss(bool returning) {
-  for (const auto& [seat, member] : members_) {
-    context_.host.send(member.worker->channel, protocol::EndAttempt{id_});
+  for (const auto& [place, member] : members_) {
+    const protocol::AttemptId& part = member.claim.attempt;
+    context_.host.send(member.worker->channel, protocol::EndAttempt{part});
     const protocol::Charter& charter = member.claim.charter;
-    if (const auto head = members_.find(charter.heads_seat); head != members_.end())
-      member.worker->leaving[id_] = {charter.memory_bytes, returning, head->second.worker};
+    if (const auto head = members_.find({charter.heads_seat, part.berth}); head != members_.end())
+      member.worker->leaving[part] = {charter.memory_bytes, returning, head->second.worker};
   }
 }
 

@@ -25,8 +25,8 @@ namespace loomsplit::coordinator {
 
 /// Gathers the workers of an attempt that has lost its scheduler, as they join and claim their parts.
 ///
-/// An attempt's number is used once, and each of its seats is given to one process. So a claim for each seat of the
-/// number on record shows that the whole attempt is there. Each claimant has an assignment meanwhile.
+/// An attempt's number is used once, and each of its seats is given to one process. So a claim for each seat and rank
+/// of the number on record shows that the whole attempt is there. Each claimant has an assignment meanwhile.
 class Adoption {
  public:
   /// `if_given_up` is what then goes on record.
@@ -39,14 +39,16 @@ class Adoption {
 
   Duration age() const { return context_.now() - began_; }
   bool has_claims() const { return !members_.empty(); }
-  bool is_whole() const { return members_.size() == width_; }
+  bool is_whole() const { return seated_ == width_; }
   /// A part has failed, or the missing ones are no longer expected. `stranded` says that most workers are known to be
   /// alive and out of reach, in which case the next scheduler may find the attempt whole.
   bool is_hopeless(bool stranded) const;
   const Setback& if_given_up() const { return if_given_up_; }
 
   // Once it is whole.
-  const protocol::Charter& charter() const { return members_.at(0).claim.charter; }
+  const protocol::Charter& charter() const { return members_.begin()->second.claim.charter; }
+  /// By rank, as the claims have them.
+  std::vector<Team> teams(size_t ranks) const;
   /// Whether the workers are those on record, run this plan, and have passed over no logged value that the detail
   /// lacks.
   bool fits(const CompiledPlan& plan, const RunDetail& detail) const;
@@ -69,7 +71,8 @@ class Adoption {
   const Setback if_given_up_;
   const Instant began_ = context_.now();
   Instant changed_ = began_;
-  std::map<uint32_t, Member> members_;  ///< By seat.
+  std::map<std::pair<uint32_t, uint8_t>, Member> members_;  ///< By seat and berth.
+  uint32_t seated_ = 0;
 };
 
 }  // namespace loomsplit::coordinator

@@ -134,10 +134,18 @@ Attempt::Attempt(Context& context, protocol::AttemptId id, PlanPtr plan, const s
       log_(plan_, detail.log, detail.early_values, room_for_log(*plan_, context.policy.max_logged_bytes),
            LogSampler(detail.log_samples)),
       saves_(plan_, detail.saved, detail.early_saves, context.policy.max_waiting_saves_bytes) {
+  std::map<const Worker*, size_t> latest_ranks;
   for (const Team& team : teams) {
     uint32_t& local_count = local_counts_[team.front()->machine];
-    members_.push_back({.worker = team.front(), .team = team, .local_rank = local_count});
-    local_count += team.size();
+    Member& member =
+        members_.emplace_back(Member{.worker = team.front(), .team = team, .part = id, .local_rank = local_count});
+    if (const auto mate = latest_ranks.find(member.worker); mate != latest_ranks.end()) {
+      member.part.berth = members_[mate->second].part.berth + 1;
+      member.local_rank = members_[mate->second].local_rank;
+    } else {
+      local_count += team.size();
+    }
+    latest_ranks[member.worker] = members_.size() - 1;
   }
 }
 
@@ -145,9 +153,11 @@ void Attempt::start() {
   started_ = true;
   began_ = last_work_ = context_.now();
   for (size_t rank = 0; rank < members_.size(); ++rank) {
-    for (const Worker* lender : std::span(members_[rank].team).subspan(1))
-      context_.host.send(lender->channel, protocol::Lend{id_, plan_->ranks[rank].key, charter_of(*lender)});
-    send_start(static_cast<plan::Rank>(rank), !members_[rank].worker->remember_plan(plan_->ranks[rank].key));
+    const Team& team = members_[rank].team;
+    const store::Digest& key = plan_->ranks[rank].key;
+    for (const Worker* lender : std::span(team).subspan(1))
+      context_.host.send(lender->channel, protocol::Lend{id_, key, charter_of(rank, *lender)});
+    send_start(static_cast<plan::Rank>(rank), !team.front()->remember_plan(protocol::key_of_linked(key, team.size())));
   }
 }
 
@@ -158,6 +168,7 @@ void Attempt::adopt() {
   if (!plan_->logged.empty()) order.kept = all_reached_directly(detail_);
   for (size_t rank = 0; rank < members_.size(); ++rank) {
     replaying_.insert(rank);
+    order.attempt = members_[rank].part;
     context_.host.send(members_[rank].worker->channel, order);
   }
 }
@@ -176,21 +187,23 @@ bool Attempt::may_read_copies() const {
   return std::ranges::any_of(members_, is_loading) || (resumes.size() > plan::kResumesLoadedFirst && !has_checkpoint_);
 }
 
-protocol::Charter Attempt::charter_of(const Worker& worker) const {
-  const Assignment& assignment = worker.assignments.at(id_.run);
-  return {assignment.rank, assignment.bytes, assignment.seat,
-          members_[assignment.rank].worker->assignments.at(id_.run).seat};
+protocol::Charter Attempt::charter_of(plan::Rank rank, const Worker& worker) const {
+  const Member& member = members_[rank];
+  return {rank, plan_->ranks[rank].bytes_each(member.team.size()), worker.assignments.at(id_.run).seat,
+          member.worker->assignments.at(id_.run).seat};
 }
 
 void Attempt::send_start(plan::Rank rank, bool with_plan) {
   const RankPlan& part = plan_->ranks[rank];
   const Submission& submission = *detail_.submission;
-  protocol::StartAttempt start{.attempt = id_, .plan_key = part.key, .timeline = submission.options.timeline};
+  protocol::StartAttempt start{.attempt = members_[rank].part, .plan_key = part.key};
+  start.timeline = submission.options.timeline;
+  start.team = members_[rank].team.size();
   start.logs = !plan_->logged.empty() || (checkpoints_->every && !plan_->fallible.empty());
   start.saves = part.saves;
   start.max_logged_bytes = plan_->target.max_logged_bytes;
   start.log_backlog_bytes = plan_->target.log_backlog_bytes();
-  start.charter = charter_of(*members_[rank].worker);
+  start.charter = charter_of(rank, *members_[rank].worker);
   if (rank == 0) {
     start.charter.target = plan_->target;
     for (const Resumption& resume : checkpoints_->resumes) {
@@ -198,7 +211,8 @@ void Attempt::send_start(plan::Rank rank, bool with_plan) {
       start.charter.resumed_inner.push_back(*resume.inner);
     }
   }
-  for (const plan::Rank peer : part.peers) start.peers.push_back(members_[peer].worker->as_peer(peer));
+  for (const plan::Rank peer : part.peers)
+    start.peers.emplace_back(members_[peer].worker->as_peer(peer)).berth = members_[peer].part.berth;
   start.local_rank = members_[rank].local_rank;
   start.local_count = local_counts_.at(members_[rank].worker->machine);
   start.checkpoint_every = checkpoints_->every;
@@ -228,21 +242,31 @@ std::optional<protocol::LogSaved> Attempt::log_receipt() {
   return protocol::LogSaved{id_, std::move(marks), detail_.entries(), detail_.log.truncated};
 }
 
-void Attempt::send_log_receipt(const protocol::LogSaved& receipt) {
+void Attempt::send_log_receipt(protocol::LogSaved receipt) {
   for (const Member& member : members_) {
+    receipt.attempt = member.part;
     if (member.logs) context_.host.send(member.worker->channel, receipt);
   }
 }
 
 void Attempt::send_end(bool returning) {
   if (!started_) return;
-  for (const Member& member : members_) {
+  for (size_t rank = 0; const Member& member : members_) {
+    const uint64_t bytes = plan_->ranks[rank++].bytes_each(member.team.size());
     for (Worker* worker : member.team) {
       if (!worker->connected()) continue;
-      context_.host.send(worker->channel, protocol::EndAttempt{id_});
-      if (!member.finished) worker->leaving[id_] = {worker->assignments.at(id_.run).bytes, returning, member.worker};
+      context_.host.send(worker->channel, protocol::EndAttempt{member.part});
+      if (!member.finished) worker->leaving[member.part] = {bytes, returning, member.worker};
     }
   }
+}
+
+std::vector<std::pair<ChannelId, protocol::AttemptId>> Attempt::parts() const {
+  std::vector<std::pair<ChannelId, protocol::AttemptId>> parts;
+  for (const Member& member : members_) {
+    for (const Worker* worker : member.team) parts.emplace_back(worker->channel, member.part);
+  }
+  return parts;
 }
 
 void Attempt::pulse(plan::Rank rank, const protocol::AttemptPulse& pulse) {
@@ -347,7 +371,7 @@ void Attempt::add_fault(runtime::Fault fault) {
           "a fault names a place that the graph doesn't have");
   if (fault_ && fault_->moment <= fault.moment) return;
   for (const Member& member : members_) {
-    context_.host.send(member.worker->channel, protocol::FailureFound{id_, fault.moment});
+    context_.host.send(member.worker->channel, protocol::FailureFound{member.part, fault.moment});
   }
   fault_ = std::move(fault);
 }
@@ -537,6 +561,11 @@ Transfers Attempt::transfers() const {
     all_store = all_store && computed < stored;
   }
   return {.load = last.loaded, .store = all_store ? last.stored - last.computed : 0};
+}
+
+size_t Attempt::writers_to_store() const {
+  return std::ranges::count_if(
+      members_, [](const Member& member) { return !member.finished && member.stages.computed < member.stages.stored; });
 }
 
 void Attempt::collect_result() {

@@ -57,9 +57,11 @@ class Attempt {
   void doubt_plan() { context_.plans.doubt(plan_); }
   /// What the workers may forget once the log is durable as it is now, if there is anything new.
   std::optional<protocol::LogSaved> log_receipt();
-  void send_log_receipt(const protocol::LogSaved& receipt);
+  void send_log_receipt(protocol::LogSaved receipt);
   /// `returning` says that the run wants workers again.
   void send_end(bool returning);
+  /// With the loans.
+  std::vector<std::pair<ChannelId, protocol::AttemptId>> parts() const;
 
   void pulse(plan::Rank rank, const protocol::AttemptPulse& pulse);
   void add_part(plan::Rank rank, protocol::CheckpointPart part);
@@ -100,6 +102,7 @@ class Attempt {
   double computed_seconds() const;
   /// Loading lasts until the last worker computes, and storing begins once the last has computed.
   Transfers transfers() const;
+  size_t writers_to_store() const;
   /// Since a worker was last seen to have computed, as while all wait for a silent one.
   Duration idle_time() const { return last_computed_ ? context_.now() - *last_computed_ : Duration{}; }
   /// Once all have finished, puts the outputs and the timeline into the detail. Throws `internal`, and puts nothing,
@@ -111,7 +114,8 @@ class Attempt {
   struct Member {
     Worker* worker = nullptr;  ///< The head of the team.
     Team team;
-    uint32_t local_rank = 0;  ///< See `StartAttempt`.
+    protocol::AttemptId part;  ///< With its berth.
+    uint32_t local_rank = 0;   ///< See `StartAttempt`.
     Shared<runtime::Stats> stats;
     std::map<LoopId, Duration> under_way;  ///< As in `UnderWay`.
     EffortHistory effort;
@@ -127,7 +131,7 @@ class Attempt {
     bool closed = false;
   };
 
-  protocol::Charter charter_of(const Worker& worker) const;
+  protocol::Charter charter_of(plan::Rank rank, const Worker& worker) const;
   void update_stats(Member& member, runtime::Stats stats);
   void advance_frontier(Member& member, plan::Moment frontier);
   Setback weigh_complaints();

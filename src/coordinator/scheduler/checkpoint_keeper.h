@@ -102,6 +102,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   /// `done` waits until the run's record is durable too. Only then can what it no longer names be released.
   void save(std::function<void(bool)> done);
   void abandon_transfers();
+  size_t writers_to_store() const;
   /// The run has succeeded.
   void free_all();
 

@@ -186,6 +186,13 @@ void CheckpointKeeper::abandon_transfers() {
   context_.touched.insert(run_);
 }
 
+size_t CheckpointKeeper::writers_to_store() const {
+  size_t writers = 0;
+  for (const auto& [claim, transfer] : transfers_)
+    writers += transfer.level == Level::durable ? transfer.awaited.size() : 0;
+  return writers;
+}
+
 void CheckpointKeeper::discard(const std::function<bool(const runtime::CheckpointName&)>& goes) {
   call_off([&](const Transfer& transfer) { return goes(transfer.checkpoint.name); });
   const auto is_picked = [&](const auto& checkpoint) { return goes(checkpoint.name); };

@@ -65,9 +65,10 @@ struct RankPlan {
   std::map<LoopId, uint64_t> state_bytes;
   std::vector<plan::ArrayRange> outputs;
   std::set<NodeId> saves;
-  uint32_t team = 1;  ///< It takes the next so many of the target's workers, which share its `memory_bytes`.
+  uint32_t team = 1;  ///< It is made for the next so many of the target's workers. A lineup may give it fewer.
 
-  uint64_t bytes_a_worker() const { return (memory_bytes + team - 1) / team; }
+  uint64_t bytes_each(size_t members) const { return (memory_bytes + members - 1) / members; }
+  uint64_t bytes_a_worker() const { return bytes_each(team); }
   void serialize(auto& archive) {
     auto& [a, b, c, d, e, f, g, h, i, j, k, l] = *this;  // So that a new field can't be left out.
     archive(a, b, c, d, e, f, g, h, i, j, k, l);

@@ -15,7 +15,9 @@ void Foresight::review(const std::vector<Run*>& running) {
   if (scopes_.size() == kReviewsKept) scopes_.pop_front();
   const std::stop_token stop = scopes_.emplace_back().token();
   const Instant now = context_.now();
-  const auto is_failing = [&](const Worker* worker) { return worker->falters || now - worker->heard > kQuietAfter; };
+  const auto is_failing = [&](const Worker* worker) {
+    return worker->falters || worker->stopping_since || now - worker->heard > kQuietAfter;
+  };
 
   std::optional<Evidence> cuts;
   std::vector<Run*> threatened;

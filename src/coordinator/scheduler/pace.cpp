@@ -11,11 +11,11 @@ namespace {
 constexpr double kLapSeconds = 1.9;
 constexpr uint64_t kLapIterations = 3;
 
+}  // namespace
+
 double busy_share(const partition::Prediction& predicted) {
   return predicted.executing > 0 ? std::min(1.0, predicted.busiest / predicted.executing) : 1;
 }
-
-}  // namespace
 
 std::optional<Lap> LapTimer::add(Reading reading) {
   if (!start_ && reading.iterations > 0) start_ = reading;
@@ -48,6 +48,11 @@ double Corrections::learn(protocol::AttemptId attempt, const partition::Placemen
   if (busy_ > 0) computing_ *= busy_ / expected;
   if (busy_ > expected) waiting_ *= (1 - busy_) / (1 - expected);
   return 1;
+}
+
+std::optional<double> Corrections::iteration_of(const partition::PlacementOption& placement) const {
+  const auto found = measured_.find({placement.workers, placement.machines});
+  return found == measured_.end() ? std::nullopt : std::optional(found->second.iteration);
 }
 
 double Corrections::of(const partition::Prediction& predicted, uint32_t workers, uint32_t machines,

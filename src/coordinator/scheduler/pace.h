@@ -11,6 +11,9 @@
 
 namespace loomsplit::coordinator {
 
+/// Of a plan's time, that in which its busiest core is occupied.
+double busy_share(const partition::Prediction& predicted);
+
 /// An attempt's running totals.
 struct Reading {
   uint64_t iterations = 0;  ///< Of the loop with the most work.
@@ -48,6 +51,8 @@ class Corrections {
                double hindrance, Instant now);
   /// What to multiply a predicted time by. A placement counts as measured if that was after `since`.
   double of(const partition::Prediction& predicted, uint32_t workers, uint32_t machines, Instant since) const;
+  /// In seconds and unhindered, if it was ever measured.
+  std::optional<double> iteration_of(const partition::PlacementOption& placement) const;
   /// When it last learnt anything.
   Instant latest() const { return latest_; }
   /// The share of the latest attempt's time in which its busiest worker computed.

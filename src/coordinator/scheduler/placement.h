@@ -34,6 +34,8 @@ class Placement {
     return ground_->target(least_memory);
   }
   size_t usable() const { return ground_->workers.size(); }
+  const std::vector<std::vector<Worker*>>& machines() const { return ground_->machines; }
+  bool offers(const Worker* worker) const { return ground_->roster->contains(worker); }
   /// Those that no run has found slow, and how slow the worst of the others is.
   size_t quick() const { return ground_->quick; }
   double slowdown() const { return ground_->slowdown; }

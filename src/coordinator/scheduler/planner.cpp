@@ -41,6 +41,7 @@ bool keeps_teams_whole(const CompiledPlan& plan, std::span<Worker* const> worker
 Planner::Planner(Context& context, RunId run, const Submission& submission, const GraphSurvey& graph)
     : source(Source::of(submission, graph)),
       holdings_key(Holdings::key_of(submission)),
+      comeback(context, run),
       context_(context),
       run_(run),
       most_workers_(std::min(graph.most_workers, submission.options.workers.value_or(partition::kMaxWorkers))),
@@ -169,24 +170,41 @@ Planner::Workers Planner::make_do(const Demand& best, Placement& placement, bool
 }
 
 /// A plan is right on any workers, unless they have to share a machine's memory.
-std::pair<PlanPtr, Planner::Workers> Planner::plan_at_hand(Placement& placement, size_t booked) const {
+std::optional<Lineup> Planner::plan_at_hand(Placement& placement, size_t booked) const {
   const size_t had = record().workers, most = std::min<size_t>(had, context_.allowance_of(record().user, booked));
+  std::optional<Lineup> own = comeback.lineup(placement, context_.allowance_of(record().user, booked));
+  if (own && !has_room(*own, run_, placement)) own.reset();
+  const double own_worth = own ? own->plan->width() / slowdown_by(own->strain, *own->plan) : 0;
   std::vector<PlanPtr> plans = context_.plans.plans_of(source);
   std::ranges::stable_sort(plans, std::greater{},
                            [](const PlanPtr& plan) { return std::pair(plan->width(), !plan->target.is_hasty); });
   for (const PlanPtr& plan : plans) {
     const Demand demand{plan->width(), plan->most_memory_bytes(), plan->target.machine_count() == 1};
     if (demand.width > most || size_t{2} * demand.width < had || !leaves_room_for_copies(demand.bytes)) continue;
+    if (own && (plan == own->plan || demand.width <= own_worth)) continue;
     const Workers workers = placement.choose(demand, SlotClass::restart);
     if (workers.empty() || !keeps_teams_whole(*plan, workers)) continue;
-    if (!plan->target.has_bulletin() || context_.pool.target_for(workers).within_machine == partition::kSharedMemory)
-      return {plan, workers};
+    if (!context_.pool.can_post(*plan, workers)) continue;
+    const std::vector<Team> teams = teams_as_planned(*plan, workers);
+    return Lineup{plan, teams, strain_of(*plan, teams)};
   }
-  return {};
+  return own;
+}
+
+/// Another plan has all workers load their inputs again. Under strain it can put that off until it has lost as much
+/// time, in the hope that the workers come back. But it has its unsaved work to redo first.
+bool Planner::is_worth_keeping(const Lineup& lineup) const {
+  if (lineup.strain == 1) return true;
+  const CompiledPlan& plan = *lineup.plan;
+  const double narrowing = plan.width() / static_cast<double>(crew_of(lineup.teams).size());
+  const double lost = (slowdown_by(lineup.strain, plan) - slowdown_by(narrowing, plan)) *
+                      (record().to_redo + to_seconds(kShortestStint));
+  return lost + kRestartSeconds < plan.placement.chosen.prediction.loading;
 }
 
 void Planner::foresee_restart(Placement& placement, const std::stop_token& stop) const {
   const Requester requester{record().user, stop, /*is_restart=*/true};
+  if (const auto lineup = comeback.lineup(placement, wanted()); lineup && is_worth_keeping(*lineup)) return;
   const uint32_t width = widest(placement);
   const auto found = std::make_shared<ForecastPtr>(keeps_forecast_for(width) ? forecast() : nullptr);
   if (!*found) {
@@ -212,7 +230,7 @@ void Planner::compile_standby(const CompiledPlan& own, const Workers& crew, cons
       context_.plans.plan(source, context_.plans.plan_like(source, target), requester, std::move(then));
   };
   const auto compile_for = [&](const Workers& survivors) {
-    partition::Target target = context_.pool.target_for(survivors);
+    partition::Target target = partition::first_workers(context_.pool.target_for(survivors), survivors.size());
     target.use_every_worker = chose_its_width();
     const auto tune = [compile, target, is_next = !last_plan.is_makeshift](const Result<PlanPtr>& /*hasty*/) {
       if (is_next) compile(target, [](const Result<PlanPtr>& /*plan*/) {});
@@ -224,7 +242,7 @@ void Planner::compile_standby(const CompiledPlan& own, const Workers& crew, cons
   if (crew.size() > 1 && crew.size() >= context_.pool.connected() && own.names.nodes >= kFewestNodes &&
       own.names.nodes <= kMostNodes)
     compile_for({survivors.begin(), survivors.end() - 1});
-  if (own.target.machine_count() < std::max<size_t>(2, context_.pool.machine_count())) return;
+  if (own.target.machine_count() < std::max<size_t>(2, context_.pool.roster(context_.now())->by_machine.size())) return;
   std::erase_if(survivors, [&](const Worker* worker) { return worker->hello.machine == crew.back()->hello.machine; });
   if (!survivors.empty()) compile_for(survivors);  // A makeshift plan for several machines may be on one.
 }

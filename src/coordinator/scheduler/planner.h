@@ -1,10 +1,13 @@
 // Which plan a run should have, and on how many workers.
 #pragma once
 
-#include "coordinator/scheduler/context.h"
-#include "coordinator/scheduler/placement.h"
+#include "coordinator/scheduler/comeback.h"
 
 namespace loomsplit::coordinator {
+
+/// An attempt gets at least this long before it is moved or set aside.
+constexpr Duration kShortestStint = std::chrono::seconds(3);
+constexpr double kRestartSeconds = 0.5;
 
 struct Offer {
   Demand demand;
@@ -55,8 +58,10 @@ class Planner {
 
   /// For a restart whose `best` workers are full: as many others as may have room now. It can move later.
   Workers make_do(const Demand& best, Placement& placement, bool takes_any_width) const;
-  /// For a restart: a plan that is compiled already and nearly as good, with workers for it, or else null.
-  std::pair<PlanPtr, Workers> plan_at_hand(Placement& placement, size_t booked) const;
+  /// For a restart: a plan that is compiled already and nearly as good, with workers for it.
+  std::optional<Lineup> plan_at_hand(Placement& placement, size_t booked) const;
+  /// Rather than any plan that is made for the workers that are left.
+  bool is_worth_keeping(const Lineup& lineup) const;
   /// While it executes: compiles what it would need to restart in `placement`, or after the loss of a machine.
   void foresee_restart(Placement& placement, const std::stop_token& stop) const;
   void compile_standby(const CompiledPlan& own, const Workers& crew, const Requester& requester) const;
@@ -75,12 +80,14 @@ class Planner {
   struct LastPlan {
     std::optional<uint64_t> bytes;  ///< On each worker.
     bool is_slow_to_tune = false;
-    bool is_makeshift = false;  ///< The run should move as soon as a proper one is compiled.
+    bool is_makeshift = false;  ///< The run should move as soon as a proper one is compiled, if that pays.
   };
 
   const Source source;
   const Holdings::Key holdings_key;
   LastPlan last_plan;
+  Comeback comeback;
+  std::set<uint32_t> forced_moves;  ///< The attempts that ended for workers that left, or came back.
   Corrections corrections;
   /// Its width when a slow machine held it up, until it has been measured without one. Otherwise 0.
   uint32_t width_when_slowed = 0;

@@ -140,7 +140,7 @@ void Run::stumble(const Problem& problem, std::string_view doing) {
 void Run::close_attempt() {
   context_.registry.transfers(id_) += attempt().transfers();
   lost_workers_at_ = context_.now();
-  was_drained_ = std::ranges::any_of(crew(), &Worker::drained);
+  was_drained_ = std::ranges::any_of(crew(), &Worker::is_leaving);
   RunDetail& detail = detail_->get();
   detail.report = attempt_report(/*is_final=*/true);
   detail.report.activity.computing = attempt().computing_overall();
@@ -164,7 +164,12 @@ void Run::dismiss_workers(bool returning) {
   }
   context_.counters.computed_seconds += attempt().computed_seconds();
   attempt().send_end(returning);
+  const auto ended = attempt().has_started() ? std::optional(attempt().id()) : std::nullopt;
   close_attempt();
+  // Any worker answers this, and so ends the doubt sooner than by a heartbeat.
+  for (const Worker* worker : planner_->comeback.doubted(lost_workers_at_)) {
+    if (ended && !worker->assignments.contains(id_)) context_.host.send(worker->channel, protocol::EndAttempt{*ended});
+  }
 }
 
 /// Nobody may have seen the attempt end, as when the whole cluster has restarted.
@@ -247,8 +252,10 @@ void Run::tick() {
   if (awaited == Awaited::roll_call && !context_.roll_call.is_awaited(now)) end_fetch();
   if (awaited == Awaited::store && detail_->trouble().empty() && !context_.store_lacks_nodes) end_fetch();
   if (has_ended(record().state) || is_winding_down()) return;
+  heed_notice();
   leave_drained();
-  if (is_held_up_by_compiler()) context_.admission_due = true;
+  if (is_held_up_by_compiler() || (restarting() && now <= lost_workers_at_ + kLongestDoubt + kTick))
+    context_.admission_due = true;
   if (in<phase::Working>() && in<phase::Working>()->stint->has_iterated()) note_progress(stint());
   if (!(restarting() || in<phase::Adopting>()) || context_.pool.connected() > 0) workers_seen_ = now;
   if (in<phase::Working>()) acknowledge_log();
@@ -270,7 +277,7 @@ void Run::store_outcome(RunState state, std::string error) {
   if (!in<phase::Storing>()) {
     phase::Storing storing;
     if (attempt().has_finished()) {
-      std::ranges::transform(crew(), std::back_inserter(storing.finishers), &Worker::channel);
+      storing.finishers = attempt().parts();
       context_.counters.computed_seconds += attempt().computed_seconds();
       close_attempt();
     } else {
@@ -289,7 +296,7 @@ void Run::store_outcome(RunState state, std::string error) {
 
 void Run::end(RunState state, std::string error, bool resumable) {
   const auto* storing = in<phase::Storing>();
-  std::vector<ChannelId> finishers = storing ? storing->finishers : std::vector<ChannelId>();
+  auto finishers = storing ? storing->finishers : phase::Storing().finishers;
   if (resumable && can_checkpoint() && (stint() >= kTick || attempt().was_adopted())) {
     begin_stop(phase::Stop::Purpose::ended, "", kLastCheckpointWait);
   } else if (!resumable || !in<phase::Adopting>()) {
@@ -303,10 +310,9 @@ void Run::end(RunState state, std::string error, bool resumable) {
   if (state == RunState::succeeded) checkpoints_->free_all();
   if (detail_) checkpoints_->tick();
   if (finishers.empty()) return;
-  context_.registry.when_durable(
-      [&host = context_.host, channels = std::move(finishers), order = protocol::EndAttempt{{id_, record().attempts}}] {
-        for (const ChannelId channel : channels) host.send(channel, order);
-      });
+  context_.registry.when_durable([&host = context_.host, parts = std::move(finishers)] {
+    for (const auto& [channel, part] : parts) host.send(channel, protocol::EndAttempt{part});
+  });
 }
 
 void Run::record_end(RunState state, std::string error, bool resumable) {
@@ -410,6 +416,7 @@ void Run::append_roots(Roots& roots) const {
   if (detail_ && record().may_execute()) roots.submissions.push_back(detail_->get().submission);
   if (detail_) detail_->append_chunks(roots.chunks);
   if (detail_) checkpoints_->append_chunks(roots.chunks);
+  if (planner_) planner_->comeback.append_chunks(roots.chunks);
   if (in<phase::Attempting>()) attempt().append_chunks(roots.chunks);
   if (in<phase::Adopting>() || (in<phase::Attempting>() && attempt().has_unknown_chunks())) roots.partial = true;
 }

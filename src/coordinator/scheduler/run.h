@@ -93,12 +93,17 @@ class Run {
   void deliver(plan::Rank rank, auto message) { receive(rank, std::move(message)); }
   bool is_working() const { return in<phase::Working>() != nullptr; }
   bool is_executing() const { return is_working() && !is_winding_down(); }
+  size_t writers_to_store() const {
+    return (detail_ ? checkpoints_->writers_to_store() : 0) + (is_working() ? attempt().writers_to_store() : 0);
+  }
   LogTurns::Unsaved unsaved_log() const {
     const bool has_attempt = in<phase::Attempting>() != nullptr;
     return {has_attempt ? attempt().log().held_bytes() : 0, detail_ ? detail_->unsaved_log_bytes() : 0,
             has_attempt && attempt().log().awaits_pieces(), has_attempt && attempt().log().is_crowded()};
   }
-  bool is_executing(const protocol::AttemptId& id) const { return in<phase::Working>() && attempt().id() == id; }
+  bool is_executing(const protocol::AttemptId& id) const {
+    return in<phase::Working>() && attempt().id() == id.whole();
+  }
 
   // These are in run_copies.cpp.
   /// Drops copies until the rest fit beside the plans, those of a `starting` run last. Returns false while
@@ -136,6 +141,8 @@ class Run {
   /// See `Stint::measure`.
   bool measure() { return in<phase::Executing>() && in<phase::Executing>()->stint->measure(); }
   bool move_if_better(Placement& placement);
+  /// Whether it will leave a worker that is stopping at a checkpoint, if that stays until then.
+  bool heeds_notice() const { return is_executing() && can_checkpoint() && !in<phase::Working>()->has_missed_notice; }
   /// It goes back into its user's queue, if a checkpoint comes in time and can be saved.
   void set_aside(std::string reason) { move(phase::Stop::Purpose::set_aside, std::move(reason)); }
 
@@ -259,11 +266,13 @@ class Run {
   Try settle_too_large(const Demand& demand, Placement& placement);
   Try take(const Offer& offer, Placement& placement, const Terms& terms);
   bool is_held_up_by_compiler() const;
+  std::optional<Try> try_to_come_back(Placement& placement, uint32_t allowance);
   bool restart_with_plan_at_hand(Placement& placement);
+  void restart_with(const Lineup& lineup, bool is_makeshift, const Placement& placement);
   void book(const std::vector<Worker*>& workers, SlotClass slot_class, const Placement& placement);
-  void use_plan(const PlanPtr& plan);
+  void use_plan(const PlanPtr& plan, std::vector<Team> teams);
   void begin_attempt();
-  void note_plan(const CompiledPlan& plan, bool is_makeshift);
+  void note_plan(const PlanPtr& plan, const std::vector<Team>& teams, bool is_makeshift);
   void execute(phase::Attempting attempting);
 
   // These are in run_messages.cpp.
@@ -294,6 +303,8 @@ class Run {
   /// What the last move took, and the work that the next would have done twice.
   Duration cost_of_moving() const { return time_to_secure_ + unavoidable_redo_; }
   void move(phase::Stop::Purpose purpose, std::string reason);
+  void leave(const protocol::WorkerId& worker, const std::string& cause);
+  void heed_notice();
   void leave_drained(uint64_t too_few_bytes = 0);
   bool can_checkpoint() const;
   void begin_stop(phase::Stop::Purpose purpose, std::string reason, Duration patience);
@@ -320,7 +331,8 @@ class Run {
   Instant workers_seen_;
   Instant assigned_at_;
   Instant lost_workers_at_ = context_.now();
-  bool was_drained_ = false;     ///< Its last attempt had a drained worker.
+  CancelScope foreseen_;         ///< For the plan that it needs if those don't come back.
+  bool was_drained_ = false;     ///< Its last attempt had a worker that was drained or stopping.
   bool has_new_copies_ = false;  ///< Workers have told of some, and its detail has yet to be read.
   bool is_being_deleted_ = false;
 

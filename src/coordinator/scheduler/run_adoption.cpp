@@ -39,7 +39,7 @@ bool Run::claim(Worker& worker, protocol::AttemptClaim claim) {
   // This scheduler may be deposed before the result is durable.
   auto* storing = in<phase::Storing>();
   if (storing && !storing->finishers.empty() && claim.attempt.number == record().attempts) {
-    storing->finishers.push_back(worker.channel);
+    storing->finishers.emplace_back(worker.channel, claim.attempt);
     return true;
   }
   return in<phase::Adopting>() && in<phase::Adopting>()->adoption->accept(worker, std::move(claim));
@@ -71,9 +71,9 @@ void Run::pursue_adoption(bool stranded) {
 void Run::adopt(const PlanPtr& plan) {
   Adoption& adoption = *in<phase::Adopting>()->adoption;
   if (!adoption.fits(*plan, detail_->get())) return set_back(Setback(adoption.if_given_up()));
-  note_plan(*plan, /*is_makeshift=*/false);
   Slots::Booking booking = adoption.take_booking();
-  booking.form_teams(plan->ranks);
+  booking.form_teams(plan->ranks, adoption.teams(plan->ranks.size()));
+  note_plan(plan, booking.teams(), /*is_makeshift=*/strain_of(*plan, booking.teams()) > 1);
   const protocol::AttemptId id{id_, record().attempts};
   checkpoints_->adopt_attempt(id.number, plan, heads_of(booking.teams()));
   CheckpointOrders orders;

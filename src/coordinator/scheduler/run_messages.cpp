@@ -108,6 +108,7 @@ void Run::receive(plan::Rank rank, const protocol::AttemptFailed& failed) {
       return do_without(failed.checkpoint, {reporter, "couldn't read a checkpoint: " + failed.message});
     case FailureKind::store:
       attempt().doubt_plan();
+      if (!attempt().plan().annex.chunks.empty()) planner_->comeback.forget();
       if (failed.is_lost) return set_back({.cause = "an input or a plan is lost: " + failed.message});
       context_.roll_call.confirm(context_.now());
       set_back({reporter, "couldn't use the store: " + failed.message});

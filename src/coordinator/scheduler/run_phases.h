@@ -57,6 +57,8 @@ struct Working : Attempting {
   Instant stays_until;                            ///< After a move that was called off, or had nowhere to go.
   std::optional<protocol::LogSaved> log_receipt;  ///< For the workers, once the log that it speaks of is saved.
   std::optional<Instant> hinders_collection_since;
+  bool has_notice = false;         ///< A worker is stopping, so any checkpoint is better than staying.
+  bool has_missed_notice = false;  ///< None came, or none could be saved.
 };
 
 struct Executing : Working {};
@@ -83,7 +85,8 @@ struct Stopping : Working {
 
 /// Its outcome is on its way to the store.
 struct Storing {
-  std::vector<ChannelId> finishers;  ///< Workers that keep their finished parts until the result is durable.
+  /// Workers that keep their finished parts until the result is durable.
+  std::vector<std::pair<ChannelId, protocol::AttemptId>> finishers;
   std::string publishing_trouble;
 };
 

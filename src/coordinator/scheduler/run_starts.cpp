@@ -35,13 +35,14 @@ Try Run::try_on(Placement& placement, const Terms& terms) {
   if (widest == 0) return {.reason = "no worker is available"};
   const bool may_get_more = restarting() ? context_.pool.misses_known_workers() : context_.pool.gathering();
   if (may_get_more && widest < planner_->wanted()) return {.reason = "workers are still joining"};
-  if (!fetch_forecast(placement)) return {};
-  if (may_hear_of_holders()) return {.reason = "workers are still joining"};
 
   // A restart leaves its user's other restarts their workers if it can, but doesn't wait for them.
   const uint32_t allowed = *context_.limits_of(record().user).max_workers, left = context_.allowance_of(record().user);
   const uint32_t spare = left - std::min(left, terms.owed);
   const uint32_t allowance = restarting() ? std::clamp(record().workers, spare, left) : allowed;
+  if (const std::optional<Try> result = try_to_come_back(placement, allowance)) return *result;
+  if (!fetch_forecast(placement)) return {};
+  if (may_hear_of_holders()) return {.reason = "workers are still joining"};
   Offer offer = planner_->best_offer(*planner_->forecast(), placement, /*has_workers=*/false, allowance);
   if (restarting() && offer.demand.width > allowance && allowance >= std::max(1U, record().workers)) {
     const Demand narrower{allowance, planner_->needed_bytes(allowance), offer.demand.one_machine};
@@ -51,6 +52,29 @@ Try Run::try_on(Placement& placement, const Terms& terms) {
     return {Lack::allowance, fmt::format("its user may use at most {} workers at once", allowed)};
   if (placement.large_enough(offer.demand) < offer.demand.width) return settle_too_large(offer.demand, placement);
   return take(offer, placement, terms);
+}
+
+/// Nothing if it should have a plan that is made for the workers that are there now.
+std::optional<Try> Run::try_to_come_back(Placement& placement, uint32_t allowance) {
+  Comeback& comeback = planner_->comeback;
+  if (!restarting()) comeback.forget();
+  if (!restarting() || may_hear_of_holders()) return std::nullopt;
+  const std::optional<Lineup> lineup = comeback.lineup(placement, allowance);
+  const bool is_whole = lineup && lineup->strain == 1;
+  if (!comeback.doubted(lost_workers_at_).empty()) return Try{.reason = "more of its workers may have failed"};
+  if (!is_whole && comeback.expects_return(lost_workers_at_)) {
+    planner_->foresee_restart(placement, foreseen_.token());
+    return Try{.reason = "a worker is starting again"};
+  }
+  const bool has_chosen_to_move = record().has_just_moved() && !planner_->forced_moves.contains(record().attempts);
+  if (!lineup || (comeback.is_outgrown(placement) && lineup->plan->width() < planner_->wanted())) return std::nullopt;
+  if (!(has_chosen_to_move ? is_whole : planner_->is_worth_keeping(*lineup))) return std::nullopt;
+  if (!has_room(*lineup, id_, placement)) {
+    if (context_.now() - lost_workers_at_ >= kOverdue) return std::nullopt;
+    return Try{.reason = "its workers are freeing its last attempt's memory"};
+  }
+  restart_with(*lineup, planner_->last_plan.is_makeshift && !comeback.is_full(lineup->plan), placement);
+  return Try{Lack::nothing};
 }
 
 bool Run::fetch_forecast(Placement& placement) {
@@ -122,7 +146,8 @@ Try Run::take(const Offer& offer, Placement& placement, const Terms& terms) {
   book(workers, slot_class, placement);
   const auto use = [this](const Result<PlanPtr>& result) {
     const auto* problem = std::get_if<Problem>(&result);
-    problem != nullptr ? stumble(*problem, "compiling") : use_plan(std::get<PlanPtr>(result));
+    if (problem != nullptr) return stumble(*problem, "compiling");
+    use_plan(std::get<PlanPtr>(result), teams_as_planned(*std::get<PlanPtr>(result), crew()));
   };
   context_.plans.plan(planner_->source, planner_->target_on(workers, *planner_->forecast()), requester(),
                       in_this_phase(use));
@@ -149,14 +174,21 @@ bool Run::is_held_up_by_compiler() const {
 
 /// One that is made for other machines, or for fewer workers, is only a makeshift.
 bool Run::restart_with_plan_at_hand(Placement& placement) {
-  const auto [plan, workers] = planner_->plan_at_hand(placement, crew().size());
-  if (!plan) return false;
+  const std::optional<Lineup> lineup = planner_->plan_at_hand(placement, crew().size());
+  if (!lineup) return false;
   wait_again();
-  book(workers, SlotClass::restart, placement);
-  in<phase::Compiling>()->is_makeshift = context_.pool.target_for(workers).machines != plan->target.machines ||
-                                         8 * workers.size() < size_t{7} * record().workers;
-  use_plan(plan);
+  planner_->foresee_restart(placement, foreseen_.token());
+  const std::vector<Worker*> workers = crew_of(lineup->teams);
+  const bool is_makeshift = context_.pool.target_for(workers).machines != lineup->plan->target.machines ||
+                            8 * workers.size() < size_t{7} * record().workers;
+  restart_with(*lineup, is_makeshift, placement);
   return true;
+}
+
+void Run::restart_with(const Lineup& lineup, bool is_makeshift, const Placement& placement) {
+  book(crew_of(lineup.teams), SlotClass::restart, placement);
+  in<phase::Compiling>()->is_makeshift = is_makeshift || strain_of(*lineup.plan, lineup.teams) > 1;
+  use_plan(lineup.plan, lineup.teams);
 }
 
 void Run::hold_room(Placement& placement) const {
@@ -185,11 +217,11 @@ void Run::book(const std::vector<Worker*>& workers, SlotClass slot_class, const 
   enter(phase::Compiling{std::move(booking)});
 }
 
-void Run::use_plan(const PlanPtr& plan) {
+void Run::use_plan(const PlanPtr& plan, std::vector<Team> teams) {
   Slots::Booking& booking = in<phase::Compiling>()->booking;
   const std::vector<Worker*>& workers = booking.workers();
   // A width that nobody knew to be so tight gets another thought.
-  const bool fits = booking.form_teams(plan->ranks);
+  const bool fits = booking.form_teams(plan->ranks, std::move(teams));
   const bool is_tight = !planner_->leaves_room_for_copies(plan->most_memory_bytes()) ||
                         std::ranges::any_of(Room::around(workers), &Room::is_overfull);
   if (!fits || is_tight) {
@@ -214,7 +246,8 @@ void Run::begin_attempt() {
   const PlanPtr plan = in<phase::Compiling>()->plan;
   Slots::Booking& booking = in<phase::Compiling>()->booking;
   const std::vector<Worker*>& workers = booking.workers();
-  note_plan(*plan, in<phase::Compiling>()->is_makeshift);
+  note_plan(plan, booking.teams(), in<phase::Compiling>()->is_makeshift);
+  if (!in<phase::Compiling>()->is_makeshift) foreseen_ = {};
   RunRecord& record = context_.registry.start(id_);
   record.workers = workers.size();
   record.crew = mark_of(workers);
@@ -236,9 +269,10 @@ void Run::begin_attempt() {
   }));
 }
 
-void Run::note_plan(const CompiledPlan& plan, bool is_makeshift) {
-  const bool is_hasty = plan.target.is_hasty;
-  planner_->last_plan = {plan.most_memory_bytes(), is_hasty || plan.is_slow_to_tune, is_hasty || is_makeshift};
+void Run::note_plan(const PlanPtr& plan, const std::vector<Team>& teams, bool is_makeshift) {
+  const bool is_hasty = plan->target.is_hasty;
+  planner_->last_plan = {plan->most_memory_bytes(), is_hasty || plan->is_slow_to_tune, is_hasty || is_makeshift};
+  planner_->comeback.note(plan, teams, planner_->last_plan.is_makeshift);
 }
 
 void Run::execute(phase::Attempting attempting) {

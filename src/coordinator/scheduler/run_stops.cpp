@@ -38,7 +38,7 @@ Tenure Run::tenure() const {
     tenure.may_move = can_checkpoint() && executing->stint->has_iterated() &&
                       context_.now() >= executing->stays_until &&
                       stint() >= std::max(kShortestStint, kStintsAMove * cost_of_moving()) &&
-                      std::ranges::none_of(crew(), &Worker::drained);
+                      std::ranges::none_of(crew(), &Worker::is_leaving);
   } else if (const auto* stopping = in<phase::Stopping>()) {
     tenure.told_to_stop_at = stopping->stop.began;
     tenure.is_being_set_aside = stopping->stop.paused_at && stopping->stop.purpose == Purpose::set_aside;
@@ -48,11 +48,17 @@ Tenure Run::tenure() const {
 
 bool Run::move_if_better(Placement& placement) {
   const InHand in_hand(context_.host, id_);
-  if (checkpoints_->is_on() ? !tenure().may_move : std::ranges::any_of(crew(), &Worker::drained)) return false;
+  if (checkpoints_->is_on() ? !tenure().may_move : std::ranges::any_of(crew(), &Worker::is_leaving)) return false;
   const std::optional cost = cost_of_moving() + checkpoints_->time_to_carry();
-  const std::string reason =
-      in<phase::Working>()->stint->reason_to_move(placement, checkpoints_->is_on() ? cost : std::nullopt);
+  Stint& stint = *in<phase::Working>()->stint;
+  if (checkpoints_->is_on() && stint.should_return(placement, *cost)) {
+    planner_->forced_moves.insert(record().attempts);
+    move(Purpose::move, "there are workers again for those that it lost");
+    return true;
+  }
+  const std::string reason = stint.reason_to_move(placement, checkpoints_->is_on() ? cost : std::nullopt);
   if (reason.empty()) return false;
+  planner_->forced_moves.erase(record().attempts);
   checkpoints_->is_on() ? move(Purpose::move, reason) : record_move(/*set_aside=*/false, reason);
   return true;
 }
@@ -63,6 +69,7 @@ void Run::move(Purpose purpose, std::string reason) {
 }
 
 void Run::call_off_stop() {
+  in<phase::Working>()->has_missed_notice = in<phase::Working>()->has_notice;
   checkpoints_->end_pause();
   carry_on_in(phase::Executing{std::move(*in<phase::Working>())});
 }
@@ -136,7 +143,7 @@ bool Run::weigh_checkpoint(const CheckpointLedger::Gathered& gathered) {
   const auto is_saved = [&](const auto& loop) { return saved.contains(loop.first); };
   if (!std::ranges::all_of(attempt().loops_under_way().since, is_saved)) return false;
 
-  if (!stopping->stop.is_voluntary()) return true;
+  if (!stopping->stop.is_voluntary() || stopping->has_notice) return true;
   // Other machines may have been drained or filled meanwhile, and a run can't go back to its own.
   const Demand& wanted = stopping->stop.elsewhere;
   const auto has_room = [&](const Worker* other) { return other->room_for(id_) >= wanted.bytes; };
@@ -185,6 +192,12 @@ void Run::let_go() {
 
 void Run::record_move(bool set_aside, const std::string& reason) {
   RunRecord& record = context_.registry.edit(id_);
+  if (!planner_->forced_moves.contains(record.attempts)) {
+    // It wants another plan, unless spare workers can stand in for slow ones.
+    if (std::ranges::max(crew(), {}, &Worker::slowdown)->slowdown == 1) planner_->comeback.forget_last();
+    if (!planner_->last_plan.is_makeshift && !in<phase::Working>()->stint->is_strained())
+      planner_->comeback.forget_full();
+  }
   add_latest(record.moves, {record.attempts, set_aside, reason, context_.host.date()});
   context_.host.note(fmt::format("run {} attempt {} ended at a checkpoint: {}", id_, record.attempts, reason));
   wait_again();

@@ -241,7 +241,10 @@ bool Scheduler::still_needs(Worker& worker) {
     if (runs_.contains(id.attempt.run))
       is_needed |= run(id.attempt.run).holds_up_leaver(id, worker.stopping_since.value());
   }
-  return is_needed;
+  const auto heeds_notice = [this](RunId id) { return run(id).heeds_notice(); };
+  if (std::ranges::none_of(worker.assignments | std::views::keys, heeds_notice)) return is_needed;
+  worker.copies_when_stopped.reset();  // The checkpoint at which the run leaves counts too.
+  return true;
 }
 
 /// The other machines may be stopping too, and workers can store nothing once the coordinators have gone.
@@ -317,7 +320,9 @@ void Scheduler::deliver(Worker& worker, Message message) {
   if (assignment == worker.assignments.end()) return;
   const InHand in_hand(context_.host, assignment->first);
   Run& addressee = run(assignment->first);
-  if (addressee.is_executing(message.attempt)) addressee.deliver(assignment->second.rank, std::move(message));
+  const std::vector<plan::Rank>& ranks = assignment->second.ranks;
+  if (const size_t berth = message.attempt.berth; addressee.is_executing(message.attempt) && berth < ranks.size())
+    addressee.deliver(ranks[berth], std::move(message));
 }
 
 /// If the fault may be its own, the scheduler ends no attempt. It has all workers join again with their claims, here or
@@ -331,7 +336,8 @@ void Scheduler::lose(Worker& worker, const std::string& cause) {
     // It may still hear, and would otherwise compute on in the hope of being adopted.
     for (const auto& [id, assignment] : worker.assignments) {
       if (!run(id).is_executing()) continue;
-      context_.host.send(worker.channel, protocol::EndAttempt{{id, run(id).record().attempts}});
+      for (protocol::AttemptId part{id, run(id).record().attempts}; part.berth < assignment.ranks.size(); ++part.berth)
+        context_.host.send(worker.channel, protocol::EndAttempt{part});
     }
     context_.faults.note(context_.now());
     return drop(worker, setback);
@@ -419,13 +425,28 @@ bool Scheduler::is_in_use(RunId id) const {
   return runs_.contains(id) || watchers_.contains(id) || context_.touched.contains(id);
 }
 
+/// Either it is known to be alive, or it has peers on other machines, who would say if it weren't.
+bool Scheduler::is_drowned_out(const Worker& worker) {
+  const Instant now = context_.now();
+  const auto has_far_peers = [&](RunId id) {
+    const auto is_far = [&](const Worker* other) { return other->machine != worker.machine && !other->suspect(now); };
+    return run(id).is_working() && std::ranges::any_of(run(id).crew(), is_far);
+  };
+  return flood_.is_flooded(now) && now - worker.heard < protocol::kSilenceInAFlood &&
+         (handover_.is_stranded(worker.hello.id, now) ||
+          std::ranges::any_of(worker.assignments | std::views::keys, has_far_peers));
+}
+
 void Scheduler::tend_workers() {
   const Instant now = context_.now();
   const bool beat = context_.clock.beat();
   if (context_.pool.tick(now)) context_.admission_due = true;
+  size_t writers = 0;
+  for (const auto& [id, run] : runs_) writers += run->writers_to_store();
+  flood_.note(writers, now);
   for (Worker* worker : context_.pool.by_id()) {
     if (!worker->connected()) continue;
-    if (now - worker->heard > protocol::kSilenceTimeout) {
+    if (now - worker->heard > protocol::kSilenceTimeout && !is_drowned_out(*worker)) {
       lose(*worker, handover_.is_stranded(worker->hello.id, now) ? "was cut off from the scheduler" : "went silent");
     } else if (beat && (!worker->rests || now - worker->heard > kMissedAfter)) {
       send_heartbeat(*worker);
@@ -440,8 +461,10 @@ void Scheduler::tend_workers() {
 void Scheduler::send_heartbeat(const Worker& worker) {
   const Instant now = context_.now();
   const size_t workers = std::max<size_t>(context_.pool.connected(), context_.policy.expected_workers);
-  context_.host.send(worker.channel, protocol::SchedulerHeartbeat{now - worker.heard > kMissedAfter,
-                                                                  now<others_stop_until_, workers> kManyWorkers});
+  context_.host.send(worker.channel, protocol::SchedulerHeartbeat{.misses_worker = now - worker.heard > kMissedAfter,
+                                                                  .others_stop = others_stop_until_ > now,
+                                                                  .hears_machines = workers > kManyWorkers,
+                                                                  .is_flooded = flood_.is_flooded(now)});
 }
 
 /// At once, since the leaver may be this scheduler's own coordinator.

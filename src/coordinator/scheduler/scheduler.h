@@ -7,6 +7,7 @@
 
 #include "coordinator/scheduler/admission.h"
 #include "coordinator/scheduler/calls.h"
+#include "coordinator/scheduler/flood.h"
 #include "coordinator/scheduler/handover.h"
 #include "coordinator/scheduler/leases.h"
 #include "coordinator/scheduler/route_timer.h"
@@ -66,6 +67,7 @@ class Scheduler {
   void evict(Worker& worker, const Setback& setback);
   void tick();
   void tend_workers();
+  bool is_drowned_out(const Worker& worker);
   void send_heartbeat(const Worker& worker);
   void tell_of_leaver();
   void review_suspects();
@@ -124,6 +126,7 @@ class Scheduler {
   Admission admission_;
   RouteTimer route_timer_{context_.pool, context_.host, term_};
   LogTurns log_turns_;
+  FloodWatch flood_;
   Handover handover_{context_.pool};
   /// Those at the head of a queue, under way, or not yet at rest. The others are just records.
   std::map<RunId, std::shared_ptr<Run>> runs_;

@@ -1,5 +1,6 @@
 #include "coordinator/scheduler/slots.h"
 
+#include <algorithm>
 #include <cmath>
 
 namespace loomsplit::coordinator {
@@ -36,19 +37,19 @@ void Slots::Booking::assign(Worker& worker, const Assignment& assignment) {
   if (assignment.seat == 0) ++worker.machine->first_seats;
 }
 
-bool Slots::Booking::form_teams(const std::vector<RankPlan>& ranks) {
-  bool fits = true;
-  teams_.clear();
-  auto next = workers_.begin();
-  for (plan::Rank rank = 0; rank < ranks.size(); next += ranks[rank++].team) {
-    for (Worker* worker : teams_.emplace_back(next, next + ranks[rank].team)) {
+bool Slots::Booking::form_teams(const std::vector<RankPlan>& ranks, std::vector<Team> teams) {
+  teams_ = std::move(teams);
+  for (Worker* worker : workers_) worker->assignments.at(run_).bytes = 0;
+  for (plan::Rank rank = 0; rank < ranks.size(); ++rank) {
+    for (Worker* worker : teams_[rank]) {
       Assignment& assignment = worker->assignments.at(run_);
-      assignment.rank = rank;
-      assignment.bytes = ranks[rank].bytes_a_worker();
-      fits = fits && worker->planned_bytes() + assignment.held_back_bytes <= worker->hello.memory_bytes;
+      assignment.ranks.push_back(rank);
+      assignment.bytes += ranks[rank].bytes_each(teams_[rank].size());
     }
   }
-  return fits;
+  return std::ranges::all_of(workers_, [this](const Worker* worker) {
+    return worker->planned_bytes() + worker->assignments.at(run_).held_back_bytes <= worker->hello.memory_bytes;
+  });
 }
 
 void Slots::Booking::unassign(uint32_t seat) {

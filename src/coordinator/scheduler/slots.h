@@ -22,8 +22,8 @@ class Slots {
     /// By seat. One that has yet to be assigned is null.
     const std::vector<Worker*>& workers() const { return workers_; }
     void assign(Worker& worker, const Assignment& assignment);
-    /// Once a plan says what workers and memory each rank needs. Returns whether that fits.
-    bool form_teams(const std::vector<RankPlan>& ranks);
+    /// Once a plan says what memory each rank needs. Returns whether that fits.
+    bool form_teams(const std::vector<RankPlan>& ranks, std::vector<Team> teams);
     /// By rank.
     const std::vector<Team>& teams() const { return teams_; }
     void unassign(uint32_t seat);

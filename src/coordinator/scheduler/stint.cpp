@@ -11,12 +11,17 @@ constexpr double kUneven = 1.5;
 /// Predictions aren't good enough to move for less.
 constexpr double kLeastGain = 0.2;
 constexpr uint32_t kLapsToBeSure = 2;
-constexpr double kRestartSeconds = 0.5;
+/// A return may also use up a spare machine, so it must repay its cost so many times.
+constexpr double kClearlyRepaid = 2;
 constexpr Duration kAgeWorthRedoing = std::chrono::minutes(1);
+
+double seconds_to_move(const partition::Prediction& to, Duration cost) {
+  return kRestartSeconds + to.set_up + to.loading + to_seconds(cost);
+}
 
 }  // namespace
 
-/// How many times slower other runs and slow machines should make it.
+/// How many times slower other runs, slow machines and its strain should make it.
 double Stint::hindrance() const {
   size_t assignments = 1;
   double slowdown = 1, left = 1;
@@ -28,7 +33,15 @@ double Stint::hindrance() const {
     slowdown = std::max(slowdown, worker->slowdown);
   }
   // Most assignments are those of short runs, or of runs that wait for the network, which take little of the worker.
-  return slowdown / std::max(1 / crowding(chosen().prediction, assignments - 1), left);
+  return slowed_by_strain_ * slowdown / std::max(1 / crowding(chosen().prediction, assignments - 1), left);
+}
+
+/// A team that has shrunk computes for longer, which is no fault of its machine.
+void Stint::discount_strain(Lap& lap) {
+  for (size_t rank = 0; rank < teams_.size(); ++rank)
+    lap.computing[rank] *= static_cast<double>(teams_[rank].size()) / attempt_.plan().ranks[rank].team;
+  best_strained_iteration_ = std::min(best_strained_iteration_, lap.iteration / hindrance() * slowed_by_strain_);
+  if (unstrained_iteration_) slowed_by_strain_ = std::max(1.0, best_strained_iteration_ / *unstrained_iteration_);
 }
 
 /// See `Corrections::learn`.
@@ -54,7 +67,8 @@ bool Stint::measure() {
     iterations_ = reading.all_iterations;
     counted_ = age();
   }
-  const std::optional<Lap> lap = timer_.add(std::move(reading));
+  std::optional<Lap> lap = timer_.add(std::move(reading));
+  if (lap && is_strained()) discount_strain(*lap);
   // Laps are of the main loop, which may come late in the run.
   const bool is_established = lap || (age() >= kShortestStint && has_iterated());
   if ((is_established || planner_.last_plan.is_slow_to_tune) && !std::exchange(has_standby_, true))
@@ -111,9 +125,41 @@ std::optional<Offer> Stint::best_offer(Placement& placement) {
 /// Tuning was found to pay, which predictions from two different measurements of the links can hide.
 bool Stint::should_begin_again(const partition::Prediction& better) const {
   const partition::Prediction& own = chosen().prediction;
-  if (!attempt_.plan().target.is_hasty && !(better.iteration < (1 - kLeastGain) * own.iteration)) return false;
+  if (!attempt_.plan().target.is_hasty && !(better.iteration < (1 - kLeastGain) * own.iteration * slowed_by_strain_))
+    return false;
   const std::optional<Duration> age = attempt_.age();
-  return age && (*age <= kAgeWorthRedoing || better.executing < own.executing - to_seconds(*age));
+  return age && (*age <= kAgeWorthRedoing || better.executing < own.executing * slowed_by_strain_ - to_seconds(*age));
+}
+
+/// Once it has lost as much time as the move takes. With little to gain, it is from now on a run like any other.
+bool Stint::should_leave_makeshift(const partition::Prediction& better, Duration cost) {
+  if (attempt_.plan().target.is_hasty) return true;
+  const double gain = 1 - better.iteration / (chosen().prediction.iteration * slowed_by_strain_);
+  if (gain >= kLeastGain) return gain * to_seconds(age()) >= seconds_to_move(better, cost);
+  planner_.last_plan.is_makeshift = false;
+  return false;
+}
+
+bool Stint::should_return(const Placement& placement, Duration cost) const {
+  const CompiledPlan* full = planner_.comeback.missed_plan();
+  if (full == nullptr) return false;
+  const partition::PlacementOption& wanted = full->placement.chosen;
+  double slowed = slowdown_by(full->width() / static_cast<double>(crew_.size()), *full);
+  const auto own = planner_.corrections.iteration_of(chosen()), earlier = planner_.corrections.iteration_of(wanted);
+  if (own && earlier) slowed = std::max(slowed, slowed_by_strain_ * *own / *earlier);
+  const double gain = 1 - 1 / slowed;
+
+  // It lasts as long again, or until the next loss. With the same plan, only the newcomers load.
+  const double lasting = std::min(record().seconds.execute,
+                                  to_seconds(context_.time_between_faults(wanted.machines).value_or(Duration::max())));
+  partition::Prediction time = wanted.prediction;
+  if (full == &attempt_.plan()) time.loading /= wanted.machines;
+  if (gain * lasting < kClearlyRepaid * seconds_to_move(time, cost)) return false;
+
+  const auto lineup = planner_.comeback.lineup(placement, context_.allowance_of(record().user, crew_.size()));
+  if (!lineup || lineup->plan.get() != full || lineup->strain > 1) return false;
+  const Roster sound(context_.pool.sound(context_.now(), record().id));
+  return std::ranges::all_of(crew_of(lineup->teams), std::bind_front(&Roster::contains, &sound));
 }
 
 /// Of its iteration with the offer to that now.
@@ -131,10 +177,11 @@ double Stint::time_ratio(const Offer& offer) const {
   return leaves_network ? std::max(predicted, alike * planner_.corrections.busy()) : alike;
 }
 
-/// Each recent move doubles the time until the next.
+/// Each recent move of its own accord doubles the time until the next.
 bool Stint::has_settled() const {
   const auto recent = std::ranges::count_if(record().moves, [&](const Move& move) {
-    return !move.set_aside && context_.host.date() - move.date < kRecentSeconds;
+    return !move.set_aside && !planner_.forced_moves.contains(move.attempt) &&
+           context_.host.date() - move.date < kRecentSeconds;
   });
   return age() >= kShortestStint * (1 << recent);
 }
@@ -145,12 +192,14 @@ std::string Stint::reason_to_move(Placement& placement, std::optional<Duration> 
   const std::optional<Offer> offer = cost || is_makeshift ? best_offer(placement) : std::nullopt;
   if (!offer) return "";
   const partition::Prediction& predicted = offer->candidate->prediction;
-  if (is_makeshift)
-    return cost || should_begin_again(predicted) ? "it restarted with a makeshift plan, and a better one is ready" : "";
+  if (is_makeshift) {
+    const bool moves = cost ? should_leave_makeshift(predicted, *cost) : should_begin_again(predicted);
+    return moves ? "it restarted with a makeshift plan, and a better one is ready" : "";
+  }
 
   const double gain = 1 - time_ratio(*offer);
   // Nobody knows how long it will go on. The best guess is as long again.
-  const double seconds = kRestartSeconds + predicted.set_up + predicted.loading + to_seconds(cost.value());
+  const double seconds = seconds_to_move(predicted, cost.value());
   if (!(gain >= kLeastGain) || gain * record().seconds.execute < seconds) return "";
   promising_laps_ = promising_laps + 1;
   const Worker& slowest = **std::ranges::max_element(crew_, {}, &Worker::slowdown);

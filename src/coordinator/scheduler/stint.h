@@ -1,13 +1,12 @@
 #pragma once
 
+#include <cmath>
+
 #include "coordinator/scheduler/attempt.h"
 #include "coordinator/scheduler/planner.h"
 #include "coordinator/scheduler/stragglers.h"
 
 namespace loomsplit::coordinator {
-
-/// An attempt gets at least this long before it is moved or set aside.
-constexpr Duration kShortestStint = std::chrono::seconds(3);
 
 /// Measures an attempt while it executes under this scheduler, to tell whether it would do better elsewhere.
 class Stint {
@@ -18,7 +17,7 @@ class Stint {
         planner_(planner),
         attempt_(attempt),
         crew_(booking.workers()),
-        heads_(heads_of(booking.teams())),
+        teams_(booking.teams()),
         requester_(std::move(requester)) {}
 
   Duration age() const { return context_.now() - began_; }
@@ -31,14 +30,19 @@ class Stint {
   void forget_lap() { timer_ = {}; }
   /// After a lap: why the run should move, or nothing. It has no `cost` if it would have to begin again.
   std::string reason_to_move(Placement& placement, std::optional<Duration> cost);
+  /// After a lap: whether it should go back to the plan and the width that losses have cost it.
+  bool should_return(const Placement& placement, Duration cost) const;
+  bool is_strained() const { return strain_ > 1; }
 
  private:
   const RunRecord& record() const { return context_.registry.at(attempt_.id().run); }
   const partition::PlacementOption& chosen() const { return attempt_.plan().placement.chosen; }
   double hindrance() const;
+  void discount_strain(Lap& lap);
   double learn(const Lap& lap);
   std::optional<Offer> best_offer(Placement& placement);
   bool should_begin_again(const partition::Prediction& better) const;
+  bool should_leave_makeshift(const partition::Prediction& better, Duration cost);
   double time_ratio(const Offer& offer) const;
   bool has_settled() const;
 
@@ -46,7 +50,12 @@ class Stint {
   Planner& planner_;
   const Attempt& attempt_;
   const std::vector<Worker*> crew_;
-  const std::vector<Worker*> heads_;  ///< By rank.
+  const std::vector<Team> teams_;
+  const std::vector<Worker*> heads_ = heads_of(teams_);
+  const double strain_ = strain_of(attempt_.plan(), teams_);
+  const std::optional<double> unstrained_iteration_ = planner_.corrections.iteration_of(chosen());
+  double slowed_by_strain_ = slowdown_by(strain_, attempt_.plan());  ///< As its best lap shows, once there is one.
+  double best_strained_iteration_ = HUGE_VAL;
   const Requester requester_;
   const Instant began_ = context_.now();
   LapTimer timer_;

@@ -40,9 +40,9 @@ struct Assignment {
   uint32_t seat = 0;  ///< Among the run's workers.
   uint64_t bytes = 0;
   bool express = false;
-  uint64_t held_back_bytes = 0;  ///< Reserved for a run that was ahead of this one.
-  double computing = 0;          ///< Its share of the worker's recent time.
-  plan::Rank rank = 0;           ///< Once there is a plan. A team's workers have the same.
+  uint64_t held_back_bytes = 0;   ///< Reserved for a run that was ahead of this one.
+  double computing = 0;           ///< Its share of the worker's recent time.
+  std::vector<plan::Rank> ranks;  ///< By berth, once there is a plan. A team's workers have the same one.
 };
 
 /// An attempt that has ended, and that its worker has yet to let go of.
@@ -123,6 +123,7 @@ struct Worker {
   std::deque<store::Digest> plans;  ///< Those that it was sent last.
 
   bool connected() const { return channel != 0; }
+  bool is_leaving() const { return drained || stopping_since; }
   bool suspect(Instant now) const { return now - heard > kSuspectAfter; }
   uint32_t slots_taken(bool express) const;
   /// How many runs a new one would share it with.
@@ -140,7 +141,7 @@ struct Worker {
 };
 
 /// The workers of one rank, all on one machine. The first is its head, who runs it. The others lend it their cores and
-/// memory.
+/// memory. A worker that is a team by itself may be several ranks'.
 using Team = std::vector<Worker*>;
 std::vector<Worker*> heads_of(const std::vector<Team>& teams);
 
@@ -233,6 +234,10 @@ class WorkerPool {
   std::map<uint32_t, partition::Route>& routes() { return routes_; }
   /// The machines are numbered in the order given.
   partition::Target target_for(const std::vector<Worker*>& workers) const;
+  /// Whether they share the memory for the plan's bulletin, if it has one.
+  bool can_post(const CompiledPlan& plan, const std::vector<Worker*>& workers) const {
+    return !plan.target.has_bulletin() || target_for(workers).within_machine == partition::kSharedMemory;
+  }
   /// The same object as last time for so many workers, if it is equal.
   std::shared_ptr<const partition::Target> shared_target_for(const std::vector<Worker*>& workers);
 

@@ -63,6 +63,20 @@ Json counts(const Messages& messages) { return {{"data", messages.data}, {"contr
 
 Json place_of(const Waiting& waiting) { return {{"place", waiting.place}, {"reason", waiting.reason}}; }
 
+/// Of the first so many ranks. After a loss, a worker may have several.
+std::vector<std::pair<std::string, std::vector<size_t>>> ranks_by_worker(const Report& report, size_t ranks) {
+  std::vector<std::pair<std::string, std::vector<size_t>>> workers;
+  std::map<std::string, size_t> places;
+  for (size_t rank = 0; rank < ranks; ++rank) {
+    for (const std::string& id : report.team(rank)) {
+      const auto [place, is_new] = places.try_emplace(id, workers.size());
+      if (is_new) workers.emplace_back().first = id;
+      workers[place->second].second.push_back(rank);
+    }
+  }
+  return workers;
+}
+
 Json activity(const Report& report) {
   const auto& [shares, notes] = report.activity;
   Json checkpoints = Json::array();
@@ -72,8 +86,10 @@ Json activity(const Report& report) {
         {{"attempt", note.attempt}, {"bytes", note.bytes}, {"at", note.date}, {"durable", note.durable}});
   }
   Json computing = Json::object();
-  for (size_t rank = 0; rank < shares.size(); ++rank) {
-    for (const std::string& id : report.team(rank)) append(computing, id) = std::round(shares[rank] * 1000.0) / 1000;
+  for (const auto& [id, ranks] : ranks_by_worker(report, shares.size())) {
+    double share = 0;
+    for (const size_t rank : ranks) share += shares[rank];
+    append(computing, id) = std::round(std::min(share, 1.0) * 1000) / 1000;
   }
   const std::optional<size_t> bottleneck = find_bottleneck(shares);
   return {{"checkpoints", std::move(checkpoints)},
@@ -167,8 +183,10 @@ JsonText report_json(const RunView& view) {
   std::map<std::string_view, size_t> ranks;
   for (size_t rank = 0; rank < report.workers.size(); ++rank) {
     ranks[report.workers[rank]] = rank;
-    for (const Json& id : teams.emplace_back(report.team(rank))) ids.push_back(id);
+    teams.emplace_back(report.team(rank));
   }
+  const auto by_worker = ranks_by_worker(report, report.workers.size());
+  for (const auto& [id, own] : by_worker) ids.push_back(id);
   json["workers"] = std::move(ids);
   json["teams"] = std::move(teams);
   json["loops"] = Json::object();
@@ -187,14 +205,19 @@ JsonText report_json(const RunView& view) {
   }
   Messages total;
   Json sent = Json::object(), memory = Json::object();
-  for (size_t rank = 0; rank < report.workers.size(); ++rank) {
-    total.data += report.messages[rank].data;
-    total.control += report.messages[rank].control;
-    const std::vector<std::string> team = report.team(rank);
-    for (const std::string& id : team) {
-      append(sent, id) = counts(id == team.front() ? report.messages[rank] : Messages{});
-      append(memory, id) = report.peak_memory_bytes[rank] / team.size();
+  for (const auto& [id, own] : by_worker) {
+    Messages messages;
+    uint64_t bytes = 0;
+    for (const size_t rank : own) {
+      bytes += report.peak_memory_bytes[rank] / json["teams"][rank].size();
+      if (id != report.workers[rank]) continue;
+      for (Messages* sum : {&messages, &total}) {
+        sum->data += report.messages[rank].data;
+        sum->control += report.messages[rank].control;
+      }
     }
+    append(sent, id) = counts(messages);
+    append(memory, id) = bytes;
   }
   json["messages"] = counts(total);
   json["messages_by_worker"] = std::move(sent);

@@ -75,15 +75,15 @@ void audit_chunks(const Stage& stage, const RunRecord& record) {
 }
 
 void audit_start(Stage& stage, uint64_t epoch, const protocol::StartAttempt& order) {
-  const auto [run, number] = order.attempt;
+  const auto [run, number, berth] = order.attempt;
   expect(stage.etcd.runs.contains(run) && stage.etcd.runs.at(run).attempts >= number,
          "fence: attempt {} of run {} starts before its number is durable", number, run);
-  expect(stage.epochs.emplace(order.attempt, epoch).first->second == epoch,
+  expect(stage.epochs.emplace(order.attempt.whole(), epoch).first->second == epoch,
          "fence: two schedulers start attempt {} of run {}", number, run);
   if (stage.coverage.has(Feature::pieces_damaged)) return;
   std::vector<coordinator::Checkpoint> resumes;
   for (const protocol::ResumePoint& point : order.resumes) resumes.push_back({point.name});
-  for (const coordinator::Checkpoint& saved : stage.saved_before[order.attempt]) {
+  for (const coordinator::Checkpoint& saved : stage.saved_before[order.attempt.whole()]) {
     expect(coordinator::covers(resumes, saved.name), "saved: attempt {} of run {} starts before a saved checkpoint",
            number, run);
   }

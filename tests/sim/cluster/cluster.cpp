@@ -17,8 +17,10 @@ constexpr Duration kCollectEvery = 2s;
 
 }  // namespace
 
-Cluster::Cluster(Stage& stage, int workers, bool tight)
-    : stage_(stage), workers_per_machine_(tight ? 1 : std::max<int>(stage.team, stage.random.among({1, 2, 8}))) {
+Cluster::Cluster(Stage& stage, int workers, bool tight, std::optional<int> workers_per_machine)
+    : stage_(stage),
+      workers_per_machine_(
+          workers_per_machine.value_or(tight ? 1 : std::max<int>(stage.team, stage.random.among({1, 2, 8})))) {
   policy_.expected_workers = stage.random.among({0, workers});
   policy_.runs_per_worker = tight ? 1 : stage.random.among({1, 2, 2});
   if (tight) policy_.express_workers = 0;
@@ -204,6 +206,13 @@ void Cluster::inflict(Feature fault, Party victim, Party other, Duration lasting
     default:
       return harm_scheduler(fault, lasting);
   }
+}
+
+void Cluster::give_notice(Party victim, Duration lasting) {
+  Node& node = *stage_.nodes[victim];
+  node.after(20ms, [=, this, &node] {
+    node.may_leave() ? inflict(Feature::worker_crash, victim, 0, lasting) : give_notice(victim, lasting);
+  });
 }
 
 void Cluster::harm_scheduler(Feature fault, Duration lasting) {

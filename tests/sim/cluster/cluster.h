@@ -11,7 +11,7 @@ namespace loomsplit::sim::cluster {
 class Cluster {
  public:
   /// A tight one has a machine for each worker, and one slot on it.
-  Cluster(Stage& stage, int workers, bool tight = false);
+  Cluster(Stage& stage, int workers, bool tight = false, std::optional<int> workers_per_machine = {});
 
   /// For some user, unless one is named.
   void submit(Job job, Duration delay, std::string user = {});
@@ -22,6 +22,9 @@ class Cluster {
 
   /// `fault` is one of the features that name a fault. `other` is the far end of a cut between two workers.
   void inflict(Feature fault, Party victim, Party other, Duration lasting);
+
+  /// Tells a worker to stop. It is away for so long once it has.
+  void give_notice(Party victim, Duration lasting);
 
   /// Lets schedulers hand over. One that does so with no cause breaks a rule.
   void post_lookouts();

@@ -24,6 +24,9 @@ class Node final : worker::Host {
   const std::map<protocol::AttemptId, Part*>& parts() const { return parts_; }
   bool lends() { return worker_ && !worker_->loans().empty(); }
   uint64_t lent_bytes() const { return lent_bytes_; }
+  bool may_leave() {
+    return worker_->may_leave([] { return false; });
+  }
   bool holds_copies() { return worker_ && worker_->holds_copies(); }
 
   void crash();

@@ -50,16 +50,17 @@ std::shared_ptr<const runtime::LinkedPlan> Node::load_plan(const protocol::Start
   if (order.stored_plan) need_store();
   if (order.stored_plan && stage_.store.was_collected(order.stored_plan->blob)) {
     // A deposed scheduler's order may come so late that its successor has collected the plan.
-    expect(stage_.epochs.at(order.attempt) != stage_.etcd.fence, "chunks: a plan has been collected");
+    expect(stage_.epochs.at(order.attempt.whole()) != stage_.etcd.fence, "chunks: a plan has been collected");
   }
+  const store::Digest key = protocol::key_of_linked(order.plan_key, order.team);
   if (order.stored_plan || !order.plan.empty()) {
     plan::WorkerPlan plan =
         plan::decode_worker_plan(order.stored_plan ? stage_.store.read(*order.stored_plan) : order.plan);
     if (stage_.job_of(order.attempt.run).iteration_time > 0s) weigh_heavy_tasks(plan);
-    const auto team = plan.team > 1 ? std::make_shared<SeededTeam>(plan.team, stage_.seed) : nullptr;
-    return plans_[order.plan_key] = runtime::link(std::move(plan), {.team = team});
+    const auto team = order.team > 1 ? std::make_shared<SeededTeam>(order.team, stage_.seed) : nullptr;
+    return plans_[key] = runtime::link(std::move(plan), {.team = team});
   }
-  if (plans_.contains(order.plan_key) && stage_.random.chance(0.9)) return plans_.at(order.plan_key);
+  if (plans_.contains(key) && stage_.random.chance(0.9)) return plans_.at(key);
   stage_.coverage.note(Feature::plan_forgotten);
   return nullptr;
 }

@@ -31,7 +31,8 @@ Part::Part(Stage& stage, Node& node, const protocol::StartAttempt& order, transp
       on_failure_(std::move(failed)) {
   for (const protocol::Peer& peer : order.peers) {
     Node* process = stage.nodes[peer.address.port];
-    peers_[peer.rank] = {process->incarnation() == peer.incarnation ? process : nullptr};
+    peers_[peer.rank] = {process->incarnation() == peer.incarnation ? process : nullptr,
+                         {id_.run, id_.number, peer.berth}};
     if (peer.machine == node.machine()) continue;
     stage.coverage.note(Feature::spans_machines);
     stage.coverage.note(Feature::spans_after_restart, id_.number > 1);
@@ -64,7 +65,8 @@ void Part::compute(std::shared_ptr<worker::Attempt> attempt) {
   attempt_ = std::move(attempt);
   attempt_->start();
   const coordinator::RunRecord& record = stage_.etcd.runs.at(id_.run);
-  if ((job_.workers_begun[id_.number] += attempt_->team()) == record.workers && record.attempts == id_.number) {
+  if (id_.berth == 0 && (job_.workers_begun[id_.number] += attempt_->team()) == record.workers &&
+      record.attempts == id_.number) {
     job_.iterating = id_.number;
     stage_.write(fmt::format("run {} attempt {} iterates on {} workers", id_.run, id_.number, record.workers));
   }
@@ -127,7 +129,7 @@ void Part::send(runtime::Packets packets) {
 
 void Part::pass(plan::Rank from, plan::Rank peer, const Bytes& packet) {
   Node* node = peers_.at(peer).node;
-  if (node != nullptr) node_.send(*node, id_, [from, packet](Part& to) { to.take(from, packet); });
+  if (node != nullptr) node_.send(*node, peers_.at(peer).part, [from, packet](Part& to) { to.take(from, packet); });
 }
 
 // Only rank 0 knows all the members, so it stands for their shared memory.
@@ -164,8 +166,8 @@ void Part::checkpoint_reached(const runtime::CheckpointName& name) {
 void Part::finish() {
   for (const auto& [rank, peer] : peers_) {
     if (peer.node == nullptr) continue;
-    effects_.emplace_back([this, node = peer.node] {
-      node_.send(*node, id_, [from = rank_](Part& to) { to.peers_.at(from).said_goodbye = true; });
+    effects_.emplace_back([this, node = peer.node, part = peer.part] {
+      node_.send(*node, part, [from = rank_](Part& to) { to.peers_.at(from).said_goodbye = true; });
     });
   }
 }

@@ -13,6 +13,7 @@ class Part final : public worker::AttemptHost, runtime::Host, runtime::Observer 
  public:
   struct Peer {
     Node* node = nullptr;  ///< Null if that process was replaced before this part began.
+    protocol::AttemptId part;
     std::optional<transport::Silence> silence;
     bool said_goodbye = false;
   };
@@ -30,6 +31,7 @@ class Part final : public worker::AttemptHost, runtime::Host, runtime::Observer 
   void notice_closed_peers();
   /// Once in each heartbeat period.
   void count_silence();
+  plan::Rank rank() const { return rank_; }
   const std::map<plan::Rank, Peer>& peers() const { return peers_; }
 
   std::shared_ptr<Call> line;  ///< To the scheduler that started or adopted it.

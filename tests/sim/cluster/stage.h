@@ -69,6 +69,8 @@ struct Stage {
   std::set<Party> cut_from_store;  ///< Workers that still reach the scheduler.
   uint64_t worker_memory_bytes = uint64_t{1} << 32;
   Duration uplink_latency = Wire::kLatency;  ///< From workers to schedulers.
+  Duration time_for_a_new_plan{};            ///< One that some scheduler has had is compiled at once.
+  std::vector<partition::Target> compiled;
   worker::Limits limits;
   std::optional<uint64_t> log_backlog_bytes;  ///< In place of what schedulers allow.
   std::vector<std::string> racks;             ///< By worker, if they name any.

@@ -207,11 +207,13 @@ void Term::compile(Source source, partition::Target target, Requester requester,
       partition::Prediction& time = plan.placement.chosen.prediction;
       time.iteration = time.executing = time.busiest = 1.0 / static_cast<double>(target.machines.size());
     }
+    stage_.compiled.push_back(target);
     using Answer = Result<CompiledPlan>;
     return std::make_shared<CompiledPlan>(
         std::get<CompiledPlan>(compiler::from_message<Answer>(compiler::to_message<Answer>(std::move(plan)))));
   };
-  stage_.world.after(stage_.world.delay(5ms), [=, this] {
+  const bool is_new = std::ranges::count(stage_.compiled, target) == 0;
+  stage_.world.after(stage_.world.delay(5ms) + (is_new ? stage_.time_for_a_new_plan : 0s), [=, this] {
     // An unwanted run's graph may be gone.
     if (!requester.stop.stop_requested()) use_store<PlanPtr>(work, done);
   });

@@ -25,6 +25,8 @@ constexpr uint64_t kFirstRefusal = 1'000'000'000;
 constexpr uint64_t kFirstWithTeams = 2'000'000'000;
 /// In the million before those, machines name their racks.
 constexpr uint64_t kFirstWithRacks = kFirstWithTeams - 1'000'000;
+/// From here on, new plans are slow to come, so restarts keep theirs.
+constexpr uint64_t kFirstWithKeptPlans = 7'000'000'000;
 
 Duration recovery_limit(Feature fault) {
   if (fault == worker_crash) return 1s;
@@ -40,7 +42,9 @@ class Trial {
 
   Outcome run() && {
     try {
-      if (seed_ >= kFirstWithTeams) {
+      if (seed_ >= kFirstWithKeptPlans) {
+        with_kept_plans();
+      } else if (seed_ >= kFirstWithTeams) {
         with_teams();
       } else if (seed_ >= kFirstWithRacks) {
         loss_of_a_rack();
@@ -125,6 +129,7 @@ class Trial {
       const auto fault = static_cast<Feature>(random_.between(int(worker_crash), int(etcd_fails)));
       const Party victim = random_.below(workers);
       const Party other = (victim + random_.between(1, workers - 1)) % workers;
+      if (seed_ >= kFirstWithKeptPlans && random_.chance(0.3)) cluster.give_notice(other, up_to(10s));
       cluster.inflict(fault, victim, other, up_to(random_.among<Duration>({500ms, 4s, 10s})));
     }
     finish(cluster);
@@ -163,6 +168,61 @@ class Trial {
            to_seconds(recovery_limit(fault)));
     finish(cluster);
     check_undone(job, struck);
+  }
+
+  void with_kept_plans() {
+    stage_.team = random_.between(1, 2);
+    if (seed_ % 2 == 0) return replacement();
+    stage_.time_for_a_new_plan = 2s;
+    std::invoke(random_.among({&Trial::storm, &Trial::interregnum}), this);
+  }
+
+  std::map<plan::Rank, const Node*> heads() const {
+    std::map<plan::Rank, const Node*> by_rank;
+    for (const Node* node : stage_.nodes) {
+      for (const auto& [id, part] : node->parts()) {
+        if (node->alive() && id.number == stage_.jobs[0].iterating) by_rank[part->rank()] = node;
+      }
+    }
+    return by_rank;
+  }
+
+  /// A machine goes, with or without notice or a spare. That is one restart, in which only its own ranks move. The next
+  /// scheduler adopts the result.
+  void replacement() {
+    stage_.round_trip_us = 0;
+    const int each = random_.between(stage_.team, 2);
+    Cluster cluster(stage_, each * random_.between(3, 5), /*tight=*/true, each);
+    cluster.submit(long_job(random_), 1s);
+    pass(5s);
+    stage_.time_for_a_new_plan = 1min;
+    // The next scheduler has no standby plan.
+    stage_.compiled.resize(1);
+    cluster.inflict(scheduler_crash, 0, 0, 1s);
+    pass(8s + up_to(4s));
+    const auto before = heads();
+    const std::string machine = before.at(random_.below(before.size()))->machine();
+    const bool has_notice = random_.chance(0.4);
+    const Feature fault = has_notice ? full_cut : random_.among({worker_crash, full_cut});
+    const Instant struck = stage_.world.now();
+    for (const Node* node : std::vector(stage_.nodes)) {
+      if (node->machine() != machine) continue;
+      has_notice ? cluster.give_notice(node->party(), 20s) : cluster.inflict(fault, node->party(), 0, 20s);
+    }
+    pass(recovery_limit(fault));
+    const Job& job = stage_.jobs[0];
+    expect(job.iterating == 2, "recovery: after one loss, attempt {} is the last to have iterated", job.iterating);
+    auto after = heads();
+    for (const auto& [rank, node] : before)
+      expect(node->machine() == machine || after[rank] == node, "recovery: rank {} has left a sound worker", rank);
+    cluster.inflict(scheduler_crash, 0, 0, 1s);
+    pass(10s);
+    expect(stage_.etcd.runs.at(1).attempts == 2, "adoption: the attempt after a loss was given up");
+    finish(cluster);
+    check_undone(job, struck);
+    const coordinator::RunRecord& record = stage_.etcd.runs.at(1);
+    expect(!has_notice || (record.failures.empty() && job.redone.size() <= kMostRedoneAMove * record.moves.size()),
+           "move: with notice, {} iterations are done twice", job.redone.size());
   }
 
   void drill() {

@@ -13,6 +13,7 @@ class Mutant(NamedTuple):
 
 
 WITH_TEAMS = "2000000000..2000000300"
+WITH_KEPT_PLANS = "7000000000..7000000400"
 
 PROMISES = {
     "exact": "Outputs have the bits of a run on one machine.",

@@ -1,6 +1,6 @@
 """Mutants of the scheduler."""
 
-from .mutant import WITH_TEAMS, Mutant
+from .mutant import WITH_KEPT_PLANS, WITH_TEAMS, Mutant
 
 SCHEDULER = "coordinator/scheduler/"
 ADOPTION = SCHEDULER + "adoption.cpp"
@@ -14,8 +14,11 @@ BY_PROMISE = {
         Mutant("keep_copies_of_ended_runs", SCHEDULER + "scheduler.cpp", {
             "return record == nullptr || !record->may_execute() || ": "return record == nullptr && "}, "cluster"),
         Mutant("lenders_bring_no_memory", SCHEDULER + "slots.cpp", {
-            "= ranks[rank].bytes_a_worker();": "= worker == *next ? ranks[rank].bytes_a_worker() : 0;",
-        }, "cluster", seed=WITH_TEAMS),
+            "assignment.bytes +=": "if (worker == teams_[rank].front()) assignment.bytes +=",
+        }, unit=("coordinator_test", "Lending.*")),
+        Mutant("shrunk_teams_lack_memory", SCHEDULER + "attempt.cpp", {
+            "{rank, plan_->ranks[rank].bytes_each(member.team.size())": "{rank, plan_->ranks[rank].bytes_a_worker()",
+        }, "cluster", seed=WITH_KEPT_PLANS),
         Mutant("loans_never_end", SCHEDULER + "attempt.cpp", {
             "if (!worker->connected())": "if (!worker->connected() || worker != member.worker)",
         }, "cluster", seed=WITH_TEAMS),
@@ -33,6 +36,11 @@ BY_PROMISE = {
         Mutant("ignore_complaints", SCHEDULER + "attempt.cpp", {"now >= verdict_at_": "false"}, "cluster"),
         Mutant("wait_for_the_store_for_ever", SECURING, {
             "if (waited >= kLongestWaitForStore) return false;": ""}, unit=("coordinator_test", "HeldRoom.*")),
+        Mutant("guests_speak_as_their_hosts", SCHEDULER + "scheduler.cpp", {
+            "deliver(ranks[berth],": "deliver(ranks[0],"}, "cluster", seed=WITH_KEPT_PLANS),
+        Mutant("adopt_without_a_rank", ADOPTION, {
+            "std::ranges::none_of(teams(plan.ranks.size()), &Team::empty)": "true",
+        }, unit=("coordinator_test", "Comebacks.*")),
         Mutant("never_hand_over", SCHEDULER + "handover.cpp", {"stranded <= served": "true"}, "cluster"),
         Mutant("wait_for_claims_for_ever", ADOPTION, {"if (is_whole()) return false;": "return false;"}, "cluster"),
     ],
@@ -54,6 +62,9 @@ BY_PROMISE = {
             "!std::exchange(open->tried_a_level, true)": "false"}, "cluster", seed=2404),
         Mutant("release_before_recording", TRANSFERS, {
             "replaced_.push_back(old.claim);": "context_.host.release(old.claim);"}, "cluster"),
+        Mutant("leave_without_notice", SCHEDULER + "scheduler.cpp", {
+            "return run(id).heeds_notice();": "return run(id).heeds_notice() && false;",
+        }, "cluster", seed=WITH_KEPT_PLANS),
         Mutant("set_aside_unsaved", SCHEDULER + "run_stops.cpp", {
             "stopping.stop.purpose == Purpose::move && planner_": "planner_"}, "cluster", seed=633),
         Mutant("pile_up_writes", SECURING, {
@@ -123,16 +134,18 @@ BY_PROMISE = {
         }, "cluster", seed=72),
         Mutant("start_before_durable", SCHEDULER + "run_starts.cpp", {
             "context_.registry.when_durable(in_this_phase([this]": "std::invoke(in_this_phase([this]"}, "cluster"),
-        Mutant("adopt_any_attempt", ADOPTION, {"claim.attempt != id_ ||": ""}, "cluster", seed=363),
+        Mutant("adopt_any_attempt", ADOPTION, {"claim.attempt.whole() != id_ ||": ""}, "cluster", seed=363),
     ],
     "short_stall": [
+        Mutant("survivors_lose_their_ranks", SCHEDULER + "lineup.cpp", {
+            "by_name.find(seating_.ranks[rank].machine)": "by_name.end()"}, "cluster", seed=WITH_KEPT_PLANS),
         Mutant("cut_is_found_pair_by_pair", SCHEDULER + "roll_call.cpp", {
             "if (!is_fresh(now)) return;": "return;"}, "cluster"),
     ],
     "outlives_scheduler": [
         Mutant("hand_over_at_a_tie", SCHEDULER + "handover.cpp", {
             "rival.store_shortfall < own_.store_shortfall": "own_.store_shortfall > 0"}, "cluster"),
-        Mutant("never_adopt", ADOPTION, {"claim.attempt != id_ ||": "true ||"}, "cluster"),
+        Mutant("never_adopt", ADOPTION, {"claim.attempt.whole() != id_ ||": "true ||"}, "cluster"),
         Mutant("blame_workers_for_own_pause", SCHEDULER + "scheduler.cpp", {
             "context_.clock.has_just_woken()": "false"}, "cluster"),
         Mutant("release_finishers_early", SCHEDULER + "run.cpp", {

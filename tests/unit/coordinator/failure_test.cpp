@@ -449,7 +449,7 @@ TEST(Cut, ADeafWorkerThatAccusesOthersIsFoundOnTheSecondTry) {
     world.complain(run, 3, accused);
     world.pass(600ms);
   }
-  EXPECT_THAT(world.crew(run), ElementsAre(0, 1, 2));
+  EXPECT_THAT(world.crew(run), testing::UnorderedElementsAre(0, 1, 2));
 }
 
 TEST(Cut, BetweenMachinesCostsOneAttempt) {

@@ -67,9 +67,9 @@ TEST_F(Foreseeing, GoesOnCompilingForTheRestartThatFollows) {
   const size_t begun = world_.compiled.size();
   world_.pass(3s);
   EXPECT_EQ(world_.compiled.size(), begun);
-  world_.hold_compiles = false;
-  world_.settle();
-  expect_restarted_on(4);
+  EXPECT_FALSE(world_.requesters.back().stop.stop_requested());
+  EXPECT_EQ(world_.record(run_).attempts, 2);
+  EXPECT_EQ(world_.record(run_).workers, 4);
 }
 
 TEST_F(Foreseeing, EndsWithTheSilence) {

@@ -132,7 +132,7 @@ TEST_F(Lending, ATeamsCopiesTakeTheRoomOfTheirMachine) {
 
 TEST(Teams, APlanAtHandIsNotUsedIfItsTeamsWouldSpanMachines) {
   World world(9, {.team = 3}, /*per_machine=*/3);
-  const RunId run = world.submit({.devices = 6});
+  const RunId run = world.submit({.devices = 6, .bytes = 5 * kWorkerMemory});  // No team can shrink.
   world.hold_compiles = true;
   world.crash(8);
   world.crash(1);

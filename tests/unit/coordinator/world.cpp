@@ -178,6 +178,9 @@ std::vector<size_t> World::crew(RunId run) const {
   std::map<size_t, size_t> by_rank;
   for (size_t i = 0; i < workers.size(); ++i) {
     if (workers[i].attempts.contains(run)) by_rank[rank_in(workers[i].attempts.at(run))] = i;
+    for (const auto& [part, start] : workers[i].guests) {
+      if (part.run == run) by_rank[rank_in(start)] = i;
+    }
   }
   std::vector<size_t> members;
   for (const auto& [rank, worker] : by_rank) members.push_back(worker);
@@ -266,7 +269,7 @@ void World::send(ChannelId channel, protocol::ToWorker message) {
   ASSERT_TRUE(channel != 0 && worker != workers.end());
   if (const auto* start = std::get_if<protocol::StartAttempt>(&message)) {
     EXPECT_EQ(records.at(start->attempt.run).attempts, start->attempt.number) << "the number must be durable first";
-    worker->attempts[start->attempt.run] = *start;
+    (start->attempt.berth > 0 ? worker->guests[start->attempt] : worker->attempts[start->attempt.run]) = *start;
     began_.try_emplace(start->attempt, now_);
   }
   if (const auto* loan = std::get_if<protocol::Lend>(&message)) worker->loans[loan->attempt.run] = *loan;
@@ -274,6 +277,7 @@ void World::send(ChannelId channel, protocol::ToWorker message) {
   if (const auto* end = std::get_if<protocol::EndAttempt>(&message)) {
     EXPECT_GE(records.at(end->attempt.run).attempts, end->attempt.number) << "the number must be durable first";
     worker->attempts.erase(end->attempt.run);
+    worker->guests.erase(end->attempt);
     worker->loans.erase(end->attempt.run);
     if (worker->lets_go && worker->beating) {
       others_.emplace_back(

@@ -49,6 +49,7 @@ struct FakeWorker {
   bool lets_go = true;  ///< It answers `EndAttempt` at once.
   bool spreads = true;  ///< And `SpreadCopy`.
   std::map<RunId, protocol::StartAttempt> attempts;
+  std::map<protocol::AttemptId, protocol::StartAttempt> guests;  ///< Its further ranks of those.
   std::map<RunId, protocol::Lend> loans;
   uint64_t room_left = 0;
   std::vector<LoopId> settled;
@@ -100,7 +101,7 @@ class World : public Host {
   RunRecord record(RunId run) { return view(run).record; }
   RunDetail durable_detail(RunId run) { return detail_of(records.at(run).detail); }
 
-  /// The workers that execute the run, by rank, without their lenders.
+  /// The workers that execute the run, by rank, without their lenders. One may have several ranks.
   std::vector<size_t> crew(RunId run) const;
   bool executing(RunId run) const { return !crew(run).empty(); }
   const protocol::StartAttempt& order(RunId run) const { return workers[crew(run).at(0)].attempts.at(run); }

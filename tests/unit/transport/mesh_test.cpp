@@ -78,6 +78,29 @@ TEST_P(Meshes, CarryPacketsOfAllSizes) {
   }
 }
 
+TEST_P(Meshes, TellApartTwoRanksOfOneProcess) {
+  using Packet = std::pair<Rank, Bytes>;
+  Peer guest_peer = a_.as_peer(2);
+  guest_peer.berth = 1;
+  Endpoint host(a_, kAttempt, {b_->as_peer(1), guest_peer}), b(*b_, kAttempt, {a_.as_peer(0), guest_peer});
+  host.communicator->send(2, "early");
+  b.communicator->send(2, "early too");
+  greet(host, b);
+
+  Endpoint guest(a_, {kAttempt.run, kAttempt.attempt, guest_peer.berth}, {a_.as_peer(0), b_->as_peer(1)});
+  EXPECT_EQ(guest.packets.take(), Packet(0, "early"));
+  EXPECT_EQ(guest.packets.take(), Packet(1, "early too"));
+  guest.communicator->send({{{0, "next door"}, {1, "far"}}});
+  a_.mesh.wake();
+  EXPECT_EQ(host.packets.take(), Packet(2, "next door"));
+  EXPECT_EQ(b.packets.take(), Packet(2, "far"));
+
+  // One's goodbye is not the other's.
+  host.communicator->finish();
+  guest.communicator->send(1, pattern(kBeyondAnyBuffer));
+  EXPECT_TRUE(b.packets.take() == Packet(2, pattern(kBeyondAnyBuffer)));
+}
+
 TEST_P(Meshes, KeepTheOrderOfABatchAndSendItBeforeAGoodbye) {
   Endpoint a(a_, kAttempt, {b_->as_peer(1)}), b(*b_, kAttempt, {a_.as_peer(0)});
   const std::vector<size_t> sizes = {0, 1, 9'000, 9'001, 5, 3'000'000, 6};

@@ -12,6 +12,6 @@ struct Sharing {
 };
 
 Sharing sharing_of(const tape::KernelCall& call, uint32_t team);
-Sharing sharing_of_strips(const tape::Tape& inner, const tape::Rows& strips);
+Sharing sharing_of_strips(const tape::Tape& inner, const tape::Rows& strips, uint32_t team);
 
 }  // namespace loomsplit::partition

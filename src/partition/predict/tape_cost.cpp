@@ -55,7 +55,7 @@ class Meter {
     if (statement.kind == tape::Statement::Kind::formula) return {ways_of_loop_};
     return statement.kind == tape::Statement::Kind::call
                ? sharing_of(tape_.calls[statement.target], team_)
-               : sharing_of_strips(tape_.inner[statement.target], tape_.rows[*statement.rows]);
+               : sharing_of_strips(tape_.inner[statement.target], tape_.rows[*statement.rows], team_);
   }
 
   /// Deals out what has been counted since this statement began.

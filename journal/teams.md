@@ -116,5 +116,10 @@ Its share of the cores would allow about 0.5 and 0.75. A thread that stands in d
 ## By default, against release 0.3.0
 
 `python -m bench.whole --workers 32` on `51e34f1c`, in three turns on a host that took up to a quarter of the cores' time. Most figures varied severalfold, and half the turns ran out of time.
-Two gaps stood out, against the one whole turn of 0.3.0: `als` took 4.6 to 5.8 s against 1.7 to 2.2, and `pagerank` at best 1.5 against 0.9. The first is about what a team loses on it,
-so the search probably still takes one there. That isn't confirmed.
+Two gaps stood out, and three later turns confirmed them: `als` took 4.0 to 5.8 s against 1.6 to 2.4, and `pagerank` 1.3 to 8.6 against 0.8 to 1.5.
+
+`explain` chose separate workers for `als`, so I first suspected their plan. Its profile equalled 0.3.0's within 10%. A cluster measures its machine's speeds, though, and with some of those it took a team of 16.
+Nearly all of the 1.1 GB of terms in each sweep go by mail, a tenth of the items' to one owner, and the price knew of neither. With both priced, where a place has over 32 terms, `als` takes 2.2, 1.7 and 1.7 s.
+
+For `pagerank`, a team of 32 was predicted four times quicker than workers, and took 1.3 to 1.6 s against 0.9. Its compiler reads no indices, so it can't know that every core gathers from the whole vector.
+Pricing that in each product would have made wide plans of banded matrices look seven times too slow. So only the choice on one machine doubts a team more where there are sparse products, all four of which had lost.

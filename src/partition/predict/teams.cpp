@@ -16,6 +16,8 @@ constexpr uint32_t kCloseTeam = 8, kMostCloseTeams = 256;
 constexpr double kShortCompile = 0.25;
 /// For each doubling of a team, its work may take this share longer than predicted, as rows change cores.
 constexpr double kDoubtADoubling = 0.12;
+/// The plan of one team has read no indices, and a sparse product may bring every core the whole vector.
+constexpr double kDoubtOfUnseenPatterns = 1;
 
 bool are_few(const Target& workers) { return workers.machines.size() <= workers.few_workers; }
 
@@ -28,8 +30,11 @@ double seconds_to_compile(const Graph& graph, const Target& workers) {
   return 1e-9 * kDoubt * kCompilingANode * static_cast<double>(graph.nodes.size() + divided * workers.machines.size());
 }
 
-double doubted_seconds(const Prediction& time) {
-  return time.executing + time.busiest * kDoubtADoubling * std::log2(std::max(1.0, 1.0 * time.workers / time.ranks));
+double doubted_seconds(const Graph& graph, const Prediction& time) {
+  const auto is_sparse = [](const Node& node) { return node.op == Op::spmv || node.op == Op::spmv_transposed; };
+  const bool is_blind = time.ranks == 1 && std::ranges::any_of(graph.nodes, is_sparse);
+  const double doubt = is_blind ? kDoubtOfUnseenPatterns : kDoubtADoubling;
+  return time.executing + time.busiest * doubt * std::log2(std::max(1.0, 1.0 * time.workers / time.ranks));
 }
 
 /// Trips are guesses, so no gain is worth a longer wait for a second plan.
@@ -78,7 +83,7 @@ plan::Plan with_best_teams(const Graph& graph, const Target& workers, absl::Func
   plan::Plan second = separate.valid() ? separate.get() : compile(team);
   const auto merit = [&](const Prediction& one) {
     const uint32_t used = workers.use_every_worker && are_few(workers) ? one.workers : 0;
-    return std::tuple(one.memory_bytes <= workers.memory_bytes, used, -doubted_seconds(one));
+    return std::tuple(one.memory_bytes <= workers.memory_bytes, used, -doubted_seconds(graph, one));
   };
   return merit(predict(second, unasked)) < merit(time) ? std::move(first) : std::move(second);
 }

@@ -33,6 +33,9 @@ as low bars everywhere.
 My first wording for that case was "No worker stands out". In the screenshot of 256 workers the roots of the reduction
 tree plainly did, at about 30%. It now gives the busiest share as well as the median.
 
+One of four workers that was stopped for 200 ms of every 250 made a run 19 times slower, and wasn't named: it mostly froze while it waited. A thread that wakes every 10 ms would see that, but would
+disturb every healthy worker's loop. The heartbeat's thread wakes anyway. If it is 30 ms late, it looks that often for 2 s, and counts its lateness as computing.
+
 ## The picture of the partition
 
 I drew a matrix of senders and receivers, and didn't try nodes and edges: the solver has 234 links on 63 workers and 958
@@ -79,7 +82,8 @@ After a failure they are upper bounds, since a worker goes on to the end of its 
 ## Telling runs apart
 
 A succeeded run's inputs are collected, and reading them for each row would take a call to the store. So the API writes the small ones, which
-come inside the submission, as up to 160 bytes of text in the run's record. The scheduler can search that.
+come inside the submission, as text in the run's record. The scheduler can search that.
+At first that had 160 bytes, with a case's own inputs first. Seven named floats didn't fit, and cases often repeat the fixed ones. Now it has 640, with those first whose values differ within the request.
 
 Looking at screenshots found what the browser tests hadn't: a constant value got an axis of 13-digit labels, cut off at the
 left, and a run on one worker got an empty matrix.

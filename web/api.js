@@ -85,6 +85,11 @@ export class Session {
     this.onTrouble = onTrouble;
   }
 
+  #failing = new Set();
+  #recoveries = [];
+
+  /** Calls it whenever all polls get their answers again, after some got none. */
+  onRecovery = (action) => this.#recoveries.push(action);
   get = (path) => read(path, this.signal);
   post = change;
   download = (path) => request("GET", path, this.signal, { patienceMs: null, asBlob: true });
@@ -98,6 +103,7 @@ export class Session {
         const more = document.hidden && !first ? true : await step();
         if (this.signal.aborted) return;
         if (!document.hidden) this.onTrouble(step, null);
+        if (!document.hidden && this.#failing.delete(step) && !this.#failing.size) this.#recoveries.forEach((action) => action());
         if (more === false) return;
         await pause(periodMs);
       } catch (error) {
@@ -106,6 +112,7 @@ export class Session {
         error.passing = error.status === NO_ANSWER || error.status === 429 || error.status >= 500;
         this.onTrouble(step, error);
         if (!error.passing) return;
+        this.#failing.add(step);
         await pause(2000);
       }
     }

@@ -55,6 +55,14 @@ export function elementText(dtype, value) {
   return String(Number(value.toPrecision(digits)));
 }
 
+/** In brackets for each axis. */
+export function arrayText({ dtype, shape: [rows, ...inner] }, elements) {
+  if (rows === undefined) return elementText(dtype, elements[0]);
+  const size = elements.length / rows;
+  const row = (_, index) => arrayText({ dtype, shape: inner }, elements.slice(index * size, (index + 1) * size));
+  return `[${Array.from({ length: elements.length && rows }, row).join(", ")}]`;
+}
+
 export function npyFile({ dtype, shape }, data) {
   const descr = `<${DTYPES[dtype][0]}`;
   const fields = `{'descr': '${descr}', 'fortran_order': False, 'shape': (${shape.map((extent) => `${extent},`).join("")})}`;

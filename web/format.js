@@ -31,7 +31,11 @@ export function date(secondsSince1970) {
   return moment.toLocaleString(undefined, { timeStyle: "medium", dateStyle: today ? undefined : "medium" });
 }
 
-export const inputsText = (run) => run.small_inputs.map(({ name, value }) => `${name}=${value}`).join(" ");
+export function inputsText(run, isShown = () => true) {
+  const shown = run.small_inputs.filter(isShown).map(({ name, value }) => `${name}=${value}`);
+  const more = run.small_inputs_left_out + run.small_inputs.length - shown.length;
+  return [...shown, ...(more > 0 ? [`and ${whole(more)} more`] : [])].join(" ");
+}
 
 /** Such as "time 2 › newton 0 › cg 118". */
 export const position = (path) => path.map(({ loop, iteration }) => `${loop} ${whole(iteration)}`).join(" › ");

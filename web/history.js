@@ -3,9 +3,14 @@
 import { empty, h } from "./dom.js";
 import { bytes, date, duration, position, sentence } from "./format.js";
 
-const place = (point) => position([...point.path, point]);
+/** The compiler saves a row of loops as one, which it calls "FIRST to LAST". */
+function placeAmong(loops, { path, loop, iteration }) {
+  const last = !loops.includes(loop) && loops.find((name) => loop.replace(/'*$/, "").endsWith(` to ${name}`));
+  if (!last) return position([...path, { loop, iteration }]);
+  return [position(path), `the end of ${last}`].filter(Boolean).join(" › ");
+}
 
-function checkpointEvent(taken) {
+function checkpointEvent(taken, place) {
   const [kind, title] = taken.durable ? ["saved", "Checkpoint in the store"] : ["held", "Checkpoint in memory"];
   return [kind, taken.at, title, `${place(taken)} · ${bytes(taken.bytes)}`];
 }
@@ -14,9 +19,9 @@ function endEvent({ state, error, ended_at: at }) {
   return state === "cancelled" ? ["paused", at, "Cancelled", error] : ["failure", at, "Failed", error];
 }
 
-function eventsOf(status) {
+function eventsOf(status, place) {
   return [
-    ...status.checkpoints.map(checkpointEvent),
+    ...status.checkpoints.map((taken) => checkpointEvent(taken, place)),
     ...status.checkpoints_given_up.map((lost) => {
       return ["failure", lost.at, "Checkpoint given up", `${place(lost)} · ${lost.reason}`];
     }),
@@ -29,9 +34,10 @@ function eventsOf(status) {
   ].sort((a, b) => b[1] - a[1]);
 }
 
-export function historyView(status) {
+export function historyView(status, report) {
+  const place = (point) => placeAmong(Object.keys(report.loops), point);
   const { resumed_from: resumed, attempts, work_at_risk: risk } = status;
-  const events = eventsOf(status);
+  const events = eventsOf(status, place);
   const item = ([kind, at, title, text]) => {
     return h(`li.${kind}`, h("span", h("strong", title), " ", text), h("time.muted", date(at)));
   };

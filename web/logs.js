@@ -21,9 +21,9 @@ function decode({ dtype, data }) {
 
 function summarize(elements) {
   if (elements.length <= MOST_LINES) return elements;
-  const values = elements.map(Number);
-  const mean = values.reduce((sum, value) => sum + value) / values.length;
-  return [mean, values.reduce((a, b) => Math.min(a, b)), values.reduce((a, b) => Math.max(a, b))];
+  const mean = elements.reduce((sum, value) => sum + Number(value), 0) / elements.length;
+  const nan = elements.find((value) => Number.isNaN(Number(value)));
+  return [mean, nan ?? elements.reduce((a, b) => (b < a ? b : a)), nan ?? elements.reduce((a, b) => (b > a ? b : a))];
 }
 
 function lineNames(size) {

@@ -1,7 +1,7 @@
 // A succeeded run's outputs: their types, the values of small ones, and downloads.
 
 import { ApiError, NO_ANSWER } from "./api.js";
-import { elementsOf, elementText, npyFile, typeText } from "./arrays.js";
+import { arrayText, elementsOf, npyFile, typeText } from "./arrays.js";
 import { card, empty, h, table } from "./dom.js";
 import { bytes, sentence, whole } from "./format.js";
 
@@ -31,6 +31,7 @@ export function outputsCard(session, id) {
   const refusal = h("p.refusal", { role: "alert" });
   const element = card("outputs", "Outputs", body, refusal);
   element.hidden = true;
+  session.onRecovery(() => (refusal.textContent = ""));
 
   /** The API counts the chunks of all outputs together, and `first` is this one's first. */
   const dataOf = async ({ first, chunks }) =>
@@ -39,9 +40,7 @@ export function outputsCard(session, id) {
   async function valueOf(output) {
     const size = output.shape.reduce((product, extent) => product * extent, 1);
     if (size > MOST_SHOWN_ELEMENTS) return "";
-    const elements = elementsOf(output.dtype, await (await dataOf(output)).arrayBuffer());
-    const text = Array.from(elements, (value) => elementText(output.dtype, value)).join(", ");
-    return output.shape.length ? `[${text}]` : text;
+    return arrayText(output, elementsOf(output.dtype, await (await dataOf(output)).arrayBuffer()));
   }
 
   function downloadButton(output) {
@@ -63,6 +62,10 @@ export function outputsCard(session, id) {
     let first = 0;
     const rows = [];
     for (const listed of outputs.slice(0, MOST_LISTED)) {
+      if (listed.file) {
+        rows.push([h("strong", listed.name), typeText(listed), listed.file, "", ""]);
+        continue;
+      }
       const output = { ...listed, first };
       first += output.chunks.length;
       const size = bytes(output.chunks.reduce((sum, chunk) => sum + chunk.bytes, 0));

@@ -5,6 +5,7 @@ import { bytes, count, sentence, whole } from "./format.js";
 import { runLink, runsCard } from "./run_list.js";
 
 const MOST_LISTED = 1000;
+const MOST_TILES = 1024;
 const WORKER_STATES = ["busy", "idle", "draining", "drained", "lost"];
 
 function queueTable({ runs, total }) {
@@ -16,7 +17,13 @@ function queueTable({ runs, total }) {
   ];
 }
 
-function machine(host, workers) {
+function stateCounts(workers) {
+  const inState = Map.groupBy(workers, (worker) => worker.state);
+  const key = (state) => inState.has(state) && h("span", h(`i.tile.${state}`), `${whole(inState.get(state).length)} ${state}`);
+  return h("div.legend", WORKER_STATES.map(key));
+}
+
+function machine(host, workers, hasTiles) {
   const { rack } = workers[0];
   const total = (field) => bytes(workers.reduce((sum, worker) => sum + worker[field], 0));
   const tile = ({ id, state, runs, planned_bytes: planned, memory_bytes: memory }) => {
@@ -25,16 +32,14 @@ function machine(host, workers) {
   };
   const memory = h("span.muted", `${total("planned_bytes")} of ${total("memory_bytes")} planned`);
   const name = h("strong", rack ? `${host} in ${rack}` : host);
-  return h("div.machine", h("div.spread", name, memory), h("div.tiles", workers.map(tile)));
+  return h("div.machine", h("div.spread", name, memory), hasTiles ? h("div.tiles", workers.map(tile)) : stateCounts(workers));
 }
 
 function workerTiles(workers) {
   if (!workers.length) return empty("No worker has joined.");
-  const inState = Map.groupBy(workers, (worker) => worker.state);
-  const key = (state) => inState.has(state) && h("span", h(`i.tile.${state}`), `${inState.get(state).length} ${state}`);
   return [
-    h("div.legend", WORKER_STATES.map(key)),
-    [...Map.groupBy(workers, (worker) => worker.host)].map(([host, members]) => machine(host, members)),
+    stateCounts(workers),
+    [...Map.groupBy(workers, (worker) => worker.host)].map(([host, members]) => machine(host, members, workers.length <= MOST_TILES)),
   ];
 }
 

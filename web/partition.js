@@ -3,9 +3,9 @@
 import { drawing, write } from "./canvas.js";
 import { card, empty, h, update } from "./dom.js";
 import { bytes, count, withoutAttempt } from "./format.js";
+import { byMachine, isWide, machineOf } from "./machines.js";
 
 const MARGIN = { left: 44, top: 34, right: 52 };
-const machineOf = (worker) => worker.id.slice(0, worker.id.lastIndexOf("/"));
 const sumOfBytes = (links) => links.reduce((sum, link) => sum + link[2], 0);
 
 export class Partition {
@@ -13,6 +13,7 @@ export class Partition {
   #workers = [];
   #scopes = [];
   #leftOut = 0;
+  #isByMachine = false;
   #select = h("select", { "aria-label": "Loop", hidden: "", change: () => this.#refresh() });
   #summary = h("div");
   #drawing;
@@ -23,11 +24,13 @@ export class Partition {
     this.element = card("partition", ["Partition", this.#select], this.#drawing.element, this.#summary);
   }
 
-  show({ workers, loops, links, links_left_out: leftOut }, status) {
+  show(layout, status) {
+    this.#isByMachine = isWide(layout.workers.flatMap(({ team }) => team));
+    const { workers, loops, links } = this.#isByMachine ? byMachine(layout) : layout;
     this.#whyEmpty = withoutAttempt(status);
     const isFirst = !this.#workers.length;
     this.#workers = workers;
-    this.#leftOut = leftOut;
+    this.#leftOut = layout.links_left_out;
     this.#scopes = [...loops, { name: null, links }];
     update(this.#select, this.#scopes.map(({ name }) => h("option", name === null ? "Outside loops" : `In ${name}`)));
     if (isFirst) this.#select.selectedIndex = this.#innermost(loops);
@@ -54,7 +57,8 @@ export class Partition {
     const traffic = `${bytes(sumOfBytes(links))} over ${count(links.length, "link")}`;
     const operations = this.#workers.reduce((sum, worker) => sum + worker.operations, 0);
     const members = this.#workers.reduce((sum, worker) => sum + worker.team.length, 0);
-    const teams = members > this.#workers.length ? ` in ${count(this.#workers.length, "team")}` : "";
+    const groups = count(this.#workers.length, this.#isByMachine ? "machine" : "team");
+    const teams = members > this.#workers.length ? ` ${this.#isByMachine ? "on" : "in"} ${groups}` : "";
     if (this.#workers.length === 1) {
       const who = teams ? `One team of ${members} workers` : "One worker";
       return update(this.#summary, empty(`${who} has all ${count(operations, "operation")}.`));
@@ -66,7 +70,7 @@ export class Partition {
         "p.muted",
         `${count(operations, "operation")} on ${count(members, "worker")}${teams}. `,
         name === null ? `Outside loops, they send ${traffic}.` : `An iteration sends ${traffic}. `,
-        name !== null && participants > 1 && `Rank ${leader} leads ${participants} participants.`,
+        name !== null && participants > 1 && !this.#isByMachine && `Rank ${leader} leads ${participants} participants.`,
         this.#leftOut > 0 && ` The ${count(this.#leftOut, "lightest link")} of the plan aren't shown.`,
       ),
     );
@@ -90,17 +94,18 @@ export class Partition {
     context.fillStyle = color("text");
     context.globalAlpha = 0.1;
     context.fillRect(0, from * cell, side + MARGIN.right, cell);
-    const about = `Rank ${from}, ${sender.id}: ${count(sender.operations, "operation")}`;
+    const label = (rank, { id }) => (this.#isByMachine ? id : `${id} (rank ${rank})`);
+    const about = `${label(from, sender)}: ${count(sender.operations, "operation")}`;
     if (!receiver || to === from) return about;
     context.fillRect(to * cell, 0, cell, side);
     const link = this.#scope.links.find(([a, b]) => a === from && b === to);
-    return `${about}\nsends ${link ? bytes(link[2]) : "nothing"} to rank ${to}, ${receiver.id}`;
+    return `${about}\nsends ${link ? bytes(link[2]) : "nothing"} to ${label(to, receiver)}`;
   }
 
   #drawAxes(context, color, side, cell) {
     const step = 2 ** Math.max(0, Math.ceil(Math.log2(34 / cell)));
     this.#workers.forEach((worker, rank) => {
-      if (rank > 0 && machineOf(worker) !== machineOf(this.#workers[rank - 1])) {
+      if (rank > 0 && !this.#isByMachine && machineOf(worker.id) !== machineOf(this.#workers[rank - 1].id)) {
         context.fillStyle = color("border");
         context.fillRect(0, Math.round(rank * cell), side, 1);
         context.fillRect(Math.round(rank * cell), 0, 1, side);

@@ -37,7 +37,7 @@ export class Plot {
   #chosenLog = null;
   #lines;
   #dtype;
-  /** A single line's values as they were logged. Its numbers may be rounded, or be magnitudes. */
+  /** Each point's values as they were logged. The lines' numbers may be rounded, or be magnitudes. */
   #elements = [];
   #latest = h("span.latest");
   #size = h("span.muted");
@@ -94,7 +94,7 @@ export class Plot {
   #push(path, place, values) {
     this.#paths.push(path);
     this.#places.push(place);
-    this.#elements.push(values[0]);
+    this.#elements.push(values.length === 1 ? values[0] : values);
     values.map(Number).forEach((value, i) => {
       this.#lines[i].values.push(value);
       if (!Number.isFinite(value)) return;
@@ -113,8 +113,9 @@ export class Plot {
     this.#rescale();
   }
 
-  #text(index) {
-    return elementText(this.#dtype, this.#elements.at(index));
+  #text(index, line = 0) {
+    const value = [this.#elements.at(index)].flat()[line];
+    return this.#lines[line].label === "mean" ? number(value, 7) : elementText(this.#dtype, value);
   }
 
   #rescale() {
@@ -186,7 +187,7 @@ export class Plot {
     if (!pointer || !places.length) return null;
     const index = nearest(places, ((pointer.x - left) / across) * last);
     context.fillRect(Math.round(x(index)), MARGIN.top, 1, down);
-    const readings = this.#lines.map(({ label, values }) => (label ? `${label} ${number(values[index], 7)}` : this.#text(index)));
+    const readings = this.#lines.map(({ label }, line) => `${label} ${this.#text(index, line)}`.trim());
     return [position(this.#paths[index]), ...readings].filter(Boolean).join("\n");
   }
 }

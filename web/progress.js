@@ -1,7 +1,8 @@
 // How a run is going: its loops, and its workers' effort.
 
 import { empty, h, table } from "./dom.js";
-import { percent, whole, withoutAttempt } from "./format.js";
+import { count, percent, whole, withoutAttempt } from "./format.js";
+import { isWide, machineOf } from "./machines.js";
 
 const RATE_SECONDS = 4;
 
@@ -70,6 +71,7 @@ export class LoopTable {
     const now = { at: performance.now() / 1000, attempt: status.attempts, loops: status.loops };
     // A restarted attempt shows no counts until it iterates, and then those of the earlier ones too.
     const hasIterated = (sample) => Object.values(sample.loops).some((loop) => loop.iterations > 0);
+    if (status.resumed_from.length > 0 && !hasIterated(now)) return empty("The run is resuming from its checkpoints.");
     const isRecent = (sample) => sample.attempt === now.attempt && now.at - sample.at < RATE_SECONDS && hasIterated(sample);
     this.#samples = [...this.#samples.filter(isRecent), now];
     const rows = loops.map((loop) => {
@@ -88,24 +90,28 @@ function verdict({ computing, waiting_for: slowest, state }) {
   if (shares.length === 1) return `The only worker ${computes} ${median} of the time.`;
   const busiest = `the busiest ${computes} ${percent(shares.at(-1))} of the time, and the median ${median}`;
   if (!slowest) return `No one worker ${state === "running" ? "holds" : "held"} up the others: ${busiest}.`;
-  const rest = `, which ${computes} ${percent(computing[slowest])} of the time. The median is ${median}.`;
+  const rest = `, which ${computes} or ${state === "running" ? "is" : "was"} frozen ${percent(computing[slowest])} of the time. The median is ${median}.`;
   return [`The others ${wait} for `, h("strong.slowest", slowest), rest];
 }
 
 export function effortChart(status) {
   const workers = Object.entries(status.computing);
   if (!workers.length) return empty(withoutAttempt(status));
-  const column = ([id, share], rank) => {
-    const title = `Rank ${rank}, ${id}: ${percent(share)}`;
-    return h(id === status.waiting_for ? "span.slowest" : "span", { title }, h("i", { style: `height: ${100 * share}%` }));
+  const wide = isWide(Object.keys(status.computing));
+  const groups = [...Map.groupBy(workers, ([id]) => (wide ? machineOf(id) : id))];
+  const column = ([name, members]) => {
+    const share = Math.max(...members.map((member) => member[1]));
+    const title = `${name}: ${percent(share)}${wide ? `, the most of its ${count(members.length, "worker")}` : ""}`;
+    const isSlowest = members.some(([id]) => id === status.waiting_for);
+    return h(isSlowest ? "span.slowest" : "span", { title }, h("i", { style: `height: ${100 * share}%` }));
   };
   return [
     h("p.verdict", verdict(status)),
     h(
       "div.chart",
       h("div.scale.muted", h("span", "100%"), h("span", "0%")),
-      h(workers.length > 96 ? "div.shares.dense" : "div.shares", workers.map(column)),
-      h("div.spread.muted", h("span", "rank 0"), workers.length > 1 && h("span", `rank ${workers.length - 1}`)),
+      h(groups.length > 96 ? "div.shares.dense" : "div.shares", groups.map(column)),
+      h("div.spread.muted", h("span", groups[0][0]), groups.length > 1 && h("span", groups.at(-1)[0])),
     ),
   ];
 }

@@ -53,6 +53,7 @@ function controls(session, id, onChange) {
   };
   const cancel = button("Cancel run", "cancel", `Cancel run ${id}? It can be resumed from its checkpoints.`);
   const resume = button("Resume", "resume");
+  session.onRecovery(() => (refusal.textContent = ""));
   let state;
   const show = (status) => {
     if (status.state !== state) refusal.textContent = "";
@@ -86,7 +87,6 @@ export function showRun(session, id) {
     update(notice, notices(status));
     update(stats, figures(status));
     update(effortBody, effortChart(status));
-    update(historyBody, historyView(status));
     update(placementBody, placementView(status));
     if (status.state === "succeeded") outputs.show();
     buttons.show(status);
@@ -101,13 +101,14 @@ export function showRun(session, id) {
     const lastCheckpoint = hasEnded(status) && status.checkpoints.at(-1)?.at;
     const stage = [status.attempts, status.state, Object.keys(status.computing), Boolean(status.queue), lastCheckpoint].join();
     // A new scheduler that is still adopting the attempt may have answered, and left them empty.
-    const lacks = ({ workers }) => workers.length < Object.keys(status.computing).length;
+    const lacks = ({ workers }) => workers.flatMap((worker) => worker.team ?? worker).length < Object.keys(status.computing).length;
     if (stage !== known.stage || lacks(known.layout) || lacks(known.report)) {
       const [layout, report] = await Promise.all([`runs/${id}/partition`, `runs/${id}/report`].map(session.get));
       known = { stage, layout, report };
       partition.show(layout, status);
       logs.follow();
     }
+    update(historyBody, historyView(status, known.report));
     update(loopsBody, loops.render(status, known.layout, known.report));
     return !hasEnded(status) || status.resumable;
   });

@@ -9,6 +9,17 @@ const FILTERS = ["search", "user", "state"];
 
 export const runLink = (run) => h("a", { href: `#/runs/${run.id}` }, `Run ${run.id}`);
 
+/** Those that differ among the listed runs with the same inputs' names, or else all. */
+function inputsCell(run, runs) {
+  const names = (one) => one.small_inputs.map(({ name }) => name).sort().join();
+  const alike = runs.filter((other) => names(other) === names(run));
+  const has = (other, { name, value }) => other.small_inputs.some((input) => input.name === name && input.value === value);
+  const varies = (input) => !alike.every((other) => has(other, input));
+  return h("span.inputs", { title: inputsText(run) }, inputsText(run, run.small_inputs.some(varies) ? varies : undefined));
+}
+
+const tookCell = (run) => h("span", { title: `It executed for ${duration(run.executed_seconds)}` }, duration(run.total_seconds));
+
 function runTable(runs) {
   if (!runs.length) return empty("There are no runs to show.");
   const rows = runs.map((run) => [
@@ -16,11 +27,11 @@ function runTable(runs) {
     h("span", { title: run.error ?? "" }, badge(run.state)),
     run.user,
     chosenKey(run) || "–",
-    inputsText(run),
+    inputsCell(run, runs),
     run.workers || "–",
     run.attempts > 1 ? run.attempts - 1 : "–",
     date(run.submitted_at),
-    run.ended_at === null || !run.attempts ? "–" : duration(run.executed_seconds),
+    run.ended_at === null || !run.attempts ? "–" : tookCell(run),
   ]);
   return table(["Run", "State", "User", "Key", "Inputs", "Workers", "Restarts", "Submitted", "Took"], rows);
 }

@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 
 #include "api/change.h"
+#include "api/shown_inputs.h"
 #include "graph/file.h"
 #include "graph/text.h"
 #include "graph/validate.h"
@@ -28,9 +29,6 @@ constexpr size_t kMaxEnclosedBytes = size_t{64} << 10;
 constexpr size_t kMaxEnclosedInputs = 16'384;
 /// Less takes no longer to upload than another try does.
 constexpr uint64_t kLeastOverlappedBytes = uint64_t{16} << 20;
-/// The inputs that a run's record shows, and their text in all.
-constexpr int64_t kMaxShownElements = 4;
-constexpr size_t kMaxShownBytes = 160;
 
 coordinator::RunOptions options_from(const Json& body) {
   const coordinator::RunOptions options{.workers = optional_field<uint32_t>(body, "workers"),
@@ -48,14 +46,6 @@ std::string key_from(const Json& object) {
   std::string key = optional_field<std::string>(object, "key").value_or("");
   require(key.size() <= kMaxKeyBytes, "a key has at most {} bytes", kMaxKeyBytes);
   return key;
-}
-
-/// With no spaces, which part the words of a search.
-std::string format_elements(const Type& type, ByteView data) {
-  std::string text;
-  for (size_t at = 0; at < data.size(); at += size_of(type.dtype))
-    text += (at > 0 ? "," : "") + format_element(type.dtype, &data[at]);
-  return type.shape.empty() ? text : "[" + text + "]";
 }
 
 /// Gathers the runs of one request, which share a graph and options, and checks them together.
@@ -86,7 +76,6 @@ class Batch {
     GoneUploads gone = shared_gone_;
     add_inputs(own_inputs, submission.inputs, draft.inputs, gone);
     if (!gone.empty()) take_from_earlier_run(submission, gone);
-    submission.small_inputs = small_inputs(submission.inputs, own_inputs);
   }
 
   /// Nothing is read from the store before the caller has proved that it is theirs.
@@ -108,6 +97,8 @@ class Batch {
     for (Draft& draft : drafts_) submissions.push_back(std::move(draft.submission));
     return submissions;
   }
+
+  const std::map<store::ChunkRef, Bytes>& enclosed() const { return enclosed_; }
 
   void find_chunks() const {
     verify(call_, claim_);
@@ -226,24 +217,6 @@ class Batch {
     }
   }
 
-  /// Of those that came with their data. A case's own go first, since they tell it from the others.
-  coordinator::SmallInputs small_inputs(const NamedArrays& inputs, const Json& own) const {
-    coordinator::SmallInputs shown;
-    size_t bytes = 0;
-    for (const bool is_own : {true, false}) {
-      for (const auto& [name, array] : inputs) {
-        if (own.contains(name) != is_own || array.type.elements() > kMaxShownElements || array.blob.chunks.size() != 1)
-          continue;
-        const auto data = enclosed_.find(array.blob.chunks[0]);
-        if (data == enclosed_.end()) continue;
-        std::string text = format_elements(array.type, data->second);
-        if ((bytes += name.size() + text.size()) > kMaxShownBytes) return shown;
-        shown.emplace_back(name, std::move(text));
-      }
-    }
-    return shown;
-  }
-
   const RunOutputs& outputs_of(const std::string& run) {
     if (outputs_.contains(run)) return outputs_[run];
     const coordinator::Outputs listed = services_.runs.outputs(call_.caller, parse_run_id(run));
@@ -343,6 +316,7 @@ std::vector<coordinator::Receipt> submit_once(const Call& call, const Json& body
   Batch batch(call, body);
   add_runs(batch);
   std::vector<Submission> submissions = batch.check(change.ticket.id);
+  show_inputs(submissions, batch.enclosed());
   for (Submission& submission : submissions) submission.upload_seconds = to_seconds(Clock::now() - began);
   std::vector<coordinator::Receipt> receipts =
       call.services.runs.submit_batch(checking_again(change, [&] { batch.find_chunks(); }), std::move(submissions));

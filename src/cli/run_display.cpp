@@ -67,8 +67,8 @@ Table summarize(const Json& status) {
   }
   if (const Json* worker = api::find_field(status, "waiting_for")) {
     const double share = status.at("computing").at(worker->get<std::string>());
-    rows.push_back(
-        {"others wait for", fmt::format("{}, which computes {:.0f}% of the time", cell(*worker), 100 * share)});
+    rows.push_back({"others wait for",
+                    fmt::format("{}, which computes or is frozen {:.0f}% of the time", cell(*worker), 100 * share)});
   }
   if (const Json* error = api::find_field(status, "error")) rows.push_back({"error", cell(*error)});
   if (status.value("resumable", false)) rows.push_back({"to carry on", "loomsplit resume " + cell(status.at("id"))});

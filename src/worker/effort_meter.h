@@ -16,12 +16,20 @@ class EffortMeter {
   void resume(Instant now) { add(1 - 2 * now.time_since_epoch().count()); }
   void pause(Instant now) { add(2 * now.time_since_epoch().count() - 1); }
 
+  /// Others wait for a frozen process as for one that computes. One thread calls it, each time that it wakes.
+  void count_frozen(Duration time, Instant now) {
+    const auto [computing, elapsed] = read(now);
+    const double uncounted = std::min(to_seconds(time), elapsed) - (computing - last_computing_);
+    if (uncounted > 0) frozen_.store(frozen_.load() + uncounted);
+    last_computing_ = computing + std::max(uncounted, 0.0);
+  }
+
   protocol::Effort read(Instant now) const {
     const Instant started = started_.load(std::memory_order_relaxed);
     if (started == Instant{}) return {};
     const Duration::rep word = word_.load(std::memory_order_relaxed);
     const Duration computing = Duration(word >> 1) + ((word & 1) != 0 ? now.time_since_epoch() : Duration{});
-    return {to_seconds(computing), to_seconds(now - started)};
+    return {to_seconds(computing) + frozen_, to_seconds(now - started)};
   }
 
   protocol::Stages stages(Instant began, Instant now) const {
@@ -36,6 +44,8 @@ class EffortMeter {
   /// One word, so that a reader needs no lock. The lowest bit is set while computing, and the rest is the total, less
   /// the time at which the current slice began.
   std::atomic<Duration::rep> word_ = 0;
+  std::atomic<double> frozen_ = 0;
+  double last_computing_ = 0;
 };
 
 }  // namespace loomsplit::worker

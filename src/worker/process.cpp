@@ -24,6 +24,7 @@
 #include "worker/connections.h"
 #include "worker/file_desk.h"
 #include "worker/file_writer.h"
+#include "worker/freeze_watch.h"
 #include "worker/input_reader.h"
 #include "worker/roll_call.h"
 #include "worker/route_trial.h"
@@ -139,10 +140,14 @@ class Process final : Host {
 
  private:
   void keep_link(const std::stop_token& stop) {
-    while (!stop.stop_requested()) {
-      const Instant due = worker_->tick();
+    for (FreezeWatch watch; !stop.stop_requested();) {
+      const Instant next_tick = worker_->tick(), due = watch.next_wake(Clock::now(), next_tick);
       std::unique_lock lock(tick_mutex_);
       tick_wanted_.wait_until(lock, stop, due, [this] { return std::exchange(ticks_soon_, false); });
+      lock.unlock();
+      const Instant woken = Clock::now();
+      const Duration frozen = watch.frozen_between(due, woken);
+      for (const auto& [id, attempt] : worker_->attempts()) attempt->effort().count_frozen(frozen, woken);
     }
   }
 

@@ -563,3 +563,115 @@ def test_another_site_may_link_to_the_page_but_not_use_the_api(browser, own_clus
         finally:
             site.shutdown()
     assert run.status()["ended_at"] is None
+
+
+def test_a_worker_that_keeps_freezing_is_named(browser):
+    def mix(x):
+        return ls.fori_loop(0, ENDLESS, lambda _, x: ls.sin(x + ls.mean(x)), ls.shard(x))
+
+    with ls.LocalCluster(workers=4, team=1) as cluster:
+        x = np.ones(4096)
+        run = cluster.submit(ls.trace(mix, x=x), {"x": x}, workers=4, checkpoint_every=0)
+        browser.get(f"{cluster.url}/#/runs/{run.id}")
+        browser.find(".effort .verdict")
+        victim, is_named = cluster.workers()[2], threading.Event()
+
+        def stutter():
+            while not is_named.wait(0.04):
+                os.kill(victim["pid"], signal.SIGSTOP)
+                is_named.wait(0.2)
+                os.kill(victim["pid"], signal.SIGCONT)
+
+        (thread := threading.Thread(target=stutter)).start()
+        try:
+            browser.find(".effort strong.slowest", victim["id"])
+            browser.until(lambda: run.status()["computing"][victim["id"]] > 0.7)
+        finally:
+            is_named.set()
+            thread.join()
+
+
+def test_the_list_shows_the_inputs_that_vary_and_the_whole_time(browser, own_cluster):
+    fixed = {f"a_coefficient_with_a_long_name_{number:02}": number / 7 for number in range(20)}
+    graph = ls.trace(lambda **inputs: sum(inputs.values()), **fixed, zeta=0.0)
+    own_cluster.drain(host := own_cluster.workers()[0]["host"])
+    first, second = own_cluster.sweep(graph, [fixed | {"zeta": zeta} for zeta in (0.25, 0.5)])
+    browser.get(own_cluster.url)
+    browser.find(".runs .inputs", "zeta=0.5 and 20 more")
+    eventually(lambda: first.status()["seconds"]["queued"] > 1.1)
+    own_cluster.drain(host, False)
+    total = first.wait()["seconds"]["total"]
+    browser.find("input.search").send_keys("zeta=0.25")
+    assert browser.find(".runs tr:only-child .inputs", "zeta=0.25 a_coefficient").text.endswith(" more")
+    took = browser.find(".runs tr:only-child td:last-child", " s")
+    assert total >= 60 or abs(float(took.text[:-2]) - total) < 0.1
+    assert took.rect["x"] + took.rect["width"] < 1280
+    browser.get(f"{own_cluster.url}/#/?search=Run+{second.id}")
+    browser.find(".runs tr:only-child a", f"Run {second.id}")
+
+
+def test_vectors_and_matrices_are_shown_exactly_and_no_number_is_broken(browser, cluster):
+    def program(m):
+        def step(_, m):
+            ls.log("relative_residual_norm", m[0, 0] * 0 + 1.0512345678901234e-17)
+            ls.log("pair", ls.asarray([-0.0, 123456795.0]) * m[0, 1])
+            return m
+
+        return {"m": ls.fori_loop(0, 1000, step, m, name="conjugate_gradients")}
+
+    m = np.arange(6.0).reshape(2, 3)
+    browser.get(f"{cluster.url}/#/runs/{cluster.submit(ls.trace(program, m=m), {'m': m}).id}")
+    browser.find(".outputs td", "[[0, 1, 2], [3, 4, 5]]")
+    lines_of_the_number = """
+        const range = new Range(), text = arguments[0].firstChild;
+        range.setStart(text, 0);
+        range.setEnd(text, text.data.indexOf(" "));
+        return range.getClientRects().length;
+    """
+    assert browser.execute_script(lines_of_the_number, browser.find(".latest", "999")) == 1
+    ActionChains(browser).move_to_element(browser.find("canvas[aria-label='Plot of pair']")).perform()
+    assert browser.find(".tip").text.split("\n")[1:] == ["[0] -0", "[1] 123456795"]
+
+
+def test_an_output_in_a_file_is_listed_by_its_path(browser, cluster, tmp_path):
+    graph = ls.trace(lambda x: {"far": x, "near": x + 1}, x=1.5)
+    run = cluster.submit(graph, {"x": 1.5}, outputs={"far": tmp_path / "far.npy"})
+    browser.get(f"{cluster.url}/#/runs/{run.id}")
+    browser.find(".outputs tr", "near float64 2.5")
+    assert "Download" not in browser.find(".outputs tr", "far.npy").text
+
+
+def test_notices_go_when_the_cluster_is_back(browser, cluster):
+    run = submit_lopsided(cluster)
+    run.cancel()
+    browser.get(f"{cluster.url}/#/runs/{run.id}")
+    button = browser.find("button.resume")
+    browser.execute_script("window.usual = fetch; fetch = () => Promise.reject()")
+    button.click()
+    browser.find(".refusal", "no answer")
+    browser.find("#trouble")
+    browser.execute_script("fetch = usual")
+    browser.until(lambda: not any(each.text for each in browser.all(".refusal, #trouble")))
+
+
+def test_a_run_of_thousands_of_cores_is_shown_by_machine(browser, own_cluster):
+    run = submit_lopsided(own_cluster, trips=5)
+    run.result()
+    browser.get(own_cluster.url)
+    each_worker_as_a_machine = """
+        const usual = fetch, team = (id) => Array.from({ length: 1000 }, (_, core) => `m${id.at(-1)}/${core}`);
+        const wider = (worker) => worker.team
+          ? { ...worker, id: team(worker.id)[0], team: team(worker.id) }
+          : worker.id ? team(worker.id).map((id) => ({ ...worker, id, host: id.slice(0, 2) })) : team(worker);
+        fetch = async (url, options) => {
+          const answer = await (await usual(url, options)).json();
+          const shares = Object.entries(answer.computing ?? {});
+          answer.computing = Object.fromEntries(shares.flatMap(([id, share]) => team(id).map((one) => [one, share])));
+          return Response.json({ ...answer, workers: answer.workers?.flatMap?.(wider) ?? answer.workers });
+        };
+    """
+    browser.execute_script(each_worker_as_a_machine)
+    browser.find(".machine .legend", "1,000 idle")
+    browser.find(".runs a", f"Run {run.id}").click()
+    browser.find(".partition p", "3,000 workers on 3 machines")
+    assert len(browser.all(".shares span")) == 3 and browser.errors() == []

@@ -70,9 +70,12 @@ RunPage Registry::list(const RunQuery& query) const {
   const RunId before = query.before.value_or(std::numeric_limits<RunId>::max());
   const size_t limit = std::clamp(query.limit, 1U, kMaxPage);
   const std::vector<std::string> words = absl::StrSplit(query.search, ' ', absl::SkipEmpty());
+  const bool names_a_run = words.size() == 2 && absl::EqualsIgnoreCase(words[0], "run");
   const auto take = [&](const RunRecord& record) {
     if ((query.state && record.state != *query.state) || (query.user && record.user != *query.user)) return;
-    if (!std::ranges::all_of(words, [&](const std::string& word) { return mentions(record, word); })) return;
+    const bool is_named = names_a_run && words[1] == std::to_string(record.id);
+    if (!is_named && !std::ranges::all_of(words, [&](const std::string& word) { return mentions(record, word); }))
+      return;
     if (page.runs.size() == limit) {
       page.next = page.runs.back().id;
     } else {

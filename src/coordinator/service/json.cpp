@@ -1,5 +1,7 @@
 #include "coordinator/service/json.h"
 
+#include <absl/strings/numbers.h>
+
 #include <cmath>
 #include <nlohmann/json.hpp>
 
@@ -22,13 +24,18 @@ Json& append(Json& object, const std::string& key) {
 
 Json summary(const RunRecord& run) {
   Json inputs = Json::array();
-  for (const auto& [name, value] : run.small_inputs) inputs.push_back({{"name", name}, {"value", value}});
+  uint64_t left_out = 0;
+  for (const auto& [name, value] : run.small_inputs) {
+    if (!name.empty() || !absl::SimpleAtoi(value, &left_out)) inputs.push_back({{"name", name}, {"value", value}});
+  }
+  const double total = run.transfers.upload + run.seconds.queued + run.seconds.compile + run.seconds.execute;
   return {{"id", std::to_string(run.id)},      {"user", run.user},
           {"state", name_of(run.state)},       {"priority", run.priority},
           {"attempts", run.attempts},          {"workers", run.workers},
           {"submitted_at", run.submitted_at},  {"ended_at", has_ended(run.state) ? Json(run.ended_at) : Json()},
           {"error", or_null(run.error)},       {"key", or_null(run.key)},
-          {"small_inputs", std::move(inputs)}, {"executed_seconds", run.seconds.execute}};
+          {"small_inputs", std::move(inputs)}, {"executed_seconds", run.seconds.execute},
+          {"small_inputs_left_out", left_out}, {"total_seconds", total}};
 }
 
 Json seconds(const RunView& view) {

@@ -79,3 +79,8 @@ With teams kept whole where all talk to all: how do the main job and the wide pr
 - 16 storage nodes store 2.4 times as fast as 3, and load 2.1 times. Loading then makes 3.3 GB/s, which is about all that 64 links of 55 MB/s carry. Thirteen of the nodes also had workers.
 - From a site's store on that MinIO, 64 GiB loaded at 2,316 MB/s. But each storage node then held 11 GiB, so about a sixth of the writes had fallen back to them, and `health` showed nothing afterwards.
   I cut the rate of storing off the output.
+
+## Fifth question: what does a lost machine cost?
+
+On one machine, a loss now keeps the plan. But 0.3.0's second and third restarts showed only among 64 machines with slow links. Is a cut of power there one restart, with a spare and without,
+and how long until the run is back at its iteration? Does a run in which all talk to all keep its attempt, now that a cut is noticed in 3 s again?

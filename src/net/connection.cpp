@@ -6,6 +6,7 @@
 #include <limits>
 #include <thread>
 
+#include "base/ticks.h"
 #include "net/handshake_turns.h"
 #include "net/local_user.h"
 
@@ -225,7 +226,9 @@ void Connection::write() {
 
 void Connection::watch_traffic() {
   if (next_look_ || !handlers_ || !handlers_->on_transfer) return;
-  next_look_.emplace(kLookEvery, [this, self = shared_from_this()] { guarded([this] { look_at_traffic(); }); });
+  const Instant now = Clock::now();
+  next_look_.emplace(next_tick(now + kLookEvery / 2, kLookEvery) - now,
+                     [this, self = shared_from_this()] { guarded([this] { look_at_traffic(); }); });
 }
 
 void Connection::look_at_traffic() {

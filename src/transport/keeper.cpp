@@ -12,6 +12,7 @@
 
 #include "base/rounding.h"
 #include "base/sleep.h"
+#include "base/ticks.h"
 #include "transport/switchboard.h"
 
 namespace loomsplit::transport {
@@ -75,7 +76,9 @@ void Switchboard::keep(const std::stop_token& stop) {
   for (Instant next_tick; !stop.stop_requested();) {
     try {
       if (Clock::now() >= next_tick) {
-        next_tick = Clock::now() + options_.silence_timeout / kTicksPerTimeout;
+        const Duration period = options_.silence_timeout / kTicksPerTimeout;
+        const bool is_idle = (Lock(mutex_), communicators_.empty());
+        next_tick = is_idle ? loomsplit::next_tick(Clock::now(), period) : Clock::now() + period;
         tick();
       }
       stand_in(next_tick, polls_seen);

@@ -71,6 +71,8 @@ class Host {
   virtual ~Host() = default;
 
   virtual Instant now() = 0;
+  /// At most a period from now.
+  virtual Instant next_beat() { return now() + protocol::kHeartbeatPeriod; }
 
   /// What it hears goes to `Worker::receive`. However it ends, `Worker::closed` follows, once.
   virtual std::shared_ptr<Channel> call(size_t coordinator) = 0;

@@ -16,6 +16,7 @@
 #include <cstdlib>
 
 #include "base/system.h"
+#include "base/ticks.h"
 #include "protocol/encoding.h"
 #include "transport/handshake.h"
 #include "transport/ring.h"
@@ -157,6 +158,7 @@ class Process final : Host {
   }
 
   Instant now() override { return Clock::now(); }
+  Instant next_beat() override { return next_tick(now(), protocol::kHeartbeatPeriod); }
 
   std::shared_ptr<Channel> call(size_t coordinator) override {
     mesh_.doubt_links();  // Only a worker that misses its scheduler calls.

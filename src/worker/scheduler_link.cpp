@@ -24,7 +24,7 @@ Instant SchedulerLink::tick() {
   std::unique_lock lock(mutex_);
   try {
     if (newly_welcomed_ || host_.now() >= next_beat_) {
-      next_beat_ = host_.now() + kHeartbeatPeriod;
+      next_beat_ = host_.next_beat();
       beat(lock);
     }
     if (!scheduler_ || is_missed_ || silent_periods_ >= kPeriodsUntilSearch)

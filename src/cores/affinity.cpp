@@ -17,7 +17,7 @@ std::vector<int> allowed_cores() {
   return cores;
 }
 
-void bind(pthread_t thread, const std::vector<int>& cores) {
+void bind(pthread_t thread, std::span<const int> cores) {
   cpu_set_t chosen{};
   for (const int core : cores) CPU_SET(core, &chosen);
   pthread_setaffinity_np(thread, sizeof chosen, &chosen);

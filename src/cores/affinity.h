@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "base/time.h"
@@ -13,7 +14,7 @@ namespace loomsplit::cores {
 
 /// For the calling thread.
 std::vector<int> allowed_cores();
-void bind(pthread_t thread, const std::vector<int>& cores);
+void bind(pthread_t thread, std::span<const int> cores);
 
 /// Decides which cores a worker's compute thread may run on, and whether it polls. It makes no system call.
 ///

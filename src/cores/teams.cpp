@@ -10,7 +10,7 @@ std::shared_ptr<ThreadTeam> Teams::of(uint32_t size) {
   if (size == 1) return nullptr;
   const std::lock_guard lock(mutex_);
   std::shared_ptr<ThreadTeam> team = teams_[size].team.lock();
-  if (!team) teams_[size] = {team = std::make_shared<ThreadTeam>(size)};
+  if (!team) teams_[size] = {team = std::make_shared<ThreadTeam>(size, most_threads_)};
   return team;
 }
 
@@ -21,11 +21,18 @@ void Teams::seat(uint32_t size, LocalRank head, bool spans_machines) {
   if (!team) return;
   team->set_awaits_network(spans_machines);
   if (std::exchange(seated.head, head) == head) return;
-  for (const pthread_t thread : team->threads()) {
-    Affinity lenders(cores_);
-    lenders.set_rank({++head.index % head.count, head.count});
-    bind(thread, lenders.allowed());
+  std::vector<int> homes;
+  for (uint32_t member = 0; member < size; ++member) {
+    Affinity lender(cores_);
+    lender.set_rank({(head.index + member) % head.count, head.count});
+    if (lender.is_bound()) homes.push_back(lender.allowed().front());
   }
+  team->settle(homes, cores_);
+}
+
+void Teams::rest(uint32_t size) {
+  const std::lock_guard lock(mutex_);
+  if (const std::shared_ptr<ThreadTeam> team = teams_[size].team.lock()) team->rest();
 }
 
 }  // namespace loomsplit::cores

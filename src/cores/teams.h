@@ -5,6 +5,7 @@
 #include <mutex>
 #include <vector>
 
+#include "base/system.h"
 #include "cores/local_rank.h"
 #include "cores/thread_team.h"
 
@@ -20,9 +21,12 @@ class Teams {
   std::shared_ptr<ThreadTeam> of(uint32_t size);
   /// The compute thread, before the team works for an attempt. Each member goes where its lender would be bound.
   void seat(uint32_t size, LocalRank head, bool spans_machines);
+  /// Its attempt has ended, and storing the outputs needs the cores.
+  void rest(uint32_t size);
 
  private:
   const std::vector<int> cores_;
+  const uint32_t most_threads_ = processor_count();
   std::mutex mutex_;
   struct Seated {
     std::weak_ptr<ThreadTeam> team;

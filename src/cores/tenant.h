@@ -6,7 +6,7 @@
 #include <ctime>
 #include <mutex>
 
-#include "base/time.h"
+#include "cores/shifts.h"
 
 namespace loomsplit::cores {
 
@@ -14,43 +14,57 @@ namespace loomsplit::cores {
 /// between pieces of work, before the system takes it within one.
 class Tenant {
  public:
+  static constexpr int kAnyCore = -1;
+
   // For the thread itself.
 
-  void become();
+  /// Its shifts count from `origin`.
+  void become(Instant origin);
   void begin_work() { is_working_.store(true, std::memory_order_release); }
   void beat() { beats_.store(beats_.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed); }
   /// Whether it should end its work, to go home or to offer its core.
   bool should_leave() const { return is_guest_ || Clock::now() >= next_offer_; }
   void end_work();
-  void go_away(auto leave_core) {
-    is_away_.store(true, std::memory_order_relaxed);
+
+  /// Reads the clock. The time since the last look tells whether the core is shared, unless the thread has `rested`.
+  Instant look(bool rested);
+  const Shifts& shifts() const { return shifts_; }
+
+  void go_away(Instant now, auto leave_core) {
+    away_since_.store(now, std::memory_order_relaxed);
     leave_core();
-    is_away_.store(false, std::memory_order_relaxed);
+    away_since_.store(Instant::max(), std::memory_order_relaxed);
   }
   /// Does nothing until that is due, which is sooner if it has nothing to do. Gives whether the offer was taken.
   bool offer_core(Instant now, bool is_idle);
   /// If it is on one of these cores, it moves to another, unless it is bound.
   void keep_off(const cpu_set_t& taken);
+  /// It is then bound there if it was bound before.
+  void move_to(int core);
 
   // For other threads.
 
   bool is_working() const { return is_working_; }
-  /// It has given up its core.
-  bool is_away() const { return is_away_; }
+  /// For how long it has given up its core. Negative if it hasn't.
+  Duration time_away(Instant now) const { return now - away_since_.load(); }
   /// Whether it has had no beat for a while, nor processor time if it is at work, by this call and those before.
   bool has_stalled(Instant now);
+  bool was_crowded_since(Instant since) const { return last_crowded_.load() > since; }
   int last_core() const { return core_; }
   /// If it is at work, lets it finish that on the caller's core.
   void finish_here();
+  /// Where it returns to as a guest. The caller binds it there afterwards.
+  void set_home(int core) { home_core_ = core; }
 
  private:
   std::atomic<pid_t> id_ = 0;
   std::atomic<clockid_t> clock_ = 0;
-  std::atomic<int> core_ = -1;
-  std::atomic<bool> is_working_ = false, is_guest_ = false, is_away_ = true;
+  std::atomic<int> core_ = kAnyCore, home_core_ = kAnyCore;
+  std::atomic<bool> is_working_ = false, is_guest_ = false;
   std::atomic<int64_t> beats_ = 0, signs_of_life_ = 0;
-  std::atomic<Instant> seen_alive_{};
-  Instant next_offer_, held_until_;
+  std::atomic<Instant> seen_alive_{}, away_since_{}, last_crowded_{};
+  Instant next_offer_, held_until_, last_look_;
+  Shifts shifts_;
   std::mutex moving_;
   cpu_set_t home_{};  ///< Of a guest.
 };

@@ -3,15 +3,26 @@
 #include <absl/cleanup/cleanup.h>
 #include <immintrin.h>
 
+#include <algorithm>
+
+#include "base/ticks.h"
 #include "cores/tuning.h"
 #include "kernels/cutoff.h"
 
 namespace loomsplit::cores {
 
-ThreadTeam::ThreadTeam(uint32_t size) : seats_(size), is_vacant_(size) {
+ThreadTeam::ThreadTeam(uint32_t size, uint32_t most_threads)
+    : origin_(next_tick(Clock::now(), kOfferEvery)),
+      seats_(size),
+      hands_(std::min(size, most_threads)),
+      roster_(size, hands_.size()) {
+  for (Hand& hand : hands_) {  // The threads can't report a lack of memory.
+    hand.view.members.reserve(size);
+    hand.view.keepers.reserve(size);
+  }
   absl::Cleanup on_failure = [this] { dismiss(); };
-  for (uint32_t member = 1; member < size; ++member)
-    handles_.push_back(threads_.emplace_back([this, member] { serve(member); }).native_handle());
+  for (uint32_t thread = 1; thread < hands_.size(); ++thread)
+    handles_.push_back(threads_.emplace_back([this, thread] { serve(thread); }).native_handle());
   std::move(on_failure).Cancel();
 }
 
@@ -51,11 +62,12 @@ uint32_t ThreadTeam::announce() {
 /// Gives whether it took any. It looks so often at a member that is blocked.
 bool ThreadTeam::take_steps(uint32_t thread, uint32_t member, int looks) {
   Seat& seat = seats_[member];
-  Tenant& self = seats_[thread].thread;
+  auto& [held, self, view] = hands_[thread];
   uint32_t nobody = kNobody;
   if (seat.finished == call_.number || seat.holder != kNobody || !seat.holder.compare_exchange_strong(nobody, thread))
     return false;
   self.begin_work();
+  held.store(member, std::memory_order_relaxed);
   const uint32_t number = call_.number;
   bool has_moved = false;
   for (int left = seat.finished == number || call_.is_dismissal ? 0 : looks; left > 0;) {
@@ -67,81 +79,103 @@ bool ThreadTeam::take_steps(uint32_t thread, uint32_t member, int looks) {
     }
     has_moved = true;
     if (step == Step::last) seat.finished.store(number, std::memory_order_release);
-    left = step == Step::last || self.should_leave() ? 0 : looks;
+    left = step == Step::last || self.should_leave() || !roster_.is_current(view) ? 0 : looks;
   }
+  held.store(kNobody, std::memory_order_relaxed);
   seat.holder.store(kNobody, std::memory_order_release);
   self.end_work();
   return has_moved;
 }
 
-void ThreadTeam::set_vacant(uint32_t member, bool is_vacant) {
-  if (is_vacant_[member] != is_vacant && is_vacant_[member].exchange(is_vacant) != is_vacant)
-    vacancies_ += is_vacant ? 1 : -1;
-}
-
 bool ThreadTeam::find_work(uint32_t thread, bool is_eager) {
   constexpr int kLooksAClock = 32;
-  if (vacancies_ != 0) set_vacant(thread, false);
-  // A thread that has taken this one's member has left its own.
-  uint32_t member = thread;
-  for (uint32_t hops = 0, holder = 0; hops < size() && (holder = seats_[member].holder) != kNobody; ++hops)
-    member = holder;
-  if (take_steps(thread, member, is_eager && member == thread && vacancies_ == 0 ? kLooksAClock : 1)) return true;
-  for (uint32_t further = 1; further < size() && vacancies_ != 0; ++further) {
-    member = (thread + further) % size();
-    if (is_vacant_[member] && take_steps(thread, member, 1)) return true;
+  Roster::View& view = hands_[thread].view;
+  roster_.attend(thread, view);
+  bool has_moved = false;
+  for (const uint32_t member : view.members) {
+    has_moved |= take_steps(thread, member, is_eager && view.members.size() == 1 ? kLooksAClock : 1);
+    if (has_moved && !roster_.is_current(view)) break;
+  }
+  return has_moved;
+}
+
+/// Takes the steps of a member whose keeper is busy with another.
+bool ThreadTeam::help_others(uint32_t thread) {
+  for (uint32_t member = size(); member-- > 0;) {
+    const uint32_t held = hands_[hands_[thread].view.keepers[member]].member;
+    if (held != kNobody && held != member && take_steps(thread, member, 1)) return true;
   }
   return false;
 }
 
 /// It stops at the first that runs and waits, which does the same.
-void ThreadTeam::look_after_next(uint32_t thread, Instant now, Duration waited) {
-  for (uint32_t further = 1; further < size(); ++further) {
-    const uint32_t other = (thread + further) % size();
-    Tenant& tenant = seats_[other].thread;
-    if (!tenant.is_away() && (waited < kStall || !tenant.has_stalled(now))) {
+void ThreadTeam::look_after_next(uint32_t thread, Instant now) {
+  for (uint32_t further = 1; further < hands_.size(); ++further) {
+    const uint32_t other = (thread + further) % hands_.size();
+    Tenant& tenant = hands_[other].tenant;
+    if (tenant.time_away(now) < kAbsence && !tenant.has_stalled(now)) {
       if (!tenant.is_working()) return;
     } else if (tenant.is_working()) {
-      return seats_[thread].thread.go_away([&] { tenant.finish_here(); });
+      return hands_[thread].tenant.go_away(now, [&] { tenant.finish_here(); });
     } else {
-      set_vacant(other, true);
+      roster_.mark_absent(other);
     }
   }
 }
 
-/// The system often wakes a thread on a fellow's core, and takes long to part threads that poll.
-void ThreadTeam::spread_out(uint32_t thread) {
-  cpu_set_t taken{};
-  for (uint32_t other = 0; other < size(); ++other) {
-    if (const int core = seats_[other].thread.last_core(); other != thread && core >= 0) CPU_SET(core, &taken);
-  }
-  seats_[thread].thread.keep_off(taken);
+/// The caller's thread has to be there when the block ends, and a virtual core that halts may come back late.
+Duration ThreadTeam::longest_poll(uint32_t thread) const {
+  return awaits_network_ && thread > 0 ? kPollBesideANetwork : kLongestPoll;
 }
 
-Duration ThreadTeam::longest_poll() const { return awaits_network_ ? kPollBesideANetwork : kLongestPoll; }
+/// Gives whether it has slept, until the next block or shift.
+bool ThreadTeam::take_a_break(uint32_t thread, Instant now, Duration waited) {
+  Tenant& self = hands_[thread].tenant;
+  const uint32_t number = call_.number;
+  const auto has_finished = [&](uint32_t member) { return seats_[member].finished == number; };
+  const bool is_weary = waited > longest_poll(thread);
+  if (thread > 0 && (is_weary || call_.last_wanted == number) &&
+      std::ranges::all_of(hands_[thread].view.members, has_finished) && !call_.is_dismissal) {
+    ++call_.sleepers;
+    self.go_away(now, [&] { call_.number.wait(number); });
+    --call_.sleepers;
+  } else if (const std::optional<Instant> next_shift = self.shifts().off_until(now)) {
+    roster_.mark_absent(thread);
+    self.go_away(now, [&] { std::this_thread::sleep_until(*next_shift); });
+    if (thread == 0) seek_quiet_core(now);
+  } else {
+    return false;
+  }
+  return true;
+}
 
-/// `rest(waited)` may sleep. Nobody wakes a thread within a block, since that would cost every step a fence.
-void ThreadTeam::work(uint32_t thread, auto is_over, auto rest) {
-  Tenant& self = seats_[thread].thread;
+void ThreadTeam::work(uint32_t thread, auto is_over) {
+  Tenant& self = hands_[thread].tenant;
   constexpr int kPausesOfAnIdleThread = 24;
   Instant since = Instant::max();
   Duration patience{};
+  bool has_slept = true;
+  // A network's threads come and go, so there are no shifts beside them.
+  const auto look = [&] { return self.look(std::exchange(has_slept, false) || awaits_network_); };
   while (!is_over()) {
     self.beat();
     // In a longer wait it seldom holds its member, so others can take that if a host stops this thread.
-    const bool is_eager = patience <= kLongestSpin, has_moved = find_work(thread, is_eager);
-    const Instant now = Clock::now();
-    if (has_moved || since > now) since = now, patience = kLongestSpin;
+    const bool is_eager = patience <= kAbsence, has_moved = find_work(thread, is_eager);
+    const Instant now = look();
+    if (has_moved || since > now) since = now, patience = kAbsence;
     const Duration waited = now - since;
     if (waited > patience) {
-      look_after_next(thread, now, waited);
-      patience += std::min(patience, kNapOfAMember);
-    } else if (rest(waited)) {
-      since = Instant::max();
+      patience = waited + std::min(patience / 2, kNapOfAMember);
+      if (is_in_block_) look_after_next(thread, now);
+      if (is_in_block_ && waited > kWaitToHelp && help_others(thread)) since = Instant::max();
+    } else if (take_a_break(thread, now, waited)) {
+      has_slept = true, since = Instant::max();
       spread_out(thread);
-    } else if (waited > longest_poll()) {
-      self.go_away([&] { std::this_thread::sleep_for(std::min(waited / 4, kNapOfAMember)); });
+    } else if (waited > longest_poll(thread)) {
+      has_slept = true;  // Nobody wakes a thread within a block, since that would cost every step a fence.
+      self.go_away(now, [&] { std::this_thread::sleep_for(std::min(waited / 4, kNapOfAMember)); });
     } else if (self.offer_core(now, /*is_idle=*/waited > 2 * kLongestSpin)) {
+      look();
       spread_out(thread);
     }
     for (int pauses = is_eager ? 1 : kPausesOfAnIdleThread; pauses > 0 && !has_moved; --pauses) _mm_pause();
@@ -149,31 +183,24 @@ void ThreadTeam::work(uint32_t thread, auto is_over, auto rest) {
 }
 
 void ThreadTeam::run(absl::FunctionRef<Step(uint32_t)> step) {
-  seats_[0].thread.become();
-  if (call_.sleepers > 0) spread_out(0);
+  hands_[0].tenant.become(origin_);
+  if (call_.sleepers > 0 || sched_getcpu() != hands_[0].tenant.last_core()) spread_out(0);
+  roster_.attend(0, hands_[0].view);
   call_.step.emplace(step);
+  is_in_block_.store(true, std::memory_order_relaxed);
   const uint32_t number = announce();
-  const auto is_over = [&] {
+  work(0, [&] {
     bool all = seats_[0].finished == number;
     for (const Seat& seat : std::span(seats_).first(all ? size() : 0)) all &= seat.finished == number;
     return all;
-  };
-  work(0, is_over, [](Duration /*waited*/) { return false; });
+  });
+  is_in_block_.store(false, std::memory_order_relaxed);
 }
 
 void ThreadTeam::serve(uint32_t thread) {
   kernels::Cutoff::admit_this_thread();
-  seats_[thread].thread.become();
-  const auto sleep_between_blocks = [&](Duration waited) {
-    const uint32_t served = seats_[thread].finished;
-    if (served != call_.number || (served != 0 && waited < longest_poll())) return false;
-    ++call_.sleepers;
-    seats_[thread].thread.go_away([&] { call_.number.wait(served); });
-    --call_.sleepers;
-    return true;
-  };
-  work(
-      thread, [&] { return call_.is_dismissal.load(); }, sleep_between_blocks);
+  hands_[thread].tenant.become(origin_);
+  work(thread, [&] { return call_.is_dismissal.load(); });
 }
 
 }  // namespace loomsplit::cores

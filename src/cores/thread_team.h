@@ -7,19 +7,20 @@
 #include <thread>
 #include <vector>
 
+#include "cores/roster.h"
 #include "cores/tenant.h"
 #include "tape/team.h"
 
 namespace loomsplit::cores {
 
-/// The caller's thread is the first member's, and each other member has its own. Those poll for a moment after a block,
+/// The caller's thread is the first of those that take the members' steps. The others poll for a moment after a block,
 /// and then sleep.
 ///
-/// Nobody waits long for a thread that isn't running. If it stopped between steps, its member is *vacant*, and waiting
-/// threads take those steps. If it lost its core within a step, a waiting thread lends it one to finish the step on.
+/// Nobody waits long for a thread that isn't running. If it stopped between steps, the `Roster` deals its members out.
+/// If it lost its core within a step, a waiting thread lends it one to finish the step on.
 class ThreadTeam final : public tape::Team {
  public:
-  explicit ThreadTeam(uint32_t size);
+  explicit ThreadTeam(uint32_t size, uint32_t most_threads = UINT32_MAX);
   ~ThreadTeam() override;
 
   uint32_t size() const override { return seats_.size(); }
@@ -32,44 +33,63 @@ class ThreadTeam final : public tape::Team {
   void set_awaits_network(bool awaits) {
     if (awaits_network_ != awaits) awaits_network_ = awaits;
   }
+  /// No block is to come soon, so the threads sleep at once.
+  void rest() { call_.last_wanted = call_.number.load(); }
+  /// Binds each thread to the core of its first member, or with no `homes` to all the `cores`. The caller's thread is
+  /// left as it is: wherever among those cores it is, the thread that lives there trades places with it.
+  void settle(const std::vector<int>& homes, const std::vector<int>& cores);
 
  private:
   static constexpr uint32_t kNobody = UINT32_MAX;
 
   struct alignas(128) Call {
-    std::atomic<uint32_t> number = 0, sleepers = 0;
+    std::atomic<uint32_t> number = 0, sleepers = 0, last_wanted = 0;
     std::optional<absl::FunctionRef<Step(uint32_t)>> step;
     std::atomic<bool> is_dismissal = false;
   };
-  /// A member, and the thread of the same number.
+  /// A member's.
   struct alignas(128) Seat {
-    std::atomic<uint32_t> finished = 0;                   ///< The member's latest call.
-    alignas(128) std::atomic<uint32_t> holder = kNobody;  ///< The thread that is taking the member's steps.
-    Tenant thread;
+    std::atomic<uint32_t> finished = 0;                   ///< Its latest call.
+    alignas(128) std::atomic<uint32_t> holder = kNobody;  ///< The thread that is taking its steps.
+  };
+  /// A thread's.
+  struct alignas(128) Hand {
+    std::atomic<uint32_t> member = kNobody;  ///< Whose steps it is taking.
+    Tenant tenant;
+    Roster::View view;
   };
 
   uint32_t announce();
   void dismiss();
   void serve(uint32_t thread);
-  Duration longest_poll() const;
-  void work(uint32_t thread, auto is_over, auto rest);
+  Duration longest_poll(uint32_t thread) const;
+  void work(uint32_t thread, auto is_over);
+  bool take_a_break(uint32_t thread, Instant now, Duration waited);
   bool find_work(uint32_t thread, bool is_eager);
+  bool help_others(uint32_t thread);
   bool take_steps(uint32_t thread, uint32_t member, int looks);
-  void set_vacant(uint32_t member, bool is_vacant);
+  void look_after_next(uint32_t thread, Instant now);
   void spread_out(uint32_t thread);
-  void look_after_next(uint32_t thread, Instant now, Duration waited);
+  bool make_room_for_caller();
+  void seek_quiet_core(Instant now);
+  void send_home(uint32_t thread, int core);
 
+  const Instant origin_;  ///< Of shifts.
   Call call_;
   std::vector<Seat> seats_;
-  std::vector<std::atomic<bool>> is_vacant_;
+  std::vector<Hand> hands_;
   std::vector<pthread_t> handles_;
   std::vector<std::jthread> threads_;
-  alignas(128) std::atomic<int32_t> vacancies_ = 0;
   std::atomic<bool> awaits_network_ = false;
-  alignas(128) std::atomic<bool> is_claimed_ = false;
+  Roster roster_;
+  alignas(128) std::atomic<bool> is_claimed_ = false, is_in_block_ = false;
   std::atomic<int32_t> long_claims_ = 0;  ///< That wait.
   std::unique_ptr<char, decltype(&std::free)> memory_{nullptr, std::free};
   size_t memory_bytes_ = 0;
+
+  std::mutex homes_mutex_;
+  std::vector<int> homes_;  ///< By thread, if they are bound.
+  uint32_t displaced_ = 0;  ///< The thread whose home the caller has.
 };
 
 }  // namespace loomsplit::cores

@@ -46,6 +46,22 @@ constexpr Duration kStall = std::chrono::microseconds(70);
 constexpr Duration kOfferEvery = std::chrono::microseconds(200);
 /// A thread then keeps its core for as long as it was away, but not so long that the system would take it.
 constexpr Duration kLongestHold = std::chrono::milliseconds(2);
+/// A thread that is away for this long loses its members to others. Their rows take about as long to follow.
+constexpr Duration kAbsence = std::chrono::microseconds(50);
+/// After this long a wait, a thread does what another hasn't come to yet, wherever the rows are.
+constexpr Duration kWaitToHelp = std::chrono::microseconds(100);
+
+// In a team beside other busy programs. journal/crowded-teams.md has the measurements.
+
+/// Long enough to see two turns of another program.
+constexpr Duration kReviewEvery = std::chrono::milliseconds(12);
+/// A shift stays below an even share of the core, and within the turn that its thread asks the system for.
+constexpr Duration kShift = std::chrono::microseconds(1600);
+constexpr Duration kShiftPeriod = std::chrono::milliseconds(4);
+constexpr Duration kTurnOfAShift = std::chrono::microseconds(1900);
+/// For how long a thread works in shifts before it tries without. That doubles while the core stays shared.
+constexpr Duration kShortestSpell = std::chrono::milliseconds(32);
+constexpr Duration kLongestSpell = std::chrono::milliseconds(256);
 
 // Beside other busy programs.
 

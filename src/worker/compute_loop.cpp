@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/ticks.h"
+
 namespace loomsplit::worker {
 namespace {
 
@@ -71,7 +73,7 @@ Instant ComputeLoop::tidy(Instant now) {
     if (stopped->memory_bytes() >= kSlowToFreeBytes) background_.submit([stopped = std::move(stopped)] {});
   }
   std::erase_if(queue_.shares(), [](const Share& share) { return share.job == nullptr; });
-  Instant due = now + Vitals::kMaxSleep;
+  Instant due = next_tick(now, Vitals::kMaxSleep);
   cores::LocalRank widest;
   for (Share& share : queue_.shares()) {
     if (now >= share.next_report) share.next_report = now + share.job->report();
@@ -106,13 +108,12 @@ bool ComputeLoop::run_batch(Attempts::Choice choice, Instant start) {
 /// Returns when it ended.
 Instant ComputeLoop::run_slice(Share& share, Instant start) {
   vitals_.set_computing(true);
-  if (share.job->team() > 1)
-    teams_.seat(share.job->team(), start < scoreboard_.unbound_until() ? cores::LocalRank{} : share.job->local_rank(),
-                share.job->spans_machines());
+  if (share.job->team() > 1) teams_.seat(share.job->team(), share.job->local_rank(), share.job->spans_machines());
   if (!share.job->in_long_block()) share.job->effort().resume(start);
   const bool is_undisturbed = queue_.shares().size() == 1 && !share.job->spans_machines() && share.job->team() > 1 &&
                               share.job->team() == share.job->local_rank().count;
   share.job->run(is_undisturbed ? cores::kSliceOfALoneTeam : cores::kSlice);
+  if (share.job->team() > 1 && !share.job->running()) teams_.rest(share.job->team());
   const Instant end = Clock::now();
   if (!share.job->in_long_block()) share.job->effort().pause(end);
   vitals_.set_computing(false);

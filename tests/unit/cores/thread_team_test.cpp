@@ -5,6 +5,7 @@
 #include <csignal>
 #include <future>
 
+#include "cores/affinity.h"
 #include "graph/builder.h"
 #include "tape/program.h"
 #include "unit/kernels/arrays.h"
@@ -110,6 +111,43 @@ TEST(ThreadTeam, ACutoffStopsEveryMemberAtAnyInstruction) {
   EXPECT_EQ(stopped, 3);
 }
 
+/// Each member waits for the one before it. Gives the steps that were taken.
+uint32_t pass_round(ThreadTeam& team, uint32_t rounds) {
+  std::atomic<uint32_t> turn = 0;
+  team.run([&](uint32_t member) {
+    if (turn % team.size() != member) return Step::blocked;
+    return ++turn > (rounds - 1) * team.size() ? Step::last : Step::taken;
+  });
+  return turn;
+}
+
+TEST(ThreadTeam, FewerThreadsTakeEveryMembersStepsAlsoAfterARest) {
+  for (const uint32_t threads : {1, 2, 5}) {
+    ThreadTeam team(12, threads);
+    EXPECT_EQ(team.threads().size(), threads - 1);
+    for (int block = 0; block < 6; ++block) {
+      EXPECT_EQ(pass_round(team, 5), 60);
+      if (block % 2 == 0) team.rest();
+    }
+  }
+}
+
+TEST(ThreadTeam, TheThreadOnWhoseCoreTheCallerIsTradesPlacesWithIt) {
+  const std::vector<int> cores = allowed_cores();
+  if (cores.size() == 1) GTEST_SKIP() << "it needs two cores";
+  ThreadTeam team(2);
+  team.settle({cores[0], cores[1]}, cores);
+  for (const int place : {1, 0, 1}) {
+    std::jthread([&] {
+      bind(pthread_self(), {&cores[place], 1});
+      pass_round(team, 1);
+    }).join();
+    // It may be on its way home as a guest.
+    for (cpu_set_t home{}; CPU_COUNT(&home) != 1 || !CPU_ISSET(cores[1 - place], &home); std::this_thread::yield())
+      pthread_getaffinity_np(team.threads()[0], sizeof home, &home);
+  }
+}
+
 TEST(ThreadTeam, GoesOnWithoutAThreadThatIsStopped) {
 #ifdef __SANITIZE_THREAD__
   GTEST_SKIP() << "this sanitizer holds signals back";
@@ -121,12 +159,7 @@ TEST(ThreadTeam, GoesOnWithoutAThreadThatIsStopped) {
   });
   pthread_kill(team.threads()[0], SIGUSR2);
   while (!is_stopped) std::this_thread::yield();
-  std::atomic<uint32_t> turn = 0;
-  team.run([&](uint32_t member) {
-    if (turn % 3 != member) return Step::blocked;
-    return ++turn > 297 ? Step::last : Step::taken;
-  });
-  EXPECT_EQ(turn, 300);
+  EXPECT_EQ(pass_round(team, 100), 300);
   is_stopped = false;
   EXPECT_NE(std::signal(SIGUSR2, before), SIG_ERR);
 }

@@ -11,14 +11,21 @@ template <class Each>
 class Stretches {
  public:
   void for_each(const Touch& touch, auto visit) {
-    for (auto stretch = split(touch.begin), end = split(touch.end); stretch != end; ++stretch)
-      visit(stretch->second, std::next(stretch)->first - stretch->first);
+    auto stretch = std::prev(by_first_byte_.upper_bound(touch.begin));
+    if (stretch->first < touch.begin) stretch = end_by(stretch, touch.begin);
+    while (stretch->first < touch.end) {
+      const auto next = end_by(stretch, touch.end);
+      visit(stretch->second, next->first - stretch->first);
+      stretch = next;
+    }
   }
 
  private:
-  auto split(int64_t at) {
-    const auto next = by_first_byte_.upper_bound(at);
-    return by_first_byte_.try_emplace(next, at, std::prev(next)->second);
+  /// Parts the stretch if it goes further. Gives the next.
+  auto end_by(auto stretch, int64_t end) {
+    const auto next = std::next(stretch);
+    if (next != by_first_byte_.end() && next->first <= end) return next;
+    return by_first_byte_.emplace_hint(next, end, stretch->second);
   }
 
   std::map<int64_t, Each> by_first_byte_{{INT64_MIN, {}}};

@@ -69,6 +69,7 @@ class Generator : X86Vectors {
     }
     mov(r10, rsi);
     mov(r11, rdx);
+    for (const auto& [index, pointer] : pointers_) mov(pointer, argument(index));
     Xbyak::Label next_row, done;
     L(next_row);
     emit_row();
@@ -77,6 +78,7 @@ class Generator : X86Vectors {
     advance_arguments();
     jmp(next_row, T_NEAR);
     L(done);
+    for (const auto& [index, pointer] : pointers_) mov(argument(index), pointer);
     vzeroupper();
     if (has_frame()) leave();
     for (const auto& [index, pointer] : pointers_ | std::views::reverse) pop(pointer);
@@ -141,7 +143,6 @@ class Generator : X86Vectors {
   }
 
   void emit_row() {
-    for (const auto& [index, pointer] : pointers_) mov(pointer, argument(index));
     for (const auto& [step, held] : uniforms_) load_uniform(held, *step);
     xor_(ecx, ecx);
     if (formula_.reduces()) {
@@ -165,7 +166,12 @@ class Generator : X86Vectors {
       if (step.store != Instruction::kNone) arguments = std::max(arguments, step.store + 1);
     }
     for (int index = 0; index < arguments; ++index) {
-      mov(rax, ptr[r10 + (index + 1) * sizeof(PerRowAxis) - sizeof(int64_t)]);
+      const Xbyak::Address stride = ptr[r10 + (index + 1) * sizeof(PerRowAxis) - sizeof(int64_t)];
+      if (const auto held = pointers_.find(index); held != pointers_.end()) {
+        add(held->second, stride);
+        continue;
+      }
+      mov(rax, stride);
       add(argument(index), rax);
     }
   }

@@ -115,7 +115,7 @@ def main() -> None:
     options = parser.parse_args()
 
     graphs, inputs = new_graphs(options.graphs)
-    totals, set_ups, digests = [], [], set()
+    totals, set_ups, digests = [], [], set[str]()
     with ls.connect(options.url) if options.url else ls.LocalCluster(FULL_DEVICES) as cluster:
         with busy_programs(options.busy), tempfile.TemporaryDirectory() as folder:
             options.folder = Path(folder)

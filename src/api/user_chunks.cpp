@@ -16,7 +16,7 @@ namespace {
 using state::TransactionOp;
 using store::ChunkRef;
 
-constexpr size_t kParallelPuts = 16;
+constexpr size_t kParallelPuts = 16, kFewPieces = 4;
 constexpr size_t kParallelSmallPuts = 32;
 constexpr size_t kSecretBytes = 32;
 /// Less than clients wait for a coordinator.
@@ -85,9 +85,16 @@ store::Blob UserChunks::put(const std::string& account, std::span<const ByteView
   const Bytes key = secret();
   store::Blob blob{std::vector<ChunkRef>(pieces.size())};
   parallel_for(pieces.size(), kParallelPuts, [&](size_t i) {
-    blob.chunks[i] = put_when_there_is_room(store_, pieces[i], holder_of(account));
     const bool booleans = holds_only_booleans(pieces[i]);
-    store_.put_chunk(receipt(key, account, blob.chunks[i], booleans), store::Grace::extended);
+    // A receipt only says who had the bytes, so it needn't wait for their sync. In a long upload, hashing twice would
+    // cost more than that wait.
+    const bool is_short = pieces[i].size() < store::kMaxChunkBytes && pieces.size() <= kFewPieces;
+    auto receipted = std::async(is_short ? std::launch::async : std::launch::deferred, [&] {
+      const ChunkRef chunk = is_short ? store::chunk_of(pieces[i]) : blob.chunks[i];
+      store_.put_chunk(receipt(key, account, chunk, booleans), store::Grace::extended);
+    });
+    blob.chunks[i] = put_when_there_is_room(store_, pieces[i], holder_of(account));
+    receipted.get();
     if (!is_large(blob.chunks[i])) sent_.add({account, blob.chunks[i]}, booleans);
   });
   return blob;

@@ -166,7 +166,7 @@ void download_chunks(Session& session, const std::string& path, uint64_t first,
       if (store::chunk_of(data) != all.chunks[i]) {
         fail(ErrorKind::unavailable, "the data was damaged on its way from the cluster: its hash is wrong");
       }
-      if (!body.empty()) std::ranges::copy(data, places[i]);
+      if (!body.empty()) data.copy(places[i], data.size());
       rest.remove_prefix(data.size());
     }
   });

@@ -37,7 +37,10 @@ struct Form {
 
 class Encoder {
  public:
-  explicit Encoder(Bytes& out) : out_(out) {}
+  Encoder(Bytes& out, size_t nodes) : out_(out) {
+    out.reserve(kUsualBytesANode * nodes);
+    forms_.reserve(nodes / 4);  // Growing it would fetch each of its nodes from memory again.
+  }
 
   /// Zigzag LEB128 of the distance from `base`.
   template <class T>
@@ -84,7 +87,7 @@ class Encoder {
     bool operator()(const Node* a, const Node* b) const { return have_one_form(*a, *b); }
   };
 
-  static constexpr int kMostBytesANumber = 10;
+  static constexpr int kMostBytesANumber = 10, kUsualBytesANode = 20;
 
   Bytes& out_;
   std::array<char, 4096> buffer_{};  ///< Adding to a string byte by byte takes twice as long.
@@ -383,7 +386,7 @@ Graph decode(const std::shared_ptr<const StoredFile>& file, LargeConstants large
 
 Bytes save_graph(const Graph& graph) {
   Bytes file(sizeof(Header), '\0');
-  Encoder encoder(file);
+  Encoder encoder(file, graph.nodes.size());
   const uint64_t version = version_for(graph);
   transfer(encoder, graph, version);
   encoder.flush();

@@ -3,6 +3,7 @@
 #include <span>
 
 #include "graph/attributes.h"
+#include "graph/fetch_ahead.h"
 #include "graph/read_order.h"
 
 namespace loomsplit {
@@ -22,6 +23,7 @@ class Liveness {
     // Most needs lie earlier, so one sweep from the end finds them in the order of memory.
     for (swept_ = graph_.nodes.size(); swept_ > 0;) {
       const Node& node = graph_[--swept_];
+      fetch_ahead(graph_, swept_ - kNodesAhead);
       if (node.op == Op::input || node.op == Op::check || node.op == Op::emit) live_[swept_] = true;
       if (live_[swept_]) mark_needs_of(node);
       while (!pending_.empty()) {
@@ -112,6 +114,7 @@ class Copier {
   }
 
   NodeId copy_node(NodeId old, RegionId region) {
+    fetch_ahead(from_, old + kNodesAhead);
     ids_[old] = to_.nodes.size();
     Node& node = to_.nodes.emplace_back(from_[old]);
     node.region = region;

@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "base/parallel.h"
 #include "graph/attributes.h"
+#include "graph/fetch_ahead.h"
 #include "graph/hub_sums.h"
 #include "graph/limits.h"
 #include "graph/scatter_form.h"
@@ -135,6 +136,7 @@ class Validator {
   const Node& meet(NodeId id, RegionId region) {
     require(id < seen_.size() && !seen_[id], "node {} is missing, or listed twice", id);
     seen_[id] = true;
+    fetch_ahead(graph_, id + kNodesAhead);
     const Node& node = graph_[id];
     ++counts_[static_cast<size_t>(node.op)];
     require(node.region == region, "node {} names the wrong region", id);

@@ -95,7 +95,8 @@ void run_store(const Config& config) {
   };
   if (!await_mounts_of_store(config, pause)) return;
   const store::NodeRef self = config.own_storage_node().value();
-  const bool has_workers = config.workers.count > 0U;
+  // A local cluster lists its workers as another machine.
+  const bool has_workers = config.workers.count > 0U || net::is_loopback(self.address);
   store::StoreNode node(
       {.address = config.listen_address(self.address),
        .directory = store_directory(config),

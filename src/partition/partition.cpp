@@ -116,6 +116,10 @@ plan::Plan compile(const Graph& source, const Target& target, const KnownInputs&
   passes.run("canonicalize", canonicalize, target);
   std::optional<Patterns> patterns;
   passes.run("simplify_indices", [&](Graph& graph) {
+    const auto is_plain = [](Op op) {
+      return !has_kernel(op) || is_elementwise(op) || is_reduction(op) || is_movement(op);
+    };
+    if (std::ranges::all_of(graph.nodes, is_plain, &Node::op)) return void(patterns.emplace(graph, known, target));
     simplify_indices(graph, known, target);
     hoist_known_indices(graph, patterns.emplace(graph, known, target).values());
     spell_out_unknown_matrices(graph, *patterns);

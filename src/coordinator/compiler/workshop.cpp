@@ -15,6 +15,7 @@ namespace loomsplit::coordinator::compiler {
 namespace {
 
 constexpr uint64_t kMostBytesCheckedAtOnce = uint64_t{256} << 20;
+constexpr size_t kMostNodesPrunedAhead = 250'000;
 constexpr uint64_t kHeapForAByteOfNodes = 50, kMostWarmedBytes = uint64_t{80} << 20;
 
 std::shared_ptr<const StoredFile> file_in(store::Client& store, const store::Blob& blob) {
@@ -39,6 +40,13 @@ class OpenGraph {
   }
   const Graph& written() { return written_ ? *written_ : written_.emplace(open_graph(file_)); }
   const Graph& pruned() { return pruned_ ? *pruned_ : pruned_.emplace(prune(written())); }
+
+  /// A submission is being recorded, and its run will ask for this. No job pays for the memory, so it mustn't be much.
+  void prune_ahead() {
+    if (written_ && written_->nodes.size() <= kMostNodesPrunedAhead && blob_.chunks.size() == 1) pruned();
+  }
+  /// So that the next graph needn't wait while it is freed. Few jobs ask for it again.
+  void drop_written() { written_.reset(); }
 
  private:
   store::Blob blob_;
@@ -68,6 +76,14 @@ class Workshop {
     // A client tries again only for a while. A run would for ever, so it fails, and can be resumed.
     constexpr bool kIsForAClient = !std::same_as<Kind, Survey> && !std::same_as<Kind, Compile>;
     return to_message(result_of([&] { return kIsForAClient ? unless_short(work) : work(); }));
+  }
+
+  /// Once the answer has left.
+  void follow_up(const Job& job) {
+    if (!graph_) return;
+    if (std::holds_alternative<Compile>(job)) graph_->drop_written();
+    // A failure comes again, in the job that needs the graph.
+    if (std::holds_alternative<Check>(job)) std::ignore = result_of([&] { return graph_->prune_ahead(), true; });
   }
 
  private:
@@ -165,8 +181,10 @@ void serve(int socket) {
   const std::optional<Bytes> access = receive(socket);
   if (!access) return;
   Workshop workshop(from_message<StoreAccess>(*access));
-  while (const std::optional<Bytes> job = receive(socket)) {
-    std::visit([&](const auto& kind) { send_all(socket, workshop.answer(kind)); }, from_message<Job>(*job));
+  while (const std::optional<Bytes> message = receive(socket)) {
+    const Job job = from_message<Job>(*message);
+    std::visit([&](const auto& kind) { send_all(socket, workshop.answer(kind)); }, job);
+    workshop.follow_up(job);
   }
 }
 

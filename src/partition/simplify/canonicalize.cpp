@@ -41,6 +41,8 @@ class Canonicalizer {
       : graph_(graph), target_(target), editor_(graph), operations_(0, SameOperation{&graph}, SameOperation{&graph}) {}
 
   void run() {
+    // Growing the table would fetch each of its nodes from memory again.
+    operations_.reserve(graph_.nodes.size() / 4);
     drop_unchanging_state(graph_, editor_);
     for_each_node(graph_, [&](NodeId id) {
       if (is_embedded(graph_[id])) {
@@ -102,7 +104,7 @@ class Canonicalizer {
     if (node.op == Op::broadcast || can_fail(node.op, node.type.dtype)) return id;
     if (!node.operands.empty()) {
       // Equal operations have the same latest operand. Most are alone in that, and need no place in the table.
-      first_readers_.resize(graph_.nodes.size(), kNone);
+      if (first_readers_.size() < graph_.nodes.size()) first_readers_.resize(graph_.nodes.capacity(), kNone);
       NodeId& first = first_readers_[std::ranges::max(node.operands)];
       if (first == kNone) return first = id;
       if (operations_.key_eq()(first, id)) return first;

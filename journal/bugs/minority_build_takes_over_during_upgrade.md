@@ -7,3 +7,4 @@
 - **Fix.** No candidate claims while it knows that most coordinators have one other build. Where builds tie, any may.
 - **Test.** `Election.AVacantPlaceIsLeftToTheBuildThatMostHave`.
 - **Cost.** If the majority's coordinators can't lead, nobody does. One that has stopped counts for 10 s more.
+- **Later.** A coordinator that restarted forgot an absent one's build, and two could each count it as the other's. Builds are now kept with the marks, and passed on with them, so the later news wins.

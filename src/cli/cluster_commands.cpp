@@ -108,11 +108,18 @@ void add_init(CLI::App& app) {
   init.add_option("--rack", options->racks, "Machines that may fail together; give it for each rack")
       ->allow_extra_args(false)
       ->type_name("RACK=HOST,...");
+  CLI::Option* voter =
+      init.add_option("--voter", options->voter,
+                      "A trusted machine that votes beside three coordinators (default: a storage node)")
+          ->type_name("HOST[:PORT]");
+  init.add_flag("--no-voter", options->no_voter, "Let no storage node vote")->excludes(voter);
   init.add_option("--workers-per-machine", options->workers_per_machine, "Default: one for each processor");
   add_s3(init, options->s3);
   add_settings(init, options->settings);
   init.callback([files, options] {
-    const std::string url = launch::init_cluster(*files, *options);
+    const launch::Config cluster = launch::init_cluster(*files, *options);
+    if (cluster.voter)
+      fmt::print("{} is the fourth voter: it needs etcd, and is as trusted as a coordinator.\n", cluster.voter->name);
     fmt::print(
         "Copy each folder in {} to its machine, and run there:\n"
         "  loomsplit node --config FOLDER/node.toml\n"
@@ -120,7 +127,7 @@ void add_init(CLI::App& app) {
         "  export LOOMSPLIT_URL={}\n"
         "  export LOOMSPLIT_CA={}\n"
         "  export LOOMSPLIT_TOKEN=$(cat {})\n",
-        files->machines().string(), files->admin().string(), url, shell_word(files->ca()),
+        files->machines().string(), files->admin().string(), cluster.url(), shell_word(files->ca()),
         shell_word(files->admin_token()));
   });
 }
@@ -146,6 +153,21 @@ void add_add_machine(CLI::App& app) {
   });
 }
 
+void add_add_voter(CLI::App& app) {
+  const auto files = std::make_shared<launch::ClusterFiles>();
+  const auto machine = std::make_shared<std::string>();
+  CLI::App& add = add_command(app, "add-voter", "Give three coordinators a fourth voter, so that any three suffice");
+  add.add_option("dir", files->root, "What `loomsplit init` wrote")->required();
+  add.add_option("machine", *machine, "HOST[:PORT] of a storage node, or of a new machine")->required();
+  add.footer("A voter holds all records, so trust it as you do a coordinator. It can be replaced, but not removed.");
+  add.callback([files, machine] {
+    fmt::print(
+        "Install etcd on that machine, copy the files of {} there, and start or restart it. It joins by itself.\n"
+        "If you have edited its node.toml there, keep that, and add this one's [voter] to it.\n",
+        launch::add_voter(*files, *machine).string());
+  });
+}
+
 /// A configuration file, and the flags that override it.
 struct NodeArguments {
   fs::path file, directory;
@@ -163,7 +185,7 @@ struct NodeArguments {
     launch::Config config = launch::read_config(file);
     const bool shared = config.name.empty();
     if (shared || !name.empty()) {
-      require(!config.own_storage_node(), "a coordinator or storage node can't take another name");
+      require(!config.keeps_data(), "a voter, coordinator or storage node can't take another name");
       config.name = name.empty() ? launch::host_name() : name;
       launch::check_name(config.name);
       if (config.own_storage_node()) config.name += "-workers";  // It holds a worker's certificate only.
@@ -287,6 +309,7 @@ void add_cluster_commands(CLI::App& app) {
   add_up(app);
   add_init(app);
   add_add_machine(app);
+  add_add_voter(app);
   add_node(app);
   add_recover(app);
   add_upgrade_etcd(app);

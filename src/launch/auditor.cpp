@@ -20,7 +20,7 @@ constexpr int kSilentAudits = 20;
 }  // namespace
 
 Finding audit_copy(const Config& config, const CoordinatorRef& member, const std::stop_token& stop) {
-  state::EtcdOptions options = config.etcd_options(config.coordinators);
+  state::EtcdOptions options = config.etcd_options(config.voters());
   std::iter_swap(options.endpoints.begin(), std::ranges::find(options.endpoints, member.at(&Ports::etcd)));
   options.timeout = 3s;
   options.stop = stop;
@@ -41,7 +41,7 @@ void Auditor::run(const std::stop_token& stop) {
   Duration rest;
   int in_a_row = 0;
   do {
-    const Finding finding = audit_copy(config_, *config_.own_coordinator(), stop);
+    const Finding finding = audit_copy(config_, *config_.own_voter(), stop);
     in_a_row = std::exchange(last, finding.kind) == finding.kind ? in_a_row + 1 : 1;
     const bool is_sound = finding.kind == Finding::sound;
     const bool settled = is_sound || in_a_row >= (finding.kind == Finding::silent ? kSilentAudits : 2);

@@ -29,9 +29,21 @@ std::string text_of(const Buffer& buffer) {
   return {data, static_cast<size_t>(size)};
 }
 
+Certificate certificate_in(const std::string& text) {
+  Certificate certificate(PEM_read_bio_X509(reader(text).get(), nullptr, nullptr, nullptr));
+  require(certificate != nullptr, "a certificate is damaged, or isn't in PEM format");
+  return certificate;
+}
+
+Key key_in(const std::string& text) {
+  return Key(PEM_read_bio_PrivateKey(reader(text).get(), nullptr, nullptr, nullptr));
+}
+
+Key new_key() { return Key(EVP_EC_gen("P-256")); }
+
 class Draft {
  public:
-  explicit Draft(const std::string& common_name) : key_(EVP_EC_gen("P-256")), certificate_(X509_new()) {
+  Draft(const std::string& common_name, Key key) : key_(std::move(key)), certificate_(X509_new()) {
     check(key_ && certificate_);
     X509* const certificate = certificate_.get();
     const Owned<BIGNUM, BN_free> serial(BN_new());
@@ -81,10 +93,8 @@ std::string permitted_name(const std::string& host) {
   return fmt::format("permitted;IP:{}/{}", host, v6 ? "ffff:ffff:ffff:ffff:ffff:ffff:ffff:ffff" : "255.255.255.255");
 }
 
-}  // namespace
-
-CertifiedKey make_authority(const std::vector<CoordinatorRef>& coordinators) {
-  Draft draft("Loomsplit cluster authority");
+CertifiedKey authority_for(const std::vector<CoordinatorRef>& coordinators, Key key) {
+  Draft draft("Loomsplit cluster authority", std::move(key));
   draft.extend(NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
   draft.extend(NID_key_usage, "critical,keyCertSign,cRLSign");
   // A kind of name that isn't listed at all is unrestricted.
@@ -94,11 +104,10 @@ CertifiedKey make_authority(const std::vector<CoordinatorRef>& coordinators) {
   return draft.sign_itself();
 }
 
-CertifiedKey issue(const CertifiedKey& authority, const std::string& name, const std::string& host, bool shared) {
-  const Certificate issuer(PEM_read_bio_X509(reader(authority.certificate).get(), nullptr, nullptr, nullptr));
-  const Key issuer_key(PEM_read_bio_PrivateKey(reader(authority.key).get(), nullptr, nullptr, nullptr));
-  check(issuer && issuer_key && X509_check_private_key(issuer.get(), issuer_key.get()));
-  Draft draft(name);
+CertifiedKey certify(const CertifiedKey& authority, Draft draft, const std::string& host, bool shared) {
+  const Certificate issuer = certificate_in(authority.certificate);
+  const Key issuer_key = key_in(authority.key);
+  check(issuer_key && X509_check_private_key(issuer.get(), issuer_key.get()));
   if (!shared) draft.add_to_subject("OU", net::kFixedName);
   draft.extend(NID_basic_constraints, "critical,CA:FALSE");
   draft.extend(NID_key_usage, "critical,digitalSignature");
@@ -107,6 +116,29 @@ CertifiedKey issue(const CertifiedKey& authority, const std::string& name, const
                                                   : fmt::format("DNS:{},{}:{}", kCoordinatorName,
                                                                 is_numeric_host(host) ? "IP" : "DNS", host));
   return draft.sign(issuer.get(), issuer_key.get());
+}
+
+}  // namespace
+
+CertifiedKey make_authority(const std::vector<CoordinatorRef>& coordinators) {
+  return authority_for(coordinators, new_key());
+}
+
+CertifiedKey issue(const CertifiedKey& authority, const std::string& name, const std::string& host, bool shared) {
+  return certify(authority, Draft(name, new_key()), host, shared);
+}
+
+CertifiedKey widened(const CertifiedKey& authority, const std::vector<CoordinatorRef>& voters) {
+  return authority_for(voters, key_in(authority.key));
+}
+
+std::string certify_host(const CertifiedKey& authority, const CoordinatorRef& voter, const std::string& key) {
+  return certify(authority, Draft(voter.name, key_in(key)), voter.host, /*shared=*/false).certificate;
+}
+
+bool have_one_key(const std::string& certificate, const std::string& other) {
+  return EVP_PKEY_eq(X509_get0_pubkey(certificate_in(certificate).get()),
+                     X509_get0_pubkey(certificate_in(other).get())) == 1;
 }
 
 void write_tls_files(const net::TlsFiles& files, const CertifiedKey& authority, const CertifiedKey& machine) {

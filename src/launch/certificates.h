@@ -8,7 +8,7 @@
 
 namespace loomsplit::launch {
 
-/// Only coordinators' certificates carry this name, and etcd accepts no others as its peers.
+/// Only voters' certificates carry this name, and etcd accepts no others as its peers.
 inline constexpr char kCoordinatorName[] = "coordinator.loomsplit.invalid";
 
 /// In PEM format.
@@ -25,6 +25,13 @@ CertifiedKey make_authority(const std::vector<CoordinatorRef>& coordinators);
 /// by no other name.
 CertifiedKey issue(const CertifiedKey& authority, const std::string& name, const std::string& host = {},
                    bool shared = false);
+
+/// The same authority for further hosts. Only etcd trusts it, so that a voter can be added with no other machine's
+/// files changed.
+CertifiedKey widened(const CertifiedKey& authority, const std::vector<CoordinatorRef>& voters);
+/// A second certificate for the machine's key, which names its host.
+std::string certify_host(const CertifiedKey& authority, const CoordinatorRef& voter, const std::string& key);
+bool have_one_key(const std::string& certificate, const std::string& other);
 
 /// Writes the three files that a machine needs. The authority's key is not among them.
 void write_tls_files(const net::TlsFiles& files, const CertifiedKey& authority, const CertifiedKey& machine);

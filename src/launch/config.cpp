@@ -32,6 +32,14 @@ void validate_servers(const Config& config) {
   for (const CoordinatorRef& coordinator : config.coordinators) {
     for (const auto& [name, port] : kPorts) addresses.push_back(coordinator.at(port));
   }
+  if (const auto& voter = config.voter) {
+    check_name(voter->name);
+    require(config.coordinators.size() == 3, "only three coordinators take a fourth voter, not {}",
+            config.coordinators.size());
+    require(std::ranges::count(config.coordinators, voter->name, &CoordinatorRef::name) == 0,
+            "{} is a coordinator, and votes already", voter->name);
+    for (const auto port : kVotersPorts) addresses.push_back(voter->at(port));
+  }
   std::set<net::Address> taken;
   for (const net::Address& address : addresses) {
     require(is_numeric_host(address.host) || is_label(address.host), "\"{}\" is not a host", address.host);
@@ -93,6 +101,14 @@ const CoordinatorRef* Config::own_coordinator() const {
   return found == coordinators.end() ? nullptr : &*found;
 }
 
+const CoordinatorRef* Config::own_voter() const { return voter && voter->name == name ? &*voter : own_coordinator(); }
+
+std::vector<CoordinatorRef> Config::voters() const {
+  std::vector<CoordinatorRef> all = coordinators;
+  if (voter) all.push_back(*voter);
+  return all;
+}
+
 std::optional<store::NodeRef> Config::own_storage_node() const {
   for (const store::NodeRef& node : storage_nodes()) {
     if (node.name == name) return node;
@@ -138,7 +154,9 @@ net::Credentials Config::member_credentials() const {
 }
 
 state::EtcdOptions Config::etcd_options(const std::vector<CoordinatorRef>& members) const {
-  state::EtcdOptions options{.credentials = std::make_shared<net::Credentials>(member_credentials().secret(), tls)};
+  net::TlsFiles files = tls;
+  if (etcd_authority) files.ca = fmt::format("/proc/self/fd/{}", etcd_authority->get());
+  state::EtcdOptions options{.credentials = std::make_shared<net::Credentials>(member_credentials().secret(), files)};
   for (const CoordinatorRef& member : members) {
     options.endpoints.insert(member.name == name ? options.endpoints.begin() : options.endpoints.end(),
                              member.at(&Ports::etcd));

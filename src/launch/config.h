@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/file.h"
 #include "launch/settings.h"
 #include "net/credentials.h"
 #include "state/etcd.h"
@@ -33,6 +34,8 @@ inline constexpr std::pair<const char*, uint16_t Ports::*> kPorts[] = {
     {"api", &Ports::api},      {"workers", &Ports::workers}, {"coordinators", &Ports::coordinators},
     {"store", &Ports::store},  {"etcd", &Ports::etcd},       {"etcd_peers", &Ports::etcd_peers},
     {"keeper", &Ports::keeper}};
+
+inline constexpr uint16_t Ports::*kVotersPorts[] = {&Ports::etcd, &Ports::etcd_peers, &Ports::keeper};
 
 struct CoordinatorRef {
   std::string name;
@@ -75,6 +78,10 @@ struct Config {
 
   std::vector<CoordinatorRef> coordinators;
   std::vector<store::NodeRef> storage;  ///< Besides the coordinators.
+  std::optional<CoordinatorRef> voter;  ///< See fourth_voter.h.
+  /// On a voter that was added later: its etcd's certificate, and the `widened` authority that allows it.
+  std::filesystem::path voter_certificate, voter_authority;
+  std::shared_ptr<const Descriptor> etcd_authority;  ///< Set by `with_voter`, to take the place of `tls.ca`.
   SiteStoreConfig site_store;
   WorkersConfig workers;
   ApiConfig api;
@@ -89,6 +96,10 @@ struct Config {
 
   /// Null on a machine that isn't one.
   const CoordinatorRef* own_coordinator() const;
+  /// The coordinator or fourth voter that this machine is, or null.
+  const CoordinatorRef* own_voter() const;
+  std::vector<CoordinatorRef> voters() const;
+  bool keeps_data() const { return own_voter() || own_storage_node(); }
   std::optional<store::NodeRef> own_storage_node() const;
   std::vector<store::NodeRef> storage_nodes() const;
 

@@ -54,6 +54,8 @@ class Section {
     for (const toml::node& item : *node->as_array()) visit(&item, reader);
   }
 
+  bool exists() const { return table_ != nullptr; }
+
   void reject_the_rest() const {
     if (!table_) return;
     for (const auto& [key, node] : *table_) {
@@ -78,14 +80,22 @@ class Section {
   std::set<std::string> taken_;
 };
 
+CoordinatorRef read_voter(Section& section) {
+  CoordinatorRef voter;
+  section.read("name", voter.name);
+  section.read("host", voter.host);
+  section.section("ports", [&](Section& ports) {
+    for (const auto& [name, port] : kPorts) ports.read(name, voter.ports.*port);
+  });
+  return voter;
+}
+
 void read_servers(Section& top, Config& config) {
-  top.each("coordinators", [&](Section& section) {
-    CoordinatorRef& coordinator = config.coordinators.emplace_back();
-    section.read("name", coordinator.name);
-    section.read("host", coordinator.host);
-    section.section("ports", [&](Section& ports) {
-      for (const auto& [name, port] : kPorts) ports.read(name, coordinator.ports.*port);
-    });
+  top.each("coordinators", [&](Section& section) { config.coordinators.push_back(read_voter(section)); });
+  top.section("voter", [&](Section& section) {
+    if (section.exists()) config.voter = read_voter(section);
+    section.read("certificate", config.voter_certificate);
+    section.read("ca", config.voter_authority);
   });
   top.each("storage", [&](Section& section) {
     store::NodeRef& node = config.storage.emplace_back(store::NodeRef{.address = {.port = Ports{}.store}});
@@ -156,14 +166,32 @@ toml::table texts(std::initializer_list<std::pair<const char*, std::string>> ent
   return table;
 }
 
+toml::table write_voter(const CoordinatorRef& voter, toml::table table = {}) {
+  toml::table ports;
+  for (const auto& [name, port] : kPorts) ports.insert(name, voter.ports.*port);
+  ports.is_inline(true);
+  table.insert("name", voter.name);
+  table.insert("host", voter.host);
+  table.insert("ports", ports);
+  return table;
+}
+
+void write_fourth_voter(const Config& config, toml::table& top) {
+  if (!config.voter) return;
+  top.insert("voter", write_voter(*config.voter,
+                                  texts({{"certificate", config.voter_certificate}, {"ca", config.voter_authority}})));
+}
+
+std::string text_of(const toml::table& top) {
+  std::ostringstream text;
+  text << toml::toml_formatter(top, toml::format_flags::allow_unicode_strings) << '\n';
+  return text.str();
+}
+
 void write_servers(const Config& config, toml::table& top) {
   toml::array coordinators, storage;
-  for (const CoordinatorRef& coordinator : config.coordinators) {
-    toml::table ports;
-    for (const auto& [name, port] : kPorts) ports.insert(name, coordinator.ports.*port);
-    ports.is_inline(true);
-    coordinators.push_back(toml::table{{"name", coordinator.name}, {"host", coordinator.host}, {"ports", ports}});
-  }
+  for (const CoordinatorRef& coordinator : config.coordinators) coordinators.push_back(write_voter(coordinator));
+  write_fourth_voter(config, top);
   for (const store::NodeRef& node : config.storage) {
     storage.push_back(toml::table{{"name", node.name}, {"host", node.address.host}, {"port", node.address.port}});
   }
@@ -224,9 +252,13 @@ std::string config_text(const Config& config) {
     }
     top.insert("policy", policy);
   }
-  std::ostringstream text;
-  text << toml::toml_formatter(top, toml::format_flags::allow_unicode_strings) << '\n';
-  return text.str();
+  return text_of(top);
+}
+
+std::string voter_section(const Config& config) {
+  toml::table top;
+  write_fourth_voter(config, top);
+  return text_of(top);
 }
 
 void write_config(const fs::path& file, const Config& config) { write_file_durably(file, config_text(config), 0600); }

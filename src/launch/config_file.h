@@ -10,6 +10,8 @@ namespace loomsplit::launch {
 Config read_config(const std::filesystem::path& file);
 
 std::string config_text(const Config& config);
+/// Only its `[voter]`, which may be appended to a file.
+std::string voter_section(const Config& config);
 void write_config(const std::filesystem::path& file, const Config& config);
 
 }  // namespace loomsplit::launch

@@ -38,7 +38,7 @@ std::string etcd_peer_url(const CoordinatorRef& coordinator) { return url(coordi
 
 Command etcd_command(const EtcdProgram& etcd, const Config& config, const InitialCluster& initial,
                      const fs::path& log) {
-  const CoordinatorRef& self = *config.own_coordinator();
+  const CoordinatorRef& self = *config.own_voter();
   const std::string members = absl::StrJoin(initial.members, ",", [](std::string* out, const CoordinatorRef& member) {
     *out += member.name + "=" + etcd_peer_url(member);
   });
@@ -75,13 +75,18 @@ Command etcd_command(const EtcdProgram& etcd, const Config& config, const Initia
                                        : "--peer-skip-client-san-verification",
       "--logger=zap",
   };
+  const fs::path authority =
+      config.etcd_authority ? fs::path(fmt::format("/proc/self/fd/{}", kExtraDescriptor)) : config.tls.ca;
+  const bool was_added = config.etcd_authority && !config.voter_certificate.empty();
   for (const std::string prefix : {"--", "--peer-"}) {
-    arguments.push_back(prefix + "trusted-ca-file=" + config.tls.ca.string());
-    arguments.push_back(prefix + "cert-file=" + config.tls.certificate.string());
+    arguments.push_back(prefix + "trusted-ca-file=" + authority.string());
+    arguments.push_back(prefix +
+                        "cert-file=" + (was_added ? config.voter_certificate : config.tls.certificate).string());
     arguments.push_back(prefix + "key-file=" + config.tls.key.string());
   }
   // Variables such as ETCD_NAME or HTTPS_PROXY would change what it does.
-  return {etcd.path, std::move(arguments), log, /*inherit_environment=*/false};
+  return {etcd.path,         std::move(arguments), log, /*inherit_environment=*/false,
+          /*input=*/nullptr, config.etcd_authority};
 }
 
 Command shielded_from_snapshots(Command etcd) {

@@ -6,6 +6,7 @@
 
 #include "base/file.h"
 #include "launch/etcd_upgrade.h"
+#include "launch/fourth_voter.h"
 #include "launch/kept_data.h"
 #include "launch/store_probe.h"
 
@@ -29,24 +30,25 @@ state::EtcdOptions keeper_options(const Config& config, const std::vector<Coordi
   return options;
 }
 
-const CoordinatorRef& coordinator_of(const Config& config, const state::Member& member) {
-  const auto found = std::ranges::find(config.coordinators, member.peer_url, etcd_peer_url);
-  require(found != config.coordinators.end(), "etcd has the member {}, which isn't configured", member.peer_url);
+CoordinatorRef voter_of(const Config& config, const state::Member& member) {
+  const std::vector<CoordinatorRef> voters = config.voters();
+  const auto found = std::ranges::find(voters, member.peer_url, etcd_peer_url);
+  require(found != voters.end(), "etcd has the member {}, which isn't configured", member.peer_url);
   return *found;
 }
 
 /// etcd's leader sends its whole database to a member that joins, so it must be one of the `intact`.
 void make_intact_member_lead(const Config& config, const std::vector<net::Address>& intact) {
-  state::Membership own(keeper_options(config, {*config.own_coordinator()}));
+  state::Membership own(keeper_options(config, {*config.own_voter()}));
   const std::vector<state::Member> members = own.list();
   const auto is_intact = [&](const state::Member& member) {
-    return !member.learner && std::ranges::count(intact, coordinator_of(config, member).at(&Ports::etcd)) > 0;
+    return !member.learner && std::ranges::count(intact, voter_of(config, member).at(&Ports::etcd)) > 0;
   };
   const auto leader = std::ranges::find(members, own.leader(), &state::Member::id);
   const auto successor = std::ranges::find_if(members, is_intact);
   require(leader != members.end() && successor != members.end(), "etcd has no leader with intact records");
   if (is_intact(*leader)) return;
-  state::Membership(keeper_options(config, {coordinator_of(config, *leader)})).hand_leadership_to(successor->id);
+  state::Membership(keeper_options(config, {voter_of(config, *leader)})).hand_leadership_to(successor->id);
 }
 
 bool a_silent_one_runs(const Config& config, std::span<const MemberState> peers) {
@@ -60,7 +62,7 @@ bool a_silent_one_runs(const Config& config, std::span<const MemberState> peers)
 bool is_raft_panic(const Exit& exit) { return exit.description.find("/raft/") != std::string::npos; }
 
 bool is_unborn(const Config& config, const MemberState& self) {
-  return self.mark_of(self.name) == 0 && last_entry(etcd_log_folder(config)).index == 0;
+  return self.mark_of(self.name) == 0 && LogReader(etcd_log_folder(config)).catch_up().end.index == 0;
 }
 
 /// Once all members have a newer series, etcd raises the cluster's version, and an older one can't join.
@@ -104,7 +106,7 @@ bool commits(const Config& config, const std::vector<CoordinatorRef>& members) {
 
 bool answers(const Config& config) {
   try {
-    state::Etcd(keeper_options(config, {*config.own_coordinator()})).size(Clock::now() + kTickPeriod / 4);
+    state::Etcd(keeper_options(config, {*config.own_voter()})).size(Clock::now() + kTickPeriod / 4);
     return true;
   } catch (const Error&) {
     return false;
@@ -115,7 +117,8 @@ EtcdKeeper::EtcdKeeper(EtcdProgram program, const Config& config, fs::path log)
     : program_(std::move(program)),
       config_(config),
       log_(std::move(log)),
-      witness_(config),
+      receipt_(config),
+      witness_(config, receipt_.matches()),
       thread_([this](std::stop_token stop) { run(stop); }) {}
 
 void EtcdKeeper::run(const std::stop_token& stop) {
@@ -131,14 +134,12 @@ void EtcdKeeper::run(const std::stop_token& stop) {
   };
   while (!stop.stop_requested()) {
     attempt([this] { etcd_ ? watch() : try_to_start(); });
+    if (etcd_) attempt([this] { receipt_.follow(); });
     std::this_thread::sleep_for(50ms);
   }
   if (!etcd_) return;
-  etcd_->ask_to_stop();
-  for (const Instant limit = Clock::now() + kStopGrace; !etcd_->exit() && Clock::now() < limit;) {
-    std::this_thread::sleep_for(5ms);
-  }
-  end_etcd();
+  stop_etcd();
+  attempt([this] { receipt_.close(); });
   attempt([this] { tick(); });
 }
 
@@ -149,18 +150,27 @@ void EtcdKeeper::try_to_start() {
   require(!disk_is_away_, "{} has lost its data. Is the disk mounted? If it is meant to be empty, restart this machine",
           config_.data.string());
   discard_stillborn_log();
-  const bool waited = Clock::now() - started_ > kWitnessGrace;
-  const std::vector<MemberState> peers = witness_.exchange();
+  const bool waited = Clock::now() - started_ > kWitnessGrace, has_just_begun = Clock::now() - started_ < kTickPeriod;
+  const std::vector<MemberState> peers = exchange();
+  const MemberState self = witness_.state();
+  if (self.old) receipt_.discard();
+  if (self.fourth != voter_) {
+    config_ = with_voter(config_, self.fourth);
+    voter_ = self.fourth;
+    return;
+  }
   const StartDecision decision =
-      decide({.self = witness_.state(),
+      decide({.self = self,
               .peers = peers,
-              .coordinators = config_.coordinators.size(),
+              .voters = config_.voters().size(),
+              .is_fourth = !config_.own_coordinator(),
               .proposer = config_.name == std::ranges::min(config_.coordinators, {}, &CoordinatorRef::name).name,
               .waited = waited,
               .keeps_crashing = crashes_ >= kHopelessCrashes ||
                                 (unreadable_since_ && Clock::now() > *unreadable_since_ + kSettledAge),
               .others_commit = [&] { return commits(config_, others(peers)); },
-              .a_silent_one_runs = [&] { return a_silent_one_runs(config_, peers); }});
+              .a_silent_one_runs = [&] { return a_silent_one_runs(config_, peers); },
+              .has_just_begun = has_just_begun});
   if (decision.action != StartDecision::resume) witness_.set_shielded(false);
   switch (decision.action) {
     case StartDecision::wait:
@@ -172,7 +182,7 @@ void EtcdKeeper::try_to_start() {
     case StartDecision::found:
       return found(decision, peers);
     case StartDecision::resume:
-      return resume();
+      return resume(decision.term);
     case StartDecision::rejoin:
       if (!std::exchange(said_it_rejoins_, true)) report(decision.reason + "; joining afresh");
       return rejoin(peers);
@@ -185,6 +195,7 @@ void EtcdKeeper::try_to_start() {
 /// Nothing that was thought of the last disk applies to this one.
 void EtcdKeeper::take_other_disk() {
   spdlog::warn("{}: {} is not as it was left; starting over with what is there", config_.name, config_.data.string());
+  receipt_.discard();
   admit_etcd(config_);
   witness_.reload();
   const MemberState self = witness_.state();
@@ -200,12 +211,13 @@ void EtcdKeeper::discard_stillborn_log() {
   }
 }
 
-void EtcdKeeper::resume() {
+void EtcdKeeper::resume(uint64_t term) {
   has_opened_log_ = false;
   try {
     if (!unreadable_since_) unreadable_since_ = Clock::now();
     check_seal();
     rewrite_log(etcd_log_folder(config_));
+    if (term > 0 && !witness_.state().old) abstain_through(etcd_log_folder(config_), term);
     unreadable_since_.reset();
     // The witnesses hear of this start before it can promise anything.
     tick();
@@ -214,14 +226,16 @@ void EtcdKeeper::resume() {
     throw;
   }
   witness_.set_failing(crashes_ > 0);
-  if (!witness_.state().old) launch({.members = config_.coordinators, .exists = true});
+  if (!witness_.state().old) launch({.members = config_.voters(), .exists = true});
 }
 
 void EtcdKeeper::found(const StartDecision& decision, std::span<const MemberState> peers) {
   if (std::ranges::all_of(peers, [](const MemberState& peer) { return peer.founders.empty(); }))
     require_empty_store(config_);
   witness_.update([&](MemberState& self) { self.founders = decision.founders; });
-  launch({.members = config_.coordinators, .token = absl::StrJoin(decision.founders, "-", absl::PairFormatter("-"))});
+  std::vector<CoordinatorRef> members = config_.voters();
+  std::erase_if(members, [&](const CoordinatorRef& member) { return !decision.founders.contains(member.name); });
+  launch({.members = members, .token = absl::StrJoin(decision.founders, "-", absl::PairFormatter("-"))});
 }
 
 // Every step may be cut short and done again. The old member goes first, which never costs the others their majority.
@@ -231,7 +245,7 @@ void EtcdKeeper::rejoin(std::span<const MemberState> peers) {
   check_may_join(program_.release, members);
   differs_ = differs_ || (may_be_contradicted_ && !has_agreed_ && !witness_.state().old);
   witness_.update([](MemberState& self) { self.old = true; });
-  const std::string own_url = etcd_peer_url(*config_.own_coordinator());
+  const std::string own_url = etcd_peer_url(*config_.own_voter());
   state::Membership membership(keeper_options(config_, others(peers)));
   make_way(membership, peers);
   set_data_aside(member, peers);
@@ -239,7 +253,7 @@ void EtcdKeeper::rejoin(std::span<const MemberState> peers) {
   InitialCluster initial{.exists = true};
   uint64_t learner = 0;
   for (const state::Member& each : membership.add_learner(own_url)) {
-    initial.members.push_back(coordinator_of(config_, each));
+    initial.members.push_back(voter_of(config_, each));
     if (each.peer_url == own_url) learner = each.id;
   }
   witness_.update([&](MemberState& self) {
@@ -251,8 +265,10 @@ void EtcdKeeper::rejoin(std::span<const MemberState> peers) {
             .etcd = self.etcd,
             .history = joined_by(self, member),
             .worked_at = self.now,
+            .fourth = self.fourth,
             .now = self.now,
-            .build = self.build};
+            .build = self.build,
+            .process = self.process};
     self.marks[self.name] = mark;
   });
   crashes_ = 0;
@@ -263,7 +279,7 @@ void EtcdKeeper::rejoin(std::span<const MemberState> peers) {
 /// begins again when it notices.
 void EtcdKeeper::make_way(state::Membership& membership, std::span<const MemberState> peers) {
   const std::vector<state::Member> members = membership.list();
-  const auto is_own = [&](const state::Member& one) { return coordinator_of(config_, one).name == config_.name; };
+  const auto is_own = [&](const state::Member& one) { return voter_of(config_, one).name == config_.name; };
   for (const state::Member& member : members) {
     if (!member.learner || is_own(member)) continue;
     auto& [id, since] = learner_in_the_way_;
@@ -271,7 +287,7 @@ void EtcdKeeper::make_way(state::Membership& membership, std::span<const MemberS
     const bool runs =
         std::ranges::any_of(peers, [&](const MemberState& peer) { return peer.running && peer.learner == member.id; });
     if (Clock::now() < since + (runs ? kTimeToCatchUp : kWitnessGrace)) {
-      fail(ErrorKind::refused, "{} is catching up, and only one may at a time", coordinator_of(config_, member).name);
+      fail(ErrorKind::refused, "{} is catching up, and only one may at a time", voter_of(config_, member).name);
     }
     membership.remove(member.id);
   }
@@ -296,13 +312,13 @@ void EtcdKeeper::recover() {
   rewrite_log(etcd_log_folder(config_));
   commit_every_entry(etcd_log_folder(config_));
   witness_.update([&](MemberState& self) {
-    for (const CoordinatorRef& member : config_.coordinators) self.marks[member.name] += kRejoinLeap;
+    for (const CoordinatorRef& member : config_.voters()) self.marks[member.name] += kRejoinLeap;
     self.worked_at = self.now;
     self.old = false;
     self.learner = 0;
   });
-  witness_.exchange();
-  launch({.members = {*config_.own_coordinator()}}, /*force_new_cluster=*/true);
+  exchange();
+  launch({.members = {*config_.own_voter()}}, /*force_new_cluster=*/true);
 }
 
 void EtcdKeeper::launch(const InitialCluster& initial, bool force_new_cluster) {
@@ -311,7 +327,7 @@ void EtcdKeeper::launch(const InitialCluster& initial, bool force_new_cluster) {
   if (force_new_cluster) command.arguments.push_back("--force-new-cluster");
   const MemberState self = witness_.state();
   if (self.shielded) command = shielded_from_snapshots(command);
-  etcd_.emplace(self.learner == 0 ? command : with_system_resolver(command));
+  receipt_.open(etcd_, self.learner == 0 ? command : with_system_resolver(command));
   has_opened_log_ = said_it_rejoins_ = false;
   forbids_collection_.reset();
   unreadable_since_.reset();
@@ -342,11 +358,16 @@ void EtcdKeeper::watch() {
   const std::vector<MemberState> peers = tick();
   look_for_damage(peers);
   const MemberState self = witness_.state();
-  if (is_superseded(self, peers, config_.coordinators.size())) {
+  if (is_superseded(self, peers, config_.voters().size())) {
     spdlog::warn("{}: the disk has turned out to be out of date or damaged; stopping etcd", config_.name);
     return end_etcd();
   }
   if (!etcd_) return;
+  witness_.set_expects_voter(config_.voter && self.fourth == voter_ && has_opened_log_);
+  if (self.fourth != voter_ && may_restart_for_voter(self, peers)) {
+    spdlog::info("{}: restarting etcd, so that {} can join as the fourth voter", config_.name, self.fourth.name);
+    return stop_etcd();
+  }
   finish_joining(self, peers);
   tend_quota(self);
   tend_collection(peers);
@@ -366,7 +387,7 @@ void EtcdKeeper::tend_quota(const MemberState& self) {
     return end_etcd();
   }
   const auto is_free = [&] {
-    const std::vector<MemberState> peers = witness_.exchange();
+    const std::vector<MemberState> peers = exchange();
     const auto is_busy = [](const MemberState& peer) { return peer.shielded || peer.leaving; };
     return works_with(peers) && std::ranges::none_of(peers, is_busy);
   };
@@ -382,7 +403,7 @@ void EtcdKeeper::tend_quota(const MemberState& self) {
 
 void EtcdKeeper::look_for_damage(std::span<const MemberState> peers) {
   // A running member doesn't read its log, so it goes on for as long as the others need it.
-  if (Clock::now() >= next_seal_check_ && others(peers).size() > config_.coordinators.size() / 2) check_seal();
+  if (Clock::now() >= next_seal_check_ && others(peers).size() > counted_voters() / 2) check_seal();
   if (const MemberState self = witness_.state(); self.learner != 0 || self.recovering) return;
   if (!auditor_) auditor_.emplace(config_);
   const state::Finding finding = auditor_->verdict();
@@ -415,10 +436,9 @@ void EtcdKeeper::look_for_damage(std::span<const MemberState> peers) {
 bool EtcdKeeper::may_leave(const state::Finding& finding) {
   witness_.set_leaving(finding.kind == state::Finding::wrong);
   if (finding.kind != state::Finding::wrong) return false;
-  const std::vector<MemberState> peers = witness_.exchange();
+  const std::vector<MemberState> peers = exchange();
   const auto goes_first = [&](const MemberState& peer) { return peer.leaving && peer.name < config_.name; };
-  if (fellow_voters(witness_.state(), peers) <= config_.coordinators.size() / 2 ||
-      std::ranges::any_of(peers, goes_first)) {
+  if (fellow_voters(witness_.state(), peers) <= counted_voters() / 2 || std::ranges::any_of(peers, goes_first)) {
     witness_.set_leaving(false);
     return false;
   }
@@ -437,6 +457,15 @@ void EtcdKeeper::condemn(const std::string& cause) {
   witness_.update([](MemberState& self) { self.old = true; });
 }
 
+std::vector<MemberState> EtcdKeeper::exchange() {
+  const std::vector<CoordinatorRef> voters = config_.voters();
+  std::vector<MemberState> peers = witness_.exchange();
+  std::erase_if(peers, [&](const MemberState& peer) {
+    return std::ranges::count(voters, peer.name, &CoordinatorRef::name) == 0;
+  });
+  return peers;
+}
+
 std::vector<MemberState> EtcdKeeper::tick() {
   const Instant start = Clock::now();
   witness_.update([&](MemberState& self) {
@@ -446,35 +475,37 @@ std::vector<MemberState> EtcdKeeper::tick() {
   });
   // A slow disk is needed for better things.
   next_tick_ = std::max(next_tick_, start + 10 * (Clock::now() - start));
-  std::vector<MemberState> peers = witness_.exchange();
+  std::vector<MemberState> peers = exchange();
   if (works_with(peers)) {
     witness_.note_work();
-    if (witness_.state().history.tentative) {
+    const MemberState own = witness_.state();
+    if (own.history.tentative && fellow_voters(own, peers) >= config_.voters().size() / 2) {
       witness_.update([](MemberState& self) { self.history.tentative = false; });
-      peers = witness_.exchange();
+      peers = exchange();
     }
   }
   return peers;
 }
 
+size_t EtcdKeeper::counted_voters() const { return launch::counted_voters(witness_.state(), config_.voters().size()); }
+
 bool EtcdKeeper::works_with(std::span<const MemberState> peers) const {
   const MemberState self = witness_.state();
-  return self.running && self.learner == 0 && !self.old &&
-         fellow_voters(self, peers) >= config_.coordinators.size() / 2;
+  return self.running && self.learner == 0 && !self.old && fellow_voters(self, peers) >= counted_voters() / 2;
 }
 
 /// `loomsplit recover` forbids it too, which this ends once a majority has joined.
 void EtcdKeeper::tend_collection(std::span<const MemberState> peers) {
   const bool forbid = differing_data(config_).has_value();
   if (forbids_collection_ == forbid || !works_with(peers) || witness_.state().history.tentative) return;
-  state::Etcd etcd(keeper_options(config_, {*config_.own_coordinator()}));
+  state::Etcd etcd(keeper_options(config_, {*config_.own_voter()}));
   forbid ? forbid_collection(config_, etcd) : allow_collection(config_, etcd);
   forbids_collection_ = forbid;
 }
 
 void EtcdKeeper::finish_joining(const MemberState& self, std::span<const MemberState> peers) {
   if (self.recovering) {
-    if (!commits(config_, {*config_.own_coordinator()})) return;
+    if (!commits(config_, {*config_.own_voter()})) return;
     witness_.update([](MemberState& next) { next.recovering = false; });
     witness_.set_running(true);
     spdlog::info("{}: recovered; the other coordinators can now join", config_.name);
@@ -490,10 +521,22 @@ void EtcdKeeper::finish_joining(const MemberState& self, std::span<const MemberS
   if (own->learner) membership.promote(self.learner);
   // etcd saves its commit index only along with a later entry. Until then, a restart would undo the promotion.
   if (!commits(config_, others(peers))) return;
-  witness_.update([](MemberState& next) { next.learner = 0; });
+  if (config_.voter && !commits(config_, {*config_.own_voter()})) return;  // For `joined_at`.
+  witness_.update([&](MemberState& next) {
+    next.learner = 0;
+    next.joined_at = LogReader(etcd_log_folder(config_)).catch_up().end;
+  });
   witness_.set_trouble("");
   spdlog::info("{}: etcd has caught up, and votes again", config_.name);
   next_tick_ = Clock::now();
+}
+
+void EtcdKeeper::stop_etcd() {
+  etcd_->ask_to_stop();
+  for (const Instant limit = Clock::now() + kStopGrace; !etcd_->exit() && Clock::now() < limit;) {
+    std::this_thread::sleep_for(5ms);
+  }
+  end_etcd();
 }
 
 void EtcdKeeper::end_etcd(bool to_be_shielded) {
@@ -502,13 +545,14 @@ void EtcdKeeper::end_etcd(bool to_be_shielded) {
   witness_.set_shielded(to_be_shielded);
   auditor_.reset();
   witness_.set_running(false);
+  witness_.set_expects_voter(false);
   witness_.set_leaving(false);
 }
 
 std::vector<CoordinatorRef> EtcdKeeper::others(std::span<const MemberState> peers) const {
   const std::vector<MemberState> current = current_members(witness_.state(), peers);
   std::vector<CoordinatorRef> members;
-  std::ranges::copy_if(config_.coordinators, std::back_inserter(members), [&](const CoordinatorRef& member) {
+  std::ranges::copy_if(config_.voters(), std::back_inserter(members), [&](const CoordinatorRef& member) {
     return std::ranges::count(current, member.name, &MemberState::name) > 0;
   });
   return members;

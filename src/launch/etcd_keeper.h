@@ -1,4 +1,4 @@
-// Runs the etcd member of one of several coordinators, and lets it vote only with data that is current and sound.
+// Runs the etcd member of one of several voters, and lets it vote only with data that is current and sound.
 #pragma once
 
 #include <thread>
@@ -6,6 +6,7 @@
 #include "launch/auditor.h"
 #include "launch/etcd_command.h"
 #include "launch/quota_watch.h"
+#include "launch/receipt.h"
 #include "launch/witness.h"
 #include "state/membership.h"
 
@@ -28,7 +29,7 @@ class EtcdKeeper {
   void try_to_start();
   void take_other_disk();
   void discard_stillborn_log();
-  void resume();
+  void resume(uint64_t term);
   void found(const StartDecision& decision, std::span<const MemberState> peers);
   void rejoin(std::span<const MemberState> peers);
   void make_way(state::Membership& membership, std::span<const MemberState> peers);
@@ -40,11 +41,15 @@ class EtcdKeeper {
   bool may_leave(const state::Finding& finding);
   void check_seal();
   void condemn(const std::string& cause);
+  /// Leaves out a fourth voter that `config_` has yet to count.
+  std::vector<MemberState> exchange();
   std::vector<MemberState> tick();
   void finish_joining(const MemberState& self, std::span<const MemberState> peers);
   void tend_quota(const MemberState& self);
   void tend_collection(std::span<const MemberState> peers);
+  size_t counted_voters() const;
   bool works_with(std::span<const MemberState> peers) const;
+  void stop_etcd();
   void end_etcd(bool to_be_shielded = false);
 
   /// The `current_members` among `peers`.
@@ -52,9 +57,11 @@ class EtcdKeeper {
   void report(const std::string& message);
 
   const EtcdProgram program_;
-  const Config config_;
+  Config config_;  ///< It takes in `voter_` only while etcd is stopped.
+  FourthVoter voter_;
   const std::filesystem::path log_;
   const Instant started_ = Clock::now();
+  Receipt receipt_;
   Witness witness_;
   std::optional<Process> etcd_;
   bool has_opened_log_ = false;

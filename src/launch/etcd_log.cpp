@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <boost/crc.hpp>
 #include <fstream>
+#include <map>
 #include <optional>
 #include <ranges>
 #include <set>
@@ -21,18 +22,26 @@ namespace {
 namespace fs = std::filesystem;
 
 /// The newest first.
-auto files_in(const fs::path& folder) {
+auto files_in(const fs::path& folder, const char* extension = ".wal") {
   std::set<std::string, std::greater<>> names;
   std::error_code missing;
   for (const fs::path& path : fs::directory_iterator(folder, missing)) {
-    if (path.extension() == ".wal") names.insert(path.filename());
+    if (path.extension() == extension) names.insert(path.filename());
   }
   return names;
 }
 
 /// Protobuf's tags.
-enum Tag : char { first = 0x08, second = 0x10, third = 0x18, third_as_bytes = 0x1a };
-/// A record is {type, crc, data}. An entry's data begins with {type, term, index}, a state's is {term, vote, commit},
+enum Tag : char {
+  first = 0x08,
+  first_as_bytes = 0x0a,
+  second = 0x10,
+  second_as_bytes = 0x12,
+  third = 0x18,
+  third_as_bytes = 0x1a,
+  fourth_as_bytes = 0x22
+};
+/// A record is {type, crc, data}. An entry's data is {type, term, index, data}, a state's is {term, vote, commit},
 /// and a snapshot's begins with {index, term}.
 enum RecordType : uint8_t { entry_record = 2, state_record = 3, crc_record = 4, snapshot_record = 5 };
 
@@ -66,16 +75,17 @@ uint64_t take_field(ByteView& message, char tag) {
   return value;
 }
 
+ByteView take_bytes(ByteView& message, char tag) {
+  const uint64_t size = take_field(message, tag);
+  const ByteView bytes = message.substr(0, size);
+  message.remove_prefix(bytes.size());
+  return bytes;
+}
+
 Bytes field(Tag tag, uint64_t value) {
   Bytes bytes(1, tag);
   for (; value >= 0x80; value >>= 7) bytes.push_back(static_cast<char>(value | 0x80));
   return bytes + static_cast<char>(value);
-}
-
-std::optional<LogPosition> position_in(ByteView record) {
-  if (take_field(record, first) != entry_record) return std::nullopt;
-  for (const char skipped : {second, third_as_bytes, first}) take_field(record, skipped);
-  return LogPosition{take_field(record, second), take_field(record, third)};
 }
 
 /// Each record's CRC-32C goes on from the last one's.
@@ -97,44 +107,122 @@ bool is_torn(ByteView record, size_t offset) {
   return false;
 }
 
+/// The data of an entry of this type is {id, kind, member}.
+constexpr uint64_t kChangeOfMembers = 1;
+
+struct Change {
+  enum Kind : uint8_t { add_voter = 0, remove = 1, add_learner = 3 };
+  uint64_t kind = 0, member = 0;
+  bool founds = false;
+};
+
 /// Follows the records as etcd does when it starts.
 struct Replay {
   LogPosition last;
   uint64_t term = 0, vote = 0, commit = 0;
+  std::map<uint64_t, Change> changes;  ///< By index.
   uint32_t crc = 0;
-  size_t end = 0;  ///< Of the whole records in the latest file.
+  fs::path file;
+  size_t end = 0;  ///< Of the whole records in that file.
 
-  /// Returns false if etcd would refuse the file as damaged.
-  bool read(ByteView file) {
-    uint64_t word = 0;
-    for (end = 0; file.copy(reinterpret_cast<char*>(&word), sizeof word, end) == sizeof word && word != 0;) {
-      const ByteView padded = file.substr(end + sizeof word, padded_length(word));
-      if (padded.size() < padded_length(word)) return padded_length(word) <= 2 * state::max_transaction_bytes;
-      if (!take(padded.substr(0, length(word)))) return is_torn(padded, end + sizeof word);
+  /// Goes on where it ended, if the file is the same. Returns false if etcd would refuse it as damaged.
+  bool read(const fs::path& next) {
+    if (std::exchange(file, next) != next) end = 0;
+    std::ifstream log(file, std::ios::binary);
+    const auto fills = [&](char* buffer, size_t bytes) {
+      if (!log.is_open() || log.read(buffer, static_cast<std::streamsize>(bytes)).bad()) fail_on_file("read", file);
+      return log.good();
+    };
+    const uint64_t size = fs::file_size(file);
+    log.seekg(static_cast<std::streamoff>(end));
+    Bytes padded;
+    for (uint64_t word = 0; fills(reinterpret_cast<char*>(&word), sizeof word) && word != 0;) {
+      padded.resize(std::min(padded_length(word), size));
+      if (!fills(padded.data(), padded.size())) return padded_length(word) <= 2 * state::max_transaction_bytes;
+      if (!take(ByteView(padded).substr(0, length(word)))) return is_torn(padded, end + sizeof word);
       end += sizeof word + padded.size();
     }
     return true;
   }
 
-  bool take(ByteView record) {
-    ByteView data = record;
+  bool take(ByteView data) {
     const uint64_t type = take_field(data, first), sum = take_field(data, second);
     if (type == 0 || take_field(data, third_as_bytes) != data.size()) return false;
     if (type != crc_record && sum != chained(crc, data)) return false;
     crc = sum;
-    last = position_in(record).value_or(last);
-    if (type == state_record) {
+    if (type == entry_record) {
+      take_entry(data);
+    } else if (type == state_record) {
       term = take_field(data, first);
       vote = take_field(data, second);
       commit = take_field(data, third);
     } else if (type == snapshot_record) {
       // One from a later leader voids the entries that were here.
-      take_field(data, first);
-      if (take_field(data, second) > last.term) last = {};
+      const uint64_t index = take_field(data, first);
+      last = std::max(last, LogPosition{take_field(data, second), index});
     }
     return true;
   }
+
+  void take_entry(ByteView entry) {
+    const uint64_t type = take_field(entry, first);
+    last = {take_field(entry, second), take_field(entry, third)};
+    changes.erase(changes.lower_bound(last.index), changes.end());
+    if (type != kChangeOfMembers) return;
+    ByteView change = take_bytes(entry, fourth_as_bytes);
+    take_field(change, first);
+    changes[last.index] = {take_field(change, second), take_field(change, third), /*founds=*/last.term == 1};
+  }
 };
+
+/// The members after the entry `index`.
+struct Members {
+  uint64_t index = 0;
+  std::set<uint64_t> voters, learners;
+
+  void apply(const Change& change) {
+    if (change.kind == Change::add_learner) learners.insert(change.member);
+    if (change.kind != Change::add_voter && change.kind != Change::remove) return;
+    const bool may_vote = learners.erase(change.member) > 0 || change.founds;
+    if (change.kind == Change::remove) voters.erase(change.member);
+    if (change.kind == Change::add_voter && may_vote) voters.insert(change.member);
+  }
+};
+
+/// By the newest sound snapshot up to that index. Its file is {crc, {data, {{voters, learners}, index}}}.
+Members members_in_snapshot(const fs::path& log_folder, uint64_t up_to) {
+  const fs::path folder = log_folder.parent_path() / "snap";
+  for (const std::string& name : files_in(folder, ".snap")) {
+    const Bytes file = read_file(folder / name);
+    ByteView rest = file;
+    const uint64_t sum = take_field(rest, first);
+    ByteView snapshot = take_bytes(rest, second_as_bytes);
+    if (sum != chained(0, snapshot)) continue;
+    take_bytes(snapshot, first_as_bytes);
+    ByteView about = take_bytes(snapshot, second_as_bytes), ids = take_bytes(about, first_as_bytes);
+    Members members{.index = take_field(about, second)};
+    while (ids.starts_with(first)) members.voters.insert(take_field(ids, first));
+    while (ids.starts_with(second)) members.learners.insert(take_field(ids, second));
+    if (members.index <= up_to) return members;
+  }
+  return {};
+}
+
+/// A file is named SEQUENCE-INDEX.wal.
+uint64_t first_index_in(const std::string& name) { return std::strtoull(&name[name.find('-') + 1], nullptr, 16); }
+
+/// Nothing if etcd would refuse it. Only the last file's verdict counts: etcd may not need the others, and each begins
+/// with the state and the CRC.
+std::optional<Replay> whole_log(const fs::path& folder, size_t newest_files) {
+  const auto names = files_in(folder);
+  require(!names.empty(), "can't list etcd's log in {}", folder.string());
+  Replay log;
+  bool is_whole = false;
+  for (const std::string& name : names | std::views::take(std::min(newest_files, names.size())) | std::views::reverse) {
+    is_whole = log.read(folder / name);
+  }
+  return is_whole && log.end != 0 ? std::optional(log) : std::nullopt;
+}
 
 /// Carries `crc` on.
 Bytes framed(RecordType type, ByteView data, uint32_t& crc) {
@@ -143,6 +231,19 @@ Bytes framed(RecordType type, ByteView data, uint32_t& crc) {
   const uint64_t padding = -record.size() % 8;
   const uint64_t word = htole64(record.size() | (padding == 0 ? 0 : (0x80 | padding) << 56));
   return Bytes(reinterpret_cast<const char*>(&word), sizeof word) + record + Bytes(padding, '\0');
+}
+
+/// Writes `records`, and then the state as `log` has it.
+void append(Replay& log, Bytes records) {
+  records += framed(state_record, field(first, log.term) + field(second, log.vote) + field(third, log.commit), log.crc);
+  const Descriptor file = open_file(log.file, O_WRONLY);
+  const auto size = static_cast<off_t>(std::max<size_t>(fs::file_size(log.file), log.end + records.size()));
+  const auto end = static_cast<off_t>(log.end);
+  // What was torn turns into zeros first.
+  if (ftruncate(file.get(), end) != 0 || ftruncate(file.get(), size) != 0 || fsync(file.get()) != 0 ||
+      pwrite(file.get(), records.data(), records.size(), end) != std::ssize(records) || fsync(file.get()) != 0) {
+    fail_on_file("write", log.file);
+  }
 }
 
 /// The last record is left out, since it may be only partly written.
@@ -168,19 +269,32 @@ std::optional<uint32_t> crc_of(const Descriptor& log, uint64_t begin, uint64_t e
 
 }  // namespace
 
-LogPosition last_entry(const fs::path& folder) {
-  for (const std::string& name : files_in(folder)) {
-    std::optional<LogPosition> last;
-    std::ifstream log(folder / name, std::ios::binary);
-    for (uint64_t word = 0; log.read(reinterpret_cast<char*>(&word), sizeof word) && word != 0;) {
-      Bytes start(std::min<uint64_t>(padded_length(word), 64), '\0');
-      log.read(start.data(), std::ssize(start))
-          .ignore(static_cast<std::streamsize>(padded_length(word) - start.size()));
-      if (const std::optional<LogPosition> position = position_in(start)) last = position;
-    }
-    if (last) return *last;
+struct LogReader::Progress : Replay {
+  uint64_t first_index = 0;
+};
+
+LogReader::LogReader(fs::path folder) : folder_(std::move(folder)), progress_(std::make_unique<Progress>()) {}
+
+LogReader::~LogReader() = default;
+
+LogSummary LogReader::catch_up() {
+  Progress& log = *progress_;
+  Members members = members_in_snapshot(folder_, UINT64_MAX);
+  std::vector<fs::path> unread;
+  for (const std::string& name : files_in(folder_)) {
+    if (folder_ / name < log.file) break;
+    unread.push_back(folder_ / name);
+    if (log.file.empty()) log.first_index = first_index_in(name);
+    if (log.file.empty() && log.first_index <= members.index) break;
   }
-  return {};
+  for (const fs::path& file : std::views::reverse(unread)) log.read(file);
+
+  if (members.index > log.commit) members = members_in_snapshot(folder_, log.commit);
+  for (const auto& [index, change] : log.changes) {
+    if (index > members.index && index <= log.commit) members.apply(change);
+  }
+  if (members.index < log.first_index) members.voters.clear();
+  return {log.last, log.term, members.voters, log.file.filename(), log.end, log.crc};
 }
 
 void rewrite_log(const fs::path& folder) {
@@ -200,30 +314,24 @@ void rewrite_log(const fs::path& folder) {
 }
 
 void commit_every_entry(const fs::path& folder, uint64_t blank_entries) {
-  const auto names = files_in(folder);
-  require(!names.empty(), "can't list etcd's log in {}", folder.string());
-  Replay log;
-  bool is_whole = false;
-  // Only the last file's verdict counts: etcd may not need the others, and each begins with the state and the CRC.
-  for (const std::string& name : std::views::reverse(names)) is_whole = log.read(read_file(folder / name));
-  uint64_t index = std::max(log.last.index, log.commit);
-  if (!is_whole || log.end == 0 || index + blank_entries == log.commit) return;
-  const uint64_t term = std::max(log.term, log.last.term);
+  std::optional<Replay> log = whole_log(folder, /*newest_files=*/SIZE_MAX);
+  if (!log || (log->last.index <= log->commit && blank_entries == 0)) return;
+  log->commit = std::max(log->last.index, log->commit);
+  if (log->last.term > log->term) std::tie(log->term, log->vote) = std::pair(log->last.term, 0);
   Bytes records;
   for (uint64_t i = 0; i < blank_entries; ++i) {
-    records += framed(entry_record, field(first, 0) + field(second, term) + field(third, ++index), log.crc);
+    records += framed(entry_record, field(first, 0) + field(second, log->term) + field(third, ++log->commit), log->crc);
   }
-  const Bytes state = field(first, term) + field(second, term > log.term ? 0 : log.vote) + field(third, index);
-  records += framed(state_record, state, log.crc);
-  const fs::path newest = folder / *names.begin();
-  const Descriptor file = open_file(newest, O_WRONLY);
-  const auto size = static_cast<off_t>(std::max<size_t>(fs::file_size(newest), log.end + records.size()));
-  const auto end = static_cast<off_t>(log.end);
-  // What was torn turns into zeros first.
-  if (ftruncate(file.get(), end) != 0 || ftruncate(file.get(), size) != 0 || fsync(file.get()) != 0 ||
-      pwrite(file.get(), records.data(), records.size(), end) != std::ssize(records) || fsync(file.get()) != 0) {
-    fail_on_file("write", newest);
-  }
+  append(*log, records);
+}
+
+void abstain_through(const fs::path& folder, uint64_t term) {
+  constexpr uint64_t kNobody = 1;  // Members' ids are hashes.
+  std::optional<Replay> log = whole_log(folder, /*newest_files=*/1);
+  if (!log || term < log->term || (term == log->term && log->vote != 0)) return;
+  log->term = term;
+  log->vote = kNobody;
+  append(*log, "");
 }
 
 LogSeal LogSeal::extended(const fs::path& folder) const {

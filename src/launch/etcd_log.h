@@ -2,6 +2,8 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
+#include <set>
 #include <string>
 
 namespace loomsplit::launch {
@@ -14,8 +16,29 @@ struct LogPosition {
   auto operator<=>(const LogPosition&) const = default;
 };
 
-/// Zero if there is no entry. A torn or damaged one may count.
-LogPosition last_entry(const std::filesystem::path& folder);
+/// What etcd would start with. It ends before a torn or damaged record.
+struct LogSummary {
+  LogPosition end;
+  uint64_t term = 0;
+  std::set<uint64_t> voters;  ///< Members' ids, as of the last entry that is known to be committed. Empty if unknown.
+  std::string file;           ///< The newest, with the length and the checksum of its records.
+  uint64_t bytes = 0;
+  uint32_t crc = 0;
+};
+
+/// Reads each record once, also while etcd runs. Another log in that folder needs another reader.
+class LogReader {
+ public:
+  explicit LogReader(std::filesystem::path folder);
+  ~LogReader();
+
+  LogSummary catch_up();
+
+ private:
+  struct Progress;
+  const std::filesystem::path folder_;
+  std::unique_ptr<Progress> progress_;
+};
 
 /// After a failed sync, the system's cache keeps pages that the disk never got, and etcd would append to those. So
 /// before it starts, this writes the newest file's records again, in place and durably.
@@ -25,6 +48,10 @@ void rewrite_log(const std::filesystem::path& folder);
 /// raises it to the last whole entry. etcd must be stopped. A log that etcd would refuse as damaged is left as it is.
 /// `blank_entries` are appended first.
 void commit_every_entry(const std::filesystem::path& folder, uint64_t blank_entries = 0);
+
+/// Keeps the member from following a leader of an earlier term than `term`, and from voting until a later one. etcd
+/// must be stopped. A log that it would refuse as damaged is left as it is.
+void abstain_through(const std::filesystem::path& folder, uint64_t term);
 
 /// A checksum of the start of the log's newest file. etcd notices damage to the earlier files. But it takes a shortened
 /// or zeroed end for a write that a power cut tore, and then votes as if it had never confirmed those entries.

@@ -9,7 +9,6 @@
 #include <thread>
 
 #include "base/error.h"
-#include "net/rpc.h"
 #include "net/socket.h"
 
 namespace loomsplit::launch {
@@ -47,19 +46,6 @@ bool refuses_connections(const net::Address& remote) {
       getsockopt(probe.get(), SOL_SOCKET, SO_ERROR, &error, &size);
     }
     return error == ECONNREFUSED;
-  } catch (const Error&) {
-    return false;
-  }
-}
-
-bool leads_to(const net::Address& named, const net::Address& local, const net::Credentials& credentials) {
-  const Bytes greeting = net::random_bytes(16);
-  const net::RpcServer server({.address = local, .credentials = credentials, .max_threads = 1}, [&](ByteView request) {
-    if (request != greeting) fail(ErrorKind::unavailable, "this machine is starting");
-    return greeting;
-  });
-  try {
-    return net::RpcClient(named, credentials).call(greeting, std::chrono::seconds(2)) == greeting;
   } catch (const Error&) {
     return false;
   }

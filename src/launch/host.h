@@ -7,7 +7,6 @@
 #include "base/file.h"
 #include "base/time.h"
 #include "net/address.h"
-#include "net/credentials.h"
 
 namespace loomsplit::launch {
 
@@ -18,9 +17,6 @@ std::string address_towards(const net::Address& remote);
 
 /// Whether that machine says at once that nothing listens there. One that is silent may only be slow.
 bool refuses_connections(const net::Address& remote);
-
-/// Whether a connection to `named` arrives at `local`, where nothing may listen yet.
-bool leads_to(const net::Address& named, const net::Address& local, const net::Credentials& credentials);
 
 /// Holds a port without listening on it. The kernel then gives it to no other socket by chance, while a server that
 /// names it can still listen there, also after a restart.

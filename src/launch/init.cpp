@@ -36,6 +36,23 @@ Machine parse_machine(const std::string& text) {
   return machine;
 }
 
+CoordinatorRef parse_voter(const std::string& text) {
+  const Machine machine = parse_machine(text);
+  // etcd can't read a certificate with an empty label.
+  require(!machine.host.ends_with('.') && machine.host.find("..") == std::string::npos,
+          "the coordinator or voter \"{}\" has a stray dot in its name: leave that out", machine.host);
+  CoordinatorRef voter{machine.name, machine.host};
+  for (const auto& [name, port] : kPorts) voter.ports.*port = machine.port(Ports{}.*port);
+  return voter;
+}
+
+void require_trusted(bool is_trusted, const std::string& voter) {
+  require(is_trusted,
+          "{} is a worker machine, and a voter holds all records and a coordinator's rights: name a storage node, or a "
+          "machine of its own",
+          voter);
+}
+
 WorkersConfig workers_on(const Machine& machine, std::optional<uint32_t> count) {
   return {.count = count,
           .address = is_numeric_host(machine.host) ? machine.host : "",
@@ -51,36 +68,54 @@ fs::path authority_key(const ClusterFiles& files) { return files.admin() / "ca.k
 fs::path shared_secret(const ClusterFiles& files) { return files.admin() / "secret"; }
 fs::path common_config(const ClusterFiles& files) { return files.admin() / "cluster.toml"; }
 
+Config read_common(const ClusterFiles& files) {
+  require(fs::exists(common_config(files)), "{} wasn't written by `loomsplit init`", files.root.string());
+  return read_config(common_config(files));
+}
+
+Secrets read_secrets(const ClusterFiles& files) {
+  return {{read_file(files.ca()), read_file(authority_key(files))}, read_file(shared_secret(files))};
+}
+
 void require_absent(const fs::path& path) {
   require(!fs::exists(fs::symlink_status(path)), "{} exists already, and won't be overwritten", path.string());
 }
 
-fs::path write_machine(const fs::path& folder, const Config& config, const Secrets& secrets) {
-  const CoordinatorRef* coordinator = config.own_coordinator();
-  const CertifiedKey identity =
-      issue(secrets.authority, folder.filename(), coordinator ? coordinator->host : "", /*shared=*/config.name.empty());
+void write_credentials(const fs::path& folder, const Config& config, const Secrets& secrets,
+                       const CertifiedKey& identity) {
   create_directories_durably(folder, 0700);
   write_tls_files({folder / config.tls.ca, folder / config.tls.certificate, folder / config.tls.key}, secrets.authority,
                   identity);
   write_file_durably(folder / config.secret, secrets.shared, 0600);
+}
+
+fs::path write_machine(const fs::path& folder, const Config& config, const Secrets& secrets) {
+  const CoordinatorRef* voter = config.own_voter();
+  const CertifiedKey identity =
+      issue(secrets.authority, folder.filename(), voter ? voter->host : "", /*shared=*/config.name.empty());
+  write_credentials(folder, config, secrets, identity);
   write_config(folder / "node.toml", config);
   return folder / "node.toml";
 }
 
+std::optional<CoordinatorRef> choose_voter(const InitOptions& options) {
+  const auto computes = [&](const std::string& machine) { return std::ranges::count(options.workers, machine) > 0; };
+  if (!options.voter.empty()) {
+    require_trusted(!computes(options.voter) || std::ranges::count(options.storage, options.voter) > 0, options.voter);
+    return parse_voter(options.voter);
+  }
+  if (options.no_voter || options.coordinators.size() != 3 || options.storage.empty()) return std::nullopt;
+  return parse_voter(*std::ranges::min_element(options.storage, {}, computes));
+}
+
 Config describe_cluster(const InitOptions& options) {
   Config common{.settings = options.settings};
-  for (const std::string& text : options.coordinators) {
-    const Machine machine = parse_machine(text);
-    // etcd can't read a certificate with an empty label.
-    require(!machine.host.ends_with('.') && machine.host.find("..") == std::string::npos,
-            "the coordinator \"{}\" has a stray dot in its name: leave that out", machine.host);
-    CoordinatorRef& coordinator = common.coordinators.emplace_back(machine.name, machine.host);
-    for (const auto& [name, port] : kPorts) coordinator.ports.*port = machine.port(Ports{}.*port);
-  }
+  for (const std::string& text : options.coordinators) common.coordinators.push_back(parse_voter(text));
   for (const std::string& text : options.storage) {
     const Machine machine = parse_machine(text);
     common.storage.push_back({machine.name, {machine.host, machine.port(Ports{}.store)}});
   }
+  common.voter = choose_voter(options);
   validate(common);
   return common;
 }
@@ -98,6 +133,7 @@ void put_in_rack(const std::string& text, std::map<std::string, Config>& machine
 std::map<std::string, Config> describe_machines(const Config& common, const InitOptions& options) {
   std::map<std::string, Config> machines;
   for (const store::NodeRef& node : common.storage_nodes()) (machines[node.name] = common).workers.count = 0;
+  if (common.voter) (machines[common.voter->name] = common).workers.count = 0;
   for (const std::string& text : options.workers) {
     const Machine machine = parse_machine(text);
     (machines[machine.name] = common).workers = workers_on(machine, options.workers_per_machine);
@@ -105,6 +141,7 @@ std::map<std::string, Config> describe_machines(const Config& common, const Init
   for (const std::string& rack : options.racks) put_in_rack(rack, machines);
   for (auto& [name, config] : machines) {
     config.name = name;
+    if (!config.own_voter()) config.voter.reset();
     if (config.own_coordinator() && !options.s3.empty()) config.s3 = "s3.toml";
     validate(config);
   }
@@ -113,7 +150,7 @@ std::map<std::string, Config> describe_machines(const Config& common, const Init
 
 }  // namespace
 
-std::string init_cluster(const ClusterFiles& files, const InitOptions& options) {
+Config init_cluster(const ClusterFiles& files, const InitOptions& options) {
   const std::string token = api::make_token();
   Config common = describe_cluster(options);
   common.api.admin_token_hash = api::hash_token(token);
@@ -123,7 +160,7 @@ std::string init_cluster(const ClusterFiles& files, const InitOptions& options) 
   create_directories_durably(files.root);
   const Descriptor lock = lock_directory(files.root);
   for (const fs::path& path : {files.admin(), files.machines(), files.ca()}) require_absent(path);
-  const Secrets secrets{make_authority(common.coordinators), absl::BytesToHexString(net::random_bytes(32))};
+  const Secrets secrets{make_authority(common.voters()), absl::BytesToHexString(net::random_bytes(32))};
   create_directories_durably(files.admin(), 0700);
   write_file_durably(files.ca(), secrets.authority.certificate);
   write_file_durably(authority_key(files), secrets.authority.key, 0600);
@@ -134,15 +171,14 @@ std::string init_cluster(const ClusterFiles& files, const InitOptions& options) 
     write_machine(files.machines() / name, config, secrets);
     if (!config.s3.empty()) write_file_durably(files.machines() / name / config.s3, read_file(options.s3), 0600);
   }
-  return common.url();
+  return common;
 }
 
 fs::path add_machine(const ClusterFiles& files, const std::string& text, bool shared, std::optional<uint32_t> workers,
                      const std::string& rack) {
-  require(fs::exists(common_config(files)), "{} wasn't written by `loomsplit init`", files.root.string());
+  const Config common = read_common(files);
   const Descriptor lock = lock_directory(files.root);
   const Machine machine = parse_machine(text);
-  const Config common = read_config(common_config(files));
   Config config{.name = shared ? "" : machine.name,
                 .rack = rack,
                 .coordinators = common.coordinators,
@@ -152,8 +188,37 @@ fs::path add_machine(const ClusterFiles& files, const std::string& text, bool sh
   require(!config.own_storage_node(), "{} is one of the cluster's coordinators or storage nodes", machine.name);
   if (shared) config.workers.address.clear();
   validate(config);
-  const Secrets secrets{{read_file(files.ca()), read_file(authority_key(files))}, read_file(shared_secret(files))};
-  return write_machine(files.machines() / machine.name, config, secrets);
+  return write_machine(files.machines() / machine.name, config, read_secrets(files));
+}
+
+fs::path add_voter(const ClusterFiles& files, const std::string& machine) {
+  const Config common = read_common(files);
+  const Descriptor lock = lock_directory(files.root);
+  if (common.voter) fail(ErrorKind::invalid, "the cluster has a fourth voter already: {}", common.voter->name);
+  const CoordinatorRef voter = parse_voter(machine);
+  const Config config{.name = voter.name,
+                      .coordinators = common.coordinators,
+                      .storage = common.storage,
+                      .voter = voter,
+                      .voter_certificate = "voter.pem",
+                      .voter_authority = "voter-ca.pem",
+                      .workers = {.count = 0}};
+  validate(config);
+  const fs::path folder = files.machines() / voter.name, file = folder / "node.toml";
+  std::string text = config_text(config);
+  if (fs::exists(file)) {
+    const bool is_voter = read_config(file).voter.has_value();
+    require_trusted(is_voter || config.own_storage_node(), voter.name);
+    text = read_file(file) + (is_voter ? "" : "\n" + voter_section(config));
+  }
+  const Secrets secrets = read_secrets(files);
+  // The cluster's authority allows no further host.
+  const CertifiedKey identity = issue(secrets.authority, voter.name, kCoordinatorName);
+  write_credentials(folder, config, secrets, identity);
+  write_file_durably(folder / config.voter_authority, widened(secrets.authority, config.voters()).certificate);
+  write_file_durably(folder / config.voter_certificate, certify_host(secrets.authority, voter, identity.key));
+  write_file_durably(file, text, 0600);
+  return folder;
 }
 
 }  // namespace loomsplit::launch

@@ -1,4 +1,4 @@
-// `loomsplit init` and `add-machine`: write the folders that are copied to a cluster's machines.
+// `loomsplit init`, `add-machine` and `add-voter`: write the folders that are copied to a cluster's machines.
 #pragma once
 
 #include "launch/config.h"
@@ -11,6 +11,8 @@ struct InitOptions {
   std::vector<std::string> storage;  ///< Besides the coordinators.
   std::vector<std::string> workers;
   std::vector<std::string> racks;  ///< Each is "RACK=MACHINE,...", with some of `workers`.
+  std::string voter;               ///< With three coordinators, by default a storage node.
+  bool no_voter = false;
   std::optional<uint32_t> workers_per_machine;
   Settings settings;
   std::filesystem::path s3;  ///< Each coordinator gets a copy.
@@ -26,12 +28,15 @@ struct ClusterFiles {
   std::filesystem::path machines() const { return root / "machines"; }
 };
 
-/// Returns the cluster's URL. Writes nothing if an option is wrong or the directory already holds a cluster.
-std::string init_cluster(const ClusterFiles& files, const InitOptions& options);
+/// Returns what all machines share. Writes nothing if an option is wrong or the directory already holds a cluster.
+Config init_cluster(const ClusterFiles& files, const InitOptions& options);
 
 /// Writes the folder of a further worker machine, and returns its configuration file. With `shared`, `machine` only
 /// names the folder, and any number of machines may use it, each under its own host name.
 std::filesystem::path add_machine(const ClusterFiles& files, const std::string& machine, bool shared,
                                   std::optional<uint32_t> workers, const std::string& rack = {});
+
+/// Makes a storage node or a new machine the fourth voter, and returns its folder. No other machine's changes.
+std::filesystem::path add_voter(const ClusterFiles& files, const std::string& machine);
 
 }  // namespace loomsplit::launch

@@ -12,6 +12,7 @@
 #include "launch/etcd_upgrade.h"
 #include "launch/host.h"
 #include "launch/kept_data.h"
+#include "launch/name_watch.h"
 #include "launch/roles.h"
 #include "launch/start_note.h"
 #include "launch/store_probe.h"
@@ -48,8 +49,11 @@ std::vector<PortReservation> reserve_ports(const Config& config) {
     for (const auto& [name, port] : kPorts) {
       ports.emplace_back(port == &Ports::api ? config.api_listen_address() : config.listen_address(self->at(port)));
     }
-  } else if (const auto node = config.own_storage_node()) {
-    ports.emplace_back(config.listen_address(node->address));
+    return ports;
+  }
+  if (const auto node = config.own_storage_node()) ports.emplace_back(config.listen_address(node->address));
+  if (const CoordinatorRef* self = config.own_voter()) {
+    for (const auto port : kVotersPorts) ports.emplace_back(config.listen_address(self->at(port)));
   }
   return ports;
 }
@@ -139,24 +143,19 @@ std::unique_ptr<Supervisor> supervise(Config& config) {
     } catch (const FileError&) {
       throw;
     } catch (const Error& error) {
-      if (error.kind() != ErrorKind::refused || config.own_storage_node()) throw;
+      if (error.kind() != ErrorKind::refused || config.keeps_data()) throw;
       fmt::print(stderr, "{}, so this machine waits for the other of its name to go\n", error.what());
     }
   }
 }
 
-/// A coordinator that was replaced may boot again, and would use its successor's etcd and store as its own. Returns
-/// false if it is told to stop first.
-bool await_own_name(Supervisor& supervisor, const Config& config) {
-  if (!config.own_coordinator()) return true;
-  const net::Address named = config.own_coordinator()->at(&Ports::keeper);
-  for (bool said = false; !leads_to(named, config.listen_address(named), config.member_credentials());) {
+/// Returns false if it is told to stop first.
+bool await_own_name(Supervisor& supervisor, const Config& config, const NameWatch& name) {
+  for (bool said = false; name.bearer() != NameWatch::Bearer::this_machine;) {
     if (!std::exchange(said, true)) {
       spdlog::error("{}: waiting: this name leads to another machine, or to none", config.name);
     }
-    for (const Instant next = Clock::now() + 1s; Clock::now() < next;) {
-      if (!supervisor.tend()) return false;
-    }
+    if (!supervisor.tend()) return false;
   }
   return true;
 }
@@ -191,7 +190,7 @@ void start_machine(Supervisor& supervisor, Config config, const std::string& suf
   };
   const bool workers_first = leaving == ShutdownOrder::workers_first;
   if (config.own_storage_node()) supervisor.start(store_service(config, service("store", "store" + suffix, storage)));
-  if (config.own_coordinator() && !start_etcd(supervisor, config, "etcd" + suffix)) return;
+  if (config.own_voter() && !start_etcd(supervisor, config, "etcd" + suffix)) return;
   if (config.own_coordinator()) {
     Service coordinating = service("coordinator", "coordinator" + suffix, workers_first ? second : first);
     coordinating.on_killed = [box = std::make_shared<coordinator::BlackBox>(*black_box)] { box->note_killed(); };
@@ -207,12 +206,17 @@ void run_node(Config config) {
   const std::unique_ptr<Supervisor> owned = supervise(config);
   Supervisor& supervisor = *owned;
   const std::vector<PortReservation> ports = reserve_ports(config);
-  if (!await_own_name(supervisor, config)) return;
+  std::optional<NameWatch> name;
+  if (config.own_voter() && !await_own_name(supervisor, config, name.emplace(config))) return;
+  if (config.coordinators.size() > 1) name.reset();  // Its keeper asks the others.
   start_machine(supervisor, config, "", ShutdownOrder::workers_first);
   spdlog::info("{} has started; its logs are in {}", config.name, supervisor.logs().string());
-  bool noted = !config.own_storage_node();
+  bool noted = !config.keeps_data();
   // Later on, a process that keeps dying is no reason to take the others down.
   for (const Instant started = Clock::now(); supervisor.tend();) {
+    if (name && name->bearer() == NameWatch::Bearer::another) {
+      fail(ErrorKind::refused, "{} has been replaced: its name now leads to another machine", config.name);
+    }
     noted = noted || note_start(config);
     if (Clock::now() - started < kStartingTime) supervisor.check_health();
   }

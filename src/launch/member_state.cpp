@@ -1,46 +1,28 @@
 #include "launch/member_state.h"
 
-#include <absl/strings/escaping.h>
-#include <zlib.h>
+#include <fmt/format.h>
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
-
-#include "base/error.h"
+#include <utility>
 
 namespace loomsplit::launch {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogPosition, term, index)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogSeal, file, bytes, crc)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, id, ancestors, marks_before, tentative, commanded_at)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberState, name, disk, founders, marks, old, learner, recovering, etcd, seal,
-                                   history, worked_at, has_log, running, has_started, has_voted, failing, leaving,
-                                   shielded, now, log_end, build, process, reached, trouble)
-
 namespace {
-
-constexpr int kVersion = 1;
 
 constexpr char kNameLeadsElsewhere[] =
     "the others' calls to its name don't reach this machine. If it has been replaced, disable its service";
 
 using Founders = std::map<std::string, std::string>;
 
-/// A trouble may quote a path, which needn't be UTF-8.
-std::string text_of(const nlohmann::json& json) {
-  return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-}
-
-uint32_t checksum_of(const nlohmann::json& json) {
-  const std::string text = text_of(json);
-  return crc32_z(0, reinterpret_cast<const Bytef*>(text.data()), text.size());
-}
-
 size_t count(std::span<const MemberState> peers, auto predicate) { return std::ranges::count_if(peers, predicate); }
 
 bool is_blank(const MemberState& state) { return state.founders.empty() && !state.has_log; }
 
-bool all_answer(const Situation& now) { return now.peers.size() + 1 == now.coordinators; }
+bool all_answer(const Situation& now) { return now.peers.size() + 1 == now.voters; }
+
+std::string all_of_them(const Situation& now) {
+  return fmt::format("{} {}", now.voters, now.voters == 4 ? "voters" : "coordinators");
+}
 
 bool others_work(const Situation& now, size_t at_least) {
   return current_members(now.self, now.peers).size() >= at_least && now.others_commit();
@@ -89,15 +71,76 @@ std::optional<Founders> founders_to_start_with(const Situation& now) {
   return founders ? std::optional(*founders) : std::nullopt;
 }
 
+/// So many of a member's peers include one of every majority that it was part of. They are also a majority without it,
+/// unless four vote.
+size_t half(size_t voters) { return (voters + 1) / 2; }
+
+bool is_usable(const MemberState& self, const MemberState& peer) {
+  return peer.has_log && !peer.old && share_history(peer, self);
+}
+
+/// A learner has been part of no majority.
+bool vouches(const MemberState& self, const MemberState& peer) {
+  return is_usable(self, peer) && peer.learner == 0 && peer.mark_of(peer.name) >= self.mark_of(peer.name);
+}
+
+/// Whether the peer has read its log since this process began, and so after all that this disk may have forgotten.
+bool is_fresh(const MemberState& self, const MemberState& peer) {
+  const auto reached = peer.reached.find(self.name);
+  return peer.process.empty() || (reached != peer.reached.end() && reached->second == self.process && peer.term > 0);
+}
+
+/// Of three, the peer that knows a forgotten term starts first or isn't in doubt. Of more, it can be outvoted.
+bool knows_the_terms(const Situation& now) {
+  const auto is_witness = [&](const MemberState& peer) { return vouches(now.self, peer); };
+  const auto has_told = [&](const MemberState& peer) { return is_witness(peer) && is_fresh(now.self, peer); };
+  return now.voters <= 3 || count(now.peers, has_told) >= std::min(half(now.voters), count(now.peers, is_witness));
+}
+
+StartDecision resume_in_doubt(const Situation& now) {
+  StartDecision decision{StartDecision::resume};
+  for (const MemberState& peer : now.peers) {
+    if (now.voters > 3 && is_usable(now.self, peer)) decision.term = std::max(decision.term, peer.term);
+  }
+  return decision;
+}
+
+/// Whether the same four have voted since this disk's last entry, and no member that counts three can win its vote.
+bool may_forget(const Situation& now) {
+  const MemberState& self = now.self;
+  const auto agrees = [&](const MemberState& peer) {
+    return vouches(self, peer) && is_fresh(self, peer) && peer.voters == self.voters && peer.joined_at <= self.log_end;
+  };
+  return now.voters == 4 && self.voters.size() == 4 && count(now.peers, agrees) >= 2;
+}
+
 /// Marks miss a rollback of a disk's last second or two. But if only the members with the longest logs start, and they
 /// are just a majority, their leader has all that any of them has.
 bool others_go_first(const Situation& now) {
   const MemberState& self = now.self;
-  const auto is_ahead = [&](const MemberState& peer) {
-    if (!peer.has_log || peer.old || peer.failing || peer.learner != 0 || !share_history(peer, self)) return false;
-    return peer.has_voted || std::tie(peer.log_end, peer.name) > std::tie(self.log_end, self.name);
-  };
-  return count(now.peers, is_ahead) > now.coordinators / 2;
+  const auto can_start = [&](const MemberState& peer) { return is_usable(self, peer) && !peer.failing; };
+  std::vector<const MemberState*> ahead;
+  for (const MemberState& peer : now.peers) {
+    const bool is_longer = std::tie(peer.log_end, peer.name) > std::tie(self.log_end, self.name);
+    if (can_start(peer) && peer.learner == 0 && (peer.has_voted || is_longer)) ahead.push_back(&peer);
+  }
+  if (ahead.size() < half(now.voters)) return false;
+  if (now.voters != 4) return true;
+  // Two are a majority until the fourth is promoted. If it has been, they need a third, and it is the safest choice.
+  if (self.learner != 0) return false;
+  const auto is_joining = [&](const MemberState& peer) { return can_start(peer) && peer.learner != 0; };
+  const bool four_vote = std::ranges::max(ahead, {}, &MemberState::log_end)->voters.size() != 3;
+  return ahead.size() > 2 || !all_answer(now) || !four_vote || count(now.peers, is_joining) > 0;
+}
+
+bool has_yet_to_expect_voter(const MemberState& peer) {
+  return peer.has_voted && !peer.old && !peer.failing && !peer.expects_voter;
+}
+
+/// Reads need two coordinators as soon as etcd has two voters.
+bool is_expected(const Situation& now) {
+  const std::vector<MemberState> members = current_members(now.self, now.peers);
+  return members.size() >= 2 && count(now.peers, has_yet_to_expect_voter) == 0;
 }
 
 StartDecision decide_without_usable_data(const Situation& now) {
@@ -112,11 +155,15 @@ StartDecision decide_without_usable_data(const Situation& now) {
   }
   if (all_blank) {
     return {StartDecision::wait,
-            fmt::format("a new cluster starts once all {} coordinators answer, since a silent one may "
-                        "hold data; {} do",
-                        now.coordinators, now.peers.size() + 1)};
+            fmt::format("a new cluster starts once all {} answer, since a silent one may hold data; {} do",
+                        all_of_them(now), now.peers.size() + 1)};
   }
   const std::string cause = now.self.has_log ? "this disk is out of date or damaged" : "this disk is empty";
+  if (now.is_fourth && count(now.peers, &MemberState::running) > 0 && !is_expected(now)) {
+    return {StartDecision::wait, cause +
+                                     ", and it catches up once two coordinators serve, and all that run reach it. "
+                                     "Those of release 0.3.0 must be upgraded first"};
+  }
   if (others_work(now, 1)) return rejoin(now, cause);
   if (const MemberState* rival = rival_of(now.self, now.peers); rival && now.self.has_log) return wait_for(*rival);
   return {StartDecision::wait, cause +
@@ -142,6 +189,11 @@ uint64_t MemberState::mark_of(const std::string& coordinator) const {
 
 void MemberState::hear(const MemberState& witness) {
   if (founders.empty() || !share_history(*this, witness)) return;
+  for (const auto& [other, its_build] : witness.builds) {
+    if (other != name && (witness.mark_of(other) > mark_of(other) || !builds.contains(other)))
+      builds[other] = its_build;
+  }
+  if (witness.name != name) builds[witness.name] = witness.build;
   history.tentative &= witness.history.tentative;
   // Others join a recovery only once it is recorded as done, so this disk has gone back to before that.
   if (witness.name != name && std::exchange(recovering, false)) old = true;
@@ -155,47 +207,15 @@ void MemberState::hear(const MemberState& witness) {
   }
 }
 
-std::string to_json(const MemberState& state) {
-  nlohmann::json json = state;
-  json["version"] = kVersion;
-  json["history"]["first_mark"] = 0;  // Release 0.3.0 requires the key.
-  json["checksum"] = checksum_of(json);
-  return text_of(json);
-}
-
-MemberState member_state_from_json(std::string_view text) {
-  try {
-    auto json = nlohmann::json::parse(text);
-    // Release 0.1.0 wrote neither.
-    if (json.contains("checksum") || json.contains("seal")) {
-      const nlohmann::json checksum = json.at("checksum");
-      json.erase("checksum");
-      require(checksum == checksum_of(json), "it is damaged: its checksum is wrong");
-    }
-    nlohmann::json whole = MemberState{};
-    if (json.at("version") > kVersion) fail(ErrorKind::refused, "it was written by a newer version of Loomsplit");
-    require(json.contains("marks"), "it is damaged: it has no marks");
-    whole.update(json);
-    return whole.get<MemberState>();
-  } catch (const nlohmann::json::exception& error) {
-    fail(ErrorKind::invalid, "it is damaged: {}", absl::CEscape(error.what()));
-  }
-}
-
-bool is_informed(const MemberState& self, std::span<const MemberState> peers, size_t coordinators) {
-  const size_t majority = coordinators / 2 + 1;
-  if (peers.size() + 1 == coordinators) return true;
-  const auto count_own = [&](auto predicate) {
-    return count(peers, [&](const MemberState& peer) { return share_history(peer, self) && predicate(peer); });
+bool is_informed(const MemberState& self, std::span<const MemberState> peers, size_t voters) {
+  if (peers.size() + 1 == voters) return true;
+  const auto remembers = [&](const MemberState& peer) {
+    return share_history(peer, self) && (peer.has_voted || peer.running);
   };
   // Every majority has a member among these, whose memory can't have been rolled back.
-  if (count_own([](const MemberState& peer) { return peer.has_voted || peer.running; }) + self.has_voted >= majority)
-    return true;
+  if (count(peers, remembers) > voters / 2) return true;
   // Every majority has two disks among these and this one, of which at most one was rolled back.
-  const auto is_current = [&](const MemberState& peer) {
-    return peer.has_log && !peer.old && peer.mark_of(peer.name) >= self.mark_of(peer.name);
-  };
-  return count_own(is_current) > coordinators - majority;
+  return count(peers, std::bind_front(vouches, std::cref(self))) >= half(voters);
 }
 
 std::vector<MemberState> current_members(const MemberState& self, std::span<const MemberState> peers) {
@@ -248,24 +268,39 @@ std::string objection_to_changes(const MemberState& self, std::span<const Member
          "disks";
 }
 
+size_t counted_voters(const MemberState& self, size_t configured) {
+  return configured == 4 && self.voters.size() < 4 ? 3 : configured;
+}
+
+bool may_restart_for_voter(const MemberState& self, std::span<const MemberState> peers) {
+  if (self.learner != 0 || self.recovering || self.shielded) return false;
+  return std::ranges::none_of(peers, [&](const MemberState& peer) {
+    return peer.name < self.name && peer.name != self.fourth.name && has_yet_to_expect_voter(peer);
+  });
+}
+
 bool is_outnumbered(std::span<const std::string> heard, std::string_view own, size_t coordinators) {
   return std::ranges::any_of(heard, [&](const std::string& build) {
     return build != own && std::cmp_greater(std::ranges::count(heard, build), coordinators / 2);
   });
 }
 
-bool is_superseded(const MemberState& self, std::span<const MemberState> peers, size_t coordinators) {
+bool is_superseded(const MemberState& self, std::span<const MemberState> peers, size_t voters) {
   const auto foreign = [&](const MemberState& peer) {
     return !peer.founders.empty() && !share_history(peer, self) && !outranks(self, peer);
   };
-  return self.old || rival_of(self, peers) || count(peers, foreign) > coordinators / 2;
+  return self.old || rival_of(self, peers) || count(peers, foreign) > voters / 2;
 }
 
 StartDecision decide(const Situation& now) {
   const MemberState& self = now.self;
-  const size_t majority = now.coordinators / 2 + 1;
+  for (const MemberState& peer : now.peers) {
+    if (!now.is_fourth || peer.fourth.name.empty() || peer.fourth.name == self.name) continue;
+    return {StartDecision::wait,
+            fmt::format("the cluster's fourth voter is {}, and it takes no fifth", peer.fourth.name)};
+  }
   if (self.recovering && self.has_log) return decide_on_recovery(now);
-  if (!self.has_log || is_superseded(self, now.peers, now.coordinators)) return decide_without_usable_data(now);
+  if (!self.has_log || is_superseded(self, now.peers, now.voters)) return decide_without_usable_data(now);
   // It may have lost its place to another learner meanwhile.
   if (self.learner != 0 && others_work(now, 1)) return rejoin(now, "this disk hadn't caught up");
 
@@ -273,20 +308,23 @@ StartDecision decide(const Situation& now) {
   if (count(now.peers, [&](const MemberState& peer) { return peer.running && outranks(self, peer); }) > 0) {
     return {StartDecision::wait, "a coordinator with records that are out of date has yet to stop"};
   }
-  // After a write without this member, a majority holds all that it ever promised. That makes it safe even if it has
-  // forgotten its last moments, of which no witness had heard yet.
-  if (others_work(now, majority)) {
-    return now.keeps_crashing ? rejoin(now, "etcd keeps failing on this data") : StartDecision{StartDecision::resume};
+  const auto work_without_it = [&] { return others_work(now, half(now.voters)); };
+  if (now.keeps_crashing && work_without_it()) return rejoin(now, "etcd keeps failing on this data");
+  // A recovered coordinator may be starting too, and would have to yield to any work that is done first.
+  if (now.has_just_begun && !all_answer(now) && fellow_voters(self, now.peers) == 0) {
+    return {StartDecision::wait, "the others may be starting too"};
   }
   if (self.has_voted) return {StartDecision::resume};
-  if (!is_informed(self, now.peers, now.coordinators)) {
-    return {
-        StartDecision::wait,
-        fmt::format("{} of {} coordinators answer, and a missing one may hold changes that these disks have lost or "
-                    "never had. Start it, or if it is gone for good, see `loomsplit recover --help`",
-                    now.peers.size() + 1, now.coordinators)};
+  if (!is_informed(self, now.peers, now.voters)) {
+    return {StartDecision::wait,
+            fmt::format("{} of {} answer, and a missing one may hold changes that these disks have lost or never had. "
+                        "Start it, or if it is gone for good, see `loomsplit recover --help`",
+                        now.peers.size() + 1, all_of_them(now))};
   }
-  if (!others_go_first(now)) return {StartDecision::resume};
+  if (!knows_the_terms(now)) return {StartDecision::wait, "too few of the others have reached this machine so far"};
+  // After a write without this member, a majority holds all that it ever promised. That makes it safe even if it has
+  // forgotten its last moments, of which no witness had heard yet.
+  if (may_forget(now) || work_without_it() || !others_go_first(now)) return resume_in_doubt(now);
   return {StartDecision::wait,
           "the others may hold changes that this disk has lost, and go first. If this lasts, check that their etcds "
           "run and reach each other, or see `loomsplit recover --help`"};

@@ -8,10 +8,15 @@
 // That no witness objects proves something only if one of them would know. So a disk waits until those that answer
 // include a sound member of every majority. Only answers count: a coordinator that is silent, refuses connections or
 // was seen to end may be working beyond a cut, however long that lasts.
+//
+// Two things spare that wait. The machine's memory may vouch for the disk (receipt.h). And any two majorities of four
+// voters share two members, so there one may forget. tests/voters checks these rules, and journal/majorities.md has
+// the loss that each prevents.
 #pragma once
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -29,7 +34,17 @@ inline constexpr char kAllDataIsGone[] =
     "nothing, empty every storage node's data directory, and delete the .started file beside each coordinator's "
     "configuration";
 
-/// What a coordinator keeps beside its etcd data, and tells the others.
+/// See fourth_voter.h.
+struct FourthVoter {
+  std::string name;  ///< Empty if there is none.
+  std::string host;
+  std::map<std::string, uint16_t> ports;
+  std::string authority;  ///< In PEM format. Empty if the cluster's own will do.
+
+  bool operator==(const FourthVoter&) const = default;
+};
+
+/// What a coordinator, or the fourth voter, keeps beside its etcd data, and tells the others.
 struct MemberState {
   std::string name;
   std::string disk;  ///< Random, and drawn anew for an empty disk.
@@ -43,16 +58,22 @@ struct MemberState {
   LogSeal seal;
   History history;
   int64_t worked_at = 0;  ///< When it last ran with a majority, in milliseconds by this machine's clock.
+  LogPosition joined_at;  ///< Among four: an entry from after its promotion was committed.
+  FourthVoter fourth;
+  std::map<std::string, std::string> builds;  ///< The others', as of their marks.
 
   bool has_log = false;  ///< These describe the moment.
   bool running = false;
   bool has_started = false;  ///< The machine has had data, on whatever disk.
-  bool has_voted = false;    ///< This process has run etcd, so its memory vouches for the disk.
+  bool has_voted = false;    ///< This process has run etcd, or has a receipt, so memory vouches for the disk.
   bool failing = false;      ///< Its etcd has just failed to start or run. A hang doesn't count: a cut looks the same.
   bool leaving = false;      ///< It is about to give up its damaged data, so no other may.
   bool shielded = false;     ///< Its etcd defragments, so no other may. See quota_watch.h.
   int64_t now = 0;           ///< By the same clock as `worked_at`.
-  LogPosition log_end;       ///< When this process started.
+  bool expects_voter = false;  ///< Its etcd serves, and would take a fourth voter for a peer.
+  LogPosition log_end;         ///< These three are a `LogSummary`, read after the calls that `reached` tells of.
+  uint64_t term = 0;
+  std::set<uint64_t> voters;
   std::string build;
   std::string process;  ///< Random. It tells apart two machines of one name, even with copies of one disk.
   std::map<std::string, std::string> reached;  ///< The process that answered its latest call to each name.
@@ -69,7 +90,7 @@ std::string to_json(const MemberState& state);
 MemberState member_state_from_json(std::string_view text);
 
 /// Whether `self` and `peers` together know how far each coordinator has come.
-bool is_informed(const MemberState& self, std::span<const MemberState> peers, size_t coordinators);
+bool is_informed(const MemberState& self, std::span<const MemberState> peers, size_t voters);
 
 /// The running peers that a member may join: those of one history, which no other that is known outranks.
 std::vector<MemberState> current_members(const MemberState& self, std::span<const MemberState> peers);
@@ -83,19 +104,26 @@ bool may_be_replaced(const MemberState& self, std::span<const MemberState> peers
 /// Why a coordinator may acknowledge no change, or nothing.
 std::string objection_to_changes(const MemberState& self, std::span<const MemberState> peers);
 
+/// Of the `configured` ones, how many a majority is reckoned from: a fourth doesn't count while etcd lacks it.
+size_t counted_voters(const MemberState& self, size_t configured);
+/// Coordinators restart their etcd for an added voter in the order of their names.
+bool may_restart_for_voter(const MemberState& self, std::span<const MemberState> peers);
+
 /// Whether most coordinators have one and the same other build. `heard` has each one's last known build.
 bool is_outnumbered(std::span<const std::string> heard, std::string_view own, size_t coordinators);
 
 struct Situation {
   const MemberState& self;             ///< Having heard `peers`.
   std::span<const MemberState> peers;  ///< Those that answer.
-  size_t coordinators = 0;
+  size_t voters = 0;                   ///< The coordinators, and the fourth voter if there is one.
+  bool is_fourth = false;
   bool proposer = false;  ///< Only one coordinator may name the founders.
   bool waited = false;    ///< Others that are starting at the same time have had their chance to object to a recovery.
   bool keeps_crashing = false;
   std::function<bool()> others_commit;  ///< Tries a write through the `current_members`. It may take seconds.
   /// Whether the machine of some coordinator that isn't among `peers` gives another sign of life.
   std::function<bool()> a_silent_one_runs = [] { return false; };
+  bool has_just_begun = false;  ///< A machine that was started just before this one may not answer yet.
 };
 
 struct StartDecision {
@@ -103,12 +131,13 @@ struct StartDecision {
   Action action = wait;
   std::string reason;
   std::map<std::string, std::string> founders;  ///< For `found`.
+  uint64_t term = 0;  ///< For `resume`: it may have voted or led up to this one, and forgotten. See `abstain_through`.
 };
 
 /// What to do about a member that isn't running.
 StartDecision decide(const Situation& situation);
 
 /// Whether the data must not vote: it is old or outranked, or the majority has another history.
-bool is_superseded(const MemberState& self, std::span<const MemberState> peers, size_t coordinators);
+bool is_superseded(const MemberState& self, std::span<const MemberState> peers, size_t voters);
 
 }  // namespace loomsplit::launch

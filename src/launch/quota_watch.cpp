@@ -24,7 +24,7 @@ bool is_worth_defragmenting(const Config& config, const state::DatabaseSize& siz
 QuotaWatch::QuotaWatch(const Config& config, Member member, Duration rest)
     : config_(config),
       member_(member),
-      own_(config.etcd_options({*config.own_coordinator()})),
+      own_(config.etcd_options({*config.own_voter()})),
       thread_([this, rest](const std::stop_token& stop) {
         run(stop, rest);
         has_ended_ = true;

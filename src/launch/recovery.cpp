@@ -14,6 +14,7 @@
 #include "launch/etcd_upgrade.h"
 #include "launch/host.h"
 #include "launch/kept_data.h"
+#include "launch/receipt.h"
 #include "launch/registrar.h"
 #include "state/revision_floor.h"
 
@@ -36,6 +37,7 @@ void check_owner(const fs::path& data) {
 /// The same data under other ports and another authority, so that no machine that still runs can hear or reach it.
 Config in_isolation(Config config, const fs::path& folder, const Ports& ports) {
   config.listen.clear();
+  config.voter.reset();
   config.coordinators = {{config.name, kLoopback, ports}};
   config.tls = {folder / "ca.pem", folder / "certificate.pem", folder / "key.pem"};
   const CertifiedKey authority = make_authority(config.coordinators);
@@ -113,7 +115,7 @@ Recovery prepare_data(const EtcdProgram& program, const Config& config, bool dro
 }  // namespace
 
 Descriptor lock_stopped_coordinator(const Config& config) {
-  require(config.own_coordinator() != nullptr, "{} is not a coordinator", config.name);
+  require(config.own_voter() != nullptr, "{} is not a coordinator or voter", config.name);
   require(has_log(config), "{} holds no etcd data", config.data.string());
   check_owner(etcd_data(config));
   umask(0077);
@@ -133,6 +135,7 @@ Recovery recover(const Config& config, bool drop_damaged) {
     return found;
   }
 
+  Receipt(config).discard();
   // Data that has dropped its fellow members must never resume among them. Nor may it outrank their disks before it
   // has proved usable.
   edit_member_state(config, [](MemberState& self) {

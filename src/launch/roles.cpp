@@ -22,6 +22,7 @@
 #include "launch/host.h"
 #include "launch/log_sink.h"
 #include "launch/quota_watch.h"
+#include "launch/receipt.h"
 #include "launch/registrar.h"
 #include "launch/start_note.h"
 #include "launch/store_probe.h"
@@ -62,7 +63,8 @@ void await_end(const std::function<bool()>& may_leave) {
 
 /// Tells whether so many coordinators have closed this port that no scheduler is worth waiting for.
 std::function<bool()> desertion_check(const Config& config, uint16_t Ports::*port) {
-  return [coordinators = config.coordinators, port, next_look = Instant()]() mutable {
+  return [coordinators = port == &Ports::etcd ? config.voters() : config.coordinators, port,
+          next_look = Instant()]() mutable {
     if (Clock::now() < next_look) return false;
     std::atomic<size_t> left = coordinators.size();
     parallel_for(coordinators.size(), coordinators.size(), [&](size_t index) {
@@ -243,6 +245,7 @@ void run_role(const RoleArguments& arguments) {
   const StandardFloatEnvironment environment;
   reserve_descriptors(kExpectedDescriptors);
   prctl(PR_SET_NAME, "loomsplit");  // It was started as /proc/self/exe.
+  if (role == "clerk") return work_as_clerk(read_config(config_file));
   spdlog::set_default_logger(
       std::make_shared<spdlog::logger>("", never_hanging(std::make_shared<spdlog::sinks::stderr_sink_mt>())));
   if (role == "compiler") return coordinator::compiler::serve(STDIN_FILENO);

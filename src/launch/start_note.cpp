@@ -58,7 +58,7 @@ std::set<fs::path> ways_to(std::initializer_list<fs::path> folders) {
 
 /// Data that is there proves nothing: an older copy may lie under the mount point.
 std::optional<fs::path> missing_mount(const Config& config, const fs::path& folder) {
-  if (!config.own_storage_node() || !fs::exists(config.started_note)) return std::nullopt;
+  if (!config.keeps_data() || !fs::exists(config.started_note)) return std::nullopt;
   if (folder != etcd_data(config) && fs::exists(store_accept_file(config))) return std::nullopt;
   const Bytes note = read_file(config.started_note);
   const auto says = [&](const std::string& line) { return note.find(line) != Bytes::npos; };
@@ -95,7 +95,7 @@ void require_first_start_can_be_noted(const Config& config) {
 
 bool note_start(const Config& config) {
   try {
-    if (!(config.own_coordinator() ? has_log(config) : has_store(config))) return false;
+    if (!(config.own_voter() ? has_log(config) : has_store(config))) return false;
     if (missing_mount(config, store_directory(config))) return false;
     std::string note(kHeading);
     for (const fs::path& path : ways_to({store_directory(config), etcd_data(config)})) {
@@ -112,7 +112,7 @@ bool note_start(const Config& config) {
 }
 
 void await_mounts_of_machine(const Config& config) {
-  await_mounts(config, config.own_coordinator() ? etcd_data(config) : config.data, [] {
+  await_mounts(config, config.own_voter() ? etcd_data(config) : config.data, [] {
     std::this_thread::sleep_for(200ms);
     return true;
   });

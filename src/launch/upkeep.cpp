@@ -3,6 +3,7 @@
 #include "base/parallel.h"
 #include "launch/auditor.h"
 #include "launch/etcd_keeper.h"
+#include "launch/fourth_voter.h"
 #include "launch/roster.h"
 #include "launch/store_probe.h"
 #include "store/maintenance.h"
@@ -13,7 +14,7 @@ namespace {
 using namespace std::chrono_literals;
 
 store::Client coordinators_client(const Config& config, Duration timeout) {
-  require(config.own_coordinator() != nullptr, "this needs a coordinator's configuration");
+  require(config.own_voter() != nullptr, "this needs a coordinator's configuration");
   return {config.storage_nodes(), config.member_credentials(), {.timeout = timeout}};
 }
 
@@ -25,7 +26,10 @@ constexpr Duration kTimeToCatchUp = 15s;
 
 /// Nothing if the coordinator has every change that was acknowledged before this call, and the same records as others.
 std::optional<std::string> doubt_about(const Config& config, const CoordinatorRef& coordinator) {
-  if (!commits(config, {coordinator})) return fmt::format("the coordinator {} doesn't vote", coordinator.name);
+  if (!commits(config, {coordinator})) {
+    const bool is_fourth = config.voter && config.voter->name == coordinator.name;
+    return fmt::format("the {} {} doesn't vote", is_fourth ? "voter" : "coordinator", coordinator.name);
+  }
   const state::Finding copy = audit_copy(config, coordinator);
   if (copy.kind == state::Finding::sound) return std::nullopt;
   return fmt::format("the records on {} are in doubt: {}", coordinator.name, copy.detail);
@@ -56,11 +60,12 @@ class RepairCheck {
 
   /// Throws `not_found` if chunks are lost.
   std::optional<std::string> obstacle() {
-    for (const CoordinatorRef& coordinator : config_.coordinators) {
-      if (std::optional<std::string> doubt = doubt_about(config_, coordinator)) return doubt;
-    }
     std::vector<std::optional<std::string>> losses;
     try {
+      const Config whole = with_voter(config_, ask_for_voter(config_));
+      for (const CoordinatorRef& voter : whole.voters()) {
+        if (std::optional<std::string> doubt = doubt_about(whole, voter)) return doubt;
+      }
       // All are asked, since one that is down holds up the repair of the others.
       for (size_t node = 0; node < store_.nodes().size(); ++node)
         losses.push_back(maintenance_.loss_after_repair(node));
@@ -120,7 +125,8 @@ void hold_store(const Config& config, uint32_t seconds) {
   store::Client store = coordinators_client(config, /*timeout=*/60s);
   hold_all(store, seconds);
   const Instant deadline = Clock::now() + kTimeToCatchUp;
-  while (const std::optional<std::string> doubt = doubt_about(config, *config.own_coordinator())) {
+  const Config whole = with_voter(config, configured_voter(config));
+  while (const std::optional<std::string> doubt = doubt_about(whole, *config.own_voter())) {
     if (Clock::now() >= deadline) {
       fail(ErrorKind::unavailable, "the store is held, but a backup of this coordinator could lack changes: {}",
            *doubt);

@@ -8,6 +8,7 @@
 #include "base/codec.h"
 #include "base/file.h"
 #include "launch/etcd_command.h"
+#include "launch/fourth_voter.h"
 #include "protocol/build.h"
 
 namespace loomsplit::launch {
@@ -19,6 +20,7 @@ constexpr std::chrono::milliseconds kAnswerTimeout{700};
 constexpr std::chrono::seconds kNewsHoldsFor{10};
 /// Less than passes between the news of a recovery and its first answer.
 constexpr std::chrono::milliseconds kPermissionHoldsFor{200};
+constexpr std::string_view kOnlyAsking = "?";
 const net::ChannelLimits kLimits{.max_message_bytes = 64 << 10, .max_queued_bytes = 1 << 20};
 
 fs::path state_file(const Config& config) { return config.data / "etcd" / "standing.json"; }
@@ -33,16 +35,20 @@ Bytes read_saved(const Config& config) {
   return fs::exists(state_file(config)) ? read_file(state_file(config)) : Bytes();
 }
 
+void take_over(MemberState& state, const LogSummary& log) {
+  std::tie(state.log_end, state.term, state.voters) = std::tie(log.end, log.term, log.voters);
+}
+
 /// Leaves out what describes the moment, so that a start needs no write, which a full disk would refuse.
 MemberState lasting_part(MemberState state) {
   state.has_log = state.running = state.has_started = state.has_voted = state.failing = state.leaving = false;
-  state.shielded = false;
+  state.shielded = state.expects_voter = false;
   state.now = 0;
   state.trouble.clear();
   state.build.clear();
   state.process.clear();
   state.reached.clear();
-  state.log_end = {};
+  take_over(state, {});
   return state;
 }
 
@@ -79,21 +85,44 @@ std::future<net::RpcResult> ask(net::RpcClient& peer, ByteView request) {
 
 }  // namespace
 
-Witness::Witness(const Config& config)
-    : config_(config), credentials_(config.member_credentials().among_coordinators()), process_(random_id()) {
-  reload();
-  const net::RpcServerOptions options{.address = config.listen_address(config.own_coordinator()->at(&Ports::keeper)),
+Witness::Witness(const Config& config, bool has_receipt)
+    : config_(config), credentials_(config.member_credentials().among_coordinators()) {
+  reload(has_receipt);
+  const net::RpcServerOptions options{.address = config.listen_address(config.own_voter()->at(&Ports::keeper)),
                                       .credentials = credentials_,
                                       .max_threads = 4,
                                       .max_waiting = 64,
                                       .limits = kLimits};
   server_.emplace(options, [this](ByteView request) {
     if (request.empty()) return codec::encode(coordinators_health());
-    hear(request);
+    if (request != kOnlyAsking) hear(request);
     return to_json(state());
   });
   for (const CoordinatorRef& peer : config.coordinators) {
-    if (peer.name != config.name) peers_.emplace_back(peer.at(&Ports::keeper), credentials_, kLimits);
+    const net::Address address = peer.at(&Ports::keeper);
+    if (peer.name != config.name) peers_.try_emplace(address, address, credentials_, kLimits);
+  }
+}
+
+/// One that can't be reached is never adopted, so a wrong host or a closed port changes nothing.
+void Witness::call_announced_voters() {
+  const auto call = [&](const FourthVoter& voter) {
+    if (voter.name.empty() || voter.name == config_.name) return;
+    const net::Address address{voter.host, voter.ports.at("keeper")};
+    peers_.try_emplace(address, address, credentials_, kLimits);
+  };
+  const std::lock_guard lock(mutex_);
+  if (!state_.fourth.name.empty()) return call(state_.fourth);
+  for (const auto& [name, news] : heard_) call(news.first.fourth);
+}
+
+LogSummary Witness::read_log() {
+  try {
+    if (!log_) log_.emplace(etcd_log_folder(config_));
+    return log_->catch_up();
+  } catch (const std::exception& error) {
+    spdlog::debug("{}: {}", config_.name, error.what());
+    return {};
   }
 }
 
@@ -102,12 +131,15 @@ bool Witness::is_swapped() const {
   return found != saved_ && found != last_tried_;
 }
 
-void Witness::reload() {
+void Witness::reload(bool has_receipt) {
   const Bytes saved = read_saved(config_);
   MemberState state = load(config_, saved);
   state.build = protocol::this_build();
-  state.process = process_;
-  state.log_end = last_entry(etcd_log_folder(config_));
+  state.process = random_id();
+  state.has_voted = has_receipt;
+  if (config_.voter) state.fourth = configured_voter(config_);
+  log_.reset();
+  take_over(state, read_log());
   {
     const std::lock_guard lock(mutex_);
     state.now = state_.now = wall_time();
@@ -151,6 +183,7 @@ void Witness::save(const Bytes& text) {
 }
 
 void Witness::set_running(bool running) {
+  if (running) log_.reset();
   const std::lock_guard lock(mutex_);
   state_.running = running;
   state_.has_voted |= running;
@@ -171,6 +204,11 @@ void Witness::set_shielded(bool shielded) {
   state_.shielded = shielded;
 }
 
+void Witness::set_expects_voter(bool expects) {
+  const std::lock_guard lock(mutex_);
+  state_.expects_voter = expects;
+}
+
 void Witness::note_work() {
   const std::lock_guard lock(mutex_);
   state_.worked_at = wall_time();
@@ -189,20 +227,27 @@ coordinator::CoordinatorsHealth Witness::coordinators_health() const {
   all[self.name] = {self, Clock::now()};
   std::vector<MemberState> peers;
   coordinator::CoordinatorsHealth coordinators_health;
-  std::vector<std::string> last_builds;
+  std::vector<std::string>& troubles = coordinators_health.troubles;
   size_t with_this_build = 0;
   for (const auto& [name, news] : all) {
     const auto& [state, heard_at] = news;
-    last_builds.push_back(state.build);
+    self.builds.try_emplace(name, state.build);
     if (Clock::now() - heard_at > kNewsHoldsFor) continue;
+    self.builds[name] = state.build;
     if (name != self.name) peers.push_back(state);
-    if (!state.trouble.empty())
-      coordinators_health.troubles.push_back(fmt::format("the coordinator {} {}", name, state.trouble));
-    if (state.build == protocol::this_build()) {
-      ++with_this_build;
-    } else {
-      coordinators_health.troubles.push_back(fmt::format("the coordinator {} has another build", name));
-    }
+    const bool coordinates = std::ranges::count(config_.coordinators, name, &CoordinatorRef::name) > 0;
+    const std::string who = fmt::format("the {} {}", coordinates ? "coordinator" : "voter", name);
+    if (!state.trouble.empty()) troubles.push_back(fmt::format("{} {}", who, state.trouble));
+    if (state.build != protocol::this_build()) troubles.push_back(who + " has another build");
+    with_this_build += coordinates && state.build == protocol::this_build();
+  }
+  if (const std::string& voter = self.fourth.name; !voter.empty()) {
+    const Instant heard_at = all.contains(voter) ? all.at(voter).second : started_;
+    if (Clock::now() - heard_at > kNewsHoldsFor) troubles.push_back(fmt::format("the voter {} doesn't answer", voter));
+  }
+  std::vector<std::string> last_builds;
+  for (const CoordinatorRef& each : config_.coordinators) {
+    if (self.builds.contains(each.name)) last_builds.push_back(self.builds.at(each.name));
   }
   // Old news is enough to hold back, but not to take over: two builds might both count the silent one as theirs.
   coordinators_health.most_have_this_build = with_this_build > config_.coordinators.size() / 2;
@@ -231,16 +276,23 @@ MemberState Witness::hear(ByteView message) {
 std::vector<MemberState> Witness::exchange() {
   const Bytes request = to_json(state());
   std::vector<std::future<net::RpcResult>> replies;
-  for (net::RpcClient& peer : peers_) replies.push_back(ask(peer, request));
+  call_announced_voters();
+  for (auto& [address, peer] : peers_) replies.push_back(ask(peer, request));
   std::vector<MemberState> answers;
   for (std::future<net::RpcResult>& reply : replies) {
     const net::RpcResult result = reply.get();
     if (const Bytes* message = std::get_if<Bytes>(&result)) answers.push_back(hear(*message));
   }
+  const LogSummary log = read_log();
   const std::lock_guard lock(mutex_);
   has_called_ = true;
+  take_over(state_, log);
   state_.reached.clear();
-  for (const MemberState& peer : answers) state_.reached[peer.name] = peer.process;
+  for (const MemberState& peer : answers) {
+    state_.reached[peer.name] = peer.process;
+    const bool knows_better = state_.fourth.name.empty() || state_.fourth.name == peer.name;
+    if (knows_better && !config_.voter) state_.fourth = peer.fourth;
+  }
   return answers;
 }
 
@@ -271,6 +323,18 @@ void WitnessAsker::check_may_change() {
     allowed_until_ = Clock::now() + kPermissionHoldsFor;
   }
   if (!against_changes_.empty()) fail(ErrorKind::unavailable, "{}", against_changes_);
+}
+
+FourthVoter ask_for_voter(const Config& config) {
+  if (config.voter || config.coordinators.size() != 3) return configured_voter(config);
+  net::RpcClient keeper(config.own_voter()->at(&Ports::keeper), config.member_credentials().among_coordinators(),
+                        kLimits);
+  try {
+    return member_state_from_json(keeper.call(kOnlyAsking, kNewsHoldsFor)).fourth;
+  } catch (const Error& error) {
+    if (error.kind() != ErrorKind::invalid) throw;
+    return {};  // Release 0.3.0 doesn't know the question.
+  }
 }
 
 std::string disk_of(const Config& config) { return load(config, read_saved(config)).disk; }

@@ -1,7 +1,6 @@
 // Keeps a coordinator's `MemberState` on its disk, and exchanges it with the other coordinators.
 #pragma once
 
-#include <list>
 #include <mutex>
 
 #include "coordinator/coordinators_health.h"
@@ -17,13 +16,13 @@ inline constexpr char kIsStarting[] = "this coordinator is starting";
 class Witness {
  public:
   /// Throws if the directory belongs to another coordinator or a newer version.
-  explicit Witness(const Config& config);
+  Witness(const Config& config, bool has_receipt);
 
   MemberState state() const;
   /// Whether another disk, or none, has taken the place of the one that the state belongs to.
   bool is_swapped() const;
   /// Forgets all that a new process wouldn't know, and goes by the disk that is there now.
-  void reload();
+  void reload(bool has_receipt = false);
   /// The others hear of a change only once it is durable. Throws if the disk `is_swapped`.
   void update(const std::function<void(MemberState&)>& change);
   /// Makes durable what has been heard.
@@ -34,27 +33,31 @@ class Witness {
   void set_failing(bool failing);
   void set_leaving(bool leaving);
   void set_shielded(bool shielded);
+  void set_expects_voter(bool expects);
   /// Sets `worked_at`, which the next update saves.
   void note_work();
   void set_trouble(std::string trouble);
 
-  /// Tells all others, and returns the state of those that answer promptly.
+  /// Tells all others, and returns the state of those that answer promptly. From those it learns of a fourth voter.
   std::vector<MemberState> exchange();
 
  private:
   MemberState hear(ByteView message);
   coordinator::CoordinatorsHealth coordinators_health() const;
   void save(const Bytes& text);
+  void call_announced_voters();
+  LogSummary read_log();
 
   const Config config_;
   const net::Credentials credentials_;
-  const std::string process_;
+  const Instant started_ = Clock::now();
+  std::optional<LogReader> log_;
   mutable std::mutex mutex_;
   bool has_called_ = false;
   MemberState state_;
   std::map<std::string, std::pair<MemberState, Instant>> heard_;
   Bytes saved_, last_tried_;
-  std::list<net::RpcClient> peers_;
+  std::map<net::Address, net::RpcClient> peers_;
   std::optional<net::RpcServer> server_;
 };
 
@@ -75,6 +78,9 @@ class WitnessAsker {
   Instant allowed_until_;
   coordinator::CoordinatorsHealth last_word_{.may_be_replaced = true};
 };
+
+/// As the keeper of that coordinator knows it. Throws `unavailable` if it is silent.
+FourthVoter ask_for_voter(const Config& config);
 
 /// See `MemberState::disk`.
 std::string disk_of(const Config& config);

@@ -2,6 +2,7 @@
 
 import base64
 import contextlib
+import hashlib
 import json
 import os
 import random
@@ -127,10 +128,10 @@ class Machine:
         self.flags = flags
         self.process = None
 
-    def start(self, program=PROGRAM):
+    def start(self, program=PROGRAM, **options):
         with open(self.folder / "output", "a") as output:
             command = [program, "node", "--config", self.folder / "node.toml", *self.flags]
-            self.process = subprocess.Popen(command, stdout=output, stderr=output, start_new_session=True)
+            self.process = subprocess.Popen(command, stdout=output, stderr=output, start_new_session=True, **options)
 
     def children(self):
         return psutil.Process(self.process.pid).children()
@@ -143,6 +144,15 @@ class Machine:
         assert self.process.wait(60) == 0
 
     def kill(self):
+        """As by a loss of power, which takes the receipt too."""
+        self.crash()
+        self.receipt().unlink(missing_ok=True)
+
+    def receipt(self):
+        authority = (self.folder / "ca.pem").read_bytes() if self.process else b""
+        return Path("/dev/shm/loomsplit-receipt-" + hashlib.sha256(authority + self.host.encode()).hexdigest())
+
+    def crash(self):
         if self.process and self.process.poll() is None:
             children = self.children()
             self.send(signal.SIGKILL)
@@ -180,7 +190,7 @@ class Machine:
             "POST",
             f"https://{self.host}:{ETCD_PORT}/v3/{call}",
             json=request,
-            verify=self.folder / "ca.pem",
+            verify=next(self.folder.glob("voter-ca.pem"), self.folder / "ca.pem"),
             cert=(identity / "certificate.pem", identity / "key.pem"),
         )
         reply.raise_for_status()
@@ -211,12 +221,13 @@ class Machine:
 
 
 @contextlib.contextmanager
-def machines(root, coordinators, workers=0, storage=0, program=PROGRAM):
-    """Yields the coordinators, worker machines and storage nodes, not yet started. Those added to the list end too."""
+def machines(root, coordinators, workers=0, storage=0, program=PROGRAM, voter=None):
+    """Yields the coordinators, worker machines, storage nodes and voter, not yet started. Added ones end too."""
     # Processes that test side by side have nearby ids, so they get different networks.
     network = f"127.{1 + os.getpid() % 254}.{random.SystemRandom().randrange(256)}"
-    hosts, flags = [], ["--workers-per-machine", 2]
-    for flag, count in {"--coordinators": coordinators, "--workers": workers, "--storage": storage}.items():
+    hosts, flags = [], ["--workers-per-machine", 2] + ["--no-voter"] * (voter == 0)
+    counts = {"--coordinators": coordinators, "--workers": workers, "--storage": storage, "--voter": voter or 0}
+    for flag, count in counts.items():
         group = [f"{network}.{len(hosts) + i + 1}" for i in range(count)]
         flags += [flag, ",".join(group)] if group else []
         hosts += group

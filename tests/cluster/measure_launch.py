@@ -1,6 +1,6 @@
 """Times a local cluster's start and a scheduler's replacement, and loses coordinators' disks at random.
 
-usage: measure_launch.py start | failover | disks SECONDS SEED
+usage: measure_launch.py start | failover | disks SECONDS SEED | majorities VOTERS SECONDS SEED
 """
 
 import contextlib
@@ -83,6 +83,13 @@ def all_vote(group):
     return voters == {machine.member_id() for machine in group}
 
 
+def assert_on_all(group, confirmed):
+    expected = set(confirmed)
+    for machine in group:
+        found = eventually(lambda: machine.etcd("kv/range", key=encode("test/"), range_end=encode("test0")))
+        assert expected <= {entry["key"] for entry in found["kvs"]}
+
+
 def disks(root, seconds, seed):
     """One disk at a time is lost. Machines are killed at any moment, also all at once while it is being replaced."""
     draw, confirmed, stop, done = random.Random(seed), set(), threading.Event(), Counter()
@@ -106,14 +113,47 @@ def disks(root, seconds, seed):
                 machine.start()
             done.update({fault: 1, "further kills": len(killed)})
         stop.set()
-        expected = set(confirmed)
+        assert_on_all(group, confirmed)
+    print(f"{dict(done)}: all {len(confirmed)} confirmed writes are on every member")
+
+
+def majorities(root, voters, seconds, seed):
+    """One lags, one's disk may go back by a moment, and all end. One of those that were current returns late."""
+    draw, confirmed, stop, outages = random.Random(seed), set(), threading.Event(), []
+    with machines(root, 3, voter=int(voters) - 3) as group:
         for machine in group:
-            found = eventually(lambda: machine.etcd("kv/range", key=encode("test/"), range_end=encode("test0")))
-            assert expected <= {entry["key"] for entry in found["kvs"]}
-    print(f"{dict(done)}: all {len(expected)} confirmed writes are on every member")
+            machine.start()
+        threading.Thread(target=keep_writing, args=(group, confirmed, stop), daemon=True).start()
+        deadline, rollbacks = time.monotonic() + float(seconds), 0
+        while eventually(lambda: all_vote(group)) and time.monotonic() < deadline:
+            time.sleep(3)
+            victim, stale, late = draw.sample(group, 3)
+            stale.crash()
+            victim.put("without one")
+            if rolls_back := draw.random() < 0.6:
+                victim.copy_running_disk()
+            time.sleep(draw.uniform(0.05, 0.5))
+            for machine in group:
+                machine.kill() if len(group) == 4 else machine.crash()
+            if rolls_back:
+                victim.put_old_disk_back()
+            began, early = time.monotonic(), [machine for machine in group if machine is not late]
+            for machine in early:
+                machine.start()
+            if rolls_back:
+                rollbacks += 1
+                time.sleep(7)
+            else:
+                eventually(early[0].health)
+                outages.append(time.monotonic() - began)
+            late.start()
+            assert_on_all(group, confirmed)
+        stop.set()
+    print(f"{rollbacks} rollbacks lost none of {len(confirmed)} writes; a majority served after {summary(outages)}")
 
 
 if __name__ == "__main__":
     folder = Path(tempfile.mkdtemp(prefix="loomsplit-measure-"))
-    {"start": start, "failover": failover, "disks": disks}[sys.argv[1]](folder, *sys.argv[2:])
+    commands = {"start": start, "failover": failover, "disks": disks, "majorities": majorities}
+    commands[sys.argv[1]](folder, *sys.argv[2:])
     shutil.rmtree(folder)  # After a failure, the logs stay.

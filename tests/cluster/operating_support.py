@@ -93,8 +93,8 @@ class Site:
 
 
 @contextlib.contextmanager
-def site_in_use(root, coordinators=3, workers=1, storage=1, program=PROGRAM):
-    with machines(root, coordinators, workers, storage, program) as everyone:
+def site_in_use(root, coordinators=3, workers=1, storage=1, program=PROGRAM, voter=None):
+    with machines(root, coordinators, workers, storage, program, voter) as everyone:
         site = Site(root, everyone, coordinators, workers)
         site.start(program)
         site.put_to_use()

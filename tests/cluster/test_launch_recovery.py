@@ -65,7 +65,7 @@ def cluster(tmp_path):
 
 @pytest.mark.parametrize("coordinators", [1, 3])
 def test_no_cluster_begins_over_a_store_that_is_silent_or_holds_data(tmp_path, coordinators):
-    with site_in_use(tmp_path, coordinators) as site:
+    with site_in_use(tmp_path, coordinators, voter=0) as site:
         site.await_repair()
         site.stop()
         (node,) = site.storage

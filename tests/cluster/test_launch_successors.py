@@ -29,15 +29,22 @@ def elections(machine):
     return (machine.data / "logs/coordinator.log").read_text().count("elected as the scheduler")
 
 
+def namesakes(root):
+    new, old = Machine(root / "cluster", NAME), Machine(root / "cluster", NAME)
+    old.folder = shutil.copytree(new.folder, new.folder.with_name("old"))
+    old.data = old.folder / "data"
+    for machine, address in (old, OLD_ADDRESS), (new, NEW_ADDRESS):
+        config = machine.folder / "node.toml"
+        config.write_text(f'listen = "{address}"\n{config.read_text()}')
+    return new, old
+
+
 def start_all_but_the_successor(root):
     """For a script in namespaces of its own, which end with all its processes."""
     use_hosts(root, f"{OLD_ADDRESS} {NAME}\n")
     run_program("init", root / "cluster", "--coordinators", f"127.0.9.1,127.0.9.2,{NAME}", check=True)
-    first, second, new, old = (Machine(root / "cluster", name) for name in ["127.0.9.1", "127.0.9.2", NAME, "old"])
-    shutil.copytree(new.folder, old.folder)
-    for machine, address in (old, OLD_ADDRESS), (new, NEW_ADDRESS):
-        config = machine.folder / "node.toml"
-        config.write_text(f'listen = "{address}"\n{config.read_text()}')
+    first, second = (Machine(root / "cluster", name) for name in ["127.0.9.1", "127.0.9.2"])
+    new, old = namesakes(root)
     old_program = program_with_hosts_of_its_own(root)
     start(first, second)
     old.start(old_program)
@@ -79,6 +86,7 @@ def replace_and_return(root, how):
         shutil.copytree(old.data, new.data)
     new.start()
     new.put("replaced")
+    eventually(lambda: new.said("votes again") or not new.said("joining afresh"))
     eventually(lambda: first.marks()[NAME] > old.marks()[NAME] + 2)
     while (scheduler := eventually(new.health)["scheduler"]) != NAME:
         holder = first if scheduler == first.host else second
@@ -104,6 +112,22 @@ def replace_and_return(root, how):
     new.kill()
     (root / "hosts").write_text(f"{OLD_ADDRESS} {NAME}\n")
     eventually(lambda: old.said("votes again"))
+
+
+def replace_the_only_one(root, _):
+    use_hosts(root, f"{OLD_ADDRESS} {NAME}\n")
+    run_program("init", root / "cluster", "--coordinators", NAME, check=True)
+    new, old = namesakes(root)
+    old.start()
+    eventually(old.health)
+    (root / "hosts").write_text(f"{NEW_ADDRESS} {NAME}\n")
+    new.start()
+    assert old.process.wait(120) == 1 and old.said("has been replaced")
+    eventually(new.health)
+
+
+def test_the_only_coordinator_stops_once_another_machine_has_its_name(tmp_path):
+    run_isolated(__file__, tmp_path, "replace_the_only_one", "")
 
 
 @pytest.mark.timeout(300)

@@ -112,7 +112,10 @@ def test_an_upgraded_coordinator_leaves_the_place_to_a_majority_of_which_one_is_
     with machines(tmp_path, 3) as (upgraded, staying, away):
         staying.start(another_build), away.start(another_build), upgraded.start()
         eventually(lambda: staying.health() and away.health())
+        eventually(lambda: upgraded.marks().get(away.host))
         away.stop()
+        upgraded.stop(), upgraded.start()
+        staying.put("both are back")
         eventually(staying.health)
         time.sleep(10)  # News of the absent one holds for so long.
         with paused([child for child in staying.children() if "coordinator" in child.cmdline()]):

@@ -27,33 +27,6 @@ def start(everyone, program=PROGRAM):
         machine.start(program)
 
 
-def restart(machine, program=PROGRAM):
-    machine.stop()
-    machine.start(program)
-
-
-@known_issue
-def test_restart_with_one_away_stops_cluster(tmp_path):
-    with machines(tmp_path, 3) as (first, second, third):
-        start([first, second, third])
-        reach(lambda: all(map(health, [first, second, third])))
-        first.kill()
-        reach(lambda: health(second) and health(third))
-        restart(second)
-        assert wait_until(lambda: health(second) and health(third), 30)
-
-
-@known_issue
-def test_majority_waits_for_the_last_after_all_lost_power(tmp_path):
-    with machines(tmp_path, 3) as everyone:
-        start(everyone)
-        reach(lambda: all(map(health, everyone)))
-        for machine in everyone:
-            machine.kill()
-        start(everyone[1:])
-        assert wait_until(lambda: all(map(health, everyone[1:])), 30)
-
-
 @known_issue
 def test_lone_coordinator_serves_a_rolled_back_disk(tmp_path):
     """The machine's folder is on that disk too."""

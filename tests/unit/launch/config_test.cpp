@@ -64,7 +64,8 @@ TEST_F(Files, InitWritesEachMachinesRoles) {
                                                   .storage = {"s"},
                                                   .workers = {"a.example", "w"},
                                                   .workers_per_machine = 4,
-                                                  .settings = {{"checkpoint_every", 0.5}, {"max_queued", 7}}});
+                                                  .settings = {{"checkpoint_every", 0.5}, {"max_queued", 7}}})
+                              .url();
   EXPECT_EQ(url, "https://a.example:7070,https://10.0.0.2:8000,https://[fd00::3]:7070");
 
   const Config both = read_config(folder / "machines/a.example/node.toml");

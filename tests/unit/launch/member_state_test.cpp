@@ -36,8 +36,8 @@ struct World {
 
 StartDecision::Action action(MemberState self, std::vector<MemberState> peers, World world = {}) {
   for (const MemberState& peer : peers) self.hear(peer);
-  return decide({self, peers, 3, self.name == "a", world.waited, world.keeps_crashing,
-                 [&] { return world.majority_works; }})
+  return decide({self, peers, 3, /*is_fourth=*/false, self.name == "a", world.waited, world.keeps_crashing,
+                 [&] { return world.majority_works; }, [] { return false; }, /*has_just_begun=*/!world.waited})
       .action;
 }
 
@@ -302,6 +302,48 @@ TEST(MemberState, EveryFlippedBitIsDamage) {
       EXPECT_EQ(error.kind(), ErrorKind::invalid) << text;
     }
   }
+}
+
+TEST(MemberState, AReceiptLetsARecoveryThatStartsAtTheSameTimeBeHeardFirst) {
+  MemberState a = member("a", 9), b = member("b", 9);
+  a.has_voted = b.has_voted = true;
+  EXPECT_EQ(action(a, {b}, {.waited = false}), StartDecision::wait);
+  EXPECT_EQ(action(a, {running(b)}, {.waited = false}), StartDecision::resume);
+  EXPECT_EQ(action(a, {b}), StartDecision::resume);
+}
+
+TEST(FourthVoter, CoordinatorsRestartForItInTurn) {
+  std::vector peers = {running(member("a", 9)), running(member("c", 9))};
+  EXPECT_FALSE(may_restart_for_voter(member("b", 9), peers));
+  peers[0].expects_voter = true;
+  EXPECT_TRUE(may_restart_for_voter(member("b", 9), peers));
+}
+
+TEST(FourthVoter, JoinsOnlyWhereAllExpectItAndNoOther) {
+  std::vector peers = {running(member("a", 9)), running(member("b", 9))};
+  const auto joins = [&](const std::string& name) {
+    const MemberState self = blank(name);
+    return decide({.self = self, .peers = peers, .voters = 4, .is_fourth = true, .others_commit = [] { return true; }})
+               .action == StartDecision::rejoin;
+  };
+  for (MemberState& peer : peers) {
+    EXPECT_FALSE(joins("d"));
+    peer.fourth.name = "d";
+    peer.expects_voter = true;
+  }
+  EXPECT_TRUE(joins("d"));
+  EXPECT_FALSE(joins("e"));
+}
+
+TEST(Builds, ThatOfAnAbsentCoordinatorComesFromWhoeverHeardItLast) {
+  MemberState a = member("a", 9), b = member("b", 9);
+  a.builds["c"] = "old";
+  b.builds["c"] = "new";
+  ++b.marks["c"];
+  b.hear(a);
+  a.hear(b);
+  EXPECT_EQ(a.builds["c"], "new");
+  EXPECT_EQ(b.builds["c"], "new");
 }
 
 TEST(Builds, OnlyAMajorityWithOneOtherBuildOutnumbers) {

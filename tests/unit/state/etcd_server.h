@@ -45,6 +45,8 @@ class EtcdServer {
     return options;
   }
 
+  std::filesystem::path log_folder(size_t member) const { return directory_ / fmt::format("m{}/member/wal", member); }
+
   /// Stops once the first member's process has ended, for code that would otherwise keep trying for ever.
   std::stop_token while_alive() {
     if (watcher_.joinable()) return ended_.get_token();

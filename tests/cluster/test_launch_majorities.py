@@ -1,0 +1,202 @@
+"""A majority serves: of three by their receipts, and of four after any restart."""
+
+import os
+import shutil
+import signal
+import subprocess
+import tempfile
+from pathlib import Path
+
+import psutil
+import pytest
+from launch_support import PROGRAM, Machine, alive, eventually, kill, machines, run_program, start
+from test_launch_disks import assert_no_etcd_starts, wait_until_witnessed
+
+
+def begin(group, program=PROGRAM, **options):
+    for machine in group:
+        machine.start(program, **options)
+    for machine in group:
+        machine.put("first")
+        eventually(lambda: machine.marks().get(machine.host))
+    return group
+
+
+@pytest.fixture
+def three(tmp_path):
+    with machines(tmp_path, 3) as group:
+        yield begin(group)
+
+
+@pytest.fixture
+def four(tmp_path):
+    with machines(tmp_path, 3, storage=1) as group:
+        yield begin(group)
+
+
+def crash_as_a_service(machine):
+    """systemd then kills all that is left, and runs the unit's last command."""
+    clerk = ["clerk", str(machine.data / "running.toml")]
+    (process,) = (each for each in psutil.process_iter(["cmdline"]) if (each.info["cmdline"] or [])[2:] == clerk)
+    program, user = process.cmdline()[0], process.uids().real
+    process.kill()
+    machine.crash()
+    unit = (Path(__file__).parents[2] / "deploy/loomsplit.service").read_text()
+    command = unit.split("ExecStopPost=-/usr/bin/loomsplit ")[1].splitlines()[0]
+    run_program(*command.replace("/var/lib/loomsplit", str(machine.data)).split(), program=program, user=user)
+
+
+def test_two_of_three_serve_after_restarts_and_crashes():
+    """By a user who isn't root."""
+    user = {"user": "nobody"} if os.geteuid() == 0 else {}
+    with tempfile.TemporaryDirectory(dir="/tmp") as folder, machines(Path(folder), 3) as (away, a, b):
+        program = shutil.copy(PROGRAM, folder)
+        for path in [folder, *Path(folder).rglob("*")] if user else []:
+            shutil.chown(path, **user)
+        begin([away, a, b], program, **user)
+        away.kill()
+        endings = [(Machine.stop, [a]), (crash_as_a_service, [b]), (Machine.crash, [a, b])]
+        for number, (end, group) in enumerate(endings):
+            a.put(f"before {number}")
+            for machine in group:
+                end(machine)
+            for machine in group:
+                machine.start(program, **user)
+            assert a.has(f"before {number}") and b.has(f"before {number}")
+        eventually(lambda: a.health() and b.health())
+
+
+@pytest.mark.parametrize("how", ["backup", "last moment", "under a running etcd"])
+def test_no_receipt_vouches_for_a_disk_that_went_back(three, how):
+    a, b, c = three
+    b.stop()
+    if how == "backup":
+        a.stop()
+        shutil.copytree(a.data, a.folder / "copy")
+        a.start()
+    else:
+        a.copy_running_disk()
+    a.put("confirmed")
+    c.kill()
+    if how == "under a running etcd":
+        a.send(signal.SIGSTOP)
+        eventually(lambda: all(child.status() == psutil.STATUS_STOPPED for child in alive(a.children())))
+    else:
+        a.crash()
+        eventually(lambda: a.receipt().read_text().startswith("closed"))
+    in_place = [] if how == "last moment" else ["--remove-destination"]
+    subprocess.run(["cp", "-aT", *in_place, a.folder / "copy", a.data], check=True)
+    a.crash()
+    start(a, b)
+    assert_no_etcd_starts(a)
+    c.start()
+    assert a.has("confirmed") and b.has("confirmed")
+
+
+def test_any_three_of_four_serve_after_a_loss_of_power(tmp_path):
+    with machines(tmp_path, 3, voter=1) as group:
+        a, b, _, voter = begin(group)
+        for away in a, voter:
+            b.put(f"before {away.host}")
+            kill(*group)
+            start(*(machine for machine in group if machine is not away))
+            assert b.has(f"before {away.host}")
+            eventually(b.health)
+            if away is a:
+                a.start()
+                assert a.has("first")
+        eventually(lambda: f"the voter {voter.host} doesn't answer" in b.health()["warnings"])
+        assert not any(machine.said("afresh") for machine in group)
+
+
+def test_a_rollback_that_no_mark_shows_loses_nothing_among_three_of_four(four):
+    a, stale, away, voter = four
+    stale.kill()
+    a.put("while one is away")
+    for machine in away, voter:
+        machine.process.send_signal(signal.SIGSTOP)  # Its keeper hears no further marks, and its etcd goes on.
+    a.copy_running_disk()
+    a.put("confirmed")
+    term = int(eventually(lambda: voter.etcd("maintenance/status"))["raftTerm"])
+    kill(*four)
+    a.put_old_disk_back()
+    start(a, stale, voter)
+    assert all(machine.has("confirmed") for machine in (a, stale, voter))
+    assert int(eventually(lambda: a.etcd("maintenance/status"))["raftTerm"]) > term
+
+
+def test_a_voters_old_disk_catches_up_before_it_votes_and_can_then_rebuild_the_cluster(four):
+    a, b, away, voter = four
+    voter.copy_running_disk()
+    wait_until_witnessed(voter, a)
+    a.put("confirmed")
+    away.kill()
+    voter.put_old_disk_back()
+    voter.start()
+    assert_no_etcd_starts(voter)
+    away.start()
+    eventually(lambda: voter.said("votes again"))
+
+    kill(*four)
+    a.empty_disk()
+    b.empty_disk()
+    done = run_program("recover", "--config", voter.folder / "node.toml")
+    assert done.returncode == 0, done.stderr
+    start(voter, a, b)
+    assert a.has("confirmed") and b.has("confirmed")
+
+
+def test_a_running_cluster_adds_a_voter_with_one_command(tmp_path):
+    """LOOMSPLIT_OLD_BIN may name the program of an earlier release."""
+    old_program = os.environ.get("LOOMSPLIT_OLD_BIN", PROGRAM)
+    with machines(tmp_path, 3, program=old_program) as group:
+        a, b, c = begin(group, old_program)
+        for machine in group if old_program != PROGRAM else []:
+            machine.stop()
+            machine.start()
+            machine.put("upgraded")
+        voter = Machine(tmp_path, c.host + "0")
+        done = run_program("add-voter", tmp_path, voter.host)
+        assert done.returncode == 0, done.stderr
+        group.append(voter)
+        voter.start()
+        eventually(lambda: voter.said("votes again"))
+
+        b.empty_disk()  # It learns of the voter again.
+        b.start()
+        eventually(lambda: b.said("votes again"))
+        for machine in group:
+            machine.put("last")
+        kill(*group)
+        start(b, c, voter)
+        assert b.has("last")
+        eventually(b.health)
+        a.start()
+        assert a.has("last")
+        voter.kill()
+        command = "await-repair", "--config", a.folder / "node.toml", "--timeout", 0
+        eventually(lambda: f"voter {voter.host}" in run_program(*command).stderr)
+
+
+def test_only_a_trusted_machine_becomes_the_voter(tmp_path):
+    def init(name, *flags):
+        return run_program("init", tmp_path / name, "--workers=w,both", *flags)
+
+    def voters(name):
+        files = (tmp_path / name).glob("machines/*/node.toml")
+        return {file.parent.name for file in files if "[voter]" in file.read_text()} - {"a", "b", "c"}
+
+    three = "--coordinators=a,b,c"
+    assert "s is the fourth voter" in init("default", three, "--storage=both,s").stdout and voters("default") == {"s"}
+    assert "has a fourth voter already" in run_program("add-voter", tmp_path / "default", "v").stderr
+    assert "w is a worker machine" in init("refused", three, "--voter=w").stderr
+    assert "votes already" in init("refused", three, "--voter=a").stderr
+    assert "only three coordinators" in init("refused", "--coordinators=a", "--voter=v").stderr
+
+    assert init("none", three, "--storage=s", "--no-voter").returncode == 0 and not voters("none")
+    assert "w is a worker machine" in run_program("add-voter", tmp_path / "none", "w").stderr
+    file = tmp_path / "none/machines/s/node.toml"
+    file.write_text("# An operator's own words\n" + file.read_text())
+    for _ in range(2):
+        assert run_program("add-voter", tmp_path / "none", "s").returncode == 0
+    assert file.read_text().startswith("# An") and file.read_text().count("[voter]") == 1

@@ -144,6 +144,7 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [uploads.md](uploads.md) | Shared chunks for separate users |
 | [etcd.md](etcd.md) | The election, and disks that come back empty or old |
 | [defragmenting.md](defragmenting.md) | Defragmenting etcd without risking its data |
+| [majorities.md](majorities.md) | Serving with a majority: receipts, a fourth voter, and their model |
 | [names-and-disks.md](names-and-disks.md) | Telling a replaced machine from an old disk |
 | [tenures.md](tenures.md) | Keeping a replaced store from counting as a copy |
 | [site-store.md](site-store.md) | Large chunks in a shared folder or an S3 bucket |

@@ -11,4 +11,4 @@
   Every resumption does need C's answer, but `recover` doesn't. With C cut off, B is recovered, A joins it, and they confirm writes. Then A is away and B's disk goes back to the stop: C's receipt matches, and the two serve the history that was given up. Today they wait for A.
   That takes an operator who recovers while a machine still runs, which the manual forbids, but which the other rules are [built to survive](competing_recoveries.md). The wait loses nothing, so it stays.
   A second model went through the argument again, and found no way round it: C can't tell whether a recovery has happened without hearing from A, which is the wait. A receipt that lapses sooner than any recovery could finish would rest on C's clock, which stands still while a virtual machine is suspended.
-- **Tests,** expected to fail: `test_restart_with_one_away_stops_cluster` and `test_majority_waits_for_the_last_after_all_lost_power`, in `tests/known_issues/test_machines.py`.
+- **Later mended** by a receipt in the machine's own memory, and for reboots by a fourth voter: see [majorities.md](../majorities.md). `test_launch_majorities.py` has the tests.

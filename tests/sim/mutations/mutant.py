@@ -32,6 +32,7 @@ PROMISES = {
     "never_late": "A request that arrives late undoes no later change.",
     "fenced": "Only a run's current attempt counts, and only one scheduler leads it.",
     "short_stall": "After a fault, a run iterates again within the promised time.",
+    "heals": "When a fault ends, a majority of the voters serves again by itself.",
     "outlives_scheduler": "A run that is iterating goes on through a change of scheduler, and no change is needless.",
     "gets_its_turn": "A waiting run gets its turn, and a run moves only for a gain.",
     "true_status": "A run's status shows the user's own loops, as they are.",

@@ -1,0 +1,70 @@
+# Serving with a majority
+
+**Problem.** A disk may have gone back in time, and can't tell. So with one of three coordinators away, [another's restart stopped the cluster](bugs/restart_with_one_away_stops_cluster.md),
+and after a loss of power it waited for all three. That entry proves that three disks alone can't do better. It leaves two ways out: evidence that isn't on a disk, and a fourth disk.
+
+## The model came first
+
+`tests/voters` runs the real `decide` and `hear` over a small Raft, which changes its members as etcd does: at commit, with the commit index saved only along with a later entry.
+The search tries every history with one rollback, up to two elections and one free write. Each design that lost is the real one with one input hidden from the rules.
+
+| Design | Verdict |
+| --- | --- |
+| Three, as built, through reboots and restarts | Safe in 207,000 states |
+| Marks alone | Loses a write made since the last mark |
+| All answer, and start in any order | The rolled-back disk and a stale one elect each other |
+| A receipt on the disk | It goes back with a backup |
+| A receipt that a start doesn't void | After a crash, it matches the backup that was taken at the last stop |
+| Four, as built, also while the fourth joins | Safe in 766,000 states |
+| Four, each keeping its own term | A member leads one term twice, and a follower confirms an entry that it lacks |
+| The peers' terms, as they last read them | The same, if they read them before the forgotten election |
+| Four by the configuration, not by the logs | A disk goes back to before the promotion, and makes two of three with a stale one |
+| The fourth counts once its promotion is committed | A stale member that doesn't know of the commit needs only the forgetful one's vote |
+| A learner vouches | It was in no majority |
+
+The last three rows are why "just allow four" was wrong: a cluster of four has three voters whenever one is added or replaced. So keepers read the voters' ids from etcd's log and snapshots.
+Asking etcd wouldn't do, since it opens its clients' port only once it has a majority.
+
+Random histories add empty disks, replacement, five voters and liveness. They aren't exhaustive, and the model has its own copy of the keeper's steps for joining and for receipts.
+It also takes a decision and its start for one step. When I first let a trial write count however old it was, it lost writes: a keeper that hangs between the two, while another disk goes back, could do that.
+
+## The receipt
+
+| Option | Verdict |
+| --- | --- |
+| In `/run`, or `XDG_RUNTIME_DIR` for users | Two places. A start by hand would leave the service's receipt valid, which the model shows to be unsafe. |
+| Written only by an orderly stop | A crash is a restart too, and the commoner one. |
+| After a crash, trust the same inode and the last length seen | No further process, but it misses a log that is put back in place by less than the last look. |
+| **In `/dev/shm`, closed by a clerk that waits for etcd's lock** | Chosen. It sees the log just after etcd's last write. systemd kills the clerk too, so the unit runs it again. |
+
+My first version named only the data's folder in the open receipt. `rsync` of an old copy under a paused etcd would have been certified. The keeper now notes the newest file's identity and length 20 times a second.
+
+A receipt lets two stopped coordinators resume without a third on which `recover` has just run, and their work would undo that recovery. So with one silent and none running, a start waits 1 s.
+With 3 s, as a recovery itself waits, two of three served only after 8.1 s, too near the promised 10.
+
+**It misses** a virtual machine that is restored with its memory, and a replaced machine that gets its name back with no reboot after its successor has run on a copy of its disk. Marks catch both if the peer that answers was there.
+The unit's last command is tested by doing what systemd does, not under systemd.
+
+## The fourth voter
+
+| Question | Choice |
+| --- | --- |
+| Do coordinators read from it? | No. Two of their three members meet every majority of four, so reads cost what they did. |
+| How does a running cluster learn of it? | From the voter. Editing three files and restarting each machine isn't one command. Keepers adopt it only once they have reached it, so a wrong host changes nothing. |
+| The authority allows only the coordinators' hosts | `add-voter` signs a wider one with the same key, which only etcd trusts. Each etcd restarts once for that, in turn. After a change of keys it no longer matches, and is ignored. |
+
+The price is that any two of four stop the cluster, and that an old disk needs all three others to catch up. Hence `--no-voter`.
+
+**Left.** A rollback while another disk is being replaced is two bad disks, and may lose a write, as before. Among five, by reasoning only: a candidate that is paused for all of another's reboot could still count that one's forgotten vote.
+
+## On real processes
+
+`measure_launch.py majorities VOTERS 200 SEED` writes without pause. One member lags, one's disk may go back by under half a second, all end, and a current one returns late.
+Three crash, and four lose their receipts too. They shared four busy cores, and no real power was cut.
+
+| Voters | Rollbacks | Confirmed writes lost | `health` without the late one, where no disk went back: median, worst |
+| --- | --- | --- | --- |
+| 3, with the wait of 3 s | 10 | 0 of 3,214 | 8.1 s, 8.4 s, of 5 |
+| 4, with the wait of 3 s | 10 | 0 of 4,266 | 4.5 s, 5.0 s, of 6 |
+
+A storage node that was added to a cluster with 140 MB of records voted after 12 s.

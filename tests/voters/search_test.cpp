@@ -1,0 +1,201 @@
+// Tries every history within small bounds: of the real design, and of designs that lack one of its parts.
+#include <absl/container/flat_hash_set.h>
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "voters/world.h"
+
+namespace loomsplit::voters {
+namespace {
+
+using enum Step::Kind;
+using launch::MemberState;
+
+using Steps = std::vector<Step>;
+
+struct Bounds {
+  World world;
+  Steps beginning;
+  std::vector<Steps> faults;       ///< They come in this order, at any moments.
+  std::map<Step::Kind, int> most;  ///< Raft's calls and the steps of a start or a join are unlimited.
+};
+
+class Search {
+ public:
+  Search(const Bounds& bounds, Design design)
+      : faults_(bounds.faults), keepers_(std::move(design), /*readings_lag=*/bounds.most.contains(exchange)) {
+    for (const Step::Kind kind : {send, finish_joining, start}) left_[kind] = kUnlimited;
+    for (const auto& [kind, most] : bounds.most) left_[kind] = most;
+    const int size = bounds.world.raft.machines;
+    for (int kind = 0; kind < kinds; ++kind) {
+      const bool takes_set = kind == exchange || kind == start;
+      const int others = takes_set ? only(size) : kind == send ? size : 1;
+      for (int machine = 0; machine < size && left_[kind] > 0; ++machine) {
+        for (int other = 0; other < others; ++other) {
+          if (!takes_set || !has(other, machine)) steps_.push_back({static_cast<Step::Kind>(kind), machine, other});
+        }
+      }
+    }
+    is_safe = explore_after(bounds.beginning, bounds.world, 0);
+    fmt::print("{} states{}{}\n", seen_.size(), is_safe ? "" : ", and a loss:", to_string(path_));
+  }
+
+  bool is_safe = true;
+  size_t returns = 0;  ///< How often the unreliable disk ran again after the faults.
+
+ private:
+  static constexpr int kUnlimited = 255;
+
+  bool explore_after(const Steps& steps, World world, size_t faults) {
+    for (const Step& step : steps) EXPECT_TRUE(keepers_.take(world, path_.emplace_back(step)));
+    if (!explore(world, faults)) return false;
+    path_.resize(path_.size() - steps.size());
+    return true;
+  }
+
+  bool explore(const World& from, size_t faults) {
+    const uint64_t budget = std::hash<std::string_view>()({reinterpret_cast<const char*>(left_.data()), left_.size()});
+    if (!from.is_safe()) return false;
+    if (!seen_.insert(from.fingerprint() + budget + faults).second) return true;
+    World world = from;
+    for (const Step& step : steps_) {
+      const uint8_t left = left_[step.kind];
+      if (left == 0 || !keepers_.take(world, step)) continue;
+      returns += step.kind == start && faults == faults_.size() && world.raft.runs(world.unreliable);
+      left_[step.kind] -= left != kUnlimited;
+      path_.push_back(step);
+      if (!explore(world, faults)) return false;
+      path_.pop_back();
+      left_[step.kind] = left;
+      world = from;
+    }
+    return faults == faults_.size() || explore_after(faults_[faults], from, faults + 1);
+  }
+
+  const std::vector<Steps> faults_;
+  Keepers keepers_;
+  std::array<uint8_t, kinds> left_{};
+  Steps steps_, path_;
+  absl::flat_hash_set<uint64_t> seen_;
+};
+
+void expect_safe(const Bounds& bounds) {
+  const Search search(bounds, {});
+  EXPECT_TRUE(search.is_safe);
+  EXPECT_GT(search.returns, 0) << "a design that never starts is safe too";
+}
+
+bool loses(const Bounds& bounds, Design design) { return !Search(bounds, std::move(design)).is_safe; }
+
+enum : uint8_t { A, B, C, D };
+
+/// A's disk goes back, as it and `others` lose power.
+Steps outage(std::initializer_list<int> others = {}) {
+  Steps steps = {{reboot, A}, {roll_back, A}};
+  for (const int machine : others) steps.push_back({reboot, machine});
+  return steps;
+}
+
+Bounds three(const Steps& fault) {
+  return {World(3, 3), {}, {{{take_image, A}}, fault}, {{stand, 2}, {write, 1}, {mark, 1}}};
+}
+
+TEST(Search, ThreeThatRebootLoseNothing) {
+  for (const Steps& fault : {outage(), outage({B}), outage({B, C})}) expect_safe(three(fault));
+}
+
+TEST(Search, MarksAloneLoseAWrite) {
+  EXPECT_TRUE(loses(three(outage()), {[](MemberState& state) { state.has_voted = true; }}));
+}
+
+TEST(Search, StartingWhateverTheLogsLengthsLosesAWrite) {
+  EXPECT_TRUE(loses(three(outage({B, C})), {[](MemberState& state) { state.failing = true; }}));
+}
+
+/// The image is a backup, which is taken during a stop.
+Bounds three_with_receipts(Step::Kind ending) {
+  return {World(3, 3),
+          {},
+          {{{restart, A}}, {{take_image, A}}, {{restart, B}}, {{ending, A}, {roll_back, A}}},
+          {{stand, 2}, {write, 1}}};
+}
+
+TEST(Search, ThreeThatRestartWithReceiptsLoseNothing) {
+  for (const Step::Kind ending : {restart, crash}) expect_safe(three_with_receipts(ending));
+}
+
+TEST(Search, AReceiptOnTheDiskLosesAWrite) {
+  EXPECT_TRUE(loses(three_with_receipts(restart), {.receipt_on_disk = true}));
+}
+
+TEST(Search, AReceiptThatOutlastsAStartLosesAWrite) {
+  EXPECT_TRUE(loses(three_with_receipts(crash), {.receipt_outlasts_a_start = true}));
+}
+
+Bounds four(const Steps& fault) { return {World(4, 4), {}, {{{take_image, A}}, fault}, {{stand, 2}, {write, 1}}}; }
+
+TEST(Search, FourThatRebootLoseNothing) {
+  for (const Steps& fault : {outage(), outage({B, C, D})}) expect_safe(four(fault));
+}
+
+/// The others last read their logs before it.
+Bounds four_with_a_forgotten_election() {
+  return {World(4, 4),
+          {{take_image, A},
+           {exchange, B, 0b1101},
+           {exchange, C, 0b1011},
+           {stand, A},
+           {send, A, B},
+           {send, A, D},
+           {write, A},
+           {send, A, D}},
+          {outage(), {{exchange, B, only(A)}}, {{exchange, C, only(A)}}},
+          {{stand, 1}, {write, 1}, {exchange, 0}}};
+}
+
+TEST(Search, FourOfWhichOneForgetsItsElectionLoseNothing) { expect_safe(four_with_a_forgotten_election()); }
+
+TEST(Search, KeepingOnesOwnTermLosesAWrite) {
+  EXPECT_TRUE(loses(four_with_a_forgotten_election(), {[](MemberState& state) { state.term = 1; }}));
+}
+
+TEST(Search, TakingTermsFromBeforeTheRestartLosesAWrite) {
+  EXPECT_TRUE(loses(four_with_a_forgotten_election(), {[](MemberState& state) { state.reached["A"] = "A"; }}));
+}
+
+/// B leads, and has just proposed the promotion. C lags.
+Bounds a_fourth_joins(const Steps& fault) {
+  return {World(4, 3),
+          {{stand, B},
+           {send, B, A},
+           {write, B},
+           {send, B, A},
+           {start, D, 0b0111},
+           {send, B, D},
+           {exchange, D, 0b0111},
+           {write, B},
+           {send, B, A},
+           {send, B, C},
+           {promote, D, B}},
+          {{{flush, A}, {take_image, A}}, fault},
+          {{stand, 1}, {write, 1}}};
+}
+
+TEST(Search, ThreeThatAFourthJoinsLoseNothing) {
+  for (const Steps& fault : {outage(), outage({C, D}), outage({B, C, D})}) expect_safe(a_fourth_joins(fault));
+}
+
+TEST(Search, CountingAFourthThatEtcdMayLackLosesAWrite) {
+  EXPECT_TRUE(loses(a_fourth_joins(outage()), {[](MemberState& state) { state.voters = {A, B, C, D}; }}));
+}
+
+TEST(Search, CountingAFourthAsSoonAsItIsPromotedLosesAWrite) {
+  EXPECT_TRUE(loses(a_fourth_joins(outage()), {[](MemberState& state) { state.joined_at = {}; }}));
+}
+
+TEST(Search, ALearnersWordLosesAWrite) {
+  EXPECT_TRUE(loses(a_fourth_joins(outage({C, D})), {[](MemberState& state) { state.learner = 0; }}));
+}
+
+}  // namespace
+}  // namespace loomsplit::voters

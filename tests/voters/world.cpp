@@ -1,0 +1,301 @@
+#include "voters/world.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace loomsplit::voters {
+namespace {
+
+using launch::MemberState;
+using launch::StartDecision;
+
+constexpr uint16_t kRejoinLeap = 1000;
+constexpr uint8_t kNobody = 255;
+
+template <class T>
+std::string_view bytes_of(const T& value) {
+  static_assert(std::has_unique_object_representations_v<T>);
+  return {reinterpret_cast<const char*>(&value), sizeof value};
+}
+
+std::string name_of(int machine) { return {static_cast<char>('A' + machine)}; }
+
+launch::LogPosition unpacked(Position position) { return {position / 256U, position % 256U}; }
+
+Reading read_log(const World& world, int machine) {
+  const Log& log = world.raft.logs[machine];
+  return {log.end(), log.term, world.raft.voters(log, log.applied)};
+}
+
+MemberState state_of(const Standing& standing, int machine) {
+  MemberState state{.name = name_of(machine),
+                    .old = standing.old,
+                    .learner = standing.learner,
+                    .joined_at = unpacked(standing.joined_at),
+                    .has_log = standing.has_log,
+                    .process = name_of(machine)};
+  if (standing.has_log) state.founders = {{"any", "disk"}};
+  for (int other = 0; other < kMostMachines; ++other) {
+    if (standing.marks[other] > 0) state.marks[name_of(other)] = standing.marks[other];
+  }
+  return state;
+}
+
+void hear(World& world, int machine, int witness) {
+  Standing& own = world.machines[machine].standing;
+  const Standing& other = world.machines[witness].standing;
+  if (std::ranges::equal(own.marks, other.marks, std::greater_equal())) return;
+  MemberState state = state_of(own, machine);
+  state.hear(state_of(other, witness));
+  for (int each = 0; each < kMostMachines; ++each) own.marks[each] = state.mark_of(name_of(each));
+  own.old = state.old;
+  if (own.old) world.raft.memory[machine] = {};
+}
+
+bool promote(World& world, int learner, int leader) {
+  const int member = world.raft.logs[learner].member;
+  return world.machines[learner].standing.learner && world.raft.runs(learner) &&
+         world.raft.logs[learner].term == world.raft.logs[leader].term &&
+         world.raft.change_members(leader, Entry::promote, member);
+}
+
+bool finish_joining(World& world, int machine) {
+  Standing& standing = world.machines[machine].standing;
+  const Log& log = world.raft.logs[machine];
+  if (!standing.learner || !world.raft.runs(machine)) return false;
+  for (int index = 0; index < std::min(log.length, world.raft.acknowledged.length); ++index) {
+    const Entry& entry = log.entries[index];
+    if (entry.kind != Entry::barrier || entry != world.raft.acknowledged.entries[index]) continue;
+    if (!has(world.raft.voters(log, index), log.member)) continue;
+    standing.learner = false;
+    standing.joined_at = log.end();
+    return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+World::World(int size, int founders) : next_member(founders) {
+  raft.machines = size;
+  raft.founders = only(founders) - 1;
+  for (int machine = founders; machine < size; ++machine) machines[machine].standing.has_log = false;
+  for (int machine = 0; machine < founders; ++machine) {
+    raft.logs[machine].member = machine;
+    raft.start(machine);
+    machines[machine].members = only(machine);
+    machines[machine].has_voted = true;
+  }
+}
+
+uint64_t World::fingerprint() const {
+  const std::hash<std::string_view> hash;
+  uint64_t sum = hash(bytes_of(machines));
+  const auto add = [&](uint64_t part) { sum = (std::rotl(sum, 23) ^ part) * 0x9E3779B97F4A7C15; };
+  add(hash(bytes_of(raft.memory)));
+  for (int machine = 0; machine < raft.machines; ++machine) add(raft.logs[machine].fingerprint());
+  add(raft.acknowledged.fingerprint() + earlier_writes);
+  if (has_image) add(image_log.fingerprint() + hash(bytes_of(image_standing)));
+  return sum;
+}
+
+std::string to_string(std::span<const Step> steps) {
+  constexpr const char* kNames[Step::kinds] = {"stand",          "send",   "write",      "flush",     "promote",
+                                               "finish_joining", "mark",   "exchange",   "start",     "restart",
+                                               "crash",          "reboot", "take_image", "roll_back", "empty"};
+  std::string text;
+  for (const auto& [kind, machine, other] : steps) {
+    const Set others = kind == Step::send || kind == Step::promote ? only(other) : other;
+    text += fmt::format(" {}({}{}", kNames[kind], name_of(machine), others == 0 ? "" : ":");
+    for (int each = 0; each < kMostMachines; ++each) text += has(others, each) ? name_of(each) : "";
+    text += ")";
+  }
+  return text;
+}
+
+std::string to_string(const World& world) {
+  std::string text;
+  for (int index = 0; index < world.raft.machines; ++index) {
+    const auto [end, term, voters] = read_log(world, index);
+    const Standing& standing = world.machines[index].standing;
+    text += fmt::format("\n{}: term {}, last entry {}/{}, member {} of {:b}{}{}{}", name_of(index), term, end >> 8,
+                        end & 255, world.raft.logs[index].member, voters, world.raft.runs(index) ? ", runs" : "",
+                        standing.learner ? ", learner" : "", standing.old || !standing.has_log ? ", unusable" : "");
+  }
+  return text;
+}
+
+bool Keepers::take(World& world, const Step& step) {
+  const auto [kind, index, other] = step;
+  Raft& raft = world.raft;
+  Machine& machine = world.machines[index];
+  if (kind >= Step::take_image && index != world.unreliable) return false;
+  switch (kind) {
+    case Step::stand:
+      return raft.stand(index);
+    case Step::send:
+      return raft.call(index, other);
+    case Step::write:
+      return raft.write(index);
+    case Step::flush:
+      return raft.flush(index);
+    case Step::promote:
+      return promote(world, index, other);
+    case Step::finish_joining:
+      return finish_joining(world, index);
+    case Step::mark:
+      return raft.runs(index) && ++machine.standing.marks[index] > 0;
+    case Step::exchange:
+      exchange(world, index, other);
+      return true;
+    case Step::start:
+      return start(world, index, other);
+    case Step::take_image:
+      std::tie(world.image_standing, world.image_log) = std::tie(machine.standing, raft.logs[index]);
+      return world.has_image = true;
+    case Step::roll_back:
+    case Step::empty:
+      if (raft.runs(index) || (kind == Step::roll_back && !world.has_image)) return false;
+      machine.standing = kind == Step::empty ? Standing{.has_log = false} : world.image_standing;
+      raft.logs[index] = kind == Step::empty ? Log() : world.image_log;
+      world.has_image = false;
+      break;
+    default:
+      end_process(world, index, kind);
+  }
+  begin_process(world, index);
+  return true;
+}
+
+void Keepers::end_process(World& world, int index, Step::Kind how) const {
+  Machine& machine = world.machines[index];
+  if (how == Step::restart && machine.has_voted) {
+    machine.receipt = world.raft.logs[index].fingerprint() | 1;
+    machine.standing.has_receipt = design_.receipt_on_disk;
+  }
+  if (how == Step::reboot) machine.receipt = 0;
+  world.raft.memory[index] = {};
+}
+
+void Keepers::begin_process(World& world, int index) const {
+  Machine& machine = world.machines[index];
+  const bool matches = machine.receipt == static_cast<uint32_t>(world.raft.logs[index].fingerprint() | 1);
+  machine.has_voted = machine.standing.has_log && (matches || machine.standing.has_receipt);
+  world.earlier_writes = world.raft.writes;
+  if (readings_lag_) machine.reading = read_log(world, index);
+  machine.reached = 0;
+  for (Machine& other : world.machines) other.reached &= ~only(index);
+}
+
+void Keepers::exchange(World& world, int machine, Set answering) const {
+  for (int peer = 0; peer < world.raft.machines; ++peer) {
+    if (!has(answering, peer)) continue;
+    hear(world, peer, machine);
+    hear(world, machine, peer);
+  }
+  if (!readings_lag_) return;
+  world.machines[machine].reached = answering;
+  world.machines[machine].reading = read_log(world, machine);
+}
+
+/// All that a decision depends on, so that it needn't be made twice.
+struct Keepers::View {
+  struct Told {
+    Standing standing;
+    Reading reading;
+    bool answers = false, runs = false, has_voted = false, has_reached_self = false;
+  };
+  std::array<Told, kMostMachines> machines;
+  uint16_t size = 0;
+  uint8_t self = 0;
+  bool others_commit = false;
+};
+
+Keepers::Verdict Keepers::decide(const View& view) {
+  const auto [known, is_new] = verdicts_.try_emplace(std::string(bytes_of(view)));
+  if (!is_new) return known->second;
+  MemberState self;
+  std::vector<MemberState> peers;
+  for (int machine = 0; machine < view.size; ++machine) {
+    const View::Told& told = view.machines[machine];
+    if (!told.answers) continue;
+    MemberState& state = (machine == view.self ? self : peers.emplace_back()) = state_of(told.standing, machine);
+    state.running = state.expects_voter = told.runs;
+    state.has_voted = told.has_voted;
+    state.log_end = unpacked(told.reading.end);
+    state.term = told.reading.term + 1;  // etcd's begin at 1.
+    for (Set rest = told.reading.voters; rest != 0; rest &= rest - 1) state.voters.insert(std::countr_zero(rest));
+    if (told.has_reached_self) state.reached[name_of(view.self)] = name_of(view.self);
+    design_.distort(state);
+  }
+  const StartDecision decision = launch::decide({.self = self,
+                                                 .peers = peers,
+                                                 .voters = view.size,
+                                                 .is_fourth = view.size == 4 && view.self == 3,
+                                                 .waited = true,
+                                                 .others_commit = [&] { return view.others_commit; }});
+  return known->second = {decision.action, static_cast<uint8_t>(std::max<uint64_t>(decision.term, 1) - 1)};
+}
+
+bool Keepers::start(World& world, int index, Set answering) {
+  if (world.raft.runs(index)) return false;
+  exchange(world, index, answering);
+  Machine& machine = world.machines[index];
+  View view{.size = world.raft.machines,
+            .self = static_cast<uint8_t>(index),
+            .others_commit = world.raft.last_acknowledged_write() > world.earlier_writes};
+  bool is_known_to_be_old = false;
+  for (int other = 0; other < view.size; ++other) {
+    if (other != index && !has(answering, other)) continue;
+    const Machine& peer = world.machines[other];
+    view.machines[other] = {peer.standing,
+                            readings_lag_ ? peer.reading : read_log(world, other),
+                            true,
+                            world.raft.runs(other),
+                            peer.has_voted != 0,
+                            !readings_lag_ || has(peer.reached, index)};
+    is_known_to_be_old |= peer.standing.marks[index] > machine.standing.marks[index];
+  }
+  const auto [action, term] = decide(view);
+  if (action == StartDecision::rejoin) rejoin(world, index, answering);
+  if (action != StartDecision::resume) return true;
+  if (Log& log = world.raft.logs[index]; term > log.term || (term == log.term && term > 0 && log.vote == 0)) {
+    std::tie(log.term, log.vote) = std::pair(term, kNobody);
+  }
+  world.an_old_disk_votes |= is_known_to_be_old;
+  launch(world, index);
+  return true;
+}
+
+void Keepers::launch(World& world, int index) const {
+  Machine& machine = world.machines[index];
+  machine.has_voted = true;
+  machine.standing.has_receipt = false;
+  if (!design_.receipt_outlasts_a_start) machine.receipt = 0;
+  world.raft.start(index);
+}
+
+/// A first try removes the old member. A later one adds the learner.
+void Keepers::rejoin(World& world, int index, Set answering) const {
+  Raft& raft = world.raft;
+  Machine& machine = world.machines[index];
+  machine.standing.old = true;
+  int leader = 0;
+  while (leader < raft.machines && !(has(answering, leader) && raft.may_change_members(leader))) ++leader;
+  if (leader == raft.machines) return;
+  if (const Set own = raft.voters(raft.acknowledged, raft.acknowledged.length) & machine.members) {
+    raft.change_members(leader, Entry::remove, std::countr_zero(own));
+    return;
+  }
+  // The last write stands for the entry that adds the learner.
+  const Log& log = raft.logs[leader];
+  if (log.end() != raft.acknowledged.end() || log.entries[log.length - 1].kind != Entry::barrier) return;
+  machine.standing = {.learner = true};
+  machine.standing.marks[index] = kRejoinLeap * world.next_member;
+  machine.members |= only(world.next_member);
+  raft.logs[index] = {.member = world.next_member++};
+  launch(world, index);
+}
+
+}  // namespace loomsplit::voters

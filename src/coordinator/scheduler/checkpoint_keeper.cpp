@@ -144,7 +144,8 @@ Weakened CheckpointKeeper::weakened() const {
   Weakened weakened;
   for (const QuickCheckpoint& quick : detail().quick_checkpoints) {
     const std::optional<Holders> holders = find_holders(context_, run_, quick);
-    const auto is_thin = [](const auto& rank) { return std::ranges::count(rank.second, false, &Worker::drained) < 2; };
+    const auto stays = [](const Worker* worker) { return !worker->drained && !worker->stopping_since; };
+    const auto is_thin = [&](const auto& rank) { return std::ranges::count_if(rank.second, stays) < 2; };
     if (!holders || std::ranges::any_of(*holders, is_thin)) weakened.insert(quick.name);
   }
   return weakened;

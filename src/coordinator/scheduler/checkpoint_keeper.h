@@ -54,7 +54,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   bool has_transfers() const { return !transfers_.empty(); }
   /// Whether a quick checkpoint has pieces that no worker is known to hold.
   bool lacks_holders() const;
-  /// The quick checkpoints with a piece that fewer than two workers hold, beside those that are drained.
+  /// The quick checkpoints with a piece that fewer than two workers hold, beside those that are drained or stopping.
   Weakened weakened() const;
 
   /// For the attempt's state to reach its partners, and then other workers.
@@ -90,6 +90,8 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
 
   /// Asked again and again by whoever needs the copy gone, which hastens its way to the store.
   bool is_worth_waiting_for(const protocol::CopyId& id, const Wait& wait);
+  /// Whether workers that stay hold that copy's checkpoint twice, or a later one. Nothing while they soon may.
+  std::optional<bool> can_spare(const protocol::CopyId& id, Instant since) const;
   /// One holder has dropped the copy. If no other has it, its checkpoint is given up for that reason.
   void note_drop(const protocol::CopyId& id, std::string_view reason);
   /// Whether the run is parked, and has checkpoints to store, or may have once their holders are back.
@@ -133,7 +135,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
     std::map<LoopId, int64_t> ungrouped;  ///< See `ungrouped_loops`.
     std::map<LoopId, Spacing> spacings;
     Instant next_spacing;
-    Instant next_wish;  ///< For a checkpoint to renew the durable one.
+    Instant next_wish;  ///< For a fresh checkpoint.
     std::optional<runtime::CheckpointName> last;
     std::optional<Instant> paused_at;
     bool may_be_loading = true;
@@ -194,6 +196,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   bool needs_store() const;
   Duration durable_age() const { return from_seconds(executed() - detail().durable_at); }
   std::optional<Duration> overdue() const;
+  void wish_for_fresh_one(Duration until_next);
   void renew_durable();
   bool has_earned_promotion();
   bool hasten(const Wait& wait);
@@ -236,7 +239,6 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   std::set<runtime::CheckpointName> unreachable_;
 
   Instant was_sound_ = context_.now();  ///< No unstored checkpoint was weakened.
-  bool is_weakness_inherited_ = false;  ///< All that are weakened are of earlier attempts.
   Instant was_held_ = was_sound_;       ///< The run wasn't parked, or an unstored checkpoint had its holders.
   std::optional<Round> round_;
   uint32_t failed_rounds_ = 0;  ///< In a row.

@@ -18,6 +18,8 @@ constexpr int kPauseAfterNoRoom = 20;
 constexpr int kRoundsInAWait = 60;
 /// Of `Policy::durable_within`.
 constexpr int kTriesInALimit = 10;
+/// Half of the time for which a stopping machine stays.
+constexpr Duration kLongestWaitForPartners = std::chrono::minutes(1);
 /// To get its workers and its plan.
 constexpr Duration kForARestart = std::chrono::seconds(15);
 
@@ -41,15 +43,14 @@ std::vector<QuickCheckpoint> CheckpointKeeper::unstored() const {
   return found;
 }
 
-/// A restart replaces a weakened checkpoint by a fresh one, and gets as long for that as the store would take. Writing
-/// meanwhile would hold up both the restart and the fresh one (journal/keeping-up.md).
+/// A weakened checkpoint is replaced by a fresh one, which gets as long as the store would take. Writing meanwhile would hold up both that and a restart (journal/keeping-up.md).
 Duration CheckpointKeeper::time_to_replace() const {
   if (!budget_) return kWeakenedFor;
   return std::max(kWeakenedFor, std::min(budget_->time_to_store(), attempt_ ? kLongestWaitForStore : kForARestart));
 }
 
 bool CheckpointKeeper::needs_store() const {
-  return is_parked_() || context_.now() - was_sound_ >= (is_weakness_inherited_ ? time_to_replace() : kWeakenedFor);
+  return is_parked_() || context_.now() - was_sound_ >= time_to_replace();
 }
 
 /// For how long a durable checkpoint has been due, whatever it costs.
@@ -68,8 +69,12 @@ void CheckpointKeeper::renew_durable() {
   const Duration limit = context_.policy.durable_within, between_tries = limit / kTriesInALimit;
   if (*late >= between_tries / 2) begin_round();
   const bool is_chosen_by_user = detail().submission->options.checkpoint_every || interval_ >= limit;
-  if (round_ || is_chosen_by_user || context_.now() < attempt_->next_wish) return;
-  attempt_->next_wish = context_.now() + between_tries;
+  if (!is_chosen_by_user) wish_for_fresh_one(between_tries);
+}
+
+void CheckpointKeeper::wish_for_fresh_one(Duration until_next) {
+  if (has_transfers() || attempt_->paused_at || context_.now() < attempt_->next_wish) return;
+  attempt_->next_wish = context_.now() + until_next;
   want_checkpoints();
 }
 
@@ -98,7 +103,8 @@ void CheckpointKeeper::tend() {
     if (weak.contains(quick.name)) weak_attempts.insert(quick.attempt);
   }
   if (weak_attempts.empty()) was_sound_ = context_.now();
-  is_weakness_inherited_ = !weak_attempts.empty() && !(attempt_ && weak_attempts.contains(attempt_->number));
+  if (attempt_ && weak_attempts.contains(attempt_->number) && context_.now() - was_sound_ >= kWeakenedFor && !needs_store())
+    wish_for_fresh_one(time_to_replace());
   if (!due.empty() || !is_parked_()) was_held_ = context_.now();
   if (round_) continue_round();
   if (!due.empty() && needs_store()) begin_round();
@@ -189,6 +195,19 @@ bool CheckpointKeeper::is_worth_waiting_for(const protocol::CopyId& id, const Wa
     lacks_holders = true;
   }
   return lacks_holders && waited < wait.patience && context_.pool.is_unsettled(context_.now());
+}
+
+std::optional<bool> CheckpointKeeper::can_spare(const protocol::CopyId& id, Instant since) const {
+  const auto does_instead = [&, weak = weakened()](const QuickCheckpoint& quick) {
+    return quick.counts && stands_for(quick.name, id.name) && !weak.contains(quick.name);
+  };
+  // A store that is quick enough is safer, as the others may be told to stop next.
+  if (is_parked_() || time_to_replace() == kWeakenedFor || covers(detail().checkpoints, id.name)) return false;
+  if (std::ranges::any_of(detail().quick_checkpoints, does_instead)) return true;
+  const auto stays = [](const Worker* worker) { return !worker->stopping_since; };
+  const bool has_partners = std::ranges::count_if(context_.pool.roster(context_.now())->workers, stays) > 1;
+  if (has_partners && context_.now() - since < std::min(time_to_replace(), kLongestWaitForPartners)) return std::nullopt;
+  return false;
 }
 
 std::optional<bool> CheckpointKeeper::has_secured_pause(Level level) {

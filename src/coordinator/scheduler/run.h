@@ -128,6 +128,8 @@ class Run {
   bool awaits_holders() const;
   /// See `CheckpointKeeper::is_worth_waiting_for`.
   bool holds_up_leaver(const protocol::CopyId& id, Instant since);
+  /// The same for a worker, for whom other workers may stand in.
+  bool holds_up_worker(const protocol::CopyId& id, Instant since);
   bool cannot_store_checkpoint() const { return detail_ && checkpoints_->is_in_trouble(); }
   bool outruns_store() const { return detail_ && checkpoints_->outruns_store(); }
   void hear_of_copy() { has_new_copies_ = !detail_; }

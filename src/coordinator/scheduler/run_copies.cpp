@@ -107,6 +107,11 @@ bool Run::holds_up_leaver(const protocol::CopyId& id, Instant since) {
          (has_ended(record().state) && unstored() != Unstored::nothing) || awaits_holders();
 }
 
+bool Run::holds_up_worker(const protocol::CopyId& id, Instant since) {
+  const std::optional<bool> is_spare = detail_ && !has_ended(record().state) ? checkpoints_->can_spare(id, since) : false;
+  return !is_spare || (!*is_spare && holds_up_leaver(id, since));
+}
+
 Unstored Run::unstored() const {
   if (is_winding_down()) return Unstored::values;
   if (!in<phase::Ended>() && !(in<phase::Waiting>() && record().takes_turns())) return Unstored::nothing;

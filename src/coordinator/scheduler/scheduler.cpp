@@ -239,7 +239,7 @@ bool Scheduler::still_needs(Worker& worker) {
   for (const protocol::CopyId& id : ids) is_needed |= is_storing(id.attempt.run);
   for (const protocol::CopyId& id : *worker.copies_when_stopped) {
     if (runs_.contains(id.attempt.run))
-      is_needed |= run(id.attempt.run).holds_up_leaver(id, worker.stopping_since.value());
+      is_needed |= run(id.attempt.run).holds_up_worker(id, worker.stopping_since.value());
   }
   const auto heeds_notice = [this](RunId id) { return run(id).heeds_notice(); };
   if (std::ranges::none_of(worker.assignments | std::views::keys, heeds_notice)) return is_needed;

@@ -101,7 +101,30 @@ TEST_F(SlowStore, ARestartReplacesAWeakenedCheckpointRatherThanStoreIt) {
   EXPECT_FALSE(is_writing());
 }
 
-TEST_F(SlowStore, ItIsStoredIfNoneComesInTheTimeOfAWrite) {
+TEST_F(SlowStore, AStoppingWorkerLeavesOnceOthersHoldAFreshCheckpoint) {
+  submit({.devices = 1});
+  world_.copy_bytes = 1;
+  live(70s, /*write=*/10s);
+  checkpoint();
+  const size_t partner = world_.crew(run_).at(0) + 1;
+  world_.say(partner, protocol::MayILeave{});
+  EXPECT_TRUE(world_.workers[partner].is_needed);
+  world_.ask(call::Drain{world_.workers[partner].hello.id, true});
+  live(4s, /*write=*/10s);
+  world_.say(partner, protocol::MayILeave{});
+  EXPECT_FALSE(world_.workers[partner].is_needed);
+  EXPECT_FALSE(is_writing());
+}
+
+TEST_F(SlowStore, WorkersThatAllStopStoreAtOnce) {
+  submit();
+  checkpoint();
+  for (size_t worker = 0; worker < world_.workers.size(); ++worker) world_.say(worker, protocol::MayILeave{});
+  EXPECT_TRUE(is_writing());
+  for (const FakeWorker& worker : world_.workers) EXPECT_TRUE(worker.is_needed);
+}
+
+TEST_F(SlowStore, AWeakenedOneIsStoredIfNoneComesInTheTimeOfAWrite) {
   submit();
   checkpoint();
   world_.crash(5);

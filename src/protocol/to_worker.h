@@ -218,8 +218,9 @@ struct SpreadCopy {
   CopyId copy;
   store::Claim claim = store::kNoClaim;  ///< It also tells the answer from those to earlier orders.
   std::optional<ShelfPass> partner;
+  Duration burst{};  ///< For which one write to the partner may hold up the run's own packets.
 
-  void serialize(auto& archive) { archive(copy, claim, partner); }
+  void serialize(auto& archive) { archive(copy, claim, partner, burst); }
 };
 
 struct DropCopy {

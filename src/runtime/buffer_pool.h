@@ -22,9 +22,7 @@ struct AlignedDelete {
 };
 using AlignedBytes = std::unique_ptr<char[], AlignedDelete>;
 
-inline AlignedBytes allocate_aligned(uint64_t bytes) {
-  return {static_cast<char*>(::operator new[](bytes, std::align_val_t{64})), {bytes}};
-}
+AlignedBytes allocate_aligned(uint64_t bytes);
 
 /// Slots share a buffer instead of copying it. A block may overwrite one that only it can still read.
 struct Buffer {

@@ -65,8 +65,13 @@ class Observer {
 
 /// A checkpoint that an instance jumps to. All workers of an attempt must be given the same names.
 struct Resume {
+  struct Value {
+    std::shared_ptr<char[]> data;
+    uint64_t bytes = 0;
+  };
+
   CheckpointName name;
-  std::vector<Bytes> carried;  ///< For each of this worker's `Frame::carried` in that loop.
+  std::vector<Value> carried;  ///< For each of this worker's `Frame::carried` in that loop.
   bool loaded = true;          ///< Otherwise it has only its name, until its instance is reached.
 };
 

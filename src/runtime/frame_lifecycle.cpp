@@ -104,9 +104,9 @@ bool FrameRunner::enter_instance() {
 
 Buffer* FrameRunner::restore(const Resume& resume, size_t index) {
   const plan::SlotId param = frame_.carried[index].param;
-  require(index < resume.carried.size() && resume.carried[index].size() == frame_.slots[param].bytes,
+  require(index < resume.carried.size() && resume.carried[index].bytes == frame_.slots[param].bytes,
           "a checkpoint lacks carried value {}", index);
-  return copy_for(param, resume.carried[index]);
+  return copy_for(param, {resume.carried[index].data.get(), resume.carried[index].bytes});
 }
 
 Step& FrameRunner::find_or_add(Tag tag) {

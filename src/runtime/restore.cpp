@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/error.h"
+#include "runtime/buffer_pool.h"
 
 namespace loomsplit::runtime {
 namespace {
@@ -31,9 +32,11 @@ std::vector<BoxCopy> prepare_resume(const plan::WorkerPlan& plan, std::span<cons
   resume.carried.reserve(frame->carried.size());
   for (const plan::Carried& carried : frame->carried) {
     const Box& box = carried.part.box;
-    Bytes& value = resume.carried.emplace_back(frame->slots[carried.param].bytes, '\0');
-    if (value.empty() || carried.part.rows == 0) continue;
-    const uint64_t row_bytes = value.size() / carried.part.rows;
+    const uint64_t bytes = frame->slots[carried.param].bytes;
+    char* const value = resume.carried.emplace_back(Resume::Value{allocate_aligned(bytes), bytes}).data.get();
+    if (carried.part.rows == 0) std::fill_n(value, bytes, '\0');
+    if (bytes == 0 || carried.part.rows == 0) continue;
+    const uint64_t row_bytes = bytes / carried.part.rows;
     const int64_t element_bytes = static_cast<int64_t>(row_bytes) / box.elements();
     for (uint32_t row = 0; row < carried.part.rows; ++row) {
       const uint32_t position = carried.part.row(row).position;
@@ -42,7 +45,7 @@ std::vector<BoxCopy> prepare_resume(const plan::WorkerPlan& plan, std::span<cons
         check_piece(*piece, box.rank(), element_bytes);
         const BoxRuns runs(piece->box, box, element_bytes);
         covered += runs.count() * runs.run_bytes();
-        if (runs.count() > 0) copies.push_back({source, piece->offset, runs, value.data() + row * row_bytes});
+        if (runs.count() > 0) copies.push_back({source, piece->offset, runs, value + row * row_bytes});
       }
       if (covered != row_bytes)
         fail(ErrorKind::not_found, "the checkpoint lacks part of value {} of the loop's state", position);

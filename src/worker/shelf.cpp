@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "base/parallel.h"
+#include "net/rpc.h"
 #include "protocol/passes.h"
 
 namespace loomsplit::worker {
@@ -18,6 +20,17 @@ using Outcome = protocol::CopySpread::Outcome;
 /// Time beyond this is spent waiting for a disk or an answer, which costs a run nothing.
 constexpr double kSlowestBytesPerSecond = 2e6;
 constexpr uint32_t kMostSharesAtOnce = 16;
+/// So that a write's buffers are small beside the copy.
+constexpr uint64_t kFewestWrites = 64;
+
+void copy_here(const runtime::BoxCopy& copy, ByteView box, uint32_t threads) {
+  constexpr uint64_t kSliceBytes = 16 << 20;
+  const uint64_t begin = copy.runs.start_of(0), end = copy.runs.start_of(copy.runs.count() - 1) + copy.runs.run_bytes();
+  parallel_for((end - begin + kSliceBytes - 1) / kSliceBytes, threads, [&](size_t slice) {
+    const uint64_t offset = begin + slice * kSliceBytes;
+    copy.runs.copy(box.substr(offset, kSliceBytes), offset, copy.to);
+  });
+}
 
 }  // namespace
 
@@ -84,7 +97,7 @@ protocol::CopySpread Shelf::spread(const protocol::SpreadCopy& order) {
   const Instant start = host_.now();
   try {
     if (order.partner) {
-      send(*order.partner, order.copy, copy->view());
+      send(*order.partner, order.copy, copy->view(), order.burst);
     } else {
       result.blob = put(order.copy, order.claim, copy->view());
     }
@@ -108,15 +121,23 @@ store::Blob Shelf::put(const CopyId& id, store::Claim claim, ByteView bytes) {
   });
 }
 
-void Shelf::send(const protocol::ShelfPass& shelf, const CopyId& id, ByteView bytes) {
+void Shelf::send(const protocol::ShelfPass& shelf, const CopyId& id, ByteView bytes, Duration burst) {
   uint32_t team = 1;
   if (const std::lock_guard lock(mutex_); entries_.contains(id)) team = entries_.at(id).team;
   // As much is in flight as if each member sent its own share.
-  const uint64_t at_once = limits_.shelf_write_bytes * std::min(team, kMostSharesAtOnce);
-  for (uint64_t offset = 0; offset < bytes.size(); offset += at_once) {
+  const uint64_t least = limits_.shelf_write_bytes * std::min(team, kMostSharesAtOnce);
+  const uint64_t most = std::max(least, std::min<uint64_t>(store::kMaxChunkBytes, bytes.size() / kFewestWrites));
+  Bytes message;
+  for (uint64_t offset = 0, at_once = least; offset < bytes.size();) {
     require(find(id) != nullptr, "the checkpoint is no longer wanted");  // Its memory may be promised to a run.
-    const Call call{ShelfUse::write, id, offset, bytes.size(), shelf.seal, team};
-    host_.call_shelf(shelf, codec::encode(call).append(bytes.substr(offset, at_once)));
+    const Instant start = host_.now();
+    message.clear();
+    message.append(codec::encode(Call{ShelfUse::write, id, offset, bytes.size(), shelf.seal, team}));
+    host_.call_shelf(shelf, message.append(bytes.substr(offset, at_once)));
+    offset += at_once;
+    // Each write also waits for a round trip, and for its turns on two busy cores (journal/keeping-up.md).
+    const Duration time = host_.now() - start;
+    at_once = std::clamp(time < burst / 2 ? 2 * at_once : time > burst ? at_once / 2 : at_once, least, most);
   }
 }
 
@@ -142,7 +163,7 @@ runtime::Resume Shelf::resume(const plan::WorkerPlan& plan, const protocol::Resu
   std::vector<runtime::BoxCopy> elsewhere;
   for (const runtime::BoxCopy& copy : runtime::prepare_resume(plan, pieces, resume)) {
     if (const auto here = find(point.held[copy.source].copy)) {
-      copy.runs.copy(here->view().substr(copy.offset), 0, copy.to);
+      copy_here(copy, here->view().substr(copy.offset), plan.team);
     } else {
       elsewhere.push_back(copy);
     }
@@ -176,7 +197,11 @@ Bytes Shelf::serve(ByteView message) {
   const std::shared_ptr<const CheckpointCopy> copy = find(call.copy);
   if (!copy) fail(ErrorKind::not_found, "the worker no longer holds the checkpoint");
   require(call.offset <= copy->view().size(), "a read lies outside the checkpoint");
-  return Bytes(copy->view().substr(call.offset, std::min(call.bytes, limits_.shelf_read_bytes)));
+  const ByteView wanted = copy->view().substr(call.offset, std::min(call.bytes, limits_.shelf_read_bytes));
+  Bytes reply;
+  reply.reserve(wanted.size() + net::kRoomAfterReply);
+  reply.append(wanted);
+  return reply;
 }
 
 void Shelf::accept(const Call& call, ByteView bytes) {
@@ -197,7 +222,7 @@ void Shelf::accept(const Call& call, ByteView bytes) {
           "a write lies outside the checkpoint");
   entries_.at(call.copy).begun_bytes += bytes.size();
   lock.unlock();
-  std::ranges::copy(bytes, whole.subspan(call.offset).begin());
+  bytes.copy(whole.data() + call.offset, bytes.size());
   lock.lock();
   const auto entry = entries_.find(call.copy);
   require(entry != entries_.end() && entry->second.copy == copy, "the checkpoint is no longer wanted");

@@ -49,7 +49,7 @@ class Shelf {
   void accept(const Call& call, ByteView bytes);
   void announce(const protocol::CopyId& id, const Entry& entry, bool just_taken = false);
   store::Blob put(const protocol::CopyId& id, store::Claim claim, ByteView bytes);
-  void send(const protocol::ShelfPass& shelf, const protocol::CopyId& id, ByteView bytes);
+  void send(const protocol::ShelfPass& shelf, const protocol::CopyId& id, ByteView bytes, Duration burst);
   void fetch(const protocol::ShelfPass& shelf, const protocol::CopyId& id, uint64_t offset, std::span<char> out);
 
   Host& host_;

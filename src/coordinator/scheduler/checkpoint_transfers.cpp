@@ -12,6 +12,14 @@ namespace {
 /// Workers that can't write to their partners, as behind a firewall, don't try each time.
 constexpr Duration kNoPartnersFor = std::chrono::minutes(1);
 constexpr Duration kJustBegun = std::chrono::milliseconds(250);
+/// Heartbeats and other runs share the link.
+constexpr Duration kLongestBurst = std::chrono::milliseconds(25);
+
+/// A small part of the time that the run computes between two waits for the network.
+Duration harmless_burst(const CompiledPlan& plan) {
+  const partition::Prediction& time = plan.placement.chosen.prediction;
+  return from_seconds(std::min(to_seconds(kLongestBurst), time.executing / std::max(time.hops, 1.0) / 4));
+}
 
 }  // namespace
 
@@ -67,9 +75,10 @@ void CheckpointKeeper::ask(store::Claim claim, plan::Rank rank, Worker& sender,
   const protocol::CopyId id = copy_id(run_, transfer.checkpoint, rank);
   sender.copies.at(id).spreading = true;
   sender.copies.at(id).has_turn = !partner && !transfer.open && failed_rounds_ == 0;
+  const Duration burst = attempt_ && !attempt_->paused_at ? harmless_burst(*attempt_->plan) : kLongestBurst;
   transfer.awaited[rank] = sender.channel;
   transfer.asked.emplace(rank, sender.channel);
-  context_.host.send(sender.channel, protocol::SpreadCopy{id, claim, std::move(partner)});
+  context_.host.send(sender.channel, protocol::SpreadCopy{id, claim, std::move(partner), burst});
 }
 
 void CheckpointKeeper::hand_on(store::Claim claim, plan::Rank rank) {

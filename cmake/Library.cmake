@@ -15,10 +15,11 @@ function(loomsplit_library name)
   target_link_libraries(loomsplit_${name} PUBLIC ${ARGN})
 endfunction()
 
-# Gives the library a source_hash.h, with the version and a hash of the sources in these folders of src/.
+# Gives the library a source_hash.h, with the version and a hash of the sources in these folders of src/, or of these stems.
 function(loomsplit_hash_sources name)
   foreach(folder ${ARGN})
-    list(APPEND patterns ${PROJECT_SOURCE_DIR}/src/${folder}/*.cpp ${PROJECT_SOURCE_DIR}/src/${folder}/*.h)
+    list(APPEND patterns ${PROJECT_SOURCE_DIR}/src/${folder}/*.cpp ${PROJECT_SOURCE_DIR}/src/${folder}/*.h
+         ${PROJECT_SOURCE_DIR}/src/${folder}.cpp ${PROJECT_SOURCE_DIR}/src/${folder}.h)
   endforeach()
   file(GLOB_RECURSE hashed CONFIGURE_DEPENDS ${patterns})
   set(header ${CMAKE_CURRENT_BINARY_DIR}/source_hash.h)

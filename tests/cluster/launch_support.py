@@ -29,10 +29,12 @@ def run_program(*arguments, program=PROGRAM, timeout=60, **options):
     return subprocess.run([program, *map(str, arguments)], capture_output=True, text=True, timeout=timeout, **options)
 
 
-def program_of_another_build(build, folder):
-    """A copy of the program with another hash of its sources."""
-    digest, copy = re.search(r"\+(\w+)", build)[1].encode(), folder / "loomsplit"
-    copy.write_bytes(Path(PROGRAM).read_bytes().replace(digest, digest[::-1]))
+def program_of_another_build(build, folder, release=""):
+    """A copy of the program with another hash of its sources and, if given its release, of its arithmetic."""
+    program, copy = Path(PROGRAM).read_bytes(), folder / "loomsplit"
+    for digest in re.findall(rb"\+(\w+)", f"{build} {release}".encode()):
+        program = program.replace(digest, digest[::-1])
+    copy.write_bytes(program)
     copy.chmod(0o700)
     return copy
 

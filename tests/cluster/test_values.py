@@ -321,11 +321,12 @@ def test_another_build_keeps_what_was_saved_and_logged_and_never_mixes_it_with_i
     with ls.LocalCluster(workers=1, dir=tmp_path / "cluster") as cluster:
         run = cluster.submit(ls.trace(count, u=u, steps=0), {"u": u, "steps": 2**60})
         eventually(lambda: len(run.saved("u")) == 5 and len(list(run.logs())) == 5)
-        old = cluster.health()["build"]
+        eventually(lambda: any(each["durable"] for each in run.status()["checkpoints"]))
+        old, release = cluster.health()["build"], cluster.health()["release"]
         assert run.builds() == [old]
         cluster.drain(cluster.workers()[0]["id"])
 
-    monkeypatch.setenv("LOOMSPLIT_BIN", str(program_of_another_build(old, tmp_path)))
+    monkeypatch.setenv("LOOMSPLIT_BIN", str(program_of_another_build(old, tmp_path, release)))
     with ls.LocalCluster(workers=1, dir=tmp_path / "cluster") as cluster:
         run, new = cluster.run(run.id), cluster.health()["build"]
         before = run.saved("u")
@@ -339,11 +340,41 @@ def test_another_build_keeps_what_was_saved_and_logged_and_never_mixes_it_with_i
 
         eventually(caught_up)
         assert run.builds() == [old, new]
+        assert "may round differently" in run.status()["checkpoints_given_up"][-1]["reason"]
         for values in (before, run.saved("u", build=old), run.saved("u")):
             assert np.array_equal(list(values), u + np.arange(5)[:, None])
         assert [entry.value for entry in run.logs(build=old)] == [*range(5)]
         with pytest.raises(ls.NotFound, match="its builds are"):
             run.saved("u", build="0.0.1")
+
+
+def test_another_build_with_the_same_arithmetic_goes_on_from_the_checkpoint(tmp_path, monkeypatch):
+    def count(u):
+        def step(i, u):
+            ls.log("first", u[0])
+            return ls.fori_loop(0, 1000, lambda _, u: u + 1, u)
+
+        return ls.fori_loop(0, 2**60, step, u, name="time")
+
+    u = np.arange(1000.0)
+    with ls.LocalCluster(workers=1, dir=tmp_path / "cluster") as cluster:
+        run = cluster.submit(ls.trace(count, u=u), {"u": u}, checkpoint_every=0.1)
+        eventually(lambda: any(each["durable"] and each["loop"] == "time" for each in run.status()["checkpoints"]))
+        run.cancel()
+        reached, old = run.state("time").iteration, cluster.health()["build"]
+
+    monkeypatch.setenv("LOOMSPLIT_BIN", str(program_of_another_build(old, tmp_path)))
+    with ls.LocalCluster(workers=2, dir=tmp_path / "cluster") as cluster:
+        run = cluster.run(run.id)
+        assert cluster.health()["build"] != old and run.state("time").iteration == reached
+        logged = len(list(run.logs()))
+        run.resume()
+        eventually(lambda: len(list(itertools.islice(run.logs(), logged + 1))) > logged)
+        status = run.cancel()
+        assert {"loop": "time", "path": [], "iteration": reached} in status["resumed_from"]
+        assert not status["checkpoints_given_up"] and run.builds() == [cluster.health()["build"]]
+        values = [entry.value for entry in run.logs(follow=True)]
+        assert values == [1000 * i for i in range(len(values))]
 
 
 def test_a_state_can_be_read_after_its_checkpoint_was_replaced_but_only_by_its_reader(cluster):

@@ -78,7 +78,8 @@ std::vector<CarriedValue> values_of(const Graph& graph, const Loop& loop, const 
     fail(ErrorKind::not_found, "loop '{}' isn't run, since no output, check, log or save depends on it", loop);
   }
   fail(ErrorKind::not_found,
-       "loop '{}' has no durable checkpoint: it hasn't run for long enough, `checkpoint_every` is 0, or a checkpoint "
+       "loop '{}' has no durable checkpoint: it hasn't run for long enough, the store has yet to take one, "
+       "`checkpoint_every` is 0, or a checkpoint "
        "of a loop around it, or of a row of loops, has taken its place",
        loop);
 }

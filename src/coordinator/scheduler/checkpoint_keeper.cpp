@@ -63,8 +63,29 @@ CheckpointKeeper::CheckpointKeeper(Context& context, RunId run, std::shared_ptr<
       interval_(from_seconds(
           detail_->get().submission->options.checkpoint_every.value_or(to_seconds(context.policy.checkpoint_every)))) {}
 
+void CheckpointKeeper::meet_build(const CompiledPlan* plan) {
+  const std::string build = protocol::this_build();
+  const Meaning meaning = Meaning::in_this_build(plan != nullptr ? plan->meaning : detail().meaning.names);
+  const std::string_view difference = detail().build != build ? meaning.difference_from(detail().meaning) : "";
+  if (!difference.empty()) {
+    std::vector<CheckpointNote> notes = std::exchange(detail().report.activity.checkpoints, {});
+    std::erase_if(notes, [](const CheckpointNote& note) { return !note.durable; });
+    if (!notes.empty()) {
+      RunRecord& record = context_.registry.edit(run_);
+      record.limit_from = std::max(record.limit_from, record.seconds.execute);
+      add_latest(record.given_up,
+                 {notes.back().attempt, notes.back().point,
+                  fmt::format("the cluster has another build now, which {}", difference), context_.host.date()});
+    }
+    detail().pass_to(build);
+  }
+  if (plan != nullptr) detail().build = build;
+  detail().meaning = meaning;
+}
+
 CheckpointOrders CheckpointKeeper::begin_attempt(uint32_t number, PlanPtr plan, std::vector<Worker*> workers) {
   const Instant now = context_.now();
+  meet_build(plan.get());
   unreachable_.clear();
   attempt_ = {number, std::move(plan), std::move(workers), transfers_begun_};
   CheckpointOrders orders{.resumes = choose_resumes()};
@@ -99,6 +120,7 @@ CheckpointOrders CheckpointKeeper::begin_attempt(uint32_t number, PlanPtr plan, 
 }
 
 void CheckpointKeeper::adopt_attempt(uint32_t number, PlanPtr plan, std::vector<Worker*> workers) {
+  meet_build(plan.get());
   attempt_ = {number, std::move(plan), std::move(workers)};
   attempt_->replaying_until = context_.now() + protocol::kSilenceTimeout;
   begin_exposure(detail(), number);

@@ -50,6 +50,10 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   /// `is_parked` tells whether the run's state should be kept, though no attempt is about to use it.
   CheckpointKeeper(Context& context, RunId run, std::shared_ptr<DetailKeeper> detail, std::function<bool()> is_parked);
 
+  /// Gives up what another build has left, if this one may mean something else by it. Only a plan can show that it
+  /// doesn't, and then it all becomes this build's.
+  void meet_build(const CompiledPlan* plan = nullptr);
+
   bool is_on() const { return interval_ > Duration::zero(); }
   bool has_transfers() const { return !transfers_.empty(); }
   /// Whether a quick checkpoint has pieces that no worker is known to hold.

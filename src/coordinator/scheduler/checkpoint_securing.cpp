@@ -43,15 +43,14 @@ std::vector<QuickCheckpoint> CheckpointKeeper::unstored() const {
   return found;
 }
 
-/// A weakened checkpoint is replaced by a fresh one, which gets as long as the store would take. Writing meanwhile would hold up both that and a restart (journal/keeping-up.md).
+/// A weakened checkpoint is replaced by a fresh one, which gets as long as the store would take. Writing meanwhile
+/// would hold up both that and a restart (journal/keeping-up.md).
 Duration CheckpointKeeper::time_to_replace() const {
   if (!budget_) return kWeakenedFor;
   return std::max(kWeakenedFor, std::min(budget_->time_to_store(), attempt_ ? kLongestWaitForStore : kForARestart));
 }
 
-bool CheckpointKeeper::needs_store() const {
-  return is_parked_() || context_.now() - was_sound_ >= time_to_replace();
-}
+bool CheckpointKeeper::needs_store() const { return is_parked_() || context_.now() - was_sound_ >= time_to_replace(); }
 
 /// For how long a durable checkpoint has been due, whatever it costs.
 std::optional<Duration> CheckpointKeeper::overdue() const {
@@ -103,7 +102,8 @@ void CheckpointKeeper::tend() {
     if (weak.contains(quick.name)) weak_attempts.insert(quick.attempt);
   }
   if (weak_attempts.empty()) was_sound_ = context_.now();
-  if (attempt_ && weak_attempts.contains(attempt_->number) && context_.now() - was_sound_ >= kWeakenedFor && !needs_store())
+  if (attempt_ && weak_attempts.contains(attempt_->number) && context_.now() - was_sound_ >= kWeakenedFor &&
+      !needs_store())
     wish_for_fresh_one(time_to_replace());
   if (!due.empty() || !is_parked_()) was_held_ = context_.now();
   if (round_) continue_round();
@@ -206,7 +206,8 @@ std::optional<bool> CheckpointKeeper::can_spare(const protocol::CopyId& id, Inst
   if (std::ranges::any_of(detail().quick_checkpoints, does_instead)) return true;
   const auto stays = [](const Worker* worker) { return !worker->stopping_since; };
   const bool has_partners = std::ranges::count_if(context_.pool.roster(context_.now())->workers, stays) > 1;
-  if (has_partners && context_.now() - since < std::min(time_to_replace(), kLongestWaitForPartners)) return std::nullopt;
+  if (has_partners && context_.now() - since < std::min(time_to_replace(), kLongestWaitForPartners))
+    return std::nullopt;
   return false;
 }
 

@@ -255,6 +255,7 @@ CompiledPlan compile_graph(const Graph& graph, const store::Blob& file, const st
   parallel_for(plan.workers.size(), threads_for(plan.graph.nodes.size(), kNodesAThread),
                [&](size_t rank) { compiled.ranks[rank] = make_rank(std::exchange(plan.workers[rank], {})); });
   for (const auto& [node, piece] : compiled.saved_pieces) compiled.ranks[plan.graph[node].rank].saves.insert(node);
+  compiled.meaning = digest_names(graph, plan.graph, compiled);
   AnnexContents contents;
   if (const Bytes annex = gather_annex(compiled, plan.graph, most_sent_bytes, contents); !annex.empty())
     compiled.annex = put(annex);

@@ -121,6 +121,7 @@ struct CompiledPlan {
   uint64_t footprint = 0;
   bool is_slow_to_tune = false;          ///< A hasty plan would have been compiled much sooner.
   std::vector<plan::Position> fallible;  ///< Of the root frame's operations and loops that can fail, in order.
+  store::Digest meaning{};               ///< See `digest_names`.
 
   /// How many there are. Their groups follow them, and then the rounds of exchanges, which take no checkpoints.
   size_t users_loops() const {
@@ -141,8 +142,8 @@ struct CompiledPlan {
   /// Whether anything that can fail may lie between that moment and the checkpoint's instance.
   bool may_fail_between(const plan::Moment& moment, const runtime::CheckpointName& checkpoint) const;
   void serialize(auto& archive) {
-    auto& [a, b, c, d, e, f, g, h, i, j, k, l, m, n] = *this;
-    archive(a, b, c, d, e, f, g, h, i, j, k, l, m, n);
+    auto& [a, b, c, d, e, f, g, h, i, j, k, l, m, n, o] = *this;
+    archive(a, b, c, d, e, f, g, h, i, j, k, l, m, n, o);
     placement.chosen.prediction.serialize_unstored(archive);
   }
 };

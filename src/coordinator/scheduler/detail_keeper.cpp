@@ -65,7 +65,8 @@ void DetailKeeper::append_chunks(std::vector<store::ChunkRef>& chunks) const {
 
 void DetailKeeper::write() {
   saving_ = true;
-  seal_or_write(kMaxTailBytes);
+  // Another build's log may yet start again, and a segment that is on its way would end up in the new one.
+  detail_.build == protocol::this_build() ? seal_or_write(kMaxTailBytes) : write_detail();
 }
 
 void DetailKeeper::seal_or_write(uint64_t bytes) {

@@ -102,7 +102,7 @@ void Run::fetch_detail() {
 void Run::keep_detail(const RunDetail& detail) {
   detail_ = std::make_shared<DetailKeeper>(context_, id_, detail);
   checkpoints_ = std::make_shared<CheckpointKeeper>(context_, id_, detail_, [this] { return is_parked(); });
-  detail_->get().pass_to(protocol::this_build());
+  checkpoints_->meet_build();
   if (record().state == RunState::running) forget_last_attempt();
   has_new_copies_ = false;
   context_.touched.insert(id_);

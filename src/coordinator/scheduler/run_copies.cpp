@@ -108,7 +108,8 @@ bool Run::holds_up_leaver(const protocol::CopyId& id, Instant since) {
 }
 
 bool Run::holds_up_worker(const protocol::CopyId& id, Instant since) {
-  const std::optional<bool> is_spare = detail_ && !has_ended(record().state) ? checkpoints_->can_spare(id, since) : false;
+  const std::optional<bool> is_spare =
+      detail_ && !has_ended(record().state) ? checkpoints_->can_spare(id, since) : false;
   return !is_spare || (!*is_spare && holds_up_leaver(id, since));
 }
 

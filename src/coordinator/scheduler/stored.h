@@ -12,6 +12,7 @@
 #include "base/time.h"
 #include "coordinator/records.h"
 #include "coordinator/scheduler/layout.h"
+#include "coordinator/scheduler/meaning.h"
 #include "coordinator/ticket.h"
 #include "coordinator/tiled_array.h"
 #include "partition/placement_report.h"
@@ -238,16 +239,17 @@ struct RunDetail {
   Exposure exposure;
   LogSamples log_samples;
   double durable_at = 0;  ///< The run's `Seconds::execute` when it had the state that the store holds.
+  Meaning meaning;        ///< To `build`. Releases up to 0.3.0 left none.
 
-  /// Another build may number loops and pieces differently, or round differently, so the run starts from its beginning.
-  /// What users may have read moves to `earlier_builds`.
+  /// For a build with another `meaning`, in which the run starts from its beginning. What users may have read moves to
+  /// `earlier_builds`.
   void pass_to(const std::string& next_build);
   /// Of both logs. Each only grows, so this tells which of two details has more.
   uint64_t entries() const { return log.entries + saved.entries; }
   void serialize(auto& archive) {
     serialize_version_5(archive);
     files::RunFiles files = submission->files;
-    archive(files, report.lenders, durable_at);
+    archive(files, report.lenders, durable_at, meaning);
     if (files.empty() == submission->files.empty()) return;
     Submission whole = *submission;
     whole.files = std::move(files);

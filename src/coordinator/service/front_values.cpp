@@ -3,7 +3,6 @@
 
 #include "coordinator/service/documents.h"
 #include "coordinator/service/front.h"
-#include "protocol/build.h"
 
 namespace loomsplit::coordinator {
 namespace {
@@ -132,7 +131,8 @@ std::vector<LoopState> Front::states(const Caller& caller, RunId run, const std:
   if (!record.may_execute() && !detail.keeps_state) {
     reason = record.state == RunState::succeeded ? "it has succeeded, and keeps only its outputs"
                                                  : "it failed before its first checkpoint";
-  } else if (!detail.checkpoints.empty() && detail.build != protocol::this_build()) {
+  } else if (!detail.checkpoints.empty() &&
+             !Meaning::in_this_build(detail.meaning.names).difference_from(detail.meaning).empty()) {
     reason = "another build of Loomsplit wrote its checkpoints";
   } else if (detail.checkpoints.empty() && view.unstored == Unstored::checkpoint) {
     reason = "its checkpoint is still being saved, so ask again later";

@@ -90,7 +90,8 @@ struct Stage {
   /// The durable checkpoints that each attempt's run had before the attempt got its number.
   std::map<protocol::AttemptId, std::vector<coordinator::Checkpoint>> saved_before;
   std::map<coordinator::RunId, std::vector<coordinator::Checkpoint>> saved_when_queued;
-  std::optional<Party> spreading;  ///< The last worker that began to spread a copy.
+  std::optional<Party> spreading;                   ///< The last worker that began to spread a copy.
+  std::map<store::Digest, store::Digest> meanings;  ///< By graph.
   std::string diary;
 };
 

@@ -203,6 +203,9 @@ void Term::compile(Source source, partition::Target target, Requester requester,
     CompiledPlan plan = compile_graph(
         prune(load_graph(stage_.store.read(source.graph))), source.graph, indices, target,
         [&](ByteView annex) { return stage_.store.put(annex); }, through_store ? 0 : kMostSentPlanBytes);
+    const store::Digest graph = store::digest_of(stage_.store.read(source.graph));
+    if (stage_.meanings.try_emplace(graph, plan.meaning).first->second != plan.meaning)
+      stage_.world.after(0s, [] { throw Violation("checkpoint: two plans of one graph have different meanings"); });
     if (stage_.work_divides) {
       partition::Prediction& time = plan.placement.chosen.prediction;
       time.iteration = time.executing = time.busiest = 1.0 / static_cast<double>(target.machines.size());

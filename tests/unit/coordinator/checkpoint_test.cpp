@@ -223,22 +223,49 @@ TEST(Log, MovesToTheStoreInSegmentsAndStopsAtItsBound) {
   EXPECT_GT(entries, 7000);
 }
 
-TEST(Checkpoint, OfAnotherBuildIsNotResumedFrom) {
-  World world(2);
+/// A run that has logged, and has a checkpoint, of a build whose meaning `change` gives.
+RunId inherit_from_another_build(World& world, const std::function<void(Meaning&)>& change) {
   const RunId run = world.submit();
   world.checkpoint(run, outer(4));
   RunDetail detail = world.durable_detail(run);
   detail.build = "another";
+  detail.log = {.tail = {LogEntry{}}, .entries = 1};
+  change(detail.meaning);
   world.records.at(run).detail = {.text = to_stored(detail)};
   world.replace_scheduler();
   world.join(0);
   world.join(1);
   world.pass(kForClaims);
-  EXPECT_THAT(world.order(run).resumes, IsEmpty());
+  return run;
+}
 
-  world.checkpoint(run, outer(2));
-  EXPECT_THAT(names(world.durable_detail(run).checkpoints), ElementsAre(outer(2)));
+TEST(Checkpoint, OfAnotherBuildIsNotResumedFromIfItMayMeanSomethingElse) {
+  const std::pair<std::function<void(Meaning&)>, std::string> changes[] = {
+      {[](Meaning& meaning) { meaning = {}; }, "may round"},
+      {[](Meaning& meaning) { meaning.arithmetic += "1"; }, "may round"},
+      {[](Meaning& meaning) { meaning.readers += "1"; }, "may read"},
+      {[](Meaning& meaning) { meaning.names[0] ^= 1; }, "compiles"}};
+  for (const auto& [change, reason] : changes) {
+    World world(2);
+    const RunId run = inherit_from_another_build(world, change);
+    EXPECT_THAT(world.order(run).resumes, IsEmpty());
+    EXPECT_THAT(world.record(run).given_up, ElementsAre(testing::Field(&GivenUp::reason, HasSubstr(reason))));
+
+    world.checkpoint(run, outer(2));
+    EXPECT_THAT(names(world.durable_detail(run).checkpoints), ElementsAre(outer(2)));
+    EXPECT_EQ(world.durable_detail(run).build, protocol::this_build());
+    EXPECT_EQ(world.durable_detail(run).log.size(), 0);
+  }
+}
+
+TEST(Checkpoint, OfAnotherBuildServesIfItMeansTheSame) {
+  World world(2);
+  const RunId run = inherit_from_another_build(world, [](Meaning& /*meaning*/) {});
+  EXPECT_EQ(world.order(run).resumes.at(0).name, outer(4));
+  EXPECT_THAT(world.record(run).given_up, IsEmpty());
+  world.checkpoint(run, outer(5));
   EXPECT_EQ(world.durable_detail(run).build, protocol::this_build());
+  EXPECT_EQ(world.durable_detail(run).log.size(), 1);
 }
 
 TEST(Checkpoint, AnotherBuildKeepsTheChunksOfSavedValues) {

@@ -37,7 +37,11 @@ state::ElectionOptions election_options(const Options& options, net::Address add
       .on_deposed = [&driver] { driver.end_term(); }};
 }
 
-Policy on_this_machine(Policy policy) {
+Policy policy_here(const Options& options) {
+  // More would only fill the nodes' links, which carry the scheduler's heartbeats too (journal/keeping-up.md).
+  constexpr uint32_t kWritersANode = 4;
+  Policy policy = checked(options.policy);
+  if (options.site == nullptr) policy.store_writers = kWritersANode * options.storage_nodes.size();
   policy.compiler_memory_bytes = compiler_memory(policy);
   return policy;
 }
@@ -53,8 +57,7 @@ struct Coordinator::Parts {
         store(options.storage_nodes, options.credentials, {.near = options.name}),
         store_watch(options.storage_nodes, options.credentials),
         compilers(options.compiler, options.storage_nodes, options.credentials, options.policy, options.name),
-        driver(on_this_machine(checked(options.policy)), etcd, store, compilers, options.black_box, sealing,
-               credentials, notary),
+        driver(policy_here(options), etcd, store, compilers, options.black_box, sealing, credentials, notary),
         workers(options.listen, options.credentials,
                 [this](const auto& channel) {
                   std::optional<net::ChannelHandlers> handlers = driver.accept(channel);

@@ -32,6 +32,8 @@ struct Policy {
   Duration checkpoint_every = std::chrono::seconds(2);
   /// The most work that a run leaves without a durable checkpoint, whatever that costs, if the store is quick enough.
   Duration durable_within = std::chrono::minutes(10);
+  /// Workers that store their parts of one checkpoint at once. It is no setting, but follows from the store's size.
+  uint32_t store_writers = UINT32_MAX;
   Duration time_limit = std::chrono::hours(24);
   /// A run fails once this many attempts have failed with no new checkpoint.
   uint32_t max_fruitless_attempts = 30;

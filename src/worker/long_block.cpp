@@ -1,13 +1,20 @@
 #include "worker/long_block.h"
 
 #include <pthread.h>
+#include <unistd.h>
 
+#include <tuple>
 #include <utility>
 
 namespace loomsplit::worker {
 
-BlockThread::BlockThread(std::function<void()> work, std::function<void()> wake)
-    : thread_([this, work = std::move(work), wake = std::move(wake)] {
+/// It keeps a sixth of a core that one other thread wants. On Linux this holds for the calling thread alone.
+constexpr int kGivingWay = 7;
+
+BlockThread::BlockThread(std::function<void()> work, std::function<void()> wake, bool gives_way)
+    : thread_([this, gives_way, work = std::move(work), wake = std::move(wake)] {
+        // A checkpoint takes as many cycles either way, but counts sooner (journal/keeping-up.md).
+        if (gives_way) std::ignore = nice(kGivingWay);
         work();
         done_ = true;
         wake();

@@ -24,8 +24,9 @@ class BlockThread final : public LongBlock {
   /// A new thread, and its cold caches, cost up to a millisecond.
   static constexpr Duration kShortest = std::chrono::milliseconds(50);
 
-  /// `wake` follows `work`, once `done` holds. Neither may throw.
-  BlockThread(std::function<void()> work, std::function<void()> wake);
+  /// `wake` follows `work`, once `done` holds. Neither may throw. One that `gives_way` leaves most of its core to the
+  /// worker's other threads, if they want it.
+  BlockThread(std::function<void()> work, std::function<void()> wake, bool gives_way = false);
 
   bool done() const override { return done_; }
   bool has_moved() override;

@@ -20,8 +20,8 @@ using Outcome = protocol::CopySpread::Outcome;
 /// Time beyond this is spent waiting for a disk or an answer, which costs a run nothing.
 constexpr double kSlowestBytesPerSecond = 2e6;
 constexpr uint32_t kMostSharesAtOnce = 16;
-/// So that a write's buffers are small beside the copy.
-constexpr uint64_t kFewestWrites = 64;
+/// So that a write's buffers are small beside the copy, and stay in a core's cache.
+constexpr uint64_t kFewestWrites = 64, kLargestWriteBytes = 1 << 20;
 
 void copy_here(const runtime::BoxCopy& copy, ByteView box, uint32_t threads) {
   constexpr uint64_t kSliceBytes = 16 << 20;
@@ -126,7 +126,7 @@ void Shelf::send(const protocol::ShelfPass& shelf, const CopyId& id, ByteView by
   if (const std::lock_guard lock(mutex_); entries_.contains(id)) team = entries_.at(id).team;
   // As much is in flight as if each member sent its own share.
   const uint64_t least = limits_.shelf_write_bytes * std::min(team, kMostSharesAtOnce);
-  const uint64_t most = std::max(least, std::min<uint64_t>(store::kMaxChunkBytes, bytes.size() / kFewestWrites));
+  const uint64_t most = std::max(least, std::min<uint64_t>(kLargestWriteBytes, bytes.size() / kFewestWrites));
   Bytes message;
   for (uint64_t offset = 0, at_once = least; offset < bytes.size();) {
     require(find(id) != nullptr, "the checkpoint is no longer wanted");  // Its memory may be promised to a run.

@@ -24,6 +24,7 @@ constexpr Duration kLeastPrice = std::chrono::milliseconds(10);
 
 /// What a run loses for each byte: of a machine's copying, its sending to partners and its storing, and of all storing.
 constexpr double kPauseNs = 0.2, kSendNs = 0.8, kStoreNs = 10, kAllStoreNs = 2;
+constexpr int kStoredCopies = 3;
 /// Of the time for which a link is busy.
 constexpr double kLostShareOfLink = 0.4;
 
@@ -51,7 +52,9 @@ void CheckpointBudget::estimate(LoopId loop, uint64_t bytes, uint64_t most_on_a_
                            std::min(guess(kLostShareOfLink * byte_ns, most_on_a_machine).value, affordable))};
   prices.durable = std::ranges::max(guess(std::max(kStoreNs, byte_ns), most_on_a_machine), guess(kAllStoreNs, bytes),
                                     {}, &Price::value);
-  if (!prices.write.measured) prices.write = prices.durable;
+  if (!prices.write.measured)
+    prices.write = {
+        std::max(prices.durable.value, kStoredCopies * guess(std::max(kStoreNs, byte_ns), most_on_a_machine).value)};
 }
 
 double CheckpointBudget::promotions_share() const { return fixed_ ? kShare : kShare - kQuickShare; }

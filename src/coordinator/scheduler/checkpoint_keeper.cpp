@@ -162,11 +162,13 @@ bool CheckpointKeeper::lacks_holders() const {
   });
 }
 
-Weakened CheckpointKeeper::weakened() const {
+Weakened CheckpointKeeper::weakened(bool without_stopping) const {
   Weakened weakened;
   for (const QuickCheckpoint& quick : detail().quick_checkpoints) {
     const std::optional<Holders> holders = find_holders(context_, run_, quick);
-    const auto stays = [](const Worker* worker) { return !worker->drained && !worker->stopping_since; };
+    const auto stays = [&](const Worker* worker) {
+      return !worker->drained && !(without_stopping && worker->stopping_since);
+    };
     const auto is_thin = [&](const auto& rank) { return std::ranges::count_if(rank.second, stays) < 2; };
     if (!holders || std::ranges::any_of(*holders, is_thin)) weakened.insert(quick.name);
   }
@@ -252,6 +254,14 @@ std::optional<Duration> CheckpointKeeper::time_between_faults() const {
   return std::max(from_seconds(executed()), kLeastTimeToASecondFault);
 }
 
+/// The old checkpoint stays until the new one is whole, and then goes, unless it is being stored.
+std::optional<std::vector<Worker*>> CheckpointKeeper::partners_for(const CheckpointName& name,
+                                                                   const std::vector<Sender>& senders) {
+  return choose_partners(context_, run_, senders, [&](const protocol::CopyId& id) {
+    return id.attempt.run == run_ && same_instance(id.name, name) && id.name != name && !is_in_transfer(id);
+  });
+}
+
 Level CheckpointKeeper::next_level(const CheckpointName& name) {
   if (budget_->durable_is_cheap(name.loop) || context_.now() < attempt_->no_partners_until) return Level::durable;
   std::vector<Sender> senders;
@@ -260,7 +270,7 @@ Level CheckpointKeeper::next_level(const CheckpointName& name) {
     if (part.state_bytes.contains(name.loop))
       senders.push_back({attempt_->workers[rank], part.state_bytes.at(name.loop), part.team});
   }
-  return choose_partners(context_, run_, name, senders) ? Level::quick : Level::durable;
+  return partners_for(name, senders) ? Level::quick : Level::durable;
 }
 
 void CheckpointKeeper::add(CheckpointLedger::Gathered gathered, bool is_last) {

@@ -58,8 +58,8 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   bool has_transfers() const { return !transfers_.empty(); }
   /// Whether a quick checkpoint has pieces that no worker is known to hold.
   bool lacks_holders() const;
-  /// The quick checkpoints with a piece that fewer than two workers hold, beside those that are drained or stopping.
-  Weakened weakened() const;
+  /// The quick checkpoints with a piece that fewer than two workers hold, beside those that are drained.
+  Weakened weakened(bool without_stopping = false) const;
 
   /// For the attempt's state to reach its partners, and then other workers.
   Duration time_to_carry() const;
@@ -95,7 +95,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   /// Asked again and again by whoever needs the copy gone, which hastens its way to the store.
   bool is_worth_waiting_for(const protocol::CopyId& id, const Wait& wait);
   /// Whether workers that stay hold that copy's checkpoint twice, or a later one. Nothing while they soon may.
-  std::optional<bool> can_spare(const protocol::CopyId& id, Instant since) const;
+  std::optional<bool> can_spare(const protocol::CopyId& id, Instant since);
   /// One holder has dropped the copy. If no other has it, its checkpoint is given up for that reason.
   void note_drop(const protocol::CopyId& id, std::string_view reason);
   /// Whether the run is parked, and has checkpoints to store, or may have once their holders are back.
@@ -161,9 +161,11 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
     std::map<plan::Rank, ChannelId> awaited;  ///< Once there are none, it is being recorded.
     std::set<std::pair<plan::Rank, ChannelId>> asked;
     std::map<plan::Rank, store::Blob> blobs;
+    std::vector<plan::Rank> later;  ///< Each is asked for when another has been stored.
     uint64_t bytes = 0;
     Duration cost{};
     Instant began;
+    double waves = 1;  ///< Of writers, each of which slows the whole run.
   };
 
   /// One try to store the latest quick checkpoints, or else those before them.
@@ -185,6 +187,8 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   void send_settled(LoopId loop, std::optional<Duration> interval);
   void estimate_costs(LoopId loop);
   std::optional<Duration> time_between_faults() const;
+  std::optional<std::vector<Worker*>> partners_for(const runtime::CheckpointName& name,
+                                                   const std::vector<Sender>& senders);
   Level next_level(const runtime::CheckpointName& name);
   Duration space(const runtime::CheckpointName& name, Instant from);
   void review_spacings();
@@ -197,6 +201,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   bool is_settled(const QuickCheckpoint& quick) const;
   std::vector<QuickCheckpoint> unstored() const;
   Duration time_to_replace() const;
+  bool is_being_replaced(Instant since) const;
   bool needs_store() const;
   Duration durable_age() const { return from_seconds(executed() - detail().durable_at); }
   std::optional<Duration> overdue() const;
@@ -215,7 +220,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   /// Returns false if the checkpoint lacks a holder, or partners.
   bool start(const QuickCheckpoint& checkpoint, Level level, std::optional<Open> open = {});
   void ask(store::Claim claim, plan::Rank rank, Worker& sender, std::optional<protocol::ShelfPass> partner = {});
-  /// Its sender has failed, so another holder takes over, or else the transfer fails.
+  /// Asks a holder that hasn't been asked, or else the transfer fails.
   void hand_on(store::Claim claim, plan::Rank rank);
   void end_transfer(const Transfer& transfer);
   Transfer take_out(store::Claim claim);

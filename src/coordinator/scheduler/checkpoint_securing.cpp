@@ -50,7 +50,16 @@ Duration CheckpointKeeper::time_to_replace() const {
   return std::max(kWeakenedFor, std::min(budget_->time_to_store(), attempt_ ? kLongestWaitForStore : kForARestart));
 }
 
-bool CheckpointKeeper::needs_store() const { return is_parked_() || context_.now() - was_sound_ >= time_to_replace(); }
+bool CheckpointKeeper::is_being_replaced(Instant since) const {
+  const auto is_fresh = [](const auto& entry) { return entry.second.level == Level::quick && entry.second.open; };
+  const Duration patience = time_to_replace();
+  return context_.now() - since <
+         (patience > kWeakenedFor && std::ranges::any_of(transfers_, is_fresh) ? 2 : 1) * patience;
+}
+
+bool CheckpointKeeper::needs_store() const {
+  return is_parked_() || (context_.now() - was_sound_ >= kWeakenedFor && !is_being_replaced(was_sound_));
+}
 
 /// For how long a durable checkpoint has been due, whatever it costs.
 std::optional<Duration> CheckpointKeeper::overdue() const {
@@ -197,8 +206,8 @@ bool CheckpointKeeper::is_worth_waiting_for(const protocol::CopyId& id, const Wa
   return lacks_holders && waited < wait.patience && context_.pool.is_unsettled(context_.now());
 }
 
-std::optional<bool> CheckpointKeeper::can_spare(const protocol::CopyId& id, Instant since) const {
-  const auto does_instead = [&, weak = weakened()](const QuickCheckpoint& quick) {
+std::optional<bool> CheckpointKeeper::can_spare(const protocol::CopyId& id, Instant since) {
+  const auto does_instead = [&, weak = weakened(/*without_stopping=*/true)](const QuickCheckpoint& quick) {
     return quick.counts && stands_for(quick.name, id.name) && !weak.contains(quick.name);
   };
   // A store that is quick enough is safer, as the others may be told to stop next.
@@ -206,9 +215,10 @@ std::optional<bool> CheckpointKeeper::can_spare(const protocol::CopyId& id, Inst
   if (std::ranges::any_of(detail().quick_checkpoints, does_instead)) return true;
   const auto stays = [](const Worker* worker) { return !worker->stopping_since; };
   const bool has_partners = std::ranges::count_if(context_.pool.roster(context_.now())->workers, stays) > 1;
-  if (has_partners && context_.now() - since < std::min(time_to_replace(), kLongestWaitForPartners))
-    return std::nullopt;
-  return false;
+  const Duration waited = context_.now() - since;
+  if (!has_partners || waited >= kLongestWaitForPartners || !is_being_replaced(since)) return false;
+  if (attempt_ && waited >= kWeakenedFor) wish_for_fresh_one(time_to_replace());
+  return std::nullopt;
 }
 
 std::optional<bool> CheckpointKeeper::has_secured_pause(Level level) {

@@ -12,13 +12,14 @@ namespace {
 /// Workers that can't write to their partners, as behind a firewall, don't try each time.
 constexpr Duration kNoPartnersFor = std::chrono::minutes(1);
 constexpr Duration kJustBegun = std::chrono::milliseconds(250);
+/// Smaller copies count as a part of one.
+constexpr double kBytesOfAWholeWriter = 1 << 20;
 /// Heartbeats and other runs share the link.
 constexpr Duration kLongestBurst = std::chrono::milliseconds(25);
 
-/// A small part of the time that the run computes between two waits for the network.
+/// A small part of an iteration, which waits for the network a few times.
 Duration harmless_burst(const CompiledPlan& plan) {
-  const partition::Prediction& time = plan.placement.chosen.prediction;
-  return from_seconds(std::min(to_seconds(kLongestBurst), time.executing / std::max(time.hops, 1.0) / 4));
+  return from_seconds(std::min(to_seconds(kLongestBurst), plan.placement.chosen.prediction.iteration / 8));
 }
 
 }  // namespace
@@ -37,8 +38,7 @@ bool CheckpointKeeper::start(const QuickCheckpoint& checkpoint, Level level, std
     const HeldCopy& copy = workers.front()->copies.at(copy_id(run_, checkpoint, rank));
     senders.push_back({workers.front(), copy.bytes, copy.team});
   }
-  const auto partners =
-      level == Level::quick ? choose_partners(context_, run_, checkpoint.name, senders) : std::nullopt;
+  const auto partners = level == Level::quick ? partners_for(checkpoint.name, senders) : std::nullopt;
   if (level == Level::quick && !partners) return false;
 
   // The date tells this scheduler's claims from another's.
@@ -48,6 +48,7 @@ bool CheckpointKeeper::start(const QuickCheckpoint& checkpoint, Level level, std
   std::memcpy(&claim, unique.data(), sizeof claim);
   Transfer& transfer =
       transfers_[claim] = {.checkpoint = checkpoint, .level = level, .open = open, .began = context_.now()};
+  double writers = 0, all_writers = 0;
   for (size_t index = 0; const auto& [rank, workers] : *holders) {
     const protocol::CopyId id = copy_id(run_, checkpoint, rank);
     std::optional<protocol::ShelfPass> pass;
@@ -58,8 +59,16 @@ bool CheckpointKeeper::start(const QuickCheckpoint& checkpoint, Level level, std
       context_.pool.add_copy(partner, id, {.bytes = senders[index].bytes, .team = senders[index].team}, context_.now());
       transfer.checkpoint.keepers.emplace(rank, partner.mark);
     }
-    transfer.bytes += senders[index++].bytes;
-    ask(claim, rank, *workers.front(), std::move(pass));
+    const uint64_t bytes = senders[index++].bytes;
+    transfer.bytes += bytes;
+    all_writers += std::min(1.0, static_cast<double>(bytes) / kBytesOfAWholeWriter);
+    if (partners || writers < context_.policy.store_writers) {
+      writers = all_writers;
+      ask(claim, rank, *workers.front(), std::move(pass));
+    } else {
+      transfer.later.push_back(rank);
+      transfer.waves = all_writers / writers;
+    }
   }
   for (QuickCheckpoint& quick : detail().quick_checkpoints) {
     if (quick.name == checkpoint.name && quick.attempt == checkpoint.attempt)
@@ -104,7 +113,7 @@ void CheckpointKeeper::hear(const Worker& sender, protocol::CopySpread spread) {
   // Half the cost of the first two is fresh memory, which later ones reuse.
   const bool warms_up =
       transfer.level == Level::quick && attempt_ && transfers_begun_ <= attempt_->earlier_transfers + 2;
-  transfer.cost = std::max(transfer.cost, warms_up ? spread.cost / 2 : spread.cost);
+  transfer.cost = std::max(transfer.cost, from_seconds(to_seconds(spread.cost) * (warms_up ? 0.5 : transfer.waves)));
   if (spread.outcome == no_room) {
     // The next one is worth more than a second to fall back on.
     keep_durable(resume_list(detail().checkpoints));
@@ -114,6 +123,11 @@ void CheckpointKeeper::hear(const Worker& sender, protocol::CopySpread spread) {
   }
   if (spread.outcome == failed) return hand_on(spread.claim, spread.copy.rank);
   transfer.blobs[spread.copy.rank] = std::move(spread.blob);
+  if (!transfer.later.empty()) {
+    const plan::Rank next = transfer.later.back();
+    transfer.later.pop_back();
+    return hand_on(spread.claim, next);
+  }
   if (transfer.awaited.empty()) record(spread.claim);
 }
 

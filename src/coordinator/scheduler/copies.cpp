@@ -7,14 +7,10 @@
 namespace loomsplit::coordinator {
 namespace {
 
-/// The old checkpoint stays until the new one is whole, and then goes.
-bool has_room_twice(const Room& room, RunId run, const runtime::CheckpointName& name, uint64_t bytes) {
-  uint64_t needed = room.used_bytes() + 2 * bytes;
+bool has_room(const Room& room, uint64_t bytes, const CopyFilter& replaces) {
+  uint64_t needed = room.used_bytes() + bytes;
   for (const Worker* worker : room.workers()) {
-    for (const auto& [id, copy] : worker->copies) {
-      const bool is_the_old_one = id.attempt.run == run && same_instance(id.name, name) && !copy.spreading;
-      if (room.is_spare(copy) && is_the_old_one) needed -= copy.bytes;
-    }
+    for (const auto& [id, copy] : worker->copies) needed -= room.is_spare(copy) && replaces(id) ? copy.bytes : 0;
   }
   return needed <= room.memory_bytes();
 }
@@ -54,18 +50,18 @@ std::optional<Holders> find_sources(Context& context, RunId run, const QuickChec
   return holders;
 }
 
-std::optional<std::vector<Worker*>> choose_partners(Context& context, RunId run, const runtime::CheckpointName& name,
-                                                    const std::vector<Sender>& senders) {
+std::optional<std::vector<Worker*>> choose_partners(Context& context, RunId run, const std::vector<Sender>& senders,
+                                                    const CopyFilter& replaces) {
   const auto choose = [&](Apart apart) -> std::optional<std::vector<Worker*>> {
     auto partners = pair_up(senders, *context.pool.roster(context.now()), apart, run);
     if (!partners) return std::nullopt;
     std::map<Room, uint64_t> bytes_in;
     for (size_t index = 0; const auto& [sender, bytes, team] : senders) {
-      bytes_in[Room(*sender, team)] += bytes;
-      bytes_in[Room(*(*partners)[index++], team)] += bytes;
+      bytes_in[Room(*sender, team)] += bytes;  // Its plan has room for the next.
+      bytes_in[Room(*(*partners)[index++], team)] += 2 * bytes;
     }
     for (const auto& [room, bytes] : bytes_in) {
-      if (!has_room_twice(room, run, name, bytes)) return std::nullopt;
+      if (!has_room(room, bytes, replaces)) return std::nullopt;
     }
     return partners;
   };

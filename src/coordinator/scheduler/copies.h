@@ -20,10 +20,12 @@ std::optional<Holders> find_holders(Context& context, RunId run, const QuickChec
 /// The same for a new attempt to read from, which may not reach those that sit out for a cut.
 std::optional<Holders> find_sources(Context& context, RunId run, const QuickCheckpoint& checkpoint);
 
+using CopyFilter = std::function<bool(const protocol::CopyId&)>;
+
 /// A partner for each sender, in another rack if there is room there. Nothing if there is none, or if some worker has
-/// no room for two checkpoints of that instance.
-std::optional<std::vector<Worker*>> choose_partners(Context& context, RunId run, const runtime::CheckpointName& name,
-                                                    const std::vector<Sender>& senders);
+/// no room for this checkpoint and the next, in place of the copies that it `replaces`.
+std::optional<std::vector<Worker*>> choose_partners(Context& context, RunId run, const std::vector<Sender>& senders,
+                                                    const CopyFilter& replaces);
 
 /// Has the worker drop the copies that `goes` picks.
 void drop_copies(Context& context, Worker& worker,

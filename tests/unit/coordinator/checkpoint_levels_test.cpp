@@ -283,6 +283,14 @@ TEST_F(Levels, ARunWithNoMemoryToSpareUsesTheStoreAlone) {
   EXPECT_GT(leader().interval, 60s);
 }
 
+TEST_F(Levels, RoomForThreeCopiesBesideThePlanIsEnoughForQuickOnes) {
+  submit({.devices = 4, .bytes = 4 * (kWorkerMemory - (150 << 20))});
+  for (const int iteration : {1, 2, 3}) world_.checkpoint(run_, outer(iteration));
+  world_.pass(5s);
+  EXPECT_THAT(saved(), IsEmpty());
+  EXPECT_THAT(leader().copies, SizeIs(2));
+}
+
 TEST_F(Levels, QuickOnesBeginOnceANeighbourHasLeftTheRoomForThem) {
   const RunId neighbour = submit({.devices = 4, .bytes = 4 * (kWorkerMemory - (100 << 20)), .user = "bob"});
   submit();

@@ -101,6 +101,19 @@ TEST_F(SlowStore, ARestartReplacesAWeakenedCheckpointRatherThanStoreIt) {
   EXPECT_FALSE(is_writing());
 }
 
+TEST_F(SlowStore, AFreshOneThatIsOnItsWayIsNotHeldUpByAWrite) {
+  submit();
+  checkpoint();
+  world_.crash(5);
+  world_.pass(5s);
+  for (FakeWorker& worker : world_.workers) worker.spreads = false;
+  checkpoint();
+  world_.pass(5s);
+  EXPECT_EQ(leader().unanswered.size(), 1);
+  world_.pass(5s);
+  EXPECT_EQ(leader().unanswered.size(), 2);
+}
+
 TEST_F(SlowStore, AStoppingWorkerLeavesOnceOthersHoldAFreshCheckpoint) {
   submit({.devices = 1});
   world_.copy_bytes = 1;
@@ -109,11 +122,30 @@ TEST_F(SlowStore, AStoppingWorkerLeavesOnceOthersHoldAFreshCheckpoint) {
   const size_t partner = world_.crew(run_).at(0) + 1;
   world_.say(partner, protocol::MayILeave{});
   EXPECT_TRUE(world_.workers[partner].is_needed);
-  world_.ask(call::Drain{world_.workers[partner].hello.id, true});
-  live(4s, /*write=*/10s);
-  world_.say(partner, protocol::MayILeave{});
+  for (int second = 0; second < 5; ++second) {
+    live(1s, /*write=*/10s);
+    world_.say(partner, protocol::MayILeave{});
+  }
   EXPECT_FALSE(world_.workers[partner].is_needed);
   EXPECT_FALSE(is_writing());
+}
+
+TEST(Writers, TakeTurnsAndALostOneIsReplacedByItsPartner) {
+  World world(8, {.store_writers = 3}, /*per_machine=*/1);
+  world.copy_bytes = 50 << 20;
+  world.store_slow = true;
+  const RunId run = world.submit({.devices = 8});
+  world.pass(100s);
+  world.checkpoint(run, {kOuter, {}, 1});
+  world.crash(5);
+  for (const int writers : {3, 3, 2}) {
+    EXPECT_THAT(world.durable_detail(run).checkpoints, IsEmpty());
+    size_t orders = 0;
+    for (const FakeWorker& worker : world.workers) orders += worker.unanswered.size();
+    EXPECT_EQ(orders, writers);
+    world.finish_writes();
+  }
+  EXPECT_EQ(world.durable_detail(run).checkpoints.at(0).parts->size(), 8);
 }
 
 TEST_F(SlowStore, WorkersThatAllStopStoreAtOnce) {

@@ -28,6 +28,7 @@ class Waiter {
   /// Those take every core in turn, so a worker that left its own for them would only be slow for longer.
   void begin_own_work() { ++own_works_; }
   void end_own_work();
+  bool has_own_work() const { return own_works_ > 0; }
 
  private:
   bool poll(Instant start, Instant deadline, const std::atomic<bool>& interrupt);

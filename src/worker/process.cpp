@@ -63,7 +63,8 @@ class MeshAttemptHost final : public AttemptHost {
     return std::make_unique<runtime::Executor>(std::move(plan), std::move(start), attempt);
   }
   std::unique_ptr<LongBlock> compute_aside(Job block) override {
-    return std::make_unique<BlockThread>(std::move(block), [&compute = compute_] { compute.interrupt(); });
+    return std::make_unique<BlockThread>(
+        std::move(block), [&compute = compute_] { compute.interrupt(); }, compute_.waiter().has_own_work());
   }
   void start(transport::Receiver& receiver) override { communicator_->start(receiver); }
   void send(runtime::Packets packets) override { communicator_->send(packets); }

@@ -7,6 +7,7 @@ from pathlib import Path
 import numpy as np
 import psutil
 import pytest
+from launch_support import http, paused, processes
 from operating_support import eventually
 
 import loomsplit as ls
@@ -73,6 +74,19 @@ def test_quick_checkpoints_add_at_most_three_copies_to_the_plan():
         for pid, before in idle.items():
             peak = int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0]) * 1024
             assert peak - before <= planned + 3 * 8 * LENGTH + 8 * MIB
+
+
+def test_health_warns_while_the_durable_checkpoint_is_too_old():
+    def warns():
+        return "no durable checkpoint holds" in http("GET", f"{cluster.url}/v1/health", timeout=30).text
+
+    with ls.LocalCluster(workers=DEVICES, durable_within=2) as cluster:
+        run = cluster.submit(GRAPH, ENDLESS, workers=DEVICES)
+        eventually(lambda: any(each["durable"] for each in run.status()["checkpoints"]))
+        with paused(processes(cluster, "store")):
+            eventually(warns)
+        latest = run.status()["checkpoints"][-1]["iteration"]
+        eventually(lambda: any(each["durable"] and each["iteration"] > latest for each in run.status()["checkpoints"]))
 
 
 def test_a_cluster_that_is_closed_at_once_stores_the_checkpoint_of_a_cancelled_run(tmp_path):

@@ -1,13 +1,7 @@
 """Runs that log more than the scheduler, the quota or the store has room for."""
 
-import os
-import re
-import shutil
-import time
-
 import numpy as np
-from issue_support import ENDLESS, elusive_issue, failures, has_ended, iteration, reach
-from testbed import run, wait_until
+from issue_support import ENDLESS, elusive_issue, failures, has_ended, reach
 
 import loomsplit as ls
 
@@ -21,12 +15,6 @@ def log_endlessly(client, workers):
 
     x = np.arange(4096.0)
     return client.submit(ls.trace(program, x=x), {"x": x}, workers=workers)
-
-
-def stands_still(job):
-    before = iteration(job)
-    time.sleep(2)
-    return iteration(job) == before
 
 
 @elusive_issue
@@ -53,14 +41,3 @@ def test_run_that_logs_quickly_passes_its_quota_by_far():
         reach(lambda: has_ended(job), PATIENCE)
         logged = sum(each.value.nbytes for each in job.logs())
         assert logged < 2 * quota
-
-
-@elusive_issue
-def test_run_whose_log_has_filled_the_store_gives_no_reason(tmp_path):
-    run("mount", "-t", "tmpfs", "-o", "size=400m,mode=700", "disk", tmp_path)
-    with ls.LocalCluster(workers=1, dir=tmp_path / "cluster") as cluster:
-        with open(tmp_path / "filler", "wb") as filler:
-            os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(tmp_path).free - 100 * MIB)
-        job = log_endlessly(cluster, workers=1)
-        reach(lambda: "short of room" in str(cluster.health()["warnings"]) and stands_still(job), PATIENCE)
-        assert wait_until(lambda: re.search(r"\b(full|room)\b", str(job.status())), 15), job.status()

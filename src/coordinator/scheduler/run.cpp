@@ -392,6 +392,8 @@ std::string Run::reason_for_waiting() const {
   if (has_ended(record().state))
     return record().resumable && unstored() != Unstored::nothing ? "its last checkpoint is being saved" : "";
   if (is_winding_down() || is_paused()) return "its checkpoint is being saved";
+  if (is_executing() && has_refused_values() && unsaved_log().storing > LogTurns::kLittleBytes)
+    return "its log can't be stored yet: " + detail_->trouble();
   if (const auto* adopting = in<phase::Adopting>(); adopting && !adopting->not_before) {
     if (context_.pool.connected() == 0) return "no worker is available";
     return adopting->adoption->is_whole() ? "the scheduler is taking over its attempt" : "workers are still joining";

@@ -194,6 +194,20 @@ TEST(Log, WhatACheckpointSkipsSurvivesTheScheduler) {
   EXPECT_THAT(positions(world.durable_detail(run).log.tail), ElementsAre(3, 11, 12));
 }
 
+TEST(Log, ThatTheStoreRefusesIsGivenAsTheReasonForWaiting) {
+  World world(1);
+  const RunId run = world.submit();
+  world.store_down = true;
+  protocol::Logged logged{world.order(run).attempt, {}, moment_of(kLoss, 1, 0)};
+  for (int64_t i = 0; i < 40'000; ++i) logged.values.push_back(loss(0, i));
+  world.say(0, logged);
+  world.pass(1s);
+  EXPECT_THAT(world.view(run).waiting.value().reason, HasSubstr("its log can't be stored yet: the store is down"));
+  world.store_down = false;
+  world.pass(1s);
+  EXPECT_FALSE(world.view(run).waiting);
+}
+
 TEST(Log, WakesAReaderOnceEntriesAreDurable) {
   World world(1);
   const RunId run = world.submit();

@@ -1,8 +1,9 @@
-"""Compares the memory that plans claim with what their workers use, in MiB on the fullest worker.
+"""Compares the memory that plans claim with what their workers use, in MiB on all of them together.
 
     python -m bench.memory --workers 4 --programs kmeans,crowd
 
-Each program gets a new cluster. Use is the growth of a worker's peak of resident memory, with checkpoints.
+Each program gets a new cluster, with three storage nodes. Use is the growth of each worker's peak of resident memory,
+with checkpoints. A team's first worker uses what all its members claim.
 """
 
 import argparse
@@ -31,15 +32,15 @@ def _bytes_of(worker: Path, field: str) -> int:
 
 
 def measure(graph: ls.Graph, inputs: dict[str, Any], workers: int) -> str:
-    with ls.LocalCluster(workers=workers, worker_memory="8GB") as cluster:
+    with ls.LocalCluster(workers=workers, coordinators=3, worker_memory="8GB") as cluster:
         before = {worker: _bytes_of(worker, "VmRSS") for worker in _workers_under(os.getpid())}
         for worker in before:
             (worker / "clear_refs").write_text("5")  # Forgets the peak so far.
         run, claimed = cluster.submit(graph, inputs, workers=workers, checkpoint_every=0.2, progress=False), 0
         while run.status()["state"] not in ("succeeded", "failed"):
-            claimed = max(claimed, *(worker["planned_bytes"] for worker in cluster.workers()))
+            claimed = max(claimed, sum(worker["planned_bytes"] for worker in cluster.workers()))
             time.sleep(0.02)
-        used = max(_bytes_of(worker, "VmHWM") - start for worker, start in before.items())
+        used = sum(_bytes_of(worker, "VmHWM") - start for worker, start in before.items())
         seconds = run.report()["seconds"]["execute"]
     return f"claims {claimed >> 20}, uses {used >> 20}: {claimed / used:.2f} times; {seconds:.1f} s"
 
@@ -55,7 +56,7 @@ def main() -> None:
             fn, inputs, _ = PROGRAMS[name](ls, arguments.scale, 1)
             graph = ls.trace(fn, **inputs)
         else:
-            graph, inputs = wide.trace(name, arguments.workers << 21), {"trips": 10}
+            graph, inputs = wide.trace(name, arguments.workers << 21), {"trips": 10 if name == "crowd" else 100}
         print(f"{name} {measure(graph, inputs, arguments.workers)}", flush=True)
 
 

@@ -386,7 +386,9 @@ void add_overhead(plan::Plan& plan, const Target& target) {
     // The worker's last checkpoint, and the last and the next of the one whose partner it is.
     const uint64_t quick_copies = state_bytes(worker) + 2 * partners_state;
     const uint64_t room = target.memory_bytes - std::min(target.memory_bytes, worker.memory.total());
-    worker.memory.overhead += std::min({kBytesARun + rings + quick_copies, kMostOverheadBytes, room});
+    // The scheduler counts each copy as it is made, so room for a part of them would only be claimed twice.
+    const uint64_t covered = kBytesARun + quick_copies <= kMostOverheadBytes ? quick_copies : 0;
+    worker.memory.overhead += std::min({kBytesARun + rings + covered, kMostOverheadBytes, room});
   }
 }
 

@@ -44,6 +44,10 @@ TEST(Memory, APipelineKeepsTheWindowThatFillsIt) {
   EXPECT_LE(plan.loops[0].window, 2 * kWorkers);
 }
 
+TEST(Memory, LargeQuickCheckpointsAreLeftToTheScheduler) {
+  for (const plan::WorkerPlan& worker : plan_of_strips(false).workers) EXPECT_LT(worker.memory.overhead, 8 << 20);
+}
+
 TEST(Memory, AWindowLeavesRoomForPartnersCopies) {
   const auto fullest = [](const plan::Plan& plan) {
     uint64_t most = 0;

@@ -99,8 +99,8 @@ def hub_ranks(points: int) -> Growing:
         k, _, rank = ls.while_loop(lambda s: (s[1] > 1e-9) & (s[0] < trips), step, (0, 1.0, prior))
         return {"iterations": k, "sum": ls.sum(prior * rank)}
 
-    # A far edge fetches a row of 32 bytes, unless it is the fifth that another edge has fetched, and sends one.
-    return Growing(fn, 4, lambda machines: 1.8 * 32 * n / machines * (1 - 1 / machines))
+    # A far edge sends its source's row of 32 bytes. Its target's row is there already.
+    return Growing(fn, 3, lambda machines: 32 * n / machines * (1 - 1 / machines))
 
 
 def drifting_charges(points: int) -> Growing:

@@ -5,7 +5,7 @@
 
 The first times `loomsplit explain`, so an iteration's time is the compiler's prediction. The second runs the solvers
 on a cluster, whose machines must have the cores that are named. Beside each time it prints a limit: the sums among all
-machines, and then the longer of the arithmetic and the bytes on a link, each as measured there. It exits with 1 unless
+machines and the arithmetic, or the bytes on a link if those take longer, each as measured there. It exits with 1 unless
 a small size has `run_local`'s bits on all the workers, and the full size has the same bits on half as many machines.
 """
 
@@ -105,19 +105,29 @@ def iterate(client: ls.Client, graph: ls.Graph, workers: int, trips: int) -> tup
     return seconds / int(long["iterations"] - short["iterations"]), digest(short), runs[0].report()
 
 
-def time_step(client: ls.Client, step: Step, points: int, workers: int, trips: int) -> float:
+def time_step(client: ls.Client, step: Step, shape: Shape, workers: int, trips: int) -> float:
     def fn(trips: ls.Array) -> dict[str, ls.Array]:
-        first = ls.random.uniform(ls.random.key(trips), (points,))
+        first = ls.random.uniform(ls.random.key(trips), shape)
         return {"iterations": trips, "sum": ls.fori_loop(0, trips, lambda _, x: step(x), first).sum()}
 
     return iterate(client, ls.trace(fn, trips=1), workers, trips)[0]
 
 
+def link_rates(client: ls.Client, machines: int, workers: int) -> tuple[float, float]:
+    """The bytes a second that each machine sends, while all do: round a ring, and in a transposition."""
+    side = round((machines << 21) ** 0.5) // machines * machines
+    rows, share = side // machines, 8 * side**2 / machines
+    ring = time_step(client, lambda x: x + ls.roll(x, rows * side), (side**2,), workers, 10)
+    transposition = time_step(client, lambda x: ls.cumsum(x.T / side, axis=1), (side, side), workers, 10)
+    return share / ring, share * (1 - 1 / machines) / transposition
+
+
 def run_on(client: ls.Client, names: list[str], machines: int, cores: int, times: float) -> bool:
-    workers, share, right = machines * cores, 1 << 21, True
-    a_sum = time_step(client, lambda x: ls.sin(x) / x.sum(), workers << 12, workers, 100)
-    a_byte = time_step(client, lambda x: x + ls.roll(x, share), machines * share, workers, 20) / (8 * share)
-    print(f"{machines}x{cores}: a sum takes {1e3 * a_sum:.2f} ms, and a link carries {1e-6 / a_byte:.0f} MB/s")
+    workers, right = machines * cores, True
+    a_sum = time_step(client, lambda x: ls.sin(x) / x.sum(), (workers << 12,), workers, 100)
+    to_one, to_all = link_rates(client, machines, workers)
+    print(f"{machines}x{cores}: a sum takes {1e3 * a_sum:.2f} ms, and a link carries {1e-6 * to_one:.0f} MB/s to one "
+          f"machine and {1e-6 * to_all:.0f} to all", flush=True)
     for name in names:
         make, points, trips = GROWING[name]
         points, trips = round(points * times), max(2, round(trips / max(1, times) ** 0.5))
@@ -128,8 +138,8 @@ def run_on(client: ls.Client, names: list[str], machines: int, cores: int, times
         seconds, bits, report = iterate(client, graph, workers, trips)
         half = client.submit(graph, {"trips": max(1, trips // 10)}, workers=(machines + 1) // 2 * cores, progress=False)
         same = digest(few) == digest(ls.run_local(small, {"trips": 2})) and digest(half.result(progress=False)) == bits
-        sums, links = program.sums * a_sum, program.link_bytes(machines) * a_byte
-        limit = sums + max(alone, links)
+        sums, links = program.sums * a_sum, program.link_bytes(machines) / max(to_one, to_all)
+        limit = max(sums + alone, links)
         phases = ", ".join(f"{phase} {spent:.1f}" for phase, spent in report["seconds"].items() if spent >= 0.05)
         print(f"{name}: {1e3 * seconds:.1f} ms an iteration, {alone / seconds:.0%} of one machine's rate, and "
               f"{seconds / limit:.2f} times the limit of {1e3 * limit:.1f} (sums {1e3 * sums:.1f}, arithmetic "

@@ -35,13 +35,53 @@ std::string describe(const runtime::wire::Progress& progress, const std::string&
   return fmt::format("progress {} {}", loop, progress.finished);
 }
 
+/// A machine's way out. Each connection keeps its packets in order, and the connections take turns.
+class Port {
+ public:
+  Port(World& world, double byte_ns) : world_(world), byte_ns_(byte_ns) {}
+
+  void send(std::pair<Rank, Rank> connection, size_t bytes, std::function<void()> when_sent) {
+    if (byte_ns_ == 0) return when_sent();
+    std::deque<Packet>& queue = queues_[connection];
+    queue.push_back({bytes, std::move(when_sent)});
+    if (queue.size() > 1) return;
+    turns_.push_back(&queue);
+    if (turns_.size() == 1) take_turn();
+  }
+
+ private:
+  static constexpr size_t kSegmentBytes = 1500;
+
+  struct Packet {
+    size_t unsent = 0;
+    std::function<void()> when_sent;
+  };
+
+  void take_turn() {
+    const size_t bytes = std::min(turns_.front()->front().unsent, kSegmentBytes);
+    world_.after(from_seconds(1e-9 * byte_ns_ * static_cast<double>(bytes)), [this, bytes] {
+      std::deque<Packet>& queue = *turns_.front();
+      turns_.pop_front();
+      if ((queue.front().unsent -= bytes) == 0) queue.front().when_sent(), queue.pop_front();
+      if (!queue.empty()) turns_.push_back(&queue);
+      if (!turns_.empty()) take_turn();
+    });
+  }
+
+  World& world_;
+  double byte_ns_;
+  std::map<std::pair<Rank, Rank>, std::deque<Packet>> queues_;
+  std::deque<std::deque<Packet>*> turns_;
+};
+
 class Player final : runtime::Host, runtime::Observer {
  public:
   using Players = std::vector<std::unique_ptr<Player>>;
 
-  Player(World& world, const Players& players, const partition::Target& target, const plan::Plan& plan, Rank rank,
-         const arrays::Arrays& inputs, bool lists_packets)
+  Player(World& world, Port& port, const Players& players, const partition::Target& target, const plan::Plan& plan,
+         Rank rank, const arrays::Arrays& inputs, bool lists_packets)
       : world_(world),
+        port_(port),
         players_(players),
         target_(target),
         graph_(plan.graph),
@@ -79,7 +119,10 @@ class Player final : runtime::Host, runtime::Observer {
         to.executor_->receive(from, bytes);
         to.wake();
       };
-      world_.after(now() - world_.now() + from_seconds(link.latency_us * 1e-6), deliver);
+      const auto fly = [this, deliver, hop = from_seconds(link.latency_us * 1e-6)] { world_.after(hop, deliver); };
+      world_.after(now() - world_.now(), [this, fly, is_far, to = peer, bytes = packet.size()] {
+        is_far ? port_.send({plan_.rank, to}, bytes, fly) : fly();
+      });
     }
   }
 
@@ -107,6 +150,7 @@ class Player final : runtime::Host, runtime::Observer {
   void failed(const runtime::Fault& fault) override { fail(ErrorKind::invalid, "{}", fault.cause); }
 
   World& world_;
+  Port& port_;
   const Players& players_;
   const partition::Target& target_;
   const Graph& graph_;
@@ -119,7 +163,8 @@ class Player final : runtime::Host, runtime::Observer {
   uint64_t sent_afar_ = 0;
 };
 
-void rehearse(const Graph& graph, const arrays::Arrays& inputs, const partition::Target& target, bool lists_packets) {
+void rehearse(const Graph& graph, const arrays::Arrays& inputs, const partition::Target& target, double byte_ns,
+              bool lists_packets) {
   partition::KnownInputs known;
   for (const uint32_t input : partition::inputs_worth_knowing(graph))
     known.emplace(input, inputs.at(graph.inputs[input].name).data);
@@ -127,8 +172,10 @@ void rehearse(const Graph& graph, const arrays::Arrays& inputs, const partition:
   const partition::Target ranks = in_teams(target, plan.largest_team());
   World world(0);
   Player::Players players;
+  std::deque ports(ranks.machine_count(), Port(world, byte_ns));
   for (const plan::WorkerPlan& worker : plan.workers)
-    players.push_back(std::make_unique<Player>(world, players, ranks, plan, worker.rank, inputs, lists_packets));
+    players.push_back(std::make_unique<Player>(world, ports[ranks.machines[worker.rank]], players, ranks, plan,
+                                               worker.rank, inputs, lists_packets));
   while (world.step()) {
   }
   uint64_t data = 0, control = 0, afar = 0, iterations = 0;
@@ -153,6 +200,7 @@ int main(int argc, char** argv) try {
   std::filesystem::path graph_file, inputs_file;
   uint32_t machines = 1, workers = 1;
   bool lists_packets = false;
+  std::optional<double> bandwidth;
   std::optional<partition::Route> route;
   partition::Target target{
       .between_machines{.latency_us = 1e6 * to_seconds(sim::kHop), .message_us = 20, .byte_ns = 8}};
@@ -165,14 +213,17 @@ int main(int argc, char** argv) try {
   app.add_option("--spare-bytes", target.spare_bytes, "With fewer, small arrays are planned as large ones would be");
   const auto set_route = [&](const std::pair<uint32_t, uint32_t>& given) { route = {given.first, given.second}; };
   app.add_option_function<std::pair<uint32_t, uint32_t>>("--route", set_route, "Machines for each hub, and the radix");
+  app.add_option("--bandwidth", bandwidth, "Of each machine's way out, in MB/s. By default bytes take no time")
+      ->check(CLI::PositiveNumber);
   app.add_flag("--packets", lists_packets, "List each: its time in hops, its ends and its records' tags");
   CLI11_PARSE(app, argc, argv);
   if (route) target.routes[std::bit_ceil(machines)] = *route;
+  if (bandwidth) target.between_machines.byte_ns = 1000 / *bandwidth;
   target.machines.resize(workers);
   for (uint32_t rank = 0; rank < workers; ++rank) target.machines[rank] = rank * machines / workers;
   const Graph graph = load_graph(read_file(graph_file));
   sim::rehearse(prune(graph), arrays::read_inputs(inputs_file, std::nullopt, arrays::signature_of(graph)), target,
-                lists_packets);
+                bandwidth ? 1000 / *bandwidth : 0, lists_packets);
 } catch (const std::exception& error) {
   fmt::print(stderr, "{}\n", error.what());
   return 1;

@@ -58,7 +58,7 @@ def crowd(points: int) -> tuple[Shape, Step]:
     """A gather and a scatter by computed indices, which favour the first places."""
     def step(x: ls.Array) -> ls.Array:
         at = (points * x * x * x).astype(np.int32)
-        return 997 * x.at[at].add(x[at] + x) % 1
+        return 997 * (x.at[at].add(x[at] + x) + x[at]) % 1
 
     return (points,), step
 

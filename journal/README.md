@@ -53,6 +53,8 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [choosing-teams.md](choosing-teams.md) | When a plan has teams: their price, where they lose on one machine, and compiling for 8,192 cores |
 | [uneven-machines.md](uneven-machines.md) | Cuts by cores and by the model of processor, and tiles that were priced wrongly |
 | [bundles.md](bundles.md) | Exchanges among all as one value a worker, long repeats, and claims against use |
+| [partners.md](partners.md) | No packets between workers that have nothing for each other, and messages that cross once |
+| [sums-beside-halos.md](sums-beside-halos.md) | Hiding a Krylov method's halos behind all its sums, and control with one sum |
 | [rounds.md](rounds.md) | Computed indices, in rounds |
 | [relays.md](relays.md) | Known indices between machines |
 | [changes-and-columns.md](changes-and-columns.md) | Sending only changes, sorting in columns, and nineteen solvers against their limits |

@@ -48,6 +48,21 @@ inline Attrs type_attrs(const Type& type) {
   return attrs;
 }
 
+/// Of an `exchange`. Several may share a *survey*, which is the first of them. Two workers are *partners* if its part
+/// from the one to the other isn't empty, and in the later exchanges only partners send each other anything.
+struct Surveying {
+  enum class Role : uint8_t { none, survey, forth, back };
+
+  Role role = Role::none;
+  uint32_t survey = 0;  ///< Its number in the graph.
+
+  static Surveying of(Attributed node) {
+    const auto attrs = node.of(Op::exchange);
+    return attrs.empty() ? Surveying{} : Surveying{static_cast<Role>(attrs[0]), static_cast<uint32_t>(attrs[1])};
+  }
+  Attrs attrs() const { return {static_cast<int64_t>(role), survey}; }
+};
+
 /// Of a `receive`.
 struct Receipt {
   int64_t words = 0;
@@ -111,7 +126,8 @@ struct CallForm {
 /// In a part, the listed rows come first. Their terms, if they have any, start at the next word.
 constexpr int64_t terms_offset(int64_t entries, DType listed) { return round_up(entries * size_of(listed), 8); }
 
-/// Of an `apply_terms`. The route is the owner's own, if it has one.
+/// Of an `apply_terms`. The route is the owner's own, if it has one. With `concatenate` for its scatter, it lays the
+/// terms end to end, or with `ingredient_bytes` their places.
 struct TermRound {
   RouteForm route;
   int64_t senders = 0;
@@ -119,6 +135,8 @@ struct TermRound {
   bool has_one_term = false;  ///< All entries have the same, which doesn't travel.
   Op scatter = Op::scatter;
   Attrs scatter_attrs;
+  /// If the owner has worked out the others' terms, which are then the last operand: what came for each in their place.
+  int64_t ingredient_bytes = 0;
 
   static TermRound of(Attributed node) {
     const auto attrs = node.of(Op::apply_terms).subspan(RouteForm::kAttrs);
@@ -127,11 +145,12 @@ struct TermRound {
             attrs[1],
             attrs[2] != 0,
             static_cast<Op>(attrs[3]),
-            {attrs.begin() + 4, attrs.end()}};
+            {attrs.begin() + 5, attrs.end()},
+            attrs[4]};
   }
   Attrs attrs() const {
     Attrs all = route.attrs(0);
-    all.insert(all.end(), {senders, own, has_one_term ? 1 : 0, static_cast<int64_t>(scatter)});
+    all.insert(all.end(), {senders, own, has_one_term ? 1 : 0, static_cast<int64_t>(scatter), ingredient_bytes});
     all.insert(all.end(), scatter_attrs.begin(), scatter_attrs.end());
     return all;
   }

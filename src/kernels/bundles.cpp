@@ -100,22 +100,25 @@ struct Delivery {
 
 template <class Word>
 KernelPtr make_append_terms(const Signature& signature, auto row_bytes) {
-  return kernel_from(
-      [=, form = TermRound::of(signature), types = signature.operands](void* result, Operands in, void*) {
-        for (int64_t sender = 0, done = 0, count = 0; sender < form.senders; ++sender, done += count) {
-          char* const out = bytes(result) + done * row_bytes;
-          if (sender == form.own) {
-            const Route<Word> route(in[3], form.route);
-            const Stretch own = route.of(form.route.own).within(0, types[0].shape[0] - done);
-            copy_rows(indices_at<Word>(route.positions + own.begin, count = own.size()), bytes(in[2]),
-                      form.route.entries, row_bytes, out);
-          } else {
-            const Delivery delivery(part_in(in[1], types[1], sender), form.route.dtype, row_bytes);
-            count = std::min(delivery.count, types[0].shape[0] - done);
-            std::memcpy(out, delivery.terms, count * row_bytes);
-          }
-        }
-      });
+  return kernel_from([=, form = TermRound::of(signature), types = signature.operands](void* result, Operands in,
+                                                                                      void*) {
+    int64_t done = 0;
+    for (int64_t sender = 0, count = 0; sender < form.senders; ++sender, done += count) {
+      char* const out = bytes(result) + done * row_bytes;
+      if (sender == form.own) {
+        const Route<Word> route(in[3], form.route);
+        const Stretch own = route.of(form.route.own).within(0, types[0].shape[0] - done);
+        copy_rows(indices_at<Word>(route.positions + own.begin, count = own.size()), bytes(in[2]), form.route.entries,
+                  row_bytes, out);
+      } else {
+        const ByteView part = part_in(in[1], types[1], sender);
+        const Delivery delivery(part, form.route.dtype, form.ingredient_bytes > 0 ? form.ingredient_bytes : row_bytes);
+        count = std::min(delivery.count, types[0].shape[0] - done);
+        std::memcpy(out, form.ingredient_bytes > 0 ? part.data() : delivery.terms, count * row_bytes);
+      }
+    }
+    std::fill(bytes(result) + done * row_bytes, bytes(result) + types[0].bytes(), 0);
+  });
 }
 
 /// Each member copies a portion of the array, if that is needed. Then it applies the terms for a portion of the places.
@@ -156,7 +159,7 @@ KernelPtr make_apply_terms(const Signature& signature, Isa isa, const Share* sha
           }
           flush(count);
         };
-        for (int64_t sender = 0; sender < form.senders; ++sender) {
+        for (int64_t sender = 0, remade = 0; sender < form.senders; ++sender) {
           if (sender == form.own) {
             const Route<Word> route(in[3], form.route);
             const Stretch called = route.called_by(form.route.own, part_in(in[4], types[4], form.route.own));
@@ -165,7 +168,12 @@ KernelPtr make_apply_terms(const Signature& signature, Isa isa, const Share* sha
             continue;
           }
           const ByteView part = part_in(in[1], types[1], sender);
-          const Delivery delivery(part, form.route.dtype, form.has_one_term ? 0 : table.row_bytes);
+          Delivery delivery(part, form.route.dtype, form.has_one_term ? 0 : table.row_bytes);
+          if (form.ingredient_bytes > 0) {
+            delivery.count =
+                std::min(Delivery(part, form.route.dtype, form.ingredient_bytes).count, types.back().shape[0] - remade);
+            delivery.terms = bytes(in[types.size() - 1]) + std::exchange(remade, remade + delivery.count) * row_bytes;
+          }
           apply(indices_at<Word>(part.data(), delivery.count), delivery.terms, delivery.count,
                 [](int64_t at) { return at; });
         }

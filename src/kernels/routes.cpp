@@ -222,7 +222,7 @@ KernelPtr make_pack_counts(const Signature& signature) {
     Bundler bundler = bundler_for(result, type, form.owners);
     for (int64_t owner = 0; owner < form.owners; ++owner) {
       const ListedCounts counts{route.of(owner).size(), route.of(form.owners - 1).end - route.of(0).begin};
-      std::memcpy(bundler.add(owner, sizeof counts), &counts, sizeof counts);
+      if (counts.for_this_owner > 0) std::memcpy(bundler.add(owner, sizeof counts), &counts, sizeof counts);
     }
   });
 }

@@ -56,6 +56,16 @@ struct Send {
 /// The workers that a bundle's parts go to, or come from. A part for `kUnplaced` goes nowhere.
 using Circle = std::vector<Rank>;
 
+/// See `Surveying` in graph/bundles.h.
+struct Partnering {
+  uint32_t list = 0;  ///< Names one side of a survey, in all frames.
+  bool is_survey = false;
+  /// Ends whose parts differ by a multiple of this are partners anyway, so that each has one.
+  uint32_t period = 1;
+
+  void serialize(auto& archive) { archive(list, is_survey, period); }
+};
+
 /// One end of an exchange among many: see graph/bundles.h.
 struct Bundle {
   uint32_t exchange = 0;  ///< The number by which all workers know it in this frame.
@@ -63,8 +73,9 @@ struct Bundle {
   uint32_t part = 0;      ///< This end's, in the bundles at the other.
   bool is_received = false;
   bool is_invited = false;  ///< See `Task::invites`.
+  std::optional<Partnering> partnering;
 
-  void serialize(auto& archive) { archive(exchange, circle, part, is_received, is_invited); }
+  void serialize(auto& archive) { archive(exchange, circle, part, is_received, is_invited, partnering); }
 };
 
 /// A value that outlives a block. Each step (one iteration of one instance) has its own set of slots.

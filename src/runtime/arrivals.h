@@ -13,9 +13,9 @@ namespace loomsplit::runtime {
 /// Puts one track's received bundles together. Their fragments may come in any order, and more than once.
 class Arrivals {
  public:
-  /// Gives the bundle with its last fragment. `acquire` gives its buffer, with the first.
-  Buffer* add(Tag tag, plan::SlotId slot, uint64_t bytes, size_t senders, const wire::Fragment& fragment, ByteView data,
-              auto acquire) {
+  /// Returns whether that completes a part. `acquire` gives the bundle's buffer, with its first fragment.
+  bool add(Tag tag, plan::SlotId slot, uint64_t bytes, size_t senders, const wire::Fragment& fragment, ByteView data,
+           auto acquire) {
     require(fragment.offset() <= fragment.part_bytes &&
                 data.size() == std::min(fragment.part_bytes - fragment.offset(), plan::kFragmentBytes),
             "a fragment doesn't fit its bundle");
@@ -24,7 +24,7 @@ class Arrivals {
       Buffer* buffer = acquire();
       open = open_
                  .emplace(std::pair(tag, slot),
-                          Open{buffer, Bundler({buffer->data, bytes}, senders), senders, std::vector<Part>(senders)})
+                          Open{buffer, Bundler({buffer->data, bytes}, senders), 0, std::vector<Part>(senders)})
                  .first;
     }
     Open& bundle = open->second;
@@ -33,11 +33,30 @@ class Arrivals {
     require(part.bytes == fragment.part_bytes, "the fragments of a part disagree");
     const bool is_one_of_many = fragment.part_bytes > plan::kFragmentBytes;
     if (part.is_whole || (is_one_of_many && !bundle.seen.emplace(fragment.sender, fragment.number).second))
-      return nullptr;
+      return false;
     // Only a run that has failed sends more than there is room for.
     if (part.room != nullptr) data.copy(part.room + fragment.offset(), data.size());
     part.is_whole = (part.arrived += data.size()) == fragment.part_bytes;
-    if (!part.is_whole || --bundle.missing > 0) return nullptr;
+    bundle.whole_parts += part.is_whole ? 1 : 0;
+    return part.is_whole;
+  }
+
+  bool empty() const { return open_.empty(); }
+
+  std::vector<plan::SlotId> begun_in(Tag tag) const {
+    std::vector<plan::SlotId> slots;
+    for (auto open = open_.lower_bound({tag, 0}); open != open_.end() && open->first.first == tag; ++open)
+      slots.push_back(open->first.second);
+    return slots;
+  }
+
+  /// Gives the bundle if it has so many parts, and calls `note_filled(sender)` for each that isn't empty.
+  Buffer* take(Tag tag, plan::SlotId slot, size_t parts, auto note_filled) {
+    const auto open = open_.find({tag, slot});
+    if (open->second.whole_parts < parts) return nullptr;
+    for (size_t sender = 0; sender < open->second.parts.size(); ++sender) {
+      if (open->second.parts[sender].bytes.value_or(0) > 0) note_filled(sender);
+    }
     return open_.extract(open).mapped().buffer;
   }
 
@@ -51,7 +70,7 @@ class Arrivals {
   struct Open {
     Buffer* buffer = nullptr;
     Bundler bundler;
-    size_t missing = 0;
+    size_t whole_parts = 0;
     std::vector<Part> parts;
     absl::flat_hash_set<std::pair<uint32_t, uint32_t>> seen;
   };

@@ -12,6 +12,25 @@ using plan::SlotId;
 using plan::TaskId;
 using plan::TaskKind;
 
+namespace {
+
+Partners partners_anyway(const plan::Bundle& bundle, size_t circle) {
+  Partners partners(circle);
+  const uint32_t period = bundle.partnering->period;
+  for (size_t other = bundle.part % period; other < circle; other += period) partners[other] = true;
+  return partners;
+}
+
+/// The survey may lie outside the step's loop.
+const Partners& partners_in(const Step& step, const plan::Bundle& bundle) {
+  const auto found = step.partners.find(bundle.partnering->list);
+  if (found != step.partners.end()) return found->second;
+  require(step.instance->parent != nullptr, "a bundle came before its survey");
+  return partners_in(*step.instance->parent, bundle);
+}
+
+}  // namespace
+
 void FrameRunner::receive(plan::Rank from, const wire::Value& header, ByteView data) {
   if (header.kind == wire::Kind::fragment) {
     const auto fragment = wire::peek<wire::Fragment>(data);
@@ -39,8 +58,26 @@ void FrameRunner::receive_fragment(plan::Rank from, const wire::Value& header, c
   Step* step = step_awaiting(header, id);
   if (step == nullptr) return;
   const auto acquire = [&] { return context_.pool.acquire(linked_.slots[id].size_class); };
-  if (Buffer* whole = arrivals_.add(step->tag, id, frame_.slots[id].bytes, senders.size(), fragment, data, acquire))
-    arrive(*step, id, whole);
+  if (arrivals_.add(step->tag, id, frame_.slots[id].bytes, senders.size(), fragment, data, acquire))
+    collect_bundle(*step, id);
+}
+
+[[gnu::noinline]] void FrameRunner::collect_bundle(Step& step, SlotId slot) {
+  const plan::Bundle& bundle = *frame_.slots[slot].bundle;
+  size_t parts = context_.plan.plan.circles[bundle.circle].size();
+  const bool is_survey = bundle.partnering && bundle.partnering->is_survey;
+  if (bundle.partnering && !is_survey) {
+    if (step.gate == Gate::unreached) return;  // Its instance will tell who the partners are.
+    parts = std::ranges::count(partners_in(step, bundle), true);
+  }
+  std::vector<size_t> filled;
+  Buffer* whole = arrivals_.take(step.tag, slot, parts, [&](size_t sender) { filled.push_back(sender); });
+  if (whole == nullptr) return;
+  if (is_survey) {
+    Partners& partners = step.partners[bundle.partnering->list] = partners_anyway(bundle, parts);
+    for (const size_t sender : filled) partners[sender] = true;
+  }
+  arrive(step, slot, whole);
 }
 
 Step* FrameRunner::step_awaiting(const wire::Value& header, SlotId slot) {
@@ -62,6 +99,9 @@ void FrameRunner::arrive(Step& step, SlotId slot, Buffer* buffer) {
 }
 
 void FrameRunner::open_scope(Step& step, ScopeId scope) {
+  if (!arrivals_.empty() && scope == plan::kOpeningScope) [[unlikely]] {
+    for (const SlotId slot : arrivals_.begun_in(step.tag)) collect_bundle(step, slot);
+  }
   step.scopes[scope].open = true;
   step.todo += step.scopes[scope].awaited;
   for (const TaskId task : linked_.scopes[scope].tasks) satisfy(step, task, 1);
@@ -100,7 +140,7 @@ void FrameRunner::publish(Step& step, const Publication& publication) {
   }
 }
 
-void FrameRunner::send(const Step& step, SlotId id) {
+void FrameRunner::send(Step& step, SlotId id) {
   const plan::Slot& slot = frame_.slots[id];
   if (slot.bundle) return send_bundle(step, *slot.bundle, view(step, id));
   const ByteView data = slot.is_parcel ? used_part(view(step, id)) : view(step, id);
@@ -112,13 +152,21 @@ void FrameRunner::send(const Step& step, SlotId id) {
   for (const plan::Send& send : slot.sends) add(send.peer, wire::Kind::value, send.slot);
 }
 
-[[gnu::noinline]] void FrameRunner::send_bundle(const Step& step, const plan::Bundle& bundle, ByteView bytes) {
+[[gnu::noinline]] void FrameRunner::send_bundle(Step& step, const plan::Bundle& bundle, ByteView bytes) {
   const plan::WorkerPlan& worker = context_.plan.plan;
   const plan::Circle& receivers = worker.circles[bundle.circle];
   wire::Value header{wire::Kind::fragment, frame_.id, step.tag.instance, step.tag.iteration, bundle.exchange};
+  const Partners* partners = nullptr;
+  if (bundle.partnering && bundle.partnering->is_survey) {
+    Partners& found = step.partners[bundle.partnering->list] = partners_anyway(bundle, receivers.size());
+    for (size_t part = 0; part < found.size(); ++part) found[part] = found[part] || !bundle_part(bytes, part).empty();
+  } else if (bundle.partnering) {
+    partners = &partners_in(step, bundle);
+  }
   // Each sender starts with another receiver, so that they don't all queue for one.
   for (size_t turn = 1; turn <= receivers.size(); ++turn) {
     const size_t number = (bundle.part + turn) % receivers.size();
+    if (partners != nullptr && !(*partners)[number]) continue;
     const plan::Rank to = receivers[number];
     const ByteView part = bundle_part(bytes, number);
     for (wire::Fragment fragment{bundle.part, 0, part.size()};

@@ -108,9 +108,10 @@ class FrameRunner {
   void satisfy(Step& step, plan::TaskId task, uint32_t count);
   void fill(Step& step, plan::SlotId slot, Buffer* buffer);
   void publish(Step& step, const Publication& publication);
-  void send(const Step& step, plan::SlotId slot);
-  void send_bundle(const Step& step, const plan::Bundle& bundle, ByteView bytes);
+  void send(Step& step, plan::SlotId slot);
+  void send_bundle(Step& step, const plan::Bundle& bundle, ByteView bytes);
   void receive_fragment(plan::Rank from, const wire::Value& header, const wire::Fragment& fragment, ByteView data);
+  void collect_bundle(Step& step, plan::SlotId slot);
   /// Null if the slot has had its value.
   Step* step_awaiting(const wire::Value& header, plan::SlotId slot);
   void arrive(Step& step, plan::SlotId slot, Buffer* buffer);

@@ -20,6 +20,7 @@ class Outbox {
     if (header.bytes >= plan::kPacketBytes) make_room(packet.bytes, header.bytes + 2 * plan::kPacketBytes);
     wire::append(packet.bytes, header, data);
     packet.has_value = true;
+    has_long_value_ |= header.bytes >= kLongBytes;
   }
 
   /// It leaves at once, so that one buffer serves all the peers.
@@ -49,6 +50,8 @@ class Outbox {
   uint64_t control_messages() const { return control_messages_; }
 
  private:
+  static constexpr uint64_t kLongBytes = 16 << 10;
+
   struct Packet {
     ~Packet() { give_back_pages({bytes.data(), bytes.capacity()}); }
 
@@ -79,6 +82,9 @@ class Outbox {
       ++(std::exchange(packets_[place_of(peer)].has_value, false) ? data_messages_ : control_messages_);
       views_.emplace_back(peer, packets_[place_of(peer)].bytes);
     }
+    // A sum's packet would otherwise wait for the halos to be written.
+    if (std::exchange(has_long_value_, false))
+      std::ranges::stable_partition(views_, [](const auto& view) { return view.second.size() < kLongBytes; });
     host_.send(views_);
     for (const plan::Rank peer : peers) packets_[place_of(peer)].bytes.clear();
   }
@@ -88,6 +94,7 @@ class Outbox {
   Bytes fragment_;
   std::vector<plan::Rank> leaving_;
   std::vector<Packets::value_type> views_;
+  bool has_long_value_ = false;
   uint64_t data_messages_ = 0;
   uint64_t control_messages_ = 0;
 };

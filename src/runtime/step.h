@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <vector>
 
 #include "base/time.h"
@@ -41,6 +42,9 @@ struct Countdowns {
   std::vector<ScopeState> scopes;
 };
 
+/// For each member of a circle, whether it sends or gets a part.
+using Partners = std::vector<bool>;
+
 struct Step;
 
 /// One entry into a loop.
@@ -74,7 +78,9 @@ struct Step : Countdowns {
   uint64_t age = 0;              ///< Among the steps of all frames.
   Instance* instance = nullptr;  ///< Set once reached.
   Step* next = nullptr;          ///< Set by `go`.
-  Tally inner;                   ///< If there are checkpoints: of the loops within it that are led here.
+  /// By `Partnering::list`. They are set before anything that goes by them can be made or can arrive.
+  std::map<uint32_t, Partners> partners;
+  Tally inner;  ///< If there are checkpoints: of the loops within it that are led here.
 };
 
 }  // namespace loomsplit::runtime

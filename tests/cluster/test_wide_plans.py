@@ -30,6 +30,13 @@ def test_an_exchange_among_machines_keeps_their_teams(machines, tmp_path):
     assert [worker["team"] for worker in plan["workers"]] == [8] * machines
 
 
+def test_a_message_that_depends_on_both_ends_crosses_once(tmp_path):
+    trace("hub_ranks", 1 << 26).save(tmp_path / "graph")
+    command = [find_program(), *"explain graph --machines 16 --cores 1 --workers 16 --after expand".split()]
+    text = subprocess.run(command, cwd=tmp_path, stdout=subprocess.PIPE, text=True, check=True).stdout
+    assert "route_terms" in text and "route_rows" not in text
+
+
 def test_indices_past_32_bits_are_exchanged(tmp_path):
     plan = plan_for("crowd", 64, 1, tmp_path, 1 << 34)
     assert not plan["placement"]["gathers"]

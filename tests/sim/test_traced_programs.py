@@ -43,6 +43,25 @@ def test_pieces_of_columns_fail_as_the_whole_does(tmp_path):
     simulate(ls.trace(lambda x: {"x": 2 ** ls.shard(x, axis=1)}, **inputs), inputs, "1..4", tmp_path)
 
 
+@pytest.mark.parametrize("kind", ["segments", "from the end", "out of range", "maximum"])
+def test_owners_work_out_messages_that_depend_on_both_ends(kind, tmp_path):
+    def fn(x, draw):
+        source, target = ls.repeat(ls.arange(n), 2), (n * draw**6).astype(np.int64)
+        target = {"from the end": target - n * (source % 2), "out of range": target + n // 2}.get(kind, target)
+
+        def step(_, x):
+            terms = x[source] + ls.sin(x[target] - x[source]) * draw[:, None]
+            if kind == "segments":
+                return ls.sin(ls.segment_sum(terms, target, n))
+            return ls.sin(x.at[target].max(terms) if kind == "maximum" else x.at[target].add(terms))
+
+        return {"x": ls.fori_loop(0, 2, step, ls.shard(x))}
+
+    n, random = 1500, np.random.default_rng(0)
+    inputs = {"x": random.random((n, 4)), "draw": random.random(2 * n)}
+    simulate(ls.trace(fn, **inputs), inputs, "1..5", tmp_path)
+
+
 @pytest.mark.parametrize("name, workers", [("cube", 300), ("levels", 300), ("crowd", 90)])
 def test_a_wide_plan(name, workers, tmp_path):
     simulate(wide.trace(name, 1 << 18), {"trips": 2}, "1", tmp_path, "--workers", str(workers))

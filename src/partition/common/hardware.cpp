@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "partition/common/scales.h"
+
 namespace loomsplit::partition {
 namespace {
 
@@ -87,6 +89,11 @@ std::vector<double> Hardware::byte_times(std::span<const double> working_sets) c
 double Hardware::memory_byte(Rank rank) const {
   const uint32_t machine = target_.machines[rank];
   return from_memory(target_.speed_of(machine), members_[machine]) / target_.team_of(rank);
+}
+
+bool Hardware::is_bulk(int64_t bytes) const {
+  return members_.size() > 1 && bytes > kSmallBytes &&
+         kLeastSaving * far_byte_ * static_cast<double>(bytes) > furthest(0).latency;
 }
 
 Hardware::Passage Hardware::passage(Rank from, Rank to, double bytes) const {

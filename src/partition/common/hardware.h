@@ -47,6 +47,8 @@ class Hardware {
   Passage passage(Rank from, Rank to, double bytes) const;
   /// Between the first worker and the last.
   Passage furthest(double bytes) const { return passage(0, workers() - 1, bytes); }
+  /// Whether so many bytes between machines hold up what follows them, for a good part of a hop.
+  bool is_bulk(int64_t bytes) const;
 
  private:
   const Target& target_;

@@ -29,7 +29,8 @@ struct Round {
 struct Routes {
   std::vector<RouteForm> forms;
   Values routes;
-  Values counts;  ///< As each owner has them.
+  Values counts;        ///< As each owner has them.
+  uint32_t survey = 0;  ///< Which those are.
   NodeId rounds = 0;
   Round last;
   const Routes* earlier = nullptr;
@@ -45,11 +46,12 @@ struct Rounds::Shared {
   };
 
   RowLists& lists;
+  OwnersTerms owners_terms;
   std::map<NodeId, Routes> routes;  ///< By the first of them.
   std::map<std::vector<int64_t>, uint32_t> variants;
   std::map<std::vector<int64_t>, Lookup> lookups;
-  /// A result of the last loop of rounds that a worker has in a region.
-  absl::flat_hash_map<std::pair<RegionId, Rank>, NodeId> endings;
+  /// A result of each loop of rounds that a worker has in a region.
+  absl::flat_hash_map<std::pair<RegionId, Rank>, Values> endings;
 };
 
 namespace {
@@ -141,8 +143,10 @@ class Exchange : protected IndexedCell {
   }
 
   /// With `invitations`, nothing is sent to a receiver before it has made its own.
-  Passing pass(Values sent, const Parties& receivers, auto bytes_of, const Values& invitations = {}) {
-    const NodeId exchange = emitter_.add(Op::exchange, {sent.begin(), sent.end()}, {}, graph_[sent[0]].rank);
+  Passing pass(const Routes& routes, Surveying::Role role, Values sent, const Parties& receivers, auto bytes_of,
+               const Values& invitations = {}) {
+    const NodeId exchange = emitter_.add(Op::exchange, {sent.begin(), sent.end()},
+                                         Surveying{role, routes.survey}.attrs(), graph_[sent[0]].rank);
     const bool is_invited = !invitations.empty() && graph_[invitations[0]].region == emitter_.region();
     const auto operands_of = [&](size_t to) {
       return is_invited ? Operands{exchange, invitations[to]} : Operands{exchange};
@@ -181,7 +185,7 @@ class Exchange : protected IndexedCell {
       return form.attrs(bundle_words(form.owners, bytes_of(most_sent(form), owners_)));
     };
     return pass(
-        each(askers_, Op::pack_listed, operands_of, attrs_of), owners_,
+        routes, Surveying::Role::forth, each(askers_, Op::pack_listed, operands_of, attrs_of), owners_,
         [&](size_t owner) { return bytes_of(most_received(owner), askers_); }, calls.sent);
   }
 
@@ -190,7 +194,8 @@ class Exchange : protected IndexedCell {
     const auto operands_of = [&](size_t owner) {
       return Operands{routes.counts[owner], number_at(owners_[owner].rank)};
     };
-    round.calls = pass(each(owners_, Op::pack_calls, operands_of, [&](size_t owner) { return call_attrs(owner); }),
+    round.calls = pass(routes, Surveying::Role::back,
+                       each(owners_, Op::pack_calls, operands_of, [&](size_t owner) { return call_attrs(owner); }),
                        askers_, [&](size_t) { return std::ssize(owners_) * int64_t{sizeof(CalledEntries)}; });
     if (looks_up_) round.requests = send_listed(routes, round.calls, 0);
     return round;
@@ -244,14 +249,15 @@ class Exchange : protected IndexedCell {
       for (const Party& party : changed) results.push_back(party.value);
       results = emitter_.close_rounds(results);
       for (size_t position = counters.size(); Party & party : changed) party.value = results[position++];
-      for (const auto& [rank, position] : counters) shared_.endings[{emitter_.region(), rank}] = results[position];
+      for (const auto& [rank, position] : counters)
+        shared_.endings[{emitter_.region(), rank}].push_back(results[position]);
     }
     play(routes.last);
   }
 
-  /// With `only_terms`, each owner has the one term of all entries.
+  /// With `only_terms`, each owner has the one term of all entries. With `remade`, it has worked out the others' terms.
   NodeId apply(size_t index, TermRound round, const Routes& routes, const Passing& calls, const Passing& terms,
-               const Values& only_terms = {}) {
+               const Values& only_terms = {}, std::optional<NodeId> remade = {}) {
     Party& owner = owners_[index];
     const int64_t own = round.own = as_askers_[index];
     round.route = own >= 0 ? routes.forms[own] : RouteForm{listed_as()};
@@ -260,6 +266,7 @@ class Exchange : protected IndexedCell {
     Operands operands{owner.value, terms.received[index]};
     if (round.has_one_term || own >= 0) operands.push_back(round.has_one_term ? only_terms[index] : askers_[own].value);
     if (own >= 0) operands.insert(operands.end(), {routes.routes[own], calls.received[own]});
+    if (remade) operands.push_back(*remade);
     return owner.value = emitter_.add(Op::apply_terms, operands, round.attrs(), owner.rank);
   }
 
@@ -274,8 +281,10 @@ class Exchange : protected IndexedCell {
 
  private:
   Routes make_routes(const Routes* earlier) {
-    Routes made{.earlier = earlier};
+    Routes made{.survey = static_cast<uint32_t>(shared_.routes.size()), .earlier = earlier};
     const NodeId cuts = lists_.constant(cuts_);
+    // Large exchanges take turns, so that they share their buffers. But one is sorted while another crosses a network.
+    const size_t at_once = lists_.target().machine_count() > 1 && !lists_.target().minimizes_memory() ? 2 : 1;
     for (size_t index = 0; const Party& asker : askers_) {
       const int64_t own = as_owners_[index], entries = entries_of(asker);
       const int64_t others = std::max<int64_t>(
@@ -285,16 +294,16 @@ class Exchange : protected IndexedCell {
                     earlier != nullptr ? earlier->forms[0].earlier + 1 : 0, most_rows_});
       Operands operands{asker.indices, cuts};
       if (earlier != nullptr) operands.push_back(earlier->routes[index]);
-      // Large exchanges take turns, so that they share their buffers.
-      const auto ending = shared_.endings.find({emitter_.region(), asker.rank});
-      if (is_large_ && ending != shared_.endings.end()) operands.push_back(ending->second);
+      const Values& endings = shared_.endings[{emitter_.region(), asker.rank}];
+      if (is_large_ && endings.size() >= at_once) operands.push_back(endings[endings.size() - at_once]);
       made.routes.push_back(
           emitter_.add(looks_up_ ? Op::route_rows : Op::route_terms, operands, form.attrs(form.length()), asker.rank));
       ++index;
     }
     const auto bytes_among = [](const Parties& parties) { return std::ssize(parties) * int64_t{sizeof(ListedCounts)}; };
     const int64_t words = bundle_words(std::ssize(owners_), bytes_among(owners_));
-    made.counts = pass(each(
+    made.counts = pass(made, Surveying::Role::survey,
+                       each(
                            askers_, Op::pack_counts, [&](size_t asker) { return Operands{made.routes[asker]}; },
                            [&](size_t asker) { return made.forms[asker].attrs(words); }),
                        owners_, [&](size_t) { return bytes_among(askers_); })
@@ -324,6 +333,7 @@ class Lookups : Exchange {
   Tiles run() && {
     meet(parties_of(peers_), sharers_of(node_.operands[0], axis_of(node_), boxes_[0]));
     fetch_and_check_indices();
+    if (shared_.owners_terms.replaces(id_)) return unread_tiles();
     fetch_table(node_.operands[0], axis_of(node_), boxes_[0]);
     // Readers that name more than a share of the table take more rounds, rather than hold it several times.
     size_rounds(std::min({most_entries_, pattern_.size, std::max(longest_of(owners_), 2 * most_entries_ / row_bytes_)}),
@@ -360,6 +370,15 @@ class Lookups : Exchange {
   }
 
  private:
+  /// They go again, with all that is made from them.
+  Tiles unread_tiles() {
+    for (Party& reader : askers_) {
+      const Type type{node_.type.dtype, with(cell_.box, factor_, reader.run).size};
+      reader.value = emitter_.add(Op::make_room, {reader.indices}, type_attrs(type), reader.rank);
+    }
+    return tiles_of(askers_);
+  }
+
   void fetch_table(NodeId value, size_t axis, const Box& box) {
     axis_ = axis;
     row_ = {graph_[value].type.dtype, with(box, axis, {0, 1}).size};
@@ -407,7 +426,7 @@ class Lookups : Exchange {
       return Operands{owners_[owner].value, round.requests.received[owner]};
     };
     const Passing rows = pass(
-        each(owners_, Op::pack_rows, operands_of, attrs_of), askers_,
+        routes, Surveying::Role::back, each(owners_, Op::pack_rows, operands_of, attrs_of), askers_,
         [&](size_t reader) { return most_sent(routes.forms[reader]) * row_bytes_; }, round.requests.sent);
     for (size_t index = 0; Party & reader : askers_) {
       reader.value = emitter_.add(
@@ -429,6 +448,7 @@ class Terms : Exchange {
 
   Tiles run() && {
     meet(find_senders(), peers_);
+    if (const TermRecipe* recipe = shared_.owners_terms.of(id_)) return remake_terms(*recipe);
     std::vector<BatchedScatter> scatters;
     for (int64_t lap = 0; lap < laps_; ++lap) {
       fetch_and_check_indices(lap);
@@ -453,6 +473,76 @@ class Terms : Exchange {
   }
 
  private:
+  /// See owners_terms.h.
+  Tiles remake_terms(const TermRecipe& recipe) {
+    const auto row_bytes = [&](NodeId value) { return graph_[value].type.bytes() / pattern_.entries(); };
+    const Values sent = recipe.sent_values();
+    fetch_and_check_indices();
+    // An owner works through all the room of a round, however little has come. So that is less, if hops are cheap.
+    const int64_t share = std::max(most_entries_, pattern_.entries() / std::ssize(owners_));
+    const int64_t entry_bytes = size_of(listed_as()) + term_bytes();
+    const int64_t outlasting_hops = 64 * lists_.target().between_machines.bytes_in_flight() / entry_bytes;
+    size_rounds(std::clamp(outlasting_hops, divide_up(share, int64_t{3}), share), entry_bytes);
+    const Routes& routes = find_routes();
+    std::vector<TermMaker::Rows> held(askers_.size());
+    for (size_t index = 0; const Party& sender : askers_) {
+      for (const NodeId value : sent)
+        held[index][value] =
+            pieces_.fetch_dense(value, with(Box::whole(graph_[value].type.shape), 0, sender.run), sender.rank);
+      ++index;
+    }
+    std::vector<BatchedScatter> scatters;
+    Values own_terms(askers_.size());
+    std::vector<TermMaker> makers;
+    for (Party& owner : owners_) {
+      const TermMaker& maker = makers.emplace_back(pieces_, recipe, owner);
+      if (const int64_t own = as_askers_[scatters.size()]; own >= 0)
+        own_terms[own] = maker.make(held[own], own_places(askers_[own], owner));
+      scatters.emplace_back(emitter_, graph_, node_, start(owner), std::nullopt, pattern_.entries(), false);
+      owner.value = scatters.back().open(owner.rank);
+    }
+    play_rounds(routes, owners_, [&](const Round& round) {
+      std::vector<TermMaker::Rows> arrived(owners_.size());
+      Passing rows;
+      for (const NodeId value : sent) {
+        for (size_t index = 0; Party & sender : askers_) sender.value = held[index++][value];
+        rows = send_listed(routes, round.calls, row_bytes(value));
+        for (size_t owner = 0; owner < owners_.size(); ++owner)
+          arrived[owner][value] = unpack(owner, rows, graph_[value].type);
+      }
+      for (size_t index = 0; Party & sender : askers_) sender.value = own_terms[index++];
+      for (size_t owner = 0; owner < owners_.size(); ++owner) {
+        const NodeId places = unpack(owner, rows, {listed_as(), {0}}, row_bytes(sent.back()));
+        const NodeId terms = makers[owner].make(arrived[owner], places);
+        apply(owner,
+              {.scatter = scatters[owner].op(),
+               .scatter_attrs = scatters[owner].attrs(),
+               .ingredient_bytes = row_bytes(sent.back())},
+              routes, round.calls, rows, {}, terms);
+      }
+    });
+    for (size_t index = 0; Party & owner : owners_) owner.value = scatters[index++].close(owner.value, owner.rank);
+    return tiles_of(owners_);
+  }
+
+  /// Counting from the owner's first row. Those of other owners give terms that nothing reads.
+  NodeId own_places(const Party& sender, const Party& owner) {
+    NodeId places = sender.indices;
+    if (graph_[places].type.dtype != DType::int64)
+      places = lists_.add(Op::cast, {places}, {static_cast<int64_t>(DType::int64)}, owner.rank);
+    if (!is_segments(node_.op)) places = lists_.add(Op::mod, {places, emitter_.integer(pattern_.size)}, {}, owner.rank);
+    places = lists_.add(Op::sub, {places, emitter_.integer(owner.run.begin)}, {}, owner.rank);
+    return listed_as() == DType::int32 ? lists_.as_int32(places, owner.rank) : places;
+  }
+
+  /// What has come for an owner, end to end: the rows, or with `ingredient_bytes` their places.
+  NodeId unpack(size_t owner, const Passing& rows, Type type, int64_t ingredient_bytes = 0) {
+    type.shape[0] = most_received(owner);
+    const TermRound form{{listed_as()}, std::ssize(askers_), -1, false, Op::concatenate, {1}, ingredient_bytes};
+    const NodeId room = emitter_.add(Op::make_room, {rows.received[owner]}, type_attrs(type), owners_[owner].rank);
+    return emitter_.add(Op::apply_terms, {room, rows.received[owner]}, form.attrs(), owners_[owner].rank);
+  }
+
   /// Fewer senders than owners would each need more room.
   Parties find_senders() const {
     const Owners holders = sharers_of(node_.operands[form_.terms], index_axis_, boxes_[form_.terms]);
@@ -508,7 +598,7 @@ class Entries : Exchange {
 
 }  // namespace
 
-Rounds::Rounds(RowLists& lists) : shared_(new Shared{lists}) {}
+Rounds::Rounds(RowLists& lists, OwnersTerms owners_terms) : shared_(new Shared{lists, std::move(owners_terms)}) {}
 Rounds::~Rounds() = default;
 
 Tiles Rounds::exchange(const IndexedCell& cell) {

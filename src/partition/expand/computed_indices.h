@@ -18,6 +18,7 @@
 
 #include <memory>
 
+#include "partition/expand/owners_terms.h"
 #include "partition/expand/row_lists.h"
 
 namespace loomsplit::partition {
@@ -25,7 +26,7 @@ namespace loomsplit::partition {
 /// Operations with the same indices share their routes, and lookups in one table the rows that they bring.
 class Rounds {
  public:
-  explicit Rounds(RowLists& lists);
+  Rounds(RowLists& lists, OwnersTerms owners_terms);
   Rounds(const Rounds&) = delete;
   Rounds& operator=(const Rounds&) = delete;
   ~Rounds();

@@ -29,7 +29,7 @@ class Expander {
         target_(target),
         emitter_(graph),
         pieces_(graph, emitter_, target),
-        indexing_{layouts, patterns, RowLists(pieces_)} {}
+        indexing_{layouts, patterns, RowLists(pieces_), {indexing_.lists, OwnersTerms(pieces_, layouts, patterns)}} {}
 
   void run() && {
     emitter_.open(kRootRegion);

@@ -9,7 +9,7 @@ struct Indexing {
   const Layouts& layouts;
   Patterns& patterns;
   RowLists lists;
-  Rounds rounds{lists};
+  Rounds rounds;
 };
 
 /// Emits a piece of the operation for each cell of its layout, and combines the partial results of reduced factors.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "partition/common/scales.h"
 #include "partition/common/structure.h"
 
 namespace loomsplit::partition::halos {
@@ -16,6 +17,21 @@ HopClock::HopClock(const Copies& copies, const Participants& participants, const
       ready_(survey_.size()),
       first_copy_(survey_.size()) {
   number_copies(survey_.loop());
+  if (!survey_.alternates_with_sums()) return;
+  for (const auto& [receipt, boxes] : copies.receipts()) {
+    const auto [value, reader] = receipt;
+    const Node& node = graph_[value];
+    if (!survey_.covers(value) || !survey_.is_field(value) || !is_far(node.rank, reader)) continue;
+    const auto readers = participants.remote_readers.find(value);
+    if (readers != participants.remote_readers.end() && readers->second.count() > kMostNeighbours) continue;
+    for (const Box& box : boxes)
+      leaving_bytes_[departure_of(value)] += static_cast<double>(box.elements() * size_of(node.type.dtype));
+  }
+}
+
+std::pair<Hardware::Resource, uint32_t> HopClock::departure_of(NodeId field) const {
+  const Node& node = graph_[field];
+  return {hardware_.port_of(node.rank), node.op == Op::param ? survey_.last_epoch() : survey_.role_of(field).epoch};
 }
 
 double HopClock::iterate() {
@@ -43,7 +59,13 @@ double HopClock::arrival(const Copy::Input& input, Rank rank) const {
   if (input.is_copy) return ready_[place_of(input.value, rank)];
   if (!survey_.covers(input.value)) return 0;
   const Node& value = graph_[input.value];
-  const auto bytes = static_cast<double>(input.elements * size_of(value.type.dtype));
+  auto bytes = static_cast<double>(input.elements * size_of(value.type.dtype));
+  if (!leaving_bytes_.empty() && survey_.is_field(input.value) && is_far(value.rank, rank)) {
+    // The next sum waits for the slowest machine's halos: journal/sums-beside-halos.md.
+    constexpr double kSlowestPort = 2;
+    const auto all = leaving_bytes_.find(departure_of(input.value));
+    if (all != leaving_bytes_.end()) bytes = std::max(bytes, kSlowestPort * all->second);
+  }
   return ready(input.value) + hardware_.passage(value.rank, rank, bytes).flight();
 }
 

@@ -20,6 +20,8 @@ class HopClock {
 
  private:
   void number_copies(const Loop& loop);
+  bool is_far(Rank one, Rank other) const { return hardware_.port_of(one) != hardware_.port_of(other); }
+  std::pair<Hardware::Resource, uint32_t> departure_of(NodeId field) const;
   size_t place_of(NodeId value, Rank rank) const;
   double arrival(const Copy::Input& input, Rank rank) const;
   double operands_arrive(const SurveyedNode& entry) const;
@@ -38,6 +40,8 @@ class HopClock {
   const bool waits_for_go_;
   std::vector<double> ready_;  ///< The surveyed nodes', and then their copies'.
   std::vector<size_t> first_copy_;
+  /// By port and epoch, the halos that leave together. It is empty unless they alternate with sums.
+  absl::flat_hash_map<std::pair<Hardware::Resource, uint32_t>, double> leaving_bytes_;
   double latest_ = 0, go_ = 0;
 };
 

@@ -41,7 +41,7 @@ Copies::Copies(const LoopSurvey& survey, const Participants& participants, const
 }
 
 double Copies::nanoseconds() const {
-  const double compiling = 3 * kCompilingANode * std::max(0.0, static_cast<double>(count_) - kFreeCopies);
+  const double compiling = 3 * kCompilingANode * std::max(0.0, static_cast<double>(count_ * stands_for_) - kFreeCopies);
   return busiest_ + compiling / survey_->iterations();
 }
 
@@ -66,7 +66,8 @@ bool Copies::may_copy(NodeId value, Rank rank) const {
   const bool enters_short_loops = policy_.depth == kNone;
   if (survey_->is_in_short_loop(value) && !enters_short_loops) return false;
   if (!survey_->is_field(value)) return !participants_->reads_remotely(rank, value) && is_at_hand(value, rank, 0);
-  if (survey_->role_of(value).is_anchored) return false;
+  if (survey_->role_of(value).is_anchored || (policy_.sends_products && survey_->role_of(value).exchanges > 0))
+    return false;
   // What is broadcast is no halo: its operands would be broadcast in its place.
   const auto readers = participants_->remote_readers.find(value);
   if (readers != participants_->remote_readers.end() && readers->second.count() > kMostNeighbours) return false;
@@ -93,7 +94,8 @@ bool Copies::is_cut(NodeId reader, Rank rank, NodeId value) const {
   const Graph& graph = *graph_;
   const bool is_in_short_loop = survey_->is_in_short_loop(reader);
   if (is_in_short_loop && policy_.depth != kNone) return true;
-  if (policy_.period > 1 || survey_->is_in_short_loop(value) || !survey_->is_field(value)) return false;
+  if (policy_.period > 1 || policy_.sends_products || survey_->is_in_short_loop(value) || !survey_->is_field(value))
+    return false;
   // A worker that gathers an array would repeat the work of all the others.
   const bool gathers = graph[reader].op == Op::concatenate && graph[reader].operands.size() > kMostNeighbours + 1;
   if (gathers && graph[reader].type.bytes() > policy_.least_distinct_bytes) return true;
@@ -130,6 +132,21 @@ Supplier Copies::source_of_next(NodeId param, Rank rank, const Box& box) const {
 
 bool Copies::find(double budget) {
   budget_ = budget;
+  // Most policies fail, and each worker's copies follow from its own reads. So one of many can tell.
+  if (policy_.depth > 0 && survey_->size() > kNodesAThread && target_->machines.size() > 2 * kMostNeighbours) {
+    std::vector<size_t> reads(target_->machines.size());
+    for (const Crossing& crossing : survey_->crossings()) ++reads[survey_->entry_of(crossing.reader).rank];
+    std::vector<Rank> ranks = ranks_in(RankSet::first(reads.size()));
+    std::ranges::stable_sort(ranks, {}, [&](Rank rank) { return reads[rank]; });
+    Copies typical = *this;
+    typical.sample_ = ranks[ranks.size() / 2];
+    typical.stands_for_ = ranks.size() * 3 / 4;
+    if (!typical.follow_reads()) return false;
+  }
+  return follow_reads();
+}
+
+bool Copies::follow_reads() {
   const Loop& loop = survey_->loop();
   ask_for_crossings(loop);
   sweep(loop);
@@ -148,7 +165,8 @@ bool Copies::find(double budget) {
 }
 
 bool Copies::is_affordable() const {
-  return !gave_up_ && nanoseconds() <= budget_ && count_ <= kSpareCopies + kMostCopiesANode * survey_->size();
+  return !gave_up_ && nanoseconds() <= budget_ &&
+         count_ * stands_for_ <= kSpareCopies + kMostCopiesANode * survey_->size();
 }
 
 Copy::Input Copies::ask(const Supplier& source, Rank rank) {
@@ -172,7 +190,7 @@ void Copies::ask_for_crossings(const Loop& loop) {
   for (size_t crossing = 0; crossing < crossings_.size(); ++crossing) {
     const auto [reader, value] = survey_->crossings()[crossing];
     const Node& node = (*graph_)[reader];
-    if (!is_directly_in(node, loop)) continue;
+    if (node.rank != sample_.value_or(node.rank) || !is_directly_in(node, loop)) continue;
     Supplier source{value, Box::whole((*graph_)[value].type.shape)};
     if (node.region == loop.body) source = source_for(reader, node.rank, value, source.box);
     crossings_[crossing] = ask(source, node.rank);

@@ -19,6 +19,9 @@ struct CopyPolicy {
   int64_t least_distinct_bytes = INT64_MAX;
   /// The sum beside which the only exchange travels, counting from 1; or else one travels beside each.
   std::optional<uint32_t> only_sum;
+  /// Only what is made from a halo travels, and all else is mirrored. So a halo has every sum until the next to hide
+  /// behind.
+  bool sends_products = false;
   bool mirrors = true;
   uint32_t period = 1;  ///< Mirrors are refreshed once in this many iterations. With 1, they must never need it.
   /// Mirrors are deeper by so many iterations. Their inner part is then still right at a refresh, so one worker can
@@ -93,6 +96,7 @@ class Copies {
   bool is_sent_beside_a_sum(uint32_t after_epoch, uint32_t up_to_epoch) const;
 
   bool is_affordable() const;
+  bool follow_reads();
   Copy::Input ask(const Supplier& source, Rank rank);
   void ask_for_crossings(const Loop& loop);
   void sweep(const Loop& loop);
@@ -116,6 +120,8 @@ class Copies {
   size_t count_ = 0;
   double budget_ = 0;
   bool gave_up_ = false;
+  std::optional<Rank> sample_;  ///< The only worker whose reads are followed.
+  size_t stands_for_ = 1;       ///< So many workers, as far as copies are counted.
 };
 
 }  // namespace loomsplit::partition::halos

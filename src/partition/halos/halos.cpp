@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/parallel.h"
+#include "partition/common/hardware.h"
 #include "partition/common/outline.h"
 #include "partition/common/structure.h"
 #include "partition/halos/price.h"
@@ -69,6 +70,15 @@ class Chooser {
     });
   }
 
+  /// Otherwise a halo is through in the time of the last sum before it.
+  bool may_gain_from_products() const {
+    const Hardware hardware(target_);
+    return survey_.last_epoch() != 2 || std::ranges::any_of(survey_.crossings(), [&](const Crossing& crossing) {
+             return survey_.is_field(crossing.value) &&
+                    hardware.is_bulk(2 * survey_.graph()[crossing.value].type.bytes());
+           });
+  }
+
   void consider_all(bool within_machines) {
     // Mirrors can't keep up with a stencil that has no sum to hide behind. The body's exchanges can still be joined.
     const auto joined = [&](uint32_t depth) {
@@ -78,6 +88,8 @@ class Chooser {
     descend(kDepths, std::max(survey_.most_exchanges(), 1U) - 1, joined);
     joined(kNone);
     if (survey_.has_unlike_exchanges()) consider_by_size(within_machines);
+    if (survey_.alternates_with_sums() && may_gain_from_products())
+      consider({.within_machines = within_machines, .sends_products = true});
     if (survey_.last_epoch() > 1 && survey_.most_exchanges() > 1 && survey_.most_exchanges() <= kShortChain) {
       for (uint32_t sum = 1; sum <= std::min(survey_.last_epoch(), kMostTried); ++sum) {
         consider({.within_machines = within_machines, .only_sum = sum});

@@ -75,6 +75,8 @@ class LoopSurvey {
 
   /// Whether an iteration's decision, or a field that it starts from, needs a sum of the iteration before.
   bool waits_for_a_sum() const;
+  /// As in a Krylov method: there is a sum, and one exchange at most between two.
+  bool alternates_with_sums() const { return last_epoch() > 0 && most_exchanges() == 1; }
   uint32_t last_epoch() const { return exchanges_.size() - 1; }
   /// The longest chain of them.
   uint32_t exchanges_in(uint32_t epoch) const { return exchanges_[epoch]; }

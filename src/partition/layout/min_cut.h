@@ -24,6 +24,10 @@ class BinaryChoices {
     double cost = 0;
   };
 
+  /// Gives a first flow along each link, which moves each choice's cost on to later ones. In a long chain, each would
+  /// otherwise need a path of its own to the end.
+  std::vector<double> pass_costs_on(std::vector<double>& costs) const;
+
   std::vector<double> cost_of_yes_;
   std::vector<Link> links_;
 };

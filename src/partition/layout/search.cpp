@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <set>
 
 #include "partition/common/scales.h"
 #include "partition/layout/min_cut.h"
@@ -130,7 +131,11 @@ class Search {
           }
         }
       }
-      add_tiles_by_machine(heaviest[0].second, count, grids);
+      std::set<std::vector<DimensionId>> tried;
+      for (const auto& [work, dimension] : heaviest) {
+        const std::vector<DimensionId> axes = long_axes_beside(dimension);
+        if ((tried.empty() || axes.size() >= 3) && tried.insert(axes).second) add_tiles_by_machine(axes, count, grids);
+      }
     };
     add_tiles(pieces);
     // Tiles on 60 machines send far less than slabs on 61.
@@ -140,19 +145,23 @@ class Search {
     return grids;
   }
 
-  /// Each machine has a tile of the largest array of a dimension, and its workers have slabs of that.
-  void add_tiles_by_machine(DimensionId dimension, uint32_t pieces, std::vector<Grid>& grids) const {
-    const uint32_t workers = prices_.workers_a_machine();
-    if (pieces % workers != 0) return;
+  /// The first three of a dimension's largest array.
+  std::vector<DimensionId> long_axes_beside(DimensionId dimension) const {
     const auto& members = sites_.dimensions[dimension].members;
     const Site& site =
         sites_.sites[std::ranges::max(members, {}, [&](auto member) { return work_[member.site]; }).site];
     std::vector<DimensionId> axes;
-    for (size_t factor = 0; factor < site.factors.size(); ++factor) {
+    for (size_t factor = 0; factor < site.factors.size() && axes.size() < 3; ++factor) {
       if (site.factors[factor].divisible && site.factors[factor].extent > kMostLaps)
         axes.push_back(site.dimensions[factor]);
     }
-    const uint32_t machines = pieces / workers;
+    return axes;
+  }
+
+  /// Each machine has a tile, and its workers have slabs of that.
+  void add_tiles_by_machine(const std::vector<DimensionId>& axes, uint32_t pieces, std::vector<Grid>& grids) const {
+    const uint32_t workers = prices_.workers_a_machine(), machines = pieces / workers;
+    if (pieces % workers != 0) return;
     for (uint32_t second = 1; second <= machines && axes.size() >= 2; ++second) {
       for (uint32_t third = 1; third <= (axes.size() >= 3 ? second : 1); ++third) {
         const uint32_t across = second * third, first = pieces / across;

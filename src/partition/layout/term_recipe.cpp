@@ -1,6 +1,9 @@
 #include "partition/layout/term_recipe.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
+#include <ranges>
 
 #include "graph/attributes.h"
 #include "graph/factors.h"
@@ -29,6 +32,69 @@ std::optional<TermRecipe> TermRecipe::of(const Graph& graph, Patterns& patterns,
   return pays ? std::optional(std::move(recipe)) : std::nullopt;
 }
 
+std::optional<TermRecipe> TermRecipe::from_own_rows(const Graph& graph, Patterns& patterns, NodeId scatter,
+                                                    Originals original) {
+  const Node& node = graph[scatter];
+  const ScatterForm form(graph, node);
+  if (form.axes != 1 || graph[node.operands[1]].type.shape.size() != 1) return std::nullopt;
+  TermRecipe recipe(graph, patterns, std::move(original), loop_depth(graph, node.region));
+  recipe.own_indices_ = node.operands[1];
+  recipe.places_ = form.places;
+  recipe.visit(node.operands[form.terms]);
+  recipe.send_all_but_own_rows();
+  const auto with_places = [&](NodeId value) { return graph[value].type.bytes() + form.count * size_of(DType::int32); };
+  int64_t before = with_places(node.operands[form.terms]), after = 0;
+  for (const TermNode& step : recipe.steps_) {
+    // A row comes once for all of a worker's indices that name it.
+    if (step.role == Role::looked_up) before += graph[step.value].type.bytes() / 2;
+  }
+  for (const NodeId value : recipe.sent_values()) after += with_places(value);
+  return after > 0 && after < before ? std::optional(std::move(recipe)) : std::nullopt;
+}
+
+void TermRecipe::send_all_but_own_rows() {
+  absl::flat_hash_set<NodeId> from_own, needed{steps_.back().value};
+  for (TermNode& step : steps_) {
+    const bool reads_own =
+        step.role == Role::remade &&
+        std::ranges::any_of(original_(step.value).operands, [&](NodeId value) { return from_own.contains(value); });
+    if (step.role == Role::looked_up || reads_own) {
+      from_own.insert(step.value);
+    } else {
+      step = {step.value};
+    }
+  }
+  for (const TermNode& step : steps_ | std::views::reverse) {
+    for (size_t operand = 0; needed.contains(step.value) && operand < step.reads_rows.size(); ++operand) {
+      if (step.reads_rows[operand]) needed.insert(original_(step.value).operands[operand]);
+    }
+  }
+  std::erase_if(steps_, [&](const TermNode& step) { return !needed.contains(step.value); });
+  for (auto step = steps_.begin(); step != steps_.end(); ++step) {
+    const auto twin = std::find_if(steps_.begin(), step, [&](const TermNode& earlier) {
+      return step->role == Role::sent && earlier.role == Role::sent && are_equal(earlier.value, step->value);
+    });
+    if (twin != step) step->twin = twin->value;
+  }
+}
+
+/// Each reader of a broadcast has one of its own.
+bool TermRecipe::are_equal(NodeId one, NodeId other) const {
+  for (; one != other; one = original_(one).operands[0], other = original_(other).operands[0]) {
+    const Node &a = original_(one), &b = original_(other);
+    if (a.op != b.op || a.attrs != b.attrs || (a.op != Op::broadcast && a.op != Op::reshape)) return false;
+  }
+  return true;
+}
+
+std::vector<NodeId> TermRecipe::sent_values() const {
+  std::vector<NodeId> values;
+  for (const TermNode& step : steps_) {
+    if (step.role == Role::sent && !step.twin) values.push_back(step.value);
+  }
+  return values;
+}
+
 bool TermRecipe::is_invariant(NodeId value) const { return loop_depth(graph_, graph_[value].region) < depth_; }
 
 void TermRecipe::visit(NodeId value) {
@@ -47,8 +113,10 @@ TermRecipe::TermNode TermRecipe::step_for(NodeId value) const {
     return {value};
   }
   if (const Pattern* pattern = patterns_.of(value)) {
-    const bool looks_up = node.op == Op::take && axis_of(node) == 0 && pattern->is_known() &&
-                          graph_[node.operands[1]].type.shape.size() == 1;
+    const bool looks_up =
+        node.op == Op::take && axis_of(node) == 0 &&
+        (own_indices_ ? node.operands[1] == own_indices_ && pattern->size == places_ : pattern->is_known()) &&
+        graph_[node.operands[1]].type.shape.size() == 1;
     return {value, looks_up ? Role::looked_up : Role::sent};
   }
   const Factors factors = factors_of(graph_, node);

@@ -48,7 +48,13 @@ void add_bundles(const Graph& graph, std::vector<LoweredWorker>& workers) {
     }
     const plan::FrameId frame = frame_of_region(graph, graph[exchange].region);
     plan::Bundle bundle{.exchange = numbers[frame]++, .is_invited = graph[received[0]].operands.size() > 1};
+    const Surveying surveying = Surveying::of(graph[exchange]);
     const auto mark = [&](std::span<const NodeId> values, Circles::Known::value_type& others) {
+      if (surveying.role != Surveying::Role::none) {
+        const bool was_surveyed = bundle.is_received != (surveying.role == Surveying::Role::back);
+        bundle.partnering = {2 * surveying.survey + (was_surveyed ? 1 : 0), surveying.role == Surveying::Role::survey,
+                             static_cast<uint32_t>(std::min(senders.size(), receivers.size()))};
+      }
       for (bundle.part = 0; const NodeId id : values) {
         LoweredWorker& worker = workers[graph[id].rank];
         bundle.circle = circles.number_of(others, worker.plan.rank);

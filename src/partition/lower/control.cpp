@@ -1,9 +1,12 @@
 #include "partition/lower/control.h"
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 #include <map>
 #include <set>
 
+#include "partition/common/hardware.h"
 #include "partition/common/structure.h"
 #include "partition/common/trips.h"
 #include "partition/lower/routes.h"
@@ -16,6 +19,8 @@ using plan::Rank;
 /// Riding on data, control moves one edge an iteration. So a chain of edges must be short beside the window.
 constexpr uint32_t kWindowAChainEdge = 10;
 constexpr uint32_t kLongestChain = 3;
+/// In edges: to another hub, to one of its machines, and down that machine's tree.
+constexpr uint32_t kLongestSum = 5;
 /// A hop at the start is nothing to a longer loop.
 constexpr int64_t kMostForeseenTrips = 256;
 
@@ -30,12 +35,15 @@ Edges reversed(const Edges& edges) {
   return result;
 }
 
+/// Whether control may ride with a value of so many bytes.
+using Riding = absl::FunctionRef<bool(uint64_t)>;
+
 /// The sends that a frame makes in every iteration.
-Edges steady_sends(plan::FrameId frame, const RankSet& members, std::vector<LoweredWorker>& workers) {
+Edges steady_sends(plan::FrameId frame, const RankSet& members, std::vector<LoweredWorker>& workers, Riding may_ride) {
   Edges edges(workers.size());
   for (const Rank rank : ranks_in(members)) {
     for (const plan::Slot& slot : workers[rank].frame(frame).slots) {
-      if (slot.scope > plan::kBodyScope || slot.post) continue;
+      if (slot.scope > plan::kBodyScope || slot.post || !may_ride(slot.bytes)) continue;
       for (const plan::Send& send : slot.sends) edges[rank].set(send.peer);
     }
   }
@@ -82,6 +90,12 @@ Tree hubs_and_chains(const Target& target, Rank leader, RankSet free, const Edge
   return tree;
 }
 
+/// The shortest ways from the leader, if they reach all the members.
+std::optional<Tree> reaching_all(Rank leader, const Edges& edges, const RankSet& members) {
+  Tree tree = chains_from(leader, edges, members, kLongestSum);
+  return tree.size() + 1 == members.count() ? std::optional(std::move(tree)) : std::nullopt;
+}
+
 /// The sizes of what a frame sends and receives. Large values take narrower trees than control would by itself.
 std::set<uint64_t> message_sizes(const plan::Frame& frame) {
   std::set<uint64_t> sizes{0};
@@ -93,7 +107,7 @@ std::set<uint64_t> message_sizes(const plan::Frame& frame) {
 
 /// The tree by which word from the leader spreads soonest on the packets of the condition, if those reach everyone.
 std::optional<Tree> early_tree(plan::FrameId frame, Rank leader, const RankSet& members, const Blocks& blocks,
-                               std::vector<LoweredWorker>& workers) {
+                               std::vector<LoweredWorker>& workers, Riding may_ride) {
   struct Packet {
     Hop hop;
     bool is_relay = false;
@@ -101,7 +115,7 @@ std::optional<Tree> early_tree(plan::FrameId frame, Rank leader, const RankSet& 
   std::map<uint32_t, std::vector<Packet>> by_hops;
   for (const Rank rank : ranks_in(members)) {
     for (const plan::Slot& slot : workers[rank].frame(frame).slots) {
-      if (slot.scope != plan::kOpeningScope) continue;
+      if (slot.scope != plan::kOpeningScope || !may_ride(slot.bytes)) continue;
       for (const plan::Send& send : slot.sends) {
         by_hops[blocks.keys[slot.value].stage.hops].push_back({{rank, send.peer}, slot.sender.has_value()});
       }
@@ -149,6 +163,13 @@ plan::ControlLink link_to(const plan::Frame& frame, Rank peer, bool counted) {
     if (task.scope == plan::kBodyScope) link.carrier = id;
     if (task.scope == plan::kOpeningScope && !counted) link.early_carrier = id;
   }
+  // A total that becomes the next step's state leaves as soon as both it and the `go` are there.
+  if (counted || !link.carrier || frame.tasks[*link.carrier].kind != plan::TaskKind::carry) return link;
+  const plan::Operand next = frame.tasks[*link.carrier].inputs[0];
+  for (plan::TaskId id = link.early_carrier.value_or(0); !next.captured && id < *link.carrier; ++id) {
+    const plan::Task& task = frame.tasks[id];
+    if (task.scope == plan::kOpeningScope && std::ranges::count(task.outputs, next.index) > 0) link.early_carrier = id;
+  }
   return link;
 }
 
@@ -178,6 +199,7 @@ void add_control(const Graph& graph, const Participants& participants, const Blo
                  std::vector<LoweredWorker>& workers) {
   // An outer loop's `go` starts its inner loop, so the two decisions can share a packet if they share a tree.
   std::map<plan::FrameId, InnerLoop> inner_loops;
+  const Hardware hardware(target);
   for_each_node(graph, [&](NodeId node) {
     if (graph[node].op != Op::loop) return;
     const auto loop = loop_id_of(graph[node]);
@@ -187,7 +209,13 @@ void add_control(const Graph& graph, const Participants& participants, const Blo
     const bool counted = blocks.counted[loop];
     const uint32_t chain = counted ? std::min(graph.loops[loop].window / kWindowAChainEdge, kLongestChain) : 0;
     const std::set<uint64_t> sizes = message_sizes(workers[leader].frame(id));
-    const Edges sends = steady_sends(id, members, workers);
+    const Edges sends = steady_sends(id, members, workers, [](uint64_t) { return true; });
+    // Sums keep off the links that halos fill, and control follows them.
+    const auto is_light = [&](uint64_t bytes) { return !hardware.is_bulk(static_cast<int64_t>(bytes)); };
+    const Edges light = steady_sends(id, members, workers, is_light);
+    const std::optional<Tree> light_down = light == sends ? std::nullopt : reaching_all(leader, light, members);
+    const std::optional<Tree> light_up = light_down ? reaching_all(leader, reversed(light), members) : std::nullopt;
+    const auto may_ride = [&](uint64_t bytes) { return !light_down || is_light(bytes); };
     const bool posts = posts_in(loop, participants, target);
     const bool all_post = std::ranges::all_of(ranks_in(members), [&](Rank rank) {
       return posts && (rank == leader || posts_steadily(workers[rank].frame(id)));
@@ -195,20 +223,23 @@ void add_control(const Graph& graph, const Participants& participants, const Blo
     for (const Rank rank : ranks_in(members))
       workers[rank].frame(id).control = {.posts_decisions = posts, .posts_progress = all_post};
     const std::optional<Tree> early =
-        counted || posts ? std::nullopt : early_tree(id, leader, members, blocks, workers);
+        counted || posts ? std::nullopt : early_tree(id, leader, members, blocks, workers, may_ride);
 
     const InnerLoop* inner = !early && inner_loops.contains(id) ? &inner_loops[id] : nullptr;
-    const Tree down = posts   ? star(leader, members)
-                      : early ? *early
-                      : inner ? inner->decisions
-                              : control_tree(target, leader, members, sends, sizes, chain, {});
+    const Tree down = posts        ? star(leader, members)
+                      : early      ? *early
+                      : inner      ? inner->decisions
+                      : light_down ? *light_down
+                                   : control_tree(target, leader, members, sends, sizes, chain, {});
     for (const auto [parent, child] : down) {
       plan::Frame& frame = workers[parent].frame(id);
       plan::ControlLink& link = frame.control.decisions_to.emplace_back(link_to(frame, child, counted));
       if (inner && !counted) link.carrier = entry_of(frame, *inner);
       workers[child].frame(id).control.decisions_from = parent;
     }
-    const Tree up = all_post ? down : control_tree(target, leader, members, reversed(sends), sizes, chain, early);
+    const Tree up = all_post   ? down
+                    : light_up ? *light_up
+                               : control_tree(target, leader, members, reversed(sends), sizes, chain, early);
     for (const auto [parent, child] : up) {
       plan::Frame& frame = workers[child].frame(id);
       frame.control.progress_to = all_post ? plan::ControlLink{parent} : link_to(frame, parent, counted);

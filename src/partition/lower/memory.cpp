@@ -335,8 +335,8 @@ void fit_windows(plan::Plan& plan, const Target& target, uint64_t beside) {
   }
   if (plan.loops.empty()) return;
   const uint64_t room = target.memory_bytes - std::min(target.memory_bytes, beside);
-  // Quick checkpoints need room for two of a worker's own, and two of the one whose partner it is.
-  const uint64_t copies = 4 * largest_state(plan) + kMostOverheadBytes;
+  // Beside the copy in the plan, quick checkpoints need the last one, and two of the worker whose partner it is.
+  const uint64_t copies = 3 * largest_state(plan) + kMostOverheadBytes;
   if (plan.workers.size() > 1 && copies < room && needed > room - copies) {
     const std::vector<plan::LoopSummary> wide = plan.loops;
     if (narrow_windows(plan, target, spare_bytes, needed, room - copies)) return;

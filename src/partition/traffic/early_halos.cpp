@@ -12,6 +12,7 @@
 #include "partition/common/stages.h"
 #include "partition/common/structure.h"
 #include "partition/common/trips.h"
+#include "partition/traffic/bulk_links.h"
 
 namespace loomsplit::partition {
 namespace {
@@ -120,6 +121,7 @@ class Hastener {
     const NodeId value = is_state ? sources_of(graph_, edge.whole).front() : edge.whole;
     const RegionId region = is_state ? loop_at(graph_, edge.whole).body : whole.region;
     if (stages_.empty()) find_waits();
+    if (!is_near && has_time(edge)) return std::nullopt;
     const auto is_repeated = [&](NodeId id) {
       const Node& node = graph_[id];
       if (node.region != region || node.rank != whole.rank || node.type.elements() <= 1 || !can_copy(graph_, node))
@@ -148,13 +150,28 @@ class Hastener {
                                                                                                        : std::nullopt;
   }
 
+  /// Whether its readers wait for a sum, for longer than the halos take. Working it out first would only delay that
+  /// sum.
+  bool has_time(const Edge& edge) const {
+    const auto bulk = bulk_.find(frame_of_region(graph_, graph_[edge.whole].region));
+    const auto can_wait = [&](NodeId halo) {
+      const double spare = static_cast<double>(needed_by_[halo]) - far_hops_[halo] - 1;
+      return spare >= std::max(1.0, bulk == bulk_.end() ? 0 : bulk->second.hops() / 2);
+    };
+    return graph_[edge.whole].op != Op::param && std::ranges::all_of(edge.halos | std::views::keys, can_wait);
+  }
+
   bool is_far(Rank one, Rank other) const { return target_.machines[one] != target_.machines[other]; }
+
+  bool only_cuts(NodeId id) const { return graph_[id].op == Op::slice || graph_[id].op == Op::reshape; }
 
   void find_waits() {
     stages_ = find_stages(graph_, participants_);
     far_hops_.resize(graph_.nodes.size());
     gives_halo_.resize(graph_.nodes.size());
     follows_a_pass_.resize(graph_.nodes.size());
+    needed_by_.resize(graph_.nodes.size(), kNone);
+    bulk_ = BulkLinks::find(graph_, participants_, target_);
     for (const NodeId sent : participants_.remote_readers | std::views::keys)
       gives_halo_[graph_[sent].op == Op::slice ? graph_[sent].operands[0] : sent] = true;
     for_each_node(graph_, [&](NodeId id) {
@@ -168,6 +185,11 @@ class Hastener {
       }
       far_hops_[id] = latest.first;
       follows_a_pass_[id] = latest.second || is_large(node);
+      if (only_cuts(id)) return;
+      for (NodeId read : node.operands) {
+        for (; only_cuts(read); read = graph_[read].operands[0])
+          needed_by_[read] = std::min(needed_by_[read], latest.first);
+      }
     });
   }
 
@@ -179,6 +201,8 @@ class Hastener {
   std::vector<bool> gives_halo_;
   std::vector<bool> follows_a_pass_;  ///< It is large, or waits for what is since the last message between machines.
   std::vector<uint32_t> far_hops_;    ///< The messages between machines, one after another, that a node waits for.
+  std::vector<uint32_t> needed_by_;   ///< For a slice, the least of those among its readers.
+  std::map<plan::FrameId, BulkLinks> bulk_;
 };
 
 }  // namespace

@@ -16,10 +16,9 @@ constexpr size_t kMostFollowers = 4096;
 
 }  // namespace
 
-Followers::Followers(Graph& graph, Editor& editor)
+Followers::Followers(Graph& graph, Editor& editor, const Participants& participants)
     : graph_(graph), copier_(graph, editor), is_follower_(graph.nodes.size()) {
   auto outlining = meanwhile(graph, [&] { return Outline(graph); });
-  const Participants participants = find_participants(graph);
   const std::vector<Stage> stages = find_stages(graph, participants);
   const Outline outline = outlining.get();
   const auto is_follower = [&](NodeId value) { return is_follower_[value] != 0; };

@@ -14,7 +14,7 @@ namespace loomsplit::partition {
 
 class Followers {
  public:
-  Followers(Graph& graph, Editor& editor);
+  Followers(Graph& graph, Editor& editor, const Participants& participants);
 
   /// Whether it is in a loop, and small.
   bool can_be_copied(NodeId all_reduce) const { return followers_.contains(all_reduce); }

@@ -80,6 +80,12 @@ class Rotator {
         continue;
       if ((ready_[id] < go_ || is_slight(node)) && std::ranges::all_of(node.operands, is_there)) movable.insert(id);
     }
+    // A total that is passed on as the next step's state is then there in time for `go` to ride with it.
+    for (const NodeId param : loop.params) {
+      const NodeId next = sources_of(graph_, param).front();
+      if (movable.contains(next) && is_tiny(graph_[next]) && participants_.remote_readers.contains(param))
+        moved.insert(next);
+    }
     for (const NodeId id : body | std::views::reverse) {
       if (!movable.contains(id) || !(moved.contains(id) || participants_.remote_readers.contains(id))) continue;
       moved.insert(id);

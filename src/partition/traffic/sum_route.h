@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "partition/common/tree.h"
+#include "partition/traffic/bulk_links.h"
 
 namespace loomsplit::partition {
 
@@ -18,8 +19,8 @@ struct SumRoute {
 };
 
 /// The quickest route, as timed or else by the target's link costs, from `holders` to `root` and to `readers`, for one
-/// of a loop's `sums`.
+/// of a loop's `sums`. Among many machines it keeps off the loop's `bulk` links.
 SumRoute choose_sum_route(const Target& target, Rank root, RankSet holders, const RankSet& readers, int64_t bytes,
-                          size_t sums);
+                          size_t sums, const BulkLinks& bulk = {});
 
 }  // namespace loomsplit::partition

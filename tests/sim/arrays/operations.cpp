@@ -367,6 +367,9 @@ NodeId Author::sparse(NodeId x) {
   const NodeId targets = places({edges}, vertices);
   const NodeId weights = pick(with(Shape(shape_of(x).size(), 1), 0, edges));
   NodeId messages = op(Op::mul, {op(Op::take, {x, sources}, {0}), weights});
+  // Messages that depend on both ends.
+  if (edges % 3 > 0) messages = op(Op::sin, {op(Op::sub, {messages, op(Op::take, {x, targets}, {0})})});
+  if (edges % 3 == 2 && shape_of(x).size() > 1) messages = op(Op::mul, {messages, weights});
   if (random_.chance(0.6)) {
     // Terms that are larger than what they are made from.
     if (random_.chance(0.3)) messages = slice(messages, 0, edges - 1, edges, -1);
@@ -375,6 +378,8 @@ NodeId Author::sparse(NodeId x) {
     messages = op(Op::sin, {op(Op::add, {op(Op::reshape, {messages}, column), pick({5})})});
   }
   const Op kind = random_.among({Op::segment_sum, Op::segment_sum, Op::segment_max});
+  if (vertices % 2 == 0 && shape_of(messages).size() == shape_of(x).size() && edges % 3 > 0)
+    return op(Op::tanh, {op(Op::scatter_add, {x, targets, messages}, {1})});
   return op(Op::tanh, {op(kind, {messages, targets}, {vertices})});
 }
 

@@ -28,7 +28,8 @@ TEST(Arrivals, ABundleIsWholeWithItsLastNewFragment) {
     for (const wire::Fragment& fragment : fragments) {
       seen.emplace(fragment.sender, fragment.number);
       const ByteView data = ByteView(parts[fragment.sender]).substr(fragment.offset(), plan::kFragmentBytes);
-      const bool is_whole = arrivals.add({}, 0, room.size(), 4, fragment, data, [&] { return &buffer; }) != nullptr;
+      const bool is_whole = arrivals.add({}, 0, room.size(), 4, fragment, data, [&] { return &buffer; }) &&
+                            arrivals.take({}, 0, 4, [](size_t) {}) != nullptr;
       ASSERT_EQ(is_whole, 2 * seen.size() == fragments.size());
       if (is_whole) break;
     }

@@ -1,0 +1,57 @@
+"""What an iteration waits for on many machines, in virtual time."""
+
+import json
+import subprocess
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import loomsplit as ls
+from loomsplit.cluster import find_program
+
+
+def an_iteration(graph, folder, options):
+    graph.save(folder / "graph")
+    counts = []
+    for trips in 4, 14:
+        np.savez(folder / "inputs.npz", trips=trips)
+        command = [Path(find_program()).with_name("rehearse"), "graph", "inputs.npz", *options.split()]
+        counts.append(json.loads(subprocess.run(command, cwd=folder, stdout=subprocess.PIPE, check=True).stdout))
+    return {name: (counts[1][name] - counts[0][name]) / 10 for name in counts[0]}
+
+
+def solving(solver, shape, **options):
+    def product(u):
+        return ls.shard(2.001 * u - ls.roll(u, 1, 0) - ls.roll(u, -1, 0) + 0 * ls.cumsum(u, axis=1))
+
+    def fn(trips):
+        b = ls.random.uniform(ls.random.key(0 * trips), shape)
+        return solver(product, b, rtol=0, maxiter=trips, throw=False, **options)[0].sum()
+
+    return ls.trace(fn, trips=1)
+
+
+@pytest.mark.parametrize("route", ["4 8", "16 16", "1 8"])
+def test_halos_that_take_eight_hops_hide_behind_two_sums(route, tmp_path):
+    graph = solving(ls.solvers.cg, (256, 3000))
+    counts = an_iteration(graph, tmp_path, f"--machines 16 --workers 128 --team 8 --bandwidth 6 --route {route}")
+    assert counts["hops"] < 11
+
+
+@pytest.mark.parametrize("variant", ["single", "pipelined"])
+def test_one_sum_carries_the_halos_and_the_control(variant, tmp_path):
+    graph = solving(ls.solvers.cg, (1024, 128), variant=variant)
+    counts = an_iteration(graph, tmp_path, "--machines 64 --workers 64 --route 16 16")
+    assert counts["hops"] < 3.1 and counts["control"] <= 2
+
+
+def test_workers_with_nothing_for_each_other_send_no_packets(tmp_path):
+    def fn(trips):
+        n = 1 << 16
+        shift = ls.fori_loop(0, trips, lambda i, shift: shift + i, 1)  # Only the run can tell.
+        at = (ls.arange(n) + shift) % n
+        return ls.fori_loop(0, trips, lambda _, x: ls.sin(x.at[at].add(x)), ls.ones(n)).sum()
+
+    counts = an_iteration(ls.trace(fn, trips=1), tmp_path, "--machines 32 --workers 32 --spare-bytes 3000")
+    assert counts["data"] == 32

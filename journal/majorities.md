@@ -26,7 +26,9 @@ The last three rows are why "just allow four" was wrong: a cluster of four has t
 Asking etcd wouldn't do, since it opens its clients' port only once it has a majority.
 
 Random histories add empty disks, replacement, five voters and liveness. They aren't exhaustive, and the model has its own copy of the keeper's steps for joining and for receipts.
-It also takes a decision and its start for one step. When I first let a trial write count however old it was, it lost writes: a keeper that hangs between the two, while another disk goes back, could do that.
+They lost nothing in 50,000 seeds each of three, four and five voters. Seed 14548 of a joining fourth stalls: the learner has the longest log, so it grants no vote, but doesn't know that it may stand.
+That needed no bad disk, until I let a member start whose log is as long as any. It remains if that member's disk goes back just then. Starting it anyway could lose a write, so it waits until the learner's disk is emptied.
+The model also takes a decision and its start for one step. When I first let a trial write count however old it was, it lost writes: a keeper that hangs between the two, while another disk goes back, could do that.
 
 ## The receipt
 
@@ -66,5 +68,8 @@ Three crash, and four lose their receipts too. They shared four busy cores, and 
 | --- | --- | --- | --- |
 | 3, with the wait of 3 s | 10 | 0 of 3,214 | 8.1 s, 8.4 s, of 5 |
 | 4, with the wait of 3 s | 10 | 0 of 4,266 | 4.5 s, 5.0 s, of 6 |
+| 3, as built | 9 | 0 of 2,022 | 3.2 s, 5.1 s, of 7 |
+| 4, as built, beside more load | 10 | 0 of 4,560 | 5.4 s, 5.7 s, of 7 |
 
+Its `disks`, changed to four voters, ran 25 empty disks, 12 old ones and 168 kills, and lost none of 1,983 writes.
 A storage node that was added to a cluster with 140 MB of records voted after 12 s.

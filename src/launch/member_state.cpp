@@ -126,6 +126,10 @@ bool others_go_first(const Situation& now) {
   }
   if (ahead.size() < half(now.voters)) return false;
   if (now.voters != 4) return true;
+  const auto has_no_more = [&](const MemberState& peer) {
+    return is_fresh(self, peer) && peer.log_end <= self.log_end;
+  };
+  if (count(now.peers, has_no_more) == 3) return false;
   // Two are a majority until the fourth is promoted. If it has been, they need a third, and it is the safest choice.
   if (self.learner != 0) return false;
   const auto is_joining = [&](const MemberState& peer) { return can_start(peer) && peer.learner != 0; };

@@ -312,6 +312,18 @@ TEST(MemberState, AReceiptLetsARecoveryThatStartsAtTheSameTimeBeHeardFirst) {
   EXPECT_EQ(action(a, {b}), StartDecision::resume);
 }
 
+TEST(FourthVoter, TheLongestLogStartsThoughTwoRunSinceALearnerMayRefuseThemItsVote) {
+  const MemberState self = member("a", 9);
+  std::vector peers = {running(member("b", 9)), running(member("c", 9)), running(member("d", 9))};
+  for (MemberState& peer : peers) peer.voters = {1, 2, 3, 4};
+  peers[2].learner = 4;
+  peers[2].log_end = self.log_end;
+  const Situation now{.self = self, .peers = peers, .voters = 4, .others_commit = [] { return false; }};
+  EXPECT_EQ(decide(now).action, StartDecision::resume);
+  ++peers[2].log_end.index;
+  EXPECT_EQ(decide(now).action, StartDecision::wait);
+}
+
 TEST(FourthVoter, CoordinatorsRestartForItInTurn) {
   std::vector peers = {running(member("a", 9)), running(member("c", 9))};
   EXPECT_FALSE(may_restart_for_voter(member("b", 9), peers));

@@ -38,3 +38,12 @@ would land in the log that has started again. The simulator checks that all plan
 ## What it doesn't give
 
 The hash of the arithmetic covers all of `base`, `graph`, `kernels` and `reference`, comments included. So a release that adds an operation still starts runs again. Releases up to 0.3.0 recorded no hashes.
+
+## Tried with two builds
+
+A row of 12 loops that log and save was stopped halfway on three workers, and went on with the ordinary build on two. Both times its result, its 18,000 logged values and its saved ones were those of an undisturbed run.
+
+| The first build | The second |
+| --- | --- |
+| Lacked three passes: rerolling, rotation and late shifts | Went on from a group's checkpoint and two loops' |
+| Also made groups of three loops instead of four | Started again, and said why |

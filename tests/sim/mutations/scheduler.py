@@ -52,7 +52,7 @@ BY_PROMISE = {
             "return (beyond + (target": "if (place < count) return place; return (beyond + (target",
         }, "cluster", seed=1338),
         Mutant("partner_in_the_same_rack", SCHEDULER + "copies.cpp", {
-            "choose(Apart::racks)": "choose(Apart::machines)"}, "cluster", seed=1_999_000_000),
+            "choose(Apart::racks)": "choose(Apart::machines)"}, "cluster", seed=1_999_000_001),
         Mutant("drop_the_old_one_first", KEEPER, {
             "detail().quick_checkpoints.push_back(checkpoint);": "detail().quick_checkpoints = {checkpoint};",
         }, "cluster"),

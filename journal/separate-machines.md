@@ -84,3 +84,11 @@ With teams kept whole where all talk to all: how do the main job and the wide pr
 
 On one machine, a loss now keeps the plan. But 0.3.0's second and third restarts showed only among 64 machines with slow links. Is a cut of power there one restart, with a spare and without,
 and how long until the run is back at its iteration? Does a run in which all talk to all keep its attempt, now that a cut is noticed in 3 s again?
+
+On `2dcaa2d7`, with no spare, three cuts of power each cost one restart, and the digest was an undisturbed run's. The run was back 8.9, 1.6 and 1.9 s later than the work at risk allowed.
+After the first, a machine with two ranks was also taken for slow, and left. Checkpoints cost 7.6% of the undisturbed run. `hub_ranks` kept its attempt on 62 machines.
+
+## Sixth question: do fewer hops and steadier teams show?
+
+Halos now travel behind the sums, and a team's members stay bound while its head trades cores with them. Rehearsals on one machine can't say what that gains on crowded hosts and tunnels.
+How do the heavy job and the wide programs now stand against MPI and their limits? Does a run outlive a rack of 16 machines with its quick checkpoint?

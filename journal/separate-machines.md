@@ -92,3 +92,9 @@ After the first, a machine with two ranks was also taken for slow, and left. Che
 
 Halos now travel behind the sums, and a team's members stay bound while its head trades cores with them. Rehearsals on one machine can't say what that gains on crowded hosts and tunnels.
 How do the heavy job and the wide programs now stand against MPI and their limits? Does a run outlive a rack of 16 machines with its quick checkpoint?
+
+On `a9fe2f20`, a sum took 15.7 ms, and a link carried 39 MB/s to one machine and 97 to all.
+
+- The heavy job made 25.1, 29.8, 24.8 and 28.8 iterations a second, and MPI 22.0 in one run. The two changes weren't timed apart.
+- `hub_ranks` took 453 ms an iteration, 1.4 times its limit. `implicit_heat` took 87 ms in a run of 2 s, but 53 in one of 25 s, against a limit of 37.
+- A rack's loss cost one restart, from the last quick checkpoint. The run iterated 3.0 s after the loss was noticed, at 64% of its pace. Checkpoints had cost 6.4%.

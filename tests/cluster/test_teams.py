@@ -87,3 +87,12 @@ def test_a_run_keeps_its_bits_when_a_head_or_a_lender_is_killed(member):
         assert status["failures"][0]["worker"] == victim and status["resumed_from"]
         state = run.state("smooth")
         assert state.value.tobytes() == ls.run_local(graph, {**inputs, "trips": state.iteration})["u"].tobytes()
+
+
+def test_every_coordinator_reports_a_running_teams_members():
+    graph = ls.trace(lambda x: ls.fori_loop(0, 2**60, lambda _, x: ls.sin(x), x), x=(x := np.ones(1 << 16)))
+    with ls.LocalCluster(workers=2, team=2, coordinators=3) as cluster:
+        run = cluster.submit(graph, {"x": x}, workers=2)
+        eventually(lambda: run.report()["workers"])
+        for url in cluster.url.split(","):
+            assert [len(team) for team in ls.connect(url).run(run.id).report()["teams"]] == [2]

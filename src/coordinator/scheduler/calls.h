@@ -55,7 +55,10 @@ struct RunView {
   std::optional<WorkAtRisk> work_at_risk;
   Unstored unstored = Unstored::nothing;
 
-  void serialize(auto& archive) { archive(record, waiting, report, at_rest, date, layout, work_at_risk, unstored); }
+  void serialize(auto& archive) {
+    archive(record, waiting, report, at_rest, date, layout, work_at_risk, unstored);
+    if (report) archive(report->lenders);
+  }
 };
 
 struct RunPage {

@@ -42,7 +42,8 @@ Command etcd_command(const EtcdProgram& etcd, const Config& config, const Initia
   const std::string members = absl::StrJoin(initial.members, ",", [](std::string* out, const CoordinatorRef& member) {
     *out += member.name + "=" + etcd_peer_url(member);
   });
-  // A lone member also waits out an election timeout at each start, though it has nobody to hear from.
+  // A lone member also waits out an election timeout at each start, though it has nobody to hear from. But each
+  // of its ticks wakes six threads, and holds up a team on the same cores.
   const bool alone = config.coordinators.size() == 1;
   std::vector<std::string> arguments = {
       "etcd",
@@ -55,8 +56,8 @@ Command etcd_command(const EtcdProgram& etcd, const Config& config, const Initia
       "--initial-cluster=" + members,
       "--initial-cluster-token=" + initial.token,
       initial.exists ? "--initial-cluster-state=existing" : "--initial-cluster-state=new",
-      alone ? "--heartbeat-interval=10" : "--heartbeat-interval=100",
-      alone ? "--election-timeout=50" : "--election-timeout=1000",
+      alone ? "--heartbeat-interval=50" : "--heartbeat-interval=100",
+      alone ? "--election-timeout=250" : "--election-timeout=1000",
       "--pre-vote",
       // The check would refuse a learner while any member is down. The keeper's changes never weaken a majority.
       "--strict-reconfig-check=false",

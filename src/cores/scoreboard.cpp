@@ -25,6 +25,10 @@ struct Scoreboard::Memory {
   std::atomic<int> core_plus_one[kPlaces];
   Contact contacts[kPlaces];
   std::atomic<uint64_t> bytes_in_use[kPlaces];
+  struct {
+    std::atomic<uint32_t> threads;
+    std::atomic<Instant> until;
+  } teams[kPlaces];
 };
 
 Descriptor Scoreboard::make_memory() { return transport::make_shared_memory("loomsplit-scoreboard", sizeof(Memory)); }
@@ -59,6 +63,17 @@ void Scoreboard::unbind_until(Instant until) const {
 }
 
 Instant Scoreboard::unbound_until() const { return memory_->unbound_until.load(std::memory_order_relaxed); }
+
+void Scoreboard::note_team(uint32_t threads, Instant until) const {
+  memory_->teams[place_].threads = threads;
+  memory_->teams[place_].until = until;
+}
+
+uint32_t Scoreboard::threads_in_teams(Instant now) const {
+  uint32_t all = 0;
+  for (const auto& [threads, until] : memory_->teams) all += now < until.load() ? threads.load() : 0;
+  return all;
+}
 
 bool Scoreboard::core_is_wanted() {
   if (const uint64_t moves = memory_->moves; std::exchange(moves_seen_, moves) != moves) {

@@ -51,6 +51,10 @@ class Scoreboard {
   void unbind_until(Instant until) const;
   Instant unbound_until() const;
 
+  /// This worker's team would keep so many threads busy.
+  void note_team(uint32_t threads, Instant until) const;
+  uint32_t threads_in_teams(Instant now) const;
+
  private:
   struct Memory;
   struct Unmap {

@@ -7,6 +7,7 @@
 
 #include "base/system.h"
 #include "cores/local_rank.h"
+#include "cores/scoreboard.h"
 #include "cores/thread_team.h"
 
 namespace loomsplit::cores {
@@ -20,9 +21,11 @@ class Teams {
   /// Any thread. Null for a team of one. Its threads last while a plan is linked with it.
   std::shared_ptr<ThreadTeam> of(uint32_t size);
   /// The compute thread, before the team works for an attempt. Each member goes where its lender would be bound.
-  void seat(uint32_t size, LocalRank head, bool spans_machines);
+  /// If the machine's teams have more threads than it has cores, each of them uses fewer, and none is bound.
+  void seat(uint32_t size, LocalRank head, bool spans_machines, const Scoreboard& machine, Instant now);
+  bool share_cores() const { return stride_ > 1; }
   /// Its attempt has ended, and storing the outputs needs the cores.
-  void rest(uint32_t size);
+  void rest(uint32_t size, const Scoreboard& machine);
 
  private:
   const std::vector<int> cores_;
@@ -33,6 +36,8 @@ class Teams {
     std::optional<LocalRank> head;
   };
   std::map<uint32_t, Seated> teams_;
+  uint32_t stride_ = 1;
+  Instant next_count_;
 };
 
 }  // namespace loomsplit::cores

@@ -30,10 +30,15 @@ class Tenant {
   Instant look(bool rested);
   const Shifts& shifts() const { return shifts_; }
 
-  void go_away(Instant now, auto leave_core) {
+  void go_away(Instant now, auto wait) {
     away_since_.store(now, std::memory_order_relaxed);
-    leave_core();
+    wait();
     away_since_.store(Instant::max(), std::memory_order_relaxed);
+  }
+  /// The same, but another may settle there.
+  void leave_core(Instant now, auto sleep) {
+    core_ = kAnyCore;
+    go_away(now, sleep);
   }
   /// Does nothing until that is due, which is sooner if it has nothing to do. Gives whether the offer was taken.
   bool offer_core(Instant now, bool is_idle);

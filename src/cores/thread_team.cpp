@@ -30,8 +30,15 @@ ThreadTeam::~ThreadTeam() { dismiss(); }
 
 void ThreadTeam::dismiss() {
   call_.is_dismissal = true;
+  set_stride(1);
   announce();
   threads_.clear();
+}
+
+void ThreadTeam::set_stride(uint32_t stride) {
+  if (stride_ == stride) return;
+  stride_ = stride;
+  stride_.notify_all();
 }
 
 char* ThreadTeam::claim(size_t bytes, bool is_long) {
@@ -128,14 +135,17 @@ Duration ThreadTeam::longest_poll(uint32_t thread) const {
   return awaits_network_ && thread > 0 ? kPollBesideANetwork : kLongestPoll;
 }
 
-/// Gives whether it has slept, until the next block or shift.
+/// Gives whether it has slept, until it is wanted again.
 bool ThreadTeam::take_a_break(uint32_t thread, Instant now, Duration waited) {
   Tenant& self = hands_[thread].tenant;
   const uint32_t number = call_.number;
   const auto has_finished = [&](uint32_t member) { return seats_[member].finished == number; };
   const bool is_weary = waited > longest_poll(thread);
-  if (thread > 0 && (is_weary || call_.last_wanted == number) &&
-      std::ranges::all_of(hands_[thread].view.members, has_finished) && !call_.is_dismissal) {
+  if (const uint32_t stride = stride_; stride > 1 && thread % stride != 0) {
+    roster_.mark_absent(thread);
+    self.leave_core(now, [&] { stride_.wait(stride); });
+  } else if (thread > 0 && (is_weary || call_.last_wanted == number) &&
+             std::ranges::all_of(hands_[thread].view.members, has_finished) && !call_.is_dismissal) {
     ++call_.sleepers;
     self.go_away(now, [&] { call_.number.wait(number); });
     --call_.sleepers;
@@ -155,8 +165,8 @@ void ThreadTeam::work(uint32_t thread, auto is_over) {
   Instant since = Instant::max();
   Duration patience{};
   bool has_slept = true;
-  // A network's threads come and go, so there are no shifts beside them.
-  const auto look = [&] { return self.look(std::exchange(has_slept, false) || awaits_network_); };
+  // There are no shifts beside a network's threads, which come and go, nor beside teams, which would sleep too.
+  const auto look = [&] { return self.look(std::exchange(has_slept, false) || awaits_network_ || stride_ > 1); };
   while (!is_over()) {
     self.beat();
     // In a longer wait it seldom holds its member, so others can take that if a host stops this thread.

@@ -33,6 +33,8 @@ class ThreadTeam final : public tape::Team {
   void set_awaits_network(bool awaits) {
     if (awaits_network_ != awaits) awaits_network_ = awaits;
   }
+  /// One thread in so many works, and the others leave their cores to other teams.
+  void set_stride(uint32_t stride);
   /// No block is to come soon, so the threads sleep at once.
   void rest() { call_.last_wanted = call_.number.load(); }
   /// Binds each thread to the core of its first member, or with no `homes` to all the `cores`. The caller's thread is
@@ -81,6 +83,7 @@ class ThreadTeam final : public tape::Team {
   std::vector<pthread_t> handles_;
   std::vector<std::jthread> threads_;
   std::atomic<bool> awaits_network_ = false;
+  std::atomic<uint32_t> stride_ = 1;
   Roster roster_;
   alignas(128) std::atomic<bool> is_claimed_ = false, is_in_block_ = false;
   std::atomic<int32_t> long_claims_ = 0;  ///< That wait.

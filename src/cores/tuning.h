@@ -11,7 +11,7 @@ namespace loomsplit::cores {
 
 /// How long an attempt computes at a time. Packets that the worker must pass on wait for that long.
 constexpr Duration kSlice = std::chrono::microseconds(100);
-/// The same for a team that is all of its worker's only attempt. Each slice costs a resident loop a fork and a join.
+/// The same if each of the worker's attempts is one team. Each slice costs a resident loop a fork and a join.
 constexpr Duration kSliceOfALoneTeam = std::chrono::microseconds(800);
 /// How long a packet may wait to share a system call with other attempts' packets.
 constexpr Duration kBatch = std::chrono::microseconds(300);
@@ -50,6 +50,8 @@ constexpr Duration kLongestHold = std::chrono::milliseconds(2);
 constexpr Duration kAbsence = std::chrono::microseconds(50);
 /// After this long a wait, a thread does what another hasn't come to yet, wherever the rows are.
 constexpr Duration kWaitToHelp = std::chrono::microseconds(100);
+/// A team looks this often at what the machine's other teams want, and its own wish counts for so long.
+constexpr Duration kCountTeamsEvery = std::chrono::milliseconds(2), kWishLasts = std::chrono::milliseconds(30);
 
 // In a team beside other busy programs. journal/crowded-teams.md has the measurements.
 

@@ -79,7 +79,8 @@ Instant ComputeLoop::tidy(Instant now) {
     if (now >= share.next_report) share.next_report = now + share.job->report();
     due = std::min(due, share.next_report);
     // Where the network sets the pace, a worker that is bound to a core can't make way for the network's own threads.
-    if (!share.job->spans_machines()) widest = std::max(widest, share.job->local_rank());
+    const bool may_bind = !share.job->spans_machines() && (share.job->team() == 1 || !teams_.share_cores());
+    if (may_bind) widest = std::max(widest, share.job->local_rank());
   }
   waiter_.set_rank(widest);
   // Sums pass through the first worker of each machine, so each of its wake-ups would lengthen every hop.
@@ -108,12 +109,15 @@ bool ComputeLoop::run_batch(Attempts::Choice choice, Instant start) {
 /// Returns when it ended.
 Instant ComputeLoop::run_slice(Share& share, Instant start) {
   vitals_.set_computing(true);
-  if (share.job->team() > 1) teams_.seat(share.job->team(), share.job->local_rank(), share.job->spans_machines());
+  if (share.job->team() > 1)
+    teams_.seat(share.job->team(), share.job->local_rank(), share.job->spans_machines(), scoreboard_, start);
   if (!share.job->in_long_block()) share.job->effort().resume(start);
-  const bool is_undisturbed = queue_.shares().size() == 1 && !share.job->spans_machines() && share.job->team() > 1 &&
-                              share.job->team() == share.job->local_rank().count;
+  const auto is_one_team = [](const auto& job) {
+    return job->team() > 1 && job->team() == job->local_rank().count && !job->spans_machines();
+  };
+  const bool is_undisturbed = std::ranges::all_of(queue_.shares(), is_one_team, &Share::job);
   share.job->run(is_undisturbed ? cores::kSliceOfALoneTeam : cores::kSlice);
-  if (share.job->team() > 1 && !share.job->running()) teams_.rest(share.job->team());
+  if (share.job->team() > 1 && !share.job->running()) teams_.rest(share.job->team(), scoreboard_);
   const Instant end = Clock::now();
   if (!share.job->in_long_block()) share.job->effort().pause(end);
   vitals_.set_computing(false);

@@ -20,7 +20,12 @@ class ComputeLoop {
  public:
   ComputeLoop(transport::Mesh& mesh, cores::Scoreboard& scoreboard, cores::Teams& teams, Vitals& vitals,
               Background& background)
-      : mesh_(mesh), teams_(teams), vitals_(vitals), background_(background), waiter_(mesh, scoreboard) {}
+      : mesh_(mesh),
+        scoreboard_(scoreboard),
+        teams_(teams),
+        vitals_(vitals),
+        background_(background),
+        waiter_(mesh, scoreboard) {}
 
   void run(const std::stop_token& stop);
 
@@ -43,6 +48,7 @@ class ComputeLoop {
   Instant run_slice(Share& share, Instant start);
 
   transport::Mesh& mesh_;
+  cores::Scoreboard& scoreboard_;
   cores::Teams& teams_;
   Vitals& vitals_;
   Background& background_;

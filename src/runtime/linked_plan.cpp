@@ -7,7 +7,6 @@
 #include <numeric>
 #include <span>
 
-#include "base/parallel.h"
 #include "runtime/executor.h"
 
 namespace loomsplit::runtime {
@@ -164,10 +163,9 @@ void link_landmarks(LinkedFrame& linked) {
 }
 
 /// For a loop that no other worker takes part in, and that has only a block each in its condition and its body.
-/// Gives the number of buffers that a stay takes.
-size_t link_resident_loop(const LinkedPlan& plan, LinkedFrame& linked, const tape::Engine& engine) {
+void link_resident_loop(LinkedPlan& plan, LinkedFrame& linked, const tape::Engine& engine) {
   const plan::Frame& frame = *linked.plan;
-  if (frame.id == plan::kRootFrame || frame.is_group || is_shared(frame)) return 0;
+  if (frame.id == plan::kRootFrame || frame.is_group || is_shared(frame)) return;
   const size_t captures = plan.plan.frames[linked.parent].tasks[linked.entry].inputs.size() - frame.carried.size();
   tape::LoopTapes loop{.values = static_cast<uint32_t>(frame.slots.size() + captures)};
   for (const plan::Slot& slot : frame.slots) loop.bytes.push_back(slot.bytes);
@@ -185,28 +183,11 @@ size_t link_resident_loop(const LinkedPlan& plan, LinkedFrame& linked, const tap
       block = {&plan.plan.tapes[task.target], std::move(values)};
       linked.stay.target = id;
     } else {
-      return 0;
+      return;
     }
   }
   linked.resident = tape::ResidentLoop::make(loop, engine);
-  return linked.resident ? loop.values : 0;
-}
-
-/// Cutting a tape for a team takes milliseconds, and the team's cores are idle meanwhile.
-void link_tapes(LinkedPlan& linked, const tape::Engine& engine) {
-  constexpr size_t kMostThreads = 4;
-  const std::vector<tape::Tape>& tapes = linked.plan.tapes;
-  const size_t loops = engine.team ? linked.frames.size() : 0;
-  const size_t threads = engine.team ? std::min(1 + engine.team->threads().size() / 4, kMostThreads) : 1;
-  std::vector<size_t> buffers_of_stays(loops);
-  std::vector<std::optional<tape::Program>> programs(tapes.size());
-  parallel_for(loops + tapes.size(), threads, [&](size_t job) {
-    if (job < loops) buffers_of_stays[job] = link_resident_loop(linked, linked.frames[job], engine);
-    if (job >= loops) programs[job - loops].emplace(tapes[job - loops], engine);
-  });
-  for (std::optional<tape::Program>& program : programs) linked.programs.push_back(std::move(program).value());
-  for (const tape::Tape& tape : tapes) linked.scratch_bytes = std::max(linked.scratch_bytes, tape.scratch_bytes);
-  for (const size_t buffers : buffers_of_stays) linked.max_block_buffers = std::max(linked.max_block_buffers, buffers);
+  if (linked.resident) plan.max_block_buffers = std::max<size_t>(plan.max_block_buffers, loop.values);
 }
 
 }  // namespace
@@ -244,8 +225,12 @@ LinkedPlan::LinkedPlan(plan::WorkerPlan worker_plan, const tape::Engine& engine)
     link_publications(linked, readers);
     link_numbered_slots(linked);
     link_landmarks(linked);
+    if (engine.team) link_resident_loop(*this, linked, engine);
   }
-  link_tapes(*this, engine);
+  for (const tape::Tape& tape : plan.tapes) {
+    programs.emplace_back(tape, engine);
+    scratch_bytes = std::max(scratch_bytes, tape.scratch_bytes);
+  }
 }
 
 std::shared_ptr<const LinkedPlan> link(plan::WorkerPlan plan, const tape::Engine& engine) {

@@ -50,16 +50,17 @@ class Tunnel {
   /// Returns false once the stream has ended.
   bool pass(const Descriptor& from, Bytes& held, const Descriptor& to, size_t limit) {
     if (swallows || held.empty()) {
-      Bytes buffer(swallows ? 1 << 20 : std::clamp<size_t>(limit, 1, 1 << 20), '\0');
-      const ssize_t count = recv(from.get(), buffer.data(), buffer.size(), 0);
+      const ssize_t count =
+          recv(from.get(), buffer_.data(), swallows ? buffer_.size() : std::clamp<size_t>(limit, 1, buffer_.size()), 0);
       if (count == 0 && held.empty()) return false;
       taken_bytes += std::max<ssize_t>(count, 0);
-      held.append(buffer, 0, std::max<ssize_t>(count, 0));
+      held.append(buffer_, 0, std::max<ssize_t>(count, 0));
     }
     held.erase(0, std::max<ssize_t>(send(to.get(), held.data(), std::min(limit, held.size()), MSG_NOSIGNAL), 0));
     return true;
   }
 
+  Bytes buffer_ = Bytes(1 << 20, '\0');
   Address target_;
   Listener listener_ = listen_on({"127.0.0.1", 0});
   std::jthread thread_{[this](const std::stop_token& stop) { serve(stop); }};

@@ -93,13 +93,14 @@ class Relay {
     }
   }
 
-  static void pass(const Descriptor& from, const Descriptor& to, size_t limit) {
-    Bytes buffer(limit, '\0');
-    const ssize_t waiting = recv(from.get(), buffer.data(), limit, MSG_PEEK);
-    const ssize_t passed = waiting > 0 ? send(to.get(), buffer.data(), waiting, MSG_NOSIGNAL) : 0;
-    if (passed > 0) recv(from.get(), buffer.data(), passed, 0);
+  void pass(const Descriptor& from, const Descriptor& to, size_t limit) {
+    const ssize_t waiting = recv(from.get(), buffer_.data(), std::min(limit, buffer_.size()), MSG_PEEK);
+    const ssize_t passed = waiting > 0 ? send(to.get(), buffer_.data(), waiting, MSG_NOSIGNAL) : 0;
+    if (passed > 0) recv(from.get(), buffer_.data(), passed, 0);
   }
 
+  /// For each fresh one, the thread sanitizer would map and fault in its shadow memory again.
+  Bytes buffer_ = Bytes(64 << 10, '\0');
   net::Address target_;
   net::Listener listener_ = net::listen_on({"127.0.0.1", 0});
   std::jthread thread_{[this](const std::stop_token& stop) { serve(stop); }};

@@ -20,8 +20,10 @@ enum class Carrier { tcp, tls, shared_memory };
 constexpr std::array kCarrierNames = {"tcp", "tls", "shared_memory"};
 
 Bytes pattern(size_t size) {
-  Bytes bytes(size, '\0');
-  for (size_t at = 0; at < size; ++at) bytes[at] = static_cast<char>(at * 31 + at / 251 + size);
+  constexpr size_t kPeriod = size_t{251} * 256;
+  Bytes bytes(std::min(size, kPeriod), '\0');
+  for (size_t at = 0; at < bytes.size(); ++at) bytes[at] = static_cast<char>(at * 31 + at / 251 + size);
+  for (bytes.reserve(size); bytes.size() < size;) bytes.append(bytes, 0, size - bytes.size());
   return bytes;
 }
 

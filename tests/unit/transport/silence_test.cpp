@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "transport/overhearing.h"
+#include "transport/weather.h"
 #include "unit/net/helpers.h"
 
 namespace loomsplit::transport {
@@ -49,6 +50,17 @@ TEST(Silence, ShowsACutThatFollowsAnAnswer) {
   silence.note_answer();
   EXPECT_EQ(pass(silence, {.is_held_up = true}), kTicksPerTimeout - 1);
   EXPECT_EQ(silence.verdict(), cut);
+}
+
+TEST(Weather, IsCrowdedAndLossyOnlyWhileSomethingGetsThrough) {
+  WeatherGauge gauge;
+  EXPECT_FALSE(gauge.read({.delivered = 100}).is_crowded);
+  EXPECT_FALSE(gauge.read({.losses = 5, .delivered = 100}).is_crowded);
+  EXPECT_FALSE(gauge.is_lossy());
+  EXPECT_TRUE(gauge.read({.losses = 5, .delivered = 101}).is_crowded);
+  EXPECT_TRUE(gauge.is_lossy());
+  EXPECT_FALSE(gauge.read({.losses = 5, .delivered = 10'000}).is_crowded);
+  EXPECT_FALSE(gauge.is_lossy());
 }
 
 TEST(Overhearing, KnowsTheMachinesOfAllConnections) {

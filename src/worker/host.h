@@ -63,6 +63,7 @@ struct WorkerHealth {
   transport::LinkTimes links;
   bool falters = false;
   transport::LinkTroubles troubles;
+  float starved = 0;
 };
 
 /// Any thread may call these, and none calls back before it returns. Jobs must not throw.

@@ -266,7 +266,7 @@ class Process final : Host {
     return_memory();
     expire_inputs();
     expire_route_trial();
-    return {verdict, mesh_.link_times(), watchdog_.falters(), mesh_.troubles()};
+    return {verdict, mesh_.link_times(), watchdog_.falters(), mesh_.troubles(), watchdog_.starved()};
   }
 
   /// Once an attempt is gone, and again a heartbeat later, when the links have freed their buffers too.

@@ -1,7 +1,10 @@
 #include "worker/watchdog.h"
 
 #include <pthread.h>
+#include <unistd.h>
 
+#include <algorithm>
+#include <fstream>
 #include <utility>
 
 #include "base/error.h"
@@ -15,12 +18,21 @@ constexpr int64_t kPeriodsUntilHopeless = 3 * kPeriodsUntilStuck;
 
 }  // namespace
 
-Vitals::Vitals() { ensure(pthread_getcpuclockid(pthread_self(), &clock_) == 0, "the thread has no processor clock"); }
+Vitals::Vitals() : statistics_(fmt::format("/proc/self/task/{}/schedstat", gettid())) {
+  ensure(pthread_getcpuclockid(pthread_self(), &clock_) == 0, "the thread has no processor clock");
+}
 
-Vitals::Sample Vitals::sample() const { return {beats_, computing_, read_clock(clock_)}; }
+Vitals::Sample Vitals::sample() const {
+  int64_t running = 0, waiting = 0;
+  std::ifstream(statistics_) >> running >> waiting;
+  return {beats_, computing_, read_clock(clock_), std::chrono::nanoseconds(waiting)};
+}
 
 Watchdog::Verdict Watchdog::judge(const Vitals::Sample& sample) {
   const Vitals::Sample last = std::exchange(last_, sample);
+  const double waited =
+      to_seconds(sample.time_without_core - last.time_without_core) / to_seconds(protocol::kHeartbeatPeriod);
+  starved_ = static_cast<float>((starved_ + std::clamp(waited, 0.0, 1.0)) / 2);
   const bool beating = sample.beats != last.beats;
   const bool in_kernel = !beating && sample.computing && sample.processor_time != last.processor_time;
   lifeless_periods_ = beating || in_kernel ? 0 : lifeless_periods_ + 1;

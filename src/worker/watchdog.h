@@ -4,6 +4,7 @@
 #include <atomic>
 #include <cstdint>
 #include <ctime>
+#include <string>
 
 #include "base/time.h"
 
@@ -19,6 +20,7 @@ class Vitals {
     uint64_t beats = 0;
     bool computing = false;
     Duration processor_time{};
+    Duration time_without_core{};  ///< While it was ready to run.
   };
 
   /// Call it on the compute thread.
@@ -32,6 +34,7 @@ class Vitals {
   std::atomic<uint64_t> beats_ = 0;
   std::atomic<bool> computing_ = false;
   clockid_t clock_{};
+  std::string statistics_;  ///< The kernel's file for the thread.
 };
 
 /// Counts heartbeats rather than time, so that a pause of the whole process isn't taken for a stuck thread.
@@ -48,10 +51,13 @@ class Watchdog {
   Verdict judge(const Vitals::Sample& sample);
   /// It is on its way to being stuck.
   bool falters() const { return lifeless_periods_ >= 2; }
+  /// The share of the last second or so for which it waited for a core.
+  float starved() const { return starved_; }
 
  private:
   Vitals::Sample last_;
   int64_t lifeless_periods_ = 0;
+  float starved_ = 0;
 };
 
 }  // namespace loomsplit::worker

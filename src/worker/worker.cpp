@@ -213,14 +213,15 @@ std::vector<protocol::AttemptClaim> Worker::claims() {
 }
 
 protocol::WorkerHeartbeat Worker::heartbeat() {
-  const auto [verdict, links, falters, troubles] = host_.check_health();
+  const auto [verdict, links, falters, troubles, starved] = host_.check_health();
   protocol::WorkerHeartbeat heartbeat{.stuck = verdict >= Watchdog::Verdict::stuck,
                                       .round_trip_us = to_seconds(links.round_trip) * 1e6,
                                       .message_us = to_seconds(links.message) * 1e6,
                                       .falters = falters,
                                       .quiet_peers = troubles.quiet_peers,
                                       .lossy_peers = troubles.lossy_peers,
-                                      .is_swamped = troubles.is_swamped};
+                                      .is_swamped = troubles.is_swamped,
+                                      .starved = starved};
   const std::lock_guard lock(mutex_);
   for (const auto& [id, attempt] : attempts_) {
     attempt->line().tell_if_spoilt();

@@ -166,7 +166,18 @@ void Admission::tick() {
   if (due.empty() && claims_.empty() && restarts_claims_.empty()) return;
   Placement placement = survey();
   if (make_way(running, placement) || now < moved_ + kBetweenMoves) return;
-  if (std::ranges::any_of(due, [&](Run* run) { return run->move_if_better(placement); })) moved_ = now;
+  const auto moves = [&](Run* run) {
+    std::vector<Worker*> trusted = context_.pool.usable(now);
+    const auto is_on_probation = [&](const Worker* worker) {
+      return context_.pool.evidence().is_on_probation(worker->hello.machine, now) &&
+             !worker->assignments.contains(run->record().id);
+    };
+    if (std::erase_if(trusted, is_on_probation) == 0 || trusted.empty()) return run->move_if_better(placement);
+    Placement without(context_.pool, std::move(trusted), context_.policy);
+    without.heed_reservations_of(placement);
+    return run->move_if_better(without);
+  };
+  if (std::ranges::any_of(due, moves)) moved_ = now;
 }
 
 bool Admission::make_way(const std::vector<Run*>& running, const Placement& placement) {

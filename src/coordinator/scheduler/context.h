@@ -7,6 +7,7 @@
 #include "coordinator/scheduler/fair_queue.h"
 #include "coordinator/scheduler/fault_rate.h"
 #include "coordinator/scheduler/holdings.h"
+#include "coordinator/scheduler/lapses.h"
 #include "coordinator/scheduler/pace.h"
 #include "coordinator/scheduler/plan_cache.h"
 #include "coordinator/scheduler/registry.h"
@@ -113,6 +114,7 @@ struct Context {
   Registry registry;
   WorkerPool pool;
   RollCall roll_call{pool, host};
+  LapseWatch lapses;
   FaultRate faults;
   Suspects suspects;
   Slots slots{[this] { return now(); }};

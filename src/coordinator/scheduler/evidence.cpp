@@ -11,12 +11,26 @@ constexpr Duration kFirstSitOut = std::chrono::seconds(30);
 constexpr Duration kLongestSitOut = std::chrono::minutes(10);
 constexpr Duration kRememberedFor = std::chrono::minutes(2);
 constexpr size_t kMostOutByChance = 2;
+constexpr uint32_t kLeastLaps = 3, kLeastLapses = 2, kTimesTheOthers = 3;
+/// However noisy the others are, a machine that is slow for a minute stands out.
+constexpr uint32_t kMostCounted = 10;
+constexpr Duration kOneFadesIn = std::chrono::seconds(30);
+constexpr int kSpansOnProbation = 4;
+/// Noticing it, doing unsaved work again, and moving back.
+constexpr Duration kCostOfALoss = std::chrono::seconds(8);
+constexpr double kLeastSlowdown = 1.1, kMostSlowdownByLapses = 10;
 
 }  // namespace
 
 void Evidence::Finding::hold(bool is_repeat, Instant now) {
   span = std::clamp(is_repeat ? 2 * span : span, kFirstSitOut, kLongestSitOut);
   until = now + span;
+}
+
+Instant Evidence::Finding::remembered_until() const { return std::max(until, on_probation_until) + kRememberedFor; }
+
+uint32_t Evidence::Finding::faded_count(Instant now) const {
+  return count - std::min<int64_t>(count, (now - noted) / kOneFadesIn);
 }
 
 Evidence::Finding& Evidence::edit(const Charge& charge) {
@@ -58,11 +72,45 @@ std::set<std::pair<std::string, std::string>> Evidence::parted_machines(Instant 
   return pairs;
 }
 
-void Evidence::note_slow(const protocol::Hello& worker, double slowdown, Instant now) {
-  Finding& slow = edit({Fault::slow, {true, worker.machine}});
-  slow.workers.insert(worker.id);
-  slow.slowdown = slowdown;
-  slow.hold(!slow.holds(now), now);
+/// `count` is what speaks against it now. A few others may be grey as well, but each calls for as much evidence again.
+bool Evidence::weigh_grey(const Charge& charge, uint32_t count, uint32_t least, double slowdown, size_t machines,
+                          Instant now) {
+  Finding& finding = edit(charge);
+  finding.count = std::min(std::max(finding.faded_count(now) + 1, count), kMostCounted);
+  finding.noted = now;
+  finding.until = std::max(finding.until, now);
+  size_t suspected = 0, alike = 1;
+  for (const auto& [other, its] : findings_[kAllRuns]) {
+    if (other.fault != charge.fault || its.faded_count(now) == 0) continue;
+    ++suspected;
+    if (other != charge && kTimesTheOthers * its.faded_count(now) > count) ++alike;
+  }
+  if (suspected > std::max<size_t>(machines / 2, 1)) least *= kTimesTheOthers;
+  if (alike > few_of(machines) || count < least * alike || slowdown < kLeastSlowdown) return false;
+  finding.slowdown = slowdown;
+  finding.hold(!finding.holds(now), now);
+  return true;
+}
+
+bool Evidence::note_slow(const std::string& machine, WorkerIds workers, uint32_t laps, double slowdown, size_t machines,
+                         Instant now) {
+  const Charge charge{Fault::slow, {true, machine}};
+  Finding& slow = edit(charge);
+  slow.workers.merge(workers);
+  if (!weigh_grey(charge, laps, kLeastLaps, slowdown, machines, now)) return false;
+  slow.on_probation_until = now + std::min(kSpansOnProbation * slow.span, kLongestSitOut);
+  return true;
+}
+
+void Evidence::note_lapse(const std::string& machine, Duration lasted, bool was_lost, size_t machines, Instant now) {
+  const Charge charge{Fault::lapses, {true, machine}};
+  Finding& lapses = edit(charge);
+  // TCP stays silent for up to as long again.
+  const Duration cost = was_lost ? kCostOfALoss : 2 * lasted;
+  // After a first loss it must look worse than a machine with two ranks, or its runs would restart on it.
+  const Duration between = lapses.count == 0 ? cost / 2 : now - lasted - lapses.noted;
+  const double slowdown = 1 + 1 / std::max(to_seconds(between) / to_seconds(cost), 1 / (kMostSlowdownByLapses - 1));
+  weigh_grey(charge, lapses.faded_count(now) + (was_lost ? kLeastLapses : 1), kLeastLapses, slowdown, machines, now);
 }
 
 bool Evidence::note_mishap(RunId run, const protocol::Hello& worker, Mishap mishap, Instant now) {
@@ -128,15 +176,24 @@ bool Evidence::update(Instant now) {
   if (now < next_update_) return false;
   next_update_ = Instant::max();
   verdict_ = {};
-  std::erase_if(findings_[kAllRuns], [&](const auto& entry) { return !entry.second.holds(now - kRememberedFor); });
+  std::erase_if(findings_[kAllRuns], [&](const auto& entry) {
+    return !entry.second.is_confirmed && now >= entry.second.remembered_until();
+  });
   Complaints<Party> cuts;
   for (const auto& [charge, finding] : findings_[kAllRuns]) {
     if (!finding.is_confirmed)
-      next_update_ = std::min(next_update_, finding.until + (finding.holds(now) ? Duration{} : kRememberedFor));
-    if (!finding.holds(now)) continue;
+      next_update_ = std::min(next_update_, finding.holds(now) ? finding.until : finding.remembered_until());
     const std::string& machine = charge.accused.name;
+    if (finding.on_probation_until != Instant()) verdict_.on_probation_until[machine] = finding.on_probation_until;
+    if (!finding.holds(now)) continue;
     if (charge.fault == Fault::cut) cuts.add(charge.reporter, charge.accused);
-    if (charge.fault == Fault::slow) verdict_.slow[machine] = finding.slowdown;
+    if (charge.fault == Fault::slow || charge.fault == Fault::lapses) {
+      verdict_.slow[machine] = std::max(slowdown(machine), finding.slowdown);
+      verdict_.warnings.push_back(fmt::format("machine {} is avoided for now, since it {}", machine,
+                                              charge.fault == Fault::lapses
+                                                  ? "has been out of reach"
+                                                  : fmt::format("made a run {:.1f} times slower", finding.slowdown)));
+    }
     if (charge.fault == Fault::storeless) {
       verdict_.storeless.insert(machine);
       verdict_.warnings.push_back(fmt::format("machine {} gets no runs, since it can't reach the store", machine));

@@ -1,6 +1,7 @@
 // What is known against each machine, and who sits out for it.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <map>
 #include <set>
@@ -17,6 +18,9 @@ namespace loomsplit::coordinator {
 constexpr Duration kQueuesDrainIn = std::chrono::seconds(5);
 
 using WorkerIds = std::set<protocol::WorkerId>;
+
+/// If more machines than this have the same trouble, it is the cluster's.
+constexpr size_t few_of(size_t machines) { return std::max<size_t>(machines / 4, 1); }
 
 /// An attempt has failed on a worker, for what may be that machine's fault.
 struct Mishap {
@@ -36,7 +40,19 @@ class Evidence {
   void note_storeless(const std::string& machine) { edit({Fault::storeless, {true, machine}}).is_confirmed = true; }
   /// `still_fails` gets the machines of each cut that holds, of which the second is empty for the store.
   void recheck(const std::function<bool(const std::string&, const std::string&)>& still_fails, Instant now);
-  void note_slow(const protocol::Hello& worker, double slowdown, Instant now);
+
+  // Among so many `machines`, one is grey once it has held runs up three times as often as the others lately have.
+
+  /// It has stood out for so many laps of an attempt. Returns whether that makes it grey.
+  bool note_slow(const std::string& machine, WorkerIds workers, uint32_t laps, double slowdown, size_t machines,
+                 Instant now);
+  /// It is back after it was out of reach for that long.
+  void note_lapse(const std::string& machine, Duration lasted, bool was_lost, size_t machines, Instant now);
+  bool was_slow(const std::string& machine) const { return verdict_.on_probation_until.contains(machine); }
+  /// Only a run shows whether a machine is still slow. So new runs try it again well before any moves back to it.
+  bool is_on_probation(const std::string& machine, Instant now) const {
+    return was_slow(machine) && now < verdict_.on_probation_until.at(machine);
+  }
 
   /// Only that run avoids the machine. Returns whether it will now avoid a worker that it didn't before.
   bool note_mishap(RunId run, const protocol::Hello& worker, Mishap mishap, Instant now);
@@ -70,14 +86,14 @@ class Evidence {
   bool keeps_anyone_out() const { return !verdict_.shunned.empty() || !verdict_.storeless.empty(); }
   /// Their machines are used only for want of any other.
   const WorkerIds& culprits() const { return verdict_.culprits; }
-  /// Runs avoid a slow machine if they do better without it.
+  /// Runs avoid a grey machine if they do better without it.
   double slowdown(const std::string& machine) const {
     return verdict_.slow.contains(machine) ? verdict_.slow.at(machine) : 1;
   }
   const std::vector<std::string>& warnings() const { return verdict_.warnings; }
 
  private:
-  enum class Fault : uint8_t { cut, storeless, slow, mishap };
+  enum class Fault : uint8_t { cut, storeless, slow, lapses, mishap };
   struct Party {
     bool is_machine = false;
     std::string name;
@@ -99,9 +115,13 @@ class Evidence {
     uint32_t count = 0;
     Mishap mishap;
     double slowdown = 1;
+    Instant noted;  ///< When a grey machine's count last grew.
+    Instant on_probation_until;
 
     void hold(bool is_repeat, Instant now);
     bool holds(Instant now) const { return is_confirmed || now < until; }
+    Instant remembered_until() const;
+    uint32_t faded_count(Instant now) const;
     bool is_serious() const { return count > mishap.excused; }
   };
   using Findings = std::map<Charge, Finding>;
@@ -110,11 +130,13 @@ class Evidence {
     std::set<std::string> storeless;
     WorkerIds culprits;
     std::map<std::string, double> slow;
+    std::map<std::string, Instant> on_probation_until;
     std::vector<std::string> warnings;
   };
   static constexpr RunId kAllRuns = 0;
 
   Finding& edit(const Charge& charge);
+  bool weigh_grey(const Charge& charge, uint32_t count, uint32_t least, double slowdown, size_t machines, Instant now);
 
   std::map<RunId, Findings> findings_;  ///< By the run for which they hold.
   std::set<std::string> drained_, outsiders_;

@@ -87,19 +87,10 @@ void RollCall::report_to(Evidence& evidence, Instant now) const {
 
 /// The machines of workers, and of their peers who are silent. One that the scheduler doesn't hear either is just lost.
 RollCall::Pairs RollCall::unexplained_silences(Instant now) const {
-  std::multimap<uint64_t, const Worker*> listeners;
-  for (const Worker* worker : pool_.by_id()) {
-    if (worker->quiet_peers.empty() || !worker->connected() || worker->suspect(now)) continue;
-    for (const uint64_t peer : worker->quiet_peers) listeners.emplace(peer, worker);
-  }
-  Pairs pairs;
-  if (listeners.empty()) return pairs;
-  for (const auto& [id, worker] : pool_.all()) {
-    if (!worker.connected() || now - worker.heard >= 2 * kHeartbeatPeriod) continue;
-    for (auto [listener, end] = listeners.equal_range(worker.hello.incarnation); listener != end; ++listener)
-      pairs.emplace(listener->second->hello.machine, worker.hello.machine);
-  }
-  return pairs;
+  std::vector<Worker*> heard = pool_.by_id();
+  std::erase_if(heard,
+                [&](const Worker* one) { return !one->connected() || now - one->heard >= 2 * kHeartbeatPeriod; });
+  return named_machines(heard, &Worker::quiet_peers, now);
 }
 
 void RollCall::tick(Instant now) {

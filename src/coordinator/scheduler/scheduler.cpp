@@ -179,6 +179,7 @@ void Scheduler::join(ChannelId channel, protocol::Hello hello) {
     }
     lose(*old, is_same ? "lost its connection" : "was restarted");
   }
+  context_.lapses.greet(hello, context_.pool, context_.now());
   std::vector<protocol::AttemptClaim> claims = std::exchange(hello.claims, {});
   Worker& worker = context_.pool.join(channel, std::move(hello), context_.now());
   protocol::Welcome welcome{epoch_};
@@ -206,6 +207,7 @@ void Scheduler::hear(Worker& worker, const protocol::WorkerHeartbeat& heartbeat)
   worker.falters = heartbeat.falters;
   worker.quiet_peers = heartbeat.quiet_peers;
   worker.lossy_peers = heartbeat.lossy_peers;
+  worker.starved = heartbeat.starved;
   if (heartbeat.is_swamped) worker.machine->swamped_until = context_.now() + kQueuesDrainIn;
   if (std::exchange(worker.stuck, heartbeat.stuck) != heartbeat.stuck) note_change_of_roster();
   if (std::exchange(worker.rests, false)) send_heartbeat(worker);
@@ -396,6 +398,7 @@ void Scheduler::tick() {
   probe_links(context_.pool, context_.host);
   route_timer_.tick(now);
   context_.roll_call.tick(now);
+  context_.lapses.tick(context_.pool, now);
   const bool stranded = handover_.most_are_stranded(now);
   for (const auto& [id, run] : runs_) {
     const InHand in_hand(context_.host, id);

@@ -6,10 +6,10 @@ namespace loomsplit::coordinator {
 namespace {
 
 constexpr double kRecentSeconds = 3600;
-/// Of the busiest worker's work to the mean.
-constexpr double kUneven = 1.5;
 /// Predictions aren't good enough to move for less.
 constexpr double kLeastGain = 0.2;
+/// What a grey machine costs has been measured.
+constexpr double kLeastGainFromLeaving = 0.05;
 constexpr uint32_t kLapsToBeSure = 2;
 /// A return may also use up a spare machine, so it must repay its cost so many times.
 constexpr double kClearlyRepaid = 2;
@@ -44,10 +44,13 @@ void Stint::discount_strain(Lap& lap) {
   if (unstrained_iteration_) slowed_by_strain_ = std::max(1.0, best_strained_iteration_ / *unstrained_iteration_);
 }
 
+bool Stint::is_on_grey_machine() const {
+  return std::ranges::any_of(crew_, [](const Worker* worker) { return worker->slowdown > 1; });
+}
+
 /// See `Corrections::learn`.
 double Stint::learn(const Lap& lap) {
-  const bool is_slowed = std::ranges::any_of(crew_, [](const Worker* worker) { return worker->slowdown > 1; });
-  planner_.width_when_slowed = is_slowed ? crew_.size() : 0;
+  planner_.width_when_slowed = is_on_grey_machine() ? crew_.size() : 0;
   // A slow machine computes nearly all the time, which would make any placement with larger shares look as slow.
   Lap of_others = lap;
   for (size_t rank = 0; rank < heads_.size(); ++rank) {
@@ -73,19 +76,15 @@ bool Stint::measure() {
   const bool is_established = lap || (age() >= kShortestStint && has_iterated());
   if ((is_established || planner_.last_plan.is_slow_to_tune) && !std::exchange(has_standby_, true))
     planner_.compile_standby(attempt_.plan(), crew_, requester_);
-  if (!lap) return planner_.last_plan.is_makeshift && has_iterated();
+  if (!is_on_grey_machine()) sound_until_ = age();
+  // It leaves as soon as a plan without that machine is ready.
+  const bool is_leaving = is_on_grey_machine() && age() - sound_until_ < kShortestStint;
+  if (is_leaving) planner_.width_when_slowed = crew_.size();
+  if (!lap) return (is_leaving || planner_.last_plan.is_makeshift) && has_iterated();
   if (attempt_.plan().target.is_hasty) return true;  // Its pace would be taken for the tuned plan's.
   const double slowed = learn(*lap);
-  if (planner_.width_when_slowed > 0) return true;
-  const partition::Prediction& predicted = chosen().prediction;
-  const bool uneven = predicted.busiest * chosen().workers > kUneven * predicted.work;
-  if (const auto verdict = stragglers_.judge(heads_, *lap, slowed, uneven)) {
-    context_.host.note(
-        fmt::format("machine {} makes run {} {:.1f} times slower", verdict->machine, record().id, verdict->slowdown));
-    for (const Worker* worker : crew_) {
-      if (worker->hello.machine == verdict->machine)
-        context_.pool.evidence().note_slow(worker->hello, verdict->slowdown, context_.now());
-    }
+  for (const auto& [machine, slowdown] : stragglers_.judge(*lap, slowed, context_.now())) {
+    context_.host.note(fmt::format("machine {} makes run {} {:.1f} times slower", machine, record().id, slowdown));
     context_.pool.weigh_evidence(context_.now());
     learn(*lap);
   }
@@ -200,7 +199,8 @@ std::string Stint::reason_to_move(Placement& placement, std::optional<Duration> 
   const double gain = 1 - time_ratio(*offer);
   // Nobody knows how long it will go on. The best guess is as long again.
   const double seconds = seconds_to_move(predicted, cost.value());
-  if (!(gain >= kLeastGain) || gain * record().seconds.execute < seconds) return "";
+  const double least_gain = planner_.width_when_slowed > 0 && offer->slowdown == 1 ? kLeastGainFromLeaving : kLeastGain;
+  if (!(gain >= least_gain) || gain * record().seconds.execute < seconds) return "";
   promising_laps_ = promising_laps + 1;
   const Worker& slowest = **std::ranges::max_element(crew_, {}, &Worker::slowdown);
   if ((slowest.slowdown == 1 && promising_laps_ < kLapsToBeSure) || !has_settled()) return "";

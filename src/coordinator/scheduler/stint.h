@@ -25,7 +25,7 @@ class Stint {
   /// What an iteration of any loop took lately, or has taken so far.
   Duration iteration() const { return std::max(iteration_, age() - counted_ - protocol::kHeartbeatPeriod); }
 
-  /// Takes in what the workers have said, and notes a machine that holds them up. Returns whether a lap has ended.
+  /// Takes in what the workers have said, and notes a machine that holds them up. Returns whether to weigh a move.
   bool measure();
   void forget_lap() { timer_ = {}; }
   /// After a lap: why the run should move, or nothing. It has no `cost` if it would have to begin again.
@@ -39,6 +39,7 @@ class Stint {
   const partition::PlacementOption& chosen() const { return attempt_.plan().placement.chosen; }
   double hindrance() const;
   void discount_strain(Lap& lap);
+  bool is_on_grey_machine() const;
   double learn(const Lap& lap);
   std::optional<Offer> best_offer(Placement& placement);
   bool should_begin_again(const partition::Prediction& better) const;
@@ -59,12 +60,13 @@ class Stint {
   const Requester requester_;
   const Instant began_ = context_.now();
   LapTimer timer_;
-  StragglerWatch stragglers_;
+  StragglerWatch stragglers_{context_.pool, attempt_.plan(), heads_};
   uint64_t iterations_ = 0;      ///< Of every loop.
   Duration counted_{};           ///< The age when that last grew.
   Duration iteration_{};         ///< What each then took.
   uint32_t promising_laps_ = 0;  ///< In a row, after which another placement looked better.
   bool has_standby_ = false;     ///< A plan for the loss of a machine has been asked for.
+  Duration sound_until_{};       ///< The age when none of its machines was last grey.
   Outlook outlook_;
 };
 

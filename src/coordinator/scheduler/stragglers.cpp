@@ -2,27 +2,33 @@
 
 #include <algorithm>
 
+#include "coordinator/scheduler/blame.h"
+
 namespace loomsplit::coordinator {
 namespace {
 
-/// A run that is this much slower than it was looks for a cause.
-constexpr double kSlowed = 1.4;
-/// A figure that is this many times that of the other machines stands out.
+/// A run that is this much slower than it was looks for a cause. Lost packets are one by themselves, so need less.
+constexpr double kSlowed = 1.4, kSlowedByLosses = 1.15;
+/// A figure that has become this many times that of the other machines stands out.
 constexpr double kStandsOut = 1.8;
-/// Runs that share a machine's caches and memory can double each other's computing.
-constexpr double kStandsOutAmongOthers = 2.5;
+/// Sound machines differ by up to twice, and so do those whose caches and memory are shared by several runs.
+constexpr double kStandsOutAnyway = 2.4;
 /// With this share of its time spent computing, a machine that stands out is what the run waits for.
 constexpr double kFlatOut = 0.75;
 /// Of the time that a run has lost, a machine must compute for this share to be blamed for its processors.
 constexpr double kExplained = 0.75;
-constexpr uint32_t kLapsToConvict = 3;
+/// Of the busiest worker's work to the mean.
+constexpr double kUneven = 1.5;
+constexpr double kLeastOfACore = 0.01;
+/// Of a lap in which losses and a great slowdown agree, and of one in which a suspect doesn't stand out.
+constexpr double kWeightOfAPlainLap = 1.5, kForgivenALap = 0.5;
 
 }  // namespace
 
 /// Each as a multiple of the other machines' median, and at least 1.
 StragglerWatch::Figures StragglerWatch::relative(const Figures& figures) {
   Figures result;
-  for (const Figure figure : {computing, round_trip, byte_time}) {
+  for (const Figure figure : {computing, round_trip, byte_time, time_for_core}) {
     std::vector<double> known;
     for (const auto& [machine, own] : figures) {
       if (own[figure] > 0) known.push_back(own[figure]);
@@ -35,96 +41,206 @@ StragglerWatch::Figures StragglerWatch::relative(const Figures& figures) {
   return result;
 }
 
-std::optional<StragglerWatch::Verdict> StragglerWatch::suspect(const Figures& figures, double slowed,
-                                                               bool uneven) const {
-  std::optional<Verdict> verdict;
-  // Computing that explains the lost time is surer than any link's figure.
-  std::pair<bool, double> worst{false, 0};
-  const auto accuse = [&](const std::string& machine, Figure figure, double ratio, double slowdown) {
-    const std::pair evidence(figure == computing, ratio);
-    if (ratio < kStandsOut || evidence <= worst) return;
-    worst = evidence;
-    verdict = {machine, slowdown};
-  };
-  for (const auto& [machine, ratios] : relative(figures)) {
-    const double busy = figures.at(machine)[computing];
-    for (const Figure figure : {computing, round_trip, byte_time}) {
-      // While all wait for the network, small shares differ by large ratios.
-      if (slowed < kSlowed || (figure == computing && busy < kExplained * (1 - 1 / slowed))) continue;
-      accuse(machine, figure, ratios[figure] / (figure == computing && !uneven ? 1 : at_best_.at(machine)[figure]),
-             slowed);
-    }
-    // It has been slow from the start.
-    if (!uneven && busy >= kFlatOut)
-      accuse(machine, computing, ratios[computing], 1 / (1 - busy + busy / ratios[computing]));
-  }
-  return verdict;
+/// Whether the plan itself loads its workers unequally.
+bool StragglerWatch::is_uneven() const {
+  const partition::PlacementOption& chosen = plan_.placement.chosen;
+  return chosen.prediction.busiest * chosen.workers > kUneven * chosen.prediction.work;
 }
 
-std::optional<StragglerWatch::Verdict> StragglerWatch::suspect_alone(const std::vector<Worker*>& crew, const Lap& lap,
-                                                                     double slowed, bool uneven) {
-  Figures figures;
-  std::map<std::string, Worker*> firsts;
-  for (size_t rank = 0; rank < crew.size(); ++rank) {
-    Worker& worker = *crew[rank];
-    auto& own = figures[worker.hello.machine];
-    own[computing] = std::max(own[computing], lap.computing[rank]);
-    if (!firsts.try_emplace(worker.hello.machine, &worker).second) continue;
-    own[round_trip] = to_seconds(worker.echo);
-    own[byte_time] = worker.byte_ns;
-  }
-  if (figures.size() < 2) return std::nullopt;
-  if (slowed <= 1 || at_best_.empty()) at_best_ = relative(figures);
+double StragglerWatch::stands_out_from_the_start(const std::string& machine) const {
+  return pool_.evidence().was_slow(machine) ? kStandsOut : kStandsOutAnyway;
+}
 
-  std::optional<Verdict> verdict = suspect(figures, slowed, uneven);
+/// How many times longer the lap took than its computing and its predicted waits. An attempt may have had no good one.
+double StragglerWatch::beyond_prediction(const Lap& lap) const {
+  const partition::Prediction& predicted = plan_.placement.chosen.prediction;
+  const double share =
+      std::ranges::max(lap.computing) + (1 - busy_share(predicted)) * predicted.iteration / lap.iteration;
+  return share > 0 ? 1 / share : 1;
+}
+
+/// The few machines that explain all lossy links. If that takes many, the network is just full.
+std::set<std::string> StragglerWatch::lossy_machines(Instant now) const {
+  // Checkpoints fill the links of the machines that store them. A lossy one holds up only its own and its partner's.
+  const auto is_saving = [](const Worker* worker) {
+    return std::ranges::any_of(worker->copies, [](const auto& entry) { return entry.second.spreading; });
+  };
+  if (3 * std::ranges::count_if(crew_, is_saving) > 2 * std::ssize(crew_)) return {};
+  std::map<std::string, int64_t> links;
+  for (size_t rank = 0; rank < crew_.size(); ++rank)
+    links[crew_[rank]->hello.machine] += std::ssize(plan_.ranks[rank].peers);
+  // A tie goes against the one with fewer sound links to its credit.
+  Complaints<std::pair<int64_t, std::string>> complaints;
+  for (const auto& [one, other] : named_machines(crew_, &Worker::lossy_peers, now)) {
+    complaints.add({links[one], one}, {links[other], other});
+    complaints.add({links[other], other}, {links[one], one});
+  }
+  std::set<std::string> lossy;
+  while (!complaints.empty()) {
+    if (lossy.size() == few_of(links.size())) return {};
+    lossy.insert(complaints.take_most_to_blame([](const auto& /*machine*/) { return false; }).first.second);
+  }
+  return lossy;
+}
+
+StragglerWatch::Slowdowns StragglerWatch::by_computing(const Figures& figures, double slowed) const {
+  Slowdowns suspects;
+  for (const auto& [machine, ratios] : relative(figures)) {
+    const double busy = figures.at(machine)[computing], ratio = ratios[computing];
+    // While all wait for the network, small shares differ by large ratios.
+    if (slowed >= kSlowed && busy >= kExplained * (1 - 1 / slowed) &&
+        ratio >= kStandsOut * at_best_.at(machine)[computing]) {
+      suspects[machine] = slowed * pool_.evidence().slowdown(machine);
+    } else if (!is_uneven() && busy >= kFlatOut && ratio >= stands_out_from_the_start(machine)) {
+      suspects[machine] = 1 / (1 - busy + busy / ratio);
+    }
+  }
+  return suspects;
+}
+
+StragglerWatch::Slowdowns StragglerWatch::by_losses(const std::set<std::string>& lossy, const Lap& lap,
+                                                    double slowed) const {
+  Slowdowns suspects;
+  const double unexplained = beyond_prediction(lap);
+  for (const std::string& machine : lossy) {
+    if (slowed >= kSlowedByLosses && !lossy_at_best_.contains(machine)) {
+      suspects[machine] = slowed * pool_.evidence().slowdown(machine);
+    } else if (unexplained >= (pool_.evidence().was_slow(machine) ? kSlowedByLosses : kStandsOut)) {
+      suspects[machine] = unexplained;
+    }
+  }
+  return suspects;
+}
+
+/// With short iterations, other programs take a worker's core while it waits, so its computing shows nothing.
+StragglerWatch::Slowdowns StragglerWatch::by_cores(const Figures& figures, const Lap& lap, double slowed) const {
+  Slowdowns suspects;
+  const double unexplained = beyond_prediction(lap);
+  for (const auto& [machine, ratios] : relative(figures)) {
+    const double ratio = ratios[time_for_core];
+    if (slowed >= kSlowed && ratio >= kStandsOut * at_best_.at(machine)[time_for_core]) {
+      suspects[machine] = slowed * pool_.evidence().slowdown(machine);
+    } else if (std::min(ratio, unexplained) >= stands_out_from_the_start(machine)) {
+      suspects[machine] = std::min(ratio, unexplained);
+    }
+  }
+  return suspects;
+}
+
+/// A machine that stands still at times keeps its share of computing, however small, while the others' shares shrink.
+StragglerWatch::Slowdowns StragglerWatch::by_shares(const Figures& figures, double slowed) const {
+  Slowdowns suspects;
+  for (const auto& [machine, ratios] : relative(figures)) {
+    const double ratio = ratios[computing] / at_best_.at(machine)[computing];
+    if (slowed >= kSlowed && ratio >= std::max(kStandsOutAnyway, kExplained * slowed)) {
+      suspects[machine] = slowed * pool_.evidence().slowdown(machine);
+    } else if (ratio >= kSlowed && figures.at(machine)[computing] >= kFlatOut) {
+      suspects[machine] = 1;  // It only shows how noisy the cluster is.
+    }
+  }
+  return suspects;
+}
+
+/// Probes are noisy, so only the worst machine is a suspect.
+StragglerWatch::Slowdowns StragglerWatch::by_probes(const Figures& figures, const Lap& lap, double slowed) {
+  Slowdowns suspects;
+  double worst = kStandsOut;
+  const bool was_probing = std::exchange(is_probing_, false);
+  for (const auto& [machine, ratios] : relative(figures)) {
+    const bool may_be_slow_still = pool_.evidence().was_slow(machine) && slowed < kSlowed;
+    const double slowdown = may_be_slow_still ? beyond_prediction(lap) : slowed;
+    if (slowdown < kSlowed) continue;
+    is_probing_ = true;
+    for (const Figure figure : {round_trip, byte_time}) {
+      const double ratio = ratios[figure] / (may_be_slow_still ? 1 : at_best_.at(machine)[figure]);
+      if (ratio < worst) continue;
+      worst = ratio;
+      suspects = {{machine, slowdown}};
+    }
+  }
   // Every link is timed once the run slows down. One probe may be unlucky, so a suspect's is timed in each lap.
-  const bool has_just_slowed = !std::exchange(is_slowed_, slowed >= kSlowed) && is_slowed_;
-  for (const auto& [machine, worker] : firsts) {
-    if (has_just_slowed || (verdict && machine == verdict->machine)) worker->probing.wanted = true;
+  for (std::set<const Machine*> seen; Worker * worker : crew_) {
+    if (seen.insert(worker->machine).second &&
+        ((is_probing_ && !was_probing) || (suspects.contains(worker->hello.machine) && worker->slowdown == 1)))
+      worker->probing.wanted = true;
   }
+  return suspects;
+}
 
-  return verdict;
+StragglerWatch::Slowdowns StragglerWatch::suspects_alone(const std::set<std::string>& lossy, const Lap& lap,
+                                                         double slowed) {
+  Figures figures;
+  for (size_t rank = 0; rank < crew_.size(); ++rank) {
+    const Worker& worker = *crew_[rank];
+    auto& own = figures.try_emplace(worker.hello.machine, std::array{0.0, to_seconds(worker.echo), worker.byte_ns, 1.0})
+                    .first->second;
+    own[computing] = std::max(own[computing], lap.computing[rank]);
+    own[time_for_core] = std::max(own[time_for_core], 1 / std::max(kLeastOfACore, 1.0 - worker.starved));
+  }
+  if (figures.size() < 2) return {};
+  if (slowed <= 1 || at_best_.empty()) {
+    at_best_ = relative(figures);
+    lossy_at_best_ = lossy;
+  }
+  // The surest comes first.
+  for (const Slowdowns& suspects :
+       {by_computing(figures, slowed), by_losses(lossy, lap, slowed), by_cores(figures, lap, slowed),
+        by_probes(figures, lap, slowed), by_shares(figures, slowed)}) {
+    if (!suspects.empty()) return suspects;
+  }
+  return {};
 }
 
 /// Other runs slow a run down and fill its links, so neither says anything of a machine. It can still stand out by
-/// its time for the same work, unless it has more runs than the others.
-std::optional<StragglerWatch::Verdict> StragglerWatch::suspect_among_others(const std::vector<Worker*>& crew,
-                                                                            const Lap& lap) {
+/// its time for the same work, or by its losses, unless it has more runs than the others.
+StragglerWatch::Slowdowns StragglerWatch::suspects_among_others(const std::set<std::string>& lossy, const Lap& lap,
+                                                                double slowed) const {
   Figures figures;
   std::map<std::string, size_t> assignments;
-  for (size_t rank = 0; rank < crew.size(); ++rank) {
-    const std::string& machine = crew[rank]->hello.machine;
+  for (size_t rank = 0; rank < crew_.size(); ++rank) {
+    const std::string& machine = crew_[rank]->hello.machine;
     figures[machine][computing] = std::max(figures[machine][computing], lap.computing[rank]);
-    assignments[machine] = std::max(assignments[machine], crew[rank]->assignments.size());
+    assignments[machine] = std::max(assignments[machine], crew_[rank]->assignments.size());
   }
+  Slowdowns suspects;
   for (const auto& [machine, ratios] : relative(figures)) {
+    const bool computes_longer = ratios[computing] >= kStandsOutAnyway && !is_uneven();
+    if (!computes_longer && !lossy.contains(machine)) continue;
     const size_t own = assignments.at(machine);
     const bool is_busier =
         2 * std::ranges::count_if(assignments, [&](const auto& other) { return other.second < own; }) >=
         std::ssize(assignments);
     const bool is_flat_out = figures.at(machine)[computing] * static_cast<double>(own) >= kFlatOut;
-    if (ratios[computing] >= kStandsOutAmongOthers && is_flat_out && !is_busier)
-      return Verdict{machine, ratios[computing]};
+    const double unexplained = std::max(slowed, beyond_prediction(lap) / static_cast<double>(own));
+    if (is_busier) continue;
+    if (lossy.contains(machine) && unexplained >= kStandsOut) suspects[machine] = unexplained;
+    if (computes_longer && is_flat_out) suspects[machine] = ratios[computing];
   }
-  return std::nullopt;
+  return suspects;
 }
 
-std::optional<StragglerWatch::Verdict> StragglerWatch::judge(const std::vector<Worker*>& crew, const Lap& lap,
-                                                             double slowed, bool uneven) {
-  const auto shared = std::ranges::count_if(crew, [](const Worker* worker) { return worker->assignments.size() > 1; });
-  std::optional<Verdict> verdict;
-  if (2 * shared < std::ssize(crew)) {
-    verdict = suspect_alone(crew, lap, slowed, uneven);
-  } else if (!uneven) {
-    verdict = suspect_among_others(crew, lap);
-  }
+StragglerWatch::Slowdowns StragglerWatch::judge(const Lap& lap, double slowed, Instant now) {
+  const auto shared = std::ranges::count_if(crew_, [](const Worker* worker) { return worker->assignments.size() > 1; });
+  const bool is_alone = 2 * shared < std::ssize(crew_);
+  const std::set<std::string> lossy = lossy_machines(now);
+  const Slowdowns suspects = is_alone ? suspects_alone(lossy, lap, slowed) : suspects_among_others(lossy, lap, slowed);
   // One lap in which noise hides it doesn't clear a suspect.
-  const uint32_t laps = verdict ? suspicion_[verdict->machine] + 1 : 0;
-  for (auto& [machine, count] : suspicion_) count -= std::min(count, 1U);
-  if (!verdict) return std::nullopt;
-  suspicion_[verdict->machine] = laps % kLapsToConvict;
-  if (laps < kLapsToConvict) return std::nullopt;
-  return verdict;
+  for (auto& [machine, spell] : spells_)
+    spell -= suspects.contains(machine) && suspects.at(machine) > 1 ? 0 : std::min(spell, kForgivenALap);
+  Slowdowns found;
+  for (const auto& [machine, slowdown] : suspects) {
+    if (const double known = pool_.evidence().slowdown(machine); known > 1 && slowdown < kSlowedByLosses * known)
+      continue;
+    WorkerIds workers;
+    for (const Worker* worker : pool_.workers_of(machine)) workers.insert(worker->hello.id);
+    const bool is_plain = is_alone && lossy.contains(machine) && slowed >= kStandsOut;
+    const auto laps = static_cast<uint32_t>(spells_[machine] += slowdown == 1 ? 0 : is_plain ? kWeightOfAPlainLap : 1);
+    if (!pool_.evidence().note_slow(machine, std::move(workers), laps, slowdown, pool_.machines().size(), now))
+      continue;
+    found[machine] = slowdown;
+    spells_.erase(machine);
+  }
+  return found;
 }
 
 }  // namespace loomsplit::coordinator

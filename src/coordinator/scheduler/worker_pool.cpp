@@ -69,6 +69,22 @@ std::vector<Worker*> heads_of(const std::vector<Team>& teams) {
   return heads;
 }
 
+std::set<std::pair<std::string, std::string>> named_machines(const std::vector<Worker*>& workers,
+                                                             std::vector<uint64_t> Worker::*list, Instant now) {
+  std::multimap<uint64_t, const Worker*> namers;
+  for (const Worker* worker : workers) {
+    if (!worker->connected() || worker->suspect(now)) continue;
+    for (const uint64_t peer : worker->*list) namers.emplace(peer, worker);
+  }
+  std::set<std::pair<std::string, std::string>> pairs;
+  if (namers.empty()) return pairs;
+  for (const Worker* worker : workers) {
+    for (auto [namer, end] = namers.equal_range(worker->hello.incarnation); namer != end; ++namer)
+      pairs.emplace(namer->second->hello.machine, worker->hello.machine);
+  }
+  return pairs;
+}
+
 bool Machine::holds_a_teams_copy() const {
   return std::ranges::any_of(workers, [](const Worker* worker) {
     return std::ranges::any_of(worker->copies, [](const auto& entry) { return entry.second.team > 1; });

@@ -104,8 +104,9 @@ struct Worker {
   std::optional<std::vector<protocol::CopyId>> copies_when_stopped;  ///< When it first asked to leave.
   std::optional<Instant> stopping_since;
   bool stuck = false;
-  bool falters = false;  ///< This and the next two are from its last heartbeat.
+  bool falters = false;  ///< This and the next three are from its last heartbeat.
   std::vector<uint64_t> quiet_peers, lossy_peers;
+  float starved = 0;
   bool drained = false;
   double slowdown = 1;  ///< What its machine was seen to do to a run. See `Evidence`.
   double round_trip_us = 0;
@@ -147,6 +148,10 @@ std::vector<Worker*> heads_of(const std::vector<Team>& teams);
 
 /// By machine, then shorter ids first, so that "a/9" comes before "a/10".
 bool in_rank_order(const Worker* left, const Worker* right);
+
+/// The machines of those workers that name another in that list of their heartbeats, each with the other's.
+std::set<std::pair<std::string, std::string>> named_machines(const std::vector<Worker*>& workers,
+                                                             std::vector<uint64_t> Worker::*list, Instant now);
 
 ProcessMark mark_of(const protocol::Hello& hello);
 ProcessMark mark_of(const std::vector<Worker*>& crew);

@@ -818,6 +818,174 @@ TEST_F(Moves, ADrainedRunWaitsOnlySoLongForTheCompiler) {
   EXPECT_EQ(world.order(run).charter.target->machine_count(), 3);
 }
 
+class Grey : public Moves {
+ protected:
+  /// Workers name each other by their incarnations.
+  World& start_with_names(size_t workers, Policy policy = {}, size_t per_machine = 1) {
+    World& world = start(workers, policy, per_machine);
+    for (size_t i = 0; i < workers; ++i) {
+      world.crash(i);
+      world.workers[i].hello.incarnation = kFirstName + i;
+      world.join(i);
+    }
+    work(3s);
+    return world;
+  }
+
+  /// It and all others name each other in that list.
+  static void single_out(World& world, size_t victim, std::vector<uint64_t> FakeWorker::*list) {
+    for (size_t i = 0; i < world.workers.size(); ++i) {
+      if (world.workers[i].hello.machine == world.workers[victim].hello.machine) continue;
+      (world.workers[i].*list).push_back(kFirstName + victim);
+      (world.workers[victim].*list).push_back(kFirstName + i);
+    }
+  }
+
+  void cut_off(World& world, const std::vector<size_t>& victims, Duration lasting) {
+    for (const size_t victim : victims) world.workers[victim].beating = false;
+    work(1s);
+    for (const size_t victim : victims) {
+      if (!world.workers[victim].attempts.empty()) single_out(world, victim, &FakeWorker::quiet_peers);
+    }
+    work(lasting - 1s);
+    for (FakeWorker& worker : world.workers) worker.quiet_peers.clear();
+    for (const size_t victim : victims) {
+      world.workers[victim].beating = true;
+      if (world.workers[victim].channel == 0) world.join(victim);
+    }
+  }
+
+  static std::vector<std::string> warnings(World& world) { return world.ask(call::Count{}).problems; }
+
+  static constexpr uint64_t kFirstName = 100;
+};
+
+TEST_F(Grey, ARunLeavesAMachineThatLosesPacketsEvenFromTheStart) {
+  for (const auto& [sound_for, team] : {std::pair(10s, 1U), {0s, 1U}, {10s, 2U}}) {
+    World& world = start_with_names(size_t{4} * team, {.team = team}, team);
+    wait_a_worker = 0;
+    const RunId run = world.submit(heavy(4 * team));
+    work(sound_for);
+    single_out(world, team, &FakeWorker::lossy_peers);
+    wait_a_worker = 0.01;
+    work(10s);
+    ASSERT_THAT(world.record(run).moves, SizeIs(1));
+    EXPECT_THAT(world.record(run).moves[0].reason, HasSubstr("machine m1"));
+    EXPECT_THAT(world.crew(run), ElementsAre(0, 2 * team, 3 * team));
+  }
+}
+
+TEST_F(Grey, ARunLeavesAMachineWhoseCoresAreTakenUnlessAllAre) {
+  for (const size_t victims : {1, 4}) {
+    World& world = start(4);
+    wait_a_worker = 0;
+    const RunId run = world.submit(heavy(4));
+    work(10s);
+    for (size_t victim = 0; victim < victims; ++victim) world.workers[victim].starved = 0.67F;
+    wait_a_worker = 0.01;
+    work(10s);
+    EXPECT_EQ(std::ranges::count(world.crew(run), 0), victims == 1 ? 0 : 1);
+    EXPECT_THAT(warnings(world), SizeIs(victims == 1 ? 1 : 0));
+  }
+}
+
+TEST_F(Grey, LossesBlameNobodyIfTheyAreEverywhereOrCostNothing) {
+  for (const size_t victims : {1, 8}) {
+    World& world = start_with_names(8);
+    const RunId run = world.submit(heavy(8));
+    work(10s);
+    for (size_t victim = 0; victim < victims; ++victim) single_out(world, victim, &FakeWorker::lossy_peers);
+    wait_a_worker = victims == 1 ? 0 : 0.01;
+    work(30s);
+    EXPECT_THAT(warnings(world), IsEmpty());
+    EXPECT_EQ(world.record(run).attempts, 1);
+  }
+}
+
+TEST_F(Grey, ARunTriesASlowMachineAgainEverMoreSeldomAndStaysOnceItIsWell) {
+  World& world = start(4);
+  const RunId run = world.submit(heavy(4));
+  work(10s);
+  slowdown[1] = 2;
+  for (const auto& [span, attempts] : {std::pair(2min, 2), {4min, 4}, {8min, 6}}) {
+    work(span);
+    EXPECT_THAT(world.crew(run), ElementsAre(0, 2, 3));
+    EXPECT_EQ(world.record(run).attempts, attempts);
+  }
+  slowdown[1] = 1;
+  work(15min);
+  EXPECT_THAT(world.crew(run), SizeIs(4));
+}
+
+TEST_F(Grey, ARunLeavesTwoSlowMachines) {
+  for (const Duration apart : {0s, 20s}) {
+    World& world = start(8);
+    const RunId run = world.submit(heavy(8));
+    work(10s);
+    slowdown[1] = 3;
+    work(apart);
+    slowdown[5] = 4;
+    work(25s);
+    EXPECT_THAT(world.crew(run), ElementsAre(0, 2, 3, 4, 6, 7));
+  }
+}
+
+TEST_F(Grey, ARunStaysAwayFromAMachineForAsLongAsItFlaps) {
+  for (const Duration down : {2s, 5s}) {
+    World& world = start_with_names(4);
+    const RunId run = world.submit(heavy(4));
+    work(10s);
+    uint32_t attempts = 0;
+    for (int flap = 1; flap <= 20; ++flap) {
+      cut_off(world, {1}, down);
+      work(10s - down);
+      if (flap == 2) attempts = world.record(run).attempts;
+    }
+    EXPECT_THAT(world.crew(run), testing::UnorderedElementsAre(0, 2, 3));
+    EXPECT_EQ(world.record(run).attempts, attempts);
+    EXPECT_THAT(world.record(run).failures, SizeIs(down == 5s ? 1 : 0));
+    EXPECT_THAT(warnings(world), ElementsAre("machine m1 is avoided for now, since it has been out of reach"));
+    work(40s);
+    EXPECT_THAT(world.crew(run), SizeIs(4));
+  }
+}
+
+TEST_F(Grey, LapsesBlameNobodyIfAllHaveThem) {
+  for (const bool together : {true, false}) {
+    World& world = start_with_names(4);
+    const RunId run = world.submit(heavy(4));
+    for (size_t flap = 0; flap < 20; ++flap) {
+      work(8s);
+      cut_off(world, together ? std::vector<size_t>{0, 1, 2} : std::vector{flap % 4}, 2s);
+      ASSERT_THAT(warnings(world), IsEmpty());
+    }
+    EXPECT_EQ(world.record(run).attempts, 1);
+  }
+}
+
+TEST_F(Grey, AMachineOfHalfTheSpeedIsSound) {
+  World& world = start(8);
+  slowdown[3] = 2;
+  const RunId run = world.submit(heavy(8));
+  work(20s);
+  for (double& each : slowdown) each *= 2;
+  work(20s);
+  EXPECT_THAT(warnings(world), IsEmpty());
+  EXPECT_EQ(world.record(run).attempts, 1);
+}
+
+TEST_F(Grey, AmongNoisyMachinesALongerSpellProvesNothing) {
+  World& world = start(8);
+  const RunId run = world.submit(heavy(8));
+  for (size_t spell = 0; spell < 40; ++spell) {
+    work(5s);
+    slowdown[spell % 8] = 3;
+    work(spell < 2 ? 4s : 10s);
+    slowdown[spell % 8] = 1;
+  }
+  EXPECT_EQ(world.record(run).attempts, 1);
+}
+
 TEST_F(Moves, NoiseMovesNothing) {
   World& world = start(8);
   const RunId run = world.submit(heavy(8));

@@ -134,7 +134,11 @@ void World::pass(Duration duration) {
     now_ += kTick;
     for (const FakeWorker& worker : workers) {
       if (worker.channel == 0 || !worker.beating) continue;
-      protocol::WorkerHeartbeat heartbeat{.stuck = worker.stuck, .round_trip_us = round_trip_us};
+      protocol::WorkerHeartbeat heartbeat{.stuck = worker.stuck,
+                                          .round_trip_us = round_trip_us,
+                                          .quiet_peers = worker.quiet_peers,
+                                          .lossy_peers = worker.lossy_peers,
+                                          .starved = worker.starved};
       for (const auto& [run, start] : worker.attempts) {
         const auto pulse = worker.pulses.find(start.attempt);
         heartbeat.attempts.push_back(

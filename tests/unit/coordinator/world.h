@@ -46,6 +46,8 @@ struct FakeWorker {
   bool beating = true;
   bool working = true;
   bool stuck = false;
+  std::vector<uint64_t> quiet_peers, lossy_peers;
+  float starved = 0;
   bool lets_go = true;  ///< It answers `EndAttempt` at once.
   bool spreads = true;  ///< And `SpreadCopy`.
   std::map<RunId, protocol::StartAttempt> attempts;

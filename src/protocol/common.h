@@ -64,6 +64,15 @@ std::optional<AttemptId> attempt_of(const std::variant<Messages...>& message) {
       message);
 }
 
+/// All that it takes to tell of a loop's progress, beside its leader's counts.
+struct LedLoop {
+  std::string name;
+  uint32_t window = 0;
+  runtime::LoopTally skipped;
+
+  void serialize(auto& archive) { archive(name, window, skipped); }
+};
+
 /// What a worker keeps of an attempt's start, for a later scheduler that adopts it.
 struct Charter {
   plan::Rank rank = 0;
@@ -73,8 +82,11 @@ struct Charter {
   std::optional<partition::Target> target;       ///< What the plan was compiled for. Only rank 0 has these three.
   std::vector<runtime::CheckpointName> resumed;  ///< The checkpoints that the attempt began from.
   std::vector<runtime::Tally> resumed_inner;     ///< For each of those: the loops within what it skips.
+  std::vector<LedLoop> loops;                    ///< Those that the rank leads.
 
-  void serialize(auto& archive) { archive(rank, memory_bytes, seat, heads_seat, target, resumed, resumed_inner); }
+  void serialize(auto& archive) {
+    archive(rank, memory_bytes, seat, heads_seat, target, resumed, resumed_inner, loops);
+  }
 };
 
 /// For each `emit`, the path of its last value among some.

@@ -176,8 +176,9 @@ struct LogSaved {
 /// The attempt is over, whatever its outcome. The worker forgets it.
 struct EndAttempt {
   AttemptId attempt;
+  bool restarts = false;  ///< The run's next attempt is about to begin, and may give the worker the same part.
 
-  void serialize(auto& archive) { archive(attempt); }
+  void serialize(auto& archive) { archive(attempt, restarts); }
 };
 
 /// To a loop's leader, once every participant has sent its `CheckpointPart` and the checkpoint is recorded or given up.
@@ -205,7 +206,7 @@ struct CheckpointsSpaced {
   void serialize(auto& archive) { archive(attempt, loop, interval); }
 };
 
-/// A paused attempt keeps its state and computes nothing. `Adopt` also ends a pause.
+/// A paused attempt keeps its state and computes nothing. Losing the scheduler also ends a pause.
 struct PauseAttempt {
   AttemptId attempt;
   bool is_paused = true;

@@ -26,6 +26,7 @@ Attempt::Attempt(worker::Host& host, Shelf& shelf, const Limits& limits, const p
       shelf_(shelf),
       id_(order.attempt),
       local_rank_{order.local_rank, order.local_count},
+      plan_key_(order.plan_key),
       team_(order.team),
       logs_(order.logs),
       resumes_loaded_first_(limits.resumes_loaded_first),
@@ -85,10 +86,17 @@ void Attempt::fail_attempt(AttemptFailed failure) noexcept {
   }
 }
 
-bool Attempt::load(const protocol::StartAttempt& order) {
+Attempt::Luggage Attempt::luggage() const {
+  const std::lock_guard lock(stats_mutex_);
+  std::shared_ptr<InputCache::Lease> inputs = lease_.lock();
+  return inputs ? Luggage{plan_key_, team_, plan_, std::move(inputs)} : Luggage{};
+}
+
+bool Attempt::load(const protocol::StartAttempt& order, Luggage earlier) {
   if (over_ || loading_.exchange(true)) return false;
   const AttemptFailed& no_plan = order.stored_plan ? kStoreFailure : kInternalFailure;
-  if (!guarded(no_plan, [&] { plan_ = host_.load_plan(order); })) return false;
+  if (!guarded(no_plan, [&] { plan_ = earlier.plan && earlier.team == team_ ? earlier.plan : host_.load_plan(order); }))
+    return false;
   if (!plan_) {
     loading_ = false;
     guarded(kInternalFailure, [&] { line_.tell_at_once(protocol::NeedPlan{id_}); });
@@ -97,6 +105,11 @@ bool Attempt::load(const protocol::StartAttempt& order) {
   const plan::WorkerPlan& plan = runtime::plan_of(*plan_);
   runtime::Start start{.checkpoint_every = order.checkpoint_every, .cutoff = &cutoff_};
   guarded(kStoreFailure, [&] { inputs_ = host_.load_inputs(plan, order, over_); });
+  earlier = {};
+  {
+    const std::lock_guard lock(stats_mutex_);
+    lease_ = inputs_.lease;
+  }
   for (const protocol::ResumePoint& point : order.resumes) {
     if (over_) break;
     const bool is_first = start.resumes.size() < resumes_loaded_first_;

@@ -37,6 +37,14 @@ namespace loomsplit::worker {
 /// outputs. No member but the constructor throws: whatever goes wrong fails the attempt.
 class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Host, transport::Receiver {
  public:
+  /// What a later attempt with the same plan needn't load again.
+  struct Luggage {
+    store::Digest plan_key{};
+    uint32_t team = 1;
+    std::shared_ptr<const runtime::LinkedPlan> plan;
+    std::shared_ptr<InputCache::Lease> inputs;
+  };
+
   /// Starts to connect to the peers.
   Attempt(worker::Host& host, Shelf& shelf, const Limits& limits, const protocol::StartAttempt& order,
           std::shared_ptr<Channel> scheduler);
@@ -45,7 +53,8 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   // Any thread.
 
   /// Blocks. Returns false if it failed, or had to ask for its plan, in which case call it again with the answer.
-  bool load(const protocol::StartAttempt& order);
+  bool load(const protocol::StartAttempt& order, Luggage earlier);
+  Luggage luggage() const;
   /// Whatever it is computing stops at once.
   void end();
   protocol::AttemptPulse pulse() const;
@@ -128,6 +137,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   Shelf& shelf_;
   const protocol::AttemptId id_;
   const cores::LocalRank local_rank_;
+  const store::Digest plan_key_;
   const uint32_t team_;
   const bool logs_;
   const size_t resumes_loaded_first_;
@@ -151,6 +161,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   kernels::Cutoff cutoff_;
   mutable std::mutex stats_mutex_;
   runtime::Stats stats_;
+  std::weak_ptr<InputCache::Lease> lease_;  ///< Set under that mutex, and after `plan_`.
   EffortMeter effort_;
   const std::shared_ptr<SlowdownMeter> slowdown_ = std::make_shared<SlowdownMeter>();
 

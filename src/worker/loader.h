@@ -32,7 +32,7 @@ std::vector<Extent> merge_ranges(std::span<const plan::ArrayRange> ranges);
 
 struct LoadedInputs {
   std::vector<ByteView> views;  ///< For each of `WorkerPlan::inputs`.
-  std::unique_ptr<InputCache::Lease> lease;
+  std::shared_ptr<InputCache::Lease> lease;
 };
 
 /// Blocking and thread-safe.

@@ -20,7 +20,16 @@ Worker::Worker(Host& host, protocol::Hello hello, size_t coordinators, const Lim
 /// Pulses all leave from this thread, so none overtakes another.
 Instant Worker::tick() {
   for (const auto& [id, attempt] : attempts()) attempt->tell_if_iterating_again();
+  std::unique_lock lock(mutex_);
+  const bool has_expired = !left_luggage_.empty() && host_.now() >= left_luggage_.back().until;
+  lock.unlock();
+  if (has_expired) host_.in_turn([this] { take_luggage(); });
   return link_.tick();
+}
+
+std::vector<Worker::LeftLuggage> Worker::take_luggage() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(left_luggage_, {});
 }
 
 bool Worker::may_leave(const std::function<bool()>& is_deserted) {
@@ -56,12 +65,17 @@ void Worker::obey(protocol::StartAttempt& order, const Scheduler& scheduler) {
     attempts_.emplace(order.attempt, attempt);
   }
   attempt->line().hear(order);
-  host_.in_background(Chore::load, [this, attempt, order = std::move(order)] {
-    if (attempt->load(order)) host_.compute(attempt);
+  const auto earlier = std::make_shared<Attempt::Luggage>();
+  for (LeftLuggage& left : take_luggage()) {
+    if (left.run == order.attempt.run && left.luggage.plan_key == order.plan_key) *earlier = std::move(left.luggage);
+  }
+  host_.in_background(Chore::load, [this, attempt, earlier, order = std::move(order)] {
+    if (attempt->load(order, std::move(*earlier))) host_.compute(attempt);
   });
 }
 
 void Worker::obey(const protocol::Lend& order, const Scheduler& /*scheduler*/) {
+  take_luggage();
   Loan loan{{order.attempt, order.plan_key, order.charter}, host_.lend_memory(order.charter.memory_bytes)};
   const std::lock_guard lock(mutex_);
   loans_.emplace(order.attempt, std::move(loan));
@@ -93,6 +107,12 @@ void Worker::obey(const protocol::Adopt& order, const Scheduler& scheduler) {
 void Worker::obey(const protocol::EndAttempt& order, const Scheduler& scheduler) {
   const auto attempt = find(order.attempt);
   attempt ? attempt->line().end(scheduler) : scheduler->send(protocol::AttemptGone{order.attempt});
+  if (attempt && order.restarts) {
+    constexpr Duration kKeptFor = std::chrono::seconds(5);
+    LeftLuggage left{order.attempt.run, host_.now() + kKeptFor, attempt->luggage()};
+    const std::lock_guard lock(mutex_);
+    if (left.luggage.inputs) left_luggage_.push_back(std::move(left));
+  }
   end(order.attempt);
 }
 
@@ -195,7 +215,11 @@ void Worker::end_all() {
 }
 
 void Worker::detach_all() {
-  for (const auto& [id, attempt] : attempts()) attempt->line().detach();
+  for (const auto& [id, attempt] : attempts()) {
+    attempt->line().detach();
+    // No move will come of the pause, and the next scheduler would end it.
+    obey(protocol::PauseAttempt{id, /*is_paused=*/false}, nullptr);
+  }
 }
 
 std::vector<protocol::AttemptClaim> Worker::loans() {

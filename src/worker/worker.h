@@ -41,6 +41,14 @@ class Worker {
     std::shared_ptr<void> memory;
   };
 
+  struct LeftLuggage {
+    uint64_t run = 0;
+    Instant until;
+    Attempt::Luggage luggage;
+  };
+
+  /// The scheduler doesn't count its memory, so it all goes before any is used for something else.
+  std::vector<LeftLuggage> take_luggage();
   void queue_order(protocol::ToWorker order, const Scheduler& scheduler);
   void obey(protocol::StartAttempt& order, const Scheduler& scheduler);
   void obey(const protocol::Lend& order, const Scheduler& scheduler);
@@ -78,7 +86,8 @@ class Worker {
   std::mutex mutex_;  ///< Never held while waiting for the mesh, which a stuck compute thread may have locked.
   Attempts attempts_;
   std::map<protocol::AttemptId, Loan> loans_;
-  std::shared_ptr<void> room_left_;  ///< Only orders touch it.
+  std::vector<LeftLuggage> left_luggage_;  ///< The caches keep only what fits in half the memory.
+  std::shared_ptr<void> room_left_;        ///< Only orders touch it.
   std::atomic<bool> is_needed_ = true;
   SchedulerLink link_;
 };

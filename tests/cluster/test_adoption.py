@@ -5,6 +5,7 @@ import time
 
 import psutil
 import pytest
+from launch_support import eventually, paused, processes
 from waiting_log import attempts_with_a_waiting_log
 
 import loomsplit as ls
@@ -45,3 +46,20 @@ def test_a_run_goes_on_and_logs_each_value_once(coordinators, harm):
 
 def test_a_run_goes_on_though_much_of_its_log_waits_for_an_earlier_loop():
     assert attempts_with_a_waiting_log(checkpoint_every=0.2) == 1
+
+
+def test_a_run_that_is_paused_for_a_move_goes_on_without_its_scheduler():
+    def computed():
+        return sum(worker.cpu_times().user for worker in workers)
+
+    with ls.LocalCluster(workers=2) as cluster:
+        graph = ls.trace(lambda x: ls.fori_loop(0, 2**62, lambda _, x: 3.9 * x * (1 - x), x), x=0.3)
+        run = cluster.submit(graph, {"x": 0.3})
+        eventually(lambda: run.status()["checkpoints"])
+        workers, (coordinator,) = processes(cluster, "worker"), processes(cluster, "coordinator")
+        with paused(processes(cluster, "store")):  # So that the move can't end.
+            cluster.drain(run.report()["workers"][0])
+            eventually(lambda: "being saved" in str(run.status().get("queue")))
+            with paused([coordinator]):
+                before = computed()
+                eventually(lambda: computed() > before + 1)

@@ -41,6 +41,26 @@ void Adoption::withdraw(Worker& worker) {
   changed_ = context_.now();
 }
 
+void Adoption::pulse(const Worker& worker, const protocol::AttemptPulse& pulse) {
+  const auto member = members_.find({worker.assignments.at(id_.run).seat, pulse.attempt.berth});
+  if (pulse.attempt.whole() == id_ && member != members_.end()) member->second.counts = pulse.stats.loops;
+}
+
+std::vector<LoopReport> Adoption::loops() const {
+  std::map<LoopId, LoopReport> in_order;
+  for (const auto& [place, member] : members_) {
+    const std::vector<protocol::LedLoop>& led = member.claim.charter.loops;
+    for (const runtime::LoopStats& counts : member.counts) {
+      for (const auto& loop :
+           std::ranges::equal_range(led, counts.loop, {}, [](auto& one) { return one.skipped.loop; }))
+        add_skipped((in_order[counts.loop] = {loop.name, loop.window, counts}).leader, loop.skipped);
+    }
+  }
+  std::vector<LoopReport> loops;
+  for (auto& [id, loop] : in_order) loops.push_back(std::move(loop));
+  return loops;
+}
+
 bool Adoption::is_hopeless(bool stranded) const {
   if (std::ranges::any_of(members_, [](const auto& entry) { return entry.second.claim.broken; })) return true;
   if (is_whole()) return false;

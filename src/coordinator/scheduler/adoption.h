@@ -36,6 +36,9 @@ class Adoption {
   bool accept(Worker& worker, protocol::AttemptClaim claim);
   /// The worker is lost, and may come back.
   void withdraw(Worker& worker);
+  void pulse(const Worker& worker, const protocol::AttemptPulse& pulse);
+  /// As far as their leaders have told, which needs no plan.
+  std::vector<LoopReport> loops() const;
 
   Duration age() const { return context_.now() - began_; }
   bool has_claims() const { return !members_.empty(); }
@@ -61,6 +64,7 @@ class Adoption {
   struct Member {
     Worker* worker = nullptr;
     protocol::AttemptClaim claim;
+    std::vector<runtime::LoopStats> counts;
   };
 
   Context& context_;

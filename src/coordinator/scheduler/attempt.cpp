@@ -68,13 +68,8 @@ std::vector<LoopReport> report_loops(const CompiledPlan& plan, const std::vector
     loops[loop].workers[workers[rank]] = stats;
   });
   for (const runtime::LoopTally& earlier : skipped) {
-    const auto add = [&](runtime::LoopStats& stats) {
-      if (stats.instances == 0 && stats.iterations == 0) stats.iteration = earlier.trips;
-      stats.instances += earlier.instances;
-      stats.iterations += earlier.iterations;
-    };
-    add(loops.at(earlier.loop).leader);
-    for (auto& [worker, stats] : loops[earlier.loop].workers) add(stats);
+    add_skipped(loops.at(earlier.loop).leader, earlier);
+    for (auto& [worker, stats] : loops[earlier.loop].workers) add_skipped(stats, earlier);
   }
   // Other workers, the leader among them, may have run on past the failure.
   for (const auto& [loop, iteration] : failed_at) loops[loop].leader.iteration = iteration;
@@ -124,6 +119,12 @@ protocol::ResumePoint resume_point(const Resumption& checkpoint, const RankPlan&
 
 }  // namespace
 
+void add_skipped(runtime::LoopStats& stats, const runtime::LoopTally& skipped) {
+  if (stats.instances == 0 && stats.iterations == 0) stats.iteration = skipped.trips;
+  stats.instances += skipped.instances;
+  stats.iterations += skipped.iterations;
+}
+
 Attempt::Attempt(Context& context, protocol::AttemptId id, PlanPtr plan, const std::vector<Team>& teams,
                  RunDetail& detail, CheckpointOrders checkpoints)
     : context_(context),
@@ -150,6 +151,12 @@ Attempt::Attempt(Context& context, protocol::AttemptId id, PlanPtr plan, const s
 }
 
 void Attempt::start() {
+  const runtime::Tally skipped = skipped_work(*plan_, checkpoints_->resumes);
+  for (LoopId loop = 0; loop < plan_->users_loops(); ++loop) {
+    const auto own = std::ranges::equal_range(skipped, loop, {}, &runtime::LoopTally::loop);
+    members_[plan_->loops[loop].leader].loops.push_back(
+        {plan_->names.loops[loop], plan_->loops[loop].window, own.empty() ? runtime::LoopTally{loop} : own.front()});
+  }
   started_ = true;
   began_ = last_work_ = context_.now();
   for (size_t rank = 0; rank < members_.size(); ++rank) {
@@ -204,6 +211,7 @@ void Attempt::send_start(plan::Rank rank, bool with_plan) {
   start.max_logged_bytes = plan_->target.max_logged_bytes;
   start.log_backlog_bytes = plan_->target.log_backlog_bytes();
   start.charter = charter_of(rank, *members_[rank].worker);
+  start.charter.loops = members_[rank].loops;
   if (rank == 0) {
     start.charter.target = plan_->target;
     for (const Resumption& resume : checkpoints_->resumes) {
@@ -251,11 +259,12 @@ void Attempt::send_log_receipt(protocol::LogSaved receipt) {
 
 void Attempt::send_end(bool returning) {
   if (!started_) return;
+  const bool restarts = returning && !context_.registry.at(id_.run).takes_turns();
   for (size_t rank = 0; const Member& member : members_) {
     const uint64_t bytes = plan_->ranks[rank++].bytes_each(member.team.size());
     for (Worker* worker : member.team) {
       if (!worker->connected()) continue;
-      context_.host.send(worker->channel, protocol::EndAttempt{member.part});
+      context_.host.send(worker->channel, protocol::EndAttempt{member.part, restarts});
       if (!member.finished) worker->leaving[member.part] = {bytes, returning, member.worker};
     }
   }

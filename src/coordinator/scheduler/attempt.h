@@ -20,6 +20,9 @@ struct Setback {
   bool is_loss = false;     ///< Of the worker, or of contact with it.
 };
 
+/// Adds what earlier attempts did to a worker's counts.
+void add_skipped(runtime::LoopStats& stats, const runtime::LoopTally& skipped);
+
 /// One attempt, from when it gets its number: what its workers have said, and what follows from it.
 class Attempt {
  public:
@@ -116,6 +119,7 @@ class Attempt {
     Team team;
     protocol::AttemptId part;  ///< With its berth.
     uint32_t local_rank = 0;   ///< See `StartAttempt`.
+    std::vector<protocol::LedLoop> loops;
     Shared<runtime::Stats> stats;
     std::map<LoopId, Duration> under_way;  ///< As in `UnderWay`.
     EffortHistory effort;

@@ -1,6 +1,7 @@
 #include "coordinator/scheduler/planner.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "coordinator/scheduler/copies.h"
 
@@ -238,12 +239,20 @@ void Planner::compile_standby(const CompiledPlan& own, const Workers& crew, cons
     target.is_hasty = last_plan.is_slow_to_tune;
     compile(target, tune);
   };
-  Workers survivors = crew;
-  if (crew.size() > 1 && crew.size() >= context_.pool.connected() && own.names.nodes >= kFewestNodes &&
-      own.names.nodes <= kMostNodes)
+  const bool has_all_workers = crew.size() > 1 && crew.size() >= context_.pool.connected();
+  const size_t machines = context_.pool.roster(context_.now())->by_machine.size();
+  const bool has_all_machines = own.target.machine_count() >= std::max<size_t>(2, machines);
+  if (!has_all_workers && !has_all_machines) return;
+  // In the order that a restart would give them, which a lineup may have left.
+  Workers survivors = Ground(context_.pool, std::make_shared<Roster>(context_.pool.ordered())).largest_first(0);
+  std::erase_if(survivors, [&](const Worker* worker) { return !worker->assignments.contains(run_); });
+  if (has_all_workers && own.names.nodes >= kFewestNodes && own.names.nodes <= kMostNodes)
     compile_for({survivors.begin(), survivors.end() - 1});
-  if (own.target.machine_count() < std::max<size_t>(2, context_.pool.roster(context_.now())->by_machine.size())) return;
-  std::erase_if(survivors, [&](const Worker* worker) { return worker->hello.machine == crew.back()->hello.machine; });
+  if (!has_all_machines) return;
+  // Whichever is lost, no other then gets a share that was cut for a quicker one.
+  const auto pace = [this](const Worker* worker) { return context_.pool.quickness_of(*worker).first; };
+  const Machine* quickest = std::ranges::max(crew | std::views::reverse, {}, pace)->machine;
+  std::erase_if(survivors, [&](const Worker* worker) { return worker->machine == quickest; });
   if (!survivors.empty()) compile_for(survivors);  // A makeshift plan for several machines may be on one.
 }
 

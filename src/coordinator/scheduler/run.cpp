@@ -374,6 +374,10 @@ void Run::describe(RunView& view) const {
   } else if (record().state == RunState::running) {
     view.report = Report{};
   }
+  if (in<phase::Adopting>() && view.report) {
+    std::vector<LoopReport> loops = in<phase::Adopting>()->adoption->loops();
+    if (!loops.empty()) view.report->loops = std::move(loops);
+  }
   if (const auto age = is_executing() ? attempt().age() : std::nullopt)
     view.work_at_risk = work_at_risk(detail_->get(), *age, checkpoints_->weakened(), attempt().loops_under_way());
   view.unstored = unstored();

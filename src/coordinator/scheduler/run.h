@@ -165,6 +165,9 @@ class Run {
   void orphan(const Setback& if_given_up);
   /// Returns whether the worker should keep its part.
   bool claim(Worker& worker, protocol::AttemptClaim claim);
+  void hear_from_claimant(const Worker& worker, const protocol::AttemptPulse& pulse) {
+    if (in<phase::Adopting>()) in<phase::Adopting>()->adoption->pulse(worker, pulse);
+  }
   /// The worker has an assignment, and its channel is gone.
   void lose(Worker& worker, const Setback& setback);
   /// See `Adoption::is_hopeless`.

@@ -322,6 +322,7 @@ void Scheduler::deliver(Worker& worker, Message message) {
   if (assignment == worker.assignments.end()) return;
   const InHand in_hand(context_.host, assignment->first);
   Run& addressee = run(assignment->first);
+  if constexpr (std::is_same_v<Message, protocol::AttemptPulse>) addressee.hear_from_claimant(worker, message);
   const std::vector<plan::Rank>& ranks = assignment->second.ranks;
   if (const size_t berth = message.attempt.berth; addressee.is_executing(message.attempt) && berth < ranks.size())
     addressee.deliver(ranks[berth], std::move(message));

@@ -158,7 +158,9 @@ BY_PROMISE = {
         Mutant("set_aside_until_election", SCHEDULER + "run_adoption.cpp", {
             "return wait_again();": "return;"}, "cluster", seed=201),
         Mutant("move_to_slow_machine", SCHEDULER + "placement.cpp", {
-            "std::ceil(worker->slowdown - 1)": "0"}, "cluster", seed=73),
+            "std::ceil(worker->slowdown - 1)": "0"}, unit=("coordinator_test", "Moves.*")),
+        Mutant("keep_ranks_on_slow_machine", SCHEDULER + "lineup.cpp", {
+            " * worker.slowdown": ""}, unit=("coordinator_test", "Moves.*")),
     ],
     "true_status": [
         Mutant("groups_show_in_paths", SCHEDULER + "compiled.cpp", {

@@ -36,6 +36,23 @@ TEST_F(Adoptions, KeepTheAttemptAndRecordNoFailure) {
   EXPECT_EQ(world_.ask(call::Workers{})[0].state, "busy");
 }
 
+TEST_F(Adoptions, ShowAllIterationsSoFarWhileThePlanIsCompiledAgain) {
+  world_.checkpoint(run_, {kOuter, {}, 40});
+  world_.say(0, protocol::AttemptFailed{world_.order(run_).attempt, protocol::FailureKind::store_full});
+  const auto parts = world_.workers;
+  const protocol::AttemptId attempt = world_.order(run_).attempt;
+  world_.replace_scheduler();
+  world_.hold_compiles = true;
+  for (size_t index = 0; index < parts.size(); ++index) {
+    world_.workers[index].hello.claims = {protocol::ReplayBuffer(parts[index].attempts.at(run_)).claim()};
+    world_.join(index);
+  }
+  world_.say(0, protocol::AttemptPulse{attempt, true, {.loops = {{kOuter, 0, 2}}}});
+  const LoopReport outer = world_.view(run_).report.value().loops->at(0);
+  EXPECT_EQ(outer.name, "outer");
+  EXPECT_EQ(outer.leader.iterations, 42);
+}
+
 TEST_F(Adoptions, AreTheOnlyCauseOfUnnamedChunks) {
   const store::ChunkRef chunk{{1}, 1};
   world_.say(0, protocol::ChunksStored{world_.order(run_).attempt, {{chunk}}});

@@ -192,6 +192,21 @@ TEST_F(Workers, BlameTheStoreAndNotTheCheckpointIfNoNodeAnswers) {
   EXPECT_EQ(failed.kind, FailureKind::store);
 }
 
+TEST_F(Workers, KeepTheirInputsForARestartThoughTheCacheHasNoRoom) {
+  add_workers(1);
+  lines_[0]->say(LeaveRoom{lines_[0]->hello.memory_bytes});
+  StartAttempt again;
+  start(plan_for(counting_graph(1)), {1, 1}, kEndless, [&](const StartAttempt& order) { again = order; });
+  await_iterations(*lines_[0]);
+  node_.reset();
+  again.attempt = {1, 2};
+  again.checkpoint_every = 20ms;
+  lines_[0]->say(EndAttempt{{1, 1}, /*restarts=*/true});
+  lines_[0]->next<AttemptGone>();
+  lines_[0]->say(again);
+  EXPECT_EQ(lines_[0]->next<CheckpointPart>().attempt, again.attempt);
+}
+
 TEST_F(Workers, CountAPieceOfACopyOnceThoughTwoSendersWriteIt) {
   constexpr uint64_t kPiece = 4 << 20;
   add_workers(1);

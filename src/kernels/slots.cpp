@@ -122,13 +122,24 @@ class SlotProduct {
 
   void operator()(void* result, Operands in, void*) const {
     auto* out = static_cast<double*>(result);
-    a_[1] == 1 && a_[3] == 1 && r_ == 1 ? run(out, in, 1, 1, 1) : run(out, in, a_[1], a_[3], r_);
+    const bool is_scalar = a_[1] == 1 && a_[3] == 1 && r_ == 1;
+    if (second_ == 3) return is_scalar ? run<true, true>(out, in) : run<false, true>(out, in);
+    is_scalar ? run<true, false>(out, in) : run<false, false>(out, in);
   }
 
  private:
-  [[gnu::always_inline]] void run(double* __restrict out, Operands in, int64_t p, int64_t q, int64_t r) const {
+  // The processor doesn't see a stream in long rows that end early.
+  static constexpr int64_t kMostWithoutGaps = 8, kRowsAhead = 8;
+
+  template <class T>
+  [[gnu::always_inline]] static void prefetch(const T* first, int64_t count) {
+    for (int64_t k = 0; k < count; k += 64 / sizeof(T)) __builtin_prefetch(first + k);
+  }
+
+  template <bool kIsScalar, bool kHasSlots>
+  [[gnu::noinline]] void run(double* __restrict out, Operands in) const {
     const int64_t rows = a_[0], u = a_[2], v = v_, slots = slots_, own = own_, last = all_ - 1;
-    const bool has_slots = second_ == 3;
+    const int64_t p = kIsScalar ? 1 : a_[1], q = kIsScalar ? 1 : a_[3], r = kIsScalar ? 1 : r_;
     const auto* a = static_cast<const double*>(in[1]);
     const auto* places = static_cast<const uint8_t*>(in[2]);
     const auto* indices = picks_ ? static_cast<const int32_t*>(in[second_]) : nullptr;
@@ -141,10 +152,23 @@ class SlotProduct {
       const int64_t index = std::clamp<int64_t>(from_either_end(indices[entry], own), 0, last);
       return index < own ? first + index * size : more + (index - own) * size;
     };
+    const auto count_of = [=, counts = static_cast<const int32_t*>(in[0])](int64_t row) {
+      return std::min<int64_t>(counts[row], u);
+    };
     for (int64_t row = 0; row < rows; ++row) {
-      const int64_t count = std::min<int64_t>(static_cast<const int32_t*>(in[0])[row], u);
+      const int64_t count = count_of(row);
+      if (u > kMostWithoutGaps && row + kRowsAhead < rows) {
+        const int64_t entry = (row + kRowsAhead) * u, ahead = count_of(row + kRowsAhead);
+        prefetch(a + kRowsAhead * p * u * q, ahead * q);
+        if (indices != nullptr) prefetch(indices + entry, ahead);
+        if (kHasSlots) {
+          prefetch(places + entry * v, ahead * v);
+          for (int64_t k = 0, next = count_of(row + 2); k < next; ++k)
+            prefetch(blocks_at((row + 2) * u + k, q * v * r), std::min<int64_t>(q * v * r, 16));
+        }
+      }
       for (int64_t i = 0; i < p; ++i, out += slots * r, a += u * q) {
-        if (!has_slots && r == 1) {
+        if (!kHasSlots && r == 1) {
           double sum = 0;
           for (int64_t k = 0; k < count; ++k) {
             const double* b = blocks_at(row * u + k, q);
@@ -157,7 +181,7 @@ class SlotProduct {
         for (int64_t k = 0; k < count; ++k) {
           const double* b = blocks_at(row * u + k, q * v * r);
           for (int64_t term = 0; term < v; ++term) {
-            const int64_t slot = has_slots ? places[(row * u + k) * v + term] : 0;
+            const int64_t slot = kHasSlots ? places[(row * u + k) * v + term] : 0;
             if (slot >= slots) break;
             for (int64_t j = 0; j < q; ++j) {
               for (int64_t c = 0; c < r; ++c) out[slot * r + c] += a[k * q + j] * b[(j * v + term) * r + c];

@@ -17,7 +17,7 @@ from .._composed.decompositions import eigh, qr, svd
 from .._composed.matrices import eye
 from .._operations.effects import check
 from .._operations.elementwise import abs, clip, equal, maximum, minimum, not_equal, sign, sqrt, where
-from .._operations.shapes import arange, broadcast_to, ones, pad, zeros
+from .._operations.shapes import arange, broadcast_to, full, ones, pad, zeros
 from .._program.vmap import vmap
 from .._sparse.matrix import SparseMatrix
 from .._sparse.pattern import Pattern, once
@@ -147,22 +147,26 @@ class _Coarsening:
         self._columns = self._transpose.merged(*heaviest(named, weights, min(self.size, _COARSE_SLOTS)))
         self._counts = used_slots(self._columns)
         self._left = Product.of(self._columns.take(self._transpose.owners, 0), named)
-        self.first = prolongation, self._coarse(runs, half)
+        self.first = prolongation, runs, self._coarse(runs, half)
 
     def _prolongation(self, level: _Level) -> Slots:
-        columns, counts, change = self._smoothing(level.matrix, self._basis * (1.5 / level.bound))
+        columns, _, change = self._smoothing(level.matrix, self._basis * (1.5 / level.bound))
         change = (level.inverse @ change.reshape(*change.shape[:2], -1)).reshape(change.shape)
         own = pad(self._basis, [(0, 0), (0, 0), (0, columns.shape[1] - 1), (0, 0)])
+        counts = full(len(columns), columns.shape[1], INT32)  # So few zeros cost less than rows of uneven length.
         return Slots(columns, counts, where(self._is_member, own - change, 0))
 
     def _coarse(self, runs: Slots, half: Slots) -> Slots:
         blocks = summed(self._left(runs, half.blocks).blocks, self._transpose.owners, self.size)
         return Slots(self._columns, self._counts, blocks)
 
-    def __call__(self, level: _Level) -> tuple[Slots, Slots]:
-        """The prolongation, and the next level's matrix."""
-        prolongation = self._prolongation(level)
-        return prolongation, self._coarse(self._transpose(prolongation), self._right(level.matrix, prolongation.blocks))
+    def __call__(self, level: _Level) -> tuple[Slots, Slots, Slots]:
+        """The prolongation, the runs of its transpose, and the next level's matrix."""
+        runs = self._transpose(prolongation := self._prolongation(level))
+        return prolongation, runs, self._coarse(runs, self._right(level.matrix, prolongation.blocks))
+
+    def restricted(self, runs: Slots, x: Array) -> Array:
+        return summed(runs @ x, self._transpose.owners, self.size)
 
     def noise(self, finer: Array) -> Array:
         return summed(finer * (self._basis * self._basis).max((1, 2, 3)), self._groups, self.size)
@@ -173,14 +177,14 @@ def _cycle(level: _Level, noise: Array, modes: Array, coarsenings: list[_Coarsen
     if is_new := depth == len(coarsenings):
         coarsenings.append(_Coarsening(level, modes))
     step, count = coarsenings[depth], modes.shape[2]
-    (prolongation, coarse), noise = step.first if is_new else step(level), step.noise(noise)
+    (prolongation, runs, coarse), noise = step.first if is_new else step(level), step.noise(noise)
     if step.size * count <= _MOST_COARSEST:
         descend = _coarsest(coarse, noise)
     else:
         identities = broadcast_to(eye(count), (step.size, count, count))
         descend = _cycle(_coarse_level(coarse, noise), noise, identities, coarsenings, depth + 1)
     smooth = polynomial(level.product, lambda r: _times(level.inverse, r), 1, level.bound, None)
-    return v_cycle(level.product, smooth, lambda r: prolongation @ descend(prolongation.transposed_times(r, step.size)))
+    return v_cycle(level.product, smooth, lambda r: prolongation @ descend(step.restricted(runs, r)))
 
 
 def _solver(matrix: SparseMatrix, modes: Array, coarsenings: list[_Coarsening]) -> Map:

@@ -32,10 +32,6 @@ class Slots(NamedTuple):
         picked = x[:, :, None, None].take(self.columns, 0)
         return add_node("slot_product", [self.counts, self.blocks, picked], [1]).reshape(self.blocks.shape[:2])
 
-    def transposed_times(self, x: Array, count: int) -> Array:
-        terms = (self.blocks * x[:, :, None, None]).sum(1)
-        return summed(terms.reshape(-1, terms.shape[2]), self.columns.ravel(), count)
-
 
 def summed(terms: Array, places: Array, count: int) -> Array:
     """Unlike `segment_sum`, it never makes a table of all places for each piece."""

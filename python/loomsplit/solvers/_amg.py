@@ -33,7 +33,6 @@ from ._slots import Product, Slots, Transpose, heaviest, summed, terms_of, used_
 _COARSENING = 6  # Each level has room for so many times fewer unknowns.
 _MOST_COARSEST = 160
 _MOST_MODES = 16
-_COARSE_SLOTS = 48
 _DOMINANCE = 10  # A row whose diagonal outweighs the rest so many times is left to the smoother.
 
 
@@ -144,7 +143,7 @@ class _Coarsening:
         self._transpose = Transpose(prolongation, self.size, 8 * slots)
         runs = self._transpose(prolongation)
         named, weights = terms_of(runs, half)
-        self._columns = self._transpose.merged(*heaviest(named, weights, min(self.size, _COARSE_SLOTS)))
+        self._columns = self._transpose.merged(*heaviest(named, weights, min(self.size, 8 * slots)))
         self._counts = used_slots(self._columns)
         self._left = Product.of(self._columns.take(self._transpose.owners, 0), named)
         self.first = prolongation, runs, self._coarse(runs, half)

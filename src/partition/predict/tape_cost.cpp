@@ -89,6 +89,9 @@ class Meter {
   }
 
   void add_call(const kernels::Signature& call) {
+    if (call.op == Op::reshape && arguments_[0].base == arguments_[1].base &&
+        arguments_[0].offset == arguments_[1].offset)
+      return;
     const auto operand = [&](size_t index) -> const Type& { return call.operands[index]; };
     const auto result_bytes = static_cast<double>(call.result.bytes());
     const bool updates = call.op == Op::dynamic_update_slice || is_scatter(call.op);

@@ -24,6 +24,7 @@ from ._operations.shapes import arange, broadcast_to, expand_dims, squeeze
 from ._sparse.factors import solve_sparse_triangle
 from ._sparse.matrix import as_matrix
 from ._storage.complex_numbers import as_real_matrix, as_real_rows, from_real_rows
+from ._program import panel_loops
 from ._symbolic.array import Array, ArrayLike, asarray, hoisted, promoted, rounded_once
 from .errors import Invalid
 
@@ -60,7 +61,7 @@ def norm(x: ArrayLike, ord: float | str | None = None, axis: Ints | None = None,
 
 def cholesky(a: ArrayLike, *, upper: bool = False) -> Array:
     """The lower factor `L` of `a = L @ L.T`, or its transpose. Only that triangle of `a` is read."""
-    return swapaxes(cholesky(swapaxes(a, -1, -2)), -1, -2) if upper else blocked.cholesky(linalg_floats(a))
+    return swapaxes(cholesky(swapaxes(a, -1, -2)), -1, -2) if upper else panel_loops.cholesky(linalg_floats(a))
 
 
 def _system(function: str, a: ArrayLike, b: ArrayLike) -> tuple[Array, Array, bool]:
@@ -97,7 +98,7 @@ def solve_triangular(
     matrix, columns, is_vector = _system("solve_triangular", a, b)
     if transposes:
         matrix, lower = swapaxes(conj(matrix) if trans in (2, "C") else matrix, -1, -2), not lower
-    x = blocked.solve_triangular(matrix, columns, bool(lower), bool(unit_diagonal))
+    x = panel_loops.solve_triangular(matrix, columns, bool(lower), bool(unit_diagonal))
     return squeeze(x, -1) if is_vector else x
 
 

@@ -222,9 +222,9 @@ size_t matmul_workspace(const Signature& signature) {
 bool can_share_product(const Signature& signature) {
   const Product product = product_of(with_fewest_products(signature));
   const int64_t lines = std::max(product.m, product.n);
-  // A far longer inner axis is better shared in strips.
+  // A far longer inner axis is better shared in strips, if the result has a short side.
   return form_of(signature).filling == LeanProduct::neither && lines >= kFewestLinesToShare && product.k > 0 &&
-         product.k <= 16 * lines;
+         (product.k <= 16 * lines || std::min(product.m, product.n) > kSharedLines);
 }
 
 KernelPtr make_matmul(const Signature& given, const Loops& loops, Portion portion) {

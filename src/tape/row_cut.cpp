@@ -112,13 +112,15 @@ class Cutter {
     return is_reduction(node_.op) && cut(0);
   }
 
-  /// Each strip adds to all the result's accumulators, which a short side of it keeps cheap.
+  /// Each strip adds to all the result's accumulators, which a short side of it keeps cheap, or a taller strip.
   bool cut_inner_axis(bool is_transposed = false) {
     const size_t a_axis = shape_of(0).size() - (is_transposed ? 2 : 1), b_axis = shape_of(1).size() - 2;
     const int64_t rows = shape_of(0)[is_transposed ? a_axis + 1 : a_axis - 1];
     cut_.joining = Joining::merging;
-    cut_.granule = kLeafLength;
-    return 2 * std::min(rows, shape_of(1).back()) <= kRowsOfAProduct && cut(0, a_axis) && cut(1, b_axis);
+    const int64_t leaves = divide_up(2 * std::min(rows, shape_of(1).back()), kRowsOfAProduct);
+    cut_.granule = kLeafLength * std::bit_ceil<uint64_t>(leaves);
+    return (leaves <= 1 || std::max(rows, shape_of(1).back()) < 4 * kRowsOfAProduct) && cut(0, a_axis) &&
+           cut(1, b_axis);
   }
 
   bool lies_in_an_input(ValueId value) const {

@@ -11,6 +11,11 @@ SHAPES = [(17,), (3, 33), (101,), (397,), (513,), (2, 641)]
 both_precisions = pytest.mark.parametrize("dtype", [np.float64, np.float32])
 
 
+@pytest.fixture(params=[2**14, 512], ids=["written out", "in loops"])
+def both_forms(request, monkeypatch):
+    monkeypatch.setattr("loomsplit._program.panel_loops._MOST_WITHOUT_LOOPS", request.param)
+
+
 def square(shape, dtype):
     rng = np.random.default_rng(shape)
     return (rng.normal(size=(*shape, shape[-1])) * 10.0 ** rng.integers(-12, 12)).astype(dtype)
@@ -27,26 +32,26 @@ def definite(a):
 
 @both_precisions
 @pytest.mark.parametrize("shape", SHAPES)
-def test_cholesky_reads_one_triangle(shape, dtype):
+def test_cholesky_reads_one_triangle(shape, dtype, both_forms):
     a = definite(square(shape, dtype))
     near(run(ls.cholesky, np.where(np.tri(shape[-1]), a, dtype(np.nan))), np.linalg.cholesky(a), 10)
 
 
 @pytest.mark.parametrize("size, spoiled", [(101, 77), (600, 0), (600, 300), (600, 599)])
-def test_an_indefinite_matrix_gives_nan_in_the_whole_triangle(size, spoiled):
+def test_an_indefinite_matrix_gives_nan_in_the_whole_triangle(size, spoiled, both_forms):
     a = np.eye(size)
     a[spoiled, spoiled] = 0
     np.testing.assert_array_equal(run(ls.cholesky, a), np.where(np.tri(size), np.nan, 0))
 
 
-def test_complex_matrices_go_by_blocks_too():
+def test_complex_matrices_go_by_blocks_too(both_forms):
     a = definite(square((300,), float) * (1 + 2j))
     near(run(lambda a: ls.linalg.cho_solve((ls.cholesky(a), True), a[:, :2]), a), np.eye(300, 2), 30)
 
 
 @both_precisions
 @pytest.mark.parametrize("shape", SHAPES)
-def test_triangular_solves(shape, dtype):
+def test_triangular_solves(shape, dtype, both_forms):
     a = definite(square(shape, dtype))
     a /= abs(a).max()
     for lower, unit, columns in [(True, False, 1), (False, False, 200), (True, True, 9), (False, True, 2)]:

@@ -85,6 +85,8 @@ So moving the data takes 1.6 s against the peer's 1.15, and the products and `ei
 
 Later, on 3 cores, moving took 2.0 to 2.6 s against the peer's 1.85: pin 0.27 to 0.39, load 0.56 to 0.68, and store 1.1 to 1.5. With huge pages and XXH3's widest vectors together, it took 1.9 to 2.1: pin 0.24 to 0.35, and load 0.46 to 0.57.
 
+On 8 quiet cores, with fused multiply-adds, the whole job took 1.8 s (1.7 to 2.0) against the peer's 1.25 (1.0 to 1.4), in nine tries by turns. Executing took 1.0 s against 0.58, and moving 0.8 against 0.7.
+
 The client's peak was 44 MiB. With Zarr arrays of absent chunks, which leave out only the storage, 64 GiB were pinned in 4.0 s and 1 TiB in 63 s: 4.3 GB/s a core.
 The coordinator's peak went from 30 to 115 MiB, and the workers' stayed at 25. No run has loaded that much, and none has used NFS or Lustre.
 

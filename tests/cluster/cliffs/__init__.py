@@ -22,6 +22,7 @@ class Row(NamedTuple):
     small_factor: bool = False  # every worker reads all of an operand that is much smaller than a share
     serial: bool = False  # pieces run in turn, so a plan with memory to spare may spend it on something quicker
     few: int = 4  # workers, against four times as many; more for a plan that only then takes its last form
+    by_panels: bool = False  # workers share a matrix, but need its narrow panels whole, one by one
 
 
 def along_each_axis(name, fn, *, few=4):
@@ -92,6 +93,9 @@ def check(row, graph, inputs, folder):
     if row.cliff:
         assert gathers or len(many["workers"]) < width, f"no gather is named, though {row.cliff}"
         assert all(".py:" in gather["line"] and gather["bytes"] > share for gather in gathers)
+    elif row.by_panels:
+        assert gathers and len(many["workers"]) == width
+        assert all(".py:" in gather["line"] and gather["bytes"] <= share * width / 4 for gather in gathers), gathers
     else:
         assert all(row.small_factor and gather["bytes"] <= share / 8 for gather in gathers), gathers
         falls("received_bytes")

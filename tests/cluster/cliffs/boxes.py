@@ -4,7 +4,7 @@ import numpy as np
 
 from . import Row, along_each_axis, on_a_square, on_each_shape
 
-ONE_MATRIX = "one worker factorises or solves with a whole matrix"
+ONE_MATRIX = "one worker decomposes a whole matrix"
 
 
 def key(axis, item):
@@ -187,7 +187,8 @@ ROWS = [
     Row("special functions", lambda xp, x, i: xp.erf(x) + xp.erfc(x) + xp.lgamma(x), matrices),
     Row("small eigenproblems", lambda xp, x, i: xp.linalg.eigh(x)[1] + xp.linalg.svd(x)[0], matrices),
     Row("many right sides", lambda xp, x, i: xp.solve_triangular(x[:, :3], x), lambda n: (3, n)),
-    on_a_square("one system", lambda xp, x, i: xp.linalg.solve(x, x[0]), cliff=ONE_MATRIX),
-    on_a_square("one factor", lambda xp, x, i: xp.linalg.cholesky(x), cliff=ONE_MATRIX),
+    on_a_square("one system", lambda xp, x, i: xp.linalg.solve(x, x[0]), by_panels=True),
+    on_a_square("one factor", lambda xp, x, i: xp.linalg.cholesky(x), by_panels=True),
+    on_a_square("one spectrum", lambda xp, x, i: xp.linalg.eigh(x)[1], cliff=ONE_MATRIX),
     on_a_square("square product", lambda xp, x, i: x @ x, cliff="a tile of a product needs whole rows and columns"),
 ]

@@ -17,3 +17,7 @@ Calling a graph, `vmap` and `map` all read traced nodes and trace them again (`_
 Which row fails first depends on which rows go together. So that number is an attribute, and pieces start at its multiples.
 
 `vmap` has rules for the common operations, and hands any other to `map`. Unlike JAX, it keeps a loop's counter single even where rows stop at different times, so GMRES on many right sides still writes its basis in place.
+
+## Speed
+
+On 3 busy cores `ignition` takes 0.21 s, against Numba's 0.075. Storing and fetching the result are 0.06 s of that, and the table's bisection is the largest step.

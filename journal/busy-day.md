@@ -78,3 +78,25 @@ and not all, gained nothing that I could see ([the edit](alternatives/confirm-la
 
 The one extra try failed a bystander that met an unrelated crash, and lasted twice the last attempt, however long. There are now three, and
 others wait for 5 minutes at most. The price is that a bystander with no checkpoint can fail beside a run whose crashes take minutes to come.
+
+## What levels off
+
+`mixed --workers 8 --runs 420000 --clients 60 --set retention=90` took 23 minutes on one machine of 8 cores. These are the highest figures in each
+quarter of that time, in MiB.
+
+| | 1 | 2 | 3 | 4 | It holds |
+| --- | --- | --- | --- | --- | --- |
+| Scheduler | 137 | 173 | 183 | 195 | The retained runs, here 30,000, and 4 minutes of answers. The rest is the allocator's holes. |
+| Largest worker | 32 | 50 | 75 | 83 | 64 MiB of earlier runs' inputs, or more if they are from the last 10 minutes |
+| etcd | 284 | 468 | 535 | 479 | The same as the scheduler, and its own latest writes |
+| The store's disk | 150 | 375 | 636 | 969 | An hour of inputs and results |
+
+## With teams, on one machine
+
+One play each of `e2ce6366`, with 64 workers on 32 cores, besides those in [capacity.md](../docs/capacity.md). No run was lost or wrong.
+
+- `steady --runs 1500 --long-runs 8 --long-gib 60 --kill-every 6 --clients 150`, on a partly overloaded host: five workers and the scheduler were killed within 30 s, and 4.5% of the computing was done again.
+  Short runs' p99 grew from 0.42 s to 3.4, and long runs' from 3.5 to 12.5, so **the aim of 2 s is missed.** In so short a play, a tenth of the runs meet the election's 3 s.
+- `sharing`, on `b14b6c8b`: 7,100 runs an hour alone and 9,500 with four at once, against 6,300 and 8,800 in release 0.3.0. One run already fills the cores.
+- `burst` meets its aim there. With three coordinators, the workers and the clients on 6 cores, p99 was 0.16 to 0.21 s, as on small separate coordinators. Those cores were nearly full: 27% Python, 16% etcd, and 16% the stores'
+  creating and syncing of a file for each small input. Keeping small inputs in the run's record would spare that, and wasn't tried.

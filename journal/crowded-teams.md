@@ -32,6 +32,21 @@ Seconds from submit to result for a seen graph, on 32 EPYC cores, as the median 
 
 The team of 32 on 6 cores went from 8.5 and 9.2 s to 1.1, where a team of 6 takes 0.9.
 
+On 64 machines the heavy job then made 25.1, 29.8, 24.8 and 28.8 iterations a second, beside MPI's 22.0, where it had been level. That build had other changes too.
+The slowest team of an iteration computed for 13 ms, and the median one for 4.2. Five machines were the slowest in five of six iterations.
+
+## Teams beside teams
+
+Shifts made `bench.load day` slower. Its 64 workers on 32 cores form four teams of 16, which took one another for busy programs, and all slept. So heads now post on the scoreboard how many threads they want.
+If that is more than the cores, each team uses one thread in two, or in three, and none is bound.
+
+| | 0.3.0 | With shifts | And sharing the cores out |
+| --- | --- | --- | --- |
+| `day --runs 64`, runs a second | 1.93 | 1.19, on 13 cores | 2.99, 2.57, 3.23, on 27 |
+| Two teams of 6 on 6 cores, seconds a run of 0.15 | | 0.29-0.41 | 0.13-0.15 |
+
+The last figure was 0.23 to 0.31 while both heads stayed bound to the first core. Teams of two separate clusters can't see each other, and still take shifts.
+
 ## Wrong guesses
 
 - **`nested` on 64 workers and 32 cores** had once taken 15 s, and was thought to be such a team. It has no teams, and the plan of release 0.3.0. On quiet cores both take 2.6 to 3.0 s, in three turns.

@@ -84,6 +84,15 @@ Both sizes of `tidewell` send 120 to 190 in all, as loops start and end, so thei
 - **One sum an iteration, by hubs.** Each hub has the total when the leader does, so `go` reaches it a hop after it has passed the total on. Its machines need `go` to make their next terms, so there is no later
   packet to ride on. Holding the total back costs a hop: pipelined CG takes 3.8 hops by hubs, and 4.7 by a tree. Only hubs that decide for themselves could have both, and a condition has one owner.
 
+  Holding it back was [built later](alternatives/go-rides-with-totals.patch): each machine carries its own copy of the step's length, so the total and `go` leave a hub together. For 100 iterations on 512² points:
+
+  | | Control packets | Data packets | Hops |
+  | --- | --- | --- | --- |
+  | `variant="single"` | 4,955 to 7 | 31,169 to 31,289 | 381 to 432 |
+  | `"pipelined"` | 2,604 to 55 | 30,662 to 30,718 | 332 to 335 |
+
+  So the window allows next to none. But `go` alone lets the halos leave sooner. By the [timed routes](timed-routes.md), half a hop takes about 0.8 ms and a hub's seven packets 0.2, so it wasn't kept. It didn't run on real machines.
+
 ## Routes
 
 A bare sum among 64 real machines took [8.1 to 8.8 ms by the best three routes](separate-machines.md), of radix 4 and 8. Narrower and wider fans took 9.4 to 12.7. The routes that a cluster times include

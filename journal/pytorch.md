@@ -30,6 +30,8 @@ Of 18 models, 17 imported at the first try: GPT-2, Llama, Mistral, Qwen3, Gemma 
 
 - That export takes what PyTorch runs. A `torch.tensor` inside a `cond` breaks `run_decompositions` until it is moved out of the inner graph's buffers, and a loop that carries an integer needs `no_grad`. `torch.func.grad` doesn't export, though the graph that `make_fx` makes of it does.
 - That a `Parameter` in a closure keeps its identity. It comes back as a plain constant, so weights are matched by their storage.
+- That holding the tensors gives a module's current values. `load_state_dict(assign=True)` replaces them, so each run looks them up by name, and refuses if a constant or a layer has changed.
+- That an export computes what PyTorch runs. It drops `y.data = ...`, gets a write through `unfold` wrong, and scales by a factor that some kernels ignore. An independent search found these, and they are refused.
 - That `avg_pool2d_backward` is decomposed because PyTorch's table lists it. A test now walks the core set.
 
 ## Convolutions

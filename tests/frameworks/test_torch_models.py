@@ -87,3 +87,9 @@ def test_a_cache_is_a_nest(name, is_static):
             ls.RunFailed, match="cumulative_length"
         ):
             ls.run_local(graph, following)
+
+
+def test_shared_heads_are_not_copied():
+    model, inputs = MODELS["llama"]()
+    text = str(ls.from_torch(model.eval(), **inputs))
+    assert text.count("[0,1,3,2] : float32[2,2,8,7]") == 2  # Each layer's two heads of keys.

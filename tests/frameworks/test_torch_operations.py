@@ -35,7 +35,7 @@ native_layer_norm ne neg permute polar pow prod reciprocal remainder repeat resi
 scatter scatter_add scatter_reduce.amax scatter_reduce.amin scatter_reduce.mean scatter_reduce.prod scatter_reduce.sum
 searchsorted select select_scatter sigmoid sign signbit sin sinh slice slice_scatter softmax sort split_with_sizes sqrt
 squeeze.multiple std sub sum tan tanh to topk tril trunc unfold unsqueeze var var_mean view view_as_complex view_as_real
-where
+where fft.fft fft.fftn fft.hfft fft.ifft2 fft.ihfft fft.irfftn fft.rfft fft.rfftn stft
 """
 LAYERS = """
 adaptive_avg_pool1d adaptive_avg_pool2d adaptive_avg_pool3d avg_pool1d avg_pool2d avg_pool3d batch_norm conv1d conv2d
@@ -64,7 +64,7 @@ def test_pytorchs_own_samples(name):
     info = operations()[name]
     operation = functools.partial(without_ties, info.op) if name == "topk" else info.op
     dtypes = [dtype for dtype in DTYPES if dtype in info.supported_dtypes("cpu")]
-    if "grid_sample" in name:  # PyTorch rounds the coordinates to halves.
+    if any(word in name for word in ("bicubic", "conv_transpose3d", "grid_sample")):  # These round narrow dtypes early.
         dtypes = dtypes[:2]
     if not IS_EXHAUSTIVE:
         dtypes[1:] = random.Random(name).sample(dtypes[1:], len(dtypes) > 1)
@@ -86,7 +86,7 @@ def test_the_core_set_is_covered():
     missing = {op.overloadpacket.__name__ for op in core if not _rule(op) and op not in decompositions()}
     settled_by_exporting = {"sym_numel", "sym_storage_offset"}
     assert len(core) > 180
-    assert missing - settled_by_exporting == {"nonzero", "rand", "randn", "randperm", "_fft_c2r", "_fft_r2c"}
+    assert missing - settled_by_exporting == {"nonzero", "rand", "randn", "randperm"}
 
 
 FLOATS = [-torch.inf, -1e30, -100, -2.5, -1, -0.5, -0.0, 0, 1e-20, 0.1, 0.5, 1, 1.5, 3, 100, 1e30, torch.inf, torch.nan]

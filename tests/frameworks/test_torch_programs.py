@@ -81,6 +81,31 @@ def test_weights_are_inputs_that_a_run_may_leave_out(tmp_path):
         ls.run_local(graph, {"x": x, **other.state_dict(), "second.weight": torch.eye(3)})
 
 
+def test_weights_are_looked_up_by_name_for_each_run():
+    class Holder:
+        model = nn.Sequential(nn.Linear(3, 3), nn.BatchNorm1d(3), nn.Linear(3, 2)).eval()
+
+    model, x = Holder.model, torch.randn(2, 3)
+    graph = ls.from_torch(lambda x: Holder.model(x), x=x)
+    model[0].load_state_dict(nn.Linear(3, 3).state_dict(), assign=True)
+    model[1].running_mean, model[2] = torch.randn(3), nn.Linear(3, 2)
+    assert_agrees(ls.run_local(graph, {"x": x}), model(x))
+
+
+@pytest.mark.parametrize("change, message", [
+    (lambda m: m.table.add_(1), "'table' has changed"),
+    (lambda m: setattr(m, "plain", torch.ones(3)), "'plain' has changed"),
+    (lambda m: setattr(m, "second", nn.Linear(3, 3)), "'second' has changed"),
+    (lambda m: setattr(m.second, "weight", nn.Parameter(torch.eye(3))), "was tied"),
+])
+def test_a_change_that_the_graph_cannot_follow_is_refused(change, message):
+    model, x = Tied(), torch.randn(3)
+    graph = ls.from_torch(model, x=x)
+    change(model)
+    with pytest.raises(ls.Invalid, match=message):
+        ls.run_local(graph, {"x": x})
+
+
 def test_a_function_names_weights_by_its_variables():
     net, gain, hidden = nn.Linear(3, 2), nn.Parameter(torch.randn(2)), [nn.Linear(2, 2)]
     graph = check(functools.partial(lambda x, head: head(hidden[0](net(x)) * gain), head=nn.PReLU()), x=torch.randn(3))
@@ -171,6 +196,10 @@ def counting(total):
     (lambda x: (torch.special.airy_ai(x), torch.linalg.eigvals(x[:, :2])), "(?s)linalg_eig.*airy_ai"),
     (lambda x: x if x.sum() > 0 else -x, "PyTorch can't export it"),
     (lambda x: x[1:].as_strided([2], [1], 0), "outside its operand"),
+    (lambda x: (y := x * 1, y.unfold(1, 2, 3).mul_(3))[0], "unfold_backward"),
+    (lambda x: (y := x * 1, setattr(y, "data", x * 3))[0], "assignment to .data"),
+    (lambda x: nn.functional.interpolate(x[None], scale_factor=1.1, mode="linear"), "give the size"),
+    (lambda x: nn.functional.interpolate(x[None, None], scale_factor=2.1), "give the size"),
     (lambda x: "text", "must be a tensor or a number"),
 ])
 def test_what_a_run_would_do_otherwise_is_refused(function, message):

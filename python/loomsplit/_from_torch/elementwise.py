@@ -46,7 +46,8 @@ def _division(function: arithmetic.Combine, out: Result, a: Any, b: Any) -> Arra
 @rule("div.Tensor_mode", "div.Scalar_mode")
 def _divide(out: Result, a: Any, b: Any, rounding_mode: str | None) -> Array:
     modes: dict[str | None, arithmetic.Combine] = {
-        None: ls.divide, "floor": ls.floor_divide, "trunc": lambda a, b: ls.trunc(arithmetic.truncated_divide(a, b)),
+        None: ls.divide, "floor": ls.floor_divide,
+        "trunc": lambda a, b: ls.trunc(cast(arithmetic.truncated_divide(a, b), out.dtype)),
     }
     return _division(modes[rounding_mode], out, a, b)
 

@@ -43,7 +43,7 @@ def _variables(name: str, holder: Any) -> dict[Any, Any]:
                 found[key] = cell.cell_contents
         return found
     if isinstance(holder, type) or inspect.ismodule(holder):
-        return {}
+        return {child_name(name, key): x for key, x in vars(holder).items() if issubclass(type(x), torch.nn.Module)}
     parts = children(holder) if type(holder) in (list, tuple, dict) else getattr(holder, "__dict__", {})
     return {child_name(name, key): part for key, part in itertools.islice((parts or {}).items(), _SEARCHED_ITEMS)}
 
@@ -84,6 +84,22 @@ def _plain(result: Any) -> Any:
     return map_leaves(opened, result, is_leaf=lambda _, part: _is_pytorchs_tuple(part))
 
 
+class _WithoutNewData(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
+    def __torch_function__(self, function: Any, _: Any, arguments: Any = (), keywords: Any = None) -> Any:
+        if not torch.compiler.is_dynamo_compiling() and function == torch.Tensor.data.__set__:
+            raise Invalid("PyTorch's export drops an assignment to .data; use copy_(), or a new variable")
+        return function(*arguments, **(keywords or {}))
+
+
+def _refuse_unclear_scales(module: Any) -> None:
+    """Some of PyTorch's kernels ignore the factor if the size stays or doubles."""
+    for node in module.graph.nodes:
+        if "upsample" in (name := str(node.target)) and name.endswith(".vec") and node.args[-1]:
+            for old, new, factor in zip(node.args[0].meta["val"].shape[2:], node.meta["val"].shape[2:], node.args[-1]):
+                if (new == old or (new == 2 * old and "nearest" in name)) and factor != new / old:
+                    raise Invalid(f"PyTorch's kernels disagree on scaling {old} elements by {factor}; give the size")
+
+
 class Call(torch.nn.Module):  # type: ignore[misc]
     """Takes and gives the leaves of nests. Python's numbers among the arguments stay as they are."""
 
@@ -103,7 +119,8 @@ class Call(torch.nn.Module):  # type: ignore[misc]
         def forward(*tensors: Any) -> tuple[Any, ...]:
             arguments = _filled(examples, "", dict(zip(self.types, tensors)))
             positional = [arguments.pop(name) for name in list(arguments)[:by_position]]
-            results.append(_plain(callee(*positional, **arguments)))
+            with _WithoutNewData():
+                results.append(_plain(callee(*positional, **arguments)))
             outputs = flat_outputs(results[-1], Classes(), {})
             return tuple(_as_output(name, x) for name, x in outputs.items() if name != STRUCTURE)
 
@@ -138,6 +155,7 @@ class Call(torch.nn.Module):  # type: ignore[misc]
         with torch.no_grad(), warnings.catch_warnings():
             warnings.filterwarnings("ignore", category=FutureWarning, module="copyreg")  # From PyTorch's own use.
             program = torch.export.export(self, tensors, strict=False)
+            program.graph_module.apply(_refuse_unclear_scales)
             # A `torch.tensor` in a loop or branch is a buffer of its graph, on which `run_decompositions` fails.
             for inner in list(program.graph_module.modules())[1:]:
                 vars(inner).update(inner._buffers)

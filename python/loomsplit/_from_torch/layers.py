@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
+import torch
 
 from .._dispatch import namespace as ls
 from .._symbolic.array import Array
@@ -53,13 +54,33 @@ def _log_softmax(out: Result, x: Array, dim: int, _: bool) -> Array:
     return ls.log_softmax(with_an_axis(cast(x, out.dtype)), dim).reshape(out.shape) if x.size else cast(x, out.dtype)
 
 
-@rule("scaled_dot_product_attention")
+def _before_repeating(heads: Any) -> Any:
+    """Hugging Face copies each shared head for all its queries. This gives (batch, heads, 1, positions, width)."""
+    *batch, count, positions, width = [1] + list(heads.meta["val"].shape)
+    copies = heads
+    while copies.target in (torch.ops.aten.view.default, torch.ops.aten.clone.default):
+        copies = copies.args[0]
+    if copies.target is not torch.ops.aten.expand.default or copies.meta["val"].ndim != 5 or not count:
+        return None
+    groups = copies.meta["val"].shape[1]
+    shapes = [(1, *node.meta["val"].shape) for node in (copies.args[0], copies)]
+    is_repeat = groups and shapes == [(*batch, groups, times, positions, width) for times in (1, count // groups)]
+    return copies.args[0] if is_repeat else None
+
+
+def _with_shared_heads(positional: list[Any], keywords: dict[str, Any]) -> Any:
+    has_as_many = all(x.meta["val"].shape[-3:-2] == positional[0].meta["val"].shape[-3:-2] for x in positional[1:3])
+    return positional, keywords | {"shared": [_before_repeating(x) if has_as_many else None for x in positional[1:3]]}
+
+
+@rule("scaled_dot_product_attention", prepare=_with_shared_heads)
 def _attention(
     _: Result, query: Array, key: Array, value: Array, mask: Array | None, dropout: float, is_causal: bool,
-    scale: float | None, enable_gqa: bool,
+    scale: float | None, enable_gqa: bool, shared: Sequence[Array | None],
 ) -> Array:
     if dropout:
         raise Invalid("its dropout is random; call eval() on the model")
+    key, value = (copies if heads is None else heads[:, :, 0] for copies, heads in zip((key, value), shared))
     return ls.nn.attention(query, key, value, mask, is_causal=is_causal, scale=scale)
 
 

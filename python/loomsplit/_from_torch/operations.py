@@ -7,7 +7,7 @@ from typing import Any
 import torch
 from torch._decomp import get_decompositions
 
-from . import elementwise, indexing, layers, reductions, shapes, windows  # noqa: F401
+from . import elementwise, fourier, indexing, layers, reductions, shapes, windows  # noqa: F401
 from .rules import RULES, TorchRule, Unsupported, name_of
 
 _USUAL_OVERLOADS = {"default", "Tensor", "Scalar", "Tensor_Tensor", "Tensor_Scalar", "Scalar_Tensor"}
@@ -26,6 +26,7 @@ def _rule(target: Any) -> TorchRule | None:
 def decompositions() -> Mapping[Any, Any]:
     more = get_decompositions([getattr(torch.ops.aten, name) for name in _ALSO_DECOMPOSED])
     table = more | dict(torch.export.default_decompositions().items())
+    del table[torch.ops.aten.unfold_backward.default]  # A write through `unfold` is exported wrongly, as this.
     return {op: spelling for op, spelling in table.items() if not _rule(op)}
 
 

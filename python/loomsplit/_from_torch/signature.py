@@ -18,6 +18,7 @@ from .._nests.outputs import STRUCTURE, flat_outputs
 from ..errors import Invalid
 from .exporting import Call, call_of
 from .nodes import constant, inline
+from .weights import Weights
 
 
 def _expect_number(x: ls.Array, name: str, number: Any) -> list[ls.Array]:
@@ -42,6 +43,7 @@ class _Inputs:
         self.values = {name: (Value(), like) for name, like in call.types.items()}
         self.placeholders = dict(zip(program.graph_signature.user_inputs, call.types))
         self.weights: dict[Hashable, tuple[list[str], Any, Value]] = {}  # A tied one has several names.
+        self.constants: dict[str, tuple[Any, Value]] = {}
         for path, tensor in call.state_dict(keep_vars=True).items():
             self.add_weight(call.public_name(path), tensor)
         for name, number in call.numbers.items():
@@ -59,11 +61,11 @@ class _Inputs:
         if spec.kind == InputKind.USER_INPUT:
             return self.values[self.placeholders[spec.arg.name]][0]
         tensor = tensors.get(spec.target, torch.empty(0))  # A token, which only orders effects, has none.
-        if spec.kind == InputKind.PARAMETER and _identity(tensor) not in self.weights:
-            self.add_weight(self.call.public_name(spec.target), tensor)
         if _identity(tensor) in self.weights:
             return self.weights[_identity(tensor)][2]
-        return constant(tensor, self.statements, self.call.public_name(str(spec.target)))
+        value = constant(tensor, self.statements, self.call.public_name(str(spec.target)))
+        self.constants[str(spec.target)] = tensor, value
+        return value
 
     def refuse_writes(self, specs: list[Any]) -> None:
         """A run can't change its caller's tensors. An argument's new value is safe among the results."""
@@ -94,17 +96,19 @@ def _converted(call: Call, program: Any, place: str) -> ls.Graph:
     inputs.refuse_writes(specs)
     results = inline(program.graph_module, inputs.arguments, block.statements, place)
     block.results += [result for spec, result in zip(specs, results) if spec.kind == OutputKind.USER_OUTPUT]
-    needed, weights = needed_by(block, ()), {}
+    needed, weights = needed_by(block, ()), []
     other_names: dict[str, str | None] = {}
     for names, tensor, value in inputs.weights.values():
         if taken := inputs.values.keys() & names:
             raise Invalid(f"an input and a weight are both named {min(taken)!r}")
         if value in needed:
-            inputs.values[names[0]], weights[names[0]] = (value, argument_type(names[0], tensor)), tensor
+            inputs.values[names[0]] = value, argument_type(names[0], tensor)
+            weights += names
         other_names |= dict.fromkeys(names[1:], names[0]) if value in needed else dict.fromkeys(names)
     outputs = flat_outputs(call.result(), classes := Classes(), {}, other_names)
     block.results += [Value(outputs[STRUCTURE])] if STRUCTURE in outputs else []
     graph = to_graph(block, inputs.values, list(outputs), "PyTorch")
     graph._classes.update(classes)
-    graph._weights = {name: tensor for name, tensor in weights.items() if not tensor.is_meta} | call.numbers
+    constants = {path: tensor for path, (tensor, value) in inputs.constants.items() if value in needed}
+    graph._weights = Weights(call, weights, constants)
     return graph

@@ -51,7 +51,7 @@ class Graph:
     def __init__(self, core: _core.Graph, classes: Classes | None = None) -> None:
         self._core, self._classes = core, classes or Classes()
         self._origin: Origin | bytes | None = None  # It stays pickled until a model needs it.
-        self._weights: dict[str, Any] = {}
+        self._weights: Mapping[str, Any] | Callable[[], Mapping[str, Any]] = {}
 
     @property
     def num_ops(self) -> int:
@@ -73,7 +73,9 @@ class Graph:
         return self._with_weights({})
 
     def _with_weights(self, arrays: Mapping[str, Any]) -> dict[str, Any]:
-        return {name: as_input(name, x, None) for name, x in self._weights.items() if name not in arrays} | dict(arrays)
+        weights = self._weights() if callable(self._weights) else self._weights
+        left_out = {name: x for name, x in weights.items() if self._other_names.get(name, name) not in arrays}
+        return self._under_own_names({name: as_input(name, x, None) for name, x in left_out.items()}) | dict(arrays)
 
     @functools.cached_property
     def _other_names(self) -> dict[str, str | None]:

@@ -40,6 +40,8 @@ The model also takes a decision and its start for one step. When I first let a t
 | **In `/dev/shm`, closed by a clerk that waits for etcd's lock** | Chosen. It sees the log just after etcd's last write. systemd kills the clerk too, so the unit runs it again. |
 
 My first version named only the data's folder in the open receipt. `rsync` of an old copy under a paused etcd would have been certified. The keeper now notes the newest file's identity and length 20 times a second.
+An independent tester (a model) still lost an acknowledged run, 3 times in 3. It froze the machine before the keeper's next look, and overwrote the files where they lay. So an empty seal lies beside the log, and a receipt is void
+if that has been written, or if the log's times were set. That covers tools that restore a folder. It doesn't cover overwriting the log alone with new times. Only asking the keeper before each acknowledgement would.
 
 A receipt lets two stopped coordinators resume without a third on which `recover` has just run, and their work would undo that recovery. So with one silent and none running, a start waits 1 s.
 With 3 s, as a recovery itself waits, two of three served only after 8.1 s, too near the promised 10.

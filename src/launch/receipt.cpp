@@ -22,6 +22,8 @@ using namespace std::chrono_literals;
 constexpr Duration kClerksTime = 20s;
 constexpr size_t kReceiptBytes = 256;
 constexpr std::string_view kOpen = "open";
+/// An empty file beside the log, which nothing writes. etcd overlooks such names.
+constexpr char kSeal[] = "seal.tmp";
 
 /// It doesn't depend on how the machine is started, or some start could miss a receipt that it should void. Only
 /// /dev/shm is memory that both a service and any user may write.
@@ -46,12 +48,24 @@ void overwrite(const Descriptor& file, std::string text) {
   if (pwrite(file.get(), text.data(), text.size(), 0) != std::ssize(text)) fail_on_file("write", "the receipt");
 }
 
-/// A copy has another.
-std::string identity_of(const Config& config, const std::string& file) {
+auto status_of(const Config& config, const std::string& file) {
   struct statx status {};
-  statx(AT_FDCWD, (etcd_log_folder(config) / file).c_str(), 0, STATX_INO | STATX_BTIME, &status);
-  return fmt::format("{}:{}:{}:{}.{}", status.stx_dev_major, status.stx_dev_minor, status.stx_ino,
-                     status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
+  statx(AT_FDCWD, (etcd_log_folder(config) / file).c_str(), 0, STATX_BASIC_STATS | STATX_BTIME, &status);
+  return status;
+}
+
+/// A copy has another, and so has a folder whose files were all overwritten where they lie.
+std::string identity_of(const Config& config, const std::string& file) {
+  const auto log = status_of(config, file);
+  const statx_timestamp sealed = status_of(config, kSeal).stx_ctime;
+  return fmt::format("{}:{}:{}:{}.{}:{}.{}", log.stx_dev_major, log.stx_dev_minor, log.stx_ino, log.stx_btime.tv_sec,
+                     log.stx_btime.tv_nsec, sealed.tv_sec, sealed.tv_nsec);
+}
+
+/// A tool that overwrites only the files that differ also gives them their old times, which etcd never does.
+bool was_backdated(const Config& config, const std::string& file) {
+  const auto log = status_of(config, file);
+  return log.stx_mtime.tv_sec != log.stx_ctime.tv_sec || log.stx_mtime.tv_nsec != log.stx_ctime.tv_nsec;
 }
 
 LogSummary read_log(const Config& config) { return LogReader(etcd_log_folder(config)).catch_up(); }
@@ -68,7 +82,7 @@ std::string closing_after(const std::string& open_text, const Config& config) {
   std::istringstream(open_text) >> word >> file >> identity >> bytes;
   const bool has_grown =
       identity == identity_of(config, file) && std::tie(log.file, log.bytes) >= std::tie(file, bytes);
-  return has_grown ? closed_text(log) : "";
+  return has_grown && !was_backdated(config, log.file) ? closed_text(log) : "";
 }
 
 /// A clerk holds this lock for as long as it lives. It is of another kind than etcd's, so the two don't conflict.
@@ -125,7 +139,10 @@ void Receipt::open(std::optional<Process>& etcd, Command command) {
 void Receipt::follow() {
   if (!file_) return;
   const LogSummary log = log_->catch_up();
-  if (std::exchange(newest_file_, log.file) != log.file) identity_ = identity_of(config_, log.file);
+  if (std::exchange(newest_file_, log.file) != log.file) {
+    open_file(etcd_log_folder(config_) / kSeal, O_RDONLY | O_CREAT, 0600);
+    identity_ = identity_of(config_, log.file);
+  }
   overwrite(file_, text_ = fmt::format("{} {} {} {}\n", kOpen, log.file, identity_, log.bytes));
 }
 

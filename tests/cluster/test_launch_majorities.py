@@ -93,6 +93,28 @@ def test_no_receipt_vouches_for_a_disk_that_went_back(three, how):
     assert a.has("confirmed") and b.has("confirmed")
 
 
+@pytest.mark.parametrize("how", ["every file", "the log with its times"])
+def test_no_receipt_vouches_for_a_log_that_was_overwritten_before_its_keeper_saw_it_grow(three, how):
+    a, b, c = three
+    b.stop()
+    os.kill(a.process.pid, signal.SIGSTOP)
+    shutil.copytree(a.data / "etcd", a.folder / "copy", ignore=shutil.ignore_patterns("[0-9].tmp"))
+    a.put("confirmed")
+    c.kill()
+    a.send(signal.SIGSTOP)
+    eventually(lambda: all(child.status() == psutil.STATUS_STOPPED for child in alive(a.children())))
+    if how == "every file":
+        subprocess.run(["cp", "-rT", a.folder / "copy", a.data / "etcd"], check=True)
+    else:
+        (log,) = (a.folder / "copy").rglob("*.wal")
+        shutil.copy2(log, a.data / "etcd" / log.relative_to(a.folder / "copy"))
+    a.crash()
+    start(a, b)
+    assert_no_etcd_starts(a)
+    c.start()
+    assert a.has("confirmed") and b.has("confirmed")
+
+
 def test_any_three_of_four_serve_after_a_loss_of_power(tmp_path):
     with machines(tmp_path, 3, voter=1) as group:
         a, b, _, voter = begin(group)

@@ -70,6 +70,15 @@ class Chooser {
     });
   }
 
+  /// Each worker would then mirror a part of every other's state.
+  bool broadcasts_a_field() const {
+    return std::ranges::any_of(survey_.crossings(), [&](const Crossing& crossing) {
+      const auto readers = participants_.remote_readers.find(crossing.value);
+      return survey_.is_field(crossing.value) && readers != participants_.remote_readers.end() &&
+             readers->second.count() > kMostNeighbours;
+    });
+  }
+
   /// Otherwise a halo is through in the time of the last sum before it.
   bool may_gain_from_products() const {
     const Hardware hardware(target_);
@@ -88,8 +97,8 @@ class Chooser {
     descend(kDepths, std::max(survey_.most_exchanges(), 1U) - 1, joined);
     joined(kNone);
     if (survey_.has_unlike_exchanges()) consider_by_size(within_machines);
-    if (survey_.alternates_with_sums() && may_gain_from_products())
-      consider({.within_machines = within_machines, .sends_products = true});
+    if (!within_machines && survey_.alternates_with_sums() && !broadcasts_a_field() && may_gain_from_products())
+      consider({.sends_products = true});
     if (survey_.last_epoch() > 1 && survey_.most_exchanges() > 1 && survey_.most_exchanges() <= kShortChain) {
       for (uint32_t sum = 1; sum <= std::min(survey_.last_epoch(), kMostTried); ++sum) {
         consider({.within_machines = within_machines, .only_sum = sum});

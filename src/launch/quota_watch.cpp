@@ -33,16 +33,16 @@ QuotaWatch::QuotaWatch(const Config& config, Member member, Duration rest)
 void QuotaWatch::run(const std::stop_token& stop, Duration rest) {
   own_.stop = stop;
   state::Quota quota(own_);
-  // Pages count as free only after later writes, so a member that had nothing to gain is looked at once more.
-  for (bool stays_due = member_ == Member::shielded; sleep_for(rest, stop);) {
-    bool is_due = stays_due;
+  // Pages count as free only after later writes, so a member that had nothing to gain is looked at again.
+  constexpr int kLooksAfterAnAlarm = 5;
+  for (int looks_due = member_ == Member::shielded ? 1 : 0; sleep_for(rest, stop);) {
     rest = kQuotaLookPeriod;
     try {
       const bool had_alarm = quota.has_alarm();
-      if (had_alarm) is_due = stays_due = true;
+      if (had_alarm) looks_due = kLooksAfterAnAlarm;
       // All files are about as full, so every member should see the alarm before it is cleared.
       if (had_alarm && member_ == Member::exposed && !sleep_for(3 * kQuotaLookPeriod, stop)) return;
-      if (is_due && is_worth_defragmenting(config_, quota.compact())) {
+      if (looks_due > 0 && is_worth_defragmenting(config_, quota.compact())) {
         if (member_ == Member::exposed) return;
         const Instant start = Clock::now();
         quota.defragment();
@@ -50,12 +50,12 @@ void QuotaWatch::run(const std::stop_token& stop, Duration rest) {
         spdlog::warn("{}: etcd had reached its quota, and has been defragmented", config_.name);
       }
       if (had_alarm) quota.clear_alarm();
-      stays_due = had_alarm;
+      looks_due = std::max(looks_due - 1, 0);
     } catch (const std::exception& error) {
-      if (is_due && !stop.stop_requested()) spdlog::warn("{}: etcd is at its quota: {}", config_.name, error.what());
+      if (looks_due > 0 && !stop.stop_requested()) spdlog::warn("{}: etcd is at its quota: {}", config_.name, error.what());
     }
     if (member_ == Member::shielded) return;
-    if (is_due) rest = std::max(rest, rest_after({}));
+    if (looks_due > 0) rest = std::max(rest, rest_after({}));
   }
 }
 

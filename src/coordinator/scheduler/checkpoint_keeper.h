@@ -117,6 +117,8 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   void forget_durable(const runtime::CheckpointName& name);
   /// At both levels, and on their way to either.
   void discard(const std::function<bool(const runtime::CheckpointName&)>& goes);
+  /// No attempt starts meanwhile, or the record would have a durable checkpoint that its attempt doesn't start from.
+  bool is_discarding() const { return unrecorded_discards_ > 0; }
 
   bool wants(const protocol::CopyId& id, const HeldCopy& copy) const;
   /// Whether the store has yet to take that copy's checkpoint, or a later one.
@@ -251,6 +253,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   Instant was_held_ = was_sound_;       ///< The run wasn't parked, or an unstored checkpoint had its holders.
   std::optional<Round> round_;
   uint32_t failed_rounds_ = 0;  ///< In a row.
+  uint32_t unrecorded_discards_ = 0;
   Instant refused_at_;
   Instant stored_at_;
   Instant next_round_;

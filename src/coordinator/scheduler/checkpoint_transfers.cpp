@@ -221,8 +221,15 @@ void CheckpointKeeper::discard(const std::function<bool(const runtime::Checkpoin
   const auto is_picked = [&](const auto& checkpoint) { return goes(checkpoint.name); };
   std::vector<Checkpoint> rest = detail().checkpoints;
   if (std::erase_if(rest, is_picked) + std::erase_if(detail().quick_checkpoints, is_picked) == 0) return;
+  const bool had_durable = rest.size() < detail().checkpoints.size();
   keep_durable(std::move(rest));
-  save([](bool /*saved*/) {});
+  if (!had_durable) return save([](bool /*saved*/) {});
+  ++unrecorded_discards_;
+  save([this](bool /*saved*/) {
+    context_.registry.when_durable([weak = weak_from_this()] {
+      if (const auto self = weak.lock()) --self->unrecorded_discards_;
+    });
+  });
 }
 
 void CheckpointKeeper::free_all() {

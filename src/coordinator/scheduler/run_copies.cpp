@@ -85,7 +85,7 @@ void Run::start_if_clear() {
   bool is_clear = checkpoints_->settle_unreachable(compiling->planned_at);
   for (const Room& room : Room::around(compiling->booking.workers()))
     is_clear &= make_room(context_, room, id_, {compiling->planned_at, kPatienceForRoom});
-  if (is_clear) begin_attempt();
+  if (is_clear && !checkpoints_->is_discarding()) begin_attempt();
 }
 
 bool Run::awaits_holders() const {

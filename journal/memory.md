@@ -73,3 +73,10 @@ Windows shrink until the plan fits. If that isn't enough, the plan is made
 again so that it keeps no array for longer than the program does. A run that still fits none of its candidates
 fails, and says how much it needs. If lost or drained workers would make it fit, it waits for them. A lost worker is
 forgotten after 10 minutes.
+
+## Claims against use, again
+
+[bundles.md](bundles.md) found eight of sixteen programs within 1.5 times their use. The benchmark was wrong twice. It compared a team's first worker's use with that one's share of the claim. And its cluster had one storage node,
+where a plan allows for requests to two of three. Corrected, twelve were within 1.5, and the others at 1.53 to 1.78.
+
+Overhead had up to 13 MiB for quick checkpoints' copies, which the scheduler also counts. Copies that don't fit there whole now get none of it.

@@ -35,12 +35,21 @@ Between machines two large exchanges are now under way at once, so that one is s
 | Lay an owner's own rows and the others' end to end, and scatter those | Only reasoned about. One member of a team would copy them all, in each round. |
 | **The owner makes the others' terms from what they send, and `apply_terms` reads those** | Built (`expand/owners_terms.h`). |
 
-`hub_ranks` sends 36 MB for 62, in one exchange, and claims 1.6 GiB a machine for 2.6. It applies only if nothing else reads the looked-up rows. Springs, whose force acts on both ends, still take two exchanges, and need them.
+`hub_ranks` sent 36 MB for 62, in one exchange, and claims 1.6 GiB a machine for 2.6. It applies only if nothing else reads the looked-up rows. Springs, whose force acts on both ends, still take two exchanges, and need them.
 
-An owner works through a round's whole room, so I made that a third of a share. A hot owner of a small array then took three times the rounds. It now shrinks only while a round outlasts 64 hops.
+An owner works through a round's whole room, so I made that a third of a share. A hot owner then took three times the rounds, and a graph whose edges all cross took 40% longer, since only round 0 keeps its places. The first is mended, as a round shrinks only while it outlasts 64 hops. The second was with the patch below, which takes a whole share again.
 An owner that has no indices first fetched its rows within the loop of rounds, and so after it. The simulator found that at seed 12.
+
+## What a loop doesn't change
+
+Each term travels behind its place. With `alternatives/quicker-wide-plans.patch`, which isn't in the product yet, the places of round 0 cross once if the loop doesn't change them, as a lookup's requests always did, and so do an edge's weights. By count, `hub_ranks` falls from 36 MB to 32,
+and a scatter of scalars from 12 bytes an edge to 8. Later rounds still send their places.
+
+## Tiles on three axes
+
+The charges' multigrid has tiles of 1 by 8 by 8, since each axis's halos are priced a hop of their own. They travel together, so I let them share one (`alternatives/axes-share-a-hop.patch`).
+The predictions on 64 machines were then worse: 8.4 s for 7.4 with tiles of 4 by 4 by 4, whose bytes didn't fall, and 105 ms for 68 for `navier_stokes`. `levels` gained, 67 ms for 80, at twice the operations. It wasn't kept.
 
 ## What is left
 
-- The charges' bytes. Particles lie in the order of their array, which is slabs, and multigrid wants tiles. Only the data says that particle *i* starts near cell *i*.
-- A list that its loop doesn't change still travels with the terms: 4 bytes of 36 here, and of 12 for scalars.
+The charges' bytes. Particles lie in the order of their array, which is slabs, and multigrid wants tiles. Only the data says that particle *i* starts near cell *i*.

@@ -84,3 +84,20 @@ Four programs' plans for 32 workers kept their operations, memory and predicted 
 5. `compute_halos_first` nearly triples a 3D plan on 2,048 (265,000 nodes to 699,000).
 6. Indices are still read on the coordinator. An array is still at most 64 GiB, and a term's label has 32 bits. A run that asks for
    over 2,048 workers gets 2,048, as it got 256 before. Only `explain` refuses.
+
+## A second pass
+
+Seconds of `explain` by the clock, on four cores of a busy machine, one run each. The plans kept their operations. The 40,000 are sines, sums and shifts of a grid in a random order, so nothing rolls up.
+
+| | `drifting_charges` on 64 of 8 | On 256 of 8 | 40,000 operations on 64 of 8 |
+| --- | --- | --- | --- |
+| Before | 3.1 | 12.2 | About 30 |
+| A minimum cut starts from a flow that passes each cost on | | | 18.8 |
+| One typical worker tries each halo policy first | | 10.1 | |
+| It stands for all, and the busiest tries too. Layout moves are weighed side by side, as are tapes' costs. | 1.8 | 6.4 | 11.8 |
+
+The last row's changes aren't in the product yet: they are in `alternatives/quicker-wide-plans.patch`, which hasn't been through all the tests.
+
+- In a chain, every choice's small gain needed its own path to the far end, so a cut was quadratic: 41% of the compile, and now 8%.
+- Choosing halos took 5.3 s of the 12.2, nearly all of it on policies that failed. A sample that stood for three quarters of the workers let too many through.
+- What is left of the 40,000 is 2.2 million pieces at 5 µs each, spread over every pass. 3 s needs a plan that holds a chain of operations once for all alike workers.

@@ -98,3 +98,17 @@ On `a9fe2f20`, a sum took 15.7 ms, and a link carried 39 MB/s to one machine and
 - The heavy job made 25.1, 29.8, 24.8 and 28.8 iterations a second, and MPI 22.0 in one run. The two changes weren't timed apart.
 - `hub_ranks` took 453 ms an iteration, 1.4 times its limit. `implicit_heat` took 87 ms in a run of 2 s, but 53 in one of 25 s, against a limit of 37.
 - A rack's loss cost one restart, from the last quick checkpoint. The run iterated 3.0 s after the loss was noticed, at 64% of its pace. Checkpoints had cost 6.4%.
+
+## The fifth question again, with a spare
+
+On `6617f8cb`, a run on 64 of 65 machines lost five, 24 s apart, and each came back after 8 s. Every loss cost one restart, and the digest was that of a run with no loss.
+
+| Seconds | First | Second | Third | Fourth | Fifth |
+| --- | --- | --- | --- | --- | --- |
+| Work at risk | 22.0 | 2.0 | 5.1 | 3.1 | 3.7 |
+| From notice until it iterates | 2.8 | 1.5 | 1.4 | 1.1 | 1.2 |
+| Until it is back at its iteration | 17.5 | 3.9 | 5.0 | 4.7 | 5.1 |
+
+The hosts' pace doubled during that run, which flatters the last row, and makes the benchmark's useful share meaningless (114%). Checkpoints cost 5.5% of the other run.
+With about 9 s for a loss every ten minutes, that reckons to 93%, short of 95. Each run also left one machine as slow, with no fault given to it.
+The losses were noticed within a second, as closed connections, so the 3 s for a silent one would add half a percent.

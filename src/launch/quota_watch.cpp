@@ -52,7 +52,8 @@ void QuotaWatch::run(const std::stop_token& stop, Duration rest) {
       if (had_alarm) quota.clear_alarm();
       looks_due = std::max(looks_due - 1, 0);
     } catch (const std::exception& error) {
-      if (looks_due > 0 && !stop.stop_requested()) spdlog::warn("{}: etcd is at its quota: {}", config_.name, error.what());
+      if (looks_due > 0 && !stop.stop_requested())
+        spdlog::warn("{}: etcd is at its quota: {}", config_.name, error.what());
     }
     if (member_ == Member::shielded) return;
     if (looks_due > 0) rest = std::max(rest, rest_after({}));

@@ -37,17 +37,37 @@ The model also takes a decision and its start for one step. When I first let a t
 | In `/run`, or `XDG_RUNTIME_DIR` for users | Two places. A start by hand would leave the service's receipt valid, which the model shows to be unsafe. |
 | Written only by an orderly stop | A crash is a restart too, and the commoner one. |
 | After a crash, trust the same inode and the last length seen | No further process, but it misses a log that is put back in place by less than the last look. |
-| **In `/dev/shm`, closed by a clerk that waits for etcd's lock** | Chosen. It sees the log just after etcd's last write. systemd kills the clerk too, so the unit runs it again. |
+| **In `/dev/shm`, closed by a clerk that waits for etcd's lock** | Chosen. It sees the log just after etcd's last write. |
 
 My first version named only the data's folder in the open receipt. `rsync` of an old copy under a paused etcd would have been certified. The keeper now notes the newest file's identity and length 20 times a second.
 An independent tester (a model) still lost an acknowledged run, 3 times in 3. It froze the machine before the keeper's next look, and overwrote the files where they lay. So an empty seal lies beside the log, and a receipt is void
-if that has been written, or if the log's times were set. That covers tools that restore a folder. It doesn't cover overwriting the log alone with new times. Only asking the keeper before each acknowledgement would.
+if that has been written, or if the log's times were set. That covered tools that restore a folder, but not overwriting the log alone with new times. I wrongly held that only asking the keeper before each acknowledgement would.
+
+### A log that is overwritten under etcd
+
+Such a log is, byte for byte, one that etcd never added to. No look at the file can tell, however frequent, so the evidence has to be in memory.
+
+| Option (all by reasoning, but the last) | Verdict |
+| --- | --- |
+| Ask etcd for its index at an orderly stop | It writes on while it stops, and a crash leaves nobody to ask. |
+| Share etcd's descriptor (`pidfd_getfd`), and read its offset after the end | Exact, but the copy keeps etcd's lock, and etcd reopens each new file under that lock. Containers forbid the call. |
+| fanotify, which names the writer | Only for root. |
+| inotify alone | etcd itself closes and reopens files, so the expected count depends on its release. |
+| Trust a file whose times haven't changed since the last look | A crash under load would mostly count as a reboot. |
+| **etcd's offset from `/proc` while it lives, and inotify from the last look to its end** | Chosen. |
+
+Each look notes how far etcd has written, whatever the file holds. After the end the log must reach that far, be the same inode, be open to no writer, and have been closed by one writer only. The kernel counts while every process is paused.
+inotify merges equal events in a row, so the folder is watched too, to keep them apart. The seal and the test of times are gone.
+
+The same loss had a second way in, which release 0.3.0 has too: if etcd alone ended, its keeper restarted it unchecked. Now every start checks the receipt. Four new cases fail without the change: the log alone, a writer that keeps it open, an orderly stop, and etcd's own crash.
+
+The price: the count dies with the last process that holds it. So the unit now lets the clerk live (`KillMode=process`), where it used to run it again. And a crash between etcd's move to a new file, once in 64 MB, and the next look counts as a reboot.
 
 A receipt lets two stopped coordinators resume without a third on which `recover` has just run, and their work would undo that recovery. So with one silent and none running, a start waits 1 s.
 With 3 s, as a recovery itself waits, two of three served only after 8.1 s, too near the promised 10.
 
 **It misses** a virtual machine that is restored with its memory, and a replaced machine that gets its name back with no reboot after its successor has run on a copy of its disk. Marks catch both if the peer that answers was there.
-The unit's last command is tested by doing what systemd does, not under systemd.
+The unit is tested by doing what systemd does, not under systemd.
 
 ## The fourth voter
 

@@ -134,12 +134,11 @@ void EtcdKeeper::run(const std::stop_token& stop) {
   };
   while (!stop.stop_requested()) {
     attempt([this] { etcd_ ? watch() : try_to_start(); });
-    if (etcd_) attempt([this] { receipt_.follow(); });
+    if (etcd_) attempt([this] { receipt_.follow(*etcd_); });
     std::this_thread::sleep_for(50ms);
   }
   if (!etcd_) return;
   stop_etcd();
-  attempt([this] { receipt_.close(); });
   attempt([this] { tick(); });
 }
 
@@ -216,6 +215,11 @@ void EtcdKeeper::resume(uint64_t term) {
   try {
     if (!unreadable_since_) unreadable_since_ = Clock::now();
     check_seal();
+    if (!witness_.state().old && receipt_.is_contradicted()) {
+      spdlog::warn("{}: etcd's log may not be as etcd left it, so this counts as a reboot", config_.name);
+      receipt_.discard();
+      return witness_.reload();
+    }
     rewrite_log(etcd_log_folder(config_));
     if (term > 0 && !witness_.state().old) abstain_through(etcd_log_folder(config_), term);
     unreadable_since_.reset();
@@ -547,6 +551,7 @@ void EtcdKeeper::end_etcd(bool to_be_shielded) {
   witness_.set_running(false);
   witness_.set_expects_voter(false);
   witness_.set_leaving(false);
+  receipt_.close();
 }
 
 std::vector<CoordinatorRef> EtcdKeeper::others(std::span<const MemberState> peers) const {

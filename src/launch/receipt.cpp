@@ -22,8 +22,6 @@ using namespace std::chrono_literals;
 constexpr Duration kClerksTime = 20s;
 constexpr size_t kReceiptBytes = 256;
 constexpr std::string_view kOpen = "open";
-/// An empty file beside the log, which nothing writes. etcd overlooks such names.
-constexpr char kSeal[] = "seal.tmp";
 
 /// It doesn't depend on how the machine is started, or some start could miss a receipt that it should void. Only
 /// /dev/shm is memory that both a service and any user may write.
@@ -48,41 +46,25 @@ void overwrite(const Descriptor& file, std::string text) {
   if (pwrite(file.get(), text.data(), text.size(), 0) != std::ssize(text)) fail_on_file("write", "the receipt");
 }
 
-auto status_of(const Config& config, const std::string& file) {
-  struct statx status {};
-  statx(AT_FDCWD, (etcd_log_folder(config) / file).c_str(), 0, STATX_BASIC_STATS | STATX_BTIME, &status);
-  return status;
-}
-
-/// A copy has another, and so has a folder whose files were all overwritten where they lie.
-std::string identity_of(const Config& config, const std::string& file) {
-  const auto log = status_of(config, file);
-  const statx_timestamp sealed = status_of(config, kSeal).stx_ctime;
-  return fmt::format("{}:{}:{}:{}.{}:{}.{}", log.stx_dev_major, log.stx_dev_minor, log.stx_ino, log.stx_btime.tv_sec,
-                     log.stx_btime.tv_nsec, sealed.tv_sec, sealed.tv_nsec);
-}
-
-/// A tool that overwrites only the files that differ also gives them their old times, which etcd never does.
-bool was_backdated(const Config& config, const std::string& file) {
-  const auto log = status_of(config, file);
-  return log.stx_mtime.tv_sec != log.stx_ctime.tv_sec || log.stx_mtime.tv_nsec != log.stx_ctime.tv_nsec;
-}
-
 LogSummary read_log(const Config& config) { return LogReader(etcd_log_folder(config)).catch_up(); }
 
 std::string closed_text(const LogSummary& log) {
   return fmt::format("closed {} {} {}\n", log.file, log.bytes, log.crc);
 }
 
-/// Empty unless the log has only grown since.
-std::string closing_after(const std::string& open_text, const Config& config) {
-  const LogSummary log = read_log(config);
-  std::string word, file, identity;
-  uint64_t bytes = 0;
-  std::istringstream(open_text) >> word >> file >> identity >> bytes;
-  const bool has_grown =
-      identity == identity_of(config, file) && std::tie(log.file, log.bytes) >= std::tie(file, bytes);
-  return has_grown && !was_backdated(config, log.file) ? closed_text(log) : "";
+void keep_note(const Descriptor& file, const LogNote& note) {
+  overwrite(file, fmt::format("{} {} {} {}\n", kOpen, note.bytes, note.watch, note.file));
+}
+
+/// Under the clerk's lock, after etcd has ended.
+void close_if_open(const Descriptor& file, const Config& config, const Descriptor& events) {
+  std::string word;
+  LogNote note;
+  std::istringstream(text_of(file)) >> word >> note.bytes >> note.watch >> note.file;
+  if (word != kOpen) return;
+  keep_note(file, {});  // If this process is killed now, the next must not judge by the events that are left.
+  const std::optional<LogSummary> log = log_as_left(etcd_log_folder(config), note, events);
+  overwrite(file, log ? closed_text(*log) : "");
 }
 
 /// A clerk holds this lock for as long as it lives. It is of another kind than etcd's, so the two don't conflict.
@@ -93,10 +75,11 @@ bool try_clerks_lock(const Descriptor& file) {
   return fcntl(file.get(), F_OFD_SETLK, &lock) == 0;
 }
 
-void await_clerk(const std::function<bool()>& is_done) {
-  for (const Instant limit = Clock::now() + kClerksTime; !is_done() && Clock::now() < limit;) {
-    std::this_thread::sleep_for(2ms);
+bool await_clerk(const std::function<bool()>& is_done) {
+  for (const Instant limit = Clock::now() + kClerksTime; !is_done(); std::this_thread::sleep_for(2ms)) {
+    if (Clock::now() > limit) return false;
   }
+  return true;
 }
 
 }  // namespace
@@ -105,13 +88,16 @@ bool Receipt::matches() {
   const Descriptor file = own_file(config_);
   await_clerk([&] { return !text_of(file).starts_with(kOpen) || try_clerks_lock(file); });
   try {
-    if (file && text_of(file) == closed_text(read_log(config_))) return true;
+    closed_ = text_of(file);
+    if (!is_contradicted()) return true;
   } catch (const std::exception& error) {
     spdlog::warn("{}: {}", config_.name, error.what());
   }
   discard();
   return false;
 }
+
+bool Receipt::is_contradicted() const { return closed_ && *closed_ != closed_text(read_log(config_)); }
 
 void Receipt::open(std::optional<Process>& etcd, Command command) {
   discard();
@@ -121,9 +107,8 @@ void Receipt::open(std::optional<Process>& etcd, Command command) {
       file_ = open_file(place_of(config_), O_RDWR | O_CREAT | O_EXCL, 0600);
       command.input = std::make_shared<const Descriptor>(own_file(config_));
       if (flock(command.input->get(), LOCK_EX | LOCK_NB) != 0) fail_on_file("lock", place_of(config_));
-      log_.emplace(etcd_log_folder(config_));
-      newest_file_.clear();
-      follow();
+      watch_.emplace(etcd_log_folder(config_), config_.running_file());
+      keep_note(file_, watch_->note());
     }
   } catch (const std::exception& error) {
     spdlog::warn("{}: {}; so its next start counts as one after a reboot", config_.name, error.what());
@@ -131,38 +116,42 @@ void Receipt::open(std::optional<Process>& etcd, Command command) {
   }
   etcd.emplace(command);
   if (!file_) return;
-  Process clerk(
-      {"/proc/self/exe", {program_invocation_name, kRoleCommand, "clerk", config_.running_file()}, command.log});
+  Process clerk({.program = "/proc/self/exe",
+                 .arguments = {program_invocation_name, kRoleCommand, "clerk", config_.running_file()},
+                 .log = command.log,
+                 .extra = watch_->events()});
   await_clerk([&] { return clerk.exit().has_value(); });
 }
 
-void Receipt::follow() {
-  if (!file_) return;
-  const LogSummary log = log_->catch_up();
-  if (std::exchange(newest_file_, log.file) != log.file) {
-    open_file(etcd_log_folder(config_) / kSeal, O_RDONLY | O_CREAT, 0600);
-    identity_ = identity_of(config_, log.file);
-  }
-  overwrite(file_, text_ = fmt::format("{} {} {} {}\n", kOpen, log.file, identity_, log.bytes));
+void Receipt::follow(const Process& etcd) {
+  if (file_) watch_->look_at(etcd.id(), [this](const LogNote& note) { keep_note(file_, note); });
 }
 
-/// It makes the file anew, since systemd empties /dev/shm of a user who logs out.
-void Receipt::close() const {
-  if (file_) write_file_durably(place_of(config_), closing_after(text_, config_), 0600);
+void Receipt::close() {
+  const Descriptor file = std::move(file_);
+  if (!file) return;
+  closed_ = "";
+  try {
+    if (await_clerk([&] { return try_clerks_lock(file); })) close_if_open(file, config_, *watch_->events());
+    closed_ = text_of(file);
+    // It makes the file anew, since systemd empties /dev/shm of a user who logs out.
+    write_file_durably(place_of(config_), *closed_, 0600);
+  } catch (const std::exception& error) {
+    spdlog::warn("{}: {}", config_.name, error.what());
+  }
 }
 
 void Receipt::discard() {
   file_ = Descriptor();
+  closed_.reset();
   const fs::path place = place_of(config_);
   if (struct stat status{}; lstat(place.c_str(), &status) == 0 && status.st_uid == geteuid()) fs::remove(place);
 }
 
 void work_as_clerk(const Config& config) {
   const Descriptor file = own_file(config);
-  if (!file) return;
-  try_clerks_lock(file);
-  if (flock(file.get(), LOCK_EX | LOCK_NB) != 0 && (daemon(0, 0) != 0 || flock(file.get(), LOCK_EX) != 0)) return;
-  if (const std::string text = text_of(file); text.starts_with(kOpen)) overwrite(file, closing_after(text, config));
+  if (!file || !try_clerks_lock(file) || daemon(0, 0) != 0 || flock(file.get(), LOCK_EX) != 0) return;
+  close_if_open(file, config, Descriptor(kExtraDescriptor));
 }
 
 }  // namespace loomsplit::launch

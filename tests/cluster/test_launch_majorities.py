@@ -1,5 +1,6 @@
 """A majority serves: of three by their receipts, and of four after any restart."""
 
+import contextlib
 import os
 import shutil
 import signal
@@ -9,8 +10,18 @@ from pathlib import Path
 
 import psutil
 import pytest
-from launch_support import PROGRAM, Machine, alive, eventually, kill, machines, run_program, start
+from launch_support import PROGRAM, Machine, alive, encode, eventually, kill, machines, run_program, start
 from test_launch_disks import assert_no_etcd_starts, wait_until_witnessed
+
+
+def assert_served(key, *group):
+    """Within 30 s in all."""
+
+    def serves(machine):
+        return machine.etcd("kv/range", key=encode(key)) and machine.health()
+
+    eventually(lambda: all(map(serves, group)), 30)
+    assert all(machine.has(key) for machine in group)
 
 
 def begin(group, program=PROGRAM, **options):
@@ -34,16 +45,24 @@ def four(tmp_path):
         yield begin(group)
 
 
-def crash_as_a_service(machine):
-    """systemd then kills all that is left, and runs the unit's last command."""
+def clerk_of(machine):
     clerk = ["clerk", str(machine.data / "running.toml")]
     (process,) = (each for each in psutil.process_iter(["cmdline"]) if (each.info["cmdline"] or [])[2:] == clerk)
-    program, user = process.cmdline()[0], process.uids().real
-    process.kill()
-    machine.crash()
-    unit = (Path(__file__).parents[2] / "deploy/loomsplit.service").read_text()
-    command = unit.split("ExecStopPost=-/usr/bin/loomsplit ")[1].splitlines()[0]
-    run_program(*command.replace("/var/lib/loomsplit", str(machine.data)).split(), program=program, user=user)
+    return process
+
+
+def crash_as_a_service(machine):
+    """Only the supervisor ends, and the unit has systemd kill nothing else."""
+    assert "KillMode=process" in (Path(__file__).parents[2] / "deploy/loomsplit.service").read_text().splitlines()
+    everything = [*psutil.Process(machine.process.pid).children(recursive=True), clerk_of(machine)]
+    machine.process.kill()
+    machine.process.wait()
+    eventually(lambda: not alive(everything))
+
+
+def stop_without_a_clerk(machine):
+    clerk_of(machine).kill()
+    machine.stop()
 
 
 def test_two_of_three_serve_after_restarts_and_crashes():
@@ -55,15 +74,14 @@ def test_two_of_three_serve_after_restarts_and_crashes():
             shutil.chown(path, **user)
         begin([away, a, b], program, **user)
         away.kill()
-        endings = [(Machine.stop, [a]), (crash_as_a_service, [b]), (Machine.crash, [a, b])]
+        endings = [(Machine.stop, [a]), (crash_as_a_service, [b]), (Machine.crash, [a, b]), (stop_without_a_clerk, [a])]
         for number, (end, group) in enumerate(endings):
             a.put(f"before {number}")
             for machine in group:
                 end(machine)
             for machine in group:
                 machine.start(program, **user)
-            assert a.has(f"before {number}") and b.has(f"before {number}")
-        eventually(lambda: a.health() and b.health())
+            assert_served(f"before {number}", a, b)
 
 
 @pytest.mark.parametrize("how", ["backup", "last moment", "under a running etcd"])
@@ -93,9 +111,18 @@ def test_no_receipt_vouches_for_a_disk_that_went_back(three, how):
     assert a.has("confirmed") and b.has("confirmed")
 
 
-@pytest.mark.parametrize("how", ["every file", "the log with its times"])
-def test_no_receipt_vouches_for_a_log_that_was_overwritten_before_its_keeper_saw_it_grow(three, how):
-    a, b, c = three
+def log_of(folder):
+    (log,) = folder.rglob("wal/*.wal")
+    return log
+
+
+def etcd_of(machine):
+    (etcd,) = (child for child in alive(machine.children()) if child.name() == "etcd")
+    return etcd
+
+
+def confirm_unseen_by_the_keeper(a, b, c):
+    """Leaves `a` frozen, with a copy from before a write that only it and the dead `c` have."""
     b.stop()
     os.kill(a.process.pid, signal.SIGSTOP)
     shutil.copytree(a.data / "etcd", a.folder / "copy", ignore=shutil.ignore_patterns("[0-9].tmp"))
@@ -103,27 +130,70 @@ def test_no_receipt_vouches_for_a_log_that_was_overwritten_before_its_keeper_saw
     c.kill()
     a.send(signal.SIGSTOP)
     eventually(lambda: all(child.status() == psutil.STATUS_STOPPED for child in alive(a.children())))
-    if how == "every file":
-        subprocess.run(["cp", "-rT", a.folder / "copy", a.data / "etcd"], check=True)
-    else:
-        (log,) = (a.folder / "copy").rglob("*.wal")
-        shutil.copy2(log, a.data / "etcd" / log.relative_to(a.folder / "copy"))
-    a.crash()
-    start(a, b)
+
+
+def assert_it_waits_and_loses_nothing(a, b, c):
+    b.start()
     assert_no_etcd_starts(a)
     c.start()
     assert a.has("confirmed") and b.has("confirmed")
 
 
+@pytest.mark.parametrize("how", ["every file", "the log with its times", "the log", "the log, and still open"])
+def test_no_receipt_vouches_for_a_log_that_was_overwritten_before_its_keeper_saw_it_grow(three, how):
+    a, b, c = three
+    confirm_unseen_by_the_keeper(a, b, c)
+    copy, log, clerk = log_of(a.folder / "copy"), log_of(a.data), clerk_of(a)
+    with contextlib.ExitStack() as stack:
+        if how == "every file":
+            subprocess.run(["cp", "-rT", a.folder / "copy", a.data / "etcd"], check=True)
+        elif how == "the log, and still open":
+            stack.enter_context(open(log, "r+b", buffering=0)).write(copy.read_bytes())
+        else:
+            (shutil.copyfile if how == "the log" else shutil.copy2)(copy, log)
+        a.crash()
+        eventually(lambda: not alive([clerk]))
+    a.start()
+    assert_it_waits_and_loses_nothing(a, b, c)
+
+
+@pytest.mark.parametrize("ending", ["a stop", "a crash of etcd alone"])
+def test_a_keeper_that_wakes_up_to_an_overwritten_log_does_not_vouch_for_it(three, ending):
+    a, b, c = three
+    confirm_unseen_by_the_keeper(a, b, c)
+    shutil.copyfile(log_of(a.folder / "copy"), log_of(a.data))
+    if ending == "a stop":
+        a.send(signal.SIGCONT)
+        a.stop()
+        a.start()
+    else:
+        etcd = etcd_of(a)
+        etcd.kill()
+        eventually(lambda: not alive([etcd]))
+        a.send(signal.SIGCONT)
+    assert_it_waits_and_loses_nothing(a, b, c)
+
+
+def test_a_receipt_vouches_for_a_log_that_went_on_in_another_file(three):
+    a, b, away = three
+    away.kill()
+    while len(list(a.data.rglob("wal/*.wal"))) < 2:
+        eventually(lambda: a.etcd("kv/put", key=encode("large"), value=encode("x" * (1 << 20))))
+    a.put("last")
+    eventually(lambda: max(a.data.rglob("wal/*.wal")).name in a.receipt().read_text())
+    a.crash()
+    a.start()
+    assert a.has("last")
+
+
 def test_any_three_of_four_serve_after_a_loss_of_power(tmp_path):
     with machines(tmp_path, 3, voter=1) as group:
-        a, b, _, voter = begin(group)
+        a, b, c, voter = begin(group)
         for away in a, voter:
             b.put(f"before {away.host}")
             kill(*group)
             start(*(machine for machine in group if machine is not away))
-            assert b.has(f"before {away.host}")
-            eventually(b.health)
+            assert_served(f"before {away.host}", *(machine for machine in (a, b, c) if machine is not away))
             if away is a:
                 a.start()
                 assert a.has("first")
@@ -191,8 +261,7 @@ def test_a_running_cluster_adds_a_voter_with_one_command(tmp_path):
             machine.put("last")
         kill(*group)
         start(b, c, voter)
-        assert b.has("last")
-        eventually(b.health)
+        assert_served("last", b, c)
         a.start()
         assert a.has("last")
         voter.kill()

@@ -20,3 +20,9 @@ It costs two restarts of each member, at a time when the cluster has stopped any
 
 **A wrong guess.** I took the bytes in use just after a compaction as final. Freed pages count only after later writes, so once under load all three members saw nothing to gain, and cleared the alarm with their files nearly full.
 A member now looks again, and all get 3 s to see the alarm.
+
+**A second wrong guess.** The test still failed now and then, with one member never defragmented. I blamed pages that came free later still, and raised the looks from two to five. It then failed 1 time in 16 on busy cores.
+On a bare etcd, one write after the compaction is enough, and clearing the alarm is such a write: 19 MB in use before it, 0.5 MB after.
+
+**The cause** was in that failure's logs. All three members compacted within 60 ms. One then never looked again, never restarted and reported no error, which only one path allows: two had claimed the turn at once, and it withdrew.
+It dropped its watch as it did, counting on the alarm to remind it, but the winner cleared that for all. Any restart of etcd lost the duty in the same way. The keeper now holds it until a shielded look has succeeded.

@@ -383,8 +383,10 @@ void EtcdKeeper::tend_quota(const MemberState& self) {
   using enum QuotaWatch::Member;
   if (self.learner != 0 || self.recovering) return;
   if (self.shielded && !has_opened_log_ && etcd_->age() < kSettledAge) return;
-  if (!quota_watch_)
-    quota_watch_.emplace(config_, self.shielded ? shielded : exposed, self.shielded ? 0s : quota_rest_);
+  if (!quota_watch_) {
+    quota_watch_.emplace(config_, self.shielded ? shielded : exposed, self.shielded ? 0s : quota_rest_,
+                         is_due_to_defragment_);
+  }
   if (!quota_watch_->has_ended()) return;
   if (self.shielded) {
     quota_rest_ = rest_after(etcd_->age());
@@ -396,7 +398,6 @@ void EtcdKeeper::tend_quota(const MemberState& self) {
     return works_with(peers) && std::ranges::none_of(peers, is_busy);
   };
   if (!is_free()) return;
-  quota_watch_.reset();
   absl::Cleanup withdraw = [this] { witness_.set_shielded(false); };
   witness_.set_shielded(true);
   if (!is_free()) return;
@@ -545,6 +546,7 @@ void EtcdKeeper::stop_etcd() {
 
 void EtcdKeeper::end_etcd(bool to_be_shielded) {
   etcd_.reset();
+  if (quota_watch_) is_due_to_defragment_ = quota_watch_->is_due();
   quota_watch_.reset();
   witness_.set_shielded(to_be_shielded);
   auditor_.reset();

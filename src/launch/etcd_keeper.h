@@ -70,6 +70,7 @@ class EtcdKeeper {
   std::optional<Auditor> auditor_;
   std::optional<QuotaWatch> quota_watch_;  ///< It ends with the process that it was made for.
   Duration quota_rest_ = kQuotaLookPeriod;
+  bool is_due_to_defragment_ = false;
   Backoff backoff_;
   int crashes_ = 0;
   bool differs_ = false;                    ///< The data is given up, though no checksum has failed.

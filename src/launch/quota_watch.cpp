@@ -9,6 +9,9 @@
 namespace loomsplit::launch {
 namespace {
 
+/// The pages that a compaction frees count only after a later write, so one look doesn't show what there is to gain.
+constexpr int kLooksAfterAnAlarm = 5;
+
 /// Throws if the disk has no room for it. Before 3.4.35 and 3.5.17, etcd panics if its copy fails.
 bool is_worth_defragmenting(const Config& config, const state::DatabaseSize& size) {
   constexpr uint64_t kLeastGain = 4 << 20, kForTheLog = 128 << 20;
@@ -21,10 +24,11 @@ bool is_worth_defragmenting(const Config& config, const state::DatabaseSize& siz
 
 }  // namespace
 
-QuotaWatch::QuotaWatch(const Config& config, Member member, Duration rest)
+QuotaWatch::QuotaWatch(const Config& config, Member member, Duration rest, bool is_due)
     : config_(config),
       member_(member),
       own_(config.etcd_options({*config.own_voter()})),
+      looks_due_(is_due ? kLooksAfterAnAlarm : 0),
       thread_([this, rest](const std::stop_token& stop) {
         run(stop, rest);
         has_ended_ = true;
@@ -33,16 +37,14 @@ QuotaWatch::QuotaWatch(const Config& config, Member member, Duration rest)
 void QuotaWatch::run(const std::stop_token& stop, Duration rest) {
   own_.stop = stop;
   state::Quota quota(own_);
-  // Pages count as free only after later writes, so a member that had nothing to gain is looked at again.
-  constexpr int kLooksAfterAnAlarm = 5;
-  for (int looks_due = member_ == Member::shielded ? 1 : 0; sleep_for(rest, stop);) {
+  while (sleep_for(rest, stop)) {
     rest = kQuotaLookPeriod;
     try {
       const bool had_alarm = quota.has_alarm();
-      if (had_alarm) looks_due = kLooksAfterAnAlarm;
+      if (had_alarm) looks_due_ = kLooksAfterAnAlarm;
       // All files are about as full, so every member should see the alarm before it is cleared.
       if (had_alarm && member_ == Member::exposed && !sleep_for(3 * kQuotaLookPeriod, stop)) return;
-      if (looks_due > 0 && is_worth_defragmenting(config_, quota.compact())) {
+      if (is_due() && is_worth_defragmenting(config_, quota.compact())) {
         if (member_ == Member::exposed) return;
         const Instant start = Clock::now();
         quota.defragment();
@@ -50,13 +52,12 @@ void QuotaWatch::run(const std::stop_token& stop, Duration rest) {
         spdlog::warn("{}: etcd had reached its quota, and has been defragmented", config_.name);
       }
       if (had_alarm) quota.clear_alarm();
-      looks_due = std::max(looks_due - 1, 0);
+      looks_due_ = member_ == Member::shielded ? 0 : std::max(looks_due_ - 1, 0);
     } catch (const std::exception& error) {
-      if (looks_due > 0 && !stop.stop_requested())
-        spdlog::warn("{}: etcd is at its quota: {}", config_.name, error.what());
+      if (is_due() && !stop.stop_requested()) spdlog::warn("{}: etcd is at its quota: {}", config_.name, error.what());
     }
     if (member_ == Member::shielded) return;
-    if (looks_due > 0) rest = std::max(rest, rest_after({}));
+    if (is_due()) rest = std::max(rest, rest_after({}));
   }
 }
 

@@ -16,11 +16,13 @@ class QuotaWatch {
  public:
   enum class Member : uint8_t { alone, exposed, shielded };
 
-  /// It first waits for `rest`.
-  QuotaWatch(const Config& config, Member member, Duration rest);
+  /// It first waits for `rest`. `is_due` is the last watch's.
+  QuotaWatch(const Config& config, Member member, Duration rest, bool is_due = false);
 
   /// The member should be started again, with a shield if it has none, and otherwise without.
   bool has_ended() const { return has_ended_; }
+  /// The member has seen an alarm, and has yet to defragment. The alarm won't say so: any member clears it for all.
+  bool is_due() const { return looks_due_ > 0; }
 
  private:
   void run(const std::stop_token& stop, Duration rest);
@@ -29,6 +31,7 @@ class QuotaWatch {
   const Member member_;
   state::EtcdOptions own_;
   std::atomic<bool> has_ended_ = false;
+  std::atomic<int> looks_due_;
   std::jthread thread_;
 };
 

@@ -13,6 +13,7 @@ from launch_support import encode, eventually, machines, mounted, start
 MIB = 1 << 20
 QUOTA = 24 * MIB
 PEER_PORT = 7075
+SHIELD = "--listen-peer-urls=https://127.0.0.1:0"
 
 
 @pytest.fixture(autouse=True)
@@ -45,7 +46,7 @@ def file_bytes(machine):
 
 def is_shielded(machine):
     with contextlib.suppress(psutil.Error):
-        return any("--listen-peer-urls=https://127.0.0.1:0" in child.cmdline() for child in machine.children())
+        return any(SHIELD in child.cmdline() for child in machine.children())
 
 
 @pytest.mark.parametrize("away, fill", [(0, fill_with_history), (1, fill_with_history), (0, fill_nearly)])
@@ -70,6 +71,18 @@ def test_members_defragment_one_at_a_time_where_no_snapshot_reaches_them(tmp_pat
             machine.put("afterwards")
             assert machine.has("first")
             socket.create_connection((machine.host, PEER_PORT)).close()
+
+
+def test_a_member_that_loses_its_turn_defragments_later_though_the_alarm_is_gone(tmp_path):
+    with machines(tmp_path, 3) as group:
+        start(*group)
+        eventually(group[0].health)
+        fill_nearly(group[0])
+        eventually(lambda: all("NOSPACE" in str(machine.etcd("maintenance/status")) for machine in group))
+        shielded = eventually(lambda: next(filter(is_shielded, group), None), 150, pause=0.005)
+        (etcd,) = (child for child in shielded.children() if SHIELD in child.cmdline())
+        etcd.kill()
+        eventually(lambda: all(file_bytes(machine) < QUOTA / 2 for machine in group), 150)
 
 
 def test_a_member_defragments_only_once_its_disk_has_room_for_the_copy(tmp_path):

@@ -37,3 +37,28 @@ Of 18 models, 17 imported at the first try: GPT-2, Llama, Mistral, Qwen3, Gemma 
 ## Convolutions
 
 JAX's were written in JAX, which no other importer could use. They are now `ls.nn`'s. With one channel in a group they stay a sum of slices, so that stencils fuse. Otherwise the taps are joined along a last axis of channels for one product, which goes in strips.
+
+## Layouts in memory
+
+An export is made for contiguous tensors that share nothing. With other strides, `as_strided` sees other elements, and `reshape()` or `contiguous()` may copy where they gave a view, which a later write shows.
+
+| Option | Why not, or why |
+| --- | --- |
+| Refuse every tensor that isn't contiguous | It would refuse `image.permute(2, 0, 1)` and `tokens[:, :n]`, where nothing differs. |
+| Export again with the run's strides, and compare | It costs seconds in a submission, and a graph from a file has no function. |
+| **Find the inputs whose layout can reach such an operation** | Chosen. `_from_torch/memory.py` reads the graph that still has views and writes. The file notes the strides, so a run can refuse others. An input that is written must share no memory. |
+
+A `contiguous()` that copies nothing leaves no node, nor does `stride()`, so a function mode adds them. That mode doesn't reach into loops and branches. There any write counts, and a body that only asks for strides is told the contiguous ones.
+
+Three searches over PyTorch's samples then zeroed each result and read the operand, read each result's memory, and spoiled each integer operand. They found that an export:
+
+- copies in a `dropout` that isn't training, where PyTorch returns the operand itself (mended);
+- gets a write through `expand` or `unsafe_chunk` wrong, and `multilabel_margin_loss` with labels after a -1 (refused);
+- lays some results out otherwise than their kernels do if an operand isn't contiguous, as in `baddbmm` (refused where it could show);
+- lets `index_add`, `index_copy` and `max_unpool` take indices that their kernels refuse (checked).
+
+## Modules that no name reaches
+
+Weights are named by a search from the function, five references deep. Beyond it they became constants, and replacing one went unnoticed. Any deeper search has a limit too, and exporting again would cost each run seconds.
+So those are found from the other end: the collector lists every object, and each module that holds a captured tensor, was called, or holds such a module is watched. A run is refused if one has changed.
+A graph stays with the modules that it used, also if a variable is bound to another. Following variables would break a loop that imports `lambda x: model(x)` for several models.

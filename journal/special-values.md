@@ -46,3 +46,9 @@ With `float16`, three axes or `np.matmul` it is NaN, as NumPy's manual says. Cop
 Of 100,000 random pairs, with orders up to 400 and arguments from 1e-17 to 1e17 of both signs, 0.3% to 7% differed, by function, dtype and framework. Most in TensorFlow's `float64` were our own loss of digits just below zero. The rest had terms that cancel, or that the framework flushes.
 Now none of 400,000 differs by over 2e-4 in `float32` or 1e-10 in `float64`, and 14% to 24% of those extreme pairs fail.
 The first rule failed whenever a term underflowed, up to 41%, though the answer is then simply 0.
+
+## `ls.linalg` and `interp`
+
+Matrices of 1 to 20 rows with up to two special entries were compared with NumPy on the reference LAPACK, OpenBLAS and MKL. Real solves, triangular solves, Cholesky and norms never gave another number than theirs.
+The libraries disagree on complex solves (`[[inf]]` gives 0 or NaN), on LU's pivots after a NaN, and on which parts of a QR stay finite. Those results are now NaN throughout. Failing the run instead would end a Newton's method that rejects such a step.
+A rank has no NaN, so `matrix_rank` fails. So does `interp` with NaN in `xp`, since NumPy starts each search where the last one ended.

@@ -1,6 +1,7 @@
 """Norms, and dense solvers for square matrices, which may have leading batch axes.
 
-As in JAX, nothing here fails a run: a pivot of zero gives infinities or NaN, and an indefinite matrix NaN.
+As in JAX, a pivot of zero gives infinities or NaN, and an indefinite matrix NaN. Where LAPACK's kernels disagree on a
+matrix that isn't finite, the whole result is NaN. See journal/special-values.md.
 """
 
 import math
@@ -18,7 +19,7 @@ from ._composed.matrices import diagonal, eye, triu
 from ._composed.movement import moveaxis, swapaxes
 from ._composed.reductions import prod
 from ._operations.effects import check
-from ._operations.elementwise import abs, conj, exp, isfinite, logarithm, sign, sqrt, where
+from ._operations.elementwise import abs, conj, exp, isfinite, isnan, logarithm, sign, sqrt, where
 from ._operations.reductions import cumsum, max, min, sum
 from ._operations.shapes import arange, broadcast_to, expand_dims, squeeze
 from ._sparse.factors import solve_sparse_triangle
@@ -115,7 +116,8 @@ def lu_factor(a: ArrayLike) -> tuple[Array, Array]:
 
     SciPy's second result is a list of swaps instead.
     """
-    return blocked.lu(linalg_floats(a))
+    lu, order = blocked.lu(linalg_floats(a))
+    return where(isnan(lu).any((-2, -1), keepdims=True), math.nan, lu), order
 
 
 def lu_solve(lu_and_order: tuple[ArrayLike, ArrayLike], b: ArrayLike) -> Array:
@@ -144,20 +146,21 @@ def solve(a: ArrayLike, b: ArrayLike) -> Array:
     square, columns, is_vector = _system("solve", matrix, sides)
     if matrix.dtype.kind == "c":
         x = from_real_rows(solve(as_real_matrix(square), as_real_rows(columns)))
+        x = where(isfinite(square).all((-2, -1), keepdims=True), x, complex(math.nan, math.nan))
         return squeeze(x, -1) if is_vector else x
-    return _lu_solve(*lu_factor(matrix), sides)
+    return _lu_solve(*blocked.lu(linalg_floats(matrix)), sides)
 
 
 def inv(a: ArrayLike) -> Array:
     if (matrix := asarray(a)).dtype.kind == "c" and matrix.ndim > 1:
         return solve(matrix, eye(matrix.shape[-1], dtype=matrix.dtype))
-    lu, order = lu_factor(matrix)
+    lu, order = blocked.lu(linalg_floats(matrix))
     return _lu_solve(lu, order, eye(lu.shape[-1], dtype=lu.dtype))
 
 
 def _pivots(a: ArrayLike) -> tuple[Array, Array]:
     """The diagonal of `U`, and the sign of the permutation."""
-    lu, order = lu_factor(a)
+    lu, order = blocked.lu(linalg_floats(a))
     inversions = sum(triu(order[..., :, None] > order[..., None, :]), (-2, -1))
     return diagonal(lu, 0, -2, -1), (1 - inversions % 2 * 2).astype(lu.dtype)
 

@@ -178,6 +178,12 @@ def test_an_input_may_change_in_place_if_it_is_returned():
     assert x.tolist() == [1, 1]
 
 
+@pytest.mark.parametrize("in_place", [False, True])
+def test_rrelu_that_is_not_training_has_the_mean_slope(in_place):
+    layer = nn.RReLU(0.1, 0.5, in_place).eval()
+    check(lambda x: (y := x * 2, layer(y)), x=torch.linspace(-2, 2, 9))
+
+
 def counting(total):
     return lambda x: x + total.add_(1)
 
@@ -200,6 +206,15 @@ def counting(total):
     (lambda x: (y := x * 1, setattr(y, "data", x * 3))[0], "assignment to .data"),
     (lambda x: nn.functional.interpolate(x[None], scale_factor=1.1, mode="linear"), "give the size"),
     (lambda x: nn.functional.interpolate(x[None, None], scale_factor=2.1), "give the size"),
+    (lambda x: nn.functional.interpolate(x[None, None].byte(), (3, 5), mode="bicubic"), "round integers"),
+    (lambda x: nn.functional.interpolate(x[None, None].byte(), (3, 5), mode="bilinear"), "round integers"),
+    (nn.RReLU(), "random"),
+    (lambda x: (y := x * 1, y.expand(4, 2, 3).fill_(2))[0], "repeats elements"),
+    (lambda x: (y := x * 1, y.expand(4, 2, 3)[1].mul_(2))[0], "repeats elements"),
+    (lambda x: (y := x * 1, y.unsafe_chunk(2)[0].zero_())[0], "unsafe_chunk"),
+    (lambda x: torch.addmm(x.T, x.T, torch.eye(2)).as_strided([3], [1]), "only guesses"),
+    (lambda x: (y := torch.addmm(x.T, x.T, torch.eye(2)), y.reshape(-1).zero_())[0], "only guesses"),
+    (lambda x: nn.functional.multilabel_margin_loss(x, torch.tensor([[1, -1, 0]] * 2)), "multilabel_margin_loss"),
     (lambda x: "text", "must be a tensor or a number"),
 ])
 def test_what_a_run_would_do_otherwise_is_refused(function, message):
@@ -212,6 +227,12 @@ def test_what_a_run_would_do_otherwise_is_refused(function, message):
     (lambda x, i: nn.functional.embedding(i, x[:, None]), "negative"),
     (lambda x, i: x.gather(0, i), "negative"),
     (lambda x, i: x.scatter(0, i, 1), "negative"),
+    (lambda x, i: x.index_add(0, i, x), "negative"),
+    (lambda x, i: x.clone().index_add_(0, i, x), "negative"),
+    (lambda x, i: x.index_copy(0, i, x), "negative"),
+    (lambda x, i: nn.functional.max_unpool1d(x[None] * 1.0, i[None], 1), "negative"),
+    (lambda x, i: nn.functional.max_unpool1d(x[1:, None] * 1.0, i[1:, None] ** 2 - i[1:, None] ** 3, 2), "of range"),
+    (lambda x, i: torch.searchsorted(x, x, sorter=i), "negative"),
     (lambda x, i: x[i + 3], "out of range"),
     (lambda x, i: x // i, "division by zero"),
     (lambda x, i: x % i, "division by zero"),

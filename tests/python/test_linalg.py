@@ -1,5 +1,9 @@
 """Norms and dense solvers, against NumPy and SciPy."""
 
+import functools
+import math
+from fractions import Fraction
+
 import hypothesis.strategies as st
 import numpy as np
 import pytest
@@ -59,17 +63,77 @@ def test_solve_triangular(system, trans, lower, unit):
     assert_near(got, np.reshape(inverses, a.shape) @ b, a.dtype)
 
 
-@pytest.mark.parametrize("n", [16, 41])
-def test_lu_has_the_pivots_of_plain_elimination_and_if_small_its_bits(n):
+def fused_product(a, b):
+    """Each term is added exactly to the sum so far, which is then rounded."""
+    def entry(row, column):
+        return functools.reduce(lambda s, xy: float(Fraction(s) + math.prod(map(Fraction, xy))), zip(row, column), 0.0)
+
+    return np.array([[entry(row, column) for column in b.T] for row in a])
+
+
+def first_half(size):
+    return -(-(size // 2) // 16) * 16
+
+
+def substitute(lower, x):
+    if len(x) <= 16:
+        for k in range(len(x)):
+            x[k + 1:] -= np.outer(lower[k + 1:, k], x[k])
+        return
+    half = first_half(len(x))
+    substitute(lower[:half, :half], x[:half])
+    x[half:] -= fused_product(lower[half:, :half], x[:half])
+    substitute(lower[half:, half:], x[half:])
+
+
+def eliminate(a, order, first, end, most):
+    """In place, of those columns. Over the `most` are halved, and the second half is updated by one product."""
+    if end - first > most:
+        middle = first + first_half(end - first)
+        eliminate(a, order, first, middle, most)
+        substitute(a[first:middle, first:middle], a[first:middle, middle:end])
+        a[middle:, middle:end] -= fused_product(a[middle:, first:middle], a[first:middle, middle:end])
+        return eliminate(a, order, middle, end, most)
+    for k in range(first, end):
+        swap = [k, k + np.abs(a[k:, k]).argmax()]
+        a[swap], order[swap] = a[swap[::-1]], order[swap[::-1]]
+        a[k + 1:, k] /= a[k, k]
+        a[k + 1:, k + 1:end] -= np.outer(a[k + 1:, k], a[k, k + 1:end])
+
+
+@pytest.mark.parametrize("n", [16, 41, 70])
+def test_lu_has_the_bits_of_elimination_by_halves_and_the_pivots_of_the_plain_one(n):
     a = np.random.default_rng(0).standard_normal((n, n))
-    want, order = a.copy(), np.arange(n)
-    for k in range(n):
-        swap = [k, k + np.abs(want[k:, k]).argmax()]
-        want[swap], order[swap] = want[swap[::-1]], order[swap[::-1]]
-        want[k + 1:, k] /= want[k, k]
-        want[k + 1:, k + 1:] -= np.outer(want[k + 1:, k], want[k, k + 1:])
-    assert np.abs(run(lambda a: ls.linalg.lu_factor(a)[0], a) - want).max() <= (0 if n <= 16 else 1e-13)
-    assert_same(run(lambda a: ls.linalg.lu_factor(a)[1], a), order)
+    lu, order = run(lambda a: ls.linalg.lu_factor(a)[0], a), run(lambda a: ls.linalg.lu_factor(a)[1], a)
+    eliminate(by_halves := a.copy(), np.arange(n), 0, n, 16)
+    eliminate(plain := a.copy(), plain_order := np.arange(n), 0, n, n)
+    assert_same(lu, by_halves)
+    assert_same(order, plain_order)
+    assert np.abs(lu - plain).max() <= 1e-13
+
+
+@pytest.mark.parametrize("dtype", [np.float64, np.complex128])
+@pytest.mark.parametrize("n", [1, 2, 5, 20])
+def test_what_is_not_finite_gives_numpys_numbers_or_nan(n, dtype):
+    """LAPACK's builds disagree on these, but a number that is given must be every one's."""
+    rng = np.random.default_rng(n)
+    a = (rng.normal(size=(60, n, n)) + n * np.eye(n))[:, rng.permutation(n)].astype(dtype)
+    for matrix in a[1:]:
+        matrix.view(np.float64).flat[rng.integers(matrix.nbytes // 8, size=2)] = rng.choice([np.nan, np.inf, -np.inf])
+    b = rng.normal(size=(60, n, 1)).astype(dtype)
+    x = run(ls.solve, a, b)
+    assert np.isfinite(x[0]).all()
+    np.testing.assert_allclose(x[np.isfinite(x)], np.linalg.solve(a, b)[np.isfinite(x)], atol=1e-9)
+    if dtype == np.complex128:
+        assert np.isnan(x[1:]).all() and np.isnan(run(ls.linalg.inv, a)[1:]).all()
+        return
+    for factor in (lambda a: ls.linalg.qr(a).Q, lambda a: ls.linalg.qr(a).R, lambda a: ls.linalg.svd(a).U):
+        assert np.isnan(run(factor, a)).all((1, 2)).tolist() == [False] + [True] * 59
+    is_nan = np.isnan(run(lambda a: ls.linalg.lu_factor(a)[0], a))
+    assert is_nan.any((1, 2)).tolist() == is_nan.all((1, 2)).tolist()
+    assert run(lambda a, b: ls.linalg.lstsq(a, b)[2], a[1], b[1]) == 0
+    with pytest.raises(ls.RunFailed, match="has no rank"):
+        run(ls.linalg.matrix_rank, a)
 
 
 def test_a_bad_matrix_spoils_only_its_own_result():

@@ -1,5 +1,7 @@
 """`searchsorted`, `interp`, `cross` and `meshgrid` against NumPy's."""
 
+import itertools
+
 import numpy as np
 import pytest
 from numpy_oracle import agree, run
@@ -20,6 +22,11 @@ def test_searchsorted(size, dtype):
         agree(lambda xp, a, v: np.searchsorted(a, v[0, 0], side, xp.argsort(a)), table, values)
 
 
+def test_a_sorter_does_not_count_from_the_end():
+    with pytest.raises(ls.RunFailed, match="negative index"):
+        run(lambda a, sorter: ls.searchsorted(a, 1, sorter=sorter), np.arange(2), np.array([0, -1]))
+
+
 @pytest.mark.parametrize("seed", range(40))
 def test_interp(seed):
     rng = np.random.default_rng(seed)
@@ -32,6 +39,24 @@ def test_interp(seed):
     turns = rng.uniform(-9, 9, size), values + 1j * values[::-1]
     got = run(lambda *given: ls.interp(*given, period=-2.5), points / scale, *turns)
     np.testing.assert_allclose(got, np.interp(points / scale, *turns, period=-2.5), atol=1e-14)
+
+
+@pytest.mark.parametrize("period", [None, 3.0, np.inf])
+@pytest.mark.parametrize("size", [2, 3])
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+def test_interp_on_every_table_of_special_values(size, period):
+    points = np.array([-np.inf, -4, -1, 0.5, 1.25, 4, np.inf, np.nan])
+    graph = ls.trace(lambda xp, fp: ls.interp(points, xp, fp, period=period), xp=np.ones(size), fp=np.ones(size))
+    for xp in map(np.array, itertools.combinations([-np.inf, -1, 1.25, np.inf, np.nan], size)):
+        for fp in map(np.array, itertools.product([-np.inf, 1.0, 2.5, np.inf, np.nan], repeat=size)):
+            try:
+                got = ls.run_local(graph, {"xp": xp, "fp": fp})
+            except ls.RunFailed as error:
+                assert "NaN in xp" in str(error) and (period or np.isnan(xp).any())
+                assert period == np.inf or not np.isfinite(xp).all()
+            else:
+                assert not np.isnan(xp).any()
+                np.testing.assert_allclose(got, np.interp(points, xp, fp, period=period), atol=1e-14)
 
 
 @pytest.mark.parametrize("dtype", [np.float64, np.float32, np.int32, np.complex128])

@@ -25,6 +25,16 @@ def type_of_tensor(tensor: Any) -> ArrayType:
     return ArrayType(tuple(tensor.shape), dtype_of_tensors(tensor.dtype))
 
 
+def repeats_elements(tensor: Any) -> bool:
+    """Whether it may, as after `expand`."""
+    reach = 0
+    for stride, size in sorted(zip(tensor.stride(), tensor.shape)):
+        if size > 1 and stride <= reach:
+            return bool(tensor.numel())
+        reach += stride * (size - 1)
+    return False
+
+
 def from_tensor(tensor: Any) -> NDArray:
     """It shares the memory of one that is on the processor."""
     dtype = type_of_tensor(tensor).dtype

@@ -40,6 +40,7 @@ def checked_cases(
             own = graph._arrays(case)
             inputs = {**base, **own}
             graph._check(inputs)
+            graph._expect_memory({**shared, **case})
             models = shared_models | (own_models := graph._models(case))
             if (statics := static_identity(models, graph._is_import)) not in traced or (must_copy and own_models):
                 traced[statics] = graph._with_models(models, {**shared, **case})

@@ -5,12 +5,14 @@ As in NumPy, all work is in `float64`, and a `float32` result is rounded last.
 
 from __future__ import annotations
 
+import math
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from .._base.dtypes import FLOAT64, DType, promote_pair
-from .._operations.elementwise import abs, equal, floor, maximum, minimum, sqrt, where
+from .._operations.effects import check
+from .._operations.elementwise import abs, equal, floor, isfinite, maximum, minimum, sqrt, where
 from .._operations.reductions import sum
 from .._operations.shapes import pad
 from .._symbolic.array import Array, ArrayLike, apply, asarray, promoted
@@ -57,8 +59,10 @@ def qr(a: ArrayLike, mode: str = "reduced") -> Any:
     inner = matrix.shape[-2] if mode == "complete" else min(matrix.shape[-2:])
     width = 0 if mode == "r" else inner
     q, r = blocked.qr(matrix, width)
-    r = r[..., :inner, :].astype(dtype)
-    return r if mode == "r" else QRResult(q.astype(dtype), r)
+    r = r[..., :inner, :]
+    is_sound = isfinite(r).all((-2, -1), keepdims=True)
+    r = where(is_sound, r, math.nan).astype(dtype)
+    return r if mode == "r" else QRResult(where(is_sound, q, math.nan).astype(dtype), r)
 
 
 def eigh(a: ArrayLike, UPLO: str = "L") -> EighResult:
@@ -166,13 +170,14 @@ def pinv(a: ArrayLike, rcond: ArrayLike | None = None) -> Array:
 def matrix_rank(a: ArrayLike, *, rtol: ArrayLike | None = None) -> Array:
     matrix, dtype = _matrices("matrix_rank", a)
     share = _given_share(float(np.finfo(dtype).eps) * max(matrix.shape[-2:]) if rtol is None else rtol)
+    check(isfinite(matrix).all(), "a matrix with NaN or infinities has no rank")
     return sum(_exceeds(svdvals(matrix), share), -1)
 
 
 def lstsq(a: ArrayLike, b: ArrayLike, rcond: ArrayLike | None = None) -> tuple[Array, Array, Array, Array]:
     """The shortest `x` that minimises `a @ x - b`, each column's squared residual, the rank and the singular values.
 
-    As in JAX, the residuals are given whatever the rank.
+    As in JAX, the residuals are given whatever the rank, and a matrix with NaN has the rank 0.
     """
     given, sides = map(linalg_floats, promoted((a, b)))
     if given.ndim != 2 or sides.ndim not in (1, 2) or len(sides) != len(given):
@@ -181,4 +186,4 @@ def lstsq(a: ArrayLike, b: ArrayLike, rcond: ArrayLike | None = None) -> tuple[A
     outer, inner, values, counts = _truncated(matrix, dtype, rcond, _EPS * max(matrix.shape))
     x = outer @ (inner @ sides)
     residuals = sum((sides - matrix @ x) ** 2, 0, keepdims=sides.ndim == 1)
-    return x.astype(dtype), residuals.astype(dtype), sum(counts), values.astype(dtype)
+    return x.astype(dtype), residuals.astype(dtype), sum(counts & isfinite(values)), values.astype(dtype)

@@ -5,7 +5,8 @@ from __future__ import annotations
 import math
 
 from .._base.dtypes import FLOAT64, expect_real
-from .._operations.elementwise import equal, isnan, maximum, where
+from .._operations.effects import check
+from .._operations.elementwise import equal, isfinite, isnan, maximum, where
 from .._operations.reductions import argsort
 from .._operations.shapes import concatenate, pad
 from .._symbolic.array import Array, ArrayLike, apply, asarray, from_parts, hoisted, promoted
@@ -18,6 +19,8 @@ def searchsorted(a: ArrayLike, v: ArrayLike, side: str = "left", sorter: ArrayLi
     table, values = promoted((asarray(a), asarray(v)))
     if sorter is not None and (order := asarray(sorter)).shape != table.shape:
         raise Invalid(f"searchsorted needs a sorter of the shape of {table!r}, but got {order!r}")
+    if sorter is not None:
+        check(order >= 0, "searchsorted's sorter has a negative index")
     return apply("searchsorted", [table if sorter is None else table.take(sorter, 0), values], [side == "right"])
 
 
@@ -25,7 +28,9 @@ def _interpolated(x: Array, knots: Array, values: Array, left: Array, right: Arr
     def of_intervals() -> tuple[Array, Array]:
         """Their slopes, and their values if they start at an infinity."""
         slopes = (values[1:] - values[:-1]) / (knots[1:] - knots[:-1])
-        return pad(slopes, (0, 1)), pad(where(equal(values[1:], values[:-1]), values[1:], values[1:] - slopes), (0, 1))
+        from_the_end = values[1:] - slopes * where(isfinite(knots[1:]), 1.0, math.inf)
+        check(~isnan(knots).any(), "interp met NaN in xp, where NumPy's answer depends on the order of the points")
+        return pad(slopes, (0, 1)), pad(where(equal(values[1:], values[:-1]), values[1:], from_the_end), (0, 1))
 
     slopes, limits = hoisted(of_intervals, knots, values)
     passed = searchsorted(knots, x, "right")

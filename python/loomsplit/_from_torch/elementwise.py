@@ -8,6 +8,7 @@ from .._base.dtypes import BOOL, FLOAT64, INT64, DType, expect_real, is_inexact,
 from .._dispatch import namespace as ls
 from .._foreign import arithmetic, special
 from .._symbolic.array import Array
+from ..errors import Invalid
 from .rules import Result, cast, common_dtype, computed_in, rule
 
 
@@ -149,6 +150,13 @@ _register(_with_numbers, _WITH_NUMBERS)
 _register(_division, _DIVISIONS)
 _register(_compared, _COMPARISONS)
 _register(_in_own_dtype, _OF_OWN_DTYPE)
+
+
+@rule("rrelu_with_noise_functional")
+def _rrelu(out: Result, x: Array, noise: Array, lower: float, upper: float, training: bool, _: Any) -> list[Array]:
+    if training:
+        raise Invalid("its slope is random; call eval() on the model")
+    return [_with_numbers(_WITH_NUMBERS["leaky_relu"], out, x, (lower + upper) / 2), noise]
 
 
 @rule("where.self")

@@ -5,6 +5,7 @@ import contextlib
 import functools
 import inspect
 import itertools
+import threading
 import warnings
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any
@@ -20,9 +21,11 @@ from .._nests.inputs import argument_type, is_list_of_numbers, map_arguments
 from .._nests.nest import child_name, children, map_leaves
 from .._nests.outputs import STRUCTURE, flat_outputs
 from ..errors import Invalid, InvalidType
+from .memory import ShowingMemory, layouts_that_matter, skip_idle_dropout
 from .operations import decompositions
 
 _SEARCHED_DEPTH, _SEARCHED_ITEMS = 5, 256
+_EXPORTS_OWN = "torch.export", "torch.fx", "torch._"
 
 
 def _names_in(code: Any) -> Iterator[str]:
@@ -84,17 +87,14 @@ def _plain(result: Any) -> Any:
     return map_leaves(opened, result, is_leaf=lambda _, part: _is_pytorchs_tuple(part))
 
 
-class _WithoutNewData(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
-    def __torch_function__(self, function: Any, _: Any, arguments: Any = (), keywords: Any = None) -> Any:
-        if not torch.compiler.is_dynamo_compiling() and function == torch.Tensor.data.__set__:
-            raise Invalid("PyTorch's export drops an assignment to .data; use copy_(), or a new variable")
-        return function(*arguments, **(keywords or {}))
-
-
-def _refuse_unclear_scales(module: Any) -> None:
+def _refuse_unclear_resizing(module: Any) -> None:
     """Some of PyTorch's kernels ignore the factor if the size stays or doubles."""
     for node in module.graph.nodes:
-        if "upsample" in (name := str(node.target)) and name.endswith(".vec") and node.args[-1]:
+        if "upsample" not in (name := str(node.target)):
+            continue
+        if "nearest" not in name and not node.meta["val"].is_floating_point():
+            raise Invalid(f"{name}: PyTorch's kernels round integers in different ways; convert the image to floats")
+        if name.endswith(".vec") and node.args[-1]:
             for old, new, factor in zip(node.args[0].meta["val"].shape[2:], node.meta["val"].shape[2:], node.args[-1]):
                 if (new == old or (new == 2 * old and "nearest" in name)) and factor != new / old:
                     raise Invalid(f"PyTorch's kernels disagree on scaling {old} elements by {factor}; give the size")
@@ -111,7 +111,9 @@ class Call(torch.nn.Module):  # type: ignore[misc]
             setattr(self, f"owner{number}", owner)
         self.types: dict[str, ArrayType] = {}
         self.numbers: dict[str, Any] = {}
-        self.devices: dict[str, Any] = {}
+        self.examples: dict[str, Any] = {}
+        self.laid_out: set[str] = set()  # The inputs and weights whose strides matter.
+        self.offsets_matter = False
         map_arguments(self._declare, examples)
         results = []
 
@@ -119,7 +121,7 @@ class Call(torch.nn.Module):  # type: ignore[misc]
         def forward(*tensors: Any) -> tuple[Any, ...]:
             arguments = _filled(examples, "", dict(zip(self.types, tensors)))
             positional = [arguments.pop(name) for name in list(arguments)[:by_position]]
-            with _WithoutNewData():
+            with ShowingMemory():
                 results.append(_plain(callee(*positional, **arguments)))
             outputs = flat_outputs(results[-1], Classes(), {})
             return tuple(_as_output(name, x) for name, x in outputs.items() if name != STRUCTURE)
@@ -138,7 +140,7 @@ class Call(torch.nn.Module):  # type: ignore[misc]
             self.numbers[name] = value
         else:
             self.types[name] = argument_type(name, value)
-            self.devices[name] = value.device if isinstance(value, torch.Tensor) else None
+            self.examples[name] = value
 
     def public_name(self, path: str) -> str:
         owner, _, rest = path.partition(".")
@@ -146,16 +148,33 @@ class Call(torch.nn.Module):  # type: ignore[misc]
             return path
         return ".".join(filter(None, (self.owner_names[int(number)], rest)))
 
+    def stand_in(self, name: str) -> Any:
+        """A new tensor, since PyTorch would take two examples that are one tensor to be so always."""
+        (shape, dtype), example = self.types[name], self.examples[name]
+        device = example.device if isinstance(example, torch.Tensor) else None
+        return torch.empty(shape, dtype=getattr(torch, name_of(dtype)), device=device)
+
     def exported(self) -> Any:
-        # New tensors, since PyTorch would take two examples that are one tensor to be so always.
-        tensors = tuple(
-            torch.empty(shape, dtype=getattr(torch, name_of(dtype)), device=self.devices[name])
-            for name, (shape, dtype) in self.types.items()
-        )
+        tensors = tuple(map(self.stand_in, self.types))
+        called, thread = {}, threading.get_ident()
+
+        def note(module: Any, _: Any) -> None:
+            if not torch.compiler.is_dynamo_compiling() and threading.get_ident() == thread:
+                called[id(module)] = module
+
         with torch.no_grad(), warnings.catch_warnings():
             warnings.filterwarnings("ignore", category=FutureWarning, module="copyreg")  # From PyTorch's own use.
-            program = torch.export.export(self, tensors, strict=False)
-            program.graph_module.apply(_refuse_unclear_scales)
+            with torch.nn.modules.module.register_module_forward_pre_hook(note):
+                program = torch.export.export(self, tensors, strict=False)
+            self.called = [x for x in called.values() if not type(x).__module__.startswith(_EXPORTS_OWN)]
+            program.graph_module.apply(_refuse_unclear_resizing)
+            program.graph_module.apply(skip_idle_dropout)
+            for inner in list(program.graph_module.modules())[1:]:
+                layouts_that_matter(inner.graph)
+            bound, self.offsets_matter = layouts_that_matter(program.graph)
+            specs = program.graph_signature.input_specs
+            names = dict(zip(program.graph_signature.user_inputs, self.types))
+            self.laid_out = {names.get(x.arg.name) or self.public_name(x.target) for x in specs if x.arg.name in bound}
             # A `torch.tensor` in a loop or branch is a buffer of its graph, on which `run_decompositions` fails.
             for inner in list(program.graph_module.modules())[1:]:
                 vars(inner).update(inner._buffers)

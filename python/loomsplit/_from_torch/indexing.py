@@ -19,7 +19,7 @@ from .shapes import corner
 _METHODS = {"sum": "add", "mean": "add", "prod": "multiply", "amax": "max", "amin": "min"}
 
 
-def _from_zero(indices: Array) -> Array:
+def from_zero(indices: Array) -> Array:
     """Only subscripts count from the end."""
     ls.check(indices >= 0, "an index is negative")
     return indices
@@ -27,12 +27,12 @@ def _from_zero(indices: Array) -> Array:
 
 @rule("embedding")
 def _embedding(_: Result, weight: Array, indices: Array, *__: Any) -> Array:
-    return ls.take(weight, _from_zero(indices), 0)
+    return ls.take(weight, from_zero(indices), 0)
 
 
 @rule("index_select")
 def _index_select(out: Result, x: Array, dim: int, indices: Array) -> Array:
-    return ls.take(with_an_axis(x), with_an_axis(_from_zero(indices)), dim).reshape(out.shape)
+    return ls.take(with_an_axis(x), with_an_axis(from_zero(indices)), dim).reshape(out.shape)
 
 
 def _is_mask(index: Array | None) -> bool:
@@ -94,7 +94,7 @@ def _unexpanded(positional: list[Any], keywords: dict[str, Any]) -> Any:
 
 def _along(x: Array, dim: int, indices: Array, shape: Shape) -> tuple[Any, ...]:
     """The subscript of a gather or scatter, whose indices broadcast to `shape`."""
-    dim, indices = dim % x.ndim, _from_zero(indices).reshape(*[1] * (x.ndim - indices.ndim), *indices.shape)
+    dim, indices = dim % x.ndim, from_zero(indices).reshape(*[1] * (x.ndim - indices.ndim), *indices.shape)
     if indices.size == indices.shape[dim] and shape == (*x.shape[:dim], indices.size, *x.shape[dim + 1:]):
         return (*[slice(None)] * dim, ls.ravel(indices))
     return tuple(ls.broadcast_to(indices, shape) if axis == dim else positions(shape, axis) for axis in range(x.ndim))
@@ -160,7 +160,7 @@ def _embedding_bag(
 ) -> Array:
     """Left-out rows go to one more bag."""
     count, reduction = out.shape[0], ("sum", "mean", "max")[mode]
-    bags = ls.cumsum(ls.zeros(len(indices) + 1, INT64).at[_from_zero(offsets)].add(1))[:-1] - 1
+    bags = ls.cumsum(ls.zeros(len(indices) + 1, INT64).at[from_zero(offsets)].add(1))[:-1] - 1
     bags = ls.where(ls.equal(indices, padding), count, bags)
     rows = _embedding(out, weight, indices).astype(np.float64 if out.dtype == np.float64 else np.float32)
     sizes = ls.segment_sum(ls.ones_like(bags), bags, count + 1)[:count, None]

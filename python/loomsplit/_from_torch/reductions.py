@@ -11,6 +11,7 @@ from .._dispatch import namespace as ls
 from .._foreign import arithmetic
 from .._symbolic.array import Array
 from ..errors import Invalid
+from .indexing import from_zero
 from .rules import Result, cast, common_dtype, computed_in, rule, with_an_axis
 
 Dims = int | Sequence[int] | None
@@ -106,7 +107,7 @@ def _top_k(out: Result, x: Array, k: int, dim: int, largest: bool, _: bool) -> l
 
 @rule("searchsorted")
 def _search(out: Result, rows: Array, x: Any, out_int32: bool, right: bool, side: Any, sorter: Array | None) -> Array:
-    rows = rows if sorter is None else ls.take_along_axis(rows, sorter, -1)
+    rows = rows if sorter is None else ls.take_along_axis(rows, from_zero(sorter), -1)
     rows, x = (cast(each, common_dtype(out)) for each in (rows, x))
     count, found = rows.shape[-1], ls.zeros(out.shape, INT64)
     for power in reversed(range(count.bit_length())):

@@ -14,21 +14,18 @@ from .._foreign.errors import as_invalid
 from .._foreign.program import Block, Op, Rule, Statement, Value, needed_by
 from .._foreign.replay import collector_paused, to_graph
 from .._nests.inputs import argument_type
+from .._nests.memory import expect_memory
 from .._nests.outputs import STRUCTURE, flat_outputs
 from ..errors import Invalid
 from .exporting import Call, call_of
 from .nodes import constant, inline
-from .weights import Weights
+from .weights import Weights, identity
 
 
 def _expect_number(x: ls.Array, name: str, number: Any) -> list[ls.Array]:
     is_same = ls.equal(x, number) if number == number else ls.isnan(x)
     ls.check(is_same, f"the input {name!r} was imported as the Python number {number}; to vary it, import a tensor")
     return []
-
-
-def _identity(tensor: Any) -> Hashable:
-    return tensor.untyped_storage(), tensor.storage_offset(), tensor.shape, tensor.stride(), tensor.dtype
 
 
 def _first_line(callee: Any) -> str:
@@ -43,7 +40,7 @@ class _Inputs:
         self.values = {name: (Value(), like) for name, like in call.types.items()}
         self.placeholders = dict(zip(program.graph_signature.user_inputs, call.types))
         self.weights: dict[Hashable, tuple[list[str], Any, Value]] = {}  # A tied one has several names.
-        self.constants: dict[str, tuple[Any, Value]] = {}
+        self.captured: dict[str, tuple[Any, Value]] = {}  # What the export took for constants.
         for path, tensor in call.state_dict(keep_vars=True).items():
             self.add_weight(call.public_name(path), tensor)
         for name, number in call.numbers.items():
@@ -55,17 +52,33 @@ class _Inputs:
         self.arguments = [self.argument(spec, tensors) for spec in program.graph_signature.input_specs]
 
     def add_weight(self, name: str, tensor: Any) -> None:
-        self.weights.setdefault(_identity(tensor), ([], tensor, Value()))[0].append(name)
+        self.weights.setdefault(identity(tensor), ([], tensor, Value()))[0].append(name)
 
     def argument(self, spec: Any, tensors: Mapping[str, Any]) -> Value:
         if spec.kind == InputKind.USER_INPUT:
             return self.values[self.placeholders[spec.arg.name]][0]
         tensor = tensors.get(spec.target, torch.empty(0))  # A token, which only orders effects, has none.
-        if _identity(tensor) in self.weights:
-            return self.weights[_identity(tensor)][2]
-        value = constant(tensor, self.statements, self.call.public_name(str(spec.target)))
-        self.constants[str(spec.target)] = tensor, value
+        weight = self.weights.get(identity(tensor))
+        value = weight[2] if weight else constant(tensor, self.statements, self.call.public_name(str(spec.target)))
+        if not weight or spec.kind == InputKind.CONSTANT_TENSOR:
+            self.captured[str(spec.target)] = tensor, value
         return value
+
+    def memory(self, specs: list[Any], program: Any) -> dict[str, Any] | None:
+        """The note for `expect_memory`, which the examples must pass too."""
+        call = self.call
+        tensors = {name: call.stand_in(name) for name in call.laid_out & call.types.keys()}
+        reached = {identity(x) for path, x in program.constants.items() if call.public_name(path) in call.laid_out}
+        for key, (names, tensor, _) in self.weights.items():
+            if names[0] in self.values and (key in reached or call.laid_out & set(names)):
+                tensors[names[0]] = tensor
+        layouts = {
+            name: (list(x.stride()), x.storage_offset() if call.offsets_matter else None)
+            for name, x in sorted(tensors.items())
+        }
+        expect_memory({"layouts": layouts, "written": []}, call.examples)
+        written = [self.placeholders[spec.target] for spec in specs if spec.kind == OutputKind.USER_INPUT_MUTATION]
+        return {"layouts": layouts, "written": written} if layouts or written else None
 
     def refuse_writes(self, specs: list[Any]) -> None:
         """A run can't change its caller's tensors. An argument's new value is safe among the results."""
@@ -105,10 +118,11 @@ def _converted(call: Call, program: Any, place: str) -> ls.Graph:
             inputs.values[names[0]] = value, argument_type(names[0], tensor)
             weights += names
         other_names |= dict.fromkeys(names[1:], names[0]) if value in needed else dict.fromkeys(names)
-    outputs = flat_outputs(call.result(), classes := Classes(), {}, other_names)
+    outputs = flat_outputs(call.result(), classes := Classes(), {}, other_names, inputs.memory(specs, program))
     block.results += [Value(outputs[STRUCTURE])] if STRUCTURE in outputs else []
     graph = to_graph(block, inputs.values, list(outputs), "PyTorch")
     graph._classes.update(classes)
-    constants = {path: tensor for path, (tensor, value) in inputs.constants.items() if value in needed}
-    graph._weights = Weights(call, weights, constants)
+    captured = {path: tensor for path, (tensor, value) in inputs.captured.items() if value in needed}
+    constants = [path for path, tensor in captured.items() if identity(tensor) not in inputs.weights]
+    graph._weights = Weights(call, weights, captured, constants)
     return graph

@@ -8,11 +8,10 @@ from typing import Any
 import numpy as np
 
 from .._base.arguments import Shape
-from .._base.dtypes import FLOAT32, INT64, NDArray, is_inexact
+from .._base.dtypes import FLOAT32, INT64, NDArray
 from .._dispatch import namespace as ls
 from .._foreign.arithmetic import flat_index, positions
 from .._symbolic.array import Array
-from ..errors import Invalid
 from ..nn._convolution import convolve
 from ..nn._pooling import counted_taps, lowest, overhanging, pooling_window
 from ..nn._windows import Window, for_each_axis
@@ -171,8 +170,6 @@ def _nearest(out: Result, x: Array, _: Any, factors: Sequence[float] | None) -> 
 
 @rule("upsample_bilinear2d.vec")
 def _bilinear(out: Result, x: Array, _: Any, align_corners: bool, factors: Sequence[float] | None) -> Array:
-    if not is_inexact(x.dtype):
-        raise Invalid("PyTorch's kernels round integers in different ways; convert the image to floats")
     x = cast(x, computed_in(x.dtype))
     for axis, step in _steps(x, out.shape, factors, real := x.dtype.type):
         old, new = x.shape[axis], np.arange(out.shape[axis], dtype=real)

@@ -122,15 +122,14 @@ def notes_in(structure: bytes | None) -> tuple[dict[str, dict[str, Any]], dict[s
         return {name: dict(note) for name, note in notes.get("records", {}).items()}, settings
 
 
-def other_names_in(structure: bytes | None) -> dict[str, str | None]:
-    """Those that a run may pass besides the inputs' own. Each is tied to an input, or else unused."""
+def note_in(structure: bytes | None, key: str) -> dict[str, Any]:
     with _read_as_structure():
-        return dict(notes.get("other_names", {})) if isinstance(notes := json.loads(structure or "{}"), dict) else {}
+        return dict(notes.get(key, {})) if isinstance(notes := json.loads(structure or "{}"), dict) else {}
 
 
 def flat_outputs(
     result: Any, classes: Classes, records: Mapping[str, Any], other_names: Mapping[str, str | None] | None = None,
-    **notes: Any,
+    memory: Mapping[str, Any] | None = None, **notes: Any,
 ) -> dict[str, Any]:
     """The outputs by name. `records` describes the arguments' classes, and the other notes go only with that."""
     if result is None:
@@ -139,6 +138,7 @@ def flat_outputs(
     if isinstance(structure, str):
         outputs, structure = {_LONE_OUTPUT: result}, _LONE_OUTPUT
     notes = (notes | {"records": records} if records else {}) | ({"other_names": other_names} if other_names else {})
+    notes |= {"memory": memory} if memory else {}
     if notes:
         structure = {"kind": "array", "output": structure} if isinstance(structure, str) else structure
         structure.update(notes)

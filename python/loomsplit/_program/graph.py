@@ -21,13 +21,12 @@ from .._base.scipy import is_scipy_sparse
 from .._base.tracing import Classes, current_trace, is_tracing, new_trace
 from .._nests.inputs import Matrices, argument_type, as_input, flat_inputs, map_arguments, type_of
 from .._nests.likeness import likeness
+from .._nests.memory import expect_memory
 from .._nests.models import (
     Notes, describe_classes, expect_no_overrides, expect_traced_order, expect_weak_inputs, models_in,
     needing_the_function,
 )
-from .._nests.outputs import (
-    STRUCTURE, flat_outputs, identity_without_fingerprints, nested_outputs, notes_in, other_names_in,
-)
+from .._nests.outputs import STRUCTURE, flat_outputs, identity_without_fingerprints, nested_outputs, note_in, notes_in
 from .._sparse.matrix import SparseMatrix
 from .._stand_ins.stand_in import StandIn
 from .._stand_ins.uses import forms_of
@@ -72,14 +71,27 @@ class Graph:
         """The inputs that a run may leave out: an imported module's tensors, as they are now. No file holds them."""
         return self._with_weights({})
 
+    def _current_weights(self) -> Mapping[str, Any]:
+        return self._weights() if callable(self._weights) else self._weights
+
     def _with_weights(self, arrays: Mapping[str, Any]) -> dict[str, Any]:
-        weights = self._weights() if callable(self._weights) else self._weights
+        weights = self._current_weights()
         left_out = {name: x for name, x in weights.items() if self._other_names.get(name, name) not in arrays}
         return self._under_own_names({name: as_input(name, x, None) for name, x in left_out.items()}) | dict(arrays)
 
     @functools.cached_property
     def _other_names(self) -> dict[str, str | None]:
-        return other_names_in(self._core.constant_output(STRUCTURE))
+        """Those that a run may pass besides the inputs' own. Each is tied to an input, or else unused."""
+        return note_in(self._core.constant_output(STRUCTURE), "other_names")
+
+    @functools.cached_property
+    def _memory(self) -> dict[str, Any]:
+        return note_in(self._core.constant_output(STRUCTURE), "memory")
+
+    def _expect_memory(self, inputs: Mapping[str, Any]) -> None:
+        if self._memory:
+            given = {**self._current_weights(), **self._flat(inputs)}.items()
+            expect_memory(self._memory, {own: x for name, x in given if (own := self._other_names.get(name, name))})
 
     def _under_own_names(self, arrays: Mapping[str, Any]) -> dict[str, Any]:
         renamed: dict[str, Any] = {}
@@ -160,6 +172,7 @@ class Graph:
         """Also the graph to run, and the classes for its result."""
         arrays = self._with_weights(self._arrays(inputs))
         self._check(arrays)
+        self._expect_memory(inputs)
         graph, classes = self._with_models(self._models(inputs), inputs)
         return graph._with_own_hashes(arrays), graph, classes
 

@@ -1,0 +1,181 @@
+"""Where a program's values depend on how its inputs lie in memory. See journal/pytorch.md.
+
+It is exported for contiguous tensors that share nothing. This finds the inputs for which that matters, in the graph
+that still has views and writes, and errs towards more of them.
+"""
+
+import dataclasses
+import functools
+import math
+import operator
+import os
+import sys
+from collections.abc import Iterator
+from typing import Any
+
+import torch
+
+from .._base.tensors import repeats_elements
+from ..errors import Invalid
+
+_TORCH = os.path.dirname(torch.__file__) + os.sep
+_QUESTIONS = {"data_ptr", "dim_order", "is_contiguous", "is_set_to", "storage_offset", "stride", "untyped_storage"}
+_SEE_MEMORY = {"as_strided", "as_strided_copy", "as_strided_scatter", "resize", "resize_as", "set"}
+# These copy, or don't, as the layout allows. So does any view that takes a `memory_format`.
+_GIVE_NEW_TENSORS = {"contiguous", "flatten", "ravel", "reshape", "reshape_as"}
+_MAY_COPY = _GIVE_NEW_TENSORS | {"conj_physical", "resolve_conj", "resolve_neg"}
+_LAID_OUT_ANEW = {"bmm", "embedding", "mm"}
+_FORMATS = torch.contiguous_format, torch.channels_last, torch.channels_last_3d
+_CLONE = "a clone(memory_format=torch.contiguous_format)"
+_REPEATED = f"PyTorch's export gets a write through expand(), or any view that repeats elements, wrong; use {_CLONE}"
+
+
+class ShowingMemory(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
+    """Leaves a node for each use of memory that an export would drop."""
+
+    def __torch_function__(self, function: Any, _: Any, arguments: Any = (), keywords: Any = None) -> Any:
+        if torch.compiler.is_dynamo_compiling():
+            return function(*arguments, **(keywords or {}))
+        if function == torch.Tensor.data.__set__:
+            raise Invalid("PyTorch's export drops an assignment to .data; use copy_(), or a new variable")
+        if function is torch.Tensor.contiguous:  # With an alias, later uses of the operand don't go to the result.
+            function, arguments = torch.ops.aten.contiguous.default, (torch.ops.aten.alias(arguments[0]),)
+        elif (name := getattr(function, "__name__", "")) in _QUESTIONS and arguments[0].layout == torch.strided:
+            if not sys._getframe(1).f_code.co_filename.startswith(_TORCH):
+                arguments[0].as_strided([0], [1], None if name in ("dim_order", "is_contiguous", "stride") else 0)
+        return function(*arguments, **(keywords or {}))
+
+
+def skip_idle_dropout(module: Any) -> None:
+    """It returns its operand itself, which a later write changes. PyTorch would export a copy."""
+    for node in module.graph.find_nodes(op="call_function", target=torch.ops.aten.dropout.default):
+        if not (node.args[1] and node.args[2]):
+            node.replace_all_uses_with(node.args[0])
+            node.args = node.args[0], 0.0, False
+    module.recompile()
+
+
+def _name(node: Any) -> str:
+    return str(getattr(node.target, "overloadpacket", "")).removeprefix("aten.").removesuffix("_")
+
+
+def _arguments(node: Any) -> Iterator[tuple[Any, Any]]:
+    """Each that is given, with its entry in the schema."""
+    declared = node.target._schema.arguments if isinstance(node.target, torch._ops.OpOverload) else []
+    yield from zip(declared, node.args)
+    yield from ((each, node.kwargs[each.name]) for each in declared if each.name in node.kwargs)
+
+
+def _has(node: Any, name: str) -> bool:
+    return any(each.name == name and value is not None for each, value in _arguments(node))
+
+
+def _written(node: Any) -> list[Any]:
+    found: list[Any] = []
+    if torch.Tag.inplace_view not in getattr(node.target, "tags", ()):
+        torch.fx.map_arg([x for each, x in _arguments(node) if each.is_write], found.append)
+    return found
+
+
+def _tensors(node: Any) -> list[Any]:
+    examples = torch.utils._pytree.tree_leaves(node.meta.get("val"))
+    strided = [x for x in examples if isinstance(x, torch.Tensor) and x.layout == torch.strided]
+    return [x for x in strided if all(type(number) is int for number in (*x.shape, *x.stride()))]
+
+
+def _storages(node: Any) -> set[Any]:
+    examples = torch.utils._pytree.tree_leaves(node.meta.get("val"))
+    return {x.untyped_storage() for x in examples if isinstance(x, torch.Tensor) and x.layout == torch.strided}
+
+
+def _may_copy(node: Any) -> bool:
+    """A graph under `autocast` or `enable_grad` may return any view."""
+    is_wrapped = getattr(node.target, "__name__", "").startswith("wrap_with")
+    return is_wrapped or _name(node) in _MAY_COPY or (_name(node) == "to" and _has(node, "memory_format"))
+
+
+def _inner_nodes(node: Any) -> Iterator[Any]:
+    for operand in (x for x in node.all_input_nodes if x.op == "get_attr"):
+        if isinstance(inner := operator.attrgetter(operand.target)(node.graph.owning_module), torch.fx.GraphModule):
+            yield from (x for module in inner.modules() for x in module.graph.nodes)
+
+
+def _union(masks: Any) -> int:
+    return functools.reduce(operator.or_, masks, 0)
+
+
+@dataclasses.dataclass
+class _Memory:
+    """Of nodes that may share it."""
+
+    last_use: float
+    deciders: int = 0  # The inputs, as bits, whose layouts decide whether they do.
+    doubt: str | None = None  # Why an export may get a write wrong.
+
+
+def _is_contiguous(node: Any) -> bool:
+    return all(x.is_contiguous() for x in _tensors(node))
+
+
+def _has_known_layout(node: Any, is_view: bool, unknown: set[Any]) -> bool:
+    """An export only guesses how a kernel lays its result out, unless its operands are contiguous, or all alike."""
+    operands = node.all_input_nodes
+    if _name(node) == "contiguous" or (_name(node) == "clone" and node.kwargs.get("memory_format") in _FORMATS):
+        return True
+    layouts = {(x.shape, x.stride()) for each in (node, *operands) for x in _tensors(each) if x.ndim}
+    if is_view or _may_copy(node) or (torch.Tag.pointwise in getattr(node.target, "tags", ()) and len(layouts) == 1):
+        return unknown.isdisjoint(operands[:1] if is_view and _name(node) else operands)
+    is_plain = unknown.isdisjoint(operands) and all(map(_is_contiguous, [node, *operands]))
+    return is_plain or _name(node) in _LAID_OUT_ANEW
+
+
+def _unknown_layout(node: Any) -> str:
+    return f"{node.target} depends on a layout that PyTorch's export only guesses; give it {_CLONE}"
+
+
+def layouts_that_matter(graph: Any) -> tuple[set[str], bool]:
+    """The placeholders whose strides may change a value, and whether their offsets may too.
+
+    It refuses what an export may get wrong whatever the inputs.
+    """
+    inputs, order = graph.find_nodes(op="placeholder"), {node: i for i, node in enumerate(graph.nodes)}
+    deciders = {node: 1 << i for i, node in enumerate(inputs)}  # Of each node's layout.
+    memory: dict[Any, _Memory] = {}
+    unknown: set[Any] = set()
+    repeating: set[Any] = set()  # Views in which an element may have several places, and their views.
+    matter, offsets = 0, False
+    for node in graph.nodes:
+        operands, inner = node.all_input_nodes, list(_inner_nodes(node))
+        given = _union(deciders[x] for x in operands)
+        deciders.setdefault(node, 0 if _name(node) in _LAID_OUT_ANEW else given)
+        viewed = [x for x in operands if _storages(node) & _storages(x)]
+        if operands and not _has_known_layout(node, bool(viewed) or node.target is operator.getitem, unknown):
+            unknown.add(node)
+        if viewed and (repeating.intersection(viewed) or (_name(node) and any(map(repeats_elements, _tensors(node))))):
+            repeating.add(node)
+        if _may_copy(node):  # It makes no difference if nothing else reads that memory again.
+            sources = operands[:1] if _name(node) else operands
+            viewed = [x for x in sources if memory[x].last_use > order[node] or _name(node) not in _GIVE_NEW_TENSORS]
+        elif node.target is operator.getitem:
+            viewed = operands
+        memory[node] = own = memory[viewed[0]] if viewed else _Memory(math.inf if node.op != "call_function" else 0)
+        own.last_use = max([own.last_use, *(order[user] for user in node.users)])
+        for shared in (memory[x] for x in viewed):
+            if _may_copy(node):
+                shared.deciders |= given | _union(memory[x].deciders for x in viewed)
+                if _name(node) and operands[0] in unknown:
+                    shared.doubt = _unknown_layout(node)
+            elif _name(node).lstrip("_").startswith("unsafe_"):
+                shared.doubt = f"PyTorch's export loses a write through {node.target}; use the safe one"
+        for target in _written(node):
+            matter |= memory[target].deciders
+            if doubt := _REPEATED if target in repeating else memory[target].doubt:
+                raise Invalid(doubt)
+        readers = [x for x in (node, *inner) if _name(x) in _SEE_MEMORY]
+        if unknown.intersection(operands) and any(x.numel() for reader in readers for x in _tensors(reader)):
+            raise Invalid(_unknown_layout(readers[0]))
+        # Within a loop or branch, an export hides `contiguous()`. So any write there counts.
+        if readers or any(map(_written, inner)):
+            matter |= given | _union(memory[x].deciders for x in operands)
+        offsets |= any(_has(x, "storage_offset") or _name(x) == "set" for x in readers)
+    return {node.name for i, node in enumerate(inputs) if matter >> i & 1}, offsets

@@ -132,16 +132,20 @@ Supplier Copies::source_of_next(NodeId param, Rank rank, const Box& box) const {
 
 bool Copies::find(double budget) {
   budget_ = budget;
-  // Most policies fail, and each worker's copies follow from its own reads. So one of many can tell.
+  // Most policies fail, and each worker's copies follow from its own reads. So a typical worker or the busiest can tell.
   if (policy_.depth > 0 && survey_->size() > kNodesAThread && target_->machines.size() > 2 * kMostNeighbours) {
     std::vector<size_t> reads(target_->machines.size());
     for (const Crossing& crossing : survey_->crossings()) ++reads[survey_->entry_of(crossing.reader).rank];
     std::vector<Rank> ranks = ranks_in(RankSet::first(reads.size()));
     std::ranges::stable_sort(ranks, {}, [&](Rank rank) { return reads[rank]; });
-    Copies typical = *this;
-    typical.sample_ = ranks[ranks.size() / 2];
-    typical.stands_for_ = ranks.size() * 3 / 4;
-    if (!typical.follow_reads()) return false;
+    const auto passes = [&](Rank rank, size_t stands_for) {
+      Copies sampled = *this;
+      sampled.sample_ = rank;
+      sampled.stands_for_ = stands_for;
+      return sampled.follow_reads();
+    };
+    const size_t readers = ranks.size() - std::ranges::count(reads, 0);
+    if (!passes(ranks[ranks.size() / 2], readers) || !passes(ranks.back(), 1)) return false;
   }
   return follow_reads();
 }

@@ -1,11 +1,14 @@
 #include "partition/layout/search.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <cmath>
 #include <map>
 #include <set>
 
 #include "partition/common/scales.h"
+#include "base/parallel.h"
 #include "partition/layout/min_cut.h"
 
 namespace loomsplit::partition {
@@ -13,6 +16,8 @@ namespace {
 
 /// Among so few, slabs are thick enough that it never pays to leave some out.
 constexpr uint32_t kMostWorkersAllUsed = 32;
+
+constexpr size_t kSitesAThread = 1000, kMostThreads = 8;
 
 struct GridAxis {
   DimensionId dimension = 0;
@@ -47,25 +52,18 @@ uint32_t that_tile_well(uint32_t machines) {
 class Search {
  public:
   Search(const Sites& sites, const Prices& prices, const std::vector<bool>& free)
-      : sites_(sites), prices_(prices), free_(free), splits_(sites.sites.size()), choice_of_(sites.sites.size()) {
+      : sites_(sites), prices_(prices), free_(free), splits_(sites.sites.size()) {
     for (SiteId site = 0; site < splits_.size(); ++site) work_.push_back(free[site] ? prices.of_site(site, {}) : 0);
   }
 
   std::vector<Split> run(uint32_t pieces) && {
     const std::vector<Grid> grids = list_grids(pieces);
     const Offers slabs = slabs_in_order(grids);
-    std::vector<bool> was_taken(grids.size());
-    bool improved = true;
-    for (int sweep = 0; improved && sweep < int{kMostRounds}; ++sweep) {
-      improved = false;
-      for (size_t index = 0; index < grids.size(); ++index) {
-        if (move(offers_of(grids[index]))) improved = was_taken[index] = true;
-      }
-      improved |= move(slabs);
-      Offers whole;
-      for (SiteId site = 0; site < splits_.size(); ++site) whole.emplace_hint(whole.end(), site, Split{});
-      improved |= move(std::move(whole));
-    }
+    Offers whole;
+    for (SiteId site = 0; site < splits_.size(); ++site) whole.emplace_hint(whole.end(), site, Split{});
+    const std::vector<bool> was_taken = make_moves(grids.size() + 2, [&](size_t move) {
+      return move < grids.size() ? offers_of(grids[move]) : move == grids.size() ? slabs : whole;
+    });
     if (prices_.is_wide(pieces) && !grids.empty()) narrow(grids, was_taken);
     return std::move(splits_);
   }
@@ -88,7 +86,7 @@ class Search {
           return 2 * prices_.piece_bytes(offer.first, offer.second) > largest ||
                  rows_a_piece(offer.first, offer.second) > most_rows;
         });
-        move(std::move(offers));
+        take(weigh(std::move(offers)));
       }
     }
   }
@@ -224,39 +222,62 @@ class Search {
     return chosen;
   }
 
-  /// Returns whether any site took its offer.
-  bool move(Offers offers) {
+  /// The offers that are taken.
+  Offers weigh(Offers offers) const {
     std::erase_if(offers, [&](const auto& offer) { return offer.second == splits_[offer.first]; });
-    if (offers.empty()) return false;
-    const std::vector<bool> taken = weigh(offers).solve();
-    std::erase_if(offers, [&](const auto& offer) { return !taken[choice_of_[offer.first]]; });
-
-    const auto exchange = [&] {
-      for (auto& [site, split] : offers) std::swap(splits_[site], split);
-    };
-    const double before = price_around(offers);
-    exchange();
-    if (price_around(offers) < before * (1 - 1e-9)) return true;
-    exchange();
-    return false;
+    if (offers.empty()) return offers;
+    const std::vector<bool> taken = choices_of(offers).solve();
+    size_t choice = 0;
+    std::erase_if(offers, [&](const auto&) { return !taken[choice++]; });
+    return price_around(offers, offers) < price_around(offers, {}) * (1 - 1e-9) ? offers : Offers();
   }
 
-  BinaryChoices weigh(const Offers& offers) {
+  /// Returns whether there were any.
+  bool take(const Offers& taken) {
+    for (const auto& [site, split] : taken) splits_[site] = split;
+    return !taken.empty();
+  }
+
+  /// Makes the moves in turn, until a whole round gains nothing. Most gain nothing, so several are weighed at once.
+  /// Returns for each whether it was taken.
+  std::vector<bool> make_moves(size_t count, const auto& offers_for) {
+    std::vector<bool> was_taken(count);
+    const size_t threads = std::min(threads_for(splits_.size(), kSitesAThread), kMostThreads);
+    for (size_t next = 0, end = count; next < end;) {
+      std::vector<Offers> taken(std::min(threads, end - next));
+      parallel_for(taken.size(), threads, [&](size_t ahead) { taken[ahead] = weigh(offers_for((next + ahead) % count)); });
+      for (const Offers& offers : taken) {
+        const size_t move = next++;
+        if (!take(offers)) continue;
+        was_taken[move % count] = true;
+        end = std::min(next + count, kMostRounds * count);
+        break;
+      }
+    }
+    return was_taken;
+  }
+
+  BinaryChoices choices_of(const Offers& offers) const {
     BinaryChoices choices(offers.size());
-    for (size_t choice = 0; const auto& [site, split] : offers) choice_of_[site] = choice++;
+    struct Offered {
+      size_t choice = 0;
+      const Split* split = nullptr;
+    };
+    absl::flat_hash_map<SiteId, Offered> offered(offers.size());
+    for (const auto& [site, split] : offers) offered.emplace(site, Offered{offered.size(), &split});
     for (const auto& [site, split] : offers) {
-      const size_t choice = choice_of_[site];
+      const size_t choice = offered.at(site).choice;
       choices.add_cost_of_yes(choice, price_of(site, split) - price_of(site, splits_[site]));
       for (const uint32_t index : sites_.sites[site].edges) {
         const Edge& edge = sites_.edges[index];
         const auto price = [&](bool from_takes, bool to_takes) {
-          return prices_.of_edge(edge, from_takes ? offers.at(edge.from) : splits_[edge.from],
-                                 to_takes ? offers.at(edge.to) : splits_[edge.to]);
+          return prices_.of_edge(edge, from_takes ? *offered.at(edge.from).split : splits_[edge.from],
+                                 to_takes ? *offered.at(edge.to).split : splits_[edge.to]);
         };
-        if (!offers.contains(edge.from) || !offers.contains(edge.to)) {
+        if (!offered.contains(edge.from) || !offered.contains(edge.to)) {
           choices.add_cost_of_yes(choice, price(site == edge.from, site == edge.to) - price(false, false));
         } else if (site == edge.from) {
-          choices.add_costs(choice, choice_of_[edge.to],
+          choices.add_costs(choice, offered.at(edge.to).choice,
                             {{{price(false, false), price(false, true)}, {price(true, false), price(true, true)}}});
         }
       }
@@ -264,15 +285,19 @@ class Search {
     return choices;
   }
 
-  /// Of some sites and all their edges, as they are split now.
-  double price_around(const Offers& some) const {
+  /// Of some sites and all their edges, as they are split now but for some `changes`.
+  double price_around(const Offers& some, const Offers& changes) const {
+    const auto split_of = [&](SiteId site) -> const Split& {
+      const auto changed = changes.find(site);
+      return changed != changes.end() ? changed->second : splits_[site];
+    };
     double price = 0;
     for (const auto& [site, unused] : some) {
-      price += price_of(site, splits_[site]);
+      price += price_of(site, split_of(site));
       for (const uint32_t index : sites_.sites[site].edges) {
         const Edge& edge = sites_.edges[index];
         if (site == edge.from || !some.contains(edge.from)) {
-          price += prices_.of_edge(edge, splits_[edge.from], splits_[edge.to]);
+          price += prices_.of_edge(edge, split_of(edge.from), split_of(edge.to));
         }
       }
     }
@@ -284,7 +309,6 @@ class Search {
   const std::vector<bool>& free_;
   std::vector<Split> splits_;
   std::vector<double> work_;       ///< Of each free site, if it stays whole.
-  std::vector<size_t> choice_of_;  ///< Each site's number in the move that is being weighed.
   bool width_counts_ = false;
 };
 

@@ -12,6 +12,7 @@
 #include "partition/common/scales.h"
 #include "partition/common/structure.h"
 #include "partition/lower/early_sends.h"
+#include "partition/lower/late_mirrors.h"
 
 namespace loomsplit::partition {
 namespace {
@@ -64,6 +65,7 @@ class Cutter {
     }
     spread_urgency();
     for (const Loop& loop : graph_.loops) put_off_updates(loop);
+    put_off_mirrors(graph_, participants_, target_, blocks_.keys);
     // The stages are final, and they are all of the keys that this reads.
     auto measuring = meanwhile(graph_, [&] {
       mark_structural_reads();

@@ -9,6 +9,7 @@
 #include "partition/common/structure.h"
 #include "partition/common/trips.h"
 #include "partition/predict/tape_cost.h"
+#include "base/parallel.h"
 
 namespace loomsplit::partition {
 namespace {
@@ -27,6 +28,7 @@ constexpr double kReadingAPost = 50;
 constexpr double kPacketsALocalControlLink = 0.15;
 /// Bounds the time that a prediction takes.
 constexpr size_t kMostTurns = 20'000;
+constexpr size_t kTasksAThread = 1000;
 
 /// Each member posts a line, and reads the others'.
 double meeting_of(double members) { return 400 + 30 * members; }
@@ -66,7 +68,13 @@ class FrameModel {
     time_.hands.resize(hardware_.workers());
     if (id_ != plan::kRootFrame) time_.trips = expected_trips(plan_.graph, plan_.graph.loops[plan::loop_of(id_)]);
     std::vector<double> working_sets(hardware_.workers());
-    for (const FramePart& part : parts_) working_sets[part.rank] = enrol(part);
+    size_t tasks = 0;
+    for (const FramePart& part : parts_) {
+      members_[part.rank] = {.frame = part.frame, .go = table_.add(), .done = table_.add()};
+      tasks += part->tasks.size();
+    }
+    parallel_for(parts_.size(), threads_for(tasks, kTasksAThread),
+                 [&](size_t index) { working_sets[parts_[index].rank] = enrol(parts_[index]); });
     byte_times_ = hardware_.byte_times(working_sets);
     for (const FramePart& part : parts_) list_links(part);
     for (const FramePart& part : parts_) add_tasks(part);
@@ -101,7 +109,6 @@ class FrameModel {
   /// at once. A slot that is no longer read leaves its buffer, still in the cache, to the next.
   double enrol(const FramePart& part) {
     Member& member = members_[part.rank];
-    member = {.frame = part.frame, .go = table_.add(), .done = table_.add()};
     member.sources.resize(part->slots.size());
     struct Life {
       plan::TaskId first = 0, last = 0;
@@ -380,12 +387,14 @@ class FrameModel {
   void play() {
     const size_t most = std::min<size_t>(window_, kMostTurns / 2 / table_.size());
     const size_t half = id_ == plan::kRootFrame ? 0 : std::max<size_t>(most, 2);
+    auto alone = std::async(half > 0 && table_.size() > kMostTurns ? std::launch::async : std::launch::deferred,
+                            [&] { return table_.play(1).front(); });
     const std::vector<double> ends = table_.play(std::max<size_t>(2 * half, 1));
     time_.first = ends.front();
     if (half == 0) return;
     const double busiest = std::ranges::max(time_.loads, {}, &Load::total).total();
     // Alone, since urgent work of later iterations may have gone ahead of the first one's end.
-    time_.first = std::min(time_.first, table_.play(1).front());
+    time_.first = std::min(time_.first, alone.get());
     const double played = (ends.back() - ends[half - 1]) / static_cast<double>(half);
     time_.period = std::max({played, busiest, time_.first / window_});
   }

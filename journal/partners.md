@@ -37,12 +37,12 @@ Between machines two large exchanges are now under way at once, so that one is s
 
 `hub_ranks` sent 36 MB for 62, in one exchange, and claims 1.6 GiB a machine for 2.6. It applies only if nothing else reads the looked-up rows. Springs, whose force acts on both ends, still take two exchanges, and need them.
 
-An owner works through a round's whole room, so I made that a third of a share. A hot owner then took three times the rounds, and a graph whose edges all cross took 40% longer, since only round 0 keeps its places. The first is mended, as a round shrinks only while it outlasts 64 hops. The second was with the patch below, which takes a whole share again.
+An owner works through a round's whole room, so I made that a third of a share. A hot owner then took three times the rounds, and a graph whose edges all cross took 40% longer, since only round 0 keeps its places. So it is a whole share again.
 An owner that has no indices first fetched its rows within the loop of rounds, and so after it. The simulator found that at seed 12.
 
 ## What a loop doesn't change
 
-Each term travels behind its place. With `alternatives/quicker-wide-plans.patch`, which isn't in the product yet, the places of round 0 cross once if the loop doesn't change them, as a lookup's requests always did, and so do an edge's weights. By count, `hub_ranks` falls from 36 MB to 32,
+Each term travelled behind its place. If the loop doesn't change the indices, the places of round 0 now cross once, as a lookup's requests always did, and so do an edge's weights. By count, `hub_ranks` falls from 36 MB to 32,
 and a scatter of scalars from 12 bytes an edge to 8. Later rounds still send their places.
 
 ## Tiles on three axes

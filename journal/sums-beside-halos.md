@@ -41,7 +41,7 @@ Hops an iteration in `rehearse`, on 64 machines with four hubs. The solvers have
   if the halos take longer than a hop. From a star, `implicit_heat` fell from 12.5 to 9.3, and from a butterfly from 12.0 to 9.2. Control follows the sums.
 - **Only products travel.** A worker mirrors the rim of every vector that is updated element by element, and is sent only what is made from a halo.
 - **No rims first where a halo has time.** That block came ahead of the sum's. And a flush writes its short packets first. Virtual time shows neither.
-- **Mirrors last,** so far only in `alternatives/quicker-wide-plans.patch`. A mirror shared a block with its array's update, which then waited for the halo. If the passes are long, mirrors now have a last block of their own. Jacobi CG on 330³ points and 16 machines,
+- **Mirrors last.** A mirror shared a block with its array's update, which then waited for the halo. If the passes are long, mirrors now have a last block of their own. Jacobi CG on 330³ points and 16 machines,
   whose halos need 29.9 hops, fell from 31.8 to 30.4.
 
 A second connection for small packets was only reasoned about. It would double the handshakes, and a tunnel between two machines would still queue both in one line.
@@ -51,7 +51,6 @@ A second connection for small packets was only reasoned about. It would double t
 - My first version let the existing policy, one exchange beside a chosen sum, serve a lone exchange too (`alternatives/lone-exchange-at-any-sum.patch`). It priced each value's halos as if they had the port alone,
   so BiCGStab sent three arrays where it had sent two. Now all that leaves between two sums shares the port.
 - That price, applied to every loop, made multigrid choose deeper halos: twice the operations, and 11% more bytes. It now holds only where exchanges alternate with sums.
-- Where every worker reads a few columns of all the others, each mirrored them, and loaded a whole input to start. The policy now leaves such loops alone.
 - At the measured rate the heavy job's halo just fits one sum, and the policies tie. In the timeline the slowest halo of an iteration took 15.6 ms, and the slowest small packet 8 to 10. So the price counts the bytes twice.
 
 ## Control with one sum
@@ -59,19 +58,3 @@ A second connection for small packets was only reasoned about. It would double t
 A hub got the leader's `go` before the last of the other hubs' terms, and passed it on alone. The total goes down as the next step's state, so no task of the condition sent it, and `go` had nothing to wait for.
 Now the scalars are rotated into the condition, and `go` waits for the task that makes them. That is the proof's second way of holding a message, unchanged. Control packets an iteration fell from 45 and 22
 to none, for `single` and `pipelined`. A loop whose blocks are too long to rotate still sends `go` alone, to each machine that a hub other than the leader serves.
-
-## On 64 machines
-
-With the links and the products, but not yet mirrors last. A sum took 15.7 ms, and a link carried 39 MB/s to one machine and 97 to all. Other hours' clusters aren't comparable, except through MPI.
-
-| | Before | Now |
-| --- | --- | --- |
-| Heavy `tidewell`, iterations a second | 21, 24, 17; MPI 23, 21, 20 | 25.1, 29.8, 24.8, 28.8; MPI 22.0 in one run |
-| `implicit_heat`, ms an iteration | 76 | 53 over 468 iterations, but 87 by the difference of two short runs |
-| `hub_ranks`, ms ([partners.md](partners.md)) | 711 | 453, which is 1.40 times its limit |
-| `drifting_charges`, seconds a step | 6.4 | About 5.5 in a like program, of which 1.5 are computing |
-
-Two faults showed. `alternatives/quicker-wide-plans.patch` has changes for both, and a benchmark that times five seconds of one run. None is in the product yet, and only the first was measured.
-
-- Where a star had given way to hubs, rotation still counted one hop for `go`, which then went alone and cost a hop: 40 control packets an iteration. Rotation now looks at the loop's own messages. From a star, `implicit_heat` fell from 9.3 hops to 8.1.
-- The heavy job's rims still left first. Its rows are arrays of their own, so it was the lowering that split them off.

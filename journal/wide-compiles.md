@@ -96,8 +96,6 @@ Seconds of `explain` by the clock, on four cores of a busy machine, one run each
 | One typical worker tries each halo policy first | | 10.1 | |
 | It stands for all, and the busiest tries too. Layout moves are weighed side by side, as are tapes' costs. | 1.8 | 6.4 | 11.8 |
 
-The last row's changes aren't in the product yet: they are in `alternatives/quicker-wide-plans.patch`, which hasn't been through all the tests.
-
 - In a chain, every choice's small gain needed its own path to the far end, so a cut was quadratic: 41% of the compile, and now 8%.
 - Choosing halos took 5.3 s of the 12.2, nearly all of it on policies that failed. A sample that stood for three quarters of the workers let too many through.
 - What is left of the 40,000 is 2.2 million pieces at 5 µs each, spread over every pass. 3 s needs a plan that holds a chain of operations once for all alike workers.

@@ -125,18 +125,22 @@ struct CallForm {
 
 /// In a part, the listed rows come first. Their terms, if they have any, start at the next word.
 constexpr int64_t terms_offset(int64_t entries, DType listed) { return round_up(entries * size_of(listed), 8); }
+/// With one more attribute, a `pack_listed` packs only the terms.
+inline bool leaves_out_list(Attributed node) { return node.of(Op::pack_listed).size() > RouteForm::kAttrs; }
 
 /// Of an `apply_terms`. The route is the owner's own, if it has one. With `concatenate` for its scatter, it lays the
-/// terms end to end, or with `ingredient_bytes` their places.
+/// terms end to end.
 struct TermRound {
+  /// Where the other senders' are. Unless they follow their places, they are the last operand: a bundle, or an array.
+  enum class Terms : uint8_t { behind_places, apart, end_to_end };
+
   RouteForm route;
   int64_t senders = 0;
   int64_t own = -1;           ///< The owner's number among them, if it has one.
   bool has_one_term = false;  ///< All entries have the same, which doesn't travel.
   Op scatter = Op::scatter;
   Attrs scatter_attrs;
-  /// If the owner has worked out the others' terms, which are then the last operand: what came for each in their place.
-  int64_t ingredient_bytes = 0;
+  Terms terms = Terms::behind_places;
 
   static TermRound of(Attributed node) {
     const auto attrs = node.of(Op::apply_terms).subspan(RouteForm::kAttrs);
@@ -146,11 +150,12 @@ struct TermRound {
             attrs[2] != 0,
             static_cast<Op>(attrs[3]),
             {attrs.begin() + 5, attrs.end()},
-            attrs[4]};
+            static_cast<Terms>(attrs[4])};
   }
   Attrs attrs() const {
     Attrs all = route.attrs(0);
-    all.insert(all.end(), {senders, own, has_one_term ? 1 : 0, static_cast<int64_t>(scatter), ingredient_bytes});
+    all.insert(all.end(),
+               {senders, own, has_one_term ? 1 : 0, static_cast<int64_t>(scatter), static_cast<int64_t>(terms)});
     all.insert(all.end(), scatter_attrs.begin(), scatter_attrs.end());
     return all;
   }

@@ -24,11 +24,11 @@ KernelPtr make_pack_listed(const Signature& signature, auto row_bytes) {
     for (int64_t owner = 0; owner < form.owners; ++owner) {
       if (owner == form.own) continue;
       const Stretch called = route.called_by(owner, part_in(in[1], signature.operands[1], owner));
-      const int64_t offset = terms_offset(called.size(), form.dtype);
+      const int64_t listed = leaves_out_list(signature) ? 0 : called.size(), offset = terms_offset(listed, form.dtype);
       char* const out =
           bundler.add(owner, row_bytes > 0 ? offset + called.size() * row_bytes : called.size() * sizeof(Word));
       if (out == nullptr) continue;
-      std::memcpy(out, route.list + called.begin, called.size() * sizeof(Word));
+      std::memcpy(out, route.list + called.begin, listed * sizeof(Word));
       if (row_bytes > 0)
         copy_rows(indices_at<Word>(route.positions + called.begin, called.size()), bytes(in[2]), form.entries,
                   row_bytes, out + offset);
@@ -93,32 +93,47 @@ struct Delivery {
     if (offset + count * term_bytes > std::ssize(part)) count = 0;
     terms = part.data() + (count > 0 ? offset : 0);
   }
+  /// Of terms alone.
+  Delivery(ByteView part, int64_t term_bytes) : count(std::ssize(part) / term_bytes), terms(part.data()) {}
 
   int64_t count;
   const char* terms;
 };
 
+/// Each member fills a portion of the rows, with zeros behind the last term.
 template <class Word>
-KernelPtr make_append_terms(const Signature& signature, auto row_bytes) {
-  return kernel_from([=, form = TermRound::of(signature), types = signature.operands](void* result, Operands in,
-                                                                                      void*) {
-    int64_t done = 0;
-    for (int64_t sender = 0, count = 0; sender < form.senders; ++sender, done += count) {
-      char* const out = bytes(result) + done * row_bytes;
-      if (sender == form.own) {
-        const Route<Word> route(in[3], form.route);
-        const Stretch own = route.of(form.route.own).within(0, types[0].shape[0] - done);
-        copy_rows(indices_at<Word>(route.positions + own.begin, count = own.size()), bytes(in[2]), form.route.entries,
-                  row_bytes, out);
-      } else {
-        const ByteView part = part_in(in[1], types[1], sender);
-        const Delivery delivery(part, form.route.dtype, form.ingredient_bytes > 0 ? form.ingredient_bytes : row_bytes);
-        count = std::min(delivery.count, types[0].shape[0] - done);
-        std::memcpy(out, form.ingredient_bytes > 0 ? part.data() : delivery.terms, count * row_bytes);
-      }
-    }
-    std::fill(bytes(result) + done * row_bytes, bytes(result) + types[0].bytes(), 0);
-  });
+KernelPtr make_append_terms(const Signature& signature, const Share* share, auto row_bytes) {
+  return in_phases(signature, share,
+                   [=, form = TermRound::of(signature), types = signature.operands](
+                       uint32_t, Portion portion, void* result, Operands in, void*, void*) {
+                     const Stretch rows{portion.first_of(types[0].shape[0]), portion.end_of(types[0].shape[0])};
+                     int64_t done = 0;
+                     // Of the next so many terms: how many lie before this member's, and where those go.
+                     const auto next = [&](int64_t count) {
+                       const Stretch own = rows.within(done - rows.begin, done + count - rows.begin);
+                       return std::pair(std::clamp<int64_t>(own.begin - std::exchange(done, done + count), 0, count),
+                                        own);
+                     };
+                     for (int64_t sender = 0; sender < form.senders; ++sender) {
+                       if (sender == form.own) {
+                         const Route<Word> route(in[3], form.route);
+                         const Stretch listed = route.of(form.route.own);
+                         const auto [skipped, to] = next(listed.size());
+                         copy_rows(indices_at<Word>(route.positions + listed.begin + skipped, to.size()), bytes(in[2]),
+                                   form.route.entries, row_bytes, bytes(result) + to.begin * row_bytes);
+                       } else {
+                         const ByteView part = part_in(in[1], types[1], sender);
+                         const Delivery delivery = form.terms == TermRound::Terms::apart
+                                                       ? Delivery(part, row_bytes)
+                                                       : Delivery(part, form.route.dtype, row_bytes);
+                         const auto [skipped, to] = next(delivery.count);
+                         std::memcpy(bytes(result) + to.begin * row_bytes, delivery.terms + skipped * row_bytes,
+                                     to.size() * row_bytes);
+                       }
+                     }
+                     const Stretch rest = next(rows.end).second;
+                     std::memset(bytes(result) + rest.begin * row_bytes, 0, rest.size() * row_bytes);
+                   });
 }
 
 /// Each member copies a portion of the array, if that is needed. Then it applies the terms for a portion of the places.
@@ -159,7 +174,7 @@ KernelPtr make_apply_terms(const Signature& signature, Isa isa, const Share* sha
           }
           flush(count);
         };
-        for (int64_t sender = 0, remade = 0; sender < form.senders; ++sender) {
+        for (int64_t sender = 0, used = 0; sender < form.senders; ++sender) {
           if (sender == form.own) {
             const Route<Word> route(in[3], form.route);
             const Stretch called = route.called_by(form.route.own, part_in(in[4], types[4], form.route.own));
@@ -169,10 +184,12 @@ KernelPtr make_apply_terms(const Signature& signature, Isa isa, const Share* sha
           }
           const ByteView part = part_in(in[1], types[1], sender);
           Delivery delivery(part, form.route.dtype, form.has_one_term ? 0 : table.row_bytes);
-          if (form.ingredient_bytes > 0) {
-            delivery.count =
-                std::min(Delivery(part, form.route.dtype, form.ingredient_bytes).count, types.back().shape[0] - remade);
-            delivery.terms = bytes(in[types.size() - 1]) + std::exchange(remade, remade + delivery.count) * row_bytes;
+          if (form.terms != TermRound::Terms::behind_places) {
+            const ByteView last(bytes(in[types.size() - 1]), types.back().bytes());
+            delivery = {form.terms == TermRound::Terms::apart ? bundle_part(last, sender) : last.substr(used),
+                        table.row_bytes};
+            delivery.count = std::min<int64_t>(delivery.count, part.size() / sizeof(Word));
+            used += delivery.count * table.row_bytes;
           }
           apply(indices_at<Word>(part.data(), delivery.count), delivery.terms, delivery.count,
                 [](int64_t at) { return at; });
@@ -205,7 +222,7 @@ KernelPtr make_bundles(const Signature& signature, Isa isa, const Share* share) 
       case Op::apply_terms:
         return with_row_bytes(TermTable(signature).row_bytes, [&](auto row_bytes) {
           return TermRound::of(signature).scatter == Op::concatenate
-                     ? make_append_terms<Word>(signature, row_bytes)
+                     ? make_append_terms<Word>(signature, share, row_bytes)
                      : make_apply_terms<Word>(signature, isa, share, row_bytes);
         });
       default:

@@ -288,7 +288,7 @@ Phases phases_of(const Signature& signature, uint32_t members) {
   if (signature.op == Op::first_stray) return {2, 8 * int64_t{members}};
   if (signature.op == Op::apply_terms) {
     const TermRound form = TermRound::of(signature);
-    if (form.scatter == Op::concatenate) return {};
+    if (form.scatter == Op::concatenate) return {1, 8};
     return {members == 1 || form.scatter != Op::scatter_open || can_share_terms({form.scatter, form.scatter_attrs})
                 ? 2U
                 : 0U,

@@ -55,3 +55,20 @@ def test_workers_with_nothing_for_each_other_send_no_packets(tmp_path):
 
     counts = an_iteration(ls.trace(fn, trips=1), tmp_path, "--machines 32 --workers 32 --spare-bytes 3000")
     assert counts["data"] == 32
+
+
+@pytest.mark.parametrize("both_ends", [False, True])
+def test_an_edge_between_machines_carries_one_number_an_iteration(both_ends, tmp_path):
+    def fn(trips):
+        shift = ls.fori_loop(0, trips, lambda i, shift: shift + i, n // 4)
+        target, weight = (ls.arange(n) + shift) % n, ls.random.uniform(ls.random.key(trips), (n,))
+
+        def step(_, x):
+            return ls.shard(ls.segment_sum(weight * ls.abs(x - (x[target] if both_ends else 1)), target, n))
+
+        return ls.fori_loop(0, trips, step, weight).sum()
+
+    n = 1 << 18
+    graph = ls.trace(fn, trips=1)
+    counts = an_iteration(graph, tmp_path, "--machines 8 --workers 8 --spare-bytes 300000 --bandwidth 2")
+    assert counts["hops"] == pytest.approx(8 * n / 8 / 2000, rel=0.1)

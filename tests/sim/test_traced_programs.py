@@ -43,14 +43,14 @@ def test_pieces_of_columns_fail_as_the_whole_does(tmp_path):
     simulate(ls.trace(lambda x: {"x": 2 ** ls.shard(x, axis=1)}, **inputs), inputs, "1..4", tmp_path)
 
 
-@pytest.mark.parametrize("kind", ["segments", "from the end", "out of range", "maximum"])
-def test_owners_work_out_messages_that_depend_on_both_ends(kind, tmp_path):
+@pytest.mark.parametrize("kind", ["segments", "from the end", "out of range", "maximum", "one end"])
+def test_messages_along_edges_that_a_loop_does_not_change(kind, tmp_path):
     def fn(x, draw):
         source, target = ls.repeat(ls.arange(n), 2), (n * draw**6).astype(np.int64)
         target = {"from the end": target - n * (source % 2), "out of range": target + n // 2}.get(kind, target)
 
         def step(_, x):
-            terms = x[source] + ls.sin(x[target] - x[source]) * draw[:, None]
+            terms = x[source] + ls.sin((1 if kind == "one end" else x[target]) - x[source]) * draw[:, None]
             if kind == "segments":
                 return ls.sin(ls.segment_sum(terms, target, n))
             return ls.sin(x.at[target].max(terms) if kind == "maximum" else x.at[target].add(terms))

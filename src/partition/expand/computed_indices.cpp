@@ -171,9 +171,9 @@ class Exchange : protected IndexedCell {
   }
 
   /// The called entries go to their owners, with the askers' terms if they have any.
-  Passing send_listed(const Routes& routes, const Passing& calls, int64_t term_bytes) {
+  Passing send_listed(const Routes& routes, const Passing& calls, int64_t term_bytes, bool with_list = true) {
     const auto bytes_of = [&](int64_t entries, const Parties& partners) {
-      return entries * (size_of(listed_as()) + term_bytes) + 8 * std::ssize(partners);
+      return entries * ((with_list ? size_of(listed_as()) : 0) + term_bytes) + 8 * std::ssize(partners);
     };
     const auto operands_of = [&](size_t asker) {
       Operands operands{routes.routes[asker], calls.received[asker]};
@@ -182,7 +182,9 @@ class Exchange : protected IndexedCell {
     };
     const auto attrs_of = [&](size_t asker) {
       const RouteForm& form = routes.forms[asker];
-      return form.attrs(bundle_words(form.owners, bytes_of(most_sent(form), owners_)));
+      Attrs attrs = form.attrs(bundle_words(form.owners, bytes_of(most_sent(form), owners_)));
+      if (!with_list) attrs.push_back(1);
+      return attrs;
     };
     return pass(
         routes, Surveying::Role::forth, each(askers_, Op::pack_listed, operands_of, attrs_of), owners_,
@@ -197,7 +199,7 @@ class Exchange : protected IndexedCell {
     round.calls = pass(routes, Surveying::Role::back,
                        each(owners_, Op::pack_calls, operands_of, [&](size_t owner) { return call_attrs(owner); }),
                        askers_, [&](size_t) { return std::ssize(owners_) * int64_t{sizeof(CalledEntries)}; });
-    if (looks_up_) round.requests = send_listed(routes, round.calls, 0);
+    round.requests = send_listed(routes, round.calls, 0);
     return round;
   }
 
@@ -255,9 +257,9 @@ class Exchange : protected IndexedCell {
     play(routes.last);
   }
 
-  /// With `only_terms`, each owner has the one term of all entries. With `remade`, it has worked out the others' terms.
+  /// With `only_terms`, each owner has the one term of all entries. The other senders' terms may lie `apart`.
   NodeId apply(size_t index, TermRound round, const Routes& routes, const Passing& calls, const Passing& terms,
-               const Values& only_terms = {}, std::optional<NodeId> remade = {}) {
+               const Values& only_terms = {}, std::optional<NodeId> apart = {}) {
     Party& owner = owners_[index];
     const int64_t own = round.own = as_askers_[index];
     round.route = own >= 0 ? routes.forms[own] : RouteForm{listed_as()};
@@ -266,7 +268,7 @@ class Exchange : protected IndexedCell {
     Operands operands{owner.value, terms.received[index]};
     if (round.has_one_term || own >= 0) operands.push_back(round.has_one_term ? only_terms[index] : askers_[own].value);
     if (own >= 0) operands.insert(operands.end(), {routes.routes[own], calls.received[own]});
-    if (remade) operands.push_back(*remade);
+    if (apart) operands.push_back(*apart);
     return owner.value = emitter_.add(Op::apply_terms, operands, round.attrs(), owner.rank);
   }
 
@@ -452,8 +454,7 @@ class Terms : Exchange {
     std::vector<BatchedScatter> scatters;
     for (int64_t lap = 0; lap < laps_; ++lap) {
       fetch_and_check_indices(lap);
-      size_rounds(std::max(most_entries_, pattern_.entries() / laps_ / std::ssize(owners_)),
-                  size_of(listed_as()) + term_bytes());
+      size_rounds_for_a_share();
       const Routes& routes = find_routes();
       for (Party& sender : askers_) sender.value = has_one_term_ ? 0 : fetch_share(form_.terms, sender, lap);
       for (Party& owner : std::span(owners_).subspan(scatters.size())) {
@@ -462,10 +463,20 @@ class Terms : Exchange {
         if (has_one_term_) only_terms_.push_back(fetch(form_.terms, first_term(), owner.rank));
       }
       play_rounds(routes, owners_, [&](const Round& round) {
-        const Passing terms = send_listed(routes, round.calls, term_bytes());
-        for (size_t owner = 0; owner < owners_.size(); ++owner)
-          apply(owner, {.scatter = scatters[owner].op(), .scatter_attrs = scatters[owner].attrs()}, routes, round.calls,
-                terms, only_terms_);
+        // Places that a loop doesn't change cross a network once.
+        const bool is_apart = !has_one_term_ && lists_.target().machine_count() > 1 &&
+                              graph_[round.calls.sent[0]].region != emitter_.region();
+        const Passing terms =
+            has_one_term_ ? round.requests : send_listed(routes, round.calls, term_bytes(), !is_apart);
+        for (size_t owner = 0; owner < owners_.size(); ++owner) {
+          if (is_apart) {
+            apply(owner, form_of(scatters[owner], TermRound::Terms::apart), routes, round.calls, round.requests, {},
+                  terms.received[owner]);
+          } else {
+            apply(owner, form_of(scatters[owner], TermRound::Terms::behind_places), routes, round.calls, terms,
+                  only_terms_);
+          }
+        }
       });
     }
     for (size_t index = 0; Party & owner : owners_) owner.value = scatters[index++].close(owner.value, owner.rank);
@@ -473,16 +484,20 @@ class Terms : Exchange {
   }
 
  private:
+  void size_rounds_for_a_share() {
+    size_rounds(std::max(most_entries_, pattern_.entries() / laps_ / std::ssize(owners_)),
+                size_of(listed_as()) + term_bytes());
+  }
+
+  static TermRound form_of(const BatchedScatter& scatter, TermRound::Terms terms) {
+    return {.scatter = scatter.op(), .scatter_attrs = scatter.attrs(), .terms = terms};
+  }
+
   /// See owners_terms.h.
   Tiles remake_terms(const TermRecipe& recipe) {
-    const auto row_bytes = [&](NodeId value) { return graph_[value].type.bytes() / pattern_.entries(); };
     const Values sent = recipe.sent_values();
     fetch_and_check_indices();
-    // An owner works through all the room of a round, however little has come. So that is less, if hops are cheap.
-    const int64_t share = std::max(most_entries_, pattern_.entries() / std::ssize(owners_));
-    const int64_t entry_bytes = size_of(listed_as()) + term_bytes();
-    const int64_t outlasting_hops = 64 * lists_.target().between_machines.bytes_in_flight() / entry_bytes;
-    size_rounds(std::clamp(outlasting_hops, divide_up(share, int64_t{3}), share), entry_bytes);
+    size_rounds_for_a_share();
     const Routes& routes = find_routes();
     std::vector<TermMaker::Rows> held(askers_.size());
     for (size_t index = 0; const Party& sender : askers_) {
@@ -503,22 +518,23 @@ class Terms : Exchange {
     }
     play_rounds(routes, owners_, [&](const Round& round) {
       std::vector<TermMaker::Rows> arrived(owners_.size());
-      Passing rows;
       for (const NodeId value : sent) {
-        for (size_t index = 0; Party & sender : askers_) sender.value = held[index++][value];
-        rows = send_listed(routes, round.calls, row_bytes(value));
-        for (size_t owner = 0; owner < owners_.size(); ++owner)
-          arrived[owner][value] = unpack(owner, rows, graph_[value].type);
+        Operands all{round.calls.sent[0]};
+        for (size_t index = 0; Party & sender : askers_) all.push_back(sender.value = held[index++][value]);
+        emitter_.outside_loops(lists_.deepest_of(all), [&] {
+          const Type type = graph_[value].type;
+          const Passing rows = send_listed(routes, round.calls, type.bytes() / pattern_.entries(), /*with_list=*/false);
+          for (size_t owner = 0; owner < owners_.size(); ++owner) arrived[owner][value] = unpack(owner, rows, type);
+          return value;
+        });
       }
       for (size_t index = 0; Party & sender : askers_) sender.value = own_terms[index++];
       for (size_t owner = 0; owner < owners_.size(); ++owner) {
-        const NodeId places = unpack(owner, rows, {listed_as(), {0}}, row_bytes(sent.back()));
-        const NodeId terms = makers[owner].make(arrived[owner], places);
-        apply(owner,
-              {.scatter = scatters[owner].op(),
-               .scatter_attrs = scatters[owner].attrs(),
-               .ingredient_bytes = row_bytes(sent.back())},
-              routes, round.calls, rows, {}, terms);
+        const NodeId places = emitter_.outside_loops(round.calls.sent[0], [&] {
+          return unpack(owner, round.requests, {listed_as(), {0}});
+        });
+        apply(owner, form_of(scatters[owner], TermRound::Terms::end_to_end), routes, round.calls, round.requests, {},
+              makers[owner].make(arrived[owner], places));
       }
     });
     for (size_t index = 0; Party & owner : owners_) owner.value = scatters[index++].close(owner.value, owner.rank);
@@ -535,10 +551,10 @@ class Terms : Exchange {
     return listed_as() == DType::int32 ? lists_.as_int32(places, owner.rank) : places;
   }
 
-  /// What has come for an owner, end to end: the rows, or with `ingredient_bytes` their places.
-  NodeId unpack(size_t owner, const Passing& rows, Type type, int64_t ingredient_bytes = 0) {
+  /// What has come for an owner, end to end.
+  NodeId unpack(size_t owner, const Passing& rows, Type type) {
     type.shape[0] = most_received(owner);
-    const TermRound form{{listed_as()}, std::ssize(askers_), -1, false, Op::concatenate, {1}, ingredient_bytes};
+    const TermRound form{{listed_as()}, std::ssize(askers_), -1, false, Op::concatenate, {1}, TermRound::Terms::apart};
     const NodeId room = emitter_.add(Op::make_room, {rows.received[owner]}, type_attrs(type), owners_[owner].rank);
     return emitter_.add(Op::apply_terms, {room, rows.received[owner]}, form.attrs(), owners_[owner].rank);
   }

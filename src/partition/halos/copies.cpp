@@ -132,7 +132,8 @@ Supplier Copies::source_of_next(NodeId param, Rank rank, const Box& box) const {
 
 bool Copies::find(double budget) {
   budget_ = budget;
-  // Most policies fail, and each worker's copies follow from its own reads. So a typical worker or the busiest can tell.
+  // Most policies fail, and each worker's copies follow from its own reads. So a typical worker or the busiest can
+  // tell.
   if (policy_.depth > 0 && survey_->size() > kNodesAThread && target_->machines.size() > 2 * kMostNeighbours) {
     std::vector<size_t> reads(target_->machines.size());
     for (const Crossing& crossing : survey_->crossings()) ++reads[survey_->entry_of(crossing.reader).rank];

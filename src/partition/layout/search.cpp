@@ -7,8 +7,8 @@
 #include <map>
 #include <set>
 
-#include "partition/common/scales.h"
 #include "base/parallel.h"
+#include "partition/common/scales.h"
 #include "partition/layout/min_cut.h"
 
 namespace loomsplit::partition {
@@ -245,7 +245,8 @@ class Search {
     const size_t threads = std::min(threads_for(splits_.size(), kSitesAThread), kMostThreads);
     for (size_t next = 0, end = count; next < end;) {
       std::vector<Offers> taken(std::min(threads, end - next));
-      parallel_for(taken.size(), threads, [&](size_t ahead) { taken[ahead] = weigh(offers_for((next + ahead) % count)); });
+      parallel_for(taken.size(), threads,
+                   [&](size_t ahead) { taken[ahead] = weigh(offers_for((next + ahead) % count)); });
       for (const Offers& offers : taken) {
         const size_t move = next++;
         if (!take(offers)) continue;
@@ -308,7 +309,7 @@ class Search {
   const Prices& prices_;
   const std::vector<bool>& free_;
   std::vector<Split> splits_;
-  std::vector<double> work_;       ///< Of each free site, if it stays whole.
+  std::vector<double> work_;  ///< Of each free site, if it stays whole.
   bool width_counts_ = false;
 };
 

@@ -42,14 +42,14 @@ std::optional<TermRecipe> TermRecipe::from_own_rows(const Graph& graph, Patterns
   recipe.places_ = form.places;
   recipe.visit(node.operands[form.terms]);
   recipe.send_all_but_own_rows();
-  const auto with_places = [&](NodeId value) { return graph[value].type.bytes() + form.count * size_of(DType::int32); };
-  int64_t before = with_places(node.operands[form.terms]), after = 0;
+  int64_t before = graph[node.operands[form.terms]].type.bytes(), after = 0;
   for (const TermNode& step : recipe.steps_) {
     // A row comes once for all of a worker's indices that name it.
     if (step.role == Role::looked_up) before += graph[step.value].type.bytes() / 2;
   }
-  for (const NodeId value : recipe.sent_values()) after += with_places(value);
-  return after > 0 && after < before ? std::optional(std::move(recipe)) : std::nullopt;
+  for (const NodeId value : recipe.sent_values())
+    after += recipe.is_invariant(value) && recipe.is_invariant(node.operands[1]) ? 0 : graph[value].type.bytes();
+  return recipe.steps_.back().role != Role::sent && after < before ? std::optional(std::move(recipe)) : std::nullopt;
 }
 
 void TermRecipe::send_all_but_own_rows() {

@@ -22,20 +22,23 @@ bool has_long_passes(const Graph& graph, const Loop& loop, const Hardware& hardw
     bytes += static_cast<double>(graph[param].type.bytes());
     has_mirrors |= part_of(graph[param]).mirror;
   }
-  return has_mirrors && bytes / static_cast<double>(hardware.workers()) * hardware.memory_byte(0) > hardware.furthest(0).latency;
+  return has_mirrors &&
+         bytes / static_cast<double>(hardware.workers()) * hardware.memory_byte(0) > hardware.furthest(0).latency;
 }
 
 /// The body's values that anything needs but its own worker's mirrors.
 Nodes find_needed(const Graph& graph, const Loop& loop, const Participants& participants) {
   Nodes needed;
   for (const NodeId param : loop.params) {
-    if (!part_of(graph[param]).mirror || participants.remote_readers.contains(param)) needed.insert(sources_of(graph, param).front());
+    if (!part_of(graph[param]).mirror || participants.remote_readers.contains(param))
+      needed.insert(sources_of(graph, param).front());
   }
   for (const NodeId id : graph.regions[loop.body].nodes | std::views::reverse) {
     const Node& node = graph[id];
     // A larger array couldn't be updated in place meanwhile.
     const auto is_held_up = [&](NodeId operand) {
-      return graph[operand].rank == node.rank && is_directly_in(graph[operand], loop) && graph[operand].type.bytes() > 2 * node.type.bytes();
+      return graph[operand].rank == node.rank && is_directly_in(graph[operand], loop) &&
+             graph[operand].type.bytes() > 2 * node.type.bytes();
     };
     const bool can_move = (is_elementwise(node.op) || is_movement(node.op)) && !may_fail(graph, node) &&
                           !participants.remote_readers.contains(id) && std::ranges::none_of(node.operands, is_held_up);
@@ -47,7 +50,8 @@ Nodes find_needed(const Graph& graph, const Loop& loop, const Participants& part
 
 }  // namespace
 
-void put_off_mirrors(const Graph& graph, const Participants& participants, const Target& target, std::vector<BlockKey>& keys) {
+void put_off_mirrors(const Graph& graph, const Participants& participants, const Target& target,
+                     std::vector<BlockKey>& keys) {
   if (target.machine_count() == 1) return;
   const Hardware hardware(target);
   for (const Loop& loop : graph.loops) {

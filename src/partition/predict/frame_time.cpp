@@ -5,11 +5,11 @@
 #include <map>
 #include <numeric>
 
+#include "base/parallel.h"
 #include "partition/common/cost.h"
 #include "partition/common/structure.h"
 #include "partition/common/trips.h"
 #include "partition/predict/tape_cost.h"
-#include "base/parallel.h"
 
 namespace loomsplit::partition {
 namespace {

@@ -84,7 +84,8 @@ void check_any_layout(const Program& program, const Truth& truth, Random& random
     coverage.note(Feature::regridded, node.op == Op::unpack_boxes);
     coverage.note(Feature::matrix_spelt_out, node.op == Op::check_row);
     coverage.note(Feature::one_term, node.op == Op::apply_terms && TermRound::of(node).has_one_term);
-    coverage.note(Feature::owners_terms, node.op == Op::apply_terms && TermRound::of(node).ingredient_bytes > 0);
+    coverage.note(Feature::owners_terms,
+                  node.op == Op::apply_terms && TermRound::of(node).terms == TermRound::Terms::end_to_end);
     coverage.note(Feature::hubs_in_batches, node.op == Op::close_sums);
     coverage.note(Feature::tally_in_pieces, node.op == Op::partial_tally);
     coverage.note(Feature::band, !node.operands.empty() &&

@@ -85,6 +85,10 @@ TEST_P(Routes, AndBundlesMayHoldAnything) {
     apply(Op::unpack_rows, {noise(6), noise(15), route, noise(15)}, form_.attrs(0));
     const Value raised = apply(Op::apply_terms, {table, noise(15), noise(6), route, noise(15)}, round.attrs());
     ASSERT_GE(std::ranges::min(numbers_in(raised, 0, 20)), 7);
+    TermRound apart = round;
+    apart.terms = trial % 2 == 0 ? TermRound::Terms::apart : TermRound::Terms::end_to_end;
+    const Value again = apply(Op::apply_terms, {table, noise(15), noise(6), route, noise(15), noise(9)}, apart.attrs());
+    ASSERT_GE(std::ranges::min(numbers_in(again, 0, 20)), 7);
   }
 }
 

@@ -22,6 +22,7 @@ class Growing:
     fn: Callable[[Array], Outputs]  # Of `trips`. One output is "iterations".
     sums: int  # Waits for all machines, one after another.
     link_bytes: Callable[[int], float]  # That each of so many machines sends.
+    loop: str = "loop"  # Whose iterations count.
 
 
 def _uniform(key: int, shape: tuple[int, ...]) -> Array:
@@ -75,7 +76,7 @@ def implicit_heat(points: int) -> Growing:
         total, u = ls.fori_loop(0, 2, advance, (0, first))
         return {"iterations": total, "sum": ls.sum(first * u)}
 
-    return Growing(fn, 2, lambda machines: _faces(side, machines))
+    return Growing(fn, 2, lambda machines: _faces(side, machines), "loop_3")
 
 
 def hub_ranks(points: int) -> Growing:
@@ -142,6 +143,6 @@ def drifting_charges(points: int) -> Growing:
     return Growing(fn, 6, lambda machines: (4 * 7 * 4 / 3 + 1 + 3 * 2 + 4) * _faces(side, machines))
 
 
-# With the points for each core, and the iterations that are timed.
-GROWING = {"implicit_heat": (implicit_heat, 600_000, 100), "hub_ranks": (hub_ranks, 500_000, 16),
-           "drifting_charges": (drifting_charges, 500_000, 4)}
+# With the points for each core, and the iterations whose bits are compared.
+GROWING = {"implicit_heat": (implicit_heat, 600_000, 10), "hub_ranks": (hub_ranks, 500_000, 2),
+           "drifting_charges": (drifting_charges, 500_000, 1)}

@@ -93,58 +93,71 @@ def measure(graph: ls.Graph, machines: int, cores: int, more: str) -> str:
             f"{1000 * plan['placement']['iteration_seconds']:.2f} ms an iteration")
 
 
-def iterate(client: ls.Client, graph: ls.Graph, workers: int, trips: int) -> tuple[float, str, dict[str, Any]]:
-    """The seconds of an iteration, from a short and a long run, and the short one's bits and report."""
-    few = max(1, trips // 10)
-    runs = [client.submit(graph, {"trips": few}, workers=workers, progress=False)]
-    for count in few, few + trips:
-        runs[-1].wait(progress=False)
-        runs.append(client.submit(graph, {"trips": count}, workers=workers, progress=False))
-    _, short, long = (run.result(progress=False) for run in runs)
-    seconds = runs[2].report()["seconds"]["execute"] - runs[1].report()["seconds"]["execute"]
-    return seconds / int(long["iterations"] - short["iterations"]), digest(short), runs[0].report()
+def iterate(client: ls.Client, graph: ls.Graph, workers: int, loop: str = "loop") -> tuple[float, dict[str, Any]]:
+    """The seconds of an iteration after the first, over five seconds and two iterations at least, and the report."""
+    run = client.submit(graph, {"trips": 2**40}, workers=workers, checkpoint_every=0, progress=False)
+    seen: dict[int, float] = {}
+    while len(seen) < 3 or seen[max(seen)] - seen[min(seen)] < 5:
+        status = run.status()
+        if status["state"] not in ("queued", "running"):
+            run.result(progress=False)
+            break
+        if count := status.get("loops", {}).get(loop, {}).get("iterations"):
+            seen.setdefault(count, time.monotonic())
+        time.sleep(0.02)
+    report = run.report()
+    run.cancel()
+    if len(seen) < 2:
+        return report["seconds"]["execute"] / int(run.result(progress=False)["iterations"]), report
+    return (seen[max(seen)] - seen[min(seen)]) / (max(seen) - min(seen)), report
 
 
-def time_step(client: ls.Client, step: Step, shape: Shape, workers: int, trips: int) -> float:
+def time_step(client: ls.Client, step: Step, shape: Shape, workers: int) -> float:
     def fn(trips: ls.Array) -> dict[str, ls.Array]:
         first = ls.random.uniform(ls.random.key(trips), shape)
-        return {"iterations": trips, "sum": ls.fori_loop(0, trips, lambda _, x: step(x), first).sum()}
+        return {"sum": ls.fori_loop(0, trips, lambda _, x: step(x), first).sum()}
 
-    return iterate(client, ls.trace(fn, trips=1), workers, trips)[0]
+    return iterate(client, ls.trace(fn, trips=1), workers)[0]
+
+
+def keeps_its_bits(client: ls.Client, name: str, graph: ls.Graph, machines: int, cores: int) -> bool:
+    def bits(graph: ls.Graph, trips: int, machines: int) -> str:
+        run = client.submit(graph, {"trips": trips}, workers=machines * cores, progress=False)
+        return digest(run.result(progress=False))
+
+    small, trips = trace(name, 2000 * machines * cores), GROWING[name][2]
+    return (bits(small, 2, machines) == digest(ls.run_local(small, {"trips": 2}))
+            and bits(graph, trips, machines) == bits(graph, trips, (machines + 1) // 2))
 
 
 def link_rates(client: ls.Client, machines: int, workers: int) -> tuple[float, float]:
     """The bytes a second that each machine sends, while all do: round a ring, and in a transposition."""
     side = round((machines << 21) ** 0.5) // machines * machines
     rows, share = side // machines, 8 * side**2 / machines
-    ring = time_step(client, lambda x: x + ls.roll(x, rows * side), (side**2,), workers, 10)
-    transposition = time_step(client, lambda x: ls.cumsum(x.T / side, axis=1), (side, side), workers, 10)
+    ring = time_step(client, lambda x: x + ls.roll(x, rows * side), (side**2,), workers)
+    transposition = time_step(client, lambda x: ls.cumsum(x.T / side, axis=1), (side, side), workers)
     return share / ring, share * (1 - 1 / machines) / transposition
 
 
-def run_on(client: ls.Client, names: list[str], machines: int, cores: int, times: float) -> bool:
+def run_on(client: ls.Client, names: list[str], machines: int, cores: int, times: float, checks: bool) -> bool:
     workers, right = machines * cores, True
-    a_sum = time_step(client, lambda x: ls.sin(x) / x.sum(), (workers << 12,), workers, 100)
+    a_sum = time_step(client, lambda x: ls.sin(x) / x.sum(), (workers << 12,), workers)
     to_one, to_all = link_rates(client, machines, workers)
     print(f"{machines}x{cores}: a sum takes {1e3 * a_sum:.2f} ms, and a link carries {1e-6 * to_one:.0f} MB/s to one "
           f"machine and {1e-6 * to_all:.0f} to all", flush=True)
     for name in names:
-        make, points, trips = GROWING[name]
-        points, trips = round(points * times), max(2, round(trips / max(1, times) ** 0.5))
-        small = trace(name, 2000 * workers)
-        few = client.submit(small, {"trips": 2}, workers=workers, progress=False).result(progress=False)
-        alone = iterate(client, trace(name, points * cores), cores, trips)[0]
-        program, graph = make(points * workers), trace(name, points * workers)
-        seconds, bits, report = iterate(client, graph, workers, trips)
-        half = client.submit(graph, {"trips": max(1, trips // 10)}, workers=(machines + 1) // 2 * cores, progress=False)
-        same = digest(few) == digest(ls.run_local(small, {"trips": 2})) and digest(half.result(progress=False)) == bits
+        points = round(GROWING[name][1] * times)
+        program, graph = GROWING[name][0](points * workers), trace(name, points * workers)
+        alone = iterate(client, trace(name, points * cores), cores, program.loop)[0]
+        seconds, report = iterate(client, graph, workers, program.loop)
+        same = not checks or keeps_its_bits(client, name, graph, machines, cores)
         sums, links = program.sums * a_sum, program.link_bytes(machines) / max(to_one, to_all)
         limit = max(sums + alone, links)
         phases = ", ".join(f"{phase} {spent:.1f}" for phase, spent in report["seconds"].items() if spent >= 0.05)
         print(f"{name}: {1e3 * seconds:.1f} ms an iteration, {alone / seconds:.0%} of one machine's rate, and "
               f"{seconds / limit:.2f} times the limit of {1e3 * limit:.1f} (sums {1e3 * sums:.1f}, arithmetic "
               f"{1e3 * alone:.1f}, links {1e3 * links:.1f}){'' if same else '; THE BITS DIFFER'}\n"
-              f"  first run: {report['placement']['machines']} machines, {len(report['failures'])} failures; {phases}",
+              f"  {report['placement']['machines']} machines, {len(report['failures'])} failures; {phases}",
               flush=True)
         right &= same
     return right
@@ -156,6 +169,7 @@ def main() -> int:
     parser.add_argument("--clusters", default="8x8,61x8,64x8", help="machines, and the cores of each")
     parser.add_argument("--times", type=float, default=1, help="the usual points for each core, about half a million")
     parser.add_argument("--url", help="of a cluster to run on")
+    parser.add_argument("--unchecked", action="store_true", help="leave out the runs that compare bits")
     parser.add_argument("--options", default="", help="more for `explain`, such as '--round-trip 4000 --team 1'")
     arguments = parser.parse_args()
     names = arguments.programs.split(",") if arguments.programs else [*GROWING, *([] if arguments.url else PROGRAMS)]
@@ -164,7 +178,7 @@ def main() -> int:
         machines, cores = map(int, cluster.split("x"))
         if arguments.url:
             with ls.connect(arguments.url) as client:
-                right &= run_on(client, names, machines, cores, arguments.times)
+                right &= run_on(client, names, machines, cores, arguments.times, not arguments.unchecked)
             continue
         for name in names:
             points = round(arguments.times * (GROWING[name][1] if name in GROWING else 1 << 19))

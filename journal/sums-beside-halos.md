@@ -58,3 +58,19 @@ A second connection for small packets was only reasoned about. It would double t
 A hub got the leader's `go` before the last of the other hubs' terms, and passed it on alone. The total goes down as the next step's state, so no task of the condition sent it, and `go` had nothing to wait for.
 Now the scalars are rotated into the condition, and `go` waits for the task that makes them. That is the proof's second way of holding a message, unchanged. Control packets an iteration fell from 45 and 22
 to none, for `single` and `pipelined`. A loop whose blocks are too long to rotate still sends `go` alone, to each machine that a hub other than the leader serves.
+
+## On 64 machines
+
+With the links and the products, but not yet mirrors last. A sum took 15.7 ms, and a link carried 39 MB/s to one machine and 97 to all. Other hours' clusters aren't comparable, except through MPI.
+
+| | Before | Now |
+| --- | --- | --- |
+| Heavy `tidewell`, iterations a second | 21, 24, 17; MPI 23, 21, 20 | 25.1, 29.8, 24.8, 28.8; MPI 22.0 in one run |
+| `implicit_heat`, ms an iteration | 76 | 53 over 468 iterations, but 87 by the difference of two short runs |
+| `hub_ranks`, ms ([partners.md](partners.md)) | 711 | 453, which is 1.40 times its limit |
+| `drifting_charges`, seconds a step | 6.4 | About 5.5 in a like program, of which 1.5 are computing |
+
+The benchmark now times five seconds of one run. Two faults showed, and were mended afterwards.
+
+- Where a star had given way to hubs, rotation still counted one hop for `go`, which then went alone and cost a hop: 40 control packets an iteration. Rotation now looks at the loop's own messages. From a star, `implicit_heat` fell from 9.3 hops to 8.1.
+- The heavy job's rims still left first. Its rows are arrays of their own, so it was the lowering that split them off.

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
-#include <set>
 
 #include "base/parallel.h"
 #include "partition/common/scales.h"
@@ -129,11 +128,7 @@ class Search {
           }
         }
       }
-      std::set<std::vector<DimensionId>> tried;
-      for (const auto& [work, dimension] : heaviest) {
-        const std::vector<DimensionId> axes = long_axes_beside(dimension);
-        if ((tried.empty() || axes.size() >= 3) && tried.insert(axes).second) add_tiles_by_machine(axes, count, grids);
-      }
+      add_tiles_by_machine(long_axes_beside(heaviest[0].second), count, grids);
     };
     add_tiles(pieces);
     // Tiles on 60 machines send far less than slabs on 61.

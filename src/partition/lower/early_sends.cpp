@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "partition/common/cost.h"
+#include "partition/common/hardware.h"
 #include "partition/common/scales.h"
 #include "partition/common/structure.h"
 
@@ -40,6 +41,31 @@ std::vector<bool> find_deciding_scalars(const Graph& graph, const Participants& 
   return deciding;
 }
 
+/// Halos that are through in a hop or two, and whose readers wait for a sum anyway. They leave behind its term.
+absl::flat_hash_set<NodeId> find_unhurried(const Outline& outline, const Participants& participants,
+                                           const Target& target, const std::vector<BlockKey>& keys) {
+  const Hardware hardware(target);
+  absl::flat_hash_set<NodeId> halos;
+  for (const NodeId id : participants.remote_readers | std::views::keys) {
+    const Hardware::Passage passage = hardware.furthest(static_cast<double>(outline[id].bytes));
+    if (is_elementwise(outline[id].op) && hardware.is_bulk(outline[id].bytes) && passage.at_port < passage.latency)
+      halos.insert(id);
+  }
+  if (halos.empty()) return halos;
+  absl::flat_hash_set<NodeId> unhurried;
+  for (const NodeId id : outline.order()) {
+    for (const NodeId halo : outline.operands(id)) {
+      if (outline[halo].rank == outline[id].rank || !halos.contains(halo)) continue;
+      if (keys[id].stage.hops > keys[halo].stage.hops + 1) {
+        unhurried.insert(halo);
+      } else {
+        halos.erase(halo), unhurried.erase(halo);
+      }
+    }
+  }
+  return unhurried;
+}
+
 }  // namespace
 
 void split_off_early_sends(const Graph& graph, const Outline& outline, const Participants& participants,
@@ -67,6 +93,9 @@ void split_off_early_sends(const Graph& graph, const Outline& outline, const Par
   absl::flat_hash_set<NodeId> sent;
   for (const NodeId id : participants.remote_readers | std::views::keys)
     sent.insert(graph[id].op == Op::param ? sources_of(graph, id).front() : id);
+  if (spans_machines) {
+    for (const NodeId halo : find_unhurried(outline, participants, target, keys)) sent.erase(halo);
+  }
   // A stencil shares so many operands that they have to be counted once each.
   const auto is_a_rim = [&](NodeId id) {
     if (is_tiny(graph[id]) || leading_work[id] == HUGE_VAL) return false;

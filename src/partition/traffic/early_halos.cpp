@@ -163,8 +163,6 @@ class Hastener {
 
   bool is_far(Rank one, Rank other) const { return target_.machines[one] != target_.machines[other]; }
 
-  bool only_cuts(NodeId id) const { return graph_[id].op == Op::slice || graph_[id].op == Op::reshape; }
-
   void find_waits() {
     stages_ = find_stages(graph_, participants_);
     far_hops_.resize(graph_.nodes.size());
@@ -172,6 +170,7 @@ class Hastener {
     follows_a_pass_.resize(graph_.nodes.size());
     needed_by_.resize(graph_.nodes.size(), kNone);
     bulk_ = BulkLinks::find(graph_, participants_, target_);
+    std::vector<NodeId> order;
     for (const NodeId sent : participants_.remote_readers | std::views::keys)
       gives_halo_[graph_[sent].op == Op::slice ? graph_[sent].operands[0] : sent] = true;
     for_each_node(graph_, [&](NodeId id) {
@@ -185,12 +184,13 @@ class Hastener {
       }
       far_hops_[id] = latest.first;
       follows_a_pass_[id] = latest.second || is_large(node);
-      if (only_cuts(id)) return;
-      for (NodeId read : node.operands) {
-        for (; only_cuts(read); read = graph_[read].operands[0])
-          needed_by_[read] = std::min(needed_by_[read], latest.first);
-      }
+      order.push_back(id);
     });
+    for (const NodeId id : order | std::views::reverse) {
+      if (!is_movement(graph_[id].op) || needed_by_[id] == kNone) needed_by_[id] = far_hops_[id];
+      for (const NodeId operand : graph_[id].operands)
+        needed_by_[operand] = std::min(needed_by_[operand], needed_by_[id]);
+    }
   }
 
   Graph& graph_;
@@ -201,7 +201,7 @@ class Hastener {
   std::vector<bool> gives_halo_;
   std::vector<bool> follows_a_pass_;  ///< It is large, or waits for what is since the last message between machines.
   std::vector<uint32_t> far_hops_;    ///< The messages between machines, one after another, that a node waits for.
-  std::vector<uint32_t> needed_by_;   ///< For a slice, the least of those among its readers.
+  std::vector<uint32_t> needed_by_;   ///< For what is only moved, the least of those among its readers.
   std::map<plan::FrameId, BulkLinks> bulk_;
 };
 

@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <limits>
+#include <map>
 #include <ranges>
+#include <set>
 
 #include "partition/common/cost.h"
 #include "partition/common/failures.h"
@@ -44,9 +46,7 @@ class Rotator {
     const double decided = ready_[predicate_of(graph_, loop)];
     if (decided == 0) return;  // The leader waits for nobody, so it can run ahead.
     // Where each of a few hubs works out a total and tells its own, `go` has one hop more to make than that.
-    const std::optional<Route> route = target_.timed_route();
-    const bool has_hubs = route && route->machines_a_hub > 1 && route->machines_a_hub < target_.machine_count();
-    go_ = decided + (has_hubs ? 2 : 1) * hop_;
+    go_ = decided + (has_hubs(id) ? 2 : 1) * hop_;
     const auto& next = graph_.regions[loop.body].results;
     const Nodes next_values(next.begin(), next.end());
     Nodes moved = choose(loop, {});
@@ -56,6 +56,20 @@ class Rotator {
 
  private:
   double latency(Rank from, Rank to) const { return hardware_.passage(from, to, 0).flight(); }
+
+  /// Whether several machines each send small values to many others, which don't.
+  bool has_hubs(LoopId id) const {
+    std::map<uint32_t, std::set<uint32_t>> told;
+    for (const auto& [value, readers] : participants_.remote_readers) {
+      const Node& node = graph_[value];
+      if (!is_tiny(node) || !is_directly_in(node, graph_.loops[id])) continue;
+      std::set<uint32_t>& machines = told[target_.machines[node.rank]];
+      for (const Rank reader : ranks_in(readers)) machines.insert(target_.machines[reader]);
+      machines.erase(target_.machines[node.rank]);
+    }
+    const auto hubs = std::ranges::count_if(told, [](const auto& machine) { return machine.second.size() > 2; });
+    return hubs > 1 && 2 * hubs <= std::ssize(told);
+  }
 
   /// When each value of the second iteration would be there, if nothing waited for `go`.
   void time_two_iterations(LoopId id) {

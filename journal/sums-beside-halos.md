@@ -51,6 +51,7 @@ A second connection for small packets was only reasoned about. It would double t
 - My first version let the existing policy, one exchange beside a chosen sum, serve a lone exchange too (`alternatives/lone-exchange-at-any-sum.patch`). It priced each value's halos as if they had the port alone,
   so BiCGStab sent three arrays where it had sent two. Now all that leaves between two sums shares the port.
 - That price, applied to every loop, made multigrid choose deeper halos: twice the operations, and 11% more bytes. It now holds only where exchanges alternate with sums.
+- Where every worker reads a few columns of all the others, each mirrored them, and loaded a whole input to start. The policy now leaves such loops alone.
 - At the measured rate the heavy job's halo just fits one sum, and the policies tie. In the timeline the slowest halo of an iteration took 15.6 ms, and the slowest small packet 8 to 10. So the price counts the bytes twice.
 
 ## Control with one sum
@@ -70,7 +71,7 @@ With the links and the products, but not yet mirrors last. A sum took 15.7 ms, a
 | `hub_ranks`, ms ([partners.md](partners.md)) | 711 | 453, which is 1.40 times its limit |
 | `drifting_charges`, seconds a step | 6.4 | About 5.5 in a like program, of which 1.5 are computing |
 
-The benchmark now times five seconds of one run. Two faults showed, and were mended afterwards.
+Two faults showed, and were mended afterwards. Only the first change was measured. The benchmark now times five seconds of one run.
 
 - Where a star had given way to hubs, rotation still counted one hop for `go`, which then went alone and cost a hop: 40 control packets an iteration. Rotation now looks at the loop's own messages. From a star, `implicit_heat` fell from 9.3 hops to 8.1.
 - The heavy job's rims still left first. Its rows are arrays of their own, so it was the lowering that split them off.

@@ -1,7 +1,7 @@
 """Times programs that grow with the workers, on many machines.
 
     python -m bench.wide --clusters 8x8,61x8,64x8,64x128,256x8
-    python -m bench.wide --clusters 8x8,64x8 --url URL
+    python -m bench.wide --clusters 8x8,64x8 --url URL --programs hub_ranks,implicit_heat:10
 
 The first times `loomsplit explain`, so an iteration's time is the compiler's prediction. The second runs the solvers
 on a cluster, whose machines must have the cores that are named. Beside each time it prints a limit: the sums among all
@@ -139,14 +139,19 @@ def link_rates(client: ls.Client, machines: int, workers: int) -> tuple[float, f
     return share / ring, share * (1 - 1 / machines) / transposition
 
 
-def run_on(client: ls.Client, names: list[str], machines: int, cores: int, times: float, checks: bool) -> bool:
+def points_a_core(entry: str) -> tuple[str, int]:
+    name, _, times = entry.partition(":")
+    return name, round(float(times or 1) * (GROWING[name][1] if name in GROWING else 1 << 19))
+
+
+def run_on(client: ls.Client, entries: list[str], machines: int, cores: int, checks: bool) -> bool:
     workers, right = machines * cores, True
     a_sum = time_step(client, lambda x: ls.sin(x) / x.sum(), (workers << 12,), workers)
     to_one, to_all = link_rates(client, machines, workers)
     print(f"{machines}x{cores}: a sum takes {1e3 * a_sum:.2f} ms, and a link carries {1e-6 * to_one:.0f} MB/s to one "
           f"machine and {1e-6 * to_all:.0f} to all", flush=True)
-    for name in names:
-        points = round(GROWING[name][1] * times)
+    for entry in entries:
+        name, points = points_a_core(entry)
         program, graph = GROWING[name][0](points * workers), trace(name, points * workers)
         alone = iterate(client, trace(name, points * cores), cores, program.loop)[0]
         seconds, report = iterate(client, graph, workers, program.loop)
@@ -154,7 +159,7 @@ def run_on(client: ls.Client, names: list[str], machines: int, cores: int, times
         sums, links = program.sums * a_sum, program.link_bytes(machines) / max(to_one, to_all)
         limit = max(sums + alone, links)
         phases = ", ".join(f"{phase} {spent:.1f}" for phase, spent in report["seconds"].items() if spent >= 0.05)
-        print(f"{name}: {1e3 * seconds:.1f} ms an iteration, {alone / seconds:.0%} of one machine's rate, and "
+        print(f"{entry}: {1e3 * seconds:.1f} ms an iteration, {alone / seconds:.0%} of one machine's rate, and "
               f"{seconds / limit:.2f} times the limit of {1e3 * limit:.1f} (sums {1e3 * sums:.1f}, arithmetic "
               f"{1e3 * alone:.1f}, links {1e3 * links:.1f}){'' if same else '; THE BITS DIFFER'}\n"
               f"  {report['placement']['machines']} machines, {len(report['failures'])} failures; {phases}",
@@ -165,25 +170,25 @@ def run_on(client: ls.Client, names: list[str], machines: int, cores: int, times
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--programs", help=f"some of {', '.join(GROWING)}, or without a URL of {', '.join(PROGRAMS)}")
+    parser.add_argument("--programs", help=f"some of {', '.join(GROWING)}, or without a URL of {', '.join(PROGRAMS)}. "
+                        "NAME:10 has ten times the usual points for each core, which are about half a million")
     parser.add_argument("--clusters", default="8x8,61x8,64x8", help="machines, and the cores of each")
-    parser.add_argument("--times", type=float, default=1, help="the usual points for each core, about half a million")
     parser.add_argument("--url", help="of a cluster to run on")
     parser.add_argument("--unchecked", action="store_true", help="leave out the runs that compare bits")
     parser.add_argument("--options", default="", help="more for `explain`, such as '--round-trip 4000 --team 1'")
     arguments = parser.parse_args()
-    names = arguments.programs.split(",") if arguments.programs else [*GROWING, *([] if arguments.url else PROGRAMS)]
+    entries = arguments.programs.split(",") if arguments.programs else [*GROWING, *([] if arguments.url else PROGRAMS)]
     right = True
     for cluster in arguments.clusters.split(","):
         machines, cores = map(int, cluster.split("x"))
         if arguments.url:
             with ls.connect(arguments.url) as client:
-                right &= run_on(client, names, machines, cores, arguments.times, not arguments.unchecked)
+                right &= run_on(client, entries, machines, cores, not arguments.unchecked)
             continue
-        for name in names:
-            points = round(arguments.times * (GROWING[name][1] if name in GROWING else 1 << 19))
+        for entry in entries:
+            name, points = points_a_core(entry)
             graph = trace(name, points * machines * cores)
-            print(f"{name} on {cluster}: {measure(graph, machines, cores, arguments.options)}", flush=True)
+            print(f"{entry} on {cluster}: {measure(graph, machines, cores, arguments.options)}", flush=True)
     return 0 if right else 1
 
 

@@ -112,3 +112,7 @@ On `6617f8cb`, a run on 64 of 65 machines lost five, 24 s apart, and each came b
 The hosts' pace doubled during that run, which flatters the last row, and makes the benchmark's useful share meaningless (114%). Checkpoints cost 5.5% of the other run.
 With about 9 s for a loss every ten minutes, that reckons to 93%, short of 95. Each run also left one machine as slow, with no fault given to it.
 The losses were noticed within a second, as closed connections, so the 3 s for a silent one would add half a percent.
+
+## Seventh question: does the store scale where its nodes are the limit?
+
+16 nodes gave 2.1 to 2.4 times the rate of 3, but then all tunnels together were full. In namespaces they gave 3.8 times, on three shared cores. Which is right for separate machines whose own links bind?

@@ -116,3 +116,14 @@ The losses were noticed within a second, as closed connections, so the 3 s for a
 ## Seventh question: does the store scale where its nodes are the limit?
 
 16 nodes gave 2.1 to 2.4 times the rate of 3, but then all tunnels together were full. In namespaces they gave 3.8 times, on three shared cores. Which is right for separate machines whose own links bind?
+
+On `d949c002`, 24 machines of 4 workers ran `bench.transfers chain`, with each storage node's link capped at 50 MB/s. These are MB/s of whole runs, three each. The two clusters ran one after the other.
+
+| | Storing | Loading |
+| --- | --- | --- |
+| 3 nodes, 768 MiB | 55, 57, 58 | 76, 71, 72 |
+| 16 nodes, 4 GiB | 303, 288, 320 | 397, 386, 458 |
+
+That is 5.3 and 5.5 times, for 5.3 times the nodes. So the store scales, and the earlier ratio was the tunnels'. Storing is at the links' limit for two of three copies, within a quarter. Loading, which follows at once, shares them with the third copies.
+
+In two of the six, the status gave the store's 14 s to `execute`. That phase lasts until the last worker has computed, so I suspect one whose order waited on a coordinator's full link.

@@ -127,3 +127,8 @@ On `d949c002`, 24 machines of 4 workers ran `bench.transfers chain`, with each s
 That is 5.3 and 5.5 times, for 5.3 times the nodes. So the store scales, and the earlier ratio was the tunnels'. Storing is at the links' limit for two of three copies, within a quarter. Loading, which follows at once, shares them with the third copies.
 
 In two of the six, the status gave the store's 14 s to `execute`. That phase lasts until the last worker has computed, so I suspect one whose order waited on a coordinator's full link.
+
+## Eighth question: what makes checkpoints dear, and is a healthy machine still left?
+
+A checkpoint costs about its bytes over one link, and its partner is also a neighbour in halos and sums. Does a far partner cost less? One machine has no such links to try it on.
+Do healthy wide runs now keep all their machines? How do the wide programs stand with the newest plans, and what do the multigrid and spectral solvers make there?

@@ -16,49 +16,18 @@ constexpr uint8_t kFormatVersion<RunRecord> = 5;
 template <>
 constexpr uint8_t kFormatVersion<RunDetail> = 6;
 
-struct ClusterVersion1 {
-  ClusterRecord record;
-  void serialize(auto& archive) { record.serialize_version_1(archive); }
-};
-
-struct RecordVersion1 {
-  RunRecord record;
-  void serialize(auto& archive) { record.serialize_version_1(archive); }
-};
-
-struct RecordVersion2 {
-  RunRecord record;
-  void serialize(auto& archive) { record.serialize_version_2(archive); }
-};
-
-struct RecordVersion3 {
-  RunRecord record;
-  void serialize(auto& archive) { record.serialize_version_3(archive); }
-};
-
-struct DetailVersion5 {
-  RunDetail detail;
-  void serialize(auto& archive) { detail.serialize_version_5(archive); }
-};
-
-struct RecordVersion4 {
-  RunRecord record;
-  void serialize(auto& archive) { record.serialize_version_4(archive); }
-};
-
-struct DetailVersion4 {
-  RunDetail detail;
-  void serialize(auto& archive) { detail.serialize_version_4(archive); }
-};
-
-struct DetailVersion3 {
-  RunDetail detail;
-  void serialize(auto& archive) { detail.serialize_version_3(archive); }
-};
-
-struct DetailVersion2 {
-  RunDetail detail;
-  void serialize(auto& archive) { detail.serialize_version_2(archive); }
+/// A record as an earlier version stored it.
+template <class T, int kVersion>
+struct Earlier {
+  T value;
+  void serialize(auto& archive) {
+    if constexpr (kVersion == 1) value.serialize_version_1(archive);
+    if constexpr (kVersion == 2) value.serialize_version_2(archive);
+    if constexpr (kVersion == 3) value.serialize_version_3(archive);
+    if constexpr (kVersion == 4) value.serialize_version_4(archive);
+    if constexpr (kVersion == 5) value.serialize_version_5(archive);
+  }
+  static_assert(1 <= kVersion && kVersion <= 5);
 };
 
 /// In version 1 a checkpoint's pieces were whole values, and had no boxes. Only the build that saved them reads them.
@@ -141,20 +110,20 @@ T from_stored(ByteView bytes) {
   require(!bytes.empty(), "a stored record is empty");
   const auto version = static_cast<uint8_t>(bytes.front());
   if constexpr (std::same_as<T, ClusterRecord>) {
-    if (version == 1) return codec::decode<ClusterVersion1>(bytes.substr(1)).record;
+    if (version == 1) return codec::decode<Earlier<T, 1>>(bytes.substr(1)).value;
   }
   if constexpr (std::same_as<T, RunDetail>) {
     if (version == 1) return upgrade(codec::decode<DetailVersion1>(bytes.substr(1)));
-    if (version == 2) return codec::decode<DetailVersion2>(bytes.substr(1)).detail;
-    if (version == 3) return codec::decode<DetailVersion3>(bytes.substr(1)).detail;
-    if (version == 4) return codec::decode<DetailVersion4>(bytes.substr(1)).detail;
-    if (version == 5) return codec::decode<DetailVersion5>(bytes.substr(1)).detail;
+    if (version == 2) return codec::decode<Earlier<T, 2>>(bytes.substr(1)).value;
+    if (version == 3) return codec::decode<Earlier<T, 3>>(bytes.substr(1)).value;
+    if (version == 4) return codec::decode<Earlier<T, 4>>(bytes.substr(1)).value;
+    if (version == 5) return codec::decode<Earlier<T, 5>>(bytes.substr(1)).value;
   }
   if constexpr (std::same_as<T, RunRecord>) {
-    if (version == 1) return codec::decode<RecordVersion1>(bytes.substr(1)).record;
-    if (version == 2) return codec::decode<RecordVersion2>(bytes.substr(1)).record;
-    if (version == 3) return codec::decode<RecordVersion3>(bytes.substr(1)).record;
-    if (version == 4) return codec::decode<RecordVersion4>(bytes.substr(1)).record;
+    if (version == 1) return codec::decode<Earlier<T, 1>>(bytes.substr(1)).value;
+    if (version == 2) return codec::decode<Earlier<T, 2>>(bytes.substr(1)).value;
+    if (version == 3) return codec::decode<Earlier<T, 3>>(bytes.substr(1)).value;
+    if (version == 4) return codec::decode<Earlier<T, 4>>(bytes.substr(1)).value;
   }
   require(version == kFormatVersion<T>, "a stored record has format {}, and this Loomsplit reads format {}: upgrade it",
           version, kFormatVersion<T>);

@@ -41,7 +41,7 @@ Policy policy_here(const Options& options) {
   // More would only fill the nodes' links, which carry the scheduler's heartbeats too (journal/keeping-up.md).
   constexpr uint32_t kWritersANode = 4;
   Policy policy = checked(options.policy);
-  if (options.site == nullptr) policy.store_writers = kWritersANode * options.storage_nodes.size();
+  if (!options.has_site) policy.store_writers = kWritersANode * options.storage_nodes.size();
   policy.compiler_memory_bytes = compiler_memory(policy);
   return policy;
 }

@@ -98,15 +98,28 @@ void Registrar::report(coordinator::CoordinatorsHealth& health) const {
   std::ranges::remove_copy(of_site, std::back_inserter(health.troubles), "");
 }
 
+store::Site* Registrar::site() const {
+  const std::lock_guard lock(mutex_);
+  return is_site_unused_ ? nullptr : site_.get();
+}
+
 bool Registrar::lacks_site() const {
   const std::lock_guard lock(mutex_);
-  return site_ &&
+  return site_ && !is_site_unused_ &&
          std::ranges::none_of(watches_, [](const Watch& one) { return one.site && one.site->failure.empty(); });
 }
 
 void Registrar::note_site(size_t node, std::optional<store::SiteReport> report) {
   const std::lock_guard lock(mutex_);
   watches_[node].site = std::move(report);
+}
+
+std::optional<std::string> Registrar::node_without_site() const {
+  const std::lock_guard lock(mutex_);
+  for (size_t node = 0; node < watches_.size(); ++node) {
+    if (!watches_[node].site || watches_[node].site->lacks_section()) return nodes_[node].name;
+  }
+  return std::nullopt;
 }
 
 void Registrar::label_site() {
@@ -116,6 +129,12 @@ void Registrar::label_site() {
       Draft draft(etcd_);
       if (!draft.entry || !coordinators_health_().against_changes.empty()) continue;
       note_roster(draft.roster);
+      // Nothing is put there without the label, so nodes can be restarted in turn with all data in their reach.
+      if (const auto node = node_without_site(); node && !draft.roster.has_site) {
+        const std::lock_guard lock(mutex_);
+        site_trouble_ = fmt::format("the site's store isn't used until {} runs with [site_store]", *node);
+        continue;
+      }
       if (!std::exchange(draft.roster.has_site, true)) trouble = site_->write_label();
       is_done = !trouble && (!draft.is_changed() || draft.save());
     } catch (const std::exception& error) {
@@ -140,6 +159,7 @@ void Registrar::note_roster(const Roster& roster) {
   const std::lock_guard lock(mutex_);
   if (config_.encrypt) sealing_ = {roster.key, is_complete};  // Otherwise nothing tells a worker from a coordinator.
   cluster_ = roster.cluster;
+  is_site_unused_ = !roster.has_site;
   if (roster.has_site && !site_)
     site_trouble_ = fmt::format("data may be in the site's store, but {} has no [site_store]", config_.name);
   awaits_stores_ = std::ranges::any_of(roster.places, [](const auto& place) { return place.second.recovered; });

@@ -25,8 +25,8 @@ class Registrar {
   void report(coordinator::CoordinatorsHealth& health) const;
   /// As the records last had it.
   store::Sealing sealing() const;
-  /// Null if the cluster has none.
-  store::Site* site() const { return site_.get(); }
+  /// Null if the cluster has none, or has yet to use it.
+  store::Site* site() const;
   /// Whether it has one, which no node that answers can use.
   bool lacks_site() const;
   /// Asks the node and the records afresh. Throws `unavailable` unless those name its store and its process.
@@ -49,6 +49,8 @@ class Registrar {
   Duration tend(size_t node, const store::Standing& standing);
   void label_site();
   void note_site(size_t node, std::optional<store::SiteReport> report);
+  /// One that isn't known to have `[site_store]`.
+  std::optional<std::string> node_without_site() const;
   void end_trial(size_t node);
   Bytes ask(size_t node, const store::Request& request);
   void connect_afresh(size_t node);
@@ -74,6 +76,7 @@ class Registrar {
   std::vector<Watch> watches_;
   store::Sealing sealing_;
   bool awaits_stores_ = false;
+  bool is_site_unused_ = false;
   std::string cluster_;
   std::optional<std::string> site_trouble_;  ///< Of this coordinator's own.
   const std::shared_ptr<store::Site> site_;

@@ -55,13 +55,19 @@ bool store_answers(const Config& config, const store::NodeRef& node) {
   }
 }
 
-void require_working_site(const Config& config) {
-  if (config.site_store.location.empty())
+void require_working_site(const Config& config, bool is_labelled) {
+  if (config.site_store.location.empty()) {
+    if (!is_labelled) return;
     fail(ErrorKind::unavailable, "data may be in the site's store, but {} has no [site_store]", config.name);
+  }
+  std::string failure;
   for (const store::NodeRef& node : config.storage_nodes()) {
     const auto report = codec::decode<store::SiteReport>(ask(config, node, store::SiteTroubleRequest{}));
-    if (!report.failure.empty()) fail(ErrorKind::unavailable, "storage node {}: {}", node.name, report.failure);
+    if (report.lacks_section() && !is_labelled) return;
+    if (failure.empty() && !report.failure.empty())
+      failure = fmt::format("storage node {}: {}", node.name, report.failure);
   }
+  if (!failure.empty()) fail(ErrorKind::unavailable, "{}", failure);
 }
 
 void bid_stores_farewell(const Config& config) {

@@ -17,8 +17,8 @@ bool has_store(const Config& config);
 
 bool store_answers(const Config& config, const store::NodeRef& node);
 
-/// Throws `unavailable` if the cluster has a site's store, and some node can't use it.
-void require_working_site(const Config& config);
+/// Throws `unavailable` if some node can't use the site's store, once that `is_labelled` or all nodes name it.
+void require_working_site(const Config& config, bool is_labelled);
 
 /// Tells the separate storage nodes that this coordinator is stopping. Those that miss it only wait longer.
 void bid_stores_farewell(const Config& config);

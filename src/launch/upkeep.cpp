@@ -36,7 +36,6 @@ std::optional<std::string> doubt_about(const Config& config, const CoordinatorRe
 }
 
 bool has_had_site(const Config& config) {
-  if (!config.site_store.location.empty()) return true;
   const std::optional<state::Entry> entry = state::Etcd(config.etcd_options(config.coordinators)).get(kRosterKey);
   return entry && roster_from_json(entry->value).has_site;
 }
@@ -69,7 +68,7 @@ class RepairCheck {
       // All are asked, since one that is down holds up the repair of the others.
       for (size_t node = 0; node < store_.nodes().size(); ++node)
         losses.push_back(maintenance_.loss_after_repair(node));
-      if (has_had_site(config_)) require_working_site(config_);
+      require_working_site(config_, has_had_site(config_));
       if (!asked_at_) {
         ask();
         losses.assign(losses.size(), std::nullopt);

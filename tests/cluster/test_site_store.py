@@ -213,3 +213,25 @@ def test_a_wrong_section_is_refused_at_the_start(group, lines, cause):
         file.write(f"[site_store]\n{lines}\n")
     done = tool("node", group[0])
     assert done.returncode != 0 and cause in done.stderr
+
+
+def test_it_is_turned_on_by_restarting_in_turn_and_holds_nothing_until_all_nodes_have_it(tmp_path):
+    site = SiteFolder(tmp_path / "site")
+    with machines(tmp_path / "cluster", 1, storage=2) as group:
+        coordinator = group[0]
+        start(*group)
+        eventually(coordinator.health)
+        uploads = []
+        for machine in group:
+            uploads.append(client_of(coordinator).upload(array(len(uploads))))
+            if machine is not coordinator:
+                wait_for_word(coordinator, f"isn't used until {machine.host}")
+            assert not site.names()
+            site.configure(machine.folder / "node.toml")
+            machine.stop(), machine.start()
+            await_repair(coordinator)
+        eventually(site.is_labelled)
+        eventually(lambda: not coordinator.health()["warnings"], 120)
+        uploads.append(client_of(coordinator).upload(array(len(uploads))))
+        assert site.stored_bytes() == 8 * SIZE
+        assert all(np.array_equal(upload.read(), array(seed)) for seed, upload in enumerate(uploads))

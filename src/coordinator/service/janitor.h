@@ -23,7 +23,7 @@ struct JanitorOptions {
   /// The storage nodes that are. Passes then come often, and in a hurry.
   std::function<std::vector<std::string>()> short_of_room = [] { return std::vector<std::string>(); };
   store::CheckStore check_store;
-  store::Site* site = nullptr;
+  std::function<store::Site*()> site = [] { return nullptr; };
 };
 
 /// While this coordinator is elected: compacts etcd's history, repairs and collects the store, and tells the scheduler

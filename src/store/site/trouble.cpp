@@ -14,7 +14,7 @@ constexpr size_t kLongestComplaint = 400;
 
 SiteTroubles::SiteTroubles(Site* site) {
   if (site == nullptr) {
-    report_.failure = "its configuration has no [site_store]";
+    report_.failure = SiteReport::kNoSection;
     return;
   }
   thread_ = std::jthread([this, site](const std::stop_token& stop) {

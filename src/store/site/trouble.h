@@ -15,6 +15,9 @@ struct SiteReport {
   std::string failure;    ///< Why the node can't use the site's store.
   std::string complaint;  ///< A client's, from the last minute.
 
+  static constexpr char kNoSection[] = "its configuration has no [site_store]";
+  bool lacks_section() const { return failure == kNoSection; }
+
   void serialize(auto& archive) { archive(failure, complaint); }
 };
 

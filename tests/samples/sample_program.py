@@ -90,3 +90,12 @@ def stored():
     """With 8 bits, 257 and 259 round to the even neighbour."""
     results = {name: np.array([5, 8, 9, 8], name) for name in STORAGE_DTYPES}
     return {**results, "bfloat16": np.float32([256, 258, 260, 260])}
+
+
+# Large enough for the site's store, and small once compressed.
+LARGE = np.arange(1 << 17) % 7
+
+
+def large(x, y):
+    ls.save("twice", 2 * x)
+    return {"kept": x + y + 1, "filed": x - y}

@@ -1,15 +1,17 @@
-"""What a user pickled with release 0.3.0 still loads."""
+"""What a user pickled with release 0.3.0 or later still loads."""
 
 import pickle
 from pathlib import Path
 
 import numpy as np
+import pytest
 
 import loomsplit as ls
 
 
-def test_pickles_of_an_earlier_release_load():
-    kept = pickle.loads((Path(__file__).parent / "0.3.0" / "objects.pickle").read_bytes())
+@pytest.mark.parametrize("release", ["0.3.0", "0.4.0"])
+def test_pickles_of_an_earlier_release_load(release):
+    kept = pickle.loads((Path(__file__).parent / release / "objects.pickle").read_bytes())
     classes = dict(client=ls.Client, upload=ls.UploadedArray, run=ls.Run, output=ls.RunOutput, saved=ls.SavedValues)
     assert {name: type(kept[name]) for name in classes} == classes
     assert [entry.value for entry in kept["logged"]] == [6, 10]

@@ -1,6 +1,7 @@
 """What any release has stored opens whole. If this fails, migrate the data: never make a released sample again."""
 
 import json
+import re
 import subprocess
 from pathlib import Path
 from types import SimpleNamespace
@@ -8,13 +9,14 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 import sample_program as program
-from launch_support import eventually, run_program
-from sample_clusters import KINDS
+from launch_support import Machine, eventually, run_program
+from sample_clusters import COORDINATORS, KINDS, VOTER, with_site_store
 
 import loomsplit as ls
 from bench.reference import digest
 
 RELEASES = sorted(path.parent for path in Path(__file__).parent.glob("*/program.graph"))
+SITES = sorted(path.parent for path in Path(__file__).parent.glob("*/site.json"))
 PATIENCE = 200
 
 pytestmark = pytest.mark.xdist_group("samples")  # Their clusters have the same addresses.
@@ -44,8 +46,10 @@ def assert_whole(run, rounds):
     assert [int(value) for _, value, _ in run.logs()] == program.logged(rounds)
 
 
-def test_there_are_samples():
-    assert RELEASES
+def test_this_release_and_all_earlier_ones_have_samples():
+    changelog = (Path(__file__).parents[2] / "CHANGELOG.md").read_text()
+    released = {ls.__version__, *re.findall(r"(?m)^## (\d+\.\d+\.\d+)", changelog)}
+    assert len(released) >= 4 and released <= {folder.name for folder in RELEASES}
 
 
 def test_the_graph_file_gives_the_saved_result(release, tmp_path):
@@ -140,5 +144,23 @@ def test_unfinished_runs_end_with_one_builds_results_and_logs(release, tmp_path)
         if contents["build"] != client.health()["build"]:
             with pytest.raises(ls.Invalid, match="read it again"):
                 client._session.call("GET", f"/v1/runs/{runs[0].id}/logs", first=10)
+    for log in tmp_path.rglob("*.wal"):
+        log.unlink()
+
+
+@pytest.mark.parametrize("folder", SITES, ids=lambda folder: folder.name)
+def test_a_fourth_voter_the_sites_store_and_users_folders_are_kept(folder, tmp_path):
+    subprocess.run(["tar", "-xf", folder / "site.tar.xz", "--no-same-owner", "-C", tmp_path], check=True)
+    contents, root = json.loads((folder / "site.json").read_text()), tmp_path / "site"
+    assert max(path.stat().st_size for path in root.glob("machines/*/data/store/chunks/*/*")) < program.LARGE.nbytes
+    with with_site_store(root) as login, ls.connect(**{**login, **contents["login"]}) as client:
+        eventually(lambda: Machine(root, COORDINATORS[0]).health()["workers"] == 2)
+        run = client.run(contents["run"])
+        assert np.array_equal(client.uploaded(contents["upload"]).read(), program.LARGE)
+        assert np.array_equal(run.output("kept").read(), 2 * program.LARGE + 1)
+        assert np.array_equal(run.saved("twice")[0], 2 * program.LARGE)
+        assert run.result()["filed"].location == f"{contents['files']}/filed.npy"
+        assert client.folders(program.USER)["write"] == [contents["files"]]
+        assert Machine(root, VOTER).has("stores/roster")
     for log in tmp_path.rglob("*.wal"):
         log.unlink()

@@ -117,14 +117,19 @@ def test_limits_uploads_and_keys_are_kept(sample, release):
     assert_whole(new, 2)
 
 
-def test_a_cancelled_run_resumes_to_the_right_result(sample):
-    """From its checkpoint under the build that wrote it, and from its beginning under any other."""
+def began_again(run, release):
+    """Since 0.4.0, another build goes on from checkpoints that mean the same to it, or else says why not."""
+    is_older = tuple(map(int, release.name.split(".")[:2])) < (0, 4)
+    return is_older or any("another build" in each["reason"] for each in run.status()["checkpoints_given_up"])
+
+
+def test_a_cancelled_run_resumes_to_the_right_result(sample, release):
     run = sample.client.run(sample.cancelled)
     status = run.status()
     assert status["state"] == "cancelled" and status["resumable"] and status["checkpoints"]
     run.resume()
     assert_whole(run, program.LONG_ROUNDS)
-    if sample.build == sample.admin.health()["build"]:
+    if sample.build == sample.admin.health()["build"] or not began_again(run, release):
         assert run.status()["resumed_from"]
     elif run.status()["attempts"] == status["attempts"] + 1:
         assert not run.status()["resumed_from"]
@@ -141,7 +146,7 @@ def test_unfinished_runs_end_with_one_builds_results_and_logs(release, tmp_path)
             assert digest(run.result(timeout=PATIENCE)) == digest(expected)
             assert [value.tobytes() for _, value, _ in run.logs()] == log
         assert runs[0].status()["attempts"] > 1
-        if contents["build"] != client.health()["build"]:
+        if contents["build"] != client.health()["build"] and began_again(runs[0], release):
             with pytest.raises(ls.Invalid, match="read it again"):
                 client._session.call("GET", f"/v1/runs/{runs[0].id}/logs", first=10)
     for log in tmp_path.rglob("*.wal"):

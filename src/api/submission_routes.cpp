@@ -196,7 +196,18 @@ class Batch {
     call_.memory.take(kBytesPerInput + kBytesPerChunk * blob.chunks.size() + kCopiesOfName * name.size());
   }
 
+  void look_up_uploads(const Json& inputs) {
+    std::set<std::string> ids;
+    for (const Json& input : inputs) {
+      const auto id = input.find("array");
+      if (id != input.end() && id->is_string() && !uploads_.contains(id->get<std::string>()))
+        ids.insert(id->get<std::string>());
+    }
+    uploads_.merge(services_.uploads.get_some(call_.caller.user, ids));
+  }
+
   void add_inputs(const Json& inputs, NamedArrays& arrays, FileInputs& files, GoneUploads& gone) {
+    look_up_uploads(inputs);
     for (const auto& [name, input] : inputs.items()) {
       try {
         validate_name(name);

@@ -129,6 +129,24 @@ coordinator::StoredArray Uploads::get(const std::string& user, const std::string
   return {type_from(record), *chunks_of(record)};
 }
 
+std::map<std::string, coordinator::StoredArray> Uploads::get_some(const std::string& user,
+                                                                  const std::set<std::string>& ids) {
+  /// Reading so many other records takes about as long as a round trip.
+  constexpr size_t kRecordsAnId = 16;
+  std::map<std::string, coordinator::StoredArray> found;
+  if (ids.size() < 2) return found;
+  const Bytes prefix = key_of(user, "");
+  for (const state::Entry& entry : etcd_.range(state::KeyRange::with_prefix(prefix), kRecordsAnId * ids.size())) {
+    const std::string id = entry.key.substr(prefix.size());
+    if (!ids.contains(id)) continue;
+    const Json record = decode_record(entry.value);
+    // Whatever may fail is left to `get`.
+    const auto chunks = chunk_lists_.find(blob_from(list_field(record, "chunk_list")).chunks);
+    if (chunks && expiry_of(record) > now()) found[id] = {type_from(record), *chunks};
+  }
+  return found;
+}
+
 Json Uploads::list(const std::string& user) {
   Json arrays = Json::array();
   const double age = age_();

@@ -2,6 +2,8 @@
 
 #include <chrono>
 #include <functional>
+#include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -40,6 +42,8 @@ class Uploads {
   // These two throw `not_found`.
   Json describe(const std::string& user, const std::string& id);
   coordinator::StoredArray get(const std::string& user, const std::string& id);
+  /// Those of many that a single look at the user's records finds, which saves a model a round trip for each weight.
+  std::map<std::string, coordinator::StoredArray> get_some(const std::string& user, const std::set<std::string>& ids);
 
   Json list(const std::string& user);
   /// Expired arrays count until they are erased.

@@ -259,6 +259,12 @@ void take(const Graph& graph, const Node& node, Factors& factors) {
   tie(factors, 0, taken, through(Tie::Through::targets, factors, taken + axis, shape_of(graph, node, 0)[taken]));
 }
 
+void reorder(const Graph& /*graph*/, const Node& node, Factors& factors) {
+  for (size_t axis = 0; axis < factors.size(); ++axis) tie(factors, 0, axis, {axis});
+  tie(factors, 1, 0, {0});
+  factors.factors[0].granule = node.attrs[0];
+}
+
 void take_along_axis(const Graph& graph, const Node& node, Factors& factors) {
   const bool keeps_errors = are_positions(graph, node.operands[1], shape_of(graph, node, 0)[axis_of(node)]);
   for (size_t axis = 0; axis < node.type.shape.size(); ++axis) {

@@ -10,7 +10,7 @@ using Rule = void(const Graph& graph, const Node& node, Factors& factors);
 
 Rule whole;  ///< For an operation that is never divided.
 Rule elementwise, reduce, along_axis, top_k, matmul, matrices, blocks, check, searchsorted, fourier, map;
-Rule reshape, transpose, slice, concatenate, pad;
+Rule reshape, transpose, slice, concatenate, pad, reorder;
 Rule take, take_along_axis, dynamic_slice, dynamic_update_slice, spmv, ravel_index, scatter;
 
 }  // namespace loomsplit::layout_rules

@@ -147,6 +147,7 @@ constexpr std::array<Definition, kOpCount> kDefinitions{{
     {Op::lean_matmul, "lean_matmul", at_least(2), kReal, shape::lean_matmul},
     {Op::check_row, "check_row", {3}, only(DType::int64), shape::nothing, layout::whole, kAny},
     {Op::find_hubs, "find_hubs", {1}, kIntegers, shape::one_boolean},
+    {Op::reorder, "reorder", {2}, kReal, shape::as_first, layout::reorder},
     {Op::open_sums, "open_sums", {1}, kFloats, shape::open_sums},
     {Op::close_sums, "close_sums", at_least(1), kNumbers, shape::close_sums},
     {Op::mark_rows, "mark_rows", {1}, kIntegers, shape::mark_rows},

@@ -99,6 +99,7 @@ enum class Op : uint8_t {
 
   check_row,  ///< (row, its first entry, its end) [entries, an operation] Fails in that one's name, as it would.
   find_hubs,  ///< (indices) [places] False only if they make no hub: see hub_sums.h.
+  reorder,    ///< (x, picks) [see reorder.h]
 
   // A `scatter_add` in batches. These and `scatter_open` have the attributes of an `OpenSums`.
   open_sums,   ///< (x)

@@ -95,6 +95,8 @@ KernelPtr make_matmul(const Signature& given, const Loops& loops, Portion portio
 bool can_share_product(const Signature& signature);
 KernelPtr make_movement(const Signature& signature, Portion portion = {});
 KernelPtr make_indexing(const Signature& signature);
+KernelPtr make_reorder(const Signature& signature, Portion portion = {});
+size_t reorder_workspace(const Signature& signature);
 KernelPtr make_window(const Signature& signature, Portion portion = {});
 KernelPtr make_ordering(const Signature& signature, const Loops& loops);
 KernelPtr make_ravel_index(const Signature& signature);

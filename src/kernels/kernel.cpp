@@ -134,6 +134,8 @@ std::unique_ptr<Kernel> make_kernel(const Signature& signature, Isa isa) {
       return make_edge_product(signature, loops);
     case Op::find_hubs:
       return make_find_hubs(signature);
+    case Op::reorder:
+      return make_reorder(signature);
     case Op::pick:
       return make_pick(signature);
     case Op::sparse_diagonal:
@@ -160,7 +162,7 @@ bool can_share_rows(const Signature& signature) {
   if (is_dense_product(op)) return can_share_product(signature);
   if (op == Op::solve_triangular) return can_share_sides(signature);
   return is_fourier(op) || op == Op::spmv || op == Op::interior_product || op == Op::dynamic_slice ||
-         (is_movement(op) && op != Op::reshape && op != Op::shard);
+         op == Op::reorder || (is_movement(op) && op != Op::reshape && op != Op::shard);
 }
 
 std::unique_ptr<Kernel> make_kernel(const Share& share, Isa isa) {
@@ -173,6 +175,7 @@ std::unique_ptr<Kernel> make_kernel(const Share& share, Isa isa) {
   if (is_movement(op) || is_windowed(op)) return (is_movement(op) ? make_movement : make_window)(share.whole, portion);
   if (is_fourier(op)) return make_fourier(share.whole, isa, portion);
   if (op == Op::solve_triangular) return make_linear_algebra(share.whole, isa, portion);
+  if (op == Op::reorder) return make_reorder(share.whole, portion);
   const auto make = is_dense_product(op) ? make_matmul : op == Op::spmv ? make_spmv : make_interior_product;
   return make(share.whole, loops_for(isa), portion);
 }
@@ -196,6 +199,8 @@ size_t workspace_bytes(const Signature& signature) {
       return linear_algebra_workspace(signature);
     case Op::find_hubs:
       return find_hubs_workspace(signature);
+    case Op::reorder:
+      return reorder_workspace(signature);
     case Op::close_sums:
       return signature.operands.size() > 1 ? 8 * OpenSums::from(signature.attrs).hub_space().words() : 0;
     case Op::spmv:
@@ -248,8 +253,9 @@ bool may_overwrite(const Signature& signature, size_t operand) {
   const Type& type = signature.operands[operand];
   if (type.elements() != signature.result.elements() || type.bytes() != signature.result.bytes()) return false;
   return is_elementwise(op) || op == Op::merge_sums ||
-         (operand == 0 && (op == Op::reshape || op == Op::shard || op == Op::cumsum || op == Op::boundary_product ||
-                           op == Op::apply_terms || op == Op::apply_changes || is_indexed_update(op)));
+         (operand == 0 &&
+          (op == Op::reshape || op == Op::shard || op == Op::cumsum || op == Op::boundary_product ||
+           op == Op::apply_terms || op == Op::apply_changes || op == Op::reorder || is_indexed_update(op)));
 }
 
 void canonicalize_nans(DType dtype, void* data, size_t elements) {

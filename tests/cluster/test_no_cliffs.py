@@ -17,7 +17,7 @@ MADE_BY_THE_COMPILER = {
     "multiply_add", "pick", "pack_pattern", "pack_entries", "interior_product", "boundary_product",
     "exchange", "receive", "first_stray", "make_room", "route_rows", "route_terms", "count_rounds", "unpack_rows",
     "apply_terms", "pack_counts", "pack_calls", "pack_listed", "pack_rows", "pack_boxes", "unpack_boxes", "check_row",
-    "lean_matmul", "pack_changes", "apply_changes", "open_sums", "scatter_open", "close_sums", "find_hubs",
+    "lean_matmul", "pack_changes", "apply_changes", "open_sums", "scatter_open", "close_sums", "find_hubs", "reorder",
 }
 
 

@@ -4,6 +4,7 @@
 
 #include "kernels/product_blocks.h"
 #include "kernels/simd/dots.h"
+#include "kernels/simd/few_rows.h"
 #include "kernels/simd/multiply_add.h"
 #include "kernels/simd/panels.h"
 
@@ -297,6 +298,10 @@ void matmul(void* result, const void* left, const void* right, const Product& pr
     if (is_tiny && product.n == 2) return multiply_tiny<T, 2>(out, a, b, product);
     if (is_tiny && product.n == 3) return multiply_tiny<T, 3>(out, a, b, product);
     if (is_tiny && product.n == 4) return multiply_tiny<T, 4>(out, a, b, product);
+  }
+  if constexpr (std::is_same_v<T, float>) {
+    if (product.m > 0 && product.m <= kMostRowsBySquares && product.a_step == 1 && product.b_step != 1)
+      return multiply_few_rows(out, a, b, product);
   }
   if (product.m == 1 && product.n >= 16 * kTileVectors * kWidth<T> && product.b_step == 1)
     return combine_long_rows(out, a, b, product);

@@ -25,7 +25,8 @@ Box copyable_box(const Graph& graph, const Node& node, Box box) {
   const Factors factors = factors_of(graph, node);
   for (size_t axis = 0; axis < box.rank(); ++axis) {
     const Factor& factor = factors[axis];
-    const int64_t size = factor.divisible ? std::max(box.size[axis], factor.least) : factor.extent;
+    const int64_t size =
+        factor.divisible && factor.granule == 1 ? std::max(box.size[axis], factor.least) : factor.extent;
     const int64_t start = std::max<int64_t>(std::min(box.start[axis], factor.extent - size), 0);
     box.set(axis, start, std::min(start + size, factor.extent));
   }

@@ -48,7 +48,7 @@ double nanoseconds_an_element(Op op) {
     case Op::lgamma:
       return 12;
     default:
-      return is_elementwise(op) || is_reduction(op) || is_movement(op) ? kLightElement : 1;
+      return is_elementwise(op) || is_reduction(op) || is_movement(op) || op == Op::reorder ? kLightElement : 1;
   }
 }
 

@@ -61,7 +61,7 @@ class Expander {
       return pieces_.store(id, {{Box::whole(graph_[id].type.shape), *points}});
     const Layout* layout = layouts_.of(id);
     const bool may_dissolve = node.rank == kUnplaced || layout != nullptr || node.op == Op::shard;
-    if (may_dissolve && is_view(graph_, node) && pieces_.see_through(id)) {
+    if (may_dissolve && (is_view(graph_, node) || is_weight_[id]) && pieces_.see_through(id)) {
       if (!pieces_.is_replaced(id)) emitter_.keep(id);
       return;
     }
@@ -172,6 +172,7 @@ class Expander {
   Graph& graph_;
   const Layouts& layouts_;
   const Target& target_;
+  const std::vector<bool> is_weight_ = find_weights(graph_);
   Emitter emitter_;
   Pieces pieces_;
   Indexing indexing_;

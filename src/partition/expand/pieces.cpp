@@ -25,6 +25,11 @@ Box rounded_up(Box part, const Shape& tile) {
 
 bool Pieces::is_loadable(NodeId value) const { return values_[value].loadable || is_ambient(graph_[value]); }
 
+/// See `find_weights`.
+bool Pieces::is_weight(NodeId value) const {
+  return values_[value].views > 0 && (graph_[value].op == Op::transpose || graph_[value].op == Op::cast);
+}
+
 std::vector<Cell> Pieces::cells_of(NodeId value, const Layouts& layouts) const {
   std::vector<Cell> cells;
   for (const Tile& tile : tiles_of(value)) cells.push_back({tile.box, graph_[tile.node].rank});
@@ -52,7 +57,8 @@ bool Pieces::see_through(NodeId view) {
 
 NodeId Pieces::fetch(NodeId value, const Box& box, Rank rank) {
   const Node& node = graph_[value];
-  const bool cheaper_made_here = (node.op == Op::broadcast || node.op == Op::iota) && rank != kUnplaced;
+  const bool cheaper_made_here =
+      (node.op == Op::broadcast || node.op == Op::iota || is_weight(value)) && rank != kUnplaced;
   if (!is_replaced(value) && box.size == node.type.shape && !cheaper_made_here) return value;
   if (box.empty()) return emitter_.constant({node.type.dtype, box.size}, {});
   if (const Tiles& tiles = tiles_of(value); rank < tiles.size() && tiles[rank].box == box) return tiles[rank].node;
@@ -81,6 +87,13 @@ NodeId Pieces::make(NodeId value, const Box& box, Rank rank) {
     if (const std::optional<Tile> held = regrids_.most_of(value, box, rank)) return complete(*held, value, box, rank);
     const std::optional<NodeId> bundled = regrids_.fetch(value, values_[value].tiles, box, rank);
     return bundled ? *bundled : pick(value, progressions_of(box), rank);
+  }
+  if (is_weight(value)) {
+    const Node node = graph_[value];
+    Box source = box;
+    if (node.op == Op::transpose && node.attrs[0] == 1)
+      std::ranges::reverse(source.start), std::ranges::reverse(source.size);
+    return emitter_.add(node.op, {fetch_dense(node.operands[0], source, rank)}, node.attrs, rank);
   }
   // A reshaped range becomes an input of its own, of which a worker can load any box.
   const bool is_loaded =

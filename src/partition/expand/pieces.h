@@ -53,6 +53,7 @@ class Pieces {
     bool loadable = false;
   };
 
+  bool is_weight(NodeId value) const;
   NodeId make(NodeId value, const Box& box, Rank rank);
   NodeId complete(const Tile& held, NodeId value, const Box& box, Rank rank);
   Tiles slabs_for(NodeId value, const Box& box);

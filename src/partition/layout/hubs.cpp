@@ -25,7 +25,11 @@ void add_hub(Sites& sites, const Reading& reading, const std::vector<uint32_t>& 
   Site& maker = sites.sites[from];
   Shape shape;
   for (size_t axis = 0; axis < dimensions.size(); ++axis) shape.push_back(maker.factors[axis].extent);
-  Site hub{.node = maker.node, .factors = factors_of_choice(shape, 1), .repeats = repeats, .is_hub = true};
+  Site hub{.node = maker.node,
+           .factors = factors_of_choice(shape, 1),
+           .readers = maker.readers,
+           .repeats = repeats,
+           .is_hub = true};
   const Edge& first = sites.edges[edges[0]];
   const Site& reader = sites.sites[first.to];
   for (size_t axis = 0; axis < shape.size(); ++axis) {

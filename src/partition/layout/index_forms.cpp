@@ -2,10 +2,13 @@
 
 #include "graph/factors.h"
 #include "graph/hub_sums.h"
+#include "graph/reorder.h"
 #include "graph/scatter_form.h"
 #include "partition/common/editor.h"
+#include "partition/common/scales.h"
 #include "partition/common/structure.h"
 #include "partition/layout/known_values.h"
+#include "partition/layout/row_groups.h"
 #include "partition/simplify/invariants.h"
 
 namespace loomsplit::partition {
@@ -19,6 +22,7 @@ class Simplifier {
   void run() {
     for_each_node(graph_, [&](NodeId id) {
       const Op op = graph_[id].op;
+      if (op == Op::take && try_reordering(id)) return;
       if (is_flat_take(graph_, graph_[id])) return editor_.replace(id, flat_take(id));
       if (op == Op::take || has_scatter_form(op)) narrow(id);
       if (op != Op::take && op != Op::ravel_index && !is_scatter(op)) return;
@@ -42,6 +46,25 @@ class Simplifier {
     if (indices.pin != kUnpinned && indices.pin != graph_[id].pin) return;
     graph_[id].operands[1] = indices.operands[0];
     narrowed_ = true;
+  }
+
+  /// One worker needn't know the groups: a few long rows are one group, once their indices have been checked.
+  bool try_reordering(NodeId id) {
+    const Node take = graph_[id];
+    const int64_t rows = graph_[take.operands[0]].type.shape[0];
+    if (axis_of(take) != 0 || graph_[take.operands[1]].type.shape != Shape{rows} || take.type.elements() == 0)
+      return false;
+    const std::optional<int64_t> size = size_of_own_groups(graph_, take.operands[1]);
+    const bool is_one_group = target_.machines.size() == 1 && rows <= kMostReorderedRows &&
+                              take.type.bytes() >= rows * kMediumBytes && take.region != kRootRegion;
+    if (!size && !is_one_group) return false;
+    NodeId picks = editor_.current(take.operands[1]);
+    if (graph_[picks].type.dtype != DType::int64)
+      picks = editor_.insert_before(id, Op::cast, {picks}, {static_cast<int64_t>(DType::int64)});
+    if (!size) picks = editor_.insert_before(id, Op::ravel_index, {picks}, index_check_attrs(rows, Op::take));
+    editor_.replace(
+        id, editor_.insert_before(id, Op::reorder, {editor_.current(take.operands[0]), picks}, {size.value_or(rows)}));
+    return true;
   }
 
   NodeId flat_take(NodeId id) {

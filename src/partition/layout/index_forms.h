@@ -8,9 +8,10 @@
 
 namespace loomsplit::partition {
 
-/// Reads int32 indices as they are, and gives `take` what `is_flat_take`. It also makes an operation for each index of
-/// a short axis that comes before a long one: only pieces of the outermost axis keep the order of terms and of
-/// failures. A sum that may have hubs stays one operation, with known indices laid end to end.
+/// Reads int32 indices as they are, gives `take` what `is_flat_take`, and makes a `reorder` of one that is. It also
+/// makes an operation for each index of a short axis that comes before a long one: only pieces of the outermost axis
+/// keep the order of terms and of failures. A sum that may have hubs stays one operation, with known indices laid end
+/// to end.
 void simplify_indices(Graph& graph, const KnownInputs& known, const Target& target);
 
 /// Marks the sums whose known indices make no hub, so that their kernels needn't count terms.

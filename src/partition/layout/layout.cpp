@@ -1,13 +1,15 @@
 #include "partition/layout/layout.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 #include "partition/common/cost.h"
+#include "partition/common/layers.h"
 #include "partition/common/structure.h"
 #include "partition/layout/cuts.h"
 #include "partition/layout/hubs.h"
 #include "partition/layout/search.h"
-#include "partition/layout/views.h"
 
 namespace loomsplit::partition {
 namespace {
@@ -58,7 +60,7 @@ std::vector<SiteId> heaviest_sites(const Graph& graph, const Sites& sites, const
   std::vector<SiteId> heaviest;
   for (SiteId id = 0; id < free.size() && 2 * free_work[region] > work[region]; ++id) {
     const Node& node = graph[sites.sites[id].node];
-    if (free[id] && !sites.sites[id].is_hub && node.region == region && has_kernel(node.op) && !is_view(graph, node))
+    if (free[id] && !sites.sites[id].is_hub && node.region == region && has_kernel(node.op) && !sites.sites[id].is_view)
       heaviest.push_back(id);
   }
   return heaviest;
@@ -86,7 +88,10 @@ struct Choice {
 };
 
 Choice choose_splits(const Graph& graph, const Sites& operations, const Target& target) {
-  const Sites sites = with_hubs(operations);
+  Sites sites = with_hubs(operations);
+  absl::flat_hash_set<NodeId> layers;
+  for (const LayerHome& home : deal_layers(graph, target)) layers.insert(home.product);
+  for (Site& site : sites.sites) site.must_divide_weights = layers.contains(site.node);
   const std::vector<bool> free = find_free_sites(graph, sites, static_cast<double>(target.machines.size()));
   const size_t most_pieces = target.minimizes_memory() ? std::max(kMostPiecesIfNeeded, target.affordable_pieces)
                              : target.use_every_worker ? target.affordable_pieces
@@ -110,7 +115,12 @@ Choice choose_splits(const Graph& graph, const Sites& operations, const Target& 
   for (double overhead = 0.1; overhead >= least_overhead && !heaviest.empty() && !divides(splits); overhead /= 30) {
     if (std::vector<Split> tried = search(overhead); divides(tried)) splits = std::move(tried);
   }
-  const double price = Prices(graph, sites, target, 1).of_all(splits);
+  for (Site& site : sites.sites) site.must_divide_weights = false;
+  const Prices prices(graph, sites, target, 1);
+  // Undivided layers are dealt out, and then only a few activations travel.
+  if (const std::vector<Split> whole(splits.size()); !layers.empty() && prices.of_all(whole) < prices.of_all(splits))
+    splits = whole;
+  const double price = prices.of_all(splits);
   splits.resize(operations.sites.size());
   return {std::move(splits), price};
 }

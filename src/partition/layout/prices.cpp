@@ -11,7 +11,6 @@
 #include "partition/common/structure.h"
 #include "partition/common/tree.h"
 #include "partition/layout/layout.h"
-#include "partition/layout/views.h"
 
 namespace loomsplit::partition {
 namespace {
@@ -118,7 +117,7 @@ double Prices::share_of(const Site& site, const Split::Axis& axis) const {
 
 double Prices::work(const Site& site, const Split& split) const {
   const Node& node = graph_[site.node];
-  if (!has_kernel(node.op) || is_view(graph_, node)) return 0;
+  if (!has_kernel(node.op) || site.is_view) return 0;
   double share = 1;
   for (const Split::Axis& axis : split.axes) share *= share_of(site, axis);
   double time = share * estimate_nanoseconds(graph_, site.node);
@@ -238,7 +237,7 @@ double Prices::combining(const Site& site, const Split& split) const {
 
 /// Once a plan hasn't fitted, a piece that holds too much of an array costs more than any way of dividing it.
 double Prices::crowding(const Site& site, const Split& split) const {
-  if (roomy_bytes_ == HUGE_VAL || is_view(graph_, graph_[site.node])) return 0;
+  if (roomy_bytes_ == HUGE_VAL || site.is_view) return 0;
   const auto excess = [&](NodeId value, const auto& factor_of) {
     const Type& type = graph_[value].type;
     auto bytes = static_cast<double>(type.bytes());
@@ -280,6 +279,11 @@ double Prices::of_site(SiteId id, const Split& split) const {
   for (size_t factor = 0; factor < site.factors.size(); ++factor) {
     const bool hinted = site.factors[factor].divisible && sites_.dimensions[site.dimensions[factor]].hinted;
     if (hinted && split.find(factor) == nullptr) time += site.repeats * work(site, split);
+  }
+  if (site.must_divide_weights) {
+    auto bytes = static_cast<double>(graph_[graph_[site.node].operands[1]].type.bytes());
+    for (const Split::Axis& axis : split.axes) bytes /= axis.factor + 2 >= site.factors.size() ? axis.parts : 1;
+    time += site.repeats * kCrowdedByte * bytes;
   }
   if (site.is_output) time += storing(site, split);
   double pieces = split.axes.empty() ? 0 : pieces_of(split);
@@ -334,8 +338,13 @@ double Prices::of_edge(const Edge& edge, const Split& from, const Split& to) con
                        : among_all > few_workers_ ? std::min(nested * readers[0] / distinct_parts[0], among_all)
                                                   : among_all;
   const bool is_near = machines_ > 1 && machines_line_up && owners[1] == readers[1] && missed_laps == 0;
-  return edge.repeats * (is_near ? near_hop_ * peers + near_byte_ * busiest(0, lined_up)
-                                 : hop_ + message_ * peers + byte_ * busiest(1, machines_line_up));
+  // A small, whole value reaches a worker once for all its readers, as a mask does for the layers of a model.
+  const bool is_for_many =
+      from.axes.empty() && edge.bytes <= kMediumBytes && distinct_parts[0] == 1 && maker.readers > kMostNeighbours;
+  const double sharing = is_for_many ? maker.readers : 1;
+  return edge.repeats / sharing *
+         (is_near ? near_hop_ * peers + near_byte_ * busiest(0, lined_up)
+                  : hop_ + message_ * peers + byte_ * busiest(1, machines_line_up));
 }
 
 double Prices::of_width(const Split& split) const {

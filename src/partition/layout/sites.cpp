@@ -82,7 +82,7 @@ std::vector<bool> find_grids_read_in_place(const Graph& graph) {
 void add_sites_and_edges(const Graph& graph, Patterns& patterns, int64_t most_laps, Sites& result) {
   const Repeats repeats(graph);
   std::vector<SiteId> site_of(graph.nodes.size(), kNone);
-  const std::vector<bool> is_read_in_place = find_grids_read_in_place(graph);
+  const std::vector<bool> is_read_in_place = find_grids_read_in_place(graph), is_weight = find_weights(graph);
   for_each_node(graph, [&](NodeId id) {
     const Node& node = graph[id];
     // A value is saved where it lies, so that has no say in its layout.
@@ -96,7 +96,9 @@ void add_sites_and_edges(const Graph& graph, Patterns& patterns, int64_t most_la
       return site_of[value] == kNone || result.sites[site_of[value]].loadable;
     };
     result.sites.push_back(site_for(graph, patterns, repeats, most_laps, id));
-    result.sites.back().loadable = is_view(graph, node) && std::ranges::all_of(node.operands, loadable);
+    Site& site = result.sites.back();
+    site.is_view = is_view(graph, node) || is_weight[id];
+    site.loadable = site.is_view && std::ranges::all_of(node.operands, loadable);
   });
   for (const NamedValue& output : graph.outputs) {
     if (site_of[output.node] != kNone) result.sites[site_of[output.node]].is_output = true;
@@ -111,6 +113,7 @@ void add_sites_and_edges(const Graph& graph, Patterns& patterns, int64_t most_la
         if (operand == 0 && grid_behind(graph, reader)) continue;
         if (from == kNone || from == to || value.type.elements() <= 1) continue;
         for (const SiteId end : {from, to}) result.sites[end].edges.push_back(result.edges.size());
+        ++result.sites[from].readers;
         result.edges.push_back({from, to, operand, bytes_read(graph, reader, operand, value),
                                 std::min(repeats.of(value.region), result.sites[to].repeats)});
       }

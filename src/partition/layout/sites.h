@@ -39,10 +39,13 @@ struct Site {
   absl::InlinedVector<DimensionId, 4> dimensions;  ///< Of each factor.
   absl::InlinedVector<Measure, 4> measures;        ///< Of each factor.
   absl::InlinedVector<uint32_t, 4> edges;          ///< To and from it.
+  uint32_t readers = 0;                            ///< Of its value, also through hubs.
   double repeats = 1;
-  bool loadable = false;  ///< Any worker can have any part of it with no message, as of an input.
-  double bytes = 0;       ///< Of its value.
-  double share_sent = 1;  ///< Of the terms that its indices send to other workers: see `TermRecipe`.
+  bool is_view = false;              ///< Or one of `find_weights`.
+  bool loadable = false;             ///< Any worker can have any part of it with no message, as of an input.
+  double bytes = 0;                  ///< Of its value.
+  double share_sent = 1;             ///< Of the terms that its indices send to other workers: see `TermRecipe`.
+  bool must_divide_weights = false;  ///< It is a product of `deal_layers`.
   bool is_output = false;
   bool is_hub = false;  ///< See `with_hubs`. Its node is the one that it passes on.
 

@@ -120,7 +120,8 @@ TermRecipe::TermNode TermRecipe::step_for(NodeId value) const {
     return {value, looks_up ? Role::looked_up : Role::sent};
   }
   const Factors factors = factors_of(graph_, node);
-  if (may_fail(graph_, node) || can_fail(node.op, node.type.dtype) || !factors[0].divisible || factors[0].least > 1)
+  if (may_fail(graph_, node) || can_fail(node.op, node.type.dtype) || !factors[0].divisible || factors[0].least > 1 ||
+      factors[0].granule > 1)
     return {value};
   TermNode step{value, Role::remade};
   for (const NodeId operand : node.operands) {

@@ -5,6 +5,8 @@
 
 #include "graph/attributes.h"
 #include "graph/factors.h"
+#include "graph/lean_matmul.h"
+#include "partition/common/scales.h"
 #include "partition/common/structure.h"
 
 namespace loomsplit::partition {
@@ -29,6 +31,32 @@ bool is_view(const Graph& graph, const Node& node) {
     default:
       return false;
   }
+}
+
+std::vector<bool> find_weights(const Graph& graph) {
+  std::vector<bool> found(graph.nodes.size());
+  const auto rule_out = [&](NodeId value) {
+    for (; found[value]; value = graph[value].operands[0]) found[value] = false;
+  };
+  const auto follows_an_input = [&](const Node& node) {
+    return found[node.operands[0]] || is_ambient(graph[node.operands[0]]);
+  };
+  for_each_node(graph, [&](NodeId id) {
+    const Node& node = graph[id];
+    const bool widens = node.op == Op::cast && LeanProduct::can_widen(graph[node.operands[0]].type.dtype);
+    found[id] = (widens || node.op == Op::transpose) && node.rank == kUnplaced && node.type.shape.size() == 2 &&
+                node.type.bytes() >= kMediumBytes && follows_an_input(node);
+  });
+  const std::vector<bool> candidates = found;
+  for_each_node(graph, [&](NodeId id) {
+    for (size_t k = 0; k < graph[id].operands.size() && !candidates[id]; ++k) {
+      if (graph[id].op != Op::matmul || k == 0) rule_out(graph[id].operands[k]);
+    }
+  });
+  for (const Region& region : graph.regions) std::ranges::for_each(region.results, rule_out);
+  for (const NamedValue& output : graph.outputs) rule_out(output.node);
+  for_each_node(graph, [&](NodeId id) { found[id] = found[id] && follows_an_input(graph[id]); });
+  return found;
 }
 
 std::optional<NodeId> grid_behind(const Graph& graph, const Node& node) {

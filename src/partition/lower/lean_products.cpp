@@ -34,7 +34,7 @@ bool multiplies_floats(const Graph& graph, const Node& node) {
 /// Reading what a large matrix was made from must cost no message.
 bool is_made_here(const Graph& graph, const Node& matrix, Rank rank) {
   const Node& source = graph[matrix.operands[0]];
-  return is_large_matrix(matrix.type) && matrix.rank == rank && (source.rank == rank || is_ambient(source));
+  return is_large_matrix(matrix.type) && (is_ambient(source) || (matrix.rank == rank && source.rank == rank));
 }
 
 bool is_transposed_here(const Graph& graph, const Node& matrix, Rank rank) {

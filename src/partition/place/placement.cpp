@@ -7,6 +7,7 @@
 #include <numeric>
 #include <queue>
 
+#include "partition/common/layers.h"
 #include "partition/common/outline.h"
 #include "partition/common/shares.h"
 #include "partition/common/structure.h"
@@ -181,11 +182,13 @@ void place(Graph& graph, const Target& target) {
     for (Node& node : graph.nodes) node.rank = is_ambient(node) || is_control(node) ? node.rank : 0;
     return;
   }
+  const std::vector<LayerHome> layers = deal_layers(graph, target);
+  for (const auto [product, rank] : layers) graph[product].rank = rank;
   auto surveying = meanwhile(graph, [&] { return Survey(graph, &Node::rank, kUnplaced); });
   const AffinityGraph affinity(graph);
   const Survey found = surveying.get();
   // Free work that is too little to balance stays beside its neighbours.
-  const bool balances = found.free_work > found.fixed_work / 4;
+  const bool balances = layers.empty() && found.free_work > found.fixed_work / 4;
   const size_t free_workers = balances ? useful_workers(graph, target.use_every_worker && found.fixed.empty()) : 1;
   if (free_workers > 1) {
     // A rank may hold nothing but state that a loop passes on.

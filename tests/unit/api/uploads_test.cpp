@@ -206,6 +206,24 @@ TEST_F(UploadsTest, AnArraySurvivesCollectionUntilItsLastOwnerDeletesIt) {
   EXPECT_THROW(store.read(array.blob), Error);
 }
 
+TEST_F(UploadsTest, OneLookFindsOnlyTheUsersOwnLiveArrays) {
+  std::set<std::string> ids;
+  const auto used = [&](const std::string& user, const char* data) {
+    const std::string id = add(uploads, user, send(user, data), "", 60).at("id");
+    uploads.get(user, id);
+    return *ids.insert(id).first;
+  };
+  const std::string kept = used("ada", "abcd"), expired = "api/arrays/ada/" + used("ada", "efgh");
+  apply(Uploads::removal("ada", used("ada", "ijkl")));
+  used("adam", "mnop");
+  Json record = decode_record(etcd.get(expired).value().value);
+  record["expires_at"] = 3600.0;
+  etcd.put(expired, encode_record(record));
+  const auto found = uploads.get_some("ada", ids);
+  ASSERT_EQ(found.size(), 1);
+  EXPECT_EQ(store.read(found.at(kept).blob), "abcd");
+}
+
 TEST_F(UploadsTest, AWrongDateEndsNoArray) {
   const std::string id = add(uploads, "ada", send("ada", "abcd"), "", 60).at("id"), key = "api/arrays/ada/" + id;
   Json record = decode_record(etcd.get(key).value().value);

@@ -1,0 +1,76 @@
+// A few rows times a transposed matrix, as in a step of a decoder. Each square of the matrix is turned in registers
+// and used at once, so that memory is read all the time. See journal/decoders.md.
+#pragma once
+
+#include "kernels/loops.h"
+#include "kernels/simd/multiply_add.h"
+#include "kernels/simd/panels.h"
+
+namespace loomsplit::kernels {
+namespace {
+
+/// Their sums and a square fit in the registers.
+inline constexpr int kMostRowsBySquares = kWidth<float> / 2;
+
+template <class Stored>
+[[gnu::noinline]] void turn_part(float* square, const Rows<Stored>& part) {
+  Fetcher nothing;
+  turn_rows(square, kWidth<float>, part, nothing, 0);
+}
+
+/// One vector of each of the result's rows. If there are fewer than `kRows`, the last is repeated.
+/// It fetches the `next` rows of `b` side by side, since memory gives more to many streams than to one.
+template <int kRows, class Stored>
+[[gnu::flatten]] void multiply_squares(float* out, const float* a, const Rows<Stored> b, const Product& product,
+                                       const Stored* next) {
+  constexpr int kSide = kWidth<float>, kTerms = std::is_same_v<Stored, BFloat16> ? 2 : 1;
+  const float* rows[kRows];
+  for (int r = 0; r < kRows; ++r) rows[r] = a + lesser(int64_t{r}, product.m - 1) * product.a_stride;
+  Vector<float> sums[kRows] = {};
+  const auto add = [&](int64_t at, Vector<float> column) {
+#pragma GCC unroll 8
+    for (int r = 0; r < kRows; ++r) sums[r] = multiply_add<float>(splat(rows[r][at]), column, sums[r]);
+  };
+  int64_t j = 0;
+  for (; b.count == kSide && j + kTerms * kSide <= b.length; j += kTerms * kSide) {
+    const auto use = [&](int i, Vector<float> turned) {
+      __builtin_prefetch(next + i * b.stride + j, 0, 2);
+      if constexpr (kTerms == 1) return add(j + i, turned);
+      add(j + 2 * i, (Vector<float>)((Vector<uint32_t>)turned << 16));
+      add(j + 2 * i + 1, (Vector<float>)((Vector<uint32_t>)turned & 0xffff0000));
+    };
+    if constexpr (kTerms == 1) {
+      turn_square<float>([&](int i) { return load_as<float>(b.first + i * b.stride + j); }, use);
+    } else {
+      turn_square<float>([&](int i) { return (Vector<float>)load(&b.first[i * b.stride + j].bits); }, use);
+    }
+  }
+  for (; j < b.length; j += kSide) {
+    alignas(kVectorBytes) float square[kSide * kSide];
+    const Rows<Stored> part{b.first + j, b.count, lesser(int64_t{kSide}, b.length - j), b.stride};
+    turn_part(square, part);
+    for (int64_t i = 0; i < part.length; ++i) add(j + i, load(square + i * kSide));
+  }
+#pragma GCC unroll 8
+  for (int r = 0; r < kRows; ++r) {
+    if (r < product.m) store_until(out + r * product.out_stride, 0, b.count, sums[r] + 0.0F);
+  }
+}
+
+template <class Stored, int kRows = kMostRowsBySquares>
+void multiply_few_rows(float* out, const float* a, const Stored* b, const Product& product) {
+  if constexpr (kRows > 1) {
+    if (2 * product.m <= kRows) return multiply_few_rows<Stored, kRows / 2>(out, a, b, product);
+  }
+  constexpr int64_t kSide = kWidth<float>;
+  for (int64_t first = 0; first < product.n; first += kSide) {
+    const Rows<Stored> rows{b + first * product.b_step, lesser(kSide, product.n - first), product.k, product.b_step};
+    // After a long product's leaf comes the next, and after a whole matrix mostly the next of a batch.
+    const bool ends_a_leaf = first + kSide >= product.n && product.k < product.b_step;
+    multiply_squares<kRows>(out + first, a, rows, product,
+                            ends_a_leaf ? b + product.k : rows.first + kSide * rows.stride);
+  }
+}
+
+}  // namespace
+}  // namespace loomsplit::kernels

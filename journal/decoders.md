@@ -1,7 +1,5 @@
 # Decoders: beams in place, and splits by batch or by layer
 
-**None of this is in the product yet.** It is [a patch](alternatives/decoders.patch), whose last mend has had only the failing seed's test: the simulator found that owners' terms cut a `reorder` inside a group.
-
 **Problem.** By `explain`, beam search gained nothing from more machines: a step of GPT-2 at batch 64 took 393 ms on one and 337 on eight. On one, copying the cache by its beams was a third of the time, and it was held four times.
 
 Predictions are for machines of 8 cores, 4 ms a round trip and 150 MB/s, unless they are the two above (1 ms and 200 MB/s).

@@ -30,7 +30,8 @@ BY_PROMISE = {
         Mutant("one_trip_too_few", "partition/common/trips.cpp", {
             "== wanted) return trip;\n      for": "== wanted) return trip - (trip > 1);\n      for"}, "halos"),
         Mutant("copy_ignores_layout_rule", COPIER, {
-            "factor.divisible ? std::max(box.size[axis], factor.least) : factor.extent": "box.size[axis]"}, "halos"),
+            "factor.divisible && factor.granule == 1 ? std::max(box.size[axis], factor.least) : factor.extent":
+                "box.size[axis]"}, "halos"),
         Mutant("relay_holds_another_value", TRAFFIC + "relays.cpp", {
             "relays.try_emplace({value, rank})": "relays.try_emplace({graph[value].rank, rank})"}),
         Mutant("drop_swapped_state", "partition/simplify/invariants.cpp", {

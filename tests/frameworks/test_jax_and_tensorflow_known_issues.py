@@ -1,11 +1,13 @@
-"""The README's known issues with imports. Each case asserts the framework's values, and is expected to fail."""
+"""The known issues with imports. Each case asserts the framework's values, and is expected to fail."""
 
+import jax
+import jax.numpy as jnp
 import numpy as np
 import pandas as pd
 import pytest
 import scipy.sparse as sp
 import tensorflow as tf
-from test_jax_and_tensorflow_corners import from_tensorflow
+from test_jax_and_tensorflow_corners import from_jax, from_tensorflow
 
 import loomsplit as ls
 
@@ -19,6 +21,38 @@ pytestmark = pytest.mark.xfail(reason="a known issue", raises=(AssertionError, l
 def test_tensorflow_operations_of_listed_kinds_are_refused(fn):
     found, wanted = from_tensorflow(lambda x: fn(x), x=np.float32([[1, 2], [3, 5]]))
     np.testing.assert_allclose(found["00"], wanted["00"], atol=1e-5)
+
+
+def rejected(step):
+    return lambda a: jnp.where(jnp.isfinite(new := step(a)).all(), new, 0)
+
+
+def replaced(function):
+    return lambda a: jnp.where(jnp.isnan(a).any(), 0, function(a))
+
+
+NAN = np.float32([[1, np.nan], [3, 5]])
+FAILS_ITS_RUN = pytest.mark.xfail(reason="a known issue", raises=ls.RunFailed, strict=True)
+
+
+@FAILS_ITS_RUN
+@pytest.mark.parametrize("fn", [
+    rejected(jnp.linalg.inv), rejected(lambda a: jnp.linalg.solve(a, a[1])),
+    lambda a: jnp.nanmean(abs(jnp.fft.fft(a)), 0), replaced(lambda a: jnp.linalg.slogdet(jnp.kron(a, a))[1]),
+    replaced(jax.scipy.linalg.expm), replaced(lambda a: jnp.fft.fft(a).real @ a),
+], ids=["inv", "solve", "fft", "slogdet", "expm", "product"])
+def test_an_import_fails_on_nan_that_it_would_discard(fn):
+    found, wanted = from_jax(fn, a=NAN)
+    np.testing.assert_allclose(found["00"], wanted["00"], atol=1e-5)
+
+
+@FAILS_ITS_RUN
+def test_tensorflows_complex_product_fails_on_an_overflow_that_is_rejected():
+    def step(z):
+        return tf.where(tf.math.is_finite(tf.abs(new := z * z)), new, z)
+
+    found, wanted = from_tensorflow(step, z=np.complex64([1e30 + 1e30j, 2]))
+    np.testing.assert_allclose(found["00"], wanted["00"])
 
 
 def test_series_that_are_picked_by_a_key_computed_twice_are_refused():

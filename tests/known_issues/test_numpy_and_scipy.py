@@ -35,6 +35,16 @@ def test_state_lacks_a_transpose_whose_indices_are_computed():
 
 
 @known_issue
+@pytest.mark.parametrize("use, form", [(lambda A, x: A @ x, "dia"), (lambda A, x: A.data * 2, "csc")])
+def test_a_graph_refuses_another_format_with_as_many_entries(use, form):
+    A, x, found = scipy.sparse.diags([[0.0, 1], [2.0, 3, 4], [5.0, 6]], [-1, 0, 1], format=form), np.ones(3), None
+    graph = ls.trace(use, A=A.tocsr(), x=x)
+    with contextlib.suppress(ls.Invalid):
+        found = ls.run_local(graph, {"A": A, "x": x})
+    assert np.array_equal(found, use(A, x))
+
+
+@known_issue
 def test_complex_numbers_have_no_multiply_at_indices():
     z, found = np.array([1j, 2]), None
     with contextlib.suppress(ls.Invalid):

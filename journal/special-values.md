@@ -47,6 +47,13 @@ Of 100,000 random pairs, with orders up to 400 and arguments from 1e-17 to 1e17 
 Now none of 400,000 differs by over 2e-4 in `float32` or 1e-10 in `float64`, and 14% to 24% of those extreme pairs fail.
 The first rule failed whenever a term underflowed, up to 41%, though the answer is then simply 0.
 
+## PyTorch
+
+NaN, infinities and zeros were put into each float operand of two samples of every operation that imports: 9,000 cases, in which about 40 operations differed.
+A number stood against NaN in FFTs, `cdist`, padded and transposed convolutions, `grid_sample`, `embedding_bag`'s maximum and `multi_margin_loss`, and PyTorch raised in `quantile` and `binary_cross_entropy`. Those now fail the run, without waiting for a selection.
+Linear resizing in one and three dimensions got the rule of two, since PyTorch's spelling spread NaN along an axis that keeps its size. `searchsorted` takes PyTorch's steps, and so agrees on unsorted rows.
+The rest differ in NaN against an infinity, as PyTorch does with itself: its `gelu` of infinity is NaN in a vector, and infinity alone. A check would add a pass to every activation and norm, so that is listed as a known issue.
+
 ## `ls.linalg` and `interp`
 
 Matrices of 1 to 20 rows with up to two special entries were compared with NumPy on the reference LAPACK, OpenBLAS and MKL. Real solves, triangular solves, Cholesky and norms never gave another number than theirs.

@@ -41,6 +41,7 @@ LAYERS = """
 adaptive_avg_pool1d adaptive_avg_pool2d adaptive_avg_pool3d avg_pool1d avg_pool2d avg_pool3d batch_norm conv1d conv2d
 conv3d conv_transpose1d conv_transpose2d conv_transpose3d cross_entropy elu embedding embedding_bag gelu group_norm
 hardtanh instance_norm interpolate.bicubic interpolate.bilinear interpolate.nearest layer_norm leaky_relu linear
+interpolate.linear interpolate.trilinear
 max_pool1d max_pool2d max_pool3d pad.circular pad.reflect pad.replicate pdist relu rms_norm
 scaled_dot_product_attention silu softplus unfold
 """
@@ -114,6 +115,45 @@ def test_special_values(dtype):
     x = torch.tensor(FLOATS, dtype=dtype)
     a, b = torch.cartesian_prod(*[x[[0, 3, 4, 5, 6, 7, 10, 11, 13, 16, 17]]] * 2).T
     check(everything, x=x, a=a, b=b, rows=torch.cartesian_prod(*[x[[0, 6, 7, 11, 16, 17]]] * 3))
+
+
+DOUBTFUL = {
+    "fft": lambda x: torch.fft.fft(x.cfloat()), "rfft": torch.fft.rfft, "irfft": torch.fft.irfft,
+    "cdist 0": lambda x: torch.cdist(x, torch.ones(1, 2), 0), "cdist inf": lambda x: torch.cdist(x, x, torch.inf),
+    "padded weight": lambda x: F.conv1d(torch.ones(1, 4), x[:, None], padding=1),
+    "spaced weight": lambda x: F.conv_transpose1d(torch.ones(1, 4), x[None], stride=2),
+    "bag": lambda x: F.embedding_bag(torch.tensor([[1, 0]]), x, mode="max"),
+    "grid": lambda x: F.grid_sample(torch.eye(2)[None, None], x[None, None], "bilinear", "border", True),
+    "margin": lambda x: F.multi_margin_loss(x, torch.tensor([0, 1])),
+    "entropy": lambda x: F.binary_cross_entropy(x, torch.eye(2)),
+    "quantile": lambda x: torch.quantile(torch.arange(4.0), x[0]),
+}
+
+
+@pytest.mark.parametrize("name", DOUBTFUL)
+def test_a_run_fails_on_nan_that_a_kernel_may_skip_or_refuse(name):
+    graph = check(lambda x: DOUBTFUL[name](x), x=(x := torch.tensor([[0.5, 0.25], [0.75, 0.125]])))
+    x[0, 0] = torch.nan
+    with pytest.raises(ls.RunFailed, match="NaN|from 0 to 1"):
+        ls.run_local(graph, {"x": x})
+
+
+@pytest.mark.parametrize("count", [1, 2, 5, 8, 11])
+def test_a_search_takes_pytorchs_steps_in_rows_that_are_not_sorted(count):
+    torch.manual_seed(0)
+    rows, x = (torch.tensor(FLOATS)[torch.randint(len(FLOATS), (40, size))] for size in (count, 9))
+    check(lambda rows, x: [torch.searchsorted(rows, x, right=right) for right in (False, True)], rows=rows, x=x)
+
+
+def test_an_axis_that_keeps_its_size_spreads_no_nan():
+    x = torch.tensor([1, torch.nan, 2, 3, 4, 5])
+    check(lambda x: F.interpolate(x.view(1, 1, 6), 6, mode="linear"), x=x)
+    check(lambda x: F.interpolate(x.view(1, 1, 3, 1, 2), (3, 2, 2), mode="trilinear"), x=x)
+
+
+@pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
+def test_an_infinity_may_come_out_where_pytorch_has_nan():
+    check(lambda x: torch.var_mean(x), x=torch.tensor([torch.inf, 1, 2]))
 
 
 @pytest.mark.parametrize("name", ["add", "div", "eq", "floor_divide", "lt", "mul", "pow", "remainder", "where"])

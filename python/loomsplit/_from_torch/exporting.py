@@ -21,6 +21,7 @@ from .._nests.inputs import argument_type, is_list_of_numbers, map_arguments
 from .._nests.nest import child_name, children, map_leaves
 from .._nests.outputs import STRUCTURE, flat_outputs
 from ..errors import Invalid, InvalidType
+from .conditions import add_conditions
 from .memory import ShowingMemory, layouts_that_matter, skip_idle_dropout
 from .operations import decompositions
 
@@ -175,6 +176,7 @@ class Call(torch.nn.Module):  # type: ignore[misc]
             specs = program.graph_signature.input_specs
             names = dict(zip(program.graph_signature.user_inputs, self.types))
             self.laid_out = {names.get(x.arg.name) or self.public_name(x.target) for x in specs if x.arg.name in bound}
+            program.graph_module.apply(add_conditions)
             # A `torch.tensor` in a loop or branch is a buffer of its graph, on which `run_decompositions` fails.
             for inner in list(program.graph_module.modules())[1:]:
                 vars(inner).update(inner._buffers)

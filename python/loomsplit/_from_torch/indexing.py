@@ -13,7 +13,7 @@ from .._dispatch import namespace as ls
 from .._foreign.arithmetic import neutral, positions
 from .._symbolic.array import Array
 from ..errors import Invalid
-from .rules import Result, cast, rule, with_an_axis
+from .rules import Result, cast, expect_no_doubt, rule, with_an_axis
 from .shapes import corner
 
 _METHODS = {"sum": "add", "mean": "add", "prod": "multiply", "amax": "max", "amin": "min"}
@@ -165,6 +165,7 @@ def _embedding_bag(
     rows = _embedding(out, weight, indices).astype(np.float64 if out.dtype == np.float64 else np.float32)
     sizes = ls.segment_sum(ls.ones_like(bags), bags, count + 1)[:count, None]
     if reduction == "max":
+        expect_no_doubt(ls.isnan(rows) & (bags < count)[:, None])
         return cast(ls.where(sizes > 0, ls.segment_max(rows, bags, count + 1)[:count], 0), out.dtype)
     sums = ls.segment_sum(rows if scales is None else rows * scales[:, None], bags, count + 1)[:count]
     return cast(sums if reduction == "sum" else sums / ls.maximum(sizes, 1).astype(sums.dtype), out.dtype)

@@ -11,7 +11,7 @@ from .._symbolic.array import Array
 from ..errors import Invalid
 from ..nn._layers import affine, standardized
 from .elementwise import scaled
-from .rules import Result, cast, computed_in, result_of, rule, with_an_axis
+from .rules import Result, cast, computed_in, expect_no_doubt, result_of, rule, with_an_axis
 
 rule("mm", "bmm", "matmul")(lambda _, a, b: a @ b)
 rule("rms_norm")(lambda out, *arguments: cast(ls.nn.rms_norm(*arguments), out.dtype))
@@ -142,6 +142,8 @@ def _tracking_batch_norm(
 @rule("_cdist_forward")
 def _distances(out: Result, a: Array, b: Array, p: float, _: Any = None) -> Array:
     gaps = a[..., :, None, :] - b[..., None, :, :]
+    if p in (0, np.inf):
+        expect_no_doubt(ls.isnan(gaps))
     return cast(ls.norm(gaps, p, -1), out.dtype) if gaps.size else ls.zeros(gaps.shape[:-1], out.dtype)
 
 

@@ -17,6 +17,7 @@ import torch
 
 from .._base.tensors import repeats_elements
 from ..errors import Invalid
+from .rules import op_of
 
 _TORCH = os.path.dirname(torch.__file__) + os.sep
 _QUESTIONS = {"data_ptr", "dim_order", "is_contiguous", "is_set_to", "storage_offset", "stride", "untyped_storage"}
@@ -55,10 +56,6 @@ def skip_idle_dropout(module: Any) -> None:
     module.recompile()
 
 
-def _name(node: Any) -> str:
-    return str(getattr(node.target, "overloadpacket", "")).removeprefix("aten.").removesuffix("_")
-
-
 def _arguments(node: Any) -> Iterator[tuple[Any, Any]]:
     """Each that is given, with its entry in the schema."""
     declared = node.target._schema.arguments if isinstance(node.target, torch._ops.OpOverload) else []
@@ -91,7 +88,7 @@ def _storages(node: Any) -> set[Any]:
 def _may_copy(node: Any) -> bool:
     """A graph under `autocast` or `enable_grad` may return any view."""
     is_wrapped = getattr(node.target, "__name__", "").startswith("wrap_with")
-    return is_wrapped or _name(node) in _MAY_COPY or (_name(node) == "to" and _has(node, "memory_format"))
+    return is_wrapped or op_of(node) in _MAY_COPY or (op_of(node) == "to" and _has(node, "memory_format"))
 
 
 def _inner_nodes(node: Any) -> Iterator[Any]:
@@ -120,13 +117,13 @@ def _is_contiguous(node: Any) -> bool:
 def _has_known_layout(node: Any, is_view: bool, unknown: set[Any]) -> bool:
     """An export only guesses how a kernel lays its result out, unless its operands are contiguous, or all alike."""
     operands = node.all_input_nodes
-    if _name(node) == "contiguous" or (_name(node) == "clone" and node.kwargs.get("memory_format") in _FORMATS):
+    if op_of(node) == "contiguous" or (op_of(node) == "clone" and node.kwargs.get("memory_format") in _FORMATS):
         return True
     layouts = {(x.shape, x.stride()) for each in (node, *operands) for x in _tensors(each) if x.ndim}
     if is_view or _may_copy(node) or (torch.Tag.pointwise in getattr(node.target, "tags", ()) and len(layouts) == 1):
-        return unknown.isdisjoint(operands[:1] if is_view and _name(node) else operands)
+        return unknown.isdisjoint(operands[:1] if is_view and op_of(node) else operands)
     is_plain = unknown.isdisjoint(operands) and all(map(_is_contiguous, [node, *operands]))
-    return is_plain or _name(node) in _LAID_OUT_ANEW
+    return is_plain or op_of(node) in _LAID_OUT_ANEW
 
 
 def _unknown_layout(node: Any) -> str:
@@ -147,15 +144,15 @@ def layouts_that_matter(graph: Any) -> tuple[set[str], bool]:
     for node in graph.nodes:
         operands, inner = node.all_input_nodes, list(_inner_nodes(node))
         given = _union(deciders[x] for x in operands)
-        deciders.setdefault(node, 0 if _name(node) in _LAID_OUT_ANEW else given)
+        deciders.setdefault(node, 0 if op_of(node) in _LAID_OUT_ANEW else given)
         viewed = [x for x in operands if _storages(node) & _storages(x)]
         if operands and not _has_known_layout(node, bool(viewed) or node.target is operator.getitem, unknown):
             unknown.add(node)
-        if viewed and (repeating.intersection(viewed) or (_name(node) and any(map(repeats_elements, _tensors(node))))):
+        if viewed and (repeating.intersection(viewed) or (op_of(node) and any(map(repeats_elements, _tensors(node))))):
             repeating.add(node)
         if _may_copy(node):  # It makes no difference if nothing else reads that memory again.
-            sources = operands[:1] if _name(node) else operands
-            viewed = [x for x in sources if memory[x].last_use > order[node] or _name(node) not in _GIVE_NEW_TENSORS]
+            sources = operands[:1] if op_of(node) else operands
+            viewed = [x for x in sources if memory[x].last_use > order[node] or op_of(node) not in _GIVE_NEW_TENSORS]
         elif node.target is operator.getitem:
             viewed = operands
         memory[node] = own = memory[viewed[0]] if viewed else _Memory(math.inf if node.op != "call_function" else 0)
@@ -163,19 +160,19 @@ def layouts_that_matter(graph: Any) -> tuple[set[str], bool]:
         for shared in (memory[x] for x in viewed):
             if _may_copy(node):
                 shared.deciders |= given | _union(memory[x].deciders for x in viewed)
-                if _name(node) and operands[0] in unknown:
+                if op_of(node) and operands[0] in unknown:
                     shared.doubt = _unknown_layout(node)
-            elif _name(node).lstrip("_").startswith("unsafe_"):
+            elif op_of(node).lstrip("_").startswith("unsafe_"):
                 shared.doubt = f"PyTorch's export loses a write through {node.target}; use the safe one"
         for target in _written(node):
             matter |= memory[target].deciders
             if doubt := _REPEATED if target in repeating else memory[target].doubt:
                 raise Invalid(doubt)
-        readers = [x for x in (node, *inner) if _name(x) in _SEE_MEMORY]
+        readers = [x for x in (node, *inner) if op_of(x) in _SEE_MEMORY]
         if unknown.intersection(operands) and any(x.numel() for reader in readers for x in _tensors(reader)):
             raise Invalid(_unknown_layout(readers[0]))
         # Within a loop or branch, an export hides `contiguous()`. So any write there counts.
         if readers or any(map(_written, inner)):
             matter |= given | _union(memory[x].deciders for x in operands)
-        offsets |= any(_has(x, "storage_offset") or _name(x) == "set" for x in readers)
+        offsets |= any(_has(x, "storage_offset") or op_of(x) == "set" for x in readers)
     return {node.name for i, node in enumerate(inputs) if matter >> i & 1}, offsets

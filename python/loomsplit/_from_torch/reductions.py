@@ -109,11 +109,12 @@ def _top_k(out: Result, x: Array, k: int, dim: int, largest: bool, _: bool) -> l
 def _search(out: Result, rows: Array, x: Any, out_int32: bool, right: bool, side: Any, sorter: Array | None) -> Array:
     rows = rows if sorter is None else ls.take_along_axis(rows, from_zero(sorter), -1)
     rows, x = (cast(each, common_dtype(out)) for each in (rows, x))
-    count, found = rows.shape[-1], ls.zeros(out.shape, INT64)
-    for power in reversed(range(count.bit_length())):
-        place = ls.minimum(found + 2**power, count)
-        bound = rows[place - 1] if rows.ndim == 1 else ls.take_along_axis(rows, place - 1, -1)
-        found = ls.where(bound > x if right or side == "right" else bound >= x, found, place)
+    found, end = ls.zeros(out.shape, INT64), ls.full(out.shape, count := rows.shape[-1], INT64)
+    for _ in range(count.bit_length()):  # PyTorch's own steps, so rows that aren't sorted agree too.
+        place = ls.minimum((found + end) >> 1, count - 1)
+        bound = rows[place] if rows.ndim == 1 else ls.take_along_axis(rows, place, -1)
+        is_before = (found >= end) | (bound > x if right or side == "right" else bound >= x)
+        found, end = ls.where(is_before, found, place + 1), ls.where(is_before, place, end)
     return cast(found, out.dtype)
 
 

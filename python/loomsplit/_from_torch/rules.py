@@ -38,6 +38,11 @@ def name_of(node: Any) -> str:
     return name if call in name else f"{name} (in {call})"
 
 
+def op_of(node: Any) -> str:
+    """Its ATen operation's bare name, which is the same in place. Other nodes have none."""
+    return str(getattr(node.target, "overloadpacket", "")).removeprefix("aten.").removesuffix("_")
+
+
 def result_of(node: Any, example: Any) -> Result:
     if not isinstance(example, torch.Tensor):
         dtype = _NUMBERS.get(type(example))
@@ -92,6 +97,10 @@ def common_dtype(out: Result) -> DType:
 
 def computed_in(dtype: DType) -> DType:
     return FLOAT32 if is_half(dtype) else dtype
+
+
+def expect_no_doubt(is_doubtful: Array) -> None:
+    ls.check(~is_doubtful.any(), "an operand has NaN or an infinity, on which kernels disagree; replace those first")
 
 
 def with_an_axis(x: Array) -> Array:

@@ -15,7 +15,7 @@ from .._symbolic.array import Array
 from ..nn._convolution import convolve
 from ..nn._pooling import counted_taps, lowest, overhanging, pooling_window
 from ..nn._windows import Window, for_each_axis
-from .rules import Result, cast, computed_in, rule
+from .rules import Result, cast, computed_in, expect_no_doubt, rule
 
 Sizes = Sequence[int]
 
@@ -40,6 +40,8 @@ def _convolution(
     out: Result, x: Array, weight: Array, bias: Array | None, stride: Sizes, padding: Sizes, dilation: Sizes,
     transposed: bool, _: Sizes, groups: int,
 ) -> Array:
+    if transposed or any(padding):  # Some kernels multiply by the zeros around and between, and others skip them.
+        expect_no_doubt(~ls.isfinite(weight))
     window = Window((out.shape if transposed else x.shape)[2:], weight.shape[2:], stride, padding, dilation)
     return _transposed(x, weight, window, groups, bias) if transposed else convolve(x, weight, window, groups, (), bias)
 
@@ -168,8 +170,8 @@ def _nearest(out: Result, x: Array, _: Any, factors: Sequence[float] | None) -> 
     return x
 
 
-@rule("upsample_bilinear2d.vec")
-def _bilinear(out: Result, x: Array, _: Any, align_corners: bool, factors: Sequence[float] | None) -> Array:
+@rule("upsample_linear1d.vec", "upsample_bilinear2d.vec", "upsample_trilinear3d.vec")
+def _linear(out: Result, x: Array, _: Any, align_corners: bool, factors: Sequence[float] | None) -> Array:
     x = cast(x, computed_in(x.dtype))
     for axis, step in _steps(x, out.shape, factors, real := x.dtype.type):
         old, new = x.shape[axis], np.arange(out.shape[axis], dtype=real)

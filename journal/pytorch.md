@@ -57,6 +57,8 @@ Three searches over PyTorch's samples then zeroed each result and read the opera
 - lays some results out otherwise than their kernels do if an operand isn't contiguous, as in `baddbmm` (refused where it could show);
 - lets `index_add`, `index_copy` and `max_unpool` take indices that their kernels refuse (checked).
 
+Random programs of views and writes then ran on inputs of four layouts. Of 3,400 runs that weren't refused, three showed a slip of the new mode: its `contiguous()` gives a second tensor, which a later `unsqueeze_` doesn't change. That is now refused. One lost a NaN's payload in a write through `view(torch.int32)`, as the arithmetic says.
+
 ## Modules that no name reaches
 
 Weights are named by a search from the function, five references deep. Beyond it they became constants, and replacing one went unnoticed. Any deeper search has a limit too, and exporting again would cost each run seconds.

@@ -209,6 +209,7 @@ def counting(total):
     (lambda x: nn.functional.interpolate(x[None, None].byte(), (3, 5), mode="bicubic"), "round integers"),
     (lambda x: nn.functional.interpolate(x[None, None].byte(), (3, 5), mode="bilinear"), "round integers"),
     (nn.RReLU(), "random"),
+    (lambda x: (y := x * 1, y.contiguous().unsqueeze_(0))[0], "form without '_'"),
     (lambda x: (y := x * 1, y.expand(4, 2, 3).fill_(2))[0], "repeats elements"),
     (lambda x: (y := x * 1, y.expand(4, 2, 3)[1].mul_(2))[0], "repeats elements"),
     (lambda x: (y := x * 1, y.unsafe_chunk(2)[0].zero_())[0], "unsafe_chunk"),

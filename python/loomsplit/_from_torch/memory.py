@@ -74,6 +74,10 @@ def _written(node: Any) -> list[Any]:
     return found
 
 
+def _reshapes_in_place(node: Any) -> bool:
+    return torch.Tag.inplace_view in getattr(node.target, "tags", ()) and op_of(node) != "detach"
+
+
 def _tensors(node: Any) -> list[Any]:
     examples = torch.utils._pytree.tree_leaves(node.meta.get("val"))
     strided = [x for x in examples if isinstance(x, torch.Tensor) and x.layout == torch.strided]
@@ -108,6 +112,7 @@ class _Memory:
     last_use: float
     deciders: int = 0  # The inputs, as bits, whose layouts decide whether they do.
     doubt: str | None = None  # Why an export may get a write wrong.
+    is_made_contiguous: bool = False  # Then two nodes may be one tensor in PyTorch, but aren't in the export.
 
 
 def _is_contiguous(node: Any) -> bool:
@@ -160,10 +165,13 @@ def layouts_that_matter(graph: Any) -> tuple[set[str], bool]:
         for shared in (memory[x] for x in viewed):
             if _may_copy(node):
                 shared.deciders |= given | _union(memory[x].deciders for x in viewed)
+                shared.is_made_contiguous |= op_of(node) in ("contiguous", "to")
                 if op_of(node) and operands[0] in unknown:
                     shared.doubt = _unknown_layout(node)
             elif op_of(node).lstrip("_").startswith("unsafe_"):
                 shared.doubt = f"PyTorch's export loses a write through {node.target}; use the safe one"
+        if _reshapes_in_place(node) and memory[operands[0]].is_made_contiguous:
+            raise Invalid(f"{node.target} may also change the tensor that contiguous() had; use the form without '_'")
         for target in _written(node):
             matter |= memory[target].deciders
             if doubt := _REPEATED if target in repeating else memory[target].doubt:

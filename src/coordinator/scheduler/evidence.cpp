@@ -1,6 +1,7 @@
 #include "coordinator/scheduler/evidence.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "coordinator/scheduler/blame.h"
 
@@ -11,7 +12,7 @@ constexpr Duration kFirstSitOut = std::chrono::seconds(30);
 constexpr Duration kLongestSitOut = std::chrono::minutes(10);
 constexpr Duration kRememberedFor = std::chrono::minutes(2);
 constexpr size_t kMostOutByChance = 2;
-constexpr uint32_t kLeastLaps = 3, kLeastLapses = 2, kTimesTheOthers = 3;
+constexpr uint32_t kLeastLaps = 3, kLeastLapses = 2, kAlwaysEnoughLapses = 5, kTimesTheOthers = 3;
 /// However noisy the others are, a machine that is slow for a minute stands out.
 constexpr uint32_t kMostCounted = 10;
 constexpr Duration kOneFadesIn = std::chrono::seconds(30);
@@ -92,12 +93,12 @@ bool Evidence::weigh_grey(const Charge& charge, uint32_t count, uint32_t least, 
   return true;
 }
 
-bool Evidence::note_slow(const std::string& machine, WorkerIds workers, uint32_t laps, double slowdown, size_t machines,
+bool Evidence::note_slow(const std::string& machine, WorkerIds workers, Straggling straggling, size_t machines,
                          Instant now) {
-  const Charge charge{Fault::slow, {true, machine}};
+  const Charge charge{straggling.loses_packets ? Fault::lossy : Fault::slow, {true, machine}};
   Finding& slow = edit(charge);
   slow.workers.merge(workers);
-  if (!weigh_grey(charge, laps, kLeastLaps, slowdown, machines, now)) return false;
+  if (!weigh_grey(charge, straggling.laps, kLeastLaps, straggling.slowdown, machines, now)) return false;
   slow.on_probation_until = now + std::min(kSpansOnProbation * slow.span, kLongestSitOut);
   return true;
 }
@@ -110,7 +111,9 @@ void Evidence::note_lapse(const std::string& machine, Duration lasted, bool was_
   // After a first loss it must look worse than a machine with two ranks, or its runs would restart on it.
   const Duration between = lapses.count == 0 ? cost / 2 : now - lasted - lapses.noted;
   const double slowdown = 1 + 1 / std::max(to_seconds(between) / to_seconds(cost), 1 / (kMostSlowdownByLapses - 1));
-  weigh_grey(charge, lapses.faded_count(now) + (was_lost ? kLeastLapses : 1), kLeastLapses, slowdown, machines, now);
+  const auto repaying = static_cast<uint32_t>(std::ceil(price_of_leaving(machines) / to_seconds(cost)));
+  const uint32_t least = was_lost ? kLeastLapses : std::clamp(repaying, kLeastLapses, kAlwaysEnoughLapses);
+  weigh_grey(charge, lapses.faded_count(now) + (was_lost ? kLeastLapses : 1), least, slowdown, machines, now);
 }
 
 bool Evidence::note_mishap(RunId run, const protocol::Hello& worker, Mishap mishap, Instant now) {
@@ -184,10 +187,11 @@ bool Evidence::update(Instant now) {
     if (!finding.is_confirmed)
       next_update_ = std::min(next_update_, finding.holds(now) ? finding.until : finding.remembered_until());
     const std::string& machine = charge.accused.name;
-    if (finding.on_probation_until != Instant()) verdict_.on_probation_until[machine] = finding.on_probation_until;
+    if (finding.on_probation_until != Instant())
+      verdict_.on_probation_until[machine] = std::max(verdict_.on_probation_until[machine], finding.on_probation_until);
     if (!finding.holds(now)) continue;
     if (charge.fault == Fault::cut) cuts.add(charge.reporter, charge.accused);
-    if (charge.fault == Fault::slow || charge.fault == Fault::lapses) {
+    if (charge.fault == Fault::slow || charge.fault == Fault::lossy || charge.fault == Fault::lapses) {
       verdict_.slow[machine] = std::max(slowdown(machine), finding.slowdown);
       verdict_.warnings.push_back(fmt::format("machine {} is avoided for now, since it {}", machine,
                                               charge.fault == Fault::lapses

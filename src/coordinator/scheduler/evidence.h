@@ -22,6 +22,17 @@ using WorkerIds = std::set<protocol::WorkerId>;
 /// If more machines than this have the same trouble, it is the cluster's.
 constexpr size_t few_of(size_t machines) { return std::max<size_t>(machines / 4, 1); }
 
+/// The seconds that a machine must have cost a run before it is left. The more machines there are, the longer some
+/// sound one stands out by chance, and the sooner another takes its place. See journal/grey-machines.md.
+constexpr double price_of_leaving(size_t machines) { return std::min(0.3 * static_cast<double>(machines), 30.0); }
+
+/// A machine that has stood out in an attempt's latest laps.
+struct Straggling {
+  bool loses_packets = false;  ///< Such machines are compared only with each other.
+  uint32_t laps = 0;
+  double slowdown = 1;  ///< Until it has cost enough, this is 1, and it only shows how noisy the cluster is.
+};
+
 /// An attempt has failed on a worker, for what may be that machine's fault.
 struct Mishap {
   std::string fault;     ///< What the machine would be blamed for. Empty if the run may as well be the cause.
@@ -43,9 +54,8 @@ class Evidence {
 
   // Among so many `machines`, one is grey once it has held runs up three times as often as the others lately have.
 
-  /// It has stood out for so many laps of an attempt. Returns whether that makes it grey.
-  bool note_slow(const std::string& machine, WorkerIds workers, uint32_t laps, double slowdown, size_t machines,
-                 Instant now);
+  /// Returns whether that makes it grey.
+  bool note_slow(const std::string& machine, WorkerIds workers, Straggling straggling, size_t machines, Instant now);
   /// It is back after it was out of reach for that long.
   void note_lapse(const std::string& machine, Duration lasted, bool was_lost, size_t machines, Instant now);
   bool was_slow(const std::string& machine) const { return verdict_.on_probation_until.contains(machine); }
@@ -93,7 +103,7 @@ class Evidence {
   const std::vector<std::string>& warnings() const { return verdict_.warnings; }
 
  private:
-  enum class Fault : uint8_t { cut, storeless, slow, lapses, mishap };
+  enum class Fault : uint8_t { cut, storeless, slow, lossy, lapses, mishap };
   struct Party {
     bool is_machine = false;
     std::string name;

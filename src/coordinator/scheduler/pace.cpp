@@ -22,7 +22,7 @@ std::optional<Lap> LapTimer::add(Reading reading) {
   if (!start_ || reading.iterations < start_->iterations + kLapIterations) return std::nullopt;
   const double seconds = reading.elapsed - start_->elapsed;
   if (!(seconds >= kLapSeconds)) return std::nullopt;
-  Lap lap{seconds / static_cast<double>(reading.iterations - start_->iterations)};
+  Lap lap{.iteration = seconds / static_cast<double>(reading.iterations - start_->iterations), .seconds = seconds};
   for (size_t rank = 0; rank < reading.efforts.size(); ++rank) {
     const protocol::Effort &from = start_->efforts[rank], &to = reading.efforts[rank];
     lap.computing.push_back(EffortHistory::share_of({to.computing - from.computing, to.elapsed - from.elapsed}));

@@ -26,6 +26,7 @@ struct Reading {
 struct Lap {
   double iteration = 0;           ///< In seconds.
   std::vector<double> computing;  ///< By rank, as a share of the time.
+  double seconds = 0;
 };
 
 /// Cuts one attempt into laps of a few seconds and iterations. Loading the inputs is in none.

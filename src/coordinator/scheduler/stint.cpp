@@ -83,8 +83,9 @@ bool Stint::measure() {
   if (!lap) return (is_leaving || planner_.last_plan.is_makeshift) && has_iterated();
   if (attempt_.plan().target.is_hasty) return true;  // Its pace would be taken for the tuned plan's.
   const double slowed = learn(*lap);
-  for (const auto& [machine, slowdown] : stragglers_.judge(*lap, slowed, context_.now())) {
-    context_.host.note(fmt::format("machine {} makes run {} {:.1f} times slower", machine, record().id, slowdown));
+  for (const auto& [machine, suspicion] : stragglers_.judge(*lap, slowed, context_.now())) {
+    context_.host.note(fmt::format("machine {} makes run {} {:.1f} times slower, since {}", machine, record().id,
+                                   suspicion.slowdown, StragglerWatch::describe(suspicion.sign)));
     context_.pool.weigh_evidence(context_.now());
     learn(*lap);
   }

@@ -21,9 +21,19 @@ constexpr double kExplained = 0.75;
 constexpr double kUneven = 1.5;
 constexpr double kLeastOfACore = 0.01;
 /// Of a lap in which losses and a great slowdown agree, and of one in which a suspect doesn't stand out.
-constexpr double kWeightOfAPlainLap = 1.5, kForgivenALap = 0.5;
+constexpr double kExtraForAPlainLap = 0.5, kForgivenALap = 0.5;
+/// No move is worth this share of a run's time.
+constexpr double kTolerated = 0.1;
+constexpr size_t kFewestUsualLaps = 5, kUsualLaps = 15;
+constexpr size_t kMostSlowLinks = 2;
 
 }  // namespace
+
+std::string_view StragglerWatch::describe(Sign sign) {
+  constexpr std::array kWords{"it computes for longer", "it loses packets", "its cores are taken", "its link is slow",
+                              "it stands still at times"};
+  return kWords.at(static_cast<size_t>(sign));
+}
 
 /// Each as a multiple of the other machines' median, and at least 1.
 StragglerWatch::Figures StragglerWatch::relative(const Figures& figures) {
@@ -90,9 +100,9 @@ StragglerWatch::Slowdowns StragglerWatch::by_computing(const Figures& figures, d
     // While all wait for the network, small shares differ by large ratios.
     if (slowed >= kSlowed && busy >= kExplained * (1 - 1 / slowed) &&
         ratio >= kStandsOut * at_best_.at(machine)[computing]) {
-      suspects[machine] = slowed * pool_.evidence().slowdown(machine);
+      suspects[machine] = {Sign::computing, slowed * pool_.evidence().slowdown(machine)};
     } else if (!is_uneven() && busy >= kFlatOut && ratio >= stands_out_from_the_start(machine)) {
-      suspects[machine] = 1 / (1 - busy + busy / ratio);
+      suspects[machine] = {Sign::computing, 1 / (1 - busy + busy / ratio)};
     }
   }
   return suspects;
@@ -104,9 +114,9 @@ StragglerWatch::Slowdowns StragglerWatch::by_losses(const std::set<std::string>&
   const double unexplained = beyond_prediction(lap);
   for (const std::string& machine : lossy) {
     if (slowed >= kSlowedByLosses && !lossy_at_best_.contains(machine)) {
-      suspects[machine] = slowed * pool_.evidence().slowdown(machine);
+      suspects[machine] = {Sign::losses, slowed * pool_.evidence().slowdown(machine)};
     } else if (unexplained >= (pool_.evidence().was_slow(machine) ? kSlowedByLosses : kStandsOut)) {
-      suspects[machine] = unexplained;
+      suspects[machine] = {Sign::losses, unexplained};
     }
   }
   return suspects;
@@ -119,9 +129,9 @@ StragglerWatch::Slowdowns StragglerWatch::by_cores(const Figures& figures, const
   for (const auto& [machine, ratios] : relative(figures)) {
     const double ratio = ratios[time_for_core];
     if (slowed >= kSlowed && ratio >= kStandsOut * at_best_.at(machine)[time_for_core]) {
-      suspects[machine] = slowed * pool_.evidence().slowdown(machine);
+      suspects[machine] = {Sign::cores, slowed * pool_.evidence().slowdown(machine)};
     } else if (std::min(ratio, unexplained) >= stands_out_from_the_start(machine)) {
-      suspects[machine] = std::min(ratio, unexplained);
+      suspects[machine] = {Sign::cores, std::min(ratio, unexplained)};
     }
   }
   return suspects;
@@ -133,29 +143,40 @@ StragglerWatch::Slowdowns StragglerWatch::by_shares(const Figures& figures, doub
   for (const auto& [machine, ratios] : relative(figures)) {
     const double ratio = ratios[computing] / at_best_.at(machine)[computing];
     if (slowed >= kSlowed && ratio >= std::max(kStandsOutAnyway, kExplained * slowed)) {
-      suspects[machine] = slowed * pool_.evidence().slowdown(machine);
+      suspects[machine] = {Sign::pauses, slowed * pool_.evidence().slowdown(machine)};
     } else if (ratio >= kSlowed && figures.at(machine)[computing] >= kFlatOut) {
-      suspects[machine] = 1;  // It only shows how noisy the cluster is.
+      suspects[machine] = {Sign::pauses, 1};  // It only shows how noisy the cluster is.
     }
   }
   return suspects;
 }
 
-/// Probes are noisy, so only the worst machine is a suspect.
+/// Probes are noisy, and sound links differ, so only the worst is a suspect, and only if hardly any is like it.
 StragglerWatch::Slowdowns StragglerWatch::by_probes(const Figures& figures, const Lap& lap, double slowed) {
   Slowdowns suspects;
   double worst = kStandsOut;
   const bool was_probing = std::exchange(is_probing_, false);
-  for (const auto& [machine, ratios] : relative(figures)) {
+  // Probes take turns, which among many machines lasts for laps. An old one must not count in each.
+  std::set<std::string> stale;
+  for (const Worker* worker : crew_) {
+    if (worker->probing.wanted) stale.insert(worker->hello.machine);
+  }
+  const Figures all = relative(figures);
+  const auto outdoes_the_rest = [&](const std::string& machine, Figure figure) {
+    const auto alike = std::ranges::count_if(
+        all, [&](const auto& other) { return kSlowed * other.second[figure] > all.at(machine)[figure]; });
+    return std::cmp_less_equal(alike, std::min(few_of(all.size()), kMostSlowLinks));
+  };
+  for (const auto& [machine, ratios] : all) {
     const bool may_be_slow_still = pool_.evidence().was_slow(machine) && slowed < kSlowed;
     const double slowdown = may_be_slow_still ? beyond_prediction(lap) : slowed;
     if (slowdown < kSlowed) continue;
     is_probing_ = true;
     for (const Figure figure : {round_trip, byte_time}) {
       const double ratio = ratios[figure] / (may_be_slow_still ? 1 : at_best_.at(machine)[figure]);
-      if (ratio < worst) continue;
+      if (ratio < worst || stale.contains(machine) || !outdoes_the_rest(machine, figure)) continue;
       worst = ratio;
-      suspects = {{machine, slowdown}};
+      suspects = {{machine, {Sign::probes, slowdown}}};
     }
   }
   // Every link is timed once the run slows down. One probe may be unlucky, so a suspect's is timed in each lap.
@@ -182,10 +203,11 @@ StragglerWatch::Slowdowns StragglerWatch::suspects_alone(const std::set<std::str
     at_best_ = relative(figures);
     lossy_at_best_ = lossy;
   }
-  // The surest comes first.
+  // The surest come first. Noisy processors must not hide lost packets.
+  Slowdowns surest = by_computing(figures, slowed);
+  surest.merge(by_losses(lossy, lap, slowed));
   for (const Slowdowns& suspects :
-       {by_computing(figures, slowed), by_losses(lossy, lap, slowed), by_cores(figures, lap, slowed),
-        by_probes(figures, lap, slowed), by_shares(figures, slowed)}) {
+       {surest, by_cores(figures, lap, slowed), by_probes(figures, lap, slowed), by_shares(figures, slowed)}) {
     if (!suspects.empty()) return suspects;
   }
   return {};
@@ -213,32 +235,80 @@ StragglerWatch::Slowdowns StragglerWatch::suspects_among_others(const std::set<s
     const bool is_flat_out = figures.at(machine)[computing] * static_cast<double>(own) >= kFlatOut;
     const double unexplained = std::max(slowed, beyond_prediction(lap) / static_cast<double>(own));
     if (is_busier) continue;
-    if (lossy.contains(machine) && unexplained >= kStandsOut) suspects[machine] = unexplained;
-    if (computes_longer && is_flat_out) suspects[machine] = ratios[computing];
+    if (lossy.contains(machine) && unexplained >= kStandsOut) suspects[machine] = {Sign::losses, unexplained};
+    if (computes_longer && is_flat_out) suspects[machine] = {Sign::computing, ratios[computing]};
   }
   return suspects;
+}
+
+/// How many times quicker the lap could at most have been. Noise alone makes most laps far slower than the best.
+double StragglerWatch::gain_without(const std::string& machine, const Slowdowns& suspects, const Lap& lap) const {
+  double own = 0, rest = 0, runs = 1;
+  for (size_t rank = 0; rank < crew_.size(); ++rank) {
+    const std::string& name = crew_[rank]->hello.machine;
+    if (name == machine) {
+      own = std::max(own, lap.computing[rank]);
+      runs = std::max(runs, static_cast<double>(crew_[rank]->assignments.size()));
+    }
+    const bool may_go_too = crew_[rank]->slowdown > 1 || (suspects.contains(name) && suspects.at(name).slowdown > 1);
+    if (!may_go_too) rest = std::max(rest, lap.computing[rank]);
+  }
+  // The run would then wait for the slowest of the rest.
+  if (suspects.at(machine).sign == Sign::computing) return 1 / std::max(kLeastOfACore, 1 - runs * (own - rest));
+  const double unhindered = 1 / std::max(kLeastOfACore, rest);
+  const auto dossier = dossiers_.find(machine);
+  if (dossier == dossiers_.end() || dossier->second.usual.size() < kFewestUsualLaps) return unhindered;
+  std::deque<double> usual = dossier->second.usual;
+  std::ranges::sort(usual);
+  return std::min(unhindered, lap.iteration / usual[usual.size() / 2]);
+}
+
+/// Also lowers each suspect's slowdown to what leaving it could gain.
+void StragglerWatch::keep_dossiers(Slowdowns& suspects, const Lap& lap) {
+  const Slowdowns claimed = suspects;
+  double culprits = 0;
+  for (auto& [machine, suspicion] : suspects) {
+    const double gain = std::min(suspicion.slowdown, gain_without(machine, claimed, lap));
+    suspicion.slowdown = gain >= kSlowedByLosses ? gain : 1;
+    culprits += suspicion.slowdown > 1 ? 1 : 0;
+  }
+  for (const Worker* worker : crew_) dossiers_.try_emplace(worker->hello.machine);
+  for (auto& [machine, dossier] : dossiers_) {
+    const auto suspect = suspects.find(machine);
+    const double slowdown = suspect == suspects.end() ? 1 : suspect->second.slowdown;
+    const double share = (1 - 1 / slowdown) / std::max(culprits, 1.0);
+    dossier.lost = std::max(0.0, dossier.lost + (share - kTolerated) * lap.seconds);
+    // One lap in which noise hides it doesn't clear a suspect.
+    dossier.laps = std::max(0.0, dossier.laps + (slowdown > 1 ? 1 : -kForgivenALap));
+    if (suspect == suspects.end()) dossier.usual.push_back(lap.iteration);
+    if (dossier.usual.size() > kUsualLaps) dossier.usual.pop_front();
+  }
 }
 
 StragglerWatch::Slowdowns StragglerWatch::judge(const Lap& lap, double slowed, Instant now) {
   const auto shared = std::ranges::count_if(crew_, [](const Worker* worker) { return worker->assignments.size() > 1; });
   const bool is_alone = 2 * shared < std::ssize(crew_);
   const std::set<std::string> lossy = lossy_machines(now);
-  const Slowdowns suspects = is_alone ? suspects_alone(lossy, lap, slowed) : suspects_among_others(lossy, lap, slowed);
-  // One lap in which noise hides it doesn't clear a suspect.
-  for (auto& [machine, spell] : spells_)
-    spell -= suspects.contains(machine) && suspects.at(machine) > 1 ? 0 : std::min(spell, kForgivenALap);
+  Slowdowns suspects = is_alone ? suspects_alone(lossy, lap, slowed) : suspects_among_others(lossy, lap, slowed);
+  keep_dossiers(suspects, lap);
+  const double price = price_of_leaving(dossiers_.size());
   Slowdowns found;
-  for (const auto& [machine, slowdown] : suspects) {
-    if (const double known = pool_.evidence().slowdown(machine); known > 1 && slowdown < kSlowedByLosses * known)
+  for (const auto& [machine, suspicion] : suspects) {
+    Dossier& dossier = dossiers_.at(machine);
+    const auto [sign, slowdown] = suspicion;
+    if (const double known = pool_.evidence().slowdown(machine); known > 1 && slowdown < kSlowedByLosses * known) {
+      dossier.laps = dossier.lost = 0;
       continue;
+    }
     WorkerIds workers;
     for (const Worker* worker : pool_.workers_of(machine)) workers.insert(worker->hello.id);
-    const bool is_plain = is_alone && lossy.contains(machine) && slowed >= kStandsOut;
-    const auto laps = static_cast<uint32_t>(spells_[machine] += slowdown == 1 ? 0 : is_plain ? kWeightOfAPlainLap : 1);
-    if (!pool_.evidence().note_slow(machine, std::move(workers), laps, slowdown, pool_.machines().size(), now))
-      continue;
-    found[machine] = slowdown;
-    spells_.erase(machine);
+    if (is_alone && sign == Sign::losses && std::min(slowed, slowdown) >= kStandsOut)
+      dossier.laps += kExtraForAPlainLap;
+    const Straggling straggling{sign == Sign::losses, static_cast<uint32_t>(dossier.laps),
+                                dossier.lost >= price ? slowdown : 1};
+    if (!pool_.evidence().note_slow(machine, std::move(workers), straggling, pool_.machines().size(), now)) continue;
+    found[machine] = suspicion;
+    dossier.laps = dossier.lost = 0;
   }
   return found;
 }

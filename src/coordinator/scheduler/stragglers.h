@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 
 #include "coordinator/scheduler/compiled.h"
 #include "coordinator/scheduler/pace.h"
@@ -11,8 +12,15 @@ namespace loomsplit::coordinator {
 /// Finds the machines that hold one attempt up, lap after lap, by their processors or by their links.
 class StragglerWatch {
  public:
-  /// By machine: how many times slower it makes the run.
-  using Slowdowns = std::map<std::string, double>;
+  enum class Sign : uint8_t { computing, losses, cores, probes, pauses };
+  struct Suspicion {
+    Sign sign = Sign::computing;
+    double slowdown = 1;  ///< How many times slower it makes the run.
+  };
+  /// By machine.
+  using Slowdowns = std::map<std::string, Suspicion>;
+
+  static std::string_view describe(Sign sign);
 
   /// `crew` is by rank.
   StragglerWatch(WorkerPool& pool, const CompiledPlan& plan, std::vector<Worker*> crew)
@@ -27,6 +35,13 @@ class StragglerWatch {
   /// More is worse, and 0 is unknown.
   using Figures = std::map<std::string, std::array<double, 4>>;
 
+  /// What speaks against one machine.
+  struct Dossier {
+    double laps = 0;           ///< In which it stood out, less half of the others.
+    double lost = 0;           ///< The seconds that it has lately cost, beyond what is tolerated.
+    std::deque<double> usual;  ///< An iteration's time, in the latest laps in which it didn't stand out.
+  };
+
   static Figures relative(const Figures& figures);
   bool is_uneven() const;
   double stands_out_from_the_start(const std::string& machine) const;
@@ -40,13 +55,15 @@ class StragglerWatch {
   Slowdowns by_shares(const Figures& figures, double slowed) const;
   Slowdowns suspects_alone(const std::set<std::string>& lossy, const Lap& lap, double slowed);
   Slowdowns suspects_among_others(const std::set<std::string>& lossy, const Lap& lap, double slowed) const;
+  double gain_without(const std::string& machine, const Slowdowns& suspects, const Lap& lap) const;
+  void keep_dossiers(Slowdowns& suspects, const Lap& lap);
 
   WorkerPool& pool_;
   const CompiledPlan& plan_;
   const std::vector<Worker*> crew_;
   Figures at_best_;  ///< Relative, in the best lap.
   std::set<std::string> lossy_at_best_;
-  std::map<std::string, double> spells_;  ///< The laps in which a machine stood out, less half of the others.
+  std::map<std::string, Dossier> dossiers_;
   bool is_probing_ = false;
 };
 

@@ -986,6 +986,81 @@ TEST_F(Grey, AmongNoisyMachinesALongerSpellProvesNothing) {
   EXPECT_EQ(world.record(run).attempts, 1);
 }
 
+/// As 64 virtual machines were: they differ by up to twice, and each is far slower for a while, about once in ten
+/// minutes. The network's pace drifts, and some link is often lossy.
+TEST_F(Grey, AWideRunOnNoisyHostsLeavesNone) {
+  constexpr size_t kMachines = 64;
+  for (const unsigned seed : {1, 2, 3}) {
+    World& world = start_with_names(kMachines);
+    std::mt19937 random(seed);
+    const auto between = [&](double least, double most) { return least + (most - least) * (random() % 1000) / 1000; };
+    std::vector<double> own(kMachines);
+    std::vector<int> spell(kMachines);
+    for (size_t i = 0; i < kMachines; ++i) link[i] = own[i] = between(1, 2);
+    Job job = heavy(kMachines);
+    job.options.workers = kMachines - 1;
+    const RunId run = world.submit(job);
+    for (int second = 0; second < 300; ++second) {
+      if (second % 20 == 0) wait_a_worker = between(5e-5, 1.5e-4);
+      if (second % 15 == 0) {
+        for (FakeWorker& worker : world.workers) worker.lossy_peers.clear();
+        if (random() % 2 == 0) single_out(world, random() % kMachines, &FakeWorker::lossy_peers);
+      }
+      for (size_t i = 0; i < kMachines; ++i) {
+        spell[i] = random() % 600 == 0 ? static_cast<int>(between(5, 30)) : spell[i] - 1;
+        slowdown[i] = between(1, 1.3) * (spell[i] > 0 ? 4 : 1) * own[i];
+      }
+      work(1s);
+      ASSERT_THAT(warnings(world), IsEmpty()) << "seed " << seed << ", second " << second;
+    }
+    EXPECT_EQ(world.record(run).attempts, 1);
+  }
+}
+
+TEST_F(Grey, AWideRunLeavesAMachineOnceThatHasCostWhatLeavingDoes) {
+  for (const bool is_lossy : {false, true}) {
+    World& world = start_with_names(64);
+    wait_a_worker = 0;
+    const RunId run = world.submit(heavy(64));
+    work(20s);
+    if (is_lossy) single_out(world, 3, &FakeWorker::lossy_peers);
+    (is_lossy ? wait_a_worker : slowdown[3]) = is_lossy ? 1e-4 : 5;
+    work(20s);
+    EXPECT_THAT(warnings(world), IsEmpty());
+    work(15s);
+    ASSERT_THAT(world.record(run).moves, SizeIs(1));
+    EXPECT_THAT(world.record(run).moves[0].reason, HasSubstr("machine m3 "));
+  }
+}
+
+TEST_F(Grey, AmongManyMachinesTwoShortLapsesProveNothing) {
+  World& world = start_with_names(64);
+  world.submit(heavy(64));
+  for (int flap = 1; flap <= 5; ++flap) {
+    work(8s);
+    cut_off(world, {1}, 2s);
+    work(200ms);
+    if (flap <= 3) ASSERT_THAT(warnings(world), IsEmpty());
+  }
+  EXPECT_THAT(warnings(world), SizeIs(1));
+}
+
+TEST_F(Grey, NoisyProcessorsHideNoLostPackets) {
+  World& world = start_with_names(8);
+  const RunId run = world.submit(heavy(8));
+  for (size_t spell = 0; spell < 21; ++spell) {
+    if (spell == 16) {
+      single_out(world, 7, &FakeWorker::lossy_peers);
+      wait_a_worker = 0.01;
+    }
+    slowdown[spell % 7] = 3;
+    work(3s);
+    slowdown[spell % 7] = 1;
+  }
+  ASSERT_THAT(world.record(run).moves, SizeIs(1));
+  EXPECT_THAT(world.record(run).moves[0].reason, HasSubstr("machine m7"));
+}
+
 TEST_F(Moves, NoiseMovesNothing) {
   World& world = start(8);
   const RunId run = world.submit(heavy(8));

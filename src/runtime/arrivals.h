@@ -27,18 +27,7 @@ class Arrivals {
                           Open{buffer, Bundler({buffer->data, bytes}, senders), 0, std::vector<Part>(senders)})
                  .first;
     }
-    Open& bundle = open->second;
-    Part& part = bundle.parts[fragment.sender];
-    if (!part.bytes) part = {bundle.bundler.add(fragment.sender, fragment.part_bytes), fragment.part_bytes};
-    require(part.bytes == fragment.part_bytes, "the fragments of a part disagree");
-    const bool is_one_of_many = fragment.part_bytes > plan::kFragmentBytes;
-    if (part.is_whole || (is_one_of_many && !bundle.seen.emplace(fragment.sender, fragment.number).second))
-      return false;
-    // Only a run that has failed sends more than there is room for.
-    if (part.room != nullptr) data.copy(part.room + fragment.offset(), data.size());
-    part.is_whole = (part.arrived += data.size()) == fragment.part_bytes;
-    bundle.whole_parts += part.is_whole ? 1 : 0;
-    return part.is_whole;
+    return open->second.fill(fragment, data);
   }
 
   bool empty() const { return open_.empty(); }
@@ -73,6 +62,8 @@ class Arrivals {
     size_t whole_parts = 0;
     std::vector<Part> parts;
     absl::flat_hash_set<std::pair<uint32_t, uint32_t>> seen;
+
+    bool fill(const wire::Fragment& fragment, ByteView data);
   };
 
   std::map<std::pair<Tag, plan::SlotId>, Open> open_;

@@ -63,3 +63,22 @@ def test_a_run_that_is_paused_for_a_move_goes_on_without_its_scheduler():
             with paused([coordinator]):
                 before = computed()
                 eventually(lambda: computed() > before + 1)
+
+
+def test_the_status_shows_iterations_before_the_plan_is_compiled_again():
+    def has_iterated():
+        return any(loop["iterations"] for loop in run.status().get("loops", {}).values())
+
+    def compilers():
+        return [each for each in coordinator.children() if "compiler" in each.cmdline()]
+
+    with ls.LocalCluster(workers=2) as cluster:
+        run = cluster.submit(ls.trace(counting, x=0.0), {"x": 0.0}, workers=2)
+        eventually(has_iterated)
+        with paused(processes(cluster, "worker")):  # Only until the compilers are held.
+            (old,) = processes(cluster, "coordinator")
+            old.kill()
+            (coordinator,) = eventually(lambda: set(processes(cluster, "coordinator")) - {old})
+            held = eventually(compilers)
+        with paused(held):
+            eventually(has_iterated, seconds=20)

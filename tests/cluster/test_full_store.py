@@ -2,9 +2,11 @@
 
 import contextlib
 import os
+import re
 import shutil
 import subprocess
 import sys
+import time
 
 import numpy as np
 import pytest
@@ -95,6 +97,24 @@ def a_run_waits_for_the_memory_of_a_checkpoint(cluster, disk):
     assert eventually(lambda: first.status()["resumed_from"])[0]["iteration"] >= had
 
 
+def a_run_whose_log_has_filled_it_says_so(cluster, disk):
+    def iteration():
+        return job.status().get("loops", {}).get("steps", {}).get("iteration", 0)
+
+    def stands_still():
+        before = iteration()
+        time.sleep(2)
+        return iteration() == before
+
+    with open(f"{disk}/filler", "wb") as filler:
+        os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(disk).free - 100 * MIB)
+    x = np.arange(4096.0)
+    graph = ls.trace(lambda x: ls.fori_loop(0, 2**50, lambda _, x: ls.log("x", x) or x + 1, x, name="steps"), x=x)
+    job = cluster.submit(graph, {"x": x}, workers=1)
+    eventually(lambda: "short of room" in str(cluster.health()["warnings"]) and stands_still(), seconds=200)
+    eventually(lambda: re.search(r"\b(full|room)\b", str(job.status())), seconds=15)
+
+
 def health_says_so_and_it_starts_again(cluster, disk):
     upload, graph = cluster.upload(noise(20)), ls.trace(lambda x: -x, x=0.0)
     earlier = cluster.submit(graph, {"x": 2.0}, key="earlier").wait(60)["id"]
@@ -116,6 +136,7 @@ SCENES = [
     one_user_fills_it_and_frees_it,
     a_cancelled_run_is_read_and_deleted,
     a_run_waits_for_the_memory_of_a_checkpoint,
+    a_run_whose_log_has_filled_it_says_so,
     health_says_so_and_it_starts_again,
 ]
 

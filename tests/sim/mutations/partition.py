@@ -131,6 +131,8 @@ BY_PROMISE = {
         Mutant("rows_stay_listed", ROUTES, {"note_listed(owner, false);": ""}, "arrays"),
         Mutant("busy_readers_get_no_more_rounds", ROUTES, {
             "std::max(most, counts_of(callee).for_all)": "most + 0"}, "arrays"),
+        Mutant("repeated_parts_count", "runtime/arrivals.cpp", {
+            "if (part.is_whole || (": "if (part.is_whole) part.arrived = 0;\n  if (("}, "arrays"),
         Mutant("butterfly_skips_a_short_run", TRAFFIC + "sum_route.cpp", {
             "run < std::min(first + group,": "run + hub % stride < std::min(first + group,",
         }, unit=("partition_test", "PartialSums.EveryHubOfAnyButterflyAddsInTheSameOrder")),

@@ -16,6 +16,9 @@ BY_PROMISE = {
         Mutant("lenders_bring_no_memory", SCHEDULER + "slots.cpp", {
             "assignment.bytes +=": "if (worker == teams_[rank].front()) assignment.bytes +=",
         }, unit=("coordinator_test", "Lending.*")),
+        Mutant("lenders_are_asked_for_no_memory", SCHEDULER + "attempt.cpp", {
+            "{rank, plan_->ranks[rank].bytes_each(":
+            "{rank, &worker != member.worker ? 0 : plan_->ranks[rank].bytes_each("}, "cluster", seed=WITH_TEAMS),
         Mutant("shrunk_teams_lack_memory", SCHEDULER + "attempt.cpp", {
             "{rank, plan_->ranks[rank].bytes_each(member.team.size())": "{rank, plan_->ranks[rank].bytes_a_worker()",
         }, "cluster", seed=WITH_KEPT_PLANS),
@@ -160,7 +163,7 @@ BY_PROMISE = {
         Mutant("move_to_slow_machine", SCHEDULER + "placement.cpp", {
             "std::ceil(worker->slowdown - 1)": "0"}, unit=("coordinator_test", "Moves.*")),
         Mutant("keep_ranks_on_slow_machine", SCHEDULER + "lineup.cpp", {
-            " * worker.slowdown": ""}, unit=("coordinator_test", "Moves.*")),
+            " * worker.slowdown": ""}, "cluster"),
     ],
     "true_status": [
         Mutant("groups_show_in_paths", SCHEDULER + "compiled.cpp", {

@@ -11,6 +11,7 @@
 #include "base/error.h"
 #include "base/time.h"
 #include "net/credentials.h"
+#include "net/traffic.h"
 
 namespace loomsplit::net {
 
@@ -56,6 +57,7 @@ class Channel {
   virtual size_t queued_bytes() const = 0;
   /// When a byte last went either way.
   virtual Instant last_moved() const = 0;
+  virtual Traffic traffic() const = 0;
   virtual const Address& peer() const = 0;
   /// Once it is open. Without TLS, all members are one user's processes on one machine, and count as coordinators.
   virtual bool peer_is_coordinator() const = 0;

@@ -87,6 +87,11 @@ bool Connection::send(Bytes message) {
   return true;
 }
 
+Traffic Connection::traffic() const {
+  const std::lock_guard lock(mutex_);
+  return traffic_of(socket_);
+}
+
 void Connection::close() { close_soon(closed_here()); }
 
 void Connection::close_and_wait() {
@@ -118,6 +123,7 @@ void Connection::start_deadline() {
 void Connection::attach(Descriptor socket) {
   if (limits_.impatient) end_if_unreachable(socket);
   stream_.emplace(std::move(socket), side_, credentials_.member_context());
+  (std::lock_guard(mutex_), socket_ = stream_->fd());
   stream_->read_ahead();
   if (side_ == Side::acceptor) peer_ = stream_->peer();
   watch_.emplace(stream_->fd(), [this, self = shared_from_this()] { guarded([this] { advance(); }); });
@@ -260,6 +266,7 @@ void Connection::finish(const Error& why) {
   deadline_.reset();
   next_look_.reset();
   watch_.reset();
+  (std::lock_guard(mutex_), socket_ = -1);
   stream_.reset();
   inbox_ = {};
   send_queue_ = {};

@@ -29,6 +29,7 @@ class Connection final : public Channel, public std::enable_shared_from_this<Con
   void close_and_wait() override;
   size_t queued_bytes() const override { return queued_bytes_; }
   Instant last_moved() const override { return last_moved_; }
+  Traffic traffic() const override;
   const Address& peer() const override { return peer_; }
   bool peer_is_coordinator() const override { return peer_is_coordinator_; }
   const Holder& peer_holder() const override { return peer_holder_; }
@@ -62,8 +63,9 @@ class Connection final : public Channel, public std::enable_shared_from_this<Con
   std::atomic<bool> peer_is_coordinator_ = false;
   std::atomic<size_t> queued_bytes_ = 0;
   std::atomic<Instant> last_moved_{};
-  std::mutex mutex_;
-  SendQueue sent_;  ///< Given to `send`, and not yet seen by the loop.
+  mutable std::mutex mutex_;
+  int socket_ = -1;  ///< That of `stream_`, while there is one.
+  SendQueue sent_;   ///< Given to `send`, and not yet seen by the loop.
 
   // Used on the loop only.
   std::shared_ptr<ChannelHandlers> handlers_;  ///< Null once closed. Shared, since a callback may close the channel.

@@ -12,6 +12,7 @@ struct Traffic {
   uint32_t received_past_gaps = 0;  ///< Segments that came while an earlier one was missing.
   uint32_t delivered = 0;           ///< Segments that the other machine has confirmed.
   bool has_unsent = false;          ///< Bytes wait for room on the link, or at the other end.
+  bool is_stalled = false;          ///< TCP has had to repeat itself, and has had no answer since.
 };
 
 Traffic traffic_of(int socket);

@@ -99,15 +99,16 @@ struct WorkerHeartbeat {
   /// These two foretell a fault, which may not come. The peers are named by their incarnations.
   bool falters = false;
   std::vector<uint64_t> quiet_peers;
-  std::vector<uint64_t> lossy_peers;  ///< These two are as in `transport::LinkTroubles`.
+  std::vector<uint64_t> lossy_peers;  ///< These three are as in `transport::LinkTroubles`.
   bool is_swamped = false;
+  bool is_crowded = false;
   float starved = 0;  ///< The share of its time for which the compute thread has lately waited for a core.
   /// From a machine's first worker, a byte for each place. Where that isn't 0, this stands for that worker's heartbeat.
   Bytes resting;
 
   void serialize(auto& archive) {
-    archive(attempts, stuck, round_trip_us, message_us, falters, quiet_peers, lossy_peers, is_swamped, starved,
-            resting);
+    archive(attempts, stuck, round_trip_us, message_us, falters, quiet_peers, lossy_peers, is_swamped, is_crowded,
+            starved, resting);
   }
 };
 

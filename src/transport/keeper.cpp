@@ -247,7 +247,8 @@ void Switchboard::publish_link_times() {
 
 void Switchboard::publish_troubles() {
   const std::lock_guard lock(troubles_mutex_);
-  troubles_ = {.is_swamped = sent_lately_.lost > 1 + kSwampedShare * sent_lately_.delivered};
+  troubles_ = {.is_swamped = sent_lately_.lost > 1 + kSwampedShare * sent_lately_.delivered,
+               .is_crowded = calm_ticks_ < kTicksPerTimeout};
   for (const auto& [incarnation, other] : neighbours_) {
     if (other->silence.is_ominous()) troubles_.quiet_peers.push_back(incarnation);
     if (!other->users.empty() && other->link.is_lossy()) troubles_.lossy_peers.push_back(incarnation);

@@ -50,6 +50,7 @@ struct LinkTroubles {
   std::vector<uint64_t> quiet_peers;  ///< Nothing has shown for a third of the timeout that they can be reached.
   std::vector<uint64_t> lossy_peers;  ///< Packets for them keep getting lost.
   bool is_swamped = false;            ///< So many are lost in all that a few dials may well fail too.
+  bool is_crowded = false;            ///< Within the timeout, packets have got through late, or after losses.
 };
 
 /// Called at most once for a communicator, on any thread, with the mesh locked. It must not block or call the mesh.

@@ -245,6 +245,7 @@ protocol::WorkerHeartbeat Worker::heartbeat() {
                                       .quiet_peers = troubles.quiet_peers,
                                       .lossy_peers = troubles.lossy_peers,
                                       .is_swamped = troubles.is_swamped,
+                                      .is_crowded = troubles.is_crowded,
                                       .starved = starved};
   const std::lock_guard lock(mutex_);
   for (const auto& [id, attempt] : attempts_) {

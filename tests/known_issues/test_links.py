@@ -1,8 +1,9 @@
-"""A run leaves a bad link."""
+"""A run leaves a bad link, and notices a dead one."""
 
+import re
 import time
 
-from issue_support import Network, heavy_issue, iterating, iteration, traced
+from issue_support import Network, failures, heavy_issue, iterating, iteration, known_issue, reach, ring, traced
 from testbed import run, wait_until
 
 import loomsplit as ls
@@ -33,3 +34,21 @@ def test_lossy_link_keeps_its_run(tmp_path):
     run(*lossy.inside("nft", "-f", "-"), input=table)
     has_left = wait_until(lambda: time.sleep(0.5) or lossy not in (cluster.crew(job) or [lossy]), 45)
     assert has_left or healthy <= 1.8 * rate(job)
+
+
+@known_issue
+def test_lossy_links_hide_a_cut_of_one_connection(tmp_path):
+    cluster = Network(tmp_path, [1] * 3)
+    job = cluster.admin.submit(*ring(3), workers=3, checkpoint_every=0)
+    iterating(job)
+    one, other, lossy = cluster.worker_machines
+    sockets = run(*one.inside("ss", "--tcp", "--numeric", "--no-header", "state", "established", "dst", other.host))
+    ports = ", ".join(" . ".join(pair) for pair in re.findall(r":(\d+) +\S+:(\d+)", sockets))
+    for peer in one, other:
+        lossy.lose(f"ip saddr {peer.host} numgen inc mod 4 == 0")
+    time.sleep(1)
+    one.lose(f"ip saddr {other.host} tcp dport . tcp sport {{ {ports} }}")
+    is_noticed = wait_until(lambda: failures(job), 5.5)
+    lossy.reconnect()
+    reach(lambda: failures(job))
+    assert is_noticed

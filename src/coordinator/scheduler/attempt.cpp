@@ -439,7 +439,7 @@ Setback Attempt::weigh_complaints() {
   Complaints<plan::Rank> pairs;
   for (const auto& [reporter, accused, closed] : complaints_) {
     const Worker &one = *members_[reporter].worker, &other = *members_[accused].worker;
-    cuts.note_cut(one.hello, other.hello, closed || context_.roll_call.has_linked(one, other, now),
+    cuts.note_cut(one.hello, other.hello, closed || context_.roll_call.was_only_crowded(one, other, now),
                   began_.value_or(Instant()), now);
     pairs.add(reporter, accused);
   }

@@ -51,13 +51,15 @@ void Evidence::note_cut(const protocol::Hello& reporter, const protocol::Hello& 
   if (is_repeat || !may_be_chance || cut.span > Duration{}) cut.hold(is_repeat, now);
 }
 
-void Evidence::recheck(const std::function<bool(const std::string&, const std::string&)>& still_fails, Instant now) {
+void Evidence::recheck(const std::function<bool(const std::string&, const std::string&)>& still_fails, bool was_crowded,
+                       Instant now) {
   for (auto& [charge, finding] : findings_[kAllRuns]) {
     if (charge.fault > Fault::storeless || !charge.accused.is_machine || !finding.holds(now)) continue;
     finding.is_confirmed = still_fails(charge.accused.name, charge.reporter.name);
     // So many machines don't fail for a moment each. A run has filled their links.
-    const bool was_crowding = verdict_.shunned.size() > kMostOutByChance && finding.span == kFirstSitOut &&
-                              !finding.is_confirmed && now < finding.until - finding.span + kQueuesDrainIn;
+    const bool was_crowding = was_crowded && verdict_.shunned.size() > kMostOutByChance &&
+                              finding.span == kFirstSitOut && !finding.is_confirmed &&
+                              now < finding.until - finding.span + kQueuesDrainIn;
     finding.until = was_crowding ? now : std::max(finding.until, now);
     next_update_ = {};
   }
@@ -165,6 +167,11 @@ void Evidence::forget(const protocol::WorkerId& worker, bool was_restarted) {
   const auto is_explained = [&](const auto& entry) {
     return (was_restarted || entry.first.fault == Fault::cut) && entry.second.workers.contains(worker);
   };
+  for (auto& [charge, finding] : findings_[kAllRuns]) {
+    if (charge.fault != Fault::cut || !finding.is_confirmed || finding.workers.erase(worker) == 0) continue;
+    finding.until = {};
+    next_update_ = {};
+  }
   for (auto& [run, findings] : findings_) {
     if (std::erase_if(findings, is_explained) > 0) next_update_ = {};
   }

@@ -24,7 +24,7 @@ constexpr size_t few_of(size_t machines) { return std::max<size_t>(machines / 4,
 
 /// The seconds that a machine must have cost a run before it is left. The more machines there are, the longer some
 /// sound one stands out by chance, and the sooner another takes its place. See journal/grey-machines.md.
-constexpr double price_of_leaving(size_t machines) { return std::min(0.3 * static_cast<double>(machines), 30.0); }
+constexpr double price_of_leaving(size_t machines) { return std::min(0.25 * static_cast<double>(machines), 30.0); }
 
 /// A machine that has stood out in an attempt's latest laps.
 struct Straggling {
@@ -50,7 +50,8 @@ class Evidence {
                 Instant now);
   void note_storeless(const std::string& machine) { edit({Fault::storeless, {true, machine}}).is_confirmed = true; }
   /// `still_fails` gets the machines of each cut that holds, of which the second is empty for the store.
-  void recheck(const std::function<bool(const std::string&, const std::string&)>& still_fails, Instant now);
+  void recheck(const std::function<bool(const std::string&, const std::string&)>& still_fails, bool was_crowded,
+               Instant now);
 
   // Among so many `machines`, one is grey once it has held runs up three times as often as the others lately have.
 
@@ -75,7 +76,8 @@ class Evidence {
   WorkerIds avoided_by(RunId run, Instant when) const;
 
   void forget(RunId run) { findings_.erase(run); }
-  /// A worker that has left explains its cuts, and one that is restarted all else.
+  /// A worker that has left explains its cuts, and one that is restarted all else. But a cut between machines holds for
+  /// as long as roll calls confirm it.
   void forget(const protocol::WorkerId& worker, bool was_restarted);
   /// These take the blame for a cut first, since they get no runs anyway.
   void set_drained(std::set<std::string> names);

@@ -13,6 +13,12 @@ namespace loomsplit::coordinator {
 /// Names one connection of one worker. Never 0, and never used twice.
 using ChannelId = uint64_t;
 
+/// What has become of the bytes that were sent on a channel, as in `net::Traffic`.
+struct Outflow {
+  uint32_t delivered = 0;
+  bool is_stalled = false;
+};
+
 /// The scheduler's view of the world. No call may block, or call back before it returns. Each `done` is called once,
 /// on the scheduler's thread, unless the scheduler is destroyed first.
 ///
@@ -31,6 +37,7 @@ class Host {
   virtual void send_later(ChannelId channel, const std::function<protocol::ToWorker()>& make) { send(channel, make()); }
   /// After the channel's earlier messages.
   virtual void disconnect(ChannelId channel) = 0;
+  virtual Outflow outflow(ChannelId /*channel*/) { return {}; }
 
   /// `done` says that the changes are durable, and that no other scheduler had been elected at some time after this
   /// call, even if there are no changes. There is one commit at a time. It can't fail, but it may never finish.

@@ -13,10 +13,10 @@ constexpr Duration kLongestCall = kRollCallTime + kHeartbeatPeriod;
 constexpr Duration kCallEvery = std::chrono::seconds(3);
 constexpr size_t kMostDialled = 96;
 
-/// For each of so many machines, those that it dials and is dialled by. Among few, that is all.
+/// For each of so many machines, those that it dials and is dialled by. Up to 256, that is all.
 std::vector<std::set<uint32_t>> sample_pairs(uint32_t machines) {
-  constexpr uint32_t kMostDistances = 16;
-  const uint32_t farthest = machines / 2, distances = std::min(farthest, kMostDistances);
+  constexpr uint32_t kMostThatDialAll = 256, kSampledDistances = 16;
+  const uint32_t farthest = machines / 2, distances = machines <= kMostThatDialAll ? farthest : kSampledDistances;
   std::vector<std::set<uint32_t>> dialled(machines);
   for (uint32_t one = 0; one < machines; ++one) {
     for (uint32_t step = 0; step < distances; ++step) {
@@ -62,8 +62,9 @@ void RollCall::doubt(const Worker& one, const Worker& other, Instant now) {
   hasten(now);
 }
 
-bool RollCall::has_linked(const Worker& one, const Worker& other, Instant now) const {
-  return is_fresh(now) && latest_->linked.contains(std::minmax(one.hello.machine, other.hello.machine));
+bool RollCall::was_only_crowded(const Worker& one, const Worker& other, Instant now) const {
+  return now < std::max(one.machine->crowded_until, other.machine->crowded_until) && is_fresh(now) &&
+         latest_->linked.contains(std::minmax(one.hello.machine, other.hello.machine));
 }
 
 void RollCall::report_to(Evidence& evidence, Instant now) const {
@@ -179,8 +180,10 @@ void RollCall::conclude(Instant now) {
     wanted_.reset();
     if (std::exchange(is_confirmed_, false)) doubted_.clear();
   }
+  const auto was_crowded = [&](const auto& entry) { return began < entry.second.crowded_until + kQueuesDrainIn; };
   pool_.evidence().recheck(
-      [&](const auto& one, const auto& other) { return latest_->parted.contains(std::minmax(one, other)); }, now);
+      [&](const auto& one, const auto& other) { return latest_->parted.contains(std::minmax(one, other)); },
+      std::ranges::any_of(pool_.machines(), was_crowded), now);
 }
 
 }  // namespace loomsplit::coordinator

@@ -1,4 +1,4 @@
-// Asks each machine which of the others, and whether the store, it can reach. Among many, each dials a sample.
+// Asks each machine which of the others, and whether the store, it can reach. Among hundreds, each dials a sample.
 //
 // An attempt shows only the cuts between the few pairs that its plan uses, and takes 3 s to show them. A roll call
 // begins at the first silence, so that the whole cut is known by the time that the attempt is given up.
@@ -15,8 +15,8 @@ class RollCall {
 
   /// A worker has given up on a peer. Its attempt now sends little, so a call tells a cut from links that were full.
   void doubt(const Worker& one, const Worker& other, Instant now);
-  /// Whether their machines have just reached each other.
-  bool has_linked(const Worker& one, const Worker& other, Instant now) const;
+  /// Whether their links were crowded, and their machines have just reached each other.
+  bool was_only_crowded(const Worker& one, const Worker& other, Instant now) const;
   /// An attempt has failed for want of a peer or the store.
   void confirm(Instant now);
   /// Whether a call is under way, and no other has just ended. That lasts for a second or two.

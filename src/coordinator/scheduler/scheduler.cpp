@@ -209,6 +209,7 @@ void Scheduler::hear(Worker& worker, const protocol::WorkerHeartbeat& heartbeat)
   worker.lossy_peers = heartbeat.lossy_peers;
   worker.starved = heartbeat.starved;
   if (heartbeat.is_swamped) worker.machine->swamped_until = context_.now() + kQueuesDrainIn;
+  if (heartbeat.is_crowded) worker.machine->crowded_until = context_.now() + kQueuesDrainIn;
   if (std::exchange(worker.stuck, heartbeat.stuck) != heartbeat.stuck) note_change_of_roster();
   if (std::exchange(worker.rests, false)) send_heartbeat(worker);
   const Instant now = context_.now();
@@ -441,6 +442,16 @@ bool Scheduler::is_drowned_out(const Worker& worker) {
           std::ranges::any_of(worker.assignments | std::views::keys, has_far_peers));
 }
 
+bool Scheduler::has_fallen_silent(Worker& worker) {
+  const Instant now = context_.now();
+  if (now - worker.heard <= kMissedAfter) return false;
+  const Outflow outflow = context_.host.outflow(worker.channel);
+  if (!worker.silence || worker.silence->since() != worker.heard) worker.silence.emplace(worker.heard, outflow);
+  SilentChannel& silence = *worker.silence;
+  silence.look(outflow, now);
+  return now - worker.heard > silence.patience() && !(silence.is_passable(now) && is_drowned_out(worker));
+}
+
 void Scheduler::tend_workers() {
   const Instant now = context_.now();
   const bool beat = context_.clock.beat();
@@ -450,7 +461,7 @@ void Scheduler::tend_workers() {
   flood_.note(writers, now);
   for (Worker* worker : context_.pool.by_id()) {
     if (!worker->connected()) continue;
-    if (now - worker->heard > protocol::kSilenceTimeout && !is_drowned_out(*worker)) {
+    if (has_fallen_silent(*worker)) {
       lose(*worker, handover_.is_stranded(worker->hello.id, now) ? "was cut off from the scheduler" : "went silent");
     } else if (beat && (!worker->rests || now - worker->heard > kMissedAfter)) {
       send_heartbeat(*worker);

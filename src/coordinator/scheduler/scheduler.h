@@ -68,6 +68,7 @@ class Scheduler {
   void tick();
   void tend_workers();
   bool is_drowned_out(const Worker& worker);
+  bool has_fallen_silent(Worker& worker);
   void send_heartbeat(const Worker& worker);
   void tell_of_leaver();
   void review_suspects();

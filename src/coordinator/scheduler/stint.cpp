@@ -136,6 +136,9 @@ bool Stint::should_leave_makeshift(const partition::Prediction& better, Duration
   if (attempt_.plan().target.is_hasty) return true;
   const double gain = 1 - better.iteration / (chosen().prediction.iteration * slowed_by_strain_);
   if (gain >= kLeastGain) return gain * to_seconds(age()) >= seconds_to_move(better, cost);
+  // Ranks that should share a machine are parted. No prediction says what that costs, so it moves once that is cheap.
+  if (is_strained() && crew_.size() == attempt_.plan().width())
+    return kLeastGainFromLeaving * to_seconds(age()) >= seconds_to_move(better, cost);
   planner_.last_plan.is_makeshift = false;
   return false;
 }

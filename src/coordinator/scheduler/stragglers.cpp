@@ -276,8 +276,8 @@ void StragglerWatch::keep_dossiers(Slowdowns& suspects, const Lap& lap) {
   for (auto& [machine, dossier] : dossiers_) {
     const auto suspect = suspects.find(machine);
     const double slowdown = suspect == suspects.end() ? 1 : suspect->second.slowdown;
-    const double share = (1 - 1 / slowdown) / std::max(culprits, 1.0);
-    dossier.lost = std::max(0.0, dossier.lost + (share - kTolerated) * lap.seconds);
+    const double share = (1 - 1 / slowdown - kTolerated) / (slowdown > 1 ? culprits : 1);
+    dossier.lost = std::max(0.0, dossier.lost + share * lap.seconds);
     // One lap in which noise hides it doesn't clear a suspect.
     dossier.laps = std::max(0.0, dossier.laps + (slowdown > 1 ? 1 : -kForgivenALap));
     if (suspect == suspects.end()) dossier.usual.push_back(lap.iteration);

@@ -13,6 +13,7 @@
 #include "coordinator/scheduler/calls.h"
 #include "coordinator/scheduler/evidence.h"
 #include "coordinator/scheduler/host.h"
+#include "coordinator/scheduler/silent_channel.h"
 #include "coordinator/scheduler/speeds.h"
 #include "coordinator/scheduler/stored.h"
 #include "protocol/file_errands.h"
@@ -85,6 +86,7 @@ struct Machine {
   size_t first_seats = 0;        ///< Among those: one for each run that begins here.
   Instant had_room;              ///< For all its copies.
   Instant swamped_until;         ///< By what its workers last said. Until then, dials that fail prove nothing.
+  Instant crowded_until;         ///< And until then, a silence may be a queue's.
 
   bool holds_a_teams_copy() const;
   /// What that worker's process held of that attempt, or of any, is free. Returns whether there was something.
@@ -98,8 +100,9 @@ struct Worker {
   ChannelId channel = 0;  ///< 0 once it is lost.
   Instant joined;
   Instant heard;
-  bool rests = false;     ///< Its machine's first worker has spoken for it since its own last heartbeat.
-  Instant last_transfer;  ///< Orders or pulses may have been waiting behind it.
+  std::optional<SilentChannel> silence;  ///< The latest.
+  bool rests = false;                    ///< Its machine's first worker has spoken for it since its own last heartbeat.
+  Instant last_transfer;                 ///< Orders or pulses may have been waiting behind it.
   std::optional<Instant> namesake_heard;  ///< Another process that wants to join under its name.
   std::optional<std::vector<protocol::CopyId>> copies_when_stopped;  ///< When it first asked to leave.
   std::optional<Instant> stopping_since;

@@ -133,6 +133,13 @@ void SchedulerHost::disconnect(ChannelId channel) {
   resources_.for_sending.submit([self = shared_from_this(), channel] { self->close(channel); });
 }
 
+Outflow SchedulerHost::outflow(ChannelId channel) {
+  const std::lock_guard lock(channels_mutex_);
+  const auto found = channels_.find(channel);
+  const net::Traffic traffic = found == channels_.end() ? net::Traffic() : found->second->traffic();
+  return {traffic.delivered, traffic.is_stalled};
+}
+
 void SchedulerHost::close(ChannelId channel) {
   const std::lock_guard lock(channels_mutex_);
   if (const auto entry = channels_.extract(channel)) entry.mapped()->close();

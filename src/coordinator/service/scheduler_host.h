@@ -59,6 +59,7 @@ class SchedulerHost : public Host, public std::enable_shared_from_this<Scheduler
   void send(ChannelId channel, protocol::ToWorker message) override;
   void send_later(ChannelId channel, const std::function<protocol::ToWorker()>& make) override;
   void disconnect(ChannelId channel) override;
+  Outflow outflow(ChannelId channel) override;
   void commit(Changes changes, std::function<void()> done) override;
   void save(std::function<Bytes()> encode, Done<store::Blob> done) override;
   void release(store::Claim claim) override;

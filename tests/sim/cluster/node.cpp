@@ -115,7 +115,7 @@ worker::WorkerHealth Node::check_health() {
   if (stalls_ == 0) vitals_.processor_time += 1ms;
   if (stalls_ == 0 && !vitals_.computing) ++vitals_.beats;
   worker::WorkerHealth health{watchdog_.judge(vitals_), {.round_trip = from_seconds(stage_.round_trip_us / 1e6)}};
-  health.troubles.is_swamped = !stage_.jams.empty() && !parts_.empty();
+  health.troubles.is_swamped = health.troubles.is_crowded = !stage_.jams.empty() && !parts_.empty();
   for (const auto& [id, part] : parts_) {
     for (const auto& [rank, peer] : part->peers()) {
       if (peer.silence && peer.silence->is_ominous()) health.troubles.quiet_peers.push_back(peer.node->incarnation());

@@ -58,6 +58,22 @@ TEST_F(Blame, ACutThatLastsCostsNoFurtherAttempt) {
   EXPECT_THAT(warnings(), IsEmpty());
 }
 
+TEST_F(Blame, ACrashDuringACutDoesNotHideIt) {
+  const RunId run = world_.submit({.devices = 8});
+  world_.parted = {"m3"};
+  world_.complain(run, 0, 7);
+  world_.pass(5s);
+  for (const size_t worker : {0, 6, 7}) {
+    world_.crash(worker);
+    world_.join(worker);
+    world_.pass(1s);
+    EXPECT_THAT(workers_at_hand(), ElementsAre(0, 1, 2, 3, 4, 5));
+  }
+  world_.parted.clear();
+  world_.pass(4s);
+  EXPECT_THAT(workers_at_hand(), SizeIs(8));
+}
+
 TEST_F(Blame, ASilenceThatEndsPutsNobodyOut) {
   world_.submit({.devices = 8});
   world_.parted = {"m3"};
@@ -86,6 +102,45 @@ TEST_F(Blame, LinksThatWereOnlyFullPutNobodyOutUnlessThatRecurs) {
   }
 }
 
+TEST_F(Blame, OnCalmLinksOneSilenceIsACutThoughRollCallsPass) {
+  const RunId run = world_.submit({.devices = 8});
+  world_.say(
+      0, protocol::AttemptFailed{.attempt = world_.order(run).attempt, .kind = FailureKind::peer_silent, .peer = 7});
+  world_.pass(600ms);
+  EXPECT_THAT(world_.crew(run), SizeIs(6));
+}
+
+TEST(SilentWorkers, GetOneMoreSecondOnlyIfTheirCutHasHealed) {
+  for (const auto& [cut, patience] : {std::pair(0s, 3s), {2s, 4s}, {10s, 3s}}) {
+    World world(2, {}, /*per_machine=*/1);
+    const RunId run = world.submit();
+    world.pass(1s);
+    world.workers[1].beating = false;
+    for (Duration silence{}; silence < patience + 2 * kTick; silence += kTick) {
+      world.workers[1].is_cut = silence < cut;
+      if (silence <= patience) ASSERT_THAT(world.record(run).failures, IsEmpty());
+      world.pass(kTick);
+    }
+    EXPECT_THAT(world.record(run).failures, SizeIs(1));
+  }
+}
+
+TEST(SilentWorkers, AreAwaitedInAFloodOnlyWhileTheirChannelsPassPackets) {
+  for (const bool is_cut : {false, true}) {
+    World world(20, {}, /*per_machine=*/1);
+    const RunId run = world.submit({.devices = 20});
+    for (FakeWorker& worker : world.workers)
+      worker.pulses[world.order(run).attempt] = {world.order(run).attempt, true, {}, {}, {}, {1, 2, 3}};
+    world.pass(2s);
+    world.workers[1].beating = false;
+    world.workers[1].is_cut = is_cut;
+    world.pass(3s + 2 * kTick);
+    EXPECT_THAT(world.record(run).failures, SizeIs(is_cut ? 1 : 0));
+    world.pass(27s);
+    EXPECT_THAT(world.record(run).failures, SizeIs(1));
+  }
+}
+
 TEST_F(Blame, AmongSwampedLinksOnlyComplaintsCount) {
   const RunId run = world_.submit({.devices = 8});
   world_.parted = {"m2", "m3"};
@@ -95,10 +150,11 @@ TEST_F(Blame, AmongSwampedLinksOnlyComplaintsCount) {
   EXPECT_THAT(world_.crew(run), SizeIs(6));
 }
 
-TEST(RollCalls, ManyMachinesComeBackAtOnceIfTheirCutsEndWithTheAttempt) {
-  for (const auto& [lasting, out] : {std::pair(1s, 0), {8s, 4}}) {
+TEST(RollCalls, ManyMachinesComeBackAtOnceIfTheirCutsEndWithTheCrowd) {
+  for (const auto& [is_crowded, lasting, out] : {std::tuple(true, 1s, 0), {true, 8s, 4}, {false, 1s, 4}}) {
     World world(10, {}, /*per_machine=*/1);
     const RunId run = world.submit({.devices = 10});
+    world.say(0, protocol::WorkerHeartbeat{.is_crowded = is_crowded});
     world.parted = {"m1", "m2", "m3", "m4"};
     world.complain(run, 0, 1);
     world.pass(lasting);
@@ -109,16 +165,22 @@ TEST(RollCalls, ManyMachinesComeBackAtOnceIfTheirCutsEndWithTheAttempt) {
   }
 }
 
+TEST(RollCalls, EveryMachineDialsEveryOther) {
+  World world(64, {}, /*per_machine=*/1);
+  world.complain(world.submit({.devices = 64}), 0, 1);
+  EXPECT_EQ(world.dials, 64 * 63);
+}
+
 TEST(RollCalls, ASampleOfPairsFindsAWholePartition) {
-  constexpr size_t kMachines = 100;
+  constexpr size_t kMachines = 300;
   for (const size_t stride : {1, 2, 7}) {
     World world(kMachines, {}, /*per_machine=*/1);
     const RunId run = world.submit({.devices = kMachines});
-    for (size_t count = 0; count < 49; ++count) world.parted.insert(fmt::format("m{}", count * stride % kMachines));
-    world.complain(run, 0, 99);
-    EXPECT_LE(world.dials, 32 * kMachines);
+    for (size_t count = 0; count < 149; ++count) world.parted.insert(fmt::format("m{}", count * stride % kMachines));
+    world.complain(run, 0, 299);
+    EXPECT_LE(world.dials, 32 * kMachines + 2) << "a sample, and the pair in doubt";
     world.pass(600ms);
-    EXPECT_THAT(world.crew(run), SizeIs(51));
+    EXPECT_THAT(world.crew(run), SizeIs(151));
     for (const size_t worker : world.crew(run))
       EXPECT_FALSE(world.parted.contains(world.workers[worker].hello.machine));
   }

@@ -138,6 +138,7 @@ void World::pass(Duration duration) {
                                           .round_trip_us = round_trip_us,
                                           .quiet_peers = worker.quiet_peers,
                                           .lossy_peers = worker.lossy_peers,
+                                          .is_crowded = links_are_only_full,
                                           .starved = worker.starved};
       for (const auto& [run, start] : worker.attempts) {
         const auto pulse = worker.pulses.find(start.attempt);
@@ -306,6 +307,7 @@ void World::send(ChannelId channel, protocol::ToWorker message) {
   }
   if (const auto* beat = std::get_if<protocol::SchedulerHeartbeat>(&message)) {
     ++worker->heartbeats;
+    worker->delivered += worker->is_cut ? 0 : 1;
     worker->is_missed = beat->misses_worker;
   }
   if (const auto* adopt = std::get_if<protocol::Adopt>(&message); adopt && replays_end) {
@@ -331,6 +333,11 @@ void World::disconnect(ChannelId channel) {
   for (FakeWorker& worker : workers) {
     if (worker.channel == channel) worker = {.hello = worker.hello, .copies = worker.copies};
   }
+}
+
+Outflow World::outflow(ChannelId channel) {
+  const FakeWorker& worker = *std::ranges::find(workers, channel, &FakeWorker::channel);
+  return {worker.delivered, worker.is_cut};
 }
 
 void World::commit(Changes changes, std::function<void()> done) {

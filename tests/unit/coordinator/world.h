@@ -44,6 +44,8 @@ struct FakeWorker {
   protocol::Hello hello;
   ChannelId channel = 0;
   bool beating = true;
+  bool is_cut = false;  ///< Nothing that the scheduler sends is confirmed.
+  uint32_t delivered = 0;
   bool working = true;
   bool stuck = false;
   std::vector<uint64_t> quiet_peers, lossy_peers;
@@ -151,6 +153,7 @@ class World : public Host {
   double date() override { return to_seconds(now_.time_since_epoch() + date_error_); }
   void send(ChannelId channel, protocol::ToWorker message) override;
   void disconnect(ChannelId channel) override;
+  Outflow outflow(ChannelId channel) override;
   void commit(Changes changes, std::function<void()> done) override;
   void save(std::function<Bytes()> encode, Done<store::Blob> done) override;
   void load_detail(Document document, Done<RunDetail> done) override;

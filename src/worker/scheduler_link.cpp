@@ -15,7 +15,8 @@ constexpr Duration kCallPeriod = 200ms;
 constexpr Duration kContactLasts = kHeartbeatPeriod * 3 / 2;
 /// The count of silent periods reaches 1 between any two heartbeats.
 constexpr int64_t kPeriodsUntilSearch = 3;
-constexpr int64_t kPeriodsUntilLost = kSilenceTimeout / kHeartbeatPeriod + 1;
+/// After a cut of 2 s, TCP may pause for as long again. A successor is looked for meanwhile.
+constexpr int64_t kPeriodsUntilLost = kSilenceTimeout * 3 / 2 / kHeartbeatPeriod + 1;
 constexpr int64_t kPeriodsUntilOrphaned = protocol::kOrphanTimeout / kHeartbeatPeriod;
 
 }  // namespace

@@ -13,10 +13,11 @@ namespace loomsplit::coordinator {
 /// Names one connection of one worker. Never 0, and never used twice.
 using ChannelId = uint64_t;
 
-/// What has become of the bytes that were sent on a channel, as in `net::Traffic`.
+/// What has become of the bytes that were sent on a channel.
 struct Outflow {
-  uint32_t delivered = 0;
+  uint32_t delivered = 0;  ///< These two are as in `net::Traffic`.
   bool is_stalled = false;
+  bool is_reached = false;  ///< Though it is stalled, the worker's machine answers a new connection.
 };
 
 /// The scheduler's view of the world. No call may block, or call back before it returns. Each `done` is called once,
@@ -37,7 +38,8 @@ class Host {
   virtual void send_later(ChannelId channel, const std::function<protocol::ToWorker()>& make) { send(channel, make()); }
   /// After the channel's earlier messages.
   virtual void disconnect(ChannelId channel) = 0;
-  virtual Outflow outflow(ChannelId /*channel*/) { return {}; }
+  /// `port` is one on which that worker listens.
+  virtual Outflow outflow(ChannelId /*channel*/, uint16_t /*port*/) { return {}; }
 
   /// `done` says that the changes are durable, and that no other scheduler had been elected at some time after this
   /// call, even if there are no changes. There is one commit at a time. It can't fail, but it may never finish.

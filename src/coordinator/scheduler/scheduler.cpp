@@ -445,7 +445,7 @@ bool Scheduler::is_drowned_out(const Worker& worker) {
 bool Scheduler::has_fallen_silent(Worker& worker) {
   const Instant now = context_.now();
   if (now - worker.heard <= kMissedAfter) return false;
-  const Outflow outflow = context_.host.outflow(worker.channel);
+  const Outflow outflow = context_.host.outflow(worker.channel, worker.hello.address.port);
   if (!worker.silence || worker.silence->since() != worker.heard) worker.silence.emplace(worker.heard, outflow);
   SilentChannel& silence = *worker.silence;
   silence.look(outflow, now);

@@ -4,29 +4,29 @@
 
 namespace loomsplit::coordinator {
 
+/// After a cut of 2 s, a channel can be silent for 4, since TCP doubles its pauses. Workers wait as long.
+constexpr std::chrono::milliseconds kSilenceAfterACut = protocol::kSilenceTimeout * 3 / 2;
+
 /// One spell in which nothing comes from a worker. What becomes of the scheduler's own heartbeats tells a cut that
 /// lasts from a channel on which TCP has yet to try again. See journal/cuts-and-crowds.md.
 class SilentChannel {
  public:
-  SilentChannel(Instant since, Outflow outflow) : since_(since), delivered_at_(since), last_(outflow) {}
+  SilentChannel(Instant since, Outflow outflow) : since_(since), passed_at_(since), last_(outflow) {}
 
   void look(Outflow outflow, Instant now) {
-    if (outflow.delivered != last_.delivered) delivered_at_ = now;
-    has_healed_ = !outflow.is_stalled && (has_healed_ || last_.is_stalled);
+    if (outflow.is_reached || outflow.delivered != last_.delivered) passed_at_ = now;
+    has_healed_ |= outflow.is_reached || (last_.is_stalled && !outflow.is_stalled);
     last_ = outflow;
   }
 
   Instant since() const { return since_; }
   /// Whether packets still pass both ways. A paused process's machine confirms them too.
-  bool is_passable(Instant now) const { return now - delivered_at_ <= protocol::kSilenceTimeout; }
-  /// After a cut of 2 s, a worker with much to say is silent for over 3, since TCP doubles its pauses.
-  Duration patience() const { return protocol::kSilenceTimeout + (has_healed_ ? kAfterACut : Duration{}); }
+  bool is_passable(Instant now) const { return now - passed_at_ <= protocol::kSilenceTimeout; }
+  Duration patience() const { return has_healed_ ? kSilenceAfterACut : protocol::kSilenceTimeout; }
 
  private:
-  static constexpr Duration kAfterACut = std::chrono::seconds(1);
-
   Instant since_;
-  Instant delivered_at_;
+  Instant passed_at_;
   Outflow last_;
   bool has_healed_ = false;
 };

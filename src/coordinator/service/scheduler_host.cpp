@@ -29,6 +29,7 @@ void SchedulerHost::run(const Policy& policy) {
     }
     resources_.turn_began = Clock::now();
     scheduler.advance();
+    knocker_.forget_old(Clock::now());
     hold(0);
   }
 }
@@ -133,11 +134,13 @@ void SchedulerHost::disconnect(ChannelId channel) {
   resources_.for_sending.submit([self = shared_from_this(), channel] { self->close(channel); });
 }
 
-Outflow SchedulerHost::outflow(ChannelId channel) {
+Outflow SchedulerHost::outflow(ChannelId channel, uint16_t port) {
   const std::lock_guard lock(channels_mutex_);
   const auto found = channels_.find(channel);
-  const net::Traffic traffic = found == channels_.end() ? net::Traffic() : found->second->traffic();
-  return {traffic.delivered, traffic.is_stalled};
+  if (found == channels_.end()) return {};
+  const net::Traffic traffic = found->second->traffic();
+  return {traffic.delivered, traffic.is_stalled,
+          traffic.is_stalled && knocker_.is_answered({found->second->peer().host, port}, Clock::now())};
 }
 
 void SchedulerHost::close(ChannelId channel) {

@@ -8,6 +8,7 @@
 #include "coordinator/scheduler/scheduler.h"
 #include "coordinator/service/black_box.h"
 #include "coordinator/service/hearing_clock.h"
+#include "coordinator/service/knocker.h"
 #include "coordinator/service/mailbox.h"
 #include "coordinator/service/record_table.h"
 #include "files/notary.h"
@@ -59,7 +60,7 @@ class SchedulerHost : public Host, public std::enable_shared_from_this<Scheduler
   void send(ChannelId channel, protocol::ToWorker message) override;
   void send_later(ChannelId channel, const std::function<protocol::ToWorker()>& make) override;
   void disconnect(ChannelId channel) override;
-  Outflow outflow(ChannelId channel) override;
+  Outflow outflow(ChannelId channel, uint16_t port) override;
   void commit(Changes changes, std::function<void()> done) override;
   void save(std::function<Bytes()> encode, Done<store::Blob> done) override;
   void release(store::Claim claim) override;
@@ -87,6 +88,7 @@ class SchedulerHost : public Host, public std::enable_shared_from_this<Scheduler
   Mailbox<Event> mailbox_;
   std::function<void()> after_commit_;
 
+  Knocker knocker_;
   std::mutex channels_mutex_;
   std::unordered_map<ChannelId, std::shared_ptr<net::Channel>> channels_;
   ChannelId last_channel_ = 0;

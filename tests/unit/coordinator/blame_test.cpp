@@ -110,8 +110,8 @@ TEST_F(Blame, OnCalmLinksOneSilenceIsACutThoughRollCallsPass) {
   EXPECT_THAT(world_.crew(run), SizeIs(6));
 }
 
-TEST(SilentWorkers, GetOneMoreSecondOnlyIfTheirCutHasHealed) {
-  for (const auto& [cut, patience] : {std::pair(0s, 3s), {2s, 4s}, {10s, 3s}}) {
+TEST(SilentWorkers, GetMoreTimeOnlyIfTheirCutHasHealed) {
+  for (const auto& [cut, patience] : {std::pair(0s, 3000ms), {2s, 4500ms}, {10s, 3000ms}}) {
     World world(2, {}, /*per_machine=*/1);
     const RunId run = world.submit();
     world.pass(1s);

@@ -335,7 +335,7 @@ void World::disconnect(ChannelId channel) {
   }
 }
 
-Outflow World::outflow(ChannelId channel) {
+Outflow World::outflow(ChannelId channel, uint16_t /*port*/) {
   const FakeWorker& worker = *std::ranges::find(workers, channel, &FakeWorker::channel);
   return {worker.delivered, worker.is_cut};
 }

@@ -153,7 +153,7 @@ class World : public Host {
   double date() override { return to_seconds(now_.time_since_epoch() + date_error_); }
   void send(ChannelId channel, protocol::ToWorker message) override;
   void disconnect(ChannelId channel) override;
-  Outflow outflow(ChannelId channel) override;
+  Outflow outflow(ChannelId channel, uint16_t port) override;
   void commit(Changes changes, std::function<void()> done) override;
   void save(std::function<Bytes()> encode, Done<store::Blob> done) override;
   void load_detail(Document document, Done<RunDetail> done) override;

@@ -18,15 +18,15 @@ CUTS = 4
 def cut_a_run_that_logs_much(cluster):
     x = np.arange(1 << 15, dtype="float64")
     graph = ls.trace(lambda x: ls.fori_loop(0, 2**50, lambda _, x: ls.log("x", x) or x + 1, x, name="steps"), x=x)
-    (worker,), scheduler = cluster.worker_machines, cluster.scheduler()
+    (worker,) = cluster.worker_machines
     # The kernel ends each cut, so a busy machine can't lengthen it.
-    rules = "set cut { type ipv4_addr; flags timeout; }; chain input { type filter hook input priority 0; %s; };"
-    run(*scheduler.inside("nft", "-f", "-"), input="table ip brief { %s }" % (rules % "ip saddr @cut drop"))
+    chain = "chain forward { type filter hook forward priority 0; ip saddr @cut drop; ip daddr @cut drop; }"
+    run("nft", "-f", "-", input=f"table bridge brief {{ set cut {{ type ipv4_addr; flags timeout; }}; {chain}; }}")
     for _ in range(CUTS):
         job = cluster.admin.submit(graph, {"x": x}, workers=1, checkpoint_every=0)
         assert wait_until(lambda: is_iterating(job.status()), 60)
-        run(*scheduler.inside("nft", "-f", "-"), input=f"add element ip brief cut {{ {worker.host} timeout 2s }}")
-        time.sleep(4.5)
+        run("nft", "-f", "-", input=f"add element bridge brief cut {{ {worker.host} timeout 2s }}")
+        time.sleep(5)
         status = job.cancel()
         assert (status["attempts"], status["failures"]) == (1, [])
         job.delete()

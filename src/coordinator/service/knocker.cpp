@@ -17,7 +17,7 @@ bool Knocker::is_answered(const net::Address& address, Instant now) {
   }
   const bool is_answered = knock.is_answered;
   if (now - knock.began < kKnockEvery) return is_answered;
-  knock = {now};
+  knock = {now, Descriptor()};
   try {
     if (const auto endpoint = net::resolve_at_once(address)) knock.socket = net::start_connecting(*endpoint);
   } catch (const Error&) {

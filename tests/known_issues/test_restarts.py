@@ -1,0 +1,82 @@
+"""Runs that restart, or whose checkpoints wait."""
+
+import signal
+import time
+
+from issue_support import Network, churn, iterating, iteration, known_issue, reach, ring, traced
+from launch_support import paused, processes
+from testbed import run, wait_until
+
+import loomsplit as ls
+
+
+@known_issue
+def test_machines_run_two_shares_until_a_narrower_plan_is_compiled(tmp_path):
+    """It loses two machines, so no plan that it compiles beforehand fits."""
+
+    def step(_, x):
+        for shift in range(12_000):
+            x = 0.5 * (x + ls.roll(x, shift))
+        return x / ls.mean(x)
+
+    cluster = Network(tmp_path, [1] * 5)
+    job = cluster.admin.submit(*traced(lambda x, trips: ls.fori_loop(0, trips, step, x), 1 << 16), workers=5)
+    iterating(job, seconds=200)
+    for machine in cluster.worker_machines[:2]:
+        machine.send(signal.SIGKILL)
+    reach(lambda: job.status()["failures"])
+    iterating(job, attempt=2, seconds=200)
+    assert len(job.report()["teams"]) <= 3 and not job.status()["moves"]
+
+
+@known_issue
+def test_restart_stands_still_without_a_scheduler():
+    with ls.LocalCluster(workers=2) as cluster:
+        iterating(cluster.submit(*ring(2), workers=2))
+        victim, survivor = processes(cluster, "worker")
+        with paused(processes(cluster, "coordinator")):
+            victim.kill()
+            time.sleep(4)
+            before = survivor.cpu_times().user
+            assert wait_until(lambda: survivor.cpu_times().user > before + 1, 5)
+
+
+@known_issue
+def test_loop_whose_logged_values_wait_takes_no_more_checkpoints():
+    def program(x, trips):
+        def step(_, y):
+            ls.log("y", y)
+            return ls.sin(y)
+
+        with ls.device(0):
+            first = churn(x, trips)
+        with ls.device(1):
+            return first, ls.fori_loop(0, trips, step, x, name="second")
+
+    def is_saved():
+        return any(each["loop"] == "second" and each["iteration"] > enough for each in job.status()["checkpoints"])
+
+    size = 1 << 12
+    enough = (128 << 20) // (8 * size)
+    with ls.LocalCluster(workers=2) as cluster:
+        job = cluster.submit(*traced(program, size), workers=2, checkpoint_every=1)
+        reach(lambda: iteration(job, "second") > enough, 120)
+        assert wait_until(is_saved, 10)
+
+
+@known_issue
+def test_stopping_machines_give_up_a_checkpoint_that_takes_minutes_to_store(tmp_path):
+    cluster = Network(tmp_path, [1, 1], memory=2 << 30)
+    graph, inputs = traced(lambda x, trips: churn(ls.arange(1 << 24) * 1e-8 + x, trips).sum(), 1)
+    job = cluster.admin.submit(graph, inputs, workers=2, checkpoint_every=5)
+    reach(lambda: any(not each["durable"] for each in job.status()["checkpoints"]))
+    for machine in cluster.worker_machines:
+        run(*machine.inside("tc", "qdisc", "add", "dev", "eth0", "root", "tbf", "rate", "2mbit", "burst", "16kb",
+                            "latency", "50ms"))
+    for machine in cluster.worker_machines:
+        machine.process.terminate()
+    reach(lambda: not any(machine.is_running() for machine in cluster.worker_machines), 200)
+    for machine in cluster.worker_machines:
+        machine.start()
+    reach(lambda: job.status()["attempts"] > 1)
+    assert not job.status()["checkpoints_given_up"]

@@ -23,6 +23,8 @@ ls: Any = loomsplit
 
 POLL_SECONDS = 0.05
 SECONDS_BETWEEN_LOSSES = 600
+#: A checkpoint is taken to slow the iterations from this long before its own until this long after it is listed.
+MARGIN_SECONDS = 0.6
 
 
 def conjugate_gradients(side: int, trips: Array, **sources: Array) -> Outputs:
@@ -63,6 +65,8 @@ class Follower:
         self.times: list[float] = []  # At which the run was seen to have come further than ever.
         self.iterations: list[int] = []
         self.interruptions: list[Interruption] = []
+        self.checkpoints: dict[int, float] = {}  # When each iteration's was first listed.
+        self.most_at_risk = 0.0
         self._ended: set[int] = set()
 
     def follow(self, run: loomsplit.Run) -> None:
@@ -72,6 +76,9 @@ class Follower:
                 status = run.status()
                 self._note_ends(status)
                 self._note_progress(run, status)
+                for each in status.get("checkpoints", ()):
+                    self.checkpoints.setdefault(each["iteration"], time.monotonic())
+                self.most_at_risk = max(self.most_at_risk, (status.get("work_at_risk") or {}).get("seconds", 0))
             time.sleep(POLL_SECONDS)
 
     def pace(self, begin: float, end: float) -> float:
@@ -113,13 +120,31 @@ def _shape_of(report: dict[str, Any]) -> str:
     return f"as {len(report['teams'])} teams of {len(report['workers'])} workers on {len(machines)} machines"
 
 
+def cost_of_checkpoints(seen: Follower, until: float) -> float:
+    """Their share of the time. Each is compared with the seconds around it, since the machines' pace drifts."""
+    spans = [(float(np.interp(iteration, seen.iterations, seen.times)) - MARGIN_SECONDS, listed + MARGIN_SECONDS)
+             for iteration, listed in sorted(seen.checkpoints.items()) if listed + MARGIN_SECONDS < until]
+    edges = [seen.times[0], *(edge for span in spans for edge in span), until]
+    costs = []
+    for index, (begin, end) in enumerate(spans):
+        before, after = edges[2 * index], min(edges[2 * index + 3], end + begin - edges[2 * index])
+        if before < begin and end < after:
+            around = (seen.pace(before, begin) * (begin - before) + seen.pace(end, after) * (after - end))
+            costs.append((end - begin) * (1 - seen.pace(begin, end) * (begin - before + after - end) / around))
+            print(f"  the checkpoint at {begin + MARGIN_SECONDS - edges[0]:.1f} s counted after "
+                  f"{end - begin - 2 * MARGIN_SECONDS:.1f} s, and cost {costs[-1]:.2f} s")
+    return float(np.mean(costs)) * len(spans) / (spans[-1][0] - edges[0]) if costs else float("nan")
+
+
 def summarise(seen: Follower) -> None:
     began, ended = seen.times[0], seen.times[-1]
     stalls = [each.stalled for each in seen.interruptions] + [ended]
     undisturbed = before = seen.pace(began, stalls[0])
     laps = [seen.pace(at, at + 1.5) for at in np.arange(began, stalls[0] - 1.5, 1.5)]
     unsaved = max(undisturbed, float(np.median(laps or [0])))
-    print(f"undisturbed: {undisturbed:.2f} iterations a second, and {unsaved:.2f} between checkpoints")
+    print(f"undisturbed: {undisturbed:.2f} iterations a second, and {unsaved:.2f} in the median lap")
+    spent = cost_of_checkpoints(seen, stalls[0])
+    print(f"checkpoints cost {spent:.1%}, and at most {seen.most_at_risk:.1f} s were at risk")
     for each, until in zip(seen.interruptions, stalls[1:]):
         print(f"at {each.stalled - began:.1f} s, {len(each.causes)} restart(s): {'; '.join(each.causes)}")
         if not each.back:
@@ -135,7 +160,7 @@ def summarise(seen: Follower) -> None:
         cost = (1 - useful) * (ended - began) / losses
         share = 1 - cost / SECONDS_BETWEEN_LOSSES
         print(f"a loss cost {cost:.1f} s. One in {SECONDS_BETWEEN_LOSSES} s would leave {share:.1%}, "
-              f"or {share * undisturbed / unsaved:.1%} with the checkpoints")
+              f"or {share * (1 - spent):.1%} with the checkpoints")
 
 
 def main() -> None:

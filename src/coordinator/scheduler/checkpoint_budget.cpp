@@ -67,7 +67,8 @@ bool CheckpointBudget::durable_is_cheap(LoopId loop) {
 }
 
 void CheckpointBudget::pay(Level level, Duration cost, Instant taken) {
-  paid_at_most_share_ = std::max(paid_at_most_share_ + least_time_to_earn(cost), taken);
+  // Not at `kExcessShare`, or one that cost a tenth of a second too much would put the next off by ten.
+  paid_at_most_share_ = std::max(paid_at_most_share_ + time_to_earn(cost, kMostShare), taken);
   // What was spent beyond the usual share, to keep the work at risk down, isn't owed.
   const Instant most_owed = std::max(paid_at_most_share_, taken + kLongestUsualInterval);
   paid_until_ = std::clamp(paid_until_ + time_to_earn(cost, share_of(level)), taken, most_owed);

@@ -227,6 +227,13 @@ TEST_F(Levels, NestedLoopsTogetherKeepFifteenSecondsAtRisk) {
   }
 }
 
+TEST_F(Levels, WhatOneCostBeyondItsPriceIsOwedAtFivePercent) {
+  CheckpointBudget budget(2s, /*fixed=*/false, Instant());
+  budget.measure(kOuter, Level::quick, 400ms);
+  budget.pay(Level::quick, 800ms, Instant() + 13s);
+  EXPECT_EQ(budget.interval(kOuter, Level::quick, Instant() + 13s), 13s);
+}
+
 TEST_F(Levels, ALinkThatSeemedSlowDoesNotPutOffTheFirst) {
   CheckpointBudget budget(2s, /*fixed=*/false, Instant());
   budget.estimate(kOuter, 256 << 20, 128 << 20, /*byte_ns=*/20);

@@ -105,7 +105,8 @@ CheckpointOrders CheckpointKeeper::begin_attempt(uint32_t number, PlanPtr plan, 
     orders.extra_marks[loop].spare_after = budget_->time_to_earn_a_spare(loop);
   }
   // Where the store is slow, a fresh checkpoint is the quickest way back to two copies.
-  for (const CheckpointName& name : time_to_replace() > kWeakenedFor ? weakened() : Weakened()) {
+  const Weakened weak = time_to_replace() > kWeakenedFor ? weakened(/*without_stopping=*/true) : Weakened();
+  for (const CheckpointName& name : weak) {
     const auto first = orders.intervals.find(name.loop);
     if (first != orders.intervals.end() && first->second > interval_ && !covers(detail().checkpoints, name))
       orders.intervals.erase(first);

@@ -163,7 +163,8 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
     std::map<plan::Rank, ChannelId> awaited;  ///< Once there are none, it is being recorded.
     std::set<std::pair<plan::Rank, ChannelId>> asked;
     std::map<plan::Rank, store::Blob> blobs;
-    std::vector<plan::Rank> later;  ///< Each is asked for when another has been stored.
+    std::vector<plan::Rank> later;    ///< Each is asked for when another has been stored.
+    std::set<plan::Rank> sent_twice;  ///< Also to a stand-in, until the first of the two answers.
     uint64_t bytes = 0;
     Duration cost{};
     Instant began;
@@ -221,6 +222,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
 
   /// Returns false if the checkpoint lacks a holder, or partners.
   bool start(const QuickCheckpoint& checkpoint, Level level, std::optional<Open> open = {});
+  void send_to(Worker& keeper, store::Claim claim, plan::Rank rank, const Sender& sender);
   void ask(store::Claim claim, plan::Rank rank, Worker& sender, std::optional<protocol::ShelfPass> partner = {});
   /// Asks a holder that hasn't been asked, or else the transfer fails.
   void hand_on(store::Claim claim, plan::Rank rank);

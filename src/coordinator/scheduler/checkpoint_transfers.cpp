@@ -38,7 +38,10 @@ bool CheckpointKeeper::start(const QuickCheckpoint& checkpoint, Level level, std
     const HeldCopy& copy = workers.front()->copies.at(copy_id(run_, checkpoint, rank));
     senders.push_back({workers.front(), copy.bytes, copy.team});
   }
-  const auto partners = level == Level::quick ? partners_for(checkpoint.name, senders) : std::nullopt;
+  std::vector<Sender> staying = level == Level::quick ? with_stand_ins(context_, run_, senders) : senders;
+  auto partners = level == Level::quick ? partners_for(checkpoint.name, staying) : std::nullopt;
+  if (!partners && !std::ranges::equal(staying, senders, {}, &Sender::worker, &Sender::worker))
+    partners = partners_for(checkpoint.name, staying = senders);
   if (level == Level::quick && !partners) return false;
 
   // The date tells this scheduler's claims from another's.
@@ -50,21 +53,18 @@ bool CheckpointKeeper::start(const QuickCheckpoint& checkpoint, Level level, std
       transfers_[claim] = {.checkpoint = checkpoint, .level = level, .open = open, .began = context_.now()};
   double writers = 0, all_writers = 0;
   for (size_t index = 0; const auto& [rank, workers] : *holders) {
-    const protocol::CopyId id = copy_id(run_, checkpoint, rank);
-    std::optional<protocol::ShelfPass> pass;
-    if (partners) {
-      Worker& partner = *(*partners)[index];
-      pass = pass_to(partner.hello, protocol::ShelfUse::write, id);
-      // Its room is taken from now, or two runs could count on the same.
-      context_.pool.add_copy(partner, id, {.bytes = senders[index].bytes, .team = senders[index].team}, context_.now());
-      transfer.checkpoint.keepers.emplace(rank, partner.mark);
+    if (partners) send_to(*(*partners)[index], claim, rank, senders[index]);
+    if (staying[index].worker != workers.front()) {
+      transfer.sent_twice.insert(rank);
+      send_to(*staying[index].worker, claim, rank, senders[index]);
     }
     const uint64_t bytes = senders[index++].bytes;
     transfer.bytes += bytes;
+    if (partners) continue;
     all_writers += std::min(1.0, static_cast<double>(bytes) / kBytesOfAWholeWriter);
-    if (partners || writers < context_.policy.store_writers) {
+    if (writers < context_.policy.store_writers) {
       writers = all_writers;
-      ask(claim, rank, *workers.front(), std::move(pass));
+      ask(claim, rank, *workers.front());
     } else {
       transfer.later.push_back(rank);
       transfer.waves = all_writers / writers;
@@ -76,6 +76,15 @@ bool CheckpointKeeper::start(const QuickCheckpoint& checkpoint, Level level, std
   }
   if (transfer.awaited.empty()) record(claim);
   return true;
+}
+
+void CheckpointKeeper::send_to(Worker& keeper, store::Claim claim, plan::Rank rank, const Sender& sender) {
+  QuickCheckpoint& checkpoint = transfers_.at(claim).checkpoint;
+  const protocol::CopyId id = copy_id(run_, checkpoint, rank);
+  // Its room is taken from now, or two runs could count on the same.
+  context_.pool.add_copy(keeper, id, {.bytes = sender.bytes, .team = sender.team}, context_.now());
+  checkpoint.keepers.emplace(rank, keeper.mark);
+  ask(claim, rank, *sender.worker, pass_to(keeper.hello, protocol::ShelfUse::write, id));
 }
 
 void CheckpointKeeper::ask(store::Claim claim, plan::Rank rank, Worker& sender,
@@ -109,6 +118,10 @@ void CheckpointKeeper::hear(const Worker& sender, protocol::CopySpread spread) {
   Transfer& transfer = found->second;
   const auto awaited = transfer.awaited.find(spread.copy.rank);
   if (awaited == transfer.awaited.end() || awaited->second != sender.channel) return;
+  if (transfer.sent_twice.erase(spread.copy.rank) > 0) {
+    if (spread.outcome == done) transfer.blobs[spread.copy.rank] = {};  // Either copy will do.
+    return;
+  }
   transfer.awaited.erase(awaited);
   // Half the cost of the first two is fresh memory, which later ones reuse.
   const bool warms_up =
@@ -121,7 +134,8 @@ void CheckpointKeeper::hear(const Worker& sender, protocol::CopySpread spread) {
     if (round_) round_->found_no_room = true;
     return fail(spread.claim);
   }
-  if (spread.outcome == failed) return hand_on(spread.claim, spread.copy.rank);
+  if (spread.outcome == failed && !transfer.blobs.contains(spread.copy.rank))
+    return hand_on(spread.claim, spread.copy.rank);
   transfer.blobs[spread.copy.rank] = std::move(spread.blob);
   if (!transfer.later.empty()) {
     const plan::Rank next = transfer.later.back();

@@ -71,6 +71,31 @@ std::optional<std::vector<Worker*>> choose_partners(Context& context, RunId run,
   return choose(Apart::machines);
 }
 
+std::vector<Sender> with_stand_ins(Context& context, RunId run, std::vector<Sender> senders) {
+  const RosterPtr usable = context.pool.roster(context.now());
+  const CopyFilter none = [](const protocol::CopyId& /*id*/) { return false; };
+  std::map<const Machine*, size_t> seats;
+  std::map<const Worker*, uint64_t> bytes;
+  const auto demerit = [&](const Worker* one) {
+    return std::tuple(seats[one->machine] / one->machine->workers.size(), one->assignments.contains(run), bytes[one]);
+  };
+  for (Sender& sender : senders) {
+    if (!sender.worker->is_leaving()) continue;
+    Worker* best = nullptr;
+    for (Worker* other : usable->workers) {
+      // Twice the room, since the next plan may give it a larger share.
+      if (other->machine != sender.worker->machine && (best == nullptr || demerit(other) < demerit(best)) &&
+          has_room(Room(*other, sender.team), 2 * (bytes[other] + sender.bytes), none))
+        best = other;
+    }
+    if (best == nullptr) continue;
+    seats[best->machine] += sender.team;
+    bytes[best] += sender.bytes;
+    sender.worker = best;
+  }
+  return senders;
+}
+
 void drop_copies(Context& context, Worker& worker,
                  const std::function<bool(const protocol::CopyId&, const HeldCopy&)>& goes) {
   std::erase_if(worker.copies, [&](const auto& entry) {

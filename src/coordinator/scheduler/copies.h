@@ -27,6 +27,10 @@ using CopyFilter = std::function<bool(const protocol::CopyId&)>;
 std::optional<std::vector<Worker*>> choose_partners(Context& context, RunId run, const std::vector<Sender>& senders,
                                                     const CopyFilter& replaces);
 
+/// Each sender that is leaving gives its place to a worker that stays, if one has the room. With a copy there and at
+/// that one's partner, the checkpoint does without it. Spare workers come first, as they take over the ranks.
+std::vector<Sender> with_stand_ins(Context& context, RunId run, std::vector<Sender> senders);
+
 /// Has the worker drop the copies that `goes` picks.
 void drop_copies(Context& context, Worker& worker,
                  const std::function<bool(const protocol::CopyId&, const HeldCopy&)>& goes);

@@ -130,6 +130,37 @@ TEST_F(SlowStore, AStoppingWorkerLeavesOnceOthersHoldAFreshCheckpoint) {
   EXPECT_FALSE(is_writing());
 }
 
+TEST_F(SlowStore, AStoppingWorkerLeavesWithItsRunSinceItsSuccessorHasACopyToo) {
+  submit({.devices = 15});
+  live(5s, /*write=*/10s);
+  const size_t leaver = world_.crew(run_).at(5);
+  world_.say(leaver, protocol::MayILeave{});
+  live(1s, /*write=*/10s);
+  ASSERT_EQ(world_.record(run_).attempts, 2);
+  const protocol::HeldPieces& held = world_.order(run_).resumes.at(0).held.at(0);
+  EXPECT_TRUE(world_.workers[world_.crew(run_).at(5)].copies.contains({held.copy.attempt, held.copy.name, 5}));
+  EXPECT_GT(world_.order(run_).intervals.at(kOuter), 2s);
+  world_.say(leaver, protocol::MayILeave{});
+  EXPECT_FALSE(world_.workers[leaver].is_needed);
+  world_.hang_up(leaver);
+  world_.pass(20s);
+  EXPECT_FALSE(is_writing());
+}
+
+TEST_F(SlowStore, TheNextAttemptSoonReplacesACheckpointThatDependsOnAStoppingWorker) {
+  submit({.devices = 14});
+  live(5s, /*write=*/10s);
+  const std::vector<size_t> crew = world_.crew(run_);
+  for (FakeWorker& worker : world_.workers) worker.spreads = false;
+  world_.say(crew.at(5), protocol::MayILeave{});
+  live(1s, /*write=*/10s);
+  world_.say(crew.at(9), protocol::MayILeave{});
+  world_.finish_writes();
+  world_.pass(1s);
+  ASSERT_EQ(world_.record(run_).attempts, 2);
+  EXPECT_FALSE(world_.order(run_).intervals.contains(kOuter));
+}
+
 TEST(Writers, TakeTurnsAndALostOneIsReplacedByItsPartner) {
   World world(8, {.store_writers = 3}, /*per_machine=*/1);
   world.copy_bytes = 50 << 20;

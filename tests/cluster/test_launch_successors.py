@@ -1,6 +1,7 @@
 """A coordinator's machine that runs again after another has taken its name."""
 
 import hashlib
+import json
 import shutil
 import signal
 import sys
@@ -114,6 +115,35 @@ def replace_and_return(root, how):
     eventually(lambda: old.said("votes again"))
 
 
+def is_learner(machine):
+    standing = machine.data / "etcd/standing.json"
+    return standing.exists() and json.loads(standing.read_text())["learner"]
+
+
+def return_while_the_successor_joins(root, when):
+    first, second, new, old, old_program = start_all_but_the_successor(root)
+    old.kill()
+    (root / "hosts").write_text(f"{NEW_ADDRESS} {NAME}\n")
+    new.start()
+    if when == "as a learner":
+        eventually(lambda: is_learner(new) or new.said("votes again"), pause=0.005)
+    else:
+        new.put("replaced")
+    new.kill()
+    first.put("meanwhile")
+    elected = elections(old)
+
+    old.start(old_program)
+    eventually(lambda: old.said("don't reach this machine") or old.said("joining afresh"))
+    new.start()
+    assert new.has("before") and new.has("meanwhile")
+    eventually(new.health)
+    eventually(lambda: new.said("votes again"))
+    second.kill()
+    first.put("needs the successor's vote")
+    assert not old.said("joining afresh") and elections(old) == elected and not old.runs_etcd()
+
+
 def replace_the_only_one(root, _):
     use_hosts(root, f"{OLD_ADDRESS} {NAME}\n")
     run_program("init", root / "cluster", "--coordinators", NAME, check=True)
@@ -134,6 +164,12 @@ def test_the_only_coordinator_stops_once_another_machine_has_its_name(tmp_path):
 @pytest.mark.parametrize("how", ["beside its successor", "while the successor is down", "with a copied disk"])
 def test_a_replaced_coordinator_stays_out_until_its_name_leads_to_it_again(tmp_path, how):
     run_isolated(__file__, tmp_path, "replace_and_return", how)
+
+
+@pytest.mark.timeout(300)
+@pytest.mark.parametrize("when", ["as a learner", "just after its promotion"])
+def test_a_replaced_coordinator_stays_out_though_its_successor_was_killed_as_it_joined(tmp_path, when):
+    run_isolated(__file__, tmp_path, "return_while_the_successor_joins", when)
 
 
 @pytest.mark.timeout(300)

@@ -3,7 +3,6 @@
 import atexit
 import contextlib
 import hashlib
-import itertools
 import json
 import os
 import re
@@ -70,7 +69,7 @@ class Machine:
         self.config = root / "cluster" / "machines" / self.host / "node.toml"
         self.disk, self.logs = root / "disks" / self.host, root / "logs" / self.host
         self.data = self.disk / "data"
-        self.process, self.reboots = None, itertools.cycle([True, False])
+        self.process, self.reboots = None, True
         self.disk.mkdir(parents=True)
         self.logs.mkdir(parents=True)
         run("mount", "-t", "tmpfs", "-o", f"size={DISK_BYTES}", "disk", self.disk)
@@ -101,13 +100,13 @@ class Machine:
         os.killpg(self.process.pid, number)
 
     def kill(self):
-        """Every other time, it is a loss of power."""
+        """It is a loss of power if the machine `reboots`, and otherwise a crash, which leaves a receipt."""
         if self.is_running():
             processes = psutil.Process(self.process.pid).children()
             self.send(signal.SIGKILL)
             self.process.wait()
             psutil.wait_procs(processes, timeout=30)
-            if next(self.reboots):
+            if self.reboots:
                 self.lose_receipt()
 
     def lose_receipt(self):

@@ -27,7 +27,7 @@ Asking etcd wouldn't do, since it opens its clients' port only once it has a maj
 
 Random histories add empty disks, replacement, five voters and liveness. They aren't exhaustive, and the model has its own copy of the keeper's steps for joining and for receipts.
 They lost nothing in 50,000 seeds each of three, four and five voters. Seed 14548 of a joining fourth stalls: the learner has the longest log, so it grants no vote, but doesn't know that it may stand.
-That needed no bad disk, until I let a member start whose log is as long as any. It remains if that member's disk goes back just then. Starting it anyway could lose a write, so it waits until the learner's disk is emptied.
+That needed no bad disk, until I let a member start whose log is as long as any. It remains if that member's disk goes back just then. Starting it anyway could lose a write, so it waits until the learner's disk is emptied. `voters_test` has that history as a known issue.
 The model also takes a decision and its start for one step. When I first let a trial write count however old it was, it lost writes: a keeper that hangs between the two, while another disk goes back, could do that.
 
 ## The receipt
@@ -78,6 +78,11 @@ The unit is tested by doing what systemd does, not under systemd.
 | The authority allows only the coordinators' hosts | `add-voter` signs a wider one with the same key, which only etcd trusts. Each etcd restarts once for that, in turn. After a change of keys it no longer matches, and is ignored. |
 
 The price is that any two of four stop the cluster, and that an old disk needs all three others to catch up. Hence `--no-voter`.
+
+**Two lost disks** then stopped it for good, though release 0.3.0 healed unless most were lost. At first I loosened that promise to half. But every majority of four has one of the two survivors, so the longer of their logs has all that was acknowledged.
+Its keeper now begins a recovery by itself, once both lost machines answer as empty or old, and the other survivor has made ten marks since. A recovery already takes no change until a majority has joined, and yields to disks that return and work.
+It gives up nothing, so no token is suspended. The model checks only the choice of the survivor, in 50,000 random histories: it has no recoveries. On real processes all four voted 17 to 18 s after the start, in two trials.
+A survivor that has also gone back unnoticed is a third bad disk, and can lose a write where the cluster used to wait.
 
 **Left.** A rollback while another disk is being replaced is two bad disks, and may lose a write, as before. Among five, by reasoning only: a candidate that is paused for all of another's reboot could still count that one's forgotten vote.
 

@@ -39,3 +39,8 @@ A generation could still replace the set of ancestors. That saves some 15 lines,
 
 What did go is the second ranking, by marks drawn from the date, which only release 0.2.0 read. While reading it I found a loss: a disk that went back to between `recover` and its next start
 repeated the recovery, and erased all later work unless the others were serving just then. A disk that hears another member of its own recovery now counts as old.
+
+## A successor that is killed as it joins
+
+An early test killed it then, failed, and was made to wait for the join instead. With that kill back, the replaced machine was elected scheduler in one of two runs, for 12 s. Nothing was lost.
+Its successor had expelled it from etcd, but no witness had heard a new mark, so its disk looked current. A machine that its name doesn't lead to now stands, and takes changes, only while its own etcd has served, which an expelled member's can't.

@@ -359,6 +359,7 @@ void EtcdKeeper::watch() {
   next_tick_ = Clock::now() + kTickPeriod;
   if (witness_.is_swapped()) return end_etcd();
   has_opened_log_ = has_opened_log_ || answers(config_);
+  if (has_opened_log_) witness_.note_acceptance();
   const std::vector<MemberState> peers = tick();
   look_for_damage(peers);
   const MemberState self = witness_.state();

@@ -254,7 +254,8 @@ bool bears_its_name(const MemberState& self, std::span<const MemberState> peers)
 }
 
 bool may_be_replaced(const MemberState& self, std::span<const MemberState> peers) {
-  const bool is_member = !self.founders.empty() && !self.old && !rival_of(self, peers);
+  // Marks aren't enough: a successor may have expelled this member, and ended before anyone heard its first.
+  const bool is_member = self.is_accepted && !self.founders.empty() && !self.old && !rival_of(self, peers);
   return !is_member && count(peers, &MemberState::running) > 0 && !bears_its_name(self, peers);
 }
 

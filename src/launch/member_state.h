@@ -77,7 +77,8 @@ struct MemberState {
   std::string build;
   std::string process;  ///< Random. It tells apart two machines of one name, even with copies of one disk.
   std::map<std::string, std::string> reached;  ///< The process that answered its latest call to each name.
-  std::string trouble;                         ///< What an operator should know.
+  bool is_accepted = false;  ///< Its present etcd has served, and so is still a member. The others aren't told.
+  std::string trouble;       ///< What an operator should know.
 
   uint64_t mark_of(const std::string& coordinator) const;
   /// Takes over the marks that a witness of the same history has for the others, and learns whether this disk is old.

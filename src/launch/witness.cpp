@@ -187,6 +187,12 @@ void Witness::set_running(bool running) {
   const std::lock_guard lock(mutex_);
   state_.running = running;
   state_.has_voted |= running;
+  state_.is_accepted &= running;
+}
+
+void Witness::note_acceptance() {
+  const std::lock_guard lock(mutex_);
+  state_.is_accepted = true;
 }
 
 void Witness::set_failing(bool failing) {

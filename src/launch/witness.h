@@ -30,6 +30,8 @@ class Witness {
     update([](MemberState&) {});
   }
   void set_running(bool running);
+  /// Until it stops running.
+  void note_acceptance();
   void set_failing(bool failing);
   void set_leaving(bool leaving);
   void set_shielded(bool shielded);

@@ -175,7 +175,10 @@ TEST(MemberState, OnlyTheMachineThatANameLeadsToTakesItsPlace) {
 TEST(MemberState, ACurrentDiskNeedsNobodyToReachIt) {
   const std::vector peers = {reaching("b", ""), reaching("c", "")};
   EXPECT_EQ(action(member("a", 9), peers, {.majority_works = true}), StartDecision::resume);
-  EXPECT_FALSE(may_be_replaced(member("a", 9), peers));
+  MemberState self = running(member("a", 9));
+  EXPECT_TRUE(may_be_replaced(self, peers)) << "a successor may have expelled it";
+  self.is_accepted = true;
+  EXPECT_FALSE(may_be_replaced(self, peers));
 }
 
 constexpr int64_t kHour = 3'600'000;

@@ -24,15 +24,20 @@ class Task {
  public:
   using Work = std::function<Bytes(const TransferOptions&)>;
 
-  /// `borrowed` owns the memory that the work uses.
-  explicit Task(Work work, py::object borrowed = {})
+  /// `borrowed` owns the memory that the work uses. Brief work is done at once, since a thread would take longer.
+  explicit Task(Work work, py::object borrowed = {}, bool is_brief = false)
       : borrowed_(std::move(borrowed)), ended_(::eventfd(0, EFD_CLOEXEC)), work_(std::move(work)) {
     if (!ended_) fail_with_errno("make an event descriptor");
-    thread_ = std::jthread([this](const std::stop_token& stop) {
+    const auto run = [this](const std::stop_token& stop) {
       const auto note = [this](uint64_t done, uint64_t total) { done_ = done, total_ = total; };
       work_({note, stop});
       ::eventfd_write(ended_.get(), 1);
-    });
+    };
+    if (is_brief) {
+      run({});
+    } else {
+      thread_ = std::jthread(run);
+    }
   }
 
   /// Readable once the work has ended.
@@ -50,8 +55,8 @@ class Task {
   std::jthread thread_;
 };
 
-std::unique_ptr<Task> start(Task::Work work, py::object borrowed = {}) {
-  return std::make_unique<Task>(std::move(work), std::move(borrowed));
+std::unique_ptr<Task> start(Task::Work work, py::object borrowed = {}, bool is_brief = false) {
+  return std::make_unique<Task>(std::move(work), std::move(borrowed), is_brief);
 }
 
 /// Valid for as long as the object lives, which must be bytes or a memoryview.
@@ -77,7 +82,8 @@ void bind_upload(py::module_& module) {
             const auto add = [&upload, is_graph, bytes = ByteView(memory.data(), memory.size())](const auto& options) {
               return api::to_text(upload.chunks.add((is_graph ? client::cut_graph : client::cut)(bytes, options.stop)));
             };
-            return start(add, py::cast(&upload));
+            constexpr size_t kBriefBytes = 64 << 10;
+            return start(add, py::cast(&upload), memory.size() <= kBriefBytes);
           })
       .def("add_all", [](Upload& upload, const Upload& other) {
         upload.owners.append(other.owners);

@@ -18,6 +18,9 @@ Computed indices may name any row, so the rows could neither be split nor be ove
 The bounds come from running the real kernels on the least and the greatest values (`layout/row_groups.cpp`). JAX's `//` corrects for signs by a `where` that they can't decide, so its beams aren't split. One worker needs no proof, and treats up to 256 rows as one group.
 In place, a row that is its own parent isn't touched. GPT-2 at batch 64 on one machine fell from 9.7 to 5.5 GiB, with 2.3 for checkpoints in both, and from 393 to 291 ms. In a profile at batch 16, copying fell to 14%.
 
+Two passes made operations again on any box of their results: copies for halos, and owners' terms. They cut a `reorder` inside a group, and its kernel overran the heap. Both now keep whole groups.
+`tests/sim/test_reordering.py` puts it beside other readers. Without the saving of rows 23 of its 24 seeds fail, and without the copier's rule 18. Only seed 153 of `simulate --arrays` is known to need the terms' rule.
+
 ## By batch
 
 `w.T` had one maker, so a split by batch would have sent all the weights to every machine in each run. A transposed or widened input that only products read now counts as a view, which each worker makes for itself and `lean_matmul` then drops.
@@ -51,7 +54,7 @@ So weights need no packing, and workers' input caches already keep them between 
 
 ## Against PyTorch
 
-With the patch, hand-written decoders on 8 cores of an EPYC without AMX or `avx512_bf16`, by turns. Four such pairs shared the machine. Seconds are the range of three turns.
+Hand-written decoders on 8 cores of an EPYC without AMX or `avx512_bf16`, by turns. Four such pairs shared the machine. Seconds are the range of three turns.
 
 | Decoder, batch | Loomsplit | PyTorch | Ratio of medians | Memory, over PyTorch's |
 | --- | --- | --- | --- | --- |
@@ -63,3 +66,30 @@ With the patch, hand-written decoders on 8 cores of an EPYC without AMX or `avx5
 | Llama in `bfloat16`, 1 | 2.0 to 2.8 | 6.1 to 6.6 | 2.7 | 1.3 |
 
 `bfloat16` at batch 16 didn't end in time, and why Llama at batch 16 is slow wasn't found. With one read of etcd for all uploads, a request spends 29 to 51 ms outside executing.
+
+## A team or separate workers
+
+Memory is high where separate workers are chosen. They split the prompts' pass by batch, so each loads all the weights: by `explain`, GPT-2 at batch 16 takes 8 x 805 MiB, against 1.8 GiB for a team.
+The team is predicted to be quicker too, 83 ms a step against 103, but loses by the [doubt of teams](choosing-teams.md).
+Smaller models on three cores of an overloaded Xeon, three turns each, with equal bits from both plans:
+
+| Decoder, batch | Team, s | Separate, s | PyTorch, s | Team, MB | Separate, MB |
+| --- | --- | --- | --- | --- | --- |
+| Llama of 4 layers, 16 | 3.3, 3.2, 4.2 | 3.9, 4.6, 3.8 | 6.1, 4.0, 6.0 | 1,050 | 1,410 |
+| GPT-2 of 6 layers, 16 | 3.5, 3.5, 5.5 | 4.2, 4.1, 4.0 | 6.5, 5.3, 5.5 | 590 | 1,220 |
+| The same, 1; the team took two cores | 0.88, 0.94, 1.07 | 0.63, 0.64, 0.72 | 1.2, 1.1, 1.8 | 420 | 720 |
+
+Each team's third turn was profiled, and its products took 85% of Llama's time. So Llama's 0.86 didn't appear here. In `bfloat16` at batch 16 it took 4.3, 6.5 and 4.1 s, against 7.6, 6.9 and 4.2 with AMX off.
+
+Waiving the doubt where workers would copy the weights should halve the memory. It wasn't done: of the `float32` rows on 8 cores, `explain` gives a team only to the slow one, and no team of 8 has been timed against 8 workers on these programs.
+An untested guess at that row: a product by transposed weights reads all of `a` again for each panel, 512 KiB here, which a smaller second-level cache doesn't hold.
+
+## Many small inputs
+
+A submission encloses 64 KiB of inputs, and the client hashed each further array in a thread of its own. GPT-2 has 77 such biases and gains. Arrays of up to 64 KiB are now hashed by the caller.
+Milliseconds outside executing, as medians of 20 requests, by turns on an overloaded machine, where threads start slowly:
+
+| | Before | After |
+| --- | --- | --- |
+| By the run's status | 115, 153, 133 | 39, 38, 33 |
+| By the caller's clock | 146, 196, 172 | 80, 79, 67 |

@@ -25,4 +25,4 @@ A member now looks again, and all get 3 s to see the alarm.
 On a bare etcd, one write after the compaction is enough, and clearing the alarm is such a write: 19 MB in use before it, 0.5 MB after.
 
 **The cause** was in that failure's logs. All three members compacted within 60 ms. One then never looked again, never restarted and reported no error, which only one path allows: two had claimed the turn at once, and it withdrew.
-It dropped its watch as it did, counting on the alarm to remind it, but the winner cleared that for all. Any restart of etcd lost the duty in the same way. The keeper now holds it until a shielded look has succeeded.
+It dropped its watch as it did, counting on the alarm to remind it, but the winner cleared that for all. Any restart of etcd lost the duty in the same way. The keeper now holds it until a shielded look has succeeded. Then 16 of 16 passed, which is too few to prove much. A test that interrupts a turn fails without the change.

@@ -81,7 +81,7 @@ The price is that any two of four stop the cluster, and that an old disk needs a
 
 **Two lost disks** then stopped it for good, though release 0.3.0 healed unless most were lost. At first I loosened that promise to half. But every majority of four has one of the two survivors, so the longer of their logs has all that was acknowledged.
 Its keeper now begins a recovery by itself, once both lost machines answer as empty or old, and the other survivor has made ten marks since. A recovery already takes no change until a majority has joined, and yields to disks that return and work.
-It gives up nothing, so no token is suspended. The model checks only the choice of the survivor, in 50,000 random histories: it has no recoveries. On real processes all four voted 17 to 18 s after the start, in two trials.
+It gives up nothing, so no token is suspended. The model checks only the choice of the survivor, in 50,000 random histories: it has no recoveries. On real processes all four voted 18 s after the start, in two trials.
 A survivor that has also gone back unnoticed is a third bad disk, and can lose a write where the cluster used to wait.
 
 **Left.** A rollback while another disk is being replaced is two bad disks, and may lose a write, as before. Among five, by reasoning only: a candidate that is paused for all of another's reboot could still count that one's forgotten vote.

@@ -5,6 +5,7 @@ import subprocess
 
 import numpy as np
 import pytest
+import scipy.sparse as sp
 from traffic import explain
 
 import loomsplit as ls
@@ -41,6 +42,26 @@ def test_indices_past_32_bits_are_exchanged(tmp_path):
     plan = plan_for("crowd", 64, 1, tmp_path, 1 << 34)
     assert not plan["placement"]["gathers"]
     assert max(worker["memory_bytes"] for worker in plan["workers"]) < 32 * (8 << 34) // 64
+
+
+@pytest.mark.parametrize("trips", [2, 5000])
+def test_a_table_is_copied_to_all_machines_only_for_a_long_loop(trips, tmp_path):
+    def fn(key):
+        table = ls.shard(ls.random.uniform(ls.random.key(key), (n,)))
+        return ls.fori_loop(0, trips, lambda _, x: table[(n * x).astype(np.int32)], table).sum()
+
+    n = 1 << 26
+    plan = explain(ls.trace(fn, key=1), {"key": 1}, 16, tmp_path, "--machines", "16")
+    assert bool(plan["placement"]["gathers"]) == (trips == 5000)
+
+
+def test_multigrids_set_up_is_not_taken_for_the_main_loop(tmp_path):
+    def fn(A, b):
+        return ls.solvers.cg(A, b, M=ls.solvers.amg(A))[0]
+
+    n = 1 << 16
+    inputs = {"A": sp.diags([-1.0, 2.0, -1.0], [-1, 0, 1], (n, n), "csr"), "b": np.ones(n)}
+    assert explain(ls.trace(fn, **inputs), inputs, 2, tmp_path)["placement"]["loop"] == "cg"
 
 
 def test_known_indices_among_all_have_no_list_for_each_pair(tmp_path):

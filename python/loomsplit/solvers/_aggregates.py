@@ -17,7 +17,7 @@ _SHARES = 0.3, 0.03, 0.0  # Of a row's strongest link, what still counts as stro
 _LEAST_GAIN = 0.95
 _FAR = 4  # Beyond so many links, somewhat weaker links are better than longer aggregates.
 _ROOT = 2**31 - 1  # Above the rank of any row that may yet become one. The others have 0.
-_MOST_JOINS = 24
+_MOST_JOINS, _MOST_ATTEMPTS = 24, 64  # The compiler sees these, and so doesn't take the set-up for the main work.
 
 
 class Aggregates(NamedTuple):
@@ -43,15 +43,15 @@ def _joined(columns: Array, pulls: Array, groups: Array) -> Array:
     """Each row without a group takes that of the neighbour which pulls most, until no more can."""
 
     def join(state: Any) -> Any:
-        left, groups = state
+        done, _, groups = state
         near = groups.take(columns)
         pull = where(near >= 0, pulls, 0)
         chosen = where((pull > 0) & equal(pull, pull.max(1, keepdims=True)), near, -1).max(1)
         joined = where(groups < 0, chosen, groups)
-        return where(not_equal(joined, groups).any(), left - 1, 0), joined
+        return done + 1, not_equal(joined, groups).any(), joined
 
-    start = full((), _MOST_JOINS), groups
-    return asarray(while_loop(lambda state: not_equal(state[0], 0), join, start, name="amg_joins")[1])
+    start = full((), 0), full((), True), groups
+    return asarray(while_loop(lambda state: (state[0] < _MOST_JOINS) & state[1], join, start, name="amg_joins")[2])
 
 
 def aggregate(columns: Array, links: Array, room: int) -> Aggregates:
@@ -63,17 +63,19 @@ def aggregate(columns: Array, links: Array, room: int) -> Aggregates:
         return (links > 0) & (links >= share * either)
 
     def attempt(state: Any) -> Any:
-        _, tried, distance, before, _ = state
+        done, _, tried, distance, before, _ = state
         share = asarray(_SHARES)[tried]
         count = (roots := _roots(columns, is_mutual(share), distance)).sum()
         helps = equal(distance, 2) | ((count < _LEAST_GAIN * before) & ((tried > 0) | (distance < _FAR)))
-        return share, where(helps, tried, tried + 1), where(helps, distance + 1 + distance // 5, 2), count, roots
+        further = where(helps, distance + 1 + distance // 5, 2)
+        return done + 1, share, where(helps, tried, tried + 1), further, count, roots
 
     def has_too_many(state: Any) -> Any:
-        return (state[3] > room) & (state[1] < len(_SHARES))
+        done, _, tried, _, count, _ = state
+        return (count > room) & (tried < len(_SHARES)) & (done < _MOST_ATTEMPTS)
 
-    start = zeros(()), full((), 0), full((), 2), full((), room + 1), zeros(len(columns), bool)
-    share, _, _, count, roots = while_loop(has_too_many, attempt, start, name="amg_attempts")
+    start = full((), 0), zeros(()), full((), 0), full((), 2), full((), room + 1), zeros(len(columns), bool)
+    _, share, _, _, count, roots = while_loop(has_too_many, attempt, start, name="amg_attempts")
     number = cumsum(roots) - 1
     is_strong, mutual = (links > 0) & (links >= share * strongest[:, None]), is_mutual(share)
     # The numbers are spread over the room, so that each worker gets its share of the next level.

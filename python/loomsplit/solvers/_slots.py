@@ -10,8 +10,8 @@ from typing import Any, NamedTuple
 from .._base.dtypes import INT32, INT64
 from .._operations.elementwise import abs, clip, maximum, minimum, not_equal, where
 from .._operations.reductions import argsort, cumsum
-from .._operations.shapes import arange, broadcast_to, concatenate, zeros
-from .._program.control import fori_loop
+from .._operations.shapes import arange, broadcast_to, concatenate, full, zeros
+from .._program.control import while_loop
 from .._symbolic.array import Array, add_node, apply
 
 _MOST_MERGES = 64  # The further runs of a very long row bring no columns of their own.
@@ -97,13 +97,16 @@ class Transpose:
         """From each run's heaviest columns, those of each whole row. Its diagonal comes first."""
         shape, length = (len(self._firsts), columns.shape[1]), self._rows.shape[1]
 
-        def merge(run: Array, so_far: Any) -> Any:
+        def merge(state: Any) -> Any:
+            run, so_far = state
             has_more = run * length < self._lengths
             rows = self._firsts + where(has_more, run, 0)
             more = columns.take(rows, 0), where(has_more[:, None], weights.take(rows, 0), 0)
-            return heaviest(concatenate([so_far[0], more[0]], 1), concatenate([so_far[1], more[1]], 1), shape[1])
+            both = concatenate([so_far[0], more[0]], 1), concatenate([so_far[1], more[1]], 1)
+            return run + 1, heaviest(*both, shape[1])
 
         start = broadcast_to(arange(shape[0], dtype=INT32)[:, None], shape), zeros(shape)
-        runs = minimum((self._lengths.max() + length - 1) // length, _MOST_MERGES)
-        found: Array = fori_loop(0, runs, merge, start, name="amg_columns")[0]
+        runs = (self._lengths.max() + length - 1) // length
+        found: Array = while_loop(lambda state: (state[0] < runs) & (state[0] < _MOST_MERGES), merge,
+                                  (full((), 0), start), name="amg_columns")[1][0]
         return found

@@ -88,10 +88,9 @@ class Exchange : IndexedCell {
   /// Where each stretch of the readers' rows has these entries.
   Naming by_entries(auto entries_of) const {
     return [=, this](const Cuts& readers, const Cuts& owners) {
-      std::vector<Reaches> named;
-      for (size_t part = 0; part + 1 < readers.size(); ++part)
-        named.push_back(pattern_.indices->rows_named(entries_of(part_of(readers, part)), owners));
-      return named;
+      std::vector<IndexRun> runs;
+      for (size_t part = 0; part + 1 < readers.size(); ++part) runs.push_back(entries_of(part_of(readers, part)));
+      return pattern_.indices->rows_named(runs, owners);
     };
   }
   Naming by_rows() const {

@@ -5,6 +5,7 @@
 #include <limits>
 #include <ranges>
 
+#include "base/parallel.h"
 #include "base/rounding.h"
 #include "graph/hub_sums.h"
 #include "kernels/kernel.h"
@@ -147,19 +148,32 @@ bool Indices::may_have_hubs() const {
   return *has_hubs_;
 }
 
-const Reaches& Indices::rows_named(IndexRun entries, const Cuts& owners) const {
-  const auto [found, added] = rows_named_.try_emplace({entries, owners});
-  if (!added) return found->second;
+Reaches Indices::find_rows_named(IndexRun entries, const Cuts& owners) const {
   if (bands_) {
     const auto [width, first, rows] = *bands_;
     const IndexRun named{first + entries.begin / width * rows, first + divide_up(entries.end, width) * rows};
+    Reaches reaches;
     for (size_t owner = 0; owner + 1 < owners.size(); ++owner)
-      found->second.push_back(overlap(named, part_of(owners, owner)));
-    return found->second;
+      reaches.push_back(overlap(named, part_of(owners, owner)));
+    return reaches;
   }
   RowSet named(size_);
   for_each(entries, [&](int64_t, int64_t row) { named.add(row); });
-  return found->second = named.by_owner(owners);
+  return named.by_owner(owners);
+}
+
+std::vector<Reaches> Indices::rows_named(std::span<const IndexRun> runs, const Cuts& owners) const {
+  constexpr size_t kEntriesAThread = 4 << 20, kMostThreads = 8;
+  std::vector<Reaches> all(runs.size());
+  std::vector<size_t> missing;
+  for (size_t run = 0; run < runs.size(); ++run) {
+    const auto found = rows_named_.find({runs[run], owners});
+    found != rows_named_.end() ? void(all[run] = found->second) : missing.push_back(run);
+  }
+  parallel_for(missing.size(), std::min(threads_for(bands_ ? 0 : entries_, kEntriesAThread), kMostThreads),
+               [&](size_t at) { all[missing[at]] = find_rows_named(runs[missing[at]], owners); });
+  for (const size_t run : missing) rows_named_.try_emplace({runs[run], owners}, all[run]);
+  return all;
 }
 
 const Reaches& Indices::entries_naming(IndexRun entries, const Cuts& owners) const {

@@ -57,8 +57,8 @@ class Indices {
   /// Whether some row may be named so often that it is a hub: see graph/hub_sums.h.
   bool may_have_hubs() const;
 
-  /// The different rows of each owner that some entries name.
-  const Reaches& rows_named(IndexRun entries, const Cuts& owners) const;
+  /// For each of some runs of entries, the different rows of each owner that it names.
+  std::vector<Reaches> rows_named(std::span<const IndexRun> runs, const Cuts& owners) const;
   /// Those among some entries that name each owner's rows.
   const Reaches& entries_naming(IndexRun entries, const Cuts& owners) const;
 
@@ -77,6 +77,8 @@ class Indices {
   struct Bands {
     int64_t width, first, rows;
   };
+
+  Reaches find_rows_named(IndexRun entries, const Cuts& owners) const;
 
   std::optional<Bands> bands_;
   std::variant<std::span<const int32_t>, std::span<const int64_t>> data_;

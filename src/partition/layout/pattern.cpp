@@ -8,6 +8,7 @@
 #include "partition/common/cost.h"
 #include "partition/common/scales.h"
 #include "partition/common/structure.h"
+#include "partition/common/trips.h"
 #include "partition/simplify/lattice.h"
 
 namespace loomsplit::partition {
@@ -29,6 +30,13 @@ std::unique_ptr<Indices> indices_in_bands(const Graph& graph, const Node& places
                            leading->greatest() - leading->least() == rows - 1;
   if (!counts_rows || size == 0) return nullptr;
   return Indices::in_bands(entries, size, entries / rows, leading->base * (size / extent), size / extent);
+}
+
+/// How often a region runs for each time that one around it does.
+double repeats_within(const Graph& graph, RegionId region, RegionId outer) {
+  if (loop_depth(graph, region) <= loop_depth(graph, outer)) return 1;
+  const Loop& loop = graph.loops[plan::loop_of(users_frame_of(graph, region))];
+  return expected_trips(graph, loop) * repeats_within(graph, graph[loop.node].region, outer);
 }
 
 }  // namespace
@@ -54,8 +62,8 @@ Halo Pattern::halo(uint32_t parts) const {
   Cuts owners;
   for (int64_t part = 0; part <= parts; ++part) owners.push_back(indices->size() * part / parts);
   const IndexRun own = kind == Kind::lookups ? entries_of(middle_of(row_count)) : middle_of(entries());
-  const Reaches& reaches =
-      kind == Kind::terms ? indices->entries_naming(own, owners) : indices->rows_named(own, owners);
+  const Reaches reaches =
+      kind == Kind::terms ? indices->entries_naming(own, owners) : indices->rows_named({&own, 1}, owners)[0];
   Halo halo{.owners = 0};
   for (int64_t owner = 0; owner < parts; ++owner) {
     if (owner == middle || reaches[owner].count == 0) continue;
@@ -159,13 +167,19 @@ std::optional<Pattern> Patterns::computed(const Node& node) const {
   const int64_t bytes = rows * ((looks_up ? first : node).type.bytes() / pattern.size);
   const bool is_large = rows >= kLeastSaving * share && bytes > exchanged_bytes(target_);
   if (!looks_up) return is_large ? std::optional(pattern) : std::nullopt;
-  if (loop_depth(graph_, first.region) < loop_depth(graph_, node.region))
-    return is_large && target_.minimizes_memory() ? std::optional(pattern) : std::nullopt;
   const LinkCost& link = target_.between_machines;
-  const bool is_slow = target_.machine_count() > 1 && link.byte_ns * static_cast<double>(bytes) >
-                                                          kHopsOfAnExchange * 1000 * link.latency_us +
-                                                              (kNearIndex + kFarIndex) * static_cast<double>(share);
-  return is_large || is_slow ? std::optional(pattern) : std::nullopt;
+  const double copying = target_.machine_count() > 1 ? link.byte_ns * static_cast<double>(bytes) : 0;
+  const double exchanging =
+      kHopsOfAnExchange * 1000 * link.latency_us + (kNearIndex + kFarIndex) * static_cast<double>(share);
+  if (loop_depth(graph_, first.region) < loop_depth(graph_, node.region)) {
+    // One copy serves the whole loop. But a short loop reads less than that, even if every row that it names crosses.
+    const auto is_short = [&] {
+      const double named = copying * static_cast<double>(share) / static_cast<double>(rows);
+      return copying > repeats_within(graph_, node.region, first.region) * (exchanging + named);
+    };
+    return is_large && (target_.minimizes_memory() || is_short()) ? std::optional(pattern) : std::nullopt;
+  }
+  return is_large || copying > exchanging ? std::optional(pattern) : std::nullopt;
 }
 
 }  // namespace loomsplit::partition

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <map>
 #include <numeric>
+#include <ranges>
 
 #include "base/parallel.h"
 #include "partition/common/cost.h"
@@ -28,7 +29,7 @@ constexpr double kReadingAPost = 50;
 constexpr double kPacketsALocalControlLink = 0.15;
 /// Bounds the time that a prediction takes.
 constexpr size_t kMostTurns = 20'000;
-constexpr size_t kTasksAThread = 1000;
+constexpr size_t kTasksAThread = 1000, kMostFramesAtOnce = 6;
 
 /// Each member posts a line, and reads the others'.
 double meeting_of(double members) { return 400 + 30 * members; }
@@ -432,8 +433,21 @@ std::vector<plan::FrameId> list_frames(const Graph& graph) {
 std::vector<FrameTime> time_frames(const plan::Plan& plan, const FrameIndex& index, const Hardware& hardware,
                                    bool with_control) {
   std::vector<FrameTime> times(plan.loops.size() + 1);
-  for (const plan::FrameId frame : list_frames(plan.graph))
-    FrameModel(plan, hardware, index, frame, times).run(with_control);
+  // A frame touches only its own time and those of the loops directly in it.
+  std::vector<std::vector<plan::FrameId>> levels{{plan::kRootFrame}};
+  std::vector<size_t> level_of(times.size());
+  const std::vector<plan::FrameId> frames = list_frames(plan.graph);
+  for (const plan::FrameId frame : frames | std::views::reverse | std::views::drop(1)) {
+    const RegionId around = plan.graph[plan.graph.loops[plan::loop_of(frame)].node].region;
+    level_of[frame] = level_of[frame_of_region(plan.graph, around)] + 1;
+    levels.resize(std::max(levels.size(), level_of[frame] + 1));
+    levels[level_of[frame]].push_back(frame);
+  }
+  const size_t threads = std::min(threads_for(plan.graph.nodes.size(), kMostTurns), kMostFramesAtOnce);
+  for (const std::vector<plan::FrameId>& level : levels | std::views::reverse) {
+    parallel_for(level.size(), threads,
+                 [&](size_t at) { FrameModel(plan, hardware, index, level[at], times).run(with_control); });
+  }
   return times;
 }
 

@@ -80,3 +80,6 @@ forgotten after 10 minutes.
 where a plan allows for requests to two of three. Corrected, twelve were within 1.5, and the others at 1.53 to 1.78.
 
 Overhead had up to 13 MiB for quick checkpoints' copies, which the scheduler also counts. Copies that don't fit there whole now get none of it.
+
+After that change, in one run each, twelve are within 1.5 (`logistic_lbfgs` only just). `amg_cg` has 1.62, `lattice_boltzmann` 1.66, `shortest_paths` 1.77 and `molecular_dynamics` 1.79. Those claim 30 to 54 MiB a worker more than they use,
+which is less than a plan's allowance for requests to the store. That is a bound for a slow store, so it stays.

@@ -45,4 +45,4 @@ A fixed table of distances and thresholds took 41 to 44 on strong lines, where t
 | Corrections stretched by 1.15 | 59 steps, but of 17 other problems 7 gained and 9 lost. Dropped. |
 
 Rows of slots still cost over 3 ns an entry, against under 1 ns in the finest level's packed slices. Packing them likewise is the next thing to try.
-For 64 machines, the plan took 37 s, as set-up has hundreds of small loops, and it gathers coarse levels.
+For 64 machines, see [wide-compiles.md](wide-compiles.md#algebraic-multigrid-on-64-machines).

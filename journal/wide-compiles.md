@@ -99,3 +99,32 @@ Seconds of `explain` by the clock, on four cores of a busy machine, one run each
 - In a chain, every choice's small gain needed its own path to the far end, so a cut was quadratic: 41% of the compile, and now 8%.
 - Choosing halos took 5.3 s of the 12.2, nearly all of it on policies that failed. A sample that stood for three quarters of the workers let too many through.
 - What is left of the 40,000 is 2.2 million pieces at 5 µs each, spread over every pass. 3 s needs a plan that holds a chain of operations once for all alike workers.
+
+## Algebraic multigrid on 64 machines
+
+`aquifer_newton` on 320³ cells took 37 s for a plan. It was compiled twice, as the first plan never fitted, and the second, which saves memory, sorts all its indices again in each iteration. There were two causes.
+
+- **The set-up passed for the main work.** Its three nested loops showed no bounds, so the innermost was guessed at 50 million trips, against the solver's 100,000. `workers=512` is honoured if the heaviest loop is divided.
+  On the default links that left the whole solver on one machine, in 258 GiB. The loops now state bounds that the compiler can read. The bits are the same.
+- **A table that a loop doesn't change was always copied to every worker:** 3.4 GiB for a loop that mostly makes two trips. Between machines it is now exchanged if all the loop's trips cost less than that copy, even if every row crosses.
+
+Seconds of `explain` for 64 machines of 8, with 3,500 MiB a worker and links of 220 MB/s, by turns on four cores of a very busy machine.
+
+| | Three turns | Of processor |
+| --- | --- | --- |
+| Before | 30, 35, 37 | 34 |
+| Both mended. Neither makes the first plan fit alone on all links. | 17, 19, 16 | 15 |
+| Loops of one depth are timed side by side, and readers' rows counted so | 13, 16, 13 | 15 |
+
+In single runs the last row's two took `find_depths` from 1.15 s to 0.63, and `expand` from 1.9 to 1.2. The plan claims 19 GiB on the fullest machine. It still gathers tables of up to 292 MiB in the set-up, and 56 MiB in each Newton step.
+None of this ran on separate machines. On one, 64³ cells took 8.5, 9.2 and 10.6 s, against 11.4, 12.9 and 10.0 before, which is within that machine's noise.
+
+What didn't work:
+
+- **Pricing unchanging computed indices as a mesh's,** with one hop and the root of the parts. Slabs fell from 6.5 s an iteration to 1.7, and one machine was still priced at 1.1. So only `workers=` or memory divides this solver.
+- **Charging crowded pieces in the first plan.** It fitted, but had narrower windows, and gathered 333 MiB more.
+- **Trying families of halo policies side by side** (`alternatives/halo-searches-side-by-side.patch`). The charges on 64 machines of 128 took 14.5, 13.5 and 12.3 s for 14.8, 14.6 and 14.0, and on 256 of 8 no less, in 100 MiB more.
+  One family is most of that pass: four policies by size take a second each, and all lose.
+
+The 40,000 operations that don't repeat are no quicker. They can afford about 64 pieces each, so on a wider cluster they are compiled again for the workers that had any. On 64 machines of 128 the teams then shrink too, so that repeats,
+and ends with 488 workers. Keeping the teams' size would end it at about 2,000.

@@ -113,7 +113,8 @@ Seconds of `explain` for 64 machines of 8, with 3,500 MiB a worker and links of 
 | | Three turns | Of processor |
 | --- | --- | --- |
 | Before | 30, 35, 37 | 34 |
-| Both mended. Neither makes the first plan fit alone on all links. | 17, 19, 16 | 15 |
+| The bounds alone. The first plan still has those tables. | 45, in one run | 54 |
+| Both. The second needs the bounds. | 17, 19, 16 | 15 |
 | Loops of one depth are timed side by side, and readers' rows counted so | 13, 16, 13 | 15 |
 
 In single runs the last row's two took `find_depths` from 1.15 s to 0.63, and `expand` from 1.9 to 1.2. The plan claims 19 GiB on the fullest machine. It still gathers tables of up to 292 MiB in the set-up, and 56 MiB in each Newton step.

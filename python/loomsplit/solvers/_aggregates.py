@@ -50,8 +50,10 @@ def _joined(columns: Array, pulls: Array, groups: Array) -> Array:
         joined = where(groups < 0, chosen, groups)
         return done + 1, not_equal(joined, groups).any(), joined
 
-    start = full((), 0), full((), True), groups
-    return asarray(while_loop(lambda state: (state[0] < _MOST_JOINS) & state[1], join, start, name="amg_joins")[2])
+    def goes_on(state: Any) -> Any:
+        return (state[0] < _MOST_JOINS) & state[1]
+
+    return asarray(while_loop(goes_on, join, (full((), 0), full((), True), groups), name="amg_joins")[2])
 
 
 def aggregate(columns: Array, links: Array, room: int) -> Aggregates:

@@ -96,6 +96,10 @@ class Transpose:
     def merged(self, columns: Array, weights: Array) -> Array:
         """From each run's heaviest columns, those of each whole row. Its diagonal comes first."""
         shape, length = (len(self._firsts), columns.shape[1]), self._rows.shape[1]
+        runs = (self._lengths.max() + length - 1) // length
+
+        def goes_on(state: Any) -> Any:
+            return (state[0] < runs) & (state[0] < _MOST_MERGES)
 
         def merge(state: Any) -> Any:
             run, so_far = state
@@ -106,7 +110,5 @@ class Transpose:
             return run + 1, heaviest(*both, shape[1])
 
         start = broadcast_to(arange(shape[0], dtype=INT32)[:, None], shape), zeros(shape)
-        runs = (self._lengths.max() + length - 1) // length
-        found: Array = while_loop(lambda state: (state[0] < runs) & (state[0] < _MOST_MERGES), merge,
-                                  (full((), 0), start), name="amg_columns")[1][0]
+        found: Array = while_loop(goes_on, merge, (full((), 0), start), name="amg_columns")[1][0]
         return found

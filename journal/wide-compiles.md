@@ -129,3 +129,5 @@ What didn't work:
 
 The 40,000 operations that don't repeat are no quicker. They can afford about 64 pieces each, so on a wider cluster they are compiled again for the workers that had any. On 64 machines of 128 the teams then shrink too, so that repeats,
 and ends with 488 workers. Keeping the teams' size would end it at about 2,000.
+
+Weighing layout moves side by side had a race, found by reading: two threads could add to what one array of indices remembers of its counts. A lock now covers that. Two graphs that were made to show it under ThreadSanitizer didn't, so it has no test.

@@ -160,6 +160,12 @@ double Prices::unevenness(const Site& site, const Split& split, const Split::Axi
   return times;
 }
 
+/// Indices remember what has been counted of them, and the search asks from several threads.
+Halo Prices::halo_by_indices(const Site& site, uint32_t parts) const {
+  const std::lock_guard lock(counting_);
+  return site.pattern->halo(parts);
+}
+
 /// Where a piece and the part of an operand that it reads don't line up.
 double Prices::halos(const Site& site, const Split& split) const {
   double time = 0;
@@ -176,7 +182,7 @@ double Prices::halos(const Site& site, const Split& split) const {
       const uint32_t apart = machines_along(divided) > 1 ? machines_along(divided) : divided->parts;
       Halo halo = ties[axis]->through == Tie::Through::nothing
                       ? shifted(*ties[axis], type.shape[axis], site.factors[divided->factor].extent, apart)
-                  : ties[axis]->through == Tie::Through::targets ? site.pattern->halo(divided->parts)
+                  : ties[axis]->through == Tie::Through::targets ? halo_by_indices(site, divided->parts)
                                                                  : Halo{};
       const int64_t leaf = site.factors[divided->factor].granule;
       if (granule_of(site, *divided) % leaf != 0) halo.rows += static_cast<double>(leaf);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cmath>
+#include <mutex>
 
 #include "partition/layout/sites.h"
 #include "partition/target.h"
@@ -50,6 +51,7 @@ class Prices {
   double share_of(const Site& site, const Split::Axis& axis) const;
   double work(const Site& site, const Split& split) const;
   double unevenness(const Site& site, const Split& split, const Split::Axis& across) const;
+  Halo halo_by_indices(const Site& site, uint32_t parts) const;
   double halos(const Site& site, const Split& split) const;
   double combining(const Site& site, const Split& split) const;
   double storing(const Site& site, const Split& split) const;
@@ -64,6 +66,7 @@ class Prices {
   std::vector<uint32_t> slices_;  ///< How many read each site.
   double cache_bytes_;            ///< Of a team's cores.
   double roomy_bytes_ = HUGE_VAL;
+  mutable std::mutex counting_;
 };
 
 }  // namespace loomsplit::partition

@@ -98,9 +98,10 @@ void locate_arrays(const RankPlan& rank, const PlanNames& names, const Submissio
 
 protocol::ResumePoint resume_point(const Resumption& checkpoint, const RankPlan& rank, const std::string& host) {
   protocol::ResumePoint point{.name = checkpoint.name};
+  const auto carried = rank.boxes_carried(checkpoint.name.loop);
   const auto is_needed = [&](const runtime::SavedPiece& piece) {
-    const auto boxes = rank.state.find({checkpoint.name.loop, piece.position});
-    return boxes != rank.state.end() &&
+    const auto boxes = carried.find(piece.position);
+    return boxes != carried.end() &&
            std::ranges::any_of(boxes->second, [&](const Box& box) { return piece.overlaps(box); });
   };
   for (const protocol::SavedPieces& part : *checkpoint.parts) {

@@ -88,8 +88,7 @@ RankPlan make_rank(const plan::WorkerPlan& worker) {
   }
   for (const plan::Frame& frame : worker.frames) {
     for (const plan::Carried& carried : frame.carried) {
-      for (uint32_t row = 0; row < carried.part.rows; ++row)
-        rank.state[{plan::loop_of(frame.id), carried.part.row(row).position}].push_back(carried.part.box);
+      if (carried.part.rows > 0) rank.state[plan::loop_of(frame.id)].push_back(carried.part);
       rank.state_bytes[plan::loop_of(frame.id)] += carried.part.rows > 0 ? frame.slots[carried.param].bytes : 0;
     }
   }
@@ -142,13 +141,25 @@ void locate(CompiledPlan& compiled, const Graph& graph, const store::Blob& file,
 }
 
 uint64_t footprint_of(const RankPlan& rank) {
-  uint64_t bytes =
-      rank.encoded.size() + kBytesAnEntry * (rank.inputs.size() + rank.constants.size() + rank.state.size());
+  uint64_t bytes = rank.encoded.size() + kBytesAnEntry * (rank.inputs.size() + rank.constants.size());
+  for (const auto& [loop, parts] : rank.state) {
+    for (const StatePart& part : parts) bytes += sizeof part + part.later_positions.size() * sizeof(uint32_t);
+  }
   for (const auto& [array, excerpt] : rank.constants) bytes += excerpt.blob.chunks.size() * sizeof(store::ChunkRef);
   return bytes;
 }
 
 }  // namespace
+
+std::map<uint32_t, std::vector<Box>> RankPlan::boxes_carried(LoopId loop) const {
+  std::map<uint32_t, std::vector<Box>> boxes;
+  if (!state.contains(loop)) return boxes;
+  for (const StatePart& part : state.at(loop)) {
+    boxes[part.position].push_back(part.box);
+    for (const uint32_t position : part.later_positions) boxes[position].push_back(part.box);
+  }
+  return boxes;
+}
 
 uint32_t CompiledPlan::width() const {
   uint32_t workers = 0;

@@ -61,12 +61,14 @@ struct RankPlan {
   std::vector<plan::Rank> peers;
   std::map<uint32_t, ByteSpan> inputs;  ///< By `ArrayRange::array`, as are the large `constants`.
   std::map<uint32_t, store::Excerpt> constants;
-  std::map<std::pair<LoopId, uint32_t>, std::vector<Box>> state;  ///< What it carries, by loop and position.
+  std::map<LoopId, std::vector<StatePart>> state;  ///< What it carries. A stack of thousands of rows is one part.
   std::map<LoopId, uint64_t> state_bytes;
   std::vector<plan::ArrayRange> outputs;
   std::set<NodeId> saves;
   uint32_t team = 1;  ///< It is made for the next so many of the target's workers. A lineup may give it fewer.
 
+  /// Of the values that it carries in this loop, by position.
+  std::map<uint32_t, std::vector<Box>> boxes_carried(LoopId loop) const;
   uint64_t bytes_each(size_t members) const { return (memory_bytes + members - 1) / members; }
   uint64_t bytes_a_worker() const { return bytes_each(team); }
   void serialize(auto& archive) {

@@ -1,7 +1,7 @@
 // This file is part of its own hash. Change it when a fix shows that earlier builds may have computed wrong states.
 #include "coordinator/scheduler/meaning.h"
 
-#include <cereal/types/set.hpp>
+#include <algorithm>
 
 #include "base/codec.h"
 #include "coordinator/scheduler/compiled.h"
@@ -51,12 +51,18 @@ store::Digest digest_names(const Graph& graph, const Graph& planned, const Compi
   Bytes text = loops > plan.users_loops() ? describe_groups(partition::group_loops(graph).value_or(graph)) : Bytes();
   for (LoopId loop = 0; loop < loops; ++loop)
     text += codec::encode(std::pair(plan.names.loops[loop], plan.layout.loops[loop].parent));
-  std::set<std::pair<LoopId, uint32_t>> carried;
+  std::vector<std::pair<LoopId, uint32_t>> carried;
   for (const RankPlan& rank : plan.ranks) {
-    for (const auto& [value, boxes] : rank.state) {
-      if (value.first < loops && !std::ranges::all_of(boxes, &Box::empty)) carried.insert(value);
+    for (const auto& [loop, parts] : rank.state) {
+      for (const StatePart& part : parts) {
+        if (loop >= loops || part.box.empty()) continue;
+        carried.emplace_back(loop, part.position);
+        for (const uint32_t position : part.later_positions) carried.emplace_back(loop, position);
+      }
     }
   }
+  std::ranges::sort(carried);
+  carried.erase(std::ranges::unique(carried).begin(), carried.end());
   text += codec::encode(carried);
   std::map<std::pair<LogStream, uint32_t>, std::string> logged;
   for (const auto& [node, entry] : plan.logged) {

@@ -60,6 +60,15 @@ class Annex : public testing::Test {
   std::map<store::ChunkRef, Bytes> chunks_;
 };
 
+TEST(RankPlan, CarriesABoxOfEachRowOfAStack) {
+  const Box top{{0}, {4}}, bottom{{4}, {4}};
+  const StatePart stack{.position = 5, .box = top, .rows = 3, .later_positions = {2, 7}};
+  const RankPlan rank{.state = {{1, {stack, {.position = 2, .box = bottom}}}}};
+  using Boxes = std::map<uint32_t, std::vector<Box>>;
+  EXPECT_EQ(rank.boxes_carried(1), (Boxes{{2, {top, bottom}}, {5, {top}}, {7, {top}}}));
+  EXPECT_EQ(rank.boxes_carried(0), Boxes());
+}
+
 TEST_F(Annex, IsNotNeededForTheConstantsOfTheFile) {
   const Bytes file = save_graph(graph_);
   const auto read_file = [&](uint64_t offset, std::span<char> out) { file.copy(out.data(), out.size(), offset); };

@@ -54,7 +54,7 @@ std::shared_ptr<CompiledPlan> fake_plan(size_t ranks, uint64_t bytes) {
     for (plan::LoopSummary& loop : plan->loops) loop.participants.push_back(rank);
     RankPlan part{.encoded = fmt::format("rank {} of {}, {}", rank, ranks, bytes),
                   .memory_bytes = bytes / ranks,
-                  .state = {{{kOuter, 0}, {Box{{rank}, {1}}}}, {{kInner, 0}, {Box{{rank}, {1}}}}},
+                  .state = {{kOuter, {{.box = {{rank}, {1}}}}}, {kInner, {{.box = {{rank}, {1}}}}}},
                   .outputs = {{.offset = ranks - 1 - rank, .bytes = 1}}};
     part.key = store::digest_of(part.encoded);
     if (rank == 0) part.inputs[0] = {0, 1};

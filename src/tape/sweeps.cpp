@@ -56,9 +56,10 @@ class Sweeper {
     for (size_t noted = 0; const Turn& whole : statements) {
       // The statements of one loop never need an order among themselves.
       for (; !tape_.statements[whole.statement].continues_loop && noted < timed_.size(); ++noted) note(timed_[noted]);
-      add_turns(whole);
+      add_turns(whole, noted);
     }
-    std::ranges::stable_sort(timed_, {}, &Timed::time);
+    std::ranges::stable_sort(timed_, {},
+                             [](const Timed& timed) { return std::tie(timed.time, timed.loop, timed.is_left_behind); });
     for (const Timed& timed : timed_) order.push_back(timed.turn);
     backwards_ ^= is_round_;
   }
@@ -66,6 +67,9 @@ class Sweeper {
   struct Timed {
     Turn turn;
     float time = 0;
+    size_t loop = 0;
+    /// A member's first rows may need its neighbour's last ones. They go after the loop's others of that time.
+    bool is_left_behind = false;
   };
   /// The latest times so far.
   struct Page {
@@ -91,7 +95,7 @@ class Sweeper {
     });
   }
 
-  void add_turns(const Turn& whole) {
+  void add_turns(const Turn& whole, size_t loop) {
     const Statement& statement = tape_.statements[whole.statement];
     const int64_t turns = turns_in(whole);
     for (int64_t count = 0; count < turns; ++count) {
@@ -101,10 +105,11 @@ class Sweeper {
       turn.count = whole.count * (index + 1) / turns - turn.first;
       const float place = statement.from + (statement.to - statement.from) * (static_cast<float>(index) + 0.5F) /
                                                static_cast<float>(turns);
-      float time = backwards_ ? 1 - place : place;
+      const float due = backwards_ ? 1 - place : place;
+      float time = due;
       for_each_page(turn,
                     [&](Page& page, bool writes) { time = std::max(time, writes ? page.touched : page.written); });
-      timed_.push_back({turn, time});
+      timed_.push_back({turn, time, loop, time - due > 0.5F});
     }
   }
 

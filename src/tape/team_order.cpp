@@ -3,12 +3,18 @@
 #include <absl/container/inlined_vector.h>
 
 #include <numeric>
+#include <ranges>
 #include <set>
 
 #include "tape/stretches.h"
 
 namespace loomsplit::tape {
 namespace {
+
+/// The processor finds a longer stretch by itself, and a shorter one costs one wait either way.
+constexpr int64_t kLeastFetchedBytes = 128, kMostFetchedBytes = 4 << 10;
+/// More would leave the first cache before it is used.
+constexpr int64_t kMostFetchedAtOnce = 8 << 10;
 
 struct Access {
   uint32_t member = 0;  ///< One past the last stands for everyone.
@@ -35,6 +41,20 @@ void add_access(Accesses& all, const Access& access, std::vector<int32_t>& neede
   all.push_back(access);
 }
 
+/// The other members' accesses that have left these bytes where `access` would miss them.
+Accesses takers_before(const Accesses& all, const Access& access) {
+  Accesses takers;
+  for (const Access& earlier : all | std::views::reverse) {
+    if (earlier.member == access.member) {
+      if (earlier.writes || !access.writes) break;
+    } else if (earlier.loop != access.loop && (earlier.writes || access.writes)) {
+      takers.push_back(earlier);
+      if (earlier.writes) break;
+    }
+  }
+  return takers;
+}
+
 class Router {
  public:
   Router(const TeamTape& cut, const Period& period, uint32_t members)
@@ -56,6 +76,7 @@ class Router {
       for (auto& own : stops_) own.clear();
       const int32_t start = period * static_cast<int32_t>(turns_.size());
       for (int32_t done = 0; const int32_t end : round_ends_) {
+        roles_.push_back(buffers_);
         for (const int32_t first = done; done < end; ++done)
           add(turns_[done], start + first + loops_[turns_[done].statement], start + done + 1);
         for (auto& own : stops_) {
@@ -72,7 +93,7 @@ class Router {
       }
     }
     std::vector<Route> routes;
-    for (uint32_t member = 0; member < members_; ++member) routes.push_back(route_of(stops_[member], awaited[member]));
+    for (uint32_t member = 0; member < members_; ++member) routes.push_back(route_of(member, awaited[member]));
     return routes;
   }
 
@@ -81,6 +102,16 @@ class Router {
     int32_t turns = 0;
     std::vector<Wait> waits;
     bool ends_round = false;
+  };
+
+  /// By one of its waits, a member knows that another has done so many turns.
+  struct News {
+    int32_t turns = 0;
+    size_t stop = 0, round = 0;  ///< In `stops_` and `roles_`.
+  };
+  struct Miss {
+    Fetch fetch;  ///< Its buffer is one of `buffers_`, not yet a role.
+    Accesses takers;
   };
 
   /// Each buffer has had its present role within so many rounds before. An access that is older was since repeated.
@@ -99,28 +130,69 @@ class Router {
     const uint32_t doer = std::min(cut_.members[turn.statement], members_);
     needed_.assign(members_ + 1, INT32_MIN);
     bool may_wait = false;
+    std::vector<Miss> misses;
     footprints_.for_each(turn, [&](const Touch& touch) {
       if (!changing_.contains(touch.buffer)) return;
       may_wait = true;
-      changing_[buffers_[touch.buffer]].for_each(touch, [&](Accesses& all, int64_t /*bytes*/) {
-        add_access(all, {doer, loop, done, touch.writes}, needed_);
+      const Access access{doer, loop, done, touch.writes};
+      int64_t end = touch.begin;
+      changing_[buffers_[touch.buffer]].for_each(touch, [&](Accesses& all, int64_t bytes) {
+        end += bytes;
+        if (done > 0 && doer < members_) {  // Earlier periods only lead up to this one.
+          if (Accesses takers = takers_before(all, access); !takers.empty())
+            note_miss(misses, {{buffers_[touch.buffer], end - bytes, end, touch.writes}, std::move(takers)});
+        }
+        add_access(all, access, needed_);
       });
     });
     for (uint32_t member = doer % members_; member < std::min(doer + 1, members_); ++member) {
       Stop& stop = stops_[member].emplace_back(Stop{done});
       for (uint32_t other = 0; other < members_ && may_wait; ++other) {
         const int32_t needed = std::max(needed_[other], needed_.back());
-        if (other != member && needed > known_[member][other])
-          stop.waits.push_back({other, known_[member][other] = needed});
+        std::vector<News>& news = news_[member][other];
+        if (other == member || needed <= (news.empty() ? INT32_MIN : news.back().turns)) continue;
+        stop.waits.push_back({other, needed});
+        news.push_back({needed, stops_[member].size() - 1, roles_.size() - 1});
       }
     }
+    for (const Miss& miss : misses) plan_fetch(doer, miss);
   }
 
-  Route route_of(std::vector<Stop>& stops, const std::set<int32_t>& awaited) const {
+  static void note_miss(std::vector<Miss>& misses, Miss miss) {
+    const Fetch& next = miss.fetch;
+    Fetch* last = misses.empty() ? nullptr : &misses.back().fetch;
+    if (last == nullptr || last->buffer != next.buffer || last->end != next.begin || last->writes != next.writes)
+      return misses.push_back(std::move(miss));
+    last->end = next.end;
+    std::ranges::copy(miss.takers, std::back_inserter(misses.back().takers));
+  }
+
+  /// After the first wait by which the member knows that the others are done with those bytes.
+  void plan_fetch(uint32_t member, const Miss& miss) {
+    Fetch fetch = miss.fetch;
+    const int64_t bytes = fetch.end - fetch.begin;
+    if (bytes < kLeastFetchedBytes || bytes > kMostFetchedBytes) return;
+    News last;
+    for (const Access& taker : miss.takers) {
+      if (taker.member == members_) return;
+      const News& news = *std::ranges::lower_bound(news_[member][taker.member], taker.turns, {}, &News::turns);
+      if (std::pair(news.round, news.stop) >= std::pair(last.round, last.stop)) last = news;
+    }
+    const std::vector<uint32_t>& roles = roles_[last.round];
+    fetch.buffer = std::ranges::find(roles, fetch.buffer) - roles.begin();
+    std::vector<Fetch>& fetches = fetches_[{member, last.stop}];
+    int64_t all = bytes;
+    for (const Fetch& other : fetches) all += other.end - other.begin;
+    if (all <= kMostFetchedAtOnce) fetches.push_back(fetch);
+  }
+
+  Route route_of(uint32_t member, const std::set<int32_t>& awaited) {
     Route route;
-    for (Stop& stop : stops) {
+    for (Stop& stop : stops_[member]) {
       if (route.legs.empty() || !stop.waits.empty() || route.legs.back().progress > 0 || route.legs.back().ends_round)
         route.legs.push_back({std::move(stop.waits)});
+      if (const auto fetches = fetches_.extract({member, route.turns.size()}))
+        std::ranges::copy(fetches.mapped(), std::back_inserter(route.legs.back().fetches));
       route.turns.push_back(turns_[stop.turns - 1]);
       route.legs.back().end = route.turns.size();
       route.legs.back().ends_round = stop.ends_round;
@@ -138,7 +210,10 @@ class Router {
   std::vector<int32_t> loops_;     ///< For each statement.
   std::map<uint32_t, Stretches<Accesses>> changing_;
   std::vector<int32_t> needed_;
-  std::vector<std::vector<int32_t>> known_{members_, std::vector<int32_t>(members_, INT32_MIN)};
+  std::vector<std::vector<uint32_t>> roles_;  ///< `buffers_` in each round so far.
+  /// By the member that waits, and the one that it waits for.
+  std::vector<std::vector<std::vector<News>>> news_{members_, std::vector<std::vector<News>>(members_)};
+  std::map<std::pair<uint32_t, size_t>, std::vector<Fetch>> fetches_;  ///< By member and stop.
   std::vector<std::vector<Stop>> stops_{members_};
 };
 

@@ -12,12 +12,20 @@ struct Wait {
   int32_t turns = 0;
 };
 
+/// Bytes that are in another member's cache, and that one of this member's next turns needs. It changes only speed.
+struct Fetch {
+  uint32_t buffer = 0;  ///< As a `Location::base`.
+  int64_t begin = 0, end = 0;
+  bool writes = false;
+};
+
 /// Turns that a member does without a pause.
 struct Leg {
   std::vector<Wait> waits;
   uint32_t end = 0;       ///< In `Route::turns`.
   uint32_t progress = 0;  ///< What it then tells the others, if any waits for that.
   bool ends_round = false;
+  std::vector<Fetch> fetches;  ///< After its waits.
 };
 
 struct Route {

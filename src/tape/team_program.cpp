@@ -18,6 +18,21 @@ Period period_of(const TeamTape& cut, const std::vector<Turn>& of_a_block, int64
   return period;
 }
 
+/// Lines from another core's cache come slowly, and a loop asks for only a few at a time.
+void fetch_lines(const Fetch& fetch, char* const* buffers, const char* scratch) {
+  constexpr int64_t kLineBytes = 64;
+  const char* buffer = fetch.buffer == Location::kScratch ? scratch : buffers[fetch.buffer - Location::kFirstBuffer];
+  for (int64_t at = fetch.begin; at < fetch.end && buffer != nullptr; at += kLineBytes) {
+#ifdef __x86_64__
+    if (fetch.writes) {
+      asm volatile("prefetchw (%0)" : : "r"(buffer + at));
+      continue;
+    }
+#endif
+    __builtin_prefetch(buffer + at);
+  }
+}
+
 }  // namespace
 
 std::unique_ptr<TeamProgram> TeamProgram::make(TeamTape cut, const Engine& engine) {
@@ -89,6 +104,7 @@ Team::Step TeamProgram::step(uint32_t member, const Call& call) {
   }
   if (is_deserted) return give_up(member);
   if (is_blocked) return Team::Step::blocked;
+  for (const Fetch& fetch : leg.fetches) fetch_lines(fetch, room.buffers, call.scratch);
   try {
     const uint32_t first_skipped = result.outcome.first_skipped;
     run_leg(std::span(turns).first(leg.end).subspan(self.leg == 0 ? 0 : legs[self.leg - 1].end), self, room, call);

@@ -12,7 +12,7 @@ namespace loomsplit::cores {
 /// How long an attempt computes at a time. Packets that the worker must pass on wait for that long.
 constexpr Duration kSlice = std::chrono::microseconds(100);
 /// The same if each of the worker's attempts is one team. Each slice costs a resident loop a fork and a join.
-constexpr Duration kSliceOfALoneTeam = std::chrono::microseconds(800);
+constexpr Duration kSliceOfALoneTeam = std::chrono::microseconds(2400);
 /// How long a packet may wait to share a system call with other attempts' packets.
 constexpr Duration kBatch = std::chrono::microseconds(300);
 /// An attempt counts as active for this long after it has computed, and may run this far ahead after it has waited.

@@ -50,6 +50,7 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [teams.md](teams.md) | Threads that share a block, with waits only where their bytes overlap |
 | [crowded-teams.md](crowded-teams.md) | A team beside busy programs: dealing out absent threads' work, and working in shifts |
 | [main-job-again.md](main-job-again.md) | The main job against its roofline: idle chores, what gained nothing, and each step of set-up |
+| [main-job-by-the-microsecond.md](main-job-by-the-microsecond.md) | Each leg of a round and each step of set-up; fetching halos ahead, and longer stays |
 | [resident-loops.md](resident-loops.md) | Loops that stay in their team, with two meetings and two passes an iteration |
 | [choosing-teams.md](choosing-teams.md) | When a plan has teams: their price, where they lose on one machine, and compiling for 8,192 cores |
 | [uneven-machines.md](uneven-machines.md) | Cuts by cores and by the model of processor, and tiles that were priced wrongly |

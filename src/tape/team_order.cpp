@@ -47,7 +47,7 @@ Accesses takers_before(const Accesses& all, const Access& access) {
   for (const Access& earlier : all | std::views::reverse) {
     if (earlier.member == access.member) {
       if (earlier.writes || !access.writes) break;
-    } else if (earlier.loop != access.loop && (earlier.writes || access.writes)) {
+    } else if ((access.writes || earlier.writes) && access.loop != earlier.loop) {
       takers.push_back(earlier);
       if (earlier.writes) break;
     }
@@ -175,8 +175,10 @@ class Router {
     News last;
     for (const Access& taker : miss.takers) {
       if (taker.member == members_) return;
-      const News& news = *std::ranges::lower_bound(news_[member][taker.member], taker.turns, {}, &News::turns);
-      if (std::pair(news.round, news.stop) >= std::pair(last.round, last.stop)) last = news;
+      const std::vector<News>& heard = news_[member][taker.member];
+      const auto news = std::ranges::lower_bound(heard, taker.turns, {}, &News::turns);
+      if (news == heard.end()) return;
+      if (std::pair(news->round, news->stop) >= std::pair(last.round, last.stop)) last = *news;
     }
     const std::vector<uint32_t>& roles = roles_[last.round];
     fetch.buffer = std::ranges::find(roles, fetch.buffer) - roles.begin();

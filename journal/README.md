@@ -127,6 +127,7 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [work-at-risk.md](work-at-risk.md) | One figure for what a restart would redo, and stopping only when work is safe |
 | [moves.md](moves.md) | Reservations, setting long runs aside, and moving runs to quicker workers |
 | [grey-machines.md](grey-machines.md) | Leaving lossy, slow and flapping machines, but not noisy ones |
+| [leaving-machines.md](leaving-machines.md) | Timelines of a kill and of a notice, stand-ins for leaving machines, 22 s at risk, and what 64 links allow |
 | [one-restart.md](one-restart.md) | Keeping the plan and the ranks through a loss, using notice, and why a restart silenced sound workers |
 | [adoption.md](adoption.md) | Attempts that outlive their scheduler |
 | [handover.md](handover.md) | A scheduler that is cut from its workers, and repair that tells the truth |

@@ -131,3 +131,18 @@ The 40,000 operations that don't repeat are no quicker. They can afford about 64
 and ends with 488 workers. Keeping the teams' size would end it at about 2,000.
 
 Weighing layout moves side by side had a race, found by reading: two threads could add to what one array of indices remembers of its counts. A lock now covers that. Two graphs that were made to show it under ThreadSanitizer didn't, so it has no test.
+
+## Where 0.4.0 stands
+
+Seconds of `explain --workers` with all the cores and the default links, on four cores of a busy machine, one run each. None took over 2.6 GiB.
+
+| | 64 of 8 | 64 of 128 | 256 of 8 |
+| --- | --- | --- | --- |
+| `implicit_heat` | 0.2 | 0.7 | 0.8 |
+| `hub_ranks` | 0.1 | 0.3 | 0.3 |
+| `drifting_charges` | 2.0 | 11.1 | 6.8 |
+| `aquifer_newton` at `large` | 10.8 | 19.8 | 19.8 |
+| 40,000 operations that don't repeat | 17.5 | 45 | 37 |
+
+The charges on 1,024 machines of 8 took 50 s on a busier machine. There the second pass's last row was also timed by turns, with other changes of that time. The 40,000 on 64 of 8 took 19.7, 19.8 and 18.7 s for 31.8, 25.1 and 27.1.
+The charges took 2.5, 2.1 and 2.1 for 3.2, 2.9 and 2.9, and on 256 of 8 they took 8.4, 8.0 and 7.7 for 9.5, 8.7 and 9.2.

@@ -48,6 +48,22 @@ Where a queue is 4 s long, I also let a verdict wait while other knocks were tak
 My first runs with tunnels lost attempts whatever I did, and I blamed knocks that were dropped together. They are now spread over their tick, but I never saw that gain by itself.
 The tunnels had shared one scheduling group with other busy programs, and seem to have stood still for seconds. That is a real cut.
 
+## The channel to the scheduler
+
+Two faults looked like a dead worker there. After a cut of 2 s, TCP's doubled pauses kept the channel silent for 3.3 s, which cost an attempt. And a worker that was cut off while many wrote to the store got 30 s, like one that was only drowned out.
+
+| Option | Verdict |
+| --- | --- |
+| 4.5 s for every silent worker | Every pause and cut would be noticed late. |
+| Capping TCP's pauses | Only reasoned about. It needs Linux 6.15. |
+| Watching whether the scheduler's own heartbeats are confirmed again | It passed with scripted workers, and failed on real ones. I took them to be repeated at a steady pace, as thin streams are. Under BBR they double too, presumably since an idle connection never leaves its slow start. |
+| **That, and a knock at the worker's machine while the channel is stalled** | Chosen (`scheduler/silent_channel.h`). An answer gives 4.5 s, and workers wait as long. |
+
+In a flood, the 30 s now hold only while confirmations or answers keep coming. So a cut is noticed in 3 s there too. That was tried only with scripted workers.
+
+Roll calls dial all pairs again, up to 256 machines. A first silence is forgiven only if a worker on either machine has just seen packets lost or held up.
+
 ## What remains
 
-A way that passes nothing at all between two machines for 3 s is a cut, even if the reason is a queue. The 64 machines' queues were never measured. And while other traffic keeps a worker's links crowded, a cut of just one port or connection can take 30 s to notice.
+A way that passes nothing at all between two machines for 3 s is a cut, even if the reason is a queue. The 64 machines' queues were never measured. And while other traffic keeps a worker's links crowded, a cut of just one port or connection can take 30 s to notice, and mere losses count as a crowd.
+From either end, that looks like a queue which drops only long packets, and which `test_crowd.py` must outlast for 6 s. Only moving the stream to a new connection would serve both.

@@ -42,10 +42,34 @@ Four machines of one core as network namespaces, whose coordinators shared those
 | Cut off for 5 s in 10 | 0.69 |
 | For 2 s in 10 | 0.88, and 0.55 while a lost machine counted as only twice as slow, so that the run restarted on it |
 
+## Leaving only when it pays
+
+On 64 sound virtual machines, three of five wide runs left one as slow. Their logs weren't kept, so these causes come from reading, and from scripted workers that are as noisy (`Grey.AWideRunOnNoisyHostsLeavesNone`).
+
+| Cause | Remedy |
+| --- | --- |
+| A lap was compared with the attempt's best ever, and a suspect got the blame for the whole difference. | It gets at most what the run lost against the latest laps in which it didn't stand out. |
+| A machine was compared with the median, but without it the run waits for the slowest of the rest. | That bounds the gain. |
+| Probes take turns, so among 64 one bad probe stood for several laps. And the worst of 64 always stands out. | A probe counts once, and only if hardly any other is like it. |
+| Three laps, or two short lapses, sufficed among any number of machines. | A machine must have cost 0.25 s for each machine of the run, beyond a tenth of its time, or have had up to five lapses. |
+
+The last is the main rule. Chance spells grow with the machines, so the evidence must too. On four machines it asks for 1 s, which three laps mostly give anyway. On 64, a machine that makes a run five times slower now stays for 23 s, and not 6.
+The 0.25 s is a judgement. I began with 0.3 and divided the loss among suspects before the tenth was taken off, and two slow machines of eight were then no longer left together. The remedies weren't tried apart.
+Lost packets now have their own finding, so noisy processors don't delay that verdict.
+
+The four faults were then run once each for 60 s, on a host with three times as much to do as it had cores. Its pace drifted by up to twice, so the yardstick is the same run's mean from 20 s on, when it was on the three sound machines.
+
+| Fault | First 30 s | All 60 s | Its first four spans of 5 s, over four machines' rate |
+| --- | --- | --- | --- |
+| 5% of packets lost | 0.86 | 0.94 | 0.28, 0.58, 0.85, 0.94 |
+| A third of the speed | 0.74 | 0.87 | 0.59, 1.09, 0.95, 1.25; the host sped up throughout |
+| Cut off for 2 s in 10 | 0.67 | 0.86 | 0.43, 0.65, 0.15, 0.90 |
+| For 5 s in 10 | 0.88 | 0.94 | 0.14, 0.89, 0.99, 1.03 |
+
+Each cost one move or restart. The aim of 90% allows 3 s in 30, which is less than it takes to notice one cut. Each cut of 2 s stalls the run for over 3, and the second is awaited on purpose.
+Ten seconds on three machines after the fault were no yardstick: they gave shares of 0.75 to 1.75.
+
 ## What remains
 
-- A cut of 2 s can cost an attempt, if TCP's pause on the channel to the scheduler then outlasts 3 s.
 - A move takes a checkpoint through the bad link. At 0.5 Mbit/s the machine was found, but the run left only by losing that attempt.
 - A machine whose processes keep being restarted isn't grey, since one that returns from preemption must be usable at once.
-- Noise in the processors also delays a verdict on lost packets, since both count in one finding. Each kind should have its own.
-- Waiting for a core is tested only with scripted workers. The real run with iterations of 0.1 ms still stayed, at 35%. It may have been on one machine, which has none to be compared with.

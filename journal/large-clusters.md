@@ -26,7 +26,7 @@ Most of this begins beyond 1,024 workers, so a smaller cluster still sees every 
 - **Workers are listed by machine, and copies' holders by run.** The first ends the quadratic joining.
 - **Idle workers and lenders beat by machine,** through its shared memory and its first worker. Each still uses its own channel every 10 s, so one that is cut alone is noticed after about 15 s and not 3.
   One channel for a machine would also save connections and handshakes, and cover busy workers. It wasn't built: all of a machine's heartbeats would queue behind any worker's log or plan.
-- **A roll call dials 32 machines,** and the pairs that are in doubt. A greedy cover of a sample's cuts may take machines of both sides, so those outside the largest connected group are blamed first.
+- **Beyond 256 machines, a roll call dials 32,** and the pairs that are in doubt. A greedy cover of a sample's cuts may take machines of both sides, so those outside the largest connected group are blamed first.
 - **A run of over 64 workers takes whole machines.** Among small runs it would get the idle workers of many, and so uneven teams and another compile.
 - **Ticks are 200 ms apart, and walk a vector.** I had expected to need an index for each scan. But half of their time was in stepping through a map: with the vector, idling fell from 0.30 cores to 0.06.
 

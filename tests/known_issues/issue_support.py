@@ -16,14 +16,20 @@ from testbed import run, wait_until
 import loomsplit as ls
 
 ENDLESS = 2**50
+HEAVY = "LOOMSPLIT_HEAVY_ISSUES"
 known_issue = pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
 elusive_issue = pytest.mark.xfail(reason="a known issue that needs some luck to show", raises=AssertionError)
 
 
 def heavy_issue(seconds):
     """For a test that takes minutes, or several GiB."""
-    variable = "LOOMSPLIT_HEAVY_ISSUES"
-    mark = elusive_issue(reason=f"a known issue, tried if {variable} is set", run=bool(os.environ.get(variable)))
+    mark = elusive_issue(reason=f"a known issue, tried if {HEAVY} is set", run=bool(os.environ.get(HEAVY)))
+    return lambda test: mark(pytest.mark.takes_up_to(seconds)(test))
+
+
+def heavy_promise(seconds):
+    """For such a test whose issue is mended. It must pass, on a machine with nothing else to do."""
+    mark = pytest.mark.skipif(not os.environ.get(HEAVY), reason=f"it is tried if {HEAVY} is set")
     return lambda test: mark(pytest.mark.takes_up_to(seconds)(test))
 
 

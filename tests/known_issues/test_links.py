@@ -1,9 +1,11 @@
-"""A run leaves a bad link, and notices a dead one."""
+"""A run leaves a bad link or a slow machine, and notices a dead connection."""
 
 import re
+import signal
 import time
 
-from issue_support import Network, failures, heavy_issue, iterating, iteration, known_issue, reach, ring, traced
+from issue_support import (Network, churn, failures, heavy_promise, iterating, iteration, known_issue, reach, ring,
+                           traced)
 from testbed import run, wait_until
 
 import loomsplit as ls
@@ -15,8 +17,8 @@ def rate(job, seconds=4):
     return (iteration(job) - before) / seconds
 
 
-@heavy_issue(180)
-def test_lossy_link_keeps_its_run(tmp_path):
+@heavy_promise(180)
+def test_lossy_link_loses_its_run(tmp_path):
     def step(_, x):
         y = 3.9 * x * (1 - x)
         return 0.9 * y + 0.05 * (ls.roll(y, 1, 0) + ls.roll(y, -1, 0)) + 1e-9 * ls.mean(y)
@@ -52,3 +54,18 @@ def test_lossy_links_hide_a_cut_of_one_connection(tmp_path):
     lossy.reconnect()
     reach(lambda: failures(job))
     assert is_noticed
+
+
+@known_issue
+def test_run_on_one_machine_stays_when_that_turns_slow(tmp_path):
+    cluster = Network(tmp_path, [1] * 2)
+    job = cluster.admin.submit(*traced(churn), workers=1)
+    iterating(job)
+    time.sleep(5)
+    (slow,), until = cluster.crew(job), time.monotonic() + 20
+    while time.monotonic() < until and not job.status()["moves"]:
+        slow.send(signal.SIGSTOP)
+        time.sleep(0.16)
+        slow.send(signal.SIGCONT)
+        time.sleep(0.02)
+    assert job.status()["moves"]

@@ -163,7 +163,7 @@ BY_PROMISE = {
         Mutant("move_to_slow_machine", SCHEDULER + "placement.cpp", {
             "std::ceil(worker->slowdown - 1)": "0"}, unit=("coordinator_test", "Moves.*")),
         Mutant("keep_ranks_on_slow_machine", SCHEDULER + "lineup.cpp", {
-            " * worker.slowdown": ""}, "cluster"),
+            " * worker.slowdown": ""}, "cluster", seed=105),
     ],
     "true_status": [
         Mutant("groups_show_in_paths", SCHEDULER + "compiled.cpp", {

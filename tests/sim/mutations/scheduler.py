@@ -150,7 +150,7 @@ BY_PROMISE = {
             "rival.store_shortfall < own_.store_shortfall": "own_.store_shortfall > 0"}, "cluster"),
         Mutant("never_adopt", ADOPTION, {"claim.attempt.whole() != id_ ||": "true ||"}, "cluster"),
         Mutant("blame_workers_for_own_pause", SCHEDULER + "scheduler.cpp", {
-            "context_.clock.has_just_woken()": "false"}, "cluster"),
+            "context_.clock.has_just_woken()": "false"}, "cluster", seed=1757),
         Mutant("release_finishers_early", SCHEDULER + "run.cpp", {
             "attempt().has_finished()": "false"}, "cluster", seed=637),
     ],

@@ -18,7 +18,9 @@ struct Policy {
   uint32_t runs_per_worker = 0;
   /// A user with nothing running may start a run of up to this many workers in an extra slot. 0 turns that off.
   uint32_t express_workers = 8;
-  /// Forces teams of up to so many workers, for tests and benchmarks. With 0 the compiler chooses for each run.
+  /// Forces teams of up to so many workers. It is off, since on one machine teams are often slower and the compiler
+  /// chooses for each run. Set it to compare sizes, or to 1 to keep each process's memory its own. See
+  /// journal/choosing-teams.md.
   uint32_t team = 0;
 
   /// Bounds on runs that haven't ended.

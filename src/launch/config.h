@@ -59,7 +59,9 @@ struct ApiConfig {
   std::filesystem::path certificate, key;  ///< By default, the machine's.
 };
 
-/// See store/site/object.h. Only storage nodes and coordinators read it.
+/// See store/site/object.h. Only storage nodes and coordinators read it. With it, large data no longer passes through
+/// three nodes. It is off, since only an admin can vouch for the store that holds the only copy. Turn it on where the
+/// nodes limit loading and saving. See journal/site-store.md.
 struct SiteStoreConfig {
   std::string location;      ///< Empty if there is none.
   std::filesystem::path s3;  ///< The file with its server and keys.

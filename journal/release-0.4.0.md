@@ -43,7 +43,7 @@ The manual went from 32,500 words to about 29,000, by `wc -w`. Most of what went
 
 | Lines | 0.3.0 | 0.4.0 |
 | --- | --- | --- |
-| `src/` | 92,653 | 119,408 |
+| `src/` | 92,653 | 119,543 |
 | `python/` | 17,207 | 21,919 |
 
 The aim was 3,500 fewer lines apart from new features, and it is **missed**. By folders and new files, the features take about 24,500:
@@ -56,6 +56,6 @@ The aim was 3,500 fewer lines apart from new features, and it is **missed**. By 
 | Teams and resident loops | 3,900 |
 | Recovery, grey machines and the fourth voter | 3,300 |
 
-So the rest grew by about 7,000. The JAX importer lost 450 lines, but `src/arrays` gained 250 with its stricter table reader, and the scheduler 2,300.
+So the rest grew by about 7,100. The JAX importer lost 450 lines, but `src/arrays` gained 250 with its stricter table reader, and the scheduler 2,300.
 
 A search for runs of six repeated lines found five literal pairs, all short: signatures, includes and tests' set-up. The longest of the same shape, nine readers of earlier records, became one template.

@@ -132,3 +132,10 @@ In two of the six, the status gave the store's 14 s to `execute`. That phase las
 
 A checkpoint costs about its bytes over one link, and its partner is also a neighbour in halos and sums. Does a far partner cost less? One machine has no such links to try it on.
 Do healthy wide runs now keep all their machines? How do the wide programs stand with the newest plans, and what do the multigrid and spectral solvers make there?
+
+On `84e96a90`, a sum took 15.0 ms, and a link carried 53 MB/s. No run of the six lost an attempt or left a machine, in 250 s of running.
+
+- The trial of far partners said nothing. Every rank counted as every other's peer, so none was far. Checkpoints, one every 5 s, cost 3.7%, but single ones from -1.4 to 0.8 s, so that is mostly noise.
+- `hub_ranks` took 627 ms an iteration, 1.08 times its limit. `implicit_heat` took 91 ms in a run of 7 s, 2.4 times; with ten times the points 226 ms, 1.9 times, and 40% of one machine's rate.
+- `drifting_charges` took 4.7 s a step, 4.3 times its limit.
+- `spectral_flow` at 512³ compiled in 0.6 s, and executed for 35 s. Its 180 transforms each move a half spectrum of 1.1 GB, or 17 MB a machine. At the measured rate that would take 56 s, so the links bind, and that rate is too low.

@@ -63,6 +63,10 @@ The same loss had a second way in, which release 0.3.0 has too: if etcd alone en
 
 The price: the count dies with the last process that holds it. So the unit now lets the clerk live (`KillMode=process`), where it used to run it again. And a crash between etcd's move to a new file, once in 64 MB, and the next look counts as a reboot.
 
+A tester (a model) then found a third, five times: it froze a new etcd before that had opened the log, and restored the files after the keeper had judged them. Twice all three coordinators lost the write.
+Waiting for the keeper's next look is too slow, since a round can wait for a silent peer. A lease would hold back etcd's open, but can't say who opens. So a thread watches the file until its first change, which etcd makes
+just after reading it, and kills etcd if that leaves less than was judged. It is a race that the thread wins by etcd's whole start, and no proof: it is lost if only the keeper is paused.
+
 A receipt lets two stopped coordinators resume without a third on which `recover` has just run, and their work would undo that recovery. So with one silent and none running, a start waits 1 s.
 With 3 s, as a recovery itself waits, two of three served only after 8.1 s, too near the promised 10.
 

@@ -3,14 +3,14 @@
 #include <fcntl.h>
 #include <sys/inotify.h>
 #include <sys/ioctl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <csignal>
 #include <cstring>
 #include <fstream>
-#include <thread>
 
-#include "base/time.h"
+#include "base/sleep.h"
 
 namespace loomsplit::launch {
 namespace {
@@ -76,6 +76,19 @@ std::optional<uint64_t> writing_offset(const fs::path& link) {
   return info && (flags & O_ACCMODE) != O_RDONLY ? std::optional(offset) : std::nullopt;
 }
 
+auto version_of(const fs::path& file) {
+  struct stat status {};
+  stat(file.c_str(), &status);
+  return std::tuple(status.st_ino, status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
+}
+
+bool reaches(const fs::path& folder, const LogNote& note) try {
+  const LogSummary log = LogReader(folder).catch_up();
+  return std::tie(log.file, log.bytes) >= std::tie(note.file, note.bytes);
+} catch (const std::exception&) {
+  return false;
+}
+
 }  // namespace
 
 LogWatch::LogWatch(fs::path folder, const fs::path& own_file)
@@ -105,6 +118,20 @@ void LogWatch::look_at(pid_t etcd, const std::function<void(const LogNote&)>& ke
   note_ = {file, std::max(*offset, file == at_start_.file ? at_start_.bytes : 0), number};
   keep(note_);
   take(*events_, earlier_events);
+}
+
+std::jthread guard_reading(fs::path folder, LogNote judged, pid_t etcd) {
+  if (judged.file.empty()) return {};
+  return std::jthread([folder = std::move(folder), judged = std::move(judged), etcd](const std::stop_token& stop) {
+    const auto before = version_of(folder / judged.file);
+    if (reaches(folder, judged)) {
+      while (version_of(folder / judged.file) == before) {
+        if (!sleep_for(2ms, stop)) return;
+      }
+      if (reaches(folder, judged)) return;
+    }
+    if (!stop.stop_requested()) kill(etcd, SIGKILL);
+  });
 }
 
 std::optional<LogSummary> log_as_left(const fs::path& folder, const LogNote& note, const Descriptor& events) {

@@ -8,6 +8,7 @@
 
 #include <functional>
 #include <optional>
+#include <thread>
 
 #include "base/file.h"
 #include "launch/etcd_log.h"
@@ -38,6 +39,10 @@ class LogWatch {
   const std::shared_ptr<const Descriptor> events_;
   LogNote at_start_, note_;
 };
+
+/// etcd reads its log some time after the keeper has judged it, and first changes it just after that. If the first
+/// change leaves less than `judged`, somebody else made it, and this thread kills etcd before it votes.
+std::jthread guard_reading(std::filesystem::path folder, LogNote judged, pid_t etcd);
 
 /// After etcd has ended: its log, or nothing if that is in doubt. This uses up `events`, so it can be asked only once.
 std::optional<LogSummary> log_as_left(const std::filesystem::path& folder, const LogNote& note,

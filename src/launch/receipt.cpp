@@ -116,6 +116,7 @@ void Receipt::open(std::optional<Process>& etcd, Command command) {
   }
   etcd.emplace(command);
   if (!file_) return;
+  reading_guard_ = guard_reading(etcd_log_folder(config_), watch_->note(), etcd->id());
   Process clerk({.program = "/proc/self/exe",
                  .arguments = {program_invocation_name, kRoleCommand, "clerk", config_.running_file()},
                  .log = command.log,
@@ -128,6 +129,7 @@ void Receipt::follow(const Process& etcd) {
 }
 
 void Receipt::close() {
+  reading_guard_ = {};
   const Descriptor file = std::move(file_);
   if (!file) return;
   closed_ = "";

@@ -32,6 +32,7 @@ class Receipt {
   Descriptor file_;  ///< Of the open receipt, if any.
   std::optional<LogWatch> watch_;
   std::optional<std::string> closed_;
+  std::jthread reading_guard_;
 };
 
 /// Leaves a process of its own session, which closes the open receipt once etcd has ended. So this one must have no

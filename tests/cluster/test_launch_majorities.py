@@ -190,6 +190,34 @@ def test_a_keeper_that_wakes_up_to_an_overwritten_log_does_not_vouch_for_it(thre
     assert_it_waits_and_loses_nothing(a, b, c)
 
 
+@pytest.mark.parametrize("how", ["in place", "by another folder"])
+def test_an_etcd_whose_log_goes_back_before_it_has_read_it_does_not_vote(three, how, monkeypatch):
+    a, b, c = three
+    confirm_unseen_by_the_keeper(a, b, c)
+    a.send(signal.SIGCONT)
+    a.stop()
+    waiting, go, late_etcd = a.folder / "waiting", a.folder / "go", a.folder / "bin/etcd"
+    late_etcd.parent.mkdir()
+    late_etcd.write_text(f"""#!/bin/sh
+case "$*" in *--data-dir*) echo $$ > {waiting}; until [ -e {go} ]; do sleep 0.02; done; esac
+exec {shutil.which("etcd")} "$@"
+""")
+    late_etcd.chmod(0o755)
+    with monkeypatch.context() as patch:
+        patch.setenv("PATH", str(late_etcd.parent), prepend=":")
+        a.start()
+    late = [psutil.Process(int(eventually(lambda: waiting.exists() and waiting.read_text())))]
+    copy, log = log_of(a.folder / "copy"), log_of(a.data)
+    if how == "in place":
+        shutil.copyfile(copy, log)
+    else:
+        log.parent.rename(a.folder / "newer")
+        shutil.copytree(copy.parent, log.parent)
+    eventually(lambda: not alive(late), 10)
+    go.touch()
+    assert_it_waits_and_loses_nothing(a, b, c)
+
+
 def test_a_receipt_vouches_for_a_log_that_went_on_in_another_file(three):
     a, b, away = three
     away.kill()

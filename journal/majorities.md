@@ -83,10 +83,10 @@ The unit is tested by doing what systemd does, not under systemd.
 
 The price is that any two of four stop the cluster, and that an old disk needs all three others to catch up. Hence `--no-voter`.
 
-**Two lost disks** then stopped it for good, though release 0.3.0 healed unless most were lost. At first I loosened that promise to half. But every majority of four has one of the two survivors, so the longer of their logs has all that was acknowledged.
-Its keeper now begins a recovery by itself, once both lost machines answer as empty or old, and the other survivor has made ten marks since. A recovery already takes no change until a majority has joined, and yields to disks that return and work.
-It gives up nothing, so no token is suspended. The model checks only the choice of the survivor, in 50,000 random histories: it has no recoveries. On real processes all four voted 18 s after the start, in two trials.
-A survivor that has also gone back unnoticed is a third bad disk, and can lose a write where the cluster used to wait.
+**Two lost disks** of four also stop it until `recover`, so the promise to heal excepts half the disks, where it excepted most. For three and five that is the same.
+I tried to do better (`alternatives/unattended-rebuild.patch`). Every majority of four has one of the two survivors, so the longer of their logs has all that was acknowledged, and its keeper began a recovery by itself.
+The model confirmed the choice of survivor in 50,000 histories, and real processes healed in 18 s. But the model has no recoveries, and a keeper can't tell a lost disk from one that isn't mounted.
+A tester (a model) broke it at the first try in three ways, with two disks that came back whole: the cut-off survivor accepted revoked tokens, acknowledged revocations were lost, and the cluster hung. So it was taken out before the release. Only an operator can know that a disk is gone.
 
 **Left.** A rollback while another disk is being replaced is two bad disks, and may lose a write, as before. Among five, by reasoning only: a candidate that is paused for all of another's reboot could still count that one's forgotten vote.
 

@@ -368,7 +368,6 @@ void EtcdKeeper::watch() {
     return end_etcd();
   }
   if (!etcd_) return;
-  if (must_rebuild(self, peers)) return rebuild();
   witness_.set_expects_voter(config_.voter && self.fourth == voter_ && has_opened_log_);
   if (self.fourth != voter_ && may_restart_for_voter(self, peers)) {
     spdlog::info("{}: restarting etcd, so that {} can join as the fourth voter", config_.name, self.fourth.name);
@@ -377,30 +376,6 @@ void EtcdKeeper::watch() {
   finish_joining(self, peers);
   tend_quota(self);
   tend_collection(peers);
-}
-
-/// A keeper reads its log after each mark. So once the other's have grown, the end that it tells of is from after the
-/// last commit. More of them show that it has stopped working, without which it wouldn't yield (history.h).
-bool EtcdKeeper::must_rebuild(const MemberState& self, std::span<const MemberState> peers) {
-  constexpr uint64_t kMarksToWait = 10;
-  const MemberState* other = lesser_survivor(self, peers);
-  if (!other) survivors_first_mark_.reset();
-  if (!other) return false;
-  const uint64_t mark = other->mark_of(other->name);
-  if (!survivors_first_mark_) survivors_first_mark_ = mark;
-  return mark >= *survivors_first_mark_ + kMarksToWait;
-}
-
-/// It is a recovery that gives up nothing, and so needs no operator.
-void EtcdKeeper::rebuild() {
-  end_etcd();
-  check_seal();
-  if (witness_.state().old || receipt_.is_contradicted()) return;
-  spdlog::warn("{}: two of the four disks are lost; rebuilding from this one, which has every change", config_.name);
-  witness_.update([](MemberState& self) {
-    self.history = recovered_from(self);
-    self.old = self.recovering = true;
-  });
 }
 
 /// Members defragment one at a time, each between two restarts. Of two that say so at once, at least one hears the
@@ -525,7 +500,7 @@ bool EtcdKeeper::works_with(std::span<const MemberState> peers) const {
   return self.running && self.learner == 0 && !self.old && fellow_voters(self, peers) >= counted_voters() / 2;
 }
 
-/// A recovery forbids it too, which this ends once a majority has joined.
+/// `loomsplit recover` forbids it too, which this ends once a majority has joined.
 void EtcdKeeper::tend_collection(std::span<const MemberState> peers) {
   const bool forbid = differing_data(config_).has_value();
   if (forbids_collection_ == forbid || !works_with(peers) || witness_.state().history.tentative) return;
@@ -537,8 +512,6 @@ void EtcdKeeper::tend_collection(std::span<const MemberState> peers) {
 void EtcdKeeper::finish_joining(const MemberState& self, std::span<const MemberState> peers) {
   if (self.recovering) {
     if (!commits(config_, {*config_.own_voter()})) return;
-    state::Etcd own(keeper_options(config_, {*config_.own_voter()}));
-    forbid_collection(config_, own);
     witness_.update([](MemberState& next) { next.recovering = false; });
     witness_.set_running(true);
     spdlog::info("{}: recovered; the other coordinators can now join", config_.name);
@@ -578,7 +551,6 @@ void EtcdKeeper::end_etcd(bool to_be_shielded) {
   quota_watch_.reset();
   witness_.set_shielded(to_be_shielded);
   auditor_.reset();
-  survivors_first_mark_.reset();
   witness_.set_running(false);
   witness_.set_expects_voter(false);
   witness_.set_leaving(false);

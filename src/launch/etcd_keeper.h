@@ -37,8 +37,6 @@ class EtcdKeeper {
   void recover();
   void launch(const InitialCluster& initial, bool force_new_cluster = false);
   void watch();
-  bool must_rebuild(const MemberState& self, std::span<const MemberState> peers);
-  void rebuild();
   void look_for_damage(std::span<const MemberState> peers);
   bool may_leave(const state::Finding& finding);
   void check_seal();
@@ -80,7 +78,6 @@ class EtcdKeeper {
   bool has_agreed_ = false;                 ///< An audit has found that a majority has these records.
   std::optional<bool> forbids_collection_;  ///< As last written to this etcd.
   std::pair<uint64_t, Instant> learner_in_the_way_;  ///< Its id, and since when.
-  std::optional<uint64_t> survivors_first_mark_;     ///< Of the `lesser_survivor`, since there has been one.
   std::optional<Instant> unreadable_since_;
   Instant next_tick_;
   Instant next_seal_check_;

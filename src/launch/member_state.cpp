@@ -284,21 +284,6 @@ bool may_restart_for_voter(const MemberState& self, std::span<const MemberState>
   });
 }
 
-const MemberState* lesser_survivor(const MemberState& self, std::span<const MemberState> peers) {
-  const auto survives = [&](const MemberState& one) {
-    return one.running && vouches(self, one) && !one.history.tentative && one.voters == self.voters;
-  };
-  const auto is_lost = [&](const MemberState& peer) {
-    const bool has_no_data = is_blank(peer) || (peer.old && share_history(peer, self));
-    return has_no_data && !peer.running && self.mark_of(peer.name) > 0;
-  };
-  if (self.voters.size() != 4 || peers.size() != 3 || !survives(self) || count(peers, is_lost) != 2) return nullptr;
-  const auto other = std::ranges::find_if(peers, survives);
-  const bool is_lesser =
-      other != peers.end() && std::tie(other->log_end, other->name) < std::tie(self.log_end, self.name);
-  return is_lesser ? &*other : nullptr;
-}
-
 bool is_outnumbered(std::span<const std::string> heard, std::string_view own, size_t coordinators) {
   return std::ranges::any_of(heard, [&](const std::string& build) {
     return build != own && std::cmp_greater(std::ranges::count(heard, build), coordinators / 2);

@@ -110,10 +110,6 @@ size_t counted_voters(const MemberState& self, size_t configured);
 /// Coordinators restart their etcd for an added voter in the order of their names.
 bool may_restart_for_voter(const MemberState& self, std::span<const MemberState> peers);
 
-/// Two of four can never commit again if the other two disks are lost. But every majority had one of them, so the
-/// longer of their logs has all that was acknowledged. If that is `self`'s, this gives the other of the two.
-const MemberState* lesser_survivor(const MemberState& self, std::span<const MemberState> peers);
-
 /// Whether most coordinators have one and the same other build. `heard` has each one's last known build.
 bool is_outnumbered(std::span<const std::string> heard, std::string_view own, size_t coordinators);
 

@@ -171,7 +171,7 @@ void Witness::update(const std::function<void(MemberState&)>& change) {
   const std::lock_guard lock(mutex_);
   next.hear(state_);
   next.old |= state_.old && !before.old;
-  next.recovering &= state_.recovering || !before.recovering;
+  next.recovering &= state_.recovering;
   state_ = std::move(next);
 }
 

@@ -8,26 +8,10 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-import numpy as np
 import psutil
 import pytest
-from launch_support import (
-    API_PORT,
-    PROGRAM,
-    Machine,
-    admin_login,
-    alive,
-    encode,
-    eventually,
-    kill,
-    machines,
-    run_program,
-    start,
-)
+from launch_support import PROGRAM, Machine, alive, encode, eventually, kill, machines, run_program, start
 from test_launch_disks import assert_no_etcd_starts, wait_until_witnessed
-from testbed import wait_until
-
-import loomsplit as ls
 
 
 def assert_served(key, *group):
@@ -280,38 +264,6 @@ def test_a_voters_old_disk_catches_up_before_it_votes_and_can_then_rebuild_the_c
     assert done.returncode == 0, done.stderr
     start(voter, a, b)
     assert a.has("confirmed") and b.has("confirmed")
-
-
-@pytest.mark.parametrize("how", ["a coordinator's and the voter's", "an old and an empty one, with the power"])
-def test_four_heal_after_two_disks_are_lost_and_keep_what_only_one_survivor_has(four, tmp_path, how):
-    a, b, c, voter = four
-    if "power" in how:
-        current, stale, lost = voter, c, [a, b]
-    else:
-        current, stale, lost = a, b, [c, voter]
-    eventually(a.health)
-    client = ls.connect(**admin_login(tmp_path, *(f"{machine.host}:{API_PORT}" for machine in (a, b, c))))
-    token = client.add_user("ada")
-    lost[0].copy_running_disk()
-    wait_until_witnessed(lost[0], current)
-    stale.kill()
-    current.put("confirmed")
-    if "power" in how:
-        kill(*four)
-        lost[0].put_old_disk_back()
-        current.start()
-    else:
-        lost[0].empty_disk()
-    lost[1].empty_disk()
-    start(stale, *lost)
-    eventually(lambda: all(machine.said("votes again") for machine in [stale, *lost]))
-    assert_served("confirmed", a, b, c)
-    assert voter.has("confirmed") and not stale.said("rebuilding")
-    user = ls.connect(**{**admin_login(tmp_path, f"{a.host}:{API_PORT}"), "token": token})
-    assert wait_until(lambda: user.upload(np.arange(20_000.0)), 60)
-    for machine in lost:
-        (machine.data / "store.accept").touch()  # Of two empty stores, one waits for that.
-    eventually(lambda: not a.health()["warnings"])
 
 
 def test_a_running_cluster_adds_a_voter_with_one_command(tmp_path):

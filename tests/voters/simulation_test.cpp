@@ -67,30 +67,6 @@ class Simulation {
     }
   }
 
-  void lose_two_disks() {
-    const int one = any(), other = (one + static_cast<int>(random_.between(1, size_ - 1))) % size_;
-    follow({{reboot, one}, {empty, one}, {reboot, other}, {empty, other}});
-  }
-
-  /// Of each keeper that would rebuild the cluster, whether its log has all that was acknowledged.
-  std::vector<bool> rebuilders() const {
-    std::vector<bool> have_all;
-    const Log& promised = world_.raft.acknowledged;
-    for (int machine = 0; machine < size_; ++machine) {
-      if (!would_rebuild(world_, machine)) continue;
-      const Log& log = world_.raft.logs[machine];
-      have_all.push_back(
-          log.length >= promised.length &&
-          std::equal(promised.entries.begin(), promised.entries.begin() + promised.length, log.entries.begin()));
-    }
-    return have_all;
-  }
-
-  void start_all() {
-    for (int machine = 0; machine < size_; ++machine) take({exchange, machine, all() & ~only(machine)});
-    for (int machine = 0; machine < size_; ++machine) take({start, machine, all() & ~only(machine)});
-  }
-
   Step::Kind any_fault() { return random_.among({roll_back, roll_back, empty}); }
 
  private:
@@ -169,19 +145,6 @@ TEST(Simulation, ThreeLoseNothingAndHeal) { expect_no_loss(3, 3); }
 TEST(Simulation, FourLoseNothingAndHeal) { expect_no_loss(4, 4); }
 TEST(Simulation, ThreeThatAFourthJoinsLoseNothingAndHeal) { expect_no_loss(4, 3); }
 TEST(Simulation, FiveLoseNothingAndHeal) { expect_no_loss(5, 5); }
-
-TEST(Simulation, OfTwoSurvivorsOfFourOneRebuildsAndHasEveryWrite) {
-  for (uint64_t seed = 1; seed <= seeds(); ++seed) {
-    Simulation cluster(4, 4, seed);
-    ASSERT_TRUE(cluster.come_to_serve(cluster.all()));
-    cluster.start_all();
-    cluster.suffer({restart, crash, reboot});
-    ASSERT_TRUE(cluster.rebuilders().empty());
-    cluster.lose_two_disks();
-    cluster.start_all();
-    ASSERT_EQ(cluster.rebuilders(), std::vector{true}) << "seed " << seed << ":" << cluster.story();
-  }
-}
 
 /// D has the longest log, and doesn't know that it may stand. B and C need a third vote, and A's could lose a write.
 TEST(KnownIssue, ADiskThatGoesBackAsAFourthIsPromotedStallsTheCluster) {

@@ -42,12 +42,6 @@ MemberState state_of(const Standing& standing, int machine) {
   return state;
 }
 
-void take_over(MemberState& state, const Reading& reading) {
-  state.log_end = unpacked(reading.end);
-  state.term = reading.term + 1;  // etcd's begin at 1.
-  for (Set rest = reading.voters; rest != 0; rest &= rest - 1) state.voters.insert(std::countr_zero(rest));
-}
-
 void hear(World& world, int machine, int witness) {
   Standing& own = world.machines[machine].standing;
   const Standing& other = world.machines[witness].standing;
@@ -104,18 +98,6 @@ uint64_t World::fingerprint() const {
   add(raft.acknowledged.fingerprint() + earlier_writes);
   if (has_image) add(image_log.fingerprint() + hash(bytes_of(image_standing)));
   return sum;
-}
-
-bool would_rebuild(const World& world, int index) {
-  MemberState self;
-  std::vector<MemberState> peers;
-  for (int machine = 0; machine < world.raft.machines; ++machine) {
-    MemberState& state = machine == index ? self : peers.emplace_back();
-    state = state_of(world.machines[machine].standing, machine);
-    state.running = world.raft.runs(machine);
-    take_over(state, read_log(world, machine));
-  }
-  return launch::lesser_survivor(self, peers) != nullptr;
 }
 
 std::string to_string(std::span<const Step> steps) {
@@ -241,7 +223,9 @@ Keepers::Verdict Keepers::decide(const View& view) {
     MemberState& state = (machine == view.self ? self : peers.emplace_back()) = state_of(told.standing, machine);
     state.running = state.expects_voter = told.runs;
     state.has_voted = told.has_voted;
-    take_over(state, told.reading);
+    state.log_end = unpacked(told.reading.end);
+    state.term = told.reading.term + 1;  // etcd's begin at 1.
+    for (Set rest = told.reading.voters; rest != 0; rest &= rest - 1) state.voters.insert(std::countr_zero(rest));
     if (told.has_reached_self) state.reached[name_of(view.self)] = name_of(view.self);
     design_.distort(state);
   }

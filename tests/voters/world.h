@@ -50,9 +50,6 @@ struct World {
   bool is_safe() const { return !raft.has_lost_a_write && !an_old_disk_votes; }
 };
 
-/// Whether that keeper would rebuild the cluster from its own log, if all answered and had just read theirs.
-bool would_rebuild(const World& world, int machine);
-
 struct Step {
   enum Kind : uint8_t {
     stand,

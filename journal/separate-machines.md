@@ -139,3 +139,8 @@ On `84e96a90`, a sum took 15.0 ms, and a link carried 53 MB/s. No run of the six
 - `hub_ranks` took 627 ms an iteration, 1.08 times its limit. `implicit_heat` took 91 ms in a run of 7 s, 2.4 times; with ten times the points 226 ms, 1.9 times, and 40% of one machine's rate.
 - `drifting_charges` took 4.7 s a step, 4.3 times its limit.
 - `spectral_flow` at 512³ compiled in 0.6 s, and executed for 35 s. Its 180 transforms each move a half spectrum of 1.1 GB, or 17 MB a machine. At the measured rate that would take 56 s, so the links bind, and that rate is too low.
+
+## Ninth question: does the release hold through real cuts of power?
+
+Killing processes drops no unsynced write. With a fourth voter, do three of four serve after real cuts, with nothing acknowledged lost? That needs seven small machines.
+Then, on 64: are five losses still one restart each, what do the main job and the heavy one take, and what do beam search and multigrid gain from separate machines?

@@ -88,6 +88,9 @@ I tried to do better (`alternatives/unattended-rebuild.patch`). Every majority o
 The model confirmed the choice of survivor in 50,000 histories, and real processes healed in 18 s. But the model has no recoveries, and a keeper can't tell a lost disk from one that isn't mounted.
 A tester (a model) broke it at the first try in three ways, with two disks that came back whole: the cut-off survivor accepted revoked tokens, acknowledged revocations were lost, and the cluster hung. So it was taken out before the release. Only an operator can know that a disk is gone.
 
+The same tester found a part of that behind a needless `recover`, on a machine that was then cut off while the others worked on. As the cut healed, they read from its etcd for a second, since a member's word that it votes alone was enough.
+In one of nine trials, removing a newer user then found nobody, and answered 200. A coordinator now takes that word only from its own member.
+
 **Left.** A rollback while another disk is being replaced is two bad disks, and may lose a write, as before. Among five, by reasoning only: a candidate that is paused for all of another's reboot could still count that one's forgotten vote.
 
 ## On real processes

@@ -142,6 +142,7 @@ void run_coordinator(const Config& config) {
   require(self != nullptr, "{} is not a coordinator", config.name);
   WitnessAsker witness(config);
   state::EtcdOptions etcd = config.etcd_options(config.coordinators);
+  etcd.first_is_own = true;
   api::ServerOptions api = api_options(config);
   if (config.coordinators.size() > 1) {
     api.check_may_change = [&] { witness.check_may_change(); };

@@ -35,6 +35,8 @@ struct EtcdOptions {
   Duration timeout = std::chrono::seconds(10);          ///< For each call that is given no deadline.
   std::stop_token stop;                                 ///< Makes reads fail at once.
   std::shared_ptr<RevisionFloor> floor;                 ///< For a member that has no others.
+  /// Then only the first member may say that fewer vote, as after a recovery. Another's may be one that is given up.
+  bool first_is_own = false;
 };
 
 struct DatabaseSize {

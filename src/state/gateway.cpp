@@ -44,7 +44,10 @@ ErrorKind kind_of(int grpc_code, const std::string& message) {
 uint64_t integer_at(const Json& object, const char* name) { return std::stoull(object.value(name, "0")); }
 
 Gateway::Gateway(const EtcdOptions& options)
-    : stop_(options.stop), floor_(options.floor), order_(options.endpoints.size()) {
+    : stop_(options.stop),
+      floor_(options.floor),
+      first_is_own_(options.first_is_own),
+      order_(options.endpoints.size()) {
   require(!options.endpoints.empty(), "no etcd endpoints are given");
   std::iota(order_.begin(), order_.end(), 0);
   for (const net::Address& address : options.endpoints) {
@@ -69,7 +72,7 @@ Json Gateway::poll(size_t needed, const char* path, const Json& request, Instant
         ballot.cast(member, answer_of(member, path, request, deadline, stop));
         if (ballot.wait(std::min(deadline, Clock::now() + (Clock::now() - asked) + kLagAllowed))) return;
         ballot.stumble("too few members did");
-        ballot.accept(member, voters_known_to(member, deadline, stop) / 2 + 1);
+        if (member == 0 || !first_is_own_) ballot.accept(member, voters_known_to(member, deadline, stop) / 2 + 1);
       } catch (const std::exception& error) {
         if (!stop.stop_requested()) ballot.stumble(error.what());
       }

@@ -64,6 +64,7 @@ class Gateway {
 
   const std::stop_token stop_;
   const std::shared_ptr<RevisionFloor> floor_;
+  const bool first_is_own_;
   std::mutex mutex_;
   std::deque<Member> members_;
   std::vector<size_t> order_;  ///< In which to ask. Those that gave the last result come first.

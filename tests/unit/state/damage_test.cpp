@@ -52,6 +52,18 @@ TEST(StaleRead, OfADeposedLeaderAndItsFollowerIsOutvoted) {
   EXPECT_FALSE(Etcd(options).get("token"));
 }
 
+TEST(StaleRead, OfAnotherMemberThatHasRecoveredAloneDoesNotCount) {
+  const EtcdServer recovered, present(3);
+  Etcd(present.options()).put("user", "added since");
+  EtcdOptions options = present.options();
+  options.first_is_own = true;
+  options.endpoints = {options.endpoints[0], recovered.options().endpoints[0]};
+  EXPECT_THAT([&] { Etcd(options).get("user", Clock::now() + 3s); }, testing::Throws<Error>());
+
+  std::swap(options.endpoints[0], options.endpoints[1]);
+  EXPECT_FALSE(Etcd(options).get("user"));
+}
+
 /// The first member, which is asked first, has lost a record: its key has turned into another.
 class VanishedRecord : public testing::Test {
  protected:

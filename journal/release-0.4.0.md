@@ -1,6 +1,6 @@
 # Release 0.4.0, checked
 
-All checks ran on two busy cores of one machine, so they give no timings. [performance.md](../docs/performance.md) has those.
+All checks but the last ran on two busy cores of one machine, so they give no timings. [performance.md](../docs/performance.md) has those.
 
 ## Upgrading a running cluster
 
@@ -59,3 +59,76 @@ The aim was 3,500 fewer lines apart from new features, and it is **missed**. By 
 So the rest grew by about 7,100. The JAX importer lost 450 lines, but `src/arrays` gained 250 with its stricter table reader, and the scheduler 2,300.
 
 A search for runs of six repeated lines found five literal pairs, all short: signatures, includes and tests' set-up. The longest of the same shape, nine readers of earlier records, became one template.
+
+## The last check under faults
+
+A tester who wrote none of the code held `c9c8aa23`, and then a build with the fix `55524fb3`, against the brief, [the promises](../docs/researchers/promises.md) and [the timeouts](../docs/operators/faults.md), on eight cores.
+The campaigns found nothing. Aimed faults found three bugs.
+
+### What the checker lacked
+
+The test bed, load and checker were those of `tests/faults`. The additions are not in the repository.
+
+| Promise | Gap | Added |
+| --- | --- | --- |
+| A revoked token is refused everywhere | Clients fail over, so a cut-off coordinator is seldom asked | Each coordinator is asked by itself, twice a second, with the latest revoked token |
+| No run hangs | `--any-load` also drops the test that every run ends | That test |
+| No output is partial | The campaign has no files | Runs from and to `.npy`, Zarr and S3, whose output is compared when first seen and at the end |
+| The site's store is never wrong | The campaign has none | Large uploads, results and saved values, read twice. The folder goes away, and the server is killed and paused. |
+| Any three of four serve | The bed has three voters | A fourth, which suffers the same faults |
+
+### Campaigns
+
+| Seed | Build | Voters | Site's store | Also | Faults | Runs | Time limits |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 4101 | `c9c8aa23` | 3 | Folder | Forced teams | 84 | 642 | Not judged |
+| 4102 | The same | 4 | Bucket | | 84 | 442 | Not judged |
+| 4103 | The same | 4 | Folder | Forced teams, no reboots | 84 | 488 | Not judged |
+| 4104 | The same | 3 | Bucket | Crowded | 84 | 361 | Not judged |
+| 4105 | The same | 4 | Folder, turned on in turn | SIGTERM with a second fault, cut ports, lost packets | 32 | 190 | Not judged |
+| 4106 | With the fix | 4 | Bucket | Forced teams | 38 | 935 | Not judged |
+| 4107 | The same | 3 | Folder | | 39 | 624 | **Held**, on six cores, 70 to 85% busy |
+| 4108 | The same | 4 | Bucket | Forced teams | 28 | 1,013 | **Held**, on eight cores, 65% busy |
+
+That is 473 faults, 89,337 recorded calls and 4,695 runs, of which 2,946 had teams, and **no violation**. Another 503 runs used files, and 466 had large data. The load had fewer clients and shorter runs than by default.
+The first six shared saturated cores. In the first five, 94 stalls passed their limits, by the checker's rules, and the longest took 59 s. I put that down to load only because the last two had none.
+
+### Aimed faults
+
+Clients added, revoked and tried tokens at each coordinator, and tried all of them again at the end.
+
+**1. Rebuilding unattended after two of four disks are lost (`a438df26`) was unsafe, and is reverted.** It passed a lagging survivor, two rolled-back disks, and disks that return during the rebuild, once each.
+But a disk that is merely unmounted looks lost. Without that commit, each of these histories heals with nothing lost:
+
+| After the rebuild begins | What clients saw |
+| --- | --- |
+| The rebuilder is cut off, and both disks return | It accepted tokens that the majority had revoked, in two trials of two. In one, two acknowledged revocations were lost as the cut healed. |
+| It completes, and both machines restart with their real disks | Nothing served for the 100 s that I waited. |
+| It completes without the other survivor, and after a loss of power the other three start first | They served the old records. Once the rebuilder was back, nothing served. |
+
+**2. A revocation could be lost after `loomsplit recover` too.** The recovered coordinator is cut off, the others work, and the cut heals. For about a second they read from its etcd.
+Of 12 trials, one lost a revocation for good, and four gave a stale 401. With `55524fb3`, none of 12 did either, which alone is weak evidence for so rare a race.
+During the cut, the recovered coordinator still answers 401 to users whom the others have added since.
+
+**3. With one of four voters silent, another that reboots can take a minute to vote.** This was open when the check ended. Nothing is lost, and it heals by itself, but the manual says 10 s.
+Of 20 reboots, 14 were served in 4 to 7 s, and six in 12 to 44 s. One trial of the second bug waited 62 s.
+The cause, by reading only: `Witness::exchange` waits 0.7 s for the silent one. A running peer calls meanwhile with a higher mark than in its answer, which then fails `vouches`.
+
+Overwriting etcd's log just as it starts, with one coordinator stale and one away, lost nothing in six trials.
+
+### Earlier bugs
+
+Of 148 scripts that once showed a bug, 136 held at the first try, among them all six on checkpoints. Eleven retired ones weren't run.
+
+| Scripts | What happened | Verdict |
+| --- | --- | --- |
+| `abandoned_recover_erases_later_work`, `dead_learner_keeps_others_from_voting`, `missed_machine_outranks_a_restore` | A user is denied | Stale: a recovery now suspends tokens. They hold with the manual's `user confirm`. |
+| `cancel_then_crash_loses_checkpoints`, `cancel_makes_no_checkpoint`, `many_saves_fail_run_for_good`, `unreachable_store_deletes_checkpoints`, `replaced_disks_lose_chunk_shared_with_checkpoint` | A wait timed out before the verdict | Probably load: each held in one more try, on less busy cores. |
+| `logs_silence_their_workers` | One attempt of 32 runs was lost with no fault | The same |
+| `slow_links_fail_a_run_for_memory`, `small_stencil_stalls_while_compiling` | They need `vde_switch` | Not tested |
+| `slow_crasher_fails_its_neighbour` | It takes 25 minutes, and was stopped | Not tested |
+
+### Not checked
+
+The campaigns don't judge the 1 s after a crash, or that a hash gives no access. Their disks are in memory, so a loss of power drops no unsynced write. Windows and counts are as the workers report them.
+None had five coordinators, separate machines or the main job's size. Random pauses and losses of power during a rebuild were not run, since the revert came first.

@@ -144,3 +144,19 @@ On `84e96a90`, a sum took 15.0 ms, and a link carried 53 MB/s. No run of the six
 
 Killing processes drops no unsynced write. With a fourth voter, do three of four serve after real cuts, with nothing acknowledged lost? That needs seven small machines.
 Then, on 64: are five losses still one restart each, what do the main job and the heavy one take, and what do beam search and multigrid gain from separate machines?
+
+On `c9c8aa23`, with three coordinators and a voter, power was cut twice at one of them and three times at all four, and their receipts were removed as a reboot would. Of 1,455 acknowledged runs, none was lost or wrong.
+Clients waited 2.5 to 6.2 s. A first try says less: its 3,503 runs succeeded, but my script ran out of time while it read them back.
+
+The rest is of `55524fb3`, on 64 machines and a spare.
+
+- The main job took 2.33, 0.94 and 0.88 s as a new graph, the first on a cold cluster, and 0.46, 0.53 and 0.49 s as a seen one.
+- **The heavy job made 11.3, 11.2, 9.3 and 9.8 iterations a second, and MPI 15.6 and 13.9.** That is 0.7 of its rate, after 1.2 in the sixth question. On another cluster it made 14.9, but I lost MPI's figure there.
+- Five cuts of power cost one restart each, with an undisturbed run's digest. With 5.7, 4.0, 2.5, 2.4 and 0.8 s at risk, the run was back 2.4, 2.3, 1.5, 2.2 and 2.0 s later than that. Checkpoints cost 4.7%, so a loss every ten minutes leaves 94.6%.
+- The status once gave 134 s as at risk, which I took for a fault of the benchmark. By the code it is right: after a loss some pieces have one holder until the next checkpoint, and the run had no durable one yet.
+- `aquifer_newton` at `large` compiled in 9.5 s, and had made three Newton steps when I stopped it after 100 s.
+
+## Tenth question: did the heavy job get slower, or the hosts?
+
+Its rate fell by more than MPI's. Only two builds by turns on one cluster can tell why, and one machine has no such links. Sixteen machines should show a change of plan, and also what beam search gains from eight.
+If the builds are level there, 64 must settle it.

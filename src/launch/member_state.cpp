@@ -211,6 +211,11 @@ void MemberState::hear(const MemberState& witness) {
   }
 }
 
+bool comes_after(const MemberState& told, const MemberState& earlier) {
+  return !told.process.empty() && told.process == earlier.process && share_history(told, earlier) &&
+         told.mark_of(told.name) > earlier.mark_of(earlier.name);
+}
+
 bool is_informed(const MemberState& self, std::span<const MemberState> peers, size_t voters) {
   if (peers.size() + 1 == voters) return true;
   const auto remembers = [&](const MemberState& peer) {

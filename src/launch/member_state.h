@@ -90,6 +90,9 @@ std::string to_json(const MemberState& state);
 /// Throws `invalid` if the text is damaged, and `refused` if it has a newer version.
 MemberState member_state_from_json(std::string_view text);
 
+/// Whether one process told both, and `told` after `earlier`. So its higher mark is no sign that a disk went back.
+bool comes_after(const MemberState& told, const MemberState& earlier);
+
 /// Whether `self` and `peers` together know how far each coordinator has come.
 bool is_informed(const MemberState& self, std::span<const MemberState> peers, size_t voters);
 

@@ -95,7 +95,11 @@ Witness::Witness(const Config& config, bool has_receipt)
                                       .limits = kLimits};
   server_.emplace(options, [this](ByteView request) {
     if (request.empty()) return codec::encode(coordinators_health());
-    if (request != kOnlyAsking) hear(request);
+    if (request != kOnlyAsking) {
+      const MemberState caller = hear(request);
+      const std::lock_guard lock(mutex_);
+      calls_[caller.name] = caller;
+    }
     return to_json(state());
   });
   for (const CoordinatorRef& peer : config.coordinators) {
@@ -280,6 +284,10 @@ MemberState Witness::hear(ByteView message) {
 }
 
 std::vector<MemberState> Witness::exchange() {
+  {
+    const std::lock_guard lock(mutex_);
+    calls_.clear();
+  }
   const Bytes request = to_json(state());
   std::vector<std::future<net::RpcResult>> replies;
   call_announced_voters();
@@ -294,7 +302,10 @@ std::vector<MemberState> Witness::exchange() {
   has_called_ = true;
   take_over(state_, log);
   state_.reached.clear();
-  for (const MemberState& peer : answers) {
+  for (MemberState& peer : answers) {
+    // Others count on while a silent one is awaited, which would make their answers look like those of old disks.
+    const auto call = calls_.find(peer.name);
+    if (call != calls_.end() && comes_after(call->second, peer)) peer = call->second;
     state_.reached[peer.name] = peer.process;
     const bool knows_better = state_.fourth.name.empty() || state_.fourth.name == peer.name;
     if (knows_better && !config_.voter) state_.fourth = peer.fourth;

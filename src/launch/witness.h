@@ -58,6 +58,7 @@ class Witness {
   bool has_called_ = false;
   MemberState state_;
   std::map<std::string, std::pair<MemberState, Instant>> heard_;
+  std::map<std::string, MemberState> calls_;  ///< What each caller has last told, since the latest exchange began.
   Bytes saved_, last_tried_;
   std::map<net::Address, net::RpcClient> peers_;
   std::optional<net::RpcServer> server_;

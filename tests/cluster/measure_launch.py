@@ -1,6 +1,6 @@
 """Times a local cluster's start and a scheduler's replacement, and loses coordinators' disks at random.
 
-usage: measure_launch.py start | failover | disks SECONDS SEED | majorities VOTERS SECONDS SEED
+usage: measure_launch.py start | failover | disks SECONDS SEED | majorities VOTERS SECONDS SEED | silent TRIALS SEED
 """
 
 import contextlib
@@ -152,8 +152,33 @@ def majorities(root, voters, seconds, seed):
     print(f"{rollbacks} rollbacks lost none of {len(confirmed)} writes; a majority served after {summary(outages)}")
 
 
+def silent(root, trials, seed):
+    """One of four voters is paused, and another reboots. A write then needs that one's vote."""
+    draw, confirmed, stop, outages = random.Random(seed), set(), threading.Event(), []
+    with machines(root, 3, voter=1) as group:
+        for machine in group:
+            machine.start()
+        threading.Thread(target=keep_writing, args=(group, confirmed, stop), daemon=True).start()
+        for _ in range(int(trials)):
+            eventually(lambda: all_vote(group))
+            time.sleep(2)
+            paused, rebooted = draw.sample(group, 2)
+            paused.send(signal.SIGSTOP)
+            time.sleep(draw.uniform(0, 2))
+            rebooted.kill()
+            began = time.monotonic()
+            rebooted.start()
+            eventually(lambda: rebooted.etcd("kv/put", key=encode("voted")), 300)
+            outages.append(time.monotonic() - began)
+            print(f"voted after {outages[-1]:.1f} s", flush=True)
+            paused.send(signal.SIGCONT)
+            assert_on_all(group, confirmed)
+        stop.set()
+    print(f"none of {len(confirmed)} writes was lost; the rebooted one voted after {summary(outages)}")
+
+
 if __name__ == "__main__":
     folder = Path(tempfile.mkdtemp(prefix="loomsplit-measure-"))
-    commands = {"start": start, "failover": failover, "disks": disks, "majorities": majorities}
+    commands = {"start": start, "failover": failover, "disks": disks, "majorities": majorities, "silent": silent}
     commands[sys.argv[1]](folder, *sys.argv[2:])
     shutil.rmtree(folder)  # After a failure, the logs stay.

@@ -16,6 +16,8 @@ BY_PROMISE = {
         of_rules("shortest_log_goes_first", "peer.name) > std::tie(self.log_end", "peer.name) < std::tie(self.log_end",
                  "Simulation.ThreeLose*"),
         of_rules("terms_are_forgotten", "now.voters > 3 &&", "false &&", "Search.FourOfWhich*"),
+        Mutant("any_process_renews_an_answer", "launch/member_state.cpp", {"told.process == earlier.process && ": ""},
+               unit=("launch_test", "OvertakenAnswer.*")),
     ],
     "heals": [
         of_rules("four_wait_for_all", "may_forget(now) || ", "", "Simulation.ThreeOfFour*"),

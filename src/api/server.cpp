@@ -158,7 +158,13 @@ struct Server::Parts {
 
   Identity identify(const net::HttpRequest& request) const {
     if (!has_tokens) reject_other_users(request);
-    return services.users.authenticate(request.headers);
+    try {
+      return services.users.authenticate(request.headers);
+    } catch (const Error& error) {
+      // Records that may yet be given up don't prove a token wrong, and a client that is denied tries nowhere else.
+      if (error.kind() == ErrorKind::denied && request.headers.contains("authorization")) check_may_change();
+      throw;
+    }
   }
 
   /// A read may have waited, and a download may go on for long. So the token must still hold as each piece leaves.

@@ -24,7 +24,7 @@ struct ServerOptions {
   /// `hash_token` of the token of the user "admin". Without it there are no tokens: only this process's Unix user is
   /// served, under any name that it gives.
   std::string admin_token_hash;
-  /// Throws to turn away a request that could change something.
+  /// Throws while the records may yet be given up. Then nothing is changed, and no token is called wrong.
   std::function<void()> check_may_change = [] {};
 };
 

@@ -265,6 +265,11 @@ bool may_be_replaced(const MemberState& self, std::span<const MemberState> peers
 }
 
 std::string objection_to_changes(const MemberState& self, std::span<const MemberState> peers) {
+  // Its etcd commits alone until the keeper ends it, which takes an answer from the rival, and not just a call.
+  if (self.history.tentative && (self.running || self.recovering) && rival_of(self, peers)) {
+    return "this coordinator's recovery must give way to later records. If this lasts, check that it reaches the "
+           "others";
+  }
   if (may_be_replaced(self, peers)) return kNameLeadsElsewhere;
   if (is_blank(self) && count(peers, is_blank) == peers.size()) return "no coordinator that answers has any records";
   const auto is_being_tried = [&](const MemberState& one) {

@@ -152,6 +152,51 @@ def test_a_recovery_takes_no_change_and_collects_nothing_until_a_majority_has_jo
     eventually(lambda: not a.has(f"keeper/holds/{a.host}"))
 
 
+def ask_api(root, machine, method, path, token=None):
+    login = admin_login(root, f"{machine.host}:{API_PORT}")
+    return http(method, f"{login['url']}/v1/{path}", timeout=30, verify=login["ca"],
+                headers={"Authorization": f"Bearer {token or login['token']}"})
+
+
+def test_a_recovery_that_no_majority_has_joined_calls_no_token_wrong(tmp_path, cluster):
+    """It can't tell others that are down from others that work beyond a cut."""
+    a, b, c = cluster
+    a.kill()
+    recover(a)
+    token = ls.connect(**admin_login(tmp_path, f"{b.host}:{API_PORT}")).add_user("ada")
+    wait_for_ticks(b, 5)
+    kill(b, c)
+    a.start()
+    eventually(lambda: ask_api(tmp_path, a, "GET", "runs").ok)
+    assert ask_api(tmp_path, a, "GET", "runs", token).status_code == 503
+    start(b, c)
+    eventually(lambda: ask_api(tmp_path, a, "GET", "runs", token).ok)
+    eventually(lambda: ask_api(tmp_path, a, "GET", "runs", "wrong").status_code == 401)
+
+
+def close_its_way_out(machine, own_peer_port=7075):
+    """As by a firewall: from its next start, its calls to the other coordinators are refused, and theirs arrive."""
+    config = machine.folder / "node.toml"
+    head, *entries = config.read_text().split("[[coordinators]]")
+    own, other = ("= 7075", f"= {own_peer_port}"), ("= 707", "= 2107")
+    entries = [entry.replace(*(own if machine.host in entry else other)) for entry in entries]
+    config.write_text("[[coordinators]]".join([head, *entries]))
+
+
+def test_a_recovery_that_hears_of_a_working_majority_takes_no_change_itself(tmp_path, cluster):
+    a, b, _ = cluster
+    a.kill()
+    recover(a)
+    close_its_way_out(a, own_peer_port=21075)  # Or its etcd would tell the others' that they are expelled.
+    ls.connect(**admin_login(tmp_path, f"{b.host}:{API_PORT}")).add_user("ada")
+    a.start()
+    eventually(lambda: a.said("can now join"))
+    wait_for_ticks(b, 3)
+    eventually(lambda: ask_api(tmp_path, a, "GET", "runs").ok)
+    reply = ask_api(tmp_path, a, "DELETE", "users/ada")
+    assert reply.status_code == 503 and "recovery" in reply.text
+
+
 def test_recoveries_of_all_coordinators_become_one(cluster):
     kill(*cluster)
     for machine in cluster:

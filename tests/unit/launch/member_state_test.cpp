@@ -265,6 +265,17 @@ TEST(History, ChangesWaitUntilARecoveryHasAMajority) {
   EXPECT_EQ(objection_to_changes(running(idle(before, 0)), std::array{source}), "");
 }
 
+TEST(History, ARecoveryThatIsOvertakenTakesNoChangeUntilItsEtcdHasEnded) {
+  MemberState source = commanded(idle(member("a", 9), 2 * kHour), kHour);
+  source.process = "this";
+  const std::array others{idle(reaching("b", "this"), 0), idle(reaching("c", "this"), 0)};
+  source.recovering = true;
+  EXPECT_NE(objection_to_changes(source, others), "");
+  source.recovering = false;
+  EXPECT_NE(objection_to_changes(running(source), others), "");
+  EXPECT_EQ(objection_to_changes(source, others), "");
+}
+
 TEST(LogSeal, AFailedReadIsNoProofOfDamage) {
   const ScratchDirectory scratch;
   std::filesystem::create_directory(scratch.path() / "0.wal");  // It opens, and can't be read.

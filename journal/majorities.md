@@ -93,6 +93,44 @@ In one of nine trials, removing a newer user then found nobody, and answered 200
 
 **Left.** A rollback while another disk is being replaced is two bad disks, and may lose a write, as before. Among five, by reasoning only: a candidate that is paused for all of another's reboot could still count that one's forgotten vote.
 
+## A reboot beside a silent voter
+
+**Problem.** With one of four paused or cut off, another that rebooted could take minutes to vote. An exchange waits 0.7 s for the silent one, and each running peer calls once a second with its next mark.
+So by the end of the exchange the peer's own answer was below its known mark, like that of an old disk, and didn't vouch. Two peers whose calls are 0.3 to 0.7 s apart spoil every exchange, until they drift.
+The model missed it, since its exchange is one step. The cluster tests missed it, since a killed machine refuses at once.
+
+| Option (all by reasoning, but the last) | Verdict |
+| --- | --- |
+| Wait less, or not for one that was silent before | Only narrows the race, and a slow witness's objection could go unheard. |
+| Compare with the marks from before the exchange | Ignores a witness that exposes an old disk during it. |
+| Take the peer's entry of `heard_`, my first plan | Answers are read in the order of their addresses, so one that follows the silent peer overwrites the later call there. |
+| **Replace an answer by a call during that exchange, from the same process and history, with a higher mark of its own** | Chosen. |
+
+**Why it is safe.** A call and an answer carry the same state. A process draws a new id whenever it loads a disk, and within one history its mark only rises. So such a call was made after the answer,
+and is what the peer would have answered had the request been slower. The rules are unchanged, and see nothing that they couldn't have seen before. A rolled-back disk has another process, and one that calls but doesn't answer still doesn't count.
+`witness_test.cpp` has each case. The model can't check this argument, only the rules. A mark that a third voter passes on before its owner calls still costs one exchange.
+
+`measure_launch.py silent 10 SEED`, with seeds 1 to 3, pauses one and reboots another under writes. Several ran at once on four cores, and most of those before the change ran beside builds and tests.
+
+| | To vote: median, worst | Over 10 s, of 30 | Confirmed writes lost |
+| --- | --- | --- | --- |
+| Before | 5.9 s, 186 s | 10 | 0 of 2,383 |
+| After | 3.4 s, 5.0 s | 0 | 0 of 2,358 |
+
+In the worst trial, the keeper's reason was that of `is_informed`, with three of four answering. After the change, an old disk beside a paused voter stayed out in six trials of six,
+and `majorities 4 200 1` lost none of 9,798 writes in 12 rollbacks. No link was cut in these trials.
+
+## A recovery that is cut off
+
+A recovered coordinator that no majority had joined answered 401 to users whom the others had added, and a client that is denied tries no other coordinator. It now answers 503 to such a token for as long as it takes no change.
+That only turns one refusal into another. A 401 can still slip out if the recovery is given up between the read and that question.
+
+Reading that code showed worse. A recovery stopped objecting to changes as soon as it **heard a call** from members that outrank it, but its keeper ends its etcd only on an **answer**.
+With its outgoing ports closed, it answered 200 to the removal of a user whom only the majority knew. It now objects until its etcd has ended.
+
+My first try at that test left etcd's peer port open. The recovered etcd then told the others' that they were expelled, and they waited for it to stop. That is a known issue:
+ending an etcd on a call alone changes who may vote, which I didn't risk just before a release.
+
 ## On real processes
 
 `measure_launch.py majorities VOTERS 200 SEED` writes without pause. One member lags, one's disk may go back by under half a second, all end, and a current one returns late.

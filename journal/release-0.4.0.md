@@ -108,11 +108,11 @@ But a disk that is merely unmounted looks lost. Without that commit, each of the
 
 **2. A revocation could be lost after `loomsplit recover` too.** The recovered coordinator is cut off, the others work, and the cut heals. For about a second they read from its etcd.
 Of 12 trials, one lost a revocation for good, and four gave a stale 401. With `55524fb3`, none of 12 did either, which alone is weak evidence for so rare a race.
-During the cut, the recovered coordinator still answers 401 to users whom the others have added since.
+During the cut, the recovered coordinator still answered 401 to users whom the others had added since. That is [fixed](majorities.md#a-recovery-that-is-cut-off), with another way to lose a revocation.
 
 **3. With one of four voters silent, another that reboots can take a minute to vote.** This was open when the check ended. Nothing is lost, and it heals by itself, but the manual says 10 s.
 Of 20 reboots, 14 were served in 4 to 7 s, and six in 12 to 44 s. One trial of the second bug waited 62 s.
-The cause, by reading only: `Witness::exchange` waits 0.7 s for the silent one. A running peer calls meanwhile with a higher mark than in its answer, which then fails `vouches`.
+The cause, by reading only: `Witness::exchange` waits 0.7 s for the silent one. A running peer calls meanwhile with a higher mark than in its answer, which then fails `vouches`. That proved right, and is [fixed](majorities.md#a-reboot-beside-a-silent-voter).
 
 Overwriting etcd's log just as it starts, with one coordinator stale and one away, lost nothing in six trials.
 

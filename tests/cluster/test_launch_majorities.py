@@ -174,10 +174,8 @@ def test_a_keeper_that_wakes_up_to_an_overwritten_log_does_not_vouch_for_it(thre
     assert_it_waits_and_loses_nothing(a, b, c)
 
 
-@pytest.mark.parametrize("how", ["in place", "by another folder"])
-def test_an_etcd_whose_log_goes_back_before_it_has_read_it_does_not_vote(three, how, monkeypatch):
-    a, b, c = three
-    confirm_unseen_by_the_keeper(a, b, c)
+def restart_with_a_late_etcd(a, monkeypatch):
+    """Gives an etcd whose log the keeper has judged, and the file that lets it go on to read that."""
     a.send(signal.SIGCONT)
     a.stop()
     waiting, go, late_etcd = a.folder / "waiting", a.folder / "go", a.folder / "bin/etcd"
@@ -190,14 +188,21 @@ exec {shutil.which("etcd")} "$@"
     with monkeypatch.context() as patch:
         patch.setenv("PATH", str(late_etcd.parent), prepend=":")
         a.start()
-    late = [psutil.Process(int(eventually(lambda: waiting.exists() and waiting.read_text())))]
+    return psutil.Process(int(eventually(lambda: waiting.exists() and waiting.read_text()))), go
+
+
+@pytest.mark.parametrize("how", ["in place", "by another folder"])
+def test_an_etcd_whose_log_goes_back_before_it_has_read_it_does_not_vote(three, how, monkeypatch):
+    a, b, c = three
+    confirm_unseen_by_the_keeper(a, b, c)
+    late, go = restart_with_a_late_etcd(a, monkeypatch)
     copy, log = log_of(a.folder / "copy"), log_of(a.data)
     if how == "in place":
         shutil.copyfile(copy, log)
     else:
         log.parent.rename(a.folder / "newer")
         shutil.copytree(copy.parent, log.parent)
-    eventually(lambda: not alive(late), 10)
+    eventually(lambda: not alive([late]), 10)
     go.touch()
     assert_it_waits_and_loses_nothing(a, b, c)
 

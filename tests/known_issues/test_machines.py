@@ -1,11 +1,15 @@
 """Restarting machines."""
 
 import contextlib
+import shutil
 
 import numpy as np
+import psutil
 import requests
 from issue_support import known_issue, reach
-from launch_support import API_PORT, PROGRAM, admin_login, machines
+from launch_support import API_PORT, PROGRAM, admin_login, encode, machines
+from test_launch_majorities import begin, confirm_unseen_by_the_keeper, restart_with_a_late_etcd
+from test_launch_recovery import close_its_way_out
 from testbed import run, wait_until
 
 import loomsplit as ls
@@ -41,6 +45,29 @@ def test_lone_coordinator_serves_a_rolled_back_disk(tmp_path):
         assert not wait_until(lambda: health(coordinator), 60) or coordinator.has("acknowledged")
 
 
+def read(machine, key):
+    """Empty unless its etcd serves."""
+    with contextlib.suppress(requests.RequestException):
+        return machine.etcd("kv/range", key=encode(key))
+    return {}
+
+
+@known_issue
+def test_paused_supervisor_misses_a_log_that_is_overwritten_as_etcd_starts(tmp_path, monkeypatch):
+    with machines(tmp_path, 3) as everyone:
+        a, b, c = begin(everyone)
+        confirm_unseen_by_the_keeper(a, b, c)
+        _, go = restart_with_a_late_etcd(a, monkeypatch)
+        supervisor = psutil.Process(a.process.pid)
+        supervisor.suspend()
+        reach(lambda: all(psutil.Process(each.id).status() == psutil.STATUS_STOPPED for each in supervisor.threads()))
+        shutil.copytree(a.folder / "copy/data", a.data / "etcd/data", dirs_exist_ok=True)
+        go.touch()
+        b.start()
+        answer = wait_until(lambda: read(b, "confirmed"), 60)
+        assert not answer or "kvs" in answer
+
+
 @known_issue
 def test_health_is_ok_on_a_recovered_coordinator_alone(tmp_path):
     with machines(tmp_path, 3) as everyone:
@@ -55,3 +82,15 @@ def test_health_is_ok_on_a_recovered_coordinator_alone(tmp_path):
         with contextlib.suppress(ls.Unavailable):
             takes_uploads = bool(ls.connect(**login(tmp_path, [survivor])).upload(np.arange(20_000.0)))
         assert is_healthy == takes_uploads
+
+
+@known_issue
+def test_needless_recovery_that_can_only_be_called_stops_the_others(tmp_path):
+    with machines(tmp_path, 3) as everyone:
+        a, b, c = begin(everyone)
+        a.kill()
+        run(PROGRAM, "recover", "--config", a.folder / "node.toml")
+        close_its_way_out(a)
+        a.start()
+        reach(lambda: a.said("can now join"))
+        assert not wait_until(lambda: b.said("has yet to stop") or c.said("has yet to stop"), 60)

@@ -23,6 +23,14 @@ double following(const Type& indices, const Type& table) {
   return static_cast<double>(indices.elements()) * std::lerp(kNearIndex, kFarIndex, far);
 }
 
+/// A product of slots reads one row of its tables for each index, so a strip of it reads little of them.
+double most_picked_bytes(const kernels::Signature& call, size_t operand) {
+  if (call.op != Op::picked_slot_product || operand + 2 < call.operands.size()) return HUGE_VAL;
+  const Type &indices = call.operands.rbegin()[2], &table = call.operands[operand];
+  const int64_t row_bytes = table.bytes() / std::max<int64_t>(table.shape[0], 1);
+  return static_cast<double>(indices.elements()) * static_cast<double>(row_bytes);
+}
+
 class Meter {
  public:
   Meter(const tape::Tape& tape, size_t inputs, uint32_t team) : tape_(tape), team_(team) {
@@ -115,7 +123,7 @@ class Meter {
     for (size_t index = 0; index < call.operands.size(); ++index) {
       const bool is_partly_used = call.op == Op::interior_product && index == 0;
       const double bytes = static_cast<double>(operand(index).bytes()) * (is_partly_used ? 0.25 : 1);
-      touch(arguments_[index + 1], picks ? std::min(bytes, result_bytes) : bytes);
+      touch(arguments_[index + 1], std::min(bytes, picks ? result_bytes : most_picked_bytes(call, index)));
     }
   }
 

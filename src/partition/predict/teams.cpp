@@ -30,10 +30,15 @@ double seconds_to_compile(const Graph& graph, const Target& workers) {
   return 1e-9 * kDoubt * kCompilingANode * static_cast<double>(graph.nodes.size() + divided * workers.machines.size());
 }
 
+double doubt_of_one_team(const Graph& graph) {
+  const auto has = [&](Op op) { return std::ranges::find(graph.nodes, op, &Node::op) != graph.nodes.end(); };
+  // No plan knows a pattern that the run computes, so separate workers each copy all that members might read.
+  if (has(Op::slot_product)) return 0;
+  return has(Op::spmv) || has(Op::spmv_transposed) ? kDoubtOfUnseenPatterns : kDoubtADoubling;
+}
+
 double doubted_seconds(const Graph& graph, const Prediction& time) {
-  const auto is_sparse = [](const Node& node) { return node.op == Op::spmv || node.op == Op::spmv_transposed; };
-  const bool is_blind = time.ranks == 1 && std::ranges::any_of(graph.nodes, is_sparse);
-  const double doubt = is_blind ? kDoubtOfUnseenPatterns : kDoubtADoubling;
+  const double doubt = time.ranks == 1 ? doubt_of_one_team(graph) : kDoubtADoubling;
   return time.executing + time.busiest * doubt * std::log2(std::max(1.0, 1.0 * time.workers / time.ranks));
 }
 
@@ -83,7 +88,9 @@ plan::Plan with_best_teams(const Graph& graph, const Target& workers, absl::Func
   plan::Plan second = separate.valid() ? separate.get() : compile(team);
   const auto merit = [&](const Prediction& one) {
     const uint32_t used = workers.use_every_worker && are_few(workers) ? one.workers : 0;
-    return std::tuple(one.memory_bytes <= workers.memory_bytes, used, -doubted_seconds(graph, one));
+    // If neither fits, the refusal should name the least memory that would do.
+    const uint64_t lacking = one.memory_bytes - std::min(one.memory_bytes, workers.memory_bytes);
+    return std::tuple(-static_cast<double>(lacking), used, -doubted_seconds(graph, one));
   };
   return merit(predict(second, unasked)) < merit(time) ? std::move(first) : std::move(second);
 }

@@ -14,7 +14,7 @@ constexpr uint32_t kLargestTeam = 32;
 uint32_t largest_team(const Target& workers);
 
 /// Calls `compile` with the most workers of a team, once or twice and perhaps on two threads. Gives the quicker plan
-/// that fits.
+/// that fits, or else the smaller.
 plan::Plan with_best_teams(const Graph& graph, const Target& workers, absl::FunctionRef<plan::Plan(uint32_t)> compile);
 
 }  // namespace loomsplit::partition

@@ -5,7 +5,9 @@ import signal
 
 import numpy as np
 import pytest
+import scipy.sparse as sp
 from launch_support import eventually
+from traffic import explain
 
 import loomsplit as ls
 from bench.whole.programs import PROGRAMS
@@ -96,3 +98,30 @@ def test_every_coordinator_reports_a_running_teams_members():
         eventually(lambda: run.report()["workers"])
         for url in cluster.url.split(","):
             assert [len(team) for team in ls.connect(url).run(run.id).report()["teams"]] == [2]
+
+
+def plan_of_multigrid(side, folder, team=None):
+    line = sp.diags([-1.0, 2.0, -1.0], [-1, 0, 1], (side, side))
+    inputs = {"A": sp.kronsum(line, line, "csr"), "b": np.ones(side**2)}
+    graph = ls.trace(lambda A, b: ls.solvers.cg(A, b, M=ls.solvers.amg(A))[0], **inputs)
+    return explain(graph, inputs, 8, folder, "--cores", "8", team=team)
+
+
+def test_one_team_shares_the_tables_that_workers_would_each_gather(tmp_path):
+    assert [worker["team"] for worker in plan_of_multigrid(600, tmp_path)["workers"]] == [8]
+
+
+def test_of_two_plans_that_do_not_fit_the_smaller_is_named(tmp_path):
+    inputs = {"x": np.ones(1 << 22)}
+    graph = ls.trace(lambda x: ls.fori_loop(0, 999, lambda _, x: x + ls.roll(x, 1), x), **inputs)
+
+    def memory(team):
+        plan = explain(graph, inputs, 8, tmp_path, "--cores", "8", "--memory", "1MiB", team=team)
+        return max(worker["memory_bytes"] / worker["team"] for worker in plan["workers"])
+
+    assert memory(None) == min(memory(1), memory(8))
+
+
+def test_the_price_of_a_product_in_strips_grows_as_its_rows_do(tmp_path):
+    small, large = (plan_of_multigrid(side, tmp_path, team=8)["placement"]["iteration_seconds"] for side in (700, 1400))
+    assert large < 6 * small

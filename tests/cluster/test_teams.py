@@ -100,15 +100,16 @@ def test_every_coordinator_reports_a_running_teams_members():
             assert [len(team) for team in ls.connect(url).run(run.id).report()["teams"]] == [2]
 
 
-def plan_of_multigrid(side, folder, team=None):
+def plan_of_multigrid(side, folder, machines=1, team=None):
     line = sp.diags([-1.0, 2.0, -1.0], [-1, 0, 1], (side, side))
     inputs = {"A": sp.kronsum(line, line, "csr"), "b": np.ones(side**2)}
     graph = ls.trace(lambda A, b: ls.solvers.cg(A, b, M=ls.solvers.amg(A))[0], **inputs)
-    return explain(graph, inputs, 8, folder, "--cores", "8", team=team)
+    return explain(graph, inputs, 8 * machines, folder, "--cores", "8", "--machines", str(machines), team=team)
 
 
-def test_one_team_shares_the_tables_that_workers_would_each_gather(tmp_path):
-    assert [worker["team"] for worker in plan_of_multigrid(600, tmp_path)["workers"]] == [8]
+@pytest.mark.parametrize("machines", [1, 2])
+def test_a_team_shares_the_tables_that_workers_would_each_gather(tmp_path, machines):
+    assert [worker["team"] for worker in plan_of_multigrid(1000, tmp_path, machines)["workers"]] == [8] * machines
 
 
 def test_of_two_plans_that_do_not_fit_the_smaller_is_named(tmp_path):

@@ -30,11 +30,13 @@ double seconds_to_compile(const Graph& graph, const Target& workers) {
   return 1e-9 * kDoubt * kCompilingANode * static_cast<double>(graph.nodes.size() + divided * workers.machines.size());
 }
 
+/// No plan knows the pattern of such a matrix, so each rank gets its own copy of all that it is multiplied by.
+bool computes_patterns(const Graph& graph) { return std::ranges::any_of(graph.nodes, has_slots, &Node::op); }
+
 double doubt_of_one_team(const Graph& graph) {
-  const auto has = [&](Op op) { return std::ranges::find(graph.nodes, op, &Node::op) != graph.nodes.end(); };
-  // No plan knows a pattern that the run computes, so separate workers each copy all that members might read.
-  if (has(Op::slot_product)) return 0;
-  return has(Op::spmv) || has(Op::spmv_transposed) ? kDoubtOfUnseenPatterns : kDoubtADoubling;
+  if (computes_patterns(graph)) return 0;
+  const auto is_sparse = [](const Node& node) { return node.op == Op::spmv || node.op == Op::spmv_transposed; };
+  return std::ranges::any_of(graph.nodes, is_sparse) ? kDoubtOfUnseenPatterns : kDoubtADoubling;
 }
 
 double doubted_seconds(const Graph& graph, const Prediction& time) {
@@ -56,6 +58,7 @@ uint32_t second_team(const Target& workers, const plan::Plan& plan, const Predic
   // An exchange among all has a connection and messages for each pair. Those cost far more than predicted.
   const auto exchanges = [](const auto& worker) { return !worker.circles.empty(); };
   if (!are_few(workers) && workers.machine_count() > 1 && std::ranges::any_of(plan.workers, exchanges)) return team;
+  if (workers.machine_count() > 1 && computes_patterns(plan.graph)) return team;
   if (are_few(workers) || !time.divides_arrays) return gain > std::min(compiling, time.total() / 3) ? 1 : team;
   double growth = std::min(gain, most_seconds_to_compile(workers)) / (kCostOfWidth / kDoubt * compiling);
   while (team > 1 && plan.largest_team() <= growth * divide_up(team, 2U)) team = divide_up(team, 2U);

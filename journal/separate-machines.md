@@ -160,3 +160,30 @@ The rest is of `55524fb3`, on 64 machines and a spare.
 
 Its rate fell by more than MPI's. Only two builds by turns on one cluster can tell why, and one machine has no such links. Sixteen machines should show a change of plan, and also what beam search gains from eight.
 If the builds are level there, 64 must settle it.
+
+Two clusters, of `d949c002` and `0bab8028`, shared the machines and ran by turns. Figures are iterations a second.
+
+| 16 machines, a quarter of the job | Earlier | Later |
+| --- | --- | --- |
+| With checkpoints | 39.5, 56.4, 38.8 | 30.2, 27.0, 39.5 |
+| Without | 36.8, 59.5, 64.8 | 39.2, 29.8, 45.3 |
+
+MPI made 45.8, once. I took that for a regression. But `explain` gives both builds the same messages for the same links. One cluster had sent 90 packets an iteration, as a star does, and the other 126, as hubs do.
+Each times its own links, so this compared routes as well as builds. It suggests that a star shouldn't [give way to hubs](sums-beside-halos.md) among as few as 16, which I haven't tried by itself.
+
+On 64 machines I forced the route and the links' costs, by `alternatives/routes-by-output-name.patch`. All runs gave one sum, to the digits that I printed.
+
+| 64 machines, 100 iterations | Earlier | Later |
+| --- | --- | --- |
+| By default | 9.6, 10.6, 4.9 | 4.9, 10.1, 4.3 |
+| Four hubs | 10.5, 6.9, 4.8 | 10.9, 12.3, 5.3 |
+| Four hubs, with rims sent first | | 9.7, 11.9, 7.1 |
+| A star | | 12.1, 10.0, 6.6 |
+
+MPI made 14.8 before the third turn, and 13.3 after it. So **the builds are level, and on crowded hosts both lose to MPI,** by a quarter to two thirds. The lead in the sixth question came with better hosts.
+Sending rims last gains nothing that shows. MPI hardly slowed while the teams' rate halved, which fits the third question's guess: it needs one core of a machine at a time, and a team all eight. Smaller teams remain the thing to try.
+
+Two things are unexplained. The later build's first run took three attempts with no fault given to it, and I didn't keep their causes. And with hubs, it sends 30 to 50 control packets an iteration, as the earlier one did only by default.
+The turns ran out of time before the spread main job, and MPI's run of that too.
+
+Beam search over GPT-2 at batch 64 took 15.1, 13.4 and 16.0 s on one machine, and 4.8, 5.6 and 4.2 s on eight, with the same bits. That is 3.1 times, where `explain` predicts 5.8. The warm-up turn executed in 17.4 and 3.5 s.

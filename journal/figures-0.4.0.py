@@ -1,7 +1,7 @@
-"""One turn of figures-0.4.0.md, in a checkout of 0.3.0 or later: PYTHONPATH=. python THIS PART [NAME...]
+"""One turn of figures-0.4.0.md, in built checkouts of 0.3.0 or later: python THIS FOLDER:PART,... [NAME...]
 
-PART is whole, jax, sparse or petsc. Making inputs and checking answers take longer than the runs, so all cases do those
-side by side. In between, each is timed alone on the first 8 cores, while the others sleep.
+PART is whole, main, sparse or petsc. Making inputs and checking answers take long, so all cases do those side by side.
+In between, each is timed alone, in one checkout after another, while the others sleep. All but `main` get 8 cores.
 """
 
 import multiprocessing
@@ -16,6 +16,7 @@ CORES = sorted(os.sched_getaffinity(0))
 SCALE = os.environ.get("SCALE", "full")
 SOLVERS = ("navier_stokes lattice_boltzmann seismic fem_newton amg_cg euler_volumes shortest_paths pagerank"
            " particle_in_cell molecular_dynamics kmeans als logistic_lbfgs").split()
+WORKLOADS = "tidewell cg nested refine pipeline beam barrier".split()
 ROWS = [f"{matrix},{method}" for matrix in ("p7:100", "p27:80", "block:40", "mesh:80", "shuffled:80")
         for method in ("cg", "bicgstab", "gmres")]
 ROWS += ["p7:100,cg+chebyshev", "p7:100,cg+ssor", "p7:100,cg+ilu", "mesh:80,cg+ilu", "p7:100,cg+multigrid"]
@@ -28,27 +29,25 @@ def whole(name, alone):
     fn, inputs, check = SOLVERS[name](ls, SCALE, 0)
     graph = ls.trace(fn, **inputs)
     with alone(), ls.LocalCluster(workers=8) as client:
-        runs = [timed_run(client, graph, inputs, "default") for _ in range(3)]
+        runs = [timed_run(client, graph, inputs, "default") for _ in range(2)]
     check(runs[0][0])
     assert len({digest(outputs) for outputs, _ in runs}) == 1
     return " ".join(re.search(r": (\S+) s", line)[1] for _, line in runs)
 
 
-def jax(name, alone):
-    from bench.whole import jax_peer as peer
-    jax = peer.jax
-    jax.config.update("jax_enable_x64", True)
-    jax.tree_util.register_dataclass(peer.Matrix, ["data", "columns", "starts", "rows", "transposed"], ["shape"])
-    fn, inputs, check = peer.PROGRAMS[name](peer.Namespace(), SCALE, 0)
-    os.sched_setaffinity(0, CORES[:8])  # JAX starts its threads at the first array.
-    inputs = jax.block_until_ready({key: peer.to_jax(a) for key, a in inputs.items()})
-    compiled = jax.jit(fn).lower(**inputs).compile()
-    with alone():
-        start = perf_counter()
-        outputs = jax.block_until_ready(compiled(**inputs))
-        seconds = perf_counter() - start
-    check({key: peer.np.asarray(a) for key, a in outputs.items()})
-    return f"{seconds:.2f}"
+def main(name, alone):
+    """Seconds to the result, of a new graph and a seen one. Checks NumPy's checksum, but not `run_local`'s bits."""
+    import loomsplit as ls
+    from bench.catalog import Problem
+    fn, inputs = Problem(name).build(ls)
+    graph, seconds = ls.trace(fn, **inputs), []
+    with alone(CORES), ls.LocalCluster(workers=2 * len(CORES)) as client:
+        for _ in range(2):
+            start = perf_counter()
+            outputs = client.submit(graph, inputs, workers=2 * len(CORES), progress=False).result(10, progress=False)
+            seconds.append(f"{perf_counter() - start:.3f}")
+            Problem(name).check_known_answer(outputs)
+    return " ".join(seconds)
 
 
 def sparse(name, alone, with_peer=False):
@@ -79,37 +78,43 @@ def petsc(name, alone):
     return sparse(name, alone, with_peer=True)
 
 
-def case(part, name, meeting, lock):
+def case(folder, part, name, meeting, turn, next_turn):
+    sys.path[:0] = [os.path.abspath(folder), os.path.abspath(f"{folder}/python")]
+    os.environ["LOOMSPLIT_BIN"] = os.path.abspath(f"{folder}/build/release/loomsplit")
     had_turn = False
 
     @contextmanager
-    def alone():
+    def alone(cores=CORES[:8]):
         nonlocal had_turn
         had_turn = True
         meeting.wait()
+        turn.wait()
+        os.sched_setaffinity(0, cores)
         try:
-            with lock:
-                os.sched_setaffinity(0, CORES[:8])
-                yield
+            yield
         finally:
             os.sched_setaffinity(0, CORES)
+            next_turn.set()
             meeting.wait()
 
     try:
-        line = part(name, alone)
+        line = {f.__name__: f for f in (whole, main, sparse, petsc)}[part](name, alone)
+        assert sys.modules["loomsplit._core"].__file__.startswith(sys.path[1])
     except (Exception, SystemExit) as error:
-        line = f"FAILED {error!r:.60}"
+        line = f"FAILED {error!r:.40}"
         if not had_turn:
             with alone():
                 pass
-    print(f"{name} {line}", flush=True)
+    os.write(1, f"{name} {os.path.basename(folder)} {line}\n".encode())
 
 
 if __name__ == "__main__":
-    part = {f.__name__: f for f in (whole, jax, sparse, petsc)}[sys.argv[1]]
-    names = sys.argv[2:] or (SOLVERS if part in (whole, jax) else ROWS)
-    shared = multiprocessing.Barrier(len(names)), multiprocessing.Lock()
-    cases = [multiprocessing.Process(target=case, args=(part, name, *shared)) for name in names]
+    sides = [side.split(":") for side in sys.argv[1].split(",")]
+    names = sys.argv[2:] or {"whole": SOLVERS, "main": WORKLOADS}.get(sides[0][1], ROWS)
+    jobs = [(*side, name) for name in names for side in sides]
+    meeting, turns = multiprocessing.Barrier(len(jobs)), [multiprocessing.Event() for _ in range(len(jobs) + 1)]
+    cases = [multiprocessing.Process(target=case, args=(*job, meeting, *turns[i:i + 2])) for i, job in enumerate(jobs)]
+    turns[0].set()
     for each in cases:
         each.start()
     for each in cases:

@@ -12,7 +12,9 @@ An import must give its framework's value, or an error. Factorisations, `softmax
 | TensorFlow's `softmax`, and casts to wide integers | Vectors against the remainder |
 | `approx_max_k` of several infinities | Its sort is stable only for short rows |
 
-Real elementwise functions, sums, maxima, scatters, matrix products and triangular solves all agreed, so they have no check.
+Real elementwise functions, sums, maxima, scatters and matrix products all agreed, so they have no check.
+Triangular solves did too, until the test ran on another processor: some of OpenBLAS's `float32` kernels give NaN where others give an infinity.
+So `from_jax` now doubts a solution that is neither finite nor all NaN. The second case is what follows a failed Cholesky, and programs test for it.
 
 ## Options
 

@@ -34,10 +34,17 @@ def _in_any_operand(result: Array, *operands: Array, **_: Any) -> Array:
     return ls.stack([(~ls.isfinite(x)).any(range(result.ndim - 2, x.ndim)) for x in operands]).any(0)
 
 
+def _in_part_of_a_solution(x: Array, *_: Array, left_side: bool, **__: Any) -> Array:
+    """Some processors' kernels give NaN where others give an infinity."""
+    axis = -2 if left_side else -1
+    return (~ls.isfinite(x)).any(axis, keepdims=True) & ~ls.isnan(x).all(axis, keepdims=True)
+
+
 _OF_FLOATS = {
     **dict.fromkeys(["eigh", "geqrf", "lu", "qr"], doubts.OF_MATRIX),
     **dict.fromkeys(["householder_product", "tridiagonal_solve"], doubts.on_special_values(_in_any_operand)),
     "cholesky": doubts.unless(doubts.OF_LOWER_HALF, lambda a: ls.isnan(a.real[..., :1, :1]).any((-2, -1))),
+    "triangular_solve": doubts.on_special_values(_in_part_of_a_solution),
     "fft": doubts.OF_RESULT,
     "conv_general_dilated": doubts.on_special_values(_times_padding),
     "cumprod": doubts.of_products(lambda axis, **_: axis),

@@ -5,15 +5,15 @@ import fcntl
 import itertools
 import json
 import os
-import signal
 import subprocess
 from typing import NamedTuple
 
 import numpy as np
+import psutil
 import pytest
 import requests
 import scipy.sparse
-from launch_support import eventually, program_of_another_build
+from launch_support import eventually, paused, program_of_another_build
 from relay import Relay
 
 import loomsplit as ls
@@ -84,10 +84,17 @@ def test_saved_values_come_once_each_through_a_crash_and_a_resume():
     inputs = {"u": np.random.default_rng(1).random((90, 60)), "steps": 60}
     graph = stepper(inputs["u"], axis=1, inner=2000)
     with ls.LocalCluster(workers=WORKERS) as cluster:
+        workers = [psutil.Process(worker["pid"]) for worker in cluster.workers()]
         run = cluster.submit(graph, inputs, workers=WORKERS, checkpoint_every=0.1)
-        eventually(lambda: len(run.saved("u")) and run.status()["checkpoints"])
-        early = run.saved("u")[0]
-        os.kill(cluster.workers()[1]["pid"], signal.SIGKILL)
+
+        def read_and_crash():
+            with paused(workers):  # Or this short run could end before the crash.
+                if len(run.saved("u")) and run.status()["checkpoints"]:
+                    first = run.saved("u")[0]
+                    workers.pop(1).kill()
+                    return [first]
+
+        [early] = eventually(read_and_crash, pause=0.01)
         eventually(lambda: run.status()["attempts"] > 1)
         if run.cancel()["state"] == "cancelled":
             run.resume()

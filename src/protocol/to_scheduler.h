@@ -102,13 +102,14 @@ struct WorkerHeartbeat {
   std::vector<uint64_t> lossy_peers;  ///< These three are as in `transport::LinkTroubles`.
   bool is_swamped = false;
   bool is_crowded = false;
-  float starved = 0;  ///< The share of its time for which the compute thread has lately waited for a core.
+  bool is_deaf = false;  ///< Nothing has come from the scheduler for `kSilenceTimeout`.
+  float starved = 0;     ///< The share of its time for which the compute thread has lately waited for a core.
   /// From a machine's first worker, a byte for each place. Where that isn't 0, this stands for that worker's heartbeat.
   Bytes resting;
 
   void serialize(auto& archive) {
     archive(attempts, stuck, round_trip_us, message_us, falters, quiet_peers, lossy_peers, is_swamped, is_crowded,
-            starved, resting);
+            is_deaf, starved, resting);
   }
 };
 

@@ -15,6 +15,7 @@ constexpr Duration kCallPeriod = 200ms;
 constexpr Duration kContactLasts = kHeartbeatPeriod * 3 / 2;
 /// The count of silent periods reaches 1 between any two heartbeats.
 constexpr int64_t kPeriodsUntilSearch = 3;
+constexpr int64_t kPeriodsUntilDeaf = kSilenceTimeout / kHeartbeatPeriod + 1;
 /// After a cut of 2 s, TCP may pause for as long again. A successor is looked for meanwhile.
 constexpr int64_t kPeriodsUntilLost = kSilenceTimeout * 3 / 2 / kHeartbeatPeriod + 1;
 constexpr int64_t kPeriodsUntilOrphaned = protocol::kOrphanTimeout / kHeartbeatPeriod;
@@ -57,10 +58,12 @@ void SchedulerLink::beat(std::unique_lock<std::mutex>& lock) {
   const bool is_patient = is_flooded_ && silent_periods_ < protocol::kSilenceInAFlood / kHeartbeatPeriod;
   if (scheduler_ && ++silent_periods_ >= kPeriodsUntilLost && !is_patient) lose_scheduler("it fell silent");
   if (!scheduler_ && ++periods_alone_ == kPeriodsUntilOrphaned) handlers_.on_orphaned();
+  const bool is_deaf = silent_periods_ >= kPeriodsUntilDeaf && !is_patient;
   const std::optional<size_t> scheduler = scheduler_;
   const std::shared_ptr<Channel> channel = scheduler ? coordinators_[*scheduler].channel : nullptr;
   lock.unlock();
   protocol::WorkerHeartbeat heartbeat = handlers_.heartbeat();
+  heartbeat.is_deaf = is_deaf;
   if (!rests(heartbeat) && scheduler) {
     if (measure) round_trip_us_ = to_seconds(host_.measure_round_trip(*scheduler)) * 1e6;
     if (heartbeat.round_trip_us == 0) heartbeat.round_trip_us = round_trip_us_;
@@ -89,7 +92,7 @@ bool SchedulerLink::rests(protocol::WorkerHeartbeat& heartbeat) {
       heartbeat.resting.push_back(static_cast<char>(place > 0 && is_in_touch(place)));
     return false;
   }
-  const bool has_news = !heartbeat.attempts.empty() || heartbeat.stuck || heartbeat.falters;
+  const bool has_news = !heartbeat.attempts.empty() || heartbeat.stuck || heartbeat.falters || heartbeat.is_deaf;
   const bool had_news = std::exchange(had_news_, has_news);
   const bool may_rest =
       scheduler_ && !has_news && !had_news && !is_missed_ && rests_ < protocol::kMostRests && is_in_touch(0);

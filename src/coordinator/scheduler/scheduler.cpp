@@ -211,6 +211,7 @@ void Scheduler::hear(Worker& worker, const protocol::WorkerHeartbeat& heartbeat)
   if (heartbeat.is_swamped) worker.machine->swamped_until = context_.now() + kQueuesDrainIn;
   if (heartbeat.is_crowded) worker.machine->crowded_until = context_.now() + kQueuesDrainIn;
   if (std::exchange(worker.stuck, heartbeat.stuck) != heartbeat.stuck) note_change_of_roster();
+  if (std::exchange(worker.is_deaf, heartbeat.is_deaf) != heartbeat.is_deaf) note_change_of_roster();
   if (std::exchange(worker.rests, false)) send_heartbeat(worker);
   const Instant now = context_.now();
   for (Worker* neighbour : heartbeat.resting.empty() ? std::span<Worker*>() : worker.machine->workers) {

@@ -107,6 +107,7 @@ struct Worker {
   std::optional<std::vector<protocol::CopyId>> copies_when_stopped;  ///< When it first asked to leave.
   std::optional<Instant> stopping_since;
   bool stuck = false;
+  bool is_deaf = false;
   bool falters = false;  ///< This and the next three are from its last heartbeat.
   std::vector<uint64_t> quiet_peers, lossy_peers;
   float starved = 0;
@@ -128,7 +129,7 @@ struct Worker {
 
   bool connected() const { return channel != 0; }
   bool is_leaving() const { return drained || stopping_since; }
-  bool suspect(Instant now) const { return now - heard > kSuspectAfter; }
+  bool suspect(Instant now) const { return is_deaf || now - heard > kSuspectAfter; }
   uint32_t slots_taken(bool express) const;
   /// How many runs a new one would share it with.
   size_t load() const;

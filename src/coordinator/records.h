@@ -50,6 +50,8 @@ struct RunOptions {
   std::optional<double> checkpoint_every;  ///< 0 turns checkpoints off.
   std::optional<double> time_limit;        ///< On time spent running, over all attempts. Queueing doesn't count.
   int32_t priority = 0;                    ///< Higher goes first, among the same user's runs.
+  /// Shows whom each block waits for, as in journal/sums-beside-halos.md. It costs time and space, so it is for
+  /// finding out why a run is slow.
   bool timeline = false;
 
   void serialize(auto& archive) { archive(workers, checkpoint_every, time_limit, priority, timeline); }

@@ -66,8 +66,7 @@ class Product(NamedTuple):
 
 def terms_of(a: Slots, b: Slots) -> tuple[Array, Array]:
     """Their columns and their sizes."""
-    sizes = b.sizes()  # It has other rows, so any later it would end the strips that keep the terms out of memory.
-    return b.columns.take(a.columns, 0), a.sizes()[:, :, None] * sizes.take(a.columns, 0)
+    return b.columns.take(a.columns, 0), a.sizes()[:, :, None] * b.sizes().take(a.columns, 0)
 
 
 class Transpose:

@@ -76,3 +76,7 @@ A plan of one rank skips weighing devices, placing, shaping crossings and halos,
 | 43 | 47 | 18 | 31 | 38 | 13 | 50 |
 
 No step stands out, and each walks 102,645 nodes a few times. Halving it needs a graph that is rolled up before it is saved ([set-up.md](set-up.md)).
+
+## Patterns that the run computes
+
+Graphs with algebraic multigrid keep their teams: see [multigrid.md](multigrid.md#a-team-or-separate-workers).

@@ -15,7 +15,7 @@ Build `cad111d9`, on 8 cores. **Only these summaries survive, without their rang
 | `ignition` | 5.6 | 2 | **Missed** |
 | The job from file to file | 1.3 | 1.3 | Just met |
 
-`amg` took 9 iterations at 64³ and 11 at 128³. The target runs to 256³, which was refused for memory.
+`aquifer_newton` has since come down to [5.2 s](multigrid.md). `amg` took 9 iterations at 64³ and 11 at 128³. The target runs to 256³, which was refused for memory.
 
 | PyTorch's time over ours, `float32` | GPT-2 | Llama | Target |
 | --- | --- | --- | --- |

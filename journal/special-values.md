@@ -15,6 +15,7 @@ An import must give its framework's value, or an error. Factorisations, `softmax
 Real elementwise functions, sums, maxima, scatters and matrix products all agreed, so they have no check.
 Triangular solves did too, until the test ran on another processor: some of OpenBLAS's `float32` kernels give NaN where others give an infinity.
 So `from_jax` now doubts a solution that is neither finite nor all NaN. The second case is what follows a failed Cholesky, and programs test for it.
+At first that also held for finite operands, which failed programs that guard a singular solve with `isfinite` or `det`. Those are common, so there the choice between NaN and an infinity is a stated limit.
 
 ## Options
 

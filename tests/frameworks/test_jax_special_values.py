@@ -104,6 +104,15 @@ def test_a_step_may_be_rejected_after_a_cholesky_of_nan(size):
         np.testing.assert_array_equal(ours, theirs)
 
 
+def test_a_singular_system_may_be_guarded():
+    def guarded(a, b):
+        x = jnp.linalg.solve(a, b)
+        return jnp.where(jnp.isfinite(x).all(), x, 0), jnp.where(abs(jnp.linalg.det(a)) > 1, jnp.linalg.inv(a) @ b, 0)
+
+    inputs = {"a": np.float32([[1, 2], [2, 4]]), "b": np.float32([1, 3])}
+    np.testing.assert_array_equal(ls.run_local(ls.from_jax(guarded, **inputs), inputs), guarded(**inputs))
+
+
 def test_a_complex_amplitude_may_have_the_logarithm_of_zero():
     z = np.complex64([complex(-np.inf, phase) for phase in range(-9, 10)])
     np.testing.assert_array_equal(ls.run_local(ls.from_jax(lambda z: jnp.exp(z), z=z), {"z": z}), jnp.exp(z))

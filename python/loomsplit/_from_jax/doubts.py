@@ -34,10 +34,11 @@ def _in_any_operand(result: Array, *operands: Array, **_: Any) -> Array:
     return ls.stack([(~ls.isfinite(x)).any(range(result.ndim - 2, x.ndim)) for x in operands]).any(0)
 
 
-def _in_part_of_a_solution(x: Array, *_: Array, left_side: bool, **__: Any) -> Array:
+def _in_part_of_a_solution(x: Array, a: Array, b: Array, left_side: bool, **_: Any) -> Array:
     """Some processors' kernels give NaN where others give an infinity."""
     axis = -2 if left_side else -1
-    return (~ls.isfinite(x)).any(axis, keepdims=True) & ~ls.isnan(x).all(axis, keepdims=True)
+    is_mixed = (~ls.isfinite(x)).any(axis, keepdims=True) & ~ls.isnan(x).all(axis, keepdims=True)
+    return is_mixed & _in_any_operand(x, a, b)[..., None, None]
 
 
 _OF_FLOATS = {

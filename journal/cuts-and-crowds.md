@@ -61,6 +61,8 @@ Two faults looked like a dead worker there. After a cut of 2 s, TCP's doubled pa
 
 The workers' longer wait had a cost that only seed 4956 showed. A worker that can send but hears nothing used to hang up after 3 s. Now it stayed, looked sound, and got the next attempt too, so recovery took over 5 s.
 Its heartbeats now say that it is deaf, and the scheduler then treats it as one that has been quiet: it gets no attempt, and a peer's complaint ends its present one.
+Seed 200131, alone among 4,500 new ones, showed a second cost. A coordinator died silently and was elected again, but workers still waited on its dead channel, so it handed over for no reason.
+An idle worker now hangs up after 3 s again. One with an attempt could still cause that needless handover, though a real machine that is back would reset the connection.
 
 In a flood, the 30 s now hold only while confirmations or answers keep coming. So a cut is noticed in 3 s there too. That was tried only with scripted workers.
 

@@ -16,7 +16,7 @@ constexpr Duration kContactLasts = kHeartbeatPeriod * 3 / 2;
 /// The count of silent periods reaches 1 between any two heartbeats.
 constexpr int64_t kPeriodsUntilSearch = 3;
 constexpr int64_t kPeriodsUntilDeaf = kSilenceTimeout / kHeartbeatPeriod + 1;
-/// After a cut of 2 s, TCP may pause for as long again. A successor is looked for meanwhile.
+/// After a cut of 2 s, TCP may pause for as long again. Only a worker with an attempt to lose waits for that.
 constexpr int64_t kPeriodsUntilLost = kSilenceTimeout * 3 / 2 / kHeartbeatPeriod + 1;
 constexpr int64_t kPeriodsUntilOrphaned = protocol::kOrphanTimeout / kHeartbeatPeriod;
 
@@ -56,9 +56,9 @@ bool SchedulerLink::has_heard_of_a_stop() {
 void SchedulerLink::beat(std::unique_lock<std::mutex>& lock) {
   const bool measure = std::exchange(newly_welcomed_, false);
   const bool is_patient = is_flooded_ && silent_periods_ < protocol::kSilenceInAFlood / kHeartbeatPeriod;
-  if (scheduler_ && ++silent_periods_ >= kPeriodsUntilLost && !is_patient) lose_scheduler("it fell silent");
+  const bool is_deaf = scheduler_ && ++silent_periods_ >= kPeriodsUntilDeaf && !is_patient;
+  if (is_deaf && (silent_periods_ >= kPeriodsUntilLost || handlers_.claims().empty())) lose_scheduler("it fell silent");
   if (!scheduler_ && ++periods_alone_ == kPeriodsUntilOrphaned) handlers_.on_orphaned();
-  const bool is_deaf = silent_periods_ >= kPeriodsUntilDeaf && !is_patient;
   const std::optional<size_t> scheduler = scheduler_;
   const std::shared_ptr<Channel> channel = scheduler ? coordinators_[*scheduler].channel : nullptr;
   lock.unlock();

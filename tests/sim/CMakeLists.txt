@@ -15,7 +15,7 @@ add_test(NAME simulate_cluster_racks COMMAND simulate --cluster --seeds 19990000
 add_test(NAME simulate_cluster_teams COMMAND simulate --cluster --seeds 2000000000..2000000300)
 add_test(NAME simulate_cluster_kept_plans COMMAND simulate --cluster --seeds 7000000000..7000000400)
 # Rare cases, which those seeds miss.
-foreach(seed 3325 8964 9256 15268 21067 56900 78297 90322)
+foreach(seed 3325 8964 9256 15268 21067 56900 78297 90322 200131)
   add_test(NAME simulate_cluster_${seed} COMMAND simulate --cluster --seeds ${seed})
 endforeach()
 

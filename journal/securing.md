@@ -59,3 +59,14 @@ that up. But a plan uses the same room for loading the state.
 
 `fit_windows` fits a plan to the workers' memory without the partners' copies. A run that nearly fills its workers therefore
 takes only durable checkpoints, where narrower windows might have left room for quick ones.
+
+## The store fails just before the scheduler
+
+The fault campaign once failed on `a7bc94d1`: a run went back behind quick checkpoints that its status had listed, by about 0.2 s of work. Its answer was right. The fault kills the coordinators in turn, so the store went 70 ms before the scheduler.
+A quick checkpoint counts even if the store can't record it, and freed those before it. The next scheduler then read of copies that were gone, and knew nothing of those that were there. Release 0.3.0 had the same code.
+
+| Option | Verdict |
+| --- | --- |
+| Count none while the store is down | Only reasoned about. A worker's crash would then cost all the work since the outage began. |
+| Rebuild the record from the workers' copies | Only reasoned about. It would keep the most, but the values logged before such a checkpoint aren't stored either. |
+| **Keep the last recorded one beside the latest** | Chosen. It takes one more checkpoint's memory during an outage, so it is kept only where the next would still fit. |

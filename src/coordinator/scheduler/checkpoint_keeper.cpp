@@ -263,15 +263,19 @@ std::optional<std::vector<Worker*>> CheckpointKeeper::partners_for(const Checkpo
   });
 }
 
+std::vector<Sender> CheckpointKeeper::senders_of(LoopId loop) const {
+  std::vector<Sender> senders;
+  for (const plan::Rank rank : attempt_->plan->loops[loop].participants) {
+    const RankPlan& part = attempt_->plan->ranks[rank];
+    if (part.state_bytes.contains(loop))
+      senders.push_back({attempt_->workers[rank], part.state_bytes.at(loop), part.team});
+  }
+  return senders;
+}
+
 Level CheckpointKeeper::next_level(const CheckpointName& name) {
   if (budget_->durable_is_cheap(name.loop) || context_.now() < attempt_->no_partners_until) return Level::durable;
-  std::vector<Sender> senders;
-  for (const plan::Rank rank : attempt_->plan->loops[name.loop].participants) {
-    const RankPlan& part = attempt_->plan->ranks[rank];
-    if (part.state_bytes.contains(name.loop))
-      senders.push_back({attempt_->workers[rank], part.state_bytes.at(name.loop), part.team});
-  }
-  return partners_for(name, senders) ? Level::quick : Level::durable;
+  return partners_for(name, senders_of(name.loop)) ? Level::quick : Level::durable;
 }
 
 void CheckpointKeeper::add(CheckpointLedger::Gathered gathered, bool is_last) {

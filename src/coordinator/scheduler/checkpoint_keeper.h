@@ -192,6 +192,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   std::optional<Duration> time_between_faults() const;
   std::optional<std::vector<Worker*>> partners_for(const runtime::CheckpointName& name,
                                                    const std::vector<Sender>& senders);
+  std::vector<Sender> senders_of(LoopId loop) const;
   Level next_level(const runtime::CheckpointName& name);
   Duration space(const runtime::CheckpointName& name, Instant from);
   void review_spacings();
@@ -235,6 +236,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   void call_off(const std::function<bool(const Transfer&)>& goes);
   void record(store::Claim claim);
   void count(store::Claim claim, bool saved);
+  void forget_superseded(const runtime::CheckpointName& newer, bool is_recorded);
   CheckpointNote note_of(const Transfer& transfer) const;
   void note(const Transfer& transfer);
   void keep_durable(std::vector<Checkpoint> checkpoints);
@@ -250,6 +252,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   std::vector<store::Claim> replaced_;  ///< Of checkpoints that the run's durable record may still name.
   uint64_t transfers_begun_ = 0;
   std::set<runtime::CheckpointName> unreachable_;
+  std::set<runtime::CheckpointName> unrecorded_;  ///< Quick ones that count for this scheduler alone.
 
   Instant was_sound_ = context_.now();  ///< No unstored checkpoint was weakened.
   Instant was_held_ = was_sound_;       ///< The run wasn't parked, or an unstored checkpoint had its holders.

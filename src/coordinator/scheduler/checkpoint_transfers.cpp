@@ -290,14 +290,23 @@ void CheckpointKeeper::count(store::Claim claim, bool saved) {
   // A quick one serves this scheduler even if the store can't record it.
   if (saved || transfer.level == Level::quick) {
     note(transfer);
-    if (!attempt_ || !attempt_->may_be_loading) {
-      std::erase_if(detail().quick_checkpoints,
-                    [&](const auto& older) { return supersedes(checkpoint.name, older.name); });
-    }
+    if (!attempt_ || !attempt_->may_be_loading) forget_superseded(checkpoint.name, saved);
   }
   if (transfer.open) settle(checkpoint, transfer.level, *transfer.open);
   end_transfer(transfer);
   if (has_earned_promotion()) begin_round();
+}
+
+/// The next scheduler knows only those on record, so they stay until a later one is, if there is room.
+void CheckpointKeeper::forget_superseded(const runtime::CheckpointName& newer, bool is_recorded) {
+  const CopyFilter none = [](const protocol::CopyId& /*id*/) { return false; };
+  const bool keeps_recorded =
+      !is_recorded && (!attempt_ || choose_partners(context_, run_, senders_of(newer.loop), none));
+  std::erase_if(detail().quick_checkpoints, [&](const QuickCheckpoint& older) {
+    return supersedes(newer, older.name) && !(keeps_recorded && older.counts && !unrecorded_.contains(older.name));
+  });
+  std::erase_if(unrecorded_, [&](const auto& older) { return is_recorded || supersedes(newer, older); });
+  if (!is_recorded) unrecorded_.insert(newer);
 }
 
 CheckpointNote CheckpointKeeper::note_of(const Transfer& transfer) const {

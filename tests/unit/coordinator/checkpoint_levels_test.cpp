@@ -69,6 +69,20 @@ TEST_F(Levels, AQuickCheckpointSurvivesAMachineAndTheScheduler) {
   for (const FakeWorker& worker : world_.workers) EXPECT_THAT(worker.copies, IsEmpty());
 }
 
+TEST_F(Levels, TheOneOnRecordStaysWhileTheStoreRecordsNoLaterOne) {
+  submit();
+  world_.checkpoint(run_, outer(1));
+  world_.store_down = true;
+  for (const int iteration : {2, 3, 4}) world_.checkpoint(run_, outer(iteration));
+  for (const FakeWorker& worker : world_.workers) EXPECT_THAT(worker.copies, SizeIs(4));
+  world_.store_down = false;
+  world_.replace_scheduler();
+  for (size_t worker = 0; worker < 4; ++worker) world_.join(worker);
+  world_.pass(kForClaims);
+  EXPECT_EQ(resume().name, outer(1));
+  EXPECT_THAT(world_.view(run_).record.given_up, IsEmpty());
+}
+
 TEST_F(Levels, TheDurableOneServesWhenAMachineAndItsPartnerDie) {
   submit();
   world_.pass(300s);

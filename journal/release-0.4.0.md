@@ -43,8 +43,8 @@ The manual went from 32,500 words to about 29,000, by `wc -w`. Most of what went
 
 | Lines | 0.3.0 | 0.4.0 |
 | --- | --- | --- |
-| `src/` | 92,653 | 119,543 |
-| `python/` | 17,207 | 21,919 |
+| `src/` | 92,653 | 119,608 |
+| `python/` | 17,207 | 21,927 |
 
 The aim was 3,500 fewer lines apart from new features, and it is **missed**. By folders and new files, the features take about 24,500:
 
@@ -132,3 +132,20 @@ Of 148 scripts that once showed a bug, 136 held at the first try, among them all
 
 The campaigns don't judge the 1 s after a crash, or that a hash gives no access. Their disks are in memory, so a loss of power drops no unsynced write. Windows and counts are as the workers report them.
 None had five coordinators, separate machines or the main job's size. Random pauses and losses of power during a rebuild were not run, since the revert came first.
+
+## The check repeated
+
+The third bug above and the 401s were then [mended](majorities.md), and another tester who wrote none of the code repeated the check, on `f2b91076` and `b1c82b8d`. I summarised these results from its logs.
+Each campaign had eight cores, a site's store, runs on files, and clients that added and revoked tokens. Time limits were judged.
+
+| Seed | Faults | Runs | With teams | Violations |
+| --- | --- | --- | --- | --- |
+| 5101 | 126 | 4,415 | 4,035 | **One run stood still for 11.3 s,** between an old disk's return and a scheduler's pause. I haven't found why. |
+| 5102 | 143 | 2,706 | 632 | None |
+| 5103 | 110 | 2,353 | 2,043 | None |
+
+No answer was wrong, and nothing was lost, there or in 80 faults aimed at voters and recoveries. The tester's script also flagged nine answers of 403. Each came to a token whose revocation had been sent, so I count them as right.
+Of 27 earlier bugs' scripts, 23 held, among them the six on checkpoints. The three stale ones failed as above, and one needs release 0.1.0.
+
+The full tests found more than these campaigns did: [a deaf worker](cuts-and-crowds.md#the-channel-to-the-scheduler), [an imported solve](special-values.md) and [lost quick checkpoints](securing.md#the-store-fails-just-before-the-scheduler).
+One test was itself wrong: its run of 0.25 s could end before its worker was killed. It now pauses the workers while it looks, which a reviewer found as strict.

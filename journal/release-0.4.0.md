@@ -133,19 +133,49 @@ Of 148 scripts that once showed a bug, 136 held at the first try, among them all
 The campaigns don't judge the 1 s after a crash, or that a hash gives no access. Their disks are in memory, so a loss of power drops no unsynced write. Windows and counts are as the workers report them.
 None had five coordinators, separate machines or the main job's size. Random pauses and losses of power during a rebuild were not run, since the revert came first.
 
-## The check repeated
+## The check after the last fixes
 
-The third bug above and the 401s were then [mended](majorities.md), and another tester who wrote none of the code repeated the check, on `f2b91076` and `b1c82b8d`. I summarised these results from its logs.
-Each campaign had eight cores, a site's store, runs on files, and clients that added and revoked tokens. Time limits were judged.
+Another tester who wrote none of the code repeated the check on `b1c82b8d`. Nothing was lost and no answer was wrong, but **one time limit was missed**.
 
-| Seed | Faults | Runs | With teams | Violations |
-| --- | --- | --- | --- | --- |
-| 5101 | 126 | 4,415 | 4,035 | **One run stood still for 11.3 s,** between an old disk's return and a scheduler's pause. I haven't found why. |
-| 5102 | 143 | 2,706 | 632 | None |
-| 5103 | 110 | 2,353 | 2,043 | None |
+| Seed | Voters | Site's store | Teams | Faults | Runs | Time limits |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5101 | 4 | Bucket | Forced to 3 | 126 | 4,415 | **One missed** |
+| 5102 | 3 | Folder | Chosen | 143 | 2,706 | Held |
+| 5103 | 4 | Folder | Forced to 2 | 110 | 2,353 | Held |
 
-No answer was wrong, and nothing was lost, there or in 80 faults aimed at voters and recoveries. The tester's script also flagged nine answers of 403. Each came to a token whose revocation had been sent, so I count them as right.
-Of 27 earlier bugs' scripts, 23 held, among them the six on checkpoints. The three stale ones failed as above, and one needs release 0.1.0.
+That is 379 faults, all with time limits judged, on eight cores for each campaign, 71 to 74% busy. Of the 9,474 runs, 6,710 had teams. Another 405 used files, and 450 had large data.
+The load had fewer clients and shorter runs than by default. An outage of the site's store, and a reboot beside a silent voter, were judged as a lost majority. The additions to `tests/faults` are not in the repository.
+
+**Open: a run stood still for at least 11.3 s, where 10 s is promised.** The scheduler was paused for 11 s, just 0.2 s after `old_disk_and_stale_peer` had healed. Its successor was elected in 2.7 s.
+The run had made all its iterations, but said "the scheduler is taking over its attempt" until the pause ended. Its answer was right. The campaign was not repeated.
+The cause is only a guess: the takeover needed a chunk that only the paused storage node had. The run was submitted while one node was down, and another's disk then went back, and a repair logged such a chunk during the stall. If so, the stall lasts as long as the pause.
+
+### Aimed at the fixes
+
+Clients added, revoked and tried tokens at each coordinator, and submitted 436 runs. Each trial healed within 10 s.
+
+| Fault | Trials | Seen |
+| --- | --- | --- |
+| One of four reboots beside one that is paused, or cut off in one or both directions | 23 | It voted in 3.1 to 4.1 s. |
+| An old or empty disk beside such a voter, with a third lagging | 18 | 17 stayed out for the 9 s of the silence. One old disk of four voted. Nothing was lost. |
+| A needless `recover` behind a cut, which mostly heals in one direction first | 32 | No revoked token passed, and no good one was denied. Where it could only be called, changes stopped, which is a known issue. |
+| The manual's recovery | 7 | Unknown and suspended tokens got 503, and 401 once the others had joined. Confirmed ones worked. |
+
+My client was wrong at first. A read that overlaps its token's revocation can get 403 instead of 401, and it flagged nine such refusals, three of them in campaign 5101. That ended three series early.
+I made it judge 403 just as 401, and repeated two series with the same seeds. The table counts all trials. Nobody else has reviewed that change.
+
+### Multigrid, tests and earlier bugs
+
+All 36 `amg` runs had the bits of `run_local`: grids of 37 × 53, 211 × 173 and 23 × 19 × 29, on 2 to 8 workers, with teams and without. Twelve lost a worker, and resumed from a checkpoint.
+
+No test became weaker in `e3e09cfb`, `4f0c03b4`, `18a3372f` or `c63b036e`.
+
+Of 27 scripts that once showed a bug, 23 held, among them all six on checkpoints. The three stale ones above failed as before, and hold with `user confirm`. `removed_name_passes_on_its_limits` needs release 0.1.0, and didn't run.
+Scripts on upgrades weren't tried, and the gaps under "Not checked" remain.
+
+## What the full tests found
+
+As second reader, I agree that a 403 to a token whose revocation has been sent is right.
 
 The full tests found more than these campaigns did: [a deaf worker](cuts-and-crowds.md#the-channel-to-the-scheduler), [an imported solve](special-values.md) and [lost quick checkpoints](securing.md#the-store-fails-just-before-the-scheduler).
 One test was itself wrong: its run of 0.25 s could end before its worker was killed. It now pauses the workers while it looks, which a reviewer found as strict.

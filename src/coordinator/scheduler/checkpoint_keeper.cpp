@@ -255,10 +255,13 @@ std::optional<Duration> CheckpointKeeper::time_between_faults() const {
   return std::max(from_seconds(executed()), kLeastTimeToASecondFault);
 }
 
-/// The old checkpoint stays until the new one is whole, and then goes, unless it is being stored.
+/// The old checkpoint stays until the new one is whole, and then goes, unless it is being stored or last on record.
 std::optional<std::vector<Worker*>> CheckpointKeeper::partners_for(const CheckpointName& name,
                                                                    const std::vector<Sender>& senders) {
+  const bool has_unrecorded =
+      std::ranges::any_of(unrecorded_, [&](const auto& other) { return same_instance(other, name); });
   return choose_partners(context_, run_, senders, [&](const protocol::CopyId& id) {
+    if (has_unrecorded && !unrecorded_.contains(id.name)) return false;
     return id.attempt.run == run_ && same_instance(id.name, name) && id.name != name && !is_in_transfer(id);
   });
 }

@@ -253,6 +253,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   uint64_t transfers_begun_ = 0;
   std::set<runtime::CheckpointName> unreachable_;
   std::set<runtime::CheckpointName> unrecorded_;  ///< Quick ones that count for this scheduler alone.
+  uint64_t unrecorded_after_ = 0;                 ///< So many writes of the detail. The next records them.
 
   Instant was_sound_ = context_.now();  ///< No unstored checkpoint was weakened.
   Instant was_held_ = was_sound_;       ///< The run wasn't parked, or an unstored checkpoint had its holders.

@@ -299,13 +299,14 @@ void CheckpointKeeper::count(store::Claim claim, bool saved) {
 
 /// The next scheduler knows only those on record, so they stay until a later one is, if there is room.
 void CheckpointKeeper::forget_superseded(const runtime::CheckpointName& newer, bool is_recorded) {
+  if (std::exchange(unrecorded_after_, detail_->times_written()) != detail_->times_written()) unrecorded_.clear();
   const CopyFilter none = [](const protocol::CopyId& /*id*/) { return false; };
   const bool keeps_recorded =
       !is_recorded && (!attempt_ || choose_partners(context_, run_, senders_of(newer.loop), none));
   std::erase_if(detail().quick_checkpoints, [&](const QuickCheckpoint& older) {
     return supersedes(newer, older.name) && !(keeps_recorded && older.counts && !unrecorded_.contains(older.name));
   });
-  std::erase_if(unrecorded_, [&](const auto& older) { return is_recorded || supersedes(newer, older); });
+  std::erase_if(unrecorded_, [&](const auto& older) { return supersedes(newer, older); });
   if (!is_recorded) unrecorded_.insert(newer);
 }
 

@@ -137,6 +137,7 @@ void DetailKeeper::write_detail() {
                          saved_log_bytes_ = bytes;
                          saved_samples_ = samples;
                          saves_written_ = saves;
+                         ++times_written_;
                          sealed_chunks_.clear();
                        }
                        finish(result, waiting);

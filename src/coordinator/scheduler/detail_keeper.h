@@ -26,6 +26,7 @@ class DetailKeeper : public std::enable_shared_from_this<DetailKeeper> {
   void stop_expecting(store::Claim claim);
   /// Saves if a log has grown, or a save failed, and the last try isn't too recent.
   void tick();
+  uint64_t times_written() const { return times_written_; }
   /// Whether the record names a log that has come this far.
   bool has_saved(uint64_t entries, bool truncated) const {
     return context_.registry.at(run_).logged + saves_written_ >= entries && (saved_truncated_ || !truncated);
@@ -58,6 +59,7 @@ class DetailKeeper : public std::enable_shared_from_this<DetailKeeper> {
   std::vector<std::pair<store::Claim, CheckpointNote>> expected_;
   Waiting waiting_;
   bool changed_ = false;
+  uint64_t times_written_ = 0;
   bool saving_ = false;
   bool given_up_ = false;
   bool saved_truncated_ = detail_.log.truncated;

@@ -83,6 +83,21 @@ TEST_F(Levels, TheOneOnRecordStaysWhileTheStoreRecordsNoLaterOne) {
   EXPECT_THAT(world_.view(run_).record.given_up, IsEmpty());
 }
 
+TEST_F(Levels, OneThatIsRecordedLateOutlastsTheNextOutage) {
+  submit();
+  world_.store_down = true;
+  world_.checkpoint(run_, outer(1));
+  world_.store_down = false;
+  world_.pass(1s);
+  world_.store_down = true;
+  world_.checkpoint(run_, outer(2));
+  world_.store_down = false;
+  world_.replace_scheduler();
+  for (size_t worker = 0; worker < 4; ++worker) world_.join(worker);
+  world_.pass(kForClaims);
+  EXPECT_EQ(resume().name, outer(1));
+}
+
 TEST_F(Levels, TheDurableOneServesWhenAMachineAndItsPartnerDie) {
   submit();
   world_.pass(300s);

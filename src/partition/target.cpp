@@ -2,12 +2,20 @@
 
 #include <cmath>
 
+#include "kernels/share.h"
+#include "plan/bulletin_limit.h"
+
 namespace loomsplit::partition {
 
 uint64_t Target::memory_of(size_t rank) const {
   return teams.empty() || memory_bytes > UINT64_MAX / kMaxWorkers
              ? memory_bytes
              : memory_bytes / std::ranges::min(teams) * teams[rank];
+}
+
+bool Target::has_bulletin() const {
+  return machines.size() > 2 && machines.size() <= std::min<size_t>(speed_of(0).cores, plan::kMostBulletinMembers) &&
+         machine_count() == 1 && within_machine == kSharedMemory;
 }
 
 bool have_like_paces(const Target& one, const Target& other) {
@@ -17,6 +25,7 @@ bool have_like_paces(const Target& one, const Target& other) {
 }
 
 Target in_teams(const Target& workers, uint32_t most) {
+  most = std::min(most, kernels::Share::kMostMembers);
   if (most == 1 && workers.machines.size() <= kMaxRanks) return workers;
   Target ranks = workers;
   ranks.machines.clear();
@@ -29,7 +38,8 @@ Target in_teams(const Target& workers, uint32_t most) {
     }
     first = end;
   }
-  if (ranks.machines.size() > kMaxRanks && ranks.machines.size() > workers.machine_count())
+  if (ranks.machines.size() > kMaxRanks && ranks.machines.size() > workers.machine_count() &&
+      most < kernels::Share::kMostMembers)
     return in_teams(workers, most + 1);
   const uint64_t smallest = std::ranges::min(ranks.teams);
   ranks.memory_bytes = workers.memory_bytes > UINT64_MAX / smallest ? UINT64_MAX : workers.memory_bytes * smallest;

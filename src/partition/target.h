@@ -109,10 +109,7 @@ struct Target {
 
   /// Whether the workers can send a packet to all at once, through shared memory. With more of them than cores,
   /// every such packet would call each to its core.
-  bool has_bulletin() const {
-    return machines.size() > 2 && machines.size() <= speed_of(0).cores && machine_count() == 1 &&
-           within_machine == kSharedMemory;
-  }
+  bool has_bulletin() const;
 
   bool operator==(const Target&) const = default;
   void serialize(auto& archive) {
@@ -122,7 +119,7 @@ struct Target {
 };
 
 /// With one entry for each rank. Each machine's workers form the fewest teams of up to `most`, as even as can be.
-/// Teams are larger if there would be too many.
+/// Teams are larger if there would be too many, but never larger than the kernels allow.
 Target in_teams(const Target& workers, uint32_t most);
 
 /// Whether each machine's pace is the same, beside the first one's.

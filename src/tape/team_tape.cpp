@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/error.h"
 #include "graph/hub_sums.h"
 #include "graph/scatter_form.h"
 #include "graph/sum_order.h"
@@ -232,6 +233,7 @@ void share_tape(PieceWriter& writer, const Tape& tape, std::vector<Location> bas
 }
 
 TeamTape cut_for_team(const Tape& tape, uint32_t members, int64_t least_work) {
+  ensure(members <= kernels::Share::kMostMembers, "a team can't have {} members", members);
   TeamTape cut{
       {.overwrites = tape.overwrites, .first_output = tape.first_output, .runs_backwards = tape.runs_backwards}};
   PieceWriter writer(cut, members, least_work);

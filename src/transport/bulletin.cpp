@@ -9,6 +9,7 @@
 #include <limits>
 
 #include "base/error.h"
+#include "plan/bulletin_limit.h"
 #include "transport/ring.h"
 #include "transport/system.h"
 
@@ -19,7 +20,6 @@ namespace {
 constexpr uint64_t kCells = 128;
 /// A reader tells a writer how far it has come in such steps.
 constexpr uint64_t kStep = kCells / 4;
-constexpr size_t kMostMembers = 256;
 constexpr uint64_t kLeft = std::numeric_limits<uint64_t>::max() - kCells;
 
 }  // namespace
@@ -43,7 +43,7 @@ struct alignas(Ring::kLine) Bulletin::Cell {
 
 struct alignas(2 * Ring::kLine) Bulletin::Member {
   std::array<Cell, kCells> cells;
-  std::array<std::atomic<uint64_t>, kMostMembers> has_read;  ///< Of each member's cells.
+  std::array<std::atomic<uint64_t>, plan::kMostBulletinMembers> has_read;  ///< Of each member's cells.
 };
 
 Bulletin::Handle Bulletin::make(AttemptKey key, Rank members) {
@@ -60,7 +60,7 @@ AttemptKey Bulletin::key_of(const Handle& handle) {
 
 Bulletin::Bulletin(int poller, uint64_t key, Rank rank, Rank members)
     : poller_(poller), key_(key), rank_(rank), positions_(members), partial_(members) {
-  require(rank < members && members <= kMostMembers, "a bulletin can't have {} members", members);
+  require(rank < members && members <= plan::kMostBulletinMembers, "a bulletin can't have {} members", members);
 }
 
 Bulletin::~Bulletin() {

@@ -1,4 +1,5 @@
 // This file is part of its own hash. Change it when a fix shows that earlier builds may have computed wrong states.
+// Those up to 0.4.0 could, in the scatter-adds of teams of over 128.
 #include "coordinator/scheduler/meaning.h"
 
 #include <algorithm>

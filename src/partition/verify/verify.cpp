@@ -3,6 +3,7 @@
 #include <map>
 
 #include "partition/verify/rules.h"
+#include "plan/bulletin_limit.h"
 
 namespace loomsplit::partition {
 namespace {
@@ -13,6 +14,9 @@ void check_workers(const plan::Plan& plan) {
     const plan::WorkerPlan& worker = plan.workers[rank];
     ensure(worker.rank == rank, "the plan has worker {} in place {}", worker.rank, rank);
     ensure(!worker.frames.empty() && worker.frames[0].id == plan::kRootFrame, "worker {} has no root frame", rank);
+    ensure(worker.team <= kernels::Share::kMostMembers, "worker {} has a team of {}", rank, worker.team);
+    ensure(worker.bulletin_members <= plan::kMostBulletinMembers, "worker {} has a bulletin of {}", rank,
+           worker.bulletin_members);
   }
 }
 

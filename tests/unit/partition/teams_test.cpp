@@ -111,6 +111,22 @@ TEST(Teams, TheSearchStartsWithOneAndGoesOnToAllCores) {
   EXPECT_EQ(search.candidates()[search.next().at(0)].width(), 64);
 }
 
+TEST(Teams, AreNeverLargerThanTheKernelsAllow) {
+  Target target = one_machine(128);
+  target.team = 1000;
+  EXPECT_THAT(teams_of(partition(sines(10), target)), ElementsAre(128));
+  target.machines.push_back(0);
+  EXPECT_THAT(teams_of(partition(sines(10), target)), ElementsAre(65, 64));
+}
+
+TEST(Teams, OfOneHaveNoBulletinThatCouldNotHoldThem) {
+  Target target = one_machine(256);
+  target.speeds.assign(1, {.cores = 512});
+  EXPECT_TRUE(target.has_bulletin());
+  target.machines.push_back(0);
+  EXPECT_FALSE(target.has_bulletin());
+}
+
 TEST(Teams, GrowWhereThereWouldBeTooMany) { EXPECT_EQ(in_teams(one_machine(kMaxWorkers), 1).teams.size(), kMaxRanks); }
 
 }  // namespace

@@ -25,6 +25,18 @@ class Verify : public ::testing::Test {
 
 TEST_F(Verify, AcceptsASoundPlan) { EXPECT_NO_THROW(verify(plan)); }
 
+TEST_F(Verify, RefusesATeamPastItsLimit) {
+  plan.workers[1].team = 128;
+  verify(plan);
+  ++plan.workers[1].team;
+  expect_refused("a team of 129");
+}
+
+TEST_F(Verify, RefusesABulletinPastItsLimit) {
+  plan.workers[1].bulletin_members = 257;
+  expect_refused("a bulletin of 257");
+}
+
 TEST_F(Verify, RefusesASendThatNobodyExpects) {
   leader.slots[1].sends = {{.peer = 1, .slot = 2}};
   expect_refused("worker 0 in frame 1: worker 1 doesn't expect value 2");

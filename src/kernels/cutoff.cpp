@@ -12,12 +12,14 @@ namespace {
 constexpr int kSignal = SIGURG;
 
 struct Stoppable {
-  const Cutoff* cutoff;
-  uint32_t position;
+  const Cutoff::Watch* watch;
+  uint32_t position, piece;
   sigjmp_buf exit;
 };
 
 thread_local std::atomic<Stoppable*> current = nullptr;
+
+uint64_t place_of(uint32_t position, uint32_t piece) { return uint64_t{position} << 32 | piece; }
 
 /// A thread has the mask of whatever started it, and so on back through other programs.
 int unblock_signal() {
@@ -58,7 +60,7 @@ void Cutoff::alert() {
 
 void Cutoff::on_signal(int /*signal*/) {
   Stoppable* work = current.load(std::memory_order_relaxed);
-  if (work != nullptr && work->cutoff->stops(work->position)) siglongjmp(work->exit, 1);
+  if (work != nullptr && work->watch->stops(work->position, work->piece)) siglongjmp(work->exit, 1);
 }
 
 void Cutoff::admit_this_thread() { [[maybe_unused]] thread_local const int kUnblocked = unblock_signal(); }
@@ -75,22 +77,28 @@ Cutoff::Watch::~Watch() {
   cutoff_.watcher_.reset();
 }
 
-bool Cutoff::Watch::run(uint32_t position, absl::FunctionRef<void()> work) const {
+bool Cutoff::Watch::run(uint32_t position, absl::FunctionRef<void()> work, uint32_t piece) const {
   Stoppable stoppable;
-  stoppable.cutoff = &cutoff_;
+  stoppable.watch = this;
   stoppable.position = position;
+  stoppable.piece = piece;
   const absl::Cleanup shield = shield_from_cutoff;
   if (sigsetjmp(stoppable.exit, 0) != 0) return false;
   set_current(&stoppable);
-  if (cutoff_.stops(position)) return false;
+  if (stops(position, piece)) return false;
   work();
   return true;
 }
 
-void Cutoff::Watch::lower_limit(uint32_t first_unwanted) const {
-  for (uint32_t limit = cutoff_.limit_; limit > first_unwanted;) {
-    if (cutoff_.limit_.compare_exchange_weak(limit, first_unwanted)) return cutoff_.alert();
+void Cutoff::Watch::stop_after(uint32_t position, uint32_t piece) const {
+  const uint64_t place = place_of(position, piece);
+  for (uint64_t last = last_wanted_; last > place;) {
+    if (last_wanted_.compare_exchange_weak(last, place)) return cutoff_.alert();
   }
+}
+
+bool Cutoff::Watch::stops(uint32_t position, uint32_t piece) const {
+  return cutoff_.abandoned_ || position >= cutoff_.limit_ || place_of(position, piece) > last_wanted_;
 }
 
 void shield_from_cutoff() { set_current(nullptr); }

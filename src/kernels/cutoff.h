@@ -23,6 +23,7 @@ class Cutoff {
   /// The position of work that only `abandon` stops.
   static constexpr uint32_t kAlwaysWanted = 0;
   static constexpr uint32_t kNoLimit = UINT32_MAX;
+  static constexpr uint32_t kLastPiece = UINT32_MAX;
 
   /// These two are for any thread. A limit holds until the next, and `abandon` for good.
   void set_limit(uint32_t first_unwanted);
@@ -39,15 +40,17 @@ class Cutoff {
     ~Watch();
 
     /// Returns false if `work` wasn't begun, or was left half done, since it is unwanted.
-    bool run(uint32_t position, absl::FunctionRef<void()> work) const;
-    void lower_limit(uint32_t first_unwanted) const;
+    bool run(uint32_t position, absl::FunctionRef<void()> work, uint32_t piece = 0) const;
+    /// Within this watch, nothing after that piece of the work at that position is wanted.
+    void stop_after(uint32_t position, uint32_t piece) const;
+    bool stops(uint32_t position, uint32_t piece) const;
 
    private:
     Cutoff& cutoff_;
+    mutable std::atomic<uint64_t> last_wanted_ = UINT64_MAX;
   };
 
  private:
-  bool stops(uint32_t position) const { return abandoned_ || position >= limit_; }
   void alert();
   static void on_signal(int signal);
 

@@ -36,6 +36,10 @@ class Executor::Engine {
       const ReadyTask ready =
           context_.ready.pop(/*slow_first=*/passed_over_ > kMostPassedOver && context_.ready.has_slow());
       const bool quick = ReadyQueue::is_quick(*ready.task);
+      if (!quick && !has_its_turn(ready)) {
+        awaiting_turns_.push_back(ready);
+        continue;
+      }
       if (long_block_ ? !fits_beside_long_block(*ready.task) : !quick && gives_way(ready)) {
         put_off_.push_back(ready);
         continue;
@@ -169,9 +173,22 @@ class Executor::Engine {
 
   bool can_run() const { return !context_.ready.empty(); }
 
+  /// One that never ends would keep earlier work from its failure or its log, and other workers' with it.
+  bool has_its_turn(const ReadyTask& ready) const {
+    return !plan_->may_not_end(*ready.task) || ready.frame->is_first_unfinished(*ready.step, *ready.task);
+  }
+
+  void give_turn() {
+    const auto next = std::ranges::find_if(awaiting_turns_, [&](const ReadyTask& each) { return has_its_turn(each); });
+    if (next == awaiting_turns_.end()) return;
+    context_.ready.push(*next);
+    awaiting_turns_.erase(next);
+  }
+
   bool is_watched(const plan::Task& task) const {
     if (task.kind != plan::TaskKind::compute || ReadyQueue::is_quick(task) || context_.start.cutoff == nullptr)
       return false;
+    if (plan_->length_of(task) != tape::Length::estimated) return true;
     const auto statements = std::ssize(plan_->plan.tapes[task.target].statements);
     return cost_of(task) >=
            std::min<Duration>(kWatchedBlock + statements * kWatchedStatement, context_.start.long_block);
@@ -180,12 +197,14 @@ class Executor::Engine {
   static Duration cost_of(const plan::Task& task) { return kTaskOverhead + std::chrono::nanoseconds(task.nanoseconds); }
 
   Duration duration_of(const plan::Task& task) const {
+    if (plan_->may_not_end(task)) return Duration::max();
     const auto timed = durations_.find(&task);
     return timed != durations_.end() ? timed->second : cost_of(task);
   }
 
   bool fits_beside_long_block(const plan::Task& task) const {
     if (task.kind != plan::TaskKind::compute) return true;
+    if (plan_->length_of(task) != tape::Length::estimated) return false;  // It would have no cutoff.
     return plan_->plan.tapes[task.target].scratch_bytes <= context_.space.scratch.size() &&
            (!is_watched(task) || duration_of(task) < context_.start.long_block);
   }
@@ -238,6 +257,8 @@ class Executor::Engine {
       context_.awake.pop_back();
       frame->advance();
     }
+    if (!awaiting_turns_.empty()) [[unlikely]]
+      give_turn();
   }
 
   void flush() {
@@ -262,7 +283,7 @@ class Executor::Engine {
   std::optional<ReadyTask> long_block_;
   std::optional<BlockSpace> long_space_;  ///< The context has the rest of the scratch meanwhile.
   Instant long_block_began_;
-  std::vector<ReadyTask> put_off_;
+  std::vector<ReadyTask> put_off_, awaiting_turns_;
   std::map<const plan::Task*, Instant> giving_way_since_;
   std::optional<tape::Failure> long_failure_;
   uint64_t received_ = 0;

@@ -46,4 +46,13 @@ std::optional<plan::Moment> FrameRunner::frontier_within(const Step* parent) con
   return moment_of(step, plan::kLastPosition);
 }
 
+// A scope that isn't open is dead, or lies after a branch's task that isn't done.
+bool FrameRunner::is_first_unfinished(const Step& step, const plan::Task& task) const {
+  if (steps_.front().get() != &step) return false;
+  for (plan::TaskId id = id_of(task); id-- > 0;) {
+    if (step.missing[id] != Step::kDone && step.scopes[frame_.tasks[id].scope].open) return false;
+  }
+  return frame_.id == plan::kRootFrame || parent().is_first_unfinished(*step.instance->parent, entry_task());
+}
+
 }  // namespace loomsplit::runtime

@@ -91,6 +91,9 @@ class FrameRunner {
   /// If the oldest step here belongs to that step of the parent frame: the first moment that may yet fail or log.
   std::optional<plan::Moment> frontier_within(const Step* parent) const;
 
+  /// Whether all that comes before the task on this worker is done, here and in the loops around.
+  bool is_first_unfinished(const Step& step, const plan::Task& task) const;
+
   /// Enters, gates and retires as far as it can.
   void advance();
 

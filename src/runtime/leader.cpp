@@ -25,6 +25,7 @@ constexpr uint32_t kFewIterations = 4;
 double longest_iteration(const LinkedPlan& plan, const plan::Frame& frame) {
   double seconds = 0;
   for (const plan::Task& task : frame.tasks) {
+    if (plan.may_not_end(task)) return INFINITY;
     seconds += task.nanoseconds * 1e-9;
     if (task.kind != plan::TaskKind::enter) continue;
     const plan::Frame& inner = plan.plan.frames[plan.find(task.target).value()];

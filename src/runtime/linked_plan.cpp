@@ -163,6 +163,7 @@ void link_landmarks(LinkedFrame& linked) {
 }
 
 /// For a loop that no other worker takes part in, and that has only a block each in its condition and its body.
+/// A stay can't be cut off, so it holds no map.
 void link_resident_loop(LinkedPlan& plan, LinkedFrame& linked, const tape::Engine& engine) {
   const plan::Frame& frame = *linked.plan;
   if (frame.id == plan::kRootFrame || frame.is_group || is_shared(frame)) return;
@@ -178,7 +179,8 @@ void link_resident_loop(LinkedPlan& plan, LinkedFrame& linked, const tape::Engin
       loop.predicate = values.front();
     } else if (task.kind == TaskKind::carry) {
       for (size_t k = 0; k < values.size(); ++k) loop.carries.push_back({task.outputs[k], values[k]});
-    } else if (task.kind == TaskKind::compute && block.tape == nullptr) {
+    } else if (task.kind == TaskKind::compute && block.tape == nullptr &&
+               plan.length_of(task) == tape::Length::estimated) {
       values.insert(values.end(), task.outputs.begin(), task.outputs.end());
       block = {&plan.plan.tapes[task.target], std::move(values)};
       linked.stay.target = id;
@@ -194,6 +196,7 @@ void link_resident_loop(LinkedPlan& plan, LinkedFrame& linked, const tape::Engin
 
 LinkedPlan::LinkedPlan(plan::WorkerPlan worker_plan, const tape::Engine& engine)
     : plan(std::move(worker_plan)), team(engine.team), frames(plan.frames.size()) {
+  for (const tape::Tape& tape : plan.tapes) lengths.push_back(tape::length_of(tape));
   for (uint32_t index = 0; index < frames.size(); ++index) {
     const plan::FrameId id = plan.frames[index].id;
     if (id >= frame_index.size()) frame_index.resize(id + 1);

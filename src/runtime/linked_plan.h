@@ -10,6 +10,7 @@
 
 #include "plan/plan.h"
 #include "runtime/step.h"
+#include "tape/maps.h"
 #include "tape/resident_loop.h"
 
 namespace loomsplit::runtime {
@@ -77,11 +78,17 @@ class LinkedPlan {
     return frame < frame_index.size() ? frame_index[frame] : std::nullopt;
   }
 
+  tape::Length length_of(const plan::Task& task) const {
+    return task.kind == plan::TaskKind::compute ? lengths[task.target] : tape::Length::estimated;
+  }
+  bool may_not_end(const plan::Task& task) const { return length_of(task) == tape::Length::endless; }
+
   plan::WorkerPlan plan;
   std::shared_ptr<tape::Team> team;
   std::vector<LinkedFrame> frames;
   std::vector<std::optional<uint32_t>> frame_index;
   std::deque<tape::Program> programs;
+  std::vector<tape::Length> lengths;  ///< By tape.
   std::vector<uint64_t> size_classes;
   size_t max_block_buffers = 0;
   uint64_t scratch_bytes = 0;

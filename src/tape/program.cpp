@@ -118,9 +118,9 @@ void Program::run_statements(std::span<const Turn> turns, char* const* buffers, 
 }
 
 void Program::run_turns(std::span<const Turn> turns, char* const* buffers, char* scratch, char* own,
-                        const kernels::Cutoff::Watch* watch, Outcome& outcome) const {
+                        const kernels::Cutoff::Watch* watch, Outcome& outcome, uint32_t member) const {
   if (watch == nullptr) return run_statements(turns, buffers, scratch, own, kPerformAll, outcome);
-  const auto perform = [&](uint32_t position, const auto& work) { return watch->run(position, work); };
+  const auto perform = [&](uint32_t position, const auto& work) { return watch->run(position, work, member); };
   run_statements(turns, buffers, scratch, own, perform, outcome);
   insist(perform, [] {});  // A last scatter may have been left half done.
 }

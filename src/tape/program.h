@@ -62,7 +62,7 @@ class Program {
 
   /// `own` stands for the start of the scratch, with the pointers and the workspace.
   void run_turns(std::span<const Turn> turns, char* const* buffers, char* scratch, char* own,
-                 const kernels::Cutoff::Watch* watch, Outcome& outcome) const;
+                 const kernels::Cutoff::Watch* watch, Outcome& outcome, uint32_t member = 0) const;
   void run_statements(std::span<const Turn> turns, char* const* buffers, char* scratch, char* own, const auto& perform,
                       Outcome& outcome) const;
   void run_call(const Statement& statement, char** pointers, char* workspace, const auto& perform,

@@ -107,8 +107,8 @@ Team::Step TeamProgram::step(uint32_t member, const Call& call) {
   for (const Fetch& fetch : leg.fetches) fetch_lines(fetch, room.buffers, call.scratch);
   try {
     const uint32_t first_skipped = result.outcome.first_skipped;
-    run_leg(std::span(turns).first(leg.end).subspan(self.leg == 0 ? 0 : legs[self.leg - 1].end), self, room, call);
-    if (result.outcome.first_skipped < first_skipped) stop_later_work(result.outcome, call);
+    run_leg(std::span(turns).first(leg.end).subspan(self.leg == 0 ? 0 : legs[self.leg - 1].end), member, room, call);
+    if (result.outcome.first_skipped < first_skipped) stop_later_work(member, call);
   } catch (...) {
     self.error = std::current_exception();
     return give_up(member);
@@ -128,9 +128,10 @@ Team::Step TeamProgram::step(uint32_t member, const Call& call) {
   return self.has_begun ? Team::Step::taken : Team::Step::last;
 }
 
-void TeamProgram::run_leg(std::span<const Turn> turns, Member& self, const Room& room, const Call& call) const {
+void TeamProgram::run_leg(std::span<const Turn> turns, uint32_t member, const Room& room, const Call& call) {
+  Member& self = members_[member];
   const auto run = [&](std::span<const Turn> some) {
-    pieces_.run_turns(some, room.buffers, call.scratch, room.workspace, call.watch, self.result.outcome);
+    pieces_.run_turns(some, room.buffers, call.scratch, room.workspace, call.watch, self.result.outcome, member);
   };
   if (cut_.late == 0 || (self.result.rounds > 0 && !self.is_closing)) return run(turns);
   for (const Turn& turn : turns) {
@@ -138,12 +139,17 @@ void TeamProgram::run_leg(std::span<const Turn> turns, Member& self, const Room&
   }
 }
 
-/// One thread would skip it, and it may take others very long.
-void TeamProgram::stop_later_work(const Program::Outcome& outcome, const Call& call) {
+/// One thread would skip it, and it may take others very long. So may the later rows of a map.
+void TeamProgram::stop_later_work(uint32_t member, const Call& call) const {
+  if (call.watch == nullptr) return;
   try {
-    outcome.report();
+    members_[member].result.outcome.report();
   } catch (const Failure& failure) {
-    if (call.watch != nullptr) call.watch->lower_limit(failure.position + 1);
+    uint32_t last_piece = kernels::Cutoff::kLastPiece;
+    for_each_call(cut_.tape, [&](const KernelCall& each) {
+      if (each.node == failure.node && each.signature.op == Op::map) last_piece = member;
+    });
+    call.watch->stop_after(failure.position, last_piece);
   }
 }
 

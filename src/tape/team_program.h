@@ -64,8 +64,8 @@ class TeamProgram {
   Room room_of(uint32_t member, const Call& call) const;
   void begin(const Room& room, const Call& call);
   Team::Step step(uint32_t member, const Call& call);
-  void run_leg(std::span<const Turn> turns, Member& self, const Room& room, const Call& call) const;
-  static void stop_later_work(const Program::Outcome& outcome, const Call& call);
+  void run_leg(std::span<const Turn> turns, uint32_t member, const Room& room, const Call& call);
+  void stop_later_work(uint32_t member, const Call& call) const;
   Team::Step give_up(uint32_t member);
   Result sort_out_trouble();
 

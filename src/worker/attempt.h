@@ -67,6 +67,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   // The compute thread, once it is loaded.
 
   void start();
+  const std::atomic<bool>& is_over() const { return over_; }
   /// False once it has finished, failed or ended.
   bool running() const { return !over_.load(std::memory_order_relaxed) && !finished_; }
   bool ready() const {

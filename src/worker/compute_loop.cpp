@@ -109,6 +109,7 @@ bool ComputeLoop::run_batch(Attempts::Choice choice, Instant start) {
 /// Returns when it ended.
 Instant ComputeLoop::run_slice(Share& share, Instant start) {
   vitals_.set_computing(true);
+  vitals_.work_for(&share.job->is_over());
   if (share.job->team() > 1)
     teams_.seat(share.job->team(), share.job->local_rank(), share.job->spans_machines(), scoreboard_, start);
   if (!share.job->in_long_block()) share.job->effort().resume(start);
@@ -120,6 +121,7 @@ Instant ComputeLoop::run_slice(Share& share, Instant start) {
   if (share.job->team() > 1 && !share.job->running()) teams_.rest(share.job->team(), scoreboard_);
   const Instant end = Clock::now();
   if (!share.job->in_long_block()) share.job->effort().pause(end);
+  vitals_.work_for(nullptr);
   vitals_.set_computing(false);
   queue_.ran(share, start, end);
   return end;

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <cstdint>
 #include <ctime>
+#include <mutex>
 #include <string>
 
 #include "base/time.h"
@@ -21,6 +22,7 @@ class Vitals {
     bool computing = false;
     Duration processor_time{};
     Duration time_without_core{};  ///< While it was ready to run.
+    bool works_for_ended_attempt = false;
   };
 
   /// Call it on the compute thread.
@@ -28,11 +30,15 @@ class Vitals {
 
   void beat() { beats_.store(beats_.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed); }
   void set_computing(bool computing) { computing_.store(computing, std::memory_order_relaxed); }
+  /// The flag of the attempt that it works for, or null.
+  void work_for(const std::atomic<bool>* has_ended);
   Sample sample() const;
 
  private:
   std::atomic<uint64_t> beats_ = 0;
   std::atomic<bool> computing_ = false;
+  mutable std::mutex mutex_;
+  const std::atomic<bool>* has_ended_ = nullptr;
   clockid_t clock_{};
   std::string statistics_;  ///< The kernel's file for the thread.
 };
@@ -42,9 +48,9 @@ class Watchdog {
  public:
   enum class Verdict : uint8_t {
     well,
-    in_long_kernel,
-    stuck,     ///< For `kSilenceTimeout`.
-    hopeless,  ///< For several times that.
+    in_long_kernel,  ///< Of an attempt that hasn't ended.
+    stuck,           ///< For `kSilenceTimeout`.
+    hopeless,        ///< For several times that.
   };
 
   /// Call once each `kHeartbeatPeriod`.

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from mapping_programs import guarded_maps
 from traced_programs import random_program
 
 import loomsplit as ls
@@ -27,6 +28,11 @@ def simulate(graph, inputs, seeds, folder, *options):
 @pytest.mark.parametrize("seed", range(FIRST, LAST + 1))
 def test_a_random_program(seed, tmp_path):
     simulate(*random_program(seed), str(seed), tmp_path)
+
+
+@pytest.mark.parametrize("seed", range(FIRST, LAST + 1, 2))
+def test_maps_that_wait_for_their_turns(seed, tmp_path):
+    simulate(*guarded_maps(seed, most=8), f"{seed}..{seed + 3}", tmp_path)
 
 
 def test_a_bad_index_in_strips_that_end_in_a_scatter_holds_back_the_frontier(tmp_path):

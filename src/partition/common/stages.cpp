@@ -6,6 +6,7 @@
 #include "partition/common/relay.h"
 #include "partition/common/scales.h"
 #include "partition/common/structure.h"
+#include "tape/maps.h"
 
 namespace loomsplit::partition {
 namespace {
@@ -74,6 +75,7 @@ class Stager {
         for (const NodeId operand : node.operands) raise(stages_[id], stage_of_reader(node, operand));
         raise(stages_[id], after_earlier_reads(id));
         if (shifts_after_a_halo(id)) raise(stages_[id], {stages_[node.operands[0]].hops + 1});
+        if (tape::may_not_end(node.op, node.attrs)) stages_[id] = {stages_[id].hops + 1, ++controls_};
         if (precedence_ == Precedence::arrays && !is_in_transit(node.op) && touches_an_array(graph_, node)) {
           raise(stages_[id], of_last_array[node.rank]);
           of_last_array[node.rank] = stages_[id];

@@ -14,7 +14,7 @@ namespace loomsplit::partition {
 /// edge between workers, so the nodes of one worker and stage can run as a unit without forming a cycle.
 struct Stage {
   uint32_t hops = 0;   ///< Messages, one after another.
-  uint32_t after = 0;  ///< The latest loop or branch, counting from 1 in program order.
+  uint32_t after = 0;  ///< The latest loop, branch or map that may not end, counting from 1 in program order.
 
   bool operator==(const Stage&) const = default;
   /// Loops count first, so that nothing takes its turn behind a later loop, which may never end.
@@ -29,6 +29,7 @@ enum class Precedence : uint8_t {
 };
 
 /// For each node. A loop or branch has a stage of its own, later than all that it reads at any depth.
+/// A map that may not end starts a stage, later than those of all nodes before it.
 std::vector<Stage> find_stages(const Graph& graph, const Participants& participants,
                                Precedence precedence = Precedence::none);
 std::vector<Stage> find_stages(const Graph& graph, const Participants& participants, const EarlierReads& earlier_reads,

@@ -193,6 +193,8 @@ class Lowerer {
       block.ops.push_back(id);
       if (blocks_.escapes[id]) block.outputs.push_back(id);
       nanoseconds += estimate_nanoseconds(graph_, id);
+      // Nothing can stop a quick task.
+      if (graph_[id].op == Op::map) nanoseconds = std::max<double>(nanoseconds, plan::kQuickNanoseconds);
     }
     if (block.ops.empty()) return;
     const plan::TaskId id = frame().tasks.size();

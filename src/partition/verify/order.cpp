@@ -2,6 +2,7 @@
 #include <utility>
 
 #include "partition/verify/rules.h"
+#include "tape/maps.h"
 
 namespace loomsplit::partition::rules {
 namespace {
@@ -12,7 +13,7 @@ using plan::TaskKind;
 /// each exchange, and each part's scopes opening, slots filling and tasks running.
 class Waits {
  public:
-  Waits(const plan::Plan& plan, const FrameIndex& index) : index_(index), frames_(plan.loops.size() + 1) {
+  Waits(const plan::Plan& plan, const FrameIndex& index) : plan_(plan), index_(index), frames_(plan.loops.size() + 1) {
     events_ = 2 * frames_;
     for (const FramePart& part : index.parts()) {
       first_event_.push_back(events_);
@@ -59,6 +60,23 @@ class Waits {
     }
     for (plan::TaskId id = 0; id < part->tasks.size(); ++id) add_task(part, part->tasks[id], task(part, id));
     add_strands(part);
+    add_turns_of_maps(part);
+  }
+
+  bool holds_endless_map(plan::Rank rank, const plan::Task& work) const {
+    if (work.kind == TaskKind::compute)
+      return tape::length_of(plan_.workers[rank].tapes[work.target]) == tape::Length::endless;
+    return work.kind == TaskKind::enter &&
+           std::ranges::any_of((*index_.find(work.target, rank))->tasks,
+                               [&](const plan::Task& inner) { return holds_endless_map(rank, inner); });
+  }
+
+  /// See `FrameRunner::is_first_unfinished`.
+  void add_turns_of_maps(const FramePart& part) {
+    for (plan::TaskId id = 0, before = 0; id < part->tasks.size(); ++id) {
+      if (!holds_endless_map(part.rank, part->tasks[id])) continue;
+      for (; before < id; ++before) add(task(part, before), task(part, id));
+    }
   }
 
   void add_strands(const FramePart& part) {
@@ -112,6 +130,7 @@ class Waits {
     return unmet;
   }
 
+  const plan::Plan& plan_;
   const FrameIndex& index_;
   Event frames_;
   Event events_ = 0;

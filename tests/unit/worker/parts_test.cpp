@@ -54,6 +54,12 @@ TEST(Watchdog, LetsAKernelRunForAsLongAsItUsesTheProcessor) {
   EXPECT_EQ(after(1000, [](int period) { return Vitals::Sample{1, true, period * 1ms}; }), Verdict::in_long_kernel);
 }
 
+TEST(Watchdog, GivesUpOnAKernelThatOutlivesItsAttempt) {
+  const auto outliving = [](int period) { return Vitals::Sample{1, true, period * 1ms, {}, true}; };
+  EXPECT_EQ(after(6, outliving), Verdict::stuck);
+  EXPECT_EQ(after(18, outliving), Verdict::hopeless);
+}
+
 TEST(Watchdog, LetsAnIdleThreadSleep) {
   EXPECT_EQ(after(1000, [](uint64_t period) { return Vitals::Sample{period / 2 + 1}; }), Verdict::well);
 }

@@ -152,6 +152,27 @@ def test_zarr_3(tmp_path):
             ls.file(shard.parents[3]).read()
 
 
+@pytest.mark.parametrize("dtype", [each for each in DTYPES if np.dtype(each).kind in "iu"])
+def test_integers_of_few_bits_and_unnamed_members_of_enumerations(tmp_path, dtype):
+    narrow = h5py.h5t.py_create(dtype).copy()
+    narrow.set_precision(7)
+    with h5py.File(tmp_path / "u.h5", "w") as file:
+        h5py.h5d.create(file.id, b"counts", narrow, h5py.h5s.create_simple((3,)))
+        file["counts"][:] = np.array([-5, 30, 60])
+        file.create_dataset("flags", data=[1, 2, 3], dtype=h5py.enum_dtype({"a": 1, "b": 2}, dtype))
+    with h5py.File(tmp_path / "u.h5") as file:
+        for name, dataset in file.items():
+            assert_holds(ls.file(tmp_path / "u.h5", name), dataset[:])
+
+
+def test_a_scale_of_plain_hdf5_lengthens_nothing(tmp_path):
+    with h5py.File(tmp_path / "u.h5", "w") as file:
+        file.create_dataset("t", data=[0, 1, 2], maxshape=[None]).make_scale("t")
+        file.create_dataset("u", data=[5, 6], maxshape=[None]).dims[0].attach_scale(file["t"])
+        file["u"].attrs["NAME"] = "of any length"
+    assert_holds(ls.file(tmp_path / "u.h5", "u"), [5, 6])
+
+
 @pytest.mark.filterwarnings("ignore::DeprecationWarning", "ignore::RuntimeWarning")
 def test_what_xarray_wrote(tmp_path):
     data = xarray.Dataset({"u": (("t", "x"), np.arange(60.0).reshape(6, 10))}, {"x": np.arange(10)})

@@ -36,6 +36,15 @@ struct Heading : Row {
   bool is_comment = false;
 };
 
+/// By another delimiter, such a line is one word.
+bool may_be_missing_values(const Heading& line) {
+  return !line.is_comment && !line.is_quoted && line.size == 1 &&
+         any_of(std::string{',', kSpaces}, [&](char delimiter) {
+           const Cells cut(line.text, delimiter);
+           return !cut.rows().empty() && cut.rows()[0].size > 1 && none_of(cut.of(cut.rows()[0]), is_label);
+         });
+}
+
 class Grammar {
  public:
   Grammar(const Cells& cells, const Wanted& wanted)
@@ -258,6 +267,11 @@ class Grammar {
       all.push_back(under(line, index, index));
       const bool is_askew = is_spaced() && has(line.text, "  ") && !is_aligned(line);
       if (!is_likely || (is_askew && !options_.index)) all.back().doubt = doubt_of_index(line.line);
+      if (!is_sure && !has_blank_corner(line) && all_of(sample_, starts_with_thousands, &Row::text)) {
+        all.back().doubt = fmt::format(
+            "line {} may have a separator of thousands; save it without, or give index=1 if it starts with an index",
+            rows_[0].line);
+      }
     }
     if (!options_.index && has_numbered_labels(line)) {
       all.emplace_back(under(line, 2, 1)).doubt = "its labels may end in a number; give index=2 if so, or else index=1";
@@ -371,6 +385,15 @@ class Grammar {
           "line {} has words between spaces; give delimiter=\"spaces\" if no cell or name has a space or "
           "is empty, or else save it with commas",
           rows_[0].line);
+    }
+    if (const auto row = std::ranges::find_if(sample_, has_spaced_thousands, &Row::text);
+        !options_.delimiter && is_spaced() && row != sample_.end()) {
+      return fmt::format("line {} may have spaces between thousands; save it without, or give delimiter=\"spaces\"",
+                         row->line);
+    }
+    if (const auto line = std::ranges::find_if(above_, may_be_missing_values);
+        !options_.header && line != above_.end()) {
+      return fmt::format("line {} may be a row of missing values; write nan for NaN, or give header=True", line->line);
     }
     if (!options_.delimiter && delimiter_ == ',' && none_of(all, &Reading::shows_delimiter) &&
         !(wanted_.shape && fitting_shape(std::ssize(rows_), static_cast<int64_t>(width_), wanted_)) &&

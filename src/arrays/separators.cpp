@@ -104,6 +104,18 @@ bool may_be_one_column(std::span<const Cells::Row> rows, const Wanted& wanted) {
   return wanted.shape || has_no_integers || !keeps_zeros || lengths.size() == 1;
 }
 
+bool starts_with_thousands(std::string_view line) {
+  static const std::regex start(R"(^[1-9]\d{0,2} \d{3}(?!\d))");
+  const std::string_view text = trimmed(line).substr(0, 8);
+  return std::regex_search(text.begin(), text.end(), start);
+}
+
+bool has_spaced_thousands(std::string_view line) {
+  static const std::regex amount(R"((^| )[-+]?[1-9]\d{0,2} 0\d\d(?!\d))");
+  const std::string_view text = line.substr(0, 1000);
+  return std::regex_search(text.begin(), text.end(), amount);
+}
+
 bool has_comma_in_amount(std::string_view line) {
   static const std::regex amount(R"((^| )[^\d ,"]*(\d+,\d+|\d{1,3}(,\d{3})+\.\d+|\d{1,3}(\.\d{3})+,\d+)[^\d ,]*( |$))");
   return line.size() < 1000 && !is_number(trimmed(line)) && !has(line, '"') &&

@@ -19,4 +19,9 @@ bool may_be_one_column(std::span<const Cells::Row> rows, const Wanted& wanted);
 /// Whether the line is no plain number, but has a word such as "12,74" or "$1,234.50".
 bool has_comma_in_amount(std::string_view line);
 
+/// As `1 250` does.
+bool starts_with_thousands(std::string_view line);
+/// As `1 050` has, whose zero no number of its own would start with.
+bool has_spaced_thousands(std::string_view line);
+
 }  // namespace loomsplit::arrays

@@ -76,6 +76,8 @@ def test_an_option_settles_a_vector(file, text, options):
 
 @pytest.mark.parametrize("text, options, want", [
     ("0\n7\n4\n", {"header": True}, [7, 4]),
+    ("depth\n1 250\n2 500\n", {"index": 1}, [250, 500]),
+    ("1 250\n17 050\n", {"delimiter": "spaces"}, [[1, 250], [17, 50]]),
     ("0\n7\n4\n", {"header": False}, [0, 7, 4]),
     ("0 1\n1 2\n", {"header": False}, [[0, 1], [1, 2]]),
     ("# edges\n0\t1\n1\t2\n", {"header": False}, [[0, 1], [1, 2]]),
@@ -162,6 +164,13 @@ def test_a_name_or_a_shape_shows_that_the_first_numbers_are_a_row(file):
     (read_x, "   x [deg C]   name\n0         10  run 1\n1         20  run 2\n"),
     (read_x, "zoom,h\nx,m\n2,1.5\n4,2.5\n"),
     (read_x, "x,y\n1,5 2\n3,5 4\n"),
+    (read_x, "x\n1 000\n2 000\n"),
+    (column_x, "x\n1 113,5\n2 250,5\n"),
+    (column_x, "x y\n1 113 5\n2 250 7\n"),
+    (ls.read_array, "sea depth\n1 000\n5 250\n"),
+    (ls.read_array, "1 000 000\n2 500 000\n"),
+    (ls.read_columns, "NA,NA\n1,2\n"),
+    (ls.read_columns, "7,NA\n1,2\n"),
     (column_x, "         x  y\n  0.5  1.5\n  1.0  2.5\n"),
 ])
 def test_no_cell_is_lost_or_gained(file, read, text):

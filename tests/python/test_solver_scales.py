@@ -149,6 +149,23 @@ def test_lobpcg_fails_where_a_penalty_defeats_it(dtype):
         eigensolver(dtype, GRID, maxiter=20)(penalized(1e18), X=noise(SIZE, 3) * np.isin(range(SIZE), INSIDE)[:, None])
 
 
+@pytest.mark.parametrize("dtype, offset", [("float32", 500), ("float32", -500), ("float64", 5e5)])
+@pytest.mark.parametrize("count, has_b", [(3, False), (3, True), (16, False)])
+def test_lobpcg_passes_no_guess_beside_an_offset(dtype, offset, count, has_b):
+    A, B = (GRID + offset * sp.eye(SIZE)).tocsr(), {"B": sp.eye(SIZE).tocsr()} if has_b else {}
+    (values, vectors), want = eigensolver(dtype, A, count)(A, **B), np.linalg.eigh(GRID.toarray())
+    np.testing.assert_allclose(values - offset, want[0][:count], atol=2e-3)
+    assert abs(vectors[:, 0] @ want[1][:, 0]) > 0.999
+
+
+@both_precisions
+def test_multigrid_does_not_hide_the_zero_of_a_ring_from_lobpcg(dtype):
+    A = sp.diags([-1, -1, 2, -1, -1], [-255, -1, 0, 1, 255], (256, 256), "csr", dtype)
+    guesses = np.random.default_rng(0).normal(size=(100, 256, 1)).astype(dtype)
+    graph = ls.trace(lambda X: solvers.lobpcg(A, X, M=solvers.amg(A), largest=False)[0], X=guesses[0])
+    assert max(ls.run_local(graph, {"X": X})[0] for X in guesses) < 1e-5
+
+
 def test_lobpcg_passes_no_smooth_guess():
     """Its residual is only some tens of times what rounding leaves."""
     A, t = sp.diags([-1.0, 2, -1], [-1, 0, 1], (1000, 1000), "csr"), np.pi * np.arange(1, 1001)[:, None] / 1001

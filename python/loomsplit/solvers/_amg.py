@@ -86,27 +86,28 @@ def _level(matrix: Slots, product: Map, root: Array, inverse: Array) -> _Level:
     return _Level(matrix, product, inverse, maximum(abs(bound), 1))
 
 
-def _coarse_level(matrix: Slots, noise: Array) -> _Level:
+def _coarse_level(matrix: Slots, noise: Array, inverts_zeros: bool) -> _Level:
     """What lies within a row's `noise` counts as zero, as of dependent modes or of a singular matrix."""
     diagonal = (matrix.blocks[:, :, 0] + matrix.blocks[:, :, 0].mT) / 2
     values, vectors = (diagonal[:, 0], ones((1, 1, 1))) if diagonal.shape[1] == 1 else eigh(diagonal)
-    reciprocals = where(abs(values) <= noise[:, None], 0, 1 / values)[:, None, :]
+    of_zeros = ratio(1, noise)[:, None] if inverts_zeros else 0
+    reciprocals = where(abs(values) <= noise[:, None], of_zeros, 1 / values)[:, None, :]
     return _level(matrix, matrix.__matmul__, vectors * sqrt(abs(reciprocals)), (vectors * reciprocals) @ vectors.mT)
 
 
-def _direct(dense: Array, noise: Array) -> Map:
+def _direct(dense: Array, noise: Array, inverts_zeros: bool) -> Map:
     """A pseudoinverse, in units of each row's noise."""
     scale = ratio(1, sqrt(noise))
     left, values, right = svd(scale[:, None] * dense * scale)
-    inverse = (scale[:, None] * right.T * where(values <= 1, 0, 1 / values)) @ (left.T * scale)
+    inverse = (scale[:, None] * right.T * where(values <= 1, int(inverts_zeros), 1 / values)) @ (left.T * scale)
     return lambda r: asarray(inverse @ r.ravel()).reshape(r.shape)
 
 
-def _coarsest(matrix: Slots, noise: Array) -> Map:
+def _coarsest(matrix: Slots, noise: Array, inverts_zeros: bool) -> Map:
     rows, modes = matrix.blocks.shape[:2]
     cells = arange(rows)[:, None], matrix.columns
     dense = zeros((rows, rows, modes, modes)).at[cells].add(matrix.blocks.swapaxes(1, 2))
-    return _direct(dense.swapaxes(1, 2).reshape(rows * modes, -1), noise.repeat(modes))
+    return _direct(dense.swapaxes(1, 2).reshape(rows * modes, -1), noise.repeat(modes), inverts_zeros)
 
 
 def _links(matrix: Slots, modes: Array) -> Array:
@@ -171,32 +172,36 @@ class _Coarsening:
         return summed(finer * (self._basis * self._basis).max((1, 2, 3)), self._groups, self.size)
 
 
-def _cycle(level: _Level, noise: Array, modes: Array, coarsenings: list[_Coarsening], depth: int = 0) -> Map:
+def _cycle(
+    level: _Level, noise: Array, modes: Array, coarsenings: list[_Coarsening], inverts_zeros: bool, depth: int = 0
+) -> Map:
     """It adds the coarsenings that are missing."""
     if is_new := depth == len(coarsenings):
         coarsenings.append(_Coarsening(level, modes))
     step, count = coarsenings[depth], modes.shape[2]
     (prolongation, runs, coarse), noise = step.first if is_new else step(level), step.noise(noise)
     if step.size * count <= _MOST_COARSEST:
-        descend = _coarsest(coarse, noise)
+        descend = _coarsest(coarse, noise, inverts_zeros)
     else:
         identities = broadcast_to(eye(count), (step.size, count, count))
-        descend = _cycle(_coarse_level(coarse, noise), noise, identities, coarsenings, depth + 1)
+        below = _coarse_level(coarse, noise, inverts_zeros)
+        descend = _cycle(below, noise, identities, coarsenings, inverts_zeros, depth + 1)
     smooth = polynomial(level.product, lambda r: _times(level.inverse, r), 1, level.bound, None)
     return v_cycle(level.product, smooth, lambda r: prolongation @ descend(step.restricted(runs, r)))
 
 
-def _solver(matrix: SparseMatrix, modes: Array, coarsenings: list[_Coarsening]) -> Map:
+def _solver(matrix: SparseMatrix, modes: Array, coarsenings: list[_Coarsening], inverts_zeros: bool) -> Map:
+    """With `inverts_zeros`, what counts as zero is taken to be as large as the noise, and isn't left out."""
     size, dtype = matrix.shape[0], float_dtype(matrix)
     wide = matrix.with_stored(matrix.stored.astype(FLOAT64))
     inverse = inverse_diagonal(wide)[:, None, None]
     noise = max(float(limits(dtype).eps) / 4, 16 * float(limits(FLOAT64).eps)) / abs(inverse.ravel())
     if size <= _MOST_COARSEST:
-        cycle = _direct(wide.toarray(), noise)
+        cycle = _direct(wide.toarray(), noise, inverts_zeros)
     else:
         slots = once("slots", lambda: _Rows.of(matrix.pattern), matrix.pattern).filled(matrix.stored)
         level = _level(slots, lambda x: (wide @ x.ravel())[:, None], sqrt(abs(inverse)), inverse)
-        cycle = _cycle(level, noise, modes, coarsenings)
+        cycle = _cycle(level, noise, modes, coarsenings, inverts_zeros)
 
     def solve(r: Array) -> Array:
         if r.dtype.kind == "c":
@@ -219,9 +224,13 @@ def _rows_of(A: Any, what: str) -> SparseMatrix:
 class AlgebraicMultigrid(Preconditioner):
     """One V-cycle. It comes from `amg`."""
 
-    def __init__(self, matrix: SparseMatrix, solver: Callable[[SparseMatrix], Map]) -> None:
-        super().__init__(matrix.shape[0], solver(matrix))
-        self._pattern, self._solver = matrix.pattern, solver
+    def __init__(self, matrix: SparseMatrix, solver: Callable[[SparseMatrix, bool], Map]) -> None:
+        super().__init__(matrix.shape[0], solver(matrix, False))
+        self._pattern, self._stored, self._solver = matrix.pattern, matrix.stored.copy(), solver
+
+    def _with_nullspace(self) -> Preconditioner:
+        """An eigensolver must be led towards the nullspace, which a linear solver must keep out of."""
+        return Preconditioner(self.shape[0], self._solver(SparseMatrix(self._pattern, self._stored), True))
 
     def update(self, A: Any) -> AlgebraicMultigrid:
         """The preconditioner of another matrix with the same pattern. It keeps the aggregates, and so costs less."""
@@ -258,4 +267,4 @@ def amg(A: Any, near_nullspace: ArrayLike | None = None) -> AlgebraicMultigrid:
     """
     matrix, coarsenings = _rows_of(A, "amg"), list[_Coarsening]()
     modes = _modes(near_nullspace, matrix.shape[0])
-    return AlgebraicMultigrid(matrix, lambda each: _solver(each, modes, coarsenings))
+    return AlgebraicMultigrid(matrix, lambda each, inverts_zeros: _solver(each, modes, coarsenings, inverts_zeros))

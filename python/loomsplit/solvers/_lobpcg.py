@@ -17,13 +17,14 @@ from .._composed.decompositions import eigh
 from .._composed.matrices import diag, diagonal
 from .._composed.products import matmul
 from .._operations.effects import check, log
-from .._operations.elementwise import abs, add_n, clip, isfinite, maximum, sign, sqrt, where
-from .._operations.reductions import max, sum
+from .._operations.elementwise import abs, add_n, clip, isfinite, maximum, minimum, sign, sqrt, where
+from .._operations.reductions import max, sort, sum
 from .._operations.shapes import arange, broadcast_to, concatenate, full, ones_like, stack, zeros, zeros_like
 from .._program.control import while_loop
 from .._sparse.matrix import SparseMatrix
 from .._symbolic.array import Array, ArrayLike, asarray
 from ..errors import Invalid, InvalidType
+from ._amg import AlgebraicMultigrid
 from ._filtering import filtered
 from ._operators import Map, Matrix, Preconditioner, as_map, as_operator, definite, float_dtype, ratio
 from ._restarts import Info, scalar
@@ -32,6 +33,8 @@ from ._scales import length, shrinker
 # As multiples of what rounding is expected to leave: what the iteration aims for, and the most that it may leave.
 _AIM, _SLACK = 4, 100
 _MANY = 16  # From so many vectors on, a step's dense products outweigh all else.
+_SAMPLED_ROWS = 1021
+_SHARE_OF_WIDTH = 1e-4  # With more, `float32` often stops while it passes the next eigenvector.
 _LOOSE, _SETTLED = 0.1, 0.01  # As shares of an eigenvalue: a residual that doesn't pin it down, and a change that does.
 
 
@@ -101,6 +104,13 @@ def _row_weights(B: Any, noise: Array) -> Array:
     return where(masses > 0, weights, max(weights))
 
 
+def _width(by_a: Array, by_b: Array) -> Array:
+    """How far apart the eigenvalues roughly lie, by the products with noise. Neither a shift nor penalties move it."""
+    step = -(-len(by_a) // _SAMPLED_ROWS)
+    quotients = sort(ratio(by_a[::step, 0], by_b[::step, 0]))
+    return quotients[3 * len(quotients) // 4] - quotients[len(quotients) // 4]
+
+
 def _orthonormalizer(gram: Array, least: float = 0) -> Array:
     """The weights that make columns with this Gram matrix orthonormal or zero, after Stathopoulos and Wu.
 
@@ -123,7 +133,9 @@ class _Problem:
         self._tolerance, self._eps = tolerance, float(np.finfo(like.dtype).eps)
         self._noise = random.uniform(random.key(0), (len(like), 1), like.dtype, -1, 1)
         self._weights = 1 if B is None or tolerance is not None else _row_weights(B, self._noise)
-        self._row_sizes = abs(self._weights * self._A(self._weights * self._noise))
+        probe = self._weights * self._noise
+        self._row_sizes = abs(self._weights * (by_a := self._A(probe)))
+        self._width = _width(by_a, probe if self._B is None else self._B(probe))
         self._has_preconditioner = M is not None
         self._constraints: list[_Block] = []
         if constraints is not None:
@@ -162,8 +174,12 @@ class _Problem:
         """SciPy's default grows with the rows and ignores the scale of A, so it can pass the guess itself."""
         if self._tolerance is not None:
             return broadcast_to(self._tolerance, values.shape).astype(values.dtype)
-        relative: Array = self._eps ** (1 / 3) * abs(values) * self._size(vectors.weighted)
-        return relative
+        return self._default_tolerance(values) * self._size(vectors.weighted)
+
+    def _default_tolerance(self, values: Array) -> Array:
+        """Where the spectrum is narrow and far from zero, any vector has a small residual for its eigenvalue."""
+        share = self._eps ** (1 / 3)
+        return minimum(share * abs(values), min(share, _SHARE_OF_WIDTH) * self._width)
 
     def rounding(self, pairs: _Pairs) -> Array:
         """The residuals that an error in each element's last bit makes. Large entries count only where a vector is."""
@@ -256,8 +272,8 @@ class _Problem:
 
         def allowed(values: Array) -> Array:
             """With a margin, since the vectors are made orthonormal again."""
-            given = self._eps ** (1 / 3) * abs(values) if self._tolerance is None else self._tolerance / bound
-            return maximum(0.9 * given, _SLACK * self._eps)
+            given = self._default_tolerance(values * bound) if self._tolerance is None else self._tolerance
+            return maximum(0.9 * given / bound, _SLACK * self._eps)
 
         def report(residual: Array) -> None:
             if name is not None:
@@ -308,7 +324,8 @@ def lobpcg(
     """
     if A is None:
         raise InvalidType("lobpcg needs a matrix or a function, but A is None")
-    A, B, M = (as_operator(x, "lobpcg") for x in (A, B, definite(M)))
+    M = M._with_nullspace() if isinstance(M, AlgebraicMultigrid) else definite(M)
+    A, B, M = (as_operator(x, "lobpcg") for x in (A, B, M))
     guess = asarray(X).astype(float_dtype(A, B, asarray(X)))
     expect_real(guess.dtype, "lobpcg")
     constraints = None if Y is None else asarray(Y).astype(guess.dtype)

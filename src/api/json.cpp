@@ -67,6 +67,15 @@ std::string to_text(const Json& json, int indent) {
   return json.dump(indent, ' ', false, Json::error_handler_t::replace);
 }
 
+std::string to_exact_text(const Json& json) {
+  try {
+    return json.dump();
+  } catch (const Json::type_error&) {
+    if (json.is_structured()) std::ranges::for_each(json, to_exact_text);  // So that the error names the very text.
+    fail(ErrorKind::invalid, "{} must be UTF-8", to_text(json));
+  }
+}
+
 const Json* find_field(const Json& object, std::string_view name) {
   require(object.is_object(), "expected an object with `{}`, and got {}", name, object.type_name());
   const auto found = object.find(name);

@@ -27,6 +27,8 @@ size_t count_values(ByteView text);
 Json parse_object(ByteView text);
 /// Replaces bytes that aren't UTF-8, which an error message may quote.
 std::string to_text(const Json& json, int indent = -1);
+/// For a request, in which a changed byte would name something else. Throws `invalid` for text that isn't UTF-8.
+std::string to_exact_text(const Json& json);
 
 /// Null if the field is absent or null.
 const Json* find_field(const Json& object, std::string_view name);

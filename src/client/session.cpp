@@ -133,7 +133,7 @@ Bytes Session::change(const Request& request, const std::function<void(const Chu
 }
 
 Json Session::send(const std::string& method, const std::string& target, const Json& body) {
-  return api::parse_object(change({.method = method, .target = target, .body = api::to_text(body)}));
+  return api::parse_object(change({.method = method, .target = target, .body = api::to_exact_text(body)}));
 }
 
 void Session::check_release(const std::stop_token& stop) {

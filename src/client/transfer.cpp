@@ -107,7 +107,8 @@ Bytes Upload::post(Session& session, Request request, const TransferOptions& opt
 }
 
 Json Upload::post(Session& session, const std::string& target, const Json& body, const TransferOptions& options) const {
-  return api::parse_object(post(session, {.method = "POST", .target = target, .body = api::to_text(body)}, options));
+  return api::parse_object(
+      post(session, {.method = "POST", .target = target, .body = api::to_exact_text(body)}, options));
 }
 
 void Upload::send_all(Session& session, const TransferOptions& options) const {

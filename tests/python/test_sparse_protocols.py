@@ -99,6 +99,13 @@ def test_what_has_a_value(expression):
     assert outcome(expression)
 
 
+def test_dot_of_sparse_arrays_is_not_taken_for_their_product():
+    square = DENSE @ DENSE.T
+    np.testing.assert_allclose(run(lambda A: np.dot(A, A).toarray(), sp.csr_matrix(square)), square @ square)
+    with pytest.raises(ls.Invalid, match="A @ B"):
+        run(lambda A: np.dot(A, A).toarray(), sp.csr_array(square))
+
+
 def test_numpys_functions_of_operators_mean_the_operators():
     def fn(A, x):
         return [np.dot(A, x), np.matmul(A, x), np.dot(A, ARRAYS["x"]), np.add(A, np.multiply(0, A)) @ x]

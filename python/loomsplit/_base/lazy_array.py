@@ -32,7 +32,21 @@ def _selected(item: Any, extent: int) -> range:
     return range(place, place + 1)
 
 
-class LazyArray(abc.ABC):
+class Unread:
+    """It stands for an array's values, so Python's own `==` and truth, which go by the object, would mislead."""
+
+    __hash__ = object.__hash__
+
+    def __eq__(self, other: object) -> Any:
+        if other is None or isinstance(other, str):
+            return NotImplemented
+        raise InvalidType(f"can't compare the values of {self!r}; read() it first, or make it an input")
+
+    def __bool__(self) -> bool:
+        raise InvalidType(f"{self!r} is neither true nor false; read() it first, or make it an input")
+
+
+class LazyArray(Unread, abc.ABC):
     @property
     @abc.abstractmethod
     def shape(self) -> Shape:

@@ -5,11 +5,12 @@ from typing import Any
 from numpy.typing import NDArray
 
 from .._base.dtypes import name_of, supported
+from .._base.lazy_array import Unread
 from .session import Json, Session, segment
 from .transfers import download
 
 
-class UploadedArray:
+class UploadedArray(Unread):
     """What `client.upload` stored. It lasts until `expires_at`, in seconds since 1970, or until it is deleted."""
 
     def __init__(self, session: Session, description: Json) -> None:

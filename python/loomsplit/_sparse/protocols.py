@@ -7,7 +7,7 @@ from typing import Any, NoReturn
 
 import numpy as np
 
-from .._base.scipy import Sparse, class_unless_compared, is_sparse, opaque_operand
+from .._base.scipy import Sparse, class_unless_compared, is_array_class, is_sparse, opaque_operand
 from .._symbolic.array import FUNCTIONS, operand, shape_of, use
 from ..errors import Invalid, InvalidType
 
@@ -35,11 +35,16 @@ def _operator(name: str, operands: Sequence[Any]) -> Any:
     return use("operator", name, functools.partial(FUNCTIONS["sparse"], name), *operands)
 
 
+def _is_array(matrix: Any) -> bool:
+    return bool(matrix._is_array_class) if isinstance(matrix, Protocols) else is_array_class(matrix)
+
+
 def _stand_in(value: Any) -> Any:
     return np.broadcast_to(np.zeros((), value.dtype), value.shape) if is_sparse(value) else value
 
 
 class Protocols(Sparse):
+    _is_array_class: bool
     __class__ = property(class_unless_compared)  # type: ignore[assignment]
     __hash__ = object.__hash__
     __eq__, __ne__ = _comparison("=="), _comparison("!=")
@@ -75,6 +80,8 @@ class Protocols(Sparse):
         if is_size_of_axis or (name in _OF_TYPE_AND_SHAPE and not options):
             return function(*map(_stand_in, args), **options)
         if name == "dot" and len(args) == 2 and not options:
+            if all(map(is_sparse, args)) and any(map(_is_array, args)):
+                raise InvalidType("numpy.dot of sparse arrays is no matrix product; use A @ B or A.multiply(B)")
             is_scaling = any(not is_sparse(x) and not shape_of(operand(x)) for x in args)
             return _operator("multiply" if is_scaling else "matmul", args)
         refuse(f"{function.__module__}.{function.__name__}")

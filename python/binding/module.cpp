@@ -171,14 +171,28 @@ void bind_files(py::module_& module) {
       return files::Reader(files::Machine::of_client(program), files::kOwnRights, {path, name}).tiling().type;
     });
   });
-  module.def("read_file_box", [](const std::string& program, const std::string& path, const std::string& name,
-                                 const Type& type, const Shape& start, const Shape& size, const py::buffer& out) {
-    const py::buffer_info memory = out.request(/*writable=*/true);
-    validate_size({type.dtype, size}, memory.view()->len);
-    without_gil([&] {
-      files::read_box(files::Machine::of_client(program), files::kOwnRights, {path, name}, type, {start, size},
-                      static_cast<char*>(memory.ptr), signal_poller());
+  module.def("read_file_box",
+             [](const std::string& program, const std::string& path, const std::string& name, const Type& type,
+                const Shape& start, const Shape& size, const py::buffer& out, const std::string& stamp) {
+               const py::buffer_info memory = out.request(/*writable=*/true);
+               validate_size({type.dtype, size}, memory.view()->len);
+               without_gil([&] {
+                 files::read_box(files::Machine::of_client(program), files::kOwnRights, {path, name}, type,
+                                 {start, size}, static_cast<char*>(memory.ptr), signal_poller(), stamp);
+               });
+             });
+  module.def("stamp_file_box", [](const std::string& program, const std::string& path, const std::string& name,
+                                  const Type& type, const Shape& start, const Shape& size) {
+    const auto [text, is_of_whole_file] = without_gil([&] {
+      return files::stamp_of(files::Machine::of_client(program), files::kOwnRights, {path, name}, type, {start, size},
+                             signal_poller());
     });
+    return std::pair(text, is_of_whole_file);
+  });
+  module.def("checksum_of", [](uint64_t offset, const py::buffer& bytes) {
+    const py::buffer_info memory = bytes.request();
+    const ByteView view(static_cast<const char*>(memory.ptr), memory.view()->len);
+    return without_gil([&] { return to_string(files::Checksum::of(offset, view)); });
   });
   module.def("save_file", [](const std::string& path, ByteView contents) {
     try {

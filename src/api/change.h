@@ -27,4 +27,18 @@ net::HttpResponse settling_refusals(const HttpRoute& route, const Call& call, ne
 /// Spares a client that is about to repeat its request from asking for a lease first.
 void offer_lease(const Call& call);
 
+/// For `work` that throws `StillReading`. A client that names its request can repeat it. Any other waits for as long as
+/// it takes.
+auto await_files(const Call& call, const auto& work) {
+  while (true) {
+    try {
+      return work();
+    } catch (const StillReading&) {
+      offer_lease(call);
+      if (call.next_lease) throw;
+      expect_still_wanted(call);
+    }
+  }
+}
+
 }  // namespace loomsplit::api

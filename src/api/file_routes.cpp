@@ -42,23 +42,44 @@ Shape numbers_in(const Call& call, std::string_view parameter) {
   return numbers;
 }
 
-net::HttpResponse read_box(const Call& call) {
+protocol::errand::StampBox box_in(const Call& call) {
   const Type type = type_from({{"dtype", or_null(call.text("dtype"))}, {"shape", numbers_in(call, "shape")}});
   const Box box{numbers_in(call, "start"), numbers_in(call, "size")};
   require(box.start.size() == type.shape.size() && box.size.size() == type.shape.size(),
           "`start` and `size` need a number for each axis");
   for (size_t axis = 0; axis < box.rank(); ++axis)
     require(box.size[axis] <= type.shape[axis] - box.start[axis], "the box ends outside the array");
-  const int64_t bytes = Type{type.dtype, box.size}.bytes();
-  require(bytes <= kMostBoxBytes, "one request reads at most {} MiB", kMostBoxBytes >> 20);
-  call.memory.take(kCopiesOfABox * bytes);
-  return reply_with_text(call.services.file_runs.read(access_of(call), {reference_in(call), type, box}),
-                         "application/octet-stream");
+  require(Type{type.dtype, box.size}.bytes() <= kMostBoxBytes, "one request reads at most {} MiB", kMostBoxBytes >> 20);
+  return {reference_in(call), type, box};
+}
+
+net::HttpResponse read_box(const Call& call) {
+  const auto [reference, type, box] = box_in(call);
+  call.memory.take(kCopiesOfABox * Type{type.dtype, box.size}.bytes());
+  const protocol::errand::ReadBox task{reference, type, box, call.text("stamp").value_or("")};
+  return reply_with_text(call.services.file_runs.read(access_of(call), task), "application/octet-stream");
+}
+
+net::HttpResponse stamp_box(const Call& call) {
+  const auto [text, is_of_whole_file] = call.services.file_runs.stamp(access_of(call), box_in(call));
+  return reply({{"stamp", text}, {"whole", is_of_whole_file}});
+}
+
+net::HttpResponse checksum(const Call& call) {
+  const Json body = call.body();
+  allow_only(body, {"file", "name"});
+  const coordinator::RequestId request = change_of(call).ticket.id;
+  const auto read = [&] {
+    return call.services.file_runs.checksum(request, call.caller, access_of(call), reference_from(body));
+  };
+  return reply({{"checksum", to_string(await_files(call, read))}});
 }
 
 constexpr HttpRoute kRoutes[] = {
     {"GET /v1/files", Access::user, describe},
     {"GET /v1/files/data", Access::user, read_box},
+    {"GET /v1/files/stamp", Access::user, stamp_box},
+    {"POST /v1/files/checksum", Access::user, checksum},
     {"GET /v1/users/{name}/folders", Access::user, folders},
     {"PUT /v1/users/{name}/folders", Access::admin, set_folders},
 };

@@ -68,13 +68,19 @@ class Completion {
     });
   }
 
-  void place_outputs(Draft& draft, const std::map<std::string, Type>& types) const {
+  void place_outputs(Draft& draft, const std::map<std::string, Type>& types) {
     if (draft.outputs.empty()) return;
     Submission& submission = draft.submission;
     submission.files.outputs = files::destinations_for(draft.outputs, types);
     // The key's run may have written them, and then this only gives that run.
     submission.only_repeats = submission.only_repeats || has_run(submission.key);
-    if (!submission.only_repeats) errands_.tend({.outputs = submission.files.outputs});
+    if (submission.only_repeats) return;
+    errands_.tend({.outputs = submission.files.outputs});
+    for (auto& [name, output] : submission.files.outputs) {
+      const auto [folder, is_new] = landmarks_.try_emplace(files::folder_of(output.path));
+      if (is_new) folder->second = errands_.landmarks_for(output);
+      output.landmarks = folder->second;
+    }
   }
 
   bool has_run(const std::string& key) const {
@@ -90,7 +96,7 @@ class Completion {
       const files::Tiling& tiling = tilings_.at(input.reference);
       hashes += input.copies ? 3 * tiling.type.bytes() / store::kMaxChunkBytes : tiling.count();
       if (!numbers.emplace(input, files.size()).second) return;
-      files.push_back({{input.reference, tiling, files::random_mark()}, input.copies});
+      files.push_back({{input.reference, tiling, files::random_mark()}, input.copies, input.checksum.has_value()});
       copied_bytes += input.copies ? tiling.type.bytes() : 0;
     });
     require(hashes <= kMaxHashes, "the runs of this request name too many bytes of files: submit fewer at a time");
@@ -98,6 +104,9 @@ class Completion {
     coordinator::pin(errands_, files, owner_.sealing(), progress);
     for_each_input([&](Submission& submission, const std::string& name, const FileInput& input) {
       const coordinator::FileToPin& pinned = files[numbers.at(input)];
+      require(input.checksum.value_or(pinned.checksum) == pinned.checksum,
+              "can't read {}: it has changed since its run wrote it, or since it was given to this sweep",
+              to_string(input.reference));
       if (input.copies) {
         submission.inputs.at(name).blob = pinned.copy;
       } else {
@@ -110,6 +119,7 @@ class Completion {
   FileRuns::Order order_;
   const coordinator::FileErrands errands_;
   std::map<files::Reference, files::Tiling> tilings_;
+  std::map<std::string, std::vector<uint64_t>> landmarks_;  ///< By folder.
 };
 
 /// A client that hears of progress starts its wait afresh, and would repeat a slow failure for ever.
@@ -152,26 +162,30 @@ Bytes FileRuns::read(const files::Access& access, const errand::ReadBox& task) {
   return bytes;
 }
 
-std::shared_ptr<FileRuns::Job> FileRuns::find_or_start(const coordinator::RequestId& request, const Order& order) {
+files::Stamp FileRuns::stamp(const files::Access& access, const errand::StampBox& task) {
+  return answer_in_time(owner_, access, task);
+}
+
+std::shared_ptr<FileRuns::Job> FileRuns::find_or_start(const coordinator::RequestId& request, const std::string& user,
+                                                       Work work) {
   const std::lock_guard lock(mutex_);
   if (!jobs_.contains(request)) {
     const auto is_rival = [&](const auto& entry) {
-      return entry.second->user == order.caller.user &&
-             entry.second->result.wait_for(Duration{}) != std::future_status::ready;
+      return entry.second->user == user && entry.second->result.wait_for(Duration{}) != std::future_status::ready;
     };
     if (std::cmp_greater_equal(std::ranges::count_if(jobs_, is_rival), kJobsPerUser)) return nullptr;
     if (!tidier_.joinable()) tidier_ = std::jthread(std::bind_front(&FileRuns::drop_unwanted, this));
     const auto job = std::make_shared<Job>();
-    std::packaged_task<Submissions(std::stop_token)> work(
-        [this, order = order, &progress = job->progress](const std::stop_token& stop) {
+    std::packaged_task<Outcome(std::stop_token)> task(
+        [work = std::move(work), &progress = job->progress](const std::stop_token& stop) {
           return refusing_in_the_end(stop, [&] {
             progress.bytes = progress.bytes_done = 0;
-            return Completion(owner_, order, stop).finish(graphs_, progress);
+            return work(stop, progress);
           });
         });
-    job->user = order.caller.user;
-    job->result = work.get_future();
-    job->thread = std::jthread(std::move(work));
+    job->user = user;
+    job->result = task.get_future();
+    job->thread = std::jthread(std::move(task));
     jobs_[request] = job;
   }
   jobs_[request]->wanted_until = Clock::now() + kWantedFor;
@@ -179,12 +193,34 @@ std::shared_ptr<FileRuns::Job> FileRuns::find_or_start(const coordinator::Reques
 }
 
 FileRuns::Submissions FileRuns::complete(const coordinator::RequestId& request, const Order& order) {
-  const std::shared_ptr<Job> job = find_or_start(request, order);
+  auto work = [this, order](const std::stop_token& stop, coordinator::PinProgress& progress) {
+    return Completion(owner_, order, stop).finish(graphs_, progress);
+  };
+  return std::get<Submissions>(await(request, order.caller.user, std::move(work)));
+}
+
+files::Checksum FileRuns::checksum(const coordinator::RequestId& request, const coordinator::Caller& caller,
+                                   const files::Access& access, const files::Reference& reference) {
+  const auto work = [this, access, reference](const std::stop_token& stop, coordinator::PinProgress& progress) {
+    const coordinator::FileErrands errands = owner_.file_errands(access, stop);
+    const files::Tiling tiling = errands.run(std::vector{errand::Describe{reference}}).front();
+    std::vector<coordinator::FileToPin> files{
+        {.manifest = {reference, files::Tiling::of(tiling.type, tiling.tile)}, .wants_checksum = true}};
+    coordinator::pin(errands, files, owner_.sealing(), progress);
+    return files.front().checksum;
+  };
+  const auto checksum = std::get<files::Checksum>(await(request, caller.user, work));
+  forget(request);
+  return checksum;
+}
+
+FileRuns::Outcome FileRuns::await(const coordinator::RequestId& request, const std::string& user, Work work) {
+  const std::shared_ptr<Job> job = find_or_start(request, user, std::move(work));
   if (!job) {
     std::this_thread::sleep_for(kMoment / 10);
     throw StillReading({});
   }
-  const std::shared_future<Submissions> result = job->result;
+  const std::shared_future<Outcome> result = job->result;
   if (result.wait_for(kMoment) != std::future_status::ready) throw StillReading(job->progress);
   try {
     return result.get();

@@ -13,6 +13,7 @@ namespace loomsplit::api {
 struct FileInput {
   files::Reference reference;
   bool copies = false;
+  std::optional<files::Checksum> checksum;  ///< That its values must have.
 
   auto operator<=>(const FileInput&) const = default;
 };
@@ -54,23 +55,31 @@ class FileRuns {
 
   Type describe(const files::Access& access, const files::Reference& reference);
   Bytes read(const files::Access& access, const protocol::errand::ReadBox& task);
+  files::Stamp stamp(const files::Access& access, const protocol::errand::StampBox& task);
 
   /// Starts on the order, unless it has for this request, and waits for a moment. Throws `StillReading` if that wasn't
   /// enough. No other request shares the result: a file can change without a trace in its times.
   Submissions complete(const coordinator::RequestId& request, const Order& order);
+  /// Likewise, has the workers read an array, and gives its checksum.
+  files::Checksum checksum(const coordinator::RequestId& request, const coordinator::Caller& caller,
+                           const files::Access& access, const files::Reference& reference);
   /// Once the request has its answer.
   void forget(const coordinator::RequestId& request);
 
  private:
+  using Outcome = std::variant<Submissions, files::Checksum>;
+  using Work = std::function<Outcome(const std::stop_token&, coordinator::PinProgress&)>;
+
   struct Job {
     std::string user;
     Instant wanted_until;
     coordinator::PinProgress progress;
-    std::shared_future<Submissions> result;
+    std::shared_future<Outcome> result;
     std::jthread thread;
   };
 
-  std::shared_ptr<Job> find_or_start(const coordinator::RequestId& request, const Order& order);
+  std::shared_ptr<Job> find_or_start(const coordinator::RequestId& request, const std::string& user, Work work);
+  Outcome await(const coordinator::RequestId& request, const std::string& user, Work work);
   void drop_unwanted(const std::stop_token& stop);
 
   coordinator::Coordinator& owner_;

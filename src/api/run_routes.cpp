@@ -55,6 +55,13 @@ std::shared_ptr<const store::Blob> remember_result(const Call& call, const coord
   return all;
 }
 
+Json file_json(const files::Destination& file) {
+  Json json{{"file", file.path}};
+  if (!file.checksums.empty()) json["block_bytes"] = files::block_bytes_for(file.type.bytes());
+  for (const files::Checksum& checksum : file.checksums) json["checksums"].push_back(to_string(checksum));
+  return json;
+}
+
 net::HttpResponse outputs(const Call& call) {
   const coordinator::Outputs arrays = call.services.runs.outputs(call.caller, run_of(call));
   remember_result(call, arrays);
@@ -64,7 +71,7 @@ net::HttpResponse outputs(const Call& call) {
     list.push_back(to_json(arrays[position].second));
     list.back().update({{"name", name}, {"position", position}});
     if (const auto file = destinations.find(std::string(name)); file != destinations.end())
-      list.back()["file"] = file->second.path;
+      list.back().update(file_json(file->second));
   }
   return reply({{"outputs", std::move(list)}});
 }

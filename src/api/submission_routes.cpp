@@ -119,7 +119,8 @@ class Batch {
     claim_.is_final = false;
     find_chunks();
     check_release();
-    std::vector<Submission> submissions = await_files(request, order);
+    std::vector<Submission> submissions =
+        await_files(call_, [&] { return services_.file_runs.complete(request, order); });
     for (size_t index = 0; index < submissions.size(); ++index) {
       for (const auto& [name, file] : order.drafts[index].inputs) borrow(submissions[index].inputs.at(name));
     }
@@ -127,19 +128,6 @@ class Batch {
     find_chunks();
     services_.chunks.put_enclosed(call_.account, enclosed_);
     return submissions;
-  }
-
-  /// A client that names its request can repeat it. Any other waits for as long as it takes.
-  std::vector<Submission> await_files(const coordinator::RequestId& request, const FileRuns::Order& order) const {
-    while (true) {
-      try {
-        return services_.file_runs.complete(request, order);
-      } catch (const StillReading&) {
-        offer_lease(call_);
-        if (call_.next_lease) throw;
-        expect_still_wanted(call_);
-      }
-    }
   }
 
   /// A key gives its run even after the run's uploads have gone. Their ids come from their contents.
@@ -238,15 +226,23 @@ class Batch {
   std::optional<FileInput> file_in(const Json& input) {
     if (!input.is_object()) return std::nullopt;
     if (input.contains("file")) {
-      allow_only(input, {"file", "name", "copy"});
-      return FileInput{reference_from(input), optional_field<bool>(input, "copy").value_or(false)};
+      allow_only(input, {"file", "name", "copy", "checksum"});
+      FileInput file{reference_from(input), optional_field<bool>(input, "copy").value_or(false)};
+      if (const auto text = optional_field<std::string>(input, "checksum"))
+        file.checksum = files::Checksum::parse(*text);
+      return file;
     }
     const auto run = optional_field<std::string>(input, "run");
     if (!run || input.contains("array")) return std::nullopt;
     allow_only(input, {"run", "output"});
     const auto name = field<std::string>(input, "output");
     const auto& destinations = outputs_of(*run).destinations;
-    return destinations.contains(name) ? std::optional(FileInput{{destinations.at(name).path}}) : std::nullopt;
+    if (!destinations.contains(name)) return std::nullopt;
+    const files::Destination& output = destinations.at(name);
+    files::Checksum whole;
+    for (const files::Checksum& block : output.checksums) whole += block;
+    return FileInput{.reference = {output.path},
+                     .checksum = output.checksums.empty() ? std::nullopt : std::optional(whole)};
   }
 
   StoredArray resolve(const Json& input) {

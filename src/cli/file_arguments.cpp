@@ -1,5 +1,7 @@
 #include "cli/file_arguments.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "files/inputs.h"
 #include "files/outputs.h"
 
@@ -22,15 +24,25 @@ std::optional<Json> parse_file_input(std::string_view text) {
   return input;
 }
 
-arrays::Array read_file_input(const Json& input, const std::stop_token& stop) {
-  const files::Reference reference = api::reference_from(input);
+arrays::Arrays read_file_inputs(const std::map<std::string, files::Reference>& inputs, const std::stop_token& stop) {
   const auto machine = files::Machine::of_client();
-  const Type type = files::Reader(machine, files::kOwnRights, reference).tiling().type;
-  arrays::Array array{type, Bytes(type.bytes(), '\0')};
-  files::read_box(machine, files::kOwnRights, reference, type, Box::whole(type.shape), array.data.data(), [&] {
+  const auto check = [&] {
     if (stop.stop_requested()) throw client::Stopped();
-  });
-  return array;
+  };
+  arrays::Arrays arrays;
+  std::map<std::string, std::string> stamps, of_whole_files;
+  for (const auto& [name, reference] : inputs) {
+    const Type& type = arrays[name].type = files::Reader(machine, files::kOwnRights, reference).tiling().type;
+    const auto [stamp, is_whole] = stamp_of(machine, files::kOwnRights, reference, type, Box::whole(type.shape), check);
+    stamps[name] = is_whole ? of_whole_files.try_emplace(reference.path, stamp).first->second : stamp;
+  }
+  for (const auto& [name, reference] : inputs) {
+    arrays::Array& array = arrays[name];
+    array.data.resize(array.type.bytes());
+    files::read_box(machine, files::kOwnRights, reference, array.type, Box::whole(array.type.shape), array.data.data(),
+                    check, stamps[name]);
+  }
+  return arrays;
 }
 
 Json parse_file_outputs(const std::vector<std::string>& specifications) {
@@ -55,17 +67,27 @@ LocalFileOutputs::LocalFileOutputs(const Json& paths, const Graph& graph) {
 
 Json LocalFileOutputs::write(arrays::Arrays& outputs) const {
   constexpr uint32_t kAttempt = 1;
+  std::map<std::string, files::Output> drafts;
+  bool has_succeeded = false;
+  const absl::Cleanup tidy = [&] {
+    for (const auto& [name, draft] : drafts) {
+      try {
+        if (!has_succeeded) draft.finish_publishing(kAttempt);
+        draft.discard(kAttempt);
+      } catch (const std::exception& error) {
+        fmt::print(stderr, "warning: unfinished files may be left: {}\n", error.what());
+      }
+    }
+  };
+  for (const auto& [name, destination] : destinations_) {
+    drafts.try_emplace(name, files::Machine::of_client(), files::kOwnRights, destination)
+        .first->second.write(kAttempt, /*build=*/"", std::array{files::Range{0, outputs.at(name).data}}, [] {});
+  }
+  for (const auto& [name, draft] : drafts) draft.expect_publishable(kAttempt, /*build=*/"");
+  for (const auto& [name, draft] : drafts) draft.publish(kAttempt, /*build=*/"");
+  has_succeeded = true;
   Json written = Json::array();
   for (const auto& [name, destination] : destinations_) {
-    const files::Output output(files::Machine::of_client(), files::kOwnRights, destination);
-    try {
-      output.write(kAttempt, /*build=*/"", std::array{files::Range{0, outputs.at(name).data}}, [] {});
-      output.publish(kAttempt, /*build=*/"");
-    } catch (...) {
-      output.discard(kAttempt);
-      throw;
-    }
-    output.discard(kAttempt);
     outputs.erase(name);
     written.push_back(api::to_json(destination.type));
     written.back().update({{"name", name}, {"file", destination.path}});

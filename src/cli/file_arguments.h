@@ -11,8 +11,8 @@ namespace loomsplit::cli {
 
 /// The API's form of file:PATH[#DATASET] or copy:PATH[#DATASET]. Nothing for other text.
 std::optional<Json> parse_file_input(std::string_view text);
-/// Reads it on this machine.
-arrays::Array read_file_input(const Json& input, const std::stop_token& stop = {});
+/// Reads them on this machine, all as they were at one moment.
+arrays::Arrays read_file_inputs(const std::map<std::string, files::Reference>& inputs, const std::stop_token& stop);
 
 /// The API's form of each NAME=PATH.
 Json parse_file_outputs(const std::vector<std::string>& specifications);

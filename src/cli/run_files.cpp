@@ -47,11 +47,13 @@ arrays::Array scalar_input(const std::string& name, std::string_view number, con
 }  // namespace
 
 void Inputs::read_files_here(const std::stop_token& stop) {
+  std::map<std::string, files::Reference> references;
   for (auto handle = handles.begin(); handle != handles.end();) {
     const bool is_file = handle->contains("file");
-    if (is_file) arrays[handle.key()] = read_file_input(*handle, stop);
+    if (is_file) references[handle.key()] = api::reference_from(*handle);
     handle = is_file ? handles.erase(handle) : std::next(handle);
   }
+  for (auto& [name, array] : read_file_inputs(references, stop)) arrays[name] = std::move(array);
 }
 
 GraphFile read_graph_file(const std::filesystem::path& path) {

@@ -12,6 +12,17 @@ struct Range {
   ByteView bytes;
 };
 
+/// What one machine finds in an output's folder.
+struct Sight {
+  std::vector<uint64_t> landmarks;  ///< See `landmarks_of`.
+  bool has_draft = false;
+
+  void serialize(auto& archive) { archive(landmarks, has_draft); }
+};
+
+/// Stands for an attempt, in the name of an empty draft that shows which machines share a folder.
+constexpr uint32_t kProbe = 0;
+
 /// What `Output` does, for one kind of storage. Errors don't name the file.
 class Drafts {
  public:
@@ -23,6 +34,11 @@ class Drafts {
   virtual void expect_publishable(uint32_t attempt, const std::string& build) const = 0;
   virtual void publish(uint32_t attempt, const std::string& build) const = 0;
   virtual void discard(uint32_t attempt, bool may_go_on) const = 0;
+
+  virtual bool is_half_published() const { return false; }
+  virtual void finish_publishing(uint32_t /*attempt*/) const {}
+  virtual void lay_probe() const {}
+  virtual Sight look(uint32_t /*attempt*/) const { return {}; }
 };
 
 std::unique_ptr<Drafts> drafts_in_folder(const Machine& machine, const Access& access, const Destination& destination,

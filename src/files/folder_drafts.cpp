@@ -11,6 +11,7 @@
 #include "base/rounding.h"
 #include "files/drafts.h"
 #include "files/gate.h"
+#include "files/landmarks.h"
 #include "files/zarr_chunks.h"
 
 namespace loomsplit::files {
@@ -21,6 +22,8 @@ namespace fs = std::filesystem;
 /// A draft's folder holds the array, and empty files whose names say what was done to it.
 constexpr const char* kArray = "array";
 constexpr const char* kDiscarded = "discarded";
+/// The output has its name, but that may not last.
+constexpr const char* kUnsynced = "unsynced";
 constexpr std::string_view kPartPrefix = "part-", kReceiptPrefix = "published-";
 
 constexpr size_t kWriteBytes = 8 << 20;
@@ -61,16 +64,24 @@ std::vector<std::string> marks_in(const Descriptor& draft, std::string_view pref
   return names;
 }
 
-void sync(const Descriptor& file) { check_call(fsync(file.get()) == 0); }
+/// Some file systems can't sync a folder, and need not.
+bool try_sync(const Descriptor& file) {
+  return fsync(file.get()) == 0 || (errno == EINVAL && S_ISDIR(status_of(file, "").value().st_mode));
+}
 
-void write_at(const Descriptor& file, uint64_t offset, ByteView bytes, const Check& check) {
+void sync(const Descriptor& file) { check_call(try_sync(file)); }
+
+void write_at(const Descriptor& opened, uint64_t offset, ByteView bytes, const Check& check) {
   if (bytes.empty()) return;
-  // Without a lock, NFS may widen a write to whole pages, over another machine's bytes. Others may have no locks.
+  // NFS may widen a write to whole pages, over another machine's bytes, unless it is locked or synchronous.
   struct flock lock {};
   lock.l_type = F_WRLCK;
   lock.l_start = static_cast<off_t>(offset);
   lock.l_len = std::ssize(bytes);
-  fcntl(file.get(), F_OFD_SETLK, &lock);
+  const bool is_locked = fcntl(opened.get(), F_OFD_SETLK, &lock) == 0;
+  const Descriptor synchronous(is_locked ? -1 : open(path_through(opened).c_str(), O_WRONLY | O_DSYNC | O_CLOEXEC));
+  const Descriptor& file = is_locked ? opened : synchronous;
+  check_call(static_cast<bool>(file));
   for (auto at = static_cast<off_t>(offset); !bytes.empty();) {
     check();
     const ssize_t count = TEMP_FAILURE_RETRY(pwrite(file.get(), bytes.data(), std::min(bytes.size(), kWriteBytes), at));
@@ -122,10 +133,19 @@ class FolderDrafts final : public Drafts {
   void expect_publishable(uint32_t attempt, const std::string& build) const override;
   void publish(uint32_t attempt, const std::string& build) const override;
   void discard(uint32_t attempt, bool may_go_on) const override;
+  void lay_probe() const override { make_draft(kProbe); }
+  Sight look(uint32_t attempt) const override;
 
  private:
+  void expect_same_folder(ErrorKind otherwise) const;
+  Descriptor make_draft(uint32_t attempt) const;
+  void try_to_discard(uint32_t attempt, bool may_go_on) const;
+  void take_back_if_unsynced(uint32_t attempt, const std::string& build) const;
+  bool is_link_to_draft(uint32_t attempt) const;
+  bool give_name(uint32_t attempt, const Descriptor& draft) const;
   void write_draft(uint32_t attempt, std::span<const Range> ranges, const Check& check) const;
-  bool is_published(uint32_t attempt, const std::string& build) const;
+  uint32_t publisher(uint32_t attempt, const std::string& build) const;
+  bool is_published(uint32_t attempt, const std::string& build) const { return publisher(attempt, build) > 0; }
   Descriptor whole_draft(uint32_t attempt) const;
   void share(const Descriptor& made, mode_t most) const;
 
@@ -141,14 +161,33 @@ void FolderDrafts::share(const Descriptor& made, mode_t most) const {
   if (!is_private_) fchmod(made.get(), (status_of(folder_, "").value().st_mode | S_IRWXU) & most);
 }
 
+/// An errand fails as `unavailable`, so that another machine gets it.
+void FolderDrafts::expect_same_folder(ErrorKind otherwise) const {
+  const std::vector<uint64_t>& known = destination_.landmarks;
+  if (known.empty() || std::ranges::find_first_of(known, landmarks_of(folder_)) != known.end()) return;
+  fail(otherwise, "not all workers share the folder that it had at the submission: a machine may lack a mount");
+}
+
+Sight FolderDrafts::look(uint32_t attempt) const {
+  expect_mounted(folder_);
+  return {landmarks_of(folder_), status_of(folder_, destination_.draft_name(attempt)).has_value()};
+}
+
+Descriptor FolderDrafts::make_draft(uint32_t attempt) const {
+  Descriptor draft = make_folder(folder_, destination_.draft_name(attempt));
+  share(draft, 03775);
+  return draft;
+}
+
 void FolderDrafts::expect_room() const {
+  expect_mounted(folder_);
   if (status_of(folder_, name_)) refuse_to_replace();
   check_call(faccessat(folder_.get(), ".", W_OK, 0) == 0);
 }
 
 void FolderDrafts::write_draft(uint32_t attempt, std::span<const Range> ranges, const Check& check) const {
   check();
-  const Descriptor draft = make_folder(folder_, destination_.draft_name(attempt));
+  const Descriptor draft = make_draft(attempt);
   uint64_t bytes = 0;
   for (const Range& range : ranges) bytes += range.bytes.size();
   // If somebody removes the draft, later workers make a new one, which then lacks this.
@@ -188,29 +227,45 @@ void FolderDrafts::write_draft(uint32_t attempt, std::span<const Range> ranges, 
   for (const Descriptor* each : {&array, &draft, &folder_}) sync(*each);
 }
 
-void FolderDrafts::write(uint32_t attempt, const std::string& /*build*/, std::span<const Range> ranges,
+void FolderDrafts::write(uint32_t attempt, const std::string& build, std::span<const Range> ranges,
                          const Check& check) const {
+  expect_same_folder(ErrorKind::not_found);
+  // The folder may have no room for two drafts.
+  for (uint32_t earlier = 1; earlier < attempt; ++earlier) {
+    if (ranges.front().offset == 0) take_back_if_unsynced(earlier, build);
+    try_to_discard(earlier, /*may_go_on=*/true);
+  }
   try {
     const std::vector<std::vector<Range>> shares = share_out(ranges, cores_);
     parallel_for(shares.size(), cores_, [&](size_t index) { write_draft(attempt, shares[index], check); });
   } catch (...) {
-    discard(attempt, /*may_go_on=*/false);  // This worker won't finish, so nobody will publish it.
+    try_to_discard(attempt, /*may_go_on=*/false);  // This worker won't finish, so nobody will publish it.
     throw;
   }
 }
 
-bool FolderDrafts::is_published(uint32_t attempt, const std::string& build) const {
-  if (!status_of(folder_, name_)) return false;
+/// A later attempt does this, so the run can't have succeeded with that one.
+void FolderDrafts::take_back_if_unsynced(uint32_t attempt, const std::string& build) const {
+  const Descriptor draft = try_open(folder_, destination_.draft_name(attempt), O_DIRECTORY);
+  if (!draft || !status_of(draft, kUnsynced)) return;
+  const std::optional<std::string> receipt = receipt_for(folder_, name_, destination_.is_zarr(), build);
+  if (receipt && status_of(draft, *receipt))
+    check_call(renameat(folder_.get(), name_.c_str(), draft.get(), "withdrawn") == 0);
+  try_to_discard(attempt, /*may_go_on=*/false);
+}
+
+/// This attempt, an earlier one, or 0 if the name is free.
+uint32_t FolderDrafts::publisher(uint32_t attempt, const std::string& build) const {
+  if (!status_of(folder_, name_) || is_link_to_draft(attempt)) return 0;
   const std::optional<std::string> receipt = receipt_for(folder_, name_, destination_.is_zarr(), build);
   // Every attempt of one build gives the same bits.
   for (uint32_t earlier = attempt; receipt && earlier > 0; --earlier) {
-    if (status_of(folder_, destination_.draft_name(earlier) + "/" + *receipt)) return true;
+    if (status_of(folder_, destination_.draft_name(earlier) + "/" + *receipt)) return earlier;
   }
   refuse_to_replace();
 }
 
 Descriptor FolderDrafts::whole_draft(uint32_t attempt) const {
-  if (destination_.type.bytes() == 0) write_draft(attempt, std::array{Range{}}, [] {});
   Descriptor draft = try_open(folder_, destination_.draft_name(attempt), O_DIRECTORY);
   int64_t written = 0;
   for (const std::string& name : marks_in(draft, kPartPrefix)) {
@@ -224,34 +279,79 @@ Descriptor FolderDrafts::whole_draft(uint32_t attempt) const {
 }
 
 void FolderDrafts::expect_publishable(uint32_t attempt, const std::string& build) const {
+  expect_same_folder(ErrorKind::unavailable);
+  if (destination_.type.bytes() == 0) {
+    for (uint32_t earlier = 1; earlier < attempt; ++earlier) take_back_if_unsynced(earlier, build);
+    if (!is_published(attempt, build)) write(attempt, build, std::array{Range{}}, [] {});
+  }
   if (!is_published(attempt, build)) whole_draft(attempt);
 }
 
+bool FolderDrafts::is_link_to_draft(uint32_t attempt) const {
+  std::error_code no_link;
+  const std::string target = fs::read_symlink(path_through(folder_) / name_, no_link);
+  return target.ends_with(destination_.draft_name(attempt) + "/" + kArray);
+}
+
+/// No call here replaces data, and NFS has them all, unlike `RENAME_NOREPLACE`.
+bool FolderDrafts::give_name(uint32_t attempt, const Descriptor& draft) const {
+  const char* const name = name_.c_str();
+  const auto rename = [&] { return renameat(draft.get(), kArray, folder_.get(), name) == 0; };
+  if (destination_.is_zarr() || is_link_to_draft(attempt)) return rename();
+  // BeeGFS may refuse a link between folders, or make a symbolic one. That holds the name until the array takes it.
+  if (linkat(draft.get(), kArray, folder_.get(), name, 0) != 0) {
+    if (errno != EPERM && errno != EXDEV && errno != EOPNOTSUPP) return false;
+    if (symlinkat((destination_.draft_name(attempt) + "/" + kArray).c_str(), folder_.get(), name) != 0) return false;
+  }
+  const auto made = status_of(folder_, name_);
+  return !made || !S_ISLNK(made->st_mode) || rename();
+}
+
 void FolderDrafts::publish(uint32_t attempt, const std::string& build) const {
-  if (!is_published(attempt, build)) {
+  expect_same_folder(ErrorKind::unavailable);
+  // A second sync succeeds though the first has lost its changes, so this attempt gets no other try.
+  const auto expect_synced = [](bool is_synced) {
+    if (!is_synced) fail(ErrorKind::refused, "its storage failed to sync it, so it may not last: write it again");
+  };
+  uint32_t named_by = publisher(attempt, build);
+  if (named_by == 0) {
     const Descriptor draft = whole_draft(attempt);
     if (const auto receipt = receipt_for(draft, kArray, destination_.is_zarr(), build)) make_file(draft, *receipt);
-    sync(draft);
-    // Neither call replaces data, and NFS has both, unlike `RENAME_NOREPLACE`.
-    const int result = destination_.is_zarr() ? renameat(draft.get(), kArray, folder_.get(), name_.c_str())
-                                              : linkat(draft.get(), kArray, folder_.get(), name_.c_str(), 0);
+    expect_synced(try_sync(draft));
+    const bool is_named = give_name(attempt, draft);
     const int number = errno;
-    const bool is_there = result == 0 || is_published(attempt, build);
+    named_by = is_named ? attempt : publisher(attempt, build);
     errno = number;
-    check_call(is_there);
-    unlinkat(draft.get(), kArray, 0);
+    check_call(named_by > 0);
   }
-  sync(folder_);
+  const Descriptor draft = try_open(folder_, destination_.draft_name(named_by), O_DIRECTORY);
+  const bool is_synced = try_sync(folder_);
+  if (!is_synced) try_open(draft, kUnsynced, O_WRONLY | O_CREAT);
+  expect_synced(is_synced && !(draft && status_of(draft, kUnsynced)));
+  unlinkat(draft.get(), kArray, 0);  // Or a slow repeat of this could give the name again, once the user has freed it.
 }
 
 void FolderDrafts::discard(uint32_t attempt, bool may_go_on) const {
+  expect_same_folder(ErrorKind::unavailable);
   const Descriptor draft = try_open(folder_, destination_.draft_name(attempt), O_DIRECTORY);
+  if (!draft) return check_call(errno == ENOENT);
   // Either this or `publish` gets the array, so nothing that is half removed is published.
-  if (!draft || (renameat(draft.get(), kArray, draft.get(), kDiscarded) != 0 && errno != ENOENT)) return;
-  std::error_code ignored;
+  check_call(renameat(draft.get(), kArray, draft.get(), kDiscarded) == 0 || errno == ENOENT);
+  if (is_link_to_draft(attempt)) unlinkat(folder_.get(), name_.c_str(), 0);
+  std::error_code failure;
   const bool stays = may_go_on && !marks_in(draft, kReceiptPrefix).empty();
   fs::remove_all(stays ? path_through(draft) / kDiscarded : path_through(folder_) / destination_.draft_name(attempt),
-                 ignored);
+                 failure);
+  if (failure) fail(ErrorKind::unavailable, "its draft can't be removed: {}", failure.message());
+}
+
+/// The scheduler sees to it in the end.
+void FolderDrafts::try_to_discard(uint32_t attempt, bool may_go_on) const {
+  try {
+    if (status_of(folder_, destination_.draft_name(attempt))) discard(attempt, may_go_on);
+  } catch (const Error&) {
+    return;
+  }
 }
 
 }  // namespace

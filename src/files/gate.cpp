@@ -1,8 +1,10 @@
 #include "files/gate.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <linux/openat2.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -28,6 +30,11 @@ mode_t mode_of(const Descriptor& file) {
   return status.st_mode;
 }
 
+Descriptor try_open(const fs::path& path, uint64_t flags) {
+  open_how how{.flags = flags | O_CLOEXEC, .resolve = RESOLVE_NO_MAGICLINKS};
+  return Descriptor(static_cast<int>(syscall(SYS_openat2, AT_FDCWD, path.c_str(), &how, sizeof how)));
+}
+
 Descriptor reopen(const Descriptor& found) {
   Descriptor file(open(path_through(found).c_str(), O_RDONLY | O_CLOEXEC));
   check_call(static_cast<bool>(file));
@@ -37,6 +44,11 @@ Descriptor reopen(const Descriptor& found) {
 }  // namespace
 
 fs::path path_through(const Descriptor& file) { return fmt::format("/proc/self/fd/{}", file.get()); }
+
+fs::path real_path_of(const Descriptor& file) {
+  std::error_code unknown;
+  return fs::read_symlink(path_through(file), unknown);
+}
 
 void fail_by_errno() {
   const int number = errno;
@@ -72,23 +84,45 @@ bool Gate::is_the_clusters(const fs::path& folder) {
   return false;
 }
 
+/// NFS remembers for up to a minute what a name led to, or that it led nowhere, unless its folder is opened.
+void Gate::refresh(const fs::path& folder) {
+  if (!folder.has_relative_path() || !refreshed_.insert(folder).second) return;
+  refresh(folder.parent_path());
+  try_open(folder, O_RDONLY | O_DIRECTORY);
+}
+
+/// With FUSE, "no such file" outlasts even that, and an absent chunk would read as fill values.
+void Gate::expect_unlisted(const Descriptor& folder, const fs::path& path) {
+  struct statfs system {};
+  if (fstatfs(folder.get(), &system) != 0 || system.f_type != FUSE_SUPER_MAGIC) return;
+  const auto [listing, is_new] = listings_.try_emplace(path.parent_path());
+  if (std::error_code unreadable; is_new) {
+    for (fs::directory_iterator entry(path_through(folder), unreadable), end; entry != end; entry.increment(unreadable))
+      listing->second.insert(entry->path().filename());
+  }
+  if (listing->second.contains(path.filename())) {
+    fail(ErrorKind::unavailable, "its file system lists `{}`, but for now says that there is no such file",
+         path.filename().string());
+  }
+}
+
 Descriptor Gate::find(const fs::path& path, const Paths& allowed) {
-  open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_NO_MAGICLINKS};
-  Descriptor found(static_cast<int>(syscall(SYS_openat2, AT_FDCWD, path.c_str(), &how, sizeof how)));
+  refresh(path.parent_path());
+  Descriptor found = try_open(path, O_PATH);
   if (!found) {
     // Why it failed is only for those who may look there.
     const int number = errno;
     if (number == ESTALE || number == EIO || number == EMFILE || number == ENOMEM || number == ENOSYS) fail_by_errno();
     if (is_owner_ && is_there(path)) fail(ErrorKind::not_found, "a link to it is broken");
     if (!path.has_relative_path() || is_there(path)) refuse_as_unlisted();
-    find(path.parent_path(), allowed);
+    const Descriptor folder = find(path.parent_path(), allowed);
     errno = number;
     check_call(number == ENOENT);
+    if (folder) expect_unlisted(folder, path);
     return found;
   }
-  std::error_code unknown;
-  const fs::path real = fs::read_symlink(path_through(found), unknown);
-  if (unknown || !lies_in_any(real, allowed)) refuse_as_unlisted();
+  const fs::path real = real_path_of(found);
+  if (real.empty() || !lies_in_any(real, allowed)) refuse_as_unlisted();
   if (lies_in_any(real, own_) || is_the_clusters(S_ISDIR(mode_of(found)) ? real : real.parent_path())) refuse_as_own();
   return found;
 }

@@ -24,15 +24,21 @@ class Gate {
   using Paths = std::vector<std::string>;
 
   Descriptor find(const std::filesystem::path& path, const Paths& allowed);
+  void refresh(const std::filesystem::path& folder);
+  void expect_unlisted(const Descriptor& folder, const std::filesystem::path& path);
   bool is_the_clusters(const std::filesystem::path& folder);
 
   const bool is_owner_;
   Paths readable_, writable_, own_;
   std::set<std::filesystem::path> cleared_;
+  std::set<std::filesystem::path> refreshed_;
+  std::map<std::filesystem::path, std::set<std::string>> listings_;
 };
 
 /// A path to the very file that is open.
 std::filesystem::path path_through(const Descriptor& file);
+/// Where it lies, with no links. Empty if that can't be told.
+std::filesystem::path real_path_of(const Descriptor& file);
 
 /// Throws what `errno` says. Only a fault that may pass is `unavailable`.
 [[noreturn]] void fail_by_errno();

@@ -87,19 +87,45 @@ void load_tile(Reader& reader, const Manifest& manifest, uint64_t tile, const st
   for (const Piece* piece : pieces) copy_overlap(runs, *piece, elements);
 }
 
+Checksum checksum_of(const Type& type, const Box& box, ByteView elements) {
+  const BoxRuns runs(Box::whole(type.shape), box, size_of(type.dtype));
+  Checksum sum;
+  for (uint64_t run = 0; run < runs.count(); ++run)
+    sum += Checksum::of(runs.start_of(run), elements.substr(run * runs.run_bytes(), runs.run_bytes()));
+  return sum;
+}
+
+void for_each_part(const Reader& reader, const Box& box, const auto& visit) {
+  for_each_cell(box, reader.tiling().tile,
+                [&](const Shape& /*place*/, const Box& tile) { visit(intersection(tile, box)); });
+}
+
+/// The reader has looked at no other box.
+Stamp stamp_by(Reader& reader, const Box& box) {
+  Versions versions = reader.versions();
+  const bool is_one_file = versions[""] != Version{};
+  if (!is_one_file) for_each_part(reader, box, [&](const Box& part) { reader.versions_of(part); });
+  const auto [low, high] = hash_of(is_one_file ? codec::encode(versions[""]) : codec::encode(reader.versions()));
+  return {fmt::format("{:016x}{:016x}", high, low), is_one_file};
+}
+
 }  // namespace
 
-std::vector<TileHash> hash_tiles(Reader& reader, const Tiling& tiling, uint64_t first, uint64_t end) {
+std::vector<TileHash> hash_tiles(Reader& reader, const Tiling& tiling, uint64_t first, uint64_t end,
+                                 Checksum* checksum) {
   expect_type(reader, tiling.type);
+  const bool is_object = is_on_s3(reader.reference().path);
+  size_t readers = is_object && reader.versions().size() > 1 ? kReadersOfVersions : 1;
+  if (is_object && checksum != nullptr) readers = reader.readers_for(1);
   std::vector<TileHash> hashes(end - first);
-  if (is_on_s3(reader.reference().path)) {
-    const bool is_one_object = reader.versions().size() == 1;
-    reader.share_out(hashes.size(), is_one_object ? 1 : kReadersOfVersions, [&](Reader& own, size_t index) {
-      hashes[index] = hash_of_versions(own, tiling.box(first + index));
-    });
-  } else {
-    for (uint64_t tile = first; tile < end; ++tile) hashes[tile - first] = hash_of(reader.read(tiling.box(tile)));
-  }
+  std::vector<Checksum> sums(checksum != nullptr ? hashes.size() : 0);
+  reader.share_out(hashes.size(), readers, [&](Reader& own, size_t index) {
+    const Box tile = tiling.box(first + index);
+    const ByteView elements = is_object && sums.empty() ? ByteView() : own.read(tile);
+    if (!sums.empty()) sums[index] = checksum_of(tiling.type, tile, elements);
+    hashes[index] = is_object ? hash_of_versions(own, tile) : hash_of(elements);
+  });
+  if (checksum != nullptr) std::ranges::for_each(sums, [&](const Checksum& sum) { *checksum += sum; });
   return hashes;
 }
 
@@ -132,14 +158,21 @@ void load(Reader& reader, const Manifest& manifest, std::span<const Piece> piece
   });
 }
 
-void read_box(const Machine& machine, const Access& access, const Reference& reference, const Type& type,
-              const Box& box, char* out, const Check& check) {
+Stamp stamp_of(const Machine& machine, const Access& access, const Reference& reference, const Type& type,
+               const Box& box, const Check& check) {
   Reader reader(machine, access, reference, check);
   expect_type(reader, type);
-  for_each_cell(box, reader.tiling().tile, [&](const Shape& /*place*/, const Box& tile) {
-    const Box part = intersection(tile, box);
-    BoxRuns(part, box, size_of(type.dtype)).copy(reader.read(part), 0, out);
-  });
+  return stamp_by(reader, box);
+}
+
+void read_box(const Machine& machine, const Access& access, const Reference& reference, const Type& type,
+              const Box& box, char* out, const Check& check, const std::string& stamp) {
+  Reader reader(machine, access, reference, check);
+  expect_type(reader, type);
+  for_each_part(reader, box,
+                [&](const Box& part) { BoxRuns(part, box, size_of(type.dtype)).copy(reader.read(part), 0, out); });
+  naming("read", reference,
+         [&] { require(stamp.empty() || stamp == stamp_by(reader, box).text, "it changed while it was being read"); });
   expect_versions(machine, access, reference, reader.versions(), check);
 }
 

@@ -8,8 +8,10 @@
 
 namespace loomsplit::files {
 
-/// Of the tiles from `first` up to `end`.
-std::vector<TileHash> hash_tiles(Reader& reader, const Tiling& tiling, uint64_t first, uint64_t end);
+/// Of the tiles from `first` up to `end`. It adds their values to any `checksum`, for which it must read them on S3
+/// too.
+std::vector<TileHash> hash_tiles(Reader& reader, const Tiling& tiling, uint64_t first, uint64_t end,
+                                 Checksum* checksum = nullptr);
 
 /// Throws unless the files are as they were. If that holds once all have been read, they were all so at one moment.
 void expect_versions(const Machine& machine, const Access& access, const Reference& reference, const Versions& versions,
@@ -27,8 +29,12 @@ struct Piece {
 /// Reads once each tile that the pieces touch, and throws unless it has the pinned values.
 void load(Reader& reader, const Manifest& manifest, std::span<const Piece> pieces, size_t cores = 1);
 
-/// Fills `out` with a box of the array, which must have that type and not change meanwhile.
+/// Several reads see one state of the files if all their stamps are taken before the first of them begins.
+Stamp stamp_of(const Machine& machine, const Access& access, const Reference& reference, const Type& type,
+               const Box& box, const Check& check);
+
+/// Fills `out` with a box of the array, which must have that type, and not change meanwhile or since any `stamp`.
 void read_box(const Machine& machine, const Access& access, const Reference& reference, const Type& type,
-              const Box& box, char* out, const Check& check);
+              const Box& box, char* out, const Check& check, const std::string& stamp = "");
 
 }  // namespace loomsplit::files

@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "files/checksum.h"
 #include "files/tiling.h"
 
 namespace loomsplit::files {
@@ -81,11 +82,15 @@ struct Destination {
   std::string path;
   Type type;
   uint64_t mark = 0;  ///< Random. It keeps apart the unfinished files of runs that have the same path.
+  /// Of its folder, on each machine, at the submission: see `Sight`. None on S3, or if release 0.4.0 took the run.
+  std::vector<uint64_t> landmarks;
+  /// Of its blocks, as `RunService::files_of` gives them. None until it is written, or if release 0.4.0 did that.
+  std::vector<Checksum> checksums;
 
   bool is_zarr() const { return path.ends_with(".zarr"); }
   /// Of the hidden folder beside it that an attempt writes to.
   std::string draft_name(uint32_t attempt) const;
-  void serialize(auto& archive) { archive(path, type, mark); }
+  void serialize(auto& archive) { archive(path, type, mark, landmarks); }
 };
 
 /// A run has them by name, and a worker by their numbers in the plan.

@@ -59,6 +59,22 @@ void Output::publish(uint32_t attempt, const std::string& build) const {
   naming("write", file_, [&] { drafts_->publish(attempt, build); });
 }
 
+bool Output::is_half_published() const {
+  return naming("write", file_, [&] { return drafts_->is_half_published(); });
+}
+
+void Output::finish_publishing(uint32_t attempt) const {
+  naming("write", file_, [&] { drafts_->finish_publishing(attempt); });
+}
+
+void Output::lay_probe() const {
+  naming("write", file_, [&] { drafts_->lay_probe(); });
+}
+
+Sight Output::look(uint32_t attempt) const {
+  return naming("write", file_, [&] { return drafts_->look(attempt); });
+}
+
 void Output::discard(uint32_t attempt, bool may_go_on) const {
   naming("write", file_, [&] { drafts_->discard(attempt, may_go_on); });
 }

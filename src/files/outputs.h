@@ -25,12 +25,21 @@ class Output {
   /// Durably gives the draft its name, and replaces nothing. It may be repeated, also for a later attempt of the same
   /// `build`, until `discard` is called.
   void publish(uint32_t attempt, const std::string& build) const;
-  /// Throws if `publish` would, as things are.
+  /// Throws if `publish` would, as things are. An empty array, which no worker writes, gets its draft here.
   void expect_publishable(uint32_t attempt, const std::string& build) const;
 
-  /// Removes what is left of that attempt's draft, as far as it can. If the run `may_go_on`, the proof that it has
-  /// published the output stays.
+  /// Only a Zarr store on S3 can be.
+  bool is_half_published() const;
+  /// Completes what was begun, if this attempt's draft or an earlier one can. It begins nothing.
+  void finish_publishing(uint32_t attempt) const;
+
+  /// Removes what is left of that attempt's draft, and leaves the output alone. If the run `may_go_on`, the proof that
+  /// it has published that stays.
   void discard(uint32_t attempt, bool may_go_on = false) const;
+
+  /// In a folder, makes the draft of `kProbe`.
+  void lay_probe() const;
+  Sight look(uint32_t attempt) const;
 
  private:
   const Reference file_;

@@ -22,7 +22,7 @@ constexpr size_t kSmallRequestsAtOnce = 256;
 /// A part may span so many, since some servers read the list of all parts for each later request.
 constexpr uint64_t kMostCellsAPart = 8;
 constexpr const char* kZarrAttributes = ".zattrs";
-/// In a draft: one upload of each chunk has ended.
+/// In a draft, with the claim: one upload of each chunk has ended.
 constexpr const char* kPublished = "published";
 constexpr std::string_view kListPrefix = "uploads-";
 
@@ -139,7 +139,9 @@ class NpyDrafts final : public S3Drafts {
   using S3Drafts::S3Drafts;
 
   void expect_publishable(uint32_t attempt, const std::string& build) const override {
-    if (!is_published(build)) upload_of(attempt, build);
+    if (is_published(build)) return;
+    if (destination_.type.bytes() == 0) write_with(client_, attempt, claim_of(build), std::array{Range{}});
+    upload_of(attempt, build);
   }
 
   void publish(uint32_t attempt, const std::string& build) const override {
@@ -196,7 +198,6 @@ class NpyDrafts final : public S3Drafts {
   }
 
   s3::Upload upload_of(uint32_t attempt, const std::string& build) const {
-    if (destination_.type.bytes() == 0) write_with(client_, attempt, claim_of(build), std::array{Range{}});
     return only_upload_in(uploads_of(attempt, claim_of(build)));
   }
 
@@ -230,26 +231,48 @@ class ZarrDrafts final : public S3Drafts {
 
   void publish(uint32_t attempt, const std::string& build) const override { publish_as(attempt, claim_of(build)); }
 
+  bool is_half_published() const override { return !claim_on_the_name().empty() && !client_.find(at(kZarrMetadata)); }
+
   /// Removing chunks could race with a slow publisher, and give an array with holes. So what was begun is finished.
+  void finish_publishing(uint32_t attempt) const override {
+    const std::string claim = claim_on_the_name();
+    for (bool is_done = claim.empty(); !is_done && attempt > 0; --attempt) {
+      is_done = unless_hopeless([&] {
+        if (!is_published(claim) && has_the_name(claim)) complete_store(attempt, claim, whole_chunks(attempt, claim));
+      });
+    }
+  }
+
   void discard(uint32_t attempt, bool /*may_go_on*/) const override {
-    const Bytes claims = client_.get(at(kZarrAttributes)).value_or("") +
-                         client_.send({{"HEAD", at(kZarrMetadata)}}).headers[kClaimHeader];
     std::set<std::string> ended;
-    if (const size_t place = claims.find(fmt::format("{:016x}", destination_.mark)); place != claims.npos) {
-      try {
-        const std::string claim = claims.substr(place, claim_of("").size());
-        publish_as(attempt, claim);
-        if (client_.find(draft(attempt, kPublished))) {
-          for (const auto& [name, sent] : whole_chunks(attempt, claim)) ended.insert(sent.upload);
-        }
-      } catch (const Error& error) {
-        if (error.kind() == ErrorKind::unavailable) throw;
-      }
+    if (const Bytes claim = client_.get(draft(attempt, kPublished)).value_or(""); !claim.empty()) {
+      unless_hopeless([&] {
+        for (const auto& [name, sent] : whole_chunks(attempt, claim)) ended.insert(sent.upload);
+      });
     }
     discard_but(attempt, std::move(ended));
   }
 
  private:
+  /// False if parts are missing, or another's objects are in the way.
+  static bool unless_hopeless(const std::function<void()>& work) {
+    try {
+      work();
+      return true;
+    } catch (const Error& error) {
+      if (error.kind() != ErrorKind::not_found && error.kind() != ErrorKind::invalid) throw;
+      return false;
+    }
+  }
+
+  /// Of this run, with whatever build. Empty if there is none.
+  std::string claim_on_the_name() const {
+    const Bytes claims = client_.get(at(kZarrAttributes)).value_or("") +
+                         client_.send({{"HEAD", at(kZarrMetadata)}}).headers[kClaimHeader];
+    const size_t place = claims.find(fmt::format("{:016x}", destination_.mark));
+    return place == claims.npos ? "" : claims.substr(place, claim_of("").size());
+  }
+
   static std::string attributes_of(const std::string& claim) { return fmt::format(R"({{"loomsplit": "{}"}})", claim); }
 
   void write_with(const s3::Client& client, uint32_t attempt, const std::string& claim,
@@ -352,7 +375,29 @@ class ZarrDrafts final : public S3Drafts {
   void publish_as(uint32_t attempt, const std::string& claim) const {
     if (is_published(claim)) return;
     const std::vector<UploadList::value_type> all = whole_chunks(attempt, claim);
-    if (!take_the_name(claim)) return;
+    if (take_the_name(claim)) complete_store(attempt, claim, all);
+  }
+
+  /// A publisher that was held up may take the name again after the user has removed the store.
+  void give_back_an_empty_name(const std::string& claim) const {
+    const s3::Page page = client_.list_page(s3::parse_object(destination_.path + "/"), "", 2);
+    if (page.objects.size() == 1 && page.next.empty() && client_.get(at(kZarrAttributes)) == attributes_of(claim))
+      client_.remove(at(kZarrAttributes));
+  }
+
+  void complete_store(uint32_t attempt, const std::string& claim,
+                      const std::vector<UploadList::value_type>& all) const {
+    try {
+      complete_chunks(attempt, claim, all);
+    } catch (const Error& error) {
+      if (error.kind() == ErrorKind::not_found) give_back_an_empty_name(claim);
+      throw;
+    }
+    write_metadata(claim);
+  }
+
+  void complete_chunks(uint32_t attempt, const std::string& claim,
+                       const std::vector<UploadList::value_type>& all) const {
     parallel_for(all.size(), kSmallRequestsAtOnce, [&](size_t index) {
       const s3::Upload upload{at(all[index].first), all[index].second.upload};
       const auto parts = [&] { return s3::Parts{{1, {.etag = all[index].second.etag}}}; };
@@ -361,8 +406,7 @@ class ZarrDrafts final : public S3Drafts {
       client_.abort(upload);
     });
     side_by_side([&] { expect_no_part_missing(has_all_chunks()); },
-                 [&] { client_.put(draft(attempt, kPublished), ""); });
-    write_metadata(claim);
+                 [&] { client_.put(draft(attempt, kPublished), claim); });
   }
 
   const ZarrChunks chunks_{destination_.type};

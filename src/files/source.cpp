@@ -8,21 +8,25 @@
 namespace loomsplit::files {
 namespace {
 
-int64_t nanoseconds_of(const timespec& time) {
-  return static_cast<int64_t>(static_cast<uint64_t>(time.tv_sec) * 1'000'000'000 + time.tv_nsec);
+Version version_from(uint64_t bytes, ByteView signs) {
+  const XXH128_hash_t hash = XXH3_128bits(signs.data(), signs.size());
+  return std::bit_cast<Version>(std::array<uint64_t, 3>{bytes, hash.low64, hash.high64});
 }
 
+/// A link may be turned to a file that was written in the same tick. Inodes' numbers can differ between machines.
 Version version_of(const Descriptor& file) {
+  if (!file) return {};
   struct stat status {};
-  if (file) check_call(fstat(file.get(), &status) == 0);
-  return {status.st_size, nanoseconds_of(status.st_mtim), nanoseconds_of(status.st_ctim)};
+  check_call(fstat(file.get(), &status) == 0);
+  return version_from(status.st_size,
+                      fmt::format("{}.{} {}.{} {}", status.st_mtim.tv_sec, status.st_mtim.tv_nsec,
+                                  status.st_ctim.tv_sec, status.st_ctim.tv_nsec, real_path_of(file).string()));
 }
 
 Version version_of(const s3::Version& object) {
   require(!object.etag.empty() && !object.etag.starts_with("W/"),
           "the S3 server gives it no strong ETag, so a change would go unnoticed");
-  const XXH128_hash_t hash = XXH3_128bits(object.etag.data(), object.etag.size());
-  return std::bit_cast<Version>(std::array<uint64_t, 3>{object.bytes, hash.low64, hash.high64});
+  return version_from(object.bytes, object.etag);
 }
 
 }  // namespace

@@ -7,10 +7,18 @@
 
 namespace loomsplit::files {
 
-/// A file's size, and when its contents and its inode last changed. For an object, the hash of its ETag stands for the
-/// times. All are 0 if there is none.
+/// A file's size, and a hash of its real path and of when its contents and its inode last changed. For an object, that
+/// is the hash of its ETag. All are 0 if there is none.
 using Version = std::array<int64_t, 3>;
 /// By name within a location.
 using Versions = std::map<std::string, Version>;
+
+/// Stands for the versions of all that one box of an array depends on.
+struct Stamp {
+  std::string text;
+  bool is_of_whole_file = false;  ///< It is the same for every box of every array at that location.
+
+  void serialize(auto& archive) { archive(text, is_of_whole_file); }
+};
 
 }  // namespace loomsplit::files

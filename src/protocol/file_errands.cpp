@@ -4,24 +4,37 @@
 #include "protocol/build.h"
 
 namespace loomsplit::protocol::errand {
+namespace {
+
+void tend(const files::Output& output, const TendOutputs& task) {
+  using enum TendOutputs::Step;
+  switch (task.step) {
+    case expect_room:
+      return output.expect_room();
+    case lay_probe:
+      return output.lay_probe();
+    case remove_probe:
+      return output.discard(files::kProbe);
+    case expect_publishable:
+      return output.expect_publishable(task.attempt, this_build());
+    case publish:
+      return output.publish(task.attempt, this_build());
+    case make_room:
+      if (output.is_half_published()) return;
+      break;
+    case finish_and_discard:
+      output.finish_publishing(task.attempt);
+      break;
+    case discard:
+      break;
+  }
+  for (uint32_t each = task.attempt; each > 0; --each) output.discard(each, task.may_go_on);
+}
+
+}  // namespace
 
 void TendOutputs::carry_out(const files::Machine& machine, const files::Access& access) const {
-  for (const auto& [name, destination] : outputs) {
-    const files::Output output(machine, access, destination);
-    switch (step) {
-      case Step::expect_room:
-        output.expect_room();
-        break;
-      case Step::expect_publishable:
-        output.expect_publishable(attempt, this_build());
-        break;
-      case Step::publish:
-        output.publish(attempt, this_build());
-        break;
-      case Step::discard:
-        for (uint32_t each = attempt; each > 0; --each) output.discard(each, may_go_on);
-    }
-  }
+  for (const auto& [name, destination] : outputs) tend(files::Output(machine, access, destination), *this);
 }
 
 }  // namespace loomsplit::protocol::errand

@@ -4,7 +4,7 @@
 
 #include <variant>
 
-#include "files/machine.h"
+#include "files/drafts.h"
 #include "files/versions.h"
 #include "net/address.h"
 #include "protocol/sealed_blobs.h"
@@ -30,12 +30,19 @@ struct Describe {
 };
 
 struct HashTiles {
-  using Answer = std::pair<std::vector<files::TileHash>, files::Versions>;
+  struct Answer {
+    std::vector<files::TileHash> hashes;
+    files::Versions versions;
+    files::Checksum checksum;
+
+    void serialize(auto& archive) { archive(hashes, versions, checksum); }
+  };
   files::Reference reference;
   files::Tiling tiling;
   uint64_t first = 0, end = 0;
+  bool wants_checksum = false;
 
-  void serialize(auto& archive) { archive(reference, tiling, first, end); }
+  void serialize(auto& archive) { archive(reference, tiling, first, end, wants_checksum); }
 };
 
 /// Puts a range of the array's bytes in the store.
@@ -49,6 +56,16 @@ struct Copy {
 
 struct ReadBox {
   using Answer = Bytes;
+  files::Reference reference;
+  Type type;
+  Box box;
+  std::string stamp;
+
+  void serialize(auto& archive) { archive(reference, type, box, stamp); }
+};
+
+struct StampBox {
+  using Answer = files::Stamp;
   files::Reference reference;
   Type type;
   Box box;
@@ -67,7 +84,16 @@ struct ExpectVersions {
 /// See `files::Output`.
 struct TendOutputs {
   using Answer = std::monostate;
-  enum class Step : uint8_t { expect_room, expect_publishable, publish, discard };
+  enum class Step : uint8_t {
+    expect_room,
+    lay_probe,
+    remove_probe,
+    expect_publishable,
+    publish,
+    make_room,           ///< Discards those that no half-published output needs.
+    finish_and_discard,  ///< For a run that has ended without success.
+    discard,
+  };
 
   Step step = Step::expect_room;
   std::map<std::string, files::Destination> outputs;
@@ -78,11 +104,20 @@ struct TendOutputs {
   void serialize(auto& archive) { archive(step, outputs, attempt, may_go_on); }
 };
 
+struct Look {
+  /// By the output's name. It lacks those whose folders this machine can't open.
+  using Answer = std::map<std::string, files::Sight>;
+  std::map<std::string, files::Destination> outputs;
+  uint32_t attempt = 0;
+
+  void serialize(auto& archive) { archive(outputs, attempt); }
+};
+
 }  // namespace errand
 
 struct FileErrand {
   using Task = std::variant<errand::Describe, errand::HashTiles, errand::Copy, errand::ReadBox, errand::ExpectVersions,
-                            errand::TendOutputs>;
+                            errand::TendOutputs, errand::StampBox, errand::Look>;
 
   files::Access access;
   Task task;

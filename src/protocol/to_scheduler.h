@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "files/checksum.h"
 #include "net/address.h"
 #include "partition/target.h"
 #include "plan/plan.h"
@@ -235,9 +236,10 @@ struct AttemptFinished {
   store::Blob timeline;  ///< If asked for: Chrome trace events, each followed by a comma.
   Effort effort;
   Stages stages;
+  std::map<uint32_t, files::BlockChecksums> checksums;  ///< Of what it wrote to files, by the output's number.
 
   void serialize(auto& archive) {
-    archive(attempt, outputs, stats, timeline, effort, stages);
+    archive(attempt, outputs, stats, timeline, effort, stages, checksums);
     for (store::Blob& output : outputs) output.serialize_seals(archive);
     timeline.serialize_seals(archive);
   }

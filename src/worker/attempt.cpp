@@ -391,7 +391,7 @@ void Attempt::store_outputs() {
     protocol::AttemptFinished result{.attempt = id_, .stats = executor_->stats(), .effort = effort_.read(host_.now())};
     // In one write, so that nothing stored stays unnamed during another.
     std::vector<ByteView> values = executor_->outputs();
-    host_.write_files(destinations_, id_.number, runtime::plan_of(*plan_), values, over_);
+    result.checksums = host_.write_files(destinations_, id_.number, runtime::plan_of(*plan_), values, over_);
     const Bytes timeline = timeline_ ? timeline_->render() : Bytes();
     values.emplace_back(timeline);
     result.outputs = host_.put(id_, values, over_);

@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "base/shortage.h"
 #include "files/inputs.h"
+#include "files/outputs.h"
 
 namespace loomsplit::worker {
 namespace {
@@ -38,7 +39,11 @@ files::Tiling FileDesk::carry_out(const files::Access& access, const errand::Des
 
 errand::HashTiles::Answer FileDesk::carry_out(const files::Access& access, const errand::HashTiles& task) {
   files::Reader reader = open(access, task.reference);
-  return {files::hash_tiles(reader, task.tiling, task.first, task.end), reader.versions()};
+  errand::HashTiles::Answer answer;
+  answer.hashes =
+      files::hash_tiles(reader, task.tiling, task.first, task.end, task.wants_checksum ? &answer.checksum : nullptr);
+  answer.versions = reader.versions();
+  return answer;
 }
 
 protocol::SealedBlob FileDesk::carry_out(const files::Access& access, const errand::Copy& task) {
@@ -50,8 +55,24 @@ protocol::SealedBlob FileDesk::carry_out(const files::Access& access, const erra
 
 Bytes FileDesk::carry_out(const files::Access& access, const errand::ReadBox& task) {
   Bytes bytes(Type{task.type.dtype, task.box.size}.bytes(), '\0');
-  files::read_box(machine_, access, task.reference, task.type, task.box, bytes.data(), check_);
+  files::read_box(machine_, access, task.reference, task.type, task.box, bytes.data(), check_, task.stamp);
   return bytes;
+}
+
+files::Stamp FileDesk::carry_out(const files::Access& access, const errand::StampBox& task) {
+  return files::stamp_of(machine_, access, task.reference, task.type, task.box, check_);
+}
+
+errand::Look::Answer FileDesk::carry_out(const files::Access& access, const errand::Look& task) {
+  errand::Look::Answer sights;
+  for (const auto& [name, destination] : task.outputs) {
+    try {
+      sights.emplace(name, files::Output(machine_, access, destination).look(task.attempt));
+    } catch (const Error&) {
+      continue;  // Nothing can be written there either.
+    }
+  }
+  return sights;
 }
 
 std::monostate FileDesk::carry_out(const files::Access& access, const errand::ExpectVersions& task) {

@@ -25,6 +25,8 @@ class FileDesk {
   Bytes carry_out(const files::Access& access, const protocol::errand::ReadBox& task);
   std::monostate carry_out(const files::Access& access, const protocol::errand::ExpectVersions& task);
   std::monostate carry_out(const files::Access& access, const protocol::errand::TendOutputs& task);
+  files::Stamp carry_out(const files::Access& access, const protocol::errand::StampBox& task);
+  protocol::errand::Look::Answer carry_out(const files::Access& access, const protocol::errand::Look& task);
   files::Reader open(const files::Access& access, const files::Reference& reference);
 
   const files::Machine machine_;

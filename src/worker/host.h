@@ -116,8 +116,12 @@ class Host {
   virtual std::vector<store::Blob> put(protocol::AttemptId attempt, std::span<const ByteView> values,
                                        const std::atomic<bool>& abandoned) = 0;
   /// See `worker::write_files`. A world without files has nothing to do.
-  virtual void write_files(const files::WorkerFiles& /*files*/, uint32_t /*attempt*/, const plan::WorkerPlan& /*plan*/,
-                           std::span<ByteView> /*values*/, const std::atomic<bool>& /*abandoned*/) {}
+  virtual std::map<uint32_t, files::BlockChecksums> write_files(const files::WorkerFiles& /*files*/,
+                                                                uint32_t /*attempt*/, const plan::WorkerPlan& /*plan*/,
+                                                                std::span<ByteView> /*values*/,
+                                                                const std::atomic<bool>& /*abandoned*/) {
+    return {};
+  }
   /// `before_chunk` may throw, which ends the write.
   virtual store::Blob put_checkpoint(ByteView pieces, store::Claim claim,
                                      const std::function<void()>& before_chunk) = 0;

@@ -312,9 +312,10 @@ class Process final : Host {
                           [&] { stop_if(abandoned); });
   }
 
-  void write_files(const files::WorkerFiles& files, uint32_t attempt, const plan::WorkerPlan& plan,
-                   std::span<ByteView> values, const std::atomic<bool>& abandoned) override {
-    worker::write_files(options_.files, files, attempt, plan, values, abandoned);
+  std::map<uint32_t, files::BlockChecksums> write_files(const files::WorkerFiles& files, uint32_t attempt,
+                                                        const plan::WorkerPlan& plan, std::span<ByteView> values,
+                                                        const std::atomic<bool>& abandoned) override {
+    return worker::write_files(options_.files, files, attempt, plan, values, abandoned);
   }
 
   store::Blob put_checkpoint(ByteView pieces, store::Claim claim, const std::function<void()>& before_chunk) override {

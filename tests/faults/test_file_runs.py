@@ -101,16 +101,37 @@ def campaign(root):
 
 def unshared_folder(root):
     cluster, shared = Cluster(root, [1, 1]), root / "shared"
+    admin, (sound, bare) = cluster.admin, cluster.worker_machines
     shared.mkdir()
-    cluster.admin.set_folders("admin", write=shared)
-    cluster.worker_machines[1].out_of_sight.append(shared)
-    cluster.worker_machines[1].leave()
-    cluster.worker_machines[1].start()
-    assert wait_until(cluster.is_whole, 120)
-    run = cluster.admin.submit(graph(), {"u": np.full(SHAPE, 0.3)}, outputs={"u": shared / "u.npy"}, workers=2)
+    admin.set_folders("admin", write=shared)
+
+    def submit(name, workers):
+        return admin.submit(graph(), {"u": np.full(SHAPE, 0.3)}, outputs={"u": shared / name}, workers=workers)
+
+    def restart(out_of_sight):
+        bare.out_of_sight = out_of_sight
+        bare.leave()
+        bare.start()
+
+    usual = list(bare.out_of_sight)
+    for machine in (sound, bare):
+        admin.drain(machine.host)
+    alone, spread = submit("alone.npy", 1), submit("spread.npy", 2)
+    spread.cancel()
+    restart([*usual, shared])
+    admin.drain(bare.host, False)
     with pytest.raises(ls.RunFailed, match="not all workers share"):
-        run.result(120)
-    assert not (shared / "u.npy").exists()
+        alone.result(120)
+    admin.drain(sound.host, False)
+    assert wait_until(cluster.is_whole, 120)
+    with pytest.raises(ls.RunFailed, match="not all workers share"):
+        spread.resume().result(120)
+    with pytest.raises(ls.Refused, match="not all workers share"):
+        submit("late.npy", 1)
+    assert wait_until(lambda: not list(shared.iterdir()), 120)
+    restart(usual)
+    assert wait_until(cluster.is_whole, 120)
+    assert np.array_equal(*(run.resume().result(120)["u"].read() for run in (alone, spread)))
 
 
 @pytest.mark.timeout(600)

@@ -105,7 +105,7 @@ class Client:
         """
         upload = Upload(self._session, progress)
         with refusing():
-            arrays, graph, classes = checked_cases(as_graph(graph), shared or {}, cases)
+            arrays, graph, classes = checked_cases(self._session, as_graph(graph), shared or {}, cases)
             body = request_for(upload, graph, workers, checkpoint_every, time_limit, priority, False)
             body["inputs"], runs = describe_sweep(upload, arrays, key, outputs)
             self._session.check_release()

@@ -1,44 +1,72 @@
 """Arrays in files that only the cluster may reach."""
 
+import copy
+import json
 import math
+from collections.abc import Callable
 
 import numpy as np
 
+from .. import _core
 from .._base.arguments import Shape
 from .._base.dtypes import ArrayType, NDArray, name_of, supported
-from .._program.references import FileArray
-from .session import Json, Session
+from .._program.references import Box, FileArray
+from .session import Json, Session, encoded, finish
 
 _MOST_BOX_BYTES = 32 << 20
 
 
-def _type_of(described: Json) -> ArrayType:
+def type_in(described: Json) -> ArrayType:
     return ArrayType(tuple(described["shape"]), supported(described["dtype"]))
+
+
+def split(box: Box, most: int, cost: Callable[[Shape], int]) -> list[Box]:
+    """Ranges of the box, in order, whose sizes cost that much at most."""
+    start, size = box
+    if cost(size) <= most:
+        return [box]
+    axis = next(axis for axis, extent in enumerate(size) if extent > 1)
+
+    def changed(numbers: Shape, number: int) -> Shape:
+        return (*numbers[:axis], number, *numbers[axis + 1 :])
+
+    step = max(most // (cost(changed(size, 2)) - cost(changed(size, 1))), 1)
+    slabs = [
+        (changed(start, start[axis] + first), changed(size, min(step, size[axis] - first)))
+        for first in range(0, size[axis], step)
+    ]
+    return [part for slab in slabs for part in split(slab, most, cost)]
 
 
 class ClusterFile(FileArray):
     """Indexing it has a worker read that part."""
 
     def __init__(self, session: Session, location: str, name: str | None, described: Json, copy: bool = False) -> None:
-        super().__init__(location, name, _type_of(described), copy)
+        super().__init__(location, name, type_in(described), copy)
         self._session = session
 
-    def _read_box(self, start: Shape, out: NDArray) -> None:
-        if out.nbytes > _MOST_BOX_BYTES:
-            axis = next(axis for axis, extent in enumerate(out.shape) if extent > 1)
-            step = max(_MOST_BOX_BYTES // (math.prod(out.shape[axis + 1 :]) * out.itemsize), 1)
-            for first in range(0, out.shape[axis], step):
-                part = out[(*[slice(None)] * axis, slice(first, first + step))]
-                self._read_box((*start[:axis], start[axis] + first, *start[axis + 1 :]), part)
-            return
-        shape, corner, size = (",".join(map(str, each)) for each in (self.shape, start, out.shape))
-        array: Json = {"file": self.location, "name": self.name, "dtype": name_of(self.dtype), "shape": shape}
-        data = self._session.read("/v1/files/data", start=corner, size=size, **array)
+    def _parts_of(self, box: Box) -> list[Box]:
+        return split(box, _MOST_BOX_BYTES // self.dtype.itemsize, math.prod)
+
+    def _stamp_of(self, part: Box) -> tuple[str, bool]:
+        answer = self._session.call("GET", "/v1/files/stamp", **self._query_for(part))
+        return answer["stamp"], answer["whole"]
+
+    def _read_part(self, start: Shape, out: NDArray, stamp: str) -> None:
+        data = self._session.read("/v1/files/data", stamp=stamp or None, **self._query_for((start, out.shape)))
         out[...] = np.frombuffer(data, self.dtype).reshape(out.shape)
 
+    def _query_for(self, part: Box) -> Json:
+        shape, start, size = (",".join(map(str, each)) for each in (self.shape, *part))
+        array = {"file": self.location, "name": self.name, "dtype": name_of(self.dtype), "shape": shape}
+        return array | {"start": start, "size": size}
 
-def file_of_output(session: Session, output: Json) -> FileArray:
-    """A path is read here, so it outlasts the cluster. This machine may have no keys for a bucket."""
-    if output["file"].startswith("s3://"):
-        return ClusterFile(session, output["file"], None, output)
-    return FileArray(output["file"], None, _type_of(output))
+
+def held_to_its_values(session: Session, array: FileArray) -> FileArray:
+    """Has the workers read it. As an input, the result is refused once the file has other values."""
+    if array._checksum is not None:
+        return array
+    body = encoded({"file": array.location, "name": array.name})
+    held = copy.copy(array)
+    held._checksum = json.loads(finish(session.core.post("/v1/files/checksum", body, _core.Upload())))["checksum"]
+    return held

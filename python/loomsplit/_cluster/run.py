@@ -21,7 +21,7 @@ from .._base.tracing import Classes
 from .._core import LAST_ANSWER_SECONDS, POLL_SECONDS, save_file
 from .._nests.outputs import STRUCTURE, nested_outputs
 from ..errors import Invalid, NotFound
-from .files import file_of_output
+from .output_files import file_of_output
 from .progress import is_shown, run_bar
 from .session import Json, Session, segment
 from .transfers import download, download_box

@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 
 from .._base.dtypes import NDArray, supported
-from .._program.references import FileArray
+from .._program.references import Box, FileArray, Moment
 
 BLOCK_BYTES = 32 << 20  # A whole number of chunks.
 
@@ -20,18 +20,28 @@ def is_streamed(array: Any) -> bool:
     return (isinstance(array, FileArray) or library in ("h5py", "zarr")) and bool(getattr(array, "shape", None))
 
 
-def _slabs(array: Any, leading: tuple[int, ...] = ()) -> Iterator[NDArray]:
-    extent, *rest = array.shape[len(leading) :] or (1,)
+def _boxes(array: Any, leading: tuple[int, ...] = ()) -> Iterator[Box]:
+    extent, *rest = array.shape[len(leading) :]
     rows = BLOCK_BYTES // max(math.prod(rest) * array.dtype.itemsize, 1)
     if rows == 0:
         for index in range(extent):
-            yield from _slabs(array, (*leading, index))
+            yield from _boxes(array, (*leading, index))
         return
     if (chunks := getattr(array, "chunks", None)) and 0 < chunks[len(leading)] <= rows:
         rows -= rows % chunks[len(leading)]
     for first in range(0, extent, rows):
-        slab = array[(*leading, slice(first, first + rows))] if array.shape else array
-        yield np.asarray(slab, supported(array.dtype), order="C")
+        yield (*leading, first, *[0] * len(rest)), (*[1] * len(leading), min(rows, extent - first), *rest)
+
+
+def _slabs(array: Any) -> Iterator[NDArray]:
+    boxes = list(_boxes(array)) if array.shape else [((), ())]
+    moment = Moment([(array, box) for box in boxes]) if isinstance(array, FileArray) else None
+    for start, size in boxes:
+        if moment:
+            yield moment.fill(array, start, np.empty(size, array.dtype))
+        else:
+            slab = array[tuple(slice(first, first + count) for first, count in zip(start, size))]
+            yield np.asarray(slab, supported(array.dtype), order="C")
 
 
 def blocks_of(array: Any) -> Iterator[memoryview]:

@@ -3,6 +3,7 @@
 import base64
 import os
 import secrets
+from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from typing import Any
@@ -14,6 +15,7 @@ from .._base.tracing import Classes
 from .._program.graph import Graph
 from .._program.references import FileArray, full_path
 from ..errors import Invalid, InvalidType, LoomsplitError, Refused, Unavailable
+from .files import held_to_its_values
 from .run import Run, RunOutput
 from .session import Json, Session
 from .transfers import Upload
@@ -85,6 +87,7 @@ def describe_inputs(upload: Upload, inputs: Inputs, skip: Iterable[str] = ()) ->
             described[name] = value._as_input(upload.session)
         elif isinstance(value, FileArray):
             described[name] = {"file": value.location, "name": value.name, "copy": value._is_copied}
+            described[name] |= {"checksum": value._checksum} if value._checksum else {}
         elif isinstance(value, np.ndarray) and (cost := max(value.nbytes, _LEAST_ENCLOSED_BYTES)) <= room:
             data = base64.b64encode(value.tobytes()).decode()
             described[name], room = {"dtype": name_of(value.dtype), "shape": value.shape, "data": data}, room - cost
@@ -112,10 +115,27 @@ def describe_outputs(outputs: Outputs | None, case: int | None = None) -> Json:
     return {"outputs": paths} if paths else {}
 
 
+def _holding_repeated_files(session: Session, cases: list[Inputs]) -> list[Inputs]:
+    """Each request pins its files anew, so those that several may name must come with their checksums."""
+    files = [each for case in cases for each in case.values() if isinstance(each, FileArray) and not each._checksum]
+    uses, held = Counter(each.location for each in files), {}
+
+    def hold(value: Any) -> Any:
+        if not isinstance(value, FileArray) or value._checksum or uses[value.location] == 1:
+            return value
+        if (key := (value.location, value.name, value._is_copied)) not in held:
+            held[key] = held_to_its_values(session, value)
+        return held[key]
+
+    return [{name: hold(value) for name, value in case.items()} for case in cases]
+
+
 def describe_sweep(
     upload: Upload, cases: list[Inputs], key: str | None, outputs: Outputs | None
 ) -> tuple[Json, list[Json]]:
     """The inputs that all cases share, and each run's key, outputs and other inputs."""
+    if len(cases) > _RUNS_PER_REQUEST:
+        cases = _holding_repeated_files(upload.session, cases)
     common = {name: value for name, value in cases[0].items() if _is_shared(name, cases)} if cases else {}
     shared = describe_inputs(upload, common)
     prefix = f"sweep_{secrets.token_hex(8)}" if key is None else checked_key(key)

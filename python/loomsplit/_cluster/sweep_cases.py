@@ -9,11 +9,16 @@ from .._base.tracing import Classes
 from .._nests.outputs import STRUCTURE
 from .._program.graph import Graph
 from .._program.origin import static_identity
+from .._program.references import FileArray
 from ..errors import Invalid
+from .files import held_to_its_values
+from .session import Session
 
 
-def _snapshot(value: Any, previous: Any = None) -> Any:
+def _snapshot(session: Session, value: Any, previous: Any = None) -> Any:
     """An array that repeats the previous case's is kept once, so a large one in every case costs one copy."""
+    if isinstance(value, FileArray):
+        return held_to_its_values(session, value)
     if not isinstance(value, np.ndarray):
         return value
     repeats = isinstance(previous, np.ndarray) and previous.tobytes() == value.tobytes()
@@ -21,15 +26,15 @@ def _snapshot(value: Any, previous: Any = None) -> Any:
 
 
 def checked_cases(
-    graph: Graph, shared: Mapping[str, Any], cases: Iterable[Mapping[str, Any]]
+    session: Session, graph: Graph, shared: Mapping[str, Any], cases: Iterable[Mapping[str, Any]]
 ) -> tuple[list[Mapping[str, Any]], Graph, list[Classes]]:
     """All the inputs of each case, the graph to run, and each result's classes.
 
-    A generator may refill its arrays and change settings. So unless `cases` is a list, the arrays are copied, and each
-    case with a model of its own is traced.
+    A generator may refill its arrays and change settings. So unless `cases` is a list, the arrays are copied, files are
+    held to their values, and each case with a model of its own is traced.
     """
     must_copy = type(cases) not in (list, tuple)
-    base = {name: _snapshot(value) if must_copy else value for name, value in graph._arrays(shared).items()}
+    base = {name: _snapshot(session, value) if must_copy else value for name, value in graph._arrays(shared).items()}
     base = graph._with_weights(base)
     checked: list[Mapping[str, Any]] = []
     results: list[tuple[Graph, Classes]] = []
@@ -47,7 +52,8 @@ def checked_cases(
         except Invalid as error:
             raise Invalid(f"case {len(checked)}: {error}") from None
         if must_copy:
-            inputs.update((name, _snapshot(inputs[name], checked[-1][name] if checked else None)) for name in own)
+            previous = checked[-1] if checked else {}
+            inputs.update((name, _snapshot(session, inputs[name], previous.get(name))) for name in own)
         checked.append(inputs)
         results.append(traced[statics])
     graph, *others = dict(results) or [graph]

@@ -34,7 +34,7 @@ from .._symbolic.array import Array, asarray, from_node, is_weak, node_of
 from ..errors import Invalid, InvalidType
 from .calls import inline, matrix_inputs
 from .origin import Origin
-from .references import FileArray
+from .references import FileArray, read_together
 from .sparse_argument import SparseArgument
 
 _OLD_HASH = ".__static__"  # Up to release 0.3.0, each imported pytree had an input with this suffix.
@@ -353,10 +353,9 @@ def run_local(
         raise InvalidType(f"run_local needs a Graph from ls.trace or ls.load, not {type(graph).__name__}")
     arrays, graph, classes = graph._checked({} if inputs is None else inputs)
     for name, array in arrays.items():
-        if isinstance(array, FileArray):
-            arrays[name] = array.read()
-        elif not isinstance(array, np.ndarray):
+        if not isinstance(array, np.ndarray | FileArray):
             raise InvalidType(f"run_local needs the data of the input {name!r}, but got {type(array).__name__}")
+    arrays |= read_together({name: array for name, array in arrays.items() if isinstance(array, FileArray)})
 
     def forward(to: Callable[..., object]) -> Callable[..., object]:
         return lambda name, value, iterations: to(name, _to_numpy(value), iterations)

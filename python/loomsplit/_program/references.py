@@ -1,6 +1,8 @@
 """Arrays that stay in their files, which the workers read. See docs/researchers/large-files.md."""
 
 import os
+from collections.abc import Mapping, Sequence
+from typing import Any
 
 import numpy as np
 import numpy.typing as npt
@@ -12,9 +14,13 @@ from .._base.executable import find_program
 from .._base.lazy_array import LazyArray
 from ..errors import Invalid, InvalidType
 
+Box = tuple[Shape, Shape]  # Its start and its size.
+
 
 class FileArray(LazyArray):
     """An array in a file, from `ls.file`. It stands for an input, and indexing it reads that part here."""
+
+    _checksum: str | None = None  # That its values must have.
 
     def __init__(self, location: str, name: str | None, like: ArrayType, copy: bool = False) -> None:
         self.location, self.name, self._like, self._is_copied = location, name, like, bool(copy)
@@ -40,12 +46,51 @@ class FileArray(LazyArray):
         return np.asarray(self.read(), dtype)
 
     def _read_box(self, start: Shape, out: NDArray) -> None:
-        like, memory = (CODES[self.dtype], self.shape), out.reshape(-1).view(np.uint8).data
-        _core.read_file_box(os.fsencode(find_program()), self.location, self.name or "", like, start, out.shape, memory)
+        Moment([(self, (start, out.shape))]).fill(self, start, out)
+
+    def _parts_of(self, box: Box) -> list[Box]:
+        """Each is one range of the box, which one call can read."""
+        return [box]
+
+    def _stamp_of(self, part: Box) -> tuple[str, bool]:
+        """What stands for its state now, and whether that is the same for all at this location."""
+        return _core.stamp_file_box(*self._for_core(), *part)
+
+    def _read_part(self, start: Shape, out: NDArray, stamp: str) -> None:
+        _core.read_file_box(*self._for_core(), start, out.shape, out.reshape(-1).view(np.uint8).data, stamp)
+
+    def _for_core(self) -> tuple[bytes, str, str, tuple[int, Shape]]:
+        return os.fsencode(find_program()), self.location, self.name or "", (CODES[self.dtype], self.shape)
 
     def __repr__(self) -> str:
         name = f", {self.name!r}" if self.name else ""
         return f"FileArray({self.location!r}{name}, {name_of(self.dtype)}{list(self.shape)})"
+
+
+class Moment:
+    """Reads these boxes as they all were at one moment, or raises."""
+
+    def __init__(self, boxes: Sequence[tuple[FileArray, Box]]) -> None:
+        parts = [(array, part) for array, box in boxes if all(box[1]) for part in array._parts_of(box)]
+        self._stamps: dict[tuple[int, Box], str] = {}
+        whole: dict[tuple[type, str], str] = {}  # Only for one kind of reader does a location mean one file.
+        for array, part in parts if len(parts) > 1 else []:
+            file = type(array), array.location
+            stamp, is_whole = (whole[file], True) if file in whole else array._stamp_of(part)
+            self._stamps[id(array), part] = stamp
+            if is_whole:
+                whole[file] = stamp
+
+    def fill(self, array: FileArray, start: Shape, out: NDArray) -> NDArray:
+        for corner, size in array._parts_of((start, out.shape)) if out.size else []:
+            index: Any = (*(slice(at - first, at - first + n) for at, first, n in zip(corner, start, size)), ...)
+            array._read_part(corner, out[index], self._stamps.get((id(array), (corner, size)), ""))
+        return out
+
+
+def read_together(arrays: Mapping[str, FileArray]) -> dict[str, NDArray]:
+    moment = Moment([(each, ((0,) * each.ndim, each.shape)) for each in arrays.values()])
+    return {name: moment.fill(a, (0,) * a.ndim, np.empty(a.shape, a.dtype)) for name, a in arrays.items()}
 
 
 def full_path(location: str | os.PathLike[str]) -> str:

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/rounding.h"
 #include "coordinator/scheduler/blame.h"
 #include "coordinator/scheduler/exposure.h"
 #include "plan/checkpoint_limits.h"
@@ -580,7 +581,9 @@ size_t Attempt::writers_to_store() const {
 
 void Attempt::collect_result() {
   check_agreement();
+  auto checksums = assemble_checksums();
   detail_.outputs = assemble_outputs();
+  detail_.checksums = std::move(checksums);
   detail_.timeline = {};
   for (const Member& member : members_) coordinator::append_chunks(member.finished->timeline, detail_.timeline.chunks);
 }
@@ -623,6 +626,23 @@ Outputs Attempt::assemble_outputs() const {
     ensure(std::cmp_equal(filled, array.type.bytes()), "output '{}' has the wrong size", name);
   }
   return outputs;
+}
+
+std::map<std::string, std::vector<files::Checksum>> Attempt::assemble_checksums() const {
+  std::map<std::string, std::vector<files::Checksum>> all;
+  for (const Member& member : members_) {
+    for (const auto& [output, blocks] : member.finished->checksums) {
+      ensure(output < plan_->names.outputs.size(), "worker {} wrote an unknown output", member.worker->hello.id);
+      const auto& [name, type] = plan_->names.outputs[output];
+      std::vector<files::Checksum>& sums = all[name];
+      sums.resize(divide_up(type.bytes(), files::block_bytes_for(type.bytes())));
+      for (const auto& [block, sum] : blocks) {
+        ensure(block < sums.size(), "worker {} wrote past the end of an output", member.worker->hello.id);
+        sums[block] += sum;
+      }
+    }
+  }
+  return all;
 }
 
 void Attempt::append_chunks(std::vector<store::ChunkRef>& chunks) const {

@@ -143,6 +143,7 @@ class Attempt {
   std::vector<Shared<runtime::Stats>> all_stats() const;
   void check_agreement() const;
   Outputs assemble_outputs() const;
+  std::map<std::string, std::vector<files::Checksum>> assemble_checksums() const;
 
   Context& context_;
   protocol::AttemptId id_;

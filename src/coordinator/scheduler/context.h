@@ -4,6 +4,7 @@
 #include "base/lru_cache.h"
 #include "coordinator/policy.h"
 #include "coordinator/scheduler/counted_chunks.h"
+#include "coordinator/scheduler/draft_sweeper.h"
 #include "coordinator/scheduler/fair_queue.h"
 #include "coordinator/scheduler/fault_rate.h"
 #include "coordinator/scheduler/holdings.h"
@@ -114,6 +115,7 @@ struct Context {
   Registry registry;
   WorkerPool pool;
   RollCall roll_call{pool, host};
+  DraftSweeper drafts{host, registry, pool};
   LapseWatch lapses;
   FaultRate faults;
   Suspects suspects;

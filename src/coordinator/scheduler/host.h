@@ -57,9 +57,10 @@ class Host {
   virtual void survey(store::Blob graph, Requester requester, Done<SurveyPtr> done) = 0;
   virtual void compile(Source source, partition::Target target, Requester requester, Done<PlanPtr> done) = 0;
 
-  /// Has one of those workers do it.
+  /// Has one of those workers do it, unless it is stopped first.
   virtual void tend_outputs(const std::vector<protocol::FileDesk>& /*desks*/, const files::Access& /*access*/,
-                            const protocol::errand::TendOutputs& /*task*/, const Done<std::monostate>& /*done*/) {
+                            const protocol::errand::TendOutputs& /*task*/, const std::stop_token& /*stop*/,
+                            const Done<std::monostate>& /*done*/) {
     fail(ErrorKind::internal, "this world has no files");
   }
 

@@ -305,7 +305,6 @@ void Run::end(RunState state, std::string error, bool resumable) {
     context_.registry.edit(id_).crew = 0;
   }
   record_end(state, std::move(error), resumable);
-  if (writes_files()) discard_drafts();
   if (detail_ && record().attempts > 0 && state != RunState::succeeded) detail_->save();
   if (state == RunState::succeeded) checkpoints_->free_all();
   if (detail_) checkpoints_->tick();
@@ -323,6 +322,7 @@ void Run::record_end(RunState state, std::string error, bool resumable) {
   record.error = std::move(error);
   record.resumable = resumable;
   record.seconds.queued = record.queued_by(record.ended_at);
+  context_.drafts.note_end(id_, detail_ ? &detail_->get().submission->files : nullptr);
 
   Counters& counters = context_.counters;
   ++counters.ended[state];

@@ -152,6 +152,8 @@ class Run {
   void set_back(const Setback& setback);
   void tick();
   void end(RunState state, std::string error, bool resumable);
+  /// Whether a cancel must wait, since the run's output files are just appearing. In run_files.cpp.
+  bool holds_off_cancel();
   void resume(std::optional<double> time_limit);
   /// Once it has ended: gives up the checkpoint that it is still taking or storing.
   void stop_saving();
@@ -261,7 +263,6 @@ class Run {
   // run_files.cpp
   bool writes_files() const;
   void publish_outputs();
-  void discard_drafts();
   void record_end(RunState state, std::string error, bool resumable);
 
   // These are in run_starts.cpp.

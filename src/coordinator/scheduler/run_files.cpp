@@ -9,6 +9,7 @@ bool Run::writes_files() const { return detail_ && !detail_->get().submission->f
 
 /// The run succeeds only once they are there. If this scheduler ends first, the next one repeats it.
 void Run::publish_outputs() {
+  in<phase::Storing>()->is_publishing = true;
   const files::RunFiles& files = detail_->get().submission->files;
   const auto on_result = [this](const Result<std::monostate>& result) {
     const auto* problem = std::get_if<Problem>(&result);
@@ -20,16 +21,17 @@ void Run::publish_outputs() {
     publish_outputs();
   };
   context_.host.tend_outputs(context_.pool.file_desks(), files.access,
-                             {TendOutputs::Step::publish, files.outputs, record().attempts}, in_this_phase(on_result));
+                             {TendOutputs::Step::publish, files.outputs, record().attempts}, cancel_scope_.token(),
+                             in_this_phase(on_result));
 }
 
-/// Until the end is durable, the drafts' folders tell a later attempt which files are the run's own.
-void Run::discard_drafts() {
-  const files::RunFiles& files = detail_->get().submission->files;
-  const TendOutputs task{TendOutputs::Step::discard, files.outputs, record().attempts, record().resumable};
-  context_.registry.when_durable([&context = context_, access = files.access, task] {
-    context.host.tend_outputs(context.pool.file_desks(), access, task, [](const auto& /*result*/) {});
-  });
+/// They would otherwise appear after the run's end, when its user may be clearing their paths.
+bool Run::holds_off_cancel() {
+  constexpr Duration kLongestWait = std::chrono::seconds(5);
+  auto* storing = in<phase::Storing>();
+  if (storing == nullptr || !storing->is_publishing) return false;
+  if (!storing->first_cancel) storing->first_cancel = context_.now();
+  return storing->publishing_trouble.empty() && context_.now() - *storing->first_cancel < kLongestWait;
 }
 
 }  // namespace loomsplit::coordinator

@@ -87,7 +87,9 @@ struct Stopping : Working {
 struct Storing {
   /// Workers that keep their finished parts until the result is durable.
   std::vector<std::pair<ChannelId, protocol::AttemptId>> finishers;
+  bool is_publishing = false;
   std::string publishing_trouble;
+  std::optional<Instant> first_cancel;
 };
 
 struct Ended {

@@ -260,6 +260,7 @@ void Run::begin_attempt() {
     record.limit_from = std::max(record.limit_from, record.seconds.execute);
   record.attempt_from = seconds_saved_ = record.seconds.execute;
   const protocol::AttemptId id{id_, ++record.attempts};
+  context_.drafts.note_attempt(id_, detail.submission->files);
   auto next = std::make_unique<Attempt>(context_, id, plan, booking.teams(), detail,
                                         checkpoints_->begin_attempt(id.number, plan, heads_of(booking.teams())));
   enter(phase::Numbering{{std::move(booking), std::move(next)}});

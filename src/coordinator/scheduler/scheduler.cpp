@@ -410,6 +410,7 @@ void Scheduler::tick() {
   }
   review_suspects();
   admission_.tick();
+  context_.drafts.tick();
   context_.plans.abandon_unwanted();
   for (const auto& [id, watcher] : watchers_) {
     if (now >= watcher.deadline) context_.touched.insert(id);

@@ -154,6 +154,8 @@ RunView Scheduler::answer(const Caller& caller, const call::Watch& watch) {
 
 RunView Scheduler::answer(const Caller& caller, const call::Cancel& cancel) {
   if (!has_ended(visible_run(caller, cancel.run).state)) {
+    if (run(cancel.run).holds_off_cancel())
+      fail(ErrorKind::unavailable, "the output files of run {} are just appearing: try again", cancel.run);
     run(cancel.run).end(RunState::cancelled, fmt::format("it was cancelled by {}", caller.user), /*resumable=*/true);
   }
   return view(cancel.run);

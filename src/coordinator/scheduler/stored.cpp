@@ -12,9 +12,9 @@ constexpr uint8_t kFormatVersion = 1;
 template <>
 constexpr uint8_t kFormatVersion<ClusterRecord> = 2;
 template <>
-constexpr uint8_t kFormatVersion<RunRecord> = 5;
+constexpr uint8_t kFormatVersion<RunRecord> = 6;
 template <>
-constexpr uint8_t kFormatVersion<RunDetail> = 6;
+constexpr uint8_t kFormatVersion<RunDetail> = 7;
 
 /// A record as an earlier version stored it.
 template <class T, int kVersion>
@@ -69,6 +69,29 @@ RunDetail upgrade(DetailVersion1 old) {
   return std::move(old.rest);
 }
 
+/// In version 6 an output's folder had no landmarks.
+struct DetailVersion6 {
+  struct Output {
+    files::Destination destination;
+    void serialize(auto& archive) { archive(destination.path, destination.type, destination.mark); }
+  };
+
+  RunDetail rest;
+  files::RunFiles files;
+  std::map<std::string, Output> outputs;
+
+  void serialize(auto& archive) {
+    rest.serialize_version_5(archive);
+    archive(files.access, files.inputs, outputs, rest.report.lenders, rest.durable_at, rest.meaning);
+  }
+};
+
+RunDetail upgrade(DetailVersion6 old) {
+  for (const auto& [name, output] : old.outputs) old.files.outputs[name] = output.destination;
+  old.rest.adopt(std::move(old.files));
+  return std::move(old.rest);
+}
+
 /// Visits the log and the list of saved values of each build.
 void for_each_build(const RunDetail& detail, const auto& visit) {
   for (const Emitted& earlier : *detail.earlier_builds) visit(earlier.log, earlier.saved);
@@ -81,6 +104,13 @@ std::vector<protocol::WorkerId> Report::team(size_t rank) const {
   std::vector<protocol::WorkerId> ids{workers.at(rank)};
   if (rank < lenders.size()) ids.insert(ids.end(), lenders[rank].begin(), lenders[rank].end());
   return ids;
+}
+
+void RunDetail::adopt(files::RunFiles files) {
+  if (files.empty() == submission->files.empty()) return;
+  Submission whole = *submission;
+  whole.files = std::move(files);
+  submission = std::move(whole);
 }
 
 void RunDetail::pass_to(const std::string& next_build) {
@@ -118,12 +148,14 @@ T from_stored(ByteView bytes) {
     if (version == 3) return codec::decode<Earlier<T, 3>>(bytes.substr(1)).value;
     if (version == 4) return codec::decode<Earlier<T, 4>>(bytes.substr(1)).value;
     if (version == 5) return codec::decode<Earlier<T, 5>>(bytes.substr(1)).value;
+    if (version == 6) return upgrade(codec::decode<DetailVersion6>(bytes.substr(1)));
   }
   if constexpr (std::same_as<T, RunRecord>) {
     if (version == 1) return codec::decode<Earlier<T, 1>>(bytes.substr(1)).value;
     if (version == 2) return codec::decode<Earlier<T, 2>>(bytes.substr(1)).value;
     if (version == 3) return codec::decode<Earlier<T, 3>>(bytes.substr(1)).value;
     if (version == 4) return codec::decode<Earlier<T, 4>>(bytes.substr(1)).value;
+    if (version == 5) return codec::decode<Earlier<T, 5>>(bytes.substr(1)).value;
   }
   require(version == kFormatVersion<T>, "a stored record has format {}, and this Loomsplit reads format {}: upgrade it",
           version, kFormatVersion<T>);

@@ -240,6 +240,7 @@ struct RunDetail {
   LogSamples log_samples;
   double durable_at = 0;  ///< The run's `Seconds::execute` when it had the state that the store holds.
   Meaning meaning;        ///< To `build`. Releases up to 0.3.0 left none.
+  std::map<std::string, std::vector<files::Checksum>> checksums;  ///< Of the blocks of the `outputs` in files.
 
   /// For a build with another `meaning`, in which the run starts from its beginning. What users may have read moves to
   /// `earlier_builds`.
@@ -249,12 +250,11 @@ struct RunDetail {
   void serialize(auto& archive) {
     serialize_version_5(archive);
     files::RunFiles files = submission->files;
-    archive(files, report.lenders, durable_at, meaning);
-    if (files.empty() == submission->files.empty()) return;
-    Submission whole = *submission;
-    whole.files = std::move(files);
-    submission = std::move(whole);
+    archive(files, report.lenders, durable_at, meaning, checksums);
+    adopt(std::move(files));
   }
+  /// Those that were stored apart from the submission.
+  void adopt(files::RunFiles files);
   void serialize_version_5(auto& archive) {
     serialize_version_4(archive);
     for (EarlyValues* early : {&early_values, &early_saves}) archive(early->segments, early->overflow);
@@ -387,6 +387,7 @@ struct RunRecord {
   Seconds in_metrics;  ///< What `seconds` were when it last ended.
   std::vector<GivenUp> given_up;
   Transfers transfers;
+  bool has_drafts = false;  ///< An attempt may have left some in its user's storage. See draft_sweeper.h.
 
   bool may_execute() const { return !has_ended(state) || resumable; }
   bool may_have_checkpoints() const { return may_execute() && attempts > 0; }
@@ -402,6 +403,10 @@ struct RunRecord {
     return state == RunState::queued || (state == RunState::running && has_just_moved() && moves.back().set_aside);
   }
   void serialize(auto& archive) {
+    serialize_version_5(archive);
+    archive(has_drafts);
+  }
+  void serialize_version_5(auto& archive) {
     serialize_version_4(archive);
     archive(given_up, transfers);
   }

@@ -1,10 +1,12 @@
 #include "coordinator/service/file_errands.h"
 
+#include <deque>
 #include <numeric>
 #include <random>
 #include <set>
 
 #include "base/codec.h"
+#include "coordinator/scheduler/async.h"
 #include "coordinator/service/mailbox.h"
 #include "net/rpc.h"
 
@@ -17,6 +19,8 @@ constexpr Duration kRepeatAfter = std::chrono::seconds(2);
 constexpr Duration kLookEvery = std::chrono::milliseconds(100);
 /// Storage that is down would otherwise be tried by every worker in turn.
 constexpr Duration kLongestFailing = std::chrono::seconds(30);
+/// For the other machines, once one has answered a question to all.
+constexpr Duration kLongestPoll = std::chrono::seconds(3);
 
 class Round {
  public:
@@ -101,6 +105,68 @@ class Round {
   std::vector<std::unique_ptr<net::RpcClient>> clients_;
 };
 
+/// By machine, the answers of those that give one in time. If a worker is slow, its neighbour is asked.
+template <class Task>
+std::map<std::string, typename Task::Answer> ask_each_machine(const FileErrands& errands, const Task& task) {
+  using Reply = std::pair<std::string, net::RpcResult>;
+  const Bytes request = codec::encode(protocol::FileErrand{errands.access, task});
+  const auto replies = std::make_shared<Mailbox<Reply>>();
+  std::map<std::string, std::vector<protocol::FileDesk>> unasked;
+  for (const protocol::FileDesk& desk : errands.desks) unasked[desk.machine].push_back(desk);
+  std::deque<net::RpcClient> clients;
+  std::map<std::string, typename Task::Answer> answers;
+  Instant next_round, deadline = Clock::now() + kLongestFailing;
+  while (!unasked.empty() && Clock::now() < deadline) {
+    if (errands.stop.stop_requested()) fail(ErrorKind::unavailable, "the work on the run's files was stopped");
+    if (Clock::now() >= next_round) {
+      next_round = Clock::now() + kLongestPoll / 2;
+      for (auto& [machine, desks] : unasked) {
+        if (desks.empty()) continue;
+        clients.emplace_back(desks.back().address, errands.credentials.towards(desks.back().holder))
+            .start_call(request, kLongestFailing, [replies, name = machine](net::RpcResult result) {
+              replies->post({name, std::move(result)});
+            });
+        desks.pop_back();
+      }
+    }
+    for (const auto& [machine, result] : replies->take(kLookEvery, errands.stop)) {
+      if (const auto* answer = std::get_if<Bytes>(&result)) {
+        answers[machine] = codec::decode<typename Task::Answer>(*answer);
+        deadline = std::min(deadline, Clock::now() + kLongestPoll);
+      }
+      if (answers.contains(machine) || unasked[machine].empty()) unasked.erase(machine);
+    }
+  }
+  if (answers.empty()) fail(ErrorKind::unavailable, "no worker answers, and only workers use files");
+  return answers;
+}
+
+bool has_several_machines(const FileErrands& errands) {
+  return std::ranges::any_of(errands.desks, [&](const auto& desk) { return desk.machine != errands.desks[0].machine; });
+}
+
+/// Throws if the attempt's draft is there for one machine, and not for another. Gives all that they know the folders
+/// by.
+std::map<std::string, std::set<uint64_t>> survey_folders(const FileErrands& errands,
+                                                         const protocol::errand::Look& task) {
+  std::map<std::string, std::set<uint64_t>> landmarks;
+  std::map<std::string, std::map<bool, std::string>> witnesses;
+  for (const auto& [machine, sights] : ask_each_machine(errands, task)) {
+    for (const auto& [name, destination] : task.outputs) {
+      const auto sight = sights.find(name);
+      if (sight == sights.end()) continue;
+      landmarks[name].insert(sight->second.landmarks.begin(), sight->second.landmarks.end());
+      witnesses[name][sight->second.has_draft] = machine;
+      if (witnesses[name].size() == 1) continue;
+      fail(ErrorKind::refused,
+           "can't write {}: not all workers share its folder: the machines {} and {} have different ones at that path, "
+           "so one may lack a mount",
+           destination.path, witnesses[name][true], witnesses[name][false]);
+    }
+  }
+  return landmarks;
+}
+
 }  // namespace
 
 template <class Task>
@@ -130,17 +196,40 @@ template std::vector<files::Tiling> FileErrands::run(const std::vector<errand::D
 template std::vector<errand::HashTiles::Answer> FileErrands::run(const std::vector<errand::HashTiles>&, OnDone) const;
 template std::vector<protocol::SealedBlob> FileErrands::run(const std::vector<errand::Copy>&, OnDone) const;
 template std::vector<std::monostate> FileErrands::run(const std::vector<errand::ExpectVersions>&, OnDone) const;
+template std::vector<files::Stamp> FileErrands::run(const std::vector<errand::StampBox>&, OnDone) const;
 template std::vector<Bytes> FileErrands::run(const std::vector<errand::ReadBox>&, OnDone) const;
+
+std::vector<uint64_t> FileErrands::landmarks_for(const files::Destination& destination) const {
+  using Step = errand::TendOutputs::Step;
+  if (files::is_on_s3(destination.path)) return {};
+  const errand::Look look{{{"", destination}}, files::kProbe};
+  const bool probes = has_several_machines(*this);
+  if (probes) tend({Step::lay_probe, look.outputs});
+  const auto found = result_of([&] { return survey_folders(*this, look)[""]; });
+  if (probes) {
+    // If they differ, only one of them can remove it.
+    const errand::TendOutputs removal{Step::remove_probe, look.outputs};
+    std::holds_alternative<Problem>(found) ? void(ask_each_machine(*this, removal)) : tend(removal);
+  }
+  if (const auto* problem = std::get_if<Problem>(&found)) throw Error(problem->kind, problem->message);
+  const auto& landmarks = std::get<std::set<uint64_t>>(found);
+  if (landmarks.empty())
+    fail(ErrorKind::unavailable, "can't write {}: no worker can open its folder", destination.path);
+  return {landmarks.begin(), landmarks.end()};
+}
 
 void FileErrands::tend(errand::TendOutputs task) const {
   using Step = errand::TendOutputs::Step;
-  if (task.step == Step::publish && task.outputs.size() > 1)
+  const auto is_empty = [](const auto& output) { return output.second.type.bytes() == 0; };
+  if (task.step == Step::publish && (task.outputs.size() > 1 || std::ranges::any_of(task.outputs, is_empty)))
     tend({Step::expect_publishable, task.outputs, task.attempt});
   errand::TendOutputs here = task;
   const auto is_on_s3 = [](const auto& output) { return files::is_on_s3(output.second.path); };
   std::erase_if(task.outputs, is_on_s3);
   std::erase_if(here.outputs, std::not_fn(is_on_s3));
   for (const auto& [name, destination] : here.outputs) notary.expect_writable(access, destination.path);
+  if (task.step == Step::publish && !task.outputs.empty() && has_several_machines(*this))
+    survey_folders(*this, {task.outputs, task.attempt});
   here.carry_out({.s3 = [&](const files::Access&) { return notary.client().stopped_by(stop); }}, access);
   if (!task.outputs.empty()) run(std::vector{task});
 }

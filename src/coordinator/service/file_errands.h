@@ -23,6 +23,8 @@ struct FileErrands {
   std::vector<typename Task::Answer> run(
       const std::vector<Task>& tasks, const std::function<void(size_t)>& on_done = [](size_t) {}) const;
 
+  /// For `Destination::landmarks`. Throws unless all machines that have a folder at its path have the same.
+  std::vector<uint64_t> landmarks_for(const files::Destination& destination) const;
   /// It tends those on S3 itself, since no worker may complete an upload. It publishes none unless all can be.
   void tend(protocol::errand::TendOutputs task) const;
 };

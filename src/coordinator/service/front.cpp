@@ -135,7 +135,12 @@ NamedArrays Front::inputs_of(const Caller& caller, const std::string& key) {
 
 std::pair<std::string, files::RunFiles> Front::files_of(const Caller& caller, RunId run) {
   const RunRecord record = router_.call(caller, call::Watch{run}).record;
-  const auto read = [&] { return read_detail(store_, record.detail).submission->files; };
+  const auto read = [&] {
+    RunDetail detail = read_detail(store_, record.detail);
+    files::RunFiles files = detail.submission->files;
+    for (auto& [name, output] : files.outputs) output.checksums = std::move(detail.checksums[name]);
+    return files;
+  };
   return {record.user, unless_gone(read).value_or(files::RunFiles{})};
 }
 

@@ -19,7 +19,7 @@ void hash(const FileErrands& errands, std::vector<FileToPin>& files, PinProgress
   const uint64_t share_bytes =
       std::clamp(progress.bytes / std::max<size_t>(errands.desks.size(), 1), kLeastShareBytes, kMostShareBytes);
   std::vector<errand::HashTiles> shares;
-  std::vector<files::Manifest*> owners;
+  std::vector<FileToPin*> owners;
   const auto mean_tile_bytes = [](const files::Tiling& tiling) { return tiling.type.bytes() / tiling.count(); };
   for (FileToPin& file : files) {
     const files::Tiling& tiling = file.manifest.tiling;
@@ -27,8 +27,8 @@ void hash(const FileErrands& errands, std::vector<FileToPin>& files, PinProgress
     for (uint64_t first = 0; first < tiling.count(); first = shares.back().end) {
       const uint64_t tiles = std::max<uint64_t>(divide_up(share_bytes, mean_tile_bytes(tiling)), least);
       const uint64_t end = std::min(first + tiles, tiling.count());
-      shares.push_back({file.manifest.reference, tiling, first, end});
-      owners.push_back(&file.manifest);
+      shares.push_back({file.manifest.reference, tiling, first, end, file.wants_checksum});
+      owners.push_back(&file);
     }
   }
   auto answers = errands.run(shares, [&](size_t index) {
@@ -37,9 +37,10 @@ void hash(const FileErrands& errands, std::vector<FileToPin>& files, PinProgress
   std::vector<errand::ExpectVersions> checks;
   for (size_t index = 0; index < shares.size(); ++index) {
     const errand::HashTiles& share = shares[index];
-    auto& [hashes, versions] = answers[index];
+    auto& [hashes, versions, checksum] = answers[index];
     ensure(hashes.size() == share.end - share.first, "a worker left out hashes of {}", to_string(share.reference));
-    std::ranges::copy(hashes, std::back_inserter(owners[index]->hashes));
+    std::ranges::copy(hashes, std::back_inserter(owners[index]->manifest.hashes));
+    owners[index]->checksum += checksum;
     if (files::is_on_s3(share.reference.path)) continue;  // Each load checks those versions.
     if (checks.empty() || checks.back().reference != share.reference || checks.back().versions != versions)
       checks.push_back({share.reference, std::move(versions)});

@@ -10,14 +10,16 @@ namespace loomsplit::coordinator {
 struct FileToPin {
   files::Manifest manifest;
   bool copies = false;
+  bool wants_checksum = false;
   store::Blob copy;
+  files::Checksum checksum;
 };
 
 struct PinProgress {
   std::atomic<uint64_t> bytes_done = 0, bytes = 0;
 };
 
-/// Has all workers read the files, and fills in their hashes and copies. Throws unless each was the same throughout.
+/// Has all workers read the files, and fills in the rest. Throws unless each was the same throughout.
 void pin(const FileErrands& errands, std::vector<FileToPin>& files, const store::Sealing& sealing,
          PinProgress& progress);
 

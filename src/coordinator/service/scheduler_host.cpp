@@ -215,9 +215,14 @@ void SchedulerHost::compile(Source source, partition::Target target, Requester r
 }
 
 void SchedulerHost::tend_outputs(const std::vector<protocol::FileDesk>& desks, const files::Access& access,
-                                 const protocol::errand::TendOutputs& task, const Done<std::monostate>& done) {
-  const auto work = [errands = FileErrands{resources_.credentials, resources_.notary, desks, access, stop_.get_token()},
-                     task] {
+                                 const protocol::errand::TendOutputs& task, const std::stop_token& stop,
+                                 const Done<std::monostate>& done) {
+  const std::stop_source either;
+  const auto work = [errands =
+                         FileErrands{resources_.credentials, resources_.notary, desks, access, either.get_token()},
+                     task, either, stop, term = stop_.get_token()] {
+    const auto give_up = [&] { either.request_stop(); };
+    const std::stop_callback if_unwanted(stop, give_up), if_deposed(term, give_up);
     // The scheduler may ask again as soon as it hears of a failure.
     absl::Cleanup pause = [&] { sleep_for(kTick, errands.stop); };
     errands.tend(task);

@@ -68,7 +68,8 @@ class SchedulerHost : public Host, public std::enable_shared_from_this<Scheduler
   void survey(store::Blob graph, Requester requester, Done<SurveyPtr> done) override;
   void compile(Source source, partition::Target target, Requester requester, Done<PlanPtr> done) override;
   void tend_outputs(const std::vector<protocol::FileDesk>& desks, const files::Access& access,
-                    const protocol::errand::TendOutputs& task, const Done<std::monostate>& done) override;
+                    const protocol::errand::TendOutputs& task, const std::stop_token& stop,
+                    const Done<std::monostate>& done) override;
   void hold(RunId run) override { resources_.black_box.hold(run); }
   void discard(std::shared_ptr<const void> garbage) override;
   void note(const std::string& event) override;

@@ -1,15 +1,50 @@
 #include "files/outputs.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/inotify.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
 
 #include <cstdlib>
+#include <fstream>
+#include <future>
 
 #include "base/file.h"
+#include "files/gate.h"
+#include "files/landmarks.h"
 
 namespace loomsplit::files {
 namespace {
 
 namespace fs = std::filesystem;
+
+/// Runs `work` on a thread on which that system call fails: for one descriptor, or with -1 for all.
+void with_failing(uint32_t call, int descriptor, uint32_t error, const std::function<void()>& work) {
+  const auto confined = [&] {
+    sock_filter rules[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                           BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, call, 0, 3),
+                           BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, args)),
+                           BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, static_cast<uint32_t>(descriptor), 0, descriptor >= 0),
+                           BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | error),
+                           BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)};
+    const sock_fprog program{std::size(rules), rules};
+    ASSERT_EQ(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), 0);
+    ASSERT_EQ(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program), 0);
+    work();
+  };
+  std::async(std::launch::async, confined).get();
+}
+
+std::vector<int> descriptors_of(const fs::path& path) {
+  std::vector<int> found;
+  for (std::error_code closed; const fs::path& link : fs::directory_iterator("/proc/self/fd")) {
+    if (fs::equivalent(link, path, closed)) found.push_back(std::stoi(link.filename()));
+  }
+  return found;
+}
 
 /// Two workers write four bytes each. The parameter is the output's name.
 class OutputTest : public testing::TestWithParam<std::string> {
@@ -80,6 +115,107 @@ TEST_P(OutputTest, AWorkerThatGivesUpRemovesTheDraft) {
   EXPECT_TRUE(fs::is_empty(folder_));
 }
 
+TEST_P(OutputTest, AnAttemptFreesTheRoomOfEarlierOnesBeforeItWrites) {
+  write_all(1);
+  write(3, 4, "5678", [&] { EXPECT_FALSE(output_.look(1).has_draft); });
+}
+
+TEST_P(OutputTest, AWriteThatGetsNoLockIsSynchronous) {
+  const fs::path array = folder_ / Destination{.mark = 1}.draft_name(1) / "array";
+  write(1, 0, "1234");
+  const fs::path file = fs::is_directory(array) ? array / "0" : array;
+  const Descriptor rival(open(file.c_str(), O_RDONLY));
+  struct flock lock {};
+  lock.l_type = F_RDLCK;
+  ASSERT_EQ(fcntl(rival.get(), F_OFD_SETLK, &lock), 0);
+  bool is_synchronous = false;
+  write(1, 4, "5678", [&] {
+    for (const int descriptor : descriptors_of(file)) is_synchronous |= (fcntl(descriptor, F_GETFL) & O_DSYNC) != 0;
+  });
+  EXPECT_TRUE(is_synchronous);
+  output_.publish(1, "build");
+  EXPECT_TRUE(is_whole());
+}
+
+TEST_P(OutputTest, AfterAFailedSyncOnlyANewAttemptPublishes) {
+  write_all(1);
+  with_failing(SYS_fsync, descriptors_of(folder_).at(0), EIO,
+               [&] { EXPECT_THROW(output_.publish(1, "build"), Unusable); });
+  EXPECT_THROW(output_.publish(1, "build"), Unusable);
+  output_.discard(1, /*may_go_on=*/true);
+  write_all(2);
+  EXPECT_FALSE(fs::exists(path_));
+  output_.publish(2, "build");
+  EXPECT_TRUE(is_whole());
+}
+
+TEST_P(OutputTest, NorDoesAFailedSyncOfAnEarlierAttemptsOutputCount) {
+  write_all(1);
+  output_.publish(1, "build");
+  write_all(2);
+  with_failing(SYS_fsync, descriptors_of(folder_).at(0), EIO,
+               [&] { EXPECT_THROW(output_.publish(2, "build"), Unusable); });
+  output_.discard(2, /*may_go_on=*/true);
+  write_all(3);
+  EXPECT_FALSE(fs::exists(path_));
+}
+
+TEST_P(OutputTest, ItNeedsNoHardLinks) {
+  write_all(1);
+  with_failing(SYS_linkat, -1, EPERM, [&] { output_.publish(1, "build"); });
+  output_.discard(1);
+  EXPECT_TRUE(!fs::is_symlink(path_) && is_whole());
+}
+
+TEST_P(OutputTest, ItGoesOnlyToTheFolderThatWasChecked) {
+  for (const char* name : {"first", "second"}) fs::create_directory(folder_ / name);
+  fs::create_symlink("first", folder_ / "latest");
+  Destination destination{folder_ / "latest" / GetParam(), {DType::uint8, {4}}, 1};
+  destination.landmarks = Output({}, kOwnRights, destination).look(kProbe).landmarks;
+  const auto write = [&] { Output({}, kOwnRights, destination).write(1, "", std::array{Range{0, "1234"}}, [] {}); };
+  fs::rename(folder_ / "first", folder_ / "old");
+  fs::create_directory(folder_ / "first");
+  EXPECT_NO_THROW(write());
+  fs::remove(folder_ / "latest");
+  fs::create_symlink("second", folder_ / "latest");
+  EXPECT_THROW(write(), Unusable);
+}
+
+TEST_P(OutputTest, ADraftHasItsFoldersPermissions) {
+  fs::permissions(folder_, fs::perms{02770});
+  const Destination destination{path_, {DType::uint8, {8}}, 1};
+  Output({}, {.writable = {folder_}}, destination).write(1, "", std::array{Range{0, "1234"}}, [] {});
+  EXPECT_EQ(fs::status(folder_ / destination.draft_name(1)).permissions(), fs::perms{02770});
+}
+
+class NpyTest : public OutputTest {};
+
+TEST_P(NpyTest, ASymbolicLinkToTheDraftIsNotTheOutput) {
+  write_all(1);
+  fs::create_symlink(folder_ / Destination{.mark = 1}.draft_name(1) / "array", path_);
+  output_.publish(1, "build");
+  output_.discard(1);
+  EXPECT_TRUE(!fs::is_symlink(path_) && is_whole());
+}
+
+TEST_P(NpyTest, AMountPointWithNothingMountedIsRefused) {
+  const Descriptor folder(open(folder_.c_str(), O_RDONLY));
+  std::ofstream(path_) << "server:/lab " << folder_.string() << "/ nfs noauto 0 0\n/dev/a / ext4 defaults 0 1\n";
+  EXPECT_NO_THROW(expect_mounted(folder, path_.c_str()));
+  std::ofstream(path_) << "server:/lab " << folder_.string() << "/ nfs nofail 0 0\n/dev/a / ext4 defaults 0 1\n";
+  EXPECT_THROW(expect_mounted(folder, path_.c_str()), Error);
+}
+
+TEST_P(NpyTest, AFolderIsOpenedBeforeANameInItCountsAsAbsent) {
+  const Descriptor events(inotify_init1(IN_NONBLOCK));
+  ASSERT_GE(inotify_add_watch(events.get(), folder_.c_str(), IN_OPEN), 0);
+  fs::create_directories(folder_ / "a" / "b");
+  EXPECT_FALSE(Gate({}, kOwnRights).exists(folder_ / "a" / "b" / "0.0"));
+  std::array<char, 1024> event{};
+  EXPECT_GT(read(events.get(), event.data(), event.size()), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Formats, NpyTest, testing::Values("u.npy"));
 INSTANTIATE_TEST_SUITE_P(Formats, OutputTest, testing::Values("u.npy", "u.zarr"));
 
 }  // namespace

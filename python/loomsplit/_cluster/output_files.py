@@ -1,0 +1,112 @@
+"""Outputs that runs wrote to files."""
+
+import math
+
+import numpy as np
+
+from .. import _core
+from .._base.arguments import Shape
+from .._base.dtypes import NDArray
+from .._program.references import Box, FileArray
+from ..errors import Invalid, LoomsplitError, NotFound
+from .files import ClusterFile, split, type_in
+from .session import Json, Session
+
+_MOST_SPANNED_BYTES = 128 << 20
+
+
+class _Changed(Invalid):
+    """The file has other values than its run wrote."""
+
+
+class _Output(FileArray):
+    def __init__(self, session: Session, described: Json) -> None:
+        super().__init__(described["file"], None, type_in(described))
+        self._remote = ClusterFile(session, self.location, None, described)
+        # This machine may have no keys for a bucket.
+        self._local = None if self.location.startswith("s3://") else FileArray(self.location, None, self._like)
+
+
+class _CheckedOutput(_Output):
+    """It gives only the values that its run wrote. It looks here first, so it outlasts the cluster."""
+
+    def __init__(self, session: Session, described: Json) -> None:
+        super().__init__(session, described)
+        self._checksums: list[str] = described["checksums"]
+        self._block: int = described["block_bytes"] // self.dtype.itemsize
+        self._checksum = f"{sum(int(each, 16) for each in self._checksums) % (1 << 128):032x}"
+        self._strides = [math.prod(self.shape[axis + 1 :]) for axis in range(self.ndim)]
+
+    def _span_of(self, size: Shape) -> int:
+        return 1 + sum((extent - 1) * stride for extent, stride in zip(size, self._strides))
+
+    def _parts_of(self, box: Box) -> list[Box]:
+        return split(box, max(_MOST_SPANNED_BYTES // self.dtype.itemsize, 2 * self._block), self._span_of)
+
+    def _stamp_of(self, part: Box) -> tuple[str, bool]:
+        return "", True
+
+    def _read_part(self, start: Shape, out: NDArray, stamp: str) -> None:
+        errors = []
+        for source in (each for each in (self._local, self._remote) if each is not None):
+            try:
+                return self._read_checked(source, start, out)
+            except LoomsplitError as error:
+                errors.append(error)
+        telling, *others = sorted(errors, key=lambda error: not isinstance(error, _Changed))
+        raise telling from (others[0] if others else None)
+
+    def _read_checked(self, source: FileArray, start: Shape, out: NDArray) -> None:
+        origin, width = sum(index * stride for index, stride in zip(start, self._strides)), self.dtype.itemsize
+        blocks = range(origin // self._block, (origin + self._span_of(out.shape) - 1) // self._block + 1)
+        begin = blocks.start * self._block
+        data = self._read_range(source, begin, min(blocks.stop * self._block, self.size)).view(np.uint8)
+        for place, block in enumerate(blocks):
+            own = data[place * self._block * width :][: self._block * width]
+            if _core.checksum_of(block * self._block * width, own.data) != self._checksums[block]:
+                raise _Changed(f"{self.location} has changed since its run wrote it; ls.file reads what is there now")
+        strides = [stride * width for stride in self._strides]
+        out[...] = np.ndarray(out.shape, self.dtype, data, (origin - begin) * width, strides)
+
+    def _read_range(self, source: FileArray, begin: int, end: int) -> NDArray:
+        """Of the row-major elements. It takes whole rows if they are short, which makes for fewer boxes."""
+        row = next((stride for stride in self._strides if stride <= self._block), 1)
+        first, last = begin - begin % row, end + -end % row
+        data, at = np.empty(last - first, self.dtype), first
+        while at < last:
+            corner = [at // stride % extent for stride, extent in zip(self._strides, self.shape)]
+            size = [
+                min((last - at) // stride, extent - index) if at % stride == 0 and at + stride <= last else 1
+                for stride, extent, index in zip(self._strides, self.shape, corner)
+            ]
+            source._read_box(tuple(corner), data[at - first :][: math.prod(size)].reshape(size))
+            at += math.prod(size)
+        return data[begin - first : end - first]
+
+
+class _UncheckedOutput(_Output):
+    """Release 0.4.0 kept no checksums. The same path here may be another file, so that is only the last resort."""
+
+    def __init__(self, session: Session, described: Json) -> None:
+        super().__init__(session, described)
+        self._chosen: FileArray = self._remote
+
+    def _parts_of(self, box: Box) -> list[Box]:
+        if self._local is not None and self._chosen is self._remote:
+            try:
+                self._remote._session.call("GET", "/v1/files", file=self.location)
+            except NotFound:
+                raise
+            except LoomsplitError:
+                self._chosen = self._local
+        return self._remote._parts_of(box)
+
+    def _stamp_of(self, part: Box) -> tuple[str, bool]:
+        return self._chosen._stamp_of(part)
+
+    def _read_part(self, start: Shape, out: NDArray, stamp: str) -> None:
+        self._chosen._read_part(start, out, stamp)
+
+
+def file_of_output(session: Session, output: Json) -> FileArray:
+    return (_CheckedOutput if "checksums" in output else _UncheckedOutput)(session, output)

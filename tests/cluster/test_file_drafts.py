@@ -1,0 +1,120 @@
+"""What becomes of drafts on S3, and of their outputs' names, once a run has ended."""
+
+import os
+import signal
+import threading
+
+import numpy as np
+import pytest
+from launch_support import eventually
+from s3_support import FaultyEndpoint
+
+import loomsplit as ls
+
+FILL = ls.trace(lambda k: {"u": ls.ones((2100, 1100)) * k}, k=1.0)
+DENIED = 403, "AccessDenied"
+
+
+@pytest.fixture
+def endpoint(s3_server):
+    with FaultyEndpoint(s3_server) as endpoint:
+        yield endpoint
+
+
+@pytest.fixture
+def start(s3_server, endpoint, tmp_path):
+    account = s3_server.write_account(tmp_path / "s3.toml", endpoint.endpoint)
+    return lambda: ls.LocalCluster(workers=1, s3=account, dir=tmp_path / "cluster")
+
+
+@pytest.fixture
+def bucket(s3_server):
+    return s3_server.make_bucket()
+
+
+def test_cleaning_up_after_a_success_leaves_the_name_alone(start, endpoint, s3_server, bucket):
+    late, is_known = [], threading.Event()
+
+    def note(request):
+        if request.path.startswith(f"/{bucket}/u.zarr") and is_known.is_set() and run.status()["state"] == "succeeded":
+            late.append((request.command, request.path))
+
+    endpoint.fault = note
+    with start() as cluster:
+        run = cluster.submit(FILL, {"k": 7.0}, outputs={"u": f"s3://{bucket}/u.zarr"})
+        is_known.set()
+        run.result()
+        eventually(lambda: not s3_server.sizes(f"{bucket}/.loomsplit-"))
+    assert not late
+
+
+def test_a_cancel_lets_a_store_that_is_appearing_finish_first(start, endpoint, s3_server, bucket):
+    is_held, may_go_on = threading.Event(), threading.Event()
+
+    def hold_the_metadata(request):
+        if request.command == "PUT" and "/.zarray" in request.path:
+            is_held.set()
+            may_go_on.wait()
+
+    endpoint.fault = hold_the_metadata
+    with start() as cluster:
+        run = cluster.submit(FILL, {"k": 7.0}, outputs={"u": f"s3://{bucket}/u.zarr"})
+        is_held.wait()
+        threading.Timer(0.3, may_go_on.set).start()
+        assert run.cancel()["state"] == "succeeded"
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_half_made_store_is_finished_once_the_storage_is_back(start, endpoint, s3_server, bucket, restarts):
+    url, refused = f"s3://{bucket}/u.zarr", []
+
+    def fail_from_the_second_chunk_on(request):
+        if refused or (request.command == "POST" and "/1.0?" in request.path and "uploadId" in request.path):
+            eventually(lambda: s3_server.sizes(f"{bucket}/u.zarr/0.0"))
+            refused.append(request.path)
+            return DENIED
+
+    def expect_it_whole():
+        endpoint.fault = lambda request: None
+        eventually(lambda: not s3_server.sizes(f"{bucket}/.loomsplit-"))
+        assert (s3_server.load(url) == 7).all()
+
+    endpoint.fault = fail_from_the_second_chunk_on
+    with start() as cluster:
+        assert cluster.submit(FILL, {"k": 7.0}, outputs={"u": url}).wait()["state"] == "failed"
+        eventually(lambda: len(refused) > 1)
+        if not restarts:
+            return expect_it_whole()
+    with start():
+        expect_it_whole()
+
+
+def test_a_bucket_that_fails_keeps_no_draft_in_a_folder(start, endpoint, bucket, tmp_path):
+    (folder := tmp_path / "out").mkdir()
+    graph = ls.trace(lambda k: {"a": k, "b": -k}, k=1.0)
+    endpoint.fault = lambda request: DENIED if request.command == "DELETE" else None
+    with start() as cluster:
+        cluster.submit(graph, {"k": 7.0}, outputs={"a": f"s3://{bucket}/a.npy", "b": folder / "b.npy"}).result()
+        eventually(lambda: os.listdir(folder) == ["b.npy"])
+
+
+def test_a_dead_attempts_draft_goes_while_the_next_writes(start, endpoint, s3_server, bucket):
+    may_go_on = threading.Event()
+
+    def drafts_of_first():
+        return [path for path in s3_server.sizes(bucket) if "-1.unfinished/" in path]
+
+    def hold_parts(request):
+        if "partNumber" in request.path:
+            may_go_on.wait()
+
+    endpoint.fault = hold_parts
+    with start() as cluster:
+        try:
+            run = cluster.submit(FILL, {"k": 7.0}, outputs={"u": f"s3://{bucket}/u.npy"})
+            eventually(drafts_of_first)
+            os.kill(cluster.workers()[0]["pid"], signal.SIGKILL)
+            eventually(lambda: not drafts_of_first())
+        finally:
+            may_go_on.set()
+        assert np.all(run.result()["u"].read() == 7)

@@ -119,7 +119,7 @@ std::optional<store::NodeRef> Config::own_storage_node() const {
 std::vector<store::NodeRef> Config::storage_nodes() const {
   std::vector<store::NodeRef> nodes;
   for (const CoordinatorRef& coordinator : coordinators)
-    nodes.push_back({coordinator.name, coordinator.at(&Ports::store)});
+    nodes.push_back({coordinator.name, coordinator.at(&Ports::store), /*is_coordinator=*/true});
   nodes.insert(nodes.end(), storage.begin(), storage.end());
   return nodes;
 }

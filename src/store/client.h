@@ -20,6 +20,7 @@ namespace loomsplit::store {
 struct NodeRef {
   std::string name;  ///< Decides which chunks live there, so it must outlast a change of address.
   net::Address address;
+  bool is_coordinator = false;  ///< See `copies_among`. It isn't serialized.
 
   auto operator<=>(const NodeRef&) const = default;
   void serialize(auto& archive) { archive(name, address); }

@@ -60,7 +60,7 @@ void Courier::work(const std::stop_token& stop) {
         continue;
       call(peers_, parcel->home, encode_request(parcel->put, *store_.read(chunk)), stop);
     } catch (const Error& error) {
-      spdlog::debug("a third copy is left to repair: {}", error.what());
+      spdlog::debug("a copy is left to repair: {}", error.what());
     }
   }
 }

@@ -11,7 +11,7 @@
 
 namespace loomsplit::store {
 
-/// Takes large chunks from one node to their third homes, once the node's links are quiet or some seconds have passed.
+/// Takes large chunks from one node to their last homes, once the node's links are quiet or some seconds have passed.
 /// Nobody waits for those copies, so they needn't share a link with what somebody does wait for. A copy that fails is
 /// left to repair. Thread-safe.
 class Courier {

@@ -53,7 +53,7 @@ NodeSet::~NodeSet() {
   is_closing_ = true;
 }
 
-size_t NodeSet::copies() const { return std::min(kCopies, refs_.size()); }
+size_t NodeSet::copies() const { return copies_among(refs_); }
 
 std::vector<size_t> NodeSet::homes(const Digest& digest) const {
   std::vector<size_t> ranking = rank_nodes(refs_, digest);

@@ -49,10 +49,7 @@ size_t NodeWatch::doubtful() const {
   return std::ranges::count_if(states_, [](const State& state) { return state.misses > 0; });
 }
 
-uint32_t NodeWatch::shortfall(size_t missing) const {
-  const size_t spare = (std::min(kCopies, nodes_.size()) - 1) / 2;
-  return missing - std::min(missing, spare);
-}
+uint32_t NodeWatch::shortfall(size_t missing) const { return missing - std::min(missing, spares_among(nodes_)); }
 
 std::stop_token NodeWatch::next_return() const {
   const std::lock_guard lock(mutex_);

@@ -8,6 +8,12 @@
 
 namespace loomsplit::store {
 
+size_t copies_among(std::span<const NodeRef> nodes) {
+  constexpr size_t kLeastCopies = 3;
+  const size_t coordinators = std::ranges::count_if(nodes, &NodeRef::is_coordinator);
+  return std::min(std::max(kLeastCopies, coordinators), nodes.size());
+}
+
 std::vector<size_t> rank_nodes(std::span<const NodeRef> nodes, const Digest& digest) {
   const uint64_t seed = XXH64(digest.data(), digest.size(), 0);
   std::vector<size_t> ranking(nodes.size());

@@ -85,16 +85,20 @@ Bytes find_copy(NodeSet& nodes, const ChunkRef& chunk, const Request& wanted, ui
 
 }  // namespace
 
-/// A large chunk goes to two homes, of which one passes it on later. At any sign of trouble the third gets it at once.
+/// A large chunk goes to a majority of its homes, which pass it on later. At any sign of trouble the rest get it at
+/// once.
 Seal write_copies(NodeSet& nodes, const Digest& digest, ByteView bytes, Grace grace, Claim claim) {
   const std::vector<size_t> homes = nodes.write_order(digest);
   const PutRequest put{digest, grace, claim};
-  bool third_waits = bytes.size() >= kLargeBytes && homes.size() > nodes.majority();
+  const auto first = std::span(homes).first(bytes.size() >= kLargeBytes ? nodes.majority() : homes.size());
+  auto rest = std::span(homes).subspan(first.size());
   const Bytes plain = encode_request(put);
-  const Bytes pass_on = third_waits ? encode_request(PassOnRequest{put, nodes.refs()[homes.back()].name}) : "";
-  std::vector<size_t> awaited(homes.begin(), homes.end() - (third_waits ? 1 : 0));
+  std::map<size_t, Bytes> pass_on;
+  for (size_t i = 0; i < rest.size(); ++i)
+    pass_on[first[i]] = encode_request(PassOnRequest{put, nodes.refs()[rest[i]].name});
+  std::vector<size_t> awaited(first.begin(), first.end());
   Inquiry inquiry(nodes);
-  for (const size_t home : awaited) inquiry.ask(home, third_waits && home == homes[0] ? pass_on : plain, bytes);
+  for (const size_t home : first) inquiry.ask(home, pass_on.contains(home) ? pass_on.at(home) : plain, bytes);
   const auto overdue_at = [&, since = Clock::now()](size_t home) {
     return nodes.overdue_at(home, since, kPatienceWithPuts * nodes.options().hedge_after);
   };
@@ -107,8 +111,8 @@ Seal write_copies(NodeSet& nodes, const Digest& digest, ByteView bytes, Grace gr
     if (inquiry.unanswered() == 0 || failures.shared_by_more_than(tolerated))
       failures.raise("can't store a chunk", tolerated);
     const std::optional<Answer> answer =
-        inquiry.next([&] { return third_waits ? overdue_at(latest()) : Instant::max(); });
-    const bool is_first = answer && answer->node == homes[0];
+        inquiry.next([&] { return rest.empty() ? Instant::max() : overdue_at(latest()); });
+    const bool keeps_it = answer && pass_on.contains(answer->node) && !will_pass_on(answer->reply);
     if (!answer) {
       nodes.avoid(latest());
     } else if (!answer->error) {
@@ -119,9 +123,8 @@ Seal write_copies(NodeSet& nodes, const Digest& digest, ByteView bytes, Grace gr
       failures.add(*answer->error);
     }
     const bool has_lost_one = !inquiry.take_replaced(stored).empty();
-    if (third_waits && (!answer || answer->error || has_lost_one || (is_first && !will_pass_on(answer->reply)))) {
-      third_waits = false;
-      inquiry.ask(homes.back(), plain, bytes);
+    if (!rest.empty() && (!answer || answer->error || has_lost_one || keeps_it)) {
+      for (const size_t home : std::exchange(rest, {})) inquiry.ask(home, plain, bytes);
       inquiry.flush();
     }
   }

@@ -63,7 +63,7 @@ protocol::RollCalled call_roll(const protocol::CallRoll& order, const std::vecto
   std::vector<net::Address> addresses = order.machines;
   std::ranges::transform(storage_nodes, std::back_inserter(addresses), &store::NodeRef::address);
   Dialler dialler(std::move(addresses));
-  const size_t spare_nodes = (std::min(store::kCopies, storage_nodes.size()) - 1) / 2;
+  const size_t spare_nodes = store::spares_among(storage_nodes);
   const auto answer = [&] {
     const std::set<uint32_t>& unreached = dialler.unreached();
     std::set<uint32_t> machines(unreached.begin(), unreached.lower_bound(order.machines.size()));

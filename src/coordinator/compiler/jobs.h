@@ -16,7 +16,10 @@ struct StoreAccess {
   std::string secret;
   std::optional<std::array<std::string, 3>> tls;  ///< As in `net::TlsFiles`.
 
-  void serialize(auto& archive) { archive(storage_nodes, machine, secret, tls); }
+  void serialize(auto& archive) {
+    archive(storage_nodes, machine, secret, tls);
+    for (store::NodeRef& node : storage_nodes) archive(node.is_coordinator);
+  }
 };
 
 /// For a submission, which can't wait for the checksum of a very large file.

@@ -22,7 +22,7 @@ bool has_only(const std::map<std::string, std::string>& fields, const std::set<s
 bool Pass::covers(const s3::Request& request) const {
   auto [method, object, query, headers] = request;
   const std::string path = to_string(object);
-  if (!has_only(headers, {"if-none-match", kClaimHeader})) return false;
+  if (!has_only(headers, {"if-none-match", kClaimHeader, s3::kChecksumHeader})) return false;
   if (object.key.empty()) {
     return method == "GET" && has_only(query, {"list-type", "prefix", "max-keys", "continuation-token"}) &&
            lies_in_any(folder_of(to_string(s3::parse_object(path + "/" + query["prefix"]))), drafts);

@@ -67,7 +67,7 @@ class Client {
                               const std::string& etag = "") const;
 
   /// False if it mustn't replace what is there, which may be the work of its own earlier try. Some servers replace all
-  /// the same. With `Replace::yes` it signs just `{"PUT", object}`.
+  /// the same.
   bool put(const Object& object, ByteView bytes, Replace replace = Replace::yes) const;
   /// It need not exist.
   void remove(const Object& object) const;

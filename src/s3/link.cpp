@@ -26,7 +26,7 @@ bool may_pass(const Reply& reply) {
   const int status = reply.status;
   return status == 408 || status == 429 || status == 500 || (status >= 502 && status <= 504) || is_out_of_date(reply) ||
          std::ranges::count(std::array{"InternalError", "SlowDown", "ServiceUnavailable", "RequestTimeout",
-                                       "OperationAborted", "ConditionalRequestConflict"},
+                                       "OperationAborted", "ConditionalRequestConflict", "BadDigest", "InvalidDigest"},
                             reply.code) > 0;
 }
 
@@ -99,7 +99,10 @@ Reply Link::try_once(const Call& call, const Sign& sign, const Patience& patienc
   return reply;
 }
 
-Reply Link::send(const Call& call, const Sign& sign, const Patience& patience) {
+Reply Link::send(Call call, const Sign& sign, const Patience& patience) {
+  // Amazon refuses that header unless it is signed.
+  if (call.request.method == "PUT" && !call.request.headers.contains(kChecksumHeader))
+    call.request.headers[kChecksumHeader] = checksum_of(call.body);
   const Instant deadline = Clock::now() + patience.retrying;
   for (Duration most = kFirstPause;; most = std::min(2 * most, kLongestPause)) {
     try {

@@ -44,7 +44,8 @@ class Link {
 
   /// Repeats a call that was throttled or got no answer, after growing pauses and at other nodes. So the reply may be
   /// to a repeat of what has been done already. Throws `unavailable` when its patience ends.
-  Reply send(const Call& call, const Sign& sign, const Patience& patience);
+  /// A `PUT` gets a checksum unless it has one, and is repeated if the server finds its body damaged.
+  Reply send(Call call, const Sign& sign, const Patience& patience);
 
  private:
   struct Node {

@@ -34,7 +34,8 @@ std::string to_string(const Object& object);
 /// Throws `invalid`, also for a step of `.`, `..` or nothing: some servers would resolve it, and so leave a prefix.
 void validate(const Object& object);
 
-/// What a signature allows. Whoever sends it chooses the body, and may add headers such as `range`.
+/// What a signature allows. Whoever sends it chooses the body, unless a header has its checksum, and may add headers
+/// such as `range`.
 struct Request {
   std::string method;
   Object object;

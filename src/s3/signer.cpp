@@ -5,6 +5,7 @@
 #include <absl/strings/str_replace.h>
 #include <absl/time/time.h>
 #include <openssl/hmac.h>
+#include <openssl/md5.h>
 #include <openssl/sha.h>
 
 #include "base/error.h"
@@ -18,8 +19,8 @@ constexpr const char* kAlgorithm = "AWS4-HMAC-SHA256";
 
 const unsigned char* bytes_of(ByteView text) { return reinterpret_cast<const unsigned char*>(text.data()); }
 
-Bytes digest(const auto& compute) {
-  Bytes out(SHA256_DIGEST_LENGTH, '\0');
+Bytes digest(const auto& compute, size_t size = SHA256_DIGEST_LENGTH) {
+  Bytes out(size, '\0');
   const net::OpenSslGuard guard;
   ensure(compute(reinterpret_cast<unsigned char*>(out.data())) != nullptr, "OpenSSL can't hash");
   return out;
@@ -30,6 +31,13 @@ Bytes sha256(ByteView text) {
 }
 
 }  // namespace
+
+std::string checksum_of(ByteView body) {
+  const auto md5 = [&](unsigned char* out) {
+    return EVP_Digest(body.data(), body.size(), out, nullptr, EVP_md5(), nullptr) == 1 ? out : nullptr;
+  };
+  return absl::Base64Escape(digest(md5, MD5_DIGEST_LENGTH));
+}
 
 Bytes hmac(ByteView key, ByteView text) {
   return digest([&](unsigned char* out) {

@@ -29,6 +29,10 @@ class Signer {
   Keys keys_;
 };
 
+constexpr char kChecksumHeader[] = "content-md5";
+/// That header's value. Of S3's checksums, only this one is checked by every server.
+std::string checksum_of(ByteView body);
+
 Bytes hmac(ByteView key, ByteView text);
 /// The `host` header of all its requests. Throws `invalid`.
 std::string host_of(const Server& server);

@@ -138,7 +138,7 @@ class OpenStore {
     Reservation reservation;
     if (const std::optional<ChunkRef> chunk = call.check(request.chunk)) {
       const SiteObject fresh{*chunk, random_nonce()};
-      reservation.fresh = {fresh, options_.site->pass_to_write(fresh)};
+      reservation.fresh = {fresh, options_.site->pass_to_write(fresh, call.payload)};
     }
     std::tie(reservation.id, reservation.copy) = store_.reserve(request.chunk.digest);
     return codec::encode(reservation);

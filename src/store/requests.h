@@ -224,6 +224,7 @@ struct Whereabouts {
 };
 
 /// See `SiteGuard`. The reply is a `Reservation`. A node without a site's store says `invalid`.
+/// For a bucket, the payload is the `s3::checksum_of` the chunk, which release 0.4.0 leaves out.
 struct ReserveRequest {
   Possession chunk;
   void serialize(auto& archive) { archive(chunk); }

@@ -18,9 +18,8 @@ struct Reservations : std::map<size_t, Reservation> {
 };
 
 /// Once `enough` have answered, the others get only a moment. Repair makes up for those.
-Reservations reserve(NodeSet& nodes, const ReserveRequest& wanted, std::span<const size_t> homes, size_t enough,
+Reservations reserve(NodeSet& nodes, ByteView request, std::span<const size_t> homes, size_t enough,
                      const std::stop_token& stop) {
-  const Bytes request = encode_request(wanted);
   Inquiry inquiry(nodes, stop);
   for (const size_t home : homes) inquiry.ask(home, request);
   std::vector<size_t> awaited(homes.begin(), homes.end());
@@ -80,7 +79,9 @@ std::optional<ChunkRef> SiteCopies::write(ByteView bytes, Grace grace, Claim cla
   const Proof proof = proof_of(bytes);
   ChunkRef chunk = chunk_proved_by(proof);
   const Possession possession{chunk.digest, proof};
-  const Reservations reservations = reserve(nodes_, {possession}, nodes_.homes(chunk.digest), nodes_.majority(), {});
+  const std::string checksum = is_folder_ ? "" : s3::checksum_of(bytes);
+  const Bytes request = encode_request(ReserveRequest{possession}, checksum);
+  const Reservations reservations = reserve(nodes_, request, nodes_.homes(chunk.digest), nodes_.majority(), {});
   if (reservations.size() < nodes_.majority()) {
     if (reservations.without_site > 0) absent_in_ = tenure;
     return std::nullopt;
@@ -91,20 +92,30 @@ std::optional<ChunkRef> SiteCopies::write(ByteView bytes, Grace grace, Claim cla
     if (reservation.copy == Copy::pointer) holders.push_back(home);
   }
 
+  const size_t namer = reservations.begin()->first;
+  std::optional<Whereabouts> unspent = reservations.at(namer).fresh;
+  is_folder_ = !unspent->pass.server;
+  if (unspent->pass.server && checksum.empty()) return std::nullopt;
+
   std::optional<Whereabouts> place = locate(nodes_, {possession}, holders, {});
   const bool is_there = visit(chunk, [&] {
-    if (place) {
-      const auto found = std::make_unique_for_overwrite<char[]>(bytes.size());
-      if (!visitor_.read(place->pass, {found.get(), bytes.size()}) || ByteView(found.get(), bytes.size()) != bytes)
-        place.reset();
-    }
-    if (!place) visitor_.write(place.emplace(reservations.begin()->second.fresh).pass, bytes);
+    if (place && holds(place->pass, bytes)) return;
+    place.reset();
+    if (!unspent) unspent = codec::decode<Reservation>(call(nodes_, namer, request, {})).fresh;
+    const Whereabouts fresh = std::exchange(unspent, std::nullopt).value();
+    visitor_.write(fresh.pass, bytes, checksum);
+    place = fresh;
   });
   if (!is_there || !place) return std::nullopt;
 
   const std::vector<Answer> taken = point(nodes_, {place->object, grace, claim}, reservations, nodes_.majority(), {});
   for (const Answer& answer : taken) chunk.seal = std::max(chunk.seal, seal_at(answer.reply, 0));
   return taken.size() == nodes_.majority() ? std::optional(chunk) : std::nullopt;
+}
+
+bool SiteCopies::holds(const SitePass& pass, ByteView bytes) {
+  const auto found = std::make_unique_for_overwrite<char[]>(bytes.size());
+  return visitor_.read(pass, {found.get(), bytes.size()}) && ByteView(found.get(), bytes.size()) == bytes;
 }
 
 bool SiteCopies::read(const ChunkRef& chunk, const SitePass& pass, std::span<char> out) {
@@ -141,7 +152,7 @@ void SiteCopies::complain(const ChunkRef& chunk, const Error& error) {
 
 std::optional<size_t> copy_pointer(NodeSet& nodes, const Digest& digest, std::span<const size_t> homes,
                                    std::span<const size_t> holders, const std::stop_token& stop) {
-  const Reservations reservations = reserve(nodes, {{digest}}, homes, homes.size(), stop);
+  const Reservations reservations = reserve(nodes, encode_request(ReserveRequest{{digest}}), homes, homes.size(), stop);
   if (reservations.size() < homes.size()) return std::nullopt;
   const std::optional<Whereabouts> place = locate(nodes, {{digest}}, holders, stop);
   if (!place) return std::nullopt;

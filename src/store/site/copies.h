@@ -22,6 +22,7 @@ class SiteCopies {
   bool read(const ChunkRef& chunk, const SitePass& pass, std::span<char> out);
 
  private:
+  bool holds(const SitePass& pass, ByteView bytes);
   /// Returns whether it went well.
   bool visit(const ChunkRef& chunk, const std::function<void()>& action);
   void complain(const ChunkRef& chunk, const Error& error);
@@ -29,6 +30,7 @@ class SiteCopies {
   NodeSet& nodes_;
   const std::string machine_;
   SiteVisitor visitor_;
+  std::atomic<bool> is_folder_ = false;  ///< By the last pass. A folder takes no checksum.
   std::atomic<Instant> shunned_until_{}, served_at_{};
   /// The latest tenure when a node said that it has no site's store. Only a restart changes that.
   std::atomic<uint64_t> absent_in_ = UINT64_MAX;

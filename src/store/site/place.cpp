@@ -24,7 +24,7 @@ class Folder : public Site::Place {
     write_file_durably(root_ / path, kLabel);
   }
 
-  SitePass pass_to_write(const std::string& path) override {
+  SitePass pass_to_write(const std::string& path, ByteView) override {
     make_folder_of(path, S_IXGRP | S_IWGRP | S_ISVTX);
     return pass_to_read(path);
   }
@@ -87,7 +87,11 @@ class Bucket : public Site::Place {
         client_(link, sign_, options.patience) {}
 
   void write_label(const std::string& path) override { client_.put(at(path), kLabel); }
-  SitePass pass_to_write(const std::string& path) override { return {link_->server(), sign_({"PUT", at(path)})}; }
+  SitePass pass_to_write(const std::string& path, ByteView checksum) override {
+    s3::Request request{"PUT", at(path)};
+    if (!checksum.empty()) request.headers[s3::kChecksumHeader] = checksum;
+    return {link_->server(), sign_(request)};
+  }
   SitePass pass_to_read(const std::string& path) override { return {link_->server(), sign_({"GET", at(path)})}; }
   /// The server has confirmed it to the writer.
   void settle(const std::string&) override {}

@@ -10,7 +10,7 @@ class Site::Place {
   virtual ~Place() = default;
 
   virtual void write_label(const std::string& path) = 0;
-  virtual SitePass pass_to_write(const std::string& path) = 0;
+  virtual SitePass pass_to_write(const std::string& path, ByteView checksum) = 0;
   virtual SitePass pass_to_read(const std::string& path) = 0;
   virtual void settle(const std::string& path) = 0;
   virtual std::optional<s3::Version> version(const std::string& path) = 0;

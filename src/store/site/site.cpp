@@ -58,8 +58,8 @@ void Site::check_label() {
        label);
 }
 
-SitePass Site::pass_to_write(const SiteObject& object) {
-  return as_site_failure([this, path = path_of(object)] { return place_->pass_to_write(path); });
+SitePass Site::pass_to_write(const SiteObject& object, ByteView checksum) {
+  return as_site_failure([&, path = path_of(object)] { return place_->pass_to_write(path, checksum); });
 }
 
 SitePass Site::pass_to_read(const SiteObject& object) { return place_->pass_to_read(path_of(object)); }

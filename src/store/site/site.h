@@ -29,7 +29,8 @@ class Site {
   /// Throws unless that is there.
   void check_label();
 
-  SitePass pass_to_write(const SiteObject& object);
+  /// A bucket then takes only bytes with that `s3::checksum_of`, if there is one.
+  SitePass pass_to_write(const SiteObject& object, ByteView checksum);
   SitePass pass_to_read(const SiteObject& object);
   /// After this, an object that a pass's bearer has written is durable.
   void settle(const SiteObject& object);

@@ -1,5 +1,6 @@
 #include "store/site/visitor.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -50,15 +51,19 @@ bool SiteVisitor::read(const SitePass& pass, std::span<char> out) {
   return version && version->bytes == out.size();
 }
 
-void SiteVisitor::write(const SitePass& pass, ByteView bytes) {
+void SiteVisitor::write(const SitePass& pass, ByteView bytes, const std::string& checksum) {
   if (pass.server) {
-    client_for(*pass.server, pass.target).put({}, bytes);
+    const s3::Request request{.method = "PUT", .headers = {{s3::kChecksumHeader, checksum}}};
+    const s3::Reply reply = client_for(*pass.server, pass.target).send({.request = request, .body = bytes});
+    if (!reply.ok()) throw reply.error();
     return;
   }
   const Descriptor file = open_file(pass.target, O_WRONLY | O_CREAT | O_EXCL, kObjectMode);
+  absl::Cleanup unless_synced = [&] { ::unlink(pass.target.c_str()); };
   ::fchmod(file.get(), kObjectMode);  // Whatever the umask. Not every file system has modes.
   write_all(file, bytes, pass.target);
   if (::fsync(file.get()) != 0) fail_on_file("sync", pass.target);
+  std::move(unless_synced).Cancel();
 }
 
 std::shared_ptr<s3::Link> SiteVisitor::link_to(const s3::Server& server) {

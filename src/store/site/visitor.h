@@ -15,8 +15,9 @@ class SiteVisitor {
 
   /// Returns whether there is such an object, of just that size.
   bool read(const SitePass& pass, std::span<char> out);
-  /// A file's name is durable only after `Site::settle`.
-  void write(const SitePass& pass, ByteView bytes);
+  /// A file's name is durable only after `Site::settle`. A bucket's pass needs the checksum that it was made for.
+  /// If it throws, the name is spent: what may be left there can read rightly from a cache, and be on no disk.
+  void write(const SitePass& pass, ByteView bytes, const std::string& checksum = "");
 
   std::shared_ptr<s3::Link> link_to(const s3::Server& server);
 

@@ -21,5 +21,14 @@ target_link_libraries(worker_test PRIVATE loomsplit_partition)
 add_executable(s3_server_test s3/real_server_test.cpp)
 target_link_libraries(s3_server_test PRIVATE loomsplit_s3 GTest::gmock GTest::gtest_main)
 
+# A program of its own, since it stands between the store and the C library.
+add_executable(site_faults_test site/site_faults_test.cpp site/faulty_sites.cpp early_logger.cpp)
+target_include_directories(site_faults_test PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
+target_link_libraries(site_faults_test PRIVATE loomsplit_store GTest::gmock GTest::gtest_main spdlog::spdlog)
+foreach(call open read write fsync stat lstat mkdir unlink)
+  target_link_options(site_faults_test PRIVATE LINKER:--wrap=${call})
+endforeach()
+add_test(NAME site_faults COMMAND site_faults_test)
+
 add_subdirectory(sim)
 add_subdirectory(fuzz)

@@ -154,7 +154,9 @@ std::vector<ChunkRef> UserChunks::missing(const std::string& account, const Name
   if (!is_under_way || (claim.is_final && receipts.size() == unknown.size())) {
     const Instant asked = Clock::now();
     look_for(store::Grace::named);
-    for (const auto& [chunk, booleans] : receipts) sent_.add({account, chunk}, booleans, asked);
+    for (const auto& [chunk, booleans] : receipts) {
+      if (!is_large(chunk)) sent_.add({account, chunk}, booleans, asked);  // The site's store may lose a large one.
+    }
   }
   std::erase_if(unknown, [&](const ChunkRef& chunk) { return receipts.contains(chunk); });
   return unknown;

@@ -111,6 +111,16 @@ bool Hold::spares(const Digest& digest) {
   return held != held_.end();
 }
 
+bool Hold::has(const Digest& digest) {
+  const std::lock_guard lock(mutex_);
+  return held_.contains(digest);
+}
+
+Instant Hold::end() {
+  const std::lock_guard lock(mutex_);
+  return ends_.of_all;
+}
+
 void Hold::write(const Ends& ends) {
   write_file_durably(
       path_, fmt::format("loomsplit hold 1\n{} {}\n", seconds_until(ends.of_all), seconds_until(ends.of_taking_new)));

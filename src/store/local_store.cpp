@@ -8,7 +8,6 @@
 #include "net/spare_buffers.h"
 #include "store/digest.h"
 #include "store/requests.h"
-#include "store/site/site.h"
 
 namespace loomsplit::store {
 
@@ -19,6 +18,10 @@ static SharedBytes shared(Bytes buffer) {
             net::give_back(std::move(*unused));
             delete unused;
           }};
+}
+
+static void expect_no_failure(const Verdict& verdict) {
+  if (!verdict.failure.empty()) throw Error(ErrorKind::unavailable, verdict.failure);
 }
 
 /// Exclusive use of one chunk.
@@ -45,6 +48,8 @@ LocalStore::LocalStore(const NodeOptions& options)
       files_(options),
       hold_(options.directory, [this] { return list_all(); }),
       cache_(options.cache_bytes),
+      objects_(options.site.get()),
+      acquaintance_(options.site ? hold_.end() : Instant()),
       claims_(/*is_alone=*/options.peers.size() <= 1) {
   // The graces that the last process granted are forgotten, so assume the longest that safety rests on.
   const SweepGuard::Protection longest{Clock::now() + options.lasting_grace, Clock::now() + options.brief_grace,
@@ -86,36 +91,38 @@ std::pair<uint64_t, Copy> LocalStore::reserve(const Digest& digest) {
   const uint64_t id = std::uniform_int_distribution<uint64_t>()(random);
   const Turn turn(*this, digest);
   site_guard_.reserve(digest, id, Clock::now());
+  acquaintance_.note(digest);
   const std::optional<uint64_t> size = files_.size(digest);
   if (!size || counts_as_missing(digest)) return {id, Copy::none};
   return {id, *size > kLongestPointer ? Copy::bytes : Copy::pointer};
 }
 
-void LocalStore::point(const SiteObject& object, uint64_t reservation, Grace grace, Claim claim) {
+void LocalStore::point(const SiteObject& object, const std::string& version, uint64_t reservation, Grace grace,
+                       Claim claim) {
   const Digest& digest = object.chunk.digest;
-  require(object.chunk.bytes >= kLargeBytes && object.chunk.bytes <= kMaxChunkBytes, "no object has that size");
-  site().settle(object);
   const Turn turn(*this, digest);
   const std::optional<Instant> reserved = site_guard_.redeem(digest, reservation);
   if (!reserved) fail(ErrorKind::not_found, "the reservation has lapsed");
-  const std::optional<SiteObject> own = counts_as_missing(digest) ? std::nullopt : pointer_of(digest);
+  const std::optional<SiteObject> own = sound_pointer_of(digest);
   // Many workers may store the same bytes at once, and one look at the first object does for them all.
-  std::unique_lock lock(mutex_);
-  const bool is_vouched_for = own == object || (own && hashed_.contains(own->nonce) && hashed_[own->nonce] > *reserved);
-  lock.unlock();
+  const bool is_vouched_for = own == object || (own && objects_.was_read_after(*own, *reserved));
   const bool is_good = is_vouched_for || (!is_unsynced(digest) && has_good_copy(digest));
-  if (flaw_of(digest) && pointer_of(digest) == object) fail(ErrorKind::not_found, "the object is lost");
+  // Repair hasn't read the object, and a copy that can't be read just now may be the last good one.
+  if (!is_good && !files_.is_absent(digest)) {
+    const Verdict verdict = ObjectJudge(options_.site.get()).judge(object, Scrutiny::afresh);
+    expect_no_failure(verdict);
+    require(verdict.kind == Verdict::good, "the object is lost");
+  }
   take(digest, pointer_to(object), is_good, grace, claim);
-  // Its bytes have just been written or read, and the upload will ask about them.
+  // The upload will ask about it, and leave little time for hashing.
   const std::optional<SiteObject> kept = grace == Grace::sent ? pointer_of(digest) : std::nullopt;
-  const std::optional<FileVersion> pointer = files_.version(digest);
-  if (!kept || !pointer) return;
-  if (const std::optional<std::string> version = version_in_site(*kept)) set_object_checked(digest, *pointer, *version);
+  if (kept == object) objects_.note_good(object, version);
+  if (kept && kept != object) objects_.judge(*kept, Scrutiny::if_changed);
 }
 
 std::optional<SiteObject> LocalStore::locate(const Digest& digest) {
   const Turn turn(*this, digest);
-  const std::optional<SiteObject> object = counts_as_missing(digest) ? std::nullopt : pointer_of(digest);
+  const std::optional<SiteObject> object = sound_pointer_of(digest);
   if (object) site_guard_.note_told(*object);
   return object;
 }
@@ -123,11 +130,24 @@ std::optional<SiteObject> LocalStore::locate(const Digest& digest) {
 Need LocalStore::need_of(uint64_t sweep, const SiteObject& listed) {
   const Digest& digest = listed.chunk.digest;
   const Turn turn(*this, digest);
-  const std::optional<SiteObject> own = pointer_of(digest);
-  const bool was_absent = flaw_of(digest) == Flaw::absent;
-  if (own && (own == listed ? was_absent : !was_absent)) version_in_site(*own);
-  if (own == listed) return Need::pointed_to;
-  return site_guard_.spares(sweep, listed) ? Need::spared : Need::none;
+  std::optional<SiteObject> own;
+  try {
+    own = pointer_of(digest);
+  } catch (const Error&) {
+    set_unreadable(digest, true);
+    return Need::spared;
+  }
+  const bool was_absent = objects_.flaw_of(digest) == Flaw::absent;
+  if (own && (own == listed ? was_absent : !was_absent)) expect_no_failure(objects_.judge(*own, Scrutiny::no_hashing));
+  if (own == listed) return counts_as_missing(digest) ? Need::spared : Need::pointed_to;
+  // A backup's pointer may lead to any object of the chunk.
+  if (site_guard_.spares(sweep, listed) || hold_.has(digest)) return Need::spared;
+  return acquaintance_.is_unheard_of(digest) ? Need::unheard_of : Need::none;
+}
+
+Verdict LocalStore::judge(const SiteObject& object, Scrutiny scrutiny) {
+  const Turn turn(*this, object.chunk.digest);
+  return pointer_of(object.chunk.digest) == object ? objects_.judge(object, scrutiny) : Verdict();
 }
 
 std::optional<SiteObject> LocalStore::pointer_of(const Digest& digest) const {
@@ -135,62 +155,14 @@ std::optional<SiteObject> LocalStore::pointer_of(const Digest& digest) const {
   return read_pointer(digest, files_.read(digest));
 }
 
-std::optional<LocalStore::Flaw> LocalStore::flaw_of(const Digest& digest) {
-  const std::lock_guard lock(mutex_);
-  const auto found = dangling_.find(digest);
-  return found == dangling_.end() ? std::nullopt : std::optional(found->second);
-}
-
-Site& LocalStore::site() const {
-  if (!options_.site) fail(ErrorKind::unavailable, "a chunk is in the site's store, but there is no [site_store] here");
-  return *options_.site;
-}
-
-std::optional<std::string> LocalStore::version_in_site(const SiteObject& object) {
-  std::optional<std::string> version = site().version(object);
-  const std::lock_guard lock(mutex_);
-  const Digest& digest = object.chunk.digest;
-  if (!version) dangling_[digest] = Flaw::absent;
-  if (version && dangling_.contains(digest) && dangling_[digest] == Flaw::absent) dangling_.erase(digest);
-  return version;
-}
-
-std::optional<bool> LocalStore::check_in_site(const SiteObject& object, const FileVersion& pointer,
-                                              Instant hash_until) {
-  const Digest& digest = object.chunk.digest;
-  try {
-    const std::optional<std::string> version = version_in_site(object);
-    if (!version) return false;
-    std::unique_lock lock(mutex_);
-    if (checked_.contains(digest) && checked_[digest].object_version == version) return true;
-    lock.unlock();
-    if (Clock::now() >= hash_until || !load(object)) return false;
-    set_object_checked(digest, pointer, *version);
-    return true;
-  } catch (const Error&) {
-    return std::nullopt;
-  }
-}
-
-void LocalStore::set_object_checked(const Digest& digest, const FileVersion& pointer, const std::string& version) {
-  const std::lock_guard lock(mutex_);
-  checked_[digest] = {pointer, Clock::now(), version};
+std::optional<SiteObject> LocalStore::sound_pointer_of(const Digest& digest) {
+  return counts_as_missing(digest) ? std::nullopt : pointer_of(digest);
 }
 
 SharedBytes LocalStore::load(const SiteObject& object) {
-  const Instant began = Clock::now();
   Bytes bytes = net::take_buffer(object.chunk.bytes);
   bytes.resize(object.chunk.bytes);
-  const bool is_good = site().read(object, bytes);
-  const std::lock_guard lock(mutex_);
-  if (!is_good) {
-    if (dangling_.try_emplace(object.chunk.digest, Flaw::bad).second)
-      spdlog::warn("the site's store has lost or damaged the chunk {}", to_hex(object.chunk.digest));
-    return nullptr;
-  }
-  dangling_.erase(object.chunk.digest);
-  hashed_[object.nonce] = began;
-  return shared(std::move(bytes));
+  return objects_.read(object, bytes) ? shared(std::move(bytes)) : nullptr;
 }
 
 void LocalStore::write(const Digest& digest, ByteView bytes, uint64_t room_to_leave) {
@@ -203,10 +175,10 @@ void LocalStore::write(const Digest& digest, ByteView bytes, uint64_t room_to_le
     if (!is_untouched) unsynced_.insert(digest);
     throw;
   }
+  objects_.forget(digest);
   const std::lock_guard lock(mutex_);
   unreadable_.erase(digest);
   unsynced_.erase(digest);
-  dangling_.erase(digest);
 }
 
 void LocalStore::release(Claim claim) {
@@ -220,9 +192,8 @@ bool LocalStore::erase(const Digest& digest) {
   claims_.forget(digest);
   cache_.erase(digest);
   set_checked(digest, std::nullopt);
-  std::unique_lock lock(mutex_);
-  dangling_.erase(digest);
-  lock.unlock();
+  objects_.forget(digest);
+  acquaintance_.note(digest);
   return files_.remove(digest);
 }
 
@@ -252,15 +223,16 @@ bool LocalStore::keep(const ChunkRef& chunk, Grace grace, Claim claim, Instant c
   const std::optional<SiteObject> object = version->bytes == chunk.bytes ? std::nullopt : pointer_of(chunk.digest);
   if ((object ? object->chunk.bytes : version->bytes) != chunk.bytes) return false;
   bool is_good = is_checked(chunk.digest, *version);
-  if (object && grace == Grace::sent) {
-    // An object can change without a trace in its pointer, and a user who is told that it is held may drop the last
-    // copy.
-    is_good = check_in_site(*object, *version, check_until).value_or(is_good);
-  } else if (!is_good && Clock::now() < check_until) {
-    const std::optional<bool> verdict =
-        object ? check_in_site(*object, *version, Instant::max()) : has_good_copy(chunk.digest);
-    if (verdict == false) return false;
-    is_good = verdict.has_value();
+  const bool may_hash = Clock::now() < check_until;
+  // An object can change without a trace in its pointer, and a user who is told that it is held may drop the last copy.
+  if (object && (is_good ? grace == Grace::sent : may_hash)) {
+    const Scrutiny in_steady_use = may_hash ? Scrutiny::if_changed : Scrutiny::no_hashing;
+    const Verdict verdict = objects_.judge(*object, is_good ? in_steady_use : Scrutiny::afresh);
+    if (verdict.kind == Verdict::bad) return false;
+    is_good = verdict.kind == Verdict::good;
+  } else if (!is_good && may_hash) {
+    if (!has_good_copy(chunk.digest)) return false;
+    is_good = true;
   }
   if (is_good) set_checked(chunk.digest, version);
   claims_.add_use(chunk.digest, checkpoint_of(grace, claim));
@@ -280,7 +252,6 @@ uint64_t LocalStore::begin_sweep() {
   claims_.begin_sweep(sweep);
   site_guard_.begin_sweep(sweep, now);
   const std::lock_guard lock(mutex_);
-  hashed_.clear();
   absl::erase_if(checked_, [&](const auto& entry) { return entry.second.last_used + options_.lasting_grace <= now; });
   return sweep;
 }
@@ -300,9 +271,11 @@ uint64_t LocalStore::scrub(const Digest& digest) {
   const Turn turn(*this, digest);
   const uint64_t bytes = files_.size(digest).value_or(0);
   files_.uncache(digest);
-  // The site's store checks its own disks. But a bad object may have been restored.
-  has_good_copy(digest, /*follow=*/flaw_of(digest) == Flaw::bad);
-  return bytes;
+  if (has_good_copy(digest, /*follow=*/false) || is_unreadable(digest)) return bytes;
+  const std::optional<SiteObject> object = pointer_of(digest);
+  if (!object) return bytes;
+  expect_no_failure(objects_.judge(*object, Scrutiny::if_changed));
+  return object->chunk.bytes;
 }
 
 SharedBytes LocalStore::load(const Digest& digest, bool follow) {
@@ -361,21 +334,24 @@ void LocalStore::set_unreadable(const Digest& digest, bool unreadable) {
   }
 }
 
+bool LocalStore::is_unreadable(const Digest& digest) {
+  const std::lock_guard lock(mutex_);
+  return unreadable_.contains(digest);
+}
+
 bool LocalStore::is_unsynced(const Digest& digest) {
   const std::lock_guard lock(mutex_);
   return unsynced_.contains(digest);
 }
 
 bool LocalStore::counts_as_missing(const Digest& digest) {
-  const std::lock_guard lock(mutex_);
-  return unreadable_.contains(digest) || unsynced_.contains(digest) || dangling_.contains(digest);
+  return is_unreadable(digest) || is_unsynced(digest) || objects_.flaw_of(digest) != Flaw::none;
 }
 
 void LocalStore::set_checked(const Digest& digest, const std::optional<FileVersion>& version) {
   const std::lock_guard lock(mutex_);
   if (version) {
-    Checked& checked = checked_[digest];
-    checked = {*version, Clock::now(), checked.version == *version ? checked.object_version : std::nullopt};
+    checked_[digest] = {*version, Clock::now()};
   } else {
     checked_.erase(digest);
   }

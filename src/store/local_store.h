@@ -9,7 +9,9 @@
 #include "store/chunk_files.h"
 #include "store/claims.h"
 #include "store/hold.h"
+#include "store/site/acquaintance.h"
 #include "store/site/guard.h"
+#include "store/site/judge.h"
 #include "store/sweep_guard.h"
 
 namespace loomsplit::store {
@@ -36,10 +38,13 @@ class LocalStore {
 
   // For chunks in the site's store. See `SiteGuard`.
   std::pair<uint64_t, Copy> reserve(const Digest& digest);
-  void point(const SiteObject& object, uint64_t reservation, Grace grace, Claim claim);
+  /// `version` is from `Site::settle`.
+  void point(const SiteObject& object, const std::string& version, uint64_t reservation, Grace grace, Claim claim);
   std::optional<SiteObject> locate(const Digest& digest);
-  /// If the node points to another object of that chunk, it looks whether that is there.
+  /// If the node points to another object of that chunk, it looks whether that is there, and throws if it can't tell.
   Need need_of(uint64_t sweep, const SiteObject& listed);
+  /// See `JudgeRequest`.
+  Verdict judge(const SiteObject& object, Scrutiny scrutiny);
 
   /// Those that count as copies.
   std::vector<Digest> list(uint32_t shard);
@@ -57,16 +62,15 @@ class LocalStore {
   }
   bool remove(uint64_t sweep, const Digest& digest);
 
-  /// Verifies the copy on the disk. Returns how many bytes that took.
+  /// Verifies the copy on the disk, and a pointer's object. Returns their bytes. Throws if it can't tell of an object.
   uint64_t scrub(const Digest& digest);
 
  private:
   class Turn;
-  enum class Flaw : uint8_t { absent, bad };
+  using Flaw = ObjectJudge::Flaw;
   struct Checked {
     FileVersion version;
     Instant last_used;
-    std::optional<std::string> object_version;  ///< For a pointer, if it has been seen.
   };
 
   /// Null if there is no file, or there was a damaged one, which is now removed. Throws if the file can't be read.
@@ -76,14 +80,9 @@ class LocalStore {
   /// In the chunk's turn. Writes `file` unless the node has a good copy.
   void take(const Digest& digest, ByteView file, bool has_good_copy, Grace grace, Claim claim);
   std::optional<SiteObject> pointer_of(const Digest& digest) const;
-  std::optional<Flaw> flaw_of(const Digest& digest);
-  Site& site() const;
+  /// Nothing also if the pointer counts as missing.
+  std::optional<SiteObject> sound_pointer_of(const Digest& digest);
   SharedBytes load(const SiteObject& object);
-  /// Looks afresh, but not at its bytes.
-  std::optional<std::string> version_in_site(const SiteObject& object);
-  /// Hashes the object unless its version is known to be good. Nothing in an outage, which is no loss.
-  std::optional<bool> check_in_site(const SiteObject& object, const FileVersion& pointer, Instant hash_until);
-  void set_object_checked(const Digest& digest, const FileVersion& pointer, const std::string& version);
   void write(const Digest& digest, ByteView bytes, uint64_t room_to_leave);
   bool erase(const Digest& digest);
   void set_checked(const Digest& digest, const std::optional<FileVersion>& version);
@@ -91,6 +90,7 @@ class LocalStore {
   void protect(const Digest& digest, Grace grace, Claim claim);
   std::vector<Digest> list_all() const;
   void set_unreadable(const Digest& digest, bool unreadable);
+  bool is_unreadable(const Digest& digest);
   bool is_unsynced(const Digest& digest);
   bool counts_as_missing(const Digest& digest);
 
@@ -101,6 +101,8 @@ class LocalStore {
   LruCache<Digest, Bytes> cache_;
   SweepGuard guard_;
   SiteGuard site_guard_;
+  ObjectJudge objects_;
+  Acquaintance acquaintance_;
   Claims claims_;
 
   std::mutex mutex_;
@@ -110,10 +112,6 @@ class LocalStore {
   absl::flat_hash_set<Digest> unreadable_;
   /// Files that a failed write may have left. They count as missing until another succeeds, however well they read.
   absl::flat_hash_set<Digest> unsynced_;
-  /// Pointers that count as missing. They stay, since their objects may be restored.
-  absl::flat_hash_map<Digest, Flaw> dangling_;
-  /// When the latest read began that found a pointer's object good. Only since the sweep began.
-  absl::flat_hash_map<Nonce, Instant> hashed_;
   /// Files that were good when they were first put or kept, and have been put or kept within each lasting grace since.
   absl::flat_hash_map<Digest, Checked> checked_;
 };

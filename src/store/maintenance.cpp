@@ -7,6 +7,7 @@
 #include "store/batches.h"
 #include "store/replicas.h"
 #include "store/site/copies.h"
+#include "store/site/repair.h"
 #include "store/site/sweep.h"
 
 namespace loomsplit::store {
@@ -21,8 +22,8 @@ constexpr size_t kRepairsAtOnce = 4;
 /// One pass. A node's error only takes that node out of it.
 class Pass {
  public:
-  Pass(NodeSet& nodes, Site* site, std::stop_token stop)
-      : nodes_(nodes), site_(site), stop_(std::move(stop)), views_(nodes.refs().size()) {}
+  Pass(NodeSet& nodes, Site* site, SiteCopies& site_copies, std::stop_token stop)
+      : nodes_(nodes), site_(site), site_copies_(site_copies), stop_(std::move(stop)), views_(nodes.refs().size()) {}
 
   MaintenanceReport run(const CheckStore& check, const LiveChunks& live_chunks,
                         const std::function<bool()>& may_collect, const DescribeLoss& describe, const Hurry& hurry,
@@ -34,6 +35,7 @@ class Pass {
     std::ranges::sort(live_);
     live_.erase(std::unique(live_.begin(), live_.end()), live_.end());
 
+    const bool is_partial = awaits_names && awaits_names();
     const bool collect = may_collect();
     repairs_unnamed_ = !collect && has_other_records && has_other_records();
     const std::optional<std::vector<Claim>> attempts = collect && hurry ? hurry() : std::nullopt;
@@ -44,12 +46,15 @@ class Pass {
       go_through(node, collect);
     });
     survey();
+    if (std::ranges::any_of(shortages_, std::bind_front(&Pass::lacks_only_pointers, this)))
+      forget_released(live_chunks());
     repair();
     repair_unnamed();
     on_each_node([this](size_t node) { remove_strays(node); });
 
     for (size_t node = 0; node < views_.size(); ++node) {
       if (!views_[node].reachable) report_.unreachable_nodes.push_back(nodes_.refs()[node].name);
+      if (views_[node].reachable && swept_.failures.contains(node)) report_.site_failure = swept_.failures.at(node);
     }
     if (!report_.lost.empty()) overlook_released(live_chunks());
     if (!report_.lost.empty()) {
@@ -61,7 +66,7 @@ class Pass {
       report_.loss = fmt::format("the store has no copy left of {} chunks that are in use", report_.lost.size());
       if (describe) report_.loss += ": " + describe(report_.lost);
     }
-    if (awaits_names && awaits_names()) return std::move(report_);
+    if (is_partial || (awaits_names && awaits_names())) return std::move(report_);
     // No amount of waiting brings back a lost chunk.
     if (report_.site_failure.empty() && report_.unreachable_nodes.empty() &&
         report_.short_of_copies == report_.lost.size()) {
@@ -76,6 +81,7 @@ class Pass {
   struct View {
     std::atomic<bool> reachable = false;
     std::atomic<bool> full = false;
+    std::atomic<bool> lacks_site = false;
     uint64_t sweep = 0;
     std::vector<Digest> digests;   ///< Of the live chunks that are here. Sorted.
     std::vector<Digest> unnamed;   ///< The others, if they are to be repaired. Sorted.
@@ -93,6 +99,14 @@ class Pass {
     std::ranges::sort(still_live);
     report_.short_of_copies -= std::erase_if(
         report_.lost, [&](const ChunkRef& chunk) { return !std::ranges::binary_search(still_live, chunk); });
+  }
+
+  /// Nor is it worth storing again, though its objects are still there.
+  void forget_released(std::vector<ChunkRef> still_live) {
+    std::ranges::sort(still_live);
+    std::erase_if(shortages_, [&](const Shortage& one) {
+      return one.copies == 0 && !std::ranges::binary_search(still_live, one.chunk);
+    });
   }
 
   /// A later checkpoint may have the same bytes.
@@ -148,7 +162,8 @@ class Pass {
     SiteSweep sweep{.live = live_, .may_collect = collect};
     for (const View& view : views_) sweep.sweeps.push_back(view.reachable ? std::optional(view.sweep) : std::nullopt);
     try {
-      report_.site_bytes = sweep_site(*site_, nodes_, sweep, stop_);
+      swept_ = sweep_site(*site_, nodes_, sweep, stop_);
+      report_.site_bytes = swept_.bytes;
     } catch (const Error& error) {
       if (stop_.stop_requested()) throw;
       spdlog::warn("store maintenance: {}", error.what());
@@ -211,21 +226,43 @@ class Pass {
 
   /// Returns how many copies it made.
   size_t copy_home(const Shortage& shortage) {
-    if (!any_can_take(shortage.lacking_homes)) return 0;
-    if (const auto made = point_from(shortage.lacking_homes, shortage.chunk.digest, shortage.chunk.bytes)) return *made;
-    const std::optional<Bytes> bytes = fetch(shortage);
-    return bytes ? put_on(shortage.lacking_homes, shortage.chunk.digest, *bytes) : 0;
+    std::vector<size_t> homes = shortage.lacking_homes;
+    const size_t pointers = shortage.chunk.bytes < kLargeBytes ? 0 : point_from(homes, shortage.chunk.digest);
+    const std::optional<Bytes> bytes = any_can_take(homes) ? fetch(shortage) : std::nullopt;
+    if (!bytes) return pointers;
+    // An object that nobody points to may be what a failed write has left in a cache, so it is written anew.
+    if (lacks_only_pointers(shortage) && site_copies_.write(*bytes, Grace::brief, kNoClaim)) return nodes_.majority();
+    return pointers + put_on(homes, shortage.chunk.digest, *bytes);
   }
 
-  /// Nothing if the homes need the bytes.
-  std::optional<size_t> point_from(std::vector<size_t> homes, const Digest& digest, uint64_t bytes = kLargeBytes) {
-    if (site_ == nullptr || bytes < kLargeBytes) return std::nullopt;
-    std::erase_if(homes, [this](size_t home) { return !can_take(home); });
+  bool is_in_site(const Digest& digest) const {
+    return std::ranges::binary_search(swept_.whole, digest, {}, &ChunkRef::digest);
+  }
+
+  bool lacks_only_pointers(const Shortage& shortage) const {
+    return shortage.copies == 0 && is_in_site(shortage.chunk.digest);
+  }
+
+  /// Returns how many pointers it made, and leaves in `homes` those that need the bytes.
+  size_t point_from(std::vector<size_t>& homes, const Digest& digest) {
     std::vector<size_t> holders;
     for (size_t node = 0; node < views_.size(); ++node) {
       if (holds(node, {digest}) || holds_unnamed(node, digest)) holders.push_back(node);
     }
-    return holders.empty() ? std::nullopt : copy_pointer(nodes_, digest, homes, holders, stop_);
+    if (site_ == nullptr || holders.empty()) return 0;
+    size_t made = 0;
+    for (const size_t home : std::exchange(homes, {})) {
+      try {
+        if (!can_take(home) || (views_[home].lacks_site && is_in_site(digest))) continue;
+        const PointerCopy outcome = copy_pointer(nodes_, digest, home, holders, stop_);
+        if (outcome == PointerCopy::made) ++made;
+        if (outcome == PointerCopy::needs_bytes) homes.push_back(home);
+        if (outcome == PointerCopy::lacks_site) views_[home].lacks_site = true;
+      } catch (const Error& error) {
+        leave_out(home, error);
+      }
+    }
+    return made;
   }
 
   /// Named chunks go first, in this pass and in the nodes' room.
@@ -250,18 +287,18 @@ class Pass {
   }
 
   /// Returns whether nothing is left to do. That the chunk has gone meanwhile is no loss.
-  bool copy_unnamed(const Digest& digest, const std::vector<size_t>& homes) {
-    if (const std::optional<size_t> made = point_from(homes, digest)) {
-      count(report_.copies_made, *made);
-      return *made == homes.size();
-    }
+  bool copy_unnamed(const Digest& digest, const std::vector<size_t>& lacking) {
+    std::vector<size_t> homes = lacking;
+    const size_t pointers = point_from(homes, digest);
+    count(report_.copies_made, pointers);
+    if (homes.empty()) return pointers == lacking.size();
     bool is_gone = true;
     for (const size_t node : nodes_.read_order(digest)) {
       if (!holds_unnamed(node, digest)) continue;
       try {
         const size_t made = put_on(homes, digest, call(nodes_, node, encode_request(ReadWholeRequest{digest}), stop_));
         count(report_.copies_made, made);
-        return made == homes.size();
+        return pointers + made == lacking.size();
       } catch (const Error& error) {
         if (stop_.stop_requested()) throw;
         is_gone &= error.kind() == ErrorKind::not_found;
@@ -333,10 +370,12 @@ class Pass {
 
   NodeSet& nodes_;
   Site* const site_;
+  SiteCopies& site_copies_;
   const std::stop_token stop_;
   std::vector<View> views_;
   std::vector<ChunkRef> live_;  ///< Sorted.
   std::vector<Shortage> shortages_;
+  SweptSite swept_;
   bool repairs_unnamed_ = false;
   std::mutex mutex_;
   MaintenanceReport report_;
@@ -349,7 +388,7 @@ MaintenanceReport Maintenance::run(const LiveChunks& live, const std::stop_token
                                    const Hurry& hurry, const std::function<bool()>& awaits_names,
                                    const std::function<bool()>& has_other_records) {
   try {
-    return Pass(*client_.nodes_, site_, stop)
+    return Pass(*client_.nodes_, site_, *client_.site_, stop)
         .run(check_, live, may_collect, describe, hurry, awaits_names, has_other_records);
   } catch (const Error&) {
     if (stop.stop_requested()) return {};

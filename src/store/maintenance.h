@@ -29,7 +29,7 @@ struct MaintenanceReport {
   std::vector<ChunkRef> lost;    ///< Live chunks of which all nodes say that they hold no copy.
   std::string loss;              ///< The same in words, or empty.
   std::vector<std::string> unreachable_nodes;
-  std::string site_failure;  ///< Why the site's store wasn't listed, or its garbage wasn't deleted.
+  std::string site_failure;  ///< Why the site's store wasn't checked, or its garbage wasn't deleted.
 };
 
 /// Garbage collection and repair. Passes are safe to interrupt, to run late and to run from two processes at once.

@@ -36,6 +36,8 @@ constexpr size_t kLooksAtOnce = 32;
 constexpr uint64_t kScrubOverheadBytes = uint64_t{64} << 10;
 constexpr double kScrubBytesPerSecond = 4 << 20;
 
+bool fits_an_object(const ChunkRef& chunk) { return chunk.bytes >= kLargeBytes && chunk.bytes <= kMaxChunkBytes; }
+
 /// What has happened since the node started, or was last asked to want repair.
 struct Repair {
   Bytes mark = net::random_bytes(8);
@@ -78,8 +80,9 @@ struct Call {
 /// Answers for one store.
 class OpenStore {
  public:
-  explicit OpenStore(const NodeOptions& options)
+  OpenStore(const NodeOptions& options, SiteTroubles& site_trouble)
       : options_(options),
+        site_trouble_(site_trouble),
         store_(options),
         courier_(options.peers.empty() ? nullptr : std::make_unique<Courier>(store_, options)),
         scrubber_([this](const std::stop_token& stop) { scrub(stop); }) {}
@@ -103,7 +106,7 @@ class OpenStore {
   Bytes answer(const GatherRequest& request, const Call& call) {
     call.check_may_read(request.chunk);
     if (std::optional<Bytes> pass = pass_to(request.chunk, call)) return *std::move(pass);
-    const SharedBytes bytes = store_.read(request.chunk);
+    const SharedBytes bytes = read(request.chunk, call);
     require(fit_in(request.ranges, bytes->size()), "the ranges overlap, or are outside the chunk");
     Bytes reply = net::take_buffer(bytes_in(request.ranges) + net::kRoomAfterReply);
     for_each_range(request.ranges, [&](uint64_t offset, uint64_t size) { reply.append(*bytes, offset, size); });
@@ -119,11 +122,24 @@ class OpenStore {
   Bytes answer(const ReadRequest& request, const Call& call) {
     call.check_may_read(request.chunk);
     if (std::optional<Bytes> pass = pass_to(request.chunk, call)) return *std::move(pass);
-    const SharedBytes bytes = store_.read(request.chunk);
+    const SharedBytes bytes = read(request.chunk, call);
     require(request.offset <= bytes->size() && request.bytes <= bytes->size() - request.offset,
             "the range is outside the chunk");
     Bytes reply = net::take_buffer(request.bytes + net::kRoomAfterReply);
     return std::move(reply.append(*bytes, request.offset, request.bytes));
+  }
+
+  /// Pointers only save the search, so a chunk that has lost them can be read before repair has made new ones.
+  SharedBytes read(const ChunkRef& chunk, const Call& call) {
+    try {
+      return store_.read(chunk);
+    } catch (const Error& error) {
+      const bool searches = options_.site && fits_an_object(chunk) && call.payload.ends_with(kSearchesSite);
+      if (error.kind() != ErrorKind::not_found || !searches) throw;
+      std::optional<Bytes> found = options_.site->search(chunk);
+      if (!found) throw;
+      return std::make_shared<Bytes>(*std::move(found));
+    }
   }
 
   std::optional<Bytes> pass_to(const ChunkRef& chunk, const Call& call) {
@@ -151,8 +167,27 @@ class OpenStore {
     return codec::encode(Whereabouts{*object, options_.site->pass_to_read(*object)});
   }
 
+  /// Gives the object's version. Its writer goes on without a word if this fails, so the node tells `health`.
+  std::string settle(const SiteObject& object) {
+    require(options_.site && fits_an_object(object.chunk), "there is no such object");
+    try {
+      const std::optional<std::string> version = options_.site->settle(object);
+      if (version) return *version;
+      fail(ErrorKind::invalid,
+           "can't find or sync what another machine has put in the site's store. Have all the same `location` and "
+           "mount?");
+    } catch (const Error& error) {
+      site_trouble_.hear(fmt::format("storage node {}: {}", options_.credentials.own_name(), error.what()));
+      throw;
+    }
+  }
+
+  Bytes answer(const JudgeRequest& request, const Call&) {
+    return codec::encode(store_.judge(request.object, request.scrutiny).kind);
+  }
+
   Bytes answer(const PointRequest& request, const Call& call) {
-    store_.point(request.object, request.reservation, request.grace, request.claim);
+    store_.point(request.object, settle(request.object), request.reservation, request.grace, request.claim);
     const ChunkRef chunk = call.sealed(request.object.chunk);
     return seals_of({&chunk, 1});
   }
@@ -257,10 +292,20 @@ class OpenStore {
     }
   }
 
+  /// `health` tells of an outage of the site's store.
+  uint64_t scrub_if_possible(const Digest& digest) {
+    try {
+      return store_.scrub(digest);
+    } catch (const Error& error) {
+      spdlog::debug("{}", error.what());
+      return kMaxChunkBytes;
+    }
+  }
+
   void scrub_shard(uint32_t shard, const std::stop_token& stop) {
     try {
       for (const Digest& digest : store_.list_for_scrubbing(shard)) {
-        const auto cost = static_cast<double>(store_.scrub(digest) + kScrubOverheadBytes);
+        const auto cost = static_cast<double>(scrub_if_possible(digest) + kScrubOverheadBytes);
         if (!sleep_for(from_seconds(cost / kScrubBytesPerSecond), stop)) return;
       }
     } catch (const std::exception& error) {
@@ -269,6 +314,7 @@ class OpenStore {
   }
 
   const NodeOptions& options_;
+  SiteTroubles& site_trouble_;
   LocalStore store_;
   const std::unique_ptr<Courier> courier_;
   std::mutex repair_mutex_;
@@ -396,7 +442,7 @@ class StoreNode::Impl {
 
   void open() {
     store_.store(nullptr);  // It may hold the lock of the same directory.
-    store_ = std::make_shared<OpenStore>(options_);
+    store_ = std::make_shared<OpenStore>(options_, site_trouble_);
   }
 
   std::shared_ptr<OpenStore> open_store() {

@@ -75,9 +75,9 @@ std::optional<Bytes> search(NodeSet& nodes, const ChunkRef& chunk, ByteView requ
 Bytes find_copy(NodeSet& nodes, const ChunkRef& chunk, const Request& wanted, uint64_t bytes,
                 const std::stop_token& stop, ByteView wish = "") {
   require(chunk.bytes <= kMaxChunkBytes, "a chunk of {} bytes is over the limit of {}", chunk.bytes, kMaxChunkBytes);
-  const Bytes request = encode_request(wanted, seals_of({&chunk, 1}).append(wish));
   // Look twice: repair may have moved the chunk to a node that had answered, from one that hadn't yet.
-  for (int round = 0; round < 2; ++round) {
+  for (const ByteView ending : {wish, kSearchesSite}) {
+    const Bytes request = encode_request(wanted, seals_of({&chunk, 1}).append(ending));
     if (std::optional<Bytes> found = search(nodes, chunk, request, bytes, stop)) return std::move(*found);
   }
   fail(ErrorKind::not_found, "no storage node has the chunk {}", to_hex(chunk.digest));

@@ -118,7 +118,7 @@ struct PingRequest {
 };
 
 /// Hashes copies in order for about a second, and removes those that are damaged. The reply is an
-/// `std::optional<Digest>`: where to go on from, unless that was all.
+/// `std::optional<Digest>`: where to go on from, unless that was all. It fails if an object can't be read.
 struct ScrubRequest {
   Digest from{};
   void serialize(auto& archive) { archive(from); }
@@ -211,6 +211,9 @@ struct TenancyRequest {
 /// Follows the seal in a read. The reply may then be a `SitePass`, which is shorter than what was asked for.
 constexpr std::string_view kTakesPass = "(a pass)";
 
+/// Takes its place once every node has said that it has no copy. The node then looks for objects that nobody points to.
+constexpr std::string_view kSearchesSite = "(search)";
+
 struct Possession {
   Digest digest{};
   std::optional<Proof> proof;  ///< A coordinator needs none.
@@ -243,7 +246,8 @@ struct LocateRequest {
   void serialize(auto& archive) { archive(chunk); }
 };
 
-/// As `PutRequest`, with a pointer in the place of the bytes.
+/// As `PutRequest`, with a pointer in the place of the bytes. The node says `invalid` if its site's store works, but
+/// doesn't hold that object for certain.
 struct PointRequest {
   SiteObject object;
   Grace grace{};
@@ -257,6 +261,13 @@ struct ObjectsRequest {
   uint64_t sweep = 0;
   std::vector<SiteObject> objects;
   void serialize(auto& archive) { archive(sweep, objects); }
+};
+
+/// Has a node look at the object that it points to. The reply is a `Verdict::Kind`, which is `unknown` for any other.
+struct JudgeRequest {
+  SiteObject object;
+  Scrutiny scrutiny{};
+  void serialize(auto& archive) { archive(object, scrutiny); }
 };
 
 /// From a client that can't use the site's store. The reply is empty.
@@ -279,12 +290,12 @@ struct ReferralRequest {
 };
 
 /// New kinds go last, so that nodes of two releases can serve together.
-using Request =
-    std::variant<PutRequest, ReadRequest, KeepRequest, BeginSweepRequest, ListRequest, RemoveRequest, DirectoryRequest,
-                 RepairedRequest, WasRepairedRequest, HoldRequest, WantRepairRequest, PingRequest, ScrubRequest,
-                 ReleaseRequest, GatherRequest, PassOnRequest, HurryRequest, StandingRequest, LabelRequest,
-                 AdmitRequest, LeaveRequest, FarewellRequest, ReadWholeRequest, TenancyRequest, ReserveRequest,
-                 LocateRequest, PointRequest, ObjectsRequest, ComplaintRequest, SiteTroubleRequest, ReferralRequest>;
+using Request = std::variant<PutRequest, ReadRequest, KeepRequest, BeginSweepRequest, ListRequest, RemoveRequest,
+                             DirectoryRequest, RepairedRequest, WasRepairedRequest, HoldRequest, WantRepairRequest,
+                             PingRequest, ScrubRequest, ReleaseRequest, GatherRequest, PassOnRequest, HurryRequest,
+                             StandingRequest, LabelRequest, AdmitRequest, LeaveRequest, FarewellRequest,
+                             ReadWholeRequest, TenancyRequest, ReserveRequest, LocateRequest, PointRequest,
+                             ObjectsRequest, ComplaintRequest, SiteTroubleRequest, ReferralRequest, JudgeRequest>;
 
 template <class... Kinds>
 bool is_one_of(const Request& request) {

@@ -18,9 +18,8 @@ struct Reservations : std::map<size_t, Reservation> {
 };
 
 /// Once `enough` have answered, the others get only a moment. Repair makes up for those.
-Reservations reserve(NodeSet& nodes, ByteView request, std::span<const size_t> homes, size_t enough,
-                     const std::stop_token& stop) {
-  Inquiry inquiry(nodes, stop);
+Reservations reserve(NodeSet& nodes, ByteView request, std::span<const size_t> homes, size_t enough) {
+  Inquiry inquiry(nodes);
   for (const size_t home : homes) inquiry.ask(home, request);
   std::vector<size_t> awaited(homes.begin(), homes.end());
   Reservations reservations;
@@ -37,10 +36,9 @@ Reservations reserve(NodeSet& nodes, ByteView request, std::span<const size_t> h
   return reservations;
 }
 
-std::optional<Whereabouts> locate(NodeSet& nodes, const LocateRequest& wanted, std::span<const size_t> holders,
-                                  const std::stop_token& stop) {
+std::optional<Whereabouts> locate(NodeSet& nodes, const LocateRequest& wanted, std::span<const size_t> holders) {
   const Bytes request = encode_request(wanted);
-  Inquiry inquiry(nodes, stop);
+  Inquiry inquiry(nodes);
   for (const size_t holder : holders) inquiry.ask(holder, request);
   while (const std::optional<Answer> answer = inquiry.next()) {
     if (!answer->error) return codec::decode<Whereabouts>(answer->reply);
@@ -48,20 +46,22 @@ std::optional<Whereabouts> locate(NodeSet& nodes, const LocateRequest& wanted, s
   return std::nullopt;
 }
 
-/// Gives the answers of those that have taken it, as soon as there are `enough`.
-std::vector<Answer> point(NodeSet& nodes, PointRequest request, const Reservations& reservations, size_t enough,
-                          const std::stop_token& stop) {
+/// Gives the answers of those that have taken it. Once there are `enough`, the others get only a moment. Gives none if
+/// a node speaks against the object: it may lie in a location that is being given up, or have failed to sync.
+std::vector<Answer> point(NodeSet& nodes, PointRequest request, const Reservations& reservations, size_t enough) {
   std::deque<Bytes> requests;
-  Inquiry inquiry(nodes, stop);
+  Inquiry inquiry(nodes);
   for (const auto& [home, reservation] : reservations) {
     request.reservation = reservation.id;
     inquiry.ask(home, requests.emplace_back(encode_request(request)));
   }
   std::vector<Answer> taken;
-  while (const std::optional<Answer> answer = inquiry.next()) {
+  Instant deadline = Instant::max();
+  while (const std::optional<Answer> answer = inquiry.next(deadline)) {
+    if (answer->error && answer->error->kind() == ErrorKind::invalid) return {};
     if (!answer->error) taken.push_back(*answer);
     inquiry.take_replaced(taken);
-    if (taken.size() == enough) break;
+    deadline = taken.size() < enough ? Instant::max() : Clock::now() + nodes.options().hedge_after;
   }
   return taken;
 }
@@ -81,7 +81,7 @@ std::optional<ChunkRef> SiteCopies::write(ByteView bytes, Grace grace, Claim cla
   const Possession possession{chunk.digest, proof};
   const std::string checksum = is_folder_ ? "" : s3::checksum_of(bytes);
   const Bytes request = encode_request(ReserveRequest{possession}, checksum);
-  const Reservations reservations = reserve(nodes_, request, nodes_.homes(chunk.digest), nodes_.majority(), {});
+  const Reservations reservations = reserve(nodes_, request, nodes_.homes(chunk.digest), nodes_.majority());
   if (reservations.size() < nodes_.majority()) {
     if (reservations.without_site > 0) absent_in_ = tenure;
     return std::nullopt;
@@ -97,7 +97,7 @@ std::optional<ChunkRef> SiteCopies::write(ByteView bytes, Grace grace, Claim cla
   is_folder_ = !unspent->pass.server;
   if (unspent->pass.server && checksum.empty()) return std::nullopt;
 
-  std::optional<Whereabouts> place = locate(nodes_, {possession}, holders, {});
+  std::optional<Whereabouts> place = locate(nodes_, {possession}, holders);
   const bool is_there = visit(chunk, [&] {
     if (place && holds(place->pass, bytes)) return;
     place.reset();
@@ -108,9 +108,9 @@ std::optional<ChunkRef> SiteCopies::write(ByteView bytes, Grace grace, Claim cla
   });
   if (!is_there || !place) return std::nullopt;
 
-  const std::vector<Answer> taken = point(nodes_, {place->object, grace, claim}, reservations, nodes_.majority(), {});
+  const std::vector<Answer> taken = point(nodes_, {place->object, grace, claim}, reservations, nodes_.majority());
   for (const Answer& answer : taken) chunk.seal = std::max(chunk.seal, seal_at(answer.reply, 0));
-  return taken.size() == nodes_.majority() ? std::optional(chunk) : std::nullopt;
+  return taken.size() >= nodes_.majority() ? std::optional(chunk) : std::nullopt;
 }
 
 bool SiteCopies::holds(const SitePass& pass, ByteView bytes) {
@@ -148,16 +148,6 @@ void SiteCopies::complain(const ChunkRef& chunk, const Error& error) {
   Inquiry inquiry(nodes_);
   for (const size_t home : nodes_.homes(chunk.digest)) inquiry.ask(home, request);
   inquiry.flush();
-}
-
-std::optional<size_t> copy_pointer(NodeSet& nodes, const Digest& digest, std::span<const size_t> homes,
-                                   std::span<const size_t> holders, const std::stop_token& stop) {
-  const Reservations reservations = reserve(nodes, encode_request(ReserveRequest{{digest}}), homes, homes.size(), stop);
-  if (reservations.size() < homes.size()) return std::nullopt;
-  const std::optional<Whereabouts> place = locate(nodes, {{digest}}, holders, stop);
-  if (!place) return std::nullopt;
-  const size_t made = point(nodes, {place->object, Grace::brief}, reservations, homes.size(), stop).size();
-  return made > 0 ? std::optional(made) : std::nullopt;
 }
 
 }  // namespace loomsplit::store

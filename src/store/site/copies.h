@@ -36,8 +36,4 @@ class SiteCopies {
   std::atomic<uint64_t> absent_in_ = UINT64_MAX;
 };
 
-/// For repair. Returns how many of `homes` have got a pointer, or nothing if they need the bytes.
-std::optional<size_t> copy_pointer(NodeSet& nodes, const Digest& digest, std::span<const size_t> homes,
-                                   std::span<const size_t> holders, const std::stop_token& stop);
-
 }  // namespace loomsplit::store

@@ -35,7 +35,26 @@ std::optional<SiteObject> read_pointer(const Digest& digest, ByteView file);
 
 enum class Copy : uint8_t { none, bytes, pointer };
 /// What an object is to a node.
-enum class Need : uint8_t { none, spared, pointed_to };
+enum class Need : uint8_t {
+  none,
+  spared,
+  pointed_to,  ///< By a pointer that counts as a copy.
+  unheard_of,  ///< See `Acquaintance`.
+};
+
+/// How closely an object is looked at.
+enum class Scrutiny : uint8_t {
+  no_hashing,  ///< Only at its size and version.
+  if_changed,  ///< It is hashed unless that version is known to be good.
+  afresh,
+};
+
+/// Only `good` confirms a write, or lets another object of the chunk go. Only `bad` counts as a loss.
+struct Verdict {
+  enum Kind : uint8_t { good, bad, unknown };
+  Kind kind = unknown;
+  std::string failure;  ///< Of the site's store, if that is why it is unknown.
+};
 
 /// Lets its bearer read one object, or write it.
 struct SitePass {

@@ -1,6 +1,7 @@
 #include "store/site/place.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include "base/file.h"
@@ -31,32 +32,40 @@ class Folder : public Site::Place {
 
   SitePass pass_to_read(const std::string& path) override { return {.target = root_ / path}; }
 
-  /// Opening the file also shows that the writer's folder is this one.
-  void settle(const std::string& path) override {
-    open_file(root_ / path, O_RDONLY | O_NOFOLLOW | O_NONBLOCK);
+  bool sync_name(const std::string& path) override {
     const fs::path shard = (root_ / path).parent_path();
-    sync_directory(shard);
-    sync_directory(shard.parent_path());
+    try {
+      sync_directory(shard);
+      sync_directory(shard.parent_path());
+      return true;
+    } catch (const FileError& error) {
+      if (error.error_number == EACCES) throw;  // That says nothing against another node's sync.
+      spdlog::warn("{}", error.what());
+      return false;
+    }
   }
 
+  /// Opening the file shows that this account may read it, and gets past what NFS has cached about it.
   std::optional<s3::Version> version(const std::string& path) override {
+    const Descriptor file(::open((root_ / path).c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK));
+    if (!file && errno == ENOENT) return std::nullopt;
     struct stat status {};
-    if (::stat((root_ / path).c_str(), &status) == 0) {
-      return s3::Version{static_cast<uint64_t>(status.st_size),
-                         fmt::format("{}.{}", status.st_ctim.tv_sec, status.st_ctim.tv_nsec)};
-    }
-    if (errno != ENOENT) fail_on_file("examine", path);
-    return std::nullopt;
+    if (!file || ::fstat(file.get(), &status) != 0) fail_on_file("examine", path);
+    return s3::Version{static_cast<uint64_t>(status.st_size),
+                       fmt::format("{}.{}", status.st_ctim.tv_sec, status.st_ctim.tv_nsec)};
   }
 
-  std::vector<std::string> list(const std::string& folder, const std::stop_token& stop) override {
-    const std::string top = root_ / folder;
-    std::vector<std::string> names;
-    for (const fs::path& path : fs::recursive_directory_iterator(top)) {
-      if (stop.stop_requested()) fail(ErrorKind::unavailable, "the listing was stopped");
-      names.push_back(path.string().substr(top.size()));
+  Listing list(const std::string& prefix, const s3::Patience& patience) override {
+    const std::string start = root_ / prefix;
+    Listing listing;
+    for (const fs::path& path : fs::recursive_directory_iterator(fs::path(start).parent_path())) {
+      if (patience.stop.stop_requested()) fail(ErrorKind::unavailable, "the listing was stopped");
+      if (!path.native().starts_with(start)) continue;
+      struct stat status {};
+      listing.emplace_back(prefix + path.native().substr(start.size()),
+                           ::lstat(path.c_str(), &status) == 0 ? status.st_size : 0);
     }
-    return names;
+    return listing;
   }
 
   void remove(const std::string& path) override { fs::remove(root_ / path); }
@@ -94,17 +103,18 @@ class Bucket : public Site::Place {
   }
   SitePass pass_to_read(const std::string& path) override { return {link_->server(), sign_({"GET", at(path)})}; }
   /// The server has confirmed it to the writer.
-  void settle(const std::string&) override {}
+  bool sync_name(const std::string&) override { return true; }
 
   std::optional<s3::Version> version(const std::string& path) override { return client_.find(at(path)); }
 
-  std::vector<std::string> list(const std::string& folder, const std::stop_token& stop) override {
-    const s3::Object top = at(folder);
-    std::vector<std::string> names;
-    for (const s3::Listed& listed : s3::Client(link_, sign_, {.stop = stop}).list(top)) {
-      if (listed.key.starts_with(top.key)) names.push_back(listed.key.substr(top.key.size()));
+  Listing list(const std::string& prefix, const s3::Patience& patience) override {
+    const s3::Object start = at(prefix);
+    Listing listing;
+    for (const s3::Listed& listed : s3::Client(link_, sign_, patience).list(start)) {
+      if (listed.key.starts_with(start.key))
+        listing.emplace_back(prefix + listed.key.substr(start.key.size()), listed.version.bytes);
     }
-    return names;
+    return listing;
   }
 
   void remove(const std::string& path) override { client_.remove(at(path)); }

@@ -12,10 +12,12 @@ class Site::Place {
   virtual void write_label(const std::string& path) = 0;
   virtual SitePass pass_to_write(const std::string& path, ByteView checksum) = 0;
   virtual SitePass pass_to_read(const std::string& path) = 0;
-  virtual void settle(const std::string& path) = 0;
+  /// Returns whether the name is durable.
+  virtual bool sync_name(const std::string& path) = 0;
   virtual std::optional<s3::Version> version(const std::string& path) = 0;
-  /// Gives what follows `folder`, which ends in a slash, in the path of each file.
-  virtual std::vector<std::string> list(const std::string& folder, const std::stop_token& stop) = 0;
+  /// The paths that start with `prefix`, each with its size. That is 0 if it can't be had.
+  using Listing = std::vector<std::pair<std::string, uint64_t>>;
+  virtual Listing list(const std::string& prefix, const s3::Patience& patience) = 0;
   virtual void remove(const std::string& path) = 0;
 };
 

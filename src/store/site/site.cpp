@@ -1,5 +1,7 @@
 #include "store/site/site.h"
 
+#include <spdlog/spdlog.h>
+
 #include "store/digest.h"
 #include "store/site/place.h"
 
@@ -64,8 +66,10 @@ SitePass Site::pass_to_write(const SiteObject& object, ByteView checksum) {
 
 SitePass Site::pass_to_read(const SiteObject& object) { return place_->pass_to_read(path_of(object)); }
 
-void Site::settle(const SiteObject& object) {
-  as_site_failure([this, path = path_of(object)] { place_->settle(path); });
+std::optional<std::string> Site::settle(const SiteObject& object) {
+  const std::optional<std::string> found = version(object);
+  const auto sync_name = [this, path = path_of(object)] { return place_->sync_name(path); };
+  return found && as_site_failure(sync_name) ? found : std::nullopt;
 }
 
 bool Site::read(const SiteObject& object, std::span<char> out) {
@@ -92,13 +96,36 @@ bool Site::is_found(const std::function<bool()>& look) {
   return found;
 }
 
-std::vector<SiteObject> Site::list(const std::stop_token& stop) {
+std::vector<std::pair<SiteObject, uint64_t>> Site::list_from(const std::string& start, const s3::Patience& patience) {
   check_label();
-  std::vector<SiteObject> objects;
-  for (const std::string& name : as_site_failure([&] { return place_->list(path_of(""), stop); })) {
-    if (const std::optional<SiteObject> object = object_named(name)) objects.push_back(*object);
+  const std::string top = path_of("");
+  std::vector<std::pair<SiteObject, uint64_t>> objects;
+  for (const auto& [path, bytes] : as_site_failure([&] { return place_->list(top + start, patience); })) {
+    if (const std::optional<SiteObject> object = object_named(path.substr(top.size())))
+      objects.emplace_back(*object, bytes);
   }
   return objects;
+}
+
+std::vector<SiteObject> Site::list(const std::stop_token& stop, std::vector<ChunkRef>* whole) {
+  std::vector<SiteObject> objects;
+  for (const auto& [object, bytes] : list_from("", {.stop = stop})) {
+    objects.push_back(object);
+    if (whole != nullptr && bytes == object.chunk.bytes) whole->push_back(object.chunk);
+  }
+  return objects;
+}
+
+std::optional<Bytes> Site::search(const ChunkRef& chunk) {
+  const std::string name = name_of({chunk});
+  try {
+    for (const auto& [object, size] : list_from(name.substr(0, name.rfind('-') + 1), options_.patience)) {
+      if (Bytes bytes(chunk.bytes, '\0'); read(object, bytes)) return bytes;
+    }
+  } catch (const Error& error) {
+    spdlog::debug("can't search for the chunk {}: {}", to_hex(chunk.digest), error.what());
+  }
+  return std::nullopt;
 }
 
 void Site::remove(const SiteObject& object) {

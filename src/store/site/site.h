@@ -32,15 +32,18 @@ class Site {
   /// A bucket then takes only bytes with that `s3::checksum_of`, if there is one.
   SitePass pass_to_write(const SiteObject& object, ByteView checksum);
   SitePass pass_to_read(const SiteObject& object);
-  /// After this, an object that a pass's bearer has written is durable.
-  void settle(const SiteObject& object);
+  /// Makes an object durable that a pass's bearer has written, and gives its `version`. Nothing if it isn't there, or a
+  /// sync has failed: a later one could then succeed, and mean nothing.
+  std::optional<std::string> settle(const SiteObject& object);
 
   /// Returns whether the object is there, with its chunk's bytes.
   bool read(const SiteObject& object, std::span<char> out);
   /// Changes whenever the object is written. Nothing unless it is there, with its chunk's size.
   std::optional<std::string> version(const SiteObject& object);
-  /// Leaves out files of other names.
-  std::vector<SiteObject> list(const std::stop_token& stop);
+  /// Leaves out files of other names. `whole` gets the chunks that have an object of the right size.
+  std::vector<SiteObject> list(const std::stop_token& stop, std::vector<ChunkRef>* whole = nullptr);
+  /// The chunk's bytes, from any object that has them. Nothing also while the store fails.
+  std::optional<Bytes> search(const ChunkRef& chunk);
   void remove(const SiteObject& object);
 
   class Place;
@@ -50,6 +53,8 @@ class Site {
   void visit(const std::function<void()>& action);
   /// Absence counts only where the label is.
   bool is_found(const std::function<bool()>& look);
+  /// The objects whose names start so, each with the size that it has.
+  std::vector<std::pair<SiteObject, uint64_t>> list_from(const std::string& start, const s3::Patience& patience);
   std::string path_of(const std::string& name);
   /// The same, once the label has been seen.
   std::string path_of(const SiteObject& object);

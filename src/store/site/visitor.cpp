@@ -14,9 +14,10 @@ namespace {
 constexpr mode_t kObjectMode = 0440;
 
 bool read_exactly(const std::string& path, std::span<char> out) {
+  const std::filesystem::path top = std::filesystem::path(path).parent_path().parent_path();
   const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK));
-  // Without its folder, it is this machine that lacks the mount.
-  if (!file && errno == ENOENT && ::access(std::filesystem::path(path).parent_path().c_str(), F_OK) == 0) return false;
+  // Without the cluster's folder, it is this machine that lacks the mount. A purge may remove the object's own.
+  if (!file && errno == ENOENT && ::access(top.c_str(), F_OK) == 0) return false;
   struct stat status {};
   if (!file || ::fstat(file.get(), &status) != 0) fail_on_file("open", path);
   if (std::cmp_not_equal(status.st_size, out.size())) return false;

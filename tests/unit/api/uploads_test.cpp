@@ -129,6 +129,15 @@ TEST_F(UploadsTest, WhatTheStoreHasJustConfirmedForAUserIsNotAskedAgain) {
   EXPECT_THROW(submit(forgetful), Error);
 }
 
+TEST_F(UploadsTest, ALargeChunkIsAlwaysAskedForAgain) {
+  NamedChunks claim;
+  claim.add(send("ada", Bytes(store::kMaxChunkBytes, 'x')));
+  UserChunks trusting(store, etcd, std::chrono::hours(1));
+  EXPECT_TRUE(trusting.missing("ada", claim).empty());
+  std::filesystem::remove(nodes.file(0, *claim.chunks.begin()));
+  EXPECT_EQ(trusting.missing("ada", claim).size(), 1);
+}
+
 TEST_F(UploadsTest, AnAnswerThatCameLateIsNotTrustedBeyondTheGraceThatItBegan) {
   static constexpr auto kTrustedFor = std::chrono::milliseconds(300);
   net::RpcClient node(nodes.refs[0].address, nodes.credentials);

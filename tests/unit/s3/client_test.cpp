@@ -47,6 +47,19 @@ TEST(S3Client, RepeatsWhatIsThrottled) {
   EXPECT_EQ(server.requests(), 4);
 }
 
+TEST(S3Client, SignsEachWritesChecksumAndRepeatsOneThatArrivesDamaged) {
+  std::atomic<int> requests = 0;
+  const net::HttpServer server({.address = {"127.0.0.1", 0}}, [&](net::HttpRequest& request) {
+    EXPECT_EQ(request.headers["content-md5"], "kAFQmDzST7DWlj99KOF/cg==");
+    EXPECT_EQ(request.query["X-Amz-SignedHeaders"], "content-md5;host");
+    return requests++ % 2 == 0 ? error(400, "BadDigest") : net::HttpResponse();
+  });
+  const Client client = client_of({"http://" + to_string(server.address())});
+  EXPECT_TRUE(client.put(kObject, "abc"));
+  client.put_part({kObject, "upload"}, 1, "abc");
+  EXPECT_EQ(requests, 4);
+}
+
 TEST(S3Client, SeesAnErrorBehindSuccess) {
   const Scripted server({error(200, "InternalError"), error(200, "InvalidPart")});
   EXPECT_THAT([&] { client_of({server.endpoint()}).complete({kObject}, {}); }, fails(ErrorKind::invalid));

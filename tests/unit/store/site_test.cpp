@@ -6,6 +6,7 @@
 #include "base/parallel.h"
 #include "store/node_set.h"
 #include "store/requests.h"
+#include "store/site/trouble.h"
 #include "unit/store/test_cluster.h"
 
 namespace loomsplit::store {
@@ -42,10 +43,31 @@ class SiteStore : public testing::Test {
     return call(nodes, node, encode_request(request), {});
   }
 
+  SiteObject add_object(const ChunkRef& chunk, ByteView bytes) const {
+    const SiteObject object{chunk, random_nonce()};
+    const fs::path file = folder_.path() / "ours" / name_of(object);
+    fs::create_directory(file.parent_path());
+    write_file_durably(file, bytes);
+    return object;
+  }
+  void while_unmounted(const std::function<void()>& action) const {
+    const ScratchDirectory away;
+    fs::rename(folder_.path() / "ours", away.path() / "ours");
+    action();
+    fs::rename(away.path() / "ours", folder_.path() / "ours");
+  }
+  /// Returns once the client has connected again.
+  void restart_with(size_t node, std::shared_ptr<Site> site) {
+    cluster_.restart_with(node, std::move(site));
+    ASSERT_TRUE(eventually([&] { return !error_of([&] { Maintenance(client_).want_repair(node); }); }));
+  }
+  static std::shared_ptr<Site> site_at(const fs::path& location) {
+    return std::make_shared<Site>(SiteOptions{.location = location, .cluster = [] { return "ours"; }});
+  }
+
   const Bytes bytes_ = net::random_bytes(4 * kLargeBytes + 5);
   ScratchDirectory folder_;
-  const std::shared_ptr<Site> site_ =
-      std::make_shared<Site>(SiteOptions{.location = folder_.path(), .cluster = [] { return "ours"; }});
+  const std::shared_ptr<Site> site_ = site_at(folder_.path());
   TestCluster cluster_{3, {.site = site_, .cache_bytes = 0, .brief_grace = {}, .named_grace = {}, .lasting_grace = {}}};
   Client client_{cluster_.refs, cluster_.credentials, {.hedge_after = std::chrono::seconds(20)}};
 };
@@ -124,16 +146,130 @@ TEST_F(SiteStore, SparesWhatABackupHolds) {
   EXPECT_THAT(objects(), SizeIs(1));
 }
 
-TEST_F(SiteStore, RepairCopiesPointersAndKeepsAnObjectWhoseDisksMayReturn) {
+TEST_F(SiteStore, RepairCopiesPointers) {
   const ChunkRef chunk = put_everywhere(bytes_);
   cluster_.restart_empty(0);
   cluster_.corrupt(1, chunk);
   Maintenance(client_).scrub(1, Instant::max());
   EXPECT_TRUE(eventually([&] { return pass({chunk}).short_of_copies == 0; }));
   EXPECT_EQ(pointers(chunk), 3);
-  for (size_t node = 0; node < 3; ++node) cluster_.restart_empty(node);
-  EXPECT_TRUE(eventually([&] { return !pass({chunk}).lost.empty(); }));
   EXPECT_THAT(objects(), SizeIs(1));
+}
+
+TEST_F(SiteStore, AChunkOutlivesAllItsPointers) {
+  const ChunkRef chunk = put_everywhere(bytes_);
+  const fs::path unvouched = only_file();
+  for (size_t node = 0; node < 3; ++node) fs::remove(cluster_.file(node, chunk));
+  EXPECT_TRUE(client_.read_chunk(chunk) == bytes_);
+  EXPECT_THAT(pass({chunk}).lost, IsEmpty());
+  EXPECT_EQ(pass({chunk}).short_of_copies, 0);
+  EXPECT_EQ(pointers(chunk), 3);
+  EXPECT_FALSE(exists(unvouched));
+  EXPECT_TRUE(client_.read_chunk(chunk) == bytes_);
+}
+
+TEST_F(SiteStore, ACheckpointThatIsReleasedDuringAPassIsNotStoredAgain) {
+  std::vector live{put_everywhere(bytes_)};
+  for (size_t node = 0; node < 3; ++node) fs::remove(cluster_.file(node, live[0]));
+  const MaintenanceReport report = Maintenance(client_, {}, site_.get()).run([&] { return std::exchange(live, {}); });
+  EXPECT_EQ(report.copies_made + report.short_of_copies, 0);
+}
+
+TEST_F(SiteStore, PointersToADamagedObjectGiveWayToAGoodOneHoweverManyTheyAre) {
+  const ChunkRef chunk = put_everywhere(bytes_);
+  for (size_t stale = 1; stale <= 3; ++stale) {
+    const Bytes pointer = pointer_to(add_object(chunk, net::random_bytes(chunk.bytes)));
+    for (size_t node = 0; node < stale; ++node) write_file_durably(cluster_.file(node, chunk), pointer);
+    for (int i = 0; i < 3; ++i) EXPECT_THAT(pass({chunk}).lost, IsEmpty());
+    ASSERT_THAT(objects(), SizeIs(1));
+    EXPECT_TRUE(read_file(only_file()) == bytes_);
+    EXPECT_EQ(pointers(chunk), 3);
+  }
+}
+
+TEST_F(SiteStore, RepairPrefersANodesBytesToAPointerToADamagedObject) {
+  const ChunkRef chunk = put_everywhere(bytes_);
+  write_file_durably(only_file(), net::random_bytes(chunk.bytes));
+  write_file_durably(cluster_.file(0, chunk), bytes_);
+  fs::remove(cluster_.file(1, chunk));
+  for (int i = 0; i < 2; ++i) pass({chunk});
+  EXPECT_EQ(cluster_.good_copies(chunk), 3);
+}
+
+TEST_F(SiteStore, APassNamesAnObjectThatIsCutShortOrGoneWithItsFolder) {
+  const ChunkRef chunk = put_everywhere(bytes_);
+  const fs::path file = only_file();
+  write_file_durably(file, bytes_.substr(1));
+  EXPECT_THAT(pass({chunk}).lost, ElementsAre(chunk));
+  fs::remove_all(file.parent_path());
+  EXPECT_THAT(pass({chunk}).lost, ElementsAre(chunk));
+}
+
+TEST_F(SiteStore, AScrubHashesObjectsAndFailsIfItCannot) {
+  const ChunkRef chunk = put_everywhere(bytes_);
+  write_file_durably(only_file(), net::random_bytes(chunk.bytes));
+  while_unmounted([&] { EXPECT_THROW(Maintenance(client_).scrub(0, Instant::max()), Error); });
+  for (size_t node = 0; node < 3; ++node) Maintenance(client_).scrub(node, Instant::max());
+  EXPECT_THAT(pass({chunk}).lost, ElementsAre(chunk));
+}
+
+TEST_F(SiteStore, AnUploadSkipsNoChunkWhoseObjectCannotBeLookedAt) {
+  const ChunkRef chunk = client_.put_chunk(bytes_, Grace::sent, kUsersData);
+  EXPECT_THAT(client_.missing({&chunk, 1}, Grace::sent, kUsersData), IsEmpty());
+  while_unmounted([&] { EXPECT_THAT(client_.missing({&chunk, 1}, Grace::sent, kUsersData), ElementsAre(chunk)); });
+}
+
+TEST_F(SiteStore, AnOutputThatEqualsADeletedObjectIsWrittenAgain) {
+  const ChunkRef chunk = put_everywhere(bytes_);
+  fs::remove(only_file());
+  put(bytes_);
+  EXPECT_TRUE(client_.read_chunk(chunk) == bytes_);
+}
+
+TEST_F(SiteStore, SparesWhatABackupHoldsThoughBytesHaveReplacedItsPointers) {
+  const ChunkRef chunk = put_everywhere(bytes_);
+  Maintenance(client_).hold(1000);
+  client_.put_chunk(bytes_);
+  ASSERT_TRUE(eventually([&] { return cluster_.good_copies(chunk) == 3; }));
+  for (int i = 0; i < 3; ++i) pass({});
+  EXPECT_THAT(objects(), SizeIs(1));
+}
+
+TEST_F(SiteStore, ARestoreSparesTheObjectsThatAreNewerThanItsBackup) {
+  Maintenance(client_).hold(1000);
+  add_object(chunk_of(bytes_), bytes_);
+  for (size_t node = 0; node < 3; ++node) cluster_.start(node);
+  ASSERT_TRUE(eventually([&] { return pass({}).unreachable_nodes.empty(); }));
+  EXPECT_THAT(objects(), SizeIs(1));
+}
+
+TEST_F(SiteStore, APassDoesNotCountIfANodeCannotCheckItsPointers) {
+  const ChunkRef chunk = put_everywhere(bytes_);
+  add_object(chunk, bytes_);
+  const ScratchDirectory bare;
+  restart_with(0, site_at(bare.path()));
+  EXPECT_THAT(pass({chunk}).site_failure, testing::HasSubstr("node0"));
+  EXPECT_EQ(Maintenance(client_).loss_after_repair(0), std::nullopt);
+}
+
+TEST_F(SiteStore, RepairWaitsForANodeThatLacksTheMount) {
+  const ChunkRef large = put_everywhere(bytes_), small = cluster_.put_everywhere(client_);
+  const ScratchDirectory bare;
+  restart_with(0, site_at(bare.path()));
+  for (const ChunkRef& chunk : {large, small}) fs::remove(cluster_.file(0, chunk));
+  EXPECT_EQ(pass({large, small}).short_of_copies, 1);
+  EXPECT_EQ(cluster_.good_copies(small), 3);
+  restart_with(0, site_);
+  EXPECT_EQ(pass({large, small}).short_of_copies, 0);
+  EXPECT_EQ(pointers(large), 3);
+}
+
+TEST_F(SiteStore, NodesThatWereForgottenInAMoveConfirmNothingInTheOldLocation) {
+  const ScratchDirectory moved;
+  fs::copy(folder_.path(), moved.path(), fs::copy_options::recursive);
+  restart_with(2, site_at(moved.path()));
+  EXPECT_GE(cluster_.good_copies(put(bytes_)), 2);
+  EXPECT_THAT(codec::decode<SiteReport>(ask(2, SiteTroubleRequest{})).complaint, testing::HasSubstr("`location`"));
 }
 
 TEST_F(SiteStore, AnObjectThatVanishesIsLostUntilItIsRestored) {

@@ -103,7 +103,7 @@ class _Relayed(http.server.BaseHTTPRequestHandler):
 
     def relay(self):
         length = int(self.headers.get("content-length", 0))
-        body = self.rfile.read(length)
+        self.body = body = self.rfile.read(length)
         fault = self.server.fault(self) if len(body) == length else "drop"
         if isinstance(fault, tuple):
             status, code = fault
@@ -130,7 +130,7 @@ class _Relayed(http.server.BaseHTTPRequestHandler):
 
 
 class FaultyEndpoint(http.server.ThreadingHTTPServer):
-    """Another `endpoint` of a server. `fault` sees each request's `command`, `path` and `headers`, and may block.
+    """Another `endpoint` of a server. `fault` sees a request's `command`, `path`, `headers` and `body`, and may block.
 
     It gives None to pass that on, a status and a code such as (503, "SlowDown"), "drop", or "drop the reply".
     """

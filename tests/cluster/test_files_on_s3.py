@@ -213,9 +213,12 @@ def test_what_an_old_attempt_had_signed_cannot_touch_the_output(cluster, site, s
 
     def hold_one_part(request):
         if "partNumber" in request.path and first.acquire(blocking=False):
-            held.append(request.path)
+            held.extend([request.path, request.body, {"content-md5": request.headers["content-md5"]}])
             is_over.wait()
             return "drop"
+
+    def send_late(body):
+        return requests.put(site.endpoint.endpoint + held[0], body, headers=held[2], timeout=60)
 
     site.endpoint.fault = hold_one_part
     pids = [worker["pid"] for worker in cluster.workers()]
@@ -228,10 +231,11 @@ def test_what_an_old_attempt_had_signed_cannot_touch_the_output(cluster, site, s
         os.kill(pid, signal.SIGKILL)
     is_over.set()
     assert run.wait()["attempts"] > 1
-    requests.put(site.endpoint.endpoint + held[0], bytes(1000), timeout=60)
+    assert not send_late(bytes(1000)).ok
+    send_late(held[1])
     assert np.array_equal(s3_server.load(url), X[:, None] + X)
     eventually(lambda: not s3_server.sizes(f"{bucket}/.loomsplit-"))
-    assert "NoSuchUpload" in requests.put(site.endpoint.endpoint + held[0], bytes(1000), timeout=60).text
+    assert "NoSuchUpload" in send_late(held[1]).text
 
 
 def test_a_store_that_is_cancelled_as_it_is_published_has_no_holes(cluster, site, s3_server, bucket):

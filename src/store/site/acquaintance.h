@@ -32,7 +32,7 @@ class Acquaintance {
 
  private:
   /// Less than a day, or nightly backups of a lone node would keep such objects for ever.
-  static constexpr Duration kLongest = std::chrono::hours(12);
+  static constexpr Duration kLongest = std::chrono::hours(23);
 
   const Instant until_;
   mutable std::mutex mutex_;

@@ -19,9 +19,11 @@ net::HttpResponse folders(const Call& call) {
 net::HttpResponse set_folders(const Call& call) {
   const Json body = call.body();
   allow_only(body, {"read", "write"});
-  return reply_with_text(call.services.runs.write(change_of(call), [&] {
+  coordinator::JsonText answer = call.services.runs.write(change_of(call), [&] {
     return call.services.folders.replacement(call.name, call.services.users.account_of(call.name), access_from(body));
-  }));
+  });
+  call.services.runs.void_leases(call.name);  // A request that the old folders let in must be judged again.
+  return reply_with_text(std::move(answer));
 }
 
 files::Reference reference_in(const Call& call) {

@@ -167,7 +167,7 @@ files::Stamp FileRuns::stamp(const files::Access& access, const errand::StampBox
 }
 
 std::shared_ptr<FileRuns::Job> FileRuns::find_or_start(const coordinator::RequestId& request, const std::string& user,
-                                                       Work work) {
+                                                       const files::Access& access, Work work) {
   const std::lock_guard lock(mutex_);
   if (!jobs_.contains(request)) {
     const auto is_rival = [&](const auto& entry) {
@@ -184,6 +184,7 @@ std::shared_ptr<FileRuns::Job> FileRuns::find_or_start(const coordinator::Reques
           });
         });
     job->user = user;
+    job->access = access;
     job->result = task.get_future();
     job->thread = std::jthread(std::move(task));
     jobs_[request] = job;
@@ -196,7 +197,7 @@ FileRuns::Submissions FileRuns::complete(const coordinator::RequestId& request, 
   auto work = [this, order](const std::stop_token& stop, coordinator::PinProgress& progress) {
     return Completion(owner_, order, stop).finish(graphs_, progress);
   };
-  return std::get<Submissions>(await(request, order.caller.user, std::move(work)));
+  return std::get<Submissions>(await(request, order.caller.user, order.access, std::move(work)));
 }
 
 files::Checksum FileRuns::checksum(const coordinator::RequestId& request, const coordinator::Caller& caller,
@@ -209,14 +210,17 @@ files::Checksum FileRuns::checksum(const coordinator::RequestId& request, const 
     coordinator::pin(errands, files, owner_.sealing(), progress);
     return files.front().checksum;
   };
-  const auto checksum = std::get<files::Checksum>(await(request, caller.user, work));
+  const auto checksum = std::get<files::Checksum>(await(request, caller.user, access, work));
   forget(request);
   return checksum;
 }
 
-FileRuns::Outcome FileRuns::await(const coordinator::RequestId& request, const std::string& user, Work work) {
-  const std::shared_ptr<Job> job = find_or_start(request, user, std::move(work));
-  if (!job) {
+FileRuns::Outcome FileRuns::await(const coordinator::RequestId& request, const std::string& user,
+                                  const files::Access& access, Work work) {
+  const std::shared_ptr<Job> job = find_or_start(request, user, access, std::move(work));
+  const bool has_lost_a_folder = job && !access.includes(job->access);
+  if (has_lost_a_folder) forget(request);
+  if (!job || has_lost_a_folder) {
     std::this_thread::sleep_for(kMoment / 10);
     throw StillReading({});
   }

@@ -72,14 +72,16 @@ class FileRuns {
 
   struct Job {
     std::string user;
+    files::Access access;
     Instant wanted_until;
     coordinator::PinProgress progress;
     std::shared_future<Outcome> result;
     std::jthread thread;
   };
 
-  std::shared_ptr<Job> find_or_start(const coordinator::RequestId& request, const std::string& user, Work work);
-  Outcome await(const coordinator::RequestId& request, const std::string& user, Work work);
+  std::shared_ptr<Job> find_or_start(const coordinator::RequestId& request, const std::string& user,
+                                     const files::Access& access, Work work);
+  Outcome await(const coordinator::RequestId& request, const std::string& user, const files::Access& access, Work work);
   void drop_unwanted(const std::stop_token& stop);
 
   coordinator::Coordinator& owner_;

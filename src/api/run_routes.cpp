@@ -136,8 +136,9 @@ net::HttpResponse resume(const Call& call) {
   allow_only(body, {"time_limit"});
   const auto time_limit = optional_field<double>(body, "time_limit");
   require(time_limit.value_or(1) > 0, "`time_limit` must be more than 0");
-  expect_access_to_resume(call, run_of(call));
-  return reply_with_text(call.services.runs.resume(change_of(call), run_of(call), time_limit));
+  const auto check = [&] { expect_access_to_resume(call, run_of(call)); };
+  check();
+  return reply_with_text(call.services.runs.resume(checking_again(change_of(call), check), run_of(call), time_limit));
 }
 
 net::HttpResponse erase(const Call& call) {

@@ -100,6 +100,13 @@ class Batch {
 
   const std::map<store::ChunkRef, Bytes>& enclosed() const { return enclosed_; }
 
+  /// What may have changed since `check`.
+  void check_again() const {
+    find_chunks();
+    if (access_ && !access_of(call_).includes(*access_))
+      fail(ErrorKind::denied, "a folder was taken from you during this submission");
+  }
+
   void find_chunks() const {
     verify(call_, claim_);
     services_.chunks.keep(call_.account, borrowed_);
@@ -115,12 +122,14 @@ class Batch {
   };
 
   std::vector<Submission> check_with_files(const coordinator::RequestId& request) {
-    const FileRuns::Order order{call_.caller, access_of(call_), std::move(drafts_)};
+    FileRuns::Order order{call_.caller, access_of(call_), std::move(drafts_)};
     claim_.is_final = false;
     find_chunks();
     check_release();
-    std::vector<Submission> submissions =
-        await_files(call_, [&] { return services_.file_runs.complete(request, order); });
+    std::vector<Submission> submissions = await_files(call_, [&] {
+      access_ = order.access = access_of(call_);
+      return services_.file_runs.complete(request, order);
+    });
     for (size_t index = 0; index < submissions.size(); ++index) {
       for (const auto& [name, file] : order.drafts[index].inputs) borrow(submissions[index].inputs.at(name));
     }
@@ -293,6 +302,7 @@ class Batch {
   FileInputs shared_files_;
   std::set<std::string> destinations_;
   std::vector<Draft> drafts_;
+  std::optional<files::Access> access_;  ///< With which the files were looked at.
   NamedChunks claim_;
   std::set<store::ChunkRef> borrowed_;  ///< From uploads and outputs, which may be deleted at any moment.
   std::map<store::ChunkRef, Bytes> enclosed_;
@@ -326,7 +336,7 @@ std::vector<coordinator::Receipt> submit_once(const Call& call, const Json& body
   show_inputs(submissions, batch.enclosed());
   for (Submission& submission : submissions) submission.upload_seconds = to_seconds(Clock::now() - began);
   std::vector<coordinator::Receipt> receipts =
-      call.services.runs.submit_batch(checking_again(change, [&] { batch.find_chunks(); }), std::move(submissions));
+      call.services.runs.submit_batch(checking_again(change, [&] { batch.check_again(); }), std::move(submissions));
   call.services.file_runs.forget(change.ticket.id);
   return receipts;
 }

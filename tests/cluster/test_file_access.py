@@ -6,6 +6,7 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
+import requests
 import zarr
 
 import loomsplit as ls
@@ -44,6 +45,29 @@ def test_files_are_off_until_an_admin_lists_folders(secure, add_user, cli, tmp_p
     assert np.array_equal(read(ls.connect(**login), tmp_path / "x.npy"), X)
     cli("user", "remove", "newcomer", **secure.admin)
     assert ls.connect(**add_user("newcomer", "--replace")).folders("newcomer") == {"read": [], "write": []}
+
+
+@pytest.mark.parametrize("kept, status", [("public", 403), ("mine", 200)])
+def test_a_submission_is_judged_by_the_folders_at_its_end(secure, add_user, tmp_path, kept, status):
+    login, admin = add_user(name := f"late-{kept}"), ls.connect(**secure.admin)
+    (tmp_path / "mine").mkdir()
+    admin.set_folders(name, write=[tmp_path / "mine", tmp_path / "public"])
+    headers = {"Authorization": f"Bearer {login['token']}"}
+
+    def post(path, more, **body):
+        return requests.post(login["url"] + path, headers=headers | more, verify=login["ca"], timeout=60, **body)
+
+    graph = post("/v1/chunks", {"Content-Type": "application/octet-stream"}, data=GRAPH.to_bytes()).json()["chunks"]
+    inputs = {"x": {"array": ls.connect(**login).upload(X).id}}
+    body = {"graph": graph, "inputs": inputs, "outputs": {"x": str(tmp_path / "mine/x.npy")}}
+    while (reply := post("/v1/runs", {"Loomsplit-Request": "1"}, json=body)).status_code == 409:
+        pass
+    assert reply.status_code == 412
+    admin.set_folders(name, write=[tmp_path / kept])
+    while reply.status_code in (409, 412):
+        lease = reply.headers["Loomsplit-Lease"]
+        reply = post("/v1/runs", {"Loomsplit-Request": "1", "Loomsplit-Lease": lease}, json=body)
+    assert reply.status_code == status
 
 
 def test_no_path_or_link_leads_out(site, tmp_path):

@@ -143,7 +143,8 @@ std::string Config::url() const {
 
 std::shared_ptr<store::Site> Config::open_site(std::function<std::string()> cluster) const {
   if (site_store.location.empty()) return nullptr;
-  store::SiteOptions options{.location = site_store.location, .cluster = std::move(cluster)};
+  store::SiteOptions options{
+      .location = site_store.location, .cluster = std::move(cluster), .trusts_workers = site_store.trusted_workers};
   if (!site_store.s3.empty()) options.account = s3::read_account(site_store.s3);
   return std::make_shared<store::Site>(std::move(options));
 }

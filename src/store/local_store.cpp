@@ -97,8 +97,8 @@ std::pair<uint64_t, Copy> LocalStore::reserve(const Digest& digest) {
   return {id, *size > kLongestPointer ? Copy::bytes : Copy::pointer};
 }
 
-void LocalStore::point(const SiteObject& object, const std::string& version, uint64_t reservation, Grace grace,
-                       Claim claim) {
+void LocalStore::point(const SiteObject& object, const std::optional<std::string>& vouched, uint64_t reservation,
+                       Grace grace, Claim claim) {
   const Digest& digest = object.chunk.digest;
   const Turn turn(*this, digest);
   const std::optional<Instant> reserved = site_guard_.redeem(digest, reservation);
@@ -116,8 +116,11 @@ void LocalStore::point(const SiteObject& object, const std::string& version, uin
   take(digest, pointer_to(object), is_good, grace, claim);
   // The upload will ask about it, and leave little time for hashing.
   const std::optional<SiteObject> kept = grace == Grace::sent ? pointer_of(digest) : std::nullopt;
-  if (kept == object) objects_.note_good(object, version);
-  if (kept && kept != object) objects_.judge(*kept, Scrutiny::if_changed);
+  if (vouched && kept == object) {
+    objects_.note_good(object, *vouched);
+  } else if (vouched && kept) {
+    objects_.judge(*kept, Scrutiny::if_changed);
+  }
 }
 
 std::optional<SiteObject> LocalStore::locate(const Digest& digest) {

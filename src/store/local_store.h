@@ -38,8 +38,9 @@ class LocalStore {
 
   // For chunks in the site's store. See `SiteGuard`.
   std::pair<uint64_t, Copy> reserve(const Digest& digest);
-  /// `version` is from `Site::settle`.
-  void point(const SiteObject& object, const std::string& version, uint64_t reservation, Grace grace, Claim claim);
+  /// `vouched` is the object's version, if an upload's word for its bytes is to be taken.
+  void point(const SiteObject& object, const std::optional<std::string>& vouched, uint64_t reservation, Grace grace,
+             Claim claim);
   std::optional<SiteObject> locate(const Digest& digest);
   /// If the node points to another object of that chunk, it looks whether that is there, and throws if it can't tell.
   Need need_of(uint64_t sweep, const SiteObject& listed);

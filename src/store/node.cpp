@@ -153,6 +153,8 @@ class OpenStore {
     require(options_.site != nullptr, "it has no site's store");
     Reservation reservation;
     if (const std::optional<ChunkRef> chunk = call.check(request.chunk)) {
+      const std::optional<std::string> objection = options_.site->objection();
+      if (objection) throw Error(ErrorKind::invalid, *objection);
       const SiteObject fresh{*chunk, random_nonce()};
       reservation.fresh = {fresh, options_.site->pass_to_write(fresh, call.payload)};
     }
@@ -182,12 +184,23 @@ class OpenStore {
     }
   }
 
+  Bytes answer(const VisitRequest& request, const Call& call) {
+    if (options_.site && !call.from_coordinator && request.account != own_account()) options_.site->note_worker();
+    return {};
+  }
+
   Bytes answer(const JudgeRequest& request, const Call&) {
     return codec::encode(store_.judge(request.object, request.scrutiny).kind);
   }
 
   Bytes answer(const PointRequest& request, const Call& call) {
-    store_.point(request.object, settle(request.object), request.reservation, request.grace, request.claim);
+    std::optional<std::string> vouched = settle(request.object);
+    if (!call.from_coordinator) vouched.reset();
+    if (!call.from_coordinator && options_.site->is_anothers(request.object)) {
+      options_.site->note_worker();
+      require(!options_.site->objection(), "its writer could change that object");
+    }
+    store_.point(request.object, vouched, request.reservation, request.grace, request.claim);
     const ChunkRef chunk = call.sealed(request.object.chunk);
     return seals_of({&chunk, 1});
   }

@@ -226,8 +226,8 @@ struct Whereabouts {
   void serialize(auto& archive) { archive(object, pass); }
 };
 
-/// See `SiteGuard`. The reply is a `Reservation`. A node without a site's store says `invalid`.
-/// For a bucket, the payload is the `s3::checksum_of` the chunk, which release 0.4.0 leaves out.
+/// See `SiteGuard`. The reply is a `Reservation`. A node says `invalid` if it has no site's store for this.
+/// For a bucket, the payload is the `s3::checksum_of` the chunk.
 struct ReserveRequest {
   Possession chunk;
   void serialize(auto& archive) { archive(chunk); }
@@ -270,6 +270,12 @@ struct JudgeRequest {
   void serialize(auto& archive) { archive(object, scrutiny); }
 };
 
+/// From a process that has been able to use the site's folder. See `Site::objection`. The reply is empty.
+struct VisitRequest {
+  std::string account;  ///< See `own_account`.
+  void serialize(auto& archive) { archive(account); }
+};
+
 /// From a client that can't use the site's store. The reply is empty.
 struct ComplaintRequest {
   std::string text;
@@ -290,12 +296,13 @@ struct ReferralRequest {
 };
 
 /// New kinds go last, so that nodes of two releases can serve together.
-using Request = std::variant<PutRequest, ReadRequest, KeepRequest, BeginSweepRequest, ListRequest, RemoveRequest,
-                             DirectoryRequest, RepairedRequest, WasRepairedRequest, HoldRequest, WantRepairRequest,
-                             PingRequest, ScrubRequest, ReleaseRequest, GatherRequest, PassOnRequest, HurryRequest,
-                             StandingRequest, LabelRequest, AdmitRequest, LeaveRequest, FarewellRequest,
-                             ReadWholeRequest, TenancyRequest, ReserveRequest, LocateRequest, PointRequest,
-                             ObjectsRequest, ComplaintRequest, SiteTroubleRequest, ReferralRequest, JudgeRequest>;
+using Request =
+    std::variant<PutRequest, ReadRequest, KeepRequest, BeginSweepRequest, ListRequest, RemoveRequest, DirectoryRequest,
+                 RepairedRequest, WasRepairedRequest, HoldRequest, WantRepairRequest, PingRequest, ScrubRequest,
+                 ReleaseRequest, GatherRequest, PassOnRequest, HurryRequest, StandingRequest, LabelRequest,
+                 AdmitRequest, LeaveRequest, FarewellRequest, ReadWholeRequest, TenancyRequest, ReserveRequest,
+                 LocateRequest, PointRequest, ObjectsRequest, ComplaintRequest, SiteTroubleRequest, ReferralRequest,
+                 JudgeRequest, VisitRequest>;
 
 template <class... Kinds>
 bool is_one_of(const Request& request) {
@@ -307,7 +314,7 @@ inline bool is_put(const Request& request) { return is_one_of<PutRequest, PassOn
 /// Workers may add chunks, and read or keep those whose seals they have. All else is for coordinators.
 inline bool is_for_any_member(const Request& request) {
   return is_put(request) || is_one_of<ReadRequest, GatherRequest, KeepRequest, DirectoryRequest, ReserveRequest,
-                                      LocateRequest, ComplaintRequest, ReferralRequest>(request);
+                                      LocateRequest, ComplaintRequest, ReferralRequest, VisitRequest>(request);
 }
 
 /// Whether the reply makes its node count, and so bears a stamp. See tenure.h.

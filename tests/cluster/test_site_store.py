@@ -4,6 +4,7 @@ import contextlib
 import functools
 import itertools
 import os
+import re
 import secrets
 import shutil
 import subprocess
@@ -11,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
-from launch_support import eventually, kill, machines, start
+from launch_support import PROGRAM, eventually, kill, machines, start
 from s3_support import FaultyEndpoint
 from site_support import SiteBucket, SiteFolder
 from test_launch_stores import await_repair, client_of, health_text, tool, wait_for_word
@@ -200,6 +201,45 @@ def test_workers_of_another_account_can_use_the_folder_but_not_list_it(tmp_path,
 
     assert may("cat", name) and may("touch", f"{name}.new")
     assert not may("ls", os.path.dirname(name)) and not may("rm", "-f", name)
+
+
+def test_a_folder_that_other_machines_workers_reach_takes_data_only_if_they_are_trusted(tmp_path, group):
+    (coordinator, workers), site, elsewhere = group, SiteFolder(tmp_path / "site"), tmp_path / "elsewhere"
+    (tmp_path / "boot").write_text("another machine")
+    elsewhere.write_text(f"""#!/bin/sh
+exec unshare -m sh -c 'mount --bind {tmp_path}/boot /proc/sys/kernel/random/boot_id && exec "$@"' sh {PROGRAM} "$@"
+""")
+    elsewhere.chmod(0o700)
+    if subprocess.run([elsewhere, "--help"], capture_output=True).returncode != 0:
+        pytest.skip("this user can't mount")
+    workers.start(elsewhere)
+    client = start_with(site, coordinator)
+    assert is_right(submit(client, 1), 1)
+    wait_for_word(coordinator, "trusted_workers")
+    before = set(site.objects())
+    assert is_right(submit(client, 2), 2) and set(site.objects()) <= before
+
+    coordinator.stop()
+    with open(coordinator.folder / "node.toml", "a") as file:
+        file.write("trusted_workers = true\n")
+    coordinator.start()
+    eventually(lambda: coordinator.health()["workers"] == 2)
+    assert is_right(submit(client, 3), 3) and set(site.objects()) - before
+
+
+def test_a_recovery_that_drops_the_list_of_stores_keeps_the_sites_data(tmp_path, group):
+    coordinator = group[0]
+    upload = start_with(SiteFolder(tmp_path / "site"), *group).upload(array(1))
+    coordinator.stop()
+    database = coordinator.data / "etcd/data/member/snap/db"
+    data = bytearray(database.read_bytes())
+    for found in re.finditer(rb"stores/roster\x10.{1,16}?\xffLS1", bytes(data), re.S):
+        data[found.end() + 12] ^= 1
+    database.write_bytes(data)
+    assert "stores/roster" in tool("recover", coordinator, "--drop-damaged").stdout
+    coordinator.start()
+    await_repair(coordinator)
+    assert np.array_equal(client_of(coordinator).uploaded(upload.id).read(), array(1))
 
 
 @pytest.mark.parametrize("lines, cause", [

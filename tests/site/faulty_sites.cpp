@@ -228,7 +228,6 @@ std::unique_ptr<FaultySite> bucket_behind_a_bad_link(FaultySite::Fails fails) {
 }
 
 // The linker's `--wrap` sends the store's calls here.
-// NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming)
 extern "C" {
 decltype(::open) __real_open;
 decltype(::read) __real_read;
@@ -254,6 +253,5 @@ int __wrap_unlink(const char* path) { return fails(path) ? -1 : __real_unlink(pa
 /// What is durable is only noted, so no time is spent on the real disk.
 int __wrap_fsync(int file) { return fails(file, Folder::Effect::sync) ? -1 : 0; }
 }
-// NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
 
 }  // namespace loomsplit::store

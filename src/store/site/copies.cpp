@@ -66,6 +66,13 @@ std::vector<Answer> point(NodeSet& nodes, PointRequest request, const Reservatio
   return taken;
 }
 
+void tell_homes(NodeSet& nodes, const ChunkRef& chunk, const Request& news) {
+  const Bytes request = encode_request(news);
+  Inquiry inquiry(nodes);
+  for (const size_t home : nodes.homes(chunk.digest)) inquiry.ask(home, request);
+  inquiry.flush();
+}
+
 }  // namespace
 
 SiteCopies::SiteCopies(NodeSet& nodes, std::string machine)
@@ -107,6 +114,7 @@ std::optional<ChunkRef> SiteCopies::write(ByteView bytes, Grace grace, Claim cla
     place = fresh;
   });
   if (!is_there || !place) return std::nullopt;
+  report_visit(chunk, place->pass);
 
   const std::vector<Answer> taken = point(nodes_, {place->object, grace, claim}, reservations, nodes_.majority());
   for (const Answer& answer : taken) chunk.seal = std::max(chunk.seal, seal_at(answer.reply, 0));
@@ -121,6 +129,7 @@ bool SiteCopies::holds(const SitePass& pass, ByteView bytes) {
 bool SiteCopies::read(const ChunkRef& chunk, const SitePass& pass, std::span<char> out) {
   bool is_found = false;
   visit(chunk, [&] { is_found = visitor_.read(pass, out); });
+  if (is_found) report_visit(chunk, pass);
   return is_found && digest_of({out.data(), out.size()}) == chunk.digest;
 }
 
@@ -140,14 +149,18 @@ bool SiteCopies::visit(const ChunkRef& chunk, const std::function<void()>& actio
   }
 }
 
+void SiteCopies::report_visit(const ChunkRef& chunk, const SitePass& pass) {
+  // A worker beside a storage node has that node's keys and files.
+  if (pass.server || std::ranges::count(nodes_.refs(), machine_, &NodeRef::name) > 0 || has_reported_.exchange(true))
+    return;
+  tell_homes(nodes_, chunk, VisitRequest{own_account()});
+}
+
 void SiteCopies::complain(const ChunkRef& chunk, const Error& error) {
   const Instant now = Clock::now();
   if (shunned_until_.exchange(now + kShunnedFor) > now) return;
   spdlog::warn("{}; the storage nodes stand in", error.what());
-  const Bytes request = encode_request(ComplaintRequest{fmt::format("{} {}", machine_, error.what())});
-  Inquiry inquiry(nodes_);
-  for (const size_t home : nodes_.homes(chunk.digest)) inquiry.ask(home, request);
-  inquiry.flush();
+  tell_homes(nodes_, chunk, ComplaintRequest{fmt::format("{} {}", machine_, error.what())});
 }
 
 }  // namespace loomsplit::store

@@ -25,14 +25,17 @@ class SiteCopies {
   bool holds(const SitePass& pass, ByteView bytes);
   /// Returns whether it went well.
   bool visit(const ChunkRef& chunk, const std::function<void()>& action);
+  /// Once. See `VisitRequest`.
+  void report_visit(const ChunkRef& chunk, const SitePass& pass);
   void complain(const ChunkRef& chunk, const Error& error);
 
   NodeSet& nodes_;
   const std::string machine_;
   SiteVisitor visitor_;
   std::atomic<bool> is_folder_ = false;  ///< By the last pass. A folder takes no checksum.
+  std::atomic<bool> has_reported_ = false;
   std::atomic<Instant> shunned_until_{}, served_at_{};
-  /// The latest tenure when a node said that it has no site's store. Only a restart changes that.
+  /// The latest tenure when a node said that it has no site's store for new data. It is asked again after a restart.
   std::atomic<uint64_t> absent_in_ = UINT64_MAX;
 };
 

@@ -45,6 +45,15 @@ class Folder : public Site::Place {
     }
   }
 
+  bool is_anothers(const std::string& path) override {
+    const auto owner_of = [](const fs::path& file) {
+      struct stat status {};
+      if (::lstat(file.c_str(), &status) != 0) fail_on_file("examine", file);
+      return status.st_uid;
+    };
+    return owner_of(root_ / path) != owner_of((root_ / path).parent_path());
+  }
+
   /// Opening the file shows that this account may read it, and gets past what NFS has cached about it.
   std::optional<s3::Version> version(const std::string& path) override {
     const Descriptor file(::open((root_ / path).c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK));
@@ -97,13 +106,12 @@ class Bucket : public Site::Place {
 
   void write_label(const std::string& path) override { client_.put(at(path), kLabel); }
   SitePass pass_to_write(const std::string& path, ByteView checksum) override {
-    s3::Request request{"PUT", at(path)};
-    if (!checksum.empty()) request.headers[s3::kChecksumHeader] = checksum;
-    return {link_->server(), sign_(request)};
+    return {link_->server(), sign_({"PUT", at(path), {}, {{s3::kChecksumHeader, Bytes(checksum)}}})};
   }
   SitePass pass_to_read(const std::string& path) override { return {link_->server(), sign_({"GET", at(path)})}; }
   /// The server has confirmed it to the writer.
   bool sync_name(const std::string&) override { return true; }
+  bool is_anothers(const std::string&) override { return false; }
 
   std::optional<s3::Version> version(const std::string& path) override { return client_.find(at(path)); }
 

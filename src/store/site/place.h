@@ -14,6 +14,7 @@ class Site::Place {
   virtual SitePass pass_to_read(const std::string& path) = 0;
   /// Returns whether the name is durable.
   virtual bool sync_name(const std::string& path) = 0;
+  virtual bool is_anothers(const std::string& path) = 0;
   virtual std::optional<s3::Version> version(const std::string& path) = 0;
   /// The paths that start with `prefix`, each with its size. That is 0 if it can't be had.
   using Listing = std::vector<std::pair<std::string, uint64_t>>;

@@ -9,6 +9,7 @@ namespace loomsplit::store {
 
 /// `files::Gate` keeps users' references out of a folder that has it.
 constexpr char kLabelName[] = "LOOMSPLIT-STORE";
+constexpr char kWorkersMark[] = "WORKERS-REACH-THIS";
 
 Site::Site(SiteOptions options)
     : options_(std::move(options)), visitor_(options_.patience), place_(open_place(options_, visitor_)) {}
@@ -60,7 +61,29 @@ void Site::check_label() {
        label);
 }
 
+std::optional<std::string> Site::objection() {
+  if (options_.account || options_.trusts_workers) return std::nullopt;
+  const std::string mark = path_of(kWorkersMark);
+  if (!as_site_failure([&] { return place_->version(mark); })) return std::nullopt;
+  return fmt::format(
+      "the site's folder takes no new data, since workers can read or spoil other runs' data there. If you trust them, "
+      "add `trusted_workers = true` to [site_store]. If not, take the folder from them, delete the file {}, and "
+      "restart a storage node",
+      mark);
+}
+
+void Site::note_worker() {
+  if (options_.account || options_.trusts_workers || objection()) return;
+  check_label();
+  as_site_failure([&] { place_->write_label(path_of(kWorkersMark)); });
+}
+
+bool Site::is_anothers(const SiteObject& object) {
+  return as_site_failure([this, path = path_of(object)] { return place_->is_anothers(path); });
+}
+
 SitePass Site::pass_to_write(const SiteObject& object, ByteView checksum) {
+  require(!options_.account || checksum.size() == s3::checksum_of("").size(), "a write to a bucket needs a checksum");
   return as_site_failure([&, path = path_of(object)] { return place_->pass_to_write(path, checksum); });
 }
 

@@ -13,11 +13,13 @@ struct SiteOptions {
   std::optional<s3::Account> account;  ///< For the latter.
   /// Its id, which names its own part of the location. Empty while that isn't known.
   std::function<std::string()> cluster;
+  /// The admin's word that workers may reach other runs' objects. See `Site::objection`.
+  bool trusts_workers = false;
   s3::Patience patience{.silence = std::chrono::seconds(10), .retrying = std::chrono::seconds(3)};
 };
 
-/// The site's store, for those who hold its keys: storage nodes and coordinators. Blocking and thread-safe. It throws
-/// only `unavailable`.
+/// The site's store, for those who hold its keys: storage nodes and coordinators. Blocking and thread-safe. Its
+/// failures are all `unavailable`.
 class Site {
  public:
   explicit Site(SiteOptions options);
@@ -29,7 +31,16 @@ class Site {
   /// Throws unless that is there.
   void check_label();
 
-  /// A bucket then takes only bytes with that `s3::checksum_of`, if there is one.
+  /// A folder can't keep a worker to its own runs: with the nodes' account it can read any object, and with another it
+  /// can change those that it wrote. So once one is known to reach it, this says why it takes no new data.
+  std::optional<std::string> objection();
+  /// Durably, and for all nodes.
+  void note_worker();
+  /// Whether the object is a file of another account than the nodes'.
+  bool is_anothers(const SiteObject& object);
+
+  /// A bucket takes only bytes with that `s3::checksum_of`, so a pass can't change its object. Without one it throws
+  /// `invalid`.
   SitePass pass_to_write(const SiteObject& object, ByteView checksum);
   SitePass pass_to_read(const SiteObject& object);
   /// Makes an object durable that a pass's bearer has written, and gives its `version`. Nothing if it isn't there, or a

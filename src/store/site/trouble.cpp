@@ -27,8 +27,10 @@ void SiteTroubles::look(Site& site) {
   looking_since_ = Clock::now();
   lock.unlock();
   std::string failure;
+  std::optional<std::string> objection;
   try {
     site.check_label();
+    objection = site.objection();
   } catch (const std::exception& error) {
     failure = error.what();
   }
@@ -36,6 +38,7 @@ void SiteTroubles::look(Site& site) {
   // An outage explains the complaints of its time.
   if (failure.empty() && !report_.failure.empty()) report_.complaint.clear();
   report_.failure = failure;
+  objection_ = objection;
   looking_since_ = Instant::max();
 }
 
@@ -51,7 +54,7 @@ SiteReport SiteTroubles::report() const {
   const std::lock_guard lock(mutex_);
   const Instant now = Clock::now();
   return {looking_since_ < now - kLongestLook ? "the site's store doesn't answer" : report_.failure,
-          complained_at_ < now - kComplaintLasts ? "" : report_.complaint};
+          objection_.value_or(complained_at_ < now - kComplaintLasts ? "" : report_.complaint)};
 }
 
 }  // namespace loomsplit::store

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <mutex>
+#include <optional>
 #include <string>
 #include <thread>
 
@@ -13,7 +14,7 @@ class Site;
 /// Each is empty if all is well.
 struct SiteReport {
   std::string failure;    ///< Why the node can't use the site's store.
-  std::string complaint;  ///< A client's, from the last minute.
+  std::string complaint;  ///< `Site::objection`, or else a complaint from the last minute.
 
   static constexpr char kNoSection[] = "its configuration has no [site_store]";
   bool lacks_section() const { return failure == kNoSection; }
@@ -35,6 +36,7 @@ class SiteTroubles {
 
   mutable std::mutex mutex_;
   SiteReport report_;
+  std::optional<std::string> objection_;
   Instant complained_at_;
   Instant looking_since_ = Instant::max();
   std::jthread thread_;

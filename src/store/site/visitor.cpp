@@ -32,6 +32,8 @@ bool read_exactly(const std::string& path, std::span<char> out) {
 
 }  // namespace
 
+std::string own_account() { return fmt::format("{} {}", ::geteuid(), read_file("/proc/sys/kernel/random/boot_id")); }
+
 void rethrow_as_site_failure() {
   std::string cause;
   try {

@@ -29,6 +29,9 @@ class SiteVisitor {
   std::map<s3::Server, std::shared_ptr<s3::Link>> links_;
 };
 
+/// The same for the processes of one account on one machine, which can read each other's files anyway.
+std::string own_account();
+
 [[noreturn]] void rethrow_as_site_failure();
 
 /// Makes any error `unavailable`, since it says nothing about a chunk, and keeps objects' names out of it.

@@ -1,9 +1,11 @@
 #include "launch/certificates.h"
 
+#include "base/codec.h"
 #include "net/rpc.h"
 #include "store/maintenance.h"
 #include "store/node.h"
 #include "store/requests.h"
+#include "store/site/site.h"
 #include "unit/net/helpers.h"
 
 namespace loomsplit::launch {
@@ -76,6 +78,29 @@ TEST_F(Certificates, LetOnlyCoordinatorsListAndRemoveChunks) {
   EXPECT_EQ(store::Maintenance(as_worker).run(nothing_is_live).copies_removed, 0);
   EXPECT_EQ(as_worker.read_chunk(chunk), "a result");
   EXPECT_EQ(store::Maintenance(as_coordinator).run(nothing_is_live).copies_removed, 1);
+}
+
+TEST_F(Certificates, KeepAWorkerFromVouchingForAnObjectOrOwningOne) {
+  using namespace store;
+  const auto site = std::make_shared<Site>(SiteOptions{.location = scratch_.path(), .cluster = [] { return "ours"; }});
+  ASSERT_EQ(site->write_label(), std::nullopt);
+  const StoreNode node(
+      {.address = {"127.0.0.1", 0}, .directory = scratch_.path() / "store", .credentials = machine("s"), .site = site});
+  net::RpcClient worker(node.address(), machine("w").towards("s"));
+  const Bytes bytes(kLargeBytes, 'x');
+  const auto put = [&](ByteView contents, uid_t owner) {
+    const ReserveRequest request{{digest_of(bytes), proof_of(bytes)}};
+    const auto [id, copy, fresh] = codec::decode<Reservation>(worker.call(encode_request(request), kPatience));
+    SiteVisitor({}).write(fresh.pass, contents);
+    ASSERT_EQ(::chown(fresh.pass.target.c_str(), owner, ::getegid()), 0);
+    worker.call(encode_request(PointRequest{fresh.object, Grace::sent, kUsersData, id}), kPatience);
+  };
+  put(Bytes(kLargeBytes, 'y'), ::geteuid());
+  Client coordinator({{"s", node.address()}}, machine("c", "127.0.0.1"));
+  EXPECT_EQ(coordinator.missing(std::array{chunk_of(bytes)}, Grace::sent, kUsersData).size(), 1);
+
+  if (::geteuid() != 0) GTEST_SKIP() << "only root can give a file away";
+  EXPECT_EQ(error_of([&] { put(bytes, 54321); }), ErrorKind::invalid);
 }
 
 TEST_F(Certificates, AreValidOnlyForTheCoordinatorsHosts) {

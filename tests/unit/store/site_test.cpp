@@ -79,6 +79,13 @@ TEST(Proof, GivesTheChunkAtEveryLength) {
   }
 }
 
+TEST(SiteBucket, GivesNoPassThatCouldWriteOtherBytesLater) {
+  Site site({.location = "s3://bucket",
+             .account = s3::Account{{{"http://127.0.0.1:1"}}, {"name", "secret"}},
+             .cluster = [] { return "ours"; }});
+  EXPECT_EQ(error_of([&] { site.pass_to_write({}, ""); }), ErrorKind::invalid);
+}
+
 TEST(Pointer, IsNoneOnceAnyBitIsWrong) {
   const SiteObject object{{digest_of("x"), kMaxChunkBytes}, random_nonce()};
   const Bytes text = pointer_to(object);

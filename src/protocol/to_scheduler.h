@@ -299,10 +299,17 @@ struct MayILeave {
   void serialize(auto& /*archive*/) {}
 };
 
+/// The same from the fourth voter's machine, on a channel that has had no `Hello`.
+struct MayVoterLeave {
+  uint64_t leaver = 0;  ///< Tells one stop from another.
+
+  void serialize(auto& archive) { archive(leaver); }
+};
+
 using ToScheduler =
     std::variant<Hello, WorkerHeartbeat, NeedPlan, CheckpointPart, Logged, AttemptFinished, AttemptFailed,
                  OperationFailed, AttemptGone, ProbeHeard, CopyHeld, CopySpread, SettledBefore, ReplayDone, RoutesTimed,
-                 AttemptPulse, RollCalled, MayILeave, ChunksStored>;
+                 AttemptPulse, RollCalled, MayILeave, ChunksStored, MayVoterLeave>;
 
 /// Of the logged values in a message.
 inline size_t logged_bytes(const ToScheduler& message) {

@@ -52,6 +52,11 @@ bool SchedulerLink::has_heard_of_a_stop() {
   return others_stop_;
 }
 
+bool SchedulerLink::meets_another_build() {
+  const std::lock_guard lock(mutex_);
+  return meets_another_build_;
+}
+
 /// Silence is counted in these beats, so time for which this process was paused doesn't count.
 void SchedulerLink::beat(std::unique_lock<std::mutex>& lock) {
   const bool measure = std::exchange(newly_welcomed_, false);
@@ -162,7 +167,8 @@ void SchedulerLink::hear(size_t coordinator) {
 void SchedulerLink::on_welcome(size_t index, const protocol::Welcome& welcome) {
   Coordinator& from = coordinators_[index];
   if (index == scheduler_) return;
-  if (welcome.build != protocol::this_build()) {
+  meets_another_build_ = welcome.build != protocol::this_build();
+  if (meets_another_build_) {
     if (std::exchange(from.denial_logged, true)) return;
     return spdlog::error("can't join: the scheduler runs Loomsplit {}, and this is {}", welcome.build,
                          protocol::this_build());

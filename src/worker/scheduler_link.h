@@ -41,6 +41,8 @@ class SchedulerLink {
   Duration time_alone();
   /// See `SchedulerHeartbeat::others_stop`.
   bool has_heard_of_a_stop();
+  /// The last scheduler that answered can't be joined.
+  bool meets_another_build();
   void receive(size_t coordinator, protocol::ToWorker message);
   /// A part of a message has come.
   void hear(size_t coordinator);
@@ -82,6 +84,7 @@ class SchedulerLink {
   int64_t rests_ = 0;      ///< Since it heard the scheduler itself.
   bool had_news_ = false;  ///< In its last heartbeat, which the next one has to take back.
   bool waits_for_name_ = false;
+  bool meets_another_build_ = false;
   bool newly_welcomed_ = false;
   double round_trip_us_ = 0;
 };

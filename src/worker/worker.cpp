@@ -13,7 +13,7 @@ Worker::Worker(Host& host, protocol::Hello hello, size_t coordinators, const Lim
       link_(host, coordinators, std::move(hello),
             {.on_order = std::bind_front(&Worker::queue_order, this),
              .on_lost = [this] { host_.in_turn([this] { detach_all(); }); },
-             .on_orphaned = [this] { host_.in_turn([this] { end_all(); }); },
+             .on_orphaned = [this] { host_.in_turn([this] { end_attempts(); }); },
              .claims = [this] { return claims(); },
              .heartbeat = [this] { return heartbeat(); }}) {}
 
@@ -37,10 +37,14 @@ bool Worker::may_leave(const std::function<bool()>& is_deserted) {
   const Scheduler scheduler = link_.scheduler();
   // One that has yet to hear of the copies would let them go. An idle worker asks only so as not to seem to crash.
   if (scheduler && shelf_.reports_to(scheduler)) scheduler->send(protocol::MayILeave{});
-  if (!holds_copies()) return !scheduler || claims().empty();
+  if (!holds_copies() && claims().empty()) return true;
+  if (!told_to_stop_at_) told_to_stop_at_ = host_.now();
   if (scheduler) return false;
   // A coordinator that has crashed refuses connections too, until it is restarted.
-  return link_.time_alone() >= protocol::kLeaversPatience || (link_.has_heard_of_a_stop() && is_deserted());
+  if (link_.has_heard_of_a_stop() && is_deserted()) return true;
+  const bool expects_none = link_.has_heard_of_a_stop() || link_.meets_another_build();
+  return link_.time_alone() >= protocol::kLeaversPatience &&
+         (expects_none || host_.now() - *told_to_stop_at_ >= protocol::kLeaversPatience);
 }
 
 void Worker::queue_order(protocol::ToWorker order, const Scheduler& scheduler) {
@@ -209,9 +213,14 @@ void Worker::end(const protocol::AttemptId& id) {
 }
 
 void Worker::end_all() {
+  end_attempts();
+  shelf_.clear();
+}
+
+/// Copies stay, however long no scheduler comes: only one can know that they aren't needed.
+void Worker::end_attempts() {
   for (const auto& [id, attempt] : attempts()) end(id);
   for (const protocol::AttemptClaim& loan : loans()) end(loan.attempt);
-  shelf_.clear();
 }
 
 void Worker::detach_all() {

@@ -24,8 +24,9 @@ class Worker {
   void closed(size_t coordinator, const Error& why) { link_.closed(coordinator, why); }
   Bytes serve_shelf(ByteView request) { return shelf_.serve(request); }
 
-  /// For one that has been told to stop: ask again until it is true. Its copies wait `kLeaversPatience` for a lost
-  /// scheduler, unless coordinators have stopped in order, and `is_deserted` says that too few are left.
+  /// For one that has been told to stop: ask again, from one thread, until it is true. Its copies and attempts wait
+  /// `kLeaversPatience` for a lost scheduler, unless coordinators have stopped in order, and `is_deserted` says that
+  /// too few are left.
   bool may_leave(const std::function<bool()>& is_deserted);
 
   void end_all();
@@ -76,6 +77,7 @@ class Worker {
   /// In any berth.
   std::vector<std::shared_ptr<Attempt>> parts_of(const protocol::AttemptId& id);
   void end(const protocol::AttemptId& id);
+  void end_attempts();
   void detach_all();
   std::vector<protocol::AttemptClaim> claims();
   protocol::WorkerHeartbeat heartbeat();
@@ -89,6 +91,7 @@ class Worker {
   std::vector<LeftLuggage> left_luggage_;  ///< The caches keep only what fits in half the memory.
   std::shared_ptr<void> room_left_;        ///< Only orders touch it.
   std::atomic<bool> is_needed_ = true;
+  std::optional<Instant> told_to_stop_at_;
   SchedulerLink link_;
 };
 

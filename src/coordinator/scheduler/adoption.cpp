@@ -28,7 +28,7 @@ bool Adoption::accept(Worker& worker, protocol::AttemptClaim claim) {
     ++seated_;
   }
   worker.assignments.at(id_.run).bytes += claim.charter.memory_bytes;
-  members_[place] = {&worker, std::move(claim)};
+  members_[place] = {&worker, std::move(claim), context_.now()};
   changed_ = context_.now();
   return true;
 }
@@ -43,7 +43,15 @@ void Adoption::withdraw(Worker& worker) {
 
 void Adoption::pulse(const Worker& worker, const protocol::AttemptPulse& pulse) {
   const auto member = members_.find({worker.assignments.at(id_.run).seat, pulse.attempt.berth});
-  if (pulse.attempt.whole() == id_ && member != members_.end()) member->second.counts = pulse.stats.loops;
+  if (pulse.attempt.whole() != id_ || member == members_.end()) return;
+  member->second.counts = pulse.stats.loops;
+  member->second.has_worked = pulse.stats.tasks > 0;
+}
+
+bool Adoption::may_have_work() const {
+  return std::ranges::any_of(members_, [this](const auto& entry) {
+    return entry.second.has_worked || context_.now() - entry.second.claimed_at < 2 * protocol::kHeartbeatPeriod;
+  });
 }
 
 std::vector<LoopReport> Adoption::loops() const {

@@ -42,6 +42,8 @@ class Adoption {
 
   Duration age() const { return context_.now() - began_; }
   bool has_claims() const { return !members_.empty(); }
+  /// A claimant has told of work that a restart would lose, or has only just come.
+  bool may_have_work() const;
   bool is_whole() const { return seated_ == width_; }
   /// A part has failed, or the missing ones are no longer expected. `stranded` says that most workers are known to be
   /// alive and out of reach, in which case the next scheduler may find the attempt whole.
@@ -64,7 +66,9 @@ class Adoption {
   struct Member {
     Worker* worker = nullptr;
     protocol::AttemptClaim claim;
+    Instant claimed_at;
     std::vector<runtime::LoopStats> counts;
+    bool has_worked = false;
   };
 
   Context& context_;

@@ -1,6 +1,7 @@
 #include "coordinator/scheduler/attempt.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -42,6 +43,18 @@ runtime::CheckpointName end_of(const CompiledPlan& plan, LoopId loop) {
     name.path.insert(name.path.begin(), {loop, 0});
   }
   return name;
+}
+
+/// Only these mean the same in every plan. Another width has other loops of rounds, or none.
+runtime::Tally of_users_loops(const CompiledPlan& plan, runtime::Tally tally) {
+  std::erase_if(tally, [&](const runtime::LoopTally& one) { return one.loop >= plan.users_loops(); });
+  return tally;
+}
+
+/// Release 0.4.0 stored counts of rounds too.
+CheckpointOrders without_rounds(const CompiledPlan& plan, CheckpointOrders orders) {
+  for (Resumption& resume : orders.resumes) resume.inner = of_users_loops(plan, *resume.inner);
+  return orders;
 }
 
 /// What earlier attempts did, and this one skips.
@@ -133,7 +146,7 @@ Attempt::Attempt(Context& context, protocol::AttemptId id, PlanPtr plan, const s
       id_(id),
       plan_(std::move(plan)),
       detail_(detail),
-      checkpoints_(std::move(checkpoints)),
+      checkpoints_(without_rounds(*plan_, std::move(checkpoints))),
       log_(plan_, detail.log, detail.early_values, room_for_log(*plan_, context.policy.max_logged_bytes),
            LogSampler(detail.log_samples)),
       saves_(plan_, detail.saved, detail.early_saves, context.policy.max_waiting_saves_bytes) {
@@ -316,6 +329,7 @@ void Attempt::add_part(plan::Rank rank, protocol::CheckpointPart part) {
           "a checkpoint names a loop that the graph doesn't have");
   require(std::ranges::all_of(part.inner, is_known, &runtime::LoopTally::loop),
           "a checkpoint counts a loop that the graph doesn't have");
+  part.inner = of_users_loops(*plan_, std::move(part.inner));
   if (part.stats) update_stats(members_[rank], *std::exchange(part.stats, {}));
   const plan::LoopSummary& loop = plan_->loops[part.name.loop];
   ledger_.add(loop, rank, std::move(part));
@@ -512,13 +526,21 @@ Report Attempt::report(bool is_final) const {
     const auto& [loop, path, iteration] = checkpoint.name;
     report.resumed_from.push_back({plan_->names.loops[loop], plan_->named(path), iteration});
   }
-  report.loops = Shared<std::vector<LoopReport>>::lazily([plan = plan_, workers = report.workers, stats = all_stats(),
-                                                          failed_at = fault_ ? fault_->path : Path(),
-                                                          checkpoints = checkpoints_, is_final] {
+  auto count = [plan = plan_, workers = report.workers, stats = all_stats(), failed_at = fault_ ? fault_->path : Path(),
+                checkpoints = checkpoints_, is_final] {
     std::vector<LoopReport> own = report_loops(*plan, workers, stats, failed_at, {});
     const auto iterates = [](const LoopReport& loop) { return loop.leader.iterations > 0; };
     if (checkpoints->resumes.empty() || !(is_final || std::ranges::any_of(own, iterates))) return own;
     return report_loops(*plan, workers, stats, failed_at, skipped_work(*plan, checkpoints->resumes));
+  };
+  // It is made as the detail is stored, and no figures are worth the checkpoints and the result beside them.
+  report.loops = Shared<std::vector<LoopReport>>::lazily([count = std::move(count), run = id_.run] {
+    try {
+      return count();
+    } catch (const std::exception& error) {
+      spdlog::error("the report of run {} lacks its loops: {}", run, error.what());
+      return std::vector<LoopReport>();
+    }
   });
   return report;
 }
@@ -528,7 +550,7 @@ Reading Attempt::reading() const {
   for (const Member& member : members_) reading.efforts.push_back(member.effort.total());
   for (size_t rank = 0; rank < members_.size(); ++rank) {
     for (const runtime::LoopStats& stats : members_[rank].stats->loops) {
-      if (stats.loop >= plan_->loops.size() || plan_->loops[stats.loop].leader != rank) continue;
+      if (stats.loop >= plan_->saved_loops() || plan_->loops[stats.loop].leader != rank) continue;
       reading.all_iterations += stats.iterations;
       if (plan_->names.loops[stats.loop] != plan_->placement.chosen.prediction.loop) continue;
       reading.iterations += stats.iterations;

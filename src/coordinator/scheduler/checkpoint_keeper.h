@@ -236,9 +236,11 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   void call_off(const std::function<bool(const Transfer&)>& goes);
   void record(store::Claim claim);
   void count(store::Claim claim, bool saved);
+  bool is_on_record(const QuickCheckpoint& quick) const { return quick.counts && !unrecorded_.contains(quick.name); }
+  bool would_crowd_out_recorded(const Transfer& unrecorded) const;
   void forget_superseded(const runtime::CheckpointName& newer, bool is_recorded);
   CheckpointNote note_of(const Transfer& transfer) const;
-  void note(const Transfer& transfer);
+  void note(const Transfer& transfer, bool is_recorded);
   void keep_durable(std::vector<Checkpoint> checkpoints);
 
   Context& context_;

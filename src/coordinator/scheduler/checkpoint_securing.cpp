@@ -195,7 +195,8 @@ bool CheckpointKeeper::is_being_stored(const CheckpointName& name) const {
 bool CheckpointKeeper::is_worth_waiting_for(const protocol::CopyId& id, const Wait& wait) {
   const Duration waited = context_.now() - wait.since;
   if (waited >= kLongestWaitForStore) return false;
-  if (covers(detail().checkpoints, id.name)) return is_being_stored(id.name);
+  if (covers(detail().checkpoints, id.name))
+    return is_being_stored(id.name) || (detail_->lacks_durable_one() && waited < wait.patience);
   bool lacks_holders = false;
   for (const QuickCheckpoint& quick : detail().quick_checkpoints) {
     if (quick.is_given_up() || !stands_for(quick.name, id.name)) continue;
@@ -267,8 +268,7 @@ void CheckpointKeeper::give_up(QuickCheckpoint& quick, std::string_view reason) 
   quick.keepers.clear();
   const auto is_later = [&](const QuickCheckpoint& other) { return stands_for(other.name, quick.name); };
   if (is_settled(quick) && !covers(detail().checkpoints, quick.name) && std::ranges::none_of(unstored(), is_later)) {
-    std::erase_if(detail().report.activity.checkpoints,
-                  [&](const CheckpointNote& note) { return !note.durable && note.point.loop == quick.point.loop; });
+    detail_->unlist_quick(quick.point.loop);
     add_latest(context_.registry.edit(run_).given_up,
                {quick.attempt, quick.point, std::string(reason), context_.host.date()});
     context_.host.note(fmt::format("a checkpoint of run {} was given up: {}", run_, reason));

@@ -287,24 +287,36 @@ void CheckpointKeeper::count(store::Claim claim, bool saved) {
   const Transfer transfer = take_out(claim);
   const QuickCheckpoint& checkpoint = transfer.checkpoint;
   detail_->stop_expecting(claim);
-  // A quick one serves this scheduler even if the store can't record it.
-  if (saved || transfer.level == Level::quick) {
-    note(transfer);
+  if (std::exchange(unrecorded_after_, detail_->times_written()) != detail_->times_written()) unrecorded_.clear();
+  if (!saved && would_crowd_out_recorded(transfer)) {
+    for (QuickCheckpoint& quick : detail().quick_checkpoints) quick.counts &= quick.name != checkpoint.name;
+  } else if (saved || transfer.level == Level::quick) {
+    // A quick one serves this scheduler even if the store can't record it.
+    note(transfer, saved);
     if (!attempt_ || !attempt_->may_be_loading) forget_superseded(checkpoint.name, saved);
+  } else {
+    detail_->list_once_saved(note_of(transfer));
   }
   if (transfer.open) settle(checkpoint, transfer.level, *transfer.open);
   end_transfer(transfer);
   if (has_earned_promotion()) begin_round();
 }
 
-/// The next scheduler knows only those on record, so they stay until a later one is, if there is room.
-void CheckpointKeeper::forget_superseded(const runtime::CheckpointName& newer, bool is_recorded) {
-  if (std::exchange(unrecorded_after_, detail_->times_written()) != detail_->times_written()) unrecorded_.clear();
+bool CheckpointKeeper::would_crowd_out_recorded(const Transfer& unrecorded) const {
+  if (unrecorded.level != Level::quick || !unrecorded.open) return false;
+  const runtime::CheckpointName& name = unrecorded.checkpoint.name;
+  const auto must_stay = [&](const QuickCheckpoint& older) {
+    return supersedes(name, older.name) && is_on_record(older);
+  };
   const CopyFilter none = [](const protocol::CopyId& /*id*/) { return false; };
-  const bool keeps_recorded =
-      !is_recorded && (!attempt_ || choose_partners(context_, run_, senders_of(newer.loop), none));
+  return std::ranges::any_of(detail().quick_checkpoints, must_stay) &&
+         !choose_partners(context_, run_, senders_of(name.loop), none);
+}
+
+/// The next scheduler knows only those on record, so they stay until a later one is.
+void CheckpointKeeper::forget_superseded(const runtime::CheckpointName& newer, bool is_recorded) {
   std::erase_if(detail().quick_checkpoints, [&](const QuickCheckpoint& older) {
-    return supersedes(newer, older.name) && !(keeps_recorded && older.counts && !unrecorded_.contains(older.name));
+    return supersedes(newer, older.name) && (is_recorded || !is_on_record(older));
   });
   std::erase_if(unrecorded_, [&](const auto& older) { return supersedes(newer, older); });
   if (!is_recorded) unrecorded_.insert(newer);
@@ -315,10 +327,11 @@ CheckpointNote CheckpointKeeper::note_of(const Transfer& transfer) const {
   return {checkpoint.attempt, checkpoint.point, transfer.bytes, context_.host.date(), transfer.level == Level::durable};
 }
 
-void CheckpointKeeper::note(const Transfer& transfer) {
+void CheckpointKeeper::note(const Transfer& transfer, bool is_recorded) {
   ++context_.counters.checkpoints;
   if (transfer.open && context_.registry.at(run_).strikes > 0) context_.registry.edit(run_).strikes = 0;
-  add_note(detail(), note_of(transfer));
+  if (!is_recorded) return detail_->list_once_saved(note_of(transfer));
+  add_note(detail().report.activity.checkpoints, note_of(transfer));
   if (!attempt_ && context_.registry.at(run_).state != RunState::succeeded) detail_->save();
 }
 

@@ -27,9 +27,8 @@ Front front_of(const std::deque<LogEntry>& tail) {
 
 }  // namespace
 
-void add_note(RunDetail& detail, CheckpointNote note) {
+void add_note(std::vector<CheckpointNote>& notes, CheckpointNote note) {
   constexpr size_t kNotesKept = 8;
-  std::vector<CheckpointNote>& notes = detail.report.activity.checkpoints;
   notes.push_back(std::move(note));
   if (notes.size() <= kNotesKept) return;
   const bool first_is_last_durable = notes[0].durable && std::ranges::count(notes, true, &CheckpointNote::durable) == 1;
@@ -38,6 +37,13 @@ void add_note(RunDetail& detail, CheckpointNote note) {
 
 void DetailKeeper::stop_expecting(store::Claim claim) {
   std::erase_if(expected_, [&](const auto& entry) { return entry.first == claim; });
+}
+
+void DetailKeeper::list_once_saved(CheckpointNote note) { add_note(unlisted_, std::move(note)); }
+
+void DetailKeeper::unlist_quick(const std::string& loop) {
+  for (auto* notes : {&detail_.report.activity.checkpoints, &unlisted_})
+    std::erase_if(*notes, [&](const CheckpointNote& note) { return !note.durable && note.point.loop == loop; });
 }
 
 void DetailKeeper::give_up() {
@@ -54,6 +60,9 @@ void DetailKeeper::save(std::function<void(bool)> done) {
 }
 
 void DetailKeeper::tick() {
+  if (given_up_ && !saving_) {
+    for (const auto& done : std::exchange(waiting_, {})) done(false);  // No write will answer them.
+  }
   if (saving_ || given_up_ || context_.now() < next_try_) return;
   const bool has_new_samples = saved_samples_ < detail_.log_samples.seen;
   if (changed_ || has_new_samples || !has_saved(detail_.entries(), detail_.log.truncated)) save();
@@ -123,7 +132,8 @@ void DetailKeeper::seal_segment(Log& log, size_t entries) {
 void DetailKeeper::write_detail() {
   changed_ = false;
   RunDetail detail = detail_;
-  for (const auto& [claim, note] : expected_) add_note(detail, note);
+  for (const CheckpointNote& note : unlisted_) add_note(detail.report.activity.checkpoints, note);
+  for (const auto& [claim, note] : expected_) add_note(detail.report.activity.checkpoints, note);
   context_.host.save([detail = std::move(detail)] { return to_stored(detail); },
                      [this, self = shared_from_this(), logged = detail_.log.entries, saves = detail_.saved.entries,
                       truncated = detail_.log.truncated, bytes = detail_.log.bytes, samples = detail_.log_samples.seen,
@@ -139,6 +149,8 @@ void DetailKeeper::write_detail() {
                          saves_written_ = saves;
                          ++times_written_;
                          sealed_chunks_.clear();
+                         for (const CheckpointNote& note : std::exchange(unlisted_, {}))
+                           add_note(detail_.report.activity.checkpoints, note);
                        }
                        finish(result, waiting);
                      });

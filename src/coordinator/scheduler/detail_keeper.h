@@ -7,7 +7,7 @@
 namespace loomsplit::coordinator {
 
 /// Keeps the latest few.
-void add_note(RunDetail& detail, CheckpointNote note);
+void add_note(std::vector<CheckpointNote>& notes, CheckpointNote note);
 
 /// Holds a run's detail in memory, and writes it behind: first to the store, and then its name into the run's record.
 class DetailKeeper : public std::enable_shared_from_this<DetailKeeper> {
@@ -24,6 +24,11 @@ class DetailKeeper : public std::enable_shared_from_this<DetailKeeper> {
   /// Of a checkpoint that is being recorded. The status lists it only afterwards, but it is saved with the checkpoint.
   void expect(store::Claim claim, CheckpointNote note) { expected_.emplace_back(claim, std::move(note)); }
   void stop_expecting(store::Claim claim);
+  /// Of one whose save has just failed. No other scheduler would know of it, so it is listed once a save succeeds.
+  void list_once_saved(CheckpointNote note);
+  bool lacks_durable_one() const { return std::ranges::any_of(unlisted_, &CheckpointNote::durable); }
+  /// The loop's quick checkpoints are gone.
+  void unlist_quick(const std::string& loop);
   /// Saves if a log has grown, or a save failed, and the last try isn't too recent.
   void tick();
   uint64_t times_written() const { return times_written_; }
@@ -57,6 +62,7 @@ class DetailKeeper : public std::enable_shared_from_this<DetailKeeper> {
   uint64_t saves_written_;
   std::vector<store::ChunkRef> sealed_chunks_;
   std::vector<std::pair<store::Claim, CheckpointNote>> expected_;
+  std::vector<CheckpointNote> unlisted_;
   Waiting waiting_;
   bool changed_ = false;
   uint64_t times_written_ = 0;

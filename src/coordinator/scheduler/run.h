@@ -145,6 +145,8 @@ class Run {
   bool move_if_better(Placement& placement);
   /// Whether it will leave a worker that is stopping at a checkpoint, if that stays until then.
   bool heeds_notice() const { return is_executing() && can_checkpoint() && !in<phase::Working>()->has_missed_notice; }
+  /// It may heed a notice of that age, once its attempt has been adopted.
+  bool may_heed_notice(Duration age) const;
   /// It goes back into its user's queue, if a checkpoint comes in time and can be saved.
   void set_aside(std::string reason) { move(phase::Stop::Purpose::set_aside, std::move(reason)); }
 
@@ -236,6 +238,8 @@ class Run {
     return record().state != RunState::running && (in<phase::Working>() || in<phase::Adopting>());
   }
 
+  /// Its adopted attempt may have taken one long ago, at which a move would lose the work since.
+  bool may_hear_of_old_checkpoint() const;
   Duration stint() const { return in<phase::Working>() ? in<phase::Working>()->stint->age() : Duration{}; }
 
   bool is_paused() const { return in<phase::Stopping>() && in<phase::Stopping>()->stop.paused_at; }

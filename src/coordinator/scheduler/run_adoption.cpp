@@ -49,6 +49,17 @@ void Run::lose(Worker& worker, const Setback& setback) {
   in<phase::Adopting>() ? in<phase::Adopting>()->adoption->withdraw(worker) : set_back(setback);
 }
 
+bool Run::may_heed_notice(Duration age) const {
+  const auto* adopting = in<phase::Adopting>();
+  if (adopting == nullptr || is_winding_down() || !adopting->adoption->may_have_work()) return false;
+  return age < protocol::kLeaversPatience || adopting->awaited == phase::Preparing::Awaited::plan;
+}
+
+bool Run::may_hear_of_old_checkpoint() const {
+  constexpr Duration kLongestAwaited = std::chrono::seconds(10);
+  return attempt().has_unknown_chunks() && stint() < kLongestAwaited;
+}
+
 void Run::pursue_adoption(bool stranded) {
   if (!in<phase::Adopting>()) return;
   const Adoption& adoption = *in<phase::Adopting>()->adoption;

@@ -85,6 +85,8 @@ void Run::start_if_clear() {
   bool is_clear = checkpoints_->settle_unreachable(compiling->planned_at);
   for (const Room& room : Room::around(compiling->booking.workers()))
     is_clear &= make_room(context_, room, id_, {compiling->planned_at, kPatienceForRoom});
+  // The copies that made room may have been the only ones within reach.
+  is_clear = is_clear && checkpoints_->settle_unreachable(compiling->planned_at);
   if (is_clear && !checkpoints_->is_discarding()) begin_attempt();
 }
 

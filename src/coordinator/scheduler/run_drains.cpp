@@ -23,7 +23,7 @@ void Run::heed_notice() {
   const auto stopping = std::ranges::find_if(crew(), [](const Worker* one) { return one->stopping_since.has_value(); });
   if (stopping == crew().end()) return;
   if (in<phase::Compiling>()) return wait_again();
-  if (!heeds_notice()) return;
+  if (!heeds_notice() || may_hear_of_old_checkpoint()) return;
   in<phase::Working>()->has_notice = true;
   if (in<phase::Executing>()) leave((*stopping)->hello.id, "was stopped");
 }
@@ -37,7 +37,7 @@ void Run::leave_drained(uint64_t too_few_bytes) {
   std::vector<Worker*> others = context_.pool.sound(context_.now(), id_);
   if (others.empty()) return;
   if (in<phase::Compiling>()) return wait_again();
-  if (!in<phase::Executing>() || !can_checkpoint()) return;
+  if (!in<phase::Executing>() || !can_checkpoint() || may_hear_of_old_checkpoint()) return;
   if (too_few_bytes == 0 && context_.now() < in<phase::Working>()->stays_until) return;
 
   // Other runs may keep their memory for longer than this one needs to finish.

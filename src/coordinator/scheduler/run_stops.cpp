@@ -20,6 +20,13 @@ constexpr Duration kMostOvertime = std::chrono::minutes(10);
 constexpr Duration kNegligibleRedo = std::chrono::milliseconds(250);
 constexpr Duration kRetryAfter = std::chrono::seconds(30);
 
+/// Before the first has ended, what it had taken so long ago.
+Duration mean_iteration(const Attempt& attempt, Duration ago) {
+  const auto iterations = static_cast<int64_t>(attempt.reading().all_iterations);
+  const Duration age = attempt.age().value_or(Duration{});
+  return iterations > 0 ? std::min(age / iterations, age - ago) : age - ago;
+}
+
 }  // namespace
 
 bool Run::can_checkpoint() const {
@@ -108,7 +115,12 @@ void Run::tend_stop() {
   if (stopping == nullptr) return;
   const Instant now = context_.now();
   if (!stopping->stop.paused_at) {
-    if (now >= stopping->stop.deadline) stopping->stop.is_voluntary() ? call_off_stop() : finish_stop();
+    if (now < stopping->stop.deadline) return;
+    if (!stopping->stop.is_voluntary()) return finish_stop();
+    // The deadline may have been set before this scheduler had timed an iteration.
+    const Duration waited = now - stopping->stop.began;
+    if (!attempt().was_adopted() || waited >= kPatience + kIterationsAwaited * mean_iteration(attempt(), waited))
+      call_off_stop();
     return;
   }
   const std::optional<bool> is_safe = checkpoints_->has_secured_pause(level_to_leave());

@@ -74,6 +74,8 @@ void Scheduler::receive(ChannelId channel, protocol::ToScheduler message) {
   Worker* worker = context_.pool.find(channel);
   if (worker == nullptr) {
     if (auto* hello = std::get_if<protocol::Hello>(&message)) return join(channel, std::move(*hello));
+    if (const auto* voter = std::get_if<protocol::MayVoterLeave>(&message))
+      return context_.host.send(channel, protocol::LeaveAnswer{holds_up(voter->leaver)});
     return context_.host.disconnect(channel);
   }
   const Instant now = context_.now();
@@ -85,6 +87,8 @@ void Scheduler::receive(ChannelId channel, protocol::ToScheduler message) {
         [&]<class Message>(Message& content) {
           if constexpr (std::is_same_v<Message, protocol::Hello>) {
             fail(ErrorKind::invalid, "it said hello twice");
+          } else if constexpr (std::is_same_v<Message, protocol::MayVoterLeave>) {
+            fail(ErrorKind::invalid, "it spoke for a voter");
           } else if constexpr (std::is_same_v<Message, protocol::WorkerHeartbeat>) {
             hear(*worker, content);
           } else if constexpr (std::is_same_v<Message, protocol::ProbeHeard>) {
@@ -245,7 +249,9 @@ bool Scheduler::still_needs(Worker& worker) {
     if (runs_.contains(id.attempt.run))
       is_needed |= run(id.attempt.run).holds_up_worker(id, worker.stopping_since.value());
   }
-  const auto heeds_notice = [this](RunId id) { return run(id).heeds_notice(); };
+  const auto heeds_notice = [&](RunId id) {
+    return run(id).heeds_notice() || run(id).may_heed_notice(context_.now() - worker.stopping_since.value());
+  };
   if (std::ranges::none_of(worker.assignments | std::views::keys, heeds_notice)) return is_needed;
   worker.copies_when_stopped.reset();  // The checkpoint at which the run leaves counts too.
   return true;
@@ -264,6 +270,16 @@ bool Scheduler::stores_before_leaving(uint64_t leaver) {
     return !runs_.contains(id.attempt.run) || !run(id.attempt.run).holds_up_leaver(id, since);
   });
   return !is_listed || !awaited.empty();
+}
+
+bool Scheduler::is_storing() const {
+  return std::ranges::any_of(runs_, [](const auto& entry) { return entry.second->unstored() != Unstored::nothing; });
+}
+
+bool Scheduler::holds_up(uint64_t leaver) {
+  if (stores_before_leaving(leaver) || is_storing()) return true;
+  tell_of_leaver();
+  return false;
 }
 
 bool Scheduler::awaits_holders() {

@@ -54,6 +54,9 @@ class Scheduler {
   void hear(Worker& worker, const protocol::CopyHeld& held);
   bool still_needs(Worker& worker);
   bool stores_before_leaving(uint64_t leaver);
+  bool is_storing() const;
+  /// Whether a coordinator, storage node or voter that is stopping must stay.
+  bool holds_up(uint64_t leaver);
   bool awaits_holders();
   bool may_hear_of_other_runs() const;
   void tend_copies(Worker& worker);

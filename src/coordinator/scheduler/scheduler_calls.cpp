@@ -291,9 +291,7 @@ Census Scheduler::answer(const Caller& /*caller*/, const call::Count& count) {
                 .connected = static_cast<uint32_t>(context_.pool.connected())};
   census.counters.compiles = context_.plans.compiles();
   for (const auto& [id, worker] : context_.pool.all()) ++census.workers[std::string(worker.state())];
-  census.is_storing = count.leaver && stores_before_leaving(*count.leaver);
-  for (const auto& [id, run] : runs_) census.is_storing = census.is_storing || run->unstored() != Unstored::nothing;
-  if (count.leaver && !census.is_storing) tell_of_leaver();
+  census.is_storing = count.leaver ? holds_up(*count.leaver) : is_storing();
   handover_.describe(census, context_.now());
   std::ranges::copy(context_.pool.evidence().warnings(), std::back_inserter(census.problems));
   if (std::ranges::any_of(runs_, [](const auto& entry) { return entry.second->cannot_store_checkpoint(); }))

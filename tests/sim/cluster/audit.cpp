@@ -109,6 +109,7 @@ size_t audit_saved(const Stage& stage, const Job& job, const coordinator::Log& s
 
 void audit_counts(const Job& job, const coordinator::Report& report) {
   const std::vector<Loop>& loops = job.program.graph.loops;
+  expect(!report.loops->empty() || report.resumed_from.empty(), "counts: the report lacks its loops");
   for (const coordinator::LoopReport& loop : *report.loops) {
     const auto& instances = job.truth.instances.at(std::ranges::find(loops, loop.name, &Loop::name) - loops.begin());
     uint64_t iterations = 0;

@@ -2,12 +2,25 @@
 
 #include <algorithm>
 
+#include "coordinator/service/json.h"
 #include "graph/file.h"
 #include "sim/cluster/audit.h"
 
 namespace loomsplit::sim::cluster {
 
 using namespace coordinator;
+
+namespace {
+
+/// As the API does. None of it may throw.
+void render(RunView view, const RunDetail& detail) {
+  if (!view.report) view.report = detail.report;
+  status_json(view);
+  report_json(view);
+  partition_json(detail.layout, detail.report);
+}
+
+}  // namespace
 
 Client::Client(Stage& stage, size_t job, std::string user, Duration start)
     : stage_(stage), number_(job), user_(std::move(user)) {
@@ -74,6 +87,7 @@ void Client::check(const RunView& view) {
   // Collection may have taken a detail that was replaced while the answer waited.
   if (stage_.store.was_collected(record.detail.blob)) return;
   const RunDetail detail = stage_.store.read(record.detail);
+  render(view, detail);
   check_log(stage_.store.read(detail.log), !record.may_execute());
   expect(std::exchange(saved_, detail.saved.entries) <= detail.saved.entries, "lost: run {} shows fewer saved values",
          run_);

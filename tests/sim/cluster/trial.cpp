@@ -27,6 +27,8 @@ constexpr uint64_t kFirstWithTeams = 2'000'000'000;
 constexpr uint64_t kFirstWithRacks = kFirstWithTeams - 1'000'000;
 /// From here on, new plans are slow to come, so restarts keep theirs.
 constexpr uint64_t kFirstWithKeptPlans = 7'000'000'000;
+/// From here on, workers are long without a scheduler, or are told to stop without one.
+constexpr uint64_t kFirstWithAbsence = 8'000'000'000;
 
 Duration recovery_limit(Feature fault) {
   if (fault == worker_crash) return 1s;
@@ -42,7 +44,9 @@ class Trial {
 
   Outcome run() && {
     try {
-      if (seed_ >= kFirstWithKeptPlans) {
+      if (seed_ >= kFirstWithAbsence) {
+        seed_ % 2 == 0 ? long_absence() : notice_in_an_election();
+      } else if (seed_ >= kFirstWithKeptPlans) {
         with_kept_plans();
       } else if (seed_ >= kFirstWithTeams) {
         with_teams();
@@ -223,6 +227,34 @@ class Trial {
     const coordinator::RunRecord& record = stage_.etcd.runs.at(1);
     expect(!has_notice || (record.failures.empty() && job.redone.size() <= kMostRedoneAMove * record.moves.size()),
            "move: with notice, {} iterations are done twice", job.redone.size());
+  }
+
+  /// The workers give up their attempt, but none of their copies.
+  void long_absence() {
+    stage_.store.refuses_pieces = true;
+    Cluster cluster(stage_, random_.between(3, 5));
+    cluster.submit(timed_job(random_), 0s);
+    pass(4s + up_to(12s));
+    const Instant struck = stage_.world.now();
+    cluster.lose_majority(35s + up_to(5min));
+    finish(cluster);
+    check_undone(stage_.jobs[0], struck);
+  }
+
+  /// The worker stays until the next scheduler has adopted its run, and moved it.
+  void notice_in_an_election() {
+    stage_.round_trip_us = 0;
+    Cluster cluster(stage_, random_.between(3, 5), /*tight=*/true, 1);
+    cluster.submit(long_job(random_), 1s);
+    pass(5s + up_to(8s));
+    const Party leaver = random_edge(std::nullopt).first;
+    cluster.inflict(scheduler_crash, 0, 0, 5s);
+    pass(up_to(3s));
+    cluster.give_notice(leaver, 10s);
+    finish(cluster);
+    const coordinator::RunRecord& record = stage_.etcd.runs.at(1);
+    expect(record.failures.empty() && stage_.jobs[0].redone.size() <= kMostRedoneAMove * record.moves.size(),
+           "move: with notice, {} iterations are done twice", stage_.jobs[0].redone.size());
   }
 
   void drill() {

@@ -12,8 +12,10 @@ class Mutant(NamedTuple):
     unit: tuple[str, str] | None = None  # The program and the tests that notice, if random programs don't reach it.
 
 
+WITH_RACKS = "1999000000..1999000100"
 WITH_TEAMS = "2000000000..2000000300"
 WITH_KEPT_PLANS = "7000000000..7000000400"
+WITH_ABSENCE = "8000000000..8000000100"
 
 PROMISES = {
     "exact": "Outputs have the bits of a run on one machine.",

@@ -1,6 +1,6 @@
 """Mutants of the scheduler."""
 
-from .mutant import WITH_KEPT_PLANS, WITH_TEAMS, Mutant
+from .mutant import WITH_ABSENCE, WITH_KEPT_PLANS, WITH_RACKS, WITH_TEAMS, Mutant
 
 SCHEDULER = "coordinator/scheduler/"
 ADOPTION = SCHEDULER + "adoption.cpp"
@@ -55,7 +55,7 @@ BY_PROMISE = {
             "return (beyond + (target": "if (place < count) return place; return (beyond + (target",
         }, "cluster", seed=1338),
         Mutant("partner_in_the_same_rack", SCHEDULER + "copies.cpp", {
-            "choose(Apart::racks)": "choose(Apart::machines)"}, "cluster", seed=1_999_000_001),
+            "choose(Apart::racks)": "choose(Apart::machines)"}, "cluster", seed=WITH_RACKS),
         Mutant("drop_the_old_one_first", KEEPER, {
             "detail().quick_checkpoints.push_back(checkpoint);": "detail().quick_checkpoints = {checkpoint};",
         }, "cluster"),
@@ -66,8 +66,11 @@ BY_PROMISE = {
         Mutant("release_before_recording", TRANSFERS, {
             "replaced_.push_back(old.claim);": "context_.host.release(old.claim);"}, "cluster"),
         Mutant("leave_without_notice", SCHEDULER + "scheduler.cpp", {
-            "return run(id).heeds_notice();": "return run(id).heeds_notice() && false;",
-        }, "cluster", seed=WITH_KEPT_PLANS),
+            "run(id).heeds_notice() || ": ""}, "cluster", seed=WITH_KEPT_PLANS),
+        Mutant("leave_before_the_adoption", SCHEDULER + "run_adoption.cpp", {
+            "adopting == nullptr ||": "true ||"}, "cluster", seed=WITH_ABSENCE),
+        Mutant("free_the_one_on_record", TRANSFERS, {"(is_recorded || !is_on_record(older))": "true"},
+               unit=("coordinator_test", "Levels.TheOneOnRecord*")),
         Mutant("set_aside_unsaved", SCHEDULER + "run_stops.cpp", {
             "stopping.stop.purpose == Purpose::move && planner_": "planner_"}, "cluster", seed=633),
         Mutant("pile_up_writes", SECURING, {

@@ -1,6 +1,6 @@
 """Mutants of the worker, and of its line to the scheduler."""
 
-from .mutant import WITH_TEAMS, Mutant
+from .mutant import WITH_ABSENCE, WITH_TEAMS, Mutant
 
 REPLAY = "protocol/replay_buffer.cpp"
 WORKER = "worker/"
@@ -26,6 +26,10 @@ BY_PROMISE = {
     ],
     "keeps_progress": [
         Mutant("replay_forgets_checkpoints", REPLAY, {"messages.emplace_back(part);": "{}"}, "cluster"),
+        Mutant("orphans_drop_their_copies", WORKER + "worker.cpp", {
+            "{ end_attempts(); }": "{ end_all(); }"}, "cluster", seed=WITH_ABSENCE),
+        Mutant("leave_for_want_of_a_scheduler", WORKER + "worker.cpp", {
+            "&& claims().empty())": "&& (!scheduler || claims().empty()))"}, "cluster", seed=WITH_ABSENCE),
         Mutant("hide_copies_from_successor", WORKER + "shelf.cpp", {
             ": entries_) announce(id, entry);": ": entries_) {}"}, "cluster"),
     ],

@@ -83,6 +83,82 @@ TEST_F(Levels, TheOneOnRecordStaysWhileTheStoreRecordsNoLaterOne) {
   EXPECT_THAT(world_.view(run_).record.given_up, IsEmpty());
 }
 
+TEST_F(Levels, TheOneOnRecordStaysWhereThereIsNoRoomForAnother) {
+  submit({.devices = 4, .bytes = 4 * (kWorkerMemory - (160 << 20))});
+  world_.checkpoint(run_, outer(1));
+  ASSERT_THAT(saved(), IsEmpty());
+  world_.store_down = true;
+  for (const int iteration : {2, 3, 4}) {
+    world_.checkpoint(run_, outer(iteration));
+    world_.pass(20s);
+    for (const FakeWorker& worker : world_.workers) EXPECT_THAT(worker.copies, SizeIs(2));
+  }
+  world_.store_down = false;
+  world_.replace_scheduler();
+  for (size_t worker = 0; worker < 4; ++worker) world_.join(worker);
+  world_.pass(3s);
+  ASSERT_THAT(world_.order(run_).resumes, SizeIs(1));
+  EXPECT_EQ(resume().name, outer(1));
+}
+
+TEST_F(Levels, OneIsListedOnlyOnceItIsOnRecord) {
+  const auto listed = [&] { return world_.view(run_).report->activity.checkpoints.back().point.iteration; };
+  submit();
+  world_.checkpoint(run_, outer(1));
+  world_.store_down = true;
+  for (const int iteration : {2, 3}) world_.checkpoint(run_, outer(iteration));
+  EXPECT_EQ(listed(), 1);
+  world_.store_down = false;
+  world_.pass(1s);
+  EXPECT_EQ(listed(), 3);
+  EXPECT_EQ(world_.durable_detail(run_).report.activity.checkpoints.back().point.iteration, 3);
+}
+
+TEST(FullMachines, ARestartReadsTheStoreIfTheCopiesInReachMadeRoomForIt) {
+  World world(2, {}, /*per_machine=*/1);
+  world.copy_bytes = 50 << 20;
+  world.quick_cost = 100ms;
+  world.durable_cost = 2s;
+  const RunId run = world.submit({.bytes = kWorkerMemory - (10 << 20)});
+  world.checkpoint(run, outer(1));
+  ASSERT_THAT(world.durable_detail(run).checkpoints, IsEmpty());
+  world.parted = {"m1"};
+  world.complain(run, 0, 1);
+  world.pass(2s);
+  ASSERT_THAT(world.crew(run), SizeIs(1));
+  ASSERT_THAT(world.order(run).resumes, SizeIs(1));
+  EXPECT_THAT(world.order(run).resumes[0].held, IsEmpty());
+}
+
+TEST_F(Levels, ARunThatIsDeletedWhileTheStoreHangsComesToRest) {
+  submit();
+  world_.hold_saves = true;
+  world_.checkpoint(run_, outer(1));
+  world_.checkpoint(run_, {kInner, {{kOuter, 1}}, 1});
+  world_.ask(call::Cancel{run_});
+  world_.start_call({{"ann"}, call::Erase{run_}});
+  world_.hold_saves = false;
+  world_.store_down = true;
+  world_.pass(1s);
+  world_.store_down = false;
+  world_.start_call({{"ann"}, call::Erase{run_}});
+  world_.pass(1s);
+  EXPECT_FALSE(world_.records.contains(run_));
+}
+
+TEST_F(Levels, AVoterStaysUntilTheCheckpointsAreStored) {
+  submit();
+  world_.checkpoint(run_, outer(1));
+  world_.store_slow = true;
+  world_.workers.push_back({.channel = 1000, .beating = false, .is_needed = false});
+  world_.say(4, protocol::MayVoterLeave{7});
+  EXPECT_TRUE(world_.workers[4].is_needed);
+  world_.finish_writes();
+  world_.say(4, protocol::MayVoterLeave{7});
+  EXPECT_FALSE(world_.workers[4].is_needed);
+  EXPECT_THAT(saved(), SizeIs(1));
+}
+
 TEST_F(Levels, OneThatIsRecordedLateOutlastsTheNextOutage) {
   submit();
   world_.store_down = true;

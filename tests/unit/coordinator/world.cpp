@@ -82,7 +82,7 @@ World::World(size_t worker_count, Policy rules, size_t per_machine) : policy(rul
 }
 
 void World::replace_scheduler() {
-  for (Queue* queue : {&commits_, &compiles_, &others_}) queue->clear();
+  for (Queue* queue : {&commits_, &compiles_, &held_saves_, &others_}) queue->clear();
   for (const FakeWorker& worker : workers) disconnect(worker.channel);
   Snapshot snapshot{.cluster = cluster, .nonce = ++terms_, .fatal_runs = std::exchange(fatal_runs, {})};
   for (const auto& [id, record] : requests) snapshot.requests.push_back(from_stored<RequestRecord>(to_stored(record)));
@@ -119,6 +119,7 @@ void World::settle() {
   while (true) {
     scheduler_->advance();
     Queue* queue = !others_.empty()                       ? &others_
+                   : !hold_saves && !held_saves_.empty()  ? &held_saves_
                    : !hold_compiles && !compiles_.empty() ? &compiles_
                    : !hold_commits && !commits_.empty()   ? &commits_
                                                           : nullptr;
@@ -355,7 +356,7 @@ void World::commit(Changes changes, std::function<void()> done) {
 }
 
 void World::save(std::function<Bytes()> encode, Done<store::Blob> done) {
-  others_.emplace_back([this, encode = std::move(encode), done = std::move(done)] {
+  (hold_saves ? held_saves_ : others_).emplace_back([this, encode = std::move(encode), done = std::move(done)] {
     const Bytes bytes = encode();
     if (store_down) return done(kStoreDown);
     blobs_[store::digest_of(bytes)] = bytes;
@@ -396,6 +397,10 @@ void World::compile(Source source, partition::Target target, Requester requester
     for (RankPlan& rank : plan->ranks) rank.state_bytes = {{kOuter, copy_bytes}, {kInner, copy_bytes}};
     if (job.bytes_if_roomy > 0 && job.bytes_if_roomy <= target.memory_bytes) {
       for (RankPlan& rank : plan->ranks) rank.memory_bytes = job.bytes_if_roomy;
+    }
+    if (plan->ranks.size() >= job.rounds_from) {
+      plan->loops.emplace_back(plan->loops.back()).is_rounds = true;
+      plan->layout.loops.push_back({plan->names.loops.emplace_back("rounds"), plan::frame_of(kOuter)});
     }
     plan->is_slow_to_tune = job.is_slow_to_tune && !target.is_hasty;
     plan->source = source;

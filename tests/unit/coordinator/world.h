@@ -18,6 +18,7 @@ using ::testing::IsEmpty;
 
 constexpr LoopId kOuter = 0;
 constexpr LoopId kInner = 1;
+constexpr LoopId kRounds = 2;
 /// A new scheduler waits less long than this for workers that might still have an attempt.
 constexpr Duration kForClaims = 700ms;
 constexpr uint64_t kWorkerMemory = 1000 << 20;
@@ -35,9 +36,10 @@ struct Job {
   std::string key;
   double loading = 0;  ///< In seconds on one machine, for a large input. More machines share that.
   bool is_slow_to_tune = false;
-  double hasty_slowdown = 1;    ///< Of a plan that isn't tuned.
-  bool gathers = false;         ///< On several workers it takes twice its `bytes` on each.
-  uint64_t bytes_if_roomy = 0;  ///< What a plan takes on each worker, where those have that much.
+  double hasty_slowdown = 1;          ///< Of a plan that isn't tuned.
+  bool gathers = false;               ///< On several workers it takes twice its `bytes` on each.
+  uint64_t bytes_if_roomy = 0;        ///< What a plan takes on each worker, where those have that much.
+  uint32_t rounds_from = UINT32_MAX;  ///< A plan with so many ranks also has the compiler's loop `kRounds`.
 };
 
 struct FakeWorker {
@@ -130,6 +132,7 @@ class World : public Host {
   double round_trip_us = 0;  ///< What heartbeats report.
   bool hold_commits = false;
   bool hold_compiles = false;
+  bool hold_saves = false;
   bool replays_end = true;
   std::optional<ErrorKind> compile_error;
   bool store_down = false;
@@ -177,7 +180,7 @@ class World : public Host {
   uint64_t terms_ = 0;
   std::map<store::Digest, Bytes> blobs_;
   std::map<store::Digest, Job> jobs_;
-  Queue commits_, compiles_, others_;
+  Queue commits_, compiles_, held_saves_, others_;
   std::optional<Scheduler> scheduler_;
 };
 

@@ -39,6 +39,8 @@ Descriptor open_log(const fs::path& log) {
   }
 }
 
+bool has_terminal() { return Descriptor(open("/dev/tty", O_RDONLY | O_CLOEXEC | O_NONBLOCK)).get() >= 0; }
+
 }  // namespace
 
 Process::Process(const Command& command) : log_(command.log) {
@@ -48,6 +50,7 @@ Process::Process(const Command& command) : log_(command.log) {
   char* no_variables[] = {nullptr};
   const Descriptor nothing = open_file("/dev/null", O_RDONLY), output = open_log(log_);
   const pid_t parent = getpid();
+  const bool leads_group = command.avoids_terminal && has_terminal();
 
   pid_ = fork();
   if (pid_ < 0) fail_on_file("start", command.arguments.front());
@@ -55,6 +58,7 @@ Process::Process(const Command& command) : log_(command.log) {
   // Other threads may have held locks at the fork, so only system calls may follow.
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() != parent) _exit(EXIT_FAILURE);
+  if (leads_group) setpgid(0, 0);
   dup2(command.input ? command.input->get() : nothing.get(), STDIN_FILENO);
   dup2(output.get(), STDOUT_FILENO);
   dup2(output.get(), STDERR_FILENO);

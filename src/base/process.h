@@ -21,6 +21,8 @@ struct Command {
   bool inherit_environment = true;
   std::shared_ptr<const Descriptor> input;  ///< Its standard input. By default there is none.
   std::shared_ptr<const Descriptor> extra;  ///< It becomes `kExtraDescriptor`.
+  /// If the parent has a terminal, the child gets a process group of its own, which the terminal's signals don't reach.
+  bool avoids_terminal = false;
 };
 
 constexpr int kExtraDescriptor = 3;

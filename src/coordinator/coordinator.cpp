@@ -109,7 +109,11 @@ struct Coordinator::Parts {
 Coordinator::Coordinator(const Options& options) : parts_(std::make_unique<Parts>(options)) {}
 Coordinator::~Coordinator() = default;
 
-bool Coordinator::may_leave(const std::function<bool()>& is_deserted) { return parts_->usher->may_leave(is_deserted); }
+bool Coordinator::may_leave(const std::function<bool(bool has_had_scheduler)>& is_deserted) {
+  return parts_->usher->may_leave(is_deserted);
+}
+
+bool Coordinator::follows_another_build() const { return parts_->usher->follows_another_build(); }
 
 RunService& Coordinator::runs() { return parts_->front; }
 Compilers& Coordinator::compilers() { return parts_->compilers; }

@@ -55,7 +55,9 @@ class Coordinator {
 
   /// Blocks briefly. Has the quick checkpoints stored, and is false while those or a stopped run's last are on their
   /// way. It waits `kLeaversPatience` for an answer, unless `is_deserted` says that none can come. For one thread.
-  bool may_leave(const std::function<bool()>& is_deserted);
+  bool may_leave(const std::function<bool(bool has_had_scheduler)>& is_deserted);
+  /// It can't ask such a scheduler, and may leave at once.
+  bool follows_another_build() const;
 
   /// `Options::listen`, with the real port.
   net::Address address() const;

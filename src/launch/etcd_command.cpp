@@ -85,9 +85,15 @@ Command etcd_command(const EtcdProgram& etcd, const Config& config, const Initia
                         "cert-file=" + (was_added ? config.voter_certificate : config.tls.certificate).string());
     arguments.push_back(prefix + "key-file=" + config.tls.key.string());
   }
-  // Variables such as ETCD_NAME or HTTPS_PROXY would change what it does.
-  return {etcd.path,         std::move(arguments), log, /*inherit_environment=*/false,
-          /*input=*/nullptr, config.etcd_authority};
+  // Variables such as ETCD_NAME or HTTPS_PROXY would change what it does. It unblocks SIGINT and SIGHUP, and must end
+  // last.
+  return {etcd.path,
+          std::move(arguments),
+          log,
+          /*inherit_environment=*/false,
+          /*input=*/nullptr,
+          config.etcd_authority,
+          /*avoids_terminal=*/true};
 }
 
 Command shielded_from_snapshots(Command etcd) {

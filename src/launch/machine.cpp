@@ -12,6 +12,7 @@
 #include "launch/etcd_upgrade.h"
 #include "launch/host.h"
 #include "launch/kept_data.h"
+#include "launch/leaving.h"
 #include "launch/name_watch.h"
 #include "launch/roles.h"
 #include "launch/start_note.h"
@@ -195,6 +196,8 @@ void start_machine(Supervisor& supervisor, Config config, const std::string& suf
     Service coordinating = service("coordinator", "coordinator" + suffix, workers_first ? second : first);
     coordinating.on_killed = [box = std::make_shared<coordinator::BlackBox>(*black_box)] { box->note_killed(); };
     supervisor.start(std::move(coordinating));
+  } else if (config.own_voter()) {
+    supervisor.hold_keepers_until(voters_leave_check(config));
   }
   for (uint32_t index = 0; index < *config.workers.count; ++index) {
     supervisor.start(service("worker", fmt::format("worker-{}", index), workers_first ? first : second, index));

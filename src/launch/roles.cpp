@@ -5,13 +5,11 @@
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 
-#include <atomic>
 #include <csignal>
 #include <thread>
 
 #include "api/server.h"
 #include "base/float_environment.h"
-#include "base/parallel.h"
 #include "base/process.h"
 #include "base/sleep.h"
 #include "base/system.h"
@@ -20,6 +18,7 @@
 #include "launch/config_file.h"
 #include "launch/etcd_command.h"
 #include "launch/host.h"
+#include "launch/leaving.h"
 #include "launch/log_sink.h"
 #include "launch/quota_watch.h"
 #include "launch/receipt.h"
@@ -37,7 +36,8 @@ namespace {
 
 /// A few for each worker of the largest cluster. The table takes 8 bytes for each.
 constexpr int kExpectedDescriptors = 4096;
-constexpr Duration kLongestLinger = std::chrono::seconds(120);  // The files of deploy/ allow for this.
+/// By then a new storage node has been called by every coordinator that is there.
+constexpr Duration kFoundWithin = std::chrono::milliseconds(1500);
 
 sigset_t termination() {
   sigset_t signals;
@@ -59,20 +59,6 @@ void await_end(const std::function<bool()>& may_leave) {
     kill(getppid(), kStillStopping);
     std::this_thread::sleep_for(std::chrono::milliseconds(20));
   }
-}
-
-/// Tells whether so many coordinators have closed this port that no scheduler is worth waiting for.
-std::function<bool()> desertion_check(const Config& config, uint16_t Ports::*port) {
-  return [coordinators = port == &Ports::etcd ? config.voters() : config.coordinators, port,
-          next_look = Instant()]() mutable {
-    if (Clock::now() < next_look) return false;
-    std::atomic<size_t> left = coordinators.size();
-    parallel_for(coordinators.size(), coordinators.size(), [&](size_t index) {
-      if (refuses_connections(coordinators[index].at(port))) --left;
-    });
-    next_look = Clock::now() + std::chrono::milliseconds(200);
-    return left <= coordinators.size() / 2;
-  };
 }
 
 /// Each of the allocator's arenas keeps the most that it ever held, and by default there are 8 for each core.
@@ -109,12 +95,15 @@ void run_store(const Config& config) {
        .accept_file = store_accept_file(config),
        .large_chunks = has_workers ? Caching::use : Caching::bypass,
        .answer_others = std::bind_front(&files::Notary::answer, notary_of(config))});
-  // A coordinator has done the waiting for its own machine's store. Of its ports, only that store's is open to all.
+  // Of a coordinator's ports, only its store's is open to all.
   const auto is_deserted = desertion_check(config, &Ports::store);
-  await_end([&] {
+  const bool leaves_at_once = config.own_coordinator() && (config.coordinators.size() == 1 || config.is_temporary);
+  await_end([&, found_by = Clock::now() + kFoundWithin] {
+    // A coordinator bids its own store farewell if it has done the waiting for both.
+    if (leaves_at_once || (config.own_coordinator() && (node.has_heard_of_a_stop() || is_deserted()))) return true;
     // One that has crashed refuses connections too, until it is restarted.
-    return config.own_coordinator() || node.may_leave(protocol::kLeaversPatience) ||
-           (node.has_heard_of_a_stop() && is_deserted());
+    const bool has_heard = node.has_heard_of_a_stop() && (config.coordinators.size() > 1 || !node.was_used_again());
+    return (node.may_leave(protocol::kLeaversPatience) && Clock::now() >= found_by) || (has_heard && is_deserted());
   });
 }
 
@@ -135,7 +124,8 @@ void tune_compilers_allocator() {
          /*replace=*/0);
 }
 
-void run_coordinator(const Config& config) {
+/// Returns whether the scheduler's leave was sought, as that of another build's can't be.
+bool coordinate(const Config& config) {
   limit_arenas();
   tune_compilers_allocator();
   const CoordinatorRef* self = config.own_coordinator();
@@ -185,9 +175,18 @@ void run_coordinator(const Config& config) {
   const api::Server server(api, coordinator);
   std::optional<QuotaWatch> quota_watch;  // One of several members has its keeper's.
   if (config.coordinators.size() == 1) quota_watch.emplace(config, QuotaWatch::Member::alone, rest_after({}));
-  const auto is_deserted = desertion_check(config, &Ports::etcd);
+  // An etcd that has served is restarted for as long as its machine's supervisor is there, which has the keeper's port.
+  const auto is_deserted = [&, lacks_etcd = desertion_check(config, &Ports::etcd),
+                            lacks_machines = desertion_check(config, &Ports::keeper)](bool has_had_scheduler) {
+    return has_had_scheduler ? config.coordinators.size() > 1 && lacks_machines() : lacks_etcd();
+  };
   await_end([&] { return config.is_temporary || coordinator.may_leave(is_deserted); });
-  bid_stores_farewell(config);
+  return !coordinator.follows_another_build();
+}
+
+/// The farewell comes after its last write.
+void run_coordinator(const Config& config) {
+  if (coordinate(config)) bid_stores_farewell(config);
 }
 
 std::string worker_host(const Config& config) {

@@ -71,9 +71,11 @@ void require_working_site(const Config& config, bool is_labelled) {
 }
 
 void bid_stores_farewell(const Config& config) {
-  parallel_for(config.storage.size(), config.storage.size(), [&](size_t index) {
+  std::vector<store::NodeRef> nodes = config.storage;
+  if (config.coordinators.size() > 1) nodes.push_back(config.own_storage_node().value());
+  parallel_for(nodes.size(), nodes.size(), [&](size_t index) {
     try {
-      ask(config, config.storage[index], store::FarewellRequest{}, std::chrono::milliseconds(500));
+      ask(config, nodes[index], store::FarewellRequest{}, std::chrono::milliseconds(500));
     } catch (const std::exception& error) {
       spdlog::debug("can't tell a storage node of the stop: {}", error.what());
     }

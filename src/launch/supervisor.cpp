@@ -23,6 +23,8 @@ using namespace std::chrono_literals;
 
 constexpr uintmax_t kMaxLogBytes = 8 << 20;
 constexpr Duration kStopGrace = 5s;
+constexpr Duration kEchoWithin = 50ms;  // `timeout` signals its child, and then the child's group.
+constexpr int kMostTriesToStop = 3;
 constexpr int kHopelessFailures = 7;  // About 3 s, in which a killed predecessor lets go of its files.
 
 /// The children inherit the mask, so a Ctrl-C that reaches them too doesn't upset the order in which they stop.
@@ -69,11 +71,13 @@ Supervisor::Supervisor(const fs::path& directory) : signals_(take_stop_signals()
 }
 
 Supervisor::~Supervisor() {
-  watch_input_ = false;
+  const Instant began = Clock::now();
+  if (!told_to_stop_at_) told_to_stop_at_ = began;
   std::set<int> orders;
   for (const Child& child : children_) orders.insert(child.service.stop_order);
-  bool hurry = false;
-  for (const int order : orders) stop(order, hurry);
+  for (const int order : orders) stop(order);
+  const Instant deadline = std::min(Clock::now(), began + kLongestLinger) + kLongestLinger;
+  while (!hurries_ && Clock::now() < deadline && !keepers_may_leave_()) heed_signals(20ms);
   for (const auto& keeper : keepers_) keeper->request_stop();
 }
 
@@ -85,8 +89,8 @@ void Supervisor::start(Service service) {
 }
 
 bool Supervisor::tend() {
-  stopping_ = stopping_ || told_to_stop(20ms);
-  if (stopping_) return false;
+  if (!told_to_stop_at_) heed_signals(20ms);
+  if (told_to_stop_at_) return false;
   for (Child& child : children_) tend(child);
   if (Clock::now() >= next_rotation_) {
     next_rotation_ = Clock::now() + 2s;
@@ -125,29 +129,61 @@ void Supervisor::check_health() const {
   }
 }
 
-bool Supervisor::told_to_stop(std::chrono::milliseconds wait) {
-  pollfd sources[] = {{signals_.get(), POLLIN}, {watch_input_ ? STDIN_FILENO : -1, POLLIN}};
+void Supervisor::heed_signals(std::chrono::milliseconds wait) {
+  const bool watches_input = watch_input_ && !told_to_stop_at_;
+  pollfd sources[] = {{signals_.get(), POLLIN}, {watches_input ? STDIN_FILENO : -1, POLLIN}};
   poll(sources, std::size(sources), static_cast<int>(wait.count()));
+  const Instant now = Clock::now();
   if (signalfd_siginfo signal{}; sources[0].revents && read(signals_.get(), &signal, sizeof signal) > 0) {
-    if (signal.ssi_signo != kStillStopping) return true;
-    kill_at_ = Clock::now() + kStopGrace;
+    if (signal.ssi_signo == kStillStopping) {
+      kill_at_ = now + kStopGrace;
+    } else if (!told_to_stop_at_) {
+      told_to_stop_at_ = now;
+    } else {
+      // When a terminal closes, both the shell and the kernel send SIGHUP.
+      hurries_ |= signal.ssi_signo != SIGHUP && now > *told_to_stop_at_ + kEchoWithin;
+    }
   }
   char buffer[4096];
-  return sources[1].revents && read(STDIN_FILENO, buffer, sizeof buffer) <= 0;
+  if (sources[1].revents && read(STDIN_FILENO, buffer, sizeof buffer) <= 0) told_to_stop_at_ = now;
 }
 
-void Supervisor::stop(int stop_order, bool& hurry) {
-  std::vector<Child*> group;
-  for (Child& child : children_) {
-    if (child.service.stop_order == stop_order && child.process) group.push_back(&child);
-  }
-  for (Child* child : group) child->process->ask_to_stop();
+void Supervisor::stop(int stop_order) {
   kill_at_ = Clock::now() + kStopGrace;
-  for (Child* child : group) {
-    while (!child->process->exit() && !hurry && Clock::now() < kill_at_) hurry = told_to_stop(2ms);
-    if (!child->process->exit() && !hurry) spdlog::warn("{} didn't stop in time; killing it", child->service.name);
-    child->process.reset();
+  for (Child& child : children_) {
+    if (child.service.stop_order == stop_order) ask_to_stop(child);
   }
+  for (; !hurries_ && Clock::now() < kill_at_; heed_signals(2ms)) {
+    bool all_have_stopped = true;
+    for (Child& child : children_) {
+      if (child.service.stop_order > stop_order) tend(child);
+      if (child.service.stop_order == stop_order) all_have_stopped &= has_stopped(child);
+    }
+    if (all_have_stopped) break;
+  }
+  for (Child& child : children_) {
+    if (child.service.stop_order != stop_order || !child.process) continue;
+    if (!child.process->exit() && !hurries_) spdlog::warn("{} didn't stop in time; killing it", child.service.name);
+    child.process.reset();
+  }
+}
+
+void Supervisor::ask_to_stop(Child& child) {
+  if (!child.process) return;
+  child.process->ask_to_stop();
+  ++child.times_asked_to_stop;
+  kill_at_ = Clock::now() + kStopGrace;
+}
+
+/// One that has crashed has had no checkpoint stored, so another takes its place.
+bool Supervisor::has_stopped(Child& child) {
+  const std::optional<Exit> exit = child.process ? child.process->exit() : std::nullopt;
+  if (child.process && !exit) return false;
+  if (exit && (exit->signal == 0 || exit->signal == SIGTERM)) return true;
+  if (std::max(child.times_asked_to_stop, child.backoff.failures()) >= kMostTriesToStop) return true;
+  tend(child);
+  ask_to_stop(child);
+  return false;
 }
 
 }  // namespace loomsplit::launch

@@ -16,6 +16,9 @@ namespace loomsplit::launch {
 /// From a child that has been asked to stop, and needs more time. A process that doesn't expect it ignores it.
 constexpr int kStillStopping = SIGURG;
 
+/// For which one may ask for more. The files of deploy/ allow for two such times.
+constexpr Duration kLongestLinger = std::chrono::seconds(120);
+
 struct Service {
   std::string name;
   Command command;
@@ -30,7 +33,8 @@ class Supervisor {
  public:
   /// Creates the directory if need be, for this user alone, and locks it.
   explicit Supervisor(const std::filesystem::path& directory);
-  /// Stops all services, and then all keepers. A further signal cuts their grace short.
+  /// Stops all services, and then all keepers. It goes on restarting those that die before they have stopped in order.
+  /// A further signal cuts their grace short.
   ~Supervisor();
 
   const std::filesystem::path& logs() const { return logs_; }
@@ -39,6 +43,8 @@ class Supervisor {
 
   void start(Service service);
   void adopt(std::unique_ptr<EtcdKeeper> keeper) { keepers_.push_back(std::move(keeper)); }
+  /// When the services have ended, the keepers go on until this is true.
+  void hold_keepers_until(std::function<bool()> may_leave) { keepers_may_leave_ = std::move(may_leave); }
   void stop_when_input_closes() { watch_input_ = true; }
 
   /// Waits briefly, and restarts what has died. Returns false once it has been told to stop.
@@ -52,11 +58,14 @@ class Supervisor {
     std::optional<Process> process;
     Backoff backoff;
     std::string last_exit;
+    int times_asked_to_stop = 0;
   };
 
   void tend(Child& child);
-  bool told_to_stop(std::chrono::milliseconds wait);
-  void stop(int stop_order, bool& hurry);
+  void heed_signals(std::chrono::milliseconds wait);
+  void stop(int stop_order);
+  void ask_to_stop(Child& child);
+  bool has_stopped(Child& child);
 
   Descriptor signals_;
   Descriptor lock_;
@@ -65,7 +74,9 @@ class Supervisor {
   std::list<Child> children_;
   std::vector<std::unique_ptr<EtcdKeeper>> keepers_;
   bool watch_input_ = false;
-  bool stopping_ = false;
+  std::function<bool()> keepers_may_leave_ = [] { return true; };
+  std::optional<Instant> told_to_stop_at_;
+  bool hurries_ = false;
   Instant kill_at_;
   Instant next_rotation_;
 };

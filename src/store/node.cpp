@@ -357,8 +357,12 @@ class StoreNode::Impl {
   bool may_leave(Duration patience) {
     const Instant now = Clock::now();
     if (!is_leaving_.exchange(true)) needed_at_ = now;
-    return is_dismissed_ || std::min(served_at_.load(), needed_at_.load()) < now - patience;
+    const bool expects_nobody = served_at_.load() == Instant::min() || has_heard_of_a_stop();
+    return is_dismissed_ || needed_at_.load() < now - patience ||
+           (expects_nobody && served_at_.load() < now - patience);
   }
+
+  bool was_used_again() const { return was_used_again_; }
 
   bool has_heard_of_a_stop() const {
     constexpr Duration kLastWritesWithin = std::chrono::seconds(10);
@@ -375,6 +379,7 @@ class StoreNode::Impl {
     const Call call{message, from_coordinator, admission_, is_leaving_};
     // Checkpoints can fill the link, and keep the scheduler's word out.
     if (is_put(request)) needed_at_ = written_at_ = Clock::now();
+    if (is_put(request) && from_coordinator) was_used_again_ = true;
     try {
       Bytes reply = std::visit([&](const auto& alternative) { return answer(alternative, call); }, request);
       // Only now: a repair that began during a write may have missed it.
@@ -407,6 +412,7 @@ class StoreNode::Impl {
 
   Bytes answer(const FarewellRequest&, const Call&) {
     farewell_at_ = Clock::now();
+    was_used_again_ = false;
     return {};
   }
 
@@ -474,6 +480,7 @@ class StoreNode::Impl {
   std::atomic<bool> is_leaving_ = false, is_dismissed_ = false;
   std::atomic<Instant> served_at_ = Instant::min(), needed_at_ = Instant::min();
   std::atomic<Instant> written_at_ = Clock::now(), farewell_at_ = Instant::min();
+  std::atomic<bool> was_used_again_ = false;
   std::mutex tenancy_mutex_;
   Tenancy tenancy_{.own = {absl::BytesToHexString(net::random_bytes(8))}};
   SiteTroubles site_trouble_{options_.site.get()};
@@ -489,6 +496,8 @@ StoreNode::~StoreNode() = default;
 const net::Address& StoreNode::address() const { return impl_->address(); }
 
 bool StoreNode::may_leave(Duration patience) { return impl_->may_leave(patience); }
+
+bool StoreNode::was_used_again() const { return impl_->was_used_again(); }
 
 bool StoreNode::has_heard_of_a_stop() const { return impl_->has_heard_of_a_stop(); }
 

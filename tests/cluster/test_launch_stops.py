@@ -1,12 +1,18 @@
 """An orderly stop of all machines keeps running runs' latest checkpoints, and waits for nothing else."""
 
 import contextlib
+import itertools
+import os
+import signal
 import subprocess
 import sys
 import time
 
+import psutil
 import pytest
-from launch_support import API_PORT, admin_login, eventually, kill, machines, paused, start
+from launch_support import API_PORT, PROGRAM, admin_login, eventually, kill, machines, paused, start
+from launch_support import program_of_another_build
+from terminal_support import Terminal
 from testbed import Cluster, isolated, run, wait_until, why_no_namespaces
 
 import loomsplit as ls
@@ -36,10 +42,14 @@ def await_ends(*group, seconds=60):
     assert [machine.process.wait(deadline - time.monotonic()) for machine in group] == [0] * len(group)
 
 
+def await_a_quick_checkpoint(job):
+    (latest,) = eventually(lambda: [each for each in job.status()["checkpoints"][-1:] if not each["durable"]])
+    return latest["iteration"]
+
+
 def reach_a_quick_checkpoint(client, workers=4):
     job = client.submit(ls.trace(churn, seed=0.1), {"seed": 0.1}, workers=workers, checkpoint_every=1)
-    (latest,) = eventually(lambda: [each for each in job.status()["checkpoints"][-1:] if not each["durable"]])
-    return job, latest["iteration"]
+    return job, await_a_quick_checkpoint(job)
 
 
 @contextlib.contextmanager
@@ -119,6 +129,93 @@ def test_workers_wait_for_no_coordinator_that_has_stopped(tmp_path):
         coordinator.stop()
         tell_to_stop(*workers)
         await_ends(*workers, seconds=PROMPT_SECONDS)
+
+
+def test_storage_nodes_forget_the_farewell_of_a_coordinator_that_came_back(tmp_path):
+    with machines(tmp_path, 1, storage=2) as everyone:
+        coordinator, *storage = everyone
+        start(*everyone)
+        eventually(lambda: not coordinator.health().get("warnings"))
+        coordinator.stop()
+        coordinator.start()
+        eventually(coordinator.health)
+        login(tmp_path, everyone).upload(list(range(100_000)))
+        coordinator.kill()
+        tell_to_stop(*storage)
+        with pytest.raises(subprocess.TimeoutExpired):
+            await_ends(*storage, seconds=3)
+
+
+@pytest.mark.parametrize("victim", ["etcd", "store", "coordinator"])
+def test_a_process_that_dies_during_a_stop_is_restarted(tmp_path, victim):
+    with keeps_its_checkpoint(tmp_path) as (coordinator, *workers):
+        with paused([child for machine in workers for child in machine.children()]):
+            tell_to_stop(coordinator)
+            time.sleep(0.3)
+            children(coordinator, victim)[0].kill()
+        await_ends(coordinator)
+
+
+def test_a_coordinator_of_another_build_has_the_checkpoints_stored(tmp_path):
+    with keeps_its_checkpoint(tmp_path, coordinators=3) as everyone:
+        upgraded, crashing = [machine for machine in everyone[:3] if not machine.health()["elected"]]
+        program = program_of_another_build(upgraded.health()["build"], tmp_path)
+        upgraded.kill()
+        upgraded.start(program)
+        upgraded.put("votes")
+        time.sleep(1)
+        job = login(tmp_path, [crashing]).run("1")
+        latest = await_a_quick_checkpoint(job)
+        upgraded.stop()
+        assert max((each["iteration"] for each in job.status()["checkpoints"] if each["durable"]), default=0) >= latest
+
+
+@pytest.mark.parametrize("how", ["ctrl_c", "hangup", "no_terminal"])
+def test_a_signal_to_the_whole_process_group_loses_no_checkpoint(tmp_path, how):
+    ours, theirs = os.openpty()
+    command = ["setsid", *["--ctty"] * (how != "no_terminal"), PROGRAM, "up", "--workers", "4", "--port", "0"]
+    up = psutil.Popen([*command, "--dir", tmp_path], stdin=theirs, stdout=theirs, stderr=theirs)
+    try:
+        terminal = Terminal(ours)
+        job, latest = reach_a_quick_checkpoint(ls.connect(terminal.expect(r"(http://[\d.:]+)\s")[1]))
+        if how == "ctrl_c":
+            terminal.type("\x03")
+        for number in {"hangup": [signal.SIGHUP] * 2, "no_terminal": [signal.SIGINT]}.get(how, []):
+            os.killpg(up.pid, number)
+            time.sleep(0.1)
+        assert up.wait(60) == 0
+    finally:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            up.kill()
+        os.close(ours)
+        os.close(theirs)
+    assert how == "no_terminal" or "starting it again" not in (tmp_path / "logs/supervisor.log").read_text()
+    with ls.LocalCluster(workers=1, dir=tmp_path) as cluster:
+        assert cluster.run(job.id).state("churn").iteration >= latest
+
+
+ORDERS = list(itertools.permutations(["coordinators", "workers", "storage", "voter"]))
+STOPS = list(itertools.product(ORDERS, [False, True]))
+
+
+# In the short form, each role goes first once.
+@pytest.mark.parametrize("order, in_an_election", STOPS if os.environ.get("LOOMSPLIT_ALL_STOPS") else STOPS[::15])
+def test_roles_may_stop_in_any_order(tmp_path, order, in_an_election):
+    """One coordinator has crashed, so the first role to go takes the majority, the store or the copies with it."""
+    with machines(tmp_path, 3, workers=2, storage=2, voter=1) as everyone:
+        start(*everyone)
+        for machine in everyone[:3]:
+            eventually(lambda: machine.health()["workers"] == 4 and not machine.health().get("warnings"))
+        *others, crashing = sorted(everyone[:3], key=lambda machine: machine.health()["elected"] == in_an_election)
+        job, latest = reach_a_quick_checkpoint(login(tmp_path, everyone))
+        crashing.kill()
+        roles = {"coordinators": others, "workers": everyone[3:5], "storage": everyone[5:7], "voter": everyone[7:]}
+        for role in order:
+            tell_to_stop(*roles[role])
+            await_ends(*roles[role])
+        start(*everyone[:3], *everyone[5:])
+        eventually(everyone[0].health)
+        assert job.state("churn").iteration >= latest
 
 
 def test_workers_that_stop_in_an_election_store_a_cancelled_runs_checkpoint(tmp_path):

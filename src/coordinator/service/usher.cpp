@@ -20,12 +20,12 @@ constexpr Duration kLongestCall = 3s;
 }  // namespace
 
 /// Silence is no leave to go: etcd may be slow, the link full of checkpoints, or an election under way.
-bool Usher::may_leave(const std::function<bool()>& is_deserted) {
+bool Usher::may_leave(const std::function<bool(bool has_had_scheduler)>& is_deserted) {
   const Instant now = Clock::now();
   if (!answered_at_) answered_at_ = now;
-  if (const std::optional<state::ElectedMember> leader = router_.leader()) {
-    if (leader->build != protocol::this_build()) return true;
-    led_at_ = now;
+  if (follows_another_build()) return true;
+  if (router_.leader()) {
+    has_had_scheduler_ = true;
     try {
       const Duration timeout = std::clamp(2 * (now - *answered_at_), kShortestCall, kLongestCall);
       if (!router_.call({}, call::Count{leaver_}, timeout).is_storing) return true;
@@ -35,12 +35,18 @@ bool Usher::may_leave(const std::function<bool()>& is_deserted) {
       spdlog::debug("can't ask whether to leave: {}", error.what());
     }
   }
-  return std::min(*answered_at_, led_at_.load()) < Clock::now() - protocol::kLeaversPatience || is_deserted();
+  const Instant since = has_had_scheduler_ ? *answered_at_ : began_;
+  return Clock::now() - since > protocol::kLeaversPatience || is_deserted(has_had_scheduler_);
+}
+
+bool Usher::follows_another_build() const {
+  const std::optional<state::ElectedMember> leader = router_.leader();
+  return leader && leader->build != protocol::this_build();
 }
 
 void Usher::watch(const std::stop_token& stop) {
   while (sleep_for(kPeriod, stop)) {
-    if (router_.leader()) led_at_ = Clock::now();
+    if (router_.leader()) has_had_scheduler_ = true;
     ask_for_stores();
   }
 }

@@ -17,7 +17,8 @@ class Usher {
   Usher(Router& router, Driver& driver, store::NodeWatch& store) : router_(router), driver_(driver), store_(store) {}
 
   /// See `Coordinator::may_leave`. For one thread.
-  bool may_leave(const std::function<bool()>& is_deserted);
+  bool may_leave(const std::function<bool(bool has_had_scheduler)>& is_deserted);
+  bool follows_another_build() const;
 
  private:
   void watch(const std::stop_token& stop);
@@ -28,7 +29,8 @@ class Usher {
   store::NodeWatch& store_;
   const uint64_t leaver_ = std::random_device()();
   std::optional<Instant> answered_at_;  ///< Or when it first asked.
-  std::atomic<Instant> led_at_ = Instant::min();
+  const Instant began_ = Clock::now();
+  std::atomic<bool> has_had_scheduler_ = false;
   std::map<uint64_t, std::future<Reply>> asked_;
   std::jthread thread_{[this](const std::stop_token& stop) { watch(stop); }};
 };

@@ -89,6 +89,19 @@ def test_a_cache_is_a_nest(name, is_static):
             ls.run_local(graph, following)
 
 
+def test_a_cache_that_grows_must_be_returned():
+    model, tokens = MODELS["llama"]()[0].eval(), torch.randint(3, 50, (2, 1))
+    with pytest.raises(ls.Invalid, match="assigns to 'cache.layers.0"):
+        ls.from_torch(lambda x, cache: model(x, past_key_values=cache)[0], x=tokens, cache=model(tokens)[1])
+
+
+def test_a_models_output_keeps_its_class():
+    model, inputs = MODELS["gpt2"]()
+    found = ls.run_local(ls.from_torch(model.eval(), **inputs), inputs | model.state_dict())
+    assert type(found) is type(model(**inputs))
+    assert found.logits is found["logits"] is found[0] and found.loss is None
+
+
 def test_shared_heads_are_not_copied():
     model, inputs = MODELS["llama"]()
     text = str(ls.from_torch(model.eval(), **inputs))

@@ -36,6 +36,11 @@ def assert_agrees(found, expected):
         )
 
 
+def as_imported(graph):
+    """Its runs don't export the function again."""
+    return ls.Graph.from_bytes(graph.to_bytes())
+
+
 def check(function, **inputs):
     graph = ls.from_torch(function, **inputs)
     found = ls.run_local(graph, inputs)

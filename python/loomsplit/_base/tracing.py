@@ -38,6 +38,7 @@ class Trace:
     def __init__(self) -> None:
         self.builder = _core.Builder(_device.get, _place_of)
         self.classes = Classes()
+        self.premises: dict[Hashable, Callable[[], None]] = {}  # what the graphs that it calls took for granted
         self.narrowings = 0  # how often a weak array has given way to a narrower dtype
         self.input_names: dict[Hashable, str] = {}  # by node
         self.memo: dict[Hashable, Any] = {}  # what has been worked out from sparse patterns

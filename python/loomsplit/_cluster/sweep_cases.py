@@ -31,29 +31,32 @@ def checked_cases(
     """All the inputs of each case, the graph to run, and each result's classes.
 
     A generator may refill its arrays and change settings. So unless `cases` is a list, the arrays are copied, files are
-    held to their values, and each case with a model of its own is traced.
+    held to their values, and each case that depends on a model is traced.
     """
     must_copy = type(cases) not in (list, tuple)
     base = {name: _snapshot(session, value) if must_copy else value for name, value in graph._arrays(shared).items()}
-    base = graph._with_weights(base)
     checked: list[Mapping[str, Any]] = []
+    weights: dict[str, Any] = {}  # A list's cases share those that they leave out.
     results: list[tuple[Graph, Classes]] = []
     traced: dict[Hashable, tuple[Graph, Classes]] = {}
     shared_models = graph._models(shared)
     for case in cases:
         try:
             own = graph._arrays(case)
-            inputs = {**base, **own}
+            inputs = graph._with_weights(weights | (given := base | own), {**shared, **case})
             graph._check(inputs)
             graph._expect_memory({**shared, **case})
-            models = shared_models | (own_models := graph._models(case))
-            if (statics := static_identity(models, graph._is_import)) not in traced or (must_copy and own_models):
-                traced[statics] = graph._with_models(models, {**shared, **case})
+            models = shared_models | graph._models(case)
+            statics = static_identity(models, graph._is_import), graph._needs_source(given)
+            if must_copy or statics not in traced:
+                traced[statics] = graph._as_of_now(given, models, {**shared, **case})
         except Invalid as error:
             raise Invalid(f"case {len(checked)}: {error}") from None
         if must_copy:
-            previous = checked[-1] if checked else {}
-            inputs.update((name, _snapshot(session, inputs[name], previous.get(name))) for name in own)
+            previous, fresh = checked[-1] if checked else {}, own.keys() | (inputs.keys() - base.keys())
+            inputs.update((name, _snapshot(session, inputs[name], previous.get(name))) for name in fresh)
+        else:
+            weights |= {name: x for name, x in inputs.items() if name not in given and name not in graph._numbers}
         checked.append(inputs)
         results.append(traced[statics])
     graph, *others = dict(results) or [graph]

@@ -36,6 +36,10 @@ def _convolve(node: Node, x: Array, kernel: Array, **settings: Any) -> Array:
     if node.kind == "DepthwiseConv2dNative":
         kernel = kernel.reshape(*kernel.shape[:2], 1, -1)
     weight, dilation = ls.moveaxis(kernel, [-1, -2], [0, 1]), _of_space(node, node["dilations"])
+    if node.kind == "Conv3D" and settings["padding"] == "SAME":
+        for size, taps, apart, stride in zip(x.shape[2:], weight.shape[2:], dilation, settings["stride"]):
+            if (size - 1) % stride - (taps - 1) * apart >= 2:  # Some kernels skip half of the cells that are left over.
+                raise Invalid("TensorFlow's kernels disagree on 'SAME' padding with so long a stride; use 'VALID'")
     return ls.nn.conv(x, weight, dilation=dilation, groups=x.shape[1] // weight.shape[1], **settings)
 
 

@@ -15,6 +15,6 @@ def from_torch(module_or_function: Any, /, *unnamed: NoReturn, **examples: Any) 
         raise InvalidType("inputs need names: write ls.from_torch(model, x=x), or ls.from_torch(model, **inputs)")
     if not callable(module_or_function):
         raise InvalidType(f"from_torch needs a module or a function, not {type(module_or_function).__name__}")
-    from .signature import import_program
+    from .model import import_program
 
     return import_program(module_or_function, examples)

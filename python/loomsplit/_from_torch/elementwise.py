@@ -26,6 +26,20 @@ def _with_numbers(function: Callable[..., Array], out: Result, x: Array, *number
     return cast(function(_operand(x, out.dtype), *numbers, **options), out.dtype)
 
 
+def _extreme(function: Callable[..., Array], a: Any, b: Any) -> Array:
+    """With NaN, Python's result depends on the operands' order, which the export loses."""
+    if (result := function(a, b)).dtype.kind == "f":
+        ls.check(~ls.isnan(result), "max() or min() of Python numbers met NaN; use torch.maximum or torch.fmax")
+    return result
+
+
+def _unbounded(function: Callable[..., Array], a: Any, b: Any) -> Array:
+    """Python's integers don't wrap."""
+    if (result := function(a, b)).dtype.kind == "i":
+        ls.check(abs(function(cast(a, FLOAT64), cast(b, FLOAT64))) < 2.0**63, "a Python integer doesn't fit in int64")
+    return result
+
+
 def _in_own_dtype(function: Callable[..., Array], out: Result, *operands: Any) -> Array:
     return cast(function(*operands), out.dtype)
 
@@ -132,10 +146,12 @@ _OF_OWN_DTYPE: dict[str, Callable[..., Array]] = {
     "logical_not": ls.logical_not, "complex": arithmetic.from_parts,
     "polar": lambda size, angle: arithmetic.from_parts(size * ls.cos(angle), size * ls.sin(angle)),
     **{f"operator.{name}": function for name, function in _COMPARISONS.items()},
-    "operator.add": ls.add, "operator.sub": ls.subtract, "operator.mul": ls.multiply, "operator.truediv": ls.divide,
-    "operator.neg": ls.negative, "operator.abs": ls.abs, "operator.pow": ls.power, "operator.and_": ls.bitwise_and,
-    "operator.or_": ls.bitwise_or, "torch.sym_not": ls.logical_not, "torch.sym_max": ls.maximum,
-    "torch.sym_min": ls.minimum, "torch.sym_ite": ls.where, "torch.sym_float": ls.asarray, "torch.sym_int": ls.trunc,
+    "operator.add": ls.add, "operator.sub": ls.subtract, "operator.truediv": ls.divide,
+    "operator.neg": ls.negative, "operator.abs": ls.abs, "operator.and_": ls.bitwise_and,
+    "operator.or_": ls.bitwise_or, "torch.sym_not": ls.logical_not,
+    "torch.sym_max": functools.partial(_extreme, ls.maximum), "torch.sym_min": functools.partial(_extreme, ls.minimum),
+    "operator.mul": functools.partial(_unbounded, ls.multiply), "operator.pow": functools.partial(_unbounded, ls.power),
+    "torch.sym_ite": ls.where, "torch.sym_float": ls.asarray, "torch.sym_int": ls.trunc,
     "math.trunc": ls.trunc, "math.floor": ls.floor, "math.ceil": ls.ceil,
 }
 

@@ -1,13 +1,10 @@
 """Has PyTorch export a call, as a function without side effects from tensors to tensors."""
 
 import collections
-import contextlib
-import functools
 import inspect
-import itertools
 import threading
 import warnings
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Mapping
 from typing import Any
 
 import torch
@@ -21,53 +18,18 @@ from .._nests.inputs import argument_type, is_list_of_numbers, map_arguments
 from .._nests.nest import child_name, children, map_leaves
 from .._nests.outputs import STRUCTURE, flat_outputs
 from ..errors import Invalid, InvalidType
+from .aliases import refuse_writes_after_choices, separate_loops_operands
+from .autocast import keep_casts
 from .conditions import add_conditions
 from .memory import ShowingMemory, layouts_that_matter, skip_idle_dropout
+from .numpy_memory import watching_numpy
 from .operations import decompositions
+from .state import State
+from .substitutions import as_in_eager_mode, without_folding
 
-_SEARCHED_DEPTH, _SEARCHED_ITEMS = 5, 256
-_EXPORTS_OWN = "torch.export", "torch.fx", "torch._"
-
-
-def _names_in(code: Any) -> Iterator[str]:
-    yield from code.co_names
-    for inner in filter(inspect.iscode, code.co_consts):
-        yield from _names_in(inner)
-
-
-def _variables(name: str, holder: Any) -> dict[Any, Any]:
-    if isinstance(holder, functools.partial):
-        return {name: holder.func, **dict(enumerate(holder.args)), **holder.keywords}
-    if inspect.ismethod(holder):
-        return {name: holder.__self__}
-    if inspect.isfunction(holder):
-        found = {key: holder.__globals__.get(key) for key in _names_in(holder.__code__)}
-        for key, cell in zip(holder.__code__.co_freevars, holder.__closure__ or ()):
-            with contextlib.suppress(ValueError):  # It isn't bound yet.
-                found[key] = cell.cell_contents
-        return found
-    if isinstance(holder, type) or inspect.ismodule(holder):
-        return {child_name(name, key): x for key, x in vars(holder).items() if issubclass(type(x), torch.nn.Module)}
-    parts = children(holder) if type(holder) in (list, tuple, dict) else getattr(holder, "__dict__", {})
-    return {child_name(name, key): part for key, part in itertools.islice((parts or {}).items(), _SEARCHED_ITEMS)}
-
-
-def _owners(callee: Any) -> dict[str, Any]:
-    """The modules and parameters that it closes over, by their variables' names. This only names weights."""
-    owners: dict[str, Any] = {}
-    pending, seen = collections.deque([("", callee, 0)]), {}
-    while pending:
-        name, holder, depth = pending.popleft()
-        if id(holder) in seen:
-            continue
-        seen[id(holder)] = holder
-        if isinstance(holder, torch.nn.Module | torch.nn.Parameter):
-            while name in owners:
-                name += "_"
-            owners[name] = holder
-        elif depth < _SEARCHED_DEPTH:
-            pending += [(str(key), part, depth + 1) for key, part in _variables(name, holder).items()]
-    return owners
+_OTHER_INPUT = 113  # No state starts as this.
+# An export replaces its modules' tensors, and parts of PyTorch, for all threads.
+EXPORTING = threading.RLock()
 
 
 def _is_pytorchs_tuple(value: Any) -> bool:
@@ -104,9 +66,8 @@ def _refuse_unclear_resizing(module: Any) -> None:
 class Call(torch.nn.Module):  # type: ignore[misc]
     """Takes and gives the leaves of nests. Python's numbers among the arguments stay as they are."""
 
-    def __init__(self, callee: Any, examples: Mapping[str, Any], by_position: int) -> None:
+    def __init__(self, callee: Any, examples: Mapping[str, Any], by_position: int, owners: Mapping[str, Any]) -> None:
         super().__init__()
-        owners = _owners(callee)
         self.owner_names = list(owners)
         for number, owner in enumerate(owners.values()):
             setattr(self, f"owner{number}", owner)
@@ -116,16 +77,28 @@ class Call(torch.nn.Module):  # type: ignore[misc]
         self.laid_out: set[str] = set()  # The inputs and weights whose strides matter.
         self.offsets_matter = False
         map_arguments(self._declare, examples)
+        self.state = state = State(callee, {self.public_name(path): x for path, x in self.named_modules() if path})
+        self.earlier_calls: int | None = None  # With a number, the state that the last call leaves is a result too.
         results = []
+
+        def call(tensors: Any) -> Any:
+            arguments = _filled(examples, "", dict(zip(self.types, tensors)))
+            given, items = _leaves(arguments), list(arguments.items())
+            with state.noting_changes(), as_in_eager_mode(), ShowingMemory():
+                result = _plain(callee(*(x for _, x in items[:by_position]), **dict(items[by_position:])))
+            _refuse_lost_changes(given, _leaves(arguments), result)
+            return result
 
         # Exporting would take tensors in attributes for weights, and undoes assignments to attributes.
         def forward(*tensors: Any) -> tuple[Any, ...]:
-            arguments = _filled(examples, "", dict(zip(self.types, tensors)))
-            positional = [arguments.pop(name) for name in list(arguments)[:by_position]]
-            with ShowingMemory():
-                results.append(_plain(callee(*positional, **arguments)))
-            outputs = flat_outputs(results[-1], Classes(), {})
-            return tuple(_as_output(name, x) for name, x in outputs.items() if name != STRUCTURE)
+            with watching_numpy() as use:
+                for _ in range(self.earlier_calls or 0):
+                    call([torch.full_like(x, _OTHER_INPUT) for x in tensors])
+                result = call(tensors)
+                results.append(result if self.earlier_calls is None else (result, state.left_behind()))
+                outputs = flat_outputs(results[-1], Classes(), {})
+                use(flat := tuple(_as_output(name, x) for name, x in outputs.items() if name != STRUCTURE))
+            return flat
 
         self.forward = forward
         self.result: Callable[[], Any] = lambda: results[-1]
@@ -155,33 +128,48 @@ class Call(torch.nn.Module):  # type: ignore[misc]
         device = example.device if isinstance(example, torch.Tensor) else None
         return torch.empty(shape, dtype=getattr(torch, name_of(dtype)), device=device)
 
+    def emptied(self, examples: Mapping[str, Any]) -> dict[str, Any]:
+        """New nests that hold no data, for later exports. The user's own may change."""
+        tensors = {name: self.stand_in(name).new_empty(()).expand(like.shape) for name, like in self.types.items()}
+        return dict(_filled(examples, "", tensors))
+
     def exported(self) -> Any:
-        tensors = tuple(map(self.stand_in, self.types))
-        called, thread = {}, threading.get_ident()
-
-        def note(module: Any, _: Any) -> None:
-            if not torch.compiler.is_dynamo_compiling() and threading.get_ident() == thread:
-                called[id(module)] = module
-
-        with torch.no_grad(), warnings.catch_warnings():
+        with torch.inference_mode(False), torch.no_grad(), warnings.catch_warnings():
             warnings.filterwarnings("ignore", category=FutureWarning, module="copyreg")  # From PyTorch's own use.
-            with torch.nn.modules.module.register_module_forward_pre_hook(note):
-                program = torch.export.export(self, tensors, strict=False)
-            self.called = [x for x in called.values() if not type(x).__module__.startswith(_EXPORTS_OWN)]
+            warnings.filterwarnings("ignore", "The tensor attributes? .* assigned during export")
+            with self.state.restored():
+                program = torch.export.export(self, tuple(map(self.stand_in, self.types)), strict=False)
             program.graph_module.apply(_refuse_unclear_resizing)
             program.graph_module.apply(skip_idle_dropout)
+            program.graph_module.apply(refuse_writes_after_choices)
             for inner in list(program.graph_module.modules())[1:]:
                 layouts_that_matter(inner.graph)
             bound, self.offsets_matter = layouts_that_matter(program.graph)
             specs = program.graph_signature.input_specs
             names = dict(zip(program.graph_signature.user_inputs, self.types))
             self.laid_out = {names.get(x.arg.name) or self.public_name(x.target) for x in specs if x.arg.name in bound}
+            keep_casts(program.graph_module)
             program.graph_module.apply(add_conditions)
+            program.graph_module.apply(separate_loops_operands)
             # A `torch.tensor` in a loop or branch is a buffer of its graph, on which `run_decompositions` fails.
             for inner in list(program.graph_module.modules())[1:]:
                 vars(inner).update(inner._buffers)
                 inner._buffers.clear()
-            return program.run_decompositions(dict(decompositions()))
+            with without_folding():
+                return program.run_decompositions(dict(decompositions()))
+
+
+def _leaves(nest: Any) -> dict[str, Any]:
+    found: dict[str, Any] = {}
+    map_leaves(found.setdefault, parts_of(nest))
+    return found
+
+
+def _refuse_lost_changes(before: Mapping[str, Any], after: Mapping[str, Any], result: Any) -> None:
+    returned = {id(x) for x in _leaves(result).values()}
+    for name, x in after.items():
+        if x is not before.get(name) and id(x) not in returned:
+            raise Invalid(f"the program assigns to {name!r} in its input, which a run can't; return it, or use a copy")
 
 
 def _filled(nest: Any, path: str, tensors: Mapping[str, Any]) -> Any:
@@ -200,23 +188,26 @@ def _as_output(name: str, value: Any) -> Any:
         raise InvalidType(f"the output {name!r} must be a tensor or a number, but is {type(value).__name__}") from None
 
 
-def _of_exported(program: Any, examples: Mapping[str, Any]) -> Call:
+def _of_exported(program: Any, examples: Mapping[str, Any]) -> tuple[Any, Mapping[str, Any], int]:
     """Its own examples serve where none is given."""
     positional, keywords = program.example_inputs or ((), {})
     names, by_position = program.module_call_graph[0].signature.forward_arg_names, program.call_spec.in_spec.child(0)
     arguments = {**dict(zip(names, positional)), **keywords, **examples}
     if arguments.keys() != set(names):
         raise Invalid(f"the exported program takes {', '.join(names)}, but got {', '.join(examples) or 'nothing'}")
-    return Call(program.module(), {name: arguments[name] for name in names}, by_position.num_children)
+    return program.module(), {name: arguments[name] for name in names}, by_position.num_children
 
 
-def call_of(callee: Any, examples: Mapping[str, Any]) -> Call:
-    """If it has none of the examples' names, as `Sequential` may not, they are passed in order."""
+def how_to_call(callee: Any, examples: Mapping[str, Any]) -> tuple[Any, Mapping[str, Any], int]:
+    """What to call, its arguments, and how many of those go by position.
+
+    If it has none of the examples' names, as `Sequential` may not, they all do.
+    """
     if isinstance(callee, torch.export.ExportedProgram):
         return _of_exported(callee, examples)
     try:
         parameters = inspect.signature(getattr(callee, "forward", callee)).parameters.values()
     except ValueError:  # A built-in function may have no signature.
-        return Call(callee, examples, len(examples))
+        return callee, examples, len(examples)
     is_named = any(p.kind == p.VAR_KEYWORD or (p.name in examples and p.kind != p.POSITIONAL_ONLY) for p in parameters)
-    return Call(callee, examples, 0 if is_named else len(examples))
+    return callee, examples, 0 if is_named else len(examples)

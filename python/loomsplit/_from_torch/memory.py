@@ -17,6 +17,7 @@ import torch
 
 from .._base.tensors import repeats_elements
 from ..errors import Invalid
+from .aliases import arguments_of, reads_what_it_writes, storages_of, strided_results, written_by
 from .rules import op_of
 
 _TORCH = os.path.dirname(torch.__file__) + os.sep
@@ -56,22 +57,8 @@ def skip_idle_dropout(module: Any) -> None:
     module.recompile()
 
 
-def _arguments(node: Any) -> Iterator[tuple[Any, Any]]:
-    """Each that is given, with its entry in the schema."""
-    declared = node.target._schema.arguments if isinstance(node.target, torch._ops.OpOverload) else []
-    yield from zip(declared, node.args)
-    yield from ((each, node.kwargs[each.name]) for each in declared if each.name in node.kwargs)
-
-
 def _has(node: Any, name: str) -> bool:
-    return any(each.name == name and value is not None for each, value in _arguments(node))
-
-
-def _written(node: Any) -> list[Any]:
-    found: list[Any] = []
-    if torch.Tag.inplace_view not in getattr(node.target, "tags", ()):
-        torch.fx.map_arg([x for each, x in _arguments(node) if each.is_write], found.append)
-    return found
+    return any(each.name == name and value is not None for each, value in arguments_of(node))
 
 
 def _reshapes_in_place(node: Any) -> bool:
@@ -79,14 +66,7 @@ def _reshapes_in_place(node: Any) -> bool:
 
 
 def _tensors(node: Any) -> list[Any]:
-    examples = torch.utils._pytree.tree_leaves(node.meta.get("val"))
-    strided = [x for x in examples if isinstance(x, torch.Tensor) and x.layout == torch.strided]
-    return [x for x in strided if all(type(number) is int for number in (*x.shape, *x.stride()))]
-
-
-def _storages(node: Any) -> set[Any]:
-    examples = torch.utils._pytree.tree_leaves(node.meta.get("val"))
-    return {x.untyped_storage() for x in examples if isinstance(x, torch.Tensor) and x.layout == torch.strided}
+    return [x for x in strided_results(node) if all(type(number) is int for number in (*x.shape, *x.stride()))]
 
 
 def _may_copy(node: Any) -> bool:
@@ -150,7 +130,7 @@ def layouts_that_matter(graph: Any) -> tuple[set[str], bool]:
         operands, inner = node.all_input_nodes, list(_inner_nodes(node))
         given = _union(deciders[x] for x in operands)
         deciders.setdefault(node, 0 if op_of(node) in _LAID_OUT_ANEW else given)
-        viewed = [x for x in operands if _storages(node) & _storages(x)]
+        viewed = [x for x in operands if storages_of(node) & storages_of(x)]
         if operands and not _has_known_layout(node, bool(viewed) or node.target is operator.getitem, unknown):
             unknown.add(node)
         if viewed and (repeating.intersection(viewed) or (op_of(node) and any(map(repeats_elements, _tensors(node))))):
@@ -172,15 +152,17 @@ def layouts_that_matter(graph: Any) -> tuple[set[str], bool]:
                 shared.doubt = f"PyTorch's export loses a write through {node.target}; use the safe one"
         if _reshapes_in_place(node) and memory[operands[0]].is_made_contiguous:
             raise Invalid(f"{node.target} may also change the tensor that contiguous() had; use the form without '_'")
-        for target in _written(node):
+        for target in written_by(node):
             matter |= memory[target].deciders
             if doubt := _REPEATED if target in repeating else memory[target].doubt:
                 raise Invalid(doubt)
+            if reads_what_it_writes(node, target):
+                raise Invalid(f"{node.target} writes to memory that it also reads; give it {_CLONE} of that operand")
         readers = [x for x in (node, *inner) if op_of(x) in _SEE_MEMORY]
         if unknown.intersection(operands) and any(x.numel() for reader in readers for x in _tensors(reader)):
             raise Invalid(_unknown_layout(readers[0]))
         # Within a loop or branch, an export hides `contiguous()`. So any write there counts.
-        if readers or any(map(_written, inner)):
+        if readers or any(map(written_by, inner)):
             matter |= given | _union(memory[x].deciders for x in operands)
         offsets |= any(_has(x, "storage_offset") or op_of(x) == "set" for x in readers)
     return {node.name for i, node in enumerate(inputs) if matter >> i & 1}, offsets

@@ -1,7 +1,6 @@
 """An exported program's weights, arguments and results, as a graph's inputs and outputs."""
 
 import functools
-import os
 from collections.abc import Hashable, Mapping
 from typing import Any
 
@@ -10,16 +9,15 @@ from torch.export.graph_signature import InputKind, OutputKind
 
 from .._base.tracing import Classes
 from .._dispatch import namespace as ls
-from .._foreign.errors import as_invalid
 from .._foreign.program import Block, Op, Rule, Statement, Value, needed_by
 from .._foreign.replay import collector_paused, to_graph
 from .._nests.inputs import argument_type
-from .._nests.memory import expect_memory
+from .._nests.models import Notes
 from .._nests.outputs import STRUCTURE, flat_outputs
 from ..errors import Invalid
-from .exporting import Call, call_of
+from .exporting import Call
 from .nodes import constant, inline
-from .weights import Weights, identity
+from .overlaps import overlap
 
 
 def _expect_number(x: ls.Array, name: str, number: Any) -> list[ls.Array]:
@@ -28,10 +26,8 @@ def _expect_number(x: ls.Array, name: str, number: Any) -> list[ls.Array]:
     return []
 
 
-def _first_line(callee: Any) -> str:
-    """PyTorch notes only the lines of `forward` methods, and of loops and branches."""
-    code = getattr(getattr(callee, "func", callee), "__code__", None)
-    return f"{os.path.basename(code.co_filename)}:{code.co_firstlineno}" if code else "torch"
+def _identity(tensor: Any) -> Hashable:
+    return tensor.untyped_storage(), tensor.storage_offset(), tensor.shape, tensor.stride(), tensor.dtype
 
 
 class _Inputs:
@@ -40,7 +36,6 @@ class _Inputs:
         self.values = {name: (Value(), like) for name, like in call.types.items()}
         self.placeholders = dict(zip(program.graph_signature.user_inputs, call.types))
         self.weights: dict[Hashable, tuple[list[str], Any, Value]] = {}  # A tied one has several names.
-        self.captured: dict[str, tuple[Any, Value]] = {}  # What the export took for constants.
         for path, tensor in call.state_dict(keep_vars=True).items():
             self.add_weight(call.public_name(path), tensor)
         for name, number in call.numbers.items():
@@ -52,23 +47,27 @@ class _Inputs:
         self.arguments = [self.argument(spec, tensors) for spec in program.graph_signature.input_specs]
 
     def add_weight(self, name: str, tensor: Any) -> None:
-        self.weights.setdefault(identity(tensor), ([], tensor, Value()))[0].append(name)
+        self.weights.setdefault(_identity(tensor), ([], tensor, Value()))[0].append(name)
 
     def argument(self, spec: Any, tensors: Mapping[str, Any]) -> Value:
         if spec.kind == InputKind.USER_INPUT:
             return self.values[self.placeholders[spec.arg.name]][0]
         tensor = tensors.get(spec.target, torch.empty(0))  # A token, which only orders effects, has none.
-        weight = self.weights.get(identity(tensor))
-        value = weight[2] if weight else constant(tensor, self.statements, self.call.public_name(str(spec.target)))
-        if not weight or spec.kind == InputKind.CONSTANT_TENSOR:
-            self.captured[str(spec.target)] = tensor, value
-        return value
+        if weight := self.weights.get(_identity(tensor)):
+            return weight[2]
+        for names, other, _ in self.weights.values():
+            if overlap(tensor, other):
+                raise Invalid(
+                    f"the program keeps a view of the weight {names[0]!r}, which wouldn't follow a run's weights; take "
+                    "the view inside forward()"
+                )
+        return constant(tensor, self.statements, self.call.public_name(str(spec.target)))
 
     def memory(self, specs: list[Any], program: Any) -> dict[str, Any] | None:
-        """The note for `expect_memory`, which the examples must pass too."""
+        """The note for `expect_memory`."""
         call = self.call
         tensors = {name: call.stand_in(name) for name in call.laid_out & call.types.keys()}
-        reached = {identity(x) for path, x in program.constants.items() if call.public_name(path) in call.laid_out}
+        reached = {_identity(x) for path, x in program.constants.items() if call.public_name(path) in call.laid_out}
         for key, (names, tensor, _) in self.weights.items():
             if names[0] in self.values and (key in reached or call.laid_out & set(names)):
                 tensors[names[0]] = tensor
@@ -76,7 +75,6 @@ class _Inputs:
             name: (list(x.stride()), x.storage_offset() if call.offsets_matter else None)
             for name, x in sorted(tensors.items())
         }
-        expect_memory({"layouts": layouts, "written": []}, call.examples)
         written = [self.placeholders[spec.target] for spec in specs if spec.kind == OutputKind.USER_INPUT_MUTATION]
         return {"layouts": layouts, "written": written} if layouts or written else None
 
@@ -95,15 +93,9 @@ class _Inputs:
                 )
 
 
-def import_program(callee: Any, examples: Mapping[str, Any]) -> ls.Graph:
-    with as_invalid("PyTorch can't export it", Exception):
-        call = call_of(callee, examples)
-        program = call.exported()
-    return _converted(call, program, _first_line(callee))
-
-
 @collector_paused()
-def _converted(call: Call, program: Any, place: str) -> ls.Graph:
+def converted(call: Call, program: Any, place: str, notes: Notes) -> tuple[ls.Graph, list[str]]:
+    """Also all the names of the weights that it uses."""
     block, specs = Block([], []), program.graph_signature.output_specs
     inputs = _Inputs(call, program, block.statements)
     inputs.refuse_writes(specs)
@@ -118,11 +110,9 @@ def _converted(call: Call, program: Any, place: str) -> ls.Graph:
             inputs.values[names[0]] = value, argument_type(names[0], tensor)
             weights += names
         other_names |= dict.fromkeys(names[1:], names[0]) if value in needed else dict.fromkeys(names)
-    outputs = flat_outputs(call.result(), classes := Classes(), {}, other_names, inputs.memory(specs, program))
+    classes, memory = Classes(), inputs.memory(specs, program)
+    outputs = flat_outputs(call.result(), classes, notes, other_names, memory, torch={"imported": True})
     block.results += [Value(outputs[STRUCTURE])] if STRUCTURE in outputs else []
     graph = to_graph(block, inputs.values, list(outputs), "PyTorch")
     graph._classes.update(classes)
-    captured = {path: tensor for path, (tensor, value) in inputs.captured.items() if value in needed}
-    constants = [path for path, tensor in captured.items() if identity(tensor) not in inputs.weights]
-    graph._weights = Weights(call, weights, captured, constants)
-    return graph
+    return graph, weights

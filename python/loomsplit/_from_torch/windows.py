@@ -12,6 +12,7 @@ from .._base.dtypes import FLOAT32, INT64, NDArray
 from .._dispatch import namespace as ls
 from .._foreign.arithmetic import flat_index, positions
 from .._symbolic.array import Array
+from ..errors import Invalid
 from ..nn._convolution import convolve
 from ..nn._pooling import counted_taps, lowest, overhanging, pooling_window
 from ..nn._windows import Window, for_each_axis
@@ -158,11 +159,23 @@ def _steps(x: Array, shape: Shape, factors: Sequence[float] | None, dtype: Any) 
     ]
 
 
-@rule("upsample_nearest2d.vec")
+def _nearest_places(old: int, new: int, step: Any, is_exact: bool) -> list[NDArray]:
+    """As kernels find them in the precision of `step`. Some go to a cell's centre and back, with a fused product."""
+    at = (np.arange(new) + is_exact / 2) * float(step)
+    ways = [at, (at - 0.5).astype(type(step)).astype(float) + 0.5] if is_exact else [at]
+    return [np.minimum(way.astype(FLOAT32).astype(INT64), old - 1) for way in ways]
+
+
+@rule(*(f"{name}{axes}d.vec" for name in ("upsample_nearest", "_upsample_nearest_exact") for axes in (1, 2, 3)))
 def _nearest(out: Result, x: Array, _: Any, factors: Sequence[float] | None) -> Array:
-    for axis, step in _steps(x, out.shape, factors, np.float32):
-        old, new = x.shape[axis], out.shape[axis]
-        places = np.minimum((np.arange(new, dtype=FLOAT32) * step).astype(INT64), old - 1)
+    """With several axes, the layout and the size decide whether `float64` gets a kernel of its own precision."""
+    own = np.float64 if x.dtype == np.float64 else np.float32
+    kernels = [dict(_steps(x, out.shape, factors, dtype)) for dtype in (own, own if x.ndim == 3 else np.float32)]
+    for axis in range(2, x.ndim):
+        old, new, is_exact = x.shape[axis], out.shape[axis], "exact" in str(out.node.target)
+        places, *others = (way for steps in kernels for way in _nearest_places(old, new, steps[axis], is_exact))
+        if not all(np.array_equal(places, other) for other in others):
+            raise Invalid(f"PyTorch's kernels disagree on the nearest of {old} elements to {new}; pick them by index")
         if new % old or not np.array_equal(places, np.arange(new) // (new // old)):
             x = ls.take(x, places, axis)
         else:

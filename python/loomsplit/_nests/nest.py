@@ -20,11 +20,17 @@ from .likeness import have_like_member, is_note, likeness
 STANDS_IN = "__stands_in__"  # A record has this attribute if its own class wasn't found.
 _TWIN_OF = "__twin_of__"  # A class from `_common_class` has the later of its two under this name.
 _REFUSED = "__refused__"  # And the names of the members that it refuses under this.
+_MODEL_OUTPUT = "transformers.utils.generic", "ModelOutput"
 
 
 def is_record(kind: type) -> bool:
     """Whether it is a named tuple or a dataclass."""
     return hasattr(kind, "_fields") if issubclass(kind, tuple) else dataclasses.is_dataclass(kind)
+
+
+def is_model_output(kind: type) -> bool:
+    """Hugging Face's results are dataclasses, and also dicts of the fields that aren't None."""
+    return any((base.__module__, base.__name__) == _MODEL_OUTPUT for base in kind.__mro__)
 
 
 def _attributes(instance: Any) -> Iterator[str]:
@@ -57,6 +63,11 @@ def build(kind: type, items: dict[Any, Any]) -> Any:
         list.extend(made, items.values())
         return made
     if issubclass(kind, Mapping):
+        if is_model_output(kind):
+            output: Any = collections.OrderedDict.__new__(kind)
+            for name, item in items.items():
+                output[name] = item  # This sets the attribute too.
+            return output
         return collections.OrderedDict(items) if issubclass(kind, collections.OrderedDict) else items
     if kind is NoneType:
         return None

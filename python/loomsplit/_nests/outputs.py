@@ -24,7 +24,7 @@ from .._base.tracing import Classes
 from ..errors import Invalid, InvalidType
 from .inputs import is_list_of_numbers
 from .likeness import find_by_name, likeness
-from .nest import STANDS_IN, build, child_name, children, is_record, map_leaves, plain_key
+from .nest import STANDS_IN, build, child_name, children, is_model_output, is_record, map_leaves, plain_key
 from .pytrees import TreeData, restore_tree
 
 STRUCTURE = _core.STRUCTURE_OUTPUT
@@ -182,6 +182,8 @@ def _record_class(kind: str, key: _ClassKey) -> type:
         is_tuple = issubclass(found, tuple)
         declared = getattr(found, "_fields") if is_tuple else tuple(field.name for field in dataclasses.fields(found))
         if declared == (fields if is_tuple else fields[: len(declared)]):
+            return found
+        if is_model_output(found) and set(fields) <= set(declared):
             return found
     # The files of release 0.2.0 have no fingerprints, so they get a class only where there is no choice.
     namesakes = [traced for other, traced in _traced_classes.items() if mark is None and other[:3] == key[:3]]

@@ -7,7 +7,7 @@ import hashlib
 import os
 import pickle
 import pkgutil
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Hashable, Mapping
 from pathlib import Path
 from typing import Any, NoReturn
 
@@ -35,6 +35,7 @@ from ..errors import Invalid, InvalidType
 from .calls import inline, matrix_inputs
 from .origin import Origin
 from .references import FileArray, read_together
+from .source import Source, digests
 from .sparse_argument import SparseArgument
 
 _OLD_HASH = ".__static__"  # Up to release 0.3.0, each imported pytree had an input with this suffix.
@@ -50,7 +51,10 @@ class Graph:
     def __init__(self, core: _core.Graph, classes: Classes | None = None) -> None:
         self._core, self._classes = core, classes or Classes()
         self._origin: Origin | bytes | None = None  # It stays pickled until a model needs it.
-        self._weights: Mapping[str, Any] | Callable[[], Mapping[str, Any]] = {}
+        self._source: Source | None = None
+        self._weights: Mapping[str, Any] = {}  # Those of a pickled graph, which has no source.
+        self._numbers: Mapping[str, Any] = {}  # The Python numbers that an import from PyTorch has fixed.
+        self._premises: dict[Hashable, Callable[[], None]] = {}  # Each raises if a graph that this one calls is stale.
 
     @property
     def num_ops(self) -> int:
@@ -69,15 +73,39 @@ class Graph:
     @property
     def weights(self) -> dict[str, NDArray]:
         """The inputs that a run may leave out: an imported module's tensors, as they are now. No file holds them."""
-        return self._with_weights({})
+        weights = self._with_weights({}, {})
+        self._as_of_now({}, {}, {})
+        return weights
 
     def _current_weights(self) -> Mapping[str, Any]:
-        return self._weights() if callable(self._weights) else self._weights
+        return {**(self._source.weights() if self._source else self._weights), **self._numbers}
 
-    def _with_weights(self, arrays: Mapping[str, Any]) -> dict[str, Any]:
+    def _with_weights(self, arrays: Mapping[str, Any], inputs: Mapping[str, Any]) -> dict[str, Any]:
+        """`arrays` are the leaves of `inputs`."""
         weights = self._current_weights()
         left_out = {name: x for name, x in weights.items() if self._other_names.get(name, name) not in arrays}
-        return self._under_own_names({name: as_input(name, x, None) for name, x in left_out.items()}) | dict(arrays)
+        for name in left_out:
+            if name in inputs or (name in self._numbers and any(name.startswith(f"{key}.") for key in inputs)):
+                raise Invalid(f"the graph was imported with a value for {name!r}, and this run has none; import again")
+        try:
+            return self._under_own_names({name: as_input(name, x, None) for name, x in left_out.items()}) | dict(arrays)
+        except Invalid as error:
+            raise Invalid(f"{self._source.describe_change()}: {error}") if self._source else error from None
+
+    def _needs_source(self, given: Collection[str]) -> bool:
+        """Only a run that passes all the weights stands apart from the model, and so none does if it has none."""
+        weights = {self._other_names.get(name, name) for name in self._source.names} if self._source else None
+        return weights is not None and not (weights and weights.issubset(given))
+
+    def _as_of_now(
+        self, given: Collection[str], models: Mapping[str, Any], inputs: Mapping[str, Any]
+    ) -> tuple["Graph", Classes]:
+        """The graph to run and its result's classes, unless the code behind it would now compute something else."""
+        for expect in self._premises.values():
+            expect()
+        if self._source and not models and self._needs_source(given):
+            return self, self._source.expect_program(self)._classes
+        return self._with_models(models, inputs)
 
     @functools.cached_property
     def _other_names(self) -> dict[str, str | None]:
@@ -157,9 +185,22 @@ class Graph:
         if not is_tracing():
             raise Invalid("a graph can be called only inside a traced function; to run it, use ls.run_local or submit")
         graph, classes = self._with_models(self._models(inputs), inputs)
-        flat = graph._with_own_hashes(graph._flat(inputs, matrix_inputs))
-        flat = graph._with_weights(graph._under_own_names(flat))
+        given = graph._under_own_names(graph._with_own_hashes(graph._flat(inputs, matrix_inputs)))
+        flat, premises = graph._with_weights(given, inputs), dict(self._premises)
+        if self._needs_source(given):
+            taken = digests(flat, flat.keys() - given.keys())
+            premises[self, frozenset(taken.items())] = functools.partial(self._expect_weights, taken)
+        for key in premises.keys() - current_trace().premises.keys():
+            premises[key]()
+        current_trace().premises |= premises
         return nested_outputs(inline(graph._core, graph.inputs, flat), classes)
+
+    def _expect_weights(self, taken: Mapping[str, bytes]) -> None:
+        for name, _ in sorted(taken.items() - digests(self.weights, taken).items()):
+            raise Invalid(
+                f"the weight {name!r} has changed since its graph was called in a traced function, which holds the "
+                "old one; trace that again, or have it take the weights as arguments and pass them on"
+            )
 
     def check_inputs(self, inputs: Mapping[str, Any]) -> dict[str, Any]:
         """The inputs as C-contiguous arrays in this machine's byte order, or `Invalid` if they don't fit the graph.
@@ -170,10 +211,10 @@ class Graph:
 
     def _checked(self, inputs: Mapping[str, Any]) -> tuple[dict[str, Any], "Graph", Classes]:
         """Also the graph to run, and the classes for its result."""
-        arrays = self._with_weights(self._arrays(inputs))
+        arrays = self._with_weights(given := self._arrays(inputs), inputs)
         self._check(arrays)
         self._expect_memory(inputs)
-        graph, classes = self._with_models(self._models(inputs), inputs)
+        graph, classes = self._as_of_now(given, self._models(inputs), inputs)
         return graph._with_own_hashes(arrays), graph, classes
 
     def _with_own_hashes(self, arrays: Mapping[str, Any]) -> dict[str, Any]:
@@ -187,7 +228,7 @@ class Graph:
 
         Release 0.3.0 and earlier ones spelled operations otherwise, so the new graph replaces one of theirs.
         """
-        notes, settings = self._notes
+        notes = self._notes[0]
         if models and isinstance(self._origin, bytes):
             with contextlib.suppress(Exception):  # This process may lack the function's module.
                 self._origin = pickle.loads(self._origin)
@@ -200,10 +241,7 @@ class Graph:
             return self, self._classes
         given = f"the input {', '.join(map(repr, [name for name in models if name in notes][:3]))}"
         try:
-            arguments = origin.arguments(inputs, models, notes, self._is_import)
-            again: Graph = trace(origin.function, **arguments) if settings is None else pkgutil.resolve_name(
-                "loomsplit._from_jax.function:import_again"  # It imports JAX, and is built on this module.
-            )(origin, arguments, settings)
+            again = self._made_again(origin, origin.arguments(inputs, models, notes, self._is_import))
         except Exception as error:  # The user's code may raise anything.
             cause = f"{given}: {type(error).__name__}: {error}"
             raise InvalidType(f"the function fails when it is traced again with {cause}; {_BY_NAME}") from error
@@ -215,6 +253,18 @@ class Graph:
             f"with {given}, the function gives another program than the graph's: it has another class, or static "
             f"parts or settings that differ, or draws its constants anew; make the graph again, or, {_BY_NAME}"
         )
+
+    def _made_again(self, origin: Origin, arguments: Mapping[str, Any]) -> "Graph":
+        """The importers load their frameworks, and are built on this module."""
+        make: Callable[..., Graph] = trace
+        if self._source:
+            return self._source.import_again(arguments)
+        if (settings := self._notes[1]) is not None:
+            make = pkgutil.resolve_name("loomsplit._from_jax.function:import_again")
+            return make(origin, arguments, settings)
+        if note_in(self._core.constant_output(STRUCTURE), "torch"):
+            make = pkgutil.resolve_name("loomsplit._from_torch:from_torch")
+        return make(origin.function, **arguments)
 
     @standard_floats()
     def _arrays(self, inputs: Mapping[str, Any]) -> dict[str, Any]:
@@ -237,7 +287,7 @@ class Graph:
 
     def __reduce__(self) -> tuple[Callable[[bytes], "Graph"], tuple[bytes], dict[str, Any]]:
         origin = self._origin.pickled() if isinstance(self._origin, Origin) else self._origin
-        state = {"_origin": origin, "_weights": self.weights}
+        state = {"_origin": origin, "_weights": self.weights, "_numbers": self._numbers}
         return Graph.from_bytes, (self.to_bytes(),), {name: part for name, part in state.items() if part}
 
     def __str__(self) -> str:
@@ -326,7 +376,9 @@ def trace_flat(fn: Callable[..., Mapping[str, Any]], arguments: Mapping[str, Any
         for argument in matrices:
             for description in argument.descriptions():
                 tracing.builder.describe_matrix(*description)
-        return Graph(tracing.builder.finish(), tracing.classes)
+        graph = Graph(tracing.builder.finish(), tracing.classes)
+        graph._premises = tracing.premises
+        return graph
 
 
 def load(path: str | os.PathLike[str], *, function: Callable[..., Any] | None = None) -> Graph:

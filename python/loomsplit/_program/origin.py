@@ -14,7 +14,7 @@ from .._base.conversion import is_typed_key
 from .._base.dtypes import ArrayType
 from .._nests.inputs import is_list_of_numbers, map_arguments
 from .._nests.models import Notes, has_arrays
-from .._nests.nest import build_like, child_name, children
+from .._nests.nest import build_like, child_name, children, map_leaves
 from .._nests.pytrees import data_of, is_pytree, map_data, statics_of
 
 _is_pickling = contextvars.ContextVar("loomsplit.is_pickling", default=False)
@@ -83,7 +83,8 @@ class Origin:
 
         if self.examples is None:
             return dict(inputs)
-        return {name: rebuilt(name, x) for name, x in map_arguments(_filled, self.examples).items()}
+        examples = map_leaves(_filled, self.examples, is_leaf=lambda _, x: is_list_of_numbers(x))
+        return {name: rebuilt(name, x) for name, x in examples.items()}
 
 
 class _ByIdentity:

@@ -1,0 +1,114 @@
+"""An imported model, which is exported again whenever a run depends on it. See journal/exporting-again.md."""
+
+import os
+from collections.abc import Collection, Mapping
+from typing import Any
+
+import torch
+
+from .._foreign.errors import as_invalid
+from .._nests.memory import expect_memory
+from .._nests.models import describe_classes
+from .._nests.outputs import STRUCTURE
+from .._program.graph import Graph
+from .._program.origin import Origin
+from ..errors import Invalid
+from .exporting import EXPORTING, Call, how_to_call
+from .signature import converted
+from .variables import anchored, owners_in
+
+_REMEDY = "import it again, or, to run the graph as it is, pass all its weights or load it from a file"
+
+
+def _first_line(callee: Any) -> str:
+    """PyTorch notes only the lines of `forward` methods, and of loops and branches."""
+    code = getattr(getattr(callee, "func", callee), "__code__", None)
+    return f"{os.path.basename(code.co_filename)}:{code.co_firstlineno}" if code else "torch"
+
+
+class _Model:
+    """A graph's `Source`."""
+
+    def __init__(self, callee: Any, examples: Mapping[str, Any], by_position: int) -> None:
+        self.callee, self.owners, self.by_position = anchored(callee), owners_in(callee), by_position
+        self.place = _first_line(callee)
+        self.examples = self.call_with(examples).emptied(examples)
+        self.first_call = self.call_with(self.examples)
+        self.first_outline = self.outline()
+        self.names: Collection[str] = ()
+
+    def call_with(self, arguments: Mapping[str, Any]) -> Call:
+        return Call(self.callee(), arguments, self.by_position, self.owners)
+
+    def weights(self) -> dict[str, Any]:
+        with EXPORTING:
+            state = self.first_call.state_dict(keep_vars=True)
+        tensors = {self.first_call.public_name(path): x for path, x in state.items() if isinstance(x, torch.Tensor)}
+        return {name: tensors[name] for name in self.names if name in tensors and not tensors[name].is_meta}
+
+    def import_again(self, arguments: Mapping[str, Any]) -> Graph:
+        with EXPORTING:
+            call = self.call_with(arguments)
+            return converted(call, _exported(call), self.place, describe_classes(arguments, is_import=False))[0]
+
+    def outline(self) -> dict[str, object]:
+        """It only helps an error to name what has changed."""
+        parts: dict[str, object] = {}
+        for path, layer in self.first_call.named_modules():
+            parts[path] = type(layer), layer.extra_repr()
+            for key, x in (vars(layer) | dict(layer.named_buffers(recurse=False))).items():
+                if isinstance(x, torch.Tensor) and not x.is_inference():
+                    parts[f"{path}.{key}"] = id(x), x._version
+        return {self.first_call.public_name(path): part for path, part in parts.items()}
+
+    def describe_change(self) -> str:
+        with EXPORTING:
+            names = [name for name, part in self.outline().items() if part != self.first_outline.get(name, part)]
+        what = next((repr(name) for name in names if name and name not in self.names), "the model")
+        return f"{what} has changed since the import"
+
+    def expect_program(self, graph: Graph) -> Graph:
+        try:
+            again = self.import_again(self.examples)
+        except Invalid as error:
+            raise Invalid(f"{self.describe_change()}; {_REMEDY}. Importing it now fails: {error}") from error
+        if not graph._core.computes_like(again._core, STRUCTURE) or graph._memory != again._memory:
+            raise Invalid(f"{self.describe_change()}, or the program differs from call to call; {_REMEDY}")
+        return again
+
+    def after_calls(self, count: int) -> Graph:
+        """The result and the state that a call leaves, after that many with other inputs. It has no checks."""
+        call = self.call_with(self.examples)
+        call.earlier_calls = count
+        program = _exported(call)
+        program.graph.eliminate_dead_code(lambda node: node.op in ("placeholder", "output"))
+        return converted(call, program, self.place, {})[0]
+
+    def refuse_state(self) -> None:
+        """Each run is like a first call. That is right if a call leaves no trace on the next, as with a cache."""
+        changed = self.first_call.state.changed
+        if changed and not self.after_calls(0)._core.computes_like(self.after_calls(1)._core, STRUCTURE):
+            raise Invalid(
+                f"the program changes {', '.join(map(repr, list(changed)[:4]))} from call to call, which a run can't; "
+                "pass state in and return its new value, and draw random numbers outside"
+            )
+
+
+def _exported(call: Call) -> Any:
+    with as_invalid("PyTorch can't export it", Exception):
+        return call.exported()
+
+
+def import_program(callee: Any, examples: Mapping[str, Any]) -> Graph:
+    with EXPORTING:
+        with as_invalid("PyTorch can't export it", Exception):
+            callee, examples, by_position = how_to_call(callee, examples)
+            model = _Model(callee, examples, by_position)
+        call, notes = model.first_call, describe_classes(model.examples, is_import=False)
+        graph, model.names = converted(call, _exported(call), model.place, notes)
+        if graph._memory:
+            expect_memory(graph._memory | {"written": []}, model.call_with(examples).examples)
+        model.refuse_state()
+    graph._source, graph._numbers = model, call.numbers
+    graph._origin = Origin(callee, model.examples) if notes else None
+    return graph

@@ -1,0 +1,30 @@
+"""The model that a graph was imported from, which lives on and may change. See journal/exporting-again.md."""
+
+import hashlib
+from collections.abc import Collection, Container, Mapping
+from typing import TYPE_CHECKING, Any, Protocol
+
+from .._base.dtypes import as_buffer
+
+if TYPE_CHECKING:
+    from .graph import Graph
+
+
+class Source(Protocol):
+    names: Collection[str]  # Of the weights that the program uses.
+
+    def weights(self) -> dict[str, Any]:
+        """As they are now. They share the model's memory."""
+
+    def describe_change(self) -> str:
+        """For an error, once a change has shown."""
+
+    def import_again(self, arguments: Mapping[str, Any]) -> "Graph":
+        """What the model does now with these."""
+
+    def expect_program(self, graph: "Graph") -> "Graph":
+        """What it does now with its examples, which must be what `graph` does."""
+
+
+def digests(arrays: Mapping[str, Any], names: Container[str]) -> dict[str, bytes]:
+    return {name: hashlib.sha256(as_buffer(x).data).digest() for name, x in arrays.items() if name in names}

@@ -118,7 +118,8 @@ def test_only_a_submission_with_a_model_calls_the_function(cluster):
     for submit, count in [
         (lambda: [cluster.submit(graph, by_name)], 0),
         (lambda: [cluster.submit(graph, {"model": uploaded, "x": X})], 1),
-        (lambda: cluster.sweep(graph, ({"x": X} for _ in range(3)), shared={"model": model}), 1),
+        (lambda: cluster.sweep(graph, ({"x": X} for _ in range(3)), shared={"model": model}), 3),
+        (lambda: cluster.sweep(graph, [{"x": X}] * 3, shared={"model": model}), 1),
         (lambda: cluster.sweep(graph, [{"model": mlp()} for _ in range(3)], shared={"x": X}), 1),
     ]:
         calls.clear()
@@ -126,6 +127,17 @@ def test_only_a_submission_with_a_model_calls_the_function(cluster):
         assert len(calls) == count
     with pytest.raises(ls.Invalid, match="case 1: .*another program"):
         cluster.sweep(graph, [{"model": model}, {"model": mlp(jnp.tanh)}], shared={"x": X})
+
+
+def test_a_generator_may_change_what_a_shared_model_does(cluster):
+    def cases():
+        for factor[0] in 1, 2, 1:
+            yield {"x": X}
+
+    factor = [1]
+    graph, inputs = imported(lambda x: x * factor[0])
+    with pytest.raises(ls.Invalid, match="case 1: .*another program"):
+        cluster.sweep(graph, cases(), shared={"model": inputs["model"]})
 
 
 class Named(eqx.Module):

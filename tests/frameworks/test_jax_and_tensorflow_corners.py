@@ -413,3 +413,16 @@ def test_a_ref_that_is_closed_over_may_only_be_read():
             with pytest.raises(ls.Invalid, match="writes to a ref"):
                 ls.from_jax(lambda x: call(x) or x, x=x)
     assert table[...].tolist() == [3, 4]
+
+
+@pytest.mark.parametrize("size, taps, stride", [(8, 2, 4), (8, 1, 4), (9, 1, 3), (8, 3, 4), (7, 2, 4), (8, 1, 2)])
+def test_a_conv3d_that_leaves_cells_over_is_refused(size, taps, stride):
+    def convolved(x):
+        return tf.nn.conv3d(x, np.ones((taps, 1, 1, 1, 1)), [1, stride, 1, 1, 1], "SAME")
+
+    x = np.arange(size * 4.0).reshape(1, size, 2, 2, 1)
+    if (-(-size // stride) - 1) * stride + taps - size <= -2:
+        with pytest.raises(ls.Invalid, match="kernels disagree"):
+            from_tensorflow(convolved, x=x)
+    else:
+        assert_close(*from_tensorflow(convolved, x=x))

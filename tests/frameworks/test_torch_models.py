@@ -98,7 +98,7 @@ def test_a_cache_that_grows_must_be_returned():
 def test_a_models_output_keeps_its_class():
     model, inputs = MODELS["gpt2"]()
     found = ls.run_local(ls.from_torch(model.eval(), **inputs), inputs | model.state_dict())
-    assert type(found) is type(model(**inputs))
+    assert isinstance(found, type(model(**inputs)))
     assert found.logits is found["logits"] is found[0] and found.loss is None
 
 

@@ -79,7 +79,7 @@ PROGRAMS = {
     "tensor() of scratch": with_scratch(torch.tensor),
     "from_numpy() of scratch": with_scratch(torch.from_numpy),
     "as_tensor() of scratch": with_scratch(torch.as_tensor),
-    "copies of scratch": lambda x, n: (a := np.ones(3), t := torch.tensor(a), u := x.new_tensor(a), a.fill(2), t + u)[4],
+    "copied scratch": lambda x, n: (a := np.ones(3), t := torch.tensor(a), u := x.new_tensor(a), a.fill(2), t + u)[4],
     "scratch that is filled later": filled_after_sharing,
     "writes apart": changed(lambda y, k: (y[:, 0].add_(y[:, 1]), y.mul_(y), y[k].sub_(y[0]), y[0, 0].add_(y[0, 0]))),
     "a write to a computed row": changed(lambda y, k: y.select(0, k).copy_(y.select(0, k).add_(1))),

@@ -43,7 +43,7 @@ def as_imported(graph):
 
 def check(function, **inputs):
     graph = ls.from_torch(function, **inputs)
-    found = ls.run_local(graph, inputs)
+    found = ls.run_local(as_imported(graph) if graph.inputs.keys() == inputs.keys() else graph, inputs)
     with torch.no_grad():
         assert_agrees(found, function(**inputs))
     return graph

@@ -43,7 +43,7 @@ def separate_loops_operands(module: Any) -> None:
     for node in module.graph.nodes:
         if (place := _STATES_PLACE.get(str(node.target))) is None or node.op != "call_function":
             continue
-        state, *others = map(list, node.args[place:])
+        state, *others = (list[Any](operands) for operands in node.args[place:])
         for i, start in enumerate(state):
             rest = [x for x in sum(others, state[:i]) if isinstance(x, torch.fx.Node)]
             if isinstance(start, torch.fx.Node) and any(storages_of(start) & storages_of(x) for x in rest):

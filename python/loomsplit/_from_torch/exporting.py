@@ -15,7 +15,7 @@ from .._base.scipy import is_sparse
 from .._base.tracing import Classes
 from .._nests.caches import is_cache, parts_of, with_parts
 from .._nests.inputs import argument_type, is_list_of_numbers, map_arguments
-from .._nests.nest import child_name, children, map_leaves
+from .._nests.nest import map_leaves
 from .._nests.outputs import STRUCTURE, flat_outputs
 from ..errors import Invalid, InvalidType
 from .aliases import refuse_writes_after_choices, separate_loops_operands

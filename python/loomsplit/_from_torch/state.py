@@ -27,7 +27,7 @@ _ABSENT = object()
 
 
 def _leaves(value: Any) -> list[Any]:
-    return _pytree.tree_leaves([parts_of(x) if is_cache(x) else x for x in _pytree.tree_leaves(value)])
+    return list(_pytree.tree_leaves([parts_of(x) if is_cache(x) else x for x in _pytree.tree_leaves(value)]))
 
 
 def _has_fakes(value: Any) -> bool:

@@ -16,4 +16,6 @@ It is the sum, modulo 2^128, of each 64-bit word times an odd weight that is mix
 
 A run keeps one for each block of 1 MiB, or of more if there would be over 16,384. A slice is checked by the blocks around it, and an input by their sum. So a narrow column costs as much as its rows.
 
+One core sums 3.3 GB/s. On a busy machine, reading 512 MiB from the page cache took 0.62 s with the check and 0.23 s without, and one value 12 ms against 10. A case of a sweep whose generator yields a small file took 23 ms in all.
+
 Sweeps use the same checksum to hold a file to the values that it had when it was given.

@@ -38,8 +38,10 @@ Checksum Checksum::of(uint64_t offset, ByteView bytes) {
   if (bytes.empty()) return {};
   size_t done = std::min(bytes.size(), kWordBytes - offset % kWordBytes);
   absl::uint128 sum = term_of(offset, bytes.data(), done);
-  for (; done + kWordBytes <= bytes.size(); done += kWordBytes)
-    sum += term_of(offset + done, bytes.data() + done, kWordBytes);
+  for (uint64_t word = 0; done + kWordBytes <= bytes.size(); done += kWordBytes) {
+    std::memcpy(&word, bytes.data() + done, kWordBytes);
+    sum += absl::uint128(word) * weight_of((offset + done) / kWordBytes);
+  }
   return from_number(sum + term_of(offset + done, bytes.data() + done, bytes.size() - done));
 }
 

@@ -21,6 +21,9 @@ using s3::Replace;
 constexpr size_t kSmallRequestsAtOnce = 256;
 /// A part may span so many, since some servers read the list of all parts for each later request.
 constexpr uint64_t kMostCellsAPart = 8;
+/// Less than it takes to replace a scheduler. A server that is always slower gets so many looks.
+constexpr Duration kFreshFor = std::chrono::milliseconds(500);
+constexpr int kMostLooks = 3;
 constexpr const char* kZarrAttributes = ".zattrs";
 /// In a draft, with the claim: one upload of each chunk has ended.
 constexpr const char* kPublished = "published";
@@ -226,7 +229,10 @@ class ZarrDrafts final : public S3Drafts {
   using S3Drafts::S3Drafts;
 
   void expect_publishable(uint32_t attempt, const std::string& build) const override {
-    if (!is_published(claim_of(build))) whole_chunks(attempt, claim_of(build));
+    const std::string claim = claim_of(build);
+    if (is_published(claim)) return;
+    if (destination_.type.bytes() == 0) client_.put(list_at(attempt, claim), codec::encode(UploadList()));
+    whole_chunks(attempt, claim);
   }
 
   void publish(uint32_t attempt, const std::string& build) const override { publish_as(attempt, claim_of(build)); }
@@ -335,9 +341,23 @@ class ZarrDrafts final : public S3Drafts {
     }
   }
 
+  /// A plain `PUT` can take effect at any time, unlike an upload's end. So a publisher that was paused, or repeats one,
+  /// first sees that the run's draft is still there, and looks again if even that took long.
+  s3::Client while_unfinished(uint32_t attempt, const std::string& claim, bool needs_the_name) const {
+    return client_.checking_first([=, this] {
+      for (int look = 0; look < kMostLooks; ++look) {
+        const Instant began = Clock::now();
+        expect_no_part_missing(!client_.list(list_at(attempt, claim)).empty() &&
+                               (!needs_the_name || client_.find(at(kZarrAttributes))));
+        if (Clock::now() - began < kFreshFor) return;
+      }
+    });
+  }
+
   /// False if the array has been published meanwhile. Other programs write the metadata first, and no attributes.
-  bool take_the_name(const std::string& claim) const {
-    expect_no_part_missing(client_.put(at(kZarrAttributes), attributes_of(claim), Replace::no) || has_the_name(claim));
+  bool take_the_name(uint32_t attempt, const std::string& claim) const {
+    const s3::Client client = while_unfinished(attempt, claim, /*needs_the_name=*/false);
+    expect_no_part_missing(client.put(at(kZarrAttributes), attributes_of(claim), Replace::no) || has_the_name(claim));
     try {
       return !has_own(at(kZarrMetadata), claim);
     } catch (const Error& error) {
@@ -365,9 +385,10 @@ class ZarrDrafts final : public S3Drafts {
     expect_no_part_missing(is_whole);
   }
 
-  void write_metadata(const std::string& claim) const {
+  void write_metadata(uint32_t attempt, const std::string& claim) const {
     const s3::Request request{"PUT", at(kZarrMetadata), {}, {{"if-none-match", "*"}, {kClaimHeader, claim}}};
-    const s3::Reply reply = client_.send({.request = request, .body = chunks_.metadata()});
+    const s3::Client client = while_unfinished(attempt, claim, /*needs_the_name=*/true);
+    const s3::Reply reply = client.send({.request = request, .body = chunks_.metadata()});
     if (!reply.ok() && !has_own(request.object, claim)) throw reply.error();
     if (client_.get(at(kZarrAttributes)) != attributes_of(claim)) take_back_unless_whole(claim);
   }
@@ -375,7 +396,7 @@ class ZarrDrafts final : public S3Drafts {
   void publish_as(uint32_t attempt, const std::string& claim) const {
     if (is_published(claim)) return;
     const std::vector<UploadList::value_type> all = whole_chunks(attempt, claim);
-    if (take_the_name(claim)) complete_store(attempt, claim, all);
+    if (take_the_name(attempt, claim)) complete_store(attempt, claim, all);
   }
 
   /// A publisher that was held up may take the name again after the user has removed the store.
@@ -393,7 +414,7 @@ class ZarrDrafts final : public S3Drafts {
       if (error.kind() == ErrorKind::not_found) give_back_an_empty_name(claim);
       throw;
     }
-    write_metadata(claim);
+    write_metadata(attempt, claim);
   }
 
   void complete_chunks(uint32_t attempt, const std::string& claim,

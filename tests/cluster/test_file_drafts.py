@@ -64,6 +64,31 @@ def test_a_cancel_lets_a_store_that_is_appearing_finish_first(start, endpoint, s
         assert run.cancel()["state"] == "succeeded"
 
 
+@pytest.mark.parametrize("name", [".zattrs", ".zarray"])
+def test_a_publisher_that_was_overtaken_repeats_no_write(start, endpoint, s3_server, bucket, name):
+    tries = []
+
+    def remove_all_and_refuse(request):
+        if request.command == "PUT" and f"/{name}" in request.path:
+            tries.append(request.path)
+            if len(tries) == 1:
+                for path in s3_server.sizes(bucket):
+                    s3_server.delete(path)
+                return 503, "SlowDown"
+
+    endpoint.fault = remove_all_and_refuse
+    with start() as cluster:
+        cluster.submit(FILL, {"k": 7.0}, outputs={"u": f"s3://{bucket}/u.zarr"}).wait()
+    assert len(tries) == 1
+
+
+def test_one_whose_uploads_are_gone_gives_the_name_back(start, endpoint, s3_server, bucket):
+    endpoint.fault = lambda call: (404, "NoSuchUpload") if call.command == "POST" and "uploadId" in call.path else None
+    with start() as cluster:
+        assert cluster.submit(FILL, {"k": 7.0}, outputs={"u": f"s3://{bucket}/u.zarr"}).wait()["state"] == "failed"
+    assert not s3_server.sizes(f"{bucket}/u.zarr/")
+
+
 @pytest.mark.parametrize("restarts", [False, True])
 def test_a_half_made_store_is_finished_once_the_storage_is_back(start, endpoint, s3_server, bucket, restarts):
     url, refused = f"s3://{bucket}/u.zarr", []

@@ -104,9 +104,10 @@ def test_an_output_that_differs_here_is_read_through_the_cluster(cluster, tmp_pa
     assert (result["u"].read() == 2).all()
 
 
-def test_an_output_outlasts_its_cluster(tmp_path):
+def test_an_output_outlasts_its_cluster(tmp_path, monkeypatch):
     with ls.LocalCluster(workers=1) as cluster:
         result = cluster.submit(FILL, {"k": 2.0}, outputs={"u": tmp_path / "u.npy"}).result()
+    monkeypatch.delattr(ls._core, "Session")
     assert result["u"][0, 0] == pickle.loads(pickle.dumps(result))["u"][0, 0] == 2
     np.save(tmp_path / "u.npy", noise(*SHAPE))
     with pytest.raises(ls.Invalid, match="has changed"):

@@ -38,6 +38,10 @@ def split(box: Box, most: int, cost: Callable[[Shape], int]) -> list[Box]:
     return [part for slab in slabs for part in split(slab, most, cost)]
 
 
+def parts_for_requests(box: Box, itemsize: int) -> list[Box]:
+    return split(box, _MOST_BOX_BYTES // itemsize, math.prod)
+
+
 class ClusterFile(FileArray):
     """Indexing it has a worker read that part."""
 
@@ -46,7 +50,7 @@ class ClusterFile(FileArray):
         self._session = session
 
     def _parts_of(self, box: Box) -> list[Box]:
-        return split(box, _MOST_BOX_BYTES // self.dtype.itemsize, math.prod)
+        return parts_for_requests(box, self.dtype.itemsize)
 
     def _stamp_of(self, part: Box) -> tuple[str, bool]:
         answer = self._session.call("GET", "/v1/files/stamp", **self._query_for(part))

@@ -1,6 +1,9 @@
 """Outputs that runs wrote to files."""
 
 import math
+import pickle
+from collections.abc import Callable
+from typing import Any, TypeVar, cast
 
 import numpy as np
 
@@ -9,10 +12,11 @@ from .._base.arguments import Shape
 from .._base.dtypes import NDArray
 from .._program.references import Box, FileArray
 from ..errors import Invalid, LoomsplitError, NotFound
-from .files import ClusterFile, split, type_in
+from .files import ClusterFile, parts_for_requests, split, type_in
 from .session import Json, Session
 
 _MOST_SPANNED_BYTES = 128 << 20
+_Result = TypeVar("_Result")
 
 
 class _Changed(Invalid):
@@ -22,9 +26,22 @@ class _Changed(Invalid):
 class _Output(FileArray):
     def __init__(self, session: Session, described: Json) -> None:
         super().__init__(described["file"], None, type_in(described))
-        self._remote = ClusterFile(session, self.location, None, described)
+        self._session: Session | bytes = session
+        self._described = described
         # This machine may have no keys for a bucket.
         self._local = None if self.location.startswith("s3://") else FileArray(self.location, None, self._like)
+
+    @property
+    def _remote(self) -> ClusterFile:
+        if isinstance(session := self._session, bytes):
+            session = pickle.loads(session)
+        self._session = session
+        return ClusterFile(cast(Session, session), self.location, None, self._described)
+
+    def __getstate__(self) -> dict[str, Any]:
+        """A pickle must load on a machine that has the file, but not the cluster's certificate."""
+        is_deferred = self._local is not None and isinstance(self._session, Session)
+        return vars(self) | ({"_session": pickle.dumps(self._session)} if is_deferred else {})
 
 
 class _CheckedOutput(_Output):
@@ -48,9 +65,9 @@ class _CheckedOutput(_Output):
 
     def _read_part(self, start: Shape, out: NDArray, stamp: str) -> None:
         errors = []
-        for source in (each for each in (self._local, self._remote) if each is not None):
+        for local in (None,) if self._local is None else (self._local, None):
             try:
-                return self._read_checked(source, start, out)
+                return self._read_checked(self._remote if local is None else local, start, out)
             except LoomsplitError as error:
                 errors.append(error)
         telling, *others = sorted(errors, key=lambda error: not isinstance(error, _Changed))
@@ -87,25 +104,28 @@ class _CheckedOutput(_Output):
 class _UncheckedOutput(_Output):
     """Release 0.4.0 kept no checksums. The same path here may be another file, so that is only the last resort."""
 
-    def __init__(self, session: Session, described: Json) -> None:
-        super().__init__(session, described)
-        self._chosen: FileArray = self._remote
+    _is_cut_off = False
+
+    def _through_either(self, use: Callable[[FileArray], _Result]) -> _Result:
+        if self._local is not None and self._is_cut_off:
+            return use(self._local)
+        try:
+            (remote := self._remote)._session.call("GET", "/v1/files", file=self.location)
+        except LoomsplitError as error:
+            if self._local is None or isinstance(error, NotFound):
+                raise
+            self._is_cut_off = True
+            return use(self._local)
+        return use(remote)
 
     def _parts_of(self, box: Box) -> list[Box]:
-        if self._local is not None and self._chosen is self._remote:
-            try:
-                self._remote._session.call("GET", "/v1/files", file=self.location)
-            except NotFound:
-                raise
-            except LoomsplitError:
-                self._chosen = self._local
-        return self._remote._parts_of(box)
+        return parts_for_requests(box, self.dtype.itemsize)
 
     def _stamp_of(self, part: Box) -> tuple[str, bool]:
-        return self._chosen._stamp_of(part)
+        return self._through_either(lambda file: file._stamp_of(part))
 
     def _read_part(self, start: Shape, out: NDArray, stamp: str) -> None:
-        self._chosen._read_part(start, out, stamp)
+        self._through_either(lambda file: file._read_part(start, out, stamp))
 
 
 def file_of_output(session: Session, output: Json) -> FileArray:

@@ -6,6 +6,7 @@
 #include "base/sleep.h"
 #include "files/pass.h"
 #include "net/rpc.h"
+#include "s3/lender.h"
 
 namespace loomsplit::files {
 namespace {
@@ -13,6 +14,7 @@ namespace {
 constexpr std::string_view kHeading = "loomsplit notary 1\n";
 /// An attempt loads its inputs when it starts.
 constexpr auto kReadableFor = std::chrono::hours(24);
+constexpr auto kUrlsLast = std::chrono::minutes(15);
 constexpr Duration kAskTimeEvery = std::chrono::minutes(10), kAskTimeAgainAfter = std::chrono::seconds(1);
 /// A server may be silent while it joins the parts of a large object.
 constexpr Duration kLongestSilence = std::chrono::minutes(2);
@@ -77,6 +79,7 @@ class Notaries {
 struct Notary::Office {
   std::shared_ptr<s3::Link> link;
   s3::Sign sign;
+  std::unique_ptr<s3::Lender> lender;
   Bytes key;  ///< Of passes.
   std::vector<std::string> own;
   std::jthread timekeeper{keep_time, link};
@@ -84,8 +87,9 @@ struct Notary::Office {
 
 Notary::Notary(const s3::Account& account, std::vector<std::string> own) {
   const auto link = std::make_shared<s3::Link>(account.server);
-  office_ = std::make_shared<Office>(
-      Office{link, s3::signing_with(link, account.keys), s3::hmac(account.keys.secret_key, kHeading), std::move(own)});
+  office_ = std::make_shared<Office>(Office{link, s3::signing_with(link, account.keys),
+                                            std::make_unique<s3::Lender>(link, account, kUrlsLast),
+                                            s3::hmac(account.keys.secret_key, kHeading), std::move(own)});
 }
 
 const Notary::Office& Notary::office() const {
@@ -116,6 +120,11 @@ void Notary::expect_writable(const Access& access, const std::string& path) cons
   });
 }
 
+void Notary::expect_safe_for_workers(const Destination& output) const {
+  const std::string draft = folder_of(output.path) + "/" + output.draft_name(0);
+  naming("write", {output.path}, [&] { office().lender->expect_safe_to_write(s3::parse_object(draft)); });
+}
+
 Bytes Notary::pass_to_read(const std::string& path) const { return pass_for({.inputs = {{0, {{path}}}}}, 0); }
 
 Bytes Notary::pass_for(const WorkerFiles& files, uint32_t attempt) const {
@@ -136,13 +145,13 @@ Bytes Notary::pass_for(const WorkerFiles& files, uint32_t attempt) const {
 std::optional<Bytes> Notary::answer(ByteView message) const {
   if (!message.starts_with(kHeading)) return std::nullopt;
   const auto [sealed, request] = codec::decode<Question>(message.substr(kHeading.size()));
-  const auto& [link, sign, key, own, timekeeper] = office();
+  const auto& [link, sign, lender, key, own, timekeeper] = office();
   if (!request) return codec::encode(link->server());
   const Pass pass = Pass::unsealed(sealed, key);
   if (!pass.covers(*request)) fail(ErrorKind::denied, "a worker uses only the objects that its orders name");
   expect_not_own(to_string(request->object));
   pass.expect_current(*request, link->now());
-  return sign(*request);
+  return lender->sign(*request);
 }
 
 Machine::Connect signing_at(const std::vector<net::Address>& addresses, const net::Credentials& credentials) {

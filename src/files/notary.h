@@ -20,6 +20,8 @@ class Notary {
   /// These throw unless the user may. They pass any path that isn't on S3, which only a worker can judge.
   void expect_readable(const Access& access, const std::string& path) const;
   void expect_writable(const Access& access, const std::string& path) const;
+  /// For an output on S3. See `s3::Lender`.
+  void expect_safe_for_workers(const Destination& output) const;
 
   /// For `Access::pass`, of paths that have been judged. Empty if none is on S3.
   Bytes pass_to_read(const std::string& path) const;

@@ -22,9 +22,13 @@ Account account_from(const toml::table& table) {
   for (const auto& [name, node] : table) {
     if (name == "endpoints" && node.is_array()) {
       for (const toml::node& each : *node.as_array()) account.server.endpoints.push_back(text_of(each));
+    } else if (name == "trusted_workers" && node.is_boolean()) {
+      account.trusted_workers = node.as_boolean()->get();
     } else {
-      require(texts.contains(name), "line {}: expected a list of endpoints, or region, ca, access_key or secret_key",
-              node.source().begin.line);
+      require(
+          texts.contains(name),
+          "line {}: expected a list of endpoints, or region, ca, access_key or secret_key, or trusted_workers = true",
+          node.source().begin.line);
       *texts.at(name) = text_of(node);
     }
   }

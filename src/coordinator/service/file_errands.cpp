@@ -231,6 +231,9 @@ void FileErrands::tend(errand::TendOutputs task) const {
   if (task.step == Step::publish && !task.outputs.empty() && has_several_machines(*this))
     survey_folders(*this, {task.outputs, task.attempt});
   here.carry_out({.s3 = [&](const files::Access&) { return notary.client().stopped_by(stop); }}, access);
+  if (task.step == Step::expect_room) {
+    for (const auto& [name, destination] : here.outputs) notary.expect_safe_for_workers(destination);
+  }
   if (!task.outputs.empty()) run(std::vector{task});
 }
 

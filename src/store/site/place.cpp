@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include "base/file.h"
+#include "s3/lender.h"
 
 namespace loomsplit::store {
 namespace {
@@ -102,13 +103,14 @@ class Bucket : public Site::Place {
       : root_(s3::parse_object(options.location)),
         link_(link),
         sign_(s3::signing_with(link, keys, kPassesLast)),
-        client_(link, sign_, options.patience) {}
+        client_(link, sign_, options.patience),
+        lender_(link, *options.account, kPassesLast) {}
 
   void write_label(const std::string& path) override { client_.put(at(path), kLabel); }
   SitePass pass_to_write(const std::string& path, ByteView checksum) override {
-    return {link_->server(), sign_({"PUT", at(path), {}, {{s3::kChecksumHeader, Bytes(checksum)}}})};
+    return {link_->server(), lender_.sign({"PUT", at(path), {}, {{s3::kChecksumHeader, Bytes(checksum)}}})};
   }
-  SitePass pass_to_read(const std::string& path) override { return {link_->server(), sign_({"GET", at(path)})}; }
+  SitePass pass_to_read(const std::string& path) override { return {link_->server(), lender_.sign({"GET", at(path)})}; }
   /// The server has confirmed it to the writer.
   bool sync_name(const std::string&) override { return true; }
   bool is_anothers(const std::string&) override { return false; }
@@ -134,6 +136,7 @@ class Bucket : public Site::Place {
   const std::shared_ptr<s3::Link> link_;
   const s3::Sign sign_;
   const s3::Client client_;
+  const s3::Lender lender_;
 };
 
 }  // namespace

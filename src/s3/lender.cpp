@@ -1,0 +1,66 @@
+#include "s3/lender.h"
+
+namespace loomsplit::s3 {
+namespace {
+
+constexpr const char* kCopySource = "x-amz-copy-source";
+/// The server may be upgraded or replaced.
+constexpr Duration kKnownFor = std::chrono::minutes(10);
+constexpr Duration kLongestSilence = std::chrono::seconds(2), kLongestRetrying = std::chrono::seconds(3);
+
+}  // namespace
+
+Lender::Lender(std::shared_ptr<Link> link, const Account& account, std::chrono::seconds lifetime)
+    : link_(std::move(link)),
+      sign_(signing_with(link_, account.keys, lifetime)),
+      trusts_workers_(account.trusted_workers) {}
+
+std::string Lender::sign(const Request& request) const {
+  return request.method == "PUT" ? sign_with(guard_for(request.object), request) : sign_(request);
+}
+
+std::string Lender::sign_with(Guard guard, Request request) const {
+  if (guard == Guard::in_query) request.query[kCopySource] = request.headers[kCopySource] = "none";
+  return sign_(request);
+}
+
+Lender::Guard Lender::guard_for(const Object& object) const {
+  if (trusts_workers_) return Guard::needless;
+  if (const Guard known = guard_; known != Guard::unknown && Clock::now() < known_until_.load()) return known;
+  known_until_ = Clock::now() + kKnownFor;
+  try {
+    return guard_ = find_guard(object);
+  } catch (const Error& error) {
+    if (error.kind() != ErrorKind::unavailable) guard_ = Guard::unknown;
+    if (const Guard last = guard_; last != Guard::unknown) return last;
+    throw;
+  }
+}
+
+/// It asks for a part of an upload that doesn't exist, so nothing is stored whatever the server does.
+Lender::Guard Lender::find_guard(const Object& object) const {
+  const Request plain{"PUT", object, {{"partNumber", "1"}, {"uploadId", "loomsplit-probe"}}};
+  const std::map<std::string, std::string> copying{{kCopySource, path_of(object) + ".absent"}};
+  const auto send = [&](Guard guard, const Request& request, const std::map<std::string, std::string>& added = {}) {
+    return link_->send({request, {added.begin(), added.end()}}, std::bind_front(&Lender::sign_with, this, guard),
+                       {kLongestSilence, kLongestRetrying});
+  };
+  const auto is_denial = [](const Reply& reply) { return reply.error().kind() == ErrorKind::denied; };
+  const auto are_alike = [](const Reply& a, const Reply& b) {
+    return a.status == b.status && a.code == b.code && a.message == b.message;
+  };
+
+  const Reply as_write = send(Guard::needless, plain);
+  if (is_denial(as_write) || as_write.code == "NoSuchBucket") throw as_write.error();
+  const Reply as_copy = send(Guard::needless, {plain.method, object, plain.query, copying});
+  for (const Guard guard : {Guard::needless, Guard::in_query}) {
+    const Reply abused = send(guard, plain, copying);
+    const bool is_refused = (is_denial(abused) || abused.status == 400) && !are_alike(abused, as_copy);
+    if (is_refused && are_alike(send(guard, plain), as_write)) return guard;
+  }
+  fail(ErrorKind::denied,
+       "the S3 server heeds unsigned headers, so workers could read all that its keys can; if that is safe, an admin "
+       "can add `trusted_workers = true` to the keys' file");
+}
+
+}  // namespace loomsplit::s3

@@ -8,16 +8,12 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include "files/secrets.h"
+
 namespace loomsplit::files {
 namespace {
 
 namespace fs = std::filesystem;
-
-/// Other machines may keep their data and keys on the shared file system too. These files give such folders away.
-constexpr const char* kMarkOfData = "running.toml";
-constexpr const char* kMarkOfSiteStore = "LOOMSPLIT-STORE";
-constexpr const char* kMarkOfKeys = "secret";
-constexpr const char* kConfigurations[] = {"node.toml", "cluster.toml"};
 
 bool is_there(const fs::path& path) {
   struct stat status {};
@@ -75,11 +71,7 @@ Gate::Gate(const Machine& machine, const Access& access) : is_owner_(access.is_o
 
 bool Gate::is_the_clusters(const fs::path& folder) {
   if (cleared_.contains(folder)) return false;
-  const auto holds = [&](const char* name) { return is_there(folder / name); };
-  if (holds(kMarkOfKeys) && std::ranges::any_of(kConfigurations, holds)) return true;
-  for (fs::path above = folder; above.has_relative_path(); above = above.parent_path()) {
-    if (is_there(above / kMarkOfData) || is_there(above / kMarkOfSiteStore)) return true;
-  }
+  if (is_marked_as_the_clusters(folder)) return true;
   cleared_.insert(folder);
   return false;
 }
@@ -124,6 +116,13 @@ Descriptor Gate::find(const fs::path& path, const Paths& allowed) {
   const fs::path real = real_path_of(found);
   if (real.empty() || !lies_in_any(real, allowed)) refuse_as_unlisted();
   if (lies_in_any(real, own_) || is_the_clusters(S_ISDIR(mode_of(found)) ? real : real.parent_path())) refuse_as_own();
+  const auto opens_it = [&](const std::string& listed) {
+    return lies_in_any(real, {listed}) && !is_private_to_the_cluster(found, real, listed, real != path);
+  };
+  if (!is_owner_ && std::ranges::none_of(allowed, opens_it))
+    fail(ErrorKind::denied,
+         "only the cluster's account may read it, so it may be among the cluster's own files; if it isn't, let its "
+         "group read it");
   return found;
 }
 

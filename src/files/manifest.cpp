@@ -89,10 +89,8 @@ std::string Destination::draft_name(uint32_t attempt) const {
 }
 
 bool Access::includes(const Access& other) const {
-  const auto may_write = [&](const std::string& folder) { return std::ranges::count(writable, folder) > 0; };
-  const auto may_read = [&](const std::string& folder) {
-    return may_write(folder) || std::ranges::count(readable, folder) > 0;
-  };
+  const auto may_write = [&](const std::string& folder) { return lies_in_any(folder, writable); };
+  const auto may_read = [&](const std::string& folder) { return may_write(folder) || lies_in_any(folder, readable); };
   return is_owner || (!other.is_owner && std::ranges::all_of(other.readable, may_read) &&
                       std::ranges::all_of(other.writable, may_write));
 }

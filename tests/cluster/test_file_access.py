@@ -1,6 +1,7 @@
 """On a shared cluster, a user's runs use only the folders that an admin has listed."""
 
 import json
+import os
 import shutil
 from types import SimpleNamespace
 
@@ -120,6 +121,55 @@ def test_the_clusters_own_files_are_closed_even_within_a_listed_folder(site, sec
             site.user.submit(GRAPH, {"x": X}, outputs={"x": folder / "y.npy"})
 
 
+def read_as_a_chunk(user, store, place):
+    shutil.rmtree(store, ignore_errors=True)
+    zarr.open(str(store), "w", shape=64, dtype="u1", compressor=None)
+    place(store / "0")
+    return read(user, store)
+
+
+def test_no_copy_of_a_private_file_of_the_clusters_is_open(site, secure, tmp_path):
+    site.admin.upload(np.arange(1000))
+    root = secure.data.parent
+    files = [*root.glob("admin/*"), *root.glob("machines/*/*"), *secure.data.glob("store/*/*")]
+    private = [file for file in files if file.is_file() and not file.stat().st_mode & 0o044][:20]
+    assert len(private) > 3
+    for file in private:
+        copy = shutil.copy(file, tmp_path / "public/copy")
+        for place in (lambda chunk: chunk.symlink_to(copy), lambda chunk: shutil.copy(copy, chunk)):
+            with pytest.raises(ls.Denied, match="only the cluster's account"):
+                read_as_a_chunk(site.user, tmp_path / "mine/x.zarr", place)
+
+
+def test_no_link_leads_into_a_private_folder_of_the_clusters(site, tmp_path):
+    (backup := tmp_path / "public/backup").mkdir(0o700)
+    X.tofile(backup / "raw")
+    with pytest.raises(ls.Denied, match="only the cluster's account"):
+        read_as_a_chunk(site.user, tmp_path / "mine/x.zarr", lambda chunk: chunk.symlink_to(backup / "raw"))
+
+
+def test_a_backup_of_a_store_is_closed_whatever_its_rights(site, secure, tmp_path):
+    for mark in "FORMAT", "LABEL":
+        shutil.copyfile(secure.data / "store" / mark, tmp_path / "public" / mark)
+    with pytest.raises(ls.Denied, match="cluster's own"):
+        read(site.user, tmp_path / "public/x.npy")
+
+
+@pytest.mark.parametrize("name", ["y.npy", "y.zarr"])
+def test_an_output_in_a_private_folder_can_be_read(site, tmp_path, name):
+    (tmp_path / "mine").chmod(0o700)
+    site.user.submit(GRAPH, {"x": X}, outputs={"x": tmp_path / "mine" / name}).result()
+    assert np.array_equal(read(site.user, tmp_path / "mine" / name), X)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="it needs a second account")
+def test_anothers_file_with_the_name_of_a_mark_closes_nothing(site, tmp_path):
+    for mark in "running.toml", "LOOMSPLIT-STORE":
+        (tmp_path / mark).touch()
+        os.chown(tmp_path / mark, 4321, 4321)
+    assert np.array_equal(read(site.user, tmp_path / "mine/x.npy"), X)
+
+
 def test_resuming_needs_the_folders_still(site, tmp_path, job):
     np.save(tmp_path / "public/job.npy", job.x)
     shutil.copy(tmp_path / "public/job.npy", tmp_path / "mine")
@@ -127,6 +177,8 @@ def test_resuming_needs_the_folders_still(site, tmp_path, job):
     referring, copying = (site.user.submit(job.graph, {**job.endless, "x": file}) for file in files)
     for run in (referring, copying):
         run.cancel()
+    site.admin.set_folders(site.name, write=[tmp_path])
+    assert referring.resume().cancel()["state"] == "cancelled"
     site.admin.set_folders(site.name)
     with pytest.raises(ls.Denied, match="has been taken"):
         referring.resume()

@@ -1,0 +1,68 @@
+#include "files/secrets.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <optional>
+
+#include "files/gate.h"
+
+namespace loomsplit::files {
+namespace {
+
+namespace fs = std::filesystem;
+using Status = struct stat;
+
+std::optional<Status> status_of(const fs::path& path) {
+  Status status{};
+  if (lstat(path.c_str(), &status) == 0) return status;
+  check_call(errno == ENOENT || errno == EACCES);
+  return std::nullopt;
+}
+
+bool is_closed_to_others(const Status& status) {
+  return (status.st_mode & (S_ISDIR(status.st_mode) ? S_IXGRP | S_IXOTH : S_IRGRP | S_IROTH)) == 0;
+}
+
+/// Anyone may leave a file of any name in a shared folder. Other machines may have other accounts.
+bool has_mark(const fs::path& folder, const char* name, bool is_public = false) {
+  const std::optional<Status> mark = status_of(folder / name);
+  if (!mark) return false;
+  return mark->st_uid == geteuid() ||
+         (mark->st_uid == status_of(folder).value_or(*mark).st_uid && (is_public || is_closed_to_others(*mark)));
+}
+
+}  // namespace
+
+bool is_marked_as_the_clusters(const fs::path& folder) {
+  if (has_mark(folder, "secret") &&
+      (has_mark(folder, "node.toml", /*is_public=*/true) || has_mark(folder, "cluster.toml", /*is_public=*/true)))
+    return true;
+  for (fs::path above = folder; above.has_relative_path(); above = above.parent_path()) {
+    if (has_mark(above, "running.toml") || has_mark(above, "LOOMSPLIT-STORE", /*is_public=*/true) ||
+        (has_mark(above, "LABEL") && has_mark(above, "FORMAT", /*is_public=*/true)))
+      return true;
+  }
+  return false;
+}
+
+// A folder that has just been moved away can't be judged, so it counts against the user.
+bool is_private_to_the_cluster(const Descriptor& file, const fs::path& path, const fs::path& listed, bool is_linked) {
+  const auto is_private = [](const Status& status) {
+    return status.st_uid == geteuid() && is_closed_to_others(status);
+  };
+  Status own{};
+  check_call(fstat(file.get(), &own) == 0);
+  if (path == listed) return false;
+  if (!is_linked) {
+    if (S_ISDIR(own.st_mode) || !is_private(own)) return false;
+    const std::optional<Status> folder = status_of(path.parent_path());
+    return !folder || !is_closed_to_others(*folder);
+  }
+  for (fs::path above = path.parent_path(); above != listed && above.has_relative_path(); above = above.parent_path()) {
+    if (const std::optional<Status> folder = status_of(above); !folder || is_private(*folder)) return true;
+  }
+  return is_private(own);
+}
+
+}  // namespace loomsplit::files

@@ -3,10 +3,14 @@
 A test's `assert` is the promise. A step of its set-up that goes wrong raises something else.
 """
 
+import contextlib
 import os
+import threading
 import time
+from concurrent.futures import Future
 
 import numpy as np
+import psutil
 import pytest
 import testbed
 from launch_support import PROGRAM
@@ -43,9 +47,9 @@ def reach(condition, seconds=60):
 class Network(testbed.Cluster):
     """The fault suite's cluster, with a choice of the workers' memory."""
 
-    def __init__(self, root, workers, memory=512 << 20):
+    def __init__(self, root, workers, memory=512 << 20, settings=()):
         self.memory = memory
-        super().__init__(root, workers)
+        super().__init__(root, workers, settings)
         time.sleep(2.5)  # The scheduler waits that long for more workers.
 
     def add_machine(self, workers):
@@ -56,6 +60,14 @@ class Network(testbed.Cluster):
         machine.start()
         self.worker_machines.append(machine)
         return machine
+
+    def user(self, name, *folders):
+        client = ls.connect(token=self.admin.add_user(name))
+        self.admin.set_folders(name, write=list(folders))
+        return client
+
+    def pid(self, worker):
+        return next(each["pid"] for each in self.admin.workers() if each["id"] == worker)
 
     def crew(self, job):
         """The machines of a run's workers, by rank."""
@@ -112,3 +124,40 @@ def iterating(job, attempt=1, seconds=60):
 
 def failures(*jobs):
     return [each["cause"] for job in jobs for each in job.status()["failures"]]
+
+
+def mixing(client, mebibytes, trips=ENDLESS, seed=1, **options):
+    """A run that makes its own state of that size, and stirs it."""
+
+    def program(seed, trips):
+        start = ls.arange(mebibytes << 17) * seed
+        return ls.fori_loop(0, trips, lambda _, x: ls.roll(x, 1) * 48271 + (x.sum() + 1), start, name="steps").sum()
+
+    return client.submit(ls.trace(program, seed=0, trips=0), {"seed": seed, "trips": trips}, **options)
+
+
+def checkpointed(job):
+    return any(each["iteration"] for each in job.status()["checkpoints"])
+
+
+def aside(work, *arguments):
+    """A future, whose thread doesn't keep the test from ending."""
+
+    def fulfil():
+        try:
+            future.set_result(work(*arguments))
+        except Exception as error:
+            future.set_exception(error)
+
+    future = Future()
+    threading.Thread(target=fulfil, daemon=True).start()
+    return future
+
+
+def memory_of(machine):
+    """In MiB, of all its processes."""
+    total = 0
+    for process in psutil.Process(machine.process.pid).children(recursive=True):
+        with contextlib.suppress(psutil.Error):
+            total += process.memory_full_info().pss
+    return total >> 20

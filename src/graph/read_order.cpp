@@ -5,10 +5,19 @@
 #include <algorithm>
 #include <set>
 
+#include "graph/attributes.h"
 #include "graph/uses.h"
 
 namespace loomsplit {
 namespace {
+
+bool may_not_end(const Graph& graph, NodeId id) {
+  const Node& node = graph[id];
+  if (node.op != Op::branch) return node.op == Op::loop || node.op == Op::map;
+  return std::ranges::any_of(graph.branches[branch_id_of(node)].arms, [&](RegionId arm) {
+    return std::ranges::any_of(graph.regions[arm].nodes, [&](NodeId inner) { return may_not_end(graph, inner); });
+  });
+}
 
 class Reorderer {
  public:
@@ -46,14 +55,15 @@ class Reorderer {
     std::vector<size_t> late_reads;
   };
 
-  /// Puts a node next, after what it needs, unless one of those is an update or lies at `barrier` or beyond.
+  /// Puts a node next, after what it needs, unless one of those is an update, may not end, or lies at `barrier` or
+  /// beyond.
   void move_up(size_t read, size_t barrier) {
     std::set<size_t> needed;
     for (std::vector<size_t> pending{read}; !pending.empty();) {
       const size_t place = pending.back();
       pending.pop_back();
       if (placed_[place] || !needed.insert(place).second) continue;
-      if (place >= barrier || !uses_.updates(nodes_[place]).empty()) return;
+      if (place >= barrier || !uses_.updates(nodes_[place]).empty() || may_not_end(graph_, nodes_[place])) return;
       uses_.for_each_read(nodes_[place], [&](NodeId value) {
         if (const auto known = places_.find(value); known != places_.end()) pending.push_back(known->second);
       });

@@ -60,3 +60,27 @@ def test_a_check_that_has_passed_isnt_made_again_in_a_loop():
         return ls.fori_loop(0, count, lambda i, x: x + (A + B).data.max(), (A + B).data.min())
 
     assert str(ls.trace(entries, A=EYE, B=EYE, count=3)).count("has another number") == 1
+
+
+def test_a_negative_power_of_integers_fails_only_where_it_is_taken():
+    def fn(A, p, is_taken):
+        return ls.cond(is_taken, lambda: A.power(p) @ ONES, lambda: ls.ones(2))
+
+    inputs = {"A": FULL.astype(int), "p": -1, "is_taken": False}
+    graph = ls.trace(fn, **inputs)
+    assert ls.run_local(graph, inputs).tolist() == [1, 1]
+    assert ls.run_local(graph, {**inputs, "p": 2, "is_taken": True}).tolist() == [17, 13]
+    with pytest.raises(ls.RunFailed, match="negative power"):
+        ls.run_local(graph, {**inputs, "is_taken": True})
+
+
+@pytest.mark.parametrize("use", USES)
+def test_a_condition_and_its_body_may_both_use_a_carried_pattern(use):
+    def fn(indptr, indices):
+        def total(state):
+            return of_arrays(USES[use])(indptr, state[0])
+
+        return ls.while_loop(lambda s: s[1] < 3 * total(s), lambda s: (s[0], s[1] + total(s)), (indices, 0.0))[1]
+
+    once = ls.run_local(ls.trace(of_arrays(USES[use]), **SOUND), SOUND)
+    assert ls.run_local(ls.trace(fn, **SOUND), SOUND) == 3 * once

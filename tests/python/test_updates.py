@@ -140,3 +140,16 @@ def test_an_update_in_place_never_changes_an_array_that_is_still_read(steps, car
     x = np.array([1, 10, 100])
     got = run(lambda x: ls.stack(program(x, ls.fori_loop, lambda a, key, value: a.at[key].set(value))), x)
     assert_same(got, program(x, python_loop, copy_and_set))
+
+
+@pytest.mark.parametrize("around", [
+    lambda read: ls.fori_loop(0, 2, lambda i, _: read(i), 0),
+    lambda read: ls.map(read, ls.arange(2)),
+])
+def test_no_later_loop_goes_before_an_update_that_fails(around):
+    def fn(x, at):
+        return x.at[at].set(0), ls.cond(at > 0, lambda: around(lambda i: x[at + i + 7]).sum(), lambda: at)
+
+    inputs = {"x": np.arange(10), "at": np.int64(10)}
+    with pytest.raises(ls.RunFailed, match="index 10 "):
+        ls.run_local(ls.trace(fn, **inputs), inputs)

@@ -28,8 +28,8 @@ from .._sparse.matrix import SparseMatrix, as_matrix
 from .._stand_ins.stand_in import PLAIN, Forms, either, standing_for
 from .._stand_ins.uses import forms_of
 from .._symbolic.array import (
-    Array, ArrayLike, Operand, Parts, asarray, convert, dtype_of, is_weak, node_of, operand, parts, shape_of, snapshot,
-    type_name,
+    Array, ArrayLike, Operand, Parts, asarray, convert, dtype_of, hoisting_apart, is_weak, node_of, operand, parts,
+    shape_of, snapshot, type_name,
 )
 from ..errors import Invalid, InvalidType
 
@@ -198,7 +198,8 @@ def trace_loop(
         with _abandoned_on_error(trace):
             with trace.inner_scope(), _on_trial(trace, on_trial):
                 given = _by_value(state)
-                trace.builder.begin_body(node_of(asarray(cond(*index, rebuild(init, given))), trace))
+                with hoisting_apart():
+                    trace.builder.begin_body(node_of(asarray(cond(*index, rebuild(init, given))), trace))
                 if any(map(_is_written, given)):
                     raise Invalid(f"the condition of loop {name!r} can't change the state; do that in the body")
                 counted = [("counter", i + 1) for i in index]

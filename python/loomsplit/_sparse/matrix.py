@@ -309,6 +309,10 @@ class SparseMatrix(Protocols):
         p = _scalar(exponent)
         if not isinstance(p, Array) and p <= 0:
             self._listing.exclude("zeros")
+        if (isinstance(p, Array) or p < 0) and power(zeros((), self.dtype), p).dtype.kind == "i":
+            # The power is traced before the open branches, where it mustn't fail.
+            check(asarray(p) >= 0, "integers can't have a negative power")
+            p = p * (p > 0)
         if isinstance(p, Array) or p <= 0:
             # SciPy drops the entries that cancel in a sum, so whether it would give an infinity can't be known.
             zeros_held = _derived(Array.any, self._mapped_by_cell(equal, 0)._values())

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import functools
 import marshal
 import math
@@ -535,10 +536,21 @@ def hoisted(make: Callable[[], Made], *operands: Array, key: Hashable = None) ->
     for array in operands:
         array.expect_trace(trace)
     nodes = [node for x in operands for node in (x.node if isinstance(x.node, Parts) else [x.node]) if node is not None]
-    traced: tuple[Made, list[Check]] = trace.memo.get(key) or trace.outside_without_checks(
-        max(map(trace.builder.depth_of, nodes)), make
-    )
+    depth = max(map(trace.builder.depth_of, nodes))
+    shared = trace.memo.setdefault((hoisted, depth), {})
+    traced: tuple[Made, list[Check]] = shared.get(key) or trace.outside_without_checks(depth, make)
     if key is not None:
-        trace.memo[key] = traced
+        shared[key] = traced
     trace.check_once(traced[1])
     return traced[0]
+
+
+@contextlib.contextmanager
+def hoisting_apart() -> Iterator[None]:
+    """For a loop's condition. The body has the same params, but can't see what is worked out from them here."""
+    trace = current_trace()
+    outer = trace.memo.pop(place := (hoisted, trace.builder.depth()), {})
+    try:
+        yield
+    finally:
+        trace.memo[place] = outer

@@ -416,13 +416,48 @@ def test_a_ref_that_is_closed_over_may_only_be_read():
 
 
 @pytest.mark.parametrize("size, taps, stride", [(8, 2, 4), (8, 1, 4), (9, 1, 3), (8, 3, 4), (7, 2, 4), (8, 1, 2)])
-def test_a_conv3d_that_leaves_cells_over_is_refused(size, taps, stride):
-    def convolved(x):
-        return tf.nn.conv3d(x, np.ones((taps, 1, 1, 1, 1)), [1, stride, 1, 1, 1], "SAME")
+@pytest.mark.parametrize("slide", [
+    lambda x, window, *rest: tf.nn.conv3d(x, tf.ones([*window, 1, 1]), *rest), tf.nn.max_pool3d, tf.nn.avg_pool3d,
+])
+def test_a_window_in_3d_that_leaves_cells_over_is_refused(slide, size, taps, stride):
+    def slid(x):
+        return slide(x, [taps, 1, 1], [1, stride, 1, 1, 1], "SAME")
 
-    x = np.arange(size * 4.0).reshape(1, size, 2, 2, 1)
+    x = np.arange(size * 4, dtype=np.float32).reshape(1, size, 2, 2, 1)
     if (-(-size // stride) - 1) * stride + taps - size <= -2:
         with pytest.raises(ls.Invalid, match="kernels disagree"):
-            from_tensorflow(convolved, x=x)
+            from_tensorflow(slid, x=x)
     else:
-        assert_close(*from_tensorflow(convolved, x=x))
+        assert_close(*from_tensorflow(slid, x=x))
+
+
+@pytest.mark.parametrize("fn", [
+    lambda x, mask: x * mask, lambda x, mask: mask * x[5], lambda x, mask: x.astype("float16") * mask,
+    lambda x, mask: x.T * mask.astype("float32").T, lambda x, mask: x * jax.nn.one_hot(mask.sum(1), 3),
+    lambda x, mask: lax.fori_loop(0, 2, lambda _, y: y * mask, x),
+    lambda x, mask: x * mask[:, :1], lambda x, mask: x * mask.astype(int),  # These stay products.
+])
+def test_a_product_with_a_mask_selects_where_jaxs_does(fn):
+    found, wanted = from_jax(fn, x=ROWS, mask=np.isfinite(ROWS))
+    np.testing.assert_array_equal(found["00"], wanted["00"])
+
+
+@pytest.mark.parametrize("old, new", [(14, 41), (14, 49), (100, 41), (101, 10), (101, 50), (1001, 15)])
+def test_bins_and_nearest_pixels_are_jaxs(old, new):
+    def cells(x):
+        return jnp.concatenate([jnp.histogram(x, new)[0], jax.image.resize(x, (new,), "nearest")])
+
+    found, wanted = from_jax(cells, x=np.arange(old, dtype=np.float32))
+    np.testing.assert_array_equal(found["00"], wanted["00"])
+
+
+@pytest.mark.parametrize("fn", [
+    lambda x: tf.argmax(tf.sigmoid(x)), lambda x: tf.argmin(tf.identity(tf.tanh(-x))),
+    lambda x: tf.math.log(tf.nn.softmax(x)), lambda x: tf.math.log(1 + x * x) / (x * x),
+    lambda x: tf.cast(tf.argmax(shared := tf.sigmoid(x)), x.dtype) + shared,
+    lambda x: tf.math.log(shared := tf.nn.softmax(x)) + shared,
+])
+def test_what_tensorflows_optimiser_keeps_from_saturating(fn):
+    x = np.float32([20, 30, 25, -200, 1e-9])
+    wanted = tf.function(fn, autograph=False)(tf.constant(x))
+    np.testing.assert_allclose(from_tensorflow(fn, x=x)[0]["00"], wanted, rtol=1e-4)

@@ -20,6 +20,7 @@ from .keys import constant, draws_by_eigenvectors, held_as
 from .places import innermost_scope, is_jax, source_line
 from .primitives import options_for, rule_for
 from .products import vdot
+from .rewrites import Rewrites
 from .shard_map import as_whole_arrays, mesh_axes
 from .windows import rolled
 
@@ -33,10 +34,14 @@ class Caller(NamedTuple):
     place: str | None = None  # It replaces the equations' own.
     scope: str | None = None  # The innermost `jax.named_scope`, which names loops.
     outer: str = "jax"  # The enclosing equation's place. Since JAX 0.10, a traceback ends at the innermost `jit`.
+    function: str | None = None  # The innermost one that was called, if it is JAX's own.
+    rewrites: Rewrites | None = None
 
 
 def inline(function: Any, arguments: Sequence[Value], statements: list[Statement], caller: Caller) -> list[Value]:
     """Adds a jaxpr's equations to `statements`, and gives its results."""
+    if not caller.rewrites or caller.rewrites.statements is not statements:
+        caller = caller._replace(rewrites=Rewrites(statements))
     jaxpr, constants = opened(function)
     known = dict(zip(jaxpr.invars, arguments, strict=True))
     known.update((var, _constant(data, var)) for var, data in zip(jaxpr.constvars, constants, strict=True))
@@ -72,7 +77,7 @@ class _Equation:
     def __init__(self, equation: Any, statements: list[Statement], caller: Caller) -> None:
         self.equation, self.params, self.statements = equation, equation.params, statements
         self.place = caller.place or source_line(equation) or caller.outer
-        self.caller = Caller(caller.place, innermost_scope(equation) or caller.scope, self.place)
+        self.caller = caller._replace(scope=innermost_scope(equation) or caller.scope, outer=self.place)
 
     def convert(self, inputs: list[Value]) -> list[Value]:
         kind = self.equation.primitive.name
@@ -101,9 +106,15 @@ class _Equation:
             if len(branches) == 2 and (failure := effects.failure_in(branches[1])):
                 return self.unless_failed(inputs[0], inputs[1:], failure)
             return self.switch(inputs[0], inputs[1:], range(len(branches)), self.statements)
-        if kind in ("mul", "div") and (factor := self.beside_one(inputs)):
-            return [factor]
-        outputs = self.primitive(inputs)
+        return self.operation(kind, inputs)
+
+    def operation(self, kind: str, inputs: list[Value]) -> list[Value]:
+        rewrites, function = self.caller.rewrites, self.caller.function
+        assert rewrites
+        if kind in ("mul", "div"):
+            if result := self.beside_one(inputs) or rewrites.of(self.equation, inputs, function, self.place):
+                return [result]
+        rewrites.note(self.equation, inputs, outputs := self.primitive(inputs))
         if doubt := doubt_of(self.equation):
             return doubted(Op(kind, None, inputs, outputs, self.place, dict(self.params)), doubt, self.statements)
         return outputs
@@ -163,8 +174,9 @@ class _Equation:
 
     def call(self, function: Any, inputs: list[Value]) -> list[Value]:
         # JAX caches the jaxprs of its own functions, such as `where`, with the lines of their first caller.
-        is_cached = is_jax(getattr(function, "jaxpr", function).debug_info.func_filename or "")
-        caller = self.caller._replace(place=self.place) if is_cached else self.caller
+        source = getattr(function, "jaxpr", function).debug_info
+        is_cached = is_jax(source.func_filename or "")
+        caller = self.caller._replace(place=self.place, function=source.func_name) if is_cached else self.caller
         return inline(function, inputs, self.statements, caller)
 
     def block(self, function: Any, arguments: list[Value]) -> Block:

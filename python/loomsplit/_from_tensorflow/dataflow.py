@@ -18,6 +18,7 @@ from .doubts import doubt_of
 from .flows import unchained
 from .nodes import Library, Node, Tensor
 from .operations import rule_for
+from .rewrites import rewrite
 from .scopes import Arm, Frame, Scope, in_order, is_loop_merge, keep_needed
 from .shapes import note_room_of_pads
 
@@ -48,6 +49,7 @@ class Dataflow:
         self.unchained: set[str] = set()
 
     def convert(self, nodes: Mapping[str, Node], results: Sequence[Tensor]) -> list[Value]:
+        rewrite(nodes, results, self.tensors)
         self.unchained = unchained(nodes)
         note_room_of_pads(nodes)
         for batch in in_order(nodes):

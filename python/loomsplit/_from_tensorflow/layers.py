@@ -32,23 +32,28 @@ def _sliding(function: Callable[..., Array]) -> Rule:
     return Rule(apply)
 
 
+def _refuse_cells_left_over(node: Node, x: Array, window: list[int], stride: list[int], padding: Any) -> None:
+    """With three axes, some kernels skip half of those at the start."""
+    if padding == "SAME" and x.ndim == 5 and any((n - 1) % step > k for n, k, step in zip(x.shape[2:], window, stride)):
+        raise Invalid("TensorFlow's kernels disagree on 'SAME' padding with so long a stride; use 'VALID'")
+
+
 def _convolve(node: Node, x: Array, kernel: Array, **settings: Any) -> Array:
     if node.kind == "DepthwiseConv2dNative":
         kernel = kernel.reshape(*kernel.shape[:2], 1, -1)
     weight, dilation = ls.moveaxis(kernel, [-1, -2], [0, 1]), _of_space(node, node["dilations"])
-    if node.kind == "Conv3D" and settings["padding"] == "SAME":
-        for size, taps, apart, stride in zip(x.shape[2:], weight.shape[2:], dilation, settings["stride"]):
-            if (size - 1) % stride - (taps - 1) * apart >= 2:  # Some kernels skip half of the cells that are left over.
-                raise Invalid("TensorFlow's kernels disagree on 'SAME' padding with so long a stride; use 'VALID'")
+    _refuse_cells_left_over(node, x, [(n - 1) * step + 1 for n, step in zip(weight.shape[2:], dilation)], **settings)
     return ls.nn.conv(x, weight, dilation=dilation, groups=x.shape[1] // weight.shape[1], **settings)
 
 
 def _max_pool(node: Node, x: Array, **settings: Any) -> Array:
-    return ls.nn.max_pool(x, _of_space(node, node["ksize"]), **settings)
+    _refuse_cells_left_over(node, x, window := _of_space(node, node["ksize"]), **settings)
+    return ls.nn.max_pool(x, window, **settings)
 
 
 def _average_pool(node: Node, x: Array, **settings: Any) -> Array:
-    return ls.nn.avg_pool(x, _of_space(node, node["ksize"]), count_include_pad=False, **settings)
+    _refuse_cells_left_over(node, x, window := _of_space(node, node["ksize"]), **settings)
+    return ls.nn.avg_pool(x, window, count_include_pad=False, **settings)
 
 
 RULES: dict[str, Rule] = {

@@ -74,13 +74,14 @@ if __name__ == "__main__":
         as_text = lambda tokens: "".join(LETTERS[token] for token in tokens)  # noqa: E731
 
     graph = ls.from_torch(beam_search(model, beams=4, steps=100, end=end), prompt=prompt)
+    weights = graph.weights  # A run that leaves them out exports the model again.
     with ls.LocalCluster(workers=3) as cluster:
-        weights = {name: cluster.upload(array) for name, array in graph.weights.items()}  # Once, for all runs.
-        run = cluster.submit(graph, {"prompt": prompt, **weights})
+        uploads = {name: cluster.upload(array) for name, array in weights.items()}  # Once, for all runs.
+        run = cluster.submit(graph, {"prompt": prompt, **uploads})
         out = run.result()
 
     for score, tokens in zip(out["scores"][0], out["tokens"][0]):
         print(f"{score:8.3f}  {text}{as_text(tokens)}")
-    local = ls.run_local(graph, {"prompt": prompt})
+    local = ls.run_local(graph, {"prompt": prompt, **weights})
     assert all(out[name].tobytes() == local[name].tobytes() for name in local)
     print("The cluster found these beams with run_local's bits.")

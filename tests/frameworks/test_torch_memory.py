@@ -39,6 +39,7 @@ EXPOSED = {
     "autocast": written_through(under_autocast),
     "a question": lambda x: x * x.stride(0),
     "another question": lambda x: x + x.is_contiguous(),
+    "a question in a loop": in_a_loop(lambda x: x + x.is_contiguous()),
     "a loop": in_a_loop(written_through(lambda y: y.contiguous())),
 }
 

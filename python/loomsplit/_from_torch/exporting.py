@@ -21,7 +21,7 @@ from ..errors import Invalid, InvalidType
 from .aliases import refuse_writes_after_choices, separate_loops_operands
 from .autocast import keep_casts
 from .conditions import add_conditions
-from .memory import ShowingMemory, layouts_that_matter, skip_idle_dropout
+from .memory import ShowingMemory, layouts_that_matter, showing_questions_in_bodies, skip_idle_dropout
 from .numpy_memory import watching_numpy
 from .operations import decompositions
 from .state import State
@@ -84,7 +84,7 @@ class Call(torch.nn.Module):  # type: ignore[misc]
         def call(tensors: Any) -> Any:
             arguments = _filled(examples, "", dict(zip(self.types, tensors)))
             given, items = _leaves(arguments), list(arguments.items())
-            with state.noting_changes(), as_in_eager_mode(), ShowingMemory():
+            with state.noting_changes(), as_in_eager_mode(), ShowingMemory(), showing_questions_in_bodies(tensors):
                 result = _plain(callee(*(x for _, x in items[:by_position]), **dict(items[by_position:])))
             _refuse_lost_changes(given, _leaves(arguments), result)
             return result

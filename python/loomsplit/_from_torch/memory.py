@@ -4,16 +4,20 @@ It is exported for contiguous tensors that share nothing. This finds the inputs 
 that still has views and writes, and errs towards more of them.
 """
 
+import contextlib
 import dataclasses
 import functools
+import itertools
 import math
 import operator
 import os
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import Any
+from unittest.mock import patch
 
 import torch
+from torch._dynamo.variables import TensorVariable
 
 from .._base.tensors import repeats_elements
 from ..errors import Invalid
@@ -32,6 +36,10 @@ _CLONE = "a clone(memory_format=torch.contiguous_format)"
 _REPEATED = f"PyTorch's export gets a write through expand(), or any view that repeats elements, wrong; use {_CLONE}"
 
 
+def _show_question(name: str, tensor: Any) -> None:
+    tensor.as_strided([0], [1], None if name in ("dim_order", "is_contiguous", "stride") else 0)
+
+
 class ShowingMemory(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
     """Leaves a node for each use of memory that an export would drop."""
 
@@ -44,8 +52,24 @@ class ShowingMemory(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
             function, arguments = torch.ops.aten.contiguous.default, (torch.ops.aten.alias(arguments[0]),)
         elif (name := getattr(function, "__name__", "")) in _QUESTIONS and arguments[0].layout == torch.strided:
             if not sys._getframe(1).f_code.co_filename.startswith(_TORCH):
-                arguments[0].as_strided([0], [1], None if name in ("dim_order", "is_contiguous", "stride") else 0)
+                _show_question(name, arguments[0])
         return function(*arguments, **(keywords or {}))
+
+
+@contextlib.contextmanager
+def showing_questions_in_bodies(inputs: Sequence[Any]) -> Iterator[None]:
+    """Dynamo answers those of a loop or branch by itself. Which tensor it was is lost, so all the inputs count."""
+    asked, answer = set(), TensorVariable.call_method
+
+    def noting(tensor: Any, tracer: Any, name: str, *arguments: Any, **keywords: Any) -> Any:
+        if name in _QUESTIONS and not tracer.f_code.co_filename.startswith((_TORCH, os.path.dirname(__file__))):
+            asked.add(name)
+        return answer(tensor, tracer, name, *arguments, **keywords)
+
+    with patch.object(TensorVariable, "call_method", noting):
+        yield
+    for name, tensor in itertools.product(sorted(asked), inputs):
+        _show_question(name, tensor)
 
 
 def skip_idle_dropout(module: Any) -> None:

@@ -88,6 +88,7 @@ class RepairCheck {
 
  private:
   void ask() {
+    maintenance_.compare_sites();
     const Instant deadline = Clock::now() + scrub_time_;
     std::vector<double> shares(store_.nodes().size());
     parallel_for(shares.size(), shares.size(), [&](size_t node) { shares[node] = maintenance_.scrub(node, deadline); });

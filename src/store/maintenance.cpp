@@ -396,6 +396,8 @@ MaintenanceReport Maintenance::run(const LiveChunks& live, const std::stop_token
   }
 }
 
+void Maintenance::compare_sites() { expect_one_location(*client_.nodes_); }
+
 void Maintenance::hold(uint32_t seconds) {
   const Bytes request = encode_request(HoldRequest{seconds});
   Inquiry inquiry(*client_.nodes_);

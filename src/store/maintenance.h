@@ -60,6 +60,9 @@ class Maintenance {
   /// its homes, except for those that are lost. It is that pass's `MaintenanceReport::loss`.
   std::optional<std::string> loss_after_repair(size_t node);
 
+  /// Throws if the nodes turn out not to share one site's store.
+  void compare_sites();
+
   /// For a backup: spares for `seconds` what is stored now or in the next few minutes. If a node doesn't answer, the
   /// others still do so, and it throws.
   void hold(uint32_t seconds);

@@ -189,6 +189,11 @@ class OpenStore {
     return {};
   }
 
+  Bytes answer(const ProbeRequest& request, const Call&) {
+    require(options_.site != nullptr, "it has no site's store");
+    return codec::encode(options_.site->probe(request.name, request.step));
+  }
+
   Bytes answer(const JudgeRequest& request, const Call&) {
     return codec::encode(store_.judge(request.object, request.scrutiny).kind);
   }

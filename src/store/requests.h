@@ -270,6 +270,13 @@ struct JudgeRequest {
   void serialize(auto& archive) { archive(object, scrutiny); }
 };
 
+/// The reply is the `bool` that `Site::probe` gives.
+struct ProbeRequest {
+  Nonce name{};
+  ProbeStep step{};
+  void serialize(auto& archive) { archive(name, step); }
+};
+
 /// From a process that has been able to use the site's folder. See `Site::objection`. The reply is empty.
 struct VisitRequest {
   std::string account;  ///< See `own_account`.
@@ -302,7 +309,7 @@ using Request =
                  ReleaseRequest, GatherRequest, PassOnRequest, HurryRequest, StandingRequest, LabelRequest,
                  AdmitRequest, LeaveRequest, FarewellRequest, ReadWholeRequest, TenancyRequest, ReserveRequest,
                  LocateRequest, PointRequest, ObjectsRequest, ComplaintRequest, SiteTroubleRequest, ReferralRequest,
-                 JudgeRequest, VisitRequest>;
+                 JudgeRequest, VisitRequest, ProbeRequest>;
 
 template <class... Kinds>
 bool is_one_of(const Request& request) {

@@ -56,6 +56,9 @@ struct Verdict {
   std::string failure;  ///< Of the site's store, if that is why it is unknown.
 };
 
+/// A probe is a file that one node makes and the others look for. Their settings can't show that they share a location.
+enum class ProbeStep : uint8_t { make, look, remove };
+
 /// Lets its bearer read one object, or write it.
 struct SitePass {
   std::optional<s3::Server> server;

@@ -1,4 +1,4 @@
-// What maintenance asks of the nodes about one chunk in the site's store.
+// What maintenance asks of the nodes about the site's store.
 #pragma once
 
 #include "store/node_set.h"
@@ -8,6 +8,9 @@ namespace loomsplit::store {
 
 /// Whether a node that points to the object finds it good. If it finds it bad, its pointer no longer counts as a copy.
 bool vouches_for(NodeSet& nodes, size_t node, const SiteObject& object, Scrutiny scrutiny, const std::stop_token& stop);
+
+/// Throws if a node doesn't find what another has put in the site's store. A store that takes no write passes.
+void expect_one_location(NodeSet& nodes);
 
 enum class PointerCopy : uint8_t {
   made,

@@ -1,5 +1,6 @@
 #include "store/site/site.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include "store/digest.h"
@@ -59,6 +60,15 @@ void Site::check_label() {
        "the site's store lacks the file {}. Is it mounted, and its `location` right? To go on without its data, create "
        "that file",
        label);
+}
+
+bool Site::probe(const Nonce& name, ProbeStep step) {
+  check_label();
+  return as_site_failure([this, step, path = path_of(fmt::format("PROBE-{:02x}", fmt::join(name, "")))] {
+    if (step == ProbeStep::make) place_->write_label(path);
+    if (step == ProbeStep::remove) place_->remove(path);
+    return place_->version(path).has_value();
+  });
 }
 
 std::optional<std::string> Site::objection() {

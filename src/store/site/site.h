@@ -31,6 +31,9 @@ class Site {
   /// Throws unless that is there.
   void check_label();
 
+  /// Returns whether that probe is there afterwards.
+  bool probe(const Nonce& name, ProbeStep step);
+
   /// A folder can't keep a worker to its own runs: with the nodes' account it can read any object, and with another it
   /// can change those that it wrote. So once one is known to reach it, this says why it takes no new data.
   std::optional<std::string> objection();

@@ -271,6 +271,16 @@ TEST_F(SiteStore, RepairWaitsForANodeThatLacksTheMount) {
   EXPECT_EQ(pointers(large), 3);
 }
 
+TEST_F(SiteStore, ANodeThatWasForgottenInAMoveIsFoundBeforeAnyWrite) {
+  EXPECT_NO_THROW(Maintenance(client_).compare_sites());
+  const ScratchDirectory moved;
+  fs::copy(folder_.path(), moved.path(), fs::copy_options::recursive);
+  restart_with(2, site_at(moved.path()));
+  EXPECT_THAT([&] { Maintenance(client_).compare_sites(); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("node2")));
+  EXPECT_EQ(std::ranges::distance(fs::directory_iterator(folder_.path() / "ours")), 1);
+}
+
 TEST_F(SiteStore, NodesThatWereForgottenInAMoveConfirmNothingInTheOldLocation) {
   const ScratchDirectory moved;
   fs::copy(folder_.path(), moved.path(), fs::copy_options::recursive);
@@ -349,8 +359,12 @@ TEST_F(SiteStore, IsUsedOnceMostNodesHaveIt) {
   cluster_.restart_with(0, nullptr);
   const ChunkRef chunk = Client(cluster_.refs, cluster_.credentials).put_chunk(bytes_, Grace::lasting, kUsersData);
   EXPECT_EQ(pointers(chunk), 2);
+  EXPECT_EQ(pass({chunk}).short_of_copies, 1);
+  EXPECT_EQ(cluster_.good_copies(chunk), 0);
+  restart_with(0, site_);
   EXPECT_EQ(pass({chunk}).short_of_copies, 0);
-  cluster_.restart_with(1, nullptr);
+  restart_with(0, nullptr);
+  restart_with(1, nullptr);
   EXPECT_GE(cluster_.good_copies(put(net::random_bytes(kLargeBytes))), 2);
   EXPECT_EQ(client_.read_chunk(chunk), bytes_);
 }

@@ -49,7 +49,7 @@ LocalStore::LocalStore(const NodeOptions& options)
       hold_(options.directory, [this] { return list_all(); }),
       cache_(options.cache_bytes),
       objects_(options.site.get()),
-      acquaintance_(options.site ? hold_.end() : Instant()),
+      acquaintance_(options.site ? hold_.end() : Instant(), options.site && !has_chunks(options.directory)),
       claims_(/*is_alone=*/options.peers.size() <= 1) {
   // The graces that the last process granted are forgotten, so assume the longest that safety rests on.
   const SweepGuard::Protection longest{Clock::now() + options.lasting_grace, Clock::now() + options.brief_grace,
@@ -145,7 +145,7 @@ Need LocalStore::need_of(uint64_t sweep, const SiteObject& listed) {
   if (own == listed) return counts_as_missing(digest) ? Need::spared : Need::pointed_to;
   // A backup's pointer may lead to any object of the chunk.
   if (site_guard_.spares(sweep, listed) || hold_.has(digest)) return Need::spared;
-  return acquaintance_.is_unheard_of(digest) ? Need::unheard_of : Need::none;
+  return acquaintance_.need_of(digest);
 }
 
 Verdict LocalStore::judge(const SiteObject& object, Scrutiny scrutiny) {

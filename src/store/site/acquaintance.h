@@ -6,7 +6,7 @@
 #include <mutex>
 
 #include "base/time.h"
-#include "store/blob.h"
+#include "store/site/object.h"
 
 namespace loomsplit::store {
 
@@ -14,7 +14,9 @@ namespace loomsplit::store {
 /// then belong to the data that was moved aside. They stay for a while, so that one can go back to it. Thread-safe.
 class Acquaintance {
  public:
-  explicit Acquaintance(Instant end_of_hold) : until_(std::min(end_of_hold, Clock::now() + kLongest)) {}
+  Acquaintance(Instant end_of_hold, bool is_empty)
+      : until_(std::min(is_empty ? Instant::max() : end_of_hold, Clock::now() + kLongest)),
+        of_strangers_(Clock::now() < end_of_hold ? Need::unheard_of : Need::indifferent) {}
 
   void note(const Digest& digest) {
     const std::lock_guard lock(mutex_);
@@ -25,9 +27,10 @@ class Acquaintance {
     }
   }
 
-  bool is_unheard_of(const Digest& digest) const {
+  /// For an object that the node has no other cause to keep.
+  Need need_of(const Digest& digest) const {
     const std::lock_guard lock(mutex_);
-    return Clock::now() < until_ && !heard_of_.contains(absl::HashOf(digest));
+    return Clock::now() < until_ && !heard_of_.contains(absl::HashOf(digest)) ? of_strangers_ : Need::none;
   }
 
  private:
@@ -35,6 +38,7 @@ class Acquaintance {
   static constexpr Duration kLongest = std::chrono::hours(23);
 
   const Instant until_;
+  const Need of_strangers_;
   mutable std::mutex mutex_;
   absl::flat_hash_set<size_t> heard_of_;
 };

@@ -38,8 +38,9 @@ enum class Copy : uint8_t { none, bytes, pointer };
 enum class Need : uint8_t {
   none,
   spared,
-  pointed_to,  ///< By a pointer that counts as a copy.
-  unheard_of,  ///< See `Acquaintance`.
+  pointed_to,   ///< By a pointer that counts as a copy.
+  unheard_of,   ///< See `Acquaintance`.
+  indifferent,  ///< It is unheard of on a new disk, which says nothing either way.
 };
 
 /// How closely an object is looked at.

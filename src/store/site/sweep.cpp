@@ -75,15 +75,18 @@ class Sweeper {
     return nodes;
   }
 
+  bool is_unwanted(size_t object) const {
+    const size_t let_go = count(object, Need::none), restored = count(object, Need::unheard_of);
+    return let_go + restored + count(object, Need::indifferent) == needs_.size() && (let_go > 0 || restored == 0);
+  }
+
   /// Takes the place of a chunk's first object, and gives the next chunk's.
   size_t sort_out_chunk(size_t object) {
     const ChunkRef& chunk = listed_[object].chunk;
     Rivals rivals;
     for (; object < listed_.size() && listed_[object].chunk == chunk; ++object) {
       if (count(object, Need::pointed_to) > 0) rivals.pointed_to.push_back(object);
-      const size_t let_go = count(object, Need::none);
-      if (sweep_.may_collect && let_go > 0 && let_go + count(object, Need::unheard_of) == needs_.size())
-        rivals.unwanted.push_back(object);
+      if (sweep_.may_collect && is_unwanted(object)) rivals.unwanted.push_back(object);
     }
     if (rivals.pointed_to.empty()) {
       if (!std::ranges::binary_search(sweep_.live, chunk))

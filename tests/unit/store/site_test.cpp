@@ -245,7 +245,8 @@ TEST_F(SiteStore, SparesWhatABackupHoldsThoughBytesHaveReplacedItsPointers) {
 TEST_F(SiteStore, ARestoreSparesTheObjectsThatAreNewerThanItsBackup) {
   Maintenance(client_).hold(1000);
   add_object(chunk_of(bytes_), bytes_);
-  for (size_t node = 0; node < 3; ++node) cluster_.start(node);
+  for (size_t node = 0; node < 2; ++node) cluster_.start(node);
+  cluster_.restart_empty(2);
   ASSERT_TRUE(eventually([&] { return pass({}).unreachable_nodes.empty(); }));
   EXPECT_THAT(objects(), SizeIs(1));
 }

@@ -278,7 +278,15 @@ std::vector<Sender> CheckpointKeeper::senders_of(LoopId loop) const {
 
 Level CheckpointKeeper::next_level(const CheckpointName& name) {
   if (budget_->durable_is_cheap(name.loop) || context_.now() < attempt_->no_partners_until) return Level::durable;
-  return partners_for(name, senders_of(name.loop)) ? Level::quick : Level::durable;
+  const std::vector<Sender> senders = senders_of(name.loop);
+  const auto partners = partners_for(name, senders);
+  if (!partners) return Level::durable;
+  const auto are_apart = [](const Sender& one, const Worker* partner) {
+    return one.worker->machine != partner->machine;
+  };
+  return std::ranges::equal(senders, *partners, are_apart) || context_.pool.is_one_machine(context_.now())
+             ? Level::quick
+             : Level::durable;
 }
 
 void CheckpointKeeper::add(CheckpointLedger::Gathered gathered, bool is_last) {

@@ -25,7 +25,7 @@ uint64_t Leases::now() const { return microseconds(from_seconds(age_())); }
 
 bool Leases::is_current(const std::optional<Lease>& lease) const {
   return lease && lease->scheduler == scheduler_ && lease->born <= lease->issued && lease->issued <= last_stamp_ &&
-         now() < lease->issued + microseconds(kLeaseLasts);
+         lease->issued > expired_until_ && now() < lease->issued + microseconds(kLeaseLasts);
 }
 
 bool Leases::use(const std::string& user, const Ticket& ticket) {

@@ -37,6 +37,8 @@ class Leases {
   void void_all(const std::string& user);
   /// Does nothing, and says so, while a client that keeps being overtaken gets its moment.
   bool void_everyones();
+  /// For when more time has passed than the cluster's age shows.
+  void expire_all() { expired_until_ = last_stamp_; }
   void forget_old();
 
  private:
@@ -60,6 +62,7 @@ class Leases {
   const uint64_t scheduler_;
   const std::function<double()> age_;
   uint64_t last_stamp_ = 0;
+  uint64_t expired_until_ = 0;
   uint64_t floor_ = 0;  ///< For all users.
   std::map<std::string, User> users_;
   std::map<RequestId, uint64_t> repeated_;  ///< The floors of single requests.

@@ -161,6 +161,14 @@ void Registry::expire(const Policy& policy, const std::function<bool(RunId)>& in
   }
 }
 
+bool Registry::note_uptime() {
+  const Instant now = host_.now();
+  const Duration uncounted = now - std::exchange(counts_until_, now + kLongestCountedPause);
+  if (uncounted <= Duration{}) return false;
+  began_ += uncounted;
+  return true;
+}
+
 ClusterRecord& Registry::edit_cluster() {
   cluster_changed_ = true;
   return cluster_;

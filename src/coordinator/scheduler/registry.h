@@ -45,7 +45,9 @@ class Registry {
 
   const ClusterRecord& cluster() const { return cluster_; }
   ClusterRecord& edit_cluster();
-  double age() const { return first_age_ + to_seconds(host_.now() - began_); }
+  double age() const { return first_age_ + to_seconds(std::min(host_.now(), counts_until_) - began_); }
+  /// Call it often: the age stands still in a long gap between two calls. Returns whether it has.
+  bool note_uptime();
 
   /// Each user's bytes in the store. They are kept so that a new scheduler knows them before its first pass.
   const std::map<std::string, uint64_t>& usage() const { return usage_; }
@@ -76,7 +78,9 @@ class Registry {
   ClusterRecord cluster_;
   Ledger ledger_;
   std::map<std::string, uint64_t> usage_, changed_usage_;
-  const Instant began_ = host_.now();
+  static constexpr Duration kLongestCountedPause = std::chrono::seconds(5);
+  Instant began_ = host_.now();  ///< Later by all the time that didn't count.
+  Instant counts_until_ = began_ + kLongestCountedPause;
   double first_age_ = cluster_.age;
   std::map<RunId, RunRecord> runs_;
   std::map<std::string, User> users_;

@@ -131,9 +131,21 @@ void Run::stumble(const Problem& problem, std::string_view doing) {
   const bool resumable = problem.kind != ErrorKind::invalid || record().attempts > 0;
   if (problem.kind != ErrorKind::unavailable)
     return is_winding_down() ? let_go() : end(RunState::failed, message, resumable);
+  if (gives_up_waiting(message)) return;
   if (!in<phase::Adopting>()) wait_again();
   *in<phase::Preparing>() = {.not_before = context_.now() + kRetryFetchAfter,
                              .reason = message + "; it will be tried again"};
+}
+
+/// Call it again and again while the run can't go on. An outage is over once that has ceased for a while.
+bool Run::gives_up_waiting(const std::string& cause) {
+  constexpr Duration kOverAfter = std::chrono::minutes(2);
+  const Instant now = context_.now();
+  outage_ = {outage_ && now - outage_->last < kOverAfter ? outage_->first : now, now};
+  if (outage_->lasted() < kLongestOutage || is_winding_down()) return false;
+  end(RunState::failed, fmt::format("it has waited for {:g} s: {}", to_seconds(kLongestOutage), cause),
+      /*resumable=*/true);
+  return true;
 }
 
 /// Keeps its figures. The phase must change next.
@@ -232,7 +244,11 @@ void Run::note_failure(const Setback& setback) {
 
 /// What an attempt that was given up leaves to be redone is known only when the next is about to start.
 bool Run::is_past_time_limit() const {
-  if (record().attempt_from && !in<phase::Attempting>()) return false;
+  // One that can't be adopted for now computes on all the same.
+  const auto* adopting = in<phase::Adopting>();
+  const bool computes_alone =
+      adopting && adopting->adoption->is_whole() && outage_ && outage_->lasted() > protocol::kOrphanTimeout;
+  if (record().attempt_from && !in<phase::Attempting>() && !computes_alone) return false;
   return record().seconds.execute - record().limit_from > record().time_limit;
 }
 
@@ -251,6 +267,7 @@ void Run::tick() {
   const Awaited awaited = in<phase::Waiting>() ? in<phase::Waiting>()->awaited : Awaited::nothing;
   if (awaited == Awaited::roll_call && !context_.roll_call.is_awaited(now)) end_fetch();
   if (awaited == Awaited::store && detail_->trouble().empty() && !context_.store_lacks_nodes) end_fetch();
+  if (awaited == Awaited::store && gives_up_waiting("the store is unavailable")) return;
   if (has_ended(record().state) || is_winding_down()) return;
   heed_notice();
   leave_drained();
@@ -348,6 +365,7 @@ void Run::stop_saving() {
 void Run::resume(std::optional<double> time_limit) {
   RunRecord& record = context_.registry.reopen(id_);
   lacks_room_since_.reset();
+  outage_.reset();
   is_being_deleted_ = false;
   record.error.clear();
   record.resumable = false;

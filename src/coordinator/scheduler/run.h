@@ -14,6 +14,8 @@ inline constexpr std::string_view kFilledTheQuota = "its logged and saved values
 
 /// A run that has started fails, resumably, once there has been no worker at all for this long.
 constexpr Duration kWorkerWait = std::chrono::minutes(5);
+/// And this long for the store to give what it needs to start, or to be taken over.
+constexpr Duration kLongestOutage = std::chrono::hours(1);
 /// A run that has waited for so long gets, or gives, a turn out of order.
 constexpr Duration kOverdue = std::chrono::seconds(10);
 /// The longest that a run is left to keep room from others.
@@ -240,6 +242,7 @@ class Run {
 
   /// Its adopted attempt may have taken one long ago, at which a move would lose the work since.
   bool may_hear_of_old_checkpoint() const;
+  bool gives_up_waiting(const std::string& cause);
   Duration stint() const { return in<phase::Working>() ? in<phase::Working>()->stint->age() : Duration{}; }
 
   bool is_paused() const { return in<phase::Stopping>() && in<phase::Stopping>()->stop.paused_at; }
@@ -351,6 +354,13 @@ class Run {
   std::shared_ptr<CheckpointKeeper> checkpoints_;  ///< Set with `detail_`.
   std::optional<Planner> planner_;
 
+  struct Outage {
+    Instant first;
+    Instant last;
+
+    Duration lasted() const { return last - first; }
+  };
+  std::optional<Outage> outage_;
   std::optional<Instant> lacks_room_since_;
   uint32_t strikes_in_haste_ = 0;  ///< Since an attempt that was at work lost a worker.
   Duration time_to_secure_{};

@@ -277,6 +277,7 @@ void Run::note_plan(const PlanPtr& plan, const std::vector<Team>& teams, bool is
 }
 
 void Run::execute(phase::Attempting attempting) {
+  outage_.reset();
   enter(phase::Executing{{std::move(attempting)}});
   phase::Working& working = *in<phase::Working>();
   working.stint = std::make_unique<Stint>(context_, *planner_, attempt(), working.booking, requester());

@@ -389,7 +389,12 @@ void Scheduler::evict(Worker& worker, const Setback& setback) {
   while (!worker.assignments.empty()) run(worker.assignments.begin()->first).set_back(setback);
 }
 
+void Scheduler::note_uptime() {
+  if (context_.registry.note_uptime()) leases_.expire_all();
+}
+
 void Scheduler::advance() {
+  note_uptime();
   const Instant now = context_.now();
   if (context_.clock.overslept()) {
     context_.pool.expect_rejoining(now);

@@ -74,6 +74,7 @@ class Scheduler {
   bool has_fallen_silent(Worker& worker);
   void send_heartbeat(const Worker& worker);
   void tell_of_leaver();
+  void note_uptime();
   void review_suspects();
   void admit();
   void answer_watchers(RunId id);

@@ -15,6 +15,7 @@ bool may_see(const Caller& caller, const RunRecord& run) { return caller.admin |
 }  // namespace
 
 void Scheduler::call(Request request, Respond respond) {
+  note_uptime();
   if (request.ticket) return settle(std::move(request), std::move(respond));
   if (const auto* watch = std::get_if<call::Watch>(&request.call); watch != nullptr && watch->wait > Duration{}) {
     if (const RunRecord* run = context_.registry.find(watch->run); run != nullptr && may_see(request.caller, *run)) {

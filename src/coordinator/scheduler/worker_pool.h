@@ -201,6 +201,8 @@ class WorkerPool {
   uint64_t known_bytes(Instant now) const {
     return std::max(memory_bytes(), now - began_ < kForgetLostAfter ? known_bytes_ : 0);
   }
+  /// No other machine is drained, sits out, or is known to be away.
+  bool is_one_machine(Instant now) const { return !has_had_several_machines_ && known_bytes(now) == memory_bytes(); }
   /// Those of drained workers only if there are no others.
   std::vector<protocol::FileDesk> file_desks() const;
 
@@ -270,6 +272,7 @@ class WorkerPool {
   uint32_t affordable_pieces_;
   std::optional<uint32_t> team_;
   bool gathering_ = true;
+  bool has_had_several_machines_ = false;
   Instant last_arrival_;
   Instant began_ = last_arrival_;
   std::map<size_t, std::shared_ptr<const partition::Target>> targets_;

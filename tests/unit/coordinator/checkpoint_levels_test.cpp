@@ -146,6 +146,21 @@ TEST_F(Levels, ARunThatIsDeletedWhileTheStoreHangsComesToRest) {
   EXPECT_FALSE(world_.records.contains(run_));
 }
 
+TEST(TwoMachines, CheckpointsGoToTheStoreWhileOneIsAway) {
+  World world(4, {}, /*per_machine=*/2);
+  world.copy_bytes = 50 << 20;
+  world.quick_cost = 100ms;
+  world.durable_cost = 2s;
+  world.pass(1s);
+  for (const size_t worker : {2, 3}) world.crash(worker);
+  world.pass(11min);
+  const RunId run = world.submit();
+  for (const int iteration : {1, 2, 3}) {
+    world.checkpoint(run, outer(iteration));
+    EXPECT_TRUE(covers(world.durable_detail(run).checkpoints, outer(iteration)));
+  }
+}
+
 TEST_F(Levels, AVoterStaysUntilTheCheckpointsAreStored) {
   submit();
   world_.checkpoint(run_, outer(1));

@@ -642,6 +642,45 @@ TEST_F(Preserving, AQuickCheckpointOutlastsAnOutageOfTheStoreBeforeItMakesRoom) 
   EXPECT_TRUE(world_.executing(other));
 }
 
+TEST_F(Preserving, ATakeoverWaitsAnHourForTheStoreAndTheRunCanThenBeResumed) {
+  world_.store_down = true;
+  replace_scheduler();
+  rejoin();
+  world_.pass(59min);
+  EXPECT_EQ(world_.record(run_).state, RunState::running);
+  world_.pass(2min);
+  ASSERT_THAT(world_.record(run_).error, HasSubstr("the store is down"));
+  world_.store_down = false;
+  world_.ask(call::Resume{run_});
+  world_.pass(3s);
+  EXPECT_EQ(world_.order(run_).resumes.at(0).name, outer(1));
+}
+
+class WithATimeLimit : public Preserving {
+ protected:
+  WithATimeLimit() : Preserving(/*time_limit=*/20) {}
+};
+
+TEST_F(WithATimeLimit, ARunThatCannotBeTakenOverEnds) {
+  world_.store_down = true;
+  replace_scheduler();
+  rejoin();
+  world_.pass(40s);
+  EXPECT_THAT(world_.record(run_).error, HasSubstr("time limit"));
+  EXPECT_FALSE(world_.executing(run_));
+}
+
+TEST(Retention, LeavesOutAPauseOfTheScheduler) {
+  World world(2, {.retention = 30s});
+  const RunId run = world.submit();
+  world.finish(run);
+  world.pause_scheduler(1h);
+  world.pass(20s);
+  EXPECT_TRUE(world.records.contains(run));
+  world.pass(11s);
+  EXPECT_FALSE(world.records.contains(run));
+}
+
 enum class Plight : uint8_t { cancelled, cancelled_at_a_checkpoint, timed_out, resumed, set_aside, between_attempts };
 
 /// The scheduler dies before it has stored the checkpoint, and machines are told to stop before the next is elected.

@@ -69,6 +69,6 @@ A quick checkpoint counts even if the store can't record it, and freed those bef
 | --- | --- |
 | Count none while the store is down | Only reasoned about. A worker's crash would then cost all the work since the outage began. |
 | Rebuild the record from the workers' copies | Only reasoned about. It would keep the most, but the values logged before such a checkpoint aren't stored either. |
-| **Keep the last recorded one beside the latest** | Chosen. It takes one more checkpoint's memory during an outage, so it is kept only where the next would still fit. |
+| **Keep the last recorded one beside the latest** | Chosen. It takes one more checkpoint's memory during an outage, so at first it was kept only where the next would still fit, which was [a bug](bugs/unrecorded_checkpoint_frees_the_recorded_one.md). |
 
 A reviewer broke my first version with two outages: a checkpoint that was recorded between them still counted as unrecorded, and was freed. It also counted on the kept one's room for the next.

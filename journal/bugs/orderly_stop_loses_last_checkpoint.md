@@ -15,4 +15,4 @@
   That tester also lost every checkpoint twice in about 20 stops with the workers first. That was its harness, which sent the signal twice.
   The wrong guess was a real bug too: processes left once a checkpoint was in the store, before its record was. Test: `LeavingCoordinator.StaysUntilAStoredCheckpointIsOnRecord`.
 - **Incomplete again,** if [all machines stopped at once](stop_of_all_loses_checkpoints.md).
-- **Left.** Power that fails while the status says "being saved" still loses that checkpoint.
+- **Left.** Power that fails while the status says "being saved" still loses that checkpoint. No holder lives then, and the write can't come sooner than the cancel, so nothing can mend that.

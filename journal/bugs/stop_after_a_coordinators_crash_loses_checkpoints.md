@@ -14,4 +14,6 @@
 - **Fix.** A coordinator that stops in order sends each separate storage node a `FarewellRequest`. A node draws that conclusion only if it has had one, and no write over 10 s later.
 - **Tests.** `test_storage_nodes_wait_for_a_lone_coordinator_that_has_crashed`, and `test_storage_nodes_wait_for_no_coordinator_that_has_stopped` for the other side.
 - **Cost.** A request, which nodes of 0.2.0 refuse. A silent node delays a coordinator's stop by its timeout of 0.5 s. A node that has had no farewell stays until 20 s after the coordinators have gone.
-- **Left.** If a lone coordinator stops in order, starts, and crashes, all within about 10 s, nodes still leave at once. That can cost the work of those seconds.
+- **Incomplete at first.** If a lone coordinator stopped in order, started, and crashed, all within about 10 s, nodes still left at once.
+  It now bids farewell after its last write, and any later write of its own takes that back: no checkpoint is listed without one. Test: `test_storage_nodes_forget_the_farewell_of_a_coordinator_that_came_back`.
+- **Left.** Of several coordinators, if one stops in order and another's whole machine is killed within 10 s, those that are stopping take both for stopped. That can cost the work of those seconds.

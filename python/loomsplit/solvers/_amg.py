@@ -90,7 +90,7 @@ def _coarse_level(matrix: Slots, noise: Array, inverts_zeros: bool) -> _Level:
     """What lies within a row's `noise` counts as zero, as of dependent modes or of a singular matrix."""
     diagonal = (matrix.blocks[:, :, 0] + matrix.blocks[:, :, 0].mT) / 2
     values, vectors = (diagonal[:, 0], ones((1, 1, 1))) if diagonal.shape[1] == 1 else eigh(diagonal)
-    of_zeros = ratio(1, noise)[:, None] if inverts_zeros else 0
+    of_zeros = ratio(1, noise)[:, None] if inverts_zeros else zeros(())
     reciprocals = where(abs(values) <= noise[:, None], of_zeros, 1 / values)[:, None, :]
     return _level(matrix, matrix.__matmul__, vectors * sqrt(abs(reciprocals)), (vectors * reciprocals) @ vectors.mT)
 

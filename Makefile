@@ -119,7 +119,7 @@ test-under-load:
 test-every-core:
 	$(PYTEST) -m every_core
 
-test-known-issues: all
+test-known-issues: all $(if $(shell command -v micromamba),$(S3_SERVER))
 	@$(INSTALL) test
 	cmake --build build/release -j $(JOBS) --target simulate
 	$(PYTEST) -rfEX -n $(PYTEST_JOBS) tests/known_issues

@@ -3,6 +3,6 @@
 - **Found by** an independent tester (a model). Script: closed_over_file_compares_as_object.py.
 - **Showed as** `False` for `labels == 3`, where a traced function closed over the file.
 - **Cause.** Python's default `==` and truth. Outputs and uploads had them too.
-- **Fix.** All three derive from `Unread`, which refuses both, as Python already did `<` and `+`. Comparing values instead would download terabytes for an innocent `in`.
+- **Fix.** All three derive from `Unread`, which refuses both, as Python already did `<` and `+`. One of several values stays true: NumPy gives it no truth, and refusing that broke `if file:`. Comparing values instead would download terabytes for an innocent `in`.
 - **Test.** `test_it_is_not_compared_as_an_object`.
 - **Cost.** Programs that compared these handles must use `is`.

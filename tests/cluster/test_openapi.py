@@ -42,13 +42,15 @@ def test_every_field_of_an_answer_is_described(cluster, job, tmp_path):
     running = cluster.submit(job.graph, job.endless, checkpoint_every=0.1)
     eventually(lambda: running.status()["checkpoints"])
 
+    file, shape = f"?file={tmp_path}/x.npy", ",".join(map(str, job.x.shape))
+    box = f"&dtype={job.x.dtype}&shape={shape}&size={shape}&start={'0,' * job.x.ndim}"
     found = set()
     for path, methods in description["paths"].items():
         content = methods.get("get", {}).get("responses", {}).get("200", {}).get("content", {})
         if "application/json" not in content:
             continue
         ids = [upload.id] if "arrays" in path else [ended.id, running.id]
-        path += f"?file={tmp_path}/x.npy" if path == "/v1/files" else ""
+        path += {"/v1/files": file, "/v1/files/stamp": file + box}.get(path, "")
         answers = [requests.get(cluster.url + path.format(id=each, name="admin"), timeout=30) for each in ids]
         assert answers[0].ok, path
         for answer in filter(lambda answer: answer.ok, answers):

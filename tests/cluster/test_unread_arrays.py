@@ -7,7 +7,7 @@ import pytest
 
 import loomsplit as ls
 
-LABELS = np.array([3, 0, 3])
+LABELS = np.array([0])
 
 
 @pytest.mark.parametrize("kind", ["file", "cluster's file", "upload", "output"])

@@ -43,6 +43,9 @@ class Unread:
         raise InvalidType(f"can't compare the values of {self!r}; read() it first, or make it an input")
 
     def __bool__(self) -> bool:
+        """Several values have no truth in NumPy, so this can only ask whether there is an array."""
+        if math.prod(getattr(self, "shape")) > 1:
+            return True
         raise InvalidType(f"{self!r} is neither true nor false; read() it first, or make it an input")
 
 

@@ -156,6 +156,8 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [names-and-disks.md](names-and-disks.md) | Telling a replaced machine from an old disk |
 | [tenures.md](tenures.md) | Keeping a replaced store from counting as a copy |
 | [site-store.md](site-store.md) | Large chunks in a shared folder or an S3 bucket |
+| [judging-objects.md](judging-objects.md) | When an object in the site's store counts as a copy, and when another may go |
+| [five-copies.md](five-copies.md) | The store of five coordinators |
 | [store-on-many-nodes.md](store-on-many-nodes.md) | Repeated requests, and inputs that all machines need |
 | [damage.md](damage.md) | Damaged disks, the wait after a possible rollback, and etcd's releases |
 | [operating.md](operating.md) | Rehearsing backup, restore, upgrade and replacement, and what a worker or a local user may do |

@@ -30,6 +30,8 @@ A node first confirmed a pointer to an upload by the pointer's own file, or else
 Asking for the size wasn't enough either, and a large upload's later chunks weren't asked about once half a second had passed. Now an upload asks for every object's version, 32 at a time: its ETag, or a file's time of change.
 An object is hashed, or sent again, unless that version is known to be good. Workers' writes aren't charged that.
 
+[judging-objects.md](judging-objects.md) has what these rules still missed.
+
 ## What a worker may read
 
 A node gives a chunk's seal to whoever puts it, and here it sees no bytes. A digest alone would then open any chunk.
@@ -41,7 +43,7 @@ A node gives a chunk's seal to whoever puts it, and here it sees no bytes. A dig
 | **The state of SHA-256 before its last block** | Chosen. It falls out of the one pass of hashing, and is checked in a microsecond. |
 
 It doesn't prove that the object holds those bytes. So a writer that finds a pointer reads and compares, in place of writing, and a node that is offered a second object reads its own first.
-**Left:** a hostile worker can still spoil an object that a worker wrote: its own while the URL lasts, and in a folder any whose name it knows. That loses data, but gives no wrong value.
+**Left:** a hostile worker can still spoil an object that a worker wrote: its own while the URL lasts, and in a folder any whose name it knows. That loses data, but gives no wrong value. [Since mended](bugs/workers_reach_others_objects.md).
 
 ## Parts of chunks
 

@@ -136,6 +136,10 @@ std::string certify_host(const CertifiedKey& authority, const CoordinatorRef& vo
   return certify(authority, Draft(voter.name, key_in(key)), voter.host, /*shared=*/false).certificate;
 }
 
+std::string untrusted_certificate(const std::string& key) {
+  return Draft("starting", key_in(key)).sign_itself().certificate;
+}
+
 bool have_one_key(const std::string& certificate, const std::string& other) {
   return EVP_PKEY_eq(X509_get0_pubkey(certificate_in(certificate).get()),
                      X509_get0_pubkey(certificate_in(other).get())) == 1;

@@ -31,6 +31,8 @@ CertifiedKey issue(const CertifiedKey& authority, const std::string& name, const
 CertifiedKey widened(const CertifiedKey& authority, const std::vector<CoordinatorRef>& voters);
 /// A second certificate for the machine's key, which names its host.
 std::string certify_host(const CertifiedKey& authority, const CoordinatorRef& voter, const std::string& key);
+/// For that key, and signed by itself.
+std::string untrusted_certificate(const std::string& key);
 bool have_one_key(const std::string& certificate, const std::string& other);
 
 /// Writes the three files that a machine needs. The authority's key is not among them.

@@ -36,6 +36,11 @@ bool has_log(const Config& config) {
 
 std::string etcd_peer_url(const CoordinatorRef& coordinator) { return url(coordinator.at(&Ports::etcd_peers)); }
 
+fs::path etcd_certificate(const Config& config) {
+  const bool was_added = config.etcd_authority && !config.voter_certificate.empty();
+  return was_added ? config.voter_certificate : config.tls.certificate;
+}
+
 Command etcd_command(const EtcdProgram& etcd, const Config& config, const InitialCluster& initial,
                      const fs::path& log) {
   const CoordinatorRef& self = *config.own_voter();
@@ -78,11 +83,9 @@ Command etcd_command(const EtcdProgram& etcd, const Config& config, const Initia
   };
   const fs::path authority =
       config.etcd_authority ? fs::path(fmt::format("/proc/self/fd/{}", kExtraDescriptor)) : config.tls.ca;
-  const bool was_added = config.etcd_authority && !config.voter_certificate.empty();
   for (const std::string prefix : {"--", "--peer-"}) {
     arguments.push_back(prefix + "trusted-ca-file=" + authority.string());
-    arguments.push_back(prefix +
-                        "cert-file=" + (was_added ? config.voter_certificate : config.tls.certificate).string());
+    arguments.push_back(prefix + "cert-file=" + etcd_certificate(config).string());
     arguments.push_back(prefix + "key-file=" + config.tls.key.string());
   }
   // Variables such as ETCD_NAME or HTTPS_PROXY would change what it does. It unblocks SIGINT and SIGHUP, and must end
@@ -94,6 +97,14 @@ Command etcd_command(const EtcdProgram& etcd, const Config& config, const Initia
           /*input=*/nullptr,
           config.etcd_authority,
           /*avoids_terminal=*/true};
+}
+
+Command with_peer_certificate(Command etcd, std::shared_ptr<const Descriptor> file) {
+  for (std::string& argument : etcd.arguments) {
+    if (argument.starts_with("--peer-cert-file=")) argument = "--peer-cert-file=/proc/self/fd/0";
+  }
+  etcd.input = std::move(file);
+  return etcd;
 }
 
 Command shielded_from_snapshots(Command etcd) {

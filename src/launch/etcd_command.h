@@ -21,6 +21,7 @@ std::filesystem::path revision_file(const Config& config);
 /// Its copy beside the configuration, if there is such a place.
 std::filesystem::path revision_note(const Config& config);
 bool has_log(const Config& config);
+std::filesystem::path etcd_certificate(const Config& config);
 std::string etcd_peer_url(const CoordinatorRef& coordinator);
 
 Command etcd_command(const EtcdProgram& etcd, const Config& config, const InitialCluster& initial,
@@ -28,5 +29,6 @@ Command etcd_command(const EtcdProgram& etcd, const Config& config, const Initia
 /// A member fetches entries and sends its answers over connections that it opens itself, but only the leader opens one
 /// for a snapshot. So a member that listens where no peer looks works as usual, and can't be sent one.
 Command shielded_from_snapshots(Command etcd);
+Command with_peer_certificate(Command etcd, std::shared_ptr<const Descriptor> file);
 
 }  // namespace loomsplit::launch

@@ -19,10 +19,12 @@ using namespace std::chrono_literals;
 constexpr Duration kTickPeriod = 1s;
 constexpr Duration kSealCheckPeriod = 20s;
 constexpr Duration kWitnessGrace = 3s;
-constexpr Duration kStopGrace = 1s;  // Enough to hand over etcd's leadership. Killing it loses nothing.
+constexpr Duration kStopGrace = 1s;      // Enough to hand over etcd's leadership. Killing it loses nothing.
+constexpr Duration kTimeToResume = 10s;  // The others must first have called this keeper again.
 constexpr Duration kSettledAge = 30s;
 constexpr Duration kTimeToCatchUp = 10min;
 constexpr int kHopelessCrashes = 3;
+constexpr char kLogWentBack[] = "etcd's log has gone back since it was judged, so it is judged again";
 
 state::EtcdOptions keeper_options(const Config& config, const std::vector<CoordinatorRef>& members) {
   state::EtcdOptions options = config.etcd_options(members);
@@ -97,7 +99,7 @@ uint64_t highest_mark(const MemberState& self, std::span<const MemberState> peer
 
 bool commits(const Config& config, const std::vector<CoordinatorRef>& members) {
   try {
-    state::Etcd(keeper_options(config, members)).put("keeper/barrier", "");
+    state::Membership(keeper_options(config, members)).commit_idle_entry();
     return true;
   } catch (const Error&) {
     return false;
@@ -117,8 +119,7 @@ EtcdKeeper::EtcdKeeper(EtcdProgram program, const Config& config, fs::path log)
     : program_(std::move(program)),
       config_(config),
       log_(std::move(log)),
-      receipt_(config),
-      witness_(config, receipt_.matches()),
+      witness_(config),
       thread_([this](std::stop_token stop) { run(stop); }) {}
 
 void EtcdKeeper::run(const std::stop_token& stop) {
@@ -134,12 +135,14 @@ void EtcdKeeper::run(const std::stop_token& stop) {
   };
   while (!stop.stop_requested()) {
     attempt([this] { etcd_ ? watch() : try_to_start(); });
-    if (etcd_) attempt([this] { receipt_.follow(*etcd_); });
     std::this_thread::sleep_for(50ms);
   }
   if (!etcd_) return;
   stop_etcd();
-  attempt([this] { tick(); });
+  attempt([this] {
+    tick();
+    witness_.update([](MemberState& self) { self.stopped_at = self.mark_of(self.name); });
+  });
 }
 
 void EtcdKeeper::try_to_start() {
@@ -152,7 +155,6 @@ void EtcdKeeper::try_to_start() {
   const bool waited = Clock::now() - started_ > kWitnessGrace, has_just_begun = Clock::now() - started_ < kTickPeriod;
   const std::vector<MemberState> peers = exchange();
   const MemberState self = witness_.state();
-  if (self.old) receipt_.discard();
   if (self.fourth != voter_) {
     config_ = with_voter(config_, self.fourth);
     voter_ = self.fourth;
@@ -170,10 +172,11 @@ void EtcdKeeper::try_to_start() {
               .others_commit = [&] { return commits(config_, others(peers)); },
               .a_silent_one_runs = [&] { return a_silent_one_runs(config_, peers); },
               .has_just_begun = has_just_begun});
-  if (decision.action != StartDecision::resume) witness_.set_shielded(false);
+  const bool keeps_its_turn = decision.action == StartDecision::wait && Clock::now() < ended_at_ + kTimeToResume;
+  if (decision.action != StartDecision::resume && !keeps_its_turn) witness_.set_shielded(false);
   switch (decision.action) {
     case StartDecision::wait:
-      if (waited) {
+      if (waited && Clock::now() > ended_at_ + kWitnessGrace) {
         witness_.set_trouble("waits: " + decision.reason);
         report("waiting: " + decision.reason);
       }
@@ -194,7 +197,6 @@ void EtcdKeeper::try_to_start() {
 /// Nothing that was thought of the last disk applies to this one.
 void EtcdKeeper::take_other_disk() {
   spdlog::warn("{}: {} is not as it was left; starting over with what is there", config_.name, config_.data.string());
-  receipt_.discard();
   admit_etcd(config_);
   witness_.reload();
   const MemberState self = witness_.state();
@@ -212,17 +214,18 @@ void EtcdKeeper::discard_stillborn_log() {
 
 void EtcdKeeper::resume(uint64_t term) {
   has_opened_log_ = false;
+  LogSummary judged;
   try {
     if (!unreadable_since_) unreadable_since_ = Clock::now();
     check_seal();
-    if (!witness_.state().old && receipt_.is_contradicted()) {
-      spdlog::warn("{}: etcd's log may not be as etcd left it, so this counts as a reboot", config_.name);
-      receipt_.discard();
-      return witness_.reload();
-    }
     rewrite_log(etcd_log_folder(config_));
     if (term > 0 && !witness_.state().old) abstain_through(etcd_log_folder(config_), term);
+    judged = LogReader(etcd_log_folder(config_)).catch_up();
     unreadable_since_.reset();
+    if (const MemberState told = witness_.state(); judged.end < told.log_end || judged.term < told.term) {
+      spdlog::warn("{}: {}", config_.name, kLogWentBack);
+      return witness_.doubt_log();
+    }
     // The witnesses hear of this start before it can promise anything.
     tick();
   } catch (const Error&) {
@@ -230,7 +233,7 @@ void EtcdKeeper::resume(uint64_t term) {
     throw;
   }
   witness_.set_failing(crashes_ > 0);
-  if (!witness_.state().old) launch({.members = config_.voters(), .exists = true});
+  if (!witness_.state().old) launch({.members = config_.voters(), .exists = true}, judged);
 }
 
 void EtcdKeeper::found(const StartDecision& decision, std::span<const MemberState> peers) {
@@ -322,16 +325,21 @@ void EtcdKeeper::recover() {
     self.learner = 0;
   });
   exchange();
-  launch({.members = {*config_.own_voter()}}, /*force_new_cluster=*/true);
+  launch({.members = {*config_.own_voter()}}, {}, /*force_new_cluster=*/true);
 }
 
-void EtcdKeeper::launch(const InitialCluster& initial, bool force_new_cluster) {
+void EtcdKeeper::launch(const InitialCluster& initial, const LogSummary& judged, bool force_new_cluster) {
   check_not_replaced(program_);
   Command command = etcd_command(program_, config_, initial, log_);
   if (force_new_cluster) command.arguments.push_back("--force-new-cluster");
   const MemberState self = witness_.state();
   if (self.shielded) command = shielded_from_snapshots(command);
-  receipt_.open(etcd_, self.learner == 0 ? command : with_system_resolver(command));
+  if (self.learner != 0) command = with_system_resolver(command);
+  if (judged.file.empty()) {
+    etcd_.emplace(command);
+  } else {
+    gate_.emplace(config_, judged).start(etcd_, command);
+  }
   has_opened_log_ = said_it_rejoins_ = false;
   forbids_collection_.reset();
   unreadable_since_.reset();
@@ -352,6 +360,10 @@ void EtcdKeeper::watch() {
     may_be_contradicted_ |= is_raft_panic(*exit);
     witness_.set_failing(crashes_ > 0);
     backoff_.note_exit(etcd_->age());
+    return end_etcd();
+  }
+  if (gate_ && gate_->log_went_back()) {
+    spdlog::warn("{}: {}", config_.name, kLogWentBack);
     return end_etcd();
   }
   if (etcd_->age() > kSettledAge) witness_.set_failing(false);
@@ -396,7 +408,8 @@ void EtcdKeeper::tend_quota(const MemberState& self) {
   const auto is_free = [&] {
     const std::vector<MemberState> peers = exchange();
     const auto is_busy = [](const MemberState& peer) { return peer.shielded || peer.leaving; };
-    return works_with(peers) && std::ranges::none_of(peers, is_busy);
+    const bool could_resume = is_informed(witness_.state(), peers, config_.voters().size());
+    return works_with(peers) && could_resume && std::ranges::none_of(peers, is_busy);
   };
   if (!is_free()) return;
   absl::Cleanup withdraw = [this] { witness_.set_shielded(false); };
@@ -546,7 +559,9 @@ void EtcdKeeper::stop_etcd() {
 }
 
 void EtcdKeeper::end_etcd(bool to_be_shielded) {
+  gate_.reset();
   etcd_.reset();
+  ended_at_ = Clock::now();
   if (quota_watch_) is_due_to_defragment_ = quota_watch_->is_due();
   quota_watch_.reset();
   witness_.set_shielded(to_be_shielded);
@@ -554,7 +569,7 @@ void EtcdKeeper::end_etcd(bool to_be_shielded) {
   witness_.set_running(false);
   witness_.set_expects_voter(false);
   witness_.set_leaving(false);
-  receipt_.close();
+  witness_.doubt_log();
 }
 
 std::vector<CoordinatorRef> EtcdKeeper::others(std::span<const MemberState> peers) const {

@@ -5,14 +5,14 @@
 
 #include "launch/auditor.h"
 #include "launch/etcd_command.h"
+#include "launch/peer_gate.h"
 #include "launch/quota_watch.h"
-#include "launch/receipt.h"
 #include "launch/witness.h"
 #include "state/membership.h"
 
 namespace loomsplit::launch {
 
-/// Whether a write through one of `members` succeeds within a few seconds. A learner takes none.
+/// Whether an entry that is sent through one of `members` is committed within a few seconds. A learner takes none.
 bool commits(const Config& config, const std::vector<CoordinatorRef>& members);
 /// Whether this coordinator's etcd serves clients, with or without a majority.
 bool answers(const Config& config);
@@ -35,7 +35,8 @@ class EtcdKeeper {
   void make_way(state::Membership& membership, std::span<const MemberState> peers);
   void set_data_aside(const MemberState& member, std::span<const MemberState> peers);
   void recover();
-  void launch(const InitialCluster& initial, bool force_new_cluster = false);
+  /// `judged` is the log that it may start with, if it has one.
+  void launch(const InitialCluster& initial, const LogSummary& judged = {}, bool force_new_cluster = false);
   void watch();
   void look_for_damage(std::span<const MemberState> peers);
   bool may_leave(const state::Finding& finding);
@@ -61,9 +62,10 @@ class EtcdKeeper {
   FourthVoter voter_;
   const std::filesystem::path log_;
   const Instant started_ = Clock::now();
-  Receipt receipt_;
   Witness witness_;
   std::optional<Process> etcd_;
+  std::optional<PeerGate> gate_;
+  Instant ended_at_;
   bool has_opened_log_ = false;
   bool said_it_rejoins_ = false;
   bool disk_is_away_ = false;

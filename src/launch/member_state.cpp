@@ -84,6 +84,41 @@ bool vouches(const MemberState& self, const MemberState& peer) {
   return is_usable(self, peer) && peer.learner == 0 && peer.mark_of(peer.name) >= self.mark_of(peer.name);
 }
 
+/// Whether some majority may have left no trace but on this disk, since its other members have lost even their marks.
+bool may_be_the_last_holder(const MemberState& self, std::span<const MemberState> peers, size_t configured) {
+  const size_t voters = self.voters.empty() ? configured : self.voters.size();
+  const size_t kept = 1 + count(peers, [&](const MemberState& peer) { return peer.founders == self.founders; });
+  return kept < voters && voters - kept >= voters / 2;
+}
+
+/// Whether a peer would have heard of any work since this disk's last mark. After a stop, that takes a start, which the
+/// others are told of.
+bool cannot_have_worked_unheard(const MemberState& self, std::span<const MemberState> peers) {
+  const bool has_stopped = self.stopped_at != 0 && self.stopped_at == self.mark_of(self.name);
+  return std::ranges::any_of(peers, [&](const MemberState& peer) {
+    return vouches(self, peer) && (has_stopped || peer.followed.contains(self.name));
+  });
+}
+
+StartDecision wait_for_witnesses(const Situation& now) {
+  if (!all_answer(now)) {
+    return {StartDecision::wait,
+            fmt::format("{} of {} answer, and a missing one may hold changes that these disks have lost or never had. "
+                        "Start it, or if it is gone for good, see `loomsplit recover --help`",
+                        now.peers.size() + 1, all_of_them(now))};
+  }
+  const MemberState* newest = &now.self;
+  for (const MemberState& peer : now.peers) {
+    if (is_usable(now.self, peer) && std::tie(peer.log_end, peer.name) > std::tie(newest->log_end, newest->name))
+      newest = &peer;
+  }
+  return {
+      StartDecision::wait,
+      fmt::format("another's disk is empty, and nobody else can tell whether this one has gone back in time. Is "
+                  "that disk mounted? If it is gone for good, {} has the newest data: see `loomsplit recover --help`",
+                  newest->name)};
+}
+
 /// Whether the peer has read its log since this process began, and so after all that this disk may have forgotten.
 bool is_fresh(const MemberState& self, const MemberState& peer) {
   const auto reached = peer.reached.find(self.name);
@@ -141,10 +176,10 @@ bool has_yet_to_expect_voter(const MemberState& peer) {
   return peer.has_voted && !peer.old && !peer.failing && !peer.expects_voter;
 }
 
-/// Reads need two coordinators as soon as etcd has two voters.
+/// A coordinator that missed the fourth's promotion could make no majority with it, so all three must run.
 bool is_expected(const Situation& now) {
   const std::vector<MemberState> members = current_members(now.self, now.peers);
-  return members.size() >= 2 && count(now.peers, has_yet_to_expect_voter) == 0;
+  return members.size() == 3 && count(now.peers, has_yet_to_expect_voter) == 0;
 }
 
 StartDecision decide_without_usable_data(const Situation& now) {
@@ -165,7 +200,7 @@ StartDecision decide_without_usable_data(const Situation& now) {
   const std::string cause = now.self.has_log ? "this disk is out of date or damaged" : "this disk is empty";
   if (now.is_fourth && count(now.peers, &MemberState::running) > 0 && !is_expected(now)) {
     return {StartDecision::wait, cause +
-                                     ", and it catches up once two coordinators serve, and all that run reach it. "
+                                     ", and it catches up once all three coordinators serve, and reach it. "
                                      "Those of release 0.3.0 must be upgraded first"};
   }
   if (others_work(now, 1)) return rejoin(now, cause);
@@ -211,16 +246,18 @@ void MemberState::hear(const MemberState& witness) {
   }
 }
 
+std::string_view keeper_of(std::string_view process) { return process.substr(0, process.find('.')); }
+
 bool comes_after(const MemberState& told, const MemberState& earlier) {
   return !told.process.empty() && told.process == earlier.process && share_history(told, earlier) &&
          told.mark_of(told.name) > earlier.mark_of(earlier.name);
 }
 
 bool is_informed(const MemberState& self, std::span<const MemberState> peers, size_t voters) {
-  if (peers.size() + 1 == voters) return true;
-  const auto remembers = [&](const MemberState& peer) {
-    return share_history(peer, self) && (peer.has_voted || peer.running);
-  };
+  const bool all_answer = peers.size() + 1 == voters;
+  if (all_answer && (!may_be_the_last_holder(self, peers, voters) || cannot_have_worked_unheard(self, peers)))
+    return true;
+  const auto remembers = [&](const MemberState& peer) { return share_history(peer, self) && peer.running; };
   // Every majority has a member among these, whose memory can't have been rolled back.
   if (count(peers, remembers) > voters / 2) return true;
   // Every majority has two disks among these and this one, of which at most one was rolled back.
@@ -253,7 +290,8 @@ bool bears_its_name(const MemberState& self, std::span<const MemberState> peers)
   int balance = 0;
   for (const MemberState& peer : peers) {
     if (peer.process.empty()) ++balance;  // Release 0.3.0 doesn't say.
-    if (peer.reached.contains(self.name)) balance += peer.reached.at(self.name) == self.process ? 1 : -1;
+    if (peer.reached.contains(self.name))
+      balance += keeper_of(peer.reached.at(self.name)) == keeper_of(self.process) ? 1 : -1;
   }
   return balance > 0;
 }
@@ -288,7 +326,7 @@ size_t counted_voters(const MemberState& self, size_t configured) {
 }
 
 bool may_restart_for_voter(const MemberState& self, std::span<const MemberState> peers) {
-  if (self.learner != 0 || self.recovering || self.shielded) return false;
+  if (self.learner != 0 || self.recovering || self.shielded || fellow_voters(self, peers) < 2) return false;
   return std::ranges::none_of(peers, [&](const MemberState& peer) {
     return peer.name < self.name && peer.name != self.fourth.name && has_yet_to_expect_voter(peer);
   });
@@ -329,13 +367,7 @@ StartDecision decide(const Situation& now) {
   if (now.has_just_begun && !all_answer(now) && fellow_voters(self, now.peers) == 0) {
     return {StartDecision::wait, "the others may be starting too"};
   }
-  if (self.has_voted) return {StartDecision::resume};
-  if (!is_informed(self, now.peers, now.voters)) {
-    return {StartDecision::wait,
-            fmt::format("{} of {} answer, and a missing one may hold changes that these disks have lost or never had. "
-                        "Start it, or if it is gone for good, see `loomsplit recover --help`",
-                        now.peers.size() + 1, all_of_them(now))};
-  }
+  if (!is_informed(self, now.peers, now.voters)) return wait_for_witnesses(now);
   if (!knows_the_terms(now)) return {StartDecision::wait, "too few of the others have reached this machine so far"};
   // After a write without this member, a majority holds all that it ever promised. That makes it safe even if it has
   // forgotten its last moments, of which no witness had heard yet.

@@ -9,9 +9,9 @@
 // include a sound member of every majority. Only answers count: a coordinator that is silent, refuses connections or
 // was seen to end may be working beyond a cut, however long that lasts.
 //
-// Two things spare that wait. The machine's memory may vouch for the disk (receipt.h). And any two majorities of four
-// voters share two members, so there one may forget. tests/voters checks these rules, and journal/majorities.md has
-// the loss that each prevents.
+// No machine vouches for its own disk, since its memory can go back too. So this holds at every start of etcd. But any
+// two majorities of four voters share two members, so there one may forget. tests/voters checks these rules, and
+// journal/majorities.md has the loss that each prevents.
 #pragma once
 
 #include <functional>
@@ -57,15 +57,16 @@ struct MemberState {
   std::string etcd;         ///< The release that may open the data.
   LogSeal seal;
   History history;
-  int64_t worked_at = 0;  ///< When it last ran with a majority, in milliseconds by this machine's clock.
-  LogPosition joined_at;  ///< Among four: an entry from after its promotion was committed.
+  int64_t worked_at = 0;    ///< When it last ran with a majority, in milliseconds by this machine's clock.
+  LogPosition joined_at;    ///< Among four: an entry from after its promotion was committed.
+  uint64_t stopped_at = 0;  ///< Its own mark at its last orderly stop.
   FourthVoter fourth;
   std::map<std::string, std::string> builds;  ///< The others', as of their marks.
 
   bool has_log = false;  ///< These describe the moment.
   bool running = false;
   bool has_started = false;  ///< The machine has had data, on whatever disk.
-  bool has_voted = false;    ///< This process has run etcd, or has a receipt, so memory vouches for the disk.
+  bool has_voted = false;    ///< As `running`. Up to release 0.4.0, also if it would start without asking.
   bool failing = false;      ///< Its etcd has just failed to start or run. A hang doesn't count: a cut looks the same.
   bool leaving = false;      ///< It is about to give up its damaged data, so no other may.
   bool shielded = false;     ///< Its etcd defragments, so no other may. See quota_watch.h.
@@ -75,10 +76,13 @@ struct MemberState {
   uint64_t term = 0;
   std::set<uint64_t> voters;
   std::string build;
-  std::string process;  ///< Random. It tells apart two machines of one name, even with copies of one disk.
+  /// Random. It tells apart two machines of one name, even with copies of one disk. What follows a dot is drawn anew
+  /// whenever its etcd ends.
+  std::string process;
   std::map<std::string, std::string> reached;  ///< The process that answered its latest call to each name.
-  bool is_accepted = false;  ///< Its present etcd has served, and so is still a member. The others aren't told.
-  std::string trouble;       ///< What an operator should know.
+  std::set<std::string> followed;  ///< The coordinators that it has stayed in touch with since their etcd last ran.
+  bool is_accepted = false;        ///< Its present etcd has served, and so is still a member. The others aren't told.
+  std::string trouble;             ///< What an operator should know.
 
   uint64_t mark_of(const std::string& coordinator) const;
   /// Takes over the marks that a witness of the same history has for the others, and learns whether this disk is old.
@@ -89,6 +93,9 @@ struct MemberState {
 std::string to_json(const MemberState& state);
 /// Throws `invalid` if the text is damaged, and `refused` if it has a newer version.
 MemberState member_state_from_json(std::string_view text);
+
+/// The part of a `MemberState::process` that outlasts its etcd.
+std::string_view keeper_of(std::string_view process);
 
 /// Whether one process told both, and `told` after `earlier`. So its higher mark is no sign that a disk went back.
 bool comes_after(const MemberState& told, const MemberState& earlier);
@@ -110,7 +117,8 @@ std::string objection_to_changes(const MemberState& self, std::span<const Member
 
 /// Of the `configured` ones, how many a majority is reckoned from: a fourth doesn't count while etcd lacks it.
 size_t counted_voters(const MemberState& self, size_t configured);
-/// Coordinators restart their etcd for an added voter in the order of their names.
+/// Coordinators restart their etcd for an added voter in the order of their names, and only while all run: none could
+/// resume otherwise.
 bool may_restart_for_voter(const MemberState& self, std::span<const MemberState> peers);
 
 /// Whether most coordinators have one and the same other build. `heard` has each one's last known build.

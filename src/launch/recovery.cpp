@@ -14,7 +14,6 @@
 #include "launch/etcd_upgrade.h"
 #include "launch/host.h"
 #include "launch/kept_data.h"
-#include "launch/receipt.h"
 #include "launch/registrar.h"
 #include "state/revision_floor.h"
 
@@ -135,7 +134,6 @@ Recovery recover(const Config& config, bool drop_damaged) {
     return found;
   }
 
-  Receipt(config).discard();
   // Data that has dropped its fellow members must never resume among them. Nor may it outrank their disks before it
   // has proved usable.
   edit_member_state(config, [](MemberState& self) {

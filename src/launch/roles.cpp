@@ -21,7 +21,6 @@
 #include "launch/leaving.h"
 #include "launch/log_sink.h"
 #include "launch/quota_watch.h"
-#include "launch/receipt.h"
 #include "launch/registrar.h"
 #include "launch/start_note.h"
 #include "launch/store_probe.h"
@@ -246,7 +245,6 @@ void run_role(const RoleArguments& arguments) {
   const StandardFloatEnvironment environment;
   reserve_descriptors(kExpectedDescriptors);
   prctl(PR_SET_NAME, "loomsplit");  // It was started as /proc/self/exe.
-  if (role == "clerk") return work_as_clerk(read_config(config_file));
   spdlog::set_default_logger(
       std::make_shared<spdlog::logger>("", never_hanging(std::make_shared<spdlog::sinks::stderr_sink_mt>())));
   if (role == "compiler") return coordinator::compiler::serve(STDIN_FILENO);

@@ -18,7 +18,7 @@ struct RoleArguments {
 
 /// Works as a "coordinator", "store" or "worker" until SIGTERM. A worker has an `index`, and its machine's
 /// `cores::Scoreboard` as its standard input. A coordinator has its `BlackBox` there, and itself starts each
-/// "compiler", which needs no file. For a "clerk", see receipt.h.
+/// "compiler", which needs no file.
 void run_role(const RoleArguments& arguments);
 
 }  // namespace loomsplit::launch

@@ -20,6 +20,8 @@ constexpr std::chrono::milliseconds kAnswerTimeout{700};
 constexpr std::chrono::seconds kNewsHoldsFor{10};
 /// Less than passes between the news of a recovery and its first answer.
 constexpr std::chrono::milliseconds kPermissionHoldsFor{200};
+/// Enough for a process to restart, and too little for a machine to work on and then be restored.
+constexpr std::chrono::seconds kLongestAbsence{5};
 constexpr std::string_view kOnlyAsking = "?";
 const net::ChannelLimits kLimits{.max_message_bytes = 64 << 10, .max_queued_bytes = 1 << 20};
 
@@ -48,6 +50,7 @@ MemberState lasting_part(MemberState state) {
   state.build.clear();
   state.process.clear();
   state.reached.clear();
+  state.followed.clear();
   take_over(state, {});
   return state;
 }
@@ -77,17 +80,24 @@ void write_state(const Config& config, ByteView text) {
   write_file_durably(state_file(config), text, 0600);
 }
 
-std::future<net::RpcResult> ask(net::RpcClient& peer, ByteView request) {
-  const auto reply = std::make_shared<std::promise<net::RpcResult>>();
-  peer.start_call(request, kAnswerTimeout, [reply](net::RpcResult result) { reply->set_value(std::move(result)); });
+struct Reply {
+  net::RpcResult result;
+  bool is_prompt = false;  ///< A machine that runs no keeper refuses at once.
+};
+
+std::future<Reply> ask(net::RpcClient& peer, ByteView request) {
+  const auto reply = std::make_shared<std::promise<Reply>>();
+  peer.start_call(request, kAnswerTimeout, [reply, asked = Clock::now()](net::RpcResult result) {
+    reply->set_value({std::move(result), Clock::now() - asked < kAnswerTimeout * 9 / 10});
+  });
   return reply->get_future();
 }
 
 }  // namespace
 
-Witness::Witness(const Config& config, bool has_receipt)
+Witness::Witness(const Config& config)
     : config_(config), credentials_(config.member_credentials().among_coordinators()) {
-  reload(has_receipt);
+  reload();
   const net::RpcServerOptions options{.address = config.listen_address(config.own_voter()->at(&Ports::keeper)),
                                       .credentials = credentials_,
                                       .max_threads = 4,
@@ -135,12 +145,11 @@ bool Witness::is_swapped() const {
   return found != saved_ && found != last_tried_;
 }
 
-void Witness::reload(bool has_receipt) {
+void Witness::reload() {
   const Bytes saved = read_saved(config_);
   MemberState state = load(config_, saved);
   state.build = protocol::this_build();
   state.process = random_id();
-  state.has_voted = has_receipt;
   if (config_.voter) state.fourth = configured_voter(config_);
   log_.reset();
   take_over(state, read_log());
@@ -149,9 +158,18 @@ void Witness::reload(bool has_receipt) {
     state.now = state_.now = wall_time();
     state.hear(state_);  // It is a witness like any other.
     state_ = std::move(state);
+    followed_until_.clear();
   }
   saved_ = last_tried_ = saved;
   remember();
+}
+
+void Witness::doubt_log() {
+  log_.reset();
+  const LogSummary log = read_log();
+  const std::lock_guard lock(mutex_);
+  take_over(state_, log);
+  state_.process = fmt::format("{}.{}", keeper_of(state_.process), random_id());
 }
 
 MemberState Witness::state() const {
@@ -161,6 +179,10 @@ MemberState Witness::state() const {
   state.has_log = log;
   state.has_started = started;
   state.now = wall_time();
+  state.followed.clear();
+  for (const auto& [peer, answered] : followed_until_) {
+    if (Clock::now() - answered <= kLongestAbsence) state.followed.insert(peer);
+  }
   return state;
 }
 
@@ -189,8 +211,7 @@ void Witness::save(const Bytes& text) {
 void Witness::set_running(bool running) {
   if (running) log_.reset();
   const std::lock_guard lock(mutex_);
-  state_.running = running;
-  state_.has_voted |= running;
+  state_.running = state_.has_voted = running;
   state_.is_accepted &= running;
 }
 
@@ -278,7 +299,8 @@ MemberState Witness::hear(ByteView message) {
   state_.now = wall_time();
   state_.hear(peer);
   const auto reached = state_.reached.find(peer.name);
-  const bool is_replaced = peer.old && reached != state_.reached.end() && reached->second != peer.process;
+  const bool is_replaced =
+      peer.old && reached != state_.reached.end() && keeper_of(reached->second) != keeper_of(peer.process);
   if (!is_replaced) heard_[peer.name] = {peer, Clock::now()};
   return peer;
 }
@@ -289,13 +311,18 @@ std::vector<MemberState> Witness::exchange() {
     calls_.clear();
   }
   const Bytes request = to_json(state());
-  std::vector<std::future<net::RpcResult>> replies;
+  std::map<net::Address, std::future<Reply>> replies;
   call_announced_voters();
-  for (auto& [address, peer] : peers_) replies.push_back(ask(peer, request));
+  for (auto& [address, peer] : peers_) replies[address] = ask(peer, request);
   std::vector<MemberState> answers;
-  for (std::future<net::RpcResult>& reply : replies) {
-    const net::RpcResult result = reply.get();
-    if (const Bytes* message = std::get_if<Bytes>(&result)) answers.push_back(hear(*message));
+  std::set<net::Address> silent;
+  for (auto& [address, reply] : replies) {
+    const auto [result, is_prompt] = reply.get();
+    if (const Bytes* message = std::get_if<Bytes>(&result)) {
+      answers.push_back(hear(*message));
+    } else if (!is_prompt) {
+      silent.insert(address);
+    }
   }
   const LogSummary log = read_log();
   const std::lock_guard lock(mutex_);
@@ -310,7 +337,22 @@ std::vector<MemberState> Witness::exchange() {
     const bool knows_better = state_.fourth.name.empty() || state_.fourth.name == peer.name;
     if (knows_better && !config_.voter) state_.fourth = peer.fourth;
   }
+  follow(answers, silent);
   return answers;
+}
+
+/// Under the lock.
+void Witness::follow(std::span<const MemberState> answers, const std::set<net::Address>& silent) {
+  const Instant now = Clock::now();
+  std::erase_if(followed_until_, [&](const auto& peer) { return now - peer.second > kLongestAbsence; });
+  for (const CoordinatorRef& peer : config_.coordinators) {
+    const auto answer = std::ranges::find(answers, peer.name, &MemberState::name);
+    if (answer == answers.end()) {
+      if (silent.contains(peer.at(&Ports::keeper))) followed_until_.erase(peer.name);
+    } else if (share_history(*answer, state_) && (answer->running || followed_until_.contains(peer.name))) {
+      followed_until_[peer.name] = now;
+    }
+  }
 }
 
 /// Not by the machine's name, which may have passed to another.

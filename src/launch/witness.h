@@ -16,13 +16,15 @@ inline constexpr char kIsStarting[] = "this coordinator is starting";
 class Witness {
  public:
   /// Throws if the directory belongs to another coordinator or a newer version.
-  Witness(const Config& config, bool has_receipt);
+  explicit Witness(const Config& config);
 
   MemberState state() const;
   /// Whether another disk, or none, has taken the place of the one that the state belongs to.
   bool is_swapped() const;
   /// Forgets all that a new process wouldn't know, and goes by the disk that is there now.
-  void reload(bool has_receipt = false);
+  void reload();
+  /// No etcd holds the log, which may so have gone back. What was read or told of it no longer counts.
+  void doubt_log();
   /// The others hear of a change only once it is durable. Throws if the disk `is_swapped`.
   void update(const std::function<void(MemberState&)>& change);
   /// Makes durable what has been heard.
@@ -48,6 +50,7 @@ class Witness {
   coordinator::CoordinatorsHealth coordinators_health() const;
   void save(const Bytes& text);
   void call_announced_voters();
+  void follow(std::span<const MemberState> answers, const std::set<net::Address>& silent);
   LogSummary read_log();
 
   const Config config_;
@@ -58,7 +61,8 @@ class Witness {
   bool has_called_ = false;
   MemberState state_;
   std::map<std::string, std::pair<MemberState, Instant>> heard_;
-  std::map<std::string, MemberState> calls_;  ///< What each caller has last told, since the latest exchange began.
+  std::map<std::string, MemberState> calls_;       ///< What each caller has last told, since the latest exchange began.
+  std::map<std::string, Instant> followed_until_;  ///< The latest answer of each in `MemberState::followed`.
   Bytes saved_, last_tried_;
   std::map<net::Address, net::RpcClient> peers_;
   std::optional<net::RpcServer> server_;

@@ -1,5 +1,7 @@
 #include "state/membership.h"
 
+#include <absl/strings/escaping.h>
+
 #include "state/gateway.h"
 
 namespace loomsplit::state {
@@ -35,6 +37,10 @@ void Membership::promote(uint64_t id) {
 
 void Membership::remove(uint64_t id) {
   gateway_->write("/v3/cluster/member/remove", {{"ID", std::to_string(id)}}, Clock::now() + timeout_);
+}
+
+void Membership::commit_idle_entry() {
+  gateway_->write("/v3/kv/deleterange", {{"key", absl::Base64Escape("keeper/barrier")}}, Clock::now() + timeout_);
 }
 
 uint64_t Membership::leader() {

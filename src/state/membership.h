@@ -28,6 +28,8 @@ class Membership {
   /// Refused until the learner has caught up.
   void promote(uint64_t id);
   void remove(uint64_t id);
+  /// Has a majority commit an entry that changes nothing. Unlike a put, it also passes at etcd's quota.
+  void commit_idle_entry();
 
   /// As one member knows it. 0 if there is none.
   uint64_t leader();

@@ -2,7 +2,6 @@
 
 import base64
 import contextlib
-import hashlib
 import json
 import os
 import random
@@ -146,15 +145,6 @@ class Machine:
         assert self.process.wait(60) == 0
 
     def kill(self):
-        """As by a loss of power, which takes the receipt too."""
-        self.crash()
-        self.receipt().unlink(missing_ok=True)
-
-    def receipt(self):
-        authority = (self.folder / "ca.pem").read_bytes() if self.process else b""
-        return Path("/dev/shm/loomsplit-receipt-" + hashlib.sha256(authority + self.host.encode()).hexdigest())
-
-    def crash(self):
         if self.process and self.process.poll() is None:
             children = self.children()
             self.send(signal.SIGKILL)

@@ -128,13 +128,13 @@ def majorities(root, voters, seconds, seed):
         while eventually(lambda: all_vote(group)) and time.monotonic() < deadline:
             time.sleep(3)
             victim, stale, late = draw.sample(group, 3)
-            stale.crash()
+            stale.kill()
             victim.put("without one")
             if rolls_back := draw.random() < 0.6:
                 victim.copy_running_disk()
             time.sleep(draw.uniform(0.05, 0.5))
             for machine in group:
-                machine.kill() if len(group) == 4 else machine.crash()
+                machine.kill()
             if rolls_back:
                 victim.put_old_disk_back()
             began, early = time.monotonic(), [machine for machine in group if machine is not late]
@@ -143,7 +143,7 @@ def majorities(root, voters, seconds, seed):
             if rolls_back:
                 rollbacks += 1
                 time.sleep(7)
-            else:
+            elif len(group) == 4:
                 eventually(early[0].health)
                 outages.append(time.monotonic() - began)
             late.start()

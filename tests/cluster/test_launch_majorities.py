@@ -1,4 +1,4 @@
-"""A majority serves: of three by their receipts, and of four after any restart."""
+"""No machine vouches for its own disk, and three of four serve after any restart."""
 
 import contextlib
 import os
@@ -10,7 +10,7 @@ from pathlib import Path
 
 import psutil
 import pytest
-from launch_support import PROGRAM, Machine, alive, encode, eventually, kill, machines, run_program, start
+from launch_support import PROGRAM, Machine, alive, encode, eventually, kill, machines, paused, run_program, start
 from test_launch_disks import assert_no_etcd_starts, wait_until_witnessed
 
 
@@ -45,36 +45,23 @@ def four(tmp_path):
         yield begin(group)
 
 
-def clerk_of(machine):
-    clerk = ["clerk", str(machine.data / "running.toml")]
-    (process,) = (each for each in psutil.process_iter(["cmdline"]) if (each.info["cmdline"] or [])[2:] == clerk)
-    return process
-
-
-def crash_as_a_service(machine):
-    """Only the supervisor ends, and the unit has systemd kill nothing else."""
-    assert "KillMode=process" in (Path(__file__).parents[2] / "deploy/loomsplit.service").read_text().splitlines()
-    everything = [*psutil.Process(machine.process.pid).children(recursive=True), clerk_of(machine)]
+def crash_the_supervisor(machine):
+    everything = psutil.Process(machine.process.pid).children(recursive=True)
     machine.process.kill()
     machine.process.wait()
     eventually(lambda: not alive(everything))
 
 
-def stop_without_a_clerk(machine):
-    clerk_of(machine).kill()
-    machine.stop()
-
-
-def test_two_of_three_serve_after_restarts_and_crashes():
+def test_three_of_four_serve_after_restarts_and_crashes():
     """By a user who isn't root."""
     user = {"user": "nobody"} if os.geteuid() == 0 else {}
-    with tempfile.TemporaryDirectory(dir="/tmp") as folder, machines(Path(folder), 3) as (away, a, b):
+    with tempfile.TemporaryDirectory(dir="/tmp") as folder, machines(Path(folder), 3, voter=1) as (away, a, b, voter):
         program = shutil.copy(PROGRAM, folder)
         for path in [folder, *Path(folder).rglob("*")] if user else []:
             shutil.chown(path, **user)
-        begin([away, a, b], program, **user)
+        begin([away, a, b, voter], program, **user)
         away.kill()
-        endings = [(Machine.stop, [a]), (crash_as_a_service, [b]), (Machine.crash, [a, b]), (stop_without_a_clerk, [a])]
+        endings = [(Machine.stop, [a]), (crash_the_supervisor, [b]), (Machine.kill, [a, b]), (Machine.stop, [a])]
         for number, (end, group) in enumerate(endings):
             a.put(f"before {number}")
             for machine in group:
@@ -82,17 +69,78 @@ def test_two_of_three_serve_after_restarts_and_crashes():
             for machine in group:
                 machine.start(program, **user)
             assert_served(f"before {number}", a, b)
+        etcd_of(a).kill()
+        a.put("after etcd's own crash")
+
+
+def program_with_memory_of_its_own(root):
+    """Its /dev/shm is `root`/memory."""
+    if subprocess.run(["unshare", "--mount", "true"]).returncode != 0:
+        pytest.skip("this user can't mount")
+    (root / "memory").mkdir()
+    steps = f'mount --bind {root}/memory /dev/shm && exec {PROGRAM} "$@"'
+    (root / "loomsplit").write_text(f"#!/bin/sh\nexec unshare --mount /bin/sh -c '{steps}' loomsplit \"$@\"\n")
+    (root / "loomsplit").chmod(0o700)
+    return root / "loomsplit"
+
+
+def test_a_machine_that_goes_back_with_its_memory_does_not_vote(three):
+    a, b, c = three
+    program, snapshot = program_with_memory_of_its_own(a.folder), a.folder.with_name("snapshot")
+    a.stop()
+    a.start(program)
+    a.put("restarted")
+    b.send(signal.SIGSTOP)
+    a.stop()
+    shutil.copytree(a.folder, snapshot)
+    a.start(program)
+    assert_no_etcd_starts(a)  # What it confirmed now, `b` would not hear of.
+    b.send(signal.SIGCONT)
+    a.put("confirmed")
+    kill(a, c)
+    shutil.rmtree(a.folder)
+    snapshot.rename(a.folder)
+    a.start(program)
+    assert_no_etcd_starts(a)
+    c.start()
+    assert a.has("confirmed") and b.has("confirmed")
+
+
+@pytest.mark.parametrize("how", ["paused", "killed", "stopped"])
+def test_an_old_disk_waits_beside_an_empty_one_and_a_peer_that_was_away(three, how):
+    old, stale, emptied = three
+    {"paused": lambda: stale.send(signal.SIGSTOP), "killed": stale.kill, "stopped": stale.stop}[how]()
+    old.copy_running_disk()
+    old.put("confirmed")
+    mark = old.marks()[old.host]
+    eventually(lambda: how != "paused" or old.marks()[old.host] > mark + 5)
+    emptied.empty_disk()
+    old.put_old_disk_back()
+    stale.send(signal.SIGCONT) if how == "paused" else stale.start()
+    start(old, emptied)
+    eventually(lambda: old.said("another's disk is empty") or old.runs_etcd())
+    assert not old.runs_etcd()
+
+
+def test_two_that_were_stopped_in_good_order_serve_beside_an_empty_disk(three):
+    for machine in three:
+        machine.stop()
+    three[1].empty_disk()
+    start(*three)
+    assert all(machine.has("first") for machine in three)
 
 
 @pytest.mark.parametrize("how", ["backup", "last moment", "under a running etcd"])
-def test_no_receipt_vouches_for_a_disk_that_went_back(three, how):
+def test_a_disk_that_went_back_does_not_vote(three, how):
     a, b, c = three
-    b.stop()
     if how == "backup":
         a.stop()
         shutil.copytree(a.data, a.folder / "copy")
         a.start()
+        a.put("restarted")
+        b.stop()
     else:
+        b.stop()
         a.copy_running_disk()
     a.put("confirmed")
     c.kill()
@@ -100,11 +148,10 @@ def test_no_receipt_vouches_for_a_disk_that_went_back(three, how):
         a.send(signal.SIGSTOP)
         eventually(lambda: all(child.status() == psutil.STATUS_STOPPED for child in alive(a.children())))
     else:
-        a.crash()
-        eventually(lambda: a.receipt().read_text().startswith("closed"))
+        a.kill()
     in_place = [] if how == "last moment" else ["--remove-destination"]
     subprocess.run(["cp", "-aT", *in_place, a.folder / "copy", a.data], check=True)
-    a.crash()
+    a.kill()
     start(a, b)
     assert_no_etcd_starts(a)
     c.start()
@@ -140,10 +187,10 @@ def assert_it_waits_and_loses_nothing(a, b, c):
 
 
 @pytest.mark.parametrize("how", ["every file", "the log with its times", "the log", "the log, and still open"])
-def test_no_receipt_vouches_for_a_log_that_was_overwritten_before_its_keeper_saw_it_grow(three, how):
+def test_a_log_that_was_overwritten_before_its_keeper_saw_it_grow_does_not_vote(three, how):
     a, b, c = three
     confirm_unseen_by_the_keeper(a, b, c)
-    copy, log, clerk = log_of(a.folder / "copy"), log_of(a.data), clerk_of(a)
+    copy, log = log_of(a.folder / "copy"), log_of(a.data)
     with contextlib.ExitStack() as stack:
         if how == "every file":
             subprocess.run(["cp", "-rT", a.folder / "copy", a.data / "etcd"], check=True)
@@ -151,8 +198,7 @@ def test_no_receipt_vouches_for_a_log_that_was_overwritten_before_its_keeper_saw
             stack.enter_context(open(log, "r+b", buffering=0)).write(copy.read_bytes())
         else:
             (shutil.copyfile if how == "the log" else shutil.copy2)(copy, log)
-        a.crash()
-        eventually(lambda: not alive([clerk]))
+        a.kill()
     a.start()
     assert_it_waits_and_loses_nothing(a, b, c)
 
@@ -174,28 +220,65 @@ def test_a_keeper_that_wakes_up_to_an_overwritten_log_does_not_vouch_for_it(thre
     assert_it_waits_and_loses_nothing(a, b, c)
 
 
-def restart_with_a_late_etcd(a, monkeypatch):
-    """Gives an etcd whose log the keeper has judged, and the file that lets it go on to read that."""
+def late_etcd_of(machine):
+    for child in machine.children():
+        with contextlib.suppress(psutil.Error):
+            if "--pre-vote" in child.cmdline():
+                return child
+
+
+def restart_with_a_late_etcd(a, b, c, monkeypatch):
+    """Gives an etcd whose log the keeper has judged, and the file that lets it go on to read that.
+
+    It is left with `b`, which lacks the write.
+    """
     a.send(signal.SIGCONT)
     a.stop()
-    waiting, go, late_etcd = a.folder / "waiting", a.folder / "go", a.folder / "bin/etcd"
+    go, late_etcd = a.folder / "go", a.folder / "bin/etcd"
     late_etcd.parent.mkdir()
     late_etcd.write_text(f"""#!/bin/sh
-case "$*" in *--data-dir*) echo $$ > {waiting}; until [ -e {go} ]; do sleep 0.02; done; esac
+case "$*" in *--data-dir*) trap "exit 1" USR1; until [ -e {go} ]; do sleep 0.02; done; esac
 exec {shutil.which("etcd")} "$@"
 """)
     late_etcd.chmod(0o755)
     with monkeypatch.context() as patch:
         patch.setenv("PATH", str(late_etcd.parent), prepend=":")
-        a.start()
-    return psutil.Process(int(eventually(lambda: waiting.exists() and waiting.read_text()))), go
+        start(a, b, c)
+    late = {each: eventually(lambda: late_etcd_of(each)) for each in (a, c)}
+
+    def lets_b_start():
+        with contextlib.suppress(psutil.Error):
+            if failing := late_etcd_of(c):
+                failing.send_signal(signal.SIGUSR1)
+        return late_etcd_of(b)
+
+    eventually(lets_b_start)
+    c.kill()
+    return late[a], go
+
+
+def test_a_log_that_goes_back_as_etcd_starts_does_not_vote_though_its_keeper_is_paused(three, monkeypatch):
+    a, b, c = three
+    confirm_unseen_by_the_keeper(a, b, c)
+    _, go = restart_with_a_late_etcd(a, b, c, monkeypatch)
+    supervisor = psutil.Process(a.process.pid)
+    with paused([supervisor]):
+        threads = [psutil.Process(each.id) for each in supervisor.threads()]
+        eventually(lambda: all(each.status() == psutil.STATUS_STOPPED for each in alive(threads)))
+        shutil.copytree(a.folder / "copy/data", a.data / "etcd/data", dirs_exist_ok=True)
+        go.touch()
+        eventually(lambda: a.runs_etcd() and b.runs_etcd())
+        with pytest.raises(AssertionError, match="never happened"):
+            eventually(lambda: b.etcd("kv/range", key=encode("confirmed")), 8)
+    c.start()
+    assert a.has("confirmed") and b.has("confirmed")
 
 
 @pytest.mark.parametrize("how", ["in place", "by another folder"])
 def test_an_etcd_whose_log_goes_back_before_it_has_read_it_does_not_vote(three, how, monkeypatch):
     a, b, c = three
     confirm_unseen_by_the_keeper(a, b, c)
-    late, go = restart_with_a_late_etcd(a, monkeypatch)
+    late, go = restart_with_a_late_etcd(a, b, c, monkeypatch)
     copy, log = log_of(a.folder / "copy"), log_of(a.data)
     if how == "in place":
         shutil.copyfile(copy, log)
@@ -204,17 +287,17 @@ def test_an_etcd_whose_log_goes_back_before_it_has_read_it_does_not_vote(three, 
         shutil.copytree(copy.parent, log.parent)
     eventually(lambda: not alive([late]), 10)
     go.touch()
+    b.kill()
     assert_it_waits_and_loses_nothing(a, b, c)
 
 
-def test_a_receipt_vouches_for_a_log_that_went_on_in_another_file(three):
-    a, b, away = three
+def test_a_log_that_went_on_in_another_file_votes(four):
+    a, _, away, _ = four
     away.kill()
     while len(list(a.data.rglob("wal/*.wal"))) < 2:
         eventually(lambda: a.etcd("kv/put", key=encode("large"), value=encode("x" * (1 << 20))))
     a.put("last")
-    eventually(lambda: max(a.data.rglob("wal/*.wal")).name in a.receipt().read_text())
-    a.crash()
+    a.kill()
     a.start()
     assert a.has("last")
 

@@ -29,7 +29,6 @@ def use_hosts(root, lines):
     (root / "hosts").write_text(lines)
     (root / "nsswitch.conf").write_text("passwd: files\ngroup: files\nhosts: files\n")
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-    subprocess.run(["mount", "-t", "tmpfs", "receipts", "/dev/shm"], check=True)  # They end with the script.
     for file in "hosts", "nsswitch.conf":
         subprocess.run(["mount", "--bind", root / file, f"/etc/{file}"], check=True)
 

@@ -54,7 +54,6 @@ def main():
     parser.add_argument("--faults", type=int, help="how many (default: each kind once)")
     parser.add_argument("--kinds", nargs="+", choices=KINDS, default=list(KINDS), metavar="KIND")
     parser.add_argument("--crowded", action="store_true", help="few slots, so that runs are set aside")
-    parser.add_argument("--no-reboots", action="store_true", help="killed coordinators keep their receipts")
     parser.add_argument("--any-load", action="store_true", help="the cores are busy, so judge no time limit")
     options, load_options = parser.parse_known_args()
     healing, judging = (HEALING_SECONDS_UNDER_LOAD, ["--any-load"]) if options.any_load else (HEALING_SECONDS, [])
@@ -62,8 +61,6 @@ def main():
 
     rng, record = random.Random(options.seed), options.folder / "record"
     scene = Scene(Cluster(options.folder, WORKERS, CROWDED_SETTINGS if options.crowded else []), rng)
-    for machine in scene.cluster.coordinators:
-        machine.reboots = not options.no_reboots
     recorder = Recorder(record, "faults")
     command = [sys.executable, HERE / "load.py", record, "--seed", str(options.seed)]
     command += (CROWDED_LOAD if options.crowded else []) + load_options

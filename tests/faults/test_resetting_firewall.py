@@ -20,7 +20,6 @@ def reset_from(machine, *others):
 def roll_back_behind_the_firewall(cluster):
     a, b, c = cluster.coordinators
     c.leave()  # So b sees it end in good order, and is refused from then on.
-    c.lose_receipt()  # It reboots.
     reset_from(a, b), reset_from(c, b)
     c.start()
     assert wait_until(lambda: "a missing one may hold changes" in (c.logs / "node.log").read_text(), 60)

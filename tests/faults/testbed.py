@@ -2,7 +2,6 @@
 
 import atexit
 import contextlib
-import hashlib
 import json
 import os
 import re
@@ -69,12 +68,11 @@ class Machine:
         self.config = root / "cluster" / "machines" / self.host / "node.toml"
         self.disk, self.logs = root / "disks" / self.host, root / "logs" / self.host
         self.data = self.disk / "data"
-        self.process, self.reboots = None, True
+        self.process = None
         self.disk.mkdir(parents=True)
         self.logs.mkdir(parents=True)
         run("mount", "-t", "tmpfs", "-o", f"size={DISK_BYTES}", "disk", self.disk)
         atexit.register(self.keep_logs)
-        atexit.register(self.lose_receipt)
         run("ip", "netns", "add", self.host)
         run("ip", "link", "add", f"port{number}", "type", "veth", "peer", "name", "eth0", "netns", self.host)
         run("ip", "link", "set", f"port{number}", "master", "switch", "up")
@@ -100,19 +98,11 @@ class Machine:
         os.killpg(self.process.pid, number)
 
     def kill(self):
-        """It is a loss of power if the machine `reboots`, and otherwise a crash, which leaves a receipt."""
         if self.is_running():
             processes = psutil.Process(self.process.pid).children()
             self.send(signal.SIGKILL)
             self.process.wait()
             psutil.wait_procs(processes, timeout=30)
-            if self.reboots:
-                self.lose_receipt()
-
-    def lose_receipt(self):
-        with contextlib.suppress(FileNotFoundError):
-            digest = hashlib.sha256(self.config.with_name("ca.pem").read_bytes() + self.host.encode()).hexdigest()
-            os.unlink(f"/dev/shm/loomsplit-receipt-{digest}")
 
     def leave(self):
         self.process.terminate()

@@ -1,14 +1,12 @@
 """Restarting machines."""
 
 import contextlib
-import shutil
 
 import numpy as np
-import psutil
 import requests
 from issue_support import known_issue, reach
-from launch_support import API_PORT, PROGRAM, admin_login, encode, machines
-from test_launch_majorities import begin, confirm_unseen_by_the_keeper, restart_with_a_late_etcd
+from launch_support import API_PORT, PROGRAM, admin_login, machines
+from test_launch_majorities import begin
 from test_launch_recovery import close_its_way_out
 from testbed import run, wait_until
 
@@ -43,29 +41,6 @@ def test_lone_coordinator_serves_a_rolled_back_disk(tmp_path):
         (coordinator.folder / "node.revision").unlink()
         coordinator.start()
         assert not wait_until(lambda: health(coordinator), 60) or coordinator.has("acknowledged")
-
-
-def read(machine, key):
-    """Empty unless its etcd serves."""
-    with contextlib.suppress(requests.RequestException):
-        return machine.etcd("kv/range", key=encode(key))
-    return {}
-
-
-@known_issue
-def test_paused_supervisor_misses_a_log_that_is_overwritten_as_etcd_starts(tmp_path, monkeypatch):
-    with machines(tmp_path, 3) as everyone:
-        a, b, c = begin(everyone)
-        confirm_unseen_by_the_keeper(a, b, c)
-        _, go = restart_with_a_late_etcd(a, monkeypatch)
-        supervisor = psutil.Process(a.process.pid)
-        supervisor.suspend()
-        reach(lambda: all(psutil.Process(each.id).status() == psutil.STATUS_STOPPED for each in supervisor.threads()))
-        shutil.copytree(a.folder / "copy/data", a.data / "etcd/data", dirs_exist_ok=True)
-        go.touch()
-        b.start()
-        answer = wait_until(lambda: read(b, "confirmed"), 60)
-        assert not answer or "kvs" in answer
 
 
 @known_issue

@@ -105,31 +105,38 @@ TEST(Search, ThreeThatRebootLoseNothing) {
 }
 
 TEST(Search, MarksAloneLoseAWrite) {
-  EXPECT_TRUE(loses(three(outage()), {[](MemberState& state) { state.has_voted = true; }}));
+  EXPECT_TRUE(loses(three(outage()), {.vouches_for_itself = [](const Standing&) { return true; }}));
 }
 
 TEST(Search, StartingWhateverTheLogsLengthsLosesAWrite) {
   EXPECT_TRUE(loses(three(outage({B, C})), {[](MemberState& state) { state.failing = true; }}));
 }
 
-/// The image is a backup, which is taken during a stop.
-Bounds three_with_receipts(Step::Kind ending) {
-  return {World(3, 3),
-          {},
-          {{{restart, A}}, {{take_image, A}}, {{restart, B}}, {{ending, A}, {roll_back, A}}},
-          {{stand, 2}, {write, 1}}};
+/// The image is taken during a stop. It may have the machine's memory too.
+Bounds three_with_a_stop(const Steps& fault) {
+  return {World(3, 3), {}, {{{stop, A}}, {{take_image, A}}, {{stop, B}}, fault}, {{stand, 2}, {write, 1}}};
 }
 
-TEST(Search, ThreeThatRestartWithReceiptsLoseNothing) {
-  for (const Step::Kind ending : {restart, crash}) expect_safe(three_with_receipts(ending));
+TEST(Search, ThreeThatStopLoseNothing) { expect_safe(three_with_a_stop(outage())); }
+
+TEST(Search, AMachineThatVouchesForItselfAfterAStopLosesAWrite) {
+  EXPECT_TRUE(loses(three_with_a_stop(outage()), {.vouches_for_itself = &Standing::has_stopped}));
 }
 
-TEST(Search, AReceiptOnTheDiskLosesAWrite) {
-  EXPECT_TRUE(loses(three_with_receipts(restart), {.receipt_on_disk = true}));
+/// C's disk is lost as well.
+Steps outage_with_an_empty_disk() {
+  Steps steps = outage({C});
+  steps.push_back({empty, C});
+  return steps;
 }
 
-TEST(Search, AReceiptThatOutlastsAStartLosesAWrite) {
-  EXPECT_TRUE(loses(three_with_receipts(crash), {.receipt_outlasts_a_start = true}));
+TEST(Search, ThreeWithAnOldAndAnEmptyDiskServeNoEarlierRecords) {
+  EXPECT_FALSE(loses(three(outage_with_an_empty_disk()), {}));
+  expect_safe(three_with_a_stop(outage_with_an_empty_disk()));
+}
+
+TEST(Search, TheWordOfAPeerThatLostTouchLosesAWrite) {
+  EXPECT_TRUE(loses(three(outage_with_an_empty_disk()), {[](MemberState& state) { state.followed = {"A"}; }}));
 }
 
 Bounds four(const Steps& fault) { return {World(4, 4), {}, {{{take_image, A}}, fault}, {{stand, 2}, {write, 1}}}; }
@@ -137,6 +144,8 @@ Bounds four(const Steps& fault) { return {World(4, 4), {}, {{{take_image, A}}, f
 TEST(Search, FourThatRebootLoseNothing) {
   for (const Steps& fault : {outage(), outage({B, C, D})}) expect_safe(four(fault));
 }
+
+TEST(Search, FourWithAnOldAndAnEmptyDiskLoseNothing) { expect_safe(four(outage_with_an_empty_disk())); }
 
 /// The others last read their logs before it.
 Bounds four_with_a_forgotten_election() {

@@ -60,6 +60,17 @@ class Simulation {
     return std::ranges::count_if(world_.machines, is_bad) > 1;
   }
 
+  /// Three then need `recover`.
+  bool doubts_a_disk_beside_an_empty_one() const {
+    int empty = 0, doubted = 0;
+    for (int machine = 0; machine < size_; ++machine) {
+      const Standing& standing = world_.machines[machine].standing;
+      empty += !standing.has_log;
+      doubted += standing.has_log && !standing.has_stopped && !world_.raft.runs(machine);
+    }
+    return empty > 0 && doubted > 0;
+  }
+
   void follow(const std::vector<Step>& steps) {
     for (const Step& step : steps) {
       world_.unreliable = step.machine;
@@ -132,10 +143,11 @@ void expect_no_loss(int size, int founders) {
   for (uint64_t seed = 1; seed <= seeds(); ++seed) {
     Simulation cluster(size, founders, seed);
     for (int disk = 0; disk < 3; ++disk) {
-      cluster.suffer({restart, crash, reboot}, cluster.any_fault());
+      cluster.suffer({stop, reboot, reboot}, cluster.any_fault());
       const bool heals = cluster.come_to_serve(cluster.all());
       ASSERT_TRUE(cluster.is_safe()) << "seed " << seed << ":" << cluster.story();
       if (founders < size && disk == 0 && cluster.has_two_bad_disks()) break;  // The fourth's was still empty.
+      if (size == 3 && cluster.doubts_a_disk_beside_an_empty_one()) break;
       ASSERT_TRUE(heals) << "seed " << seed << ":" << cluster.story();
     }
   }
@@ -153,7 +165,7 @@ TEST(KnownIssue, ADiskThatGoesBackAsAFourthIsPromotedStallsTheCluster) {
   cluster.follow({{stand, B}, {send, B, A}, {write, B}, {send, B, A}, {send, B, C}, {take_image, A}});
   cluster.follow({{exchange, B, only(D)}, {start, D, 0b0111}, {write, B}, {send, B, C}, {send, B, D}});
   cluster.follow({{promote, D, B}, {send, B, D}, {send, B, A}, {send, B, C}, {flush, B}, {flush, C}});
-  cluster.follow({{stand, A}, {send, A, C}, {write, A}, {send, A, D}, {crash, A}, {crash, D}, {roll_back, A}});
+  cluster.follow({{stand, A}, {send, A, C}, {write, A}, {send, A, D}, {reboot, A}, {reboot, D}, {roll_back, A}});
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.come_to_serve(cluster.all())), "come_to_serve");
   EXPECT_TRUE(cluster.is_safe());
 }
@@ -166,8 +178,8 @@ void expect_majority_to_serve(int size, const std::vector<Step::Kind>& endings) 
   }
 }
 
-TEST(Simulation, TwoOfThreeServeAfterRestarts) { expect_majority_to_serve(3, {restart}); }
-TEST(Simulation, ThreeOfFourServeAfterReboots) { expect_majority_to_serve(4, {restart, crash, reboot}); }
+TEST(Simulation, ThreeOfFourServeAfterRestarts) { expect_majority_to_serve(4, {stop}); }
+TEST(Simulation, ThreeOfFourServeAfterReboots) { expect_majority_to_serve(4, {stop, reboot, reboot}); }
 
 }  // namespace
 }  // namespace loomsplit::voters

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace loomsplit::voters {
 namespace {
@@ -33,6 +34,7 @@ MemberState state_of(const Standing& standing, int machine) {
                     .old = standing.old,
                     .learner = standing.learner,
                     .joined_at = unpacked(standing.joined_at),
+                    .stopped_at = standing.has_stopped ? standing.marks[machine] : 0U,
                     .has_log = standing.has_log,
                     .process = name_of(machine)};
   if (standing.has_log) state.founders = {{"any", "disk"}};
@@ -85,7 +87,6 @@ World::World(int size, int founders) : next_member(founders) {
     raft.logs[machine].member = machine;
     raft.start(machine);
     machines[machine].members = only(machine);
-    machines[machine].has_voted = true;
   }
 }
 
@@ -101,9 +102,9 @@ uint64_t World::fingerprint() const {
 }
 
 std::string to_string(std::span<const Step> steps) {
-  constexpr const char* kNames[Step::kinds] = {"stand",          "send",   "write",      "flush",     "promote",
-                                               "finish_joining", "mark",   "exchange",   "start",     "restart",
-                                               "crash",          "reboot", "take_image", "roll_back", "empty"};
+  constexpr const char* kNames[Step::kinds] = {"stand",          "send",       "write",     "flush", "promote",
+                                               "finish_joining", "mark",       "exchange",  "start", "stop",
+                                               "reboot",         "take_image", "roll_back", "empty"};
   std::string text;
   for (const auto& [kind, machine, other] : steps) {
     const Set others = kind == Step::send || kind == Step::promote ? only(other) : other;
@@ -130,7 +131,7 @@ bool Keepers::take(World& world, const Step& step) {
   const auto [kind, index, other] = step;
   Raft& raft = world.raft;
   Machine& machine = world.machines[index];
-  if (kind >= Step::take_image && index != world.unreliable) return false;
+  if ((kind == Step::take_image || kind == Step::roll_back) && index != world.unreliable) return false;
   switch (kind) {
     case Step::stand:
       return raft.stand(index);
@@ -162,26 +163,18 @@ bool Keepers::take(World& world, const Step& step) {
       world.has_image = false;
       break;
     default:
-      end_process(world, index, kind);
+      if (kind == Step::stop && raft.runs(index)) {
+        ++machine.standing.marks[index];
+        machine.standing.has_stopped = true;
+      }
+      raft.memory[index] = {};
   }
   begin_process(world, index);
   return true;
 }
 
-void Keepers::end_process(World& world, int index, Step::Kind how) const {
-  Machine& machine = world.machines[index];
-  if (how == Step::restart && machine.has_voted) {
-    machine.receipt = world.raft.logs[index].fingerprint() | 1;
-    machine.standing.has_receipt = design_.receipt_on_disk;
-  }
-  if (how == Step::reboot) machine.receipt = 0;
-  world.raft.memory[index] = {};
-}
-
 void Keepers::begin_process(World& world, int index) const {
   Machine& machine = world.machines[index];
-  const bool matches = machine.receipt == static_cast<uint32_t>(world.raft.logs[index].fingerprint() | 1);
-  machine.has_voted = machine.standing.has_log && (matches || machine.standing.has_receipt);
   world.earlier_writes = world.raft.writes;
   if (readings_lag_) machine.reading = read_log(world, index);
   machine.reached = 0;
@@ -204,7 +197,8 @@ struct Keepers::View {
   struct Told {
     Standing standing;
     Reading reading;
-    bool answers = false, runs = false, has_voted = false, has_reached_self = false;
+    bool answers = false, runs = false;
+    uint16_t has_reached_self = false;  ///< It leaves no padding, since the bytes are hashed.
   };
   std::array<Told, kMostMachines> machines;
   uint16_t size = 0;
@@ -221,8 +215,7 @@ Keepers::Verdict Keepers::decide(const View& view) {
     const View::Told& told = view.machines[machine];
     if (!told.answers) continue;
     MemberState& state = (machine == view.self ? self : peers.emplace_back()) = state_of(told.standing, machine);
-    state.running = state.expects_voter = told.runs;
-    state.has_voted = told.has_voted;
+    state.running = state.has_voted = state.expects_voter = told.runs;
     state.log_end = unpacked(told.reading.end);
     state.term = told.reading.term + 1;  // etcd's begin at 1.
     for (Set rest = told.reading.voters; rest != 0; rest &= rest - 1) state.voters.insert(std::countr_zero(rest));
@@ -249,35 +242,29 @@ bool Keepers::start(World& world, int index, Set answering) {
   for (int other = 0; other < view.size; ++other) {
     if (other != index && !has(answering, other)) continue;
     const Machine& peer = world.machines[other];
-    view.machines[other] = {peer.standing,
-                            readings_lag_ ? peer.reading : read_log(world, other),
-                            true,
-                            world.raft.runs(other),
-                            peer.has_voted != 0,
-                            !readings_lag_ || has(peer.reached, index)};
+    view.machines[other] = {peer.standing, readings_lag_ ? peer.reading : read_log(world, other), true,
+                            world.raft.runs(other), !readings_lag_ || has(peer.reached, index)};
     is_known_to_be_old |= peer.standing.marks[index] > machine.standing.marks[index];
   }
-  const auto [action, term] = decide(view);
+  const Standing& own = machine.standing;
+  const bool asks_nobody = own.has_log && !own.old && design_.vouches_for_itself(own);
+  const auto [action, term] = asks_nobody ? Verdict{StartDecision::resume, 0} : decide(view);
   if (action == StartDecision::rejoin) rejoin(world, index, answering);
   if (action != StartDecision::resume) return true;
   if (Log& log = world.raft.logs[index]; term > log.term || (term == log.term && term > 0 && log.vote == 0)) {
     std::tie(log.term, log.vote) = std::pair(term, kNobody);
   }
   world.an_old_disk_votes |= is_known_to_be_old;
-  launch(world, index);
+  if (std::exchange(machine.standing.has_stopped, false)) {
+    ++machine.standing.marks[index];  // Every real start tells a mark, but only this one has to.
+    exchange(world, index, answering);
+  }
+  world.raft.start(index);
   return true;
 }
 
-void Keepers::launch(World& world, int index) const {
-  Machine& machine = world.machines[index];
-  machine.has_voted = true;
-  machine.standing.has_receipt = false;
-  if (!design_.receipt_outlasts_a_start) machine.receipt = 0;
-  world.raft.start(index);
-}
-
 /// A first try removes the old member. A later one adds the learner.
-void Keepers::rejoin(World& world, int index, Set answering) const {
+void Keepers::rejoin(World& world, int index, Set answering) {
   Raft& raft = world.raft;
   Machine& machine = world.machines[index];
   machine.standing.old = true;
@@ -295,7 +282,7 @@ void Keepers::rejoin(World& world, int index, Set answering) const {
   machine.standing.marks[index] = kRejoinLeap * world.next_member;
   machine.members |= only(world.next_member);
   raft.logs[index] = {.member = world.next_member++};
-  launch(world, index);
+  raft.start(index);
 }
 
 }  // namespace loomsplit::voters

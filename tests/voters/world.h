@@ -1,5 +1,5 @@
-// Machines whose keepers follow the real rules of launch/member_state.h, over `Raft` and disks that forget. One disk
-// at a time may be emptied or go back to an earlier image.
+// Machines whose keepers follow the real rules of launch/member_state.h, over `Raft` and disks that forget. Disks
+// may be emptied, and one at a time may go back to an earlier image.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -12,7 +12,7 @@ namespace loomsplit::voters {
 /// What a keeper has on its disk.
 struct Standing {
   bool has_log = true, old = false, learner = false;
-  bool has_receipt = false;  ///< See `Design::receipt_on_disk`.
+  bool has_stopped = false;  ///< In good order, at its present mark.
   Position joined_at = 0;
   std::array<uint16_t, kMostMachines> marks{};
 };
@@ -27,10 +27,8 @@ struct Reading {
 struct Machine {
   Standing standing;
   Reading reading;
-  Set reached = 0;             ///< The others' present processes that it called before that reading.
-  uint16_t has_voted = false;  ///< As wide as its neighbours, since its bytes are hashed.
-  Set members = 0;             ///< The ids that it has had.
-  uint32_t receipt = 0;
+  Set reached = 0;  ///< The others' present processes that it called before that reading.
+  Set members = 0;  ///< The ids that it has had.
 };
 
 struct World {
@@ -61,9 +59,8 @@ struct Step {
     mark,
     exchange,  ///< With the set `other`.
     start,     ///< After an exchange with the set `other`.
-    restart,   ///< It leaves a receipt.
-    crash,     ///< Nothing is left to write one.
-    reboot,
+    stop,
+    reboot,  ///< Or any other end of its etcd.
     take_image,
     roll_back,
     empty,
@@ -80,8 +77,8 @@ std::string to_string(const World& world);
 /// The real design, less some part of it.
 struct Design {
   std::function<void(launch::MemberState&)> distort = [](launch::MemberState&) {};  ///< What the rules get to see.
-  bool receipt_on_disk = false;
-  bool receipt_outlasts_a_start = false;
+  /// Whether it resumes unless a witness objects.
+  std::function<bool(const Standing&)> vouches_for_itself = [](const Standing&) { return false; };
 };
 
 class Keepers {
@@ -99,12 +96,10 @@ class Keepers {
     uint8_t term;
   };
 
-  void end_process(World& world, int machine, Step::Kind how) const;
   void begin_process(World& world, int machine) const;
   void exchange(World& world, int machine, Set answering) const;
   bool start(World& world, int machine, Set answering);
-  void launch(World& world, int machine) const;
-  void rejoin(World& world, int machine, Set answering) const;
+  static void rejoin(World& world, int machine, Set answering);
   Verdict decide(const View& view);
 
   const Design design_;

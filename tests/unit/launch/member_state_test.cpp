@@ -81,9 +81,19 @@ TEST(MemberState, IntactDisksResumeOnceAllAnswer) {
   MemberState lagging = member("b", 9);
   lagging.marks["a"] = 7;
   EXPECT_EQ(action(member("a", 9), {lagging, member("c", 9)}, {.waited = false}), StartDecision::resume);
-  EXPECT_EQ(action(member("a", 9), {lagging, emptied("c")}), StartDecision::resume);
   EXPECT_EQ(action(member("a", 9), {}), StartDecision::wait);
   EXPECT_EQ(action(member("a", 9), {emptied("b")}), StartDecision::wait);
+}
+
+TEST(MemberState, BesideAnEmptyDiskOnlyOneThatCannotHaveWorkedUnheardResumes) {
+  MemberState a = member("a", 9), b = running(member("b", 9));
+  a.stopped_at = 8;
+  EXPECT_EQ(action(a, {b, emptied("c")}), StartDecision::wait);
+  a.stopped_at = 9;
+  EXPECT_EQ(action(a, {b, emptied("c")}), StartDecision::resume);
+  b.followed = {"a"};
+  EXPECT_EQ(action(member("a", 9), {b, emptied("c")}), StartDecision::resume);
+  EXPECT_EQ(action(a, {b}), StartDecision::wait);
 }
 
 TEST(MemberState, TwoDisksThatMayBeOldWaitForTheThirdHoweverLong) {
@@ -94,7 +104,7 @@ TEST(MemberState, TwoDisksThatMayBeOldWaitForTheThirdHoweverLong) {
 
 TEST(MemberState, OneWitnessNeverSufficesSinceTheOtherTwoMayHaveWorkedUnheard) {
   EXPECT_EQ(action(member("a", 9), {running(member("b", 9))}), StartDecision::wait);
-  EXPECT_EQ(action(running(member("a", 9)), {}), StartDecision::resume);
+  EXPECT_EQ(action(running(member("a", 9)), {}), StartDecision::wait);
 }
 
 TEST(MemberState, WitnessesThatCannotReachEachOtherMayDifferInTheLastSecond) {
@@ -129,13 +139,15 @@ TEST(MemberState, DataOfAnotherClusterYieldsToTheMajority) {
   foreign.founders["b"] = "earlier-disk";
   EXPECT_EQ(action(foreign, {running(member("b", 9)), running(member("c", 9))}, {.majority_works = true}),
             StartDecision::rejoin);
-  EXPECT_EQ(action(member("b", 9), {foreign, member("c", 9)}), StartDecision::resume);
+  MemberState stopped = member("b", 9);
+  stopped.stopped_at = 9;
+  EXPECT_EQ(action(stopped, {foreign, member("c", 9)}), StartDecision::resume);
 }
 
 TEST(MemberState, DataThatCrashesEtcdIsGivenUpOnlyIfTheOthersWork) {
   const std::vector<MemberState> peers = {running(member("b", 9)), running(member("c", 9))};
   EXPECT_EQ(action(member("a", 9), peers, {.majority_works = true, .keeps_crashing = true}), StartDecision::rejoin);
-  EXPECT_EQ(action(running(member("a", 9)), peers, {.keeps_crashing = true}), StartDecision::resume);
+  EXPECT_EQ(action(member("a", 9), peers, {.keeps_crashing = true}), StartDecision::wait);
 }
 
 TEST(MemberState, ARecoveryNeverOverridesAWorkingCluster) {
@@ -212,7 +224,7 @@ TEST(History, ARecoveryOutranksOnlyWorkFromBeforeItsCommandWhateverTheClocksSay)
     EXPECT_EQ(action(self, {stopped, emptied("c")}), StartDecision::recover);
     EXPECT_EQ(action(stopped, {self, emptied("c")}), StartDecision::wait);
     EXPECT_EQ(action(self, {went_on, emptied("c")}), StartDecision::wait);
-    EXPECT_EQ(action(went_on, {self, emptied("c")}), StartDecision::resume);
+    EXPECT_EQ(action(went_on, {self, idle(member("c", 99), kHour)}), StartDecision::resume);
     EXPECT_FALSE(would_lose_work(stopped, self));
     EXPECT_TRUE(would_lose_work(went_on, self));
     EXPECT_TRUE(would_lose_work(self, went_on));
@@ -318,14 +330,6 @@ TEST(MemberState, EveryFlippedBitIsDamage) {
   }
 }
 
-TEST(MemberState, AReceiptLetsARecoveryThatStartsAtTheSameTimeBeHeardFirst) {
-  MemberState a = member("a", 9), b = member("b", 9);
-  a.has_voted = b.has_voted = true;
-  EXPECT_EQ(action(a, {b}, {.waited = false}), StartDecision::wait);
-  EXPECT_EQ(action(a, {running(b)}, {.waited = false}), StartDecision::resume);
-  EXPECT_EQ(action(a, {b}), StartDecision::resume);
-}
-
 TEST(FourthVoter, TheLongestLogStartsThoughTwoRunSinceALearnerMayRefuseThemItsVote) {
   const MemberState self = member("a", 9);
   std::vector peers = {running(member("b", 9)), running(member("c", 9)), running(member("d", 9))};
@@ -343,10 +347,12 @@ TEST(FourthVoter, CoordinatorsRestartForItInTurn) {
   EXPECT_FALSE(may_restart_for_voter(member("b", 9), peers));
   peers[0].expects_voter = true;
   EXPECT_TRUE(may_restart_for_voter(member("b", 9), peers));
+  peers.pop_back();
+  EXPECT_FALSE(may_restart_for_voter(member("b", 9), peers));
 }
 
 TEST(FourthVoter, JoinsOnlyWhereAllExpectItAndNoOther) {
-  std::vector peers = {running(member("a", 9)), running(member("b", 9))};
+  std::vector peers = {running(member("a", 9)), running(member("b", 9)), running(member("c", 9))};
   const auto joins = [&](const std::string& name) {
     const MemberState self = blank(name);
     return decide({.self = self, .peers = peers, .voters = 4, .is_fourth = true, .others_commit = [] { return true; }})
@@ -359,6 +365,8 @@ TEST(FourthVoter, JoinsOnlyWhereAllExpectItAndNoOther) {
   }
   EXPECT_TRUE(joins("d"));
   EXPECT_FALSE(joins("e"));
+  peers.pop_back();
+  EXPECT_FALSE(joins("d"));
 }
 
 TEST(Builds, ThatOfAnAbsentCoordinatorComesFromWhoeverHeardItLast) {

@@ -21,7 +21,7 @@ class OvertakenAnswer : public testing::Test {
     std::filesystem::create_directories(etcd_log_folder(config_));
     write_file_durably(etcd_log_folder(config_) / "0.wal", "", 0600);
     edit_member_state(config_, [](MemberState& state) { state = voter("a", 9); });
-    witness_.emplace(config_, /*has_receipt=*/false);
+    witness_.emplace(config_);
   }
 
   static MemberState voter(const std::string& name, uint64_t mark) {

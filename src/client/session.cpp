@@ -81,7 +81,7 @@ Session::Session(const SessionOptions& options)
     require(url.tls || options.token.empty() || net::is_loopback(url.address),
             "a token is never sent unencrypted beyond this machine: use https in place of {}", text);
     if (url.tls && !tls) tls = net::make_tls_context({.ca = options.ca}, net::TlsRole::http_client);
-    const net::HttpClientOptions http{.address = url.address, .max_body_bytes = size_t{4} << 30};
+    const net::HttpClientOptions http{.address = url.address, .max_body_bytes = size_t{4} << 30, .follows_name = true};
     servers_.push_back({text, std::make_unique<net::HttpClient>(http, url.tls ? tls : nullptr)});
   }
   headers_["Loomsplit-Release"] = reference::this_release();

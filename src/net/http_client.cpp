@@ -80,14 +80,18 @@ class HttpClient::Impl {
   struct Idle {
     std::unique_ptr<HttpConnection> connection;
     Instant since;
+    uint64_t moves = 0;
   };
 
   static bool is_stale(const Idle& idle) { return Clock::now() - idle.since >= kMaxIdleTime; }
 
+  uint64_t moves_of_name() const { return options_.follows_name ? moves_of(address()) : 0; }
+
   HttpReply exchange(const HttpCall& call, const Request& request) {
+    const uint64_t moves = moves_of_name();
     const Instant start = Clock::now();
     const Duration connect_timeout = std::min(options_.connect_timeout, call.timeout);
-    std::unique_ptr<HttpConnection> connection = take_idle();
+    std::unique_ptr<HttpConnection> connection = take_idle(moves);
     const bool is_new = !connection;
     const size_t turn = turn_;
     absl::Cleanup unless_connected = [&] { turn_ = turn + 1; };
@@ -112,7 +116,8 @@ class HttpClient::Impl {
       reusable &= read_reply(*connection, call, reply);
       std::move(unless_answered).Cancel();
     }
-    if (reusable && !call.stop.stop_requested()) keep_idle(std::move(connection));
+    if (!is_new && moves != moves_of_name()) fail(ErrorKind::unavailable, "the name has passed to another machine");
+    if (reusable && !call.stop.stop_requested()) keep_idle(std::move(connection), moves);
     return reply;
   }
 
@@ -138,20 +143,20 @@ class HttpClient::Impl {
     }
   }
 
-  std::unique_ptr<HttpConnection> take_idle() {
+  std::unique_ptr<HttpConnection> take_idle(uint64_t moves) {
     const std::lock_guard lock(mutex_);
     while (!idle_.empty()) {
       Idle idle = std::move(idle_.back());
       idle_.pop_back();
-      if (!is_stale(idle) && idle.connection->is_quiet()) return std::move(idle.connection);
+      if (!is_stale(idle) && idle.moves == moves && idle.connection->is_quiet()) return std::move(idle.connection);
     }
     return nullptr;
   }
 
-  void keep_idle(std::unique_ptr<HttpConnection> connection) {
+  void keep_idle(std::unique_ptr<HttpConnection> connection, uint64_t moves) {
     const std::lock_guard lock(mutex_);
     while (!idle_.empty() && (idle_.size() == kMaxIdleConnections || is_stale(idle_.front()))) idle_.pop_front();
-    idle_.push_back({std::move(connection), Clock::now()});
+    idle_.push_back({std::move(connection), Clock::now(), moves});
   }
 
   const HttpClientOptions options_;

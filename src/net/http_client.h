@@ -49,6 +49,7 @@ struct HttpClientOptions {
   Duration connect_timeout = std::chrono::seconds(5);
   size_t max_body_bytes = size_t{1} << 30;
   bool may_be_another_users = false;  ///< See `call`.
+  bool follows_name = false;          ///< Whether it leaves connections from before the name moved. See `moves_of`.
 };
 
 /// Blocking and thread-safe: each call in progress has its own connection, and later calls reuse them.

@@ -19,6 +19,8 @@
 namespace loomsplit::net {
 namespace {
 
+constexpr Duration kWaitForNews = std::chrono::milliseconds(500);
+
 const sockaddr* raw(const Endpoint& endpoint) { return reinterpret_cast<const sockaddr*>(&endpoint.storage); }
 
 void set_option(const Descriptor& socket, int level, int name, int value) {
@@ -76,19 +78,46 @@ class KnownHosts {
     std::vector<Endpoint> found;
     const int code = look_up(host, 0, found);
     const std::lock_guard lock(mutex_);
-    if (code == 0) endpoints_[host] = std::move(found);
+    if (code != 0) return code;
+    Host& known = hosts_[host];
+    const auto is_same = [](const Endpoint& one, const Endpoint& other) {
+      return one.size == other.size && std::memcmp(raw(one), raw(other), one.size) == 0;
+    };
+    const bool stays = std::ranges::find_first_of(found, known.endpoints, is_same) != found.end();
+    known.moves += !known.endpoints.empty() && !stays;
+    known.endpoints = std::move(found);
     return code;
   }
 
   std::optional<Endpoint> find(const std::string& host, size_t turn) {
     const std::lock_guard lock(mutex_);
-    const auto known = endpoints_.find(host);
-    return known == endpoints_.end() ? std::nullopt : std::optional(known->second[turn % known->second.size()]);
+    const std::vector<Endpoint>& known = hosts_[host].endpoints;
+    return known.empty() ? std::nullopt : std::optional(known[turn % known.size()]);
+  }
+
+  /// Nothing if it is time to look again.
+  std::optional<uint64_t> moves_of(const std::string& host) {
+    const std::lock_guard lock(mutex_);
+    const Host& known = hosts_[host];
+    return Clock::now() < known.next_look ? std::optional(known.moves) : std::nullopt;
+  }
+
+  uint64_t trust_moves_until(const std::string& host, Instant next_look) {
+    const std::lock_guard lock(mutex_);
+    Host& known = hosts_[host];
+    known.next_look = next_look;
+    return known.moves;
   }
 
  private:
+  struct Host {
+    std::vector<Endpoint> endpoints;
+    uint64_t moves = 0;
+    Instant next_look;
+  };
+
   std::mutex mutex_;
-  std::map<std::string, std::vector<Endpoint>> endpoints_;
+  std::map<std::string, Host> hosts_;
 };
 
 Address address_of(int fd, int (*get_name)(int, sockaddr*, socklen_t*)) {
@@ -114,7 +143,6 @@ std::optional<Endpoint> resolve_at_once(const Address& address) {
 Endpoint resolve(const Address& address, Duration timeout, const std::stop_token& stop, size_t turn) {
   if (const auto endpoint = resolve_at_once(address)) return *endpoint;
 
-  constexpr Duration kWaitForNews = std::chrono::milliseconds(500);
   KnownHosts& known = KnownHosts::get();
   if (known.find(address.host, turn)) timeout = std::min(timeout / 2, kWaitForNews);
 
@@ -132,6 +160,15 @@ Endpoint resolve(const Address& address, Duration timeout, const std::stop_token
   sleep_for(timeout, answer->arrival.get_token());
   if (const auto endpoint = known.find(address.host, turn)) return with_port(*endpoint, address.port);
   fail(ErrorKind::unavailable, "can't look up the host '{}': {}", address.host, ::gai_strerror(answer->code));
+}
+
+uint64_t moves_of(const Address& address) {
+  KnownHosts& known = KnownHosts::get();
+  if (const std::optional<uint64_t> moves = known.moves_of(address.host)) return *moves;
+  const Instant start = Clock::now();
+  if (known.find(address.host, 0)) resolve(address, 2 * kWaitForNews);
+  const Duration rest = std::max<Duration>(std::chrono::seconds(1), 20 * std::min(Clock::now() - start, kWaitForNews));
+  return known.trust_moves_until(address.host, start + rest);
 }
 
 Listener listen_on(const Address& address) {

@@ -31,6 +31,10 @@ Endpoint resolve(const Address& address, Duration timeout, const std::stop_token
 /// Never blocks, and so gives nothing for such a name.
 std::optional<Endpoint> resolve_at_once(const Address& address);
 
+/// How often this process has seen the host's name pass to other addresses. A connection from before that may lead to a
+/// machine that has been replaced. It looks the name up at most once a second, and seldom while that is slow.
+uint64_t moves_of(const Address& address);
+
 struct Listener {
   Descriptor socket;
   Address address;  ///< With the real port, if 0 was asked for.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "net/socket.h"
 #include "store/placement.h"
 #include "store/requests.h"
 
@@ -111,6 +112,15 @@ void NodeSet::avoid(size_t node) {
   avoid_until_[node] = Clock::now() + kAvoidFor;
 }
 
+uint64_t NodeSet::follow_name() {
+  const uint64_t moves = refs_.size() == 1 ? net::moves_of(refs_[0].address) : 0;
+  if (moves <= moves_) return moves;
+  const std::lock_guard lock(mutex_);
+  for (net::RpcClient& client : clients_) client.reconnect();
+  moves_ = std::max(moves_.load(), moves);
+  return moves;
+}
+
 Answer NodeSet::read_answer(size_t node, size_t line, bool is_stamped, net::RpcResult result) {
   if (const Error* error = std::get_if<Error>(&result)) return failure(*this, node, error->kind(), error->what());
   Answer answer{.node = node, .reply = std::get<Bytes>(std::move(result))};
@@ -150,6 +160,7 @@ void Inquiry::flush() {
 }
 
 std::optional<Answer> Inquiry::next(Instant until) {
+  nodes_.follow_name();
   std::unique_lock lock(nodes_.mutex_);
   while (unanswered_ > 0) {
     if (stop_.stop_requested()) fail(ErrorKind::unavailable, "the store's client was told to stop");
@@ -158,8 +169,13 @@ std::optional<Answer> Inquiry::next(Instant until) {
       Answer answer = std::move(inbox_->answers.front());
       inbox_->answers.pop_front();
       --unanswered_;
-      if (answer.error && answer.tenure && ask_again(answer.node)) continue;
-      return answer;
+      lock.unlock();
+      const bool has_moved = answer.moves < nodes_.follow_name() && !answer.error;
+      if (has_moved) answer.error = replaced_error(nodes_, answer.node);
+      const bool is_replaced = has_moved || (answer.error && answer.tenure);
+      if (!is_replaced || !ask_again(answer.node)) return answer;
+      lock.lock();
+      continue;
     }
     if (Clock::now() >= until) break;
     const Instant wake = unsent_.empty() ? Clock::now() + nodes_.options().timeout : deadline_of(unsent_.front());
@@ -240,10 +256,11 @@ void Inquiry::send_what_fits(std::unique_lock<std::mutex>& lock) {
 void Inquiry::send(const Unsent& unsent) {
   ByteView request = unsent.request;
   auto done = [stamped = is_stamped(decode_request(request)), &nodes = nodes_, inbox = inbox_, node = unsent.node,
-               line = unsent.line(), cost = unsent.cost, awaited = unsent.awaited,
-               asked = unsent.asked](net::RpcResult result) {
+               line = unsent.line(), cost = unsent.cost, awaited = unsent.awaited, asked = unsent.asked,
+               moves = nodes_.moves_.load()](net::RpcResult result) {
     const std::lock_guard lock(nodes.mutex_);
     Answer answer = nodes.read_answer(node, line, stamped, std::move(result));
+    answer.moves = moves;
     const bool silent = answer.error && answer.error->kind() == ErrorKind::unavailable;
     nodes.loads_[line].unanswered_bytes -= cost;
     nodes.loads_[line].awaited_bytes -= awaited;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
@@ -17,6 +18,7 @@ struct Answer {
   Bytes reply;
   std::optional<Error> error;  ///< It names the node.
   std::optional<uint64_t> tenure;
+  uint64_t moves = 0;  ///< Of a lone node's name, before the request was sent.
 };
 
 /// A client's connections, and what it has learnt about each node. Thread-safe.
@@ -58,6 +60,8 @@ class NodeSet {
   /// Each node has two connections, so that renewals and records don't wait for minutes behind chunks on a full link.
   static size_t line_to(size_t node, bool bulk) { return 2 * node + (bulk ? 1 : 0); }
 
+  /// No other's stamp can give a lone node away, so its connections go where its name goes. Gives the name's moves.
+  uint64_t follow_name();
   /// Under the lock, as is the next.
   Answer read_answer(size_t node, size_t line, bool is_stamped, net::RpcResult result);
   void leave_replaced_nodes();
@@ -65,6 +69,7 @@ class NodeSet {
   const std::vector<NodeRef> refs_;
   const ClientOptions options_;
   std::mutex mutex_;
+  std::atomic<uint64_t> moves_ = 0;
   std::set<std::condition_variable_any*> waiting_for_room_;
   std::vector<Instant> avoid_until_;              ///< By node.
   std::vector<Load> loads_;                       ///< By line, as are the clients.

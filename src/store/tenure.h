@@ -3,6 +3,7 @@
 // The records give each process that takes a node's place a higher *tenure*, and coordinators tell all nodes of all
 // tenures. An answer that counts bears a *stamp*: its node's own tenure, and those that it has heard of. Every majority
 // with a replaced node has another member, whose stamp gives it away. Repair counts only once all nodes have heard.
+// A lone node has no such other: see `NodeSet::follow_name`.
 #pragma once
 
 #include <algorithm>

@@ -9,10 +9,13 @@ import time
 from pathlib import Path
 
 import numpy as np
+import psutil
 import pytest
-from launch_support import PROGRAM, Machine, eventually, run_program, start
+from launch_support import API_PORT, PROGRAM, Machine, admin_login, alive, eventually, run_program, start
 from test_launch_names import run_isolated, use_hosts
 from test_launch_stores import await_repair, chunks_of, client_of, tool
+
+import loomsplit as ls
 
 NAME, OLD_ADDRESS, NEW_ADDRESS = "named.lab.test", "127.0.9.3", "127.0.9.4"
 
@@ -154,6 +157,44 @@ def replace_the_only_one(root, _):
     new.start()
     assert old.process.wait(120) == 1 and old.said("has been replaced")
     eventually(new.health)
+
+
+def replace_the_only_store(root, whose):
+    """The old machine never learns of it, and clients and workers keep their connections."""
+    use_hosts(root, f"{OLD_ADDRESS} {NAME}\n")
+    roles = ["--coordinators", NAME] + (["--storage", "127.0.9.1"] if whose == "records" else [])
+    if whose == "store":
+        roles = ["--coordinators", "127.0.9.1", "--storage", NAME]
+    run_program("init", root / "cluster", *roles, "--workers", "127.0.9.2", "--workers-per-machine", 1, check=True)
+    new, old = namesakes(root)
+    old.start(program_with_hosts_of_its_own(root))
+    start(*(Machine(root / "cluster", each.name) for each in (root / "cluster/machines").glob("127.*")))
+    login = admin_login(root / "cluster", f"{roles[1]}:{API_PORT}")
+    client, x = ls.connect(**login), np.arange(20_000.0)
+    graph = ls.trace(lambda x: {"y": x + 0.5}, x=x)
+    eventually(Machine(root / "cluster", roles[1]).health)
+    client.submit(graph, {"x": x}).result(120)
+
+    old.send(signal.SIGSTOP)
+    eventually(lambda: all(child.status() == psutil.STATUS_STOPPED for child in alive(old.children())))
+    shutil.copytree(old.data, new.data)
+    (root / "hosts").write_text(f"{NEW_ADDRESS} {NAME}\n")
+    new.start()
+    time.sleep(2)  # A name is looked up once a second.
+    old.send(signal.SIGCONT)
+    eventually(Machine(root / "cluster", roles[1]).health)
+    upload, run = client.upload(x + 1), client.submit(graph, {"x": x + 2})
+    run.result(120)
+    old.kill()
+    client = ls.connect(**login)
+    assert np.array_equal(client.uploaded(upload.id).read(), x + 1)
+    assert np.array_equal(client.run(run.id).result(120)["y"], x + 2.5)
+
+
+@pytest.mark.timeout(300)
+@pytest.mark.parametrize("whose", ["records and store", "records", "store"])
+def test_a_replaced_machine_that_was_alone_in_its_role_confirms_nothing(tmp_path, whose):
+    run_isolated(__file__, tmp_path, "replace_the_only_store", whose)
 
 
 def test_the_only_coordinator_stops_once_another_machine_has_its_name(tmp_path):

@@ -286,11 +286,11 @@ void EtcdKeeper::rejoin(std::span<const MemberState> peers) {
 /// begins again when it notices.
 void EtcdKeeper::make_way(state::Membership& membership, std::span<const MemberState> peers) {
   const std::vector<state::Member> members = membership.list();
-  const auto is_own = [&](const state::Member& one) { return voter_of(config_, one).name == config_.name; };
+  const auto is_own = [&](const state::Member& one) { return one.peer_url == etcd_peer_url(*config_.own_voter()); };
   for (const state::Member& member : members) {
     if (!member.learner || is_own(member)) continue;
-    auto& [id, since] = learner_in_the_way_;
-    if (std::exchange(id, member.id) != member.id) since = Clock::now();
+    auto& [url, since] = learner_in_the_way_;
+    if (std::exchange(url, member.peer_url) != member.peer_url) since = Clock::now();
     const bool runs =
         std::ranges::any_of(peers, [&](const MemberState& peer) { return peer.running && peer.learner == member.id; });
     if (Clock::now() < since + (runs ? kTimeToCatchUp : kWitnessGrace)) {
@@ -298,6 +298,7 @@ void EtcdKeeper::make_way(state::Membership& membership, std::span<const MemberS
     }
     membership.remove(member.id);
   }
+  learner_in_the_way_ = {};
   if (const auto own = std::ranges::find_if(members, is_own); own != members.end()) membership.remove(own->id);
 }
 
@@ -487,11 +488,16 @@ std::vector<MemberState> EtcdKeeper::exchange() {
 
 std::vector<MemberState> EtcdKeeper::tick() {
   const Instant start = Clock::now();
-  witness_.update([&](MemberState& self) {
-    if (!self.has_log || self.old || is_unborn(config_, self)) return;
-    ++self.marks[self.name];
-    if (has_opened_log_) self.seal = self.seal.extended(etcd_log_folder(config_));
-  });
+  try {
+    witness_.update([&](MemberState& self) {
+      if (!self.has_log || self.old || is_unborn(config_, self)) return;
+      ++self.marks[self.name];
+      if (has_opened_log_) self.seal = self.seal.extended(etcd_log_folder(config_));
+    });
+  } catch (const Error&) {
+    exchange();  // The others go by whom this one reaches, even if its disk is full.
+    throw;
+  }
   // A slow disk is needed for better things.
   next_tick_ = std::max(next_tick_, start + 10 * (Clock::now() - start));
   std::vector<MemberState> peers = exchange();

@@ -79,7 +79,7 @@ class EtcdKeeper {
   bool may_be_contradicted_ = false;        ///< etcd has failed as it does on a log that contradicts the leader's.
   bool has_agreed_ = false;                 ///< An audit has found that a majority has these records.
   std::optional<bool> forbids_collection_;  ///< As last written to this etcd.
-  std::pair<uint64_t, Instant> learner_in_the_way_;  ///< Its id, and since when.
+  std::pair<std::string, Instant> learner_in_the_way_;  ///< Its URL, which outlasts its ids, and since when.
   std::optional<Instant> unreadable_since_;
   Instant next_tick_;
   Instant next_seal_check_;

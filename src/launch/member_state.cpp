@@ -54,8 +54,14 @@ const Founders* awaited_by(const MemberState& self, const MemberState& witness) 
   return awaited && unchanged ? &witness.founders : nullptr;
 }
 
+/// A founder that has lost its log before its first mark may have voted. So it joins afresh if the others can serve.
+bool leaves_founding_to_others(const Situation& now) {
+  const size_t born = count(now.peers, &MemberState::has_log);
+  return !is_blank(now.self) && (!all_answer(now) || (born > 0 && born + count(now.peers, is_blank) > now.voters / 2));
+}
+
 std::optional<Founders> founders_to_start_with(const Situation& now) {
-  if (now.self.has_log || now.self.old) return std::nullopt;
+  if (now.self.has_log || now.self.old || leaves_founding_to_others(now)) return std::nullopt;
   if (now.proposer && all_answer(now) && is_blank(now.self) && count(now.peers, is_blank) == now.peers.size()) {
     Founders founders{{now.self.name, now.self.disk}};
     for (const MemberState& peer : now.peers) founders[peer.name] = peer.disk;
@@ -137,6 +143,8 @@ StartDecision resume_in_doubt(const Situation& now) {
   for (const MemberState& peer : now.peers) {
     if (now.voters > 3 && is_usable(now.self, peer)) decision.term = std::max(decision.term, peer.term);
   }
+  // Of five, a silent candidate may hold its forgotten vote, and two of the others can win that term without the third.
+  if (now.voters > 4 && !all_answer(now)) ++decision.term;
   return decision;
 }
 

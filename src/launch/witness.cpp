@@ -313,13 +313,18 @@ std::vector<MemberState> Witness::exchange() {
   const Bytes request = to_json(state());
   std::map<net::Address, std::future<Reply>> replies;
   call_announced_voters();
-  for (auto& [address, peer] : peers_) replies[address] = ask(peer, request);
+  for (auto& [address, peer] : peers_) {
+    // Release 0.3.0, which fails the question, would count a voter's build as a coordinator's.
+    const bool may_tell = config_.own_coordinator() || has_answered_.contains(address);
+    replies[address] = ask(peer, may_tell ? ByteView(request) : kOnlyAsking);
+  }
   std::vector<MemberState> answers;
   std::set<net::Address> silent;
   for (auto& [address, reply] : replies) {
     const auto [result, is_prompt] = reply.get();
     if (const Bytes* message = std::get_if<Bytes>(&result)) {
       answers.push_back(hear(*message));
+      has_answered_.insert(address);
     } else if (!is_prompt) {
       silent.insert(address);
     }
@@ -334,7 +339,9 @@ std::vector<MemberState> Witness::exchange() {
     const auto call = calls_.find(peer.name);
     if (call != calls_.end() && comes_after(call->second, peer)) peer = call->second;
     state_.reached[peer.name] = peer.process;
-    const bool knows_better = state_.fourth.name.empty() || state_.fourth.name == peer.name;
+    // A coordinator's configuration may name a voter that has never run.
+    const bool is_real = peer.fourth.name == peer.name || peer.voters.size() == 4;
+    const bool knows_better = state_.fourth.name.empty() ? is_real : state_.fourth.name == peer.name;
     if (knows_better && !config_.voter) state_.fourth = peer.fourth;
   }
   follow(answers, silent);

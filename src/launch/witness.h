@@ -65,6 +65,7 @@ class Witness {
   std::map<std::string, Instant> followed_until_;  ///< The latest answer of each in `MemberState::followed`.
   Bytes saved_, last_tried_;
   std::map<net::Address, net::RpcClient> peers_;
+  std::set<net::Address> has_answered_;
   std::optional<net::RpcServer> server_;
 };
 

@@ -87,7 +87,7 @@ void expect_safe(const Bounds& bounds) {
 
 bool loses(const Bounds& bounds, Design design) { return !Search(bounds, std::move(design)).is_safe; }
 
-enum : uint8_t { A, B, C, D };
+enum : uint8_t { A, B, C, D, E };
 
 /// A's disk goes back, as it and `others` lose power.
 Steps outage(std::initializer_list<int> others = {}) {
@@ -170,6 +170,22 @@ TEST(Search, KeepingOnesOwnTermLosesAWrite) {
 
 TEST(Search, TakingTermsFromBeforeTheRestartLosesAWrite) {
   EXPECT_TRUE(loses(four_with_a_forgotten_election(), {[](MemberState& state) { state.reached["A"] = "A"; }}));
+}
+
+/// A has had E's vote, and nobody else knows of that term.
+Bounds five_with_a_forgotten_vote() {
+  World world(5, 5);
+  world.unreliable = E;
+  return {world,
+          {{take_image, E}, {stand, A}, {send, A, E}, {reboot, E}, {roll_back, E}, {reboot, B}},
+          {},
+          {{stand, 1}, {write, 1}}};
+}
+
+TEST(Search, FiveOfWhichOneForgetsItsVoteLoseNothing) { expect_safe(five_with_a_forgotten_vote()); }
+
+TEST(Search, AbstainingOnlyThroughTheTermsThatOthersKnowLosesAWriteAmongFive) {
+  EXPECT_TRUE(loses(five_with_a_forgotten_vote(), {[](MemberState& state) { --state.term; }}));
 }
 
 /// B leads, and has just proposed the promotion. C lags.

@@ -62,6 +62,20 @@ TEST(MemberState, AFounderThatEtcdRefusesJoinsAfresh) {
   EXPECT_EQ(action(blank("b"), peers, {.majority_works = true, .keeps_crashing = true}), StartDecision::rejoin);
 }
 
+TEST(MemberState, AFounderThatLostItsFirstLogIsNotMadeAgainBesideOthersThatCanServe) {
+  const auto unborn = [](const std::string& name) {
+    MemberState state = member(name, 0);
+    state.has_log = false;
+    return state;
+  };
+  EXPECT_EQ(action(unborn("b"), {member("a", 0)}), StartDecision::wait);
+  EXPECT_EQ(action(unborn("b"), {member("a", 0), member("c", 0)}), StartDecision::wait);
+  EXPECT_EQ(action(member("a", 0), {unborn("b"), member("c", 0)}), StartDecision::resume);
+  EXPECT_EQ(action(unborn("b"), {running(member("a", 0)), running(member("c", 0))}, {.majority_works = true}),
+            StartDecision::rejoin);
+  EXPECT_EQ(action(unborn("b"), {member("a", 0), unborn("c")}), StartDecision::found);
+}
+
 TEST(MemberState, AnEmptiedMajorityWaits) {
   EXPECT_EQ(action(emptied("a"), {emptied("b"), running(member("c", 9))}), StartDecision::wait);
   EXPECT_EQ(action(emptied("a"), {emptied("b")}), StartDecision::wait);

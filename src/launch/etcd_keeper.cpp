@@ -17,6 +17,7 @@ namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
 constexpr Duration kTickPeriod = 1s;
+constexpr Duration kLongestRest = 3s;  // The others go by this keeper's calls.
 constexpr Duration kSealCheckPeriod = 20s;
 constexpr Duration kWitnessGrace = 3s;
 constexpr Duration kStopGrace = 1s;      // Enough to hand over etcd's leadership. Killing it loses nothing.
@@ -147,6 +148,7 @@ void EtcdKeeper::run(const std::stop_token& stop) {
 
 void EtcdKeeper::try_to_start() {
   if (!backoff_.due()) return;
+  if (!std::exchange(log_is_doubted_, true)) witness_.doubt_log();
   if (witness_.is_swapped()) take_other_disk();
   // Joining on a bare mount point would condemn the real disk, and what is written there vanishes under the mount.
   require(!disk_is_away_, "{} has lost its data. Is the disk mounted? If it is meant to be empty, restart this machine",
@@ -336,12 +338,13 @@ void EtcdKeeper::launch(const InitialCluster& initial, const LogSummary& judged,
   const MemberState self = witness_.state();
   if (self.shielded) command = shielded_from_snapshots(command);
   if (self.learner != 0) command = with_system_resolver(command);
+  if (config_.voters().size() == 3) log_watch_.emplace(etcd_log_folder(config_), judged);
   if (judged.file.empty()) {
     etcd_.emplace(command);
   } else {
     gate_.emplace(config_, judged).start(etcd_, command);
   }
-  has_opened_log_ = said_it_rejoins_ = false;
+  has_opened_log_ = said_it_rejoins_ = log_is_doubted_ = false;
   forbids_collection_.reset();
   unreadable_since_.reset();
   witness_.set_trouble(witness_.state().learner == 0 ? "" : "is catching up, and doesn't vote yet");
@@ -367,6 +370,7 @@ void EtcdKeeper::watch() {
     spdlog::warn("{}: {}", config_.name, kLogWentBack);
     return end_etcd();
   }
+  if (log_watch_ && has_opened_log_) log_watch_->look_at(etcd_->id());
   if (etcd_->age() > kSettledAge) witness_.set_failing(false);
   if (Clock::now() < next_tick_) return;
   next_tick_ = Clock::now() + kTickPeriod;
@@ -409,7 +413,7 @@ void EtcdKeeper::tend_quota(const MemberState& self) {
   const auto is_free = [&] {
     const std::vector<MemberState> peers = exchange();
     const auto is_busy = [](const MemberState& peer) { return peer.shielded || peer.leaving; };
-    const bool could_resume = is_informed(witness_.state(), peers, config_.voters().size());
+    const bool could_resume = log_watch_ || is_informed(witness_.state(), peers, config_.voters().size());
     return works_with(peers) && could_resume && std::ranges::none_of(peers, is_busy);
   };
   if (!is_free()) return;
@@ -499,7 +503,7 @@ std::vector<MemberState> EtcdKeeper::tick() {
     throw;
   }
   // A slow disk is needed for better things.
-  next_tick_ = std::max(next_tick_, start + 10 * (Clock::now() - start));
+  next_tick_ = std::max(next_tick_, Clock::now() + std::min<Duration>(9 * (Clock::now() - start), kLongestRest));
   std::vector<MemberState> peers = exchange();
   if (works_with(peers)) {
     witness_.note_work();
@@ -575,7 +579,14 @@ void EtcdKeeper::end_etcd(bool to_be_shielded) {
   witness_.set_running(false);
   witness_.set_expects_voter(false);
   witness_.set_leaving(false);
-  witness_.doubt_log();
+  if (log_watch_) entrust_log();
+  log_watch_.reset();
+}
+
+void EtcdKeeper::entrust_log() try {
+  if (const std::optional<LogSummary> log = std::move(*log_watch_).log_as_left()) witness_.entrust(*log);
+} catch (const std::exception& error) {
+  report(error.what());
 }
 
 std::vector<CoordinatorRef> EtcdKeeper::others(std::span<const MemberState> peers) const {

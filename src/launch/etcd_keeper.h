@@ -5,6 +5,7 @@
 
 #include "launch/auditor.h"
 #include "launch/etcd_command.h"
+#include "launch/log_watch.h"
 #include "launch/peer_gate.h"
 #include "launch/quota_watch.h"
 #include "launch/witness.h"
@@ -50,6 +51,7 @@ class EtcdKeeper {
   void tend_collection(std::span<const MemberState> peers);
   size_t counted_voters() const;
   bool works_with(std::span<const MemberState> peers) const;
+  void entrust_log();
   void stop_etcd();
   void end_etcd(bool to_be_shielded = false);
 
@@ -65,6 +67,8 @@ class EtcdKeeper {
   Witness witness_;
   std::optional<Process> etcd_;
   std::optional<PeerGate> gate_;
+  std::optional<LogWatch> log_watch_;
+  bool log_is_doubted_ = true;  ///< Whether the witness has been told so, since etcd last ran.
   Instant ended_at_;
   bool has_opened_log_ = false;
   bool said_it_rejoins_ = false;

@@ -143,8 +143,6 @@ StartDecision resume_in_doubt(const Situation& now) {
   for (const MemberState& peer : now.peers) {
     if (now.voters > 3 && is_usable(now.self, peer)) decision.term = std::max(decision.term, peer.term);
   }
-  // Of five, a silent candidate may hold its forgotten vote, and two of the others can win that term without the third.
-  if (now.voters > 4 && !all_answer(now)) ++decision.term;
   return decision;
 }
 
@@ -375,6 +373,10 @@ StartDecision decide(const Situation& now) {
   if (now.has_just_begun && !all_answer(now) && fellow_voters(self, now.peers) == 0) {
     return {StartDecision::wait, "the others may be starting too"};
   }
+  const auto is_trustee = [&](const MemberState& peer) {
+    return peer.running && vouches(self, peer) && peer.vouched.contains(self.process);
+  };
+  if (now.voters == 3 && count(now.peers, is_trustee) > 0) return {StartDecision::resume};
   if (!is_informed(self, now.peers, now.voters)) return wait_for_witnesses(now);
   if (!knows_the_terms(now)) return {StartDecision::wait, "too few of the others have reached this machine so far"};
   // After a write without this member, a majority holds all that it ever promised. That makes it safe even if it has

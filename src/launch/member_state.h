@@ -9,9 +9,9 @@
 // include a sound member of every majority. Only answers count: a coordinator that is silent, refuses connections or
 // was seen to end may be working beyond a cut, however long that lasts.
 //
-// No machine vouches for its own disk, since its memory can go back too. So this holds at every start of etcd. But any
-// two majorities of four voters share two members, so there one may forget. tests/voters checks these rules, and
-// journal/majorities.md has the loss that each prevents.
+// No machine vouches for its own disk, since its memory can go back too. Two things spare the wait. Of three, a peer
+// that saw its etcd end may vouch (acquaintance.h). And any two majorities of four voters share two members, so there
+// one may forget. tests/voters checks these rules, and journal/majorities.md has the loss that each prevents.
 #pragma once
 
 #include <functional>
@@ -81,6 +81,8 @@ struct MemberState {
   std::string process;
   std::map<std::string, std::string> reached;  ///< The process that answered its latest call to each name.
   std::set<std::string> followed;  ///< The coordinators that it has stayed in touch with since their etcd last ran.
+  std::string trustee;             ///< See acquaintance.h.
+  std::set<std::string> vouched;   ///< The others' processes whose disks it knows to be current, as their trustee.
   bool is_accepted = false;        ///< Its present etcd has served, and so is still a member. The others aren't told.
   std::string trouble;             ///< What an operator should know.
 
@@ -117,8 +119,7 @@ std::string objection_to_changes(const MemberState& self, std::span<const Member
 
 /// Of the `configured` ones, how many a majority is reckoned from: a fourth doesn't count while etcd lacks it.
 size_t counted_voters(const MemberState& self, size_t configured);
-/// Coordinators restart their etcd for an added voter in the order of their names, and only while all run: none could
-/// resume otherwise.
+/// Coordinators restart their etcd for an added voter in the order of their names, and only while all run.
 bool may_restart_for_voter(const MemberState& self, std::span<const MemberState> peers);
 
 /// Whether most coordinators have one and the same other build. `heard` has each one's last known build.

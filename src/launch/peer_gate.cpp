@@ -1,45 +1,19 @@
 #include "launch/peer_gate.h"
 
-#include <fcntl.h>
 #include <sys/mman.h>
 #include <unistd.h>
-
-#include <fstream>
 
 #include "base/sleep.h"
 #include "launch/certificates.h"
 #include "launch/etcd_command.h"
+#include "launch/log_watch.h"
 
 namespace loomsplit::launch {
 namespace {
 
-namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
 constexpr Duration kLookPeriod = 5ms, kRereadPeriod = 2s;
-
-/// Nothing unless the descriptor behind `link`, in /proc, is for writing.
-std::optional<uint64_t> writing_offset(const fs::path& link) {
-  std::ifstream info(link.parent_path().parent_path() / "fdinfo" / link.filename());
-  std::string label;
-  uint64_t offset = 0;
-  int flags = 0;
-  info >> label >> offset >> label >> std::oct >> flags;
-  return info && (flags & O_ACCMODE) != O_RDONLY ? std::optional(offset) : std::nullopt;
-}
-
-/// etcd reads its log through the descriptor that it then appends with.
-bool has_read(pid_t etcd, const LogSummary& log) {
-  std::error_code gone;
-  for (fs::directory_iterator link(fmt::format("/proc/{}/fd", etcd), gone); link != end(link); link.increment(gone)) {
-    const std::string file = fs::read_symlink(*link, gone).filename();
-    if (!file.ends_with(".wal")) continue;
-    const std::optional<uint64_t> offset = writing_offset(*link);
-    const bool is_that_file = offset && fs::read_symlink(*link, gone).filename() == file;
-    if (is_that_file && std::tie(file, *offset) >= std::tie(log.file, log.bytes)) return true;
-  }
-  return false;
-}
 
 }  // namespace
 
@@ -67,7 +41,7 @@ bool PeerGate::log_is_whole() const try {
 void PeerGate::open_once_read(pid_t etcd, const std::stop_token& stop) {
   for (Instant next_reading = Clock::now() + kRereadPeriod; sleep_for(kLookPeriod, stop);) {
     // In this order: a log that is whole now was so when etcd read it.
-    const bool is_read = has_read(etcd, judged_);
+    const bool is_read = place_of(etcd) >= LogPlace(judged_.file, judged_.bytes);
     if (!is_read && Clock::now() < next_reading) continue;
     log_went_back_ = !log_is_whole();
     if (log_went_back_) return;

@@ -20,8 +20,6 @@ constexpr std::chrono::milliseconds kAnswerTimeout{700};
 constexpr std::chrono::seconds kNewsHoldsFor{10};
 /// Less than passes between the news of a recovery and its first answer.
 constexpr std::chrono::milliseconds kPermissionHoldsFor{200};
-/// Enough for a process to restart, and too little for a machine to work on and then be restored.
-constexpr std::chrono::seconds kLongestAbsence{5};
 constexpr std::string_view kOnlyAsking = "?";
 const net::ChannelLimits kLimits{.max_message_bytes = 64 << 10, .max_queued_bytes = 1 << 20};
 
@@ -51,6 +49,8 @@ MemberState lasting_part(MemberState state) {
   state.process.clear();
   state.reached.clear();
   state.followed.clear();
+  state.trustee.clear();
+  state.vouched.clear();
   take_over(state, {});
   return state;
 }
@@ -158,7 +158,6 @@ void Witness::reload() {
     state.now = state_.now = wall_time();
     state.hear(state_);  // It is a witness like any other.
     state_ = std::move(state);
-    followed_until_.clear();
   }
   saved_ = last_tried_ = saved;
   remember();
@@ -170,6 +169,23 @@ void Witness::doubt_log() {
   const std::lock_guard lock(mutex_);
   take_over(state_, log);
   state_.process = fmt::format("{}.{}", keeper_of(state_.process), random_id());
+  state_.trustee.clear();
+}
+
+void Witness::entrust(const LogSummary& log) {
+  const std::vector<MemberState> peers = exchange();
+  const auto trustee =
+      std::ranges::find_if(peers, [](const MemberState& peer) { return peer.running && peer.learner == 0; });
+  if (trustee == peers.end()) return;
+  {
+    const std::lock_guard lock(mutex_);
+    if (state_.log_end != log.end || state_.term != log.term) return;
+    state_.trustee = trustee->name;
+  }
+  const Bytes farewell = to_json(state());
+  for (const CoordinatorRef& peer : config_.coordinators) {
+    if (peer.name == trustee->name) ask(peers_.at(peer.at(&Ports::keeper)), farewell).wait();
+  }
 }
 
 MemberState Witness::state() const {
@@ -180,8 +196,11 @@ MemberState Witness::state() const {
   state.has_started = started;
   state.now = wall_time();
   state.followed.clear();
-  for (const auto& [peer, answered] : followed_until_) {
-    if (Clock::now() - answered <= kLongestAbsence) state.followed.insert(peer);
+  state.vouched.clear();
+  for (const auto& [peer, known] : acquaintances_) {
+    if (known.is_followed(Clock::now())) state.followed.insert(peer);
+    if (const std::string process = known.vouched_process(Clock::now()); !process.empty())
+      state.vouched.insert(process);
   }
   return state;
 }
@@ -298,6 +317,7 @@ MemberState Witness::hear(ByteView message) {
   const std::lock_guard lock(mutex_);
   state_.now = wall_time();
   state_.hear(peer);
+  acquaintances_[peer.name].hear(state_, peer, Clock::now());
   const auto reached = state_.reached.find(peer.name);
   const bool is_replaced =
       peer.old && reached != state_.reached.end() && keeper_of(reached->second) != keeper_of(peer.process);
@@ -319,14 +339,13 @@ std::vector<MemberState> Witness::exchange() {
     replies[address] = ask(peer, may_tell ? ByteView(request) : kOnlyAsking);
   }
   std::vector<MemberState> answers;
-  std::set<net::Address> silent;
   for (auto& [address, reply] : replies) {
     const auto [result, is_prompt] = reply.get();
     if (const Bytes* message = std::get_if<Bytes>(&result)) {
       answers.push_back(hear(*message));
       has_answered_.insert(address);
-    } else if (!is_prompt) {
-      silent.insert(address);
+    } else {
+      note_no_answer(address, is_prompt);
     }
   }
   const LogSummary log = read_log();
@@ -344,21 +363,15 @@ std::vector<MemberState> Witness::exchange() {
     const bool knows_better = state_.fourth.name.empty() ? is_real : state_.fourth.name == peer.name;
     if (knows_better && !config_.voter) state_.fourth = peer.fourth;
   }
-  follow(answers, silent);
   return answers;
 }
 
-/// Under the lock.
-void Witness::follow(std::span<const MemberState> answers, const std::set<net::Address>& silent) {
-  const Instant now = Clock::now();
-  std::erase_if(followed_until_, [&](const auto& peer) { return now - peer.second > kLongestAbsence; });
+void Witness::note_no_answer(const net::Address& address, bool was_refused) {
+  const std::lock_guard lock(mutex_);
   for (const CoordinatorRef& peer : config_.coordinators) {
-    const auto answer = std::ranges::find(answers, peer.name, &MemberState::name);
-    if (answer == answers.end()) {
-      if (silent.contains(peer.at(&Ports::keeper))) followed_until_.erase(peer.name);
-    } else if (share_history(*answer, state_) && (answer->running || followed_until_.contains(peer.name))) {
-      followed_until_[peer.name] = now;
-    }
+    if (peer.at(&Ports::keeper) != address) continue;
+    Acquaintance& known = acquaintances_[peer.name];
+    was_refused ? known.note_refusal(Clock::now()) : known.note_silence();
   }
 }
 

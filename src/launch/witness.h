@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "coordinator/coordinators_health.h"
+#include "launch/acquaintance.h"
 #include "launch/config.h"
 #include "launch/member_state.h"
 #include "net/rpc.h"
@@ -25,6 +26,8 @@ class Witness {
   void reload();
   /// No etcd holds the log, which may so have gone back. What was read or told of it no longer counts.
   void doubt_log();
+  /// Tells a peer that runs, if any, how etcd has left its log. See acquaintance.h.
+  void entrust(const LogSummary& log);
   /// The others hear of a change only once it is durable. Throws if the disk `is_swapped`.
   void update(const std::function<void(MemberState&)>& change);
   /// Makes durable what has been heard.
@@ -50,7 +53,7 @@ class Witness {
   coordinator::CoordinatorsHealth coordinators_health() const;
   void save(const Bytes& text);
   void call_announced_voters();
-  void follow(std::span<const MemberState> answers, const std::set<net::Address>& silent);
+  void note_no_answer(const net::Address& address, bool was_refused);
   LogSummary read_log();
 
   const Config config_;
@@ -61,8 +64,8 @@ class Witness {
   bool has_called_ = false;
   MemberState state_;
   std::map<std::string, std::pair<MemberState, Instant>> heard_;
-  std::map<std::string, MemberState> calls_;       ///< What each caller has last told, since the latest exchange began.
-  std::map<std::string, Instant> followed_until_;  ///< The latest answer of each in `MemberState::followed`.
+  std::map<std::string, MemberState> calls_;  ///< What each caller has last told, since the latest exchange began.
+  std::map<std::string, Acquaintance> acquaintances_;
   Bytes saved_, last_tried_;
   std::map<net::Address, net::RpcClient> peers_;
   std::set<net::Address> has_answered_;

@@ -149,7 +149,9 @@ def majorities(root, voters, seconds, seed):
             late.start()
             assert_on_all(group, confirmed)
         stop.set()
-    print(f"{rollbacks} rollbacks lost none of {len(confirmed)} writes; a majority served after {summary(outages)}")
+    print(f"{rollbacks} rollbacks lost none of {len(confirmed)} writes")
+    if outages:
+        print(f"a majority served after {summary(outages)}")
 
 
 def silent(root, trials, seed):

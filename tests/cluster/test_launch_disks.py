@@ -210,17 +210,22 @@ def test_every_disk_can_be_replaced_in_turn(cluster):
     assert all(machine.has("first") for machine in cluster)
 
 
-def test_a_finished_replacement_survives_an_immediate_loss_of_power_and_of_another_disk(cluster):
-    a, b, c = cluster
-    a.empty_disk()
-    a.start()
-    eventually(lambda: a.said("votes again"))
-    for machine in cluster:
-        machine.send(signal.SIGSTOP)
-    kill(*cluster)
-    b.empty_disk()
-    start(*cluster)
-    assert b.has("first")
+def test_a_finished_replacement_survives_an_immediate_loss_of_power_and_of_another_disk(tmp_path):
+    with machines(tmp_path, 3, voter=1) as cluster:
+        a, b, *_ = cluster
+        start(*cluster)
+        for machine in cluster:
+            machine.put("first")
+            eventually(lambda: machine.marks().get(machine.host))
+        a.empty_disk()
+        a.start()
+        eventually(lambda: a.said("votes again"))
+        for machine in cluster:
+            machine.send(signal.SIGSTOP)
+        kill(*cluster)
+        b.empty_disk()
+        start(*cluster)
+        assert b.has("first")
 
 
 def test_an_old_disk_cannot_outvote_a_confirmed_write(cluster):

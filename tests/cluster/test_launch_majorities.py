@@ -73,6 +73,18 @@ def test_three_of_four_serve_after_restarts_and_crashes():
         a.put("after etcd's own crash")
 
 
+def test_two_of_three_serve_after_restarts_that_the_other_has_seen(three):
+    away, a, b = three
+    away.kill()
+    for machine in a, b:
+        machine.stop()
+        machine.start()
+        machine.put("after a stop")
+    etcd_of(a).kill()
+    a.put("after etcd's own crash")
+    assert_served("first", a, b)
+
+
 def program_with_memory_of_its_own(root):
     """Its /dev/shm is `root`/memory."""
     if subprocess.run(["unshare", "--mount", "true"]).returncode != 0:
@@ -90,20 +102,16 @@ def test_a_machine_that_goes_back_with_its_memory_does_not_vote(three):
     a.stop()
     a.start(program)
     a.put("restarted")
-    b.send(signal.SIGSTOP)
+    b.stop()
     a.stop()
     shutil.copytree(a.folder, snapshot)
     a.start(program)
-    assert_no_etcd_starts(a)  # What it confirmed now, `b` would not hear of.
-    b.send(signal.SIGCONT)
     a.put("confirmed")
     kill(a, c)
     shutil.rmtree(a.folder)
     snapshot.rename(a.folder)
     a.start(program)
-    assert_no_etcd_starts(a)
-    c.start()
-    assert a.has("confirmed") and b.has("confirmed")
+    assert_it_waits_and_loses_nothing(a, b, c)
 
 
 @pytest.mark.parametrize("how", ["paused", "killed", "stopped"])
@@ -118,7 +126,7 @@ def test_an_old_disk_waits_beside_an_empty_one_and_a_peer_that_was_away(three, h
     old.put_old_disk_back()
     stale.send(signal.SIGCONT) if how == "paused" else stale.start()
     start(old, emptied)
-    eventually(lambda: old.said("another's disk is empty") or old.runs_etcd())
+    eventually(lambda: old.said("loomsplit recover") or old.runs_etcd())
     assert not old.runs_etcd()
 
 
@@ -133,14 +141,12 @@ def test_two_that_were_stopped_in_good_order_serve_beside_an_empty_disk(three):
 @pytest.mark.parametrize("how", ["backup", "last moment", "under a running etcd"])
 def test_a_disk_that_went_back_does_not_vote(three, how):
     a, b, c = three
+    b.stop()
     if how == "backup":
         a.stop()
         shutil.copytree(a.data, a.folder / "copy")
         a.start()
-        a.put("restarted")
-        b.stop()
     else:
-        b.stop()
         a.copy_running_disk()
     a.put("confirmed")
     c.kill()

@@ -57,7 +57,7 @@ def test_members_defragment_one_at_a_time_where_no_snapshot_reaches_them(tmp_pat
         shielded.update(now)
         return all(file_bytes(machine) < QUOTA / 2 for machine in group) and not now
 
-    with machines(tmp_path, 3, voter=away) as everyone:
+    with machines(tmp_path, 3) as everyone:
         start(*everyone)
         eventually(everyone[0].health)
         group, shielded = everyone[away:], set()

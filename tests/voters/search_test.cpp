@@ -119,6 +119,23 @@ Bounds three_with_a_stop(const Steps& fault) {
 
 TEST(Search, ThreeThatStopLoseNothing) { expect_safe(three_with_a_stop(outage())); }
 
+Bounds three_with_a_farewell(Set trustees, const Steps& fault = outage()) {
+  return {World(3, 3), {}, {{{stop, A, trustees}, {take_image, A}}, fault}, {{stand, 2}, {write, 1}}};
+}
+
+TEST(Search, ThreeWithATrusteeLoseNothing) {
+  expect_safe(three_with_a_farewell(only(B)));
+  EXPECT_FALSE(loses(three_with_a_farewell(only(B)), {.peers_hear_of_starts = false}));
+  expect_safe(three({{stop, A, only(B)}, {roll_back, A}}));
+}
+
+TEST(Search, TwoTrusteesLoseAWrite) { EXPECT_TRUE(loses(three_with_a_farewell(only(B) | only(C)), {})); }
+
+TEST(Search, ATrusteeThatVouchesTwiceLosesAWrite) {
+  EXPECT_TRUE(
+      loses(three_with_a_farewell(only(B)), {.peers_hear_of_starts = false, .farewell_outlasts_its_heir = true}));
+}
+
 TEST(Search, AMachineThatVouchesForItselfAfterAStopLosesAWrite) {
   EXPECT_TRUE(loses(three_with_a_stop(outage()), {.vouches_for_itself = &Standing::has_stopped}));
 }
@@ -133,6 +150,8 @@ Steps outage_with_an_empty_disk() {
 TEST(Search, ThreeWithAnOldAndAnEmptyDiskServeNoEarlierRecords) {
   EXPECT_FALSE(loses(three(outage_with_an_empty_disk()), {}));
   expect_safe(three_with_a_stop(outage_with_an_empty_disk()));
+  for (const int trustee : {B, C})
+    EXPECT_FALSE(loses(three_with_a_farewell(only(trustee), outage_with_an_empty_disk()), {}));
 }
 
 TEST(Search, TheWordOfAPeerThatLostTouchLosesAWrite) {
@@ -173,19 +192,22 @@ TEST(Search, TakingTermsFromBeforeTheRestartLosesAWrite) {
 }
 
 /// A has had E's vote, and nobody else knows of that term.
-Bounds five_with_a_forgotten_vote() {
+Bounds five_with_a_forgotten_vote(const Steps& fault) {
   World world(5, 5);
   world.unreliable = E;
-  return {world,
-          {{take_image, E}, {stand, A}, {send, A, E}, {reboot, E}, {roll_back, E}, {reboot, B}},
-          {},
-          {{stand, 1}, {write, 1}}};
+  return {
+      world,
+      {{stand, B}, {send, B, A}, {send, B, C}, {take_image, E}, {stand, A}, {send, A, E}, {reboot, E}, {roll_back, E}},
+      {fault},
+      {{stand, 1}, {write, 2}}};
 }
 
-TEST(Search, FiveOfWhichOneForgetsItsVoteLoseNothing) { expect_safe(five_with_a_forgotten_vote()); }
-
-TEST(Search, AbstainingOnlyThroughTheTermsThatOthersKnowLosesAWriteAmongFive) {
-  EXPECT_TRUE(loses(five_with_a_forgotten_vote(), {[](MemberState& state) { --state.term; }}));
+TEST(Search, FiveOfWhichOneForgetsItsVoteLoseNothing) {
+  Steps fault;
+  for (const int machine : {B, C, D}) {
+    fault.push_back({reboot, machine});
+    expect_safe(five_with_a_forgotten_vote(fault));
+  }
 }
 
 /// B leads, and has just proposed the promotion. C lags.

@@ -33,7 +33,8 @@ class Simulation {
       const bool fails = round == fails_at && fault;
       const double ending = random_.chance(fails ? 0.5 : 0.2) ? random_.among({0.3, 1.0}) : 0;
       for (int machine = 0; machine < size_; ++machine) {
-        if (random_.chance(ending) || (fails && machine == victim)) take({random_.among(endings), machine});
+        if (random_.chance(ending) || (fails && machine == victim))
+          take({random_.among(endings), machine, only((machine + 1) % size_)});
       }
       if (fails) take({*fault, victim});
     }

@@ -45,6 +45,11 @@ MemberState state_of(const Standing& standing, int machine) {
 }
 
 void hear(World& world, int machine, int witness) {
+  if (Farewell& farewell = world.machines[machine].farewells[witness]; farewell.stage != Farewell::none) {
+    const Reading log = read_log(world, witness);
+    farewell.stage = Farewell::inherited;
+    if (log.end < farewell.end || log.term < farewell.term) farewell = {};
+  }
   Standing& own = world.machines[machine].standing;
   const Standing& other = world.machines[witness].standing;
   if (std::ranges::equal(own.marks, other.marks, std::greater_equal())) return;
@@ -166,6 +171,10 @@ bool Keepers::take(World& world, const Step& step) {
       if (kind == Step::stop && raft.runs(index)) {
         ++machine.standing.marks[index];
         machine.standing.has_stopped = true;
+        const Reading log = read_log(world, index);
+        for (int peer = 0; peer < raft.machines; ++peer) {
+          if (has(other, peer)) world.machines[peer].farewells[index] = {Farewell::told, log.end, log.term};
+        }
       }
       raft.memory[index] = {};
   }
@@ -178,7 +187,12 @@ void Keepers::begin_process(World& world, int index) const {
   world.earlier_writes = world.raft.writes;
   if (readings_lag_) machine.reading = read_log(world, index);
   machine.reached = 0;
-  for (Machine& other : world.machines) other.reached &= ~only(index);
+  machine.farewells = {};
+  for (Machine& other : world.machines) {
+    other.reached &= ~only(index);
+    if (other.farewells[index].stage == Farewell::inherited && !design_.farewell_outlasts_its_heir)
+      other.farewells[index] = {};
+  }
 }
 
 void Keepers::exchange(World& world, int machine, Set answering) const {
@@ -197,8 +211,7 @@ struct Keepers::View {
   struct Told {
     Standing standing;
     Reading reading;
-    bool answers = false, runs = false;
-    uint16_t has_reached_self = false;  ///< It leaves no padding, since the bytes are hashed.
+    bool answers = false, runs = false, has_reached_self = false, vouches = false;
   };
   std::array<Told, kMostMachines> machines;
   uint16_t size = 0;
@@ -220,6 +233,7 @@ Keepers::Verdict Keepers::decide(const View& view) {
     state.term = told.reading.term + 1;  // etcd's begin at 1.
     for (Set rest = told.reading.voters; rest != 0; rest &= rest - 1) state.voters.insert(std::countr_zero(rest));
     if (told.has_reached_self) state.reached[name_of(view.self)] = name_of(view.self);
+    if (told.vouches) state.vouched = {name_of(view.self)};
     design_.distort(state);
   }
   const StartDecision decision = launch::decide({.self = self,
@@ -242,8 +256,12 @@ bool Keepers::start(World& world, int index, Set answering) {
   for (int other = 0; other < view.size; ++other) {
     if (other != index && !has(answering, other)) continue;
     const Machine& peer = world.machines[other];
-    view.machines[other] = {peer.standing, readings_lag_ ? peer.reading : read_log(world, other), true,
-                            world.raft.runs(other), !readings_lag_ || has(peer.reached, index)};
+    view.machines[other] = {peer.standing,
+                            readings_lag_ ? peer.reading : read_log(world, other),
+                            true,
+                            world.raft.runs(other),
+                            !readings_lag_ || has(peer.reached, index),
+                            peer.farewells[index].stage == Farewell::inherited};
     is_known_to_be_old |= peer.standing.marks[index] > machine.standing.marks[index];
   }
   const Standing& own = machine.standing;
@@ -257,7 +275,7 @@ bool Keepers::start(World& world, int index, Set answering) {
   world.an_old_disk_votes |= is_known_to_be_old;
   if (std::exchange(machine.standing.has_stopped, false)) {
     ++machine.standing.marks[index];  // Every real start tells a mark, but only this one has to.
-    exchange(world, index, answering);
+    if (design_.peers_hear_of_starts) exchange(world, index, answering);
   }
   world.raft.start(index);
   return true;

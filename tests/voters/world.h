@@ -24,7 +24,16 @@ struct Reading {
   Set voters = 0;
 };
 
+/// As `launch::Acquaintance` keeps it.
+struct Farewell {
+  enum Stage : uint16_t { none, told, inherited };
+  Stage stage = none;
+  Position end = 0;
+  uint16_t term = 0;
+};
+
 struct Machine {
+  std::array<Farewell, kMostMachines> farewells{};
   Standing standing;
   Reading reading;
   Set reached = 0;  ///< The others' present processes that it called before that reading.
@@ -59,8 +68,8 @@ struct Step {
     mark,
     exchange,  ///< With the set `other`.
     start,     ///< After an exchange with the set `other`.
-    stop,
-    reboot,  ///< Or any other end of its etcd.
+    stop,      ///< With a farewell to the set `other`, which really has at most one member.
+    reboot,    ///< Or any other end of its etcd.
     take_image,
     roll_back,
     empty,
@@ -77,6 +86,8 @@ std::string to_string(const World& world);
 /// The real design, less some part of it.
 struct Design {
   std::function<void(launch::MemberState&)> distort = [](launch::MemberState&) {};  ///< What the rules get to see.
+  bool peers_hear_of_starts = true;
+  bool farewell_outlasts_its_heir = false;
   /// Whether it resumes unless a witness objects.
   std::function<bool(const Standing&)> vouches_for_itself = [](const Standing&) { return false; };
 };

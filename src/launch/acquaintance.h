@@ -1,0 +1,41 @@
+// What a keeper may say for another coordinator's disk, by having stayed in touch with that machine. No I/O.
+//
+// As its etcd ends, a keeper tells one peer, its *trustee*, where the log ends. Of three, it can't vote again without
+// that peer's answer. So the first process that the trustee then hears has forgotten nothing if its log is as long.
+#pragma once
+
+#include "base/time.h"
+#include "launch/member_state.h"
+
+namespace loomsplit::launch {
+
+class Acquaintance {
+ public:
+  /// A call or an answer of the peer's. It must be heard before it is answered.
+  void hear(const MemberState& self, const MemberState& peer, Instant now);
+  /// Its machine has replied at once that no keeper runs.
+  void note_refusal(Instant now);
+  void note_silence() { is_followed_ = false; }
+
+  /// See `MemberState::followed`.
+  bool is_followed(Instant now) const;
+  /// The peer's process whose disk is known to be current, or nothing.
+  std::string vouched_process(Instant now) const;
+
+ private:
+  struct Farewell {
+    std::string process;
+    LogPosition log_end;
+    uint64_t term = 0;
+    bool holds = false;
+    std::string heir;  ///< The next process.
+  };
+
+  void note_sign_of_life(Instant now);
+
+  Farewell farewell_;
+  bool is_followed_ = false;
+  Instant heard_at_, alive_at_;
+};
+
+}  // namespace loomsplit::launch

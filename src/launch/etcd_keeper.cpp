@@ -275,6 +275,7 @@ void EtcdKeeper::rejoin(std::span<const MemberState> peers) {
             .history = joined_by(self, member),
             .worked_at = self.now,
             .fourth = self.fourth,
+            .clock_leads = self.clock_leads,
             .now = self.now,
             .build = self.build,
             .process = self.process};

@@ -19,9 +19,17 @@ bool descends_from(const MemberState& one, const MemberState& other) {
   return one.history.ancestors.contains(other.history.id);
 }
 
+/// By how the two clocks stood before the recovery. So it holds even if either has since lost time.
+bool is_dated_after_command(const MemberState& one, const MemberState& recovered) {
+  const auto lead = recovered.clock_leads.find(one.name);
+  return lead != recovered.clock_leads.end() &&
+         one.worked_at - lead->second > recovered.history.commanded_at + kMarginMs;
+}
+
 /// A date in the future tells nothing, so it counts against the recovery.
 bool worked_since_command(const MemberState& one, const MemberState& recovered) {
-  return command_age(recovered) < -kMarginMs || idle_for(one) + kMarginMs < command_age(recovered);
+  return command_age(recovered) < -kMarginMs || idle_for(one) + kMarginMs < command_age(recovered) ||
+         is_dated_after_command(one, recovered);
 }
 
 /// Needs no clock, but says nothing of a backup.

@@ -3,7 +3,8 @@
 // A recovery is *tentative* until a majority of the coordinators has joined it. Until then it acknowledges no change
 // and collects nothing, so two recoveries can never both take work, and giving one up loses none.
 //
-// Clocks needn't agree: times are compared only as ages, each by the clock that noted it.
+// Clocks needn't agree: times are compared as ages, each by the clock that noted it, and by the clocks' last known
+// difference. If either way shows later work, that stays.
 #pragma once
 
 #include <map>

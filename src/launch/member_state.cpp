@@ -12,6 +12,8 @@ namespace {
 constexpr char kNameLeadsElsewhere[] =
     "the others' calls to its name don't reach this machine. If it has been replaced, disable its service";
 
+constexpr int64_t kClockJitterMs = 1000;  // Less is not worth a write.
+
 using Founders = std::map<std::string, std::string>;
 
 size_t count(std::span<const MemberState> peers, auto predicate) { return std::ranges::count_if(peers, predicate); }
@@ -29,7 +31,13 @@ bool others_work(const Situation& now, size_t at_least) {
 }
 
 const MemberState* rival_of(const MemberState& self, std::span<const MemberState> peers) {
-  const auto found = std::ranges::find_if(peers, [&](const MemberState& peer) { return outranks(peer, self); });
+  const auto found = std::ranges::find_if(peers, [&](const MemberState& peer) {
+    // A recovery that any member of this history has overtaken is given up, so none may wait for it.
+    const auto overtakes = [&](const MemberState& fellow) {
+      return share_history(fellow, self) && outranks(fellow, peer);
+    };
+    return outranks(peer, self) && !(peer.history.tentative && count(peers, overtakes) > 0);
+  });
   return found == peers.end() ? nullptr : &*found;
 }
 
@@ -238,7 +246,14 @@ void MemberState::hear(const MemberState& witness) {
     if (other != name && (witness.mark_of(other) > mark_of(other) || !builds.contains(other)))
       builds[other] = its_build;
   }
-  if (witness.name != name) builds[witness.name] = witness.build;
+  if (witness.name != name) {
+    builds[witness.name] = witness.build;
+    const int64_t lead = witness.now - now;
+    int64_t& known = clock_leads.try_emplace(witness.name, lead).first->second;
+    if (std::abs(lead - known) > kClockJitterMs) known = lead;
+  } else {
+    for (const auto& [other, lead] : witness.clock_leads) clock_leads[other] = lead;
+  }
   history.tentative &= witness.history.tentative;
   // Others join a recovery only once it is recorded as done, so this disk has gone back to before that.
   if (witness.name != name && std::exchange(recovering, false)) old = true;

@@ -61,7 +61,8 @@ struct MemberState {
   LogPosition joined_at;    ///< Among four: an entry from after its promotion was committed.
   uint64_t stopped_at = 0;  ///< Its own mark at its last orderly stop.
   FourthVoter fourth;
-  std::map<std::string, std::string> builds;  ///< The others', as of their marks.
+  std::map<std::string, std::string> builds;   ///< The others', as of their marks.
+  std::map<std::string, int64_t> clock_leads;  ///< How far each other's clock was ahead, when last of this history.
 
   bool has_log = false;  ///< These describe the moment.
   bool running = false;

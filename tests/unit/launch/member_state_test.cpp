@@ -251,6 +251,22 @@ TEST(History, ACommandFromTheFutureOutranksOnlyDisksThatItsMarksShowToHaveStoppe
   EXPECT_EQ(action(self, {idle(member("b", 9), 3 * kHour), emptied("c")}), StartDecision::recover);
 }
 
+TEST(History, AnAbandonedRecoveryYieldsThoughItsClockHasStoodStill) {
+  MemberState self = idle(member("a", 9), 0, 50 * kHour);
+  self.hear(idle(member("b", 9), 0, 100 * kHour));
+  self = commanded(self, 0);
+  EXPECT_TRUE(outranks(idle(member("b", 99), kHour, 102 * kHour), self));
+  EXPECT_TRUE(outranks(self, idle(member("b", 99), 2 * kHour, 102 * kHour)));
+}
+
+TEST(History, NobodyWaitsForARecoveryThatOneOfItsFellowsHasOvertaken) {
+  const MemberState recovered = commanded(idle(member("a", 9), 2 * kHour), kHour);
+  const MemberState noted = idle(member("b", 20), 0), not_yet = idle(member("c", 20), 2 * kHour);
+  EXPECT_EQ(action(recovered, {noted, not_yet}), StartDecision::wait);
+  EXPECT_EQ(action(noted, {recovered, not_yet}), StartDecision::resume);
+  EXPECT_EQ(action(not_yet, {recovered, noted}), StartDecision::resume);
+}
+
 TEST(History, OfTwoRecoveriesExactlyOneGoesAhead) {
   const MemberState a = commanded(idle(member("a", 9), kHour), 0), b = commanded(idle(member("b", 9), kHour), 0);
   EXPECT_NE(action(a, {b, emptied("c")}), action(b, {a, emptied("c")}));

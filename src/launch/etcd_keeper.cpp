@@ -140,10 +140,7 @@ void EtcdKeeper::run(const std::stop_token& stop) {
   }
   if (!etcd_) return;
   stop_etcd();
-  attempt([this] {
-    tick();
-    witness_.update([](MemberState& self) { self.stopped_at = self.mark_of(self.name); });
-  });
+  attempt([this] { tick(); });
 }
 
 void EtcdKeeper::try_to_start() {

@@ -105,13 +105,10 @@ bool may_be_the_last_holder(const MemberState& self, std::span<const MemberState
   return kept < voters && voters - kept >= voters / 2;
 }
 
-/// Whether a peer would have heard of any work since this disk's last mark. After a stop, that takes a start, which the
-/// others are told of.
-bool cannot_have_worked_unheard(const MemberState& self, std::span<const MemberState> peers) {
-  const bool has_stopped = self.stopped_at != 0 && self.stopped_at == self.mark_of(self.name);
-  return std::ranges::any_of(peers, [&](const MemberState& peer) {
-    return vouches(self, peer) && (has_stopped || peer.followed.contains(self.name));
-  });
+/// Whether a peer would have heard of any work since this disk's last mark.
+bool is_followed(const MemberState& self, std::span<const MemberState> peers) {
+  return count(peers,
+               [&](const MemberState& peer) { return vouches(self, peer) && peer.followed.contains(self.name); }) > 0;
 }
 
 StartDecision wait_for_witnesses(const Situation& now) {
@@ -276,8 +273,7 @@ bool comes_after(const MemberState& told, const MemberState& earlier) {
 
 bool is_informed(const MemberState& self, std::span<const MemberState> peers, size_t voters) {
   const bool all_answer = peers.size() + 1 == voters;
-  if (all_answer && (!may_be_the_last_holder(self, peers, voters) || cannot_have_worked_unheard(self, peers)))
-    return true;
+  if (all_answer && (!may_be_the_last_holder(self, peers, voters) || is_followed(self, peers))) return true;
   const auto remembers = [&](const MemberState& peer) { return share_history(peer, self) && peer.running; };
   // Every majority has a member among these, whose memory can't have been rolled back.
   if (count(peers, remembers) > voters / 2) return true;

@@ -57,9 +57,8 @@ struct MemberState {
   std::string etcd;         ///< The release that may open the data.
   LogSeal seal;
   History history;
-  int64_t worked_at = 0;    ///< When it last ran with a majority, in milliseconds by this machine's clock.
-  LogPosition joined_at;    ///< Among four: an entry from after its promotion was committed.
-  uint64_t stopped_at = 0;  ///< Its own mark at its last orderly stop.
+  int64_t worked_at = 0;  ///< When it last ran with a majority, in milliseconds by this machine's clock.
+  LogPosition joined_at;  ///< Among four: an entry from after its promotion was committed.
   FourthVoter fourth;
   std::map<std::string, std::string> builds;   ///< The others', as of their marks.
   std::map<std::string, int64_t> clock_leads;  ///< How far each other's clock was ahead, when last of this history.

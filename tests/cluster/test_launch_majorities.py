@@ -130,14 +130,6 @@ def test_an_old_disk_waits_beside_an_empty_one_and_a_peer_that_was_away(three, h
     assert not old.runs_etcd()
 
 
-def test_two_that_were_stopped_in_good_order_serve_beside_an_empty_disk(three):
-    for machine in three:
-        machine.stop()
-    three[1].empty_disk()
-    start(*three)
-    assert all(machine.has("first") for machine in three)
-
-
 @pytest.mark.parametrize("how", ["backup", "last moment", "under a running etcd"])
 def test_a_disk_that_went_back_does_not_vote(three, how):
     a, b, c = three

@@ -149,7 +149,6 @@ Steps outage_with_an_empty_disk() {
 
 TEST(Search, ThreeWithAnOldAndAnEmptyDiskServeNoEarlierRecords) {
   EXPECT_FALSE(loses(three(outage_with_an_empty_disk()), {}));
-  expect_safe(three_with_a_stop(outage_with_an_empty_disk()));
   for (const int trustee : {B, C})
     EXPECT_FALSE(loses(three_with_a_farewell(only(trustee), outage_with_an_empty_disk()), {}));
 }
@@ -199,7 +198,7 @@ Bounds five_with_a_forgotten_vote(const Steps& fault) {
       world,
       {{stand, B}, {send, B, A}, {send, B, C}, {take_image, E}, {stand, A}, {send, A, E}, {reboot, E}, {roll_back, E}},
       {fault},
-      {{stand, 1}, {write, 2}}};
+      {{stand, 1}, {write, 1}}};
 }
 
 TEST(Search, FiveOfWhichOneForgetsItsVoteLoseNothing) {

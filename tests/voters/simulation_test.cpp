@@ -67,7 +67,7 @@ class Simulation {
     for (int machine = 0; machine < size_; ++machine) {
       const Standing& standing = world_.machines[machine].standing;
       empty += !standing.has_log;
-      doubted += standing.has_log && !standing.has_stopped && !world_.raft.runs(machine);
+      doubted += standing.has_log && !world_.raft.runs(machine);
     }
     return empty > 0 && doubted > 0;
   }

@@ -34,7 +34,6 @@ MemberState state_of(const Standing& standing, int machine) {
                     .old = standing.old,
                     .learner = standing.learner,
                     .joined_at = unpacked(standing.joined_at),
-                    .stopped_at = standing.has_stopped ? standing.marks[machine] : 0U,
                     .has_log = standing.has_log,
                     .process = name_of(machine)};
   if (standing.has_log) state.founders = {{"any", "disk"}};

@@ -99,12 +99,9 @@ TEST(MemberState, IntactDisksResumeOnceAllAnswer) {
   EXPECT_EQ(action(member("a", 9), {emptied("b")}), StartDecision::wait);
 }
 
-TEST(MemberState, BesideAnEmptyDiskOnlyOneThatCannotHaveWorkedUnheardResumes) {
+TEST(MemberState, BesideAnEmptyDiskOnlyOneThatAPeerHasFollowedResumes) {
   MemberState a = member("a", 9), b = running(member("b", 9));
-  a.stopped_at = 8;
   EXPECT_EQ(action(a, {b, emptied("c")}), StartDecision::wait);
-  a.stopped_at = 9;
-  EXPECT_EQ(action(a, {b, emptied("c")}), StartDecision::resume);
   b.followed = {"a"};
   EXPECT_EQ(action(member("a", 9), {b, emptied("c")}), StartDecision::resume);
   EXPECT_EQ(action(a, {b}), StartDecision::wait);
@@ -153,9 +150,7 @@ TEST(MemberState, DataOfAnotherClusterYieldsToTheMajority) {
   foreign.founders["b"] = "earlier-disk";
   EXPECT_EQ(action(foreign, {running(member("b", 9)), running(member("c", 9))}, {.majority_works = true}),
             StartDecision::rejoin);
-  MemberState stopped = member("b", 9);
-  stopped.stopped_at = 9;
-  EXPECT_EQ(action(stopped, {foreign, member("c", 9)}), StartDecision::resume);
+  EXPECT_FALSE(is_superseded(member("b", 9), std::array{foreign, member("c", 9)}, 3));
 }
 
 TEST(MemberState, DataThatCrashesEtcdIsGivenUpOnlyIfTheOthersWork) {

@@ -129,6 +129,7 @@ struct Server::Parts {
       : coordinator(owner),
         has_tokens(!options.admin_token_hash.empty()),
         check_may_change(options.check_may_change),
+        check_admin_token(options.check_admin_token),
         services{.runs = owner.runs(),
                  .store = owner.store(),
                  .users = Users(owner.etcd(), owner.runs(), normal_hash(options.admin_token_hash)),
@@ -159,7 +160,9 @@ struct Server::Parts {
   Identity identify(const net::HttpRequest& request) const {
     if (!has_tokens) reject_other_users(request);
     try {
-      return services.users.authenticate(request.headers);
+      Identity identity = services.users.authenticate(request.headers);
+      if (has_tokens && identity.caller.user == kFirstAdmin) check_admin_token();
+      return identity;
     } catch (const Error& error) {
       // Records that may yet be given up don't prove a token wrong, and a client that is denied tries nowhere else.
       if (error.kind() == ErrorKind::denied && request.headers.contains("authorization")) check_may_change();
@@ -240,7 +243,7 @@ struct Server::Parts {
 
   coordinator::Coordinator& coordinator;
   const bool has_tokens;
-  const std::function<void()> check_may_change;
+  const std::function<void()> check_may_change, check_admin_token;
   Services services;
   net::HttpServer http;
 };

@@ -26,6 +26,8 @@ struct ServerOptions {
   std::string admin_token_hash;
   /// Throws while the records may yet be given up. Then nothing is changed, and no token is called wrong.
   std::function<void()> check_may_change = [] {};
+  /// Throws if `admin_token_hash` may be out of date.
+  std::function<void()> check_admin_token = [] {};
 };
 
 /// Serves from its own threads, from construction until destruction. The coordinator must outlive it.

@@ -33,7 +33,10 @@ state::ElectionOptions election_options(const Options& options, net::Address add
             return health.most_have_another_build || health.may_be_replaced;
           },
       .is_working = [&driver] { return !driver.is_stalled(); },
-      .on_elected = [&driver](const state::Term& term) { driver.begin_term(term); },
+      .on_elected =
+          [&driver, coordinators_health = options.coordinators_health](const state::Term& term) {
+            driver.begin_term(term, from_seconds(coordinators_health().longest_retention));
+          },
       .on_deposed = [&driver] { driver.end_term(); }};
 }
 

@@ -18,10 +18,12 @@ struct CoordinatorsHealth {
   std::string against_changes;              ///< Why none may be acknowledged just now, if so.
   std::vector<std::string> waiting_stores;  ///< The storage nodes that have yet to be admitted.
   bool awaits_stores = false;               ///< Some haven't served since a recovery.
+  double longest_retention = 0;             ///< In seconds, of any that has been heard.
+  bool admin_token_is_disputed = false;     ///< Unless most of those have this one's.
 
   void serialize(auto& archive) {
     archive(troubles, most_have_this_build, most_have_another_build, may_be_replaced, against_changes, waiting_stores,
-            awaits_stores);
+            awaits_stores, longest_retention, admin_token_is_disputed);
   }
 };
 

@@ -76,6 +76,8 @@ struct MemberState {
   uint64_t term = 0;
   std::set<uint64_t> voters;
   std::string build;
+  double retention = 0;  ///< These two are a coordinator's settings. Release 0.4.0 tells neither.
+  std::string admin_token_hash;
   /// Random. It tells apart two machines of one name, even with copies of one disk. What follows a dot is drawn anew
   /// whenever its etcd ends.
   std::string process;

@@ -15,7 +15,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FourthVoter, name, host, ports, authority)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberState, name, disk, founders, marks, old, learner, recovering, etcd, seal,
                                    history, worked_at, has_log, running, has_started, has_voted, failing, leaving,
                                    shielded, now, log_end, build, process, reached, trouble, joined_at, fourth, builds,
-                                   expects_voter, term, voters, followed, trustee, vouched, clock_leads)
+                                   expects_voter, term, voters, followed, trustee, vouched, clock_leads, retention,
+                                   admin_token_hash)
 
 namespace {
 

@@ -135,6 +135,7 @@ bool coordinate(const Config& config) {
   api::ServerOptions api = api_options(config);
   if (config.coordinators.size() > 1) {
     api.check_may_change = [&] { witness.check_may_change(); };
+    api.check_admin_token = [&] { witness.check_admin_token(); };
   } else {
     etcd.floor = std::make_shared<state::RevisionFloor>(
         revision_file(config), state::RevisionFloor::Copy{revision_note(config), disk_of(config)});

@@ -1,5 +1,6 @@
 #include "launch/witness.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
@@ -46,6 +47,8 @@ MemberState lasting_part(MemberState state) {
   state.now = 0;
   state.trouble.clear();
   state.build.clear();
+  state.retention = 0;
+  state.admin_token_hash.clear();
   state.process.clear();
   state.reached.clear();
   state.followed.clear();
@@ -78,6 +81,22 @@ MemberState load(const Config& config, ByteView saved) {
 void write_state(const Config& config, ByteView text) {
   create_directories_durably(state_file(config).parent_path(), 0700);
   write_file_durably(state_file(config), text, 0600);
+}
+
+/// A replacement's folder may lack the edits that the others' have had.
+void compare_settings(const MemberState& self, const auto& heard, coordinator::CoordinatorsHealth& health) {
+  int for_the_token = 0;
+  for (const auto& [name, news] : heard) {
+    const MemberState& other = news.first;
+    if (other.retention == 0) continue;
+    health.longest_retention = std::max(health.longest_retention, other.retention);
+    const bool shares_token = other.admin_token_hash == self.admin_token_hash;
+    for_the_token += shares_token ? 1 : -1;
+    if (shares_token && other.retention == self.retention) continue;
+    health.troubles.push_back(fmt::format("the coordinators {} and {} differ in `{}`, in node.toml", self.name, name,
+                                          shares_token ? "retention" : "admin_token_hash"));
+  }
+  health.admin_token_is_disputed = for_the_token <= 0;
 }
 
 struct Reply {
@@ -150,6 +169,10 @@ void Witness::reload() {
   MemberState state = load(config_, saved);
   state.build = protocol::this_build();
   state.process = random_id();
+  if (config_.own_coordinator()) {
+    state.retention = to_seconds(make_policy(config_.settings).retention);
+    state.admin_token_hash = absl::AsciiStrToLower(config_.api.admin_token_hash);
+  }
   if (config_.voter) state.fourth = configured_voter(config_);
   log_.reset();
   take_over(state, read_log());
@@ -295,6 +318,7 @@ coordinator::CoordinatorsHealth Witness::coordinators_health() const {
     const Instant heard_at = all.contains(voter) ? all.at(voter).second : started_;
     if (Clock::now() - heard_at > kNewsHoldsFor) troubles.push_back(fmt::format("the voter {} doesn't answer", voter));
   }
+  compare_settings(self, all, coordinators_health);
   std::vector<std::string> last_builds;
   for (const CoordinatorRef& each : config_.coordinators) {
     if (self.builds.contains(each.name)) last_builds.push_back(self.builds.at(each.name));
@@ -385,7 +409,10 @@ coordinator::CoordinatorsHealth WitnessAsker::ask() {
     const auto health = codec::decode<coordinator::CoordinatorsHealth>(witness_.call({}, kAnswerTimeout / 2));
     const std::lock_guard lock(mutex_);
     against_changes_ = health.against_changes;
-    last_word_ = {.most_have_another_build = health.most_have_another_build, .may_be_replaced = health.may_be_replaced};
+    last_word_ = {.most_have_another_build = health.most_have_another_build,
+                  .may_be_replaced = health.may_be_replaced,
+                  .longest_retention = health.longest_retention,
+                  .admin_token_is_disputed = health.admin_token_is_disputed};
     return health;
   } catch (const Error&) {
     const std::lock_guard lock(mutex_);
@@ -393,7 +420,7 @@ coordinator::CoordinatorsHealth WitnessAsker::ask() {
   }
 }
 
-void WitnessAsker::check_may_change() {
+std::unique_lock<std::mutex> WitnessAsker::await_news() {
   std::unique_lock lock(mutex_);
   if (!against_changes_.empty() || Clock::now() >= allowed_until_) {
     lock.unlock();
@@ -401,6 +428,17 @@ void WitnessAsker::check_may_change() {
     lock.lock();
     allowed_until_ = Clock::now() + kPermissionHoldsFor;
   }
+  return lock;
+}
+
+void WitnessAsker::check_admin_token() {
+  const std::unique_lock lock = await_news();
+  if (last_word_.admin_token_is_disputed)
+    fail(ErrorKind::unavailable, "other coordinators have another `admin_token_hash` than this one, in node.toml");
+}
+
+void WitnessAsker::check_may_change() {
+  const std::unique_lock lock = await_news();
   if (!against_changes_.empty()) fail(ErrorKind::unavailable, "{}", against_changes_);
 }
 

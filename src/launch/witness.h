@@ -81,8 +81,13 @@ class WitnessAsker {
   coordinator::CoordinatorsHealth ask();
   /// Throws `unavailable` unless the witness's latest word allows changes.
   void check_may_change();
+  /// Throws `unavailable` unless most coordinators have this one's `admin_token_hash`.
+  void check_admin_token();
 
  private:
+  /// Locks, once the witness's word is recent.
+  std::unique_lock<std::mutex> await_news();
+
   net::RpcClient witness_;
   std::mutex mutex_;
   std::string against_changes_ = kIsStarting;

@@ -24,7 +24,7 @@ class Driver {
       const net::Credentials& credentials = {}, const files::Notary& notary = {});
   ~Driver();
 
-  void begin_term(const state::Term& term);
+  void begin_term(const state::Term& term, Duration least_retention = {});
   void end_term();
   bool elected() const;
   /// The scheduler's thread has been away for longer than workers wait.

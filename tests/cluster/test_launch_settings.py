@@ -1,0 +1,37 @@
+"""Coordinators whose node.toml differ, as after one was replaced from `init`'s folder."""
+
+import hashlib
+import re
+import time
+
+import numpy as np
+from launch_support import API_PORT, admin_login, eventually, http, machines, paused, start
+
+import loomsplit as ls
+
+
+def coordinator_of(machine):
+    (process,) = (child for child in machine.children() if "coordinator" in child.cmdline())
+    return process
+
+
+def test_a_coordinator_with_old_settings_erases_nothing_early_and_lets_no_old_token_in(tmp_path):
+    with machines(tmp_path, 3, workers=1) as (old, *edited, worker):
+        for machine in old, *edited:
+            file = machine.folder / "node.toml"
+            text = file.read_text().replace("[policy]", f"[policy]\nretention = {1 if machine is old else 86400}")
+            digest = hashlib.sha256(b"old token").hexdigest()
+            file.write_text(re.sub("(admin_token_hash = ).*", rf'\1"{digest}"', text) if machine is old else text)
+        start(old, *edited, worker)
+        eventually(lambda: sum("differ in" in each for each in old.health()["warnings"]) == 2)
+        reply = http("GET", f"https://{old.host}:{API_PORT}/v1/users", 60, verify=tmp_path / "ca.pem",
+                     headers={"Authorization": "Bearer old token"})
+        assert reply.status_code == 503 and "admin_token_hash" in reply.text
+
+        client = ls.connect(**admin_login(tmp_path, f"{edited[0].host}:{API_PORT}"))
+        run = client.submit(ls.trace(lambda x: {"y": x + 1}, x=1.0), {"x": np.float64(1)})
+        run.result(120)
+        with paused([coordinator_of(machine) for machine in edited]):
+            eventually(lambda: old.health()["scheduler"] == old.host)
+            time.sleep(5)
+        assert client.run(run.id).result(120)["y"] == 2

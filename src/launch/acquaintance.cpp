@@ -16,7 +16,7 @@ void Acquaintance::hear(const MemberState& self, const MemberState& peer, Instan
   heard_at_ = now;
   if (peer.process == farewell_.process) return;
   if (peer.trustee == self.name) {
-    farewell_ = {peer.process, peer.log_end, peer.term, /*holds=*/true};
+    farewell_ = {peer.process, peer.log_end, peer.term, /*holds=*/self.running};
     return;
   }
   if (farewell_.heir.empty()) farewell_.heir = peer.process;

@@ -16,6 +16,8 @@ class Acquaintance {
   /// Its machine has replied at once that no keeper runs.
   void note_refusal(Instant now);
   void note_silence() { is_followed_ = false; }
+  /// This disk is then in doubt, and must not bring in a peer that lags.
+  void note_end_of_own_etcd() { farewell_.holds = false; }
 
   /// See `MemberState::followed`.
   bool is_followed(Instant now) const;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "launch/member_state.h"
 
 namespace loomsplit::launch {
@@ -47,10 +49,18 @@ bool overtakes(const MemberState& one, const MemberState& recovered) {
          (worked_since_command(one, recovered) && !stopped_with(one, recovered));
 }
 
+/// By the middle one of the voters' clocks, which is the same one for all.
+int64_t common_date(const MemberState& self) {
+  std::vector<int64_t> leads = {0};
+  for (const auto& [name, lead] : self.clock_leads) leads.push_back(lead);
+  std::ranges::sort(leads);
+  return self.now + leads[leads.size() / 2];
+}
+
 }  // namespace
 
 History recovered_from(const MemberState& self) {
-  History next{.id = fmt::format("{:016x}-{}", self.now, self.name),
+  History next{.id = fmt::format("{:016x}-{}", common_date(self), self.name),
                .ancestors = self.history.ancestors,
                .marks_before = self.marks,
                .tentative = true,

@@ -255,6 +255,8 @@ void Witness::set_running(bool running) {
   const std::lock_guard lock(mutex_);
   state_.running = state_.has_voted = running;
   state_.is_accepted &= running;
+  if (running) return;
+  for (auto& [name, known] : acquaintances_) known.note_end_of_own_etcd();
 }
 
 void Witness::note_acceptance() {

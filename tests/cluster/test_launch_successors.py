@@ -181,8 +181,9 @@ def replace_the_only_store(root, whose):
     (root / "hosts").write_text(f"{NEW_ADDRESS} {NAME}\n")
     new.start()
     time.sleep(2)  # A name is looked up once a second.
-    old.send(signal.SIGCONT)
     eventually(Machine(root / "cluster", roles[1]).health)
+    eventually(lambda: any(each["state"] == "idle" for each in ls.connect(**login).workers()))
+    old.send(signal.SIGCONT)
     upload, run = client.upload(x + 1), client.submit(graph, {"x": x + 2})
     run.result(120)
     old.kill()

@@ -129,6 +129,13 @@ TEST(Search, ThreeWithATrusteeLoseNothing) {
   expect_safe(three({{stop, A, only(B)}, {roll_back, A}}));
 }
 
+TEST(Search, ATrusteeThatIsItselfInDoubtLosesAWrite) {
+  Bounds bounds = three(outage({C}));
+  bounds.beginning = {{stop, B, only(A)}};
+  expect_safe(bounds);
+  EXPECT_TRUE(loses(bounds, {.farewell_outlasts_its_trustee = true}));
+}
+
 TEST(Search, TwoTrusteesLoseAWrite) { EXPECT_TRUE(loses(three_with_a_farewell(only(B) | only(C)), {})); }
 
 TEST(Search, ATrusteeThatVouchesTwiceLosesAWrite) {

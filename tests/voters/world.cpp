@@ -172,7 +172,8 @@ bool Keepers::take(World& world, const Step& step) {
         machine.standing.has_stopped = true;
         const Reading log = read_log(world, index);
         for (int peer = 0; peer < raft.machines; ++peer) {
-          if (has(other, peer)) world.machines[peer].farewells[index] = {Farewell::told, log.end, log.term};
+          if (has(other, peer) && raft.runs(peer))
+            world.machines[peer].farewells[index] = {Farewell::told, log.end, log.term};
         }
       }
       raft.memory[index] = {};
@@ -186,7 +187,7 @@ void Keepers::begin_process(World& world, int index) const {
   world.earlier_writes = world.raft.writes;
   if (readings_lag_) machine.reading = read_log(world, index);
   machine.reached = 0;
-  machine.farewells = {};
+  if (!design_.farewell_outlasts_its_trustee) machine.farewells = {};
   for (Machine& other : world.machines) {
     other.reached &= ~only(index);
     if (other.farewells[index].stage == Farewell::inherited && !design_.farewell_outlasts_its_heir)

@@ -88,6 +88,7 @@ struct Design {
   std::function<void(launch::MemberState&)> distort = [](launch::MemberState&) {};  ///< What the rules get to see.
   bool peers_hear_of_starts = true;
   bool farewell_outlasts_its_heir = false;
+  bool farewell_outlasts_its_trustee = false;
   /// Whether it resumes unless a witness objects.
   std::function<bool(const Standing&)> vouches_for_itself = [](const Standing&) { return false; };
 };

@@ -14,7 +14,7 @@ struct AfterAFarewell : testing::Test {
     hear(farewell);
   }
 
-  void hear(const MemberState& peer) { known.hear({.name = "b"}, peer, now); }
+  void hear(const MemberState& peer) { known.hear({.name = "b", .running = true}, peer, now); }
   bool vouches_for(const std::string& process, LogPosition log_end = {2, 9}, uint64_t term = 3) {
     hear({.log_end = log_end, .term = term, .process = process});
     return known.vouched_process(now) == process;
@@ -38,6 +38,11 @@ TEST_F(AfterAFarewell, AnEarlierTermIsNot) { EXPECT_FALSE(vouches_for("second", 
 TEST_F(AfterAFarewell, OneToAnotherTrusteeCountsForNothing) {
   hear({.process = "second", .trustee = "c"});
   EXPECT_FALSE(vouches_for("third"));
+}
+
+TEST_F(AfterAFarewell, ATrusteeWhoseOwnEtcdHasEndedVouchesNoMore) {
+  known.note_end_of_own_etcd();
+  EXPECT_FALSE(vouches_for("second"));
 }
 
 TEST_F(AfterAFarewell, AMachineThatRefusesStaysInTouch) {

@@ -262,6 +262,13 @@ TEST(History, NobodyWaitsForARecoveryThatOneOfItsFellowsHasOvertaken) {
   EXPECT_EQ(action(not_yet, {recovered, noted}), StartDecision::resume);
 }
 
+TEST(History, TheLaterRecoveryWinsThoughTheOthersClockIsFast) {
+  MemberState fast = idle(member("a", 9), 0, 124 * kHour), right = idle(member("b", 9), 0);
+  fast.hear(right);
+  right.hear(fast);
+  EXPECT_TRUE(outranks(commanded(right, 0), commanded(fast, kHour)));
+}
+
 TEST(History, OfTwoRecoveriesExactlyOneGoesAhead) {
   const MemberState a = commanded(idle(member("a", 9), kHour), 0), b = commanded(idle(member("b", 9), kHour), 0);
   EXPECT_NE(action(a, {b, emptied("c")}), action(b, {a, emptied("c")}));

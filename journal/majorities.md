@@ -32,6 +32,8 @@ The model also takes a decision and its start for one step. When I first let a t
 
 ## The receipt
 
+It was later [replaced by a peer's word](trustees.md).
+
 | Option | Verdict |
 | --- | --- |
 | In `/run`, or `XDG_RUNTIME_DIR` for users | Two places. A start by hand would leave the service's receipt valid, which the model shows to be unsafe. |

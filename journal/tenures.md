@@ -19,4 +19,4 @@ It rides where release 0.3.0 overlooks bytes, so the two can serve together duri
 
 My first design let any coordinator give a place to whichever process answered. Two with different connections would have passed it back and forth. Now only a new connection counts, and a machine can't give its own store back a place that it has lost.
 
-**Left:** a cluster's only storage node has no other to give it away.
+**Left:** a cluster's only storage node has no other to give it away. Its clients now [follow its name](bugs/replaced_lone_coordinator_swallows_results.md).

@@ -7,3 +7,4 @@
 - **Test.** `MemberState.AFounderThatEtcdRefusesJoinsAfresh`.
 - **Cost.** None.
 - **Left.** If all coordinators restart at that moment, etcd can accept the member again, having forgotten its first second.
+- **Later mended.** Such a founder waits for all, and joins afresh if the others can serve: `MemberState.AFounderThatLostItsFirstLogIsNotMadeAgainBesideOthersThatCanServe`.

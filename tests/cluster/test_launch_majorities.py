@@ -10,7 +10,8 @@ from pathlib import Path
 
 import psutil
 import pytest
-from launch_support import PROGRAM, Machine, alive, encode, eventually, kill, machines, paused, run_program, start
+from launch_support import (PROGRAM, Machine, alive, encode, eventually, kill, machines, mounted, paused, run_program,
+                            start)
 from test_launch_disks import assert_no_etcd_starts, wait_until_witnessed
 
 
@@ -381,6 +382,23 @@ def test_a_running_cluster_adds_a_voter_with_one_command(tmp_path):
         voter.kill()
         command = "await-repair", "--config", a.folder / "node.toml", "--timeout", 0
         eventually(lambda: f"voter {voter.host}" in run_program(*command).stderr)
+
+
+def test_a_keeper_that_cannot_save_still_reaches_a_replacement(tmp_path):
+    disk = "-t", "tmpfs", "-o", "size=400m,nr_inodes=2000,mode=700", "disk"
+    with machines(tmp_path, 3) as group, mounted(group[0], group[0].data / "etcd", *disk):
+        full, replaced, _ = begin(group)
+
+        def fails_to_save():
+            with contextlib.suppress(OSError):
+                while True:
+                    os.close(tempfile.mkstemp(dir=full.data / "etcd")[0])
+            return full.said("No space")
+
+        eventually(fails_to_save)
+        replaced.empty_disk()
+        replaced.start()
+        eventually(lambda: replaced.said("votes again"))
 
 
 def test_only_a_trusted_machine_becomes_the_voter(tmp_path):

@@ -6,6 +6,7 @@ import time
 
 import numpy as np
 from launch_support import API_PORT, admin_login, eventually, http, machines, paused, start
+from test_launch_majorities import begin
 
 import loomsplit as ls
 
@@ -35,3 +36,15 @@ def test_a_coordinator_with_old_settings_erases_nothing_early_and_lets_no_old_to
             eventually(lambda: old.health()["scheduler"] == old.host)
             time.sleep(5)
         assert client.run(run.id).result(120)["y"] == 2
+
+
+def test_a_voter_that_only_one_configuration_names_is_not_adopted(tmp_path):
+    with machines(tmp_path, 3) as group:
+        a, b, _ = begin(group)
+        b.stop()
+        with open(b.folder / "node.toml", "a") as file:
+            file.write(f'\n[voter]\nname = "phantom"\nhost = "{b.host}0"\n')
+        mark = b.marks()[b.host]
+        b.start()
+        eventually(lambda: a.marks()[b.host] > mark + 3)
+        assert "phantom" not in (a.data / "etcd/standing.json").read_text()

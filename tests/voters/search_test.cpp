@@ -1,6 +1,7 @@
 // Tries every history within small bounds: of the real design, and of designs that lack one of its parts.
 #include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "voters/world.h"
@@ -131,7 +132,8 @@ TEST(Search, ThreeWithATrusteeLoseNothing) {
 
 TEST(Search, ATrusteeThatIsItselfInDoubtLosesAWrite) {
   Bounds bounds = three(outage({C}));
-  bounds.beginning = {{stop, B, only(A)}};
+  bounds.beginning = {{stand, A}, {send, A, C}, {stop, B, only(A)}, {write, A}};
+  bounds.most = {{stand, 1}, {write, 1}};
   expect_safe(bounds);
   EXPECT_TRUE(loses(bounds, {.farewell_outlasts_its_trustee = true}));
 }
@@ -145,6 +147,19 @@ TEST(Search, ATrusteeThatVouchesTwiceLosesAWrite) {
 
 TEST(Search, AMachineThatVouchesForItselfAfterAStopLosesAWrite) {
   EXPECT_TRUE(loses(three_with_a_stop(outage()), {.vouches_for_itself = &Standing::has_stopped}));
+}
+
+/// See journal/trustees.md. B is cut off, and C away.
+TEST(KnownIssue, AMachineThatGoesBackWithItsRunningEtcdLosesAWrite) {
+  World world(3, 3);
+  Keepers keepers({}, /*readings_lag=*/false);
+  const World snapshot = world;
+  for (const Step& step : Steps{{stand, C}, {send, C, A}, {write, C}, {send, C, A}}) keepers.take(world, step);
+  world.machines[A] = snapshot.machines[A];
+  world.raft.logs[A] = snapshot.raft.logs[A];
+  world.raft.memory[A] = snapshot.raft.memory[A];
+  for (const Step& step : Steps{{exchange, A, only(B)}, {stand, B}, {send, B, A}}) keepers.take(world, step);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(world.is_safe()), "is_safe");
 }
 
 /// C's disk is lost as well.

@@ -148,6 +148,7 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [one-client.md](one-client.md) | One client for Python and the command line, its HTTP library, and a failed check's index |
 | [files-by-reference.md](files-by-reference.md) | Pinning, confining and publishing users' own files |
 | [files-on-s3.md](files-on-s3.md) | The same on S3: passes in place of keys, ETags, and uploads that only a coordinator completes |
+| [knowing-an-output.md](knowing-an-output.md) | Checksums that add up over any cuts, which tell a run's output from whatever else has its path |
 | [transfers.md](transfers.md) | What limits uploading, loading, storing and fetching |
 | [uploads.md](uploads.md) | Shared chunks for separate users |
 | [etcd.md](etcd.md) | The election, and disks that come back empty or old |

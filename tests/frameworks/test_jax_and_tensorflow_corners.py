@@ -434,7 +434,7 @@ def test_a_window_in_3d_that_leaves_cells_over_is_refused(slide, size, taps, str
 @pytest.mark.parametrize("fn", [
     lambda x, mask: x * mask, lambda x, mask: mask * x[5], lambda x, mask: x.astype("float16") * mask,
     lambda x, mask: x.T * mask.astype("float32").T, lambda x, mask: x * jax.nn.one_hot(mask.sum(1), 3),
-    lambda x, mask: lax.fori_loop(0, 2, lambda _, y: y * mask, x),
+    lambda x, mask: lax.fori_loop(0, 2, lambda _, y: y * mask, x), lambda x, mask: jnp.einsum("ij,ji->ij", x, mask.T),
     lambda x, mask: x * mask[:, :1], lambda x, mask: x * mask.astype(int),  # These stay products.
 ])
 def test_a_product_with_a_mask_selects_where_jaxs_does(fn):
@@ -461,3 +461,28 @@ def test_what_tensorflows_optimiser_keeps_from_saturating(fn):
     x = np.float32([20, 30, 25, -200, 1e-9])
     wanted = tf.function(fn, autograph=False)(tf.constant(x))
     np.testing.assert_allclose(from_tensorflow(fn, x=x)[0]["00"], wanted, rtol=1e-4)
+
+
+@pytest.mark.parametrize("fn", [
+    lambda x: lax.approx_max_k(x, 1), lambda x: lax.approx_min_k(x.T, 3, 0), lambda x: jnp.argsort(x, stable=False),
+])
+def test_a_tie_that_jax_leaves_open_fails_the_run(fn):
+    x = np.random.default_rng(0).normal(size=(2, 60)).astype(np.float32)
+    assert_close(*from_jax(fn, x=x))
+    with pytest.raises(ls.RunFailed, match="met a tie"):
+        from_jax(fn, x=np.sign(x))
+
+
+def test_a_long_reduction_needs_a_neutral_start():
+    def total(x, start):
+        return lax.reduce(x, start, lambda a, b: a + b, [0])
+
+    assert_close(*from_jax(total, x=np.ones(32, np.float32), start=np.float32(5)))
+    assert_close(*from_jax(total, x=np.ones(33, np.float32), start=np.float32(0)))
+    with pytest.raises(ls.RunFailed, match="a start that changes nothing"):
+        from_jax(total, x=np.ones(33, np.float32), start=np.float32(5))
+
+
+def test_tensorflows_unsorted_top_k_is_refused():
+    with pytest.raises(ls.Invalid, match="sorted=True"):
+        from_tensorflow(lambda x: tf.math.top_k(x, 2, sorted=False)[0], x=NUMBERS)

@@ -76,3 +76,9 @@ def test_a_sum_after_a_loop_that_drops_a_frames_labels_is_refused():
 
     inputs = {"frame": pd.DataFrame(np.eye(2))}
     assert ls.run_local(ls.trace(total, **inputs), inputs) == 2
+
+
+@pytest.mark.xfail(reason="a known issue, which depends on the processor", raises=AssertionError, strict=False)
+def test_a_value_on_a_bins_edge_may_move():
+    found, wanted = from_jax(lambda x: jnp.histogram(x, 10)[0], x=np.arange(-5, 26, dtype=np.float32))
+    np.testing.assert_array_equal(found["00"], wanted["00"])

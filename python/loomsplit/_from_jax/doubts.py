@@ -1,6 +1,5 @@
 """Where JAX has no one answer, and the operations through which that check can wait for a selection."""
 
-import math
 import sys
 from collections.abc import Sequence
 from typing import Any
@@ -11,15 +10,30 @@ from .._foreign import doubts, special
 from .._foreign.program import Doubt
 from .._symbolic.array import Array
 from . import elementwise
+from .primitives import sort
 
-_STABLY_SORTED = 16  # `approx_top_k` keeps ties in order only in rows of up to this many.
+_STABLY_SORTED = 16  # `approx_top_k` and unstable sorts keep ties in order only in rows of up to this many.
 
 
-def _tied_infinities(best: Array, x: Array, k: int, reduction_dimension: int, is_max_k: bool, **_: Any) -> Array:
-    first, last = (ls.equal(x, each).sum(reduction_dimension, keepdims=True) for each in (math.inf, -math.inf))
-    first, last = (first, last) if is_max_k else (last, first)
-    is_tied: Array = (first > 1) | ((last > 1) & (last > x.shape[reduction_dimension] - k))
-    return is_tied & (best.dtype.kind == "i" and x.shape[reduction_dimension] > _STABLY_SORTED)
+def _tied_among_best(best: Array, x: Array, k: int, reduction_dimension: int, is_max_k: bool, **_: Any) -> Array:
+    if best.dtype.kind != "i" or (k > 1 and x.shape[reduction_dimension] <= _STABLY_SORTED):
+        return ls.asarray(False)
+    rows = ls.moveaxis(x if is_max_k else -x, reduction_dimension, -1)
+    top = ls.top_k(rows, min(k + 1, rows.shape[-1]))[0]
+    return ls.expand_dims(ls.equal(top[..., 1:], top[..., :-1]).any(-1), reduction_dimension)
+
+
+def _tied_keys(_: Array, *operands: Array, dimension: int, num_keys: int, **__: Any) -> Array:
+    """Where other operands differ."""
+    rows = [ls.moveaxis(x, dimension, -1) for x in sort(*operands, dimension=dimension, num_keys=num_keys)]
+    same = [ls.equal(x[..., 1:], x[..., :-1]) | (ls.isnan(x[..., 1:]) & ls.isnan(x[..., :-1])) for x in rows]
+    return ls.expand_dims((ls.stack(same[:num_keys]).all(0) & ~ls.stack(same[num_keys:]).all(0)).any(-1), dimension)
+
+
+def from_neutral_start(result: Array, start: Array, with_itself: Array) -> Array:
+    """XLA reduces a long array in parts, and begins each with the start."""
+    ls.check(ls.equal(start, with_itself) | ls.isnan(with_itself), "lax.reduce needs a start that changes nothing")
+    return result
 
 
 def _times_padding(
@@ -51,7 +65,7 @@ _OF_FLOATS = {
     "cumprod": doubts.of_products(lambda axis, **_: axis),
     "reduce_prod": doubts.of_products(lambda axes, **_: axes),
     "top_k": doubts.among_numbers("JAX ranks NaN by its sign, which Loomsplit doesn't keep"),
-    "approx_top_k": doubts.on_special_values(_tied_infinities),
+    "approx_top_k": Doubt(_tied_among_best, "met a tie, on which kernels disagree; use lax.top_k"),
     **special.doubts(special.zeta_from_ten_terms),
 }
 _FUNCTIONS = "acos acosh asin asinh atan atanh exp exp2 logistic pow rsqrt sign sqrt tan tanh"
@@ -65,6 +79,9 @@ _OF_COMPLEX_NUMBERS = _OF_FLOATS | {
 
 def doubt_of(equation: Any) -> Doubt | None:
     kind = equation.primitive.name
+    if kind == "sort" and not equation.params["is_stable"] and len(equation.invars) > equation.params["num_keys"]:
+        is_long = equation.invars[0].aval.shape[equation.params["dimension"]] > _STABLY_SORTED
+        return Doubt(_tied_keys, "met a tie, on which kernels disagree; ask for a stable sort") if is_long else None
     if kind == "integer_pow" and equation.params["y"] < 0:
         kind = "pow"
     if kind not in _OF_COMPLEX_NUMBERS or (dtype := equation.invars[0].aval.dtype) not in CODES:

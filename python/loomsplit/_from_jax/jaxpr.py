@@ -1,6 +1,7 @@
 """Reads a jaxpr into a program: calls, loops and branches."""
 
 import functools
+import math
 from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
@@ -15,7 +16,7 @@ from .._foreign.scans import scan_loop
 from . import effects
 from .calls import callee, opened
 from .definitions import definition_of
-from .doubts import doubt_of
+from .doubts import doubt_of, from_neutral_start
 from .keys import constant, draws_by_eigenvectors, held_as
 from .places import innermost_scope, is_jax, source_line
 from .primitives import options_for, rule_for
@@ -25,6 +26,7 @@ from .shard_map import as_whole_arrays, mesh_axes
 from .windows import rolled
 
 _RECENT_STATEMENTS = 32
+_REDUCED_AT_ONCE = 32  # XLA splits a reduction of more elements.
 _IDENTITIES = {"copy", "layout_constraint", "name", "optimization_barrier", "random_clone", "stage", "stop_gradient"}
 # The parameter that holds the sharding, or one for each operand.
 _ANNOTATIONS = {"device_put": "devices", "reshard": "dst_sharding", "sharding_constraint": "sharding"}
@@ -115,9 +117,20 @@ class _Equation:
             if result := self.beside_one(inputs) or rewrites.of(self.equation, inputs, function, self.place):
                 return [result]
         rewrites.note(self.equation, inputs, outputs := self.primitive(inputs))
+        if kind == "dot_general":
+            outputs = [rewrites.after_product(self.equation, inputs, outputs[0], self.place)]
+        if kind == "reduce":
+            return self.if_neutral(inputs[len(outputs):], outputs)
         if doubt := doubt_of(self.equation):
             return doubted(Op(kind, None, inputs, outputs, self.place, dict(self.params)), doubt, self.statements)
         return outputs
+
+    def if_neutral(self, starts: list[Value], results: list[Value]) -> list[Value]:
+        shape = self.equation.invars[0].aval.shape
+        if math.prod(shape[axis] for axis in self.params["dimensions"]) <= _REDUCED_AT_ONCE:
+            return results
+        twice = inline(self.params["jaxpr"], starts * 2, self.statements, self.caller)
+        return [self.add(self.statements, from_neutral_start, *parts) for parts in zip(results, starts, twice)]
 
     def primitive(self, inputs: list[Value]) -> list[Value]:
         kind, rule = rule_for(self.equation)

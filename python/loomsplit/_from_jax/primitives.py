@@ -59,7 +59,7 @@ def _iota(dtype: DType, shape: Sequence[int], dimension: int, **_: Any) -> Array
     return ls.broadcast_to(positions(shape, dimension).astype(dtype), shape)
 
 
-def _sort(*operands: Array, dimension: int, num_keys: int, is_argsort: bool = False, **_: Any) -> list[Array]:
+def sort(*operands: Array, dimension: int, num_keys: int, is_argsort: bool = False, **_: Any) -> list[Array]:
     if len(operands) == 1:
         return [ls.sort(operands[0], dimension)]
     if is_argsort and num_keys == 1:
@@ -144,7 +144,7 @@ _RULES: dict[str, Rule] = {
     "unstack": Rule(lambda x, axis: [ls.squeeze(along(x, axis, i, i + 1), axis) for i in range(x.shape[axis])]),
     "pad": Rule(_pad),
     "iota": Rule(_iota),
-    "sort": Rule(_sort),
+    "sort": Rule(sort),
     "top_k": Rule(_top_k),
     "platform_index": Rule(_platform_index),
     "cholesky": Rule(ls.cholesky),

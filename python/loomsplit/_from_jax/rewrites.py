@@ -19,6 +19,10 @@ def _masked(x: Array, mask: Array) -> Array:
     return ls.where(mask != 0, x, 0)
 
 
+def _selects_in(dtype: Any) -> bool:
+    return dtype in CODES and is_inexact(dtype) and dtype != BFLOAT16
+
+
 class Rewrites:
     """For one block's statements, as XLA doesn't look across a loop's or branch's edge."""
 
@@ -33,6 +37,18 @@ class Rewrites:
         if is_new or (kind in _KEEP_MASKS and inputs[0] in self._masks):
             self._masks.add(outputs[0])
 
+    def after_product(self, equation: Any, inputs: list[Value], product: Value, place: str) -> Value:
+        """A `dot_general` that sums nothing is a plain product to XLA."""
+        (summed, _), batches = equation.params["dimension_numbers"]
+        result = equation.outvars[0].aval
+        for mask, atom, axes in zip(inputs, equation.invars, batches):
+            is_mask = atom.aval.dtype == bool or mask in self._masks
+            if is_mask and not summed and atom.aval.ndim == result.ndim and _selects_in(result.dtype):
+                order = {"axes": [*axes, *(axis for axis in range(result.ndim) if axis not in axes)]}
+                self.statements.append(Op("mask", Rule(ls.transpose), [mask], [turned := Value()], place, order))
+                self.statements.append(Op("mul", Rule(_masked), [product, turned], [product := Value()], place))
+        return product
+
     def of(self, equation: Any, inputs: list[Value], function: str | None, place: str) -> Value | None:
         """The result of a `mul` or `div`, if it is rewritten. `function` is the innermost of JAX's around it."""
 
@@ -41,12 +57,12 @@ class Rewrites:
             return output
 
         result, types = equation.outvars[0].aval, [atom.aval for atom in equation.invars]
-        if result.dtype not in CODES or not is_inexact(result.dtype) or any(x.dtype != result.dtype for x in types):
+        if not _selects_in(result.dtype) or any(x.dtype != result.dtype for x in types):
             return None
         is_product = equation.primitive.name == "mul"
         for side in (1, 0) if is_product else (1,):
             x, factor, shape = inputs[1 - side], inputs[side], types[side].shape
-            if is_product and factor in self._masks and shape == result.shape and result.dtype != BFLOAT16:
+            if is_product and factor in self._masks and shape == result.shape:
                 return add(_masked, x, factor)
             if function not in _DRAW_EDGES or np.prod(shape) != 1:
                 continue

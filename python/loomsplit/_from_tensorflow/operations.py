@@ -14,6 +14,7 @@ from .._foreign.doubts import Operations
 from .._foreign.program import Rule
 from .._foreign.replay import static
 from .._symbolic.array import Array, Operand
+from ..errors import Invalid
 from . import gradients, indexing, layers, shapes, tensor_arrays
 from .nodes import Node
 
@@ -163,6 +164,8 @@ def _matmul(turn: Callable[[Array], Array], *flags: str) -> Rule:
 
 
 def _top_k(x: Array, k: Operand, node: Node) -> list[Array]:
+    if not node["sorted"] and static(k) > 1:
+        raise Invalid("TensorFlow's kernels disagree on the order of its results; pass sorted=True")
     best, indices = ls.top_k(x, static(k))
     return [best, indices.astype(node["index_type"])]
 

@@ -166,6 +166,23 @@ def test_a_number_that_a_run_drops_is_not_filled_in(other):
             ls.run_local(each, {"x": X, **other})
 
 
+def test_a_number_must_keep_its_class():
+    with pytest.raises(ls.Invalid, match="the Python number 1, not True"):
+        ls.run_local(ls.from_torch(lambda x, k: x[k], x=X, k=1), {"x": X, "k": True})
+
+
+def test_a_model_may_be_loaded_after_an_import_without_data():
+    graph = ls.from_torch(model := nn.Linear(3, 3, device="meta"), input=X.to("meta"))
+    model.load_state_dict(nn.Linear(3, 3).state_dict(), assign=True)
+    assert_agrees(ls.run_local(graph, {"input": X}), model(X))
+
+
+@torch.inference_mode()
+def test_a_model_that_was_made_in_inference_mode():
+    layer = nn.Linear(3, 3)
+    check(lambda x: layer(x) * (total := x.sum()).item() * total.add_(1).item(), x=X)
+
+
 @dataclasses.dataclass
 class Gaussian:
     width: torch.Tensor

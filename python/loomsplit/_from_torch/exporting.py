@@ -126,6 +126,8 @@ class Call(torch.nn.Module):  # type: ignore[misc]
         """A new tensor, since PyTorch would take two examples that are one tensor to be so always."""
         (shape, dtype), example = self.types[name], self.examples[name]
         device = example.device if isinstance(example, torch.Tensor) else None
+        if device == torch.device("meta") and (weights := list(self.parameters())):  # They may have been loaded since.
+            device = weights[0].device
         return torch.empty(shape, dtype=getattr(torch, name_of(dtype)), device=device)
 
     def emptied(self, examples: Mapping[str, Any]) -> dict[str, Any]:
@@ -134,7 +136,8 @@ class Call(torch.nn.Module):  # type: ignore[misc]
         return dict(_filled(examples, "", tensors))
 
     def exported(self) -> Any:
-        with torch.inference_mode(False), torch.no_grad(), warnings.catch_warnings():
+        is_inference = any(x.is_inference() for x in self.parameters())  # Those can't be exported outside that mode.
+        with torch.inference_mode(is_inference), torch.no_grad(), warnings.catch_warnings():
             warnings.filterwarnings("ignore", category=FutureWarning, module="copyreg")  # From PyTorch's own use.
             warnings.filterwarnings("ignore", "The tensor attributes? .* assigned during export")
             with self.state.restored():

@@ -44,7 +44,8 @@ class _Holder(NamedTuple):
     def items(self) -> dict[Any, Any]:
         if isinstance(self.held, types.CellType):
             return dict(zip([""], gc.get_referents(self.held)))
-        return dict(self.held.items() if isinstance(self.held, dict) else enumerate(list(self.held)))
+        # A subclass's own `items` may do anything, such as load modules.
+        return dict(dict.items(self.held) if isinstance(self.held, dict) else enumerate(list(self.held)))
 
     def changes(self, before: Mapping[Any, Any]) -> dict[Any, Any]:
         now = dict.fromkeys(before, _ABSENT) | self.items()

@@ -57,6 +57,8 @@ class _Corrections(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
             _refuse_scalar_masks(arguments[1])
         elif name in ("item", "tolist"):
             disguise_numbers()
+            if isinstance(arguments[0], fake_tensor.FakeTensor) and arguments[0].is_inference():
+                arguments[0].item_memo = None  # It counts no writes, so it would give its last answer again.
         elif name in ("tensor", "new_tensor"):  # The export leaves their copying for later.
             arguments, keywords = _pytree.tree_map_only(np.ndarray, np.copy, (arguments, keywords))
         elif name.startswith(("_foreach_", "_fused_")) and name.endswith("_"):  # It overlooks a write to a list.

@@ -279,6 +279,9 @@ class Graph:
             expect_no_overrides(inputs)
         expect_traced_order(inputs, types, self._is_import)
         flat = flat_inputs(inputs, types, self._matrices, notes if self._is_import else (), of_traced_matrix)
+        for name, number in self._numbers.items():
+            if (kind := type(flat.get(name))) in PYTHON_SCALARS and kind is not type(number):
+                raise InvalidType(f"the input {name!r} was imported as the Python number {number}, not {flat[name]}")
         expect_weak_inputs({name: 0 if is_weak(value) else value for name, value in flat.items()})
         return flat
 

@@ -14,6 +14,8 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [frameworks.md](frameworks.md) | One program form between JAX, TensorFlow and the tracer; random numbers, libraries, and a sample of JAX's tests |
 | [pytorch.md](pytorch.md) | Importing through `torch.export`: weights, numbers and side effects; what its samples showed |
 | [tracing-again.md](tracing-again.md) | Checking a model by tracing it again, in place of fingerprints; weak types; versions of JAX |
+| [exporting-again.md](exporting-again.md) | Checking a PyTorch model by exporting it again; state between calls; the cost |
+| [exports-substitutions.md](exports-substitutions.md) | What `torch.export` replaces, and how each replacement is undone |
 | [tracing-time.md](tracing-time.md) | Where the time of tracing went, what each change gained, and the roofline |
 | [special-values.md](special-values.md) | Where imports differed on NaN and infinities, and the checks that now fail there |
 | [edge-values.md](edge-values.md) | A search for wrong values against NumPy, SciPy, JAX and TensorFlow: what it found, and what it didn't |

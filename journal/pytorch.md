@@ -48,7 +48,7 @@ An export is made for contiguous tensors that share nothing. With other strides,
 | Export again with the run's strides, and compare | It costs seconds in a submission, and a graph from a file has no function. |
 | **Find the inputs whose layout can reach such an operation** | Chosen. `_from_torch/memory.py` reads the graph that still has views and writes. The file notes the strides, so a run can refuse others. An input that is written must share no memory. |
 
-A `contiguous()` that copies nothing leaves no node, nor does `stride()`, so a function mode adds them. That mode doesn't reach into loops and branches. There any write counts, and a body that only asks for strides is told the contiguous ones.
+A `contiguous()` that copies nothing leaves no node, nor does `stride()`, so a function mode adds them. That mode doesn't reach into loops and branches. There any write counts, and a question about strides counts for all the inputs.
 
 Three searches over PyTorch's samples then zeroed each result and read the operand, read each result's memory, and spoiled each integer operand. They found that an export:
 
@@ -61,6 +61,5 @@ Random programs of views and writes then ran on inputs of four layouts. Of 3,400
 
 ## Modules that no name reaches
 
-Weights are named by a search from the function, five references deep. Beyond it they became constants, and replacing one went unnoticed. Any deeper search has a limit too, and exporting again would cost each run seconds.
-So those are found from the other end: the collector lists every object, and each module that holds a captured tensor, was called, or holds such a module is watched. A run is refused if one has changed.
-A graph stays with the modules that it used, also if a variable is bound to another. Following variables would break a loop that imports `lambda x: model(x)` for several models.
+Weights are named by a search from the function, five references deep. Beyond it they become constants.
+Release 0.4.0 watched those through the collector's list of all objects. Now a run [exports again](exporting-again.md).

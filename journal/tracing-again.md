@@ -15,7 +15,7 @@ A submission that passes a model calls the function again, and the two graphs mu
 | Put the run's classes around the examples' leaves | Otherwise an upload, a Python scalar or another sparse format would change the program |
 | A record with only fields is data | Most are. They cost nothing, and work from any file |
 | The result takes the second trace's classes | A static field that the program ignores, such as a name, may now differ between runs |
-| A sweep over a list traces once for each set of static parts, by identity | Nothing can change between its cases. A generator can change anything, so each of its own models is traced |
+| A sweep over a list traces once for each set of static parts, by identity | Nothing can change between its cases. A generator can change anything, so each of its cases with a model is traced |
 | A file needs `function=` | Looking a function up by a name in the file would let a graph from anyone call code. A pickle is trusted anyway, so it carries the function. A process remembers those of the last 16 graphs that it saved, and a pytree with only JAX's and Equinox's code is compared by value |
 
 ## Costs

@@ -51,7 +51,7 @@ class Graph:
     def __init__(self, core: _core.Graph, classes: Classes | None = None) -> None:
         self._core, self._classes = core, classes or Classes()
         self._origin: Origin | bytes | None = None  # It stays pickled until a model needs it.
-        self._source: Source | None = None
+        self._source: Source[Graph] | None = None
         self._weights: Mapping[str, Any] = {}  # Those of a pickled graph, which has no source.
         self._numbers: Mapping[str, Any] = {}  # The Python numbers that an import from PyTorch has fixed.
         self._premises: dict[Hashable, Callable[[], None]] = {}  # Each raises if a graph that this one calls is stale.

@@ -2,15 +2,14 @@
 
 import hashlib
 from collections.abc import Collection, Container, Mapping
-from typing import TYPE_CHECKING, Any, Protocol
+from typing import Any, Protocol, TypeVar
 
 from .._base.dtypes import as_buffer
 
-if TYPE_CHECKING:
-    from .graph import Graph
+Graph = TypeVar("Graph")
 
 
-class Source(Protocol):
+class Source(Protocol[Graph]):
     names: Collection[str]  # Of the weights that the program uses.
 
     def weights(self) -> dict[str, Any]:
@@ -19,10 +18,10 @@ class Source(Protocol):
     def describe_change(self) -> str:
         """For an error, once a change has shown."""
 
-    def import_again(self, arguments: Mapping[str, Any]) -> "Graph":
+    def import_again(self, arguments: Mapping[str, Any]) -> Graph:
         """What the model does now with these."""
 
-    def expect_program(self, graph: "Graph") -> "Graph":
+    def expect_program(self, graph: Graph) -> Graph:
         """What it does now with its examples, which must be what `graph` does."""
 
 

@@ -106,7 +106,8 @@ class Bucket : public FaultySite {
 
   SiteOptions options() const override {
     return {.location = "s3://bucket/site",
-            .account = s3::Account{{{"http://" + to_string(server_.address())}}, {"name", "secret"}},
+            .account =
+                s3::Account{{{"http://" + to_string(server_.address())}}, {"name", "secret"}, /*trusted_workers=*/true},
             .cluster = [] { return kCluster; }};
   }
 

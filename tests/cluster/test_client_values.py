@@ -36,5 +36,5 @@ def test_a_sweep_reads_each_case_when_it_is_yielded(cluster, size):
 
 def test_an_array_that_stays_the_same_is_copied_once():
     x = np.zeros(4)
-    a, b, c = checked_cases(ls.trace(lambda x: {}, x=x), {}, ({"x": each} for each in (x, x, -x)))[0]
+    a, b, c = checked_cases(None, ls.trace(lambda x: {}, x=x), {}, ({"x": each} for each in (x, x, -x)))[0]
     assert a["x"] is b["x"] is not x and np.signbit(c["x"]).all()

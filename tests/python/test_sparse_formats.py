@@ -251,7 +251,7 @@ def test_a_graph_without_checks_refuses_a_matrix_that_would_lose_what_an_infinit
     with pytest.raises(ls.Invalid, match="would not give SciPy's result"):
         ls.run_local(graph, {"A": A, "x": SPIKE})
     with pytest.raises(ls.Invalid, match="case 1: the input 'A'"):
-        checked_cases(graph, {"x": SPIKE}, [{"A": A.tocsr()}, {"A": A}])
+        checked_cases(None, graph, {"x": SPIKE}, [{"A": A.tocsr()}, {"A": A}])
     np.testing.assert_array_equal(ls.run_local(graph, {"A": A.tocsr(), "x": SPIKE}), product(A.tocsr(), SPIKE))
 
 

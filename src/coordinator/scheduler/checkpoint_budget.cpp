@@ -60,7 +60,7 @@ void CheckpointBudget::estimate(LoopId loop, uint64_t bytes, uint64_t most_on_a_
 double CheckpointBudget::promotions_share() const { return fixed_ ? kShare : kShare - kQuickShare; }
 
 bool CheckpointBudget::durable_is_cheap(LoopId loop) {
-  const auto& [pause, quick, durable, write] = prices_[loop];
+  const auto& [pause, quick, durable, write, has_run] = prices_[loop];
   if (time_to_earn(durable.value, promotions_share()) <= interval_) return true;
   // It then needs no promotion, whose share it may spend.
   return durable.measured && quick.measured && durable.value <= quick.value * (fixed_ ? 1 : kShare / kQuickShare);
@@ -107,7 +107,7 @@ void CheckpointBudget::pay_for_promotion(Duration cost, Instant now) {
 CheckpointBudget::Price CheckpointBudget::longest_write() const {
   const auto longest = std::ranges::max_element(prices_, {}, [](const auto& entry) {
     const Prices& prices = entry.second;
-    return std::pair(prices.pause.measured || prices.write.measured, prices.write.value);
+    return std::pair(prices.has_run || prices.pause.measured || prices.write.measured, prices.write.value);
   });
   return longest != prices_.end() ? longest->second.write : Price{};
 }

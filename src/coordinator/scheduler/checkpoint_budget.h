@@ -40,6 +40,7 @@ class CheckpointBudget {
 
   /// These are about how long the store takes, of which the run may lose little.
   void measure_write(LoopId loop, Duration time) { prices_[loop].write.measure(time); }
+  void note_under_way(LoopId loop) { prices_[loop].has_run = true; }
   Duration time_to_store() const { return longest_write().value; }
   bool stores_within(Duration limit) const { return !longest_write().measured || time_to_store() <= limit; }
   /// The age of the last durable checkpoint at which the next must begin, so as to be stored before that passes
@@ -55,6 +56,7 @@ class CheckpointBudget {
   };
   struct Prices {
     Price pause, quick, durable, write;
+    bool has_run = false;
 
     Price& spread(Level level) { return level == Level::quick ? quick : durable; }
   };

@@ -82,6 +82,8 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   /// An attempt's last checkpoint stays where it is, until the attempt is paused or has ended.
   void add(CheckpointLedger::Gathered gathered, bool is_last);
   void hear(const Worker& sender, protocol::CopySpread spread);
+  /// Loops may run side by side, and each needs its own durable checkpoints. `age` is the attempt's.
+  void note_under_way(const UnderWay& under_way, Duration age);
   void tick();
 
   /// Has every loop take a checkpoint as soon as it can.
@@ -100,6 +102,8 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   void note_drop(const protocol::CopyId& id, std::string_view reason);
   /// Whether the run is parked, and has checkpoints to store, or may have once their holders are back.
   bool is_preserving() const;
+  bool has_unstored() const;
+  void give_up_unstored(std::string_view reason);
   bool is_storing() const { return failed_rounds_ == 0 && (has_transfers() || (needs_store() && !unstored().empty())); }
   /// The store should have a checkpoint, and has failed to take it from any holder.
   bool is_in_trouble() const { return failed_rounds_ > 0 && needs_store() && !unstored().empty(); }
@@ -144,6 +148,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
     Instant next_wish;  ///< For a fresh checkpoint.
     std::optional<runtime::CheckpointName> last;
     std::optional<Instant> paused_at;
+    Duration longest_unstored{};
     bool may_be_loading = true;
     Instant no_partners_until;
     Instant replaying_until;  ///< Its workers may yet say that any of its copies is planned.
@@ -207,7 +212,9 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   Duration time_to_replace() const;
   bool is_being_replaced(Instant since) const;
   bool needs_store() const;
-  Duration durable_age() const { return from_seconds(executed() - detail().durable_at); }
+  bool is_only_in_memory(const QuickCheckpoint& quick) const;
+  Duration durable_age() const;
+  void abandon_slow_partners();
   std::optional<Duration> overdue() const;
   void wish_for_fresh_one(Duration until_next);
   void renew_durable();

@@ -61,6 +61,30 @@ bool CheckpointKeeper::needs_store() const {
   return is_parked_() || (context_.now() - was_sound_ >= kWeakenedFor && !is_being_replaced(was_sound_));
 }
 
+void CheckpointKeeper::note_under_way(const UnderWay& under_way, Duration age) {
+  attempt_->longest_unstored = longest_unstored(detail(), age, under_way);
+  if (!budget_ || under_way.since.size() < 2) return;
+  for (const auto& [loop, since] : under_way.since) budget_->note_under_way(loop);
+}
+
+Duration CheckpointKeeper::durable_age() const {
+  return std::max(from_seconds(executed() - detail().durable_at), attempt_ ? attempt_->longest_unstored : Duration{});
+}
+
+/// A loop takes no checkpoint while its last is open, so one that crawls to a distant partner goes to the store
+/// instead.
+void CheckpointKeeper::abandon_slow_partners() {
+  if (!attempt_ || !budget_ || attempt_->paused_at || context_.store_lacks_nodes || refused_at_ > stored_at_) return;
+  Duration patience = std::max(kLongestWaitForPartners, 2 * budget_->time_to_store());
+  if (overdue()) patience = std::min(patience, context_.policy.durable_within / kTriesInALimit);
+  const auto slow = std::ranges::find_if(transfers_, [&](const auto& entry) {
+    const Transfer& transfer = entry.second;
+    return transfer.level == Level::quick && transfer.open && !transfer.open->tried_a_level &&
+           !transfer.awaited.empty() && context_.now() - transfer.began > patience;
+  });
+  if (slow != transfers_.end()) fail(slow->first);
+}
+
 /// For how long a durable checkpoint has been due, whatever it costs.
 std::optional<Duration> CheckpointKeeper::overdue() const {
   const Duration limit = context_.policy.durable_within, age = durable_age();
@@ -90,7 +114,7 @@ bool CheckpointKeeper::outruns_store() const {
   const Duration limit = context_.policy.durable_within;
   if (!attempt_ || !budget_ || durable_age() <= limit) return false;
   const auto is_long_write = [&](const auto& entry) {
-    return entry.second.level == Level::durable && context_.now() - entry.second.began > limit / kTriesInALimit;
+    return context_.now() - entry.second.began > limit / kTriesInALimit;
   };
   return refused_at_ > stored_at_ || !budget_->stores_within(limit) || std::ranges::any_of(transfers_, is_long_write);
 }
@@ -282,10 +306,23 @@ void CheckpointKeeper::give_up(QuickCheckpoint& quick, std::string_view reason) 
 }
 
 bool CheckpointKeeper::is_preserving() const {
-  return is_parked_() && context_.now() - was_held_ < kForgetLostAfter &&
-         std::ranges::any_of(detail().quick_checkpoints, [&](const QuickCheckpoint& quick) {
-           return !quick.is_given_up() && !covers(detail().checkpoints, quick.name);
-         });
+  return is_parked_() && context_.now() - was_held_ < kForgetLostAfter && has_unstored();
+}
+
+bool CheckpointKeeper::is_only_in_memory(const QuickCheckpoint& quick) const {
+  return !quick.is_given_up() && !covers(detail().checkpoints, quick.name);
+}
+
+bool CheckpointKeeper::has_unstored() const {
+  return std::ranges::any_of(detail().quick_checkpoints, std::bind_front(&CheckpointKeeper::is_only_in_memory, this));
+}
+
+void CheckpointKeeper::give_up_unstored(std::string_view reason) {
+  if (!has_unstored()) return;
+  for (QuickCheckpoint& quick : detail().quick_checkpoints) {
+    if (is_only_in_memory(quick)) give_up(quick, reason);
+  }
+  detail().quick_checkpoints.clear();
 }
 
 }  // namespace loomsplit::coordinator

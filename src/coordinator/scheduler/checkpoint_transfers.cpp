@@ -159,6 +159,7 @@ void CheckpointKeeper::tick() {
     if (transfers_.contains(claim)) hand_on(claim, rank);
   }
   if (attempt_) review_spacings();
+  abandon_slow_partners();
   renew_durable();
   tend();
 }

@@ -39,17 +39,23 @@ Spans spans_of(const RunDetail& detail, Least least, const Weakened& left_out = 
   return spans;
 }
 
-Duration uncovered(const Spans& covering, Duration age, const UnderWay& under_way = {}) {
+/// The time up to which every loop under way has been saved.
+Duration all_saved_until(const Spans& covering, Duration age, const UnderWay& under_way) {
   std::map<LoopId, Duration> saved_until = under_way.since;
-  std::vector<Span> spans;
+  if (saved_until.empty()) return age;
   for (const auto& [name, span] : covering) {
-    spans.push_back(span);
-    if (saved_until.empty()) continue;
     if (const auto loop = saved_until.find(under_way.plan->outermost_loop(name)); loop != saved_until.end())
       loop->second = std::max(loop->second, span.to);
   }
   Duration end = age;
   for (const auto& [loop, until] : saved_until) end = std::min(end, until);
+  return end;
+}
+
+Duration uncovered(const Spans& covering, Duration age, const UnderWay& under_way = {}) {
+  const Duration end = all_saved_until(covering, age, under_way);
+  std::vector<Span> spans;
+  for (const auto& [name, span] : covering) spans.push_back(span);
   spans.push_back({end, end});
   std::ranges::sort(spans, {}, &Span::from);
   Duration gaps = age - end, reached{};
@@ -110,6 +116,10 @@ WorkAtRisk work_at_risk(const RunDetail& detail, Duration age, const Weakened& w
   return {to_seconds(uncovered(spans_of(detail, Least::quick, weakened), age, under_way)) +
               (loses_earlier_work(detail, weakened) ? only_in_memory(detail) : 0),
           to_seconds(uncovered(spans_of(detail, Least::durable), age, under_way)) + only_in_memory(detail)};
+}
+
+Duration longest_unstored(const RunDetail& detail, Duration age, const UnderWay& under_way) {
+  return age - all_saved_until(spans_of(detail, Least::durable), age, under_way);
 }
 
 Duration redone_after(const RunDetail& detail, const CheckpointLedger::Gathered& next) {

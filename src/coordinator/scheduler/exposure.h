@@ -30,6 +30,8 @@ double end_exposure(RunDetail& detail, Duration age, const UnderWay& under_way);
 double skipped_seconds(const RunDetail& detail);
 /// By the checkpoints that count.
 WorkAtRisk work_at_risk(const RunDetail& detail, Duration age, const Weakened& weakened, const UnderWay& under_way);
+/// The longest that a loop under way has gone without a durable checkpoint.
+Duration longest_unstored(const RunDetail& detail, Duration age, const UnderWay& under_way);
 /// If all that have been taken came to count, with this one.
 Duration redone_after(const RunDetail& detail, const CheckpointLedger::Gathered& next);
 /// Whether a restart reaches this checkpoint without repeating an iteration of a loop around it.

@@ -256,7 +256,7 @@ void Run::tick() {
   const Instant now = context_.now();
   count_time();
   if (detail_) detail_->tick();
-  if (detail_) checkpoints_->tick();
+  tend_checkpoints();
   tend_new_copies();
   proceed();
   if (may_retire()) context_.touched.insert(id_);
@@ -352,12 +352,11 @@ void Run::record_end(RunState state, std::string error, bool resumable) {
 }
 
 void Run::stop_saving() {
-  is_being_deleted_ = true;
+  deleted_at_ = context_.now();
   if (is_winding_down()) let_go();
   has_new_copies_ = false;
   context_.touched.insert(id_);
   if (!detail_) return;
-  detail_->get().quick_checkpoints.clear();
   checkpoints_->abandon_transfers();
   detail_->give_up();
 }
@@ -366,7 +365,7 @@ void Run::resume(std::optional<double> time_limit) {
   RunRecord& record = context_.registry.reopen(id_);
   lacks_room_since_.reset();
   outage_.reset();
-  is_being_deleted_ = false;
+  deleted_at_.reset();
   record.error.clear();
   record.resumable = false;
   record.strikes = 0;

@@ -78,7 +78,7 @@ class Run {
   const RunRecord& record() const { return context_.registry.at(id_); }
   bool at_rest() const;
   /// It is at rest, and won't try again to store a checkpoint.
-  bool may_retire() const { return at_rest() && !(detail_ && checkpoints_->is_preserving()); }
+  bool may_retire() const { return at_rest() && !deleted_at_ && !(detail_ && checkpoints_->is_preserving()); }
 
   // These are in run_starts.cpp.
   Try try_to_start(Placement& placement, const Terms& terms);
@@ -134,6 +134,8 @@ class Run {
   bool holds_up_worker(const protocol::CopyId& id, Instant since);
   bool cannot_store_checkpoint() const { return detail_ && checkpoints_->is_in_trouble(); }
   bool outruns_store() const { return detail_ && checkpoints_->outruns_store(); }
+  /// It has failed for good so lately that its last scheduler may not have stored its checkpoints.
+  static bool may_have_left_copies(const Context& context, const RunRecord& record);
   void hear_of_copy() { has_new_copies_ = !detail_; }
   void receive(const Worker& sender, protocol::CopySpread spread);
   bool wants(const protocol::CopyId& id, const HeldCopy& copy) const;
@@ -242,6 +244,7 @@ class Run {
 
   /// Its adopted attempt may have taken one long ago, at which a move would lose the work since.
   bool may_hear_of_old_checkpoint() const;
+  void tend_checkpoints();
   bool gives_up_waiting(const std::string& cause);
   Duration stint() const { return in<phase::Working>() ? in<phase::Working>()->stint->age() : Duration{}; }
 
@@ -344,10 +347,11 @@ class Run {
   Instant workers_seen_;
   Instant assigned_at_;
   Instant lost_workers_at_ = context_.now();
-  CancelScope foreseen_;         ///< For the plan that it needs if those don't come back.
-  bool was_drained_ = false;     ///< Its last attempt had a worker that was drained or stopping.
-  bool has_new_copies_ = false;  ///< Workers have told of some, and its detail has yet to be read.
-  bool is_being_deleted_ = false;
+  CancelScope foreseen_;               ///< For the plan that it needs if those don't come back.
+  bool was_drained_ = false;           ///< Its last attempt had a worker that was drained or stopping.
+  bool has_new_copies_ = false;        ///< Workers have told of some, and its detail has yet to be read.
+  std::optional<Instant> deleted_at_;  ///< By a request that had to be refused, and should soon be repeated.
+  const Instant known_since_ = context_.now();
 
   // What has been fetched.
   std::shared_ptr<DetailKeeper> detail_;

@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kPatienceForRoom = std::chrono::seconds(30);
 /// One that has failed for good has its checkpoints only to show, and its readers wait meanwhile.
 constexpr Duration kTriesForAFailedRun = std::chrono::seconds(10);
+/// Or else the run stays, and its checkpoints are stored after all.
+constexpr Duration kDeletionRepeatedWithin = std::chrono::seconds(30);
 
 }  // namespace
 
@@ -21,8 +23,9 @@ bool Run::wants(const protocol::CopyId& id, const HeldCopy& copy) const {
 }
 
 bool Run::is_parked() const {
-  if (is_being_deleted_) return false;
+  if (deleted_at_) return false;
   if (!in<phase::Ended>()) return record().takes_turns() && (in<phase::Waiting>() || in<phase::Compiling>());
+  if (record().state == RunState::failed && context_.now() - known_since_ <= kTriesForAFailedRun) return true;
   const Duration kept_for = record().resumable ? context_.policy.retention : kTriesForAFailedRun;
   return context_.registry.age() - record().ended_age <= to_seconds(kept_for);
 }
@@ -31,8 +34,28 @@ bool Run::is_parked() const {
 /// final.
 bool Run::at_rest() const {
   if (!in<phase::Ended>() || has_new_copies_) return false;
-  return !detail_ || (detail_->at_rest() && !checkpoints_->has_transfers() && !checkpoints_->is_storing() &&
-                      (record().may_execute() || !checkpoints_->is_preserving()));
+  if (!detail_) return true;
+  if (!detail_->at_rest() || checkpoints_->has_transfers()) return false;
+  return deleted_at_ || (!checkpoints_->is_storing() && (record().may_execute() || !checkpoints_->has_unstored()));
+}
+
+bool Run::may_have_left_copies(const Context& context, const RunRecord& record) {
+  return record.state == RunState::failed && !record.resumable && record.attempts > 0 &&
+         context.registry.age() - record.ended_age < to_seconds(kLongestWaitForStore);
+}
+
+void Run::tend_checkpoints() {
+  if (deleted_at_) {
+    if (context_.now() - *deleted_at_ < kDeletionRepeatedWithin) return;
+    deleted_at_.reset();
+    detail_ ? detail_->save() : hear_of_copy();
+  }
+  if (!detail_) return;
+  if (const auto age = is_working() && attempt().plan().users_loops() > 1 ? attempt().age() : std::nullopt)
+    checkpoints_->note_under_way(attempt().loops_under_way(), *age);
+  checkpoints_->tick();
+  if (!record().may_execute() && !checkpoints_->is_preserving() && !checkpoints_->has_transfers())
+    checkpoints_->give_up_unstored("the run had failed, and the store didn't take it");
 }
 
 bool Run::take_from(Worker& holder, const protocol::CopyId& id, const Wait& wait, std::string_view reason) {
@@ -143,10 +166,12 @@ void Run::fetch_ended_detail() {
   if (context_.now() < in<phase::Ended>()->next_fetch) return;
   in<phase::Ended>()->next_fetch = Instant::max();
   const auto keep = in_this_phase([this, give_up](const Result<RunDetail>& result) {
-    const auto* problem = std::get_if<Problem>(&result);
-    if (problem == nullptr) return keep_detail(std::get<RunDetail>(result));
+    if (const auto* detail = std::get_if<RunDetail>(&result))
+      return record().may_execute() || (detail->keeps_state && detail->build == protocol::this_build())
+                 ? keep_detail(*detail)
+                 : give_up();
     in<phase::Ended>()->next_fetch = context_.now() + kRetryFetchAfter;
-    if (problem->kind != ErrorKind::unavailable) give_up();
+    if (std::get<Problem>(result).kind != ErrorKind::unavailable) give_up();
   });
   // If it was set apart, and kills this scheduler too, the next must find that it has ended.
   context_.registry.when_durable(in_this_phase([this, keep] { context_.host.load_detail(record().detail, keep); }));

@@ -61,6 +61,7 @@ Scheduler::Scheduler(Host& host, const Policy& policy, uint64_t epoch, Snapshot 
     }
     if (record.state == RunState::queued) context_.queue.add(record);
     if (Run::may_have_attempt(context_, record) && !fatal_runs_.contains(id)) run(id).inherit();
+    if (Run::may_have_left_copies(context_, record) && !fatal_runs_.contains(id)) run(id).hear_of_copy();
   }
 }
 

@@ -279,6 +279,45 @@ TEST_F(Preserving, EndsWhenTheRunIsDeleted) {
   for (const FakeWorker& worker : world_.workers) EXPECT_THAT(worker.copies, IsEmpty());
 }
 
+TEST_F(Preserving, ADeleteThatIsRefusedAndNotRepeatedDropsNothing) {
+  world_.store_slow = world_.hold_saves = true;
+  cancel();
+  EXPECT_EQ(kind_thrown([&] { world_.ask(call::Erase{run_}); }), ErrorKind::unavailable);
+  world_.store_slow = world_.hold_saves = false;
+  world_.pass(40s);
+  EXPECT_EQ(durable(), 1);
+}
+
+class AfterAFailure : public Preserving {
+ protected:
+  void fail_for_good() {
+    const protocol::AttemptId attempt = world_.order(run_).attempt;
+    world_.say(0,
+               protocol::OperationFailed{attempt, {kTake, {{kOuter, 2}, {kInner, 0}}, "bad", moment_of(kTake, 2, 0)}});
+    for (const size_t worker : world_.crew(run_))
+      world_.say(worker, protocol::Logged{.attempt = attempt, .frontier = plan::end_of_run()});
+    ASSERT_FALSE(world_.record(run_).may_execute());
+  }
+};
+
+TEST_F(AfterAFailure, TheNextSchedulerStoresTheCheckpoint) {
+  set_spreading(false);
+  fail_for_good();
+  world_.pass(70s);
+  replace_scheduler();
+  rejoin();
+  EXPECT_EQ(durable(), 1);
+}
+
+TEST_F(AfterAFailure, TheStatusTellsOfACheckpointThatTheStoreNeverTook) {
+  world_.store_full = true;
+  fail_for_good();
+  world_.pass(15s);
+  EXPECT_THAT(world_.record(run_).given_up, SizeIs(1));
+  EXPECT_THAT(world_.durable_detail(run_).report.activity.checkpoints, IsEmpty());
+  EXPECT_TRUE(world_.view(run_).at_rest);
+}
+
 TEST_F(Preserving, ASlowWriteDoesNotHoldUpADelete) {
   world_.store_slow = true;
   world_.ask(call::Cancel{run_});

@@ -54,6 +54,25 @@ TEST_F(SlowStore, TheDurableCheckpointIsRenewedInTimeWhateverItCosts) {
   EXPECT_FALSE(has_warned_);
 }
 
+TEST_F(SlowStore, AlsoBesideALoopThatIsStoredOften) {
+  run_ = world_.submit({.devices = 1, .loops_are_side_by_side = true});
+  const protocol::AttemptId attempt = world_.order(run_).attempt;
+  leader().pulses[attempt] = {attempt, true, {.loops = {{kOuter, 0, 1}, {kInner, 0, 1}}}};
+  for (int64_t small = 1; small < 150; ++small) {
+    world_.checkpoint(run_, {kInner, {}, small});
+    ASSERT_LE(live(2s, /*write=*/1s), 100);
+  }
+}
+
+TEST_F(SlowStore, AlsoIfCopiesCrawlToTheirPartners) {
+  submit({.devices = 1});
+  leader().spreads = false;
+  checkpoint();
+  world_.pass(90s);
+  EXPECT_TRUE(leader().unanswered.front().partner);
+  EXPECT_FALSE(leader().unanswered.back().partner);
+}
+
 TEST_F(SlowStore, AlsoWithNoRoomForQuickOnes) {
   submit({.devices = 16, .bytes = 16 * (kWorkerMemory - (100 << 20))});
   EXPECT_LE(live(500s, /*write=*/45s), 100);

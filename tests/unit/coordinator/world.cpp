@@ -402,6 +402,7 @@ void World::compile(Source source, partition::Target target, Requester requester
       plan->loops.emplace_back(plan->loops.back()).is_rounds = true;
       plan->layout.loops.push_back({plan->names.loops.emplace_back("rounds"), plan::frame_of(kOuter)});
     }
+    if (job.loops_are_side_by_side) plan->layout.loops[kInner].parent = plan::kRootFrame;
     plan->is_slow_to_tune = job.is_slow_to_tune && !target.is_hasty;
     plan->source = source;
     if (compiler_confused) plan->source.indices[0] = blob_of("another run's indices");

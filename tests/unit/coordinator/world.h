@@ -40,6 +40,7 @@ struct Job {
   bool gathers = false;               ///< On several workers it takes twice its `bytes` on each.
   uint64_t bytes_if_roomy = 0;        ///< What a plan takes on each worker, where those have that much.
   uint32_t rounds_from = UINT32_MAX;  ///< A plan with so many ranks also has the compiler's loop `kRounds`.
+  bool loops_are_side_by_side = false;
 };
 
 struct FakeWorker {

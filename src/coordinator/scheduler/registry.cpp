@@ -154,10 +154,10 @@ void Registry::expire(const Policy& policy, const std::function<bool(RunId)>& in
   if (age() - cluster_.age >= to_seconds(kAgeSavedEvery)) edit_cluster().age = age();
   ledger_.forget(requests_kept_since());
   const double horizon = age() - to_seconds(policy.retention);
-  while (!ended_.empty() && changed_.size() < kMaxExpiredAtOnce) {
-    const auto [ended_age, id] = *ended_.begin();
-    if (ended_age > horizon || in_use(id)) return;
-    erase(id);
+  for (auto next = ended_.begin(); next != ended_.end() && changed_.size() < kMaxExpiredAtOnce;) {
+    const auto [ended_age, id] = *next++;
+    if (ended_age > horizon) return;
+    if (!in_use(id)) erase(id);
   }
 }
 

@@ -439,7 +439,7 @@ void Scheduler::tick() {
   }
   context_.slots.forget_idle_users();
   leases_.forget_old();
-  context_.registry.expire(context_.policy, [this](RunId id) { return is_in_use(id); });
+  context_.registry.expire(context_.policy, [this](RunId id) { return !put_away(id); });
 }
 
 void Scheduler::review_suspects() {
@@ -450,8 +450,13 @@ void Scheduler::review_suspects() {
   });
 }
 
-bool Scheduler::is_in_use(RunId id) const {
-  return runs_.contains(id) || watchers_.contains(id) || context_.touched.contains(id);
+/// Returns whether the record of this run, which has ended, may now be erased.
+bool Scheduler::put_away(RunId id) {
+  if (runs_.contains(id)) run(id).stop_saving();
+  if (watchers_.contains(id) || (runs_.contains(id) && !run(id).at_rest())) return false;
+  if (runs_.contains(id)) runs_.extract(id).mapped()->retire();
+  context_.touched.erase(id);
+  return true;
 }
 
 /// Either it is known to be alive, or it has peers on other machines, who would say if it weren't.

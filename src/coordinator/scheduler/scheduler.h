@@ -78,7 +78,7 @@ class Scheduler {
   void review_suspects();
   void admit();
   void answer_watchers(RunId id);
-  bool is_in_use(RunId id) const;
+  bool put_away(RunId id);
   Run& run(RunId id);
 
   // These are in scheduler_requests.cpp.

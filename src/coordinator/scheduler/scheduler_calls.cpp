@@ -181,14 +181,7 @@ std::monostate Scheduler::answer(const Caller& caller, const call::Erase& erase)
   const RunRecord* record = context_.registry.find(erase.run);
   if (record == nullptr || !may_see(caller, *record)) return {};
   require(has_ended(record->state), "run {} is {}: cancel it first", record->id, name_of(record->state));
-  if (const RunId id = record->id; runs_.contains(id)) {
-    run(id).stop_saving();
-    if (run(id).at_rest() && !watchers_.contains(id)) {
-      runs_.extract(id).mapped()->retire();
-      context_.touched.erase(id);
-    }
-  }
-  if (is_in_use(record->id)) fail(ErrorKind::unavailable, "run {} is still being put away", record->id);
+  if (!put_away(record->id)) fail(ErrorKind::unavailable, "run {} is still being put away", record->id);
   context_.registry.erase(record->id);
   return {};
 }

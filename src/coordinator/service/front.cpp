@@ -68,7 +68,17 @@ RunView Front::with_report(RunView view) {
 }
 
 JsonText Front::status(const Caller& caller, RunId run, Duration wait) {
-  return status_json(with_report(router_.call(caller, call::Watch{run, capped(wait)})));
+  RunView view = router_.call(caller, call::Watch{run, capped(wait)});
+  try {
+    return status_json(with_report(view));
+  } catch (const Error& error) {
+    // It may have failed for this very reason, and its user must learn of that.
+    if (error.kind() != ErrorKind::unavailable || view.record.state != RunState::failed || !view.record.resumable)
+      throw;
+    view.report = Report{};
+    view.waiting = Waiting{.reason = fmt::format("its checkpoints can't be listed now: {}", error.what())};
+    return status_json(view);
+  }
 }
 
 JsonText Front::report(const Caller& caller, RunId run) {

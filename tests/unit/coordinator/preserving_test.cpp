@@ -709,6 +709,15 @@ TEST_F(WithATimeLimit, ARunThatCannotBeTakenOverEnds) {
   EXPECT_FALSE(world_.executing(run_));
 }
 
+TEST(Retention, EndsForARunThatCannotStoreItsLastValues) {
+  World world(2, {.retention = 30s});
+  const RunId run = world.submit();
+  world.store_down = true;
+  world.ask(call::Cancel{run});
+  world.pass(32s);
+  EXPECT_THAT(world.records, IsEmpty());
+}
+
 TEST(Retention, LeavesOutAPauseOfTheScheduler) {
   World world(2, {.retention = 30s});
   const RunId run = world.submit();

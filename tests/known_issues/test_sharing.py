@@ -83,18 +83,31 @@ def test_one_small_run_forfeits_its_users_share(tmp_path):
 
 
 @heavy_issue(400)
-def test_delete_while_store_hangs_never_ends():
+def test_delete_while_store_hangs_never_ends(tmp_path):
     def remove(job):
         job.cancel()
         job.delete()
 
-    cluster = ls.LocalCluster(2, team=1)
-    jobs = [mixing(cluster, 16, seed=seed, workers=2, checkpoint_every=1 + seed / 8) for seed in range(8)]
+    def signal_stores(number):
+        for machine in cluster.coordinators:
+            processes(machine.process, "store")[0].send_signal(number)
+
+    cluster = Network(tmp_path, [1, 1], 2 << 30)
+    jobs = [mixing(cluster.admin, 16, seed=seed, workers=2, checkpoint_every=1 + seed / 8) for seed in range(8)]
     reach(lambda: all(map(checkpointed, jobs)))
-    (store,) = processes(cluster, "store")
-    store.send_signal(signal.SIGSTOP)
+    signal_stores(signal.SIGSTOP)
     time.sleep(8)
     removals = [time.sleep(2.2) or aside(remove, job) for job in jobs]
-    store.send_signal(signal.SIGCONT)
+    signal_stores(signal.SIGCONT)
     retries = [aside(job.delete) for job, removal in zip(jobs, removals) if removal.exception()]
     assert not any(isinstance(retry.exception(), ls.Unavailable) for retry in retries)
+
+
+@known_issue
+def test_limits_set_ahead_are_dropped(tmp_path):
+    admin = Network(tmp_path, []).admin
+    admin.add_user("guest")
+    admin.remove_user("guest")
+    admin.set_limits("guest", max_workers=2)
+    admin.add_user("guest")
+    assert admin.limits("guest")["max_workers"] == 2

@@ -6,6 +6,7 @@
 #include <ranges>
 #include <set>
 
+#include "tape/maps.h"
 #include "tape/stretches.h"
 
 namespace loomsplit::tape {
@@ -94,6 +95,8 @@ class Router {
     }
     std::vector<Route> routes;
     for (uint32_t member = 0; member < members_; ++member) routes.push_back(route_of(member, awaited[member]));
+    for (uint32_t count = 0; const auto& [turns, leg] : legs_of_maps_)
+      routes[leg.first].legs[leg.second].earlier_maps = count++;
     return routes;
   }
 
@@ -188,11 +191,22 @@ class Router {
     if (all <= kMostFetchedAtOnce) fetches.push_back(fetch);
   }
 
+  bool has_map(const Statement& statement) const {
+    if (statement.kind == Statement::Kind::call) return cut_.tape.calls[statement.target].signature.op == Op::map;
+    return statement.kind == Statement::Kind::strips &&
+           length_of(cut_.tape.inner[statement.target]) != Length::estimated;
+  }
+
   Route route_of(uint32_t member, const std::set<int32_t>& awaited) {
     Route route;
-    for (Stop& stop : stops_[member]) {
-      if (route.legs.empty() || !stop.waits.empty() || route.legs.back().progress > 0 || route.legs.back().ends_round)
+    for (bool starts_with_map = false; Stop & stop : stops_[member]) {
+      const bool maps = has_map(cut_.tape.statements[turns_[stop.turns - 1].statement]);
+      if (route.legs.empty() || !stop.waits.empty() || route.legs.back().progress > 0 || route.legs.back().ends_round ||
+          (maps && !starts_with_map)) {
+        if (maps) legs_of_maps_[stop.turns] = {member, route.legs.size()};
+        starts_with_map = maps;
         route.legs.push_back({std::move(stop.waits)});
+      }
       if (const auto fetches = fetches_.extract({member, route.turns.size()}))
         std::ranges::copy(fetches.mapped(), std::back_inserter(route.legs.back().fetches));
       route.turns.push_back(turns_[stop.turns - 1]);
@@ -217,6 +231,8 @@ class Router {
   std::vector<std::vector<std::vector<News>>> news_{members_, std::vector<std::vector<News>>(members_)};
   std::map<std::pair<uint32_t, size_t>, std::vector<Fetch>> fetches_;  ///< By member and stop.
   std::vector<std::vector<Stop>> stops_{members_};
+  std::map<int32_t, std::pair<uint32_t, size_t>>
+      legs_of_maps_;  ///< By their first turns: the member, and which of its legs.
 };
 
 }  // namespace

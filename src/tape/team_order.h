@@ -26,6 +26,9 @@ struct Leg {
   uint32_t progress = 0;  ///< What it then tells the others, if any waits for that.
   bool ends_round = false;
   std::vector<Fetch> fetches;  ///< After its waits.
+  /// Of one that starts with a piece of a map: so many such legs must have begun. Members may lack threads of their
+  /// own, and later rows that never end would take them all.
+  std::optional<uint32_t> earlier_maps;
 };
 
 struct Route {

@@ -58,6 +58,7 @@ auto TeamProgram::run(char* const* buffers, char* scratch, const Terms& terms) -
   const absl::Cleanup release = [&] { team_->release(); };
   std::optional<kernels::Cutoff::Watch> watch;
   if (cutoff != nullptr) watch.emplace(*cutoff, team_->threads());
+  maps_begun_.store(0, std::memory_order_relaxed);
   const Call call{buffers, scratch, memory, watch ? &*watch : nullptr, next_start_, most_rounds};
   team_->run([this, call](uint32_t member) { return step(member, call); });
   if (is_troubled_) return sort_out_trouble();
@@ -104,6 +105,11 @@ Team::Step TeamProgram::step(uint32_t member, const Call& call) {
   }
   if (is_deserted) return give_up(member);
   if (is_blocked) return Team::Step::blocked;
+  if (leg.earlier_maps) [[unlikely]] {
+    // One that has given up begins no more.
+    if (maps_begun_ < *leg.earlier_maps && !is_troubled_) return Team::Step::blocked;
+    ++maps_begun_;
+  }
   for (const Fetch& fetch : leg.fetches) fetch_lines(fetch, room.buffers, call.scratch);
   try {
     const uint32_t first_skipped = result.outcome.first_skipped;

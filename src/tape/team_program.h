@@ -81,6 +81,7 @@ class TeamProgram {
   std::vector<Member> members_;
   std::atomic<bool> is_troubled_ = false;
   alignas(kApart) int64_t next_start_ = 0;
+  std::atomic<uint32_t> maps_begun_ = 0;
 };
 
 }  // namespace loomsplit::tape

@@ -5,6 +5,8 @@
 #include "graph/attributes.h"
 #include "graph/box.h"
 #include "graph/builder.h"
+#include "graph/map_form.h"
+#include "tape/program.h"
 
 namespace loomsplit::tape {
 namespace {
@@ -55,6 +57,39 @@ class TeamOrder : public ::testing::Test {
 TEST_F(TeamOrder, AHaloIsFetchedOnceItIsWritten) {
   EXPECT_EQ(fetches_of(0), Fetches());
   EXPECT_EQ(fetches_of(2), Fetches({{1, 2 * kRowsEach - 1, false}}));
+}
+
+/// One thread, which always tries the last member first.
+struct Backwards final : Team {
+  uint32_t size() const override { return kMembers; }
+  char* claim(size_t bytes, bool /*is_long*/) override { return bytes <= memory.size() ? memory.data() : nullptr; }
+  void release() override {}
+  std::span<const pthread_t> threads() const override { return {}; }
+  void run(absl::FunctionRef<Step(uint32_t)> step) override {
+    for (uint32_t member = kMembers - 1; finished.size() < kMembers; member = (member + kMembers - 1) % kMembers) {
+      if (std::ranges::count(finished, member) == 0 && step(member) == Step::last) finished.push_back(member);
+    }
+  }
+
+  std::vector<uint32_t> finished;
+  alignas(64) std::array<char, 1 << 20> memory;
+};
+
+TEST_F(TeamOrder, BeginsTheRowsOfAMapInOrder) {
+  constexpr int64_t kRows = 1024;
+  GraphBuilder body, builder;
+  body.output("y", body.op(Op::neg, {body.input("x", {DType::float64, {}})}));
+  const NodeId x = builder.input("x", {DType::float64, {kRows}});
+  const NodeId y = builder.op(Op::map, {x}, MapForm::attrs_for(body.finish(), 1, kRows));
+  const Tape tape = lower(builder.finish(), {{y}, {x}, {y}, {false}});
+  const auto team = std::make_shared<Backwards>();
+  std::vector<double> in(kRows, 1), out(kRows);
+  alignas(64) std::array<char, 1 << 16> scratch;
+  ASSERT_LE(tape.scratch_bytes, scratch.size());
+  const std::array buffers{reinterpret_cast<char*>(in.data()), reinterpret_cast<char*>(out.data())};
+  Program(tape, {.team = team, .least_shared_work = 1}).run(buffers.data(), scratch.data());
+  EXPECT_EQ(team->finished, std::vector<uint32_t>({0, 1, 2, 3}));
+  EXPECT_EQ(out, std::vector<double>(kRows, -1));
 }
 
 TEST_F(TeamOrder, InALoopItsOwnerTakesItBackOnceItIsRead) {

@@ -158,6 +158,13 @@ def test_lobpcg_passes_no_guess_beside_an_offset(dtype, offset, count, has_b):
     assert abs(vectors[:, 0] @ want[1][:, 0]) > 0.999
 
 
+@pytest.mark.parametrize("dtype, offset", [("float32", 500), ("float64", 5e5)])
+def test_lobpcg_passes_no_guess_beside_an_offset_and_many_penalties(dtype, offset):
+    A, X = penalized(1e10) + offset * sp.eye(SIZE), noise(SIZE, 3) * np.isin(range(SIZE), INSIDE)[:, None]
+    values, _ = eigensolver(dtype, GRID, M="jacobi")(A.tocsr(), X=X)
+    np.testing.assert_allclose(values - offset, np.linalg.eigvalsh(GRID[INSIDE][:, INSIDE].toarray())[:3], atol=2e-3)
+
+
 @both_precisions
 def test_multigrid_does_not_hide_the_zero_of_a_ring_from_lobpcg(dtype):
     A = sp.diags([-1, -1, 2, -1, -1], [-255, -1, 0, 1, 255], (256, 256), "csr", dtype)

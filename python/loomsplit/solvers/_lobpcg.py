@@ -5,6 +5,7 @@ Shapes are static, so a direction that has become dependent stays in the basis a
 
 from __future__ import annotations
 
+import builtins
 import functools
 from collections.abc import Callable
 from typing import Any, NamedTuple
@@ -17,7 +18,7 @@ from .._composed.decompositions import eigh
 from .._composed.matrices import diag, diagonal
 from .._composed.products import matmul
 from .._operations.effects import check, log
-from .._operations.elementwise import abs, add_n, clip, isfinite, maximum, minimum, sign, sqrt, where
+from .._operations.elementwise import abs, add_n, clip, isfinite, maximum, sign, sqrt, where
 from .._operations.reductions import max, sort, sum
 from .._operations.shapes import arange, broadcast_to, concatenate, full, ones_like, stack, zeros, zeros_like
 from .._program.control import while_loop
@@ -33,8 +34,9 @@ from ._scales import length, shrinker
 # As multiples of what rounding is expected to leave: what the iteration aims for, and the most that it may leave.
 _AIM, _SLACK = 4, 100
 _MANY = 16  # From so many vectors on, a step's dense products outweigh all else.
-_SAMPLED_ROWS = 1021
+_SAMPLED_ROWS, _QUANTILES = 1021, 33
 _SHARE_OF_WIDTH = 1e-4  # With more, `float32` often stops while it passes the next eigenvector.
+_LEAST_SHARE = 1e-11  # Of an eigenvalue. One that many rows share has no width around it.
 _LOOSE, _SETTLED = 0.1, 0.01  # As shares of an eigenvalue: a residual that doesn't pin it down, and a change that does.
 
 
@@ -104,11 +106,11 @@ def _row_weights(B: Any, noise: Array) -> Array:
     return where(masses > 0, weights, max(weights))
 
 
-def _width(by_a: Array, by_b: Array) -> Array:
-    """How far apart the eigenvalues roughly lie, by the products with noise. Neither a shift nor penalties move it."""
+def _quantiles(by_a: Array, by_b: Array) -> Array:
+    """Roughly where the eigenvalues lie, by each row of the products with noise."""
     step = -(-len(by_a) // _SAMPLED_ROWS)
     quotients = sort(ratio(by_a[::step, 0], by_b[::step, 0]))
-    return quotients[3 * len(quotients) // 4] - quotients[len(quotients) // 4]
+    return quotients.take(np.linspace(0, len(quotients) - 1, min(_QUANTILES, len(quotients) + 1)).astype(INT64))
 
 
 def _orthonormalizer(gram: Array, least: float = 0) -> Array:
@@ -135,7 +137,7 @@ class _Problem:
         self._weights = 1 if B is None or tolerance is not None else _row_weights(B, self._noise)
         probe = self._weights * self._noise
         self._row_sizes = abs(self._weights * (by_a := self._A(probe)))
-        self._width = _width(by_a, probe if self._B is None else self._B(probe))
+        self._quantiles = _quantiles(by_a, probe if self._B is None else self._B(probe))
         self._has_preconditioner = M is not None
         self._constraints: list[_Block] = []
         if constraints is not None:
@@ -179,7 +181,11 @@ class _Problem:
     def _default_tolerance(self, values: Array) -> Array:
         """Where the spectrum is narrow and far from zero, any vector has a small residual for its eigenvalue."""
         share = self._eps ** (1 / 3)
-        return minimum(share * abs(values), min(share, _SHARE_OF_WIDTH) * self._width)
+        # Only the nearest stretch of the spectrum counts, so penalties don't widen it.
+        distances = abs(self._quantiles[:, None] - values)
+        width = maximum(distances[:-1], distances[1:]).min(0)
+        least = builtins.max(8 * _AIM * self._eps, _LEAST_SHARE)
+        return clip(min(share, _SHARE_OF_WIDTH) * width, least * abs(values), share * abs(values))
 
     def rounding(self, pairs: _Pairs) -> Array:
         """The residuals that an error in each element's last bit makes. Large entries count only where a vector is."""

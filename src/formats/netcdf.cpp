@@ -27,6 +27,7 @@ std::vector<Item> attribute(hid_t object, const char* name, hid_t type) {
   if (count == 0 || count > H5S_MAX_RANK || H5Tget_class(own_type) != H5Tget_class(type) ||
       H5Tis_variable_str(own_type) > 0)
     return {};
+  if (H5Tget_class(type) == H5T_STRING) checked(H5Tset_cset(type, H5Tget_cset(own_type)));  // It converts none.
   std::vector<Item> items(count);
   checked(H5Aread(found, type, items.data()));
   return items;

@@ -170,6 +170,7 @@ def test_a_scale_of_plain_hdf5_lengthens_nothing(tmp_path):
         file.create_dataset("t", data=[0, 1, 2], maxshape=[None]).make_scale("t")
         file.create_dataset("u", data=[5, 6], maxshape=[None]).dims[0].attach_scale(file["t"])
         file["u"].attrs["NAME"] = "of any length"
+        file["u"].attrs.create("CLASS", "fixé".encode(), dtype=h5py.string_dtype("utf-8", 9))
     assert_holds(ls.file(tmp_path / "u.h5", "u"), [5, 6])
 
 

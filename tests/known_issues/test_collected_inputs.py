@@ -7,7 +7,6 @@ import time
 import numpy as np
 import zarr
 from issue_support import Network, heavy_issue, reach
-from testbed import run
 
 import loomsplit as ls
 

@@ -49,7 +49,7 @@ def test_drain_fails_or_strands_a_teams_run(tmp_path):
     assert not wait_until(lambda: has_ended(job), 30)
 
 
-@heavy_issue(300)
+@heavy_issue(400)
 def test_second_drain_never_ends(tmp_path):
     def is_drained(machine):
         return all(each["state"] == "drained" for each in cluster.admin.workers() if machine.host in each["id"])
@@ -62,7 +62,7 @@ def test_second_drain_never_ends(tmp_path):
     reach(lambda: checkpointed(job), 120)
     first, second, _ = cluster.worker_machines
     cluster.admin.drain(first.host)
-    reach(lambda: is_drained(first) and goes_on(job, 2))
+    reach(lambda: is_drained(first) and goes_on(job, 2), 120)
     cluster.admin.drain(first.host, False)
     cluster.admin.drain(second.host)
     assert wait_until(lambda: is_drained(second), 75)

@@ -1,0 +1,25 @@
+"""Unfinished runs go on after a restore."""
+
+from issue_support import heavy_issue, reach
+from launch_support import API_PORT, PROGRAM, admin_login, machines, start
+from testbed import run
+
+import loomsplit as ls
+
+
+@heavy_issue(300)
+def test_restored_run_fails_on_its_own_output(tmp_path):
+    with machines(root := tmp_path / "cluster", 1, workers=1) as (coordinator, worker):
+        start(coordinator, worker)
+        (folder := tmp_path / "outputs").mkdir()
+        (client := ls.connect(**admin_login(root, f"{coordinator.host}:{API_PORT}"))).set_folders("admin", write=folder)
+        graph = ls.trace(lambda k: {"x": ls.fori_loop(0, 30_000, lambda _, x: ls.sin(x), ls.ones(10**5) * k)}, k=1.0)
+        job = client.submit(graph, {"k": 1.0}, outputs={"x": folder / "x.npy"})
+        coordinator.copy_disk()
+        job.wait(120)
+        reach(lambda: len(list(folder.iterdir())) == 1)
+        worker.kill()
+        coordinator.put_old_disk_back()
+        run(PROGRAM, "recover", "--config", coordinator.folder / "node.toml")
+        start(coordinator, worker)
+        assert job.wait(120)["state"] == "succeeded"

@@ -24,6 +24,16 @@ def test_it_is_not_compared_as_an_object(cluster, tmp_path, kind, use):
         ls.trace(lambda x: x * use(labels), x=np.ones(3))
 
 
+def test_numpy_gets_the_values_of_outputs_and_uploads(cluster):
+    x = np.array([3, 0, 3])
+    run = cluster.submit(ls.trace(lambda x: {"x": x, "all": x.all()}, x=x), {"x": x})
+    for labels in run.output("x"), cluster.upload(x):
+        assert np.argmin(labels) == 1 and np.array_equal(labels, x)
+    assert list(run.output("x")) == [3, 0, 3]
+    with pytest.raises(TypeError, match="without axes"):
+        all(run.output("all"))
+
+
 @pytest.mark.parametrize("option, text", [("--write", "y={}"), ("-i", "x=file:{}")])
 def test_a_path_that_is_not_utf8_is_refused(cluster, cli, tmp_path, option, text):
     ls.trace(lambda x: {"y": x * 2}, x=0.0).save(tmp_path / "graph")

@@ -3,9 +3,11 @@
 import abc
 import math
 import operator
+from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
+import numpy.typing as npt
 
 from ..errors import InvalidIndex, InvalidType
 from .arguments import Shape
@@ -32,10 +34,17 @@ def _selected(item: Any, extent: int) -> range:
     return range(place, place + 1)
 
 
-class Unread:
+class Unread(abc.ABC):
     """It stands for an array's values, so Python's own `==` and truth, which go by the object, would mislead."""
 
     __hash__ = object.__hash__
+
+    @abc.abstractmethod
+    def read(self) -> NDArray:
+        ...
+
+    def __array__(self, dtype: npt.DTypeLike = None, copy: bool | None = None) -> NDArray:
+        return np.asarray(self.read(), dtype)
 
     def __eq__(self, other: object) -> Any:
         if other is None or isinstance(other, str):
@@ -49,7 +58,7 @@ class Unread:
         raise InvalidType(f"{self!r} is neither true nor false; read() it first, or make it an input")
 
 
-class LazyArray(Unread, abc.ABC):
+class LazyArray(Unread):
     @property
     @abc.abstractmethod
     def shape(self) -> Shape:
@@ -75,6 +84,18 @@ class LazyArray(Unread, abc.ABC):
     @property
     def nbytes(self) -> int:
         return self.size * self.dtype.itemsize
+
+    def read(self) -> NDArray:
+        """All of it, as it is now."""
+        return np.asarray(self[...])
+
+    def __len__(self) -> int:
+        if not self.shape:
+            raise InvalidType("an array without axes has no length")
+        return self.shape[0]
+
+    def __iter__(self) -> Iterator[Any]:
+        return map(self.__getitem__, range(len(self)))
 
     def __getitem__(self, index: Any) -> Any:
         """Fetches only the box around what integers and slices select."""

@@ -11,7 +11,7 @@ import numpy as np
 from .._base.arguments import Shape, integers
 from .._base.conversion import holds_only_numbers, refuse_numpy_matrix, refuse_rounded_integers, to_numpy
 from .._base.dtypes import PYTHON_SCALARS, ArrayType, NDArray, converted, promote, supported
-from .._base.lazy_array import LazyArray
+from .._base.lazy_array import Unread
 from .._base.scipy import (
     ORDER_SUFFIX, REPEATS_HAVE_NO_PLACE, as_csr, count_repeats, csr_inputs, entry_places, is_scipy_sparse,
     listed_format,
@@ -71,7 +71,7 @@ def map_arguments(
 
 def _is_handle(value: Any) -> bool:
     """It has a shape and a dtype, but no data here."""
-    if isinstance(value, LazyArray):
+    if isinstance(value, Unread):
         return True
     return not hasattr(value, "__array__") and hasattr(value, "shape") and hasattr(value, "dtype")
 

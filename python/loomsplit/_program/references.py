@@ -5,7 +5,6 @@ from collections.abc import Mapping, Sequence
 from typing import Any
 
 import numpy as np
-import numpy.typing as npt
 
 from .. import _core
 from .._base.arguments import Shape, text
@@ -32,18 +31,6 @@ class FileArray(LazyArray):
     @property
     def dtype(self) -> DType:
         return self._like.dtype
-
-    def read(self) -> NDArray:
-        """All of it, as the file has it now."""
-        return np.asarray(self[...])
-
-    def __len__(self) -> int:
-        if not self.shape:
-            raise InvalidType("an array without axes has no length")
-        return self.shape[0]
-
-    def __array__(self, dtype: npt.DTypeLike = None, copy: bool | None = None) -> NDArray:
-        return np.asarray(self.read(), dtype)
 
     def _read_box(self, start: Shape, out: NDArray) -> None:
         Moment([(self, (start, out.shape))]).fill(self, start, out)

@@ -1,5 +1,6 @@
 """A real S3 server for tests: MinIO, which `make test-programs` fetches."""
 
+import contextlib
 import http.client
 import http.server
 import io
@@ -112,7 +113,8 @@ class _Relayed(http.server.BaseHTTPRequestHandler):
         self.close_connection = fault is not None
         if fault != "drop":
             connection = http.client.HTTPConnection(*self.server.behind)
-            connection.request(self.command, self.path, body, dict(self.headers))
+            with contextlib.suppress(BrokenPipeError, ConnectionResetError):  # It may refuse before it has read all.
+                connection.request(self.command, self.path, body, dict(self.headers))
             reply = connection.getresponse()
             text = reply.read()
             connection.close()

@@ -130,7 +130,7 @@ def test_a_dead_attempts_draft_goes_while_the_next_writes(start, endpoint, s3_se
         return [path for path in s3_server.sizes(bucket) if "-1.unfinished/" in path]
 
     def hold_parts(request):
-        if "partNumber" in request.path:
+        if "partNumber" in request.path and "loomsplit-probe" not in request.path:
             may_go_on.wait()
 
     endpoint.fault = hold_parts

@@ -212,7 +212,7 @@ def test_what_an_old_attempt_had_signed_cannot_touch_the_output(cluster, site, s
     url, held, first, is_over = f"s3://{bucket}/{name}", [], threading.Lock(), threading.Event()
 
     def hold_one_part(request):
-        if "partNumber" in request.path and first.acquire(blocking=False):
+        if "partNumber" in request.path and "loomsplit-probe" not in request.path and first.acquire(blocking=False):
             held.extend([request.path, request.body, {"content-md5": request.headers["content-md5"]}])
             is_over.wait()
             return "drop"

@@ -158,6 +158,7 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [majorities.md](majorities.md) | Serving with a majority: receipts, a fourth voter, and their model |
 | [names-and-disks.md](names-and-disks.md) | Telling a replaced machine from an old disk |
 | [tenures.md](tenures.md) | Keeping a replaced store from counting as a copy |
+| [trustees.md](trustees.md) | A peer vouches for a disk, and no machine for its own |
 | [site-store.md](site-store.md) | Large chunks in a shared folder or an S3 bucket |
 | [judging-objects.md](judging-objects.md) | When an object in the site's store counts as a copy, and when another may go |
 | [five-copies.md](five-copies.md) | The store of five coordinators |

@@ -6,3 +6,4 @@
 - **Fix.** Nobody waits for a tentative recovery that a member of its own history outranks.
 - **Tests.** `History.NobodyWaitsForARecoveryThatOneOfItsFellowsHasOvertaken`. The model has no recoveries.
 - **Cost.** None.
+- **The script** no longer reaches its trigger. It needs a stopped coordinator to start etcd while no peer answers, which is [the unsafe step](reverted_machine_loses_confirmed_changes.md) of another bug.

@@ -5,6 +5,7 @@ import signal
 import subprocess
 import sys
 
+import psutil
 import pytest
 
 import loomsplit as ls
@@ -21,6 +22,9 @@ def roll_back_behind_the_firewall(cluster):
     a, b, c = cluster.coordinators
     c.leave()  # So b sees it end in good order, and is refused from then on.
     reset_from(a, b), reset_from(c, b)
+    c.start()
+    assert wait_until(lambda: "etcd" in [each.name() for each in psutil.Process(c.process.pid).children()], 60)
+    c.kill()  # It reboots, so a vouches for it no more.
     c.start()
     assert wait_until(lambda: "a missing one may hold changes" in (c.logs / "node.log").read_text(), 60)
     a.reconnect(), c.reconnect()

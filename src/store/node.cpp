@@ -153,8 +153,7 @@ class OpenStore {
     require(options_.site != nullptr, "it has no site's store");
     Reservation reservation;
     if (const std::optional<ChunkRef> chunk = call.check(request.chunk)) {
-      const std::optional<std::string> objection = options_.site->objection();
-      if (objection) throw Error(ErrorKind::invalid, *objection);
+      require(!options_.site->is_exposed(), "the site's folder takes no new data");
       const SiteObject fresh{*chunk, random_nonce()};
       reservation.fresh = {fresh, options_.site->pass_to_write(fresh, call.payload)};
     }
@@ -203,7 +202,7 @@ class OpenStore {
     if (!call.from_coordinator) vouched.reset();
     if (!call.from_coordinator && options_.site->is_anothers(request.object)) {
       options_.site->note_worker();
-      require(!options_.site->objection(), "its writer could change that object");
+      require(!options_.site->is_exposed(), "its writer could change that object");
     }
     store_.point(request.object, vouched, request.reservation, request.grace, request.claim);
     const ChunkRef chunk = call.sealed(request.object.chunk);

@@ -277,7 +277,7 @@ struct ProbeRequest {
   void serialize(auto& archive) { archive(name, step); }
 };
 
-/// From a process that has been able to use the site's folder. See `Site::objection`. The reply is empty.
+/// From a process that has been able to use the site's folder. See `Site::is_exposed`. The reply is empty.
 struct VisitRequest {
   std::string account;  ///< See `own_account`.
   void serialize(auto& archive) { archive(account); }

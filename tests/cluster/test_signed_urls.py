@@ -71,6 +71,13 @@ def test_no_write_to_the_sites_store_becomes_a_copy(s3_server, tmp_path):
     assert statuses == {(403, "chunk")}
 
 
+def test_a_sites_store_that_cannot_be_guarded_is_named_and_not_used(s3_server, tmp_path):
+    with FaultyEndpoint(s3_server, with_no_guard) as endpoint, machines(tmp_path, 1, 1) as group:
+        client = start_with(site := SiteBucket(s3_server, endpoint.endpoint), *group)
+        eventually(lambda: upload_more(client) and "trusted_workers" in str(client.health()), pause=1)
+        assert not site.objects()
+
+
 def test_a_server_that_cannot_be_guarded_needs_the_admins_word(s3_server, tmp_path):
     url = f"s3://{s3_server.make_bucket()}/u.npy"
     with FaultyEndpoint(s3_server, with_no_guard) as endpoint:

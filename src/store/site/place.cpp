@@ -104,13 +104,22 @@ class Bucket : public Site::Place {
         link_(link),
         sign_(s3::signing_with(link, keys, kPassesLast)),
         client_(link, sign_, options.patience),
-        lender_(link, *options.account, kPassesLast) {}
+        lender_(link, {link->server(), keys, options.account->trusted_workers || options.trusts_workers}, kPassesLast) {
+  }
 
   void write_label(const std::string& path) override { client_.put(at(path), kLabel); }
   SitePass pass_to_write(const std::string& path, ByteView checksum) override {
     return {link_->server(), lender_.sign({"PUT", at(path), {}, {{s3::kChecksumHeader, Bytes(checksum)}}})};
   }
   SitePass pass_to_read(const std::string& path) override { return {link_->server(), lender_.sign({"GET", at(path)})}; }
+  std::optional<std::string> refusal_to_write(const std::string& path) override {
+    try {
+      lender_.expect_safe_to_write(at(path));
+    } catch (const Error& error) {
+      if (error.kind() == ErrorKind::denied) return fmt::format("the site's store takes no new data: {}", error.what());
+    }
+    return std::nullopt;
+  }
   /// The server has confirmed it to the writer.
   bool sync_name(const std::string&) override { return true; }
   bool is_anothers(const std::string&) override { return false; }

@@ -11,6 +11,8 @@ class Site::Place {
 
   virtual void write_label(const std::string& path) = 0;
   virtual SitePass pass_to_write(const std::string& path, ByteView checksum) = 0;
+  /// Why it can give no such pass for good, if so.
+  virtual std::optional<std::string> refusal_to_write(const std::string& /*path*/) { return std::nullopt; }
   virtual SitePass pass_to_read(const std::string& path) = 0;
   /// Returns whether the name is durable.
   virtual bool sync_name(const std::string& path) = 0;

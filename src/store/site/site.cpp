@@ -71,10 +71,14 @@ bool Site::probe(const Nonce& name, ProbeStep step) {
   });
 }
 
+bool Site::is_exposed() {
+  if (options_.account || options_.trusts_workers) return false;
+  return as_site_failure([this, mark = path_of(kWorkersMark)] { return place_->version(mark).has_value(); });
+}
+
 std::optional<std::string> Site::objection() {
-  if (options_.account || options_.trusts_workers) return std::nullopt;
   const std::string mark = path_of(kWorkersMark);
-  if (!as_site_failure([&] { return place_->version(mark); })) return std::nullopt;
+  if (!is_exposed()) return place_->refusal_to_write(path_of("PROBE"));
   return fmt::format(
       "the site's folder takes no new data, since workers can read or spoil other runs' data there. If you trust them, "
       "add `trusted_workers = true` to [site_store]. If not, take the folder from them, delete the file {}, and "
@@ -83,7 +87,7 @@ std::optional<std::string> Site::objection() {
 }
 
 void Site::note_worker() {
-  if (options_.account || options_.trusts_workers || objection()) return;
+  if (options_.account || options_.trusts_workers || is_exposed()) return;
   check_label();
   as_site_failure([&] { place_->write_label(path_of(kWorkersMark)); });
 }

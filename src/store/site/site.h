@@ -13,7 +13,7 @@ struct SiteOptions {
   std::optional<s3::Account> account;  ///< For the latter.
   /// Its id, which names its own part of the location. Empty while that isn't known.
   std::function<std::string()> cluster;
-  /// The admin's word that workers may reach other runs' objects. See `Site::objection`.
+  /// The admin's word that workers may reach other runs' objects. See `Site::is_exposed`.
   bool trusts_workers = false;
   s3::Patience patience{.silence = std::chrono::seconds(10), .retrying = std::chrono::seconds(3)};
 };
@@ -34,9 +34,11 @@ class Site {
   /// Returns whether that probe is there afterwards.
   bool probe(const Nonce& name, ProbeStep step);
 
-  /// A folder can't keep a worker to its own runs: with the nodes' account it can read any object, and with another it
-  /// can change those that it wrote. So once one is known to reach it, this says why it takes no new data.
+  /// Why it takes no new data, though it works.
   std::optional<std::string> objection();
+  /// Whether workers that aren't trusted are known to reach the folder. It can't keep them to their own runs: with the
+  /// nodes' account they can read any object, and with another they can change those that they wrote.
+  bool is_exposed();
   /// Durably, and for all nodes.
   void note_worker();
   /// Whether the object is a file of another account than the nodes'.

@@ -6,6 +6,7 @@
 #include "api/json.h"
 #include "base/sleep.h"
 #include "files/outputs.h"
+#include "store/renewal.h"
 
 namespace loomsplit::api {
 namespace {
@@ -101,7 +102,10 @@ class Completion {
     });
     require(hashes <= kMaxHashes, "the runs of this request name too many bytes of files: submit fewer at a time");
     if (copied_bytes > 0) owner_.runs().check_quota(order_.caller, copied_bytes);
-    coordinator::pin(errands_, files, owner_.sealing(), progress);
+    store::Renewal renewal(owner_.store(), store::Grace::lasting, store::kNoClaim, {},
+                           store::ClientOptions().renew_every);
+    coordinator::pin(errands_, files, owner_.sealing(), progress,
+                     [&](const store::ChunkRef& chunk) { renewal.add(chunk); });
     for_each_input([&](Submission& submission, const std::string& name, const FileInput& input) {
       const coordinator::FileToPin& pinned = files[numbers.at(input)];
       require(input.checksum.value_or(pinned.checksum) == pinned.checksum,

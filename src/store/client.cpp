@@ -83,7 +83,8 @@ std::vector<Blob> Client::put_all(std::span<const ByteView> values, Grace grace,
     const Instant began = Clock::now();
     const std::vector<ChunkRef> gone = missing(stored, grace, claim);
     const std::set<ChunkRef> is_gone(gone.begin(), gone.end());
-    Renewal renewal(*nodes_, grace, claim, std::move(stored), /*in_background=*/parts.size() > 1);
+    Renewal renewal(*this, grace, claim, std::move(stored),
+                    parts.size() > 1 ? std::optional(nodes_->options().renew_every) : std::nullopt);
     parallel_for(parts.size(), kPutsAtOnce, [&](size_t i) {
       const auto [bytes, chunk] = parts[i];
       if (round == 0) renewal.add(*chunk = put_one(bytes));

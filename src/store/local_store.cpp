@@ -11,7 +11,7 @@
 
 namespace loomsplit::store {
 
-static Claim checkpoint_of(Grace grace, Claim claim) { return grace < Grace::of_attempt ? claim : kNoClaim; }
+static Claim checkpoint_of(Grace grace, Claim claim) { return grace == Grace::brief ? claim : kNoClaim; }
 
 static SharedBytes shared(Bytes buffer) {
   return {new Bytes(std::move(buffer)), [](Bytes* unused) {

@@ -3,19 +3,16 @@
 #include <spdlog/spdlog.h>
 
 #include "base/sleep.h"
-#include "store/batches.h"
-#include "store/replicas.h"
 
 namespace loomsplit::store {
 
-Renewal::Renewal(NodeSet& nodes, Grace grace, Claim claim, std::vector<ChunkRef> chunks, bool in_background)
+Renewal::Renewal(Client& client, Grace grace, Claim claim, std::vector<ChunkRef> chunks, std::optional<Duration> period)
     : chunks_(std::move(chunks)) {
-  if (!in_background) return;
-  thread_ = std::jthread([this, &nodes, grace, claim](const std::stop_token& stop) {
-    while (sleep_for(nodes.options().renew_every, stop)) {
+  if (!period) return;
+  thread_ = std::jthread([=, this, &client](const std::stop_token& stop) {
+    while (sleep_for(*period, stop)) {
       try {
-        for_each_batch<ChunkRef>(this->chunks(),
-                                 [&](std::span<const ChunkRef> batch) { keep_copies(nodes, batch, grace, claim); });
+        client.missing(this->chunks(), grace, claim);
       } catch (const std::exception& error) {
         spdlog::warn("the chunks of a long write weren't renewed this time: {}", error.what());
       }

@@ -3,15 +3,15 @@
 #include <mutex>
 #include <thread>
 
-#include "store/node_set.h"
+#include "store/client.h"
 
 namespace loomsplit::store {
 
 /// Keeps the first chunks of a long put from collection while the rest are written. Thread-safe.
 class Renewal {
  public:
-  /// Unless `in_background`, it only lists the chunks.
-  Renewal(NodeSet& nodes, Grace grace, Claim claim, std::vector<ChunkRef> chunks, bool in_background);
+  /// Without a `period`, it only lists the chunks.
+  Renewal(Client& client, Grace grace, Claim claim, std::vector<ChunkRef> chunks, std::optional<Duration> period);
 
   void add(const ChunkRef& chunk);
   /// Waits for a renewal that is under way, and gives all the chunks.

@@ -36,7 +36,7 @@ class Round {
     std::ranges::shuffle(idle_, std::minstd_rand(std::random_device()()));
   }
 
-  std::vector<std::optional<Bytes>> finish(const std::function<void(size_t)>& on_done) && {
+  std::vector<std::optional<Bytes>> finish(const std::function<void(size_t, ByteView)>& on_done) && {
     for (size_t done = 0; done < requests_.size();) {
       if (errands_.stop.stop_requested()) fail(ErrorKind::unavailable, "the work on the run's files was stopped");
       hand_out();
@@ -44,7 +44,7 @@ class Round {
       for (Reply& reply : replies_->take(kLookEvery, errands_.stop)) {
         if (!accept(reply)) continue;
         ++done;
-        on_done(reply.task);
+        on_done(reply.task, answers_[reply.task].value());
       }
     }
     return std::move(answers_);
@@ -171,7 +171,7 @@ std::map<std::string, std::set<uint64_t>> survey_folders(const FileErrands& erra
 
 template <class Task>
 std::vector<typename Task::Answer> FileErrands::run(const std::vector<Task>& tasks,
-                                                    const std::function<void(size_t)>& on_done) const {
+                                                    const std::function<void(size_t, ByteView)>& on_done) const {
   std::vector<Bytes> requests;
   requests.reserve(tasks.size());
   for (const Task& task : tasks) {
@@ -191,7 +191,7 @@ std::vector<typename Task::Answer> FileErrands::run(const std::vector<Task>& tas
 }
 
 namespace errand = protocol::errand;
-using OnDone = const std::function<void(size_t)>&;
+using OnDone = const std::function<void(size_t, ByteView)>&;
 template std::vector<files::Tiling> FileErrands::run(const std::vector<errand::Describe>&, OnDone) const;
 template std::vector<errand::HashTiles::Answer> FileErrands::run(const std::vector<errand::HashTiles>&, OnDone) const;
 template std::vector<protocol::SealedBlob> FileErrands::run(const std::vector<errand::Copy>&, OnDone) const;

@@ -17,11 +17,12 @@ struct FileErrands {
   std::stop_token stop;
 
   /// Blocks, and gives the answers in order. Each worker takes the next task when it has done one, and another repeats
-  /// a task whose worker fails or is slow. `on_done` gets each task's index once. Throws what is wrong with a file, or
-  /// `unavailable` if no worker is left.
+  /// a task whose worker fails or is slow. `on_done` gets each task's index and encoded answer once. Throws what is
+  /// wrong with a file, or `unavailable` if no worker is left.
   template <class Task>
   std::vector<typename Task::Answer> run(
-      const std::vector<Task>& tasks, const std::function<void(size_t)>& on_done = [](size_t) {}) const;
+      const std::vector<Task>& tasks,
+      const std::function<void(size_t, ByteView)>& on_done = [](size_t, ByteView) {}) const;
 
   /// For `Destination::landmarks`. Throws unless all machines that have a folder at its path have the same.
   std::vector<uint64_t> landmarks_for(const files::Destination& destination) const;

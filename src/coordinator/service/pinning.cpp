@@ -1,5 +1,6 @@
 #include "coordinator/service/pinning.h"
 
+#include "base/codec.h"
 #include "base/rounding.h"
 #include "protocol/sealed_blobs.h"
 
@@ -31,7 +32,7 @@ void hash(const FileErrands& errands, std::vector<FileToPin>& files, PinProgress
       owners.push_back(&file);
     }
   }
-  auto answers = errands.run(shares, [&](size_t index) {
+  auto answers = errands.run(shares, [&](size_t index, ByteView) {
     progress.bytes_done += (shares[index].end - shares[index].first) * mean_tile_bytes(shares[index].tiling);
   });
   std::vector<errand::ExpectVersions> checks;
@@ -50,7 +51,7 @@ void hash(const FileErrands& errands, std::vector<FileToPin>& files, PinProgress
 
 /// It reads the files again, as a load would, since writing to a mapped file needn't change its times.
 void copy(const FileErrands& errands, std::vector<FileToPin>& files, const store::Sealing& sealing,
-          PinProgress& progress) {
+          PinProgress& progress, const OnCopied& on_copied) {
   std::vector<errand::Copy> shares;
   std::vector<store::Blob*> owners;
   for (FileToPin& file : files) {
@@ -62,8 +63,11 @@ void copy(const FileErrands& errands, std::vector<FileToPin>& files, const store
       owners.push_back(&file.copy);
     }
   }
-  const auto answers =
-      errands.run(shares, [&](size_t index) { progress.bytes_done += shares[index].end - shares[index].begin; });
+  const auto answers = errands.run(shares, [&](size_t index, ByteView answer) {
+    progress.bytes_done += shares[index].end - shares[index].begin;
+    const store::Blob blob = codec::decode<protocol::SealedBlob>(answer).blob;
+    for (const store::ChunkRef& chunk : blob.chunks) on_copied(chunk);
+  });
   for (size_t index = 0; index < shares.size(); ++index) {
     const store::Blob& blob = answers[index].blob;
     ensure(blob.bytes() == shares[index].end - shares[index].begin && !protocol::is_forged(blob, sealing),
@@ -75,10 +79,10 @@ void copy(const FileErrands& errands, std::vector<FileToPin>& files, const store
 }  // namespace
 
 void pin(const FileErrands& errands, std::vector<FileToPin>& files, const store::Sealing& sealing,
-         PinProgress& progress) {
+         PinProgress& progress, const OnCopied& on_copied) {
   for (const FileToPin& file : files) progress.bytes += file.manifest.tiling.type.bytes() * (file.copies ? 2 : 1);
   hash(errands, files, progress);
-  copy(errands, files, sealing, progress);
+  copy(errands, files, sealing, progress, on_copied);
 }
 
 }  // namespace loomsplit::coordinator

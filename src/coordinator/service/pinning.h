@@ -19,8 +19,12 @@ struct PinProgress {
   std::atomic<uint64_t> bytes_done = 0, bytes = 0;
 };
 
+/// Gets each chunk of a copy as soon as it is stored.
+using OnCopied = std::function<void(const store::ChunkRef&)>;
+
 /// Has all workers read the files, and fills in the rest. Throws unless each was the same throughout.
-void pin(const FileErrands& errands, std::vector<FileToPin>& files, const store::Sealing& sealing,
-         PinProgress& progress);
+void pin(
+    const FileErrands& errands, std::vector<FileToPin>& files, const store::Sealing& sealing, PinProgress& progress,
+    const OnCopied& on_copied = [](const store::ChunkRef&) {});
 
 }  // namespace loomsplit::coordinator

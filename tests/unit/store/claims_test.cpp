@@ -67,6 +67,12 @@ TEST_F(Claimed, ABackupKeepsThem) {
   EXPECT_TRUE(is_here(before) && is_here(after));
 }
 
+TEST_F(Claimed, ACopyOfAFileIsNoCheckpointAndNeedsOnlyItsOwnRoom) {
+  cluster_.start(0, /*capacity_bytes=*/10'000);
+  for (int count = 0; count < 10; ++count)
+    EXPECT_NO_THROW(client_.put_chunk(net::random_bytes(1000), Grace::lasting, kUsersData));
+}
+
 TEST_F(Claimed, ACheckpointLeavesAsMuchRoomAsItTakesAndNoneForOthers) {
   cluster_.start(0, /*capacity_bytes=*/10'000);
   for (int count = 0; count < 5; ++count) put(net::random_bytes(1000), 1);

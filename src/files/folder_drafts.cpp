@@ -200,7 +200,8 @@ void FolderDrafts::write_draft(uint32_t attempt, std::span<const Range> ranges, 
   const bool is_first = ranges.front().offset == 0;
   const Descriptor array = destination_.is_zarr() ? make_folder(draft, kArray) : make_shared(draft, kArray);
   if (destination_.is_zarr()) {
-    share(array, 02775);
+    // See `is_private_to_the_cluster`.
+    share(array, (status_of(folder_, "").value().st_mode & S_IRGRP) != 0 ? 02775 : 02755);
     const ZarrChunks chunks(destination_.type);
     const std::string metadata = chunks.metadata();
     std::map<std::string, std::vector<Range>> by_file;

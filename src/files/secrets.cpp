@@ -32,6 +32,13 @@ bool has_mark(const fs::path& folder, const char* name, bool is_public = false) 
          (mark->st_uid == status_of(folder).value_or(*mark).st_uid && (is_public || is_closed_to_others(*mark)));
 }
 
+/// Outputs are private in a folder that others can't list. A secret that is renamed to `.npy` doesn't parse, but it
+/// would as a chunk, so a store counts only if nobody else can move files into it.
+bool is_an_output(const fs::path& path, const Status& folder) {
+  return path.native().ends_with(".npy") ||
+         (path.parent_path().native().ends_with(".zarr") && folder.st_uid == geteuid() && (folder.st_mode & 066) == 0);
+}
+
 }  // namespace
 
 bool is_marked_as_the_clusters(const fs::path& folder) {
@@ -57,7 +64,7 @@ bool is_private_to_the_cluster(const Descriptor& file, const fs::path& path, con
   if (!is_linked) {
     if (S_ISDIR(own.st_mode) || !is_private(own)) return false;
     const std::optional<Status> folder = status_of(path.parent_path());
-    return !folder || !is_closed_to_others(*folder);
+    return !folder || !(is_closed_to_others(*folder) || is_an_output(path, *folder));
   }
   for (fs::path above = path.parent_path(); above != listed && above.has_relative_path(); above = above.parent_path()) {
     if (const std::optional<Status> folder = status_of(above); !folder || is_private(*folder)) return true;

@@ -13,14 +13,15 @@ Version version_from(uint64_t bytes, ByteView signs) {
   return std::bit_cast<Version>(std::array<uint64_t, 3>{bytes, hash.low64, hash.high64});
 }
 
-/// A link may be turned to a file that was written in the same tick. Inodes' numbers can differ between machines.
+/// A link may be turned to a file that was written in the same tick. Inodes' numbers, and the folders above, can differ
+/// between machines.
 Version version_of(const Descriptor& file) {
   if (!file) return {};
   struct stat status {};
   check_call(fstat(file.get(), &status) == 0);
-  return version_from(status.st_size,
-                      fmt::format("{}.{} {}.{} {}", status.st_mtim.tv_sec, status.st_mtim.tv_nsec,
-                                  status.st_ctim.tv_sec, status.st_ctim.tv_nsec, real_path_of(file).string()));
+  return version_from(status.st_size, fmt::format("{}.{} {}.{} {}", status.st_mtim.tv_sec, status.st_mtim.tv_nsec,
+                                                  status.st_ctim.tv_sec, status.st_ctim.tv_nsec,
+                                                  real_path_of(file).filename().string()));
 }
 
 Version version_of(const s3::Version& object) {

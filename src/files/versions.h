@@ -7,7 +7,7 @@
 
 namespace loomsplit::files {
 
-/// A file's size, and a hash of its real path and of when its contents and its inode last changed. For an object, that
+/// A file's size, and a hash of its real name and of when its contents and its inode last changed. For an object, that
 /// is the hash of its ETag. All are 0 if there is none.
 using Version = std::array<int64_t, 3>;
 /// By name within a location.

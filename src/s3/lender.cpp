@@ -6,7 +6,7 @@ namespace {
 constexpr const char* kCopySource = "x-amz-copy-source";
 /// The server may be upgraded or replaced.
 constexpr Duration kKnownFor = std::chrono::minutes(10);
-constexpr Duration kLongestSilence = std::chrono::seconds(2), kLongestRetrying = std::chrono::seconds(3);
+constexpr Duration kLongestSigning = std::chrono::seconds(2), kLongestRetrying = std::chrono::seconds(3);
 
 }  // namespace
 
@@ -16,7 +16,7 @@ Lender::Lender(std::shared_ptr<Link> link, const Account& account, std::chrono::
       trusts_workers_(account.trusted_workers) {}
 
 std::string Lender::sign(const Request& request) const {
-  return request.method == "PUT" ? sign_with(guard_for(request.object), request) : sign_(request);
+  return request.method == "PUT" ? sign_with(guard_for(request.object, /*may_wait=*/false), request) : sign_(request);
 }
 
 std::string Lender::sign_with(Guard guard, Request request) const {
@@ -24,26 +24,43 @@ std::string Lender::sign_with(Guard guard, Request request) const {
   return sign_(request);
 }
 
-Lender::Guard Lender::guard_for(const Object& object) const {
+Lender::Guard Lender::guard_for(const Object& object, bool may_wait) const {
   if (trusts_workers_) return Guard::needless;
   if (const Guard known = guard_; known != Guard::unknown && Clock::now() < known_until_.load()) return known;
+  const std::shared_future<Guard> found = probe(object);
+  if (may_wait || found.wait_for(kLongestSigning) == std::future_status::ready) return found.get();
+  if (const Guard last = guard_; last != Guard::unknown) return last;
+  fail(ErrorKind::unavailable, "the S3 server has yet to show how it treats unsigned headers");
+}
+
+std::shared_future<Lender::Guard> Lender::probe(const Object& object) const {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(probes_,
+                [](const auto& each) { return each.second.found.wait_for(Duration{}) == std::future_status::ready; });
+  const auto [entry, is_new] = probes_.try_emplace(object.bucket);
+  if (!is_new) return entry->second.found;
   known_until_ = Clock::now() + kKnownFor;
-  try {
-    return guard_ = find_guard(object);
-  } catch (const Error& error) {
-    if (error.kind() != ErrorKind::unavailable) guard_ = Guard::unknown;
-    if (const Guard last = guard_; last != Guard::unknown) return last;
-    throw;
-  }
+  std::packaged_task<Guard(std::stop_token)> task([this, object](const std::stop_token& stop) -> Guard {
+    try {
+      return guard_ = find_guard(object, stop);
+    } catch (const Error& error) {
+      if (error.kind() != ErrorKind::unavailable) guard_ = Guard::unknown;
+      if (const Guard last = guard_; last != Guard::unknown) return last;
+      throw;
+    }
+  });
+  entry->second.found = task.get_future();
+  entry->second.thread = std::jthread(std::move(task));
+  return entry->second.found;
 }
 
 /// It asks for a part of an upload that doesn't exist, so nothing is stored whatever the server does.
-Lender::Guard Lender::find_guard(const Object& object) const {
+Lender::Guard Lender::find_guard(const Object& object, const std::stop_token& stop) const {
   const Request plain{"PUT", object, {{"partNumber", "1"}, {"uploadId", "loomsplit-probe"}}};
   const std::map<std::string, std::string> copying{{kCopySource, path_of(object) + ".absent"}};
   const auto send = [&](Guard guard, const Request& request, const std::map<std::string, std::string>& added = {}) {
     return link_->send({request, {added.begin(), added.end()}}, std::bind_front(&Lender::sign_with, this, guard),
-                       {kLongestSilence, kLongestRetrying});
+                       {.retrying = kLongestRetrying, .stop = stop});
   };
   const auto is_denial = [](const Reply& reply) { return reply.error().kind() == ErrorKind::denied; };
   const auto are_alike = [](const Reply& a, const Reply& b) {

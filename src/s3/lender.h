@@ -1,6 +1,9 @@
 #pragma once
 
 #include <atomic>
+#include <future>
+#include <mutex>
+#include <thread>
 
 #include "s3/account.h"
 #include "s3/client.h"
@@ -14,7 +17,7 @@ class Lender {
   Lender(std::shared_ptr<Link> link, const Account& account, std::chrono::seconds lifetime);
 
   /// These two may ask the server, and throw `denied` if it can't be kept from copying.
-  void expect_safe_to_write(const Object& object) const { guard_for(object); }
+  void expect_safe_to_write(const Object& object) const { guard_for(object, /*may_wait=*/true); }
   std::string sign(const Request& request) const;
 
  private:
@@ -25,8 +28,15 @@ class Lender {
     in_query,
   };
 
-  Guard guard_for(const Object& object) const;
-  Guard find_guard(const Object& object) const;
+  /// It outlasts its callers, since a server may be slower than a signature can wait.
+  struct Probe {
+    std::shared_future<Guard> found;
+    std::jthread thread;
+  };
+
+  Guard guard_for(const Object& object, bool may_wait) const;
+  std::shared_future<Guard> probe(const Object& object) const;
+  Guard find_guard(const Object& object, const std::stop_token& stop) const;
   std::string sign_with(Guard guard, Request request) const;
 
   const std::shared_ptr<Link> link_;
@@ -34,6 +44,8 @@ class Lender {
   const bool trusts_workers_;
   mutable std::atomic<Guard> guard_ = Guard::unknown;
   mutable std::atomic<Instant> known_until_{};
+  mutable std::mutex mutex_;
+  mutable std::map<std::string, Probe> probes_;  ///< By bucket, since one may be absent or closed.
 };
 
 }  // namespace loomsplit::s3

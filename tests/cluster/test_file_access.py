@@ -183,3 +183,12 @@ def test_resuming_needs_the_folders_still(site, tmp_path, job):
     with pytest.raises(ls.Denied, match="has been taken"):
         referring.resume()
     assert copying.resume().cancel()["state"] == "cancelled"
+
+
+@pytest.mark.parametrize("mode", [0o700, 0o711, 0o730], ids=oct)
+def test_own_outputs(site, tmp_path, mode):
+    for name in ("u.npy", "u.zarr"):
+        (tmp_path / "mine").chmod(mode)
+        (run := site.user.submit(GRAPH, {"x": X}, outputs={"x": tmp_path / "mine" / name})).wait()
+        (tmp_path / "mine").chmod(0o750)
+        assert np.array_equal(site.user.submit(GRAPH, {"x": run.output("x")}).result()["x"], X)

@@ -3,6 +3,7 @@
 import os
 import signal
 import threading
+import time
 
 import numpy as np
 import pytest
@@ -143,3 +144,16 @@ def test_a_dead_attempts_draft_goes_while_the_next_writes(start, endpoint, s3_se
         finally:
             may_go_on.set()
         assert np.all(run.result()["u"].read() == 7)
+
+
+def test_a_server_that_is_slow_to_answer_the_probe_gets_outputs(start, endpoint, bucket):
+    queries = []
+
+    def delay_the_plain_probe(request):
+        if "loomsplit-probe" in request.path and "copy-source" not in request.path + str(request.headers).lower():
+            queries.append(time.sleep(2.2))
+
+    endpoint.fault = delay_the_plain_probe
+    with start() as cluster:
+        assert cluster.submit(FILL, {"k": 7.0}, outputs={"u": f"s3://{bucket}/u.npy"}).result()["u"][0, 0] == 7
+    assert queries

@@ -220,3 +220,10 @@ def test_a_sweep_takes_each_file_as_its_generator_gave_it(cluster, tmp_path, val
     with contextlib.nullcontext() if is_steady else pytest.raises(ls.Refused, match="u.npy: it has changed"):
         assert tuple(run.result()[-1, 0] for run in cluster.sweep(SAME, cases())) == values
     assert len(cluster.runs(limit=None)) == before + 3 * is_steady
+
+
+def test_a_files_version_is_the_same_by_any_folder(tmp_path):
+    """Machines may mount it in different places, and each checks what another saw."""
+    (tmp_path / "other").mkdir()
+    os.link(save(tmp_path / "u.npy", noise(3)).location, tmp_path / "other/u.npy")
+    assert len({ls.file(tmp_path / path)._stamp_of(((0,), (3,))) for path in ("u.npy", "other/u.npy")}) == 1

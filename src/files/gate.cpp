@@ -117,7 +117,7 @@ Descriptor Gate::find(const fs::path& path, const Paths& allowed) {
   if (real.empty() || !lies_in_any(real, allowed)) refuse_as_unlisted();
   if (lies_in_any(real, own_) || is_the_clusters(S_ISDIR(mode_of(found)) ? real : real.parent_path())) refuse_as_own();
   const auto opens_it = [&](const std::string& listed) {
-    return lies_in_any(real, {listed}) && !is_private_to_the_cluster(found, real, listed, real != path);
+    return lies_in_any(real, {listed}) && !is_private_to_the_cluster(found, real, listed, path);
   };
   if (!is_owner_ && std::ranges::none_of(allowed, opens_it))
     fail(ErrorKind::denied,

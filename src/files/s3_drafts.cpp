@@ -21,9 +21,6 @@ using s3::Replace;
 constexpr size_t kSmallRequestsAtOnce = 256;
 /// A part may span so many, since some servers read the list of all parts for each later request.
 constexpr uint64_t kMostCellsAPart = 8;
-/// Less than it takes to replace a scheduler. A server that is always slower gets so many looks.
-constexpr Duration kFreshFor = std::chrono::milliseconds(500);
-constexpr int kMostLooks = 3;
 constexpr const char* kZarrAttributes = ".zattrs";
 /// In a draft, with the claim: one upload of each chunk has ended.
 constexpr const char* kPublished = "published";
@@ -112,6 +109,28 @@ class S3Drafts : public Drafts {
     return all;
   }
 
+  /// The first to list one wins. The others give the array's first worker a head start, so that few begin in vain.
+  s3::Upload agree_on_upload(const s3::Client& client, uint32_t attempt, const std::string& claim,
+                             const std::string& name, Duration head_start = {}) const {
+    const s3::Object agreed = list_at(attempt, name + claim);
+    std::optional<Bytes> list = client.get(agreed);
+    for (Duration pause = std::chrono::milliseconds(10); !list && pause < head_start; pause *= 2) {
+      std::this_thread::sleep_for(pause);
+      list = client.get(agreed);
+    }
+    if (!list) {
+      const Bytes own = codec::encode(UploadList{{name, {client.begin_upload(at(name), {{kClaimHeader, claim}}).id}}});
+      list = client.put(agreed, own, Replace::no) ? own : client.get(agreed);
+      if (list != own) client.put(list_at(attempt, fmt::format("spare-{}", random_mark())), own);
+    }
+    return only_upload_in(list ? codec::decode<UploadList>(*list) : UploadList());
+  }
+
+  s3::Upload only_upload_in(const UploadList& list) const {
+    expect_no_part_missing(list.size() == 1);
+    return {at(list.begin()->first), list.begin()->second.upload};
+  }
+
   /// Throws if another's object is there.
   bool has_own(const s3::Object& object, const std::string& claim) const {
     if (!client_.find(object)) return false;
@@ -163,7 +182,7 @@ class NpyDrafts final : public S3Drafts {
     const Duration head_start = is_first ? Duration{} : std::chrono::seconds(2);
     const std::shared_future<s3::Upload> agreed =
         std::async(is_first ? std::launch::async : std::launch::deferred,
-                   [&] { return agree_on_upload(client, attempt, claim, head_start); });
+                   [&] { return agree_on_upload(client, attempt, claim, "", head_start); });
     const auto cell_at = [&](uint64_t offset) {
       const uint64_t begin = offset - offset % cell_bytes_;
       const Range& own = *std::prev(std::ranges::upper_bound(shifted, offset, {}, &Range::offset));
@@ -176,28 +195,6 @@ class NpyDrafts final : public S3Drafts {
         client.put_part(upload, 1 + writer.cells()[index].begin / cell_bytes_, bytes);
       });
     });
-  }
-
-  /// The first to list one wins. The others give the array's first worker a head start, so that few begin in vain.
-  s3::Upload agree_on_upload(const s3::Client& client, uint32_t attempt, const std::string& claim,
-                             Duration head_start) const {
-    const s3::Object agreed = list_at(attempt, claim);
-    std::optional<Bytes> list = client.get(agreed);
-    for (Duration pause = std::chrono::milliseconds(10); !list && pause < head_start; pause *= 2) {
-      std::this_thread::sleep_for(pause);
-      list = client.get(agreed);
-    }
-    if (!list) {
-      const Bytes own = codec::encode(UploadList{{"", {client.begin_upload(at(""), {{kClaimHeader, claim}}).id}}});
-      list = client.put(agreed, own, Replace::no) ? own : client.get(agreed);
-      if (list != own) client.put(list_at(attempt, fmt::format("spare-{}", random_mark())), own);
-    }
-    return only_upload_in(list ? codec::decode<UploadList>(*list) : UploadList());
-  }
-
-  s3::Upload only_upload_in(const UploadList& list) const {
-    expect_no_part_missing(list.size() == 1);
-    return {at(""), list.begin()->second.upload};
   }
 
   s3::Upload upload_of(uint32_t attempt, const std::string& build) const {
@@ -241,6 +238,9 @@ class ZarrDrafts final : public S3Drafts {
 
   /// Removing chunks could race with a slow publisher, and give an array with holes. So what was begun is finished.
   void finish_publishing(uint32_t attempt) const override {
+    for (uint32_t each = attempt; each > 0; --each) {  // So that none takes the name after this look.
+      for (const auto& [name, sent] : uploads_of(each, kZarrAttributes)) client_.abort({at(name), sent.upload});
+    }
     const std::string claim = claim_on_the_name();
     for (bool is_done = claim.empty(); !is_done && attempt > 0; --attempt) {
       is_done = unless_hopeless([&] {
@@ -341,23 +341,22 @@ class ZarrDrafts final : public S3Drafts {
     }
   }
 
-  /// A plain `PUT` can take effect at any time, unlike an upload's end. So a publisher that was paused, or repeats one,
-  /// first sees that the run's draft is still there, and looks again if even that took long.
-  s3::Client while_unfinished(uint32_t attempt, const std::string& claim, bool needs_the_name) const {
-    return client_.checking_first([=, this] {
-      for (int look = 0; look < kMostLooks; ++look) {
-        const Instant began = Clock::now();
-        expect_no_part_missing(!client_.list(list_at(attempt, claim)).empty() &&
-                               (!needs_the_name || client_.find(at(kZarrAttributes))));
-        if (Clock::now() - began < kFreshFor) return;
-      }
+  /// A plain `PUT` may take effect at any time, even once the user has removed the store. But an attempt has one upload
+  /// for each name, which ends once, at the latest when it is discarded. False as for `complete`.
+  bool write_once(uint32_t attempt, const std::string& claim, const std::string& name, ByteView contents) const {
+    const s3::Upload upload = agree_on_upload(client_, attempt, claim, name);
+    return complete(upload, [&] {
+      s3::Parts parts{{1, client_.put_part(upload, 1, contents)}};
+      // A publisher that was paused may have begun it after the draft had gone.
+      expect_no_part_missing(!client_.list(list_at(attempt, claim)).empty() &&
+                             (name == kZarrAttributes || client_.find(at(kZarrAttributes))));
+      return parts;
     });
   }
 
   /// False if the array has been published meanwhile. Other programs write the metadata first, and no attributes.
   bool take_the_name(uint32_t attempt, const std::string& claim) const {
-    const s3::Client client = while_unfinished(attempt, claim, /*needs_the_name=*/false);
-    expect_no_part_missing(client.put(at(kZarrAttributes), attributes_of(claim), Replace::no) || has_the_name(claim));
+    expect_no_part_missing(write_once(attempt, claim, kZarrAttributes, attributes_of(claim)) || has_the_name(claim));
     try {
       return !has_own(at(kZarrMetadata), claim);
     } catch (const Error& error) {
@@ -386,10 +385,8 @@ class ZarrDrafts final : public S3Drafts {
   }
 
   void write_metadata(uint32_t attempt, const std::string& claim) const {
-    const s3::Request request{"PUT", at(kZarrMetadata), {}, {{"if-none-match", "*"}, {kClaimHeader, claim}}};
-    const s3::Client client = while_unfinished(attempt, claim, /*needs_the_name=*/true);
-    const s3::Reply reply = client.send({.request = request, .body = chunks_.metadata()});
-    if (!reply.ok() && !has_own(request.object, claim)) throw reply.error();
+    expect_no_part_missing(write_once(attempt, claim, kZarrMetadata, chunks_.metadata()) ||
+                           has_own(at(kZarrMetadata), claim));
     if (client_.get(at(kZarrAttributes)) != attributes_of(claim)) take_back_unless_whole(claim);
   }
 

@@ -39,6 +39,10 @@ bool is_an_output(const fs::path& path, const Status& folder) {
          (path.parent_path().native().ends_with(".zarr") && folder.st_uid == geteuid() && (folder.st_mode & 066) == 0);
 }
 
+bool has_a_chunks_name(const fs::path& path) {
+  return path.filename().native().find_first_not_of("c.0123456789") == std::string::npos;
+}
+
 }  // namespace
 
 bool is_marked_as_the_clusters(const fs::path& folder) {
@@ -54,18 +58,23 @@ bool is_marked_as_the_clusters(const fs::path& folder) {
 }
 
 // A folder that has just been moved away can't be judged, so it counts against the user.
-bool is_private_to_the_cluster(const Descriptor& file, const fs::path& path, const fs::path& listed, bool is_linked) {
+bool is_private_to_the_cluster(const Descriptor& file, const fs::path& path, const fs::path& listed,
+                               const fs::path& asked) {
   const auto is_private = [](const Status& status) {
     return status.st_uid == geteuid() && is_closed_to_others(status);
   };
   Status own{};
   check_call(fstat(file.get(), &own) == 0);
   if (path == listed) return false;
-  if (!is_linked) {
+  if (asked == path) {
     if (S_ISDIR(own.st_mode) || !is_private(own)) return false;
     const std::optional<Status> folder = status_of(path.parent_path());
     return !folder || !(is_closed_to_others(*folder) || is_an_output(path, *folder));
   }
+  // A group or an ACL may open root's keys to this account, and only as a chunk are any bytes an array.
+  if (has_a_chunks_name(asked) && !has_a_chunks_name(path) && (own.st_uid == 0 || own.st_uid == geteuid()) &&
+      (own.st_mode & S_IROTH) == 0)
+    return true;
   for (fs::path above = path.parent_path(); above != listed && above.has_relative_path(); above = above.parent_path()) {
     if (const std::optional<Status> folder = status_of(above); !folder || is_private(*folder)) return true;
   }

@@ -14,6 +14,6 @@ bool is_marked_as_the_clusters(const std::filesystem::path& folder);
 /// Whether only this account could get at the file, which lies at `path`, from `listed`, a folder above it. A private
 /// folder's own files don't count if they were asked for by their own names, since outputs have their folder's rights.
 bool is_private_to_the_cluster(const Descriptor& file, const std::filesystem::path& path,
-                               const std::filesystem::path& listed, bool is_linked);
+                               const std::filesystem::path& listed, const std::filesystem::path& asked);
 
 }  // namespace loomsplit::files

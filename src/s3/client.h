@@ -58,14 +58,6 @@ class Client {
   Client stopped_by(const std::stop_token& stop) const {
     return {link_, sign_, {patience_.silence, patience_.retrying, stop}};
   }
-  /// `check` is called just before each try of a request, and may throw.
-  Client checking_first(std::function<void()> check) const {
-    const auto checked = [check = std::move(check), sign = sign_](const Request& request) {
-      check();
-      return sign(request);
-    };
-    return {link_, checked, patience_};
-  }
 
   // These three give nothing if there is no such object. They sign `{"GET", object}`, and past its end also "HEAD".
   std::optional<Version> find(const Object& object) const;

@@ -192,3 +192,12 @@ def test_own_outputs(site, tmp_path, mode):
         (run := site.user.submit(GRAPH, {"x": X}, outputs={"x": tmp_path / "mine" / name})).wait()
         (tmp_path / "mine").chmod(0o750)
         assert np.array_equal(site.user.submit(GRAPH, {"x": run.output("x")}).result()["x"], X)
+
+
+def test_no_link_makes_a_chunk_of_a_groups_secret(site, tmp_path):
+    zarr.open(str(tmp_path / "mine/x.zarr"), "w", shape=64, dtype="u1", compressor=None)
+    X.tofile(keys := tmp_path / "public/s3.toml")
+    keys.chmod(0o640)
+    (tmp_path / "mine/x.zarr/0").symlink_to(keys)
+    with pytest.raises(ls.Denied, match="only the cluster's account"):
+        read(site.user, tmp_path / "mine/x.zarr")

@@ -7,6 +7,7 @@ import time
 
 import numpy as np
 import pytest
+import requests
 from launch_support import eventually
 from s3_support import FaultyEndpoint
 
@@ -37,6 +38,8 @@ def test_cleaning_up_after_a_success_leaves_the_name_alone(start, endpoint, s3_s
     late, is_known = [], threading.Event()
 
     def note(request):
+        if request.command == "DELETE" and "uploadId" in request.path:
+            return  # Aborting an upload touches no object.
         if request.path.startswith(f"/{bucket}/u.zarr") and is_known.is_set() and run.status()["state"] == "succeeded":
             late.append((request.command, request.path))
 
@@ -66,25 +69,30 @@ def test_a_cancel_lets_a_store_that_is_appearing_finish_first(start, endpoint, s
 
 
 @pytest.mark.parametrize("name", [".zattrs", ".zarray"])
-def test_a_publisher_that_was_overtaken_repeats_no_write(start, endpoint, s3_server, bucket, name):
-    tries = []
+def test_a_write_that_arrives_late_brings_nothing_back(start, endpoint, s3_server, bucket, name):
+    writes = []
 
-    def remove_all_and_refuse(request):
-        if request.command == "PUT" and f"/{name}" in request.path:
-            tries.append(request.path)
-            if len(tries) == 1:
-                for path in s3_server.sizes(bucket):
-                    s3_server.delete(path)
-                return 503, "SlowDown"
+    def note(request):
+        if request.command in ("PUT", "POST") and f"/u.zarr/{name}" in request.path:
+            writes.append((request.command, request.path, request.body, dict(request.headers)))
 
-    endpoint.fault = remove_all_and_refuse
+    endpoint.fault = note
     with start() as cluster:
-        cluster.submit(FILL, {"k": 7.0}, outputs={"u": f"s3://{bucket}/u.zarr"}).wait()
-    assert len(tries) == 1
+        cluster.submit(FILL, {"k": 7.0}, outputs={"u": f"s3://{bucket}/u.zarr"}).result()
+    for path in s3_server.sizes(f"{bucket}/u.zarr/"):
+        s3_server.delete(path)
+    for method, path, body, headers in list(writes):
+        reply = requests.request(method, endpoint.endpoint + path, data=body, headers=headers, timeout=60)
+        assert reply.status_code in (200, 404)
+    assert writes and not s3_server.sizes(f"{bucket}/u.zarr/")
 
 
-def test_one_whose_uploads_are_gone_gives_the_name_back(start, endpoint, s3_server, bucket):
-    endpoint.fault = lambda call: (404, "NoSuchUpload") if call.command == "POST" and "uploadId" in call.path else None
+def test_a_publisher_whose_chunks_are_gone_gives_the_name_back(start, endpoint, s3_server, bucket):
+    def lose_the_chunks(request):
+        if request.command == "POST" and "uploadId" in request.path and "/.z" not in request.path:
+            return 404, "NoSuchUpload"
+
+    endpoint.fault = lose_the_chunks
     with start() as cluster:
         assert cluster.submit(FILL, {"k": 7.0}, outputs={"u": f"s3://{bucket}/u.zarr"}).wait()["state"] == "failed"
     assert not s3_server.sizes(f"{bucket}/u.zarr/")

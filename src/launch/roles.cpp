@@ -31,6 +31,9 @@
 #include "worker/process.h"
 
 namespace loomsplit::launch {
+
+constexpr Duration kLongestLinger = std::chrono::seconds(120);
+
 namespace {
 
 /// A few for each worker of the largest cluster. The table takes 8 bytes for each.

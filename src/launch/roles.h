@@ -6,6 +6,8 @@
 namespace loomsplit::launch {
 
 inline constexpr char kRoleCommand[] = "process";
+/// For which a role may stay once it is told to stop. The files of deploy/ allow for two such times.
+extern const Duration kLongestLinger;
 
 struct RoleArguments {
   std::string role;

@@ -14,6 +14,7 @@
 #include "base/system.h"
 #include "launch/host.h"
 #include "launch/log_sink.h"
+#include "launch/roles.h"
 
 namespace loomsplit::launch {
 namespace {

@@ -16,9 +16,6 @@ namespace loomsplit::launch {
 /// From a child that has been asked to stop, and needs more time. A process that doesn't expect it ignores it.
 constexpr int kStillStopping = SIGURG;
 
-/// For which one may ask for more. The files of deploy/ allow for two such times.
-constexpr Duration kLongestLinger = std::chrono::seconds(120);
-
 struct Service {
   std::string name;
   Command command;

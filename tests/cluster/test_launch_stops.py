@@ -152,7 +152,8 @@ def test_a_process_that_dies_during_a_stop_is_restarted(tmp_path, victim):
         with paused([child for machine in workers for child in machine.children()]):
             tell_to_stop(coordinator)
             time.sleep(0.3)
-            children(coordinator, victim)[0].kill()
+            for child in children(coordinator, victim):
+                child.kill()
         await_ends(coordinator)
 
 

@@ -3,7 +3,7 @@
 import signal
 import time
 
-from issue_support import Network, churn, iterating, iteration, known_issue, reach, ring, traced
+from issue_support import Network, churn, elusive_issue, iterating, iteration, known_issue, mixing, reach, ring, traced
 from launch_support import paused, processes
 from testbed import run, wait_until
 
@@ -80,3 +80,14 @@ def test_stopping_machines_give_up_a_checkpoint_that_takes_minutes_to_store(tmp_
         machine.start()
     reach(lambda: job.status()["attempts"] > 1)
     assert not job.status()["checkpoints_given_up"]
+
+
+@elusive_issue
+def test_only_worker_machine_holds_both_copies_of_a_quick_checkpoint(tmp_path):
+    cluster = Network(tmp_path, [2])
+    job = mixing(cluster.admin, 32, workers=1, checkpoint_every=1)
+    (latest,) = reach(lambda: [each for each in job.status()["checkpoints"][-1:] if not each["durable"]])
+    (machine,) = cluster.worker_machines
+    machine.kill()
+    machine.start()
+    assert any(each["iteration"] >= latest["iteration"] for each in iterating(job, 2)["resumed_from"])

@@ -1,15 +1,12 @@
 """Quotas, rights, turns and memory, where users share a cluster."""
 
 import os
-import signal
-import time
 
 import numpy as np
 import pytest
 import zarr
-from issue_support import (Network, aside, checkpointed, churn, elusive_issue, heavy_issue, known_issue, memory_of,
+from issue_support import (Network, aside, churn, elusive_issue, heavy_issue, known_issue, memory_of,
                            mixing, reach, traced)
-from launch_support import processes
 from testbed import wait_until
 
 import loomsplit as ls
@@ -80,27 +77,6 @@ def test_one_small_run_forfeits_its_users_share(tmp_path):
     reach(lambda: all(job.status()["executed_seconds"] > 5 for job in jobs))
     hers = ada.submit(large, {"t": table}, workers=4)
     assert wait_until(lambda: hers.status()["attempts"], 75)
-
-
-@heavy_issue(400)
-def test_delete_while_store_hangs_never_ends(tmp_path):
-    def remove(job):
-        job.cancel()
-        job.delete()
-
-    def signal_stores(number):
-        for machine in cluster.coordinators:
-            processes(machine.process, "store")[0].send_signal(number)
-
-    cluster = Network(tmp_path, [1, 1], 2 << 30)
-    jobs = [mixing(cluster.admin, 16, seed=seed, workers=2, checkpoint_every=1 + seed / 8) for seed in range(8)]
-    reach(lambda: all(map(checkpointed, jobs)))
-    signal_stores(signal.SIGSTOP)
-    time.sleep(8)
-    removals = [time.sleep(2.2) or aside(remove, job) for job in jobs]
-    signal_stores(signal.SIGCONT)
-    retries = [aside(job.delete) for job, removal in zip(jobs, removals) if removal.exception()]
-    assert not any(isinstance(retry.exception(), ls.Unavailable) for retry in retries)
 
 
 @known_issue

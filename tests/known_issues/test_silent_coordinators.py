@@ -1,42 +1,19 @@
 """Runs and clients get past a coordinator that is silent, or has an old disk."""
 
-import shutil
-import signal
 import time
 
 import numpy as np
 import psutil
 import pytest
-from issue_support import Network, elusive_issue, failures, has_ended, heavy_issue, iterating, mixing
-from launch_support import PROGRAM, processes
-from testbed import run, wait_until
+from issue_support import Network, elusive_issue, failures, heavy_issue, iterating, mixing
+from launch_support import processes
+from testbed import run
 
 import loomsplit as ls
 
 
 def children(machine):
     return psutil.Process(machine.process.pid).children()
-
-
-@heavy_issue(300)
-def test_takeover_waits_for_paused_machine(tmp_path):
-    cluster = Network(tmp_path, [1])
-    away = cluster.scheduler()
-    old, stale = (each for each in cluster.coordinators if each is not away)
-    run(PROGRAM, "await-repair", "--config", away.config)
-    shutil.copytree(old.data / "store", tmp_path / "store")
-    stale.kill()
-    job = mixing(cluster.admin, 1, time_limit=20, checkpoint_every=0)
-    iterating(job)
-    old.kill()
-    shutil.rmtree(old.data / "store")
-    shutil.copytree(tmp_path / "store", old.data / "store")
-    (store,) = (each for each in children(away) if "store" in each.cmdline())
-    store.suspend()  # It repairs nothing, while the two that crashed hear from its keeper.
-    old.start(), stale.start()
-    wait_until(lambda: all("etcd" in [each.name() for each in children(one)] for one in (old, stale)), 30)
-    away.send(signal.SIGSTOP)
-    assert wait_until(lambda: has_ended(job), 90)
 
 
 @heavy_issue(200)

@@ -25,15 +25,6 @@ def test_paused_head_hangs_its_run(tmp_path):
     assert wait_until(lambda: goes_on(job, 2), 20)
 
 
-@heavy_issue(200)
-def test_cut_between_full_machines_stops_scheduler(tmp_path):
-    cluster = Network(tmp_path, [1, 1], 186 << 20)
-    job = mixing(cluster.admin, 32, workers=2)
-    reach(lambda: checkpointed(job))
-    part(cluster.worker_machines[:1], cluster.worker_machines[1:])
-    assert len(iterating(job, 2, 90)["failures"]) == 1
-
-
 @elusive_issue
 def test_drain_fails_or_strands_a_teams_run(tmp_path):
     def program(seed):

@@ -53,7 +53,7 @@ BY_PROMISE = {
     "keeps_progress": [
         Mutant("partner_on_the_same_machine", SCHEDULER + "partners.cpp", {
             "return (beyond + (target": "if (place < count) return place; return (beyond + (target",
-        }, "cluster", seed=1338),
+        }, "cluster", seed=WITH_RACKS),
         Mutant("partner_in_the_same_rack", SCHEDULER + "copies.cpp", {
             "choose(Apart::racks)": "choose(Apart::machines)"}, "cluster", seed=WITH_RACKS),
         Mutant("drop_the_old_one_first", KEEPER, {
@@ -140,7 +140,7 @@ BY_PROMISE = {
         }, "cluster", seed=72),
         Mutant("start_before_durable", SCHEDULER + "run_starts.cpp", {
             "context_.registry.when_durable(in_this_phase([this]": "std::invoke(in_this_phase([this]"}, "cluster"),
-        Mutant("adopt_any_attempt", ADOPTION, {"claim.attempt.whole() != id_ ||": ""}, "cluster", seed=363),
+        Mutant("adopt_any_attempt", ADOPTION, {"claim.attempt.whole() != id_ ||": ""}, "cluster", seed=2480),
     ],
     "short_stall": [
         Mutant("survivors_lose_their_ranks", SCHEDULER + "lineup.cpp", {

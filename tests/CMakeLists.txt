@@ -28,7 +28,10 @@ target_link_libraries(site_faults_test PRIVATE loomsplit_store GTest::gmock GTes
 foreach(call open read write fsync stat lstat mkdir unlink)
   target_link_options(site_faults_test PRIVATE LINKER:--wrap=${call})
 endforeach()
-add_test(NAME site_faults COMMAND site_faults_test)
+foreach(shard 0 1)
+  add_test(NAME site_faults_${shard} COMMAND site_faults_test)
+  set_tests_properties(site_faults_${shard} PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=2;GTEST_SHARD_INDEX=${shard}")
+endforeach()
 
 add_subdirectory(sim)
 add_subdirectory(fuzz)

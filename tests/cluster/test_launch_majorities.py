@@ -127,7 +127,7 @@ def test_an_old_disk_waits_beside_an_empty_one_and_a_peer_that_was_away(three, h
     old.put_old_disk_back()
     stale.send(signal.SIGCONT) if how == "paused" else stale.start()
     start(old, emptied)
-    eventually(lambda: old.said("loomsplit recover") or old.runs_etcd())
+    eventually(lambda: old.said("loomsplit recover") or member_of(old))
     assert not old.runs_etcd()
 
 
@@ -234,7 +234,7 @@ def test_a_follower_that_has_only_forgotten_its_last_entries_holds_up_no_collect
     assert follower.has("confirmed") and not (follower.data / "etcd/differed").exists()
 
 
-def late_etcd_of(machine):
+def member_of(machine):
     for child in machine.children():
         with contextlib.suppress(psutil.Error):
             if "--pre-vote" in child.cmdline():
@@ -258,13 +258,13 @@ exec {shutil.which("etcd")} "$@"
     with monkeypatch.context() as patch:
         patch.setenv("PATH", str(late_etcd.parent), prepend=":")
         start(a, b, c)
-    late = {each: eventually(lambda: late_etcd_of(each)) for each in (a, c)}
+    late = {each: eventually(lambda: member_of(each)) for each in (a, c)}
 
     def lets_b_start():
         with contextlib.suppress(psutil.Error):
-            if failing := late_etcd_of(c):
+            if failing := member_of(c):
                 failing.send_signal(signal.SIGUSR1)
-        return late_etcd_of(b)
+        return member_of(b)
 
     eventually(lets_b_start)
     c.kill()

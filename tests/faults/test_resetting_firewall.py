@@ -5,7 +5,6 @@ import signal
 import subprocess
 import sys
 
-import psutil
 import pytest
 
 import loomsplit as ls
@@ -23,7 +22,7 @@ def roll_back_behind_the_firewall(cluster):
     c.leave()  # So b sees it end in good order, and is refused from then on.
     reset_from(a, b), reset_from(c, b)
     c.start()
-    assert wait_until(lambda: "etcd" in [each.name() for each in psutil.Process(c.process.pid).children()], 60)
+    assert wait_until(c.runs_etcd, 60)
     c.kill()  # It reboots, so a vouches for it no more.
     c.start()
     assert wait_until(lambda: "a missing one may hold changes" in (c.logs / "node.log").read_text(), 60)

@@ -94,6 +94,10 @@ class Machine:
     def is_running(self):
         return self.process is not None and self.process.poll() is None
 
+    def runs_etcd(self):
+        with contextlib.suppress(psutil.Error):
+            return any("--pre-vote" in each.cmdline() for each in psutil.Process(self.process.pid).children())
+
     def send(self, number):
         os.killpg(self.process.pid, number)
 

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 import zarr
 from issue_support import (Network, aside, churn, elusive_issue, heavy_issue, known_issue, memory_of,
-                           mixing, reach, traced)
+                           reach, traced)
 from testbed import wait_until
 
 import loomsplit as ls

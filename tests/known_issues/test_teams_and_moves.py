@@ -6,7 +6,7 @@ import time
 
 import numpy as np
 from issue_support import (Network, aside, checkpointed, elusive_issue, has_ended, heavy_issue, iterating, iteration,
-                           known_issue, memory_of, mixing, part, reach)
+                           known_issue, memory_of, mixing, reach)
 from testbed import run, wait_until
 
 import loomsplit as ls

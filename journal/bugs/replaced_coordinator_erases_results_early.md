@@ -7,3 +7,4 @@
 - **Tests.** `test_launch_settings.py`.
 - **Cost.** A shorter retention, set one machine at a time, holds from the first election after the last. A new token gets 503 until most have it.
 - **Left.** Other settings aren't compared, and a coordinator that hasn't been heard since the start doesn't count.
+- **A regression.** A tester (a model) found that a coordinator which joined anew forgot both settings, and refused the admin: rejoined_coordinator_refuses_the_admins_token.py. It keeps them now. See `test_a_coordinator_that_joins_anew_keeps_its_settings`.

@@ -284,6 +284,8 @@ void EtcdKeeper::rejoin(std::span<const MemberState> peers) {
             .clock_leads = self.clock_leads,
             .now = self.now,
             .build = self.build,
+            .retention = self.retention,
+            .admin_token_hash = self.admin_token_hash,
             .process = self.process};
     self.marks[self.name] = mark;
   });

@@ -38,6 +38,16 @@ def test_a_coordinator_with_old_settings_erases_nothing_early_and_lets_no_old_to
         assert client.run(run.id).result(120)["y"] == 2
 
 
+def test_a_coordinator_that_joins_anew_keeps_its_settings(tmp_path):
+    with machines(tmp_path, 3) as group:
+        replaced, *_ = begin(group)
+        replaced.empty_disk()
+        replaced.start()
+        replaced.put("again")
+        eventually(lambda: not any("differ in" in str(machine.health()) for machine in group), 20)
+        assert ls.connect(**admin_login(tmp_path, f"{replaced.host}:{API_PORT}")).runs() == []
+
+
 def test_a_voter_that_only_one_configuration_names_is_not_adopted(tmp_path):
     with machines(tmp_path, 3) as group:
         a, b, _ = begin(group)

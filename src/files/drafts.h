@@ -20,6 +20,9 @@ struct Sight {
   void serialize(auto& archive) { archive(landmarks, has_draft); }
 };
 
+/// In the error of an output whose folder has none of its landmarks.
+constexpr std::string_view kAnotherFolder = "not all workers share the folder that it had at the submission";
+
 /// Stands for an attempt, in the name of an empty draft that shows which machines share a folder.
 constexpr uint32_t kProbe = 0;
 

@@ -121,7 +121,8 @@ std::optional<std::string> receipt_for(const Descriptor& folder, const std::stri
 class FolderDrafts final : public Drafts {
  public:
   FolderDrafts(const Machine& machine, const Access& access, const Destination& destination, size_t cores)
-      : destination_(destination),
+      : machine_(machine),
+        destination_(destination),
         name_(fs::path(destination.path).filename()),
         cores_(cores),
         is_private_(access.is_owner),
@@ -149,6 +150,7 @@ class FolderDrafts final : public Drafts {
   Descriptor whole_draft(uint32_t attempt) const;
   void share(const Descriptor& made, mode_t most) const;
 
+  const Machine machine_;
   const Destination destination_;
   const std::string name_;
   const size_t cores_;
@@ -163,14 +165,20 @@ void FolderDrafts::share(const Descriptor& made, mode_t most) const {
 
 /// An errand fails as `unavailable`, so that another machine gets it.
 void FolderDrafts::expect_same_folder(ErrorKind otherwise) const {
+  try {
+    expect_mounted(folder_);
+  } catch (const Error& error) {
+    throw Error(error.kind() == ErrorKind::unavailable ? error.kind() : otherwise, error.what());
+  }
   const std::vector<uint64_t>& known = destination_.landmarks;
-  if (known.empty() || std::ranges::find_first_of(known, landmarks_of(folder_)) != known.end()) return;
-  fail(otherwise, "not all workers share the folder that it had at the submission: a machine may lack a mount");
+  if (known.empty() || std::ranges::find_first_of(known, landmarks_of(machine_, folder_)) != known.end()) return;
+  fail(otherwise, "{}: mend a machine that lacks a mount, and then resume it, which takes the folder as it is",
+       kAnotherFolder);
 }
 
 Sight FolderDrafts::look(uint32_t attempt) const {
   expect_mounted(folder_);
-  return {landmarks_of(folder_), status_of(folder_, destination_.draft_name(attempt)).has_value()};
+  return {landmarks_of(machine_, folder_), status_of(folder_, destination_.draft_name(attempt)).has_value()};
 }
 
 Descriptor FolderDrafts::make_draft(uint32_t attempt) const {

@@ -4,12 +4,13 @@
 #include <vector>
 
 #include "base/file.h"
+#include "files/machine.h"
 
 namespace loomsplit::files {
 
 /// One for its inode, and one for its place in its mount. A folder that shares either with an earlier one counts as
 /// that: some file systems renumber their inodes, and a user may make a folder anew.
-std::vector<uint64_t> landmarks_of(const Descriptor& folder);
+std::vector<uint64_t> landmarks_of(const Machine& machine, const Descriptor& folder);
 
 /// Throws if the folder lies under a mount point of that table, and nothing is mounted there.
 void expect_mounted(const Descriptor& folder, const char* table = "/etc/fstab");

@@ -27,7 +27,7 @@ bool is_closed_to_others(const Status& status) {
 /// Anyone may leave a file of any name in a shared folder. Other machines may have other accounts.
 bool has_mark(const fs::path& folder, const char* name, bool is_public = false) {
   const std::optional<Status> mark = status_of(folder / name);
-  if (!mark) return false;
+  if (!mark || S_ISDIR(mark->st_mode)) return false;
   return mark->st_uid == geteuid() ||
          (mark->st_uid == status_of(folder).value_or(*mark).st_uid && (is_public || is_closed_to_others(*mark)));
 }
@@ -50,7 +50,9 @@ bool is_marked_as_the_clusters(const fs::path& folder) {
       (has_mark(folder, "node.toml", /*is_public=*/true) || has_mark(folder, "cluster.toml", /*is_public=*/true)))
     return true;
   for (fs::path above = folder; above.has_relative_path(); above = above.parent_path()) {
-    if (has_mark(above, "running.toml") || has_mark(above, "LOOMSPLIT-STORE", /*is_public=*/true) ||
+    const auto holds = [&](const char* name) { return status_of(above / name).has_value(); };
+    if ((has_mark(above, "running.toml") && (holds("logs") || holds("store") || holds("etcd"))) ||
+        has_mark(above, "LOOMSPLIT-STORE", /*is_public=*/true) ||
         (has_mark(above, "LABEL") && has_mark(above, "FORMAT", /*is_public=*/true)))
       return true;
   }

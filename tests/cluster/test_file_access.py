@@ -201,3 +201,10 @@ def test_no_link_makes_a_chunk_of_a_groups_secret(site, tmp_path):
     (tmp_path / "mine/x.zarr/0").symlink_to(keys)
     with pytest.raises(ls.Denied, match="only the cluster's account"):
         read(site.user, tmp_path / "mine/x.zarr")
+
+
+def test_ordinary_names_close_no_folder(site, tmp_path):
+    for name in ("LABEL", "FORMAT"):
+        (tmp_path / "mine" / name).mkdir()
+    (tmp_path / "running.toml").touch()
+    assert np.array_equal(read(site.user, tmp_path / "mine/x.npy"), X)

@@ -12,7 +12,7 @@ from pathlib import Path
 import h5py
 import numpy as np
 import pytest
-from file_support import noise, save
+from file_support import noise, save, submit_and_then
 from s3_support import FaultyEndpoint
 
 import loomsplit as ls
@@ -227,3 +227,14 @@ def test_a_files_version_is_the_same_by_any_folder(tmp_path):
     (tmp_path / "other").mkdir()
     os.link(save(tmp_path / "u.npy", noise(3)).location, tmp_path / "other/u.npy")
     assert len({ls.file(tmp_path / path)._stamp_of(((0,), (3,))) for path in ("u.npy", "other/u.npy")}) == 1
+
+
+def test_a_run_whose_folder_has_moved_goes_there_once_it_is_resumed(cluster, tmp_path):
+    for name in "ab":
+        (tmp_path / name).mkdir()
+        (tmp_path / f"to-{name}").symlink_to(name)
+    link, outputs = tmp_path / "to-a", {"u": tmp_path / "to-a/u.npy"}
+    run = submit_and_then(cluster, lambda: os.replace(tmp_path / "to-b", link), FILL, {"k": 2.0}, outputs=outputs)
+    with pytest.raises(ls.RunFailed, match="the folder that it had at the submission"):
+        run.result()
+    assert run.resume().result()["u"][0, 0] == np.load(tmp_path / "b/u.npy")[0, 0] == 2

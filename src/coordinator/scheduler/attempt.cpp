@@ -247,11 +247,13 @@ void Attempt::send_start(plan::Rank rank, bool with_plan) {
   }
   context_.host.send_later(members_[rank].worker->channel,
                            [start = std::move(start), plan = plan_, &part, with_plan, submitted = detail_.submission,
+                            any_folder = accepts_other_folders(context_.registry.at(id().run)),
                             checkpoints = checkpoints_, host = members_[rank].worker->hello.shelf.host] {
                              protocol::StartAttempt order = start;
                              if (with_plan) order.plan = part.encoded;
                              order.stored_plan = part.stored;
                              locate_arrays(part, plan->names, *submitted, order);
+                             if (any_folder) forget_landmarks(order.files.outputs);
                              for (const Resumption& resume : checkpoints->resumes)
                                order.resumes.push_back(resume_point(resume, part, host));
                              return order;

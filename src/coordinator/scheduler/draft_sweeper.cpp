@@ -13,6 +13,11 @@ constexpr uint32_t kMostRefusals = 75, kMostFailuresOnceDeleted = 3000;
 
 }  // namespace
 
+bool accepts_other_folders(const RunRecord& record) {
+  return std::ranges::any_of(
+      record.pauses, [](const Pause& pause) { return pause.error.find(files::kAnotherFolder) != std::string::npos; });
+}
+
 DraftSweeper::DraftSweeper(Host& host, Registry& registry, const WorkerPool& pool)
     : host_(host), registry_(registry), pool_(pool) {
   for (const auto& [run, record] : registry.runs()) {
@@ -70,6 +75,8 @@ void DraftSweeper::pursue(RunId run) {
   debt.due = Instant::max();
   auto& outputs = debt.task.outputs;
   if (outputs.empty()) return read_files(run);
+  if (const RunRecord* record = registry_.find(run); record != nullptr && accepts_other_folders(*record))
+    forget_landmarks(outputs);
   auto next = outputs.upper_bound(debt.last_tried);
   if (next == outputs.end()) next = outputs.begin();
   debt.last_tried = next->first;

@@ -7,6 +7,13 @@
 
 namespace loomsplit::coordinator {
 
+/// Whether its user has resumed it after hearing that an output's folder is another. All machines must still agree.
+bool accepts_other_folders(const RunRecord& record);
+
+void forget_landmarks(auto& outputs) {
+  for (auto& [key, output] : outputs) output.landmarks.clear();
+}
+
 /// Removes the drafts that attempts leave in users' storage, and tries until it has. A run's record says whether that
 /// is owed, so the next scheduler goes on with it.
 ///

@@ -11,6 +11,8 @@ bool Run::writes_files() const { return detail_ && !detail_->get().submission->f
 void Run::publish_outputs() {
   in<phase::Storing>()->is_publishing = true;
   const files::RunFiles& files = detail_->get().submission->files;
+  auto outputs = files.outputs;
+  if (accepts_other_folders(record())) forget_landmarks(outputs);
   const auto on_result = [this](const Result<std::monostate>& result) {
     const auto* problem = std::get_if<Problem>(&result);
     if (problem == nullptr) return end(RunState::succeeded, "", /*resumable=*/false);
@@ -21,7 +23,7 @@ void Run::publish_outputs() {
     publish_outputs();
   };
   context_.host.tend_outputs(context_.pool.file_desks(), files.access,
-                             {TendOutputs::Step::publish, files.outputs, record().attempts}, cancel_scope_.token(),
+                             {TendOutputs::Step::publish, std::move(outputs), record().attempts}, cancel_scope_.token(),
                              in_this_phase(on_result));
 }
 

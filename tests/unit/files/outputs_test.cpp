@@ -206,6 +206,11 @@ TEST_P(NpyTest, AMountPointWithNothingMountedIsRefused) {
   EXPECT_THROW(expect_mounted(folder, path_.c_str()), Error);
 }
 
+TEST(Landmarks, OneMachinesOwnDiskIsNotAnothers) {
+  const Descriptor root(open("/", O_RDONLY));
+  EXPECT_NE(landmarks_of({.own = {"/first"}}, root).back(), landmarks_of({.own = {"/second"}}, root).back());
+}
+
 TEST_P(NpyTest, AFolderIsOpenedBeforeANameInItCountsAsAbsent) {
   const Descriptor events(inotify_init1(IN_NONBLOCK));
   ASSERT_GE(inotify_add_watch(events.get(), folder_.c_str(), IN_OPEN), 0);

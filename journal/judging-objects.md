@@ -44,6 +44,6 @@ The writer waits 50 ms for the last nodes. If one objects later, repair gives th
 
 ## Left
 
-- Rot that changes neither size nor version is found by the next read, or after the node's next start.
+- Rot that changes neither size nor version is found by a node's next read, by `await-repair`, or after the node's next start.
 - If all pointers are lost while the site's store is also out, a read says "not found". The objects stay.
 - `site_faults_test` fails each call of the store's own code, alone and with all later ones. It doesn't reach `readdir` and `remove`, which the C++ library calls. Nothing ran on NFS, Lustre or Amazon's service.

@@ -7,3 +7,4 @@
 - **Tests.** `SiteStore.ARestoreSparesTheObjectsThatAreNewerThanItsBackup`.
 - **Cost.** If all nodes restart under a hold, the garbage of that moment stays up to 23 hours. A whole day would keep it for ever on a lone node with nightly backups.
 - **Left.** After that time they go. Nothing tells them from garbage.
+- **Incomplete,** said another tester (a model). Script: restart_after_restore_destroys_later_site_data.py. A node with a new disk overruled the others once it had restarted. Now no node does within 23 hours of its start.

@@ -117,6 +117,12 @@ bool ChunkFiles::is_short_of_room() const {
          disk.f_favail < 2 * reserved_inodes_of(disk);
 }
 
+uint64_t ChunkFiles::spare_room() const {
+  const struct statvfs disk = examine_disk();
+  const uint64_t free = disk.f_bavail * disk.f_frsize;
+  return free - std::min(free, 3 * reserve_of(disk));
+}
+
 bool ChunkFiles::is_full() const {
   const struct statvfs disk = examine_disk();
   return disk.f_bavail * disk.f_frsize < reserve_of(disk) / 2 || disk.f_favail < reserved_inodes_of(disk);

@@ -34,6 +34,8 @@ class ChunkFiles {
   void write(const Digest& digest, ByteView bytes, uint64_t room_to_leave = 0);
   /// Whether it refuses large chunks, or soon will.
   bool is_short_of_room() const;
+  /// See `RoomRequest`.
+  uint64_t spare_room() const;
   /// Even for the smallest chunk.
   bool is_full() const;
   bool is_read_only() const { return (examine_disk().f_flag & ST_RDONLY) != 0; }

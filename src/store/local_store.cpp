@@ -49,7 +49,7 @@ LocalStore::LocalStore(const NodeOptions& options)
       hold_(options.directory, [this] { return list_all(); }),
       cache_(options.cache_bytes),
       objects_(options.site.get()),
-      acquaintance_(options.site ? hold_.end() : Instant(), options.site && !has_chunks(options.directory)),
+      acquaintance_(hold_.end()),
       claims_(/*is_alone=*/options.peers.size() <= 1) {
   // The graces that the last process granted are forgotten, so assume the longest that safety rests on.
   const SweepGuard::Protection longest{Clock::now() + options.lasting_grace, Clock::now() + options.brief_grace,
@@ -196,7 +196,7 @@ bool LocalStore::erase(const Digest& digest) {
   cache_.erase(digest);
   set_checked(digest, std::nullopt);
   objects_.forget(digest);
-  acquaintance_.note(digest);
+  if (options_.site) acquaintance_.note(digest);
   return files_.remove(digest);
 }
 
@@ -270,14 +270,14 @@ bool LocalStore::remove(uint64_t sweep, const Digest& digest) {
   return guard_.may_remove(sweep, digest) && !hold_.spares(digest) && erase(digest);
 }
 
-uint64_t LocalStore::scrub(const Digest& digest) {
+uint64_t LocalStore::scrub(const Digest& digest, Scrutiny scrutiny) {
   const Turn turn(*this, digest);
   const uint64_t bytes = files_.size(digest).value_or(0);
   files_.uncache(digest);
   if (has_good_copy(digest, /*follow=*/false) || is_unreadable(digest)) return bytes;
   const std::optional<SiteObject> object = pointer_of(digest);
   if (!object) return bytes;
-  expect_no_failure(objects_.judge(*object, Scrutiny::if_changed));
+  expect_no_failure(objects_.judge(*object, scrutiny));
   return object->chunk.bytes;
 }
 

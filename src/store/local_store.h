@@ -56,6 +56,7 @@ class LocalStore {
   void note_repair(uint64_t sweep) { claims_.note_repair(sweep); }
   void want_repair() { claims_.doubt(); }
   bool is_short_of_room() const { return files_.is_short_of_room(); }
+  uint64_t spare_room() const { return files_.spare_room(); }
   bool is_full() const { return files_.is_full(); }
   bool is_read_only() const { return files_.is_read_only(); }
   void hurry(uint64_t sweep, std::span<const Claim> attempts) {
@@ -63,8 +64,8 @@ class LocalStore {
   }
   bool remove(uint64_t sweep, const Digest& digest);
 
-  /// Verifies the copy on the disk, and a pointer's object. Returns their bytes. Throws if it can't tell of an object.
-  uint64_t scrub(const Digest& digest);
+  /// Verifies the copy on the disk, and a pointer's object. Returns their bytes. Throws if the site's store is out.
+  uint64_t scrub(const Digest& digest, Scrutiny scrutiny = Scrutiny::afresh);
 
  private:
   class Turn;

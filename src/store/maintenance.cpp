@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "base/parallel.h"
 #include "store/batches.h"
+#include "store/placement.h"
 #include "store/replicas.h"
 #include "store/site/copies.h"
 #include "store/site/repair.h"
@@ -48,6 +49,7 @@ class Pass {
     survey();
     if (std::ranges::any_of(shortages_, std::bind_front(&Pass::lacks_only_pointers, this)))
       forget_released(live_chunks());
+    if (nodes_.copies() > kLeastCopies) forgo_copies_that_crowd();
     repair();
     repair_unnamed();
     on_each_node([this](size_t node) { remove_strays(node); });
@@ -214,6 +216,37 @@ class Pass {
     }
   }
 
+  /// Three copies outlast any two nodes. So repair adds further ones only while a node keeps room for half as much
+  /// again as it must hold. Otherwise a store that was filled with three copies would leave none for new data.
+  void forgo_copies_that_crowd() {
+    std::vector<int64_t> room(views_.size());
+    on_each_node([&](size_t node) {
+      try {
+        room[node] =
+            static_cast<int64_t>(codec::decode<uint64_t>(call(nodes_, node, encode_request(RoomRequest{}), stop_)));
+      } catch (const Error& error) {
+        if (error.kind() != ErrorKind::invalid) throw;  // Release 0.4.0 doesn't say.
+      }
+    });
+    const auto cost_of = [this](const ChunkRef& chunk) {
+      return is_in_site(chunk.digest) ? 0 : static_cast<int64_t>(chunk.bytes);
+    };
+    for (const ChunkRef& chunk : live_) {
+      for (size_t rank = 0; const size_t home : nodes_.homes(chunk.digest)) {
+        if (rank++ < kLeastCopies) room[home] -= cost_of(chunk) / 2 + (holds(home, chunk) ? 0 : cost_of(chunk));
+      }
+    }
+    for (Shortage& shortage : shortages_) {
+      const std::vector<size_t> homes = nodes_.homes(shortage.chunk.digest);
+      const int64_t cost = cost_of(shortage.chunk);
+      for (const size_t home : std::span(homes).subspan(kLeastCopies)) {
+        if (cost == 0 || !views_[home].reachable || holds(home, shortage.chunk)) continue;
+        if ((room[home] -= cost) < 0) std::erase(shortage.lacking_homes, home);
+      }
+    }
+    std::erase_if(shortages_, [](const Shortage& shortage) { return shortage.lacking_homes.empty(); });
+  }
+
   void repair() {
     std::ranges::stable_sort(shortages_, {}, &Shortage::copies);
     const Instant deadline = Clock::now() + kRepairTime;
@@ -336,7 +369,9 @@ class Pass {
     } catch (const Error& error) {
       if (stop_.stop_requested()) throw;
       const std::lock_guard lock(mutex_);
-      if (error.kind() == ErrorKind::not_found) report_.lost.push_back(shortage.chunk);
+      // A store with checksums refuses to give a damaged object. Naming it deletes nothing.
+      const bool is_unreadable = lacks_only_pointers(shortage) && swept_.failures.empty();
+      if (error.kind() == ErrorKind::not_found || is_unreadable) report_.lost.push_back(shortage.chunk);
       return std::nullopt;
     }
   }

@@ -279,6 +279,8 @@ class OpenStore {
     return repair_.mark + Bytes(call.is_leaving ? kLeaving : "") + writing + room;
   }
 
+  Bytes answer(const RoomRequest&, const Call&) { return codec::encode(store_.spare_room()); }
+
   Bytes answer(const HurryRequest& request, const Call&) {
     store_.hurry(request.sweep, request.attempts);
     return {};
@@ -312,7 +314,7 @@ class OpenStore {
   /// `health` tells of an outage of the site's store.
   uint64_t scrub_if_possible(const Digest& digest) {
     try {
-      return store_.scrub(digest);
+      return store_.scrub(digest, Scrutiny::if_changed);
     } catch (const Error& error) {
       spdlog::debug("{}", error.what());
       return kMaxChunkBytes;

@@ -9,7 +9,6 @@
 namespace loomsplit::store {
 
 size_t copies_among(std::span<const NodeRef> nodes) {
-  constexpr size_t kLeastCopies = 3;
   const size_t coordinators = std::ranges::count_if(nodes, &NodeRef::is_coordinator);
   return std::min(std::max(kLeastCopies, coordinators), nodes.size());
 }

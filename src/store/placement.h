@@ -6,6 +6,8 @@
 
 namespace loomsplit::store {
 
+constexpr size_t kLeastCopies = 3;
+
 /// How many homes a chunk has: three, or five with five coordinators, so that the store outlasts what they do.
 size_t copies_among(std::span<const NodeRef> nodes);
 /// How many nodes may be away while every chunk can be written.

@@ -118,7 +118,7 @@ struct PingRequest {
 };
 
 /// Hashes copies in order for about a second, and removes those that are damaged. The reply is an
-/// `std::optional<Digest>`: where to go on from, unless that was all. It fails if an object can't be read.
+/// `std::optional<Digest>`: where to go on from, unless that was all. It fails if the site's store is out.
 struct ScrubRequest {
   Digest from{};
   void serialize(auto& archive) { archive(from); }
@@ -302,6 +302,11 @@ struct ReferralRequest {
   void serialize(auto& archive) { archive(chunk, reader); }
 };
 
+/// The reply is the `uint64_t` bytes that the node can take, and stay well clear of being short of room.
+struct RoomRequest {
+  void serialize(auto&) {}
+};
+
 /// New kinds go last, so that nodes of two releases can serve together.
 using Request =
     std::variant<PutRequest, ReadRequest, KeepRequest, BeginSweepRequest, ListRequest, RemoveRequest, DirectoryRequest,
@@ -309,7 +314,7 @@ using Request =
                  ReleaseRequest, GatherRequest, PassOnRequest, HurryRequest, StandingRequest, LabelRequest,
                  AdmitRequest, LeaveRequest, FarewellRequest, ReadWholeRequest, TenancyRequest, ReserveRequest,
                  LocateRequest, PointRequest, ObjectsRequest, ComplaintRequest, SiteTroubleRequest, ReferralRequest,
-                 JudgeRequest, VisitRequest, ProbeRequest>;
+                 JudgeRequest, VisitRequest, ProbeRequest, RoomRequest>;
 
 template <class... Kinds>
 bool is_one_of(const Request& request) {

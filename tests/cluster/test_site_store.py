@@ -174,6 +174,22 @@ def test_in_an_outage_new_data_goes_to_the_nodes_and_a_run_that_needs_old_data_w
         assert is_right(waiting, 1)
 
 
+def test_an_object_that_the_server_cannot_read_is_named_and_confirms_no_upload(s3_server, group):
+    with FaultyEndpoint(s3_server) as relay:
+        site = SiteBucket(s3_server, relay.endpoint)
+        client = start_with(site, *group)
+        upload = client.upload(array(1))
+        rotten = site.objects()[0][-32:]
+
+        def fail_its_reads(request):
+            if rotten in request.path and request.headers["range"] not in (None, "bytes=0-0"):
+                return 403, "InvalidObjectState"
+
+        relay.fault = fail_its_reads
+        assert upload.id in tool("await-repair", group[0], "--timeout", 50).stderr
+        assert np.array_equal(client.upload(array(1)).read(), array(1))
+
+
 def test_copies_of_users_files_go_there_but_no_reference_leads_into_it(site, tmp_path, group):
     config = group[0].folder / "node.toml"
     if isinstance(site, SiteBucket):

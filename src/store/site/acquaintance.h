@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include <algorithm>
 #include <mutex>
 
 #include "base/time.h"
@@ -14,8 +13,8 @@ namespace loomsplit::store {
 /// then belong to the data that was moved aside. They stay for a while, so that one can go back to it. Thread-safe.
 class Acquaintance {
  public:
-  Acquaintance(Instant end_of_hold, bool is_empty)
-      : until_(std::min(is_empty ? Instant::max() : end_of_hold, Clock::now() + kLongest)),
+  explicit Acquaintance(Instant end_of_hold)
+      : until_(Clock::now() + kLongest),
         of_strangers_(Clock::now() < end_of_hold ? Need::unheard_of : Need::indifferent) {}
 
   void note(const Digest& digest) {

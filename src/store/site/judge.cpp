@@ -11,7 +11,7 @@ Verdict ObjectJudge::judge(const SiteObject& object, Scrutiny scrutiny) {
   try {
     const std::optional<std::string> version = site().version(object);
     update(object, [&](Finding& finding) {
-      if (finding.flaw != Flaw::bad) finding.flaw = version ? Flaw::none : Flaw::absent;
+      if (finding.flaw <= Flaw::absent) finding.flaw = version ? Flaw::none : Flaw::absent;
     });
     if (!version) return {Verdict::bad};
     const Finding known = finding_of(object);
@@ -22,17 +22,25 @@ Verdict ObjectJudge::judge(const SiteObject& object, Scrutiny scrutiny) {
     note_good(object, *version);
     return {Verdict::good};
   } catch (const Error& error) {
+    // Repair takes over from here, and names the owner.
+    if (site_works()) {
+      update(object, [&](Finding& finding) { finding = {object.nonce, Flaw::unreadable}; });
+      return {Verdict::unknown};
+    }
     return {Verdict::unknown, fmt::format("can't check the chunk {}: {}", to_hex(object.chunk.digest), error.what())};
   }
 }
 
 bool ObjectJudge::read(const SiteObject& object, std::span<char> out) {
   const Instant began = Clock::now();
+  // If the read fails, nothing vouches for the object until another succeeds.
+  const std::optional<size_t> good_version = finding_of(object).good_version;
+  update(object, [&](Finding& finding) { finding = {object.nonce, finding.flaw}; });
   const bool is_good = site().read(object, out);
   if (!is_good && finding_of(object).flaw == Flaw::none)
     spdlog::warn("the site's store has lost or damaged the chunk {}", to_hex(object.chunk.digest));
   update(object, [&](Finding& finding) {
-    finding = is_good ? Finding{object.nonce, Flaw::none, finding.good_version, began}
+    finding = is_good ? Finding{object.nonce, Flaw::none, good_version, began}
                       : Finding{object.nonce, finding.flaw == Flaw::absent ? Flaw::absent : Flaw::bad};
   });
   return is_good;
@@ -49,6 +57,15 @@ bool ObjectJudge::was_read_after(const SiteObject& object, Instant time) const {
 void ObjectJudge::forget(const Digest& digest) {
   const std::lock_guard lock(mutex_);
   findings_.erase(digest);
+}
+
+bool ObjectJudge::site_works() const {
+  try {
+    site().check_label();
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
 }
 
 Site& ObjectJudge::site() const {

@@ -27,7 +27,7 @@ class ObjectJudge {
   bool was_read_after(const SiteObject& object, Instant time) const;
 
   /// A pointer with a flaw counts as missing. It stays, since its object may be restored.
-  enum class Flaw : uint8_t { none, absent, bad };
+  enum class Flaw : uint8_t { none, absent, bad, unreadable };
   Flaw flaw_of(const Digest& digest) const { return finding_of(digest).flaw; }
   /// When the pointer is replaced or removed.
   void forget(const Digest& digest);
@@ -41,6 +41,7 @@ class ObjectJudge {
   };
 
   Site& site() const;
+  bool site_works() const;
   Finding finding_of(const Digest& digest) const;
   Finding finding_of(const SiteObject& object) const;
   void update(const SiteObject& object, const std::function<void(Finding&)>& change);

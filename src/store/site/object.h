@@ -40,7 +40,7 @@ enum class Need : uint8_t {
   spared,
   pointed_to,   ///< By a pointer that counts as a copy.
   unheard_of,   ///< See `Acquaintance`.
-  indifferent,  ///< It is unheard of on a new disk, which says nothing either way.
+  indifferent,  ///< It is unheard of since a start without a hold, as on a new disk.
 };
 
 /// How closely an object is looked at.

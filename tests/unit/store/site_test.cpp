@@ -247,6 +247,8 @@ TEST_F(SiteStore, ARestoreSparesTheObjectsThatAreNewerThanItsBackup) {
   add_object(chunk_of(bytes_), bytes_);
   for (size_t node = 0; node < 2; ++node) cluster_.start(node);
   cluster_.restart_empty(2);
+  Client({cluster_.refs[2]}, cluster_.credentials).put_chunk("from repair");
+  cluster_.start(2);
   ASSERT_TRUE(eventually([&] { return pass({}).unreachable_nodes.empty(); }));
   EXPECT_THAT(objects(), SizeIs(1));
 }

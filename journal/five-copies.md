@@ -14,5 +14,5 @@ Only the last was built.
 The first three homes stay the same, so stored chunks are found, and repair adds two. While 0.4.0 still schedules, it keeps three.
 
 It costs five coordinators two thirds more room, and a writer sends three copies in place of two. 
-At first repair didn't ask whether that fits, and a tester (a model) filled disks that were 60% full by upgrading them (upgrade_of_five_fills_their_disks.py, the only test of this).
+At first repair didn't ask whether that fits, and a tester (a model) filled disks that were 60% full by upgrading them (upgrade_of_five_fills_their_disks.py; `FiveCoordinators.AddNoFurtherCopiesWhereThoseWouldLeaveNoRoom`).
 Now it leaves out fourth and fifth copies that would crowd a node. Three outlast any two nodes, so `await-repair` is content with them.

@@ -117,10 +117,12 @@ bool ChunkFiles::is_short_of_room() const {
          disk.f_favail < 2 * reserved_inodes_of(disk);
 }
 
-uint64_t ChunkFiles::spare_room() const {
+uint64_t ChunkFiles::spare_room() {
   const struct statvfs disk = examine_disk();
   const uint64_t free = disk.f_bavail * disk.f_frsize;
-  return free - std::min(free, 3 * reserve_of(disk));
+  const uint64_t spare = free - std::min(free, 3 * reserve_of(disk)), capacity = options_.capacity_bytes;
+  const std::lock_guard lock(mutex_);
+  return capacity == 0 ? spare : std::min(spare, capacity - std::min(capacity, stored_bytes_));
 }
 
 bool ChunkFiles::is_full() const {

@@ -35,7 +35,7 @@ class ChunkFiles {
   /// Whether it refuses large chunks, or soon will.
   bool is_short_of_room() const;
   /// See `RoomRequest`.
-  uint64_t spare_room() const;
+  uint64_t spare_room();
   /// Even for the smallest chunk.
   bool is_full() const;
   bool is_read_only() const { return (examine_disk().f_flag & ST_RDONLY) != 0; }

@@ -56,7 +56,7 @@ class LocalStore {
   void note_repair(uint64_t sweep) { claims_.note_repair(sweep); }
   void want_repair() { claims_.doubt(); }
   bool is_short_of_room() const { return files_.is_short_of_room(); }
-  uint64_t spare_room() const { return files_.spare_room(); }
+  uint64_t spare_room() { return files_.spare_room(); }
   bool is_full() const { return files_.is_full(); }
   bool is_read_only() const { return files_.is_read_only(); }
   void hurry(uint64_t sweep, std::span<const Claim> attempts) {

@@ -52,6 +52,18 @@ TEST_F(FiveCoordinators, TakeWritesWithoutTwo) {
   EXPECT_EQ(watch.shortfall(3), 1);
 }
 
+TEST_F(FiveCoordinators, AddNoFurtherCopiesWhereThoseWouldLeaveNoRoom) {
+  put_some(as_release_040_saw_them_);
+  ASSERT_TRUE(eventually([&] { return pass(as_release_040_saw_them_).short_of_copies == 0; }));
+  for (size_t node = 0; node < cluster_.refs.size(); ++node) {
+    uint64_t held = 0;
+    for (const ChunkRef& chunk : chunks_) held += exists(cluster_.file(node, chunk)) ? chunk.bytes : 0;
+    cluster_.start(node, /*capacity_bytes=*/held + held / 2 + kLargeBytes / 2);
+  }
+  EXPECT_TRUE(eventually([&] { return pass(cluster_.refs).short_of_copies == 0; }));
+  EXPECT_EQ(cluster_.good_copies(chunks_[0]), 3);
+}
+
 TEST_F(FiveCoordinators, FindChunksThatHaveThreeCopiesAndAddTwo) {
   put_some(as_release_040_saw_them_);
   ASSERT_TRUE(eventually([&] { return pass(as_release_040_saw_them_).short_of_copies == 0; }));

@@ -100,13 +100,13 @@ void for_each_part(const Reader& reader, const Box& box, const auto& visit) {
                 [&](const Shape& /*place*/, const Box& tile) { visit(intersection(tile, box)); });
 }
 
-/// The reader has looked at no other box.
-Stamp stamp_by(Reader& reader, const Box& box) {
-  Versions versions = reader.versions();
+/// The reader has looked at no other box, and had these `versions` once it was open.
+Stamp stamp_by(Reader& reader, const Box& box, Versions versions) {
   const bool is_one_file = versions[""] != Version{};
   if (!is_one_file) for_each_part(reader, box, [&](const Box& part) { reader.versions_of(part); });
   const auto [low, high] = hash_of(is_one_file ? codec::encode(versions[""]) : codec::encode(reader.versions()));
-  return {fmt::format("{:016x}{:016x}", high, low), is_one_file};
+  const uint64_t of_metadata = is_one_file ? low : hash_of(codec::encode(versions))[0];
+  return {fmt::format("{:016x}-{:016x}{:016x}", of_metadata, high, low), is_one_file};
 }
 
 }  // namespace
@@ -162,17 +162,19 @@ Stamp stamp_of(const Machine& machine, const Access& access, const Reference& re
                const Box& box, const Check& check) {
   Reader reader(machine, access, reference, check);
   expect_type(reader, type);
-  return stamp_by(reader, box);
+  return stamp_by(reader, box, reader.versions());
 }
 
 void read_box(const Machine& machine, const Access& access, const Reference& reference, const Type& type,
               const Box& box, char* out, const Check& check, const std::string& stamp) {
   Reader reader(machine, access, reference, check);
   expect_type(reader, type);
+  const Versions of_metadata = reader.versions();
   for_each_part(reader, box,
                 [&](const Box& part) { BoxRuns(part, box, size_of(type.dtype)).copy(reader.read(part), 0, out); });
-  naming("read", reference,
-         [&] { require(stamp.empty() || stamp == stamp_by(reader, box).text, "it changed while it was being read"); });
+  naming("read", reference, [&] {
+    require(stamp.empty() || stamp == stamp_by(reader, box, of_metadata).text, "it changed while it was being read");
+  });
   expect_versions(machine, access, reference, reader.versions(), check);
 }
 

@@ -15,7 +15,7 @@ using Versions = std::map<std::string, Version>;
 
 /// Stands for the versions of all that one box of an array depends on.
 struct Stamp {
-  std::string text;
+  std::string text;               ///< Up to its dash, it is the same for all boxes of one version of an array.
   bool is_of_whole_file = false;  ///< It is the same for every box of every array at that location.
 
   void serialize(auto& archive) { archive(text, is_of_whole_file); }

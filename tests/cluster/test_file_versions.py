@@ -238,3 +238,29 @@ def test_a_run_whose_folder_has_moved_goes_there_once_it_is_resumed(cluster, tmp
     with pytest.raises(ls.RunFailed, match="the folder that it had at the submission"):
         run.result()
     assert run.resume().result()["u"][0, 0] == np.load(tmp_path / "b/u.npy")[0, 0] == 2
+
+
+def test_a_link_that_is_turned_back_and_forth_gives_no_mix(cluster, tmp_path, monkeypatch):
+    monkeypatch.setattr(ls._cluster.files, "_MOST_BOX_BYTES", 6000)
+    stores = itertools.cycle([save(tmp_path / f"{n}.zarr", np.full(SHAPE, n)).location for n in (1.0, 2.0)])
+    (link := tmp_path / "latest").symlink_to(next(stores))
+    file, read = cluster.file(link), cluster._session.read
+
+    def turn_and_read(*path, **query):
+        link.unlink()
+        link.symlink_to(next(stores))
+        return read(*path, **query)
+
+    os.utime(tmp_path / "1.0.zarr/.zarray", (0, 0))
+    monkeypatch.setattr(cluster._session, "read", turn_and_read)
+    with pytest.raises(ls.Invalid, match="changed while it was being read"):
+        file.read()
+
+
+def test_an_output_without_checksums_needs_no_worker_to_see_it(cluster, tmp_path, monkeypatch):
+    run = cluster.submit(FILL, {"k": 2.0}, outputs={"u": tmp_path / "u.npy"})
+    for described in run._outputs():
+        described.pop("checksums", None)
+    only_here, read = str((tmp_path / "u.npy").rename(tmp_path / "here.npy")), ls._core.read_file_box
+    monkeypatch.setattr(ls._core, "read_file_box", lambda program, _, *rest: read(program, only_here, *rest))
+    assert (run.result()["u"].read() == 2).all()

@@ -3,6 +3,7 @@
 import math
 import pickle
 from collections.abc import Callable
+from functools import partial
 from typing import Any, TypeVar, cast
 
 import numpy as np
@@ -11,7 +12,7 @@ from .. import _core
 from .._base.arguments import Shape
 from .._base.dtypes import NDArray
 from .._program.references import Box, FileArray
-from ..errors import Invalid, LoomsplitError, NotFound
+from ..errors import Invalid, LoomsplitError
 from .files import ClusterFile, parts_for_requests, split, type_in
 from .session import Json, Session
 
@@ -107,16 +108,16 @@ class _UncheckedOutput(_Output):
     _is_cut_off = False
 
     def _through_either(self, use: Callable[[FileArray], _Result]) -> _Result:
-        if self._local is not None and self._is_cut_off:
+        if self._local is None:
+            return use(self._remote)
+        if self._is_cut_off:
             return use(self._local)
         try:
-            (remote := self._remote)._session.call("GET", "/v1/files", file=self.location)
-        except LoomsplitError as error:
-            if self._local is None or isinstance(error, NotFound):
-                raise
+            get = partial(self._remote._session.call, "GET")
+            self._is_cut_off = not (get("/v1/health")["workers"] and get("/v1/files", file=self.location))
+        except LoomsplitError:
             self._is_cut_off = True
-            return use(self._local)
-        return use(remote)
+        return use(self._local if self._is_cut_off else self._remote)
 
     def _parts_of(self, box: Box) -> list[Box]:
         return parts_for_requests(box, self.dtype.itemsize)

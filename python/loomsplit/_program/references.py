@@ -61,10 +61,13 @@ class Moment:
         parts = [(array, part) for array, box in boxes if all(box[1]) for part in array._parts_of(box)]
         self._stamps: dict[tuple[int, Box], str] = {}
         whole: dict[tuple[type, str], str] = {}  # Only for one kind of reader does a location mean one file.
+        of_metadata: dict[int, str] = {}
         for array, part in parts if len(parts) > 1 else []:
             file = type(array), array.location
             stamp, is_whole = (whole[file], True) if file in whole else array._stamp_of(part)
             self._stamps[id(array), part] = stamp
+            if of_metadata.setdefault(id(array), common := stamp.partition("-")[0]) != common:
+                raise Invalid(f"can't read {array.location}: it changed while it was being read")
             if is_whole:
                 whole[file] = stamp
 

@@ -138,6 +138,7 @@ std::map<std::string, typename Task::Answer> ask_each_machine(const FileErrands&
     }
   }
   if (answers.empty()) fail(ErrorKind::unavailable, "no worker answers, and only workers use files");
+  std::erase_if(errands.desks, [&](const protocol::FileDesk& desk) { return unasked.contains(desk.machine); });
   return answers;
 }
 

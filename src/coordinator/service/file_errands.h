@@ -12,7 +12,7 @@ namespace loomsplit::coordinator {
 struct FileErrands {
   net::Credentials credentials;
   files::Notary notary;
-  std::vector<protocol::FileDesk> desks;
+  mutable std::vector<protocol::FileDesk> desks;  ///< A machine that has kept all waiting is asked no more.
   files::Access access;
   std::stop_token stop;
 

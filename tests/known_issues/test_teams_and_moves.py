@@ -7,6 +7,7 @@ import time
 import numpy as np
 from issue_support import (Network, aside, checkpointed, elusive_issue, has_ended, heavy_issue, iterating, iteration,
                            known_issue, memory_of, mixing, reach)
+from mapping_programs import square_root
 from testbed import run, wait_until
 
 import loomsplit as ls
@@ -107,3 +108,16 @@ def test_team_passes_its_memory_bound(tmp_path):
     while not has_ended(job):
         peak = max(peak, memory_of(cluster.worker_machines[0]))
     assert peak < 4 * (477 + 178) + 256
+
+
+@heavy_issue(200)
+def test_drain_never_frees_a_worker_from_a_map(tmp_path):
+    def program(x):
+        return ls.fori_loop(0, 10**9, lambda i, y: ls.map(square_root, ls.where(i == 30_000, -x, y + 1)), x)
+
+    cluster, x = Network(tmp_path, [1, 1]), np.ones(10)
+    job = cluster.admin.submit(ls.trace(program, x=x), {"x": x}, workers=1, checkpoint_every=0.05)
+    reach(lambda: checkpointed(job))
+    time.sleep(30)
+    cluster.admin.drain(cluster.crew(job)[0].host)
+    assert wait_until(lambda: any(each["state"] == "drained" for each in cluster.admin.workers()), 90)

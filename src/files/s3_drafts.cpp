@@ -24,6 +24,8 @@ constexpr uint64_t kMostCellsAPart = 8;
 constexpr const char* kZarrAttributes = ".zattrs";
 /// In a draft, with the claim: one upload of each chunk has ended.
 constexpr const char* kPublished = "published";
+/// In a draft, with the claim: a write that takes the name may be on its way.
+constexpr const char* kNaming = "naming";
 constexpr std::string_view kListPrefix = "uploads-";
 
 struct Sent {
@@ -238,8 +240,9 @@ class ZarrDrafts final : public S3Drafts {
 
   /// Removing chunks could race with a slow publisher, and give an array with holes. So what was begun is finished.
   void finish_publishing(uint32_t attempt) const override {
-    for (uint32_t each = attempt; each > 0; --each) {  // So that none takes the name after this look.
-      for (const auto& [name, sent] : uploads_of(each, kZarrAttributes)) client_.abort({at(name), sent.upload});
+    for (uint32_t each = attempt; each > 0; --each) {
+      const Bytes begun = client_.get(draft(each, kNaming)).value_or("");
+      if (!begun.empty() && unless_hopeless([&] { publish_as(each, begun); })) return;
     }
     const std::string claim = claim_on_the_name();
     for (bool is_done = claim.empty(); !is_done && attempt > 0; --attempt) {
@@ -348,15 +351,17 @@ class ZarrDrafts final : public S3Drafts {
     return complete(upload, [&] {
       s3::Parts parts{{1, client_.put_part(upload, 1, contents)}};
       // A publisher that was paused may have begun it after the draft had gone.
-      expect_no_part_missing(!client_.list(list_at(attempt, claim)).empty() &&
-                             (name == kZarrAttributes || client_.find(at(kZarrAttributes))));
+      expect_no_part_missing(!client_.list(list_at(attempt, claim)).empty() && client_.find(at(kZarrAttributes)));
       return parts;
     });
   }
 
   /// False if the array has been published meanwhile. Other programs write the metadata first, and no attributes.
   bool take_the_name(uint32_t attempt, const std::string& claim) const {
-    expect_no_part_missing(write_once(attempt, claim, kZarrAttributes, attributes_of(claim)) || has_the_name(claim));
+    client_.put(draft(attempt, kNaming), claim);
+    const bool is_new = client_.put(at(kZarrAttributes), attributes_of(claim), Replace::no);
+    client_.remove(draft(attempt, kNaming));
+    expect_no_part_missing(is_new || has_the_name(claim));
     try {
       return !has_own(at(kZarrMetadata), claim);
     } catch (const Error& error) {

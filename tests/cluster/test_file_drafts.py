@@ -68,7 +68,7 @@ def test_a_cancel_lets_a_store_that_is_appearing_finish_first(start, endpoint, s
         assert run.cancel()["state"] == "succeeded"
 
 
-@pytest.mark.parametrize("name", [".zattrs", ".zarray"])
+@pytest.mark.parametrize("name", ["0.0", ".zarray"])
 def test_a_write_that_arrives_late_brings_nothing_back(start, endpoint, s3_server, bucket, name):
     writes = []
 

@@ -163,6 +163,22 @@ TEST_F(SiteStore, RepairCopiesPointers) {
   EXPECT_THAT(objects(), SizeIs(1));
 }
 
+TEST_F(SiteStore, AnObjectOutlivesAllItsNodesDisks) {
+  const ChunkRef chunk = put_everywhere(bytes_);
+  for (size_t node = 0; node < 3; ++node) cluster_.restart_empty(node);
+  ASSERT_TRUE(eventually([&] { return pass({chunk}).unreachable_nodes.empty(); }));
+  EXPECT_TRUE(eventually([&] { return pass({chunk}).short_of_copies == 0 && objects().size() == 1; }));
+  EXPECT_TRUE(client_.read_chunk(chunk) == bytes_);
+}
+
+TEST_F(SiteStore, ARestoreOfAllNodesSparesNewerObjects) {
+  Maintenance(client_).hold(1000);
+  add_object(chunk_of(bytes_), bytes_);
+  for (size_t node = 0; node < 3; ++node) cluster_.start(node);
+  ASSERT_TRUE(eventually([&] { return pass({}).unreachable_nodes.empty(); }));
+  EXPECT_THAT(objects(), SizeIs(1));
+}
+
 TEST_F(SiteStore, AChunkOutlivesAllItsPointers) {
   const ChunkRef chunk = put_everywhere(bytes_);
   const fs::path unvouched = only_file();

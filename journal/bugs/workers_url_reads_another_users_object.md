@@ -7,3 +7,4 @@
 - **Options that lost.** Sending the header with a harmless value makes the plain write fail too. Keys from STS for each run need rights that service accounts lack, and a probe all the same. Withholding the `GET` would still let a copy reach the output.
 - **Tests.** `tests/cluster/test_signed_urls.py` repeats every write as a copy, with and without the added query. Amazon's rule is only imitated there.
 - **Cost.** Up to five small requests from each coordinator and storage node, every 10 minutes of use.
+- **Another script.** damage_on_the_way_to_s3_goes_unnoticed.py damages the first part that it sees, which is now the probe's. It crashed while that had no body, and its pass now proves little. It also passed when it was made to skip the probe.

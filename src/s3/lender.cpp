@@ -59,7 +59,8 @@ Lender::Guard Lender::find_guard(const Object& object, const std::stop_token& st
   const Request plain{"PUT", object, {{"partNumber", "1"}, {"uploadId", "loomsplit-probe"}}};
   const std::map<std::string, std::string> copying{{kCopySource, path_of(object) + ".absent"}};
   const auto send = [&](Guard guard, const Request& request, const std::map<std::string, std::string>& added = {}) {
-    return link_->send({request, {added.begin(), added.end()}}, std::bind_front(&Lender::sign_with, this, guard),
+    const ByteView body = added.empty() && request.headers.empty() ? "probe" : "";  // A write has one, a copy none.
+    return link_->send({request, {added.begin(), added.end()}, body}, std::bind_front(&Lender::sign_with, this, guard),
                        {.retrying = kLongestRetrying, .stop = stop});
   };
   const auto is_denial = [](const Reply& reply) { return reply.error().kind() == ErrorKind::denied; };

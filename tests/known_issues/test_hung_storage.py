@@ -8,9 +8,11 @@ import time
 import numpy as np
 import pytest
 from issue_support import Network, aside, elusive_issue, has_ended, heavy_issue, iterating, known_issue, reach
-from launch_support import API_PORT, admin_login, machines, start
+from launch_support import machines
 from s3_support import FaultyEndpoint, S3Server
 from site_support import SiteBucket
+from test_launch_stores import tool
+from test_site_store import start_with
 from testbed import run, wait_until
 
 import loomsplit as ls
@@ -84,14 +86,24 @@ def test_silent_s3_node_blocks_outputs(tmp_path):
         assert wait_until(lambda: all(each.done() and each.result() for each in submissions), 45)
 
 
-@heavy_issue(300)
-def test_unreadable_object_uses_up_attempts(tmp_path):
+@contextlib.contextmanager
+def upload_whose_reads_get(tmp_path, answer):
     with S3Server(tmp_path / "s3") as server, FaultyEndpoint(server) as endpoint, \
             machines(tmp_path / "cluster", 1, workers=1) as everyone:
-        (site := SiteBucket(server, endpoint.endpoint)).configure(everyone[0].folder / "node.toml")
-        start(*everyone)
-        client = ls.connect(**admin_login(tmp_path / "cluster", f"{everyone[0].host}:{API_PORT}"))
-        upload = reach(lambda: (found := client.upload(np.random.rand(1 << 17))).id and site.objects() and [found])[0]
-        endpoint.fault = lambda request: (403, "InvalidObjectState") if "-1048576-" in request.path else None
-        job = client.submit(ls.trace(lambda x: x.sum(), x=np.ones(1 << 17)), {"x": upload})
+        client = start_with(SiteBucket(server, endpoint.endpoint), *everyone)
+        upload = client.upload(np.random.rand(1 << 17))
+        endpoint.fault = lambda request: answer if "-1048576-" in request.path else None
+        yield everyone[0], client, upload
+
+
+@heavy_issue(300)
+def test_unreadable_object_uses_up_attempts(tmp_path):
+    with upload_whose_reads_get(tmp_path, (403, "InvalidObjectState")) as (_, client, upload):
+        job = client.submit(ls.trace(lambda x: x.sum(), x=upload), {"x": upload})
         assert not wait_until(lambda: job.status()["state"] == "failed", 130)
+
+
+@heavy_issue(200)
+def test_throttled_bucket_is_called_lost(tmp_path):
+    with upload_whose_reads_get(tmp_path, (503, "SlowDown")) as (coordinator, _, _):
+        assert "no copy left" not in tool("await-repair", coordinator, "--timeout", 25).stderr

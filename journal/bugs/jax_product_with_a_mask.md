@@ -7,4 +7,4 @@
 - **Test.** `test_a_product_with_a_mask_selects_where_jaxs_does`, in `tests/frameworks/test_jax_and_tensorflow_corners.py`.
 - **Cost.** None.
 
-JAX itself has two answers for `x * mask.astype(float)` and for a constant mask, eagerly and under `jit`. The import selects in both.
+JAX itself has two answers for `x * mask.astype(float)` and for a constant mask, eagerly and under `jit`. The import [follows `jit`, or fails](jax_masks_under_xla.md).

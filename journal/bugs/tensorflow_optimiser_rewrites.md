@@ -7,4 +7,4 @@
 - **Test.** `test_what_tensorflows_optimiser_keeps_from_saturating`, in `tests/frameworks/test_jax_and_tensorflow_corners.py`.
 - **Cost.** Eager TensorFlow saturates, and so now differs.
 
-Grappler also drops `floor`, `relu` and `sign` before `argmax`, which changes the meaning. The import doesn't, nor does it look across function calls.
+Grappler also drops `floor`, `relu` and `sign` before `argmax`, which changes the meaning. There, and across function calls, [the run fails if it matters](tensorflow_repeated_sigmoid.md).

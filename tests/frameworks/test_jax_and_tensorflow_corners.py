@@ -435,11 +435,27 @@ def test_a_window_in_3d_that_leaves_cells_over_is_refused(slide, size, taps, str
     lambda x, mask: x * mask, lambda x, mask: mask * x[5], lambda x, mask: x.astype("float16") * mask,
     lambda x, mask: x.T * mask.astype("float32").T, lambda x, mask: x * jax.nn.one_hot(mask.sum(1), 3),
     lambda x, mask: lax.fori_loop(0, 2, lambda _, y: y * mask, x), lambda x, mask: jnp.einsum("ij,ji->ij", x, mask.T),
+    lambda x, mask: x[None] * mask, lambda x, mask: x * (1.0 * mask), lambda x, mask: x * jnp.eye(*x.shape),
+    lambda x, mask: lax.fori_loop(0, 2, lambda _, y: y * np.isfinite(ROWS), x),
     lambda x, mask: x * mask[:, :1], lambda x, mask: x * mask.astype(int),  # These stay products.
+    lambda x, mask: x * np.isfinite(ROWS), lambda x, mask: x * lax.optimization_barrier(mask.astype("float32")),
 ])
 def test_a_product_with_a_mask_selects_where_jaxs_does(fn):
     found, wanted = from_jax(fn, x=ROWS, mask=np.isfinite(ROWS))
     np.testing.assert_array_equal(found["00"], wanted["00"])
+
+
+@pytest.mark.parametrize("fn", [
+    lambda x, mask: x * (mask.astype("float32") + 0), lambda x, mask: x * mask.T.astype("float32").T,
+    lambda x, mask: jax.jit(lambda a, b: a * b)(x, np.isfinite(ROWS)),
+    lambda x, mask: x * jnp.broadcast_to(mask[:, :1], x.shape),
+])
+def test_a_mask_that_xla_may_or_may_not_see_fails_only_where_that_matters(fn):
+    mask = np.isfinite(ROWS)
+    assert_close(*from_jax(fn, x=np.where(mask, ROWS, 7), mask=mask))
+    assert_close(*from_jax(lambda x, mask: jnp.where(mask, fn(x, mask), 0), x=ROWS, mask=mask))
+    with pytest.raises(ls.RunFailed, match="under a mask"):
+        from_jax(fn, x=ROWS, mask=mask)
 
 
 @pytest.mark.parametrize("old, new", [(14, 41), (14, 49), (100, 41), (101, 10), (101, 50), (1001, 15)])
@@ -456,11 +472,25 @@ def test_bins_and_nearest_pixels_are_jaxs(old, new):
     lambda x: tf.math.log(tf.nn.softmax(x)), lambda x: tf.math.log(1 + x * x) / (x * x),
     lambda x: tf.cast(tf.argmax(shared := tf.sigmoid(x)), x.dtype) + shared,
     lambda x: tf.math.log(shared := tf.nn.softmax(x)) + shared,
+    lambda x: tf.cast(tf.argmax(tf.sigmoid(x)), x.dtype) + tf.sigmoid(x),
 ])
 def test_what_tensorflows_optimiser_keeps_from_saturating(fn):
     x = np.float32([20, 30, 25, -200, 1e-9])
     wanted = tf.function(fn, autograph=False)(tf.constant(x))
     np.testing.assert_allclose(from_tensorflow(fn, x=x)[0]["00"], wanted, rtol=1e-4)
+
+
+@pytest.mark.parametrize("fn", [
+    lambda x: tf.argmax(tf.nn.relu6(x)), lambda x: tf.argmin(-tf.sigmoid(x)), lambda x: tf.argmax(tf.sigmoid(x) * 1),
+    lambda x: tf.math.log(tf.function(tf.nn.softmax, autograph=False)(x)),
+    lambda x: tf.math.log(tf.reshape(tf.nn.softmax(x), [4])),
+    lambda x: tf.cast(tf.argmax(tf.sigmoid(x + 1)), x.dtype) + tf.sigmoid(x + 1),
+])
+def test_what_the_optimiser_may_or_may_not_skip_fails_only_if_it_saturates(fn):
+    x = np.float32([20, 30, 25, -200])
+    assert_close(*from_tensorflow(fn, x=x / 10))
+    with pytest.raises(ls.RunFailed, match="has saturated"):
+        from_tensorflow(fn, x=x)
 
 
 @pytest.mark.parametrize("fn", [

@@ -18,6 +18,7 @@ from .calls import callee, opened
 from .definitions import definition_of
 from .doubts import doubt_of, from_neutral_start
 from .keys import constant, draws_by_eigenvectors, held_as
+from .masks import Masks
 from .places import innermost_scope, is_jax, source_line
 from .primitives import options_for, rule_for
 from .products import vdot
@@ -27,7 +28,7 @@ from .windows import rolled
 
 _RECENT_STATEMENTS = 32
 _REDUCED_AT_ONCE = 32  # XLA splits a reduction of more elements.
-_IDENTITIES = {"copy", "layout_constraint", "name", "optimization_barrier", "random_clone", "stage", "stop_gradient"}
+_IDENTITIES = {"copy", "layout_constraint", "name", "random_clone", "stage", "stop_gradient"}
 # The parameter that holds the sharding, or one for each operand.
 _ANNOTATIONS = {"device_put": "devices", "reshard": "dst_sharding", "sharding_constraint": "sharding"}
 
@@ -38,12 +39,15 @@ class Caller(NamedTuple):
     outer: str = "jax"  # The enclosing equation's place. Since JAX 0.10, a traceback ends at the innermost `jit`.
     function: str | None = None  # The innermost one that was called, if it is JAX's own.
     rewrites: Rewrites | None = None
+    masks: Masks | None = None
 
 
 def inline(function: Any, arguments: Sequence[Value], statements: list[Statement], caller: Caller) -> list[Value]:
     """Adds a jaxpr's equations to `statements`, and gives its results."""
+    masks = caller.masks or Masks()
+    masks.passed.update(arguments)
     if not caller.rewrites or caller.rewrites.statements is not statements:
-        caller = caller._replace(rewrites=Rewrites(statements))
+        caller = caller._replace(rewrites=Rewrites(statements), masks=masks)
     jaxpr, constants = opened(function)
     known = dict(zip(jaxpr.invars, arguments, strict=True))
     known.update((var, _constant(data, var)) for var, data in zip(jaxpr.constvars, constants, strict=True))
@@ -102,7 +106,9 @@ class _Equation:
         if kind == "while":
             return self.while_loop(inputs)
         if kind == "scan":
-            return self.scan(inputs)
+            assert self.caller.masks
+            with self.caller.masks.in_scan(inputs):
+                return self.scan(inputs)
         if kind == "cond":
             branches = self.params["branches"]
             if len(branches) == 2 and (failure := effects.failure_in(branches[1])):
@@ -111,14 +117,18 @@ class _Equation:
         return self.operation(kind, inputs)
 
     def operation(self, kind: str, inputs: list[Value]) -> list[Value]:
-        rewrites, function = self.caller.rewrites, self.caller.function
-        assert rewrites
+        rewrites, masks, function = self.caller.rewrites, self.caller.masks, self.caller.function
+        assert rewrites and masks
+        if kind == "optimization_barrier":
+            return [masks.behind_barrier(x, self.statements, self.place) for x in inputs]
         if kind in ("mul", "div"):
             if result := self.beside_one(inputs) or rewrites.of(self.equation, inputs, function, self.place):
+                masks.note(self.equation, inputs, [result], self.statements)
                 return [result]
-        rewrites.note(self.equation, inputs, outputs := self.primitive(inputs))
-        if kind == "dot_general":
-            outputs = [rewrites.after_product(self.equation, inputs, outputs[0], self.place)]
+        outputs = self.primitive(inputs)
+        if kind in ("mul", "dot_general"):
+            outputs = [masks.after(self.equation, inputs, outputs[0], self.statements, self.place)]
+        masks.note(self.equation, inputs, outputs, self.statements)
         if kind == "reduce":
             return self.if_neutral(inputs[len(outputs):], outputs)
         if doubt := doubt_of(self.equation):

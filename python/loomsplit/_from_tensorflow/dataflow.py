@@ -18,7 +18,7 @@ from .doubts import doubt_of
 from .flows import unchained
 from .nodes import Library, Node, Tensor
 from .operations import rule_for
-from .rewrites import rewrite
+from .rewrites import Rewrites
 from .scopes import Arm, Frame, Scope, in_order, is_loop_merge, keep_needed
 from .shapes import note_room_of_pads
 
@@ -35,10 +35,11 @@ class Dataflow:
     """`caller` is the place and device of the node that calls this function, and `stack` names the calls so far."""
 
     def __init__(
-        self, library: Library, statements: list[Statement], feeds: Mapping[Tensor, Value],
+        self, library: Library, rewrites: Rewrites, statements: list[Statement], feeds: Mapping[Tensor, Value],
         caller: tuple[str, str] = ("", ""), stack: tuple[str, ...] = (),
     ) -> None:
         self.library, self.root, self.stack = library, Scope(None, statements), stack
+        self.rewrites = rewrites
         self.prefix, self.device = caller
         self.tensors: dict[Tensor, tuple[Value, Scope]] = {name: (value, self.root) for name, value in feeds.items()}
         self.scopes: dict[str, Scope] = {}  # for control edges
@@ -49,7 +50,7 @@ class Dataflow:
         self.unchained: set[str] = set()
 
     def convert(self, nodes: Mapping[str, Node], results: Sequence[Tensor]) -> list[Value]:
-        rewrite(nodes, results, self.tensors)
+        self.rewrites.apply(nodes, results, self.tensors, is_top=not self.stack)
         self.unchained = unchained(nodes)
         note_room_of_pads(nodes)
         for batch in in_order(nodes):
@@ -233,7 +234,7 @@ class Dataflow:
         device, place = self.device_of(node) or None, self.place(node)
         op = Op(description, rule, inputs, outputs, place, {"node": node}, device, has_effect, types)
         statements.append(op)
-        return doubted(op, doubt_of(node) if rule else None, statements)
+        return self.rewrites.checked(node, op, doubted(op, doubt_of(node), statements), statements) if rule else outputs
 
     def add(self, node: Node, statements: list[Statement], function: Callable[..., Any], operand: Value) -> Value:
         output, device = Value(), self.device_of(node) or None
@@ -248,8 +249,8 @@ class Dataflow:
             raise Invalid(f"{node.name!r} passes {len(arguments)} arguments to {name!r}, not {len(function.params)}")
         # TensorFlow already starts the names in a loop's or cond's functions with that of the node.
         prefix = f"{self.place(node)}/" if node.kind.endswith("Call") else self.prefix
-        feeds = dict(zip(function.params, arguments))
-        inner = Dataflow(self.library, statements, feeds, (prefix, self.device_of(node)), (*self.stack, name))
+        feeds, caller = dict(zip(function.params, arguments)), (prefix, self.device_of(node))
+        inner = Dataflow(self.library, self.rewrites, statements, feeds, caller, (*self.stack, name))
         return inner.convert(function.nodes, function.results)
 
     def block(self, node: Node, name: str, arguments: list[Value]) -> Block:

@@ -16,6 +16,7 @@ from ..errors import Invalid, InvalidType
 from .dataflow import Dataflow
 from .nodes import Library, Node, Tensor, numpy_dtype, parse_tensor, reachable
 from .operations import OPERATIONS
+from .rewrites import Rewrites
 
 
 @collector_paused()
@@ -36,7 +37,7 @@ def import_graph(
 
     statements: list[Statement] = []
     nodes = reachable(protos, list(fetched.values()), [], feeds, parse_tensor)
-    results = Dataflow(library, statements, feeds).convert(nodes, list(fetched.values()))
+    results = Dataflow(library, Rewrites(graph_def, nodes), statements, feeds).convert(nodes, list(fetched.values()))
     check_after_selections(program := Block(statements, results), OPERATIONS)
     return to_graph(program, typed, list(fetched), "TensorFlow", _number_devices)
 

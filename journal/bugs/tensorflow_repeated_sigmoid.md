@@ -1,0 +1,10 @@
+# A sigmoid that was spelled twice changed `argmax`
+
+- **Found by** an independent tester (a model), with `tensorflow_repeated_sigmoid_changes_argmax`.
+- **Symptom.** The index was neither the graph's nor eager TensorFlow's.
+- **Cause.** Grappler merges equal nodes before it counts uses. [The first fix](tensorflow_optimiser_rewrites.md) didn't.
+- **Fix.** An operation is skipped only if no other could be merged with it, and kept if it surely has another use. Otherwise the run fails where the two readings differ. That covers all of Grappler's monotonic operations, also across calls.
+- **Test.** `test_what_tensorflows_optimiser_keeps_from_saturating` and the one after it, in `tests/frameworks/test_jax_and_tensorflow_corners.py`.
+- **Cost.** A second `argmax` for the check. With two separate `log(softmax(x))`, an underflow fails the run.
+
+The script also prints three cases that it doesn't count. Those now fail their runs, so it exits with 2; its counted case agrees with TensorFlow.

@@ -5,6 +5,8 @@ import dataclasses
 import functools
 import pickle
 import random
+import threading
+import time
 
 import numpy as np
 import pytest
@@ -122,6 +124,37 @@ def test_a_graph_stays_with_its_module_when_the_variable_moves_on():
     assert_agrees([ls.run_local(graph, {"x": X}) for graph in graphs], [2 * each(X) for each in models])
 
 
+NOTEBOOK = """
+layers, head, scale, norm = [nn.Linear(3, 3) for _ in range(2)], nn.Linear(3, 3), nn.Tanh(), nn.LayerNorm(3)
+def finish(x): return head(scale(x))
+def f(x):
+    for layer in layers: x = layer(x)
+    return finish(x if norm is None else norm(x))
+"""
+
+
+@pytest.mark.parametrize("cell", ["def finish(x): return head(x)", "layers = layers[:1]", "norm = None", "norm = head"])
+def test_a_variable_that_changes_in_another_way_is_refused(cell):
+    exec(NOTEBOOK, scope := {"nn": nn})
+    graph = ls.from_torch(scope["f"], x=X)
+    exec(cell, scope)
+    with pytest.raises(ls.Invalid, match="has changed since the import"):
+        ls.run_local(graph, {"x": X})
+
+
+def test_another_thread_may_call_the_model_during_an_export():
+    def meanwhile(*_):
+        if threading.get_ident() == exporter:
+            found.append(pool.submit(model, X).result(60))
+
+    model, exporter, found = Net(), threading.get_ident(), []
+    graph, wanted = ls.from_torch(model, x=X), model(X)
+    model.body[0].register_forward_hook(meanwhile)
+    with concurrent.futures.ThreadPoolExecutor(1) as pool:
+        assert_agrees(ls.run_local(graph, {"x": X}), wanted)
+    assert len(found) == 1 and type(found[0]) is torch.Tensor and torch.allclose(found[0], wanted)
+
+
 def test_threads_and_inference_mode_may_submit():
     graph = ls.from_torch(model := Net(), x=X)
     run = torch.inference_mode()(lambda k: ls.run_local(graph, {"x": X * k}))
@@ -234,7 +267,15 @@ def summing():
     return step
 
 
+def with_history(read):
+    past = []
+    return lambda _, x: past.append(-x) or x + read(past)
+
+
 @pytest.mark.parametrize("step, message", [
+    (with_history(lambda past: past[-1] if len(past) < 3 else past[-3]), "changes 'past"),
+    (with_history(lambda past: len(past) % 100 == 0), "changes 'past"),
+    (lambda m, x: x * (m.set("n", m.n + 1) == 10), "changes 'n'"),
     (lambda m, x: m.set("state", m.state + x), "changes 'state' from call to call"),
     (lambda m, x: x * m.set("n", m.n + 1), "changes 'n'"),
     (lambda m, x: x * (m.set("n", m.n + 1) > 10), "changes 'n'"),
@@ -263,10 +304,43 @@ def table(size):
     lambda m, x: x + table(3),
     lambda m, x: x + m.set("state", m.state.to(x.dtype)),
     lambda m, x: x if np.random.rand() < 2 else -x,
+    lambda m, x: (m.set("took", time.time()), m.set("n", m.n + 1), x)[-1],
+    with_history(lambda past: past[-1]),
 ])
 def test_caches_and_notes_are_no_state(step):
-    check(model := Stateful(step), x=X)
+    graph = check(model := Stateful(step), x=X)
     assert type(model(X)) is torch.Tensor
+    assert_agrees(ls.run_local(graph, {"x": X}), model(X))  # The caches are full now.
+
+
+@pytest.mark.parametrize("changed", ["last", "state"])
+def test_a_cache_must_hold_what_the_import_would_compute(changed):
+    model = Stateful(lambda m, x: x * (m.set("last", m.state.cos()) if m.last is None else m.last))
+    graph = check(model, x=X)
+    assert_agrees(ls.run_local(graph, {"x": X}), model(X))
+    getattr(model, changed).add_(1)
+    with pytest.raises(ls.Invalid, match="has changed since the import"):
+        ls.run_local(graph, {"x": X})
+
+
+def test_a_write_to_a_constant_is_not_taken_for_caching():
+    graph = ls.from_torch(model := Net(), x=X)
+    model.stats["mean"].add_(1)
+    with pytest.raises(ls.Invalid, match="has changed since the import"):
+        ls.run_local(graph, {"x": X})
+
+
+def test_a_run_leaves_what_a_method_has_recorded():
+    class Recorder:
+        def hook(self, layer, inputs, output):
+            seen["y"] = output
+
+    model, seen = Net(), {}
+    graph = ls.from_torch(model, x=X)
+    model.body.register_forward_hook(Recorder().hook)
+    recorded = model.body(X)
+    ls.run_local(graph, {"x": X})
+    assert seen["y"] is recorded
 
 
 def test_an_import_leaves_a_modules_containers_its_own():

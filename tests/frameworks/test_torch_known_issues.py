@@ -1,8 +1,12 @@
 """The known issues with imports from PyTorch. Each case asserts Python's values, and is expected to fail."""
 
+import concurrent.futures
+
 import pytest
 import torch
 from torch_support import check
+
+import loomsplit as ls
 
 pytestmark = pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
 
@@ -10,3 +14,23 @@ pytestmark = pytest.mark.xfail(reason="a known issue", raises=AssertionError, st
 @pytest.mark.parametrize("function", [lambda x: x * (type(x) is torch.Tensor), lambda x: x * isinstance(x.item(), int)])
 def test_code_can_tell_that_it_is_being_exported(function):
     check(function, x=torch.tensor(3))
+
+
+def test_another_thread_lists_fake_parameters_during_an_export():
+    layer, kinds = torch.nn.Linear(1, 1), set()
+    with concurrent.futures.ThreadPoolExecutor(1) as pool:
+        layer.register_forward_hook(lambda *_: pool.submit(kinds.update, map(type, layer.parameters())).result())
+        ls.from_torch(layer, input=torch.ones(1))
+    assert kinds == {torch.nn.Parameter}
+
+
+def test_a_list_whose_length_matters_in_one_call_only_is_taken_for_a_log():
+    past, x = [], torch.ones(1)
+    graph = ls.from_torch(lambda x: past.append(x) or x * (len(past) == 3), x=x)
+    assert [ls.run_local(graph, {"x": x}).item() for _ in range(3)] == [0, 0, 1]
+
+
+@pytest.mark.xfail(reason="a known issue", raises=ls.Invalid, strict=True)
+def test_a_cache_that_is_filled_from_parameters_counts_as_a_change():
+    layer, cache, x = torch.nn.Linear(1, 1), {}, torch.ones(1)
+    ls.run_local(check(lambda x: x * cache.setdefault("gain", layer.bias.exp()), x=x), {"x": x})

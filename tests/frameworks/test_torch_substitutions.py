@@ -201,3 +201,8 @@ def test_the_nearest_cell_is_that_of_every_kernel(axes, dtype, mode):
         for laid_out in x, x.movedim(1, -1).contiguous().movedim(-1, 1):
             assert_agrees(found, F.interpolate(laid_out, size, mode=mode))
     assert 5 not in refused and not (refused and mode == "nearest" and (axes == 1 or dtype == torch.float32))
+
+
+@pytest.mark.parametrize("limit", [1.0, 9.0])
+def test_pythons_min_takes_single_elements_of_two_shapes(limit):
+    check(lambda x, limit: x * min(limit, x.norm()), x=torch.ones(4), limit=torch.tensor([limit]))

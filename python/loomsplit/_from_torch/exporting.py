@@ -1,6 +1,7 @@
 """Has PyTorch export a call, as a function without side effects from tensors to tensors."""
 
 import collections
+import contextlib
 import inspect
 import threading
 import warnings
@@ -26,6 +27,7 @@ from .numpy_memory import watching_numpy
 from .operations import decompositions
 from .state import State
 from .substitutions import as_in_eager_mode, without_folding
+from .threads import hidden_from_other_threads
 
 _OTHER_INPUT = 113  # No state starts as this.
 # An export replaces its modules' tensors, and parts of PyTorch, for all threads.
@@ -79,6 +81,7 @@ class Call(torch.nn.Module):  # type: ignore[misc]
         map_arguments(self._declare, examples)
         self.state = state = State(callee, {self.public_name(path): x for path, x in self.named_modules() if path})
         self.earlier_calls: int | None = None  # With a number, the state that the last call leaves is a result too.
+        self.is_much_later = False  # Whether the last call finds the state aged.
         results = []
 
         def call(tensors: Any) -> Any:
@@ -94,7 +97,8 @@ class Call(torch.nn.Module):  # type: ignore[misc]
             with watching_numpy() as use:
                 for _ in range(self.earlier_calls or 0):
                     call([torch.full_like(x, _OTHER_INPUT) for x in tensors])
-                result = call(tensors)
+                with state.aged() if self.is_much_later else contextlib.nullcontext():
+                    result = call(tensors)
                 results.append(result if self.earlier_calls is None else (result, state.left_behind()))
                 outputs = flat_outputs(results[-1], Classes(), {})
                 use(flat := tuple(_as_output(name, x) for name, x in outputs.items() if name != STRUCTURE))
@@ -136,6 +140,10 @@ class Call(torch.nn.Module):  # type: ignore[misc]
         return dict(_filled(examples, "", tensors))
 
     def exported(self) -> Any:
+        with hidden_from_other_threads(self):
+            return self._exported()
+
+    def _exported(self) -> Any:
         is_inference = any(x.is_inference() for x in self.parameters())  # Those can't be exported outside that mode.
         with torch.inference_mode(is_inference), torch.no_grad(), warnings.catch_warnings():
             warnings.filterwarnings("ignore", category=FutureWarning, module="copyreg")  # From PyTorch's own use.

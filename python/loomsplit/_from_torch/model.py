@@ -1,5 +1,6 @@
 """An imported model, which is exported again whenever a run depends on it. See journal/exporting-again.md."""
 
+import contextlib
 import os
 from collections.abc import Collection, Mapping
 from typing import Any
@@ -15,6 +16,8 @@ from .._program.origin import Origin
 from ..errors import Invalid
 from .exporting import EXPORTING, Call, how_to_call
 from .signature import converted
+from .state import State
+from .tables import with_computed_tables
 from .variables import anchored, owners_in
 
 _REMEDY = "import it again, or, to run the graph as it is, pass all its weights or load it from a file"
@@ -24,6 +27,10 @@ def _first_line(callee: Any) -> str:
     """PyTorch notes only the lines of `forward` methods, and of loops and branches."""
     code = getattr(getattr(callee, "func", callee), "__code__", None)
     return f"{os.path.basename(code.co_filename)}:{code.co_firstlineno}" if code else "torch"
+
+
+def _are_alike(a: Graph, b: Graph) -> bool:
+    return a._core.computes_like(b._core, STRUCTURE)
 
 
 class _Model:
@@ -36,6 +43,8 @@ class _Model:
         self.first_call = self.call_with(self.examples)
         self.first_outline = self.outline()
         self.names: Collection[str] = ()
+        self.first_program: Any = None
+        self.first_graph: Graph
 
     def call_with(self, arguments: Mapping[str, Any]) -> Call:
         return Call(self.callee(), arguments, self.by_position, self.owners)
@@ -49,7 +58,23 @@ class _Model:
     def import_again(self, arguments: Mapping[str, Any]) -> Graph:
         with EXPORTING:
             call = self.call_with(arguments)
-            return converted(call, _exported(call), self.place, describe_classes(arguments, is_import=False))[0]
+            program, first = _exported(call), self.first_graph
+            again = converted(call, program, self.place, describe_classes(arguments, is_import=False))[0]
+            if not _are_alike(first, again) and first._memory == again._memory and self.has_only_cached(call, program):
+                return Graph(first._core, again._classes)
+            return again
+
+    def has_only_cached(self, call: Call, program: Any) -> bool:
+        """Whether it is the first program, but for tables that one computes and the other holds."""
+
+        def folded(call: Call, program: Any) -> Graph:
+            return converted(call, with_computed_tables(program, call), self.place, {})[0]
+
+        with contextlib.suppress(Exception), torch.no_grad():  # The first may no longer fit the modules' tensors.
+            first = converted(self.first_call, self.first_program, self.place, {})[0]  # Its constants are the user's.
+            if _are_alike(first, self.first_graph):
+                return _are_alike(folded(self.first_call, self.first_program), folded(call, program))
+        return False
 
     def outline(self) -> dict[str, object]:
         """It only helps an error to name what has changed."""
@@ -72,22 +97,31 @@ class _Model:
             again = self.import_again(self.examples)
         except Invalid as error:
             raise Invalid(f"{self.describe_change()}; {_REMEDY}. Importing it now fails: {error}") from error
-        if not graph._core.computes_like(again._core, STRUCTURE) or graph._memory != again._memory:
+        if not _are_alike(graph, again) or graph._memory != again._memory:
             raise Invalid(f"{self.describe_change()}, or the program differs from call to call; {_REMEDY}")
         return again
 
-    def after_calls(self, count: int) -> Graph:
+    def after_calls(self, count: int, is_much_later: bool = False) -> tuple[Graph, State]:
         """The result and the state that a call leaves, after that many with other inputs. It has no checks."""
         call = self.call_with(self.examples)
-        call.earlier_calls = count
+        call.earlier_calls, call.is_much_later = count, is_much_later
         program = _exported(call)
         program.graph.eliminate_dead_code(lambda node: node.op in ("placeholder", "output"))
-        return converted(call, program, self.place, {})[0]
+        return converted(call, program, self.place, {})[0], call.state
+
+    def are_calls_alike(self) -> bool:
+        (first, _), (second, state) = self.after_calls(0), self.after_calls(1)
+        if not _are_alike(first, second):
+            return False
+        try:
+            return not (state.notes or state.logs) or _are_alike(first, self.after_calls(2, is_much_later=True)[0])
+        except Invalid:
+            return False
 
     def refuse_state(self) -> None:
         """Each run is like a first call. That is right if a call leaves no trace on the next, as with a cache."""
         changed = self.first_call.state.changed
-        if changed and not self.after_calls(0)._core.computes_like(self.after_calls(1)._core, STRUCTURE):
+        if changed and not self.are_calls_alike():
             raise Invalid(
                 f"the program changes {', '.join(map(repr, list(changed)[:4]))} from call to call, which a run can't; "
                 "pass state in and return its new value, and draw random numbers outside"
@@ -105,7 +139,9 @@ def import_program(callee: Any, examples: Mapping[str, Any]) -> Graph:
             callee, examples, by_position = how_to_call(callee, examples)
             model = _Model(callee, examples, by_position)
         call, notes = model.first_call, describe_classes(model.examples, is_import=False)
-        graph, model.names = converted(call, _exported(call), model.place, notes)
+        model.first_program = _exported(call)
+        graph, model.names = converted(call, model.first_program, model.place, notes)
+        model.first_graph = Graph(graph._core)
         if graph._memory:
             expect_memory(graph._memory | {"written": []}, model.call_with(examples).examples)
         model.refuse_state()

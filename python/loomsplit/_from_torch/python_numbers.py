@@ -35,8 +35,8 @@ def _choose(is_max: bool, first: Any, second: Any) -> Any:
         if not isinstance(first, torch.SymFloat) and not isinstance(second, torch.SymFloat):
             return (torch.sym_max if is_max else torch.sym_min)(first, second)
         return _choose(is_max, _as_double(first), _as_double(second)).item()
-    if tensors[0].shape != tensors[-1].shape or tensors[0].numel() != 1:
-        raise Invalid("Python's max() and min() need tensors of one element and one shape; use maximum() or minimum()")
+    if any(x.numel() != 1 for x in tensors):
+        raise Invalid("Python's max() and min() need tensors of one element; use maximum() or minimum()")
     chosen = torch.where(second > first if is_max else second < first, second, first)
     return torch.alias_copy(chosen)  # This marks it for `refuse_writes_after_choices`.
 

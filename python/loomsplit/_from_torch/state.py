@@ -24,6 +24,7 @@ _GENERATORS = np.random.Generator, np.random.RandomState, random.Random
 _CONTAINERS = dict, list, collections.deque
 _LIBRARIES = {"logging", "loomsplit", "numpy", "torch"}  # Their own variables hold nothing of a model's.
 _ABSENT = object()
+_MANY_CALLS = 25_200  # A multiple of the usual periods.
 
 
 def _leaves(value: Any) -> list[Any]:
@@ -32,6 +33,25 @@ def _leaves(value: Any) -> list[Any]:
 
 def _has_fakes(value: Any) -> bool:
     return any(isinstance(x, torch.Tensor) and is_fake(x) for x in _leaves(value))
+
+
+def _is_number(value: Any) -> bool:
+    return issubclass(type(value), (int, float))
+
+
+class _Unread:
+    """In place of a number that a module may only note or add to."""
+
+    def __add__(self, _: Any) -> "_Unread":
+        return self
+
+    __radd__ = __sub__ = __add__
+
+    def __bool__(self) -> bool:
+        raise TypeError("the number is read")
+
+    def __eq__(self, _: Any) -> bool:
+        return bool(self)
 
 
 class _Holder(NamedTuple):
@@ -50,6 +70,12 @@ class _Holder(NamedTuple):
     def changes(self, before: Mapping[Any, Any]) -> dict[Any, Any]:
         now = dict.fromkeys(before, _ABSENT) | self.items()
         return {key: x for key, x in now.items() if x is not before.get(key, _ABSENT)}
+
+    def is_log(self) -> bool:
+        return isinstance(self.held, list) and not self.is_a_modules
+
+    def takes_notes(self) -> bool:
+        return isinstance(self.held, dict) and self.is_a_modules
 
     def restore(self, before: Mapping[Any, Any]) -> None:
         """All of a module, and elsewhere only what would be left without data."""
@@ -82,6 +108,8 @@ class State:
         self._first_items: list[dict[Any, Any]] = []
         self._generators: dict[str, Any] = {}
         self._caches: list[Any] = []
+        self.notes: list[tuple[Any, Any]] = []  # The dicts and keys of the modules' numbers that the last call changed.
+        self.logs: list[list[Any]] = []  # The lists outside modules to which it added tensors.
 
     def _search(self) -> None:
         pending, seen = collections.deque(self._roots), {}
@@ -109,6 +137,8 @@ class State:
             elif issubclass(kind, _CONTAINERS):
                 add(name, value, is_a_modules)
                 parts = variables_of(name, self._holders[-1].items())
+            elif inspect.ismethod(value):
+                pending += [(name, value.__self__, depth + 1, False), (name, value.__func__, depth, False)]
             elif not _is_a_librarys(value):
                 parts = vars(value) if isinstance(value, type) else variables_of(name, value)
                 if inspect.isfunction(value):
@@ -147,16 +177,42 @@ class State:
         self._first_items = self._first_items or before
         yield
         self.changed |= {name: None for name, state in self._draws().items() if state != draws[name]}
+        self.notes, self.logs = [], []
         for holder, items in zip(self._holders, before):
-            keys = [key for key in holder.changes(items) if not str(key).startswith("__")]  # Those are Dynamo's.
+            changes = holder.changes(items)
+            keys = [key for key in changes if not str(key).startswith("__")]  # Those are Dynamo's.
             self.changed |= {child_name(holder.name, key).removesuffix("."): None for key in keys}
+            if holder.takes_notes():
+                numbers = [key for key in keys if _is_number(changes[key])]
+                self.notes += [(holder.held, key) for key in numbers if repr(changes[key]) != repr(items.get(key))]
+            elif holder.is_log() and _has_fakes(holder.held[len(items):]):
+                self.logs.append(holder.held)
+
+    @contextlib.contextmanager
+    def aged(self) -> Iterator[None]:
+        """Around a call, which fails or computes something else if it depends on the notes or the logs."""
+        notes = [(held, key, held[key]) for held, key in self.notes]
+        logs = [(log, list(log)) for log in self.logs]
+        for held, key, _ in notes:
+            held[key] = _Unread()
+        for log, _ in logs:
+            log[:] = [_Unread()] * (_MANY_CALLS - 1)
+        try:
+            yield
+        finally:
+            for held, key, number in notes:
+                held[key] = number
+            for log, entries in logs:
+                log[:_MANY_CALLS - 1] = entries
 
     def left_behind(self) -> list[Any]:
-        """The tensors that the calls have stored, and modules' numbers. Another's list that only grows is a log."""
+        """The tensors that the calls have stored, and modules' numbers. Notes and logs are left to `aged`."""
         found = []
         for holder, items in zip(self._holders, self._first_items):
             kinds = (torch.Tensor, int, float, torch.SymInt, torch.SymFloat) if holder.is_a_modules else torch.Tensor
             for key, value in holder.changes(items).items():
-                if holder.is_a_modules or key in items or not isinstance(holder.held, list):
+                if holder.takes_notes() and _is_number(value):
+                    found += [] if _is_number(items.get(key)) else [0]  # A dict of them mustn't grow.
+                elif key in items or not holder.is_log():
                     found += [x for x in _leaves(value) if isinstance(x, kinds)]
         return found

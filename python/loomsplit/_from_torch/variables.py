@@ -28,7 +28,7 @@ def variables_of(name: str, holder: Any) -> dict[Any, Any]:
     if inspect.ismethod(holder):
         return {name: holder.__self__}
     if inspect.isfunction(holder):
-        found = {key: holder.__globals__.get(key) for key in _names_in(holder.__code__)}
+        found = {key: holder.__globals__[key] for key in _names_in(holder.__code__) if key in holder.__globals__}
         for key, cell in zip(holder.__code__.co_freevars, holder.__closure__ or ()):
             with contextlib.suppress(ValueError):  # It isn't bound yet.
                 found[key] = cell.cell_contents
@@ -68,23 +68,39 @@ def _with_variables(function: Any, values: Mapping[str, Any]) -> Any:
     return copy
 
 
+def _build(value: Any) -> Any:
+    """What it shares with the like of it for other modules."""
+    if isinstance(value, torch.nn.Module):
+        return torch.nn.Module
+    function = value.func if isinstance(value, functools.partial) else value
+    return type(value), getattr(function, "__code__", None), list(owners_in(value))
+
+
 def anchored(callee: Any, depth: int = 0) -> Callable[[], Any]:
-    """Gives it later with the modules that it has now, even if its variables have come to name others."""
+    """Gives it later with the modules that it has now, even if a variable is deleted or has others in their places.
+
+    Any other change to a variable stays, so that the next export shows it.
+    """
     if isinstance(callee, functools.partial):
         inner = anchored(callee.func, depth + 1)
         return lambda: functools.partial(inner(), *callee.args, **callee.keywords)
     if not inspect.isfunction(callee) or depth >= SEARCHED_DEPTH:
         return lambda: callee
     anchors = {
-        key: (owners, anchored(value, depth + 1))
+        key: (owners, _build(value), anchored(value, depth + 1))
         for key, value in variables_of("", callee).items() if (owners := list(owners_in(value).values()))
     }
+
+    known = {id(owner) for owners, _, _ in anchors.values() for owner in owners}
+
+    def has_moved_on(value: Any, build: Any) -> bool:
+        return bool(_build(value) == build) and not known.issuperset(map(id, owners_in(value).values()))
 
     def with_own_modules() -> Any:
         now = variables_of("", callee)
         moved = {
-            key: former() for key, (owners, former) in anchors.items()
-            if not set(map(id, owners)) <= set(map(id, owners_in(now.get(key)).values()))
+            key: former() for key, (_, build, former) in anchors.items()
+            if key not in now or has_moved_on(now[key], build)
         }
         return _with_variables(callee, moved) if moved else callee
 

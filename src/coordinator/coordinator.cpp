@@ -35,7 +35,8 @@ state::ElectionOptions election_options(const Options& options, net::Address add
       .is_working = [&driver] { return !driver.is_stalled(); },
       .on_elected =
           [&driver, coordinators_health = options.coordinators_health](const state::Term& term) {
-            driver.begin_term(term, from_seconds(coordinators_health().longest_retention));
+            driver.set_least_retention(from_seconds(coordinators_health().longest_retention));
+            driver.begin_term(term);
           },
       .on_deposed = [&driver] { driver.end_term(); }};
 }
@@ -72,7 +73,7 @@ struct Coordinator::Parts {
               [this](ByteView request) { return answer_forwarded(driver, request); }),
         election(std::in_place, etcd, election_options(options, peers.address(), driver)),
         router(driver, *election, options.credentials.among_coordinators(), options.coordinators_health),
-        lookout(std::in_place, router, *election, doorman, store_watch, options.lacks_site),
+        lookout(std::in_place, router, driver, *election, doorman, store_watch, options.lacks_site),
         usher(std::in_place, router, driver, store_watch),
         janitor(std::in_place, router, etcd, store,
                 JanitorOptions{.next_return = [this] { return store_watch.next_return(); },

@@ -38,6 +38,22 @@ def test_a_coordinator_with_old_settings_erases_nothing_early_and_lets_no_old_to
         assert client.run(run.id).result(120)["y"] == 2
 
 
+def test_a_shorter_retention_takes_effect_after_restarts_one_at_a_time(tmp_path):
+    with machines(tmp_path, 3, workers=1) as (*group, worker):
+        for machine in begin(group):
+            file = machine.folder / "node.toml"
+            file.write_text(file.read_text().replace("[policy]", "[policy]\nretention = 1"))
+            eventually(machine.health)
+            machine.stop()
+            eventually(group[group.index(machine) - 1].health)
+            machine.start()
+            machine.put("again")
+        worker.start()
+        client = ls.connect(**admin_login(tmp_path, f"{group[0].host}:{API_PORT}"))
+        client.submit(ls.trace(lambda x: {"y": x + 1}, x=1.0), {"x": np.float64(1)})
+        eventually(lambda: client.runs() == [])
+
+
 def test_a_coordinator_that_joins_anew_keeps_its_settings(tmp_path):
     with machines(tmp_path, 3) as group:
         replaced, *_ = begin(group)

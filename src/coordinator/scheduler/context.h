@@ -110,7 +110,7 @@ struct Context {
   }
 
   Host& host;
-  const Policy policy;
+  Policy policy;
   AwakeClock clock;
   Registry registry;
   WorkerPool pool;

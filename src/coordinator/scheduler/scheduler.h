@@ -29,6 +29,8 @@ class Scheduler {
   /// Calls `respond` once what it says is durable and current, unless the scheduler is destroyed first.
   void call(Request request, Respond respond);
 
+  void set_retention(Duration retention) { context_.policy.retention = retention; }
+
   /// Acts on all that has happened. Call it at least every `kTick`.
   void advance();
 

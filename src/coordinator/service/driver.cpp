@@ -38,9 +38,10 @@ class Driver::Impl {
 
   ~Impl() { set_term(std::nullopt); }
 
-  void set_term(std::optional<state::Term> term, Duration least_retention = {}) {
+  void set_least_retention(Duration retention) { resources_.least_retention = retention; }
+
+  void set_term(std::optional<state::Term> term) {
     const std::lock_guard lock(mutex_);
-    least_retention_ = least_retention;
     term_ = std::move(term);
     replace_host();
   }
@@ -68,11 +69,9 @@ class Driver::Impl {
     std::unique_lock lock(mutex_);
     while (changed_.wait(lock, stop, [&] { return host_ != nullptr; })) {
       const std::shared_ptr<SchedulerHost> host = host_;
-      Policy policy = policy_;
-      policy.retention = std::max(policy.retention, least_retention_);
       lock.unlock();
       try {
-        host->run(policy);
+        host->run(policy_);
       } catch (const std::exception& error) {
         spdlog::error("scheduler: stopped: {}", error.what());
       }
@@ -88,7 +87,6 @@ class Driver::Impl {
   mutable std::mutex mutex_;
   std::condition_variable_any changed_;
   std::optional<state::Term> term_;
-  Duration least_retention_{};
   std::shared_ptr<SchedulerHost> host_;
   std::jthread thread_{[this](const std::stop_token& stop) { schedule(stop); }};
 };
@@ -101,7 +99,9 @@ Driver::Driver(const Policy& policy, state::Etcd& etcd, store::Client& store, Co
 
 Driver::~Driver() = default;
 
-void Driver::begin_term(const state::Term& term, Duration least_retention) { impl_->set_term(term, least_retention); }
+void Driver::set_least_retention(Duration retention) { impl_->set_least_retention(retention); }
+
+void Driver::begin_term(const state::Term& term) { impl_->set_term(term); }
 
 void Driver::end_term() { impl_->set_term(std::nullopt); }
 

@@ -24,7 +24,9 @@ class Driver {
       const net::Credentials& credentials = {}, const files::Notary& notary = {});
   ~Driver();
 
-  void begin_term(const state::Term& term, Duration least_retention = {});
+  /// Overrides a shorter one of the policy's, also within a term.
+  void set_least_retention(Duration retention);
+  void begin_term(const state::Term& term);
   void end_term();
   bool elected() const;
   /// The scheduler's thread has been away for longer than workers wait.

@@ -46,6 +46,7 @@ void Lookout::report() {
   if (term && successor && election_.hand_over(*term, successor->name, successor->address)) {
     spdlog::warn("handing over to {}: {}", successor->name, successor->reason);
   }
+  if (term) driver_.set_least_retention(from_seconds(router_.coordinators_health().longest_retention));
 }
 
 }  // namespace loomsplit::coordinator

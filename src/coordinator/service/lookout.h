@@ -22,17 +22,24 @@ class Doorman {
 };
 
 /// Keeps telling the scheduler what this coordinator reaches, and gives up the election when the scheduler says so.
+/// It also keeps its own scheduler's retention at the longest that any coordinator has.
 class Lookout {
  public:
-  Lookout(Router& router, state::Election& election, Doorman& doorman, const store::NodeWatch& store,
+  Lookout(Router& router, Driver& driver, state::Election& election, Doorman& doorman, const store::NodeWatch& store,
           std::function<bool()> lacks_site)
-      : router_(router), election_(election), doorman_(doorman), store_(store), lacks_site_(std::move(lacks_site)) {}
+      : router_(router),
+        driver_(driver),
+        election_(election),
+        doorman_(doorman),
+        store_(store),
+        lacks_site_(std::move(lacks_site)) {}
 
  private:
   void watch(const std::stop_token& stop);
   void report();
 
   Router& router_;
+  Driver& driver_;
   state::Election& election_;
   Doorman& doorman_;
   const store::NodeWatch& store_;

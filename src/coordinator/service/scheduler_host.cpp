@@ -23,6 +23,7 @@ void SchedulerHost::run(const Policy& policy) {
   spdlog::info("scheduler: elected in epoch {}, with {} runs on record", epoch_, snapshot.runs.size());
   Scheduler scheduler(*this, policy, epoch_, std::move(snapshot));
   while (!stop_.stop_requested()) {
+    scheduler.set_retention(std::max(policy.retention, resources_.least_retention.load()));
     for (const Event& event : mailbox_.take(kTick, stop_.get_token())) {
       resources_.turn_began = Clock::now();
       event(scheduler);

@@ -37,6 +37,7 @@ struct HostResources {
   files::Notary notary;
   /// Of the scheduler's thread. Reading the records may take any time, so it is never while that lasts.
   std::atomic<Instant> turn_began = Instant::max();
+  std::atomic<Duration> least_retention{};
 };
 
 /// One scheduler's host: real channels, etcd, the store and threads.

@@ -11,14 +11,19 @@ namespace loomsplit::launch {
 
 class Acquaintance {
  public:
-  /// A call or an answer of the peer's. It must be heard before it is answered.
+  /// A call or an answer of the peer's. It must be heard before it is answered. It may have lain in a socket for any
+  /// time, so it keeps the two in touch, but never brings them back into it.
   void hear(const MemberState& self, const MemberState& peer, Instant now);
+  /// What was just heard is an answer, and so no older than the question.
+  void note_answer(const MemberState& self, const MemberState& peer, Instant asked_at);
   /// Its machine has replied at once that no keeper runs.
   void note_refusal(Instant now);
   void note_silence() { is_followed_ = false; }
   /// This disk is then in doubt, and must not bring in a peer that lags.
   void note_end_of_own_etcd() { farewell_.holds = false; }
 
+  /// Whether this keeper has ever heard the peer as one of its own history.
+  bool has_met() const { return has_met_; }
   /// See `MemberState::followed`.
   bool is_followed(Instant now) const;
   /// The peer's process whose disk is known to be current, or nothing.
@@ -33,11 +38,13 @@ class Acquaintance {
     std::string heir;  ///< The next process.
   };
 
-  void note_sign_of_life(Instant now);
+  void note_sign_of_life(Instant when);
+  bool is_in_touch(Instant now) const;
 
   Farewell farewell_;
-  bool is_followed_ = false;
+  bool has_met_ = false, is_followed_ = false;
   Instant heard_at_, alive_at_;
+  int64_t told_date_ = 0;
 };
 
 }  // namespace loomsplit::launch

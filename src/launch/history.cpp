@@ -13,6 +13,8 @@ namespace {
 constexpr int64_t kMarginMs = 2000;
 /// A member notes its work about once a second.
 constexpr int64_t kStillWorkingMs = 5000;
+/// Of machines that stop together, none has saved the others' last marks.
+constexpr uint64_t kLastTicks = 2;
 
 int64_t idle_for(const MemberState& state) { return state.now - state.worked_at; }
 int64_t command_age(const MemberState& state) { return state.now - state.history.commanded_at; }
@@ -36,16 +38,28 @@ bool worked_since_command(const MemberState& one, const MemberState& recovered) 
 
 /// Needs no clock, but says nothing of a backup.
 bool stopped_with(const MemberState& one, const MemberState& recovered) {
-  constexpr uint64_t kLastTicks = 2;
   const auto known = recovered.history.marks_before.find(one.name);
   return descends_from(recovered, one) && known != recovered.history.marks_before.end() &&
          one.mark_of(one.name) <= known->second + kLastTicks;
 }
 
+uint64_t known_mark(const MemberState& one, const MemberState& recovered) {
+  const auto known = recovered.history.marks_before.find(one.name);
+  return known == recovered.history.marks_before.end() ? 0 : known->second;
+}
+
+std::string source_of(const History& history) { return history.id.substr(history.id.find('-') + 1); }
+
+/// All machines are stopped for a recovery, so all later work is of this kind. Only a clock could call it earlier.
+bool went_on_without_source(const MemberState& one, const MemberState& recovered) {
+  return one.went_on_without.contains(source_of(recovered.history)) && one.worked_mark > known_mark(one, recovered);
+}
+
 /// Whether a history that a majority has joined shows a tentative recovery to be abandoned or needless.
 bool overtakes(const MemberState& one, const MemberState& recovered) {
   const bool works = one.running && idle_for(one) < kStillWorkingMs;
-  return works || descends_from(one, recovered) ||
+  const bool is_sound = one.has_log && !one.old;
+  return works || descends_from(one, recovered) || (is_sound && went_on_without_source(one, recovered)) ||
          (worked_since_command(one, recovered) && !stopped_with(one, recovered));
 }
 
@@ -62,10 +76,14 @@ int64_t common_date(const MemberState& self) {
 History recovered_from(const MemberState& self) {
   History next{.id = fmt::format("{:016x}-{}", common_date(self), self.name),
                .ancestors = self.history.ancestors,
-               .marks_before = self.marks,
+               // The marks of a recovery that has begun have leapt past work that it knows nothing of.
+               .marks_before = self.history.tentative ? self.history.marks_before : self.marks,
                .tentative = true,
                .commanded_at = self.now};
   next.ancestors.insert(self.history.id);
+  for (const auto& [name, mark] : self.rival_marks) {
+    if (self.history.tentative) next.marks_before[name] = std::max(next.marks_before[name], mark);
+  }
   return next;
 }
 
@@ -96,7 +114,9 @@ bool outranks(const MemberState& one, const MemberState& other) {
 bool would_lose_work(const MemberState& self, const MemberState& member) {
   if (self.founders.empty() || share_history(self, member)) return false;
   if (self.founders != member.founders || !descends_from(member, self)) return true;
-  return !self.history.tentative && worked_since_command(self, member);
+  if (self.history.tentative) return false;
+  return self.worked_mark > known_mark(self, member) + kLastTicks || went_on_without_source(self, member) ||
+         worked_since_command(self, member);
 }
 
 }  // namespace loomsplit::launch

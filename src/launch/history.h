@@ -3,8 +3,10 @@
 // A recovery is *tentative* until a majority of the coordinators has joined it. Until then it acknowledges no change
 // and collects nothing, so two recoveries can never both take work, and giving one up loses none.
 //
-// Clocks needn't agree: times are compared as ages, each by the clock that noted it, and by the clocks' last known
-// difference. If either way shows later work, that stays.
+// A recovery gives way to work that may be later than its command. That needs no clock if the others were started
+// without the recovered machine. Otherwise times are compared as ages, each by the clock that noted it, and by the
+// clocks' last known difference. Work that the recovered disk had heard of before the command is never later, so an
+// operator can always insist.
 #pragma once
 
 #include <map>

@@ -238,7 +238,11 @@ uint64_t MemberState::mark_of(const std::string& coordinator) const {
 }
 
 void MemberState::hear(const MemberState& witness) {
-  if (founders.empty() || !share_history(*this, witness)) return;
+  if (founders.empty() || founders != witness.founders) return;
+  if (!share_history(*this, witness)) {
+    if (history.tentative && witness.name != name) rival_marks[witness.name] = witness.mark_of(witness.name);
+    return;
+  }
   for (const auto& [other, its_build] : witness.builds) {
     if (other != name && (witness.mark_of(other) > mark_of(other) || !builds.contains(other)))
       builds[other] = its_build;
@@ -250,6 +254,7 @@ void MemberState::hear(const MemberState& witness) {
     if (std::abs(lead - known) > kClockJitterMs) known = lead;
   } else {
     for (const auto& [other, lead] : witness.clock_leads) clock_leads[other] = lead;
+    for (const auto& [other, mark] : witness.rival_marks) rival_marks[other] = mark;
   }
   history.tentative &= witness.history.tentative;
   // Others join a recovery only once it is recorded as done, so this disk has gone back to before that.

@@ -60,8 +60,11 @@ struct MemberState {
   int64_t worked_at = 0;  ///< When it last ran with a majority, in milliseconds by this machine's clock.
   LogPosition joined_at;  ///< Among four: an entry from after its promotion was committed.
   FourthVoter fourth;
-  std::map<std::string, std::string> builds;   ///< The others', as of their marks.
-  std::map<std::string, int64_t> clock_leads;  ///< How far each other's clock was ahead, when last of this history.
+  std::map<std::string, std::string> builds;    ///< The others', as of their marks.
+  std::map<std::string, int64_t> clock_leads;   ///< How far each other's clock was ahead, when last of this history.
+  uint64_t worked_mark = 0;                     ///< Its own mark at `worked_at`.
+  std::set<std::string> went_on_without;        ///< The voters that it had by then not met since its machine's start.
+  std::map<std::string, uint64_t> rival_marks;  ///< Those that its tentative recovery has heard from other histories.
 
   bool has_log = false;  ///< These describe the moment.
   bool running = false;

@@ -16,7 +16,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberState, name, disk, founders, marks, old
                                    history, worked_at, has_log, running, has_started, has_voted, failing, leaving,
                                    shielded, now, log_end, build, process, reached, trouble, joined_at, fourth, builds,
                                    expects_voter, term, voters, followed, trustee, vouched, clock_leads, retention,
-                                   admin_token_hash)
+                                   admin_token_hash, worked_mark, went_on_without, rival_marks)
 
 namespace {
 

@@ -144,6 +144,7 @@ Recovery recover(const Config& config, bool drop_damaged) {
   const Recovery found = prepare_data(program, config, drop_damaged);
   edit_member_state(config, [](MemberState& self) {
     self.history = recovered_from(self);
+    self.rival_marks.clear();
     self.recovering = true;
     self.seal = {};
     if (self.founders.empty()) self.founders[self.name] = self.disk;

@@ -287,6 +287,11 @@ void Witness::set_expects_voter(bool expects) {
 void Witness::note_work() {
   const std::lock_guard lock(mutex_);
   state_.worked_at = wall_time();
+  state_.worked_mark = state_.mark_of(state_.name);
+  state_.went_on_without.clear();
+  for (const auto& [name, mark] : state_.marks) {
+    if (name != state_.name && !acquaintances_[name].has_met()) state_.went_on_without.insert(name);
+  }
 }
 
 void Witness::set_trouble(std::string trouble) {
@@ -338,12 +343,14 @@ coordinator::CoordinatorsHealth Witness::coordinators_health() const {
   return coordinators_health;
 }
 
-MemberState Witness::hear(ByteView message) {
+MemberState Witness::hear(ByteView message, std::optional<Instant> asked_at) {
   MemberState peer = member_state_from_json(message);
   const std::lock_guard lock(mutex_);
   state_.now = wall_time();
   state_.hear(peer);
-  acquaintances_[peer.name].hear(state_, peer, Clock::now());
+  Acquaintance& known = acquaintances_[peer.name];
+  known.hear(state_, peer, Clock::now());
+  if (asked_at) known.note_answer(state_, peer, *asked_at);
   const auto reached = state_.reached.find(peer.name);
   const bool is_replaced =
       peer.old && reached != state_.reached.end() && keeper_of(reached->second) != keeper_of(peer.process);
@@ -359,6 +366,7 @@ std::vector<MemberState> Witness::exchange() {
   const Bytes request = to_json(state());
   std::map<net::Address, std::future<Reply>> replies;
   call_announced_voters();
+  const Instant asked_at = Clock::now();
   for (auto& [address, peer] : peers_) {
     // Release 0.3.0, which fails the question, would count a voter's build as a coordinator's.
     const bool may_tell = config_.own_coordinator() || has_answered_.contains(address);
@@ -368,7 +376,7 @@ std::vector<MemberState> Witness::exchange() {
   for (auto& [address, reply] : replies) {
     const auto [result, is_prompt] = reply.get();
     if (const Bytes* message = std::get_if<Bytes>(&result)) {
-      answers.push_back(hear(*message));
+      answers.push_back(hear(*message, asked_at));
       has_answered_.insert(address);
     } else {
       note_no_answer(address, is_prompt);

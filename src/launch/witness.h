@@ -41,7 +41,7 @@ class Witness {
   void set_leaving(bool leaving);
   void set_shielded(bool shielded);
   void set_expects_voter(bool expects);
-  /// Sets `worked_at`, which the next update saves.
+  /// Sets `worked_at` and what goes with it, which the next update saves.
   void note_work();
   void set_trouble(std::string trouble);
 
@@ -49,7 +49,8 @@ class Witness {
   std::vector<MemberState> exchange();
 
  private:
-  MemberState hear(ByteView message);
+  /// Without `asked_at`, it is a call.
+  MemberState hear(ByteView message, std::optional<Instant> asked_at = {});
   coordinator::CoordinatorsHealth coordinators_health() const;
   void save(const Bytes& text);
   void call_announced_voters();

@@ -13,6 +13,7 @@ import pytest
 from launch_support import (PROGRAM, Machine, alive, encode, eventually, kill, machines, mounted, paused, run_program,
                             start)
 from test_launch_disks import assert_no_etcd_starts, wait_until_witnessed
+from test_launch_recovery import wait_for_ticks
 
 
 def assert_served(key, *group):
@@ -129,6 +130,22 @@ def test_an_old_disk_waits_beside_an_empty_one_and_a_peer_that_was_away(three, h
     start(old, emptied)
     eventually(lambda: old.said("loomsplit recover") or member_of(old))
     assert not old.runs_etcd()
+
+
+def test_a_call_that_a_paused_peer_reads_late_vouches_for_no_disk(three):
+    old, stale, emptied = three
+    wait_for_ticks(old, 2)
+    stale.send(signal.SIGSTOP)
+    wait_for_ticks(old, 12)  # Past the marks of the calls that lie in its socket.
+    old.copy_running_disk()
+    old.put("confirmed")
+    emptied.empty_disk()
+    old.put_old_disk_back()
+    start(old, emptied)
+    eventually(lambda: old.said("2 of 3 coordinators answer"))
+    stale.send(signal.SIGCONT)
+    eventually(lambda: old.said("another's disk is empty") or old.runs_etcd())
+    assert_no_etcd_starts(old)
 
 
 @pytest.mark.parametrize("how", ["backup", "last moment", "under a running etcd"])

@@ -6,6 +6,7 @@ import os
 import shutil
 import signal
 import subprocess
+from unittest import mock
 
 import numpy as np
 import psutil
@@ -24,6 +25,7 @@ from launch_support import (
     start,
 )
 from operating_support import site_in_use
+from testbed import wrong_clock
 
 import loomsplit as ls
 from tests.faults.damage import FILES, SECTOR_BYTES
@@ -52,6 +54,10 @@ def says_nothing_is_collected(cause, *group):
 def wait_for_ticks(machine, count):
     mark = eventually(lambda: machine.marks().get(machine.host))
     eventually(lambda: machine.marks()[machine.host] >= mark + count)
+
+
+def clock_off_by(offset):
+    return mock.patch.dict(os.environ, wrong_clock(offset), FAKETIME_FORCE_MONOTONIC_FIX="0", NO_FAKE_STAT="1")
 
 
 @pytest.fixture
@@ -98,6 +104,48 @@ def test_an_abandoned_recovery_yields_to_later_work(cluster, how):
     start(b, c, a)
     assert all(machine.has("later") for machine in cluster)
     eventually(lambda: f"{a.host} had other records" in "".join(b.health()["warnings"]))
+
+
+def test_a_recovery_yields_to_those_started_without_it_though_its_clock_was_fast(tmp_path):
+    with machines(tmp_path, 3, voter=1) as group:
+        a, b, *rest = group
+        start(*group)
+        for machine in group:
+            machine.put("first")
+            wait_for_ticks(machine, 1)
+        kill(*group)
+        with clock_off_by("+1h"):
+            recover(a)
+        start(b, *rest)
+        b.put("later")
+        for machine in b, *rest:
+            wait_for_ticks(machine, 2)
+        kill(*group)
+        with clock_off_by("+2h"):  # That hour has passed.
+            start(*group)
+        eventually(lambda: any(machine.said("votes again") for machine in group))
+        assert all(machine.has("later") for machine in group)
+
+
+def test_an_operator_can_insist_on_a_recovery_after_a_fast_clock_was_set_right(tmp_path):
+    with machines(tmp_path, 3) as (a, b, c):
+        with clock_off_by("+1h"):
+            a.start()
+        start(b, c)
+        a.put("first")
+        wait_for_ticks(a, 2)
+        a.kill()
+        wait_for_ticks(b, 5)
+        b.kill()
+        c.empty_disk()
+        recover(a)
+        start(b, c, a)
+        eventually(lambda: a.said("has other records"))
+        a.stop()
+        kill(b, c)
+        recover(a)
+        start(a, b, c)
+        assert b.has("first")
 
 
 def test_a_disk_that_goes_back_to_a_recovery_before_its_start_does_not_repeat_it(cluster):

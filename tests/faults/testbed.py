@@ -88,7 +88,7 @@ class Machine:
             command = self.inside(find_program(), "node", "--config", self.config, "--dir", self.data)
             for folder in self.out_of_sight:
                 command = ["unshare", "--mount", "sh", "-c", 'mount -t tmpfs empty "$0" && exec "$@"', folder, *command]
-            environment = {**os.environ, **(_wrong_clock(clock_offset) if clock_offset else {})}
+            environment = {**os.environ, **(wrong_clock(clock_offset) if clock_offset else {})}
             self.process = subprocess.Popen(command, env=environment, stdout=log, stderr=log, start_new_session=True)
 
     def is_running(self):
@@ -216,7 +216,7 @@ class Cluster:
         )
 
 
-def _wrong_clock(offset):
+def wrong_clock(offset):
     """Moves the date by an offset such as "+3d", for all but etcd, which doesn't ask the C library."""
     (library,) = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
     return {"LD_PRELOAD": str(library), "FAKETIME": offset, "FAKETIME_DONT_FAKE_MONOTONIC": "1"}

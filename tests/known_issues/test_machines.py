@@ -5,9 +5,9 @@ import contextlib
 import numpy as np
 import requests
 from issue_support import known_issue, reach
-from launch_support import API_PORT, PROGRAM, admin_login, machines
+from launch_support import API_PORT, PROGRAM, admin_login, kill, machines
 from test_launch_majorities import begin
-from test_launch_recovery import close_its_way_out
+from test_launch_recovery import clock_off_by, close_its_way_out, wait_for_ticks
 from testbed import run, wait_until
 
 import loomsplit as ls
@@ -69,3 +69,30 @@ def test_needless_recovery_that_can_only_be_called_stops_the_others(tmp_path):
         a.start()
         reach(lambda: a.said("can now join"))
         assert not wait_until(lambda: b.said("has yet to stop") or c.said("has yet to stop"), 60)
+
+
+@known_issue
+def test_recovery_with_a_fast_clock_outranks_those_that_were_never_stopped_for_it(tmp_path):
+    with machines(tmp_path, 3) as everyone:
+        a, b, c = begin(everyone)
+        wait_for_ticks(a, 2)
+        a.kill()
+        with clock_off_by("+1h"):
+            run(PROGRAM, "recover", "--config", a.folder / "node.toml")
+        b.put("later")
+        wait_for_ticks(b, 5)
+        kill(b, c)
+        with clock_off_by("+2h"):  # That hour has passed.
+            start(everyone)
+        reach(lambda: any((machine.data / "etcd/differed").exists() for machine in everyone))
+        assert a.has("later")
+
+
+@known_issue
+def test_stopped_coordinator_waits_for_its_trustee_though_the_third_has_run_throughout(tmp_path):
+    with machines(tmp_path, 3) as everyone:
+        a, trustee, _ = begin(everyone)
+        a.stop()
+        trustee.kill()
+        a.start()
+        assert not wait_until(lambda: a.said("2 of 3 coordinators answer"), 60)

@@ -254,6 +254,40 @@ TEST(History, AnAbandonedRecoveryYieldsThoughItsClockHasStoodStill) {
   EXPECT_TRUE(outranks(self, idle(member("b", 99), 2 * kHour, 102 * kHour)));
 }
 
+TEST(History, ARecoveryYieldsToThoseThatWereStartedWithoutItUntilTheOperatorInsists) {
+  MemberState self = commanded(idle(member("a", 9), 2 * kHour), 0), other = idle(member("b", 11), kHour);
+  other.worked_mark = 10;
+  other.went_on_without = {"c"};
+  EXPECT_TRUE(outranks(self, other));
+  other.went_on_without = {"a"};
+  EXPECT_TRUE(outranks(other, self));
+  EXPECT_TRUE(would_lose_work(other, self));
+  self.marks["b"] += kRejoinLeap;
+  EXPECT_TRUE(outranks(other, commanded(self, 0)));
+  self.hear(other);
+  EXPECT_TRUE(outranks(other, self));
+  EXPECT_TRUE(outranks(commanded(self, 0), other));
+}
+
+TEST(History, WorkThatARecoveredDiskNeverHeardOfIsKeptWhateverTheClocksSay) {
+  const MemberState self = commanded(idle(member("a", 9), 2 * kHour), 0);
+  MemberState other = idle(member("b", 99), kHour);
+  other.worked_mark = 10;
+  EXPECT_FALSE(would_lose_work(other, self));
+  other.worked_mark = 99;
+  EXPECT_TRUE(would_lose_work(other, self));
+}
+
+TEST(History, AnOperatorCanInsistAfterAFastClockWasSetRight) {
+  MemberState self = idle(member("a", 9), 0, 101 * kHour);
+  self.hear(idle(member("b", 9), 0, 100 * kHour));
+  const MemberState other = idle(member("b", 17), 10'000, 100 * kHour + 18'000);
+  self.now = other.now;
+  self = commanded(self, 0);
+  self.hear(other);
+  EXPECT_EQ(action(commanded(self, 0), {other, emptied("c")}), StartDecision::recover);
+}
+
 TEST(History, NobodyWaitsForARecoveryThatOneOfItsFellowsHasOvertaken) {
   const MemberState recovered = commanded(idle(member("a", 9), 2 * kHour), kHour);
   const MemberState noted = idle(member("b", 20), 0), not_yet = idle(member("c", 20), 2 * kHour);

@@ -54,14 +54,19 @@ def crash_the_supervisor(machine):
     eventually(lambda: not alive(everything))
 
 
-def test_three_of_four_serve_after_restarts_and_crashes():
-    """By a user who isn't root."""
+@contextlib.contextmanager
+def begun_by_a_user_who_is_not_root(voter=None):
+    """Yields the voters, and what starts one again."""
     user = {"user": "nobody"} if os.geteuid() == 0 else {}
-    with tempfile.TemporaryDirectory(dir="/tmp") as folder, machines(Path(folder), 3, voter=1) as (away, a, b, voter):
+    with tempfile.TemporaryDirectory(dir="/tmp") as folder, machines(Path(folder), 3, voter=voter) as group:
         program = shutil.copy(PROGRAM, folder)
         for path in [folder, *Path(folder).rglob("*")] if user else []:
             shutil.chown(path, **user)
-        begin([away, a, b, voter], program, **user)
+        yield begin(group, program, **user), lambda machine: machine.start(program, **user)
+
+
+def test_three_of_four_serve_after_restarts_and_crashes():
+    with begun_by_a_user_who_is_not_root(voter=1) as ((away, a, b, _), restart):
         away.kill()
         endings = [(Machine.stop, [a]), (crash_the_supervisor, [b]), (Machine.kill, [a, b]), (Machine.stop, [a])]
         for number, (end, group) in enumerate(endings):
@@ -69,22 +74,22 @@ def test_three_of_four_serve_after_restarts_and_crashes():
             for machine in group:
                 end(machine)
             for machine in group:
-                machine.start(program, **user)
+                restart(machine)
             assert_served(f"before {number}", a, b)
         etcd_of(a).kill()
         a.put("after etcd's own crash")
 
 
-def test_two_of_three_serve_after_restarts_that_the_other_has_seen(three):
-    away, a, b = three
-    away.kill()
-    for machine in a, b:
-        machine.stop()
-        machine.start()
-        machine.put("after a stop")
-    etcd_of(a).kill()
-    a.put("after etcd's own crash")
-    assert_served("first", a, b)
+def test_two_of_three_serve_after_restarts_that_the_other_has_seen():
+    with begun_by_a_user_who_is_not_root() as ((away, a, b), restart):
+        away.kill()
+        for machine in a, b:
+            machine.stop()
+            restart(machine)
+            machine.put("after a stop")
+        etcd_of(a).kill()
+        a.put("after etcd's own crash")
+        assert_served("first", a, b)
 
 
 def program_with_memory_of_its_own(root):
@@ -322,13 +327,14 @@ def test_an_etcd_whose_log_goes_back_before_it_has_read_it_does_not_vote(three, 
     assert_it_waits_and_loses_nothing(a, b, c)
 
 
-def test_a_log_that_went_on_in_another_file_votes(four):
-    a, _, away, _ = four
+@pytest.mark.parametrize("voters, end", [("three", Machine.stop), ("four", Machine.kill)])
+def test_a_log_that_went_on_in_another_file_votes(request, voters, end):
+    a, _, away, *_ = request.getfixturevalue(voters)
     away.kill()
     while len(list(a.data.rglob("wal/*.wal"))) < 2:
         eventually(lambda: a.etcd("kv/put", key=encode("large"), value=encode("x" * (1 << 20))))
     a.put("last")
-    a.kill()
+    end(a)
     a.start()
     assert a.has("last")
 

@@ -144,11 +144,12 @@ void expect_no_loss(int size, int founders) {
   for (uint64_t seed = 1; seed <= seeds(); ++seed) {
     Simulation cluster(size, founders, seed);
     for (int disk = 0; disk < 3; ++disk) {
-      cluster.suffer({stop, reboot, reboot}, cluster.any_fault());
+      const Step::Kind fault = cluster.any_fault();
+      cluster.suffer({stop, reboot, reboot}, fault);
       const bool heals = cluster.come_to_serve(cluster.all());
       ASSERT_TRUE(cluster.is_safe()) << "seed " << seed << ":" << cluster.story();
       if (founders < size && disk == 0 && cluster.has_two_bad_disks()) break;  // The fourth's was still empty.
-      if (size == 3 && cluster.doubts_a_disk_beside_an_empty_one()) break;
+      if (size == 3 && fault == empty && cluster.doubts_a_disk_beside_an_empty_one()) break;
       ASSERT_TRUE(heals) << "seed " << seed << ":" << cluster.story();
     }
   }

@@ -396,6 +396,17 @@ TEST(MemberState, EveryFlippedBitIsDamage) {
   }
 }
 
+TEST(FourthVoter, ThreeLetARecoveryThatStartsAtTheSameTimeBeHeardFirst) {
+  const MemberState a = member("a", 9), b = member("b", 9), c = member("c", 9);
+  const auto verdict = [&](const std::vector<MemberState>& peers, bool has_just_begun) {
+    const auto never = [] { return false; };
+    return decide({.self = a, .peers = peers, .voters = 4, .others_commit = never, .has_just_begun = has_just_begun});
+  };
+  EXPECT_EQ(verdict({b, c}, true).action, StartDecision::wait);
+  EXPECT_EQ(verdict({running(b), c}, true).action, StartDecision::resume);
+  EXPECT_EQ(verdict({b, c}, false).action, StartDecision::resume);
+}
+
 TEST(FourthVoter, TheLongestLogStartsThoughTwoRunSinceALearnerMayRefuseThemItsVote) {
   const MemberState self = member("a", 9);
   std::vector peers = {running(member("b", 9)), running(member("c", 9)), running(member("d", 9))};

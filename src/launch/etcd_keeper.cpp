@@ -64,15 +64,6 @@ bool a_silent_one_runs(const Config& config, std::span<const MemberState> peers)
 /// A panic's last line names the package that started the goroutine. Damaged files and disk errors end etcd elsewhere.
 bool is_raft_panic(const Exit& exit) { return exit.description.find("/raft/") != std::string::npos; }
 
-/// Whether etcd's last panic was at a leader that counts on entries which this member once confirmed, and now lacks.
-bool has_forgotten_entries(const fs::path& log) try {
-  const Bytes text = read_file(log);
-  const size_t panic = text.rfind("\npanic: ");
-  return panic != Bytes::npos && ByteView(text).substr(panic).starts_with("\npanic: tocommit(");
-} catch (const Error&) {
-  return false;
-}
-
 bool is_unborn(const Config& config, const MemberState& self) {
   return self.mark_of(self.name) == 0 && LogReader(etcd_log_folder(config)).catch_up().end.index == 0;
 }
@@ -370,7 +361,7 @@ void EtcdKeeper::watch() {
     spdlog::warn("{}: etcd {}", config_.name, exit->description);
     if (etcd_->age() > kSettledAge) crashes_ = 0;
     if (exit->signal == 0) ++crashes_;
-    may_be_contradicted_ |= is_raft_panic(*exit) && !has_forgotten_entries(log_);
+    may_be_contradicted_ |= is_raft_panic(*exit);
     witness_.set_failing(crashes_ > 0);
     backoff_.note_exit(etcd_->age());
     return end_etcd();

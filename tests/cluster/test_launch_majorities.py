@@ -241,21 +241,6 @@ def test_a_keeper_that_wakes_up_to_an_overwritten_log_does_not_vouch_for_it(thre
     assert_it_waits_and_loses_nothing(a, b, c)
 
 
-def test_a_follower_that_has_only_forgotten_its_last_entries_holds_up_no_collection(three):
-    leader = eventually(lambda: three[0].etcd("maintenance/status").get("leader"))
-    follower = next(machine for machine in three if machine.member_id() != leader)
-    os.kill(follower.process.pid, signal.SIGSTOP)  # So it tells no later mark.
-    with paused([etcd := etcd_of(follower)]):
-        eventually(lambda: etcd.status() == psutil.STATUS_STOPPED)
-        shutil.copytree(follower.data / "etcd", follower.folder / "copy")
-    follower.put("confirmed")
-    follower.kill()
-    shutil.rmtree(follower.data / "etcd")
-    (follower.folder / "copy").rename(follower.data / "etcd")
-    follower.start()
-    assert follower.has("confirmed") and not (follower.data / "etcd/differed").exists()
-
-
 def member_of(machine):
     for child in machine.children():
         with contextlib.suppress(psutil.Error):

@@ -1,12 +1,16 @@
 """Restarting machines."""
 
 import contextlib
+import os
+import shutil
+import signal
 
 import numpy as np
+import psutil
 import requests
-from issue_support import known_issue, reach
-from launch_support import API_PORT, PROGRAM, admin_login, kill, machines
-from test_launch_majorities import begin
+from issue_support import elusive_issue, known_issue, reach
+from launch_support import API_PORT, PROGRAM, admin_login, eventually, kill, machines, paused
+from test_launch_majorities import begin, etcd_of
 from test_launch_recovery import clock_off_by, close_its_way_out, wait_for_ticks
 from testbed import run, wait_until
 
@@ -96,3 +100,21 @@ def test_stopped_coordinator_waits_for_its_trustee_though_the_third_has_run_thro
         trustee.kill()
         a.start()
         assert not wait_until(lambda: a.said("2 of 3 coordinators answer"), 60)
+
+
+@elusive_issue
+def test_follower_that_has_only_forgotten_its_last_entries_holds_up_collection(tmp_path):
+    with machines(tmp_path, 3) as three:
+        begin(three)
+        leader = eventually(lambda: three[0].etcd("maintenance/status").get("leader"))
+        follower = next(machine for machine in three if machine.member_id() != leader)
+        os.kill(follower.process.pid, signal.SIGSTOP)  # So it tells no later mark.
+        with paused([etcd := etcd_of(follower)]):
+            eventually(lambda: etcd.status() == psutil.STATUS_STOPPED)
+            shutil.copytree(follower.data / "etcd", follower.folder / "copy")
+        follower.put("confirmed")
+        follower.kill()
+        shutil.rmtree(follower.data / "etcd")
+        (follower.folder / "copy").rename(follower.data / "etcd")
+        follower.start()
+        assert follower.has("confirmed") and not (follower.data / "etcd/differed").exists()

@@ -561,6 +561,8 @@ void EtcdKeeper::finish_joining(const MemberState& self, std::span<const MemberS
 }
 
 void EtcdKeeper::stop_etcd() {
+  // A new log is watched only from the first look, and no tick may have come since etcd began to serve.
+  if (log_watch_ && (has_opened_log_ || answers(config_))) log_watch_->look_at(etcd_->id());
   etcd_->ask_to_stop();
   for (const Instant limit = Clock::now() + kStopGrace; !etcd_->exit() && Clock::now() < limit;) {
     std::this_thread::sleep_for(5ms);

@@ -29,10 +29,14 @@ bool is_object_of(const fs::path& path, const ChunkRef& chunk) {
 
 class Folder;
 std::atomic<Folder*> the_folder = nullptr;
+bool has_had_folder = false;
 
 class Folder : public FaultySite {
  public:
-  explicit Folder(Fails fails) : fails_(std::move(fails)) { the_folder = this; }
+  explicit Folder(Fails fails) : fails_(std::move(fails)) {
+    has_had_folder = true;
+    the_folder = this;
+  }
   ~Folder() override { the_folder = nullptr; }
 
   SiteOptions options() const override {
@@ -249,7 +253,10 @@ ssize_t __wrap_read(int file, void* out, size_t size) { return fails(file) ? -1 
 ssize_t __wrap_write(int file, const void* in, size_t size) { return fails(file) ? -1 : __real_write(file, in, size); }
 int __wrap_stat(const char* path, struct stat* out) { return fails(path) ? -1 : __real_stat(path, out); }
 int __wrap_lstat(const char* path, struct stat* out) { return fails(path) ? -1 : __real_lstat(path, out); }
-int __wrap_mkdir(const char* path, mode_t mode) { return fails(path) ? -1 : __real_mkdir(path, mode); }
+/// AddressSanitizer makes its reports' folder before it can run instrumented code.
+[[gnu::no_sanitize_address]] int __wrap_mkdir(const char* path, mode_t mode) {
+  return has_had_folder && fails(path) ? -1 : __real_mkdir(path, mode);
+}
 int __wrap_unlink(const char* path) { return fails(path) ? -1 : __real_unlink(path); }
 /// What is durable is only noted, so no time is spent on the real disk.
 int __wrap_fsync(int file) { return fails(file, Folder::Effect::sync) ? -1 : 0; }

@@ -114,7 +114,7 @@ void Run::start_if_clear() {
 }
 
 bool Run::awaits_holders() const {
-  if (!record().may_have_checkpoints()) return false;
+  if (!record().may_have_checkpoints() && !may_have_left_copies(context_, record())) return false;
   const auto is_out_of_reach = [&](const QuickCheckpoint& quick) {
     // An attempt's last checkpoint has had no partners.
     return (quick.counts || !is_working()) && !covers(detail_->get().checkpoints, quick.name) &&
@@ -125,7 +125,7 @@ bool Run::awaits_holders() const {
 }
 
 bool Run::holds_up_leaver(const protocol::CopyId& id, Instant since) {
-  if (!record().may_execute()) return false;
+  if (!record().may_execute() && !may_have_left_copies(context_, record())) return false;
   const Wait wait{since, protocol::kLeaversPatience, /*takes_turns=*/true};
   if (!detail_) return has_new_copies_ && context_.now() - since < wait.patience;
   return checkpoints_->is_worth_waiting_for(id, wait) ||

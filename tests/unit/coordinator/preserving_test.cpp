@@ -309,6 +309,32 @@ TEST_F(AfterAFailure, TheNextSchedulerStoresTheCheckpoint) {
   EXPECT_EQ(durable(), 1);
 }
 
+TEST_F(AfterAFailure, StoppingMachinesStayForAnotherTry) {
+  world_.store_full = true;
+  fail_for_good();
+  EXPECT_EQ(stay_of_a_stopping_worker(2s), 2s);
+  EXPECT_EQ(stay_of_a_stopping_coordinator(2s), 2s);
+  world_.store_full = false;
+  EXPECT_LT(stay_of_a_stopping_worker(2s), 2s);
+  EXPECT_EQ(durable(), 1);
+}
+
+TEST_F(AfterAFailure, AStoppingWorkerLeavesAStoreThatStaysFull) {
+  world_.store_full = true;
+  fail_for_good();
+  EXPECT_LE(stay_of_a_stopping_worker(1min), protocol::kLeaversPatience + kTick);
+}
+
+TEST_F(AfterAFailure, ANewSchedulerStaysUntilItHasHeardOfTheCopies) {
+  set_spreading(false);
+  fail_for_good();
+  replace_scheduler();
+  EXPECT_EQ(stay_of_a_stopping_coordinator(1s), 1s);
+  rejoin();
+  EXPECT_LT(stay_of_a_stopping_coordinator(2s), 2s);
+  EXPECT_EQ(durable(), 1);
+}
+
 TEST_F(AfterAFailure, TheStatusTellsOfACheckpointThatTheStoreNeverTook) {
   world_.store_full = true;
   fail_for_good();

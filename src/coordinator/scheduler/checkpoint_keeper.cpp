@@ -302,7 +302,9 @@ void CheckpointKeeper::add(CheckpointLedger::Gathered gathered, bool is_last) {
   checkpoint.provenance = {gathered.is_in_doubt, std::move(gathered.inner)};
   const Open open{context_.now(), gathered.pause};
   attempt_->may_be_loading = false;
-  note_span(detail(), name, gathered.span);
+  std::set<CheckpointName> in_transfer;
+  for (const auto& [claim, transfer] : transfers_) in_transfer.insert(transfer.checkpoint.name);
+  note_span(detail(), name, gathered.span, in_transfer);
   budget_->measure_pause(name.loop, gathered.pause);
   if (is_last) attempt_->last = name;
   if (gathered.is_spare && !is_last) return keep_spare(std::move(checkpoint));

@@ -148,7 +148,10 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
     Instant next_wish;  ///< For a fresh checkpoint.
     std::optional<runtime::CheckpointName> last;
     std::optional<Instant> paused_at;
+    std::map<LoopId, Duration> under_way;  ///< See `UnderWay`. It was last noted at this age.
+    Duration age{};
     Duration longest_unstored{};
+    Duration longest_storable{};  ///< The same, of the loops that have a checkpoint to store.
     bool may_be_loading = true;
     Instant no_partners_until;
     Instant replaying_until;  ///< Its workers may yet say that any of its copies is planned.
@@ -213,9 +216,11 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   bool is_being_replaced(Instant since) const;
   bool needs_store() const;
   bool is_only_in_memory(const QuickCheckpoint& quick) const;
+  void measure_unstored();
   Duration durable_age() const;
   void abandon_slow_partners();
-  std::optional<Duration> overdue() const;
+  std::optional<Duration> overdue_at(Duration age) const;
+  std::optional<Duration> overdue() const { return overdue_at(durable_age()); }
   void wish_for_fresh_one(Duration until_next);
   void renew_durable();
   bool has_earned_promotion();

@@ -62,13 +62,27 @@ bool CheckpointKeeper::needs_store() const {
 }
 
 void CheckpointKeeper::note_under_way(const UnderWay& under_way, Duration age) {
-  attempt_->longest_unstored = longest_unstored(detail(), age, under_way);
+  attempt_->under_way = under_way.since;
+  attempt_->age = age;
+  measure_unstored();
   if (!budget_ || under_way.since.size() < 2) return;
   for (const auto& [loop, since] : under_way.since) budget_->note_under_way(loop);
 }
 
+void CheckpointKeeper::measure_unstored() {
+  const UnderWay all{attempt_->plan.get(), attempt_->under_way};
+  UnderWay storable{all.plan};
+  for (const QuickCheckpoint& quick : detail().quick_checkpoints) {
+    const auto loop = all.since.find(all.plan->outermost_loop(quick.name));
+    if (loop != all.since.end() && !quick.is_spare && is_only_in_memory(quick)) storable.since.insert(*loop);
+  }
+  attempt_->longest_unstored = longest_unstored(detail(), attempt_->age, all);
+  attempt_->longest_storable = longest_unstored(detail(), attempt_->age, storable);
+}
+
+/// It leaves out a loop that has nothing to store, since no write of the others' checkpoints would help that one.
 Duration CheckpointKeeper::durable_age() const {
-  return std::max(from_seconds(executed() - detail().durable_at), attempt_ ? attempt_->longest_unstored : Duration{});
+  return std::max(from_seconds(executed() - detail().durable_at), attempt_ ? attempt_->longest_storable : Duration{});
 }
 
 /// A loop takes no checkpoint while its last is open, so one that crawls to a distant partner goes to the store
@@ -86,8 +100,8 @@ void CheckpointKeeper::abandon_slow_partners() {
 }
 
 /// For how long a durable checkpoint has been due, whatever it costs.
-std::optional<Duration> CheckpointKeeper::overdue() const {
-  const Duration limit = context_.policy.durable_within, age = durable_age();
+std::optional<Duration> CheckpointKeeper::overdue_at(Duration age) const {
+  const Duration limit = context_.policy.durable_within;
   if (!attempt_ || !budget_ || attempt_->paused_at) return std::nullopt;
   if (std::min(age, context_.now() - refused_at_) < limit / kTriesInALimit) return std::nullopt;
   const Duration late = age - budget_->age_to_store_at(limit);
@@ -96,10 +110,9 @@ std::optional<Duration> CheckpointKeeper::overdue() const {
 
 /// A fresh checkpoint lasts longest. If none comes soon, those at hand will do.
 void CheckpointKeeper::renew_durable() {
-  const std::optional<Duration> late = overdue();
-  if (!late || has_transfers()) return;
+  if (!attempt_ || !overdue_at(std::max(durable_age(), attempt_->longest_unstored)) || has_transfers()) return;
   const Duration limit = context_.policy.durable_within, between_tries = limit / kTriesInALimit;
-  if (*late >= between_tries / 2) begin_round();
+  if (overdue() >= between_tries / 2) begin_round();
   const bool is_chosen_by_user = detail().submission->options.checkpoint_every || interval_ >= limit;
   if (!is_chosen_by_user) wish_for_fresh_one(between_tries);
 }

@@ -280,6 +280,7 @@ void CheckpointKeeper::record(store::Claim claim) {
   } else {
     for (QuickCheckpoint& quick : detail().quick_checkpoints) quick.counts |= quick.name == checkpoint.name;
   }
+  if (attempt_) measure_unstored();
   detail_->expect(claim, note_of(transfer));
   save([this, claim](bool saved) { count(claim, saved); });
 }

@@ -92,9 +92,10 @@ void begin_exposure(RunDetail& detail, uint32_t attempt) {
   for (const QuickCheckpoint& quick : detail.quick_checkpoints) exposure.inherited.push_back(quick.name);
 }
 
-void note_span(RunDetail& detail, const CheckpointName& name, Span span) {
-  std::erase_if(detail.exposure.spans,
-                [names = listed(detail, Least::taken)](const auto& entry) { return !names.contains(entry.first); });
+void note_span(RunDetail& detail, const CheckpointName& name, Span span, const std::set<CheckpointName>& in_transfer) {
+  std::erase_if(detail.exposure.spans, [&, names = listed(detail, Least::taken)](const auto& entry) {
+    return !names.contains(entry.first) && !in_transfer.contains(entry.first);
+  });
   detail.exposure.spans[name] = span;
 }
 

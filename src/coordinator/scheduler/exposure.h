@@ -22,7 +22,9 @@ struct UnderWay {
 
 /// An adopted attempt keeps what it has noted.
 void begin_exposure(RunDetail& detail, uint32_t attempt);
-void note_span(RunDetail& detail, const runtime::CheckpointName& name, protocol::Span span);
+/// Those `in_transfer` keep their spans even if they have been superseded, since they may yet become durable.
+void note_span(RunDetail& detail, const runtime::CheckpointName& name, protocol::Span span,
+               const std::set<runtime::CheckpointName>& in_transfer);
 /// Returns the seconds that the next attempt will redo. `age` is the attempt's, here and below.
 double end_exposure(RunDetail& detail, Duration age, const UnderWay& under_way);
 

@@ -64,6 +64,45 @@ TEST_F(SlowStore, AlsoBesideALoopThatIsStoredOften) {
   }
 }
 
+/// One loop takes several quick checkpoints in the time of each write.
+class TwoLoopsAndASlowStore : public SlowStore {
+ protected:
+  void SetUp() override {
+    submit({.devices = 1, .loops_are_side_by_side = true});
+    world_.quick_cost = 10ms;
+    attempt_ = world_.order(run_).attempt;
+  }
+
+  /// Returns how many became durable.
+  size_t take_checkpoints_for(Duration time) {
+    std::set<runtime::CheckpointName> stored;
+    for (; time > 0s; time -= 2s) {
+      checkpoint();
+      most_at_risk_ = std::max(most_at_risk_, live(2s, /*write=*/15s));
+      for (const Checkpoint& durable : world_.durable_detail(run_).checkpoints) stored.insert(durable.name);
+    }
+    return stored.size();
+  }
+
+  protocol::AttemptId attempt_;
+  double most_at_risk_ = 0;
+};
+
+TEST_F(TwoLoopsAndASlowStore, ACheckpointThatIsSupersededOnItsWayStillCounts) {
+  leader().pulses[attempt_] = {attempt_, true, {.loops = {{kOuter, 0, 1}}}};
+  EXPECT_LE(take_checkpoints_for(500s), 10);
+  EXPECT_LE(most_at_risk_, 100);
+  EXPECT_FALSE(has_warned_);
+}
+
+TEST_F(TwoLoopsAndASlowStore, ALoopWithNoCheckpointDoesNotHaveTheOthersStoredWithoutEnd) {
+  leader().pulses[attempt_] = {attempt_, true, {.loops = {{kOuter, 0, 1}, {kInner, 0, 1}}}};
+  const size_t stored = take_checkpoints_for(500s);
+  EXPECT_GE(stored, 5);
+  EXPECT_LE(stored, 10);
+  EXPECT_FALSE(has_warned_);
+}
+
 TEST_F(SlowStore, AlsoIfCopiesCrawlToTheirPartners) {
   submit({.devices = 1});
   leader().spreads = false;

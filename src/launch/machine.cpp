@@ -200,7 +200,9 @@ void start_machine(Supervisor& supervisor, Config config, const std::string& suf
     supervisor.hold_keepers_until(voters_leave_check(config));
   }
   for (uint32_t index = 0; index < *config.workers.count; ++index) {
-    supervisor.start(service("worker", fmt::format("worker-{}", index), workers_first ? first : second, index));
+    Service working = service("worker", fmt::format("worker-{}", index), workers_first ? first : second, index);
+    working.has_head_start = !workers_first && !config.is_temporary;  // For its runs to take fresh checkpoints.
+    supervisor.start(std::move(working));
   }
 }
 

@@ -8,6 +8,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <thread>
 
@@ -24,6 +25,7 @@ using namespace std::chrono_literals;
 
 constexpr uintmax_t kMaxLogBytes = 8 << 20;
 constexpr Duration kStopGrace = 5s;
+constexpr Duration kHeadStart = 3s;
 constexpr Duration kEchoWithin = 50ms;  // `timeout` signals its child, and then the child's group.
 constexpr int kMostTriesToStop = 3;
 constexpr int kHopelessFailures = 7;  // About 3 s, in which a killed predecessor lets go of its files.
@@ -74,6 +76,7 @@ Supervisor::Supervisor(const fs::path& directory) : signals_(take_stop_signals()
 Supervisor::~Supervisor() {
   const Instant began = Clock::now();
   if (!told_to_stop_at_) told_to_stop_at_ = began;
+  give_head_starts();
   std::set<int> orders;
   for (const Child& child : children_) orders.insert(child.service.stop_order);
   for (const int order : orders) stop(order);
@@ -149,15 +152,24 @@ void Supervisor::heed_signals(std::chrono::milliseconds wait) {
   if (sources[1].revents && read(STDIN_FILENO, buffer, sizeof buffer) <= 0) told_to_stop_at_ = now;
 }
 
+void Supervisor::give_head_starts() {
+  for (Child& child : children_) {
+    if (child.service.has_head_start) ask_to_stop(child);
+  }
+  const auto is_stopping = [](Child& child) { return child.times_asked_to_stop > 0 && !child.process->exit(); };
+  const Instant deadline = Clock::now() + kHeadStart;
+  while (!hurries_ && Clock::now() < deadline && std::ranges::any_of(children_, is_stopping)) heed_signals(2ms);
+}
+
 void Supervisor::stop(int stop_order) {
   kill_at_ = Clock::now() + kStopGrace;
   for (Child& child : children_) {
-    if (child.service.stop_order == stop_order) ask_to_stop(child);
+    if (child.service.stop_order == stop_order && child.times_asked_to_stop == 0) ask_to_stop(child);
   }
   for (; !hurries_ && Clock::now() < kill_at_; heed_signals(2ms)) {
     bool all_have_stopped = true;
     for (Child& child : children_) {
-      if (child.service.stop_order > stop_order) tend(child);
+      if (child.service.stop_order > stop_order && child.times_asked_to_stop == 0) tend(child);
       if (child.service.stop_order == stop_order) all_have_stopped &= has_stopped(child);
     }
     if (all_have_stopped) break;

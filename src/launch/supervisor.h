@@ -23,6 +23,7 @@ struct Service {
   std::function<void()> before_restart = [] {};  ///< An exception from it puts the restart off.
   std::function<void()> meanwhile = [] {};       ///< Called often while it runs. Exceptions are ignored.
   std::function<void()> on_killed = [] {};       ///< By SIGKILL, which is no fault of its own.
+  bool has_head_start = false;  ///< It is asked to stop before all others, who wait only briefly for it.
 };
 
 /// Make one, on the main thread and before any other thread starts: it takes over the process's signals.
@@ -60,6 +61,7 @@ class Supervisor {
 
   void tend(Child& child);
   void heed_signals(std::chrono::milliseconds wait);
+  void give_head_starts();
   void stop(int stop_order);
   void ask_to_stop(Child& child);
   bool has_stopped(Child& child);

@@ -195,6 +195,30 @@ def test_a_signal_to_the_whole_process_group_loses_no_checkpoint(tmp_path, how):
         assert cluster.run(job.id).state("churn").iteration >= latest
 
 
+def test_a_local_cluster_stops_its_runs_at_a_fresh_checkpoint(tmp_path):
+    with ls.LocalCluster(workers=2, dir=tmp_path) as cluster:
+        job = cluster.submit(ls.trace(churn, seed=0.1), {"seed": 0.1}, checkpoint_every=1000)
+        eventually(lambda: job.status().get("loops", {}).get("churn", {}).get("iteration", 0) > 100)
+    with ls.LocalCluster(workers=2, dir=tmp_path) as cluster:
+        job = cluster.run(job.id)
+        assert job.state("churn").iteration > 100
+        assert not job.status()["failures"]
+
+
+def test_a_local_cluster_waits_only_briefly_for_a_fresh_checkpoint(tmp_path):
+    def long_step(_, x):
+        for _ in range(300):
+            x = ls.sin(x @ x)
+        return x
+
+    graph = ls.trace(lambda k: ls.fori_loop(0, 1000, long_step, ls.ones((2000, 2000)) * k), k=0.1)
+    with ls.LocalCluster(workers=1, dir=tmp_path) as cluster:
+        job = cluster.submit(graph, {"k": 0.1})
+        eventually(lambda: job.status()["seconds"]["execute"] > 4)
+        began = time.monotonic()
+    assert time.monotonic() - began < PROMPT_SECONDS
+
+
 ORDERS = list(itertools.permutations(["coordinators", "workers", "storage", "voter"]))
 STOPS = list(itertools.product(ORDERS, [False, True]))
 

@@ -1,0 +1,9 @@
+# Ctrl-C on `loomsplit up` took no fresh checkpoint
+
+- **Found by** an independent tester (a model). Script: ctrl_c_takes_no_fresh_checkpoint.py.
+- **Showed as** a run that went back to its last periodic checkpoint, and listed the stop as a failure.
+- **Cause.** `up` stopped its coordinators first, so no scheduler heard the workers' notice.
+- **Fix.** The workers are told first, and have 3 s before the coordinators are. Those then store whatever checkpoints there are, as before. A temporary cluster skips this.
+- **Tests.** `test_a_local_cluster_stops_its_runs_at_a_fresh_checkpoint`. `test_a_local_cluster_waits_only_briefly_for_a_fresh_checkpoint` guards the bound.
+- **Cost.** A busy cluster's stop takes up to 3 s longer, and the time to store that checkpoint. A run that reaches none in 3 s still restarts from its last. If the coordinator hangs, busy workers now wait 20 s for it.
+- **Rejected.** Waiting until the workers have ended, as `loomsplit node` does. Long iterations would hold up Ctrl-C for as much as 2 minutes.

@@ -8,7 +8,7 @@ import time
 import numpy as np
 import pytest
 from issue_support import Network, aside, elusive_issue, has_ended, heavy_issue, iterating, known_issue, reach
-from launch_support import machines
+from launch_support import machines, paused, processes
 from s3_support import FaultyEndpoint, S3Server
 from site_support import SiteBucket
 from test_launch_stores import tool
@@ -107,3 +107,13 @@ def test_unreadable_object_uses_up_attempts(tmp_path):
 def test_throttled_bucket_is_called_lost(tmp_path):
     with upload_whose_reads_get(tmp_path, (503, "SlowDown")) as (coordinator, _, _):
         assert "no copy left" not in tool("await-repair", coordinator, "--timeout", 25).stderr
+
+
+@heavy_issue(240)
+def test_finished_run_waits_for_the_store_past_its_time_limit():
+    cluster, trips = ls.LocalCluster(1), 10**7
+    job = cluster.submit(stirring(16), {"trips": trips}, time_limit=30, checkpoint_every=0)
+    iterating(job)
+    with paused(processes(cluster, "store")):
+        reach(lambda: job.status()["loops"]["steps"]["iteration"] == trips)
+        assert wait_until(lambda: has_ended(job), 60)

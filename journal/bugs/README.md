@@ -10,12 +10,12 @@ Each file has one bug, or several of one cause: who found it, how it showed, its
 | --- | --- |
 | Lost data | **A snapshot of a running etcd** ([design](../trustees.md); the test is in `tests/voters`), **fast_clock_lets_abandoned_recovery_erase_work** (mended in part), **a lone coordinator's rollback**, one that resolves its own name, **a mount that no machine has**, and [rot within an hour of an object's use](rotten_object_still_confirms_an_upload.md) |
 | Privacy | **A worker with the nodes' account in a site's folder**. That seals never expire was [only argued to be sound](workers_reach_others_objects.md). |
-| Lost work | **One worker machine**, checkpoints after a stop's signal, and a coordinator that is killed while another stops |
+| Lost work | **One worker machine**, **checkpoints after a stop's signal**, iterations of over 3 s at Ctrl-C, and a coordinator that is killed while another stops |
 | Wrong values | **Tables with another's bytes**, **code that detects the export**, **a PyTorch list at one exact length**, a user's own `ExportedProgram`, **histograms' edges**, and reads from S3 without `https` |
 | Coordinators | **third_does_not_vouch_after_a_backup**, **short_rollback_stops_all_collection** (its fix was undone), and a first `recover` after a clock's correction |
 | PyTorch | **Other threads during an export**, **a cache that an eager call fills** |
 | Hung storage | **hung_folder_stops_all_users_files**, hung_folder_keeps_an_ended_runs_memory, s3_outage_stalls_users_of_folders, s3_outage_stalls_other_users_runs, s3_outage_sidelines_healthy_machines, abandoned_submissions_block_all_users_files; **one_hung_mount_hangs_the_run**, hung_mount_on_one_worker_hangs_runs; **silent_s3_node_blocks_outputs**, silent_bucket_stalls_every_write; **paused_machine_stalls_publishing**, slow_machine_holds_up_others_inputs |
-| The site's store | **unreadable_object_uses_up_attempts**, site_outage_holds_unrelated_run, **throttled_bucket_is_called_lost** (a regression), **outage_turns_a_search_into_a_loss** |
+| The site's store | **unreadable_object_uses_up_attempts**, site_outage_holds_unrelated_run, **throttled_bucket_is_called_lost** (a regression), **outage_turns_a_search_into_a_loss**, **a finished run that waits past its time limit** |
 | Memory and connections | **reading_one_value_exhausts_a_workers_machine**, copy_within_quota_exhausts_coordinator, readers_of_a_large_log_exhaust_coordinator, one_users_downloads_lock_out_everyone; **team_passes_its_memory_bound**, idle_team_keeps_its_memory, large_chunks_pass_memory_bound, strided_slice_reads_everything |
 | Restarts, drains and moves | **paused_head_hangs_its_run**, **grown_cluster_moves_run_for_ever**, **drain_never_frees_a_worker_from_a_map**, stuck_maps_are_never_set_aside, **second_drain_never_ends** (its test hasn't yet shown it), **drain_fails_or_strands_a_teams_run**, teams_run_fails_while_its_machine_reboots, **run_of_all_machines_stays_on_a_grey_one**, **team_links_for_long_after_a_crash**, **short_cut_of_scheduler_costs_an_attempt** |
 | Quotas and keys | **streamed_upload_ignores_quota**, waiting_saved_values_pass_the_quota, **equal_copy_is_refused_for_quota**, repeated_key_refused_for_its_own_output, **held_upload_cannot_be_extended**, **key_retry_refused_once_inputs_are_collected**, **sweep_with_files_submits_before_checking**, long_sweep_submits_before_checking_outputs, **long_streamed_upload_loses_its_start**, **limits_set_ahead_are_dropped** |

@@ -14,6 +14,7 @@ Each file has one bug, or several of one cause: who found it, how it showed, its
 | Wrong values | **Tables with another's bytes**, **code that detects the export**, **a PyTorch list at one exact length**, a user's own `ExportedProgram`, **histograms' edges**, and reads from S3 without `https` |
 | Coordinators | **third_does_not_vouch_after_a_backup**, **short_rollback_stops_all_collection** (its fix was undone), and a first `recover` after a clock's correction |
 | PyTorch | **Other threads during an export**, **a cache that an eager call fills** |
+| TensorFlow | [A needless failure](tensorflow_repeated_sigmoid.md) where a longer expression is spelled twice (probably a regression) |
 | Hung storage | **hung_folder_stops_all_users_files**, hung_folder_keeps_an_ended_runs_memory, s3_outage_stalls_users_of_folders, s3_outage_stalls_other_users_runs, s3_outage_sidelines_healthy_machines, abandoned_submissions_block_all_users_files; **one_hung_mount_hangs_the_run**, hung_mount_on_one_worker_hangs_runs; **silent_s3_node_blocks_outputs**, silent_bucket_stalls_every_write; **paused_machine_stalls_publishing**, slow_machine_holds_up_others_inputs |
 | The site's store | **unreadable_object_uses_up_attempts**, site_outage_holds_unrelated_run, **throttled_bucket_is_called_lost** (a regression), **outage_turns_a_search_into_a_loss**, **a finished run that waits past its time limit** |
 | Memory and connections | **reading_one_value_exhausts_a_workers_machine**, copy_within_quota_exhausts_coordinator, readers_of_a_large_log_exhaust_coordinator, one_users_downloads_lock_out_everyone; **team_passes_its_memory_bound**, idle_team_keeps_its_memory, large_chunks_pass_memory_bound, strided_slice_reads_everything |

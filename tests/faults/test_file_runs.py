@@ -122,10 +122,12 @@ def unshared_folder(root):
     admin.drain(bare.host, False)
     with pytest.raises(ls.RunFailed, match="not all workers share"):
         alone.result(120)
+    assert not (shared / "alone.npy").exists()
     admin.drain(sound.host, False)
     assert wait_until(cluster.is_whole, 120)
     with pytest.raises(ls.RunFailed, match="not all workers share"):
         spread.resume().result(120)
+    assert not (shared / "spread.npy").exists()
     with pytest.raises(ls.Refused, match="not all workers share"):
         submit("late.npy", 1)
     assert wait_until(lambda: not list(shared.iterdir()), 120)

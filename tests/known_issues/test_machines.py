@@ -7,6 +7,7 @@ import signal
 
 import numpy as np
 import psutil
+import pytest
 import requests
 from issue_support import elusive_issue, known_issue, reach
 from launch_support import API_PORT, PROGRAM, admin_login, eventually, kill, machines, paused
@@ -117,4 +118,6 @@ def test_follower_that_has_only_forgotten_its_last_entries_holds_up_collection(t
         shutil.rmtree(follower.data / "etcd")
         (follower.folder / "copy").rename(follower.data / "etcd")
         follower.start()
-        assert follower.has("confirmed") and not (follower.data / "etcd/differed").exists()
+        if not follower.has("confirmed"):
+            pytest.fail("a confirmed change was lost, which is not this issue")
+        assert not (follower.data / "etcd/differed").exists()

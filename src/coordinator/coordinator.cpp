@@ -73,7 +73,7 @@ struct Coordinator::Parts {
               [this](ByteView request) { return answer_forwarded(driver, request); }),
         election(std::in_place, etcd, election_options(options, peers.address(), driver)),
         router(driver, *election, options.credentials.among_coordinators(), options.coordinators_health),
-        lookout(std::in_place, router, driver, *election, doorman, store_watch, options.lacks_site),
+        lookout(std::in_place, router, driver, *election, doorman, store_watch),
         usher(std::in_place, router, driver, store_watch),
         janitor(std::in_place, router, etcd, store,
                 JanitorOptions{.next_return = [this] { return store_watch.next_return(); },

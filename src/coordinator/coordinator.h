@@ -30,8 +30,7 @@ struct Options {
   std::function<CoordinatorsHealth()> coordinators_health = [] { return CoordinatorsHealth(); };
   store::CheckStore check_store;
   bool has_site = false;
-  std::function<store::Site*()> site = [] { return nullptr; };  ///< Null until it is in use.
-  std::function<bool()> lacks_site = [] { return false; };      ///< Whether that is down. It must not block.
+  std::function<store::Site*()> site = [] { return nullptr; };                ///< Null until it is in use.
   std::function<store::Sealing()> sealing = [] { return store::Sealing(); };  ///< It must not block.
   Command compiler;                                                           ///< See `Compilers`.
   Descriptor black_box = BlackBox::make_memory();

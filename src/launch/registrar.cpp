@@ -104,12 +104,6 @@ store::Site* Registrar::site() const {
   return is_site_unused_ ? nullptr : site_.get();
 }
 
-bool Registrar::lacks_site() const {
-  const std::lock_guard lock(mutex_);
-  return site_ && !is_site_unused_ &&
-         std::ranges::none_of(watches_, [](const Watch& one) { return one.site && one.site->failure.empty(); });
-}
-
 void Registrar::note_site(size_t node, std::optional<store::SiteReport> report) {
   const std::lock_guard lock(mutex_);
   watches_[node].site = std::move(report);

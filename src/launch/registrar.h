@@ -27,8 +27,6 @@ class Registrar {
   store::Sealing sealing() const;
   /// Null if the cluster has none, or has yet to use it.
   store::Site* site() const;
-  /// Whether it has one, which no node that answers can use.
-  bool lacks_site() const;
   /// Asks the node and the records afresh. Throws `unavailable` unless those name its store and its process.
   /// The node then knows of every replacement so far.
   void check(size_t node);

@@ -170,7 +170,6 @@ bool coordinate(const Config& config) {
        .check_store = [&](size_t node) { registrar.check(node); },
        .has_site = !config.site_store.location.empty(),
        .site = [&] { return registrar.site(); },
-       .lacks_site = [&] { return registrar.lacks_site(); },
        .sealing = [&] { return registrar.sealing(); },
        .compiler = {"/proc/self/exe", {program_invocation_name, kRoleCommand, "compiler"}},
        .black_box = Descriptor(STDIN_FILENO),

@@ -111,6 +111,15 @@ struct CopyId {
   void serialize(auto& archive) { archive(attempt, name, rank); }
 };
 
+/// What an attempt couldn't use, for an outage that may pass.
+struct Storage {
+  std::string name;  ///< For people, such as "the folder /data/ada".
+  std::string path;  ///< Of a user's file there, unless it is for a chunk.
+  std::optional<store::ChunkRef> chunk;
+
+  void serialize(auto& archive) { archive(name, path, chunk); }
+};
+
 /// A stretch of an attempt, counted from when the worker heard of that.
 struct Span {
   Duration from{};

@@ -255,6 +255,7 @@ enum class FailureKind : uint8_t {
   store_full,
   out_of_memory,  ///< The system refused memory, or a thread.
   file,           ///< One of the user's own can't be used. See `files::Unusable`.
+  storage,        ///< A user's folder, S3 or the site's store fails or is silent.
 };
 
 struct AttemptFailed {
@@ -264,8 +265,9 @@ struct AttemptFailed {
   plan::Rank peer = 0;
   runtime::CheckpointName checkpoint;
   bool is_lost = false;  ///< Every storage node has answered that it lacks a chunk.
+  Storage storage;
 
-  void serialize(auto& archive) { archive(attempt, kind, message, peer, checkpoint, is_lost); }
+  void serialize(auto& archive) { archive(attempt, kind, message, peer, checkpoint, is_lost, storage); }
 };
 
 /// The answer to `EndAttempt`, once the attempt computes no more and its memory is free.
@@ -294,6 +296,14 @@ struct RollCalled {
   void serialize(auto& archive) { archive(number, unreached, reaches_store); }
 };
 
+struct StorageTried {
+  uint64_t run = 0;
+  uint64_t number = 0;
+  bool is_reached = false;
+
+  void serialize(auto& archive) { archive(run, number, is_reached); }
+};
+
 /// From a worker that has been told to stop, until a `LeaveAnswer` lets it.
 struct MayILeave {
   void serialize(auto& /*archive*/) {}
@@ -309,7 +319,7 @@ struct MayVoterLeave {
 using ToScheduler =
     std::variant<Hello, WorkerHeartbeat, NeedPlan, CheckpointPart, Logged, AttemptFinished, AttemptFailed,
                  OperationFailed, AttemptGone, ProbeHeard, CopyHeld, CopySpread, SettledBefore, ReplayDone, RoutesTimed,
-                 AttemptPulse, RollCalled, MayILeave, ChunksStored, MayVoterLeave>;
+                 AttemptPulse, RollCalled, MayILeave, ChunksStored, MayVoterLeave, StorageTried>;
 
 /// Of the logged values in a message.
 inline size_t logged_bytes(const ToScheduler& message) {

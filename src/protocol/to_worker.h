@@ -267,6 +267,16 @@ struct CallRoll {
   void serialize(auto& archive) { archive(number, machines); }
 };
 
+/// Goes to one worker on each machine while a run waits for a user's storage. It answers with `StorageTried`.
+struct TryStorage {
+  uint64_t run = 0;
+  uint64_t number = 0;
+  files::Access access;
+  Storage storage;
+
+  void serialize(auto& archive) { archive(run, number, access, storage); }
+};
+
 struct LeaveAnswer {
   bool is_needed = false;  ///< Checkpoints that it holds are on their way to the store.
 
@@ -278,8 +288,9 @@ struct NameTaken {
   void serialize(auto&) {}
 };
 
-using ToWorker = std::variant<Welcome, SchedulerHeartbeat, StartAttempt, EndAttempt, CheckpointSettled, FailureFound,
-                              LinkProbe, CheckpointsWanted, SpreadCopy, DropCopy, Adopt, LogSaved, LogHeard, TimeRoutes,
-                              CallRoll, LeaveAnswer, NameTaken, CheckpointsSpaced, PauseAttempt, Lend, LeaveRoom>;
+using ToWorker =
+    std::variant<Welcome, SchedulerHeartbeat, StartAttempt, EndAttempt, CheckpointSettled, FailureFound, LinkProbe,
+                 CheckpointsWanted, SpreadCopy, DropCopy, Adopt, LogSaved, LogHeard, TimeRoutes, CallRoll, LeaveAnswer,
+                 NameTaken, CheckpointsSpaced, PauseAttempt, Lend, LeaveRoom, TryStorage>;
 
 }  // namespace loomsplit::protocol

@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "store/requests.h"
 #include "store/seals.h"
+#include "store/unreadable.h"
 
 namespace loomsplit::store {
 namespace {
@@ -29,11 +30,11 @@ class Failures {
     return std::nullopt;
   }
 
-  /// Throws `unavailable`, unless enough nodes agree on a cause that a retry won't cure.
-  [[noreturn]] void raise(std::string message, size_t tolerated) const {
+  /// It is `unavailable`, unless enough nodes agree on a cause that a retry won't cure.
+  Error sum_up(std::string message, size_t tolerated) const {
     for (const Error& error : errors_) message += fmt::format("; {}", error.what());
     const std::optional<ErrorKind> kind = shared_by_more_than(tolerated);
-    throw Error(kind == ErrorKind::refused || kind == ErrorKind::denied ? *kind : ErrorKind::unavailable, message);
+    return {kind == ErrorKind::refused || kind == ErrorKind::denied ? *kind : ErrorKind::unavailable, message};
   }
 
  private:
@@ -69,7 +70,8 @@ std::optional<Bytes> search(NodeSet& nodes, const ChunkRef& chunk, ByteView requ
     }
   }
   if (failures.empty()) return std::nullopt;
-  failures.raise(fmt::format("can't read the chunk {} now", to_hex(chunk.digest)), order.size() - 1);
+  const std::string message = fmt::format("can't read the chunk {} now", to_hex(chunk.digest));
+  throw Unreadable(failures.sum_up(message, order.size() - 1), chunk);
 }
 
 Bytes find_copy(NodeSet& nodes, const ChunkRef& chunk, const Request& wanted, uint64_t bytes,
@@ -109,7 +111,7 @@ Seal write_copies(NodeSet& nodes, const Digest& digest, ByteView bytes, Grace gr
   Failures failures;
   for (std::vector<Answer> stored; stored.size() < nodes.majority();) {
     if (inquiry.unanswered() == 0 || failures.shared_by_more_than(tolerated))
-      failures.raise("can't store a chunk", tolerated);
+      throw failures.sum_up("can't store a chunk", tolerated);
     const std::optional<Answer> answer =
         inquiry.next([&] { return rest.empty() ? Instant::max() : overdue_at(latest()); });
     const bool keeps_it = answer && pass_on.contains(answer->node) && !will_pass_on(answer->reply);
@@ -182,7 +184,7 @@ std::vector<ChunkRef> keep_copies(NodeSet& nodes, std::span<const ChunkRef> chun
     const bool only_ties_left = std::ranges::all_of(tallies, is_heard);
     const std::optional<Answer> answer = inquiry.next(only_ties_left ? Clock::now() + kTieBreakTime : Instant::max());
     if (!answer && only_ties_left) break;
-    if (!answer) failures.raise("can't tell which chunks the store has", tolerated);
+    if (!answer) throw failures.sum_up("can't tell which chunks the store has", tolerated);
     if (answer->error) failures.add(*answer->error);
     if (!answer->error) count(counted.emplace_back(*answer), 1);
     for (const Answer& replaced : inquiry.take_replaced(counted)) count(replaced, -1);

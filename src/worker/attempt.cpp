@@ -4,6 +4,9 @@
 
 #include <algorithm>
 
+#include "files/outage.h"
+#include "store/unreadable.h"
+
 namespace loomsplit::worker {
 namespace {
 
@@ -48,6 +51,13 @@ bool Attempt::guarded(const AttemptFailed& failure, const Work& work) noexcept {
     return true;
   } catch (const files::Unusable& error) {
     fail_attempt({.kind = FailureKind::file, .message = error.what()});
+  } catch (const files::Outage& error) {
+    fail_attempt({.kind = FailureKind::storage, .message = error.what(), .storage = {error.storage, error.path}});
+  } catch (const store::Unreadable& error) {
+    const bool is_sites = error.is_the_sites_fault();
+    fail_attempt({.kind = is_sites ? FailureKind::storage : FailureKind::store,
+                  .message = error.what(),
+                  .storage = {.name = std::string(is_sites ? store::kSitesStore : "the store"), .chunk = error.chunk}});
   } catch (const Error& error) {
     const bool is_full = failure.kind == FailureKind::store && error.kind() == ErrorKind::refused;
     fail_attempt({.kind = is_full ? FailureKind::store_full : failure.kind,
@@ -132,6 +142,8 @@ runtime::Resume Attempt::load_resume(const protocol::ResumePoint& point) {
   guarded({.kind = FailureKind::checkpoint_unreadable, .checkpoint = point.name}, [&] {
     try {
       resume = point.held.empty() ? host_.load_checkpoint(plan, point, over_) : shelf_.resume(plan, point, over_);
+    } catch (const store::Unreadable&) {
+      throw;
     } catch (const Error& error) {
       // The scheduler deletes a durable checkpoint that is unreadable, so that takes proof.
       if (!point.held.empty() || error.kind() == ErrorKind::not_found || error.kind() == ErrorKind::invalid) throw;

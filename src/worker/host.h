@@ -122,6 +122,8 @@ class Host {
                                                                 const std::atomic<bool>& /*abandoned*/) {
     return {};
   }
+  /// Throws `unavailable` if this machine can't use that storage of a user's just now. It must not wait without bound.
+  virtual void try_storage(const files::Access& /*access*/, const protocol::Storage& /*storage*/) {}
   /// `before_chunk` may throw, which ends the write.
   virtual store::Blob put_checkpoint(ByteView pieces, store::Claim claim,
                                      const std::function<void()>& before_chunk) = 0;

@@ -6,6 +6,7 @@
 
 #include "worker/attempt.h"
 #include "worker/scheduler_link.h"
+#include "worker/storage_trials.h"
 
 namespace loomsplit::worker {
 
@@ -68,6 +69,7 @@ class Worker {
   void obey(const protocol::DropCopy& order, const Scheduler& /*scheduler*/) { shelf_.drop(order.copy); }
   void obey(const protocol::TimeRoutes& order, const Scheduler& scheduler);
   void obey(const protocol::CallRoll& order, const Scheduler& scheduler);
+  void obey(const protocol::TryStorage& order, const Scheduler& scheduler) { trials_.answer(order, scheduler); }
   void obey(const protocol::LeaveAnswer& answer, const Scheduler& /*scheduler*/) { is_needed_ = answer.is_needed; }
   static void obey(const protocol::LinkProbe& order, const Scheduler& scheduler);
   static void obey(const protocol::NameTaken& /*order*/, const Scheduler& /*scheduler*/) {}
@@ -85,6 +87,7 @@ class Worker {
   Host& host_;
   const Limits limits_;
   Shelf shelf_;
+  StorageTrials trials_{host_};
   std::mutex mutex_;  ///< Never held while waiting for the mesh, which a stuck compute thread may have locked.
   Attempts attempts_;
   std::map<protocol::AttemptId, Loan> loans_;

@@ -348,11 +348,8 @@ struct Reach {
   std::vector<StrandedWorker> stranded;  ///< Sorted.
   std::vector<std::string> silent_nodes;
   uint32_t store_shortfall = 0;  ///< See `NodeWatch::shortfall`.
-  bool lacks_site_store = false;
 
-  void serialize(auto& archive) {
-    archive(name, address, elected, stranded, silent_nodes, store_shortfall, lacks_site_store);
-  }
+  void serialize(auto& archive) { archive(name, address, elected, stranded, silent_nodes, store_shortfall); }
 };
 
 }  // namespace call

@@ -131,6 +131,7 @@ struct Context {
   std::map<std::string, CountedChunks> counted_chunks;
   /// So many storage nodes are silent that some chunks can't be written.
   bool store_lacks_nodes = false;
+  uint64_t storage_questions = 0;  ///< See `StorageWatch`.
   /// Null for one that is just a record.
   std::function<Run*(RunId)> find_run;
   /// Something has happened that may let a waiting run start.

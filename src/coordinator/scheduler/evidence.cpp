@@ -151,11 +151,12 @@ void Evidence::note_progress(RunId run, Duration attempt_age,
 }
 
 void Evidence::overlook_mishaps(RunId run) {
-  for (auto& [charge, doubt] : findings_.at(run)) doubt.until = {};
+  cut_off_.erase(run);
+  for (auto& [charge, doubt] : findings_[run]) doubt.until = {};
 }
 
 WorkerIds Evidence::avoided_by(RunId run, Instant when) const {
-  WorkerIds workers;
+  WorkerIds workers = cut_off_.contains(run) ? cut_off_.at(run) : WorkerIds();
   if (!findings_.contains(run)) return workers;
   for (const auto& [charge, doubt] : findings_.at(run)) {
     if (when < doubt.until) workers.insert(doubt.workers.begin(), doubt.workers.end());

@@ -70,12 +70,17 @@ class Evidence {
   /// Once a run has got further than its mishaps, all runs avoid the machines that it did without.
   void note_progress(RunId run, Duration attempt_age, const std::function<bool(const protocol::WorkerId&)>& uses,
                      Instant now);
+  /// Those that can't reach its user's storage.
+  void set_cut_off(RunId run, WorkerIds workers) { cut_off_[run] = std::move(workers); }
   /// The run fits nowhere else.
   void overlook_mishaps(RunId run);
-  /// The workers of its mishaps that held until after that time.
+  /// The workers of its mishaps that held until after that time, and those that are cut off.
   WorkerIds avoided_by(RunId run, Instant when) const;
 
-  void forget(RunId run) { findings_.erase(run); }
+  void forget(RunId run) {
+    findings_.erase(run);
+    cut_off_.erase(run);
+  }
   /// A worker that has left explains its cuts, and one that is restarted all else. But a cut between machines holds for
   /// as long as roll calls confirm it.
   void forget(const protocol::WorkerId& worker, bool was_restarted);
@@ -151,6 +156,7 @@ class Evidence {
   bool weigh_grey(const Charge& charge, uint32_t count, uint32_t least, double slowdown, size_t machines, Instant now);
 
   std::map<RunId, Findings> findings_;  ///< By the run for which they hold.
+  std::map<RunId, WorkerIds> cut_off_;
   std::set<std::string> drained_, outsiders_;
   Verdict verdict_;
   Instant next_update_;

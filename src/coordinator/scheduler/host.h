@@ -49,6 +49,10 @@ class Host {
   virtual void save(std::function<Bytes()> encode, Done<store::Blob> done) = 0;
   /// Frees the chunks of a checkpoint that no durable record names. If that fails, collection does it.
   virtual void release(store::Claim /*claim*/) {}
+  /// Reads a byte of it through the storage nodes.
+  virtual void try_chunk(const store::ChunkRef& /*chunk*/, const Done<std::monostate>& /*done*/) {
+    fail(ErrorKind::internal, "this world's workers name no chunks");
+  }
   /// The document is not inline.
   /// With `read_early_values`.
   virtual void load_detail(Document document, Done<RunDetail> done) = 0;

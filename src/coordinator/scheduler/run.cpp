@@ -137,17 +137,6 @@ void Run::stumble(const Problem& problem, std::string_view doing) {
                              .reason = message + "; it will be tried again"};
 }
 
-/// Call it again and again while the run can't go on. An outage is over once that has ceased for a while.
-bool Run::gives_up_waiting(const std::string& cause) {
-  constexpr Duration kOverAfter = std::chrono::minutes(2);
-  const Instant now = context_.now();
-  outage_ = {outage_ && now - outage_->last < kOverAfter ? outage_->first : now, now};
-  if (outage_->lasted() < kLongestOutage || is_winding_down()) return false;
-  end(RunState::failed, fmt::format("it has waited for {:g} s: {}", to_seconds(kLongestOutage), cause),
-      /*resumable=*/true);
-  return true;
-}
-
 /// Keeps its figures. The phase must change next.
 void Run::close_attempt() {
   context_.registry.transfers(id_) += attempt().transfers();
@@ -266,8 +255,7 @@ void Run::tick() {
   }
   const Awaited awaited = in<phase::Waiting>() ? in<phase::Waiting>()->awaited : Awaited::nothing;
   if (awaited == Awaited::roll_call && !context_.roll_call.is_awaited(now)) end_fetch();
-  if (awaited == Awaited::store && detail_->trouble().empty() && !context_.store_lacks_nodes) end_fetch();
-  if (awaited == Awaited::store && gives_up_waiting("the store is unavailable")) return;
+  tend_storage();
   if (has_ended(record().state) || is_winding_down()) return;
   heed_notice();
   leave_drained();
@@ -292,7 +280,7 @@ void Run::tick() {
 void Run::store_outcome(RunState state, std::string error) {
   if (is_winding_down()) return let_go();
   if (!in<phase::Storing>()) {
-    phase::Storing storing;
+    phase::Storing storing{context_.now()};
     if (attempt().has_finished()) {
       storing.finishers = attempt().parts();
       context_.counters.computed_seconds += attempt().computed_seconds();
@@ -335,6 +323,7 @@ void Run::record_end(RunState state, std::string error, bool resumable) {
   context_.queue.remove(record());
   context_.admission_due = true;
   context_.pool.evidence().forget(id_);
+  storage_.reset();
   RunRecord& record = context_.registry.end(id_, state);
   record.error = std::move(error);
   record.resumable = resumable;

@@ -6,6 +6,7 @@
 #include "coordinator/scheduler/detail_keeper.h"
 #include "coordinator/scheduler/log_turns.h"
 #include "coordinator/scheduler/run_phases.h"
+#include "coordinator/scheduler/storage_watch.h"
 
 namespace loomsplit::coordinator {
 
@@ -14,7 +15,7 @@ inline constexpr std::string_view kFilledTheQuota = "its logged and saved values
 
 /// A run that has started fails, resumably, once there has been no worker at all for this long.
 constexpr Duration kWorkerWait = std::chrono::minutes(5);
-/// And this long for the store to give what it needs to start, or to be taken over.
+/// And this long for any storage, or to be taken over.
 constexpr Duration kLongestOutage = std::chrono::hours(1);
 /// A run that has waited for so long gets, or gives, a turn out of order.
 constexpr Duration kOverdue = std::chrono::seconds(10);
@@ -164,6 +165,14 @@ class Run {
   /// Once it has ended: gives up the checkpoint that it is still taking or storing.
   void stop_saving();
 
+  // These are in run_storage.cpp.
+  void receive(const Worker& sender, const protocol::StorageTried& answer) {
+    if (storage_) storage_->hear(sender.hello.machine, answer);
+  }
+  /// For one that other runs may not need, so that it must keep nothing from them.
+  bool awaits_storage() const;
+  void add_storage_warnings(std::set<std::string>& warnings) const;
+
   // These are in run_adoption.cpp.
   /// Whether the last scheduler may have left the run with an attempt.
   static bool may_have_attempt(const Context& context, const RunRecord& record);
@@ -245,7 +254,6 @@ class Run {
   /// Its adopted attempt may have taken one long ago, at which a move would lose the work since.
   bool may_hear_of_old_checkpoint() const;
   void tend_checkpoints();
-  bool gives_up_waiting(const std::string& cause);
   Duration stint() const { return in<phase::Working>() ? in<phase::Working>()->stint->age() : Duration{}; }
 
   bool is_paused() const { return in<phase::Stopping>() && in<phase::Stopping>()->stop.paused_at; }
@@ -306,8 +314,14 @@ class Run {
   void note_progress(Duration age);
   void draw_conclusions();
   void do_without(const runtime::CheckpointName& name, const Setback& setback);
-  void if_store_works(std::function<void()> action);
   void acknowledge_log();
+
+  // These are in run_storage.cpp.
+  void if_store_works(const protocol::AttemptFailed& failed, std::function<void()> action);
+  void await_storage(const std::string& machine, const protocol::AttemptFailed& failed);
+  void tend_storage();
+  bool gives_up_waiting(const std::string& cause);
+  void give_up_waiting(const std::string& cause);
 
   // These are in run_copies.cpp.
   bool is_parked() const;
@@ -365,6 +379,7 @@ class Run {
     Duration lasted() const { return last - first; }
   };
   std::optional<Outage> outage_;
+  std::optional<StorageWatch> storage_;  ///< From the first attempt that storage has failed, until the run's end.
   std::optional<Instant> lacks_room_since_;
   uint32_t strikes_in_haste_ = 0;  ///< Since an attempt that was at work lost a worker.
   Duration time_to_secure_{};

@@ -17,8 +17,6 @@ void Run::publish_outputs() {
     const auto* problem = std::get_if<Problem>(&result);
     if (problem == nullptr) return end(RunState::succeeded, "", /*resumable=*/false);
     if (problem->kind != ErrorKind::unavailable) return end(RunState::failed, problem->message, /*resumable=*/true);
-    if (record().seconds.execute - record().limit_from > record().time_limit)
-      return end(RunState::failed, "it reached its time limit, as " + problem->message, /*resumable=*/true);
     in<phase::Storing>()->publishing_trouble = problem->message;
     publish_outputs();
   };

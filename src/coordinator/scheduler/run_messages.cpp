@@ -113,9 +113,12 @@ void Run::receive(plan::Rank rank, const protocol::AttemptFailed& failed) {
       context_.roll_call.confirm(context_.now());
       set_back({reporter, "couldn't use the store: " + failed.message});
       // The store may have been down for just a moment.
-      return if_store_works([this, hello = worker.hello, age] {
+      return if_store_works(failed, [this, hello = worker.hello, age] {
         note_mishap(hello, {"keeps failing to use the store", /*excused=*/1, age});
       });
+    case FailureKind::storage:
+      set_back({.cause = fmt::format("on the machine {}, {}", machine, failed.message), .strikes = 0});
+      return await_storage(machine, failed);
     case FailureKind::file:
       if (is_winding_down()) return let_go();
       wait_again();  // No last checkpoint can come.
@@ -151,21 +154,7 @@ void Run::do_without(const runtime::CheckpointName& name, const Setback& setback
   const bool is_known = !attempt().was_adopted(), is_quick = attempt().resumes_from_memory(name);
   set_back(setback);
   if (is_quick) return checkpoints_->mark_unreachable(name);
-  if (is_known) if_store_works([this, name] { checkpoints_->forget_durable(name); });
-}
-
-/// An outage of the store says nothing against one checkpoint or one worker, and further attempts would only be used
-/// up. So the next waits to know, and for the outage's end.
-void Run::if_store_works(std::function<void()> action) {
-  if (!in<phase::Waiting>()) return;
-  in<phase::Waiting>()->awaited = phase::Preparing::Awaited::store_check;
-  detail_->save(in_this_phase([this, action = std::move(action)](bool saved) {
-    if (!saved || context_.store_lacks_nodes)
-      return await(phase::Preparing::Awaited::store, "the store is unavailable");
-    action();
-    if (!context_.roll_call.is_awaited(context_.now())) return end_fetch();
-    await(phase::Preparing::Awaited::roll_call, "the machines are checking whether they reach the store");
-  }));
+  if (is_known) if_store_works({}, [this, name] { checkpoints_->forget_durable(name); });
 }
 
 }  // namespace loomsplit::coordinator

@@ -18,7 +18,7 @@ namespace phase {
 
 /// The phases in which the run fetches what it needs, one thing at a time.
 struct Preparing {
-  enum class Awaited : uint8_t { nothing, document, forecast, plan, store_check, store, roll_call };
+  enum class Awaited : uint8_t { nothing, document, forecast, plan, store_check, store, storage, roll_call };
 
   Awaited awaited = Awaited::nothing;
   std::optional<Instant> not_before;
@@ -85,6 +85,7 @@ struct Stopping : Working {
 
 /// Its outcome is on its way to the store.
 struct Storing {
+  Instant since;
   /// Workers that keep their finished parts until the result is durable.
   std::vector<std::pair<ChannelId, protocol::AttemptId>> finishers;
   bool is_publishing = false;

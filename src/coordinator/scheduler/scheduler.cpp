@@ -104,6 +104,8 @@ void Scheduler::receive(ChannelId channel, protocol::ToScheduler message) {
             context_.roll_call.hear(*worker, std::move(content), now);
           } else if constexpr (std::is_same_v<Message, protocol::AttemptGone>) {
             if (worker->machine->release(*worker, content.attempt)) context_.admission_due = true;
+          } else if constexpr (std::is_same_v<Message, protocol::StorageTried>) {
+            if (runs_.contains(content.run)) run(content.run).receive(*worker, content);
           } else if constexpr (std::is_same_v<Message, protocol::CopyHeld>) {
             hear(*worker, content);
           } else if constexpr (std::is_same_v<Message, protocol::CopySpread>) {
@@ -525,7 +527,7 @@ void Scheduler::admit() {
   std::vector<Run*> restarts;
   for (const auto& [id, run] : runs_) {
     run->proceed();
-    if (run->is_coming_back()) restarts.push_back(run.get());
+    if (run->is_coming_back() && !run->awaits_storage()) restarts.push_back(run.get());
   }
   admission_.pass(std::move(restarts));
   const uint64_t bytes = context_.pool.known_bytes(context_.now());

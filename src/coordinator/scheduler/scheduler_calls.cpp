@@ -302,13 +302,16 @@ Census Scheduler::answer(const Caller& /*caller*/, const call::Count& count) {
         "a run has over {:g} s of work that no durable checkpoint holds, since the store is too slow, full or away",
         to_seconds(context_.policy.durable_within)));
   }
+  std::set<std::string> of_storage;
+  for (const auto& [id, run] : runs_) run->add_storage_warnings(of_storage);
+  std::ranges::copy(of_storage, std::back_inserter(census.problems));
   if (!obstacle_to_collection_.empty()) census.problems.push_back("nothing is collected: " + obstacle_to_collection_);
   return census;
 }
 
 std::optional<Successor> Scheduler::answer(const Caller& caller, call::Reach& reach) {
   require_admin(caller, "say what a coordinator reaches");
-  if (reach.elected) context_.store_lacks_nodes = reach.store_shortfall > 0 || reach.lacks_site_store;
+  if (reach.elected) context_.store_lacks_nodes = reach.store_shortfall > 0;
   const std::optional<Successor> successor = handover_.hear(std::move(reach), context_.now());
   return context_.clock.has_just_woken() ? std::nullopt : successor;  // The reports may be from before its pause.
 }

@@ -39,8 +39,7 @@ void Lookout::report() {
                     .address = election_.options().address,
                     .elected = term.has_value(),
                     .stranded = doorman_.stranded(),
-                    .silent_nodes = store_.silent(),
-                    .lacks_site_store = lacks_site_()};
+                    .silent_nodes = store_.silent()};
   reach.store_shortfall = store_.shortfall(term ? reach.silent_nodes.size() : store_.doubtful());
   const std::optional<Successor> successor = router_.call({.admin = true}, std::move(reach), 3 * kReachPeriod);
   if (term && successor && election_.hand_over(*term, successor->name, successor->address)) {

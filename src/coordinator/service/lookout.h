@@ -25,14 +25,8 @@ class Doorman {
 /// It also keeps its own scheduler's retention at the longest that any coordinator has.
 class Lookout {
  public:
-  Lookout(Router& router, Driver& driver, state::Election& election, Doorman& doorman, const store::NodeWatch& store,
-          std::function<bool()> lacks_site)
-      : router_(router),
-        driver_(driver),
-        election_(election),
-        doorman_(doorman),
-        store_(store),
-        lacks_site_(std::move(lacks_site)) {}
+  Lookout(Router& router, Driver& driver, state::Election& election, Doorman& doorman, const store::NodeWatch& store)
+      : router_(router), driver_(driver), election_(election), doorman_(doorman), store_(store) {}
 
  private:
   void watch(const std::stop_token& stop);
@@ -43,7 +37,6 @@ class Lookout {
   state::Election& election_;
   Doorman& doorman_;
   const store::NodeWatch& store_;
-  const std::function<bool()> lacks_site_;
   std::jthread thread_{[this](const std::stop_token& stop) { watch(stop); }};
 };
 

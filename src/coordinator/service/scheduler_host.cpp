@@ -185,6 +185,15 @@ void SchedulerHost::release(store::Claim claim) {
   resources_.for_store.submit([&store = resources_.store, claim] { store.release(claim); });
 }
 
+void SchedulerHost::try_chunk(const store::ChunkRef& chunk, const Done<std::monostate>& done) {
+  const auto work = [this, chunk] {
+    char first = 0;
+    resources_.store.read(store::Blob{{chunk}}, 0, {&first, 1});
+    return std::monostate();
+  };
+  offload<std::monostate>(resources_.for_trying_chunks, work, done);
+}
+
 void SchedulerHost::load_detail(Document document, Done<RunDetail> done) {
   offload<RunDetail>(
       resources_.for_store,

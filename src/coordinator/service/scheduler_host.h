@@ -35,6 +35,7 @@ struct HostResources {
   net::ThreadPool for_files;
   net::Credentials credentials;
   files::Notary notary;
+  net::ThreadPool for_trying_chunks{4};  ///< Those may be slow to fail, and other runs' saves mustn't wait.
   /// Of the scheduler's thread. Reading the records may take any time, so it is never while that lasts.
   std::atomic<Instant> turn_began = Instant::max();
   std::atomic<Duration> least_retention{};
@@ -65,6 +66,7 @@ class SchedulerHost : public Host, public std::enable_shared_from_this<Scheduler
   void commit(Changes changes, std::function<void()> done) override;
   void save(std::function<Bytes()> encode, Done<store::Blob> done) override;
   void release(store::Claim claim) override;
+  void try_chunk(const store::ChunkRef& chunk, const Done<std::monostate>& done) override;
   void load_detail(Document document, Done<RunDetail> done) override;
   void survey(store::Blob graph, Requester requester, Done<SurveyPtr> done) override;
   void compile(Source source, partition::Target target, Requester requester, Done<PlanPtr> done) override;

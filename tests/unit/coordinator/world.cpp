@@ -319,6 +319,10 @@ void World::send(ChannelId channel, protocol::ToWorker message) {
   if (const auto* drop = std::get_if<protocol::DropCopy>(&message)) worker->copies.erase(drop->copy);
   if (const auto* order = std::get_if<protocol::CallRoll>(&message); order && worker->beating)
     call_roll(*worker, *order);
+  if (const auto* order = std::get_if<protocol::TryStorage>(&message)) {
+    const protocol::StorageTried answer{order->run, order->number, !cut_from_files.contains(worker->hello.machine)};
+    others_.emplace_back([this, channel, answer] { scheduler_->receive(channel, answer); });
+  }
   if (const auto* trial = std::get_if<protocol::TimeRoutes>(&message)) worker->trial = *trial;
   if (const auto* probe = std::get_if<protocol::LinkProbe>(&message)) {
     worker->probed = true;
@@ -328,6 +332,10 @@ void World::send(ChannelId channel, protocol::ToWorker message) {
     worker->settled.push_back(settled->loop);
     worker->interval = settled->interval.value_or(worker->interval);
   }
+}
+
+void World::try_chunk(const store::ChunkRef& /*chunk*/, const Done<std::monostate>& done) {
+  others_.emplace_back([this, done] { chunks_unreadable ? done(Problem{ErrorKind::unavailable}) : done({}); });
 }
 
 void World::disconnect(ChannelId channel) {

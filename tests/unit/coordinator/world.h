@@ -138,6 +138,8 @@ class World : public Host {
   std::optional<ErrorKind> compile_error;
   bool store_down = false;
   std::set<ChannelId> cut_from_store;
+  std::set<std::string> cut_from_files;  ///< Machines.
+  bool chunks_unreadable = false;
   std::set<std::string> parted;      ///< Machines that roll calls find cut from all others.
   bool links_are_only_full = false;  ///< Otherwise a complaint of silence comes from a cut, which lasts for a second.
   size_t roll_calls = 0;
@@ -160,6 +162,7 @@ class World : public Host {
   Outflow outflow(ChannelId channel, uint16_t port) override;
   void commit(Changes changes, std::function<void()> done) override;
   void save(std::function<Bytes()> encode, Done<store::Blob> done) override;
+  void try_chunk(const store::ChunkRef& chunk, const Done<std::monostate>& done) override;
   void load_detail(Document document, Done<RunDetail> done) override;
   void survey(store::Blob graph, Requester requester, Done<SurveyPtr> done) override;
   void compile(Source source, partition::Target target, Requester requester, Done<PlanPtr> done) override;

@@ -166,9 +166,10 @@ void bind_files(py::module_& module) {
   });
   module.def("full_path", &files::full_path);
   module.def("folder_to_list", &files::folder_to_list);
-  module.def("type_in_file", [](const std::string& program, const std::string& path, const std::string& name) {
+  module.def("tiling_of_file", [](const std::string& program, const std::string& path, const std::string& name) {
     return without_gil([&] {
-      return files::Reader(files::Machine::of_client(program), files::kOwnRights, {path, name}).tiling().type;
+      const files::Reader reader(files::Machine::of_client(program), files::kOwnRights, {path, name});
+      return std::pair(reader.tiling().type, reader.tiling().tile);
     });
   });
   module.def("read_file_box",

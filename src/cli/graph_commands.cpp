@@ -64,14 +64,15 @@ Json to_json(const partition::LoopFigures& loop) {
 Json to_json(const partition::Explanation& explanation) {
   Json workers = Json::array(), loops = Json::array();
   for (const partition::WorkerFigures& worker : explanation.workers) {
-    workers.push_back({{"rank", worker.rank},
-                       {"team", worker.team},
-                       {"operations", worker.operations},
-                       {"blocks", worker.blocks},
-                       {"peers", worker.peers},
-                       {"received_bytes", worker.received_bytes},
-                       {"memory_bytes", worker.memory.total()},
-                       {"array_bytes", worker.memory.inputs + worker.memory.slots + worker.memory.scratch}});
+    workers.push_back(
+        {{"rank", worker.rank},
+         {"team", worker.team},
+         {"operations", worker.operations},
+         {"blocks", worker.blocks},
+         {"peers", worker.peers},
+         {"received_bytes", worker.received_bytes},
+         {"memory_bytes", worker.memory.total()},
+         {"array_bytes", worker.memory.inputs + worker.memory.slots + worker.memory.scratch + worker.memory.team}});
   }
   for (const auto& loop : explanation.loops) loops.push_back(to_json(loop));
   return {{"operations", explanation.operations},

@@ -29,6 +29,7 @@ struct Scoreboard::Memory {
     std::atomic<uint32_t> threads;
     std::atomic<Instant> until;
   } teams[kPlaces];
+  Ledger reads;
 };
 
 Descriptor Scoreboard::make_memory() { return transport::make_shared_memory("loomsplit-scoreboard", sizeof(Memory)); }
@@ -46,6 +47,8 @@ void Scoreboard::note_work_for(uint32_t place) const {
 std::span<Contact> Scoreboard::contacts() const { return memory_->contacts; }
 
 std::span<std::atomic<uint64_t>> Scoreboard::bytes_in_use() const { return memory_->bytes_in_use; }
+
+Ledger& Scoreboard::ledger_of_reads() const { return memory_->reads; }
 
 void Scoreboard::note_idle() const {
   std::atomic<bool>& mine = memory_->flags[place_].has_work;

@@ -17,6 +17,18 @@ struct Contact {
   std::atomic<Instant> at;
 };
 
+/// Who has memory, or waits for it. See `worker::ReadingBudget`.
+struct Ledger {
+  struct Booking {
+    std::atomic<Instant> until;
+    std::atomic<uint64_t> ticket, bytes;
+  };
+
+  std::atomic<uint64_t> tickets;
+  std::atomic<Instant> short_until;
+  Booking bookings[4096];
+};
+
 /// Memory that all workers of a machine share, in which each says what core it is on and whether it has work. Two
 /// pollers on one core then switch when the other has something to do, instead of all the time.
 /// What it says of cores is a hint: a wrong or stale entry costs microseconds.
@@ -35,6 +47,7 @@ class Scoreboard {
   /// These two are by place. See `worker::InputCache` for the second.
   std::span<Contact> contacts() const;
   std::span<std::atomic<uint64_t>> bytes_in_use() const;
+  Ledger& ledger_of_reads() const;
 
   // The compute thread.
 

@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <immintrin.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -51,6 +53,8 @@ char* ThreadTeam::claim(size_t bytes, bool is_long) {
     --long_claims_;
   }
   if (!has_it) return nullptr;
+  const std::lock_guard lock(memory_mutex_);
+  claimed_bytes_ = bytes;
   if (!memory_ || bytes > memory_bytes_) {
     memory_.reset();
     memory_.reset(static_cast<char*>(std::aligned_alloc(64, memory_bytes_ = bytes)));
@@ -58,6 +62,22 @@ char* ThreadTeam::claim(size_t bytes, bool is_long) {
   char* memory = memory_.get();
   if (memory == nullptr) release();
   return memory;
+}
+
+void ThreadTeam::release() {
+  claimed_bytes_.store(0, std::memory_order_release);
+  is_claimed_.store(false, std::memory_order_release);
+}
+
+void ThreadTeam::shed_memory() {
+  const std::lock_guard lock(memory_mutex_);
+  const size_t claimed = claimed_bytes_;
+  if (claimed == 0) return memory_.reset();
+  // Another attempt's block may go on for hours.
+  const auto page = static_cast<size_t>(getpagesize());
+  void* rest = memory_.get() + claimed;
+  if (size_t bytes = memory_bytes_ - claimed; std::align(page, page, rest, bytes) != nullptr)
+    madvise(rest, bytes - bytes % page, MADV_DONTNEED);
 }
 
 uint32_t ThreadTeam::announce() {

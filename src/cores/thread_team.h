@@ -25,7 +25,8 @@ class ThreadTeam final : public tape::Team {
 
   uint32_t size() const override { return seats_.size(); }
   char* claim(size_t bytes, bool is_long) override;
-  void release() override { is_claimed_.store(false, std::memory_order_release); }
+  void release() override;
+  void shed_memory() override;
   void run(absl::FunctionRef<Step(uint32_t)> step) override;
   std::span<const pthread_t> threads() const override { return handles_; }
 
@@ -87,8 +88,10 @@ class ThreadTeam final : public tape::Team {
   Roster roster_;
   alignas(128) std::atomic<bool> is_claimed_ = false, is_in_block_ = false;
   std::atomic<int32_t> long_claims_ = 0;  ///< That wait.
+  std::mutex memory_mutex_;
   std::unique_ptr<char, decltype(&std::free)> memory_{nullptr, std::free};
   size_t memory_bytes_ = 0;
+  std::atomic<size_t> claimed_bytes_ = 0;
 
   std::mutex homes_mutex_;
   std::vector<int> homes_;  ///< By thread, if they are bound.

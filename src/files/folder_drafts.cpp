@@ -12,6 +12,7 @@
 #include "files/drafts.h"
 #include "files/gate.h"
 #include "files/landmarks.h"
+#include "files/permissions.h"
 #include "files/zarr_chunks.h"
 
 namespace loomsplit::files {
@@ -158,9 +159,8 @@ class FolderDrafts final : public Drafts {
   Descriptor folder_;
 };
 
-/// The cluster's account owns what it makes, so the user reaches that with the rights that the folder gives.
 void FolderDrafts::share(const Descriptor& made, mode_t most) const {
-  if (!is_private_) fchmod(made.get(), (status_of(folder_, "").value().st_mode | S_IRWXU) & most);
+  if (!is_private_) share_like(folder_, made, most);
 }
 
 /// An errand fails as `unavailable`, so that another machine gets it.

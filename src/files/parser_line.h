@@ -30,8 +30,10 @@ struct LocateBox {
 struct Layout {
   Type type;
   Shape grain;  ///< See `Tiling::of`.
+  /// The most that the parser holds beside a box: before it writes a grain's part of that, and while it does.
+  uint64_t unpacking_bytes = 0, copying_bytes = 0;
 
-  void serialize(auto& archive) { archive(type, grain); }
+  void serialize(auto& archive) { archive(type, grain, unpacking_bytes, copying_bytes); }
 };
 
 /// From the parser, before its answer. The reader answers `Done`, with the file if there is one. For an object it

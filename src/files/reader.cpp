@@ -27,8 +27,12 @@ constexpr double kMostSecondsForChunks = 60;
 /// For storage that hangs.
 constexpr Duration kLongestWait = std::chrono::minutes(2);
 constexpr int kCheckEveryMs = 100;
-/// The parser holds a box, and a chunk before and after each of its codecs.
-constexpr uint64_t kCopiesOfATile = 5;
+/// Libraries reserve more addresses than they use, as when they double a buffer.
+constexpr uint64_t kAddressesAByte = 3;
+/// Whatever a parser says.
+constexpr uint64_t kMostParserBytes = 3 * kMaxGrainBytes;
+/// A read that took no more leaves its pages to the next, unless that has to wait.
+constexpr uint64_t kMostReusedBytes = 64 << 20;
 
 /// Of a tile that is one range of an object, and of the tiles that one core reads at once.
 constexpr int64_t kSlabBytes = kMostFetchedBytes, kBytesAtOnce = 2 * kSlabBytes;
@@ -141,7 +145,7 @@ Reader::Reader(const Machine& machine, const Access& access, Reference reference
     : machine_(machine),
       access_(access),
       reference_(std::move(reference)),
-      check_(std::move(check)),
+      callers_check_(std::move(check)),
       source_(naming("read", reference_, [&] { return Source(machine, access, reference_.path, check_); })) {
   open();
 }
@@ -150,7 +154,7 @@ Reader::Reader(const Reader& first, Twin)
     : machine_(first.machine_),
       access_(first.access_),
       reference_(first.reference_),
-      check_(first.check_),
+      callers_check_(first.callers_check_),
       source_(naming("read", reference_,
                      [&] { return Source(machine_, access_, reference_.path, check_, first.of_metadata_); })),
       metadata_(first.metadata_) {
@@ -162,10 +166,11 @@ void Reader::open() {
     expect_to_exist();
     memory_ = make_memory();
     parser_ = std::make_unique<Parser>(machine_.program, memory_);
-    const auto [type, grain] = ask<Layout>(OpenArray{reference_.name}, 0);
-    tiling_ = Tiling::of(type, grain);
-    if (source_.is_on_s3() && of_last_answer_[""] != Version{}) tiling_ = tiling_of_an_object(tiling_, grain);
-    grain_ = grain;
+    layout_ = ask<Layout>(OpenArray{reference_.name}, 0);
+    layout_.unpacking_bytes = std::min(layout_.unpacking_bytes, kMostParserBytes);
+    layout_.copying_bytes = std::min(layout_.copying_bytes, layout_.unpacking_bytes);
+    tiling_ = Tiling::of(layout_.type, layout_.grain);
+    if (source_.is_on_s3() && of_last_answer_[""] != Version{}) tiling_ = tiling_of_an_object(tiling_, layout_.grain);
     if (source_.is_on_s3()) of_metadata_ = versions();
     is_open_ = true;
   });
@@ -225,22 +230,58 @@ Answer Reader::ask(const Message& question, double more_seconds) {
   }
 }
 
+double Reader::chunks_in(const Box& box) const {
+  int64_t chunks = 1;
+  for (size_t axis = 0; axis < box.rank(); ++axis) {
+    const int64_t extent = std::max<int64_t>(layout_.grain[axis], 1);
+    chunks *= (box.end(axis) - 1) / extent - box.start[axis] / extent + 1;
+  }
+  return static_cast<double>(chunks);
+}
+
 double Reader::seconds_for_chunks(const Box& box) const {
-  double chunks = 1;
-  for (size_t axis = 0; axis < box.rank(); ++axis)
-    chunks *= std::ceil(box.size[axis] / std::max<double>(grain_[axis], 1));
-  return std::min(chunks * kSecondsAChunk, kMostSecondsForChunks);
+  return std::min(chunks_in(box) * kSecondsAChunk, kMostSecondsForChunks);
+}
+
+uint64_t Reader::bytes_to_read(const Box& box) const {
+  const uint64_t values = Type{tiling_.type.dtype, box.size}.bytes();
+  const uint64_t beside = chunks_in(box) > 1 ? layout_.unpacking_bytes : layout_.copying_bytes;
+  return std::max(layout_.unpacking_bytes, values + beside) + (source_.is_on_s3() ? kMostFetchedBytes : 0);
+}
+
+void Reader::take_memory(uint64_t bytes) {
+  if (taken_bytes_ > kMostReusedBytes) give_back_memory();
+  grant_.reset();
+  const auto while_waiting = [this] {
+    give_back_memory();
+    check_();
+  };
+  if (machine_.take_memory) grant_ = machine_.take_memory(bytes, while_waiting);
+  taken_bytes_ = bytes;
+}
+
+void Reader::give_back_memory() {
+  if (std::exchange(taken_bytes_, 0) == 0) return;
+  for (const std::optional<SharedBytes>* shared : {&buffer_, &fetched_bytes_}) {
+    if (*shared) madvise((*shared)->span().data(), (*shared)->span().size(), MADV_REMOVE);
+  }
+  grant_.reset();
 }
 
 ByteView Reader::read(const Box& box) {
   return naming("read", reference_, [&] {
     const Type type{tiling_.type.dtype, box.size};
     const size_t room = buffer_ ? buffer_->span().size() : 0, needed = std::max(type.bytes(), tiling_.tile_bytes());
+    take_memory(bytes_to_read(box));
     if (room < needed) {
       grow(memory_, buffer_, needed);
-      parser_->allow_more_memory(kCopiesOfATile * (needed - room));
+      parser_->allow_more_memory(kAddressesAByte * (needed - room + (room == 0 ? layout_.unpacking_bytes : 0)));
     }
-    ask<Done>(box, seconds_for_chunks(box) + static_cast<double>(needed) / kLeastBytesASecond);
+    // A chunk is unpacked whole, even if it reaches far beyond the array.
+    auto chunk_bytes = static_cast<double>(size_of(type.dtype));
+    for (const int64_t extent : layout_.grain) chunk_bytes *= static_cast<double>(std::max<int64_t>(extent, 1));
+    const double unpacked = std::max<double>(needed, chunks_in(box) * std::min<double>(chunk_bytes, kMaxGrainBytes));
+    ask<Done>(box, seconds_for_chunks(box) + unpacked / kLeastBytesASecond);
     const ByteView elements(buffer_.value().span().data(), type.bytes());
     validate(type, elements);
     return elements;
@@ -266,6 +307,7 @@ void Reader::share_out(size_t count, size_t most, const std::function<void(Reade
     // A parser ends with the thread that started it.
     const std::unique_ptr<Reader> twin(number > 0 && next < count ? new Reader(*this, Twin{}) : nullptr);
     for (size_t index = next++; index < count; index = next++) work(twin ? *twin : *this, index);
+    if (number == 0) give_back_memory();  // Its twins may be waiting for that.
   });
 }
 

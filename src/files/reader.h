@@ -22,6 +22,7 @@ class Reader {
   const Versions& versions() const { return source_.versions(); }
 
   /// The box's elements, row-major and little-endian. They last until the next call. The box isn't empty.
+  /// It may wait for the machine's memory, and keeps that as long.
   ByteView read(const Box& box);
   /// Of the objects that the box's values depend on, with the metadata. It reads none of them.
   Versions versions_of(const Box& box);
@@ -44,18 +45,28 @@ class Reader {
   Answer ask(const Message& question, double more_seconds);
   void hand_over(const WantFile& wanted);
   void expect_to_exist();
+  double chunks_in(const Box& box) const;
   double seconds_for_chunks(const Box& box) const;
+  uint64_t bytes_to_read(const Box& box) const;
+  void take_memory(uint64_t bytes);
+  void give_back_memory();
 
   const Machine machine_;
   const Access access_;
   const Reference reference_;
-  const Check check_;
+  std::unique_ptr<MemoryGrant> grant_;
+  const Check callers_check_;
+  const Check check_ = [this] {
+    if (grant_) grant_->renew();
+    callers_check_();
+  };
   Source source_;
   Versions of_metadata_, of_last_answer_;
   std::map<WantFile, Bytes> metadata_;
   bool is_open_ = false;
   Tiling tiling_;
-  Shape grain_;
+  Layout layout_;
+  uint64_t taken_bytes_ = 0;  ///< For the last read, unless they were given back.
   Descriptor memory_, fetched_;
   std::optional<SharedBytes> buffer_, fetched_bytes_;
   std::unique_ptr<Parser> parser_;

@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "files/tiling.h"
 #include "kernels/strided_copy.h"
 
 namespace loomsplit::formats {
@@ -19,6 +20,17 @@ void copy_strided(DType dtype, const Box& from_box, const Shape& from_strides, c
 }
 
 }  // namespace
+
+uint64_t unpacked_bytes(DType dtype, const Shape& chunk) {
+  constexpr int64_t kTooMany = files::kMaxGrainBytes + 1;
+  int64_t bytes = size_of(dtype);
+  for (const int64_t extent : chunk) bytes = std::min(bytes * std::min(extent, kTooMany), kTooMany);
+  return bytes;
+}
+
+void expect_to_unpack(uint64_t bytes) {
+  require(bytes <= files::kMaxGrainBytes, "its chunks have over {} GiB each", files::kMaxGrainBytes >> 30);
+}
 
 Shape Laid::row_major(size_t rank) {
   Shape order(rank);

@@ -26,6 +26,10 @@ std::unique_ptr<Format> open_npy(File file);
 std::unique_ptr<Format> open_hdf5(File file, const std::string& name);
 std::unique_ptr<Format> open_zarr(const std::string& name);
 
+/// Of a chunk. Larger ones than `files::kMaxGrainBytes` are never unpacked, and count as one byte more.
+uint64_t unpacked_bytes(DType dtype, const Shape& chunk);
+void expect_to_unpack(uint64_t bytes);
+
 /// A dense box whose axes lie in `order`, the slowest first.
 struct Laid {
   Box box;

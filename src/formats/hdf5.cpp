@@ -213,11 +213,14 @@ class Hdf5 final : public Format {
     checked(H5Pget_chunk(properties, rank, extents.data()));
     layout_.grain.assign(extents.begin(), extents.begin() + rank);
     batch_ = batch_of_chunks(layout_);
+    if (checked(H5Pget_nfilters(properties)) > 0) chunk_bytes_ = unpacked_bytes(element_.dtype, layout_.grain);
+    layout_.unpacking_bytes = layout_.copying_bytes = 2 * chunk_bytes_;  // Before and after a filter.
   }
 
   files::Layout layout() const override { return layout_; }
 
   void read(const Box& box, std::span<char> out) override {
+    expect_to_unpack(chunk_bytes_);
     const std::vector<hsize_t> size(box.size.begin(), box.size.end());
     const hid_t dense = checked(H5Screate_simple(static_cast<int>(size.size()), size.data(), nullptr));
     // The library leaves alone what was never written, if the dataset has no fill value. h5py gives zeros.
@@ -242,6 +245,7 @@ class Hdf5 final : public Format {
   hid_t space_ = -1;
   files::Layout layout_;
   Shape batch_;
+  uint64_t chunk_bytes_ = 0;  ///< If chunks must be unpacked.
   Box stored_;
   Bytes fill_;  ///< What lies beyond that.
 };

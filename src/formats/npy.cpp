@@ -31,7 +31,8 @@ class Npy final : public Format {
     int64_t room = header_.fortran_order ? column_bytes / size_of(dtype) : 1;
     for (size_t axis = 0; axis < shape.size(); room /= grain[axis++])
       grain[axis] = std::clamp<int64_t>(shape[axis], 1, room);
-    return {header_.type, grain};
+    const uint64_t columns = header_.fortran_order ? std::min(file_.size(), files::kMostFetchedBytes) : 0;
+    return {header_.type, grain, columns, columns};
   }
 
   void read(const Box& box, std::span<char> out) override {

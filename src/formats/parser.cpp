@@ -1,5 +1,6 @@
 #include "formats/parser.h"
 
+#include <malloc.h>
 #include <sys/prctl.h>
 #include <unistd.h>
 
@@ -15,6 +16,7 @@ namespace {
 
 /// For a file's metadata. The reader adds what the chunks need.
 constexpr uint64_t kFirstBytes = uint64_t{512} << 20;
+constexpr int kKeptBytes = 10 << 20;
 
 /// It holds a .npy file's header, and often an HDF5 file's metadata.
 constexpr uint64_t kHeadBytes = 16 << 10;
@@ -36,6 +38,9 @@ std::unique_ptr<Format> open_any(const std::string& name) {
 }
 
 void serve() {
+  // Left alone, the allocator would keep up to 64 MiB between reads, which no budget counts.
+  mallopt(M_MMAP_THRESHOLD, kKeptBytes / 2);
+  mallopt(M_TRIM_THRESHOLD, kKeptBytes);
   confine(kFirstBytes);
   std::unique_ptr<Format> format;
   std::optional<files::SharedBytes> buffer;

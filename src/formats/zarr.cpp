@@ -34,13 +34,17 @@ class Zarr final : public Format {
  public:
   Zarr(std::string folder, ZarrMetadata array) : folder_(std::move(folder)), array_(std::move(array)) {}
 
-  files::Layout layout() const override { return {array_.type, array_.chunk}; }
+  /// It holds a chunk before and after one codec.
+  files::Layout layout() const override {
+    const uint64_t index = array_.sharding ? 2 * unpacked_bytes(DType::uint64, array_.sharding->chunks) : 0;
+    const uint64_t copies = array_.encoding.decoders.empty() ? 1 : 2;
+    return {array_.type, array_.chunk, index + copies * chunk_bytes_, index + chunk_bytes_};
+  }
 
   void read(const Box& box, std::span<char> out) override {
     const DType dtype = array_.type.dtype;
     files::for_each_cell(box, array_.chunk, [&](const Shape& place, const Box& chunk) {
-      std::optional<Bytes> packed =
-          array_.sharding ? from_shard(*array_.sharding, place) : File::read_whole(name_at(place));
+      std::optional<Bytes> packed = array_.sharding ? from_shard(*array_.sharding, place) : from_own_file(place);
       if (packed) {
         const Bytes elements = decode(*std::move(packed), array_.encoding, {dtype, array_.chunk});
         copy_common(dtype, {chunk, array_.encoding.order}, elements.data(), box, out.data());
@@ -63,6 +67,19 @@ class Zarr final : public Format {
     std::string key = array_.key_prefix;
     for (const int64_t index : place) key += (key.empty() ? "" : array_.key_separator) + std::to_string(index);
     return folder_ + (key.empty() ? "0" : key);
+  }
+
+  Bytes read_packed(File& file, uint64_t offset, uint64_t bytes) const {
+    constexpr uint64_t kMostHeaderBytes = 1 << 20;
+    expect_to_unpack(chunk_bytes_);
+    require(bytes <= chunk_bytes_ + chunk_bytes_ / 4 + kMostHeaderBytes,
+            "a chunk is damaged: it takes {} bytes to store {}", bytes, chunk_bytes_);
+    return file.read_bytes(offset, bytes);
+  }
+
+  std::optional<Bytes> from_own_file(const Shape& place) const {
+    std::optional<File> file = File::open(name_at(place), files::kMostFetchedBytes);
+    return file ? std::optional(read_packed(*file, 0, file->size())) : std::nullopt;
   }
 
   void open_shard(const ZarrSharding& sharding, const Shape& place) {
@@ -93,6 +110,7 @@ class Zarr final : public Format {
 
   const std::string folder_;
   const ZarrMetadata array_;
+  const uint64_t chunk_bytes_ = unpacked_bytes(array_.type.dtype, array_.chunk);
   std::optional<Shape> shard_place_;  ///< These three are of the last shard that was needed.
   std::optional<File> shard_;
   Bytes index_;

@@ -245,13 +245,14 @@ struct Memory {
   uint64_t slots = 0;        ///< The buffers that slots can hold at once.
   uint64_t tables = 0;       ///< The runtime's records of steps and buffers.
   uint64_t scratch = 0;      ///< The largest tape's, and some for short blocks beside a long one.
+  uint64_t team = 0;         ///< What a team may claim. It leaves a block that needs more to one member.
   uint64_t messages = 0;     ///< Packets on their way out and in, and logged values.
   uint64_t checkpoints = 0;  ///< Values being saved or restored, and requests to the store.
   uint64_t overhead = 0;     ///< The worker's, on the run's behalf: threads, shared rings and quick checkpoints.
 
-  uint64_t without_overhead() const { return inputs + slots + tables + scratch + messages + checkpoints; }
+  uint64_t without_overhead() const { return inputs + slots + tables + scratch + team + messages + checkpoints; }
   uint64_t total() const { return without_overhead() + overhead; }
-  void serialize(auto& archive) { archive(inputs, slots, tables, scratch, messages, checkpoints, overhead); }
+  void serialize(auto& archive) { archive(inputs, slots, tables, scratch, team, messages, checkpoints, overhead); }
 };
 
 struct WorkerPlan {

@@ -18,6 +18,10 @@ class Executor::Engine {
     }
     root_ = &context_.frames.front()->track_of(0).start_root();
   }
+  Engine(const Engine&) = delete;
+  ~Engine() {
+    if (plan_->team) plan_->team->shed_memory();
+  }
 
   void receive(plan::Rank from, ByteView packet) {
     ++received_;

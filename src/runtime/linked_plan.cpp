@@ -237,7 +237,9 @@ LinkedPlan::LinkedPlan(plan::WorkerPlan worker_plan, const tape::Engine& engine)
 }
 
 std::shared_ptr<const LinkedPlan> link(plan::WorkerPlan plan, const tape::Engine& engine) {
-  return std::make_shared<LinkedPlan>(std::move(plan), engine);
+  tape::Engine bounded = engine;
+  if (plan.team > 1) bounded.most_team_bytes = plan.memory.team;
+  return std::make_shared<LinkedPlan>(std::move(plan), bounded);
 }
 
 const plan::WorkerPlan& plan_of(const LinkedPlan& linked) { return linked.plan; }

@@ -397,13 +397,19 @@ class Lowering {
 
 }  // namespace
 
+uint64_t workspace_bytes(const Tape& tape, const Statement& statement) {
+  if (statement.kind == Statement::Kind::formula) return Interpreter::workspace_bytes(tape.formulas[statement.target]);
+  if (statement.kind == Statement::Kind::strips) return tape.inner[statement.target].scratch_bytes;
+  const KernelCall& call = tape.calls[statement.target];
+  return kernels::workspace_bytes(call.share ? call.share->whole : call.signature);
+}
+
 void reserve_workspace(Tape& tape) {
   uint64_t pointers = 0, bytes = 0;
-  for (const Statement& statement : tape.statements) pointers = std::max<uint64_t>(pointers, statement.arguments);
-  for (const KernelCall& call : tape.calls)
-    bytes = std::max(bytes, kernels::workspace_bytes(call.share ? call.share->whole : call.signature));
-  for (const Formula& formula : tape.formulas) bytes = std::max(bytes, Interpreter::workspace_bytes(formula));
-  for (const Tape& inner : tape.inner) bytes = std::max(bytes, inner.scratch_bytes);
+  for (const Statement& statement : tape.statements) {
+    pointers = std::max<uint64_t>(pointers, statement.arguments);
+    bytes = std::max(bytes, workspace_bytes(tape, statement));
+  }
   tape.workspace = cache_lines_of(pointers * sizeof(char*));
   tape.scratch_bytes = tape.workspace + cache_lines_of(bytes);
 }

@@ -27,6 +27,7 @@ struct Engine {
   int64_t turn_bytes = kLargeArrayBytes / 8;  ///< See `plan_turns`.
   std::shared_ptr<Team> team;                 ///< It shares the work whenever it is free.
   int64_t least_shared_work = 16 << 10;  ///< See `cut_for_team`. This much takes about as long as a meeting of members.
+  uint64_t most_team_bytes = UINT64_MAX;  ///< Work that would claim more isn't shared.
 
   Engine alone() const { return {isa, generates_code, turn_bytes}; }
 };

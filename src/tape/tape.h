@@ -123,5 +123,6 @@ std::optional<Tape> lower_in_strips(const KernelCall& call, int64_t count);
 
 /// Makes the scratch just large enough for any statement's pointers and workspace.
 void reserve_workspace(Tape& tape);
+uint64_t workspace_bytes(const Tape& tape, const Statement& statement);
 
 }  // namespace loomsplit::tape

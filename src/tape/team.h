@@ -25,6 +25,8 @@ class Team {
   /// A long block waits a while for it, and goes before others.
   virtual char* claim(size_t bytes, bool is_long) = 0;
   virtual void release() = 0;
+  /// Frees what it has kept from earlier claims, since the plan that counted that has ended. Any thread.
+  virtual void shed_memory() {}
 
   /// Calls `step(member)` until it has given `last` for each. `step` doesn't throw.
   virtual void run(absl::FunctionRef<Step(uint32_t)> step) = 0;

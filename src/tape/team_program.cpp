@@ -2,8 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "base/rounding.h"
-
 namespace loomsplit::tape {
 namespace {
 
@@ -36,8 +34,7 @@ void fetch_lines(const Fetch& fetch, char* const* buffers, const char* scratch) 
 }  // namespace
 
 std::unique_ptr<TeamProgram> TeamProgram::make(TeamTape cut, const Engine& engine) {
-  const auto is_unshared = [](uint32_t member) { return member == 0 || member == TeamTape::kEveryone; };
-  if (std::ranges::all_of(cut.members, is_unshared)) return nullptr;
+  if (!cut.is_shared() || cut.rooms(engine.team->size()).back() > engine.most_team_bytes) return nullptr;
   return std::make_unique<TeamProgram>(std::move(cut), engine);
 }
 
@@ -47,13 +44,13 @@ TeamProgram::TeamProgram(TeamTape cut, const Engine& engine)
       pieces_(cut_.tape, engine.alone()),
       period_(period_of(cut_, pieces_.turns_, engine.turn_bytes)),
       routes_(plan_routes(cut_, period_, team_->size())),
-      room_bytes_(round_up(cut_.tape.scratch_bytes + cut_.own_bytes + cut_.own() * sizeof(char*), kApart) + kApart),
+      rooms_(cut_.rooms(team_->size())),
       boards_(team_->size()),
       members_(team_->size()) {}
 
 auto TeamProgram::run(char* const* buffers, char* scratch, const Terms& terms) -> std::optional<Result> {
   const auto [cutoff, is_long, most_rounds] = terms;
-  char* memory = team_->claim(cut_.memory_bytes + members_.size() * room_bytes_, is_long);
+  char* memory = team_->claim(rooms_.back(), is_long);
   if (memory == nullptr) return std::nullopt;
   const absl::Cleanup release = [&] { team_->release(); };
   std::optional<kernels::Cutoff::Watch> watch;
@@ -70,8 +67,8 @@ auto TeamProgram::run(char* const* buffers, char* scratch, const Terms& terms) -
 }
 
 TeamProgram::Room TeamProgram::room_of(uint32_t member, const Call& call) const {
-  char *start = call.memory + cut_.memory_bytes + member * room_bytes_, *own = start + cut_.tape.scratch_bytes;
-  return {start, own, reinterpret_cast<char**>(own + cut_.own_bytes)};
+  char* const own = call.memory + rooms_[member];
+  return {own + cut_.workspace_in_a_room(), own, reinterpret_cast<char**>(own + cut_.own_bytes)};
 }
 
 void TeamProgram::begin(const Room& room, const Call& call) {

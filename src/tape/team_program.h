@@ -21,7 +21,7 @@ class TeamProgram {
     Program::Outcome outcome;  ///< Of the last round.
   };
 
-  /// Null if no part of the tape is worth sharing.
+  /// Null if no part of the tape is worth sharing, or if that takes more memory than the engine has.
   static std::unique_ptr<TeamProgram> make(TeamTape cut, const Engine& engine);
 
   TeamProgram(TeamTape cut, const Engine& engine);
@@ -32,8 +32,7 @@ class TeamProgram {
   const TeamTape& cut() const { return cut_; }
 
  private:
-  /// Neighbouring lines are fetched in pairs.
-  static constexpr size_t kApart = 128;
+  static constexpr size_t kApart = TeamTape::kApart;
   /// Added to the progress of a member that will make no more.
   static constexpr int64_t kGaveUp = int64_t{1} << 62;
 
@@ -74,7 +73,7 @@ class TeamProgram {
   const Program pieces_;
   const Period period_;
   const std::vector<Route> routes_;
-  const uint64_t room_bytes_;
+  const std::vector<uint64_t> rooms_;
 
   // These belong to whoever has claimed the team.
   std::vector<Board> boards_;

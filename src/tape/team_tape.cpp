@@ -227,6 +227,26 @@ class Cutter {
 
 }  // namespace
 
+bool TeamTape::is_shared() const {
+  return std::ranges::any_of(members, [](uint32_t member) { return member != 0 && member != kEveryone; });
+}
+
+uint64_t TeamTape::workspace_in_a_room() const { return cache_lines_of(own_bytes + own() * sizeof(char*)); }
+
+std::vector<uint64_t> TeamTape::rooms(uint32_t count) const {
+  std::vector<uint64_t> needs(count + 1);  // The last is for what everyone does.
+  for (size_t piece = 0; piece < members.size(); ++piece) {
+    uint64_t& need = needs[std::min(members[piece], count)];
+    need = std::max(need, workspace_bytes(tape, tape.statements[piece]));
+  }
+  std::vector<uint64_t> starts{memory_bytes};
+  for (uint32_t member = 0; member < count; ++member) {
+    const uint64_t bytes = workspace_in_a_room() + tape.workspace + std::max(needs[member], needs.back());
+    starts.push_back(starts.back() + round_up(bytes, kApart) + kApart);
+  }
+  return starts;
+}
+
 void share_tape(PieceWriter& writer, const Tape& tape, std::vector<Location> bases) {
   find_seams(writer, tape);
   Cutter(writer).add_tape(tape, std::move(bases), false);

@@ -25,6 +25,15 @@ struct TeamTape {
   std::vector<uint32_t> members;  ///< For each statement.
   uint64_t memory_bytes = 0, own_bytes = 0;
 
+  bool is_shared() const;
+
+  /// Neighbouring lines are fetched in pairs.
+  static constexpr size_t kApart = 128;
+  /// After the memory that a team shares, each member has its own memory, its list of buffers, and the workspace of
+  /// its pieces. Gives where each one's starts, and then how much the team claims in all.
+  std::vector<uint64_t> rooms(uint32_t count) const;
+  uint64_t workspace_in_a_room() const;
+
   // The tape has three more outputs: memory that the team shares, all its boards, and the running member's own memory.
   uint32_t memory() const { return own() - 2; }
   uint32_t boards() const { return own() - 1; }

@@ -54,6 +54,14 @@ bool InputCache::expire(Instant now) {
   return idle_bytes_ < before;
 }
 
+void InputCache::give_way() {
+  const std::lock_guard lock(mutex_);
+  if (idle_.empty()) return;
+  while (!idle_.empty()) evict_oldest();
+  malloc_trim(0);
+  make_room();
+}
+
 InputCache::Buffer InputCache::use(Entries::iterator entry) {
   if (entry->second.users++ == 0) {
     used_.splice(used_.end(), idle_, entry->second.position);

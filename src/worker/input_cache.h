@@ -72,6 +72,8 @@ class InputCache {
   bool borrows() const { return borrows_; }
   /// Frees what has been idle for too long, or is in a neighbour's way, and returns whether there was any.
   bool expire(Instant now);
+  /// Frees all idle inputs.
+  void give_way();
 
  private:
   struct Entry;

@@ -27,6 +27,7 @@
 #include "worker/file_writer.h"
 #include "worker/freeze_watch.h"
 #include "worker/input_reader.h"
+#include "worker/reading_budget.h"
 #include "worker/roll_call.h"
 #include "worker/route_trial.h"
 #include "worker/spare_copies.h"
@@ -98,8 +99,8 @@ class Process final : Host {
                {.max_awaited_bytes = 2 * store::kMaxChunkBytes, .max_bulk_bytes = 32 * store::kMaxChunkBytes}),
         relay_(store_, options.listen.host, options.credentials),
         inputs_(options.memory_bytes, of_each_worker(scoreboard_.bytes_in_use()), options.index),
-        loader_(store_, inputs_, options.shared_chunks, options.files, &relay_),
-        file_desk_(options.files, store_, options.listen.host, options.credentials),
+        loader_(store_, inputs_, options.shared_chunks, machine_for_files(), &relay_),
+        file_desk_(machine_for_files(), store_, options.listen.host, options.credentials),
         shelves_(options.credentials),
         compute_(mesh_, scoreboard_, loader_.teams(), vitals_, *background_) {
     require(!options.coordinators.empty(), "a worker needs at least one coordinator");
@@ -279,7 +280,14 @@ class Process final : Host {
     });
   }
 
+  files::Machine machine_for_files() const {
+    files::Machine machine = options_.files;
+    machine.take_memory = std::bind_front(&ReadingBudget::take, reading_budget_);
+    return machine;
+  }
+
   void expire_inputs() {
+    if (reading_budget_.is_short()) background_->submit([this] { inputs_.give_way(); });
     if (Clock::now() < next_expiry_ && !inputs_.borrows()) return;
     next_expiry_ = Clock::now() + kExpiryPeriod;
     background_->submit([this] {
@@ -330,6 +338,7 @@ class Process final : Host {
   const transport::ProcessKey key_;
   const uint64_t incarnation_ = transport::incarnation_for(options_.credentials, key_);
   cores::Scoreboard scoreboard_;
+  const ReadingBudget reading_budget_{scoreboard_, options_.count, options_.memory_bytes, {}};
   transport::Mesh mesh_;
   store::Client store_;
   store::Relay relay_;

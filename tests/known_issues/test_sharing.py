@@ -1,12 +1,9 @@
 """Quotas, rights, turns and memory, where users share a cluster."""
 
-import os
-
 import numpy as np
 import pytest
 import zarr
-from issue_support import (Network, aside, churn, elusive_issue, heavy_issue, known_issue, memory_of,
-                           reach, traced)
+from issue_support import Network, churn, heavy_issue, known_issue, reach, traced
 from testbed import wait_until
 
 import loomsplit as ls
@@ -46,26 +43,6 @@ def test_sweep_with_files_submits_before_checking(tmp_path):
         with pytest.raises(ls.LoomsplitError):
             cluster.sweep(ONES, [{"k": 1.0}] * 130, outputs={"u": f"{tmp_path}/{{}}.npy"})
         assert not cluster.runs()
-
-
-@known_issue
-@pytest.mark.skipif(os.geteuid() != 0, reason="it needs a second account")
-def test_user_cannot_read_her_output(tmp_path):
-    ada, folder = ada_and_her_folder(Network(tmp_path, [1]))
-    os.chown(folder, 4321, 4322)
-    folder.chmod(0o770)
-    ada.submit(ONES, {"k": 1.0}, outputs={"u": folder / "u.npy"}).wait(60)
-    assert (folder / "u.npy").stat().st_gid == 4322
-
-
-@elusive_issue
-def test_reading_one_value_exhausts_a_workers_machine(tmp_path):
-    ada, folder = ada_and_her_folder(cluster := Network(tmp_path, [2], 100 << 20))
-    zarr.save_array(str(folder / "u.zarr"), np.ones(32 << 20), chunks=32 << 20)
-    reads, peak = [aside(ada.file(folder / "u.zarr").__getitem__, index) for index in range(8)], 0
-    while not all(read.done() for read in reads):
-        peak = max(peak, memory_of(cluster.worker_machines[0]))
-    assert peak < 2 * (100 + 178) + 256
 
 
 @heavy_issue(200)

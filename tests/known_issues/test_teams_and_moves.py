@@ -6,7 +6,7 @@ import time
 
 import numpy as np
 from issue_support import (Network, aside, checkpointed, elusive_issue, has_ended, heavy_issue, iterating, iteration,
-                           known_issue, memory_of, mixing, reach)
+                           known_issue, mixing, reach)
 from mapping_programs import square_root
 from testbed import run, wait_until
 
@@ -96,18 +96,6 @@ def test_team_links_for_long_after_a_crash(tmp_path):
     iterating(job, seconds=200)
     os.kill(cluster.pid(job.report()["teams"][0][0]), signal.SIGKILL)
     assert wait_until(lambda: goes_on(job, 2), 8)
-
-
-@heavy_issue(200)
-def test_team_passes_its_memory_bound(tmp_path):
-    def program(seed):
-        return ls.argsort(ls.random.uniform(ls.random.key(seed), (4, 18_000_000)))[:, 9_000_000]
-
-    cluster, peak = Network(tmp_path, [4], 477 << 20), 0
-    job = cluster.admin.submit(ls.trace(program, seed=1), {"seed": 1})
-    while not has_ended(job):
-        peak = max(peak, memory_of(cluster.worker_machines[0]))
-    assert peak < 4 * (477 + 178) + 256
 
 
 @heavy_issue(200)

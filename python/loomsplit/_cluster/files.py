@@ -10,7 +10,8 @@ import numpy as np
 from .. import _core
 from .._base.arguments import Shape
 from .._base.dtypes import ArrayType, NDArray, name_of, supported
-from .._program.references import Box, FileArray
+from .._base.lazy_array import Box
+from .._program.references import FileArray
 from .session import Json, Session, encoded, finish
 
 _MOST_BOX_BYTES = 32 << 20

@@ -11,7 +11,8 @@ import numpy as np
 from .. import _core
 from .._base.arguments import Shape
 from .._base.dtypes import NDArray
-from .._program.references import Box, FileArray
+from .._base.lazy_array import Box
+from .._program.references import FileArray
 from ..errors import Invalid, LoomsplitError
 from .files import ClusterFile, parts_for_requests, split, type_in
 from .session import Json, Session

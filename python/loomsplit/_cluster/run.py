@@ -8,7 +8,8 @@ import math
 import os
 import time
 import warnings
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -16,7 +17,7 @@ from numpy.typing import NDArray
 
 from .._base.arguments import Shape, text
 from .._base.dtypes import supported
-from .._base.lazy_array import LazyArray
+from .._base.lazy_array import Box, BoxReader, LazyArray
 from .._base.tracing import Classes
 from .._core import LAST_ANSWER_SECONDS, POLL_SECONDS, save_file
 from .._nests.outputs import STRUCTURE, nested_outputs
@@ -172,10 +173,13 @@ class RunOutput(LazyArray):
         return download(self.run._session, f"{self.run._path}/outputs/data", [description], first, progress)[0]
 
     def _read_box(self, start: Shape, out: NDArray[Any]) -> None:
+        self._reader_of([(start, out.shape)])(start, out)
+
+    def _reader_of(self, boxes: Sequence[Box]) -> BoxReader:
         description, first = self._locate()
         if "file" in description:
-            return file_of_output(self.run._session, description)._read_box(start, out)
-        download_box(self.run._session, f"{self.run._path}/outputs/data", description, first, start, out)
+            return file_of_output(self.run._session, description)._reader_of(boxes)
+        return partial(download_box, self.run._session, f"{self.run._path}/outputs/data", description, first)
 
     def _locate(self) -> tuple[Json, int]:
         """The output's description, and the number of its first chunk."""

@@ -7,7 +7,8 @@ from typing import Any
 import numpy as np
 
 from .._base.dtypes import NDArray, supported
-from .._program.references import Box, FileArray, Moment
+from .._base.lazy_array import Box
+from .._program.references import FileArray, Moment
 
 BLOCK_BYTES = 32 << 20  # A whole number of chunks.
 

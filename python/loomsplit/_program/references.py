@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Mapping, Sequence
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -10,10 +11,8 @@ from .. import _core
 from .._base.arguments import Shape, text
 from .._base.dtypes import CODES, DTYPES, ArrayType, DType, NDArray, name_of
 from .._base.executable import find_program
-from .._base.lazy_array import LazyArray
+from .._base.lazy_array import Box, BoxReader, LazyArray
 from ..errors import Invalid, InvalidType
-
-Box = tuple[Shape, Shape]  # Its start and its size.
 
 
 class FileArray(LazyArray):
@@ -33,7 +32,10 @@ class FileArray(LazyArray):
         return self._like.dtype
 
     def _read_box(self, start: Shape, out: NDArray) -> None:
-        Moment([(self, (start, out.shape))]).fill(self, start, out)
+        self._reader_of([(start, out.shape)])(start, out)
+
+    def _reader_of(self, boxes: Sequence[Box]) -> BoxReader:
+        return partial(Moment([(self, box) for box in boxes]).fill, self)
 
     def _parts_of(self, box: Box) -> list[Box]:
         """Each is one range of the box, which one call can read."""
@@ -99,5 +101,7 @@ def file(location: str | os.PathLike[str], name: str | None = None, copy: bool =
     """
     path = full_path(location)
     within = "" if name is None else text(name, "a dataset's name")
-    code, shape = _core.type_in_file(os.fsencode(find_program()), path, within)
-    return FileArray(path, name, ArrayType(shape, DTYPES[code]), copy)
+    (code, shape), tile = _core.tiling_of_file(os.fsencode(find_program()), path, within)
+    array = FileArray(path, name, ArrayType(shape, DTYPES[code]), copy)
+    array._tile = tuple(tile)
+    return array

@@ -94,9 +94,15 @@ WorkerTable placement_table(const std::vector<WorkerFigures>& workers, size_t gr
     std::array<uint64_t, 10> most{};
     for (size_t rank = first; rank < end; ++rank) {
       const auto& [_, operations, blocks, peers, received, memory, team] = workers[rank];
-      const std::array figures{operations,     blocks,          peers,
-                               memory.total(), memory.inputs,   memory.slots + memory.tables,
-                               memory.scratch, memory.messages, memory.checkpoints,
+      const std::array figures{operations,
+                               blocks,
+                               peers,
+                               memory.total(),
+                               memory.inputs,
+                               memory.slots + memory.tables,
+                               memory.scratch + memory.team,
+                               memory.messages,
+                               memory.checkpoints,
                                memory.overhead};
       for (size_t k = 0; k < most.size(); ++k) most[k] = std::max(most[k], figures[k]);
     }

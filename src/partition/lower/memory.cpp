@@ -8,16 +8,14 @@
 
 #include "base/error.h"
 #include "base/parallel.h"
-#include "graph/scatter_form.h"
 #include "partition/common/scales.h"
 #include "partition/common/structure.h"
 #include "partition/lower/overlap.h"
 #include "partition/lower/peaks.h"
 #include "partition/lower/strands.h"
+#include "partition/lower/team_needs.h"
 #include "plan/checkpoint_limits.h"
 #include "plan/loads.h"
-#include "tape/program.h"
-#include "tape/team_tape.h"
 
 namespace loomsplit::partition {
 namespace {
@@ -346,27 +344,6 @@ void fit_windows(plan::Plan& plan, const Target& target, uint64_t beside) {
   narrow_windows(plan, target, spare_bytes, needed, room);
 }
 
-bool shares_memory(const tape::Tape& tape) {
-  const auto does = [](const tape::KernelCall& call) {
-    return has_scatter_form(call.signature.op) || call.signature.op == Op::partial_tally ||
-           call.signature.op == Op::route_rows;
-  };
-  return std::ranges::any_of(tape.calls, does) || std::ranges::any_of(tape.inner, shares_memory);
-}
-
-/// Each member has the scratch of a strip. Together they have tables and mail for scatters.
-uint64_t team_bytes(const plan::WorkerPlan& worker) {
-  constexpr uint64_t kBytesAMember = 256 << 10;
-  if (worker.team == 1) return 0;
-  uint64_t each = kBytesAMember, shared = 0;
-  for (const tape::Tape& tape : worker.tapes) {
-    for (const tape::Tape& inner : tape.inner) each = std::max(each, inner.scratch_bytes);
-    if (shares_memory(tape))
-      shared = std::max(shared, cut_for_team(tape, worker.team, tape::Engine().least_shared_work).memory_bytes);
-  }
-  return each * worker.team + shared;
-}
-
 /// A long block may take all the scratch, and the blocks that run beside it need some. A full worker does without.
 void add_side_scratch(plan::WorkerPlan& worker, const Target& target) {
   constexpr uint64_t kSideScratchBytes = 1 << 20;
@@ -395,12 +372,13 @@ void add_overhead(plan::Plan& plan, const Target& target) {
 }  // namespace
 
 void plan_memory(plan::Plan& plan, const Target& target) {
-  std::vector<uint64_t> for_teams(plan.workers.size());
+  std::vector<TeamNeeds> for_teams(plan.workers.size());
   parallel_for(plan.workers.size(), threads_for(plan.graph.nodes.size(), kNodesAThread),
-               [&](size_t rank) { for_teams[rank] = team_bytes(plan.workers[rank]); });
-  fit_windows(plan, target, std::ranges::max(for_teams));
+               [&](size_t rank) { for_teams[rank] = TeamNeeds::of(plan.workers[rank]); });
+  fit_windows(plan, target, std::ranges::max(for_teams | std::views::transform(&TeamNeeds::least)));
   for (plan::WorkerPlan& worker : plan.workers) {
-    worker.memory.scratch += for_teams[worker.rank];
+    const uint64_t room = target.memory_bytes - std::min(target.memory_bytes, worker.memory.total());
+    worker.memory.team = for_teams[worker.rank].within(room);
     add_side_scratch(worker, target);
   }
   add_overhead(plan, target);

@@ -69,6 +69,17 @@ TEST_F(TeamOnMessages, GivesTheBitsOfOneThreadAlsoWhileTheTeamIsBusy) {
   EXPECT_TRUE(outcome_of(program) == alone);
 }
 
+TEST(ThreadTeam, ShedsWhatABlockUnderWayHasNotClaimed) {
+  constexpr size_t kLarge = 1 << 20, kSmall = 100'032;
+  ThreadTeam team(2);
+  std::fill_n(team.claim(kLarge, /*is_long=*/false), kLarge, 1);
+  team.release();
+  const char* memory = team.claim(kSmall, /*is_long=*/false);
+  team.shed_memory();
+  EXPECT_EQ(std::count(memory, memory + kSmall, 0), 0);
+  EXPECT_EQ(memory[kLarge / 2], 0);
+}
+
 TEST_F(TeamOnMessages, ReportsTheFirstFailureInTheProgram) {
   const tape::Program program(tape_, {.team = team_});
   to_[kTerms - 1] = 7001, to_[kTerms / 3] = 7002;

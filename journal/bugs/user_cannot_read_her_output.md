@@ -1,0 +1,8 @@
+# A user couldn't read her output
+
+- **Found by** an independent tester (a model), with user_cannot_read_her_output.
+- **Showed as** "Permission denied" in her own folder of mode 0770, with no setgid bit.
+- **Cause.** An output got its folder's mode but not its group, so the group's rights went to the cluster's group.
+- **Fix.** `files/permissions.h` gives it the group too. That isn't enough if the owner is outside that group, or the cluster has its access by an ACL. So the output also gets an ACL with the folder's owner, its group and its ACL's entries.
+- **Test.** `tests/unit/files/permissions_test.cpp`, and `test_an_output_has_its_folders_group`.
+- **Cost.** A few calls for each file. Without POSIX ACLs, only the group is given.

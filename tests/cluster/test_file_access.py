@@ -110,6 +110,16 @@ def test_outputs_need_a_folder_to_write_and_get_its_rights(site, tmp_path):
     assert [(tmp_path / "mine/y.zarr" / part).stat().st_mode & 0o777 for part in ("", "0")] == [0o770, 0o660]
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="it needs a second account")
+def test_an_output_has_its_folders_group(site, tmp_path):
+    os.chown(tmp_path / "mine", 4321, 4322)
+    (tmp_path / "mine").chmod(0o770)
+    for name in "y.npy", "y.zarr":
+        site.user.submit(GRAPH, {"x": X}, outputs={"x": tmp_path / "mine" / name}).result()
+        np.testing.assert_equal(read(site.user, tmp_path / "mine" / name), X)
+    assert {(tmp_path / "mine" / name).stat().st_gid for name in ("y.npy", "y.zarr", "y.zarr/0")} == {4322}
+
+
 def test_the_clusters_own_files_are_closed_even_within_a_listed_folder(site, secure):
     root = secure.data.parent
     site.admin.set_folders(site.name, write=[root])

@@ -15,7 +15,7 @@ from loomsplit._base import lazy_array
 @pytest.mark.parametrize("steps", [(1000, 1000), (-7, 50), (1, -5000)])
 def test_a_strided_slice_holds_little_more_than_it_selects(tmp_path, steps):
     store = zarr.open_array(str(tmp_path / "u.zarr"), "w", shape=(6000, 6000), chunks=(250, 250), fill_value=1)
-    store[:500, 4900:] = np.arange(1100)
+    store[:500, 4900:] = np.arange(500 * 1100).reshape(500, -1)
     index, file = tuple(slice(None, None, step) for step in steps), ls.file(tmp_path / "u.zarr")
     tracemalloc.start()
     try:

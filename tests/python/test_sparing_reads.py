@@ -22,7 +22,7 @@ def test_a_strided_slice_holds_little_more_than_it_selects(tmp_path, steps):
         part, peak = file[index], tracemalloc.get_traced_memory()[1]
     finally:
         tracemalloc.stop()
-    np.testing.assert_equal(part, store[index])
+    np.testing.assert_equal(part, store[:][index])
     assert peak < 70 << 20
 
 

@@ -21,7 +21,8 @@ net::HttpResponse put_chunks(const Call& call) {
     rest.remove_prefix(size);
   }
   require(rest.empty(), "the body is longer than its `sizes`");
-  return reply({{"chunks", to_json(call.services.chunks.put(call.account, pieces))}});
+  const auto put = [&] { return call.services.chunks.put(call.account, pieces); };
+  return reply({{"chunks", to_json(call.allowance().in_turn(pieces.size(), call.request.body.size(), put))}});
 }
 
 net::HttpResponse add_array(const Call& call) {

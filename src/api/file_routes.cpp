@@ -57,7 +57,7 @@ protocol::errand::StampBox box_in(const Call& call) {
 
 net::HttpResponse read_box(const Call& call) {
   const auto [reference, type, box] = box_in(call);
-  call.memory.take(kCopiesOfABox * Type{type.dtype, box.size}.bytes());
+  call.allowance().take_memory(kCopiesOfABox * Type{type.dtype, box.size}.bytes());
   const protocol::errand::ReadBox task{reference, type, box, call.text("stamp").value_or("")};
   return reply_with_text(call.services.file_runs.read(access_of(call), task), "application/octet-stream");
 }

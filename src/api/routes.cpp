@@ -28,8 +28,8 @@ Json Call::body() const {
   // A parsed value with its place in a list or an object, and the copies of the text that the parser and the tree hold.
   constexpr size_t kBytesPerValue = 160, kCopies = 3;
   if (request.body.empty()) return Json::object();
-  memory.take(kCopies * request.body.size());
-  memory.take(kBytesPerValue * count_values(request.body));
+  allowance().take_memory(kCopies * request.body.size());
+  allowance().take_memory(kBytesPerValue * count_values(request.body));
   return parse_object(request.body);
 }
 
@@ -88,14 +88,17 @@ net::HttpResponse reply_with_chunks(const Call& call, const store::Blob& blob) {
   store::Blob part{{selected.begin(), selected.end()}};
 
   net::HttpResponse response = reply_with_text("", "application/octet-stream");
+  Allowance& allowance = call.allowance();
+  allowance.take_transfer(std::min(part.bytes(), store::kMaxChunkBytes));
   if (part.bytes() <= store::kMaxChunkBytes) {
     // Read in parallel, and before the status goes out, so that a failure can be told.
-    response.body = call.services.store.read(part);
+    response.body = allowance.in_turn(count, part.bytes(), [&] { return call.services.store.read(part); });
     return response;
   }
   response.stream_bytes = part.bytes();
-  response.stream = [&store = call.services.store, part = std::move(part)](const net::BodySink& sink) {
-    for (const store::ChunkRef& chunk : part.chunks) sink(store.read_chunk(chunk));
+  response.stream = [&store = call.services.store, &allowance, part = std::move(part)](const net::BodySink& sink) {
+    for (const store::ChunkRef& chunk : part.chunks)
+      sink(allowance.in_turn(1, chunk.bytes, [&] { return store.read_chunk(chunk); }));
   };
   return response;
 }

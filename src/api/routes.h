@@ -5,7 +5,6 @@
 #include <string_view>
 
 #include "api/json.h"
-#include "api/request_memory.h"
 #include "api/services.h"
 #include "net/http_server.h"
 
@@ -19,8 +18,9 @@ struct Call {
   std::string account;                                   ///< See `Identity`.
   std::string name;                                      ///< What stood for the `{...}` in the route's path.
   mutable std::optional<coordinator::Lease> next_lease;  ///< Goes out with the answer, whatever that is.
-  mutable RequestMemory memory{services.request_bytes};
 
+  /// Only a route that needs a user has one.
+  Allowance& allowance() const { return *static_cast<Allowance*>(request.held.get()); }
   /// An empty body counts as an empty object.
   Json body() const;
   std::optional<std::string> text(std::string_view parameter) const;

@@ -85,7 +85,8 @@ net::HttpResponse output_data(const Call& call) {
 
 Json entry_json(const coordinator::LogEntry& entry) {
   Json json = to_json(entry.type);
-  json.update({{"name", entry.name}, {"path", to_json(entry.path)}, {"data", absl::Base64Escape(entry.data)}});
+  json.update({{"name", entry.name}, {"path", to_json(entry.path)}});
+  json["data"] = absl::Base64Escape(entry.data);
   return json;
 }
 
@@ -115,6 +116,7 @@ net::HttpResponse timeline(const Call& call) {
   // Each stored event ends in a comma, so one more must follow.
   static constexpr std::string_view kClosing = R"({"name":"trace_end","ph":"M","pid":0,"tid":0,"args":{}}]})";
   store::Blob events = call.services.runs.timeline(call.caller, run_of(call));
+  call.allowance().take_transfer(std::min(events.bytes(), store::kMaxChunkBytes));
   net::HttpResponse response = reply_with_text("");
   response.stream_bytes = kOpening.size() + events.bytes() + kClosing.size();
   response.stream = [&store = call.services.store, events = std::move(events)](const net::BodySink& sink) {

@@ -11,6 +11,7 @@
 #include "base/shortage.h"
 #include "coordinator/coordinator.h"
 #include "coordinator/scheduler/leases.h"
+#include "coordinator/service/documents.h"
 #include "reference/release.h"
 
 namespace loomsplit::api {
@@ -69,6 +70,10 @@ net::HttpResponse answer_current_exception(bool authenticated) {
                          {"message", error.what()},
                          {"bytes_done", error.bytes_done},
                          {"bytes", error.bytes}});
+  } catch (const Busy& busy) {
+    net::HttpResponse response = failure(503, to_json(Error(ErrorKind::unavailable, busy.what())));
+    response.headers.insert({{"Retry-After", "1"}, {"Loomsplit-Busy", "1"}});
+    return response;
   } catch (const StaleLease& error) {
     return failure(412, {{"kind", "stale_lease"}, {"message", error.what()}});
   } catch (const Error& error) {
@@ -90,11 +95,12 @@ net::HttpResponse word_http_error(int status, const std::string& message) {
   return failure(status, to_json(Error(kind, message)));
 }
 
-bool has_long_body(const net::HttpRequest& request) {
+/// The most that it can have.
+size_t body_bytes(const net::HttpRequest& request) {
   const auto length = request.headers.find("content-length");
-  if (length == request.headers.end()) return request.headers.contains("transfer-encoding");
+  if (length == request.headers.end()) return request.headers.contains("transfer-encoding") ? kMaxBodyBytes : 0;
   size_t bytes = 0;
-  return !absl::SimpleAtoi(length->second, &bytes) || bytes > kTrustedBodyBytes;
+  return absl::SimpleAtoi(length->second, &bytes) ? std::min(bytes, kMaxBodyBytes) : kMaxBodyBytes;
 }
 
 void check_is_safe(const ServerOptions& options) {
@@ -149,10 +155,7 @@ struct Server::Parts {
     if (!options.certificate.empty()) {
       http.tls = net::TlsFiles{.certificate = options.certificate, .key = options.private_key};
     }
-    http.screen = [this](const net::HttpRequest& request) {
-      net::HttpRequest headers = request;
-      return has_long_body(request) ? serve(headers, Stage::headers) : std::nullopt;
-    };
+    http.screen = [this](net::HttpRequest& request) { return serve(request, Stage::headers); };
     http.format_error = word_http_error;
     return http;
   }
@@ -205,10 +208,17 @@ struct Server::Parts {
       reject_web_pages(request, has_tokens);
       const HttpRoute& route = find_route(request, call.name);
       pattern = route.pattern;
-      if (route.access != Access::anyone || stage == Stage::headers) {
-        const Identity identity = identify(request);
+      request.may_be_cut = route.access == Access::anyone;
+      if (route.access != Access::anyone || body_bytes(request) > kTrustedBodyBytes) {
+        // A token may be revoked while a body arrives.
+        const bool is_known = stage == Stage::whole && body_bytes(request) == 0;
+        const Identity identity = is_known ? call.allowance().identity() : identify(request);
         call.caller = identity.caller;
         call.account = identity.account;
+        if (stage == Stage::headers) {
+          request.held = std::make_shared<Allowance>(services.budgets, identity, request);
+          call.allowance().take_transfer(body_bytes(request));
+        }
       }
       if (route.access == Access::admin && !call.caller.admin) fail(ErrorKind::denied, "only an admin may do this");
       if (stage == Stage::headers) return std::nullopt;
@@ -218,7 +228,11 @@ struct Server::Parts {
       }
       restore_body(call, request);
       check_body_digest(request.headers, request.body);
+      const coordinator::ReadMeter meter([&](size_t bytes) {
+        if (request.method == "GET") call.allowance().take_memory(bytes);  // A change may have happened by now.
+      });
       response = settling_refusals(route, call, request.headers);
+      if (request.held) call.allowance().keep_for(response);
       if (request.method != "GET") check_may_change();  // It may have waited for an etcd that was being recovered.
       if (has_tokens && route.access != Access::anyone && request.method == "GET") end_with_token(request, response);
     } catch (const std::exception&) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "api/allowance.h"
 #include "api/file_runs.h"
 #include "api/folders.h"
 #include "api/graph_checker.h"
@@ -25,7 +26,7 @@ struct Services {
   FileRuns file_runs;
   RequestMetrics metrics;
   KeptBodies bodies;
-  std::atomic<size_t> request_bytes = 0;  ///< For `RequestMemory`.
+  Budgets budgets;
   /// The chunks of results that accounts were allowed to list, so that a download's many requests needn't read them
   /// again.
   Recent<std::tuple<std::string, bool, coordinator::RunId>, std::shared_ptr<const store::Blob>> results{kRecently};

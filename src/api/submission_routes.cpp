@@ -91,7 +91,7 @@ class Batch {
     }
     check_graph();
     if (!std::exchange(claim_.is_final, true)) find_chunks();
-    services_.chunks.put_enclosed(call_.account, enclosed_);
+    put(enclosed_);
     std::vector<Submission> submissions;
     submissions.reserve(drafts_.size());
     for (Draft& draft : drafts_) submissions.push_back(std::move(draft.submission));
@@ -135,8 +135,12 @@ class Batch {
     }
     claim_.is_final = true;
     find_chunks();
-    services_.chunks.put_enclosed(call_.account, enclosed_);
+    put(enclosed_);
     return submissions;
+  }
+
+  void put(const std::map<store::ChunkRef, Bytes>& enclosed) const {
+    call_.allowance().in_turn(enclosed.size(), 0, [&] { services_.chunks.put_enclosed(call_.account, enclosed); });
   }
 
   /// A key gives its run even after the run's uploads have gone. Their ids come from their contents.
@@ -180,7 +184,7 @@ class Batch {
     check_graph();
     std::map<store::ChunkRef, Bytes> enclosed = enclosed_;
     std::erase_if(enclosed, [&](const auto& entry) { return !for_plans.chunks.contains(entry.first); });
-    services_.chunks.put_enclosed(call_.account, enclosed);
+    put(enclosed);
     services_.runs.foresee(call_.caller, first);
   }
 
@@ -190,7 +194,7 @@ class Batch {
     names_bytes_ += name.size();
     require(names_bytes_ <= kMaxNamesBytes, "over all the runs of one request, the inputs' names may have {} bytes",
             kMaxNamesBytes);
-    call_.memory.take(kBytesPerInput + kBytesPerChunk * blob.chunks.size() + kCopiesOfName * name.size());
+    call_.allowance().take_memory(kBytesPerInput + kBytesPerChunk * blob.chunks.size() + kCopiesOfName * name.size());
   }
 
   void look_up_uploads(const Json& inputs) {

@@ -41,10 +41,16 @@ net::HttpResponse reply_with_array(const Call& call, std::shared_ptr<const Array
   const uint64_t total = (*arrays)[which].type.bytes(), parts = divide_up(total, kPart);
   const uint64_t first = call.number("first").value_or(0), count = call.number("count").value_or(parts - first);
   require(first <= parts && count <= parts - first, "there are only {} parts", parts);
-  const auto read = [&store = call.services.store, arrays = std::move(arrays), which, total](uint64_t part) {
-    return (*arrays)[which].read(
-        part * kPart, std::min(kPart, total - part * kPart),
-        [&](const store::Blob& blob, uint64_t offset, std::span<char> out) { store.read(blob, offset, out); });
+  Allowance& allowance = call.allowance();
+  allowance.take_transfer(std::min(kPart, total));
+  const auto read = [&store = call.services.store, &allowance, arrays = std::move(arrays), which,
+                     total](uint64_t part) {
+    const uint64_t bytes = std::min(kPart, total - part * kPart);
+    return allowance.in_turn(1, bytes, [&] {
+      return (*arrays)[which].read(
+          part * kPart, bytes,
+          [&](const store::Blob& blob, uint64_t offset, std::span<char> out) { store.read(blob, offset, out); });
+    });
   };
   net::HttpResponse response = reply_with_text(count == 1 ? read(first) : "", "application/octet-stream");
   if (count <= 1) return response;

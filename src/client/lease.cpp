@@ -56,7 +56,7 @@ net::HttpReply PendingChange::send(net::HttpClient& http, net::HttpCall call) {
     };
     net::HttpReply reply = http.call(call);
     api::check_body_digest(reply.headers, reply.body);
-    if (reply.status >= 500) return reply;
+    if (reply.status >= 500 && !is_busy(reply)) return reply;
     std::move(unless_answered).Cancel();
     // The cluster asks for chunks only once it knows that no lost try has taken effect, or will.
     if (reply.status == kMissingChunks) first_lease_.clear();

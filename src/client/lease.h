@@ -10,6 +10,9 @@
 
 namespace loomsplit::client {
 
+/// Whether the coordinator had no room for the request, which has then changed nothing.
+inline bool is_busy(const net::HttpReply& reply) { return reply.headers.contains("loomsplit-busy"); }
+
 /// The lease that a client's threads share.
 class LeaseKeeper {
  public:

@@ -24,6 +24,8 @@ constexpr double kSlowestBytesPerSecond = 128 << 10;
 constexpr int kMostRenewals = 4;
 /// A smaller body adds too little to its request's time to need watching.
 constexpr size_t kWatchedBytes = 128 << 10;
+/// From a try that found a coordinator busy to the next.
+constexpr Duration kBusyPause = 1s;
 constexpr Duration kProbeEvery = 1s;
 /// A coordinator that has no majority takes 2 s to say so.
 constexpr Duration kProbePatience = 4s;
@@ -147,8 +149,8 @@ void Session::check_release(const std::stop_token& stop) {
   reference::require_same_bits(reference::this_release(), health.value("release", "0.1.0"));
 }
 
-std::optional<Bytes> Session::ask(size_t server, const net::HttpCall& call, PendingChange* change,
-                                  std::string& problem) {
+std::optional<Bytes> Session::ask(size_t server, const net::HttpCall& call, PendingChange* change, std::string& problem,
+                                  bool& was_busy) {
   bool answered = false, served = false;
   roster_.begin(server);
   const absl::Cleanup at_exit = [&] { roster_.end(server, served || call.stop.stop_requested()); };
@@ -156,7 +158,8 @@ std::optional<Bytes> Session::ask(size_t server, const net::HttpCall& call, Pend
     net::HttpClient& http = *servers_[server].http;
     net::HttpReply reply = change != nullptr ? change->send(http, call) : checked(http.call(call));
     answered = true;
-    served = reply.status < 500;
+    was_busy = is_busy(reply);
+    served = reply.status < 500 || was_busy;
     if (served) last_served_ = Clock::now();
     if (reply.status == 400) {
       servers_[server].has_other_release->store(reply.headers["loomsplit-release"] != reference::this_release());
@@ -244,7 +247,8 @@ Bytes Session::ask_in_turn(const Request& request, PendingChange* change) {
                      .is_patient = true,
                      .stop = request.stop};
   call.headers["Content-Type"] = request.content_type;
-  const Instant began = Clock::now();
+  Instant began = Clock::now();
+  const Instant busy_until = began + kLongestBusy;
   Instant deadline = began + give_up_after_.load();
   int renewals = 0;
   std::vector<std::string> problems(servers_.size());
@@ -260,12 +264,20 @@ Bytes Session::ask_in_turn(const Request& request, PendingChange* change) {
       const Instant start = Clock::now();
       call.timeout = std::min(patience, std::max<Duration>(time_left, 1s)) + request.extra_time;
       if (is_slow) call.timeout += slow_upload;
-      if (auto answer = ask(server, call, change, problems[server])) {
+      bool was_busy = false;
+      if (auto answer = ask(server, call, change, problems[server], was_busy)) {
         if (slow_upload > 1s) uploads_are_slow_ = Clock::now() - start > kFirstPatience / 2;
         if (request.body.size() >= kTellingBytes && Clock::now() - start < kProbeEvery) last_unclogged_ = Clock::now();
         return *std::move(answer);
       }
       if (server == order.back()) sleep_for(pause, request.stop);
+      if (was_busy) {
+        // The cluster is there, so the time for an outage starts again.
+        sleep_for(kBusyPause - (Clock::now() - start), request.stop);
+        began = Clock::now();
+        deadline = began + give_up_after_.load();
+        if (began >= busy_until) fail(ErrorKind::unavailable, "for an hour, {}", problems[server]);
+      }
       // The cluster wasn't away while bytes were moving.
       const Instant moved = servers_[server].http->last_transfer();
       if (moved > start + kFirstPatience && renewals++ < kMostRenewals) deadline = moved + give_up_after_.load();
@@ -277,14 +289,16 @@ Bytes Session::ask_in_turn(const Request& request, PendingChange* change) {
   }
 }
 
-void Session::give_up(const std::vector<std::string>& problems) const {
+void Session::give_up(const std::vector<std::string>& problems) {
   std::string causes;
   for (size_t i = 0; i < servers_.size(); ++i) {
     if (!problems[i].empty())
       causes += fmt::format("{}{}: {}", causes.empty() ? "" : "; ", servers_[i].url, problems[i]);
   }
-  fail(ErrorKind::unavailable, "the cluster has not been available for {:.0f} s ({})",
-       to_seconds(give_up_after_.load()), causes);
+  const std::string message =
+      fmt::format("the cluster has not been available for {:.0f} s ({})", to_seconds(give_up_after_.load()), causes);
+  turns_.fail_waiting(message);
+  throw Error(ErrorKind::unavailable, message);
 }
 
 }  // namespace loomsplit::client

@@ -11,6 +11,7 @@
 #include "api/json.h"
 #include "client/lease.h"
 #include "client/roster.h"
+#include "client/turns.h"
 #include "net/http_client.h"
 
 namespace loomsplit::client {
@@ -20,8 +21,11 @@ using api::Json;
 /// Short, since only a late answer shows that a coordinator is paused.
 constexpr std::chrono::seconds kPollPeriod{2};
 constexpr std::chrono::seconds kGiveUpAfter{25};
-/// How long after a user's timeout the answer to the last poll may come. Even a timeout of 0 asks once.
-constexpr std::chrono::seconds kLastAnswer{3};
+/// For a request's turn at coordinators that say they are busy.
+constexpr std::chrono::hours kLongestBusy{1};
+/// How long after a user's timeout the answer to the last poll may come. It leaves time to tell the user within 3 s.
+/// Even a timeout of 0 asks once.
+constexpr std::chrono::milliseconds kLastAnswer{2500};
 
 struct SessionOptions {
   std::string url = "http://127.0.0.1:7070";  ///< Several coordinators are separated by commas.
@@ -41,9 +45,6 @@ struct Request {
   std::stop_token stop;
   Instant began = Clock::now();  ///< When the work for it did.
 };
-
-/// Thrown by a request whose `stop` has been requested.
-struct Stopped : std::exception {};
 
 /// The request named chunks that this user has yet to upload, or files that the workers are still reading.
 struct ChunksWanted : Error {
@@ -75,6 +76,8 @@ class Session {
   Bytes change(const Request& request, const std::function<void(const ChunksWanted&)>& send_chunks = {});
   Json send(const std::string& method, const std::string& target, const Json& body = Json::object());
 
+  Turns& turns() { return turns_; }
+
   /// Throws `refused` if the cluster's arithmetic isn't this client's. It checks submissions too, unless it is of
   /// 0.1.0.
   void check_release(const std::stop_token& stop);
@@ -92,15 +95,17 @@ class Session {
   /// Gives each coordinator's problem once the cluster has served nothing for too long, or nothing on a stop.
   std::optional<std::vector<std::string>> await_outage(Duration slow_upload, const std::stop_token& stop);
   /// Gives nothing if it is worth trying again, and then may have put a better account in `problem`.
-  std::optional<Bytes> ask(size_t server, const net::HttpCall& call, PendingChange* change, std::string& problem);
+  std::optional<Bytes> ask(size_t server, const net::HttpCall& call, PendingChange* change, std::string& problem,
+                           bool& was_busy);
 
-  [[noreturn]] void give_up(const std::vector<std::string>& problems) const;
+  [[noreturn]] void give_up(const std::vector<std::string>& problems);
 
   SessionOptions options_;
   std::vector<Server> servers_;
   net::HttpHeaders headers_;
   LeaseKeeper leases_;
   Roster roster_;
+  Turns turns_;
   std::atomic<Duration> give_up_after_{kGiveUpAfter};
   std::atomic<bool> uploads_are_slow_ = false;
   std::atomic<Instant> last_served_{}, last_outage_{};

@@ -24,7 +24,7 @@ struct Group {
   uint64_t bytes = 0;
 };
 
-void move_in_groups(const store::Blob& blob, const TransferOptions& options,
+void move_in_groups(Session& session, const store::Blob& blob, const TransferOptions& options,
                     const std::function<void(const Group&)>& move) {
   std::vector<Group> groups;
   for (size_t i = 0; i < blob.chunks.size(); ++i) {
@@ -41,7 +41,7 @@ void move_in_groups(const store::Blob& blob, const TransferOptions& options,
   if (options.on_progress) options.on_progress(0, total);
   parallel_for(groups.size(), kParallel, [&](size_t i) {
     if (options.stop.stop_requested()) throw Stopped();
-    move(groups[i]);
+    session.turns().take(groups[i].bytes, options.stop, [&] { move(groups[i]); });
     const std::lock_guard lock(mutex);
     if (options.on_progress) options.on_progress(done += groups[i].bytes, total);
   });
@@ -126,7 +126,7 @@ void Upload::send_chunks(Session& session, const std::vector<store::Digest>& wan
       fail(ErrorKind::unavailable, "the cluster has lost the start of the upload, which it keeps for an hour at most");
     blob.chunks.push_back({digest, chunks_.at(digest).size()});
   }
-  move_in_groups(blob, options, [&](const Group& group) {
+  move_in_groups(session, blob, options, [&](const Group& group) {
     Bytes joined;
     std::vector<uint64_t> sizes;
     const auto chunks = std::span(blob.chunks).subspan(group.first, group.count);
@@ -155,7 +155,7 @@ void download_chunks(Session& session, const std::string& path, uint64_t first,
       places.push_back(std::exchange(place, place + chunk.bytes));
     }
   }
-  move_in_groups(all, options, [&](const Group& group) {
+  move_in_groups(session, all, options, [&](const Group& group) {
     const auto into = group.count == 1 ? std::span(places[group.first], group.bytes) : std::span<char>();
     const Bytes body =
         session.exchange({.target = fmt::format("{}?first={}&count={}", path, first + group.first, group.count),
@@ -197,7 +197,7 @@ void download_parts(Session& session, const std::string& target, std::span<char>
                     const TransferOptions& options) {
   store::Blob parts;
   append_chunks(memory.size(), parts);
-  move_in_groups(parts, options, [&](const Group& group) {
+  move_in_groups(session, parts, options, [&](const Group& group) {
     const Bytes body = session.exchange(
         {.target = fmt::format("{}&first={}&count={}", target, group.first, group.count), .stop = options.stop});
     ensure(body.size() == group.bytes, "the cluster sent a part of the wrong size");

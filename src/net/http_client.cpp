@@ -43,6 +43,7 @@ Request request_of(const HttpCall& call, const Address& address) {
 /// Returns false if the connection failed. The server may have said why before it hung up, so read on.
 bool send_request(HttpConnection& connection, const Request& request) {
   try {
+    connection.stop_writing_at_hangup();
     http::write(connection, request);
     return true;
   } catch (const Error&) {
@@ -114,7 +115,8 @@ class HttpClient::Impl {
       absl::Cleanup unless_answered = [&] { discard_unsent_at_close(connection->stream().fd()); };
       reusable = send_request(*connection, request);
       reusable &= read_reply(*connection, call, reply);
-      std::move(unless_answered).Cancel();
+      // The rest of a body that was turned away would only fill the link.
+      if (reusable || call.body.empty()) std::move(unless_answered).Cancel();
     }
     if (!is_new && moves != moves_of_name()) fail(ErrorKind::unavailable, "the name has passed to another machine");
     if (reusable && !call.stop.stop_requested()) keep_idle(std::move(connection), moves);

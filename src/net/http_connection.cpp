@@ -112,6 +112,8 @@ void HttpConnection::wait_for(Wait wait) {
   const auto left = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now()).count();
   if (left <= 0) fail(ErrorKind::unavailable, "timed out after {:.3g} s", to_seconds(timeout_));
   if (wait == Wait::none) return;
+  if (wait == Wait::writable && stops_writing_at_hangup_ && has_hung_up())
+    fail(ErrorKind::unavailable, "the other side has hung up");
   const auto milliseconds = static_cast<int>(std::min(left, is_patient_ ? kLookEveryMs : 60'000));
   if (has_event(stream_.fd(), wait == Wait::readable ? POLLIN : POLLOUT, milliseconds) || !is_patient_) return;
   const Traffic before = std::exchange(traffic_, traffic_of(stream_.fd()));

@@ -36,6 +36,9 @@ class HttpConnection {
   /// starts the time again too, up to a limit: on a full link, TCP leaves some connections waiting for many seconds.
   void set_patience(Duration timeout, std::atomic<Instant>* last_transfer = nullptr);
 
+  /// From now on a write fails, and doesn't wait, once the other side has ended its stream.
+  void stop_writing_at_hangup() { stops_writing_at_hangup_ = true; }
+
   void handshake();
   /// Waits for the first byte of a message. Returns false if the other side hangs up instead.
   bool await_message();
@@ -99,6 +102,7 @@ class HttpConnection {
   Duration timeout_{};
   Instant deadline_;
   bool is_patient_ = false;
+  bool stops_writing_at_hangup_ = false;
   // These three are since `set_patience`.
   std::atomic<Instant>* last_transfer_ = nullptr;
   size_t moved_bytes_ = 0;

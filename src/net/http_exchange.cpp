@@ -42,25 +42,30 @@ void parse_target(const std::string& target, HttpRequest& request) {
 
 }  // namespace
 
-bool HttpExchange::run(const HttpServer::Handler& handler, const std::function<void()>& on_admitted) {
+bool HttpExchange::run(const HttpServer::Handler& handler, const OnAdmitted& on_admitted) {
   HttpResponse response = answer(handler, on_admitted);
   // Before the client can send its next upload, and before a slow one can make us wait. A stream may still need it.
   if (!response.stream) release_body();
   respond(std::move(response));
   release_body();
+  request_.held.reset();
   if (is_read()) return parser_.keep_alive();
   connection_.set_timeout(options_.io_timeout);
   connection_.drain();
   return false;
 }
 
-HttpResponse HttpExchange::answer(const HttpServer::Handler& handler, const std::function<void()>& on_admitted) {
+HttpResponse HttpExchange::answer(const HttpServer::Handler& handler, const OnAdmitted& on_admitted) {
   try {
     read_head();
     if (options_.screen) {
-      if (auto response = options_.screen(request_)) return std::move(*response);
+      if (auto response = options_.screen(request_)) {
+        // A body that has arrived already needn't cost the connection.
+        if (parser_.content_length().value_or(UINT64_MAX) <= connection_.input().size()) read_body();
+        return std::move(*response);
+      }
     }
-    on_admitted();
+    on_admitted(request_);
     read_body();
     return handler(request_);
   } catch (const Rejection& rejection) {

@@ -12,13 +12,15 @@ namespace loomsplit::net {
 /// One request to a server, and its response.
 class HttpExchange {
  public:
+  using OnAdmitted = std::function<void(const HttpRequest&)>;
+
   HttpExchange(HttpConnection& connection, const HttpServerOptions& options, std::atomic<size_t>& buffered_bytes)
       : connection_(connection), options_(options), buffered_bytes_(buffered_bytes) {}
   ~HttpExchange() { release_body(); }
 
   /// Returns whether the connection can take another request. Throws if it fails. `on_admitted` is called once the
   /// request has passed the screen.
-  bool run(const HttpServer::Handler& handler, const std::function<void()>& on_admitted);
+  bool run(const HttpServer::Handler& handler, const OnAdmitted& on_admitted);
 
  private:
   /// Thrown to answer a request that the handler won't see.
@@ -27,7 +29,7 @@ class HttpExchange {
     std::string message;
   };
 
-  HttpResponse answer(const HttpServer::Handler& handler, const std::function<void()>& on_admitted);
+  HttpResponse answer(const HttpServer::Handler& handler, const OnAdmitted& on_admitted);
   void read_head();
   void read_body();
   void release_body();

@@ -65,11 +65,16 @@ class HttpServer::Impl {
     try {
       connection->set_timeout(options_.io_timeout);
       connection->handshake();
-      do {
+      while (true) {
         connection->set_timeout(options_.idle_timeout);
-      } while (connection->await_message() && HttpExchange(*connection, options_, buffered_bytes_).run(handler_, [&] {
-        mark(connection, kBusy);
-      }) && mark(connection, Clock::now()));
+        if (!connection->await_message()) break;
+        bool is_admitted = false;
+        const auto admit = [&](const HttpRequest& request) {
+          is_admitted = mark(connection, request.may_be_cut ? Clock::now() : kBusy);
+        };
+        if (!HttpExchange(*connection, options_, buffered_bytes_).run(handler_, admit)) break;
+        if (!mark(connection, is_admitted ? Clock::now() : Instant::min())) break;
+      }
     } catch (const std::exception& error) {
       spdlog::debug("dropped an HTTP connection: {}", error.what());
     }

@@ -25,6 +25,9 @@ struct HttpRequest {
   std::function<bool()> abandoned;
   /// See `user_at_other_end`.
   std::function<std::optional<uid_t>()> local_user;
+  // The screen may set these two.
+  std::shared_ptr<void> held;  ///< Kept until the response has left.
+  bool may_be_cut = false;     ///< Its connection makes room for a new one as an idle one does.
 };
 
 struct HttpResponse {
@@ -44,11 +47,12 @@ struct HttpServerOptions {
   std::optional<TlsFiles> tls;  ///< The certificate and key.
   size_t max_body_bytes = size_t{64} << 20;
   size_t max_buffered_bytes = size_t{2} << 30;  ///< All request bodies together. Past it, the answer is 503.
-  size_t max_connections = 2048;                ///< Past it, the one that has waited longest for a request is closed.
+  /// Past it, one is closed: one whose last request the screen answered, or else the one that has been idle longest.
+  size_t max_connections = 2048;
   Duration idle_timeout = std::chrono::seconds(60);  ///< Between requests.
   Duration io_timeout = std::chrono::seconds(30);    ///< For a handshake, a header, or any progress in a body.
   /// Optional. Sees each request before its body is read, and may answer it: strangers then get nothing buffered.
-  std::function<std::optional<HttpResponse>(const HttpRequest&)> screen;
+  std::function<std::optional<HttpResponse>(HttpRequest&)> screen;
   /// Optional. Words the server's own errors, such as 400 and 413. The default is plain text.
   std::function<HttpResponse(int status, const std::string& message)> format_error;
 };

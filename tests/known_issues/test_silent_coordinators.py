@@ -4,9 +4,7 @@ import time
 
 import numpy as np
 import psutil
-import pytest
-from issue_support import Network, elusive_issue, failures, heavy_issue, iterating, mixing
-from launch_support import processes
+from issue_support import Network, failures, heavy_issue, iterating
 from testbed import run
 
 import loomsplit as ls
@@ -28,16 +26,3 @@ def test_short_cut_of_scheduler_costs_an_attempt(tmp_path):
         time.sleep(7)
         assert not failures(job)
         job.cancel()
-
-
-@elusive_issue
-def test_timeout_comes_three_seconds_late():
-    cluster = ls.LocalCluster(1)
-    job, (coordinator,) = mixing(cluster, 1), processes(cluster, "coordinator")
-    coordinator.suspend()
-    began = time.monotonic()
-    with pytest.raises(TimeoutError):
-        job.wait(2)
-    took = time.monotonic() - began
-    coordinator.resume()
-    assert took <= 2 + 3

@@ -5,8 +5,20 @@ namespace {
 
 /// Most submissions are smaller, and so cost no write to the store.
 constexpr size_t kMaxInlineBytes = 2048;
+/// As it is stored, decoded, and in JSON's tree and text.
+constexpr size_t kCopiesOfADetail = 4, kCopiesOfALog = 5, kBytesPerLogEntry = 1024;
+
+thread_local const std::function<void(size_t)>* take_memory = nullptr;
+
+void announce(size_t bytes) {
+  if (take_memory != nullptr) (*take_memory)(bytes);
+}
 
 }  // namespace
+
+ReadMeter::ReadMeter(std::function<void(size_t)> take) : take_(std::move(take)) { take_memory = &take_; }
+
+ReadMeter::~ReadMeter() { take_memory = nullptr; }
 
 void store_large_documents(store::Client& store, std::vector<NewRun>& runs) {
   Bytes joined;
@@ -25,6 +37,7 @@ void store_large_documents(store::Client& store, std::vector<NewRun>& runs) {
 
 RunDetail read_detail(store::Client& store, const Document& document) {
   if (document.is_inline()) return from_stored<RunDetail>(document.text);
+  announce(kCopiesOfADetail * document.bytes);
   Bytes text(document.bytes, '\0');
   store.read(document.blob, document.offset, text);
   return from_stored<RunDetail>(text);
@@ -34,6 +47,7 @@ std::vector<LogEntry> read_log(store::Client& store, Log log, uint64_t from) {
   std::vector<LogEntry> entries(std::move_iterator(log.tail.begin()), std::move_iterator(log.tail.end()));
   for (const LogSegment& segment : log.segments) {
     if (from < segment.entries) {
+      announce(kCopiesOfALog * segment.blob.bytes() + kBytesPerLogEntry * segment.entries);
       entries = from_stored<std::vector<LogEntry>>(store.read(segment.blob));
       break;
     }

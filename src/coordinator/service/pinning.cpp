@@ -15,6 +15,10 @@ constexpr uint64_t kLeastShareBytes = uint64_t{32} << 20;
 constexpr uint64_t kMostShareBytes = uint64_t{256} << 20;
 /// On S3 a tile costs at most a few small requests, and a share as many for the metadata.
 constexpr uint64_t kLeastTilesOnS3 = 32;
+/// Over the shares of a copy that are under way. If tiles span the first axis, each share has the hashes of all.
+constexpr uint64_t kMostHashesAtOnce = uint64_t{1} << 20;
+
+uint64_t copied_at_once(const files::Tiling& tiling) { return round_up(tiling.tile_bytes(), kLeastShareBytes); }
 
 void hash(const FileErrands& errands, std::vector<FileToPin>& files, PinProgress& progress) {
   const uint64_t share_bytes =
@@ -54,29 +58,48 @@ void copy(const FileErrands& errands, std::vector<FileToPin>& files, const store
           PinProgress& progress, const OnCopied& on_copied) {
   std::vector<errand::Copy> shares;
   std::vector<store::Blob*> owners;
+  uint64_t hashes = 0;
+  const auto copy_shares = [&] {
+    const auto answers = errands.run(shares, [&](size_t index, ByteView answer) {
+      progress.bytes_done += shares[index].end - shares[index].begin;
+      const store::Blob blob = codec::decode<protocol::SealedBlob>(answer).blob;
+      for (const store::ChunkRef& chunk : blob.chunks) on_copied(chunk);
+    });
+    for (size_t index = 0; index < shares.size(); ++index) {
+      const store::Blob& blob = answers[index].blob;
+      ensure(blob.bytes() == shares[index].end - shares[index].begin && !protocol::is_forged(blob, sealing),
+             "a worker named a wrong copy of {}", to_string(shares[index].manifest.reference));
+      std::ranges::copy(blob.chunks, std::back_inserter(owners[index]->chunks));
+    }
+    shares.clear();
+    owners.clear();
+    hashes = 0;
+  };
   for (FileToPin& file : files) {
     const files::Tiling& tiling = file.manifest.tiling;
     const uint64_t bytes = file.copies ? tiling.type.bytes() : 0;
-    for (uint64_t begin = 0; begin < bytes; begin = shares.back().end) {
-      const uint64_t end = std::min(begin + round_up(tiling.tile_bytes(), kLeastShareBytes), bytes);
+    for (uint64_t begin = 0; begin < bytes; begin += copied_at_once(tiling)) {
+      const uint64_t end = std::min(begin + copied_at_once(tiling), bytes);
       shares.push_back({file.manifest.excerpt(begin, end), begin, end});
       owners.push_back(&file.copy);
+      if ((hashes += shares.back().manifest.hashes.size()) >= kMostHashesAtOnce) copy_shares();
     }
   }
-  const auto answers = errands.run(shares, [&](size_t index, ByteView answer) {
-    progress.bytes_done += shares[index].end - shares[index].begin;
-    const store::Blob blob = codec::decode<protocol::SealedBlob>(answer).blob;
-    for (const store::ChunkRef& chunk : blob.chunks) on_copied(chunk);
-  });
-  for (size_t index = 0; index < shares.size(); ++index) {
-    const store::Blob& blob = answers[index].blob;
-    ensure(blob.bytes() == shares[index].end - shares[index].begin && !protocol::is_forged(blob, sealing),
-           "a worker named a wrong copy of {}", to_string(shares[index].manifest.reference));
-    std::ranges::copy(blob.chunks, std::back_inserter(owners[index]->chunks));
-  }
+  copy_shares();
 }
 
 }  // namespace
+
+uint64_t memory_to_pin(const std::vector<FileToPin>& files) {
+  constexpr uint64_t kCopies = 3;  // As a task or an answer, encoded, and on its way.
+  uint64_t hashed = 0, sent = 0;
+  for (const FileToPin& file : files) {
+    const files::Tiling& tiling = file.manifest.tiling;
+    hashed += tiling.count();
+    if (file.copies) sent += tiling.count() * divide_up(tiling.type.bytes(), copied_at_once(tiling));
+  }
+  return kCopies * sizeof(files::TileHash) * (hashed + std::min(sent, kMostHashesAtOnce));
+}
 
 void pin(const FileErrands& errands, std::vector<FileToPin>& files, const store::Sealing& sealing,
          PinProgress& progress, const OnCopied& on_copied) {

@@ -22,6 +22,9 @@ struct PinProgress {
 /// Gets each chunk of a copy as soon as it is stored.
 using OnCopied = std::function<void(const store::ChunkRef&)>;
 
+/// The most bytes that `pin` holds.
+uint64_t memory_to_pin(const std::vector<FileToPin>& files);
+
 /// Has all workers read the files, and fills in the rest. Throws unless each was the same throughout.
 void pin(
     const FileErrands& errands, std::vector<FileToPin>& files, const store::Sealing& sealing, PinProgress& progress,

@@ -105,17 +105,6 @@ TEST(Json, ARequestIsMeasuredBeforeItIsBuilt) {
   EXPECT_THAT([&] { count_values(wide); }, fails_with("values"));
 }
 
-TEST(RequestMemory, IsSharedByLargeRequestsAndNeverDeniedToSmallOnes) {
-  std::atomic<size_t> taken = 0;
-  {
-    RequestMemory first(taken), second(taken);
-    first.take(RequestMemory::kBytesInAll);
-    second.take(RequestMemory::kFreeBytes);
-    EXPECT_THAT([&] { second.take(1); }, fails_with("busy"));
-  }
-  EXPECT_EQ(taken, 0);
-}
-
 TEST(StoredRecord, IsNotNamedToStrangers) {
   EXPECT_EQ(
       without_record_names("c1 finds that the record bpi/arrays/ada/3f is damaged; the record api/users/ada differs"),

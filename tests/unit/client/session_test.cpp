@@ -1,5 +1,7 @@
 #include "client/session.h"
 
+#include "base/parallel.h"
+#include "client/transfer.h"
 #include "net/http_server.h"
 #include "unit/net/tunnel.h"
 
@@ -50,6 +52,39 @@ TEST(Session, WaitsForAnUploadThatHoldsUpItsProbes) {
   Session session({.url = "http://" + to_string(server.address())});
   session.give_up_after(2s);
   EXPECT_EQ(session.exchange({.method = "POST", .target = "/", .body = Bytes(4 << 20, 'x')}), "stored");
+}
+
+TEST(Session, WaitsForItsTurnAtABusyCoordinatorWhichHasLostNoTry) {
+  std::atomic<int> tries = 0;
+  const net::HttpServer server({.address = {"127.0.0.1", 0}}, [&](net::HttpRequest& request) {
+    if (request.headers["loomsplit-lease"].empty())
+      return net::HttpResponse{.status = 412, .headers = {{"Loomsplit-Lease", "1"}}};
+    if (++tries < 3) return net::HttpResponse{.status = 503, .headers = {{"Loomsplit-Busy", "1"}}};
+    return net::HttpResponse{.body = "first lease: " + request.headers["loomsplit-first-lease"]};
+  });
+  Session session({.url = "http://" + to_string(server.address())});
+  session.give_up_after(50ms);
+  EXPECT_EQ(session.change({.method = "POST", .target = "/"}), "first lease: ");
+}
+
+TEST(Session, ManyThreadsDownloadThroughFewConnections) {
+  std::mutex mutex;
+  std::set<uint16_t> ports;
+  const Bytes part(300 << 10, 'x');
+  const net::HttpServer server({.address = {"127.0.0.1", 0}}, [&](net::HttpRequest& request) {
+    std::this_thread::sleep_for(300ms);
+    const std::lock_guard lock(mutex);
+    ports.insert(request.peer.port);
+    return net::HttpResponse{.body = part};
+  });
+  Session session({.url = "http://" + to_string(server.address())});
+  parallel_for(2 * Turns::kAtOnce, 2 * Turns::kAtOnce, [&](size_t) {
+    Bytes memory(part.size(), '\0');
+    download_parts(session, "/?", memory, {});
+    EXPECT_TRUE(memory == part);
+  });
+  const std::lock_guard lock(mutex);
+  EXPECT_LE(ports.size(), Turns::kAtOnce);
 }
 
 }  // namespace

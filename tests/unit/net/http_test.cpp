@@ -264,6 +264,18 @@ TEST_F(HttpTest, HangsUpOnSilence) {
   EXPECT_THAT(answer_to("GET / HT"), testing::Not(HasSubstr("200")));
 }
 
+TEST_F(HttpTest, AConnectionThatWasTurnedAwayMakesRoomFirst) {
+  const auto screen = [](const HttpRequest& request) {
+    return request.path == "/busy" ? std::optional(HttpResponse{.status = 503}) : std::nullopt;
+  };
+  HttpClient client({.address = start({.max_connections = 8, .screen = screen})});
+  const Bytes port = client.call({.target = "/port"}).body;
+  std::list<HttpClient> crowd;
+  for (int i = 0; i < 20; ++i)
+    EXPECT_EQ(crowd.emplace_back(HttpClientOptions{.address = client.address()}).call({.target = "/busy"}).status, 503);
+  EXPECT_EQ(client.call({.target = "/port"}).body, port);
+}
+
 TEST_F(HttpTest, IdleConnectionsMakeRoomForNewOnes) {
   HttpClient client({.address = start({.max_connections = 4})});
   std::list<RawPeer> idle;

@@ -110,6 +110,47 @@ def test_the_cycle_is_symmetric_and_takes_columns():
     np.testing.assert_allclose(b.T @ both, both.T @ b, rtol=1e-9)
 
 
+def network(seed, size):
+    random = np.random.default_rng(seed)
+    weights = np.exp(seed % 3 * random.normal(size=4 * size))
+    links = sp.coo_matrix((weights, tuple(random.integers(size, size=(2, 4 * size)))), (size, size))
+    return sp.csr_matrix(sp.csgraph.laplacian(links + links.T) + 1e-3 * sp.eye(size))
+
+
+@pytest.mark.parametrize("seed, size, modes", [(0, 2000, 1), (1, 900, 1), (2, 7000, 1), (3, 7000, 1), (4, 2000, 3)])
+def test_the_cycle_is_symmetric_and_definite_where_coarse_rows_lack_room(seed, size, modes):
+    A = network(seed, size)
+    b = np.random.default_rng(seed).normal(size=(size, 4))
+
+    def fn(A, b):
+        M = solvers.amg(A, ls.concatenate([ls.ones((size, 1)), b[:, 1:modes]], 1))
+        return M(b), [solve(A, b[:, 0], M=M, maxiter=200) for solve in (solvers.cg, solvers.minres)]
+
+    applied, solutions = run(fn, A, b)
+    np.testing.assert_allclose(b.T @ applied, applied.T @ b, rtol=1e-8)
+    assert np.linalg.eigvalsh(b.T @ applied).min() > 0
+    for solution in solutions:
+        expect_solved(A, b[:, 0], solution, 1e-5, 50)
+
+
+def test_minres_takes_the_cycle_of_an_indefinite_matrix():
+    A = sp.csr_matrix(SQUARE - 0.02 * sp.eye(SQUARE.shape[0]))
+    expect_solved(A, side(A), run(lambda A, b: solvers.minres(A, b, M=solvers.amg(A)), A, side(A)), 1e-5, 50)
+
+
+def test_update_ignores_the_spare_places_of_a_sum():
+    identity = sp.eye(SQUARE.shape[0], format="csr")
+
+    def fn(A, b):
+        J = A + 0.01 * identity
+        return solvers.cg(J, b, M=solvers.amg(A).update(J)), solvers.cg(A, b, M=solvers.amg(J).update(A))
+
+    for A, solution in zip([SQUARE + 0.01 * identity, SQUARE], run(fn, SQUARE, side(SQUARE))):
+        expect_solved(A, side(SQUARE), solution, 1e-5, 15)
+    with pytest.raises(ls.RunFailed, match="with the pattern that amg was given"):
+        run(lambda A: solvers.amg(A).update(A + sp.eye(*SQUARE.shape, 2, format="csr"))(A.diagonal()), SQUARE)
+
+
 def test_another_pattern_is_refused():
     with pytest.raises(ls.RunFailed, match="with the pattern that amg was given"):
         run(lambda A, B: solvers.amg(A).update(B)(A.diagonal()), SQUARE, SQUARE[ORDER][:, ORDER])

@@ -29,6 +29,7 @@ from ._operators import Map, Preconditioner, float_dtype, ratio, square_matrix
 from ._preconditioners import by_compressed_rows, greatest_eigenvalue, inverse_diagonal, polynomial
 from ._scales import limits, shrinker
 from ._slots import Product, Slots, Transpose, heaviest, summed, terms_of, used_slots
+from ._symmetry import is_symmetric, symmetrized
 
 _COARSENING = 6  # Each level has room for so many times fewer unknowns.
 _MOST_COARSEST = 160
@@ -80,34 +81,51 @@ def _times(blocks: Array, x: Array) -> Array:
     return (blocks * x[:, None, :]).sum(2)
 
 
+class _Kind(NamedTuple):
+    """What all levels share."""
+
+    is_symmetric: Array
+    sign: Array  # Of the whole diagonal of a symmetric matrix, or else 0.
+    inverts_zeros: bool  # What counts as zero is taken to be as large as the noise, and isn't left out.
+
+    def reciprocals(self, values: Array, noise: ArrayLike) -> Array:
+        """Of eigenvalues. Lumping can turn one's sign, which would leave the cycle indefinite."""
+        of_zeros = ratio(1, asarray(noise)) if self.inverts_zeros else zeros(())
+        return where(abs(values) <= noise, of_zeros, where(equal(self.sign, 0), 1 / values, self.sign / abs(values)))
+
+
 def _level(matrix: Slots, product: Map, root: Array, inverse: Array) -> _Level:
     """`root @ root.mT` is the `inverse`, but for its sign."""
     bound = greatest_eigenvalue(lambda v: _times(root.mT, product(_times(root, v))), inverse[:, 0])
     return _Level(matrix, product, inverse, maximum(abs(bound), 1))
 
 
-def _coarse_level(matrix: Slots, noise: Array, inverts_zeros: bool) -> _Level:
+def _coarse_level(matrix: Slots, noise: Array, kind: _Kind) -> _Level:
     """What lies within a row's `noise` counts as zero, as of dependent modes or of a singular matrix."""
-    diagonal = (matrix.blocks[:, :, 0] + matrix.blocks[:, :, 0].mT) / 2
+    product, diagonal = symmetrized(matrix, kind.is_symmetric)
+    diagonal = (diagonal + diagonal.mT) / 2
     values, vectors = (diagonal[:, 0], ones((1, 1, 1))) if diagonal.shape[1] == 1 else eigh(diagonal)
-    of_zeros = ratio(1, noise)[:, None] if inverts_zeros else zeros(())
-    reciprocals = where(abs(values) <= noise[:, None], of_zeros, 1 / values)[:, None, :]
-    return _level(matrix, matrix.__matmul__, vectors * sqrt(abs(reciprocals)), (vectors * reciprocals) @ vectors.mT)
+    reciprocals = kind.reciprocals(values, noise[:, None])[:, None, :]
+    return _level(matrix, product, vectors * sqrt(abs(reciprocals)), (vectors * reciprocals) @ vectors.mT)
 
 
-def _direct(dense: Array, noise: Array, inverts_zeros: bool) -> Map:
+def _direct(dense: Array, noise: Array, kind: _Kind) -> Map:
     """A pseudoinverse, in units of each row's noise."""
     scale = ratio(1, sqrt(noise))
     left, values, right = svd(scale[:, None] * dense * scale)
-    inverse = (scale[:, None] * right.T * where(values <= 1, int(inverts_zeros), 1 / values)) @ (left.T * scale)
+    back = where(equal(kind.sign, 0), left.T, right)
+    inverse = (scale[:, None] * right.T * kind.reciprocals(values, 1.0)) @ (back * scale)
     return lambda r: asarray(inverse @ r.ravel()).reshape(r.shape)
 
 
-def _coarsest(matrix: Slots, noise: Array, inverts_zeros: bool) -> Map:
+def _coarsest(matrix: Slots, noise: Array, kind: _Kind) -> Map:
     rows, modes = matrix.blocks.shape[:2]
     cells = arange(rows)[:, None], matrix.columns
     dense = zeros((rows, rows, modes, modes)).at[cells].add(matrix.blocks.swapaxes(1, 2))
-    return _direct(dense.swapaxes(1, 2).reshape(rows * modes, -1), noise.repeat(modes), inverts_zeros)
+    mean = (dense + dense.transpose(1, 0, 3, 2)) / 2
+    mean = mean.at[arange(rows), arange(rows)].add((dense - mean).sum(1))
+    dense = where(kind.is_symmetric, (mean + mean.transpose(1, 0, 3, 2)) / 2, dense)
+    return _direct(dense.swapaxes(1, 2).reshape(rows * modes, -1), noise.repeat(modes), kind)
 
 
 def _links(matrix: Slots, modes: Array) -> Array:
@@ -173,7 +191,7 @@ class _Coarsening:
 
 
 def _cycle(
-    level: _Level, noise: Array, modes: Array, coarsenings: list[_Coarsening], inverts_zeros: bool, depth: int = 0
+    level: _Level, noise: Array, modes: Array, coarsenings: list[_Coarsening], kind: _Kind, depth: int = 0
 ) -> Map:
     """It adds the coarsenings that are missing."""
     if is_new := depth == len(coarsenings):
@@ -181,11 +199,11 @@ def _cycle(
     step, count = coarsenings[depth], modes.shape[2]
     (prolongation, runs, coarse), noise = step.first if is_new else step(level), step.noise(noise)
     if step.size * count <= _MOST_COARSEST:
-        descend = _coarsest(coarse, noise, inverts_zeros)
+        descend = _coarsest(coarse, noise, kind)
     else:
         identities = broadcast_to(eye(count), (step.size, count, count))
-        below = _coarse_level(coarse, noise, inverts_zeros)
-        descend = _cycle(below, noise, identities, coarsenings, inverts_zeros, depth + 1)
+        below = _coarse_level(coarse, noise, kind)
+        descend = _cycle(below, noise, identities, coarsenings, kind, depth + 1)
     smooth = polynomial(level.product, lambda r: _times(level.inverse, r), 1, level.bound, None)
     return v_cycle(level.product, smooth, lambda r: prolongation @ descend(step.restricted(runs, r)))
 
@@ -197,11 +215,13 @@ def _solver(matrix: SparseMatrix, modes: Array, coarsenings: list[_Coarsening], 
     inverse = inverse_diagonal(wide)[:, None, None]
     noise = max(float(limits(dtype).eps) / 4, 16 * float(limits(FLOAT64).eps)) / abs(inverse.ravel())
     if size <= _MOST_COARSEST:
-        cycle = _direct(wide.toarray(), noise, inverts_zeros)
+        cycle = _direct(wide.toarray(), noise, _Kind(asarray(False), zeros(()), inverts_zeros))
     else:
         slots = once("slots", lambda: _Rows.of(matrix.pattern), matrix.pattern).filled(matrix.stored)
         level = _level(slots, lambda x: (wide @ x.ravel())[:, None], sqrt(abs(inverse)), inverse)
-        cycle = _cycle(level, noise, modes, coarsenings, inverts_zeros)
+        symmetric, signs = is_symmetric(level.product, inverse[:, 0]), sign(inverse)
+        common = where(symmetric & equal(signs.min(), signs.max()), signs.max(), 0)
+        cycle = _cycle(level, noise, modes, coarsenings, _Kind(symmetric, common, inverts_zeros))
 
     def solve(r: Array) -> Array:
         if r.dtype.kind == "c":
@@ -236,16 +256,18 @@ class AlgebraicMultigrid(Preconditioner):
         """The preconditioner of another matrix with the same pattern. It keeps the aggregates, and so costs less."""
         matrix, own = _rows_of(A, "update"), self._pattern
         message = "update needs a matrix with the pattern that amg was given; call amg again"
-        if (matrix.shape, matrix.stored_count) != (own.shape, own.nnz):
+        given, common = matrix.pattern, min(matrix.pattern.nnz, own.nnz)
+        if given.shape != own.shape or any(each.nnz > common and not each.has_spares for each in (given, own)):
             raise Invalid(message)
 
         def compare() -> None:
-            check(equal(own.indptr, matrix.pattern.indptr), message)
-            check(own.without_spares(equal(own.indices, matrix.pattern.indices), True), message)
+            check(equal(own.indptr, given.indptr), message)
+            is_spare = arange(common) >= asarray(own.indptr)[-1]
+            check(equal(own.indices[:common], given.indices[:common]) | is_spare, message)
 
-        if matrix.pattern.key() != own.key():
-            once("alike", compare, own, matrix.pattern)
-        return AlgebraicMultigrid(SparseMatrix(own, matrix.stored), self._solver)
+        if given.key() != own.key():
+            once("alike", compare, own, given)
+        return AlgebraicMultigrid(SparseMatrix(own, pad(matrix.stored[:common], (0, own.nnz - common))), self._solver)
 
 
 def _modes(near_nullspace: ArrayLike | None, size: int) -> Array:

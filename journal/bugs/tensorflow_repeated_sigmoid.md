@@ -7,4 +7,4 @@
 - **Test.** `test_what_tensorflows_optimiser_keeps_from_saturating` and the one after it, in `tests/frameworks/test_jax_and_tensorflow_corners.py`.
 - **Cost.** A second `argmax` for the check. With two separate `log(softmax(x))`, an underflow fails the run.
 - **The script is wrong in part,** as a reader (a model) who hadn't written the fix agreed. It exits 2, since its three uncounted cases must give values, where the manual promises the framework's value or an error. The tests of `test_jax_and_tensorflow_corners.py` demand the value for the counted case, and that error for the others' kinds.
-- **Still open,** said that reader: equal nodes are merged only one level deep, so `sigmoid(x + 1)` spelled twice fails its run when it saturates. 0.4.0 probably answered it rightly.
+- That reader also saw that equal nodes were merged only one level deep. [That is mended](tensorflow_log1p_rewrite_is_half_of_grapplers.md).

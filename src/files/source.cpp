@@ -1,5 +1,6 @@
 #include "files/source.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <xxhash.h>
 
@@ -14,9 +15,11 @@ Version version_from(uint64_t bytes, ByteView signs) {
 }
 
 /// A link may be turned to a file that was written in the same tick. Inodes' numbers, and the folders above, can differ
-/// between machines.
+/// between machines. A mount's cached times would change during a read, though the file doesn't.
 Version version_of(const Descriptor& file) {
   if (!file) return {};
+  struct statx fresh {};
+  statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &fresh);
   struct stat status {};
   check_call(fstat(file.get(), &status) == 0);
   return version_from(status.st_size, fmt::format("{}.{} {}.{} {}", status.st_mtim.tv_sec, status.st_mtim.tv_nsec,

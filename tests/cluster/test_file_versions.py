@@ -114,6 +114,15 @@ def test_an_output_outlasts_its_cluster(tmp_path, monkeypatch):
         result["u"].read()
 
 
+def test_a_client_without_the_mount_gets_the_clusters_error(tmp_path):
+    with ls.LocalCluster(workers=1) as cluster:
+        u = cluster.submit(FILL, {"k": 2.0}, outputs={"u": tmp_path / "u.npy"}).result()["u"]
+        u._local.location = str(tmp_path / "not mounted" / "u.npy")
+        (tmp_path / "u.npy").write_bytes((tmp_path / "u.npy").read_bytes()[:-1])
+        with pytest.raises(ls.Invalid, match="cut short"):
+            u.read()
+
+
 def test_an_output_without_checksums_is_read_as_it_is(tmp_path):
     with ls.LocalCluster(workers=1) as cluster:
         run = cluster.submit(FILL, {"k": 2.0}, outputs={"u": tmp_path / "u.npy"})

@@ -449,6 +449,7 @@ def test_a_product_with_a_mask_selects_where_jaxs_does(fn):
     lambda x, mask: x * (mask.astype("float32") + 0), lambda x, mask: x * mask.T.astype("float32").T,
     lambda x, mask: jax.jit(lambda a, b: a * b)(x, np.isfinite(ROWS)),
     lambda x, mask: x * jnp.broadcast_to(mask[:, :1], x.shape),
+    lambda x, mask: x.at[:].multiply(mask), lambda x, mask: mask.astype("float32").at[...].multiply(x),
 ])
 def test_a_mask_that_xla_may_or_may_not_see_fails_only_where_that_matters(fn):
     mask = np.isfinite(ROWS)
@@ -473,6 +474,12 @@ def test_bins_and_nearest_pixels_are_jaxs(old, new):
     lambda x: tf.cast(tf.argmax(shared := tf.sigmoid(x)), x.dtype) + shared,
     lambda x: tf.math.log(shared := tf.nn.softmax(x)) + shared,
     lambda x: tf.cast(tf.argmax(tf.sigmoid(x)), x.dtype) + tf.sigmoid(x),
+    lambda x: tf.cast(tf.argmax(tf.sigmoid(x + 1)), x.dtype) + tf.sigmoid(x + 1),
+    lambda x: tf.math.log(u := 1 + (abs(x) + 7) * 1e-8) / (u - 1), lambda x: tf.exp(x * 1e-9) - 1,
+    lambda x: tf.math.log(1 + (y := (abs(x) + 7) * 1e-8)) / ((y + 1) - 1),
+    lambda x: tf.argmax(tf.sigmoid(x)[:3]), lambda x: tf.argmax(tf.sigmoid(x)[::-1]),
+    lambda x: tf.math.log(tf.nn.softmax(x)[1:]), lambda x: tf.cast(tf.argmax(p := tf.sigmoid(x)), x.dtype) + p[0],
+    lambda x: tf.argmax(tf.cast(tf.sigmoid(x), tf.float64)),
 ])
 def test_what_tensorflows_optimiser_keeps_from_saturating(fn):
     x = np.float32([20, 30, 25, -200, 1e-9])
@@ -484,7 +491,10 @@ def test_what_tensorflows_optimiser_keeps_from_saturating(fn):
     lambda x: tf.argmax(tf.nn.relu6(x)), lambda x: tf.argmin(-tf.sigmoid(x)), lambda x: tf.argmax(tf.sigmoid(x) * 1),
     lambda x: tf.math.log(tf.function(tf.nn.softmax, autograph=False)(x)),
     lambda x: tf.math.log(tf.reshape(tf.nn.softmax(x), [4])),
-    lambda x: tf.cast(tf.argmax(tf.sigmoid(x + 1)), x.dtype) + tf.sigmoid(x + 1),
+    lambda x: tf.argmax(tf.squeeze(tf.sigmoid(x))), lambda x: tf.argmax(tf.sigmoid(x)[:]),
+    lambda x: tf.argmax(tf.tile(tf.sigmoid(x), [1])), lambda x: tf.argmax(tf.pad(tf.sigmoid(x), [[0, 0]])),
+    lambda x: tf.argmax(tf.sigmoid(x) ** 1), lambda x: tf.argmax(tf.transpose(tf.sigmoid(x))),
+    lambda x: tf.math.log(tf.squeeze(tf.nn.softmax(x))),
 ])
 def test_what_the_optimiser_may_or_may_not_skip_fails_only_if_it_saturates(fn):
     x = np.float32([20, 30, 25, -200])

@@ -13,7 +13,7 @@ from .._base.arguments import Shape
 from .._base.dtypes import NDArray
 from .._base.lazy_array import Box
 from .._program.references import FileArray
-from ..errors import Invalid, LoomsplitError
+from ..errors import Invalid, LoomsplitError, NotFound
 from .files import ClusterFile, parts_for_requests, split, type_in
 from .session import Json, Session
 
@@ -72,7 +72,8 @@ class _CheckedOutput(_Output):
                 return self._read_checked(self._remote if local is None else local, start, out)
             except LoomsplitError as error:
                 errors.append(error)
-        telling, *others = sorted(errors, key=lambda error: not isinstance(error, _Changed))
+        # This machine needn't have the file, so its lack says least.
+        telling, *others = sorted(errors, key=lambda error: isinstance(error, NotFound) - isinstance(error, _Changed))
         raise telling from (others[0] if others else None)
 
     def _read_checked(self, source: FileArray, start: Shape, out: NDArray) -> None:

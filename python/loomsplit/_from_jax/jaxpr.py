@@ -128,6 +128,8 @@ class _Equation:
         outputs = self.primitive(inputs)
         if kind in ("mul", "dot_general"):
             outputs = [masks.after(self.equation, inputs, outputs[0], self.statements, self.place)]
+        if kind in ("scatter-mul", "scatter_mul"):
+            outputs = masks.after_scatter(self.equation, inputs, outputs, self.statements, self.place)
         masks.note(self.equation, inputs, outputs, self.statements)
         if kind == "reduce":
             return self.if_neutral(inputs[len(outputs):], outputs)

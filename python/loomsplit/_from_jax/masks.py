@@ -108,6 +108,17 @@ class Masks:
                     mask = mask._replace(use=_Use.EITHER)
                 self._masks.update(dict.fromkeys(outputs, mask))
 
+    def after_scatter(
+        self, equation: Any, inputs: list[Value], products: list[Value], block: list[Statement], place: str
+    ) -> list[Value]:
+        """XLA may make a `mul` of one that multiplies the whole array."""
+        result = equation.outvars[0].aval
+        if is_rewritten(result.dtype) and equation.invars[2].aval.size == result.size:
+            for factor in filter(self._masks.__contains__, inputs[::2]):
+                block.append(Op("mask", Rule(lambda x: x.reshape(result.shape)), [factor], [mask := Value()], place))
+                products = doubted(Op("mul", None, [mask], products, place), _OF_MASK, block)
+        return products
+
     def after(self, equation: Any, inputs: list[Value], product: Value, block: list[Statement], place: str) -> Value:
         """For a `mul`, and a `dot_general`, which is one to XLA if it sums nothing."""
         (summed, _), batches = equation.params.get("dimension_numbers", [((), ())] * 2)

@@ -18,6 +18,7 @@ from .._dispatch import namespace as ls
 from .._foreign.doubts import doubted
 from .._foreign.program import Doubt, Op, Rule, Statement, Value
 from .nodes import Node, Tensor
+from .spellings import Spellings
 
 _SATURATING = {"Atan", "Elu", "Erf", "Exp", "Expm1", "Selu", "Sigmoid", "Softplus", "Softsign", "Tanh"}
 _FALLING = {"Acos", "Erfc", "Neg", "Rsqrt"}
@@ -25,7 +26,14 @@ _MONOTONIC = {
     *_SATURATING, *_FALLING, *"Acosh Asin Asinh Atanh Ceil Floor Log Log1p Relu Relu6 Rint Sign Sinh Sqrt".split()
 }
 _SKIPPED = _MONOTONIC | {"Softmax"}
-_NEUTRAL = {"Add": 0, "AddV2": 0, "Mul": 1, "RealDiv": 1, "Sub": 0}
+_NEUTRAL = {"Add": 0, "AddV2": 0, "BiasAdd": 0, "Div": 1, "Mul": 1, "Pow": 1, "RealDiv": 1, "Sub": 0}
+_SUMS = {"Add", "AddV2"}
+# With some shapes and arguments they do nothing, and are dropped.
+_MAY_IDLE = {
+    *"BroadcastTo Cast EnsureShape MirrorPad Pad PadV2 ReverseV2 Slice Split SplitV Squeeze StridedSlice Tile".split(),
+    *"Max Mean Min Prod Sum Transpose".split(),
+}
+_PASSING = {*_MAY_IDLE, "Identity", "Neg", "Reshape", "StopGradient"}
 # Uses that may be merged, skipped or folded away.
 _MAY_VANISH = {
     *_MONOTONIC, "ArgMax", "ArgMin", "Identity", "IdentityN", "OnesLike", "PartitionedCall", "Rank", "Reshape", "Shape",
@@ -38,6 +46,13 @@ _OF_SOFTMAX = Doubt(lambda _, p: p == 0, f"{_REASON}; use log_softmax")
 def _moves(op: Op, index: ls.Array, *operands: Any) -> Any:
     assert op.rule
     return index != op.rule.function(*operands, **op.options)
+
+
+def _if_idle(before: ls.Array, after: ls.Array, result: ls.Array, otherwise: Any = None) -> ls.Array:
+    plain = result if otherwise is None else ls.full_like(result, otherwise)
+    if (before.shape, before.dtype) != (after.shape, after.dtype):
+        return plain
+    return ls.where((ls.equal(before, after) | ls.isnan(before)).all(), before, plain)
 
 
 def _may_vanish(node: Node, nodes: Mapping[str, Node]) -> bool:
@@ -59,6 +74,25 @@ def _above(node: Node, nodes: Mapping[str, Node]) -> set[Node]:
     return found
 
 
+def _passed_to(tensors: Sequence[Tensor], nodes: Mapping[str, Node]) -> set[Node]:
+    """Their makers, and the nodes whose values those only pass on."""
+    found, pending = set(), list(tensors)
+    while pending:
+        if (node := nodes.get(pending.pop()[0])) and node not in found:
+            found.add(node)
+            pending += node.inputs if node.kind in _PASSING else []
+    return found
+
+
+def _offset_sums(nodes: Mapping[str, Node], spellings: Spellings) -> set[int]:
+    """Those that a constant is added to. The optimiser may fold that into them, as it makes x of (1 + x) - 1."""
+    constants = {name for name, node in nodes.items() if node.kind in ("Const", "Fill", "OnesLike")}
+    offsets = [node for node in nodes.values() if node.kind in (*_SUMS, "Sub")]
+    offsets = [node for node in offsets if any(x.name in constants for x in _passed_to(node.inputs, nodes))]
+    terms = _passed_to([x for node in offsets for x in node.inputs], nodes)
+    return {spellings.of(node) for node in terms if node.kind in _SUMS}
+
+
 class Rewrites:
     """For a whole GraphDef."""
 
@@ -67,21 +101,21 @@ class Rewrites:
         self._counts.update(node.op for function in graph_def.library.function for node in function.node_def)
         self._kept: set[Node] = set()  # They have another use, for certain.
         self._ranked_like: dict[Value, Value] = {}
-        self._softmaxes: set[Value] = set()
+        self._softmaxes: dict[Value, Value] = {}  # Each has a value that is 0 where the choice matters.
 
-    def _note_kept(self, nodes: Mapping[str, Node], fetched: Sequence[Tensor]) -> None:
-        needed = [*fetched, *(x for node in nodes.values() if not _may_vanish(node, nodes) for x in node.inputs)]
-        spellings = set()
-        while needed:
-            if (node := nodes.get(needed.pop()[0])) and (node.kind, *node.inputs) not in spellings:
-                spellings.add((node.kind, *node.inputs))
-                needed += node.inputs if node.kind in ("Identity", "Neg", "Reshape", "StopGradient") else []
-        self._kept |= {x for x in nodes.values() if x.kind in _SKIPPED and (x.kind, *x.inputs) in spellings}
+    def _note_kept(self, nodes: Mapping[str, Node], fetched: Sequence[Tensor], spellings: Spellings) -> None:
+        lasting = [node for node in nodes.values() if node.kind not in _MAY_IDLE and not _may_vanish(node, nodes)]
+        needed = _passed_to([*fetched, *(x for node in lasting for x in node.inputs)], nodes)
+        kept = {spellings.of(node) for node in needed if node.kind in _SKIPPED}
+        self._kept |= {node for node in nodes.values() if node.kind in _SKIPPED and spellings.of(node) in kept}
 
     def apply(
         self, nodes: Mapping[str, Node], results: Sequence[Tensor], feeds: Container[Tensor], is_top: bool
     ) -> None:
-        self._note_kept(nodes, results if is_top else ())
+        spellings = Spellings(nodes, feeds)
+        moved = [x for node in _passed_to(results, nodes) if node.kind in _MAY_IDLE for x in node.inputs]
+        self._note_kept(nodes, results if is_top else moved, spellings)
+        offset_sums = _offset_sums(nodes, spellings)
         uses = collections.Counter([*results, *(tensor for node in nodes.values() for tensor in node.inputs)])
 
         def maker(tensor: Tensor, may_be_shared: bool = False) -> Node | None:
@@ -107,29 +141,41 @@ class Rewrites:
                     node.inputs[0] = inner.inputs[0]
             elif node.kind == "Log" and (inner := skipped(node.inputs[0], ["Softmax"])):
                 node.kind, node.inputs[0] = "LogSoftmax", inner.inputs[0]
-            elif node.kind == "Log" and (inner := maker(node.inputs[0], True)) and inner.kind in ("Add", "AddV2"):
+            elif node.kind == "Log" and (inner := maker(node.inputs[0], True)) and inner.kind in _SUMS:
                 for one, other in inner.inputs, inner.inputs[::-1]:
-                    if is_one(one):
+                    # In log(u) / (u - 1), the rounding of u cancels only if both have it, or neither.
+                    if is_one(one) and spellings.of(inner) not in offset_sums:
                         node.kind, node.inputs[0] = "Log1p", other
+            elif node.kind == "Sub" and (inner := maker(node.inputs[0], True)) and inner.kind == "Exp":
+                if is_one(node.inputs[1]):
+                    node.kind, node.inputs = "Expm1", inner.inputs[:1]
+
+    def _carry(self, node: Node, op: Op, results: list[Value], statements: list[Statement]) -> None:
+        """Past an operation that the optimiser may drop."""
+        is_idle = node.kind == "Reshape" or any(_is_neutral(node, x.data) for x in op.inputs)
+        if len(results) != 1 or not (is_idle or node.kind in _MAY_IDLE):
+            return
+        for likes, otherwise in (self._ranked_like, None), (self._softmaxes, 1):
+            if before := next((likes[x] for x in op.inputs if x in likes), None):
+                inputs = [likes.get(x, x) for x in op.inputs]
+                statements.append(dataclasses.replace(op, inputs=inputs, outputs=[after := Value()]))
+                if not is_idle:
+                    inputs, options = [before, after, *results], {"otherwise": otherwise}
+                    statements.append(Op(node.kind, Rule(_if_idle), inputs, [after := Value()], op.place, options))
+                likes[results[0]] = after
 
     def checked(self, node: Node, op: Op, results: list[Value], statements: list[Statement]) -> list[Value]:
         """The results of an operation that is computed as it is written."""
         if node.kind in ("ArgMax", "ArgMin") and (x := self._ranked_like.get(op.inputs[0])):
             doubt = Doubt(functools.partial(_moves, op), f"{_REASON}; rank the values before they saturate")
             return doubted(Op(node.kind, op.rule, [x, *op.inputs[1:]], results, op.place), doubt, statements)
-        if node.kind == "Log" and op.inputs[0] in self._softmaxes:
-            results = doubted(Op(node.kind, None, op.inputs, results, op.place), _OF_SOFTMAX, statements)
-        if node.kind == "Reshape" or any(_is_neutral(node, x.data) for x in op.inputs):
-            for operand in op.inputs:
-                self._softmaxes.update(results if operand in self._softmaxes else ())
-                if operand in self._ranked_like:
-                    inputs = [self._ranked_like.get(x, x) for x in op.inputs]
-                    statements.append(dataclasses.replace(op, inputs=inputs, outputs=[ranked := Value()]))
-                    self._ranked_like |= dict.fromkeys(results, ranked)
+        if node.kind == "Log" and (x := self._softmaxes.get(op.inputs[0])):
+            results = doubted(Op(node.kind, None, [x], results, op.place), _OF_SOFTMAX, statements)
+        self._carry(node, op, results, statements)
         if node.kind not in _SKIPPED or node in self._kept or kind_of(node["T"]) != "f":
             return results
         if node.kind == "Softmax":
-            self._softmaxes.update(results)
+            self._softmaxes.update(zip(results, results))
             return results
         x = self._ranked_like.get(op.inputs[0], op.inputs[0])
         if node.kind in _FALLING:

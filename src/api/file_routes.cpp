@@ -31,7 +31,7 @@ files::Reference reference_in(const Call& call) {
 }
 
 net::HttpResponse describe(const Call& call) {
-  return reply(to_json(call.services.file_runs.describe(access_of(call), reference_in(call))));
+  return reply(to_json(call.services.file_runs.describe(call.request, access_of(call), reference_in(call))));
 }
 
 Shape numbers_in(const Call& call, std::string_view parameter) {
@@ -59,11 +59,11 @@ net::HttpResponse read_box(const Call& call) {
   const auto [reference, type, box] = box_in(call);
   call.allowance().take_memory(kCopiesOfABox * Type{type.dtype, box.size}.bytes());
   const protocol::errand::ReadBox task{reference, type, box, call.text("stamp").value_or("")};
-  return reply_with_text(call.services.file_runs.read(access_of(call), task), "application/octet-stream");
+  return reply_with_text(call.services.file_runs.read(call.request, access_of(call), task), "application/octet-stream");
 }
 
 net::HttpResponse stamp_box(const Call& call) {
-  const auto [text, is_of_whole_file] = call.services.file_runs.stamp(access_of(call), box_in(call));
+  const auto [text, is_of_whole_file] = call.services.file_runs.stamp(call.request, access_of(call), box_in(call));
   return reply({{"stamp", text}, {"whole", is_of_whole_file}});
 }
 

@@ -139,35 +139,41 @@ auto refusing_in_the_end(const std::stop_token& stop, const auto& work) {
   }
 }
 
-auto answer_in_time(coordinator::Coordinator& owner, const files::Access& access, const auto& task) {
-  const std::stop_source late;
-  const std::jthread timer([&](const std::stop_token& answered) {
-    if (sleep_for(kPatience, answered)) late.request_stop();
-  });
-  try {
-    return std::move(owner.file_errands(access, late.get_token()).run(std::vector{task}).front());
-  } catch (const Error&) {
-    if (!late.stop_requested()) throw;
-    fail(ErrorKind::unavailable, "can't read {}: its storage doesn't serve the workers", to_string(task.reference));
-  }
+/// It lasts as long as the read moves and its client stays.
+auto answer_in_time(coordinator::Coordinator& owner, const net::HttpRequest& request, const files::Access& access,
+                    const auto& task) {
+  coordinator::FileErrands errands = owner.file_errands(access, {});
+  Instant moved = Clock::now();
+  errands.watch = [&](bool has_moved) {
+    if (request.abandoned()) fail(ErrorKind::unavailable, "the client has left");
+    if (has_moved) {
+      moved = Clock::now();
+      request.report_progress();
+    } else if (Clock::now() - moved > kPatience) {
+      fail(ErrorKind::unavailable, "can't read {}: its storage doesn't serve the workers", to_string(task.reference));
+    }
+  };
+  return std::move(errands.run(std::vector{task}).front());
 }
 
 }  // namespace
 
 FileRuns::FileRuns(coordinator::Coordinator& owner, GraphChecker& graphs) : owner_(owner), graphs_(graphs) {}
 
-Type FileRuns::describe(const files::Access& access, const files::Reference& reference) {
-  return answer_in_time(owner_, access, errand::Describe{reference}).type;
+Type FileRuns::describe(const net::HttpRequest& request, const files::Access& access,
+                        const files::Reference& reference) {
+  return answer_in_time(owner_, request, access, errand::Describe{reference}).type;
 }
 
-Bytes FileRuns::read(const files::Access& access, const errand::ReadBox& task) {
-  Bytes bytes = answer_in_time(owner_, access, task);
+Bytes FileRuns::read(const net::HttpRequest& request, const files::Access& access, const errand::ReadBox& task) {
+  Bytes bytes = answer_in_time(owner_, request, access, task);
   validate_size({task.type.dtype, task.box.size}, bytes.size());
   return bytes;
 }
 
-files::Stamp FileRuns::stamp(const files::Access& access, const errand::StampBox& task) {
-  return answer_in_time(owner_, access, task);
+files::Stamp FileRuns::stamp(const net::HttpRequest& request, const files::Access& access,
+                             const errand::StampBox& task) {
+  return answer_in_time(owner_, request, access, task);
 }
 
 std::shared_ptr<FileRuns::Job> FileRuns::find_or_start(const coordinator::RequestId& request, const std::string& user,

@@ -7,6 +7,7 @@
 
 #include "coordinator/coordinator.h"
 #include "coordinator/service/pinning.h"
+#include "net/http_server.h"
 
 namespace loomsplit::api {
 
@@ -53,9 +54,10 @@ class FileRuns {
 
   FileRuns(coordinator::Coordinator& owner, GraphChecker& graphs);
 
-  Type describe(const files::Access& access, const files::Reference& reference);
-  Bytes read(const files::Access& access, const protocol::errand::ReadBox& task);
-  files::Stamp stamp(const files::Access& access, const protocol::errand::StampBox& task);
+  Type describe(const net::HttpRequest& request, const files::Access& access, const files::Reference& reference);
+  Bytes read(const net::HttpRequest& request, const files::Access& access, const protocol::errand::ReadBox& task);
+  files::Stamp stamp(const net::HttpRequest& request, const files::Access& access,
+                     const protocol::errand::StampBox& task);
 
   /// Starts on the order, unless it has for this request, and waits for a moment. Throws `StillReading` if that wasn't
   /// enough. No other request shares the result: a file can change without a trace in its times.

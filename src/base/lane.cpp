@@ -4,6 +4,7 @@
 #include <condition_variable>
 #include <mutex>
 #include <set>
+#include <shared_mutex>
 #include <thread>
 
 namespace loomsplit {
@@ -25,6 +26,7 @@ struct Lane::State {
   std::string silent() const { return fmt::format("{} doesn't answer", name); }
   std::optional<std::string> outage() const;
   bool admits(Call& call) const;
+  Duration silence() const { return Clock::now() < slow_until ? slow_silence : limits.silence; }
 
   const std::string name;
   const LaneLimits limits;
@@ -33,25 +35,35 @@ struct Lane::State {
   std::set<const Call*> calls;
   Instant answered;
   std::optional<std::string> failure;  ///< Since then.
+  Duration slow_silence{};
+  Instant slow_until;
 };
 
 struct Lane::Call final : Visit {
-  explicit Call(std::shared_ptr<State> state) : lane(std::move(state)) {}
+  Call(std::shared_ptr<State> state, LaneCall call) : lane(std::move(state)), about(std::move(call)) {}
 
   void moved(Duration extra) override {
     const std::lock_guard lock(lane->mutex);
     lane->answered = Clock::now();
     lane->failure.reset();
-    due = lane->answered + lane->limits.silence + extra;
+    due = lane->answered + silence + about.extra_silence + extra;
   }
   std::stop_token stop() const override { return left.get_token(); }
+  void borrow(const std::function<void()>& use) override {
+    const std::shared_lock lock(loan);
+    if (left.stop_requested()) fail(ErrorKind::unavailable, "its caller has left");
+    use();
+  }
   void make(std::function<Outcome(Visit&)>& work);
 
   const std::shared_ptr<State> lane;
+  const LaneCall about;
   std::stop_source left;
+  std::shared_mutex loan;
+  Duration silence{};
   std::condition_variable has_ended;
   Instant began, due;
-  bool is_probe = false, is_over = false;
+  bool is_probe = false, fell_silent = false, is_over = false;
   Outcome outcome;
   std::exception_ptr thrown;
 };
@@ -67,6 +79,12 @@ std::optional<std::string> Lane::State::outage() const {
 bool Lane::State::admits(Call& call) const {
   const Instant now = Clock::now();
   const auto is_live = [&](const Call* other) { return now <= other->due; };
+  const auto hangs_alike = [&](const Call* other) {
+    return other->about.subject == call.about.subject && !is_live(other);
+  };
+  if (!call.about.subject.empty() &&
+      std::cmp_greater_equal(8 * std::ranges::count_if(calls, hangs_alike), limits.threads))
+    throw StorageOutage(name, silent());
   const std::optional<std::string> cause = outage();
   const auto probe = std::ranges::find_if(calls, [&](const Call* other) { return other->is_probe && is_live(other); });
   if (cause && probe != calls.end()) {
@@ -79,7 +97,8 @@ bool Lane::State::admits(Call& call) const {
   }
   call.is_probe = cause.has_value();
   call.began = now;
-  call.due = now + limits.silence;
+  call.silence = silence();
+  call.due = now + call.silence + call.about.extra_silence;
   return true;
 }
 
@@ -99,6 +118,10 @@ void Lane::Call::make(std::function<Outcome(Visit&)>& work) {
   if (!thrown || !left.stop_requested()) {
     if (!failure) lane->answered = Clock::now();
     lane->failure = std::move(failure);
+  }
+  if (fell_silent && Clock::now() < due + lane->limits.most_silence - silence) {
+    lane->slow_silence = std::max(lane->silence(), std::min(2 * silence, lane->limits.most_silence));
+    lane->slow_until = Clock::now() + lane->limits.most_silence;
   }
   is_over = true;
   lane->calls.erase(this);
@@ -120,8 +143,14 @@ bool Lane::is_idle() const {
   return state_->calls.empty();
 }
 
-Lane::Outcome Lane::carry(std::function<Outcome(Visit&)> work, const std::function<void()>& check) {
-  const auto call = std::make_shared<Call>(state_);
+bool Lane::is_slow() const {
+  const std::lock_guard lock(state_->mutex);
+  return Clock::now() < state_->slow_until;
+}
+
+Lane::Outcome Lane::carry(std::function<Outcome(Visit&)> work, const std::function<void()>& check,
+                          const LaneCall& about) {
+  const auto call = std::make_shared<Call>(state_, about);
   check();
   Lock lock(state_->mutex);
   while (!state_->admits(*call)) {
@@ -135,7 +164,8 @@ Lane::Outcome Lane::carry(std::function<Outcome(Visit&)> work, const std::functi
     // It looks twice, since after a pause of the whole process the call has had no time to move.
     for (bool was_overdue = false; !call->has_ended.wait_for(lock, kCheckEvery, [&] { return call->is_over; });) {
       const bool is_overdue = Clock::now() > call->due;
-      if (is_overdue && was_overdue) throw StorageOutage(state_->name, state_->silent());
+      call->fell_silent = is_overdue && was_overdue;
+      if (call->fell_silent) throw StorageOutage(state_->name, state_->silent());
       was_overdue = is_overdue;
       check_unlocked(lock, check);
     }
@@ -147,6 +177,7 @@ Lane::Outcome Lane::carry(std::function<Outcome(Visit&)> work, const std::functi
     }
     if (lock) lock.unlock();
     call->left.request_stop();
+    const std::lock_guard returned(call->loan);
     throw;
   }
   lock.unlock();

@@ -22,6 +22,15 @@ struct LaneLimits {
   Duration silence = std::chrono::seconds(20);  ///< A call is left behind once it hasn't moved for so long.
   Duration probing = std::chrono::seconds(2);   ///< From a probe's start, other callers wait so long for its outcome.
   size_t threads = 32;                          ///< With those that were left behind. Further callers wait.
+  /// If a call that fell silent ends after all, its storage may only be slow. For a while, the silence that is allowed
+  /// then doubles, up to this.
+  Duration most_silence{};
+};
+
+struct LaneCall {
+  std::string
+      subject;  ///< Such as a file. One that hangs by itself is tried only until it has an eighth of the threads.
+  Duration extra_silence{};
 };
 
 /// One process's way to one storage. Thread-safe, and it may end before the calls that were left behind.
@@ -37,6 +46,11 @@ class Lane {
     virtual void moved(Duration extra = {}) = 0;
     /// Is requested once the caller has left. The work should then do nothing more.
     virtual std::stop_token stop() const = 0;
+    /// Lets `use`, which must not block, touch what the caller owns. Throws if the caller has left.
+    virtual void borrow(const std::function<void()>& use) = 0;
+    void expect_caller() {
+      borrow([] {});
+    }
 
    protected:
     ~Visit() = default;
@@ -50,20 +64,22 @@ class Lane {
   std::optional<std::string> outage() const;
   /// Whether no call is under way, or left behind.
   bool is_idle() const;
+  /// Whether it allows more silence than usual.
+  bool is_slow() const;
 
   /// Gives or throws what `work(visit)` does, or throws `StorageOutage`. The caller's thread calls `check` often, which
   /// may throw to leave. `work` may outlive this call, so it must own all that it uses. It is destroyed on its own
   /// thread, as is a result that comes too late, since even closing a file can hang.
   template <class Work>
   auto run(
-      Work work, const std::function<void()>& check = [] {}) {
+      Work work, const std::function<void()>& check = [] {}, const LaneCall& about = {}) {
     using Result = std::invoke_result_t<Work&, Visit&>;
     auto owned = std::make_shared<Work>(std::move(work));
     if constexpr (std::is_void_v<Result>) {
-      carry([owned = std::move(owned)](Visit& visit) { return (*owned)(visit), Outcome(); }, check);
+      carry([owned = std::move(owned)](Visit& visit) { return (*owned)(visit), Outcome(); }, check, about);
     } else {
-      const Outcome outcome =
-          carry([owned = std::move(owned)](Visit& visit) { return std::make_shared<Result>((*owned)(visit)); }, check);
+      const Outcome outcome = carry(
+          [owned = std::move(owned)](Visit& visit) { return std::make_shared<Result>((*owned)(visit)); }, check, about);
       return std::move(*static_cast<Result*>(outcome.get()));
     }
   }
@@ -73,7 +89,7 @@ class Lane {
   struct Call;
   using Outcome = std::shared_ptr<void>;
 
-  Outcome carry(std::function<Outcome(Visit&)> work, const std::function<void()>& check);
+  Outcome carry(std::function<Outcome(Visit&)> work, const std::function<void()>& check, const LaneCall& about);
 
   const std::shared_ptr<State> state_;
 };

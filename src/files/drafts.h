@@ -44,8 +44,9 @@ class Drafts {
   virtual Sight look(uint32_t /*attempt*/) const { return {}; }
 };
 
+/// It lasts for one visit, and borrows the bytes that it writes.
 std::unique_ptr<Drafts> drafts_in_folder(const Machine& machine, const Access& access, const Destination& destination,
-                                         size_t cores);
+                                         size_t cores, Lane::Visit& visit);
 std::unique_ptr<Drafts> drafts_on_s3(const s3::Client& client, const Destination& destination, size_t cores);
 
 [[noreturn]] inline void refuse_to_replace() {

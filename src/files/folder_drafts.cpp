@@ -27,7 +27,10 @@ constexpr const char* kDiscarded = "discarded";
 constexpr const char* kUnsynced = "unsynced";
 constexpr std::string_view kPartPrefix = "part-", kReceiptPrefix = "published-";
 
-constexpr size_t kWriteBytes = 8 << 20;
+constexpr size_t kLeastShareBytes = 8 << 20, kWriteBytes = 1 << 20;
+/// A sync shows no progress, so it gets the time that its bytes take at this speed.
+constexpr double kLeastSyncedASecond = 4e6;
+constexpr double kMostSecondsASync = 600;
 
 /// The user can write to the folder too, so no link is followed.
 Descriptor try_open(const Descriptor& folder, const std::string& name, int flags) {
@@ -72,7 +75,7 @@ bool try_sync(const Descriptor& file) {
 
 void sync(const Descriptor& file) { check_call(try_sync(file)); }
 
-void write_at(const Descriptor& opened, uint64_t offset, ByteView bytes, const Check& check) {
+void write_at(const Descriptor& opened, uint64_t offset, ByteView bytes, Lane::Visit& visit, const Check& check) {
   if (bytes.empty()) return;
   // NFS may widen a write to whole pages, over another machine's bytes, unless it is locked or synchronous.
   struct flock lock {};
@@ -83,20 +86,32 @@ void write_at(const Descriptor& opened, uint64_t offset, ByteView bytes, const C
   const Descriptor synchronous(is_locked ? -1 : open(path_through(opened).c_str(), O_WRONLY | O_DSYNC | O_CLOEXEC));
   const Descriptor& file = is_locked ? opened : synchronous;
   check_call(static_cast<bool>(file));
+  Bytes piece;  // A write that hangs may go on once the memory of `bytes` is another run's.
   for (auto at = static_cast<off_t>(offset); !bytes.empty();) {
     check();
-    const ssize_t count = TEMP_FAILURE_RETRY(pwrite(file.get(), bytes.data(), std::min(bytes.size(), kWriteBytes), at));
+    visit.borrow([&] { piece = bytes.substr(0, kWriteBytes); });
+    const ssize_t count = TEMP_FAILURE_RETRY(pwrite(file.get(), piece.data(), piece.size(), at));
     check_call(count > 0);
+    visit.moved();
     sync_file_range(file.get(), at, count, SYNC_FILE_RANGE_WRITE);  // The disk works while the rest is copied.
     bytes.remove_prefix(count);
     at += count;
   }
 }
 
+/// One by one, since all together may take longer than storage may be silent.
+void remove_chunks(const Descriptor& store, Lane::Visit& visit) {
+  if (!store) return;
+  for (const std::string& name : marks_in(store, "")) {
+    unlinkat(store.get(), name.c_str(), 0);
+    visit.moved();
+  }
+}
+
 std::vector<std::vector<Range>> share_out(std::span<const Range> ranges, size_t most) {
   uint64_t bytes = 0;
   for (const Range& range : ranges) bytes += range.bytes.size();
-  const uint64_t each = std::max<uint64_t>(divide_up(bytes, most), kWriteBytes);
+  const uint64_t each = std::max<uint64_t>(divide_up(bytes, most), kLeastShareBytes);
   std::vector<std::vector<Range>> shares(std::max<uint64_t>(divide_up(bytes, each), 1));
   for (uint64_t done = 0; auto [offset, rest] : ranges) {
     do {
@@ -121,8 +136,10 @@ std::optional<std::string> receipt_for(const Descriptor& folder, const std::stri
 
 class FolderDrafts final : public Drafts {
  public:
-  FolderDrafts(const Machine& machine, const Access& access, const Destination& destination, size_t cores)
-      : machine_(machine),
+  FolderDrafts(const Machine& machine, const Access& access, const Destination& destination, size_t cores,
+               Lane::Visit& visit)
+      : visit_(visit),
+        machine_(machine),
         destination_(destination),
         name_(fs::path(destination.path).filename()),
         cores_(cores),
@@ -151,6 +168,7 @@ class FolderDrafts final : public Drafts {
   Descriptor whole_draft(uint32_t attempt) const;
   void share(const Descriptor& made, mode_t most) const;
 
+  Lane::Visit& visit_;
   const Machine machine_;
   const Destination destination_;
   const std::string name_;
@@ -182,6 +200,7 @@ Sight FolderDrafts::look(uint32_t attempt) const {
 }
 
 Descriptor FolderDrafts::make_draft(uint32_t attempt) const {
+  visit_.expect_caller();
   Descriptor draft = make_folder(folder_, destination_.draft_name(attempt));
   share(draft, 03775);
   return draft;
@@ -205,6 +224,11 @@ void FolderDrafts::write_draft(uint32_t attempt, std::span<const Range> ranges, 
     share(file, 0664);
     return file;
   };
+  const auto sync_slowly = [&](const Descriptor& file, uint64_t written) {
+    visit_.moved(from_seconds(std::min(static_cast<double>(written) / kLeastSyncedASecond, kMostSecondsASync)));
+    sync(file);
+    visit_.moved();
+  };
   const bool is_first = ranges.front().offset == 0;
   const Descriptor array = destination_.is_zarr() ? make_folder(draft, kArray) : make_shared(draft, kArray);
   if (destination_.is_zarr()) {
@@ -225,15 +249,16 @@ void FolderDrafts::write_draft(uint32_t attempt, std::span<const Range> ranges, 
     for (const auto& [name, parts] : by_file) {
       const Descriptor file = make_shared(array, name);
       if (name != kZarrMetadata) check_call(ftruncate(file.get(), chunks.file_bytes()) == 0);
-      for (const Range& part : parts) write_at(file, part.offset, part.bytes, check);
-      sync(file);
+      for (const Range& part : parts) write_at(file, part.offset, part.bytes, visit_, check);
+      sync_slowly(file, chunks.file_bytes());
     }
   } else {
     const Bytes header = arrays::npy_header(destination_.type);
-    if (is_first) write_at(array, 0, header, check);
-    for (const Range& range : ranges) write_at(array, header.size() + range.offset, range.bytes, check);
+    if (is_first) write_at(array, 0, header, visit_, check);
+    for (const Range& range : ranges) write_at(array, header.size() + range.offset, range.bytes, visit_, check);
   }
-  for (const Descriptor* each : {&array, &draft, &folder_}) sync(*each);
+  for (const Descriptor* each : {&array, &draft, &folder_}) sync_slowly(*each, bytes);
+  check();
 }
 
 void FolderDrafts::write(uint32_t attempt, const std::string& build, std::span<const Range> ranges,
@@ -241,8 +266,10 @@ void FolderDrafts::write(uint32_t attempt, const std::string& build, std::span<c
   expect_same_folder(ErrorKind::not_found);
   // The folder may have no room for two drafts.
   for (uint32_t earlier = 1; earlier < attempt; ++earlier) {
+    check();
     if (ranges.front().offset == 0) take_back_if_unsynced(earlier, build);
     try_to_discard(earlier, /*may_go_on=*/true);
+    visit_.moved();
   }
   try {
     const std::vector<std::vector<Range>> shares = share_out(ranges, cores_);
@@ -326,7 +353,10 @@ void FolderDrafts::publish(uint32_t attempt, const std::string& build) const {
   if (named_by == 0) {
     const Descriptor draft = whole_draft(attempt);
     if (const auto receipt = receipt_for(draft, kArray, destination_.is_zarr(), build)) make_file(draft, *receipt);
+    visit_.moved();
     expect_synced(try_sync(draft));
+    visit_.moved();
+    visit_.expect_caller();  // The run may have ended while its storage hung.
     const bool is_named = give_name(attempt, draft);
     const int number = errno;
     named_by = is_named ? attempt : publisher(attempt, build);
@@ -349,6 +379,7 @@ void FolderDrafts::discard(uint32_t attempt, bool may_go_on) const {
   if (is_link_to_draft(attempt)) unlinkat(folder_.get(), name_.c_str(), 0);
   std::error_code failure;
   const bool stays = may_go_on && !marks_in(draft, kReceiptPrefix).empty();
+  remove_chunks(try_open(draft, kDiscarded, O_DIRECTORY), visit_);
   fs::remove_all(stays ? path_through(draft) / kDiscarded : path_through(folder_) / destination_.draft_name(attempt),
                  failure);
   if (failure) fail(ErrorKind::unavailable, "its draft can't be removed: {}", failure.message());
@@ -366,8 +397,8 @@ void FolderDrafts::try_to_discard(uint32_t attempt, bool may_go_on) const {
 }  // namespace
 
 std::unique_ptr<Drafts> drafts_in_folder(const Machine& machine, const Access& access, const Destination& destination,
-                                         size_t cores) {
-  return std::make_unique<FolderDrafts>(machine, access, destination, cores);
+                                         size_t cores, Lane::Visit& visit) {
+  return std::make_unique<FolderDrafts>(machine, access, destination, cores, visit);
 }
 
 }  // namespace loomsplit::files

@@ -133,7 +133,10 @@ void expect_versions(const Machine& machine, const Access& access, const Referen
                      const Check& check) {
   naming("read", reference, [&] {
     Source source(machine, access, reference.path, check, versions);
-    for (const auto& [name, version] : versions) source.look_at(name);
+    for (const auto& [name, version] : versions) {
+      source.look_at(name);
+      machine.moved();
+    }
   });
 }
 

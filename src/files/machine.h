@@ -13,6 +13,9 @@ class Client;
 
 namespace loomsplit::files {
 
+class Lanes;
+class Launcher;
+
 constexpr const char* kThisProgram = "/proc/self/exe";
 
 /// Is called often during long work, and may throw to give up.
@@ -34,6 +37,12 @@ struct Machine {
   Connect s3;
   /// Waits for its turn, or throws `refused`. Without it, reads take what they need.
   std::function<std::unique_ptr<MemoryGrant>(uint64_t bytes, const Check& meanwhile)> take_memory;
+
+  // A worker has these two, so that one user's hung mount stops nobody else.
+  std::shared_ptr<Lanes> lanes;
+  std::shared_ptr<Launcher> launcher;
+  Duration extra_silence{};             ///< That a file system is allowed, for work that nobody would repeat.
+  std::function<void()> moved = [] {};  ///< Is called as a read gets on, from any of its threads.
 
   /// A user's own, which takes its S3 server and keys from the environment.
   static Machine of_client(const std::filesystem::path& program = kThisProgram);

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <random>
 
+#include "base/codec.h"
 #include "base/file.h"
 #include "s3/request.h"
 
@@ -94,6 +95,8 @@ bool Access::includes(const Access& other) const {
   return is_owner || (!other.is_owner && std::ranges::all_of(other.readable, may_read) &&
                       std::ranges::all_of(other.writable, may_write));
 }
+
+Bytes Access::whose() const { return codec::encode(Access{is_owner, readable, writable}); }
 
 uint64_t random_mark() {
   std::random_device random;

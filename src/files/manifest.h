@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "base/error.h"
+#include "base/lane.h"
 #include "files/checksum.h"
 #include "files/tiling.h"
 
@@ -48,6 +48,8 @@ struct Access {
   bool empty() const { return !is_owner && readable.empty() && writable.empty(); }
   /// Whether it lists every folder that `other` does, for at least the same use.
   bool includes(const Access& other) const;
+  /// Tells users apart, as far as their files differ.
+  Bytes whose() const;
   void serialize(auto& archive) { archive(is_owner, readable, writable, pass); }
 };
 
@@ -120,7 +122,9 @@ auto naming(std::string_view action, const Reference& file, const auto& work) {
   } catch (const Error& error) {
     const std::string start = fmt::format("can't {} {}: ", action, to_string(file)), cause = error.what();
     if (error.kind() != ErrorKind::unavailable) throw Unusable(error.kind(), start + cause);
-    throw Error(error.kind(), cause.starts_with(start) ? cause : start + cause);
+    const std::string message = cause.starts_with(start) ? cause : start + cause;
+    if (const auto* outage = dynamic_cast<const StorageOutage*>(&error)) throw StorageOutage(outage->storage, message);
+    throw Error(error.kind(), message);
   }
 }
 

@@ -36,47 +36,75 @@ std::map<std::string, Destination> destinations_for(const std::map<std::string, 
   return destinations;
 }
 
-Output::Output(const Machine& machine, const Access& access, const Destination& destination, size_t cores)
-    : file_{destination.path}, drafts_(naming("write", file_, [&] {
-        return is_on_s3(destination.path) ? drafts_on_s3(machine.s3(access), destination, cores)
-                                          : drafts_in_folder(machine, access, destination, cores);
-      })) {}
+Output::Output(const Machine& machine, const Access& access, const Destination& destination, size_t cores,
+               const Check& check)
+    : machine_{.own = machine.own},
+      access_(access),
+      destination_(destination),
+      cores_(cores),
+      storage_(naming("write", {destination.path}, [&] {
+        return Storage(machine, access, is_on_s3(destination.path) ? destination.path : folder_of(destination.path),
+                       check);
+      })) {
+  if (is_on_s3(destination.path))
+    on_s3_ = naming("write", {destination.path}, [&] { return drafts_on_s3(machine.s3(access), destination, cores); });
+}
+
+template <class Step>
+auto Output::with_drafts(const Storage& storage, Step step) const {
+  return naming("write", {destination_.path}, [&] {
+    if (on_s3_) return storage.blame([&] { return step(*on_s3_, storage.check()); });
+    return storage.visit([machine = machine_, access = access_, destination = destination_, cores = cores_, step,
+                          &storage](Lane::Visit& visit) {
+      const auto check = [&] { visit.borrow([&] { storage.check()(); }); };
+      return step(*drafts_in_folder(machine, access, destination, cores, visit), check);
+    });
+  });
+}
+
+template <class Step>
+auto Output::with_drafts(Step step) const {
+  return with_drafts(storage_, [step](const Drafts& drafts, const Check& /*check*/) { return step(drafts); });
+}
 
 void Output::expect_room() const {
-  naming("write", file_, [&] { drafts_->expect_room(); });
+  with_drafts([](const Drafts& drafts) { drafts.expect_room(); });
 }
 
 void Output::write(uint32_t attempt, const std::string& build, std::span<const Range> ranges,
                    const Check& check) const {
-  naming("write", file_, [&] { drafts_->write(attempt, build, ranges, check); });
+  with_drafts(storage_.checked_by(check),
+              [=, own = std::vector(ranges.begin(), ranges.end())](const Drafts& drafts, const Check& wanted) {
+                drafts.write(attempt, build, own, wanted);
+              });
 }
 
 void Output::expect_publishable(uint32_t attempt, const std::string& build) const {
-  naming("write", file_, [&] { drafts_->expect_publishable(attempt, build); });
+  with_drafts([=](const Drafts& drafts) { drafts.expect_publishable(attempt, build); });
 }
 
 void Output::publish(uint32_t attempt, const std::string& build) const {
-  naming("write", file_, [&] { drafts_->publish(attempt, build); });
+  with_drafts([=](const Drafts& drafts) { drafts.publish(attempt, build); });
 }
 
 bool Output::is_half_published() const {
-  return naming("write", file_, [&] { return drafts_->is_half_published(); });
+  return with_drafts([](const Drafts& drafts) { return drafts.is_half_published(); });
 }
 
 void Output::finish_publishing(uint32_t attempt) const {
-  naming("write", file_, [&] { drafts_->finish_publishing(attempt); });
+  with_drafts([=](const Drafts& drafts) { drafts.finish_publishing(attempt); });
 }
 
 void Output::lay_probe() const {
-  naming("write", file_, [&] { drafts_->lay_probe(); });
+  with_drafts([](const Drafts& drafts) { drafts.lay_probe(); });
 }
 
 Sight Output::look(uint32_t attempt) const {
-  return naming("write", file_, [&] { return drafts_->look(attempt); });
+  return with_drafts([=](const Drafts& drafts) { return drafts.look(attempt); });
 }
 
 void Output::discard(uint32_t attempt, bool may_go_on) const {
-  naming("write", file_, [&] { drafts_->discard(attempt, may_go_on); });
+  with_drafts([=](const Drafts& drafts) { drafts.discard(attempt, may_go_on); });
 }
 
 }  // namespace loomsplit::files

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "files/drafts.h"
+#include "files/storage.h"
 
 namespace loomsplit::files {
 
@@ -14,7 +15,9 @@ std::map<std::string, Destination> destinations_for(const std::map<std::string, 
 /// the output is whole or absent, and no other attempt can write to it.
 class Output {
  public:
-  Output(const Machine& machine, const Access& access, const Destination& destination, size_t cores = 1);
+  Output(
+      const Machine& machine, const Access& access, const Destination& destination, size_t cores = 1,
+      const Check& check = [] {});
 
   /// Throws unless the name is free, and its folder can be written to.
   void expect_room() const;
@@ -42,8 +45,18 @@ class Output {
   Sight look(uint32_t attempt) const;
 
  private:
-  const Reference file_;
-  const std::unique_ptr<Drafts> drafts_;
+  /// `step` takes the `Drafts`. It may outlive this call, as for `Lane::run`.
+  template <class Step>
+  auto with_drafts(const Storage& storage, Step step) const;
+  template <class Step>
+  auto with_drafts(Step step) const;
+
+  const Machine machine_;
+  const Access access_;
+  const Destination destination_;
+  const size_t cores_;
+  const Storage storage_;
+  std::unique_ptr<Drafts> on_s3_;
 };
 
 }  // namespace loomsplit::files

@@ -58,6 +58,11 @@ struct Done {
   void serialize(auto& /*archive*/) {}
 };
 
+/// From the parser, about once a second while it reads slowly. It gets no answer.
+struct Moved {
+  void serialize(auto& /*archive*/) {}
+};
+
 /// In place of the parser's answer.
 struct Refusal {
   std::string reason;
@@ -66,7 +71,7 @@ struct Refusal {
   void serialize(auto& archive) { archive(reason, may_pass); }
 };
 
-using Message = std::variant<OpenArray, ReadBox, LocateBox, Layout, WantFile, Fetched, Done, Refusal>;
+using Message = std::variant<OpenArray, ReadBox, LocateBox, Layout, WantFile, Fetched, Done, Refusal, Moved>;
 
 /// Does nothing if the other side has gone.
 void send_message(int socket, const Message& message, const Descriptor& file = Descriptor());

@@ -1,12 +1,10 @@
 #include "files/reader.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <fcntl.h>
 #include <poll.h>
-#include <spawn.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
-#include <sys/socket.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -15,8 +13,8 @@
 #include <cstring>
 
 #include "base/parallel.h"
-#include "base/process.h"
 #include "base/system.h"
+#include "files/launcher.h"
 
 namespace loomsplit::files {
 namespace {
@@ -24,9 +22,11 @@ namespace {
 /// The processor time that one answer may take, what each chunk adds, and the speed of the slowest codec.
 constexpr double kSecondsAnAnswer = 10, kSecondsAChunk = 1e-4, kLeastBytesASecond = 2e6;
 constexpr double kMostSecondsForChunks = 60;
-/// For storage that hangs.
+/// For a read that gives no byte. A file may have to come from tape.
 constexpr Duration kLongestWait = std::chrono::minutes(2);
 constexpr int kCheckEveryMs = 100;
+/// Of processor time. A call that hangs takes a little whenever the system tries its server again.
+constexpr double kLeastSecondsOfWork = 0.01;
 /// Libraries reserve more addresses than they use, as when they double a buffer.
 constexpr uint64_t kAddressesAByte = 3;
 /// Whatever a parser says.
@@ -66,39 +66,15 @@ void grow(const Descriptor& memory, std::optional<SharedBytes>& mapped, size_t b
   mapped.emplace(memory.get(), bytes);
 }
 
-/// So that handing it to a child can't overwrite another that the child gets.
-Descriptor out_of_the_way(const Descriptor& file) {
-  return Descriptor(fcntl(file.get(), F_DUPFD_CLOEXEC, kExtraDescriptor + 1));
-}
-
 }  // namespace
 
-/// Not a `Process`, since forking would cost a worker a fault for each of its pages.
 class Reader::Parser {
  public:
-  Parser(const std::filesystem::path& program, const Descriptor& memory) {
-    int ends[2];
-    if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends) != 0) fail_with_errno("make a socket");
-    socket_ = Descriptor(ends[0]);
-    const Descriptor other_end = out_of_the_way(Descriptor(ends[1])), shared = out_of_the_way(memory);
-    const char* const libraries = std::getenv("LD_LIBRARY_PATH");
-    const std::string variable = fmt::format("LD_LIBRARY_PATH={}", libraries != nullptr ? libraries : "");
-    const char* const arguments[] = {"loomsplit", kParserCommand, nullptr};
-    const char* const environment[] = {variable.c_str(), nullptr};
-    posix_spawn_file_actions_t actions;
-    posix_spawn_file_actions_init(&actions);
-    posix_spawn_file_actions_adddup2(&actions, other_end.get(), STDIN_FILENO);
-    posix_spawn_file_actions_adddup2(&actions, shared.get(), kExtraDescriptor);
-    for (const int output : {STDOUT_FILENO, STDERR_FILENO})
-      posix_spawn_file_actions_addopen(&actions, output, "/dev/null", O_WRONLY, 0);
-    int error = posix_spawn_file_actions_addclosefrom_np(&actions, kExtraDescriptor + 1);
-    if (error == 0) {
-      error = posix_spawn(&pid_, program.c_str(), &actions, nullptr, const_cast<char**>(arguments),
-                          const_cast<char**>(environment));
-    }
-    posix_spawn_file_actions_destroy(&actions);
-    errno = error;
-    if (error != 0) fail_with_errno("start the process that parses files");
+  Parser(const Machine& machine, const Descriptor& memory) {
+    Descriptor other_end;
+    std::tie(socket_, other_end) = make_sockets();
+    pid_ = machine.launcher ? machine.launcher->start(other_end, memory)
+                            : start_parser(machine.program, other_end, memory);
   }
   Parser(const Parser&) = delete;
   ~Parser() { end(); }
@@ -132,9 +108,26 @@ class Reader::Parser {
     int status = 0;
     if (pid_ == 0) return status;
     kill(pid_, SIGKILL);
-    TEMP_FAILURE_RETRY(waitpid(pid_, &status, 0));
+    if (ends_soon() || !leave_behind()) TEMP_FAILURE_RETRY(waitpid(pid_, &status, 0));
     pid_ = 0;
     return status;
+  }
+
+  /// Even a killed process waits for a hung mount on which it has a file open.
+  bool ends_soon() const {
+    constexpr int kLongestEndMs = 2000;
+    const Descriptor process(static_cast<int>(syscall(SYS_pidfd_open, pid_, 0)));
+    pollfd watched{process.get(), POLLIN};
+    return !process || TEMP_FAILURE_RETRY(poll(&watched, 1, kLongestEndMs)) != 0;
+  }
+
+  bool leave_behind() const {
+    try {
+      std::thread([pid = pid_] { TEMP_FAILURE_RETRY(waitpid(pid, nullptr, 0)); }).detach();
+      return true;
+    } catch (const std::exception&) {
+      return false;
+    }
   }
 
   Descriptor socket_;
@@ -165,7 +158,7 @@ void Reader::open() {
   naming("read", reference_, [&] {
     expect_to_exist();
     memory_ = make_memory();
-    parser_ = std::make_unique<Parser>(machine_.program, memory_);
+    parser_ = std::make_unique<Parser>(machine_, memory_);
     layout_ = ask<Layout>(OpenArray{reference_.name}, 0);
     layout_.unpacking_bytes = std::min(layout_.unpacking_bytes, kMostParserBytes);
     layout_.copying_bytes = std::min(layout_.copying_bytes, layout_.unpacking_bytes);
@@ -208,22 +201,32 @@ template <class Answer>
 Answer Reader::ask(const Message& question, double more_seconds) {
   const double allowed = kSecondsAnAnswer + more_seconds;
   const double before = parser_->processor_seconds();
-  const Instant deadline = Clock::now() + kLongestWait + from_seconds(allowed);
+  double worked = before;
   of_last_answer_.clear();
   send_message(parser_->socket(), question);
-  while (true) {
+  // It counts its looks, so that a pause of the whole machine is no silence.
+  for (Duration silence{};; silence += std::chrono::milliseconds(kCheckEveryMs)) {
     pollfd watched{parser_->socket(), POLLIN};
     const bool has_spoken = poll(&watched, 1, kCheckEveryMs) > 0;
     check_();
-    require(parser_->processor_seconds() - before < allowed, "it is damaged: parsing it takes over {:.0f} s", allowed);
-    if (!has_spoken && Clock::now() > deadline) fail(ErrorKind::unavailable, "its storage doesn't answer");
+    const double seconds = parser_->processor_seconds();
+    require(seconds - before < allowed, "it is damaged: parsing it takes over {:.0f} s", allowed);
+    if (has_spoken || seconds > worked + kLeastSecondsOfWork) {
+      worked = seconds;
+      silence = {};
+      machine_.moved();
+    }
+    const std::string& storage = source_.storage().name();
+    if (silence > kLongestWait) throw StorageOutage(storage, storage + " doesn't answer");
     if (!has_spoken) continue;
     std::optional<Message> message = receive_message(parser_->socket());
     if (!message) parser_->explain_end();
+    if (std::holds_alternative<Moved>(*message)) continue;
     if (auto* answer = std::get_if<Answer>(&*message)) return std::move(*answer);
     if (const auto* refusal = std::get_if<Refusal>(&*message)) {
       expect_to_exist();
-      throw Error(refusal->may_pass ? ErrorKind::unavailable : ErrorKind::invalid, refusal->reason);
+      if (refusal->may_pass) throw StorageOutage(storage, refusal->reason);
+      throw Error(ErrorKind::invalid, refusal->reason);
     }
     require(std::holds_alternative<WantFile>(*message), "it is damaged: its parser talks nonsense");
     hand_over(std::get<WantFile>(*message));

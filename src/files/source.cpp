@@ -36,14 +36,19 @@ Version version_of(const s3::Version& object) {
 }  // namespace
 
 Source::Source(const Machine& machine, const Access& access, std::string path, Check check, Versions versions)
-    : path_(std::move(path)), check_(std::move(check)), gate_(machine, access), versions_(std::move(versions)) {
+    : path_(std::move(path)),
+      check_(std::move(check)),
+      storage_(machine, access, path_, check_),
+      gate_(std::make_shared<Gate>(machine, access)),
+      versions_(std::move(versions)) {
   if (files::is_on_s3(path_)) client_ = std::make_unique<s3::Client>(machine.s3(access));
 }
 
 Source::~Source() = default;
 
 bool Source::exists() {
-  if (!is_on_s3()) return gate_.exists(path_);
+  if (!is_on_s3())
+    return storage_.visit([gate = gate_, path = path_](Lane::Visit& /*visit*/) { return gate->exists(path); });
   return versions_.empty() || std::ranges::any_of(versions_, [](const auto& each) { return each.second != Version{}; });
 }
 
@@ -57,10 +62,15 @@ void Source::note(const std::string& name, const Version& version) {
   require(versions_.try_emplace(name, version).first->second == version, "it changed while it was being read");
 }
 
-Descriptor Source::open(const std::string& name) {
-  Descriptor file = gate_.open_to_read(path_of(name));
-  note(name, version_of(file));
-  return file;
+void Source::open(const std::string& name, const std::function<void(const Descriptor&)>& use) {
+  storage_.visit([this, &name, &use, gate = gate_, path = path_of(name)](Lane::Visit& visit) {
+    const Descriptor file = gate->open_to_read(path);
+    const Version version = version_of(file);
+    visit.borrow([&] {
+      note(name, version);
+      use(file);
+    });
+  });
 }
 
 void Source::fetch(const std::string& name, uint64_t offset, std::span<char> out) {
@@ -68,7 +78,8 @@ void Source::fetch(const std::string& name, uint64_t offset, std::span<char> out
   std::optional<s3::Version> found;
   run_checked(check_, [&](const std::stop_token& stop) {
     const s3::Client client = client_->stopped_by(stop);
-    if (!object.key.empty()) found = out.empty() ? client.find(object) : client.read(object, offset, out);
+    if (object.key.empty()) return;
+    found = storage_.blame([&] { return out.empty() ? client.find(object) : client.read(object, offset, out); });
   });
   note(name, found ? version_of(*found) : Version{});
 }
@@ -77,7 +88,7 @@ void Source::look_at(const std::string& name) {
   if (is_on_s3()) {
     fetch(name, 0, {});
   } else {
-    open(name);
+    open(name, [](const Descriptor& /*file*/) {});
   }
 }
 

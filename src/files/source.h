@@ -3,6 +3,7 @@
 #include <span>
 
 #include "files/gate.h"
+#include "files/storage.h"
 #include "files/versions.h"
 
 namespace loomsplit::files {
@@ -20,8 +21,10 @@ class Source {
   /// On S3, where a folder is only its objects' names, as far as it has looked.
   bool exists();
 
-  /// Only on a file system. See `Gate::open_to_read`.
-  Descriptor open(const std::string& name);
+  const Storage& storage() const { return storage_; }
+
+  /// Only on a file system. See `Gate::open_to_read`. The file is open only during `use`, which must not block.
+  void open(const std::string& name, const std::function<void(const Descriptor&)>& use);
   /// Only on S3. Fills as much of `out` as the object has from `offset` on.
   void fetch(const std::string& name, uint64_t offset, std::span<char> out);
   void look_at(const std::string& name);
@@ -32,7 +35,8 @@ class Source {
 
   const std::string path_;
   const Check check_;
-  Gate gate_;
+  const Storage storage_;
+  std::shared_ptr<Gate> gate_;  ///< A call that was left behind shares it, so nothing may follow an error.
   std::unique_ptr<s3::Client> client_;
   Versions versions_;
 };

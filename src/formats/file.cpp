@@ -15,7 +15,17 @@ constexpr uint64_t kLongReadBytes = 1 << 20;
 /// HDF5 reads a node of its index before the last few chunks that lie in front of that.
 constexpr uint64_t kKeptBytes = 2 << 20;
 
+/// Even slow storage gives so much long before it counts as silent.
+constexpr uint64_t kMostBytesACall = 1 << 20;
+
 uint64_t answers = 0;
+
+void tell_of_progress() {
+  static Instant told = Clock::now();
+  if (Clock::now() < told + std::chrono::seconds(1)) return;
+  told = Clock::now();
+  files::send_message(STDIN_FILENO, files::Moved{});
+}
 
 }  // namespace
 
@@ -78,9 +88,10 @@ size_t File::read_directly(uint64_t offset, std::span<char> out) {
   size_t done = 0;
   for (ssize_t count = 1; count > 0 && done < out.size() && offset < size_; done += count, offset += count) {
     if (is_object_ && !holds(offset)) ask(offset, out.size() - done);
-    const size_t wanted = std::min<uint64_t>(out.size() - done, end_ - offset);
+    const size_t wanted = std::min<uint64_t>({out.size() - done, end_ - offset, kMostBytesACall});
     count = TEMP_FAILURE_RETRY(pread(window_.get(), &out[done], wanted, static_cast<off_t>(offset - begin_)));
     files::check_call(count >= 0);
+    tell_of_progress();
   }
   return done;
 }

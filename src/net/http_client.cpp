@@ -34,7 +34,7 @@ Request request_of(const HttpCall& call, const Address& address) {
   request.target(call.target);
   request.set(http::field::host, to_string(address));
   set_headers(request, call.headers);
-  if (call.is_patient && !call.body.empty()) request.set(kWantsProgress, "1");
+  if (call.is_patient) request.set(kWantsProgress, "1");
   request.body() = {call.body.data(), call.body.size()};
   if (!call.body.empty() || call.method != "GET") request.content_length(call.body.size());
   return request;

@@ -18,8 +18,8 @@
 
 namespace loomsplit::net {
 
-/// A request with this header gets interim replies while its body is arriving slowly. A tunnel can take a whole body at
-/// once, so that the sender sees nothing move.
+/// A request with this header gets interim replies while its body arrives, or its answer is made, slowly. A tunnel can
+/// take a whole body at once, so that the sender sees nothing move.
 constexpr char kWantsProgress[] = "loomsplit-progress";
 
 /// A blocking connection for Beast to read and write messages on. Beast's own streams have deadlines only when they are

@@ -113,12 +113,18 @@ void HttpExchange::read_body() {
     // HTTP/1.0 has no interim replies, and its clients would take this for the last.
     const bool has_interims = parser_.get().version() >= 11;
     const bool wants_progress = has_interims && request_.headers.contains(kWantsProgress);
+    if (wants_progress) {
+      request_.report_progress = [this] {
+        connection_.set_patience(options_.io_timeout);
+        http::write(connection_, http::response<http::string_body>(http::status::processing, 11));
+      };
+    }
     if (has_interims && boost::beast::iequals(parser_.get()[http::field::expect], "100-continue")) {
       http::write(connection_, http::response<http::string_body>(http::status::continue_, 11));
     }
     for (Instant told = Clock::now(); !parser_.is_done();) {
-      if (wants_progress && Clock::now() >= told + kProgressEvery) {
-        http::write(connection_, http::response<http::string_body>(http::status::processing, 11));
+      if (Clock::now() >= told + kProgressEvery) {
+        request_.report_progress();
         told = Clock::now();
       }
       http::read_some(connection_, connection_.input(), parser_);

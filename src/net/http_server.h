@@ -28,6 +28,8 @@ struct HttpRequest {
   // The screen may set these two.
   std::shared_ptr<void> held;  ///< Kept until the response has left.
   bool may_be_cut = false;     ///< Its connection makes room for a new one as an idle one does.
+  /// Tells a client that asked for it that its answer is slow, but coming. Only the handler's thread may call it.
+  std::function<void()> report_progress = [] {};
 };
 
 struct HttpResponse {

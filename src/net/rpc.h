@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <memory>
+#include <stop_token>
 #include <variant>
 
 #include "net/channel.h"
@@ -27,9 +28,12 @@ class RpcServer {
   using Handler = std::function<Bytes(ByteView request)>;
   /// The same, where coordinators may do more than other members.
   using DiscerningHandler = std::function<Bytes(ByteView request, bool from_coordinator)>;
+  /// The same for long work. All calls of one connection have the same token, which is stopped when that closes.
+  using AttentiveHandler = std::function<Bytes(ByteView request, bool from_coordinator, const std::stop_token& left)>;
 
   RpcServer(const RpcServerOptions& options, Handler handler);
   RpcServer(const RpcServerOptions& options, DiscerningHandler handler);
+  RpcServer(const RpcServerOptions& options, AttentiveHandler handler);
   /// Waits for the handlers that are running.
   ~RpcServer();
 

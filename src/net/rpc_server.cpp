@@ -27,7 +27,7 @@ void report_transfer(const std::shared_ptr<Channel>& channel, Direction directio
 
 class RpcServer::Impl {
  public:
-  Impl(const RpcServerOptions& options, DiscerningHandler handler)
+  Impl(const RpcServerOptions& options, AttentiveHandler handler)
       : options_(options),
         handler_(std::move(handler)),
         pool_(options.max_threads),
@@ -37,11 +37,13 @@ class RpcServer::Impl {
 
  private:
   ChannelHandlers accept(const std::shared_ptr<Channel>& channel) {
-    return {.on_message = std::bind_front(&Impl::enqueue, this, channel),
+    const std::stop_source left;
+    return {.on_message = std::bind_front(&Impl::enqueue, this, channel, left.get_token()),
+            .on_close = [left](const Error& /*why*/) { left.request_stop(); },
             .on_transfer = std::bind_front(report_transfer, channel)};
   }
 
-  void enqueue(const std::shared_ptr<Channel>& channel, Bytes request) {
+  void enqueue(const std::shared_ptr<Channel>& channel, const std::stop_token& left, Bytes request) {
     const uint64_t call = RpcTrailer::remove_from(request).call;
     const size_t bytes = request.size();
     if (waiting_ >= options_.max_waiting || waiting_bytes_ + bytes > options_.max_waiting_bytes) {
@@ -49,17 +51,17 @@ class RpcServer::Impl {
     }
     ++waiting_;
     waiting_bytes_ += bytes;
-    pool_.submit([this, channel, call, request = std::move(request)]() mutable {
+    pool_.submit([this, channel, left, call, request = std::move(request)]() mutable {
       --waiting_;
       waiting_bytes_ -= request.size();
-      answer(*channel, call, request);
+      answer(*channel, call, request, left);
       give_back(std::move(request));
     });
   }
 
-  void answer(Channel& channel, uint64_t call, ByteView request) const {
+  void answer(Channel& channel, uint64_t call, ByteView request, const std::stop_token& left) const {
     try {
-      Bytes reply = handler_(request, channel.peer_is_coordinator());
+      Bytes reply = handler_(request, channel.peer_is_coordinator(), left);
       RpcTrailer{.call = call}.append_to(reply);
       if (reply.size() > options_.limits.max_message_bytes) {
         fail(ErrorKind::refused, "a reply of {} bytes is too large", reply.size());
@@ -84,6 +86,12 @@ RpcServer::RpcServer(const RpcServerOptions& options, Handler handler)
     : RpcServer(options, [handler = std::move(handler)](ByteView request, bool) { return handler(request); }) {}
 
 RpcServer::RpcServer(const RpcServerOptions& options, DiscerningHandler handler)
+    : RpcServer(options,
+                [handler = std::move(handler)](ByteView request, bool from_coordinator, const std::stop_token&) {
+                  return handler(request, from_coordinator);
+                }) {}
+
+RpcServer::RpcServer(const RpcServerOptions& options, AttentiveHandler handler)
     : impl_(std::make_unique<Impl>(options, std::move(handler))) {}
 
 RpcServer::~RpcServer() = default;

@@ -1,5 +1,8 @@
 #include "protocol/file_errands.h"
 
+#include <set>
+
+#include "base/codec.h"
 #include "files/outputs.h"
 #include "protocol/build.h"
 
@@ -33,8 +36,20 @@ void tend(const files::Output& output, const TendOutputs& task) {
 
 }  // namespace
 
-void TendOutputs::carry_out(const files::Machine& machine, const files::Access& access) const {
-  for (const auto& [name, destination] : outputs) tend(files::Output(machine, access, destination), *this);
+Bytes TendOutputs::queue(const files::Access& access) const {
+  std::set<std::string> places;
+  for (const auto& [name, output] : outputs) {
+    if (files::is_on_s3(output.path)) places.insert(files::storage_name(output.path));
+    for (const std::string& listed : access.writable) {
+      if (files::lies_in_any(output.path, {listed})) places.insert(listed);
+    }
+  }
+  return access.whose() + codec::encode(places);
+}
+
+void TendOutputs::carry_out(const files::Machine& machine, const files::Access& access,
+                            const files::Check& check) const {
+  for (const auto& [name, destination] : outputs) tend(files::Output(machine, access, destination, 1, check), *this);
 }
 
 }  // namespace loomsplit::protocol::errand

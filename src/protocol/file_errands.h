@@ -100,7 +100,9 @@ struct TendOutputs {
   uint32_t attempt = 0;  ///< The earlier ones are discarded too.
   bool may_go_on = false;
 
-  void carry_out(const files::Machine& machine, const files::Access& access) const;
+  /// The same for tasks that are likely to hang together: one user's, in the same buckets and listed folders.
+  Bytes queue(const files::Access& access) const;
+  void carry_out(const files::Machine& machine, const files::Access& access, const files::Check& check) const;
   void serialize(auto& archive) { archive(step, outputs, attempt, may_go_on); }
 };
 
@@ -113,7 +115,18 @@ struct Look {
   void serialize(auto& archive) { archive(outputs, attempt); }
 };
 
+template <class Task>
+constexpr bool kIsForPinning =
+    std::is_same_v<Task, HashTiles> || std::is_same_v<Task, Copy> || std::is_same_v<Task, ExpectVersions>;
+
 }  // namespace errand
+
+/// A desk's answer to an empty request, about the errand of that connection. An errand ends when its connection does.
+enum class ErrandPulse : uint8_t {
+  still,
+  waiting,  ///< For its turn, behind work that moves.
+  moving,
+};
 
 struct FileErrand {
   using Task = std::variant<errand::Describe, errand::HashTiles, errand::Copy, errand::ReadBox, errand::ExpectVersions,

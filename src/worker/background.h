@@ -12,7 +12,7 @@ namespace loomsplit::worker {
 /// inherits the single core of a bound compute thread that submits a job.
 class Background {
  public:
-  Background() { sched_getaffinity(0, sizeof cores_, &cores_); }
+  explicit Background(size_t threads = 32) : pool_(threads) { sched_getaffinity(0, sizeof cores_, &cores_); }
 
   void submit(std::function<void()> job) {
     pool_.submit([this, job = std::move(job)] {
@@ -22,10 +22,8 @@ class Background {
   }
 
  private:
-  static constexpr size_t kThreads = 32;
-
   cpu_set_t cores_{};
-  net::ThreadPool pool_{kThreads};
+  net::ThreadPool pool_;
 };
 
 }  // namespace loomsplit::worker

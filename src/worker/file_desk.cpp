@@ -1,5 +1,9 @@
 #include "worker/file_desk.h"
 
+#include <fmt/format.h>
+
+#include <set>
+
 #include "base/codec.h"
 #include "base/shortage.h"
 #include "files/inputs.h"
@@ -10,7 +14,83 @@ namespace {
 
 namespace errand = protocol::errand;
 
-constexpr size_t kErrandsAtOnce = 4;
+/// Nearly all of them wait for their turn.
+constexpr size_t kMostErrands = 2048;
+/// A submission that has been reading for long shouldn't fail for a short outage. It makes 2 minutes in all.
+constexpr Duration kExtraSilenceInPinning = std::chrono::seconds(100);
+
+template <class Task>
+std::string storage_of(const Task& task) {
+  if constexpr (requires { task.reference; }) {
+    return files::storage_name(task.reference.path);
+  } else if constexpr (requires { task.manifest; }) {
+    return storage_of(task.manifest);
+  } else {
+    std::set<std::string> names;
+    for (const auto& [name, output] : task.outputs) names.insert(files::storage_name(output.path));
+    return fmt::to_string(fmt::join(names, " and "));
+  }
+}
+
+/// Carries out one errand.
+struct Clerk {
+  files::Reader open(const files::Reference& reference) const { return {machine, access, reference, check}; }
+
+  files::Tiling operator()(const errand::Describe& task) const { return open(task.reference).tiling(); }
+
+  errand::HashTiles::Answer operator()(const errand::HashTiles& task) const {
+    files::Reader reader = open(task.reference);
+    errand::HashTiles::Answer answer;
+    answer.hashes =
+        files::hash_tiles(reader, task.tiling, task.first, task.end, task.wants_checksum ? &answer.checksum : nullptr);
+    answer.versions = reader.versions();
+    return answer;
+  }
+
+  protocol::SealedBlob operator()(const errand::Copy& task) const {
+    files::Reader reader = open(task.manifest.reference);
+    Bytes bytes(task.end - task.begin, '\0');
+    files::load(reader, task.manifest, std::array{files::Piece::range(task.begin, bytes)});
+    return {store.put(bytes, store::Grace::lasting, store::kUsersData)};
+  }
+
+  Bytes operator()(const errand::ReadBox& task) const {
+    Bytes bytes(Type{task.type.dtype, task.box.size}.bytes(), '\0');
+    files::read_box(machine, access, task.reference, task.type, task.box, bytes.data(), check, task.stamp);
+    return bytes;
+  }
+
+  files::Stamp operator()(const errand::StampBox& task) const {
+    return files::stamp_of(machine, access, task.reference, task.type, task.box, check);
+  }
+
+  errand::Look::Answer operator()(const errand::Look& task) const {
+    errand::Look::Answer sights;
+    for (const auto& [name, destination] : task.outputs) {
+      try {
+        sights.emplace(name, files::Output(machine, access, destination, 1, check).look(task.attempt));
+      } catch (const files::Unusable&) {
+        continue;  // Nothing can be written there either.
+      }
+    }
+    return sights;
+  }
+
+  std::monostate operator()(const errand::ExpectVersions& task) const {
+    files::expect_versions(machine, access, task.reference, task.versions, check);
+    return {};
+  }
+
+  std::monostate operator()(const errand::TendOutputs& task) const {
+    task.carry_out(machine, access, check);
+    return {};
+  }
+
+  const files::Machine& machine;
+  const files::Access& access;
+  const files::Check& check;
+  store::Client& store;
+};
 
 }  // namespace
 
@@ -18,71 +98,25 @@ FileDesk::FileDesk(files::Machine machine, store::Client& store, const std::stri
                    const net::Credentials& credentials)
     : machine_(std::move(machine)),
       store_(store),
-      server_({.address = {host, /*any port*/ 0}, .credentials = credentials, .max_threads = kErrandsAtOnce},
-              [this](ByteView request, bool from_coordinator) { return serve(request, from_coordinator); }) {}
+      server_({.address = {host, /*any port*/ 0}, .credentials = credentials, .max_threads = kMostErrands},
+              net::RpcServer::AttentiveHandler(std::bind_front(&FileDesk::serve, this))) {}
 
-Bytes FileDesk::serve(ByteView request, bool from_coordinator) {
+Bytes FileDesk::serve(ByteView request, bool from_coordinator, const std::stop_token& left) {
   if (!from_coordinator) fail(ErrorKind::denied, "only a coordinator may ask for users' files");
+  if (request.empty()) return codec::encode(turns_.pulse_of(left));
   const auto asked = codec::decode<protocol::FileErrand>(request);
-  return unless_short([&] {
-    return std::visit([&](const auto& task) { return codec::encode(carry_out(asked.access, task)); }, asked.task);
-  });
-}
-
-files::Reader FileDesk::open(const files::Access& access, const files::Reference& reference) {
-  return {machine_, access, reference, check_};
-}
-
-files::Tiling FileDesk::carry_out(const files::Access& access, const errand::Describe& task) {
-  return open(access, task.reference).tiling();
-}
-
-errand::HashTiles::Answer FileDesk::carry_out(const files::Access& access, const errand::HashTiles& task) {
-  files::Reader reader = open(access, task.reference);
-  errand::HashTiles::Answer answer;
-  answer.hashes =
-      files::hash_tiles(reader, task.tiling, task.first, task.end, task.wants_checksum ? &answer.checksum : nullptr);
-  answer.versions = reader.versions();
-  return answer;
-}
-
-protocol::SealedBlob FileDesk::carry_out(const files::Access& access, const errand::Copy& task) {
-  files::Reader reader = open(access, task.manifest.reference);
-  Bytes bytes(task.end - task.begin, '\0');
-  files::load(reader, task.manifest, std::array{files::Piece::range(task.begin, bytes)});
-  return {store_.put(bytes, store::Grace::lasting, store::kUsersData)};
-}
-
-Bytes FileDesk::carry_out(const files::Access& access, const errand::ReadBox& task) {
-  Bytes bytes(Type{task.type.dtype, task.box.size}.bytes(), '\0');
-  files::read_box(machine_, access, task.reference, task.type, task.box, bytes.data(), check_, task.stamp);
-  return bytes;
-}
-
-files::Stamp FileDesk::carry_out(const files::Access& access, const errand::StampBox& task) {
-  return files::stamp_of(machine_, access, task.reference, task.type, task.box, check_);
-}
-
-errand::Look::Answer FileDesk::carry_out(const files::Access& access, const errand::Look& task) {
-  errand::Look::Answer sights;
-  for (const auto& [name, destination] : task.outputs) {
-    try {
-      sights.emplace(name, files::Output(machine_, access, destination).look(task.attempt));
-    } catch (const Error&) {
-      continue;  // Nothing can be written there either.
-    }
-  }
-  return sights;
-}
-
-std::monostate FileDesk::carry_out(const files::Access& access, const errand::ExpectVersions& task) {
-  files::expect_versions(machine_, access, task.reference, task.versions, check_);
-  return {};
-}
-
-std::monostate FileDesk::carry_out(const files::Access& access, const errand::TendOutputs& task) {
-  task.carry_out(machine_, access);
-  return {};
+  const files::Check check = [&] {
+    if (left.stop_requested()) fail(ErrorKind::unavailable, "nobody waits for the errand");
+  };
+  const auto carry_out = [&]<class Task>(const Task& task) {
+    ErrandTurns::Place place(turns_, asked.access.whose(), storage_of(task), left);
+    place.await_turn(check);
+    files::Machine machine = machine_;
+    machine.moved = [&] { place.note_progress(); };
+    if constexpr (errand::kIsForPinning<Task>) machine.extra_silence = kExtraSilenceInPinning;
+    return codec::encode(Clerk{machine, asked.access, check, store_}(task));
+  };
+  return unless_short([&] { return std::visit(carry_out, asked.task); });
 }
 
 }  // namespace loomsplit::worker

@@ -12,7 +12,8 @@ namespace {
 /// A past term's last commit may still be timing out.
 constexpr size_t kEtcdThreads = 3;
 constexpr size_t kStoreThreads = 24;
-constexpr size_t kFileThreads = 64;
+/// For many users' queues: see `SchedulerHost::FileQueue`.
+constexpr size_t kFileThreads = 2048;
 constexpr Duration kRestartAfter = std::chrono::seconds(1);
 
 }  // namespace

@@ -15,10 +15,13 @@ struct FileErrands {
   mutable std::vector<protocol::FileDesk> desks;  ///< A machine that has kept all waiting is asked no more.
   files::Access access;
   std::stop_token stop;
+  Duration patience = std::chrono::minutes(2);  ///< With a worker that gives no sign of life.
+  /// `run` calls it often, with whether anything has moved meanwhile. It may throw to give up.
+  std::function<void(bool has_moved)> watch = [](bool /*has_moved*/) {};
 
   /// Blocks, and gives the answers in order. Each worker takes the next task when it has done one, and another repeats
-  /// a task whose worker fails or is slow. `on_done` gets each task's index and encoded answer once. Throws what is
-  /// wrong with a file, or `unavailable` if no worker is left.
+  /// a task whose worker fails or stands still. `on_done` gets each task's index and encoded answer once. Throws what
+  /// is wrong with a file, or `unavailable` if no worker is left.
   template <class Task>
   std::vector<typename Task::Answer> run(
       const std::vector<Task>& tasks,

@@ -11,6 +11,14 @@
 #include "protocol/sealed_blobs.h"
 
 namespace loomsplit::coordinator {
+namespace {
+
+/// For each of `TendOutputs::queue`.
+constexpr size_t kPublicationsAtOnce = 32, kSweepsAtOnce = 16;
+/// The scheduler asks again, with the workers that it has by then.
+constexpr Duration kPatienceWithADesk = std::chrono::seconds(4);
+
+}  // namespace
 
 SchedulerHost::SchedulerHost(HostResources& resources, const state::Term& term)
     : resources_(resources), epoch_(term.epoch), records_(resources.etcd, term.fence, stop_.get_token()) {}
@@ -40,6 +48,7 @@ void SchedulerHost::hang_up() {
   stop();
   mailbox_.close();
   after_commit_ = {};
+  file_queues_.clear();
   const std::lock_guard lock(channels_mutex_);
   for (const auto& [id, channel] : std::exchange(channels_, {})) channel->close();
 }
@@ -228,8 +237,8 @@ void SchedulerHost::tend_outputs(const std::vector<protocol::FileDesk>& desks, c
                                  const protocol::errand::TendOutputs& task, const std::stop_token& stop,
                                  const Done<std::monostate>& done) {
   const std::stop_source either;
-  const auto work = [errands =
-                         FileErrands{resources_.credentials, resources_.notary, desks, access, either.get_token()},
+  const auto work = [errands = FileErrands{resources_.credentials, resources_.notary, desks, access, either.get_token(),
+                                           kPatienceWithADesk},
                      task, either, stop, term = stop_.get_token()] {
     const auto give_up = [&] { either.request_stop(); };
     const std::stop_callback if_unwanted(stop, give_up), if_deposed(term, give_up);
@@ -239,7 +248,25 @@ void SchedulerHost::tend_outputs(const std::vector<protocol::FileDesk>& desks, c
     std::move(pause).Cancel();
     return std::monostate();
   };
-  offload<std::monostate>(resources_.for_files, work, done);
+  const FileQueue::Key key(task.queue(access), task.step == protocol::errand::TendOutputs::Step::publish);
+  file_queues_[key].waiting.emplace_back(work, done);
+  serve_file_queue(key);
+}
+
+void SchedulerHost::serve_file_queue(const FileQueue::Key& key) {
+  FileQueue& queue = file_queues_.at(key);
+  while (!queue.waiting.empty() && queue.under_way < (key.second ? kPublicationsAtOnce : kSweepsAtOnce)) {
+    auto [work, done] = std::move(queue.waiting.front());
+    queue.waiting.pop_front();
+    offload<std::monostate>(resources_.for_files, std::move(work),
+                            [this, key, done = std::move(done)](Result<std::monostate> result) {
+                              --file_queues_.at(key).under_way;
+                              serve_file_queue(key);
+                              done(std::move(result));
+                            });
+    ++queue.under_way;
+  }
+  if (queue.under_way == 0) file_queues_.erase(key);
 }
 
 void SchedulerHost::discard(std::shared_ptr<const void> garbage) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <future>
 #include <memory>
 #include <unordered_map>
@@ -57,6 +58,14 @@ class SchedulerHost : public Host, public std::enable_shared_from_this<Scheduler
  private:
   using Event = std::function<void(Scheduler&)>;
 
+  /// Storage that hangs or is down takes only its own queue's threads.
+  struct FileQueue {
+    using Key = std::pair<Bytes, /*publishes*/ bool>;
+
+    std::deque<std::pair<std::function<std::monostate()>, Done<std::monostate>>> waiting;
+    size_t under_way = 0;
+  };
+
   Instant now() override { return resources_.clock.now(); }
   double date() override;
   void send(ChannelId channel, protocol::ToWorker message) override;
@@ -81,6 +90,7 @@ class SchedulerHost : public Host, public std::enable_shared_from_this<Scheduler
   void offload(net::ThreadPool& pool, std::function<T()> work, Done<T> done);
   template <class T>
   Done<T> by_mail(Done<std::shared_ptr<const T>> done);
+  void serve_file_queue(const FileQueue::Key& key);
   void transmit(ChannelId channel, const protocol::ToWorker& message);
   void close(ChannelId channel);
   void hang_up();
@@ -91,6 +101,7 @@ class SchedulerHost : public Host, public std::enable_shared_from_this<Scheduler
   RecordTable records_;
   Mailbox<Event> mailbox_;
   std::function<void()> after_commit_;
+  std::map<FileQueue::Key, FileQueue> file_queues_;
 
   Knocker knocker_;
   std::mutex channels_mutex_;

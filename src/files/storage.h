@@ -1,0 +1,77 @@
+// What users' files lie on: a mounted file system, or a bucket. One that hangs must hold up only those who use it.
+#pragma once
+
+#include <mutex>
+
+#include "base/lane.h"
+#include "files/machine.h"
+
+namespace loomsplit::files {
+
+/// By the path's spelling alone, so it never blocks. It is the subject of a sentence.
+std::string storage_name(const std::string& path);
+
+/// A worker's lanes: one for each mount and each user, since a mount may hang for only some files. Thread-safe.
+class Lanes {
+ public:
+  static constexpr LaneLimits kLimits{.threads = 64, .most_silence = std::chrono::minutes(10)};
+
+  explicit Lanes(LaneLimits limits = kLimits) : limits_(limits) {}
+
+  /// For the mount that the path is spelt to lie on.
+  std::shared_ptr<Lane> of(const Access& access, const std::string& path);
+
+ private:
+  const LaneLimits limits_;
+  std::mutex mutex_;
+  std::map<std::pair<Bytes, std::string>, std::shared_ptr<Lane>> lanes_;
+};
+
+/// The storage of one location, for one user. Thread-safe.
+class Storage {
+ public:
+  /// It follows links, which may lead to another mount.
+  Storage(const Machine& machine, const Access& access, const std::string& path, Check check);
+
+  const std::string& name() const { return name_; }
+  const Check& check() const { return check_; }
+
+  /// For work that blocks only for so long, as on S3. Its `unavailable` errors become a `StorageOutage`.
+  auto blame(const auto& work) const {
+    try {
+      return work();
+    } catch (const Error& error) {
+      if (error.kind() != ErrorKind::unavailable) throw;
+      throw StorageOutage(name_, error.what());
+    }
+  }
+
+  /// Likewise for all calls to a file system: see `Lane::run`. A client makes them on its own thread.
+  template <class Work>
+  auto visit(Work work) const {
+    return blame([&] {
+      if (Direct direct; !lane_) return work(direct);
+      return lane_->run(std::move(work), check_, {path_, extra_silence_});
+    });
+  }
+
+  Storage checked_by(Check check) const {
+    Storage copy = *this;
+    copy.check_ = std::move(check);
+    return copy;
+  }
+
+ private:
+  struct Direct final : Lane::Visit {
+    void moved(Duration /*extra*/) override {}
+    std::stop_token stop() const override { return {}; }
+    void borrow(const std::function<void()>& use) override { use(); }
+  };
+
+  std::string path_, name_;
+  Check check_;
+  Duration extra_silence_;
+  std::shared_ptr<Lane> lane_;
+};
+
+}  // namespace loomsplit::files

@@ -75,7 +75,7 @@ class RpcServer::Impl {
   }
 
   const RpcServerOptions options_;
-  const DiscerningHandler handler_;
+  const AttentiveHandler handler_;
   std::atomic<size_t> waiting_ = 0;
   std::atomic<size_t> waiting_bytes_ = 0;
   ThreadPool pool_;

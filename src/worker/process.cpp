@@ -126,6 +126,7 @@ class Process final : Host {
     orders_.reset();
     roll_calls_.reset();
     worker_->end_all();
+    transfers_.reset();
     background_.reset();
     shelf_server_.reset();
   }
@@ -246,7 +247,7 @@ class Process final : Host {
   void in_turn(Job job) override { orders_->submit(std::move(job)); }
 
   void in_background(Chore chore, Job job) override {
-    if (chore != Chore::copy_to_partner && chore != Chore::copy_to_store) return background_->submit(std::move(job));
+    if (chore != Chore::copy_to_partner && chore != Chore::copy_to_store) return transfers_->submit(std::move(job));
     background_->submit([this, job = std::move(job)] {
       compute_.waiter().begin_own_work();
       job();
@@ -360,6 +361,8 @@ class Process final : Host {
 
   std::vector<std::shared_ptr<net::Channel>> channels_{options_.coordinators.size()};  ///< The latest to each.
   std::optional<Background> background_{std::in_place};
+  /// An attempt takes at most two, so those whose storage hangs leave enough for the others.
+  std::optional<Background> transfers_{std::in_place, 1024};
   std::optional<net::ThreadPool> orders_{1};
   std::optional<net::ThreadPool> roll_calls_{1};  ///< The background's threads may all be waiting for the store.
   std::optional<net::RpcServer> shelf_server_;

@@ -39,7 +39,7 @@ void serve(const std::filesystem::path& program, int line) {
         if (errno > 0) answer = -errno;
       }
     }
-    files = {};
+    files = {Descriptor(), Descriptor()};
     send(line, &answer, sizeof answer, MSG_NOSIGNAL);
   }
 }

@@ -187,7 +187,8 @@ void Reader::fetch(const WantFile& wanted, std::span<char> out) {
 }
 
 void Reader::hand_over(const WantFile& wanted) {
-  if (!source_.is_on_s3()) return send_message(parser_->socket(), Done{}, source_.open(wanted.name));
+  if (!source_.is_on_s3())
+    return source_.open(wanted.name, [this](const Descriptor& file) { send_message(parser_->socket(), Done{}, file); });
   const size_t bytes = std::min(wanted.bytes, kMostFetchedBytes);
   if (!fetched_) fetched_ = make_memory();
   grow(fetched_, fetched_bytes_, std::max<size_t>(bytes, 1));

@@ -17,6 +17,8 @@
 
 #include "base/system.h"
 #include "base/ticks.h"
+#include "files/launcher.h"
+#include "files/source.h"
 #include "protocol/encoding.h"
 #include "transport/handshake.h"
 #include "transport/ring.h"
@@ -80,6 +82,12 @@ class MeshAttemptHost final : public AttemptHost {
   std::atomic<bool>& freed_;
 };
 
+files::Machine with_lanes(files::Machine machine) {
+  machine.lanes = std::make_shared<files::Lanes>();
+  machine.launcher = std::make_shared<files::Launcher>(machine.program);
+  return machine;
+}
+
 class Process final : Host {
  public:
   Process(const Options& options, const partition::MachineSpeed& speed)
@@ -120,6 +128,7 @@ class Process final : Host {
 
   /// Each thread ends before what it uses.
   ~Process() override {
+    is_ending_ = true;
     for (const auto& channel : channels_) {
       if (channel) channel->close_and_wait();
     }
@@ -282,7 +291,7 @@ class Process final : Host {
   }
 
   files::Machine machine_for_files() const {
-    files::Machine machine = options_.files;
+    files::Machine machine = files_;
     machine.take_memory = std::bind_front(&ReadingBudget::take, reading_budget_);
     return machine;
   }
@@ -321,10 +330,14 @@ class Process final : Host {
                           [&] { stop_if(abandoned); });
   }
 
+  void try_storage(const files::Access& access, const protocol::Storage& storage) override {
+    files::try_storage(files_, access, storage.path, [this] { stop_if(is_ending_); });
+  }
+
   std::map<uint32_t, files::BlockChecksums> write_files(const files::WorkerFiles& files, uint32_t attempt,
                                                         const plan::WorkerPlan& plan, std::span<ByteView> values,
                                                         const std::atomic<bool>& abandoned) override {
-    return worker::write_files(options_.files, files, attempt, plan, values, abandoned);
+    return worker::write_files(files_, files, attempt, plan, values, abandoned);
   }
 
   store::Blob put_checkpoint(ByteView pieces, store::Claim claim, const std::function<void()>& before_chunk) override {
@@ -336,6 +349,7 @@ class Process final : Host {
   }
 
   const Options& options_;
+  const files::Machine files_ = with_lanes(options_.files);
   const transport::ProcessKey key_;
   const uint64_t incarnation_ = transport::incarnation_for(options_.credentials, key_);
   cores::Scoreboard scoreboard_;
@@ -357,7 +371,7 @@ class Process final : Host {
   std::mutex tick_mutex_;
   std::condition_variable_any tick_wanted_;
   bool ticks_soon_ = false;
-  std::atomic<bool> serving_ = false;
+  std::atomic<bool> serving_ = false, is_ending_ = false;
 
   std::vector<std::shared_ptr<net::Channel>> channels_{options_.coordinators.size()};  ///< The latest to each.
   std::optional<Background> background_{std::in_place};

@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <future>
+
 #include "base/codec.h"
 #include "net/spare_buffers.h"
 #include "store/tracker.h"
@@ -17,6 +19,17 @@ struct Wish {
   uint64_t turn = 0;
   void serialize(auto& archive) { archive(chunk, chunk.seal, turn); }
 };
+
+Bytes call_until(Instant deadline, net::RpcClient& peer, ByteView request, Duration silence) {
+  const auto promise = std::make_shared<std::promise<net::RpcResult>>();
+  std::future<net::RpcResult> future = promise->get_future();
+  peer.start_call(request, silence, [promise](net::RpcResult result) { promise->set_value(std::move(result)); });
+  if (Clock::now() > deadline || future.wait_until(deadline) != std::future_status::ready)
+    fail(ErrorKind::unavailable, "it is slow");
+  net::RpcResult result = future.get();
+  if (const auto* error = std::get_if<Error>(&result)) throw Error(*error);
+  return std::get<Bytes>(std::move(result));
+}
 
 }  // namespace
 
@@ -60,19 +73,23 @@ bool Relay::read_from_peer(const ChunkRef& chunk, const std::shared_ptr<char>& t
   offer(chunk, {to, chunk.seal, referral.turn});
   std::unique_lock lock(peers.mutex_);
   if (peers.failed_hosts_.contains(source.address.host)) return false;
-  net::RpcClient& peer = peers.clients_
-                             .try_emplace(source, source.address, credentials_.towards(source.name),
-                                          net::ChannelLimits(), net::Timeouts::standstill)
-                             .first->second;
+  std::shared_ptr<net::RpcClient>& kept = peers.clients_[source];
+  if (!kept)
+    kept = std::make_shared<net::RpcClient>(source.address, credentials_.towards(source.name), net::ChannelLimits(),
+                                            net::Timeouts::standstill);
+  const std::shared_ptr<net::RpcClient> peer = kept;
   lock.unlock();
+  const Instant deadline = Clock::now() + 2 * longest_silence_;
   Bytes reply;
   while (reply.empty()) {
     check();
     try {
-      reply = peer.call(codec::encode(Wish{chunk, referral.turn}), longest_silence_);
+      reply = call_until(deadline, *peer, codec::encode(Wish{chunk, referral.turn}), longest_silence_);
     } catch (const Error& error) {
-      lock.lock();
-      if (error.kind() != ErrorKind::not_found) peers.failed_hosts_.insert(source.address.host);
+      if (error.kind() == ErrorKind::not_found) return false;
+      const std::lock_guard again(peers.mutex_);
+      peers.failed_hosts_.insert(source.address.host);
+      peers.clients_.erase(source);  // What it has yet to send would only fill the link.
       return false;
     }
   }

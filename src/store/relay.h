@@ -19,15 +19,15 @@ class Relay {
   class Peers {
     friend class Relay;
     std::mutex mutex_;
-    std::map<NodeRef, net::RpcClient> clients_;
+    std::map<NodeRef, std::shared_ptr<net::RpcClient>> clients_;
     std::set<std::string> failed_hosts_;
   };
 
   Relay(Client& store, const std::string& host, const net::Credentials& credentials,
         Duration longest_silence = std::chrono::milliseconds(1500));
 
-  /// Reads the whole chunk to `to`, and verifies it. If the other machine fails, the store is asked. `check` is called
-  /// while it waits, and may throw.
+  /// Reads the whole chunk to `to`, and verifies it. If the other machine fails, or takes twice the longest silence,
+  /// the store is asked: that machine's link may be slow. `check` is called while it waits, and may throw.
   void read(const ChunkRef& chunk, const std::shared_ptr<char>& to, Peers& peers, const std::function<void()>& check);
 
  private:

@@ -42,8 +42,8 @@ class Relays : public testing::Test {
     std::shared_ptr<Bytes> memory;
   };
 
-  Machine load(size_t number, Seal seal = 7) {
-    Machine loaded{std::make_unique<Relay>(client_, machine(number).address.host, credentials_, 1min),
+  Machine load(size_t number, Seal seal = 7, Duration longest_silence = 1min) {
+    Machine loaded{std::make_unique<Relay>(client_, machine(number).address.host, credentials_, longest_silence),
                    std::make_shared<Bytes>(bytes_.size(), '\0')};
     Relay::Peers peers;
     loaded.relay->read({digest_of(bytes_), bytes_.size(), seal}, {loaded.memory, loaded.memory->data()}, peers, [] {});
@@ -70,6 +70,17 @@ TEST_F(Relays, ServeNobodyWithoutTheSeal) {
   const Machine first = load(0);
   load(1, 8);
   EXPECT_EQ(sent_, 2);
+}
+
+TEST_F(Relays, TheStoreStandsInForOneThatKeepsSayingNotYet) {
+  const Instant ready = Clock::now() + 20s;
+  const net::RpcServer slow({.address = {machine(0).address.host, 0}, .credentials = credentials_}, [&](ByteView) {
+    std::this_thread::sleep_for(10ms);
+    return Clock::now() < ready ? Bytes() : bytes_;
+  });
+  tracker_.refer({}, {"", slow.address()}, {});
+  load(1, 7, 500ms);
+  EXPECT_EQ(sent_, 1);
 }
 
 TEST_F(Relays, TheStoreStandsInForOneThatHasGone) {

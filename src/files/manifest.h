@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "base/lane.h"
 #include "files/checksum.h"
+#include "files/outage.h"
 #include "files/tiling.h"
 
 namespace loomsplit::files {
@@ -123,7 +123,8 @@ auto naming(std::string_view action, const Reference& file, const auto& work) {
     const std::string start = fmt::format("can't {} {}: ", action, to_string(file)), cause = error.what();
     if (error.kind() != ErrorKind::unavailable) throw Unusable(error.kind(), start + cause);
     const std::string message = cause.starts_with(start) ? cause : start + cause;
-    if (const auto* outage = dynamic_cast<const StorageOutage*>(&error)) throw StorageOutage(outage->storage, message);
+    if (const auto* outage = dynamic_cast<const StorageOutage*>(&error))
+      throw Outage(outage->storage, file.path, message);
     throw Error(error.kind(), message);
   }
 }

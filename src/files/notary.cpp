@@ -158,7 +158,8 @@ Machine::Connect signing_at(const std::vector<net::Address>& addresses, const ne
   return [notaries = std::make_shared<Notaries>(addresses, credentials)](const Access& access) {
     const std::shared_ptr<s3::Link> link = notaries->link();
     return s3::Client(link, [notaries, link, pass = access.pass](const s3::Request& request) {
-      return notaries->ask({pass, request});
+      // Even a refusal shows that the server is there.
+      return request.object.bucket.empty() ? "/" : notaries->ask({pass, request});
     });
   };
 }

@@ -92,4 +92,9 @@ void Source::look_at(const std::string& name) {
   }
 }
 
+void try_storage(const Machine& machine, const Access& access, const std::string& path, const Check& check) {
+  if (!is_on_s3(path)) return Source(machine, access, path, check).look_at("");
+  run_checked(check, [&](const std::stop_token& stop) { machine.s3(access).stopped_by(stop).send({{"HEAD"}}); });
+}
+
 }  // namespace loomsplit::files

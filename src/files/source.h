@@ -41,4 +41,7 @@ class Source {
   Versions versions_;
 };
 
+/// Throws `unavailable` unless the storage of that location answers. It needs no pass.
+void try_storage(const Machine& machine, const Access& access, const std::string& path, const Check& check);
+
 }  // namespace loomsplit::files

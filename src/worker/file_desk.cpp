@@ -113,6 +113,13 @@ Bytes FileDesk::serve(ByteView request, bool from_coordinator, const std::stop_t
     place.await_turn(check);
     files::Machine machine = machine_;
     machine.moved = [&] { place.note_progress(); };
+    machine.take_memory = [&](uint64_t bytes, const files::Check& meanwhile) {
+      const auto wait = [&] {
+        place.note_waiting();
+        meanwhile();
+      };
+      return machine_.take_memory ? machine_.take_memory(bytes, wait) : nullptr;
+    };
     if constexpr (errand::kIsForPinning<Task>) machine.extra_silence = kExtraSilenceInPinning;
     return codec::encode(Clerk{machine, asked.access, check, store_}(task));
   };

@@ -1,13 +1,11 @@
 #include "coordinator/scheduler/draft_sweeper.h"
 
-#include <ranges>
-
 namespace loomsplit::coordinator {
 namespace {
 
 constexpr Duration kPauseAFailure = std::chrono::seconds(1), kLongestPause = std::chrono::seconds(30);
-/// Repeats share their threads with the publishing of other runs.
-constexpr ptrdiff_t kRepeatsAtOnce = 2;
+/// For each of `TendOutputs::queue`.
+constexpr size_t kRepeatsAtOnce = 2;
 /// For a folder that is gone or closed, and for a run that has been deleted: about half an hour, and a day.
 constexpr uint32_t kMostRefusals = 75, kMostFailuresOnceDeleted = 3000;
 
@@ -62,11 +60,17 @@ void DraftSweeper::begin_when_durable(RunId run) {
 }
 
 void DraftSweeper::tick() {
-  if (std::ranges::count_if(debts_ | std::views::values, &Debt::is_repeating) >= kRepeatsAtOnce) return;
-  const auto first = std::ranges::min_element(debts_, {}, [](const auto& entry) { return entry.second.due; });
-  if (first == debts_.end() || first->second.due > host_.now()) return;
-  first->second.is_repeating = true;
-  pursue(first->first);
+  std::map<Bytes, size_t> repeating;
+  for (const auto& [run, debt] : debts_) {
+    if (debt.is_repeating) ++repeating[debt.queue];
+  }
+  std::pair<Instant, RunId> first(Instant::max(), 0);
+  for (const auto& [run, debt] : debts_) {
+    if (debt.due < first.first && repeating[debt.queue] < kRepeatsAtOnce) first = {debt.due, run};
+  }
+  if (first.first > host_.now()) return;
+  debts_.at(first.second).is_repeating = true;
+  pursue(first.second);
 }
 
 /// One output at a time, and each in turn, so that storage which fails keeps no other's drafts.
@@ -80,13 +84,14 @@ void DraftSweeper::pursue(RunId run) {
   auto next = outputs.upper_bound(debt.last_tried);
   if (next == outputs.end()) next = outputs.begin();
   debt.last_tried = next->first;
+  const Task task{debt.task.step, {*next}, debt.task.attempt, debt.task.may_go_on};
+  debt.queue = task.queue(debt.access);
   const auto on_result = [this, run, &debt](const Result<std::monostate>& result) {
     if (const auto* problem = std::get_if<Problem>(&result)) return note_failure(run, *problem);
     debt.task.outputs.erase(debt.last_tried);
     debt.task.outputs.empty() ? settle(run) : pursue(run);
   };
-  host_.tend_outputs(pool_.file_desks(), debt.access, {debt.task.step, {*next}, debt.task.attempt, debt.task.may_go_on},
-                     debt.scope.token(), while_owed(run, on_result));
+  host_.tend_outputs(pool_.file_desks(), debt.access, task, debt.scope.token(), while_owed(run, on_result));
 }
 
 void DraftSweeper::read_files(RunId run) {

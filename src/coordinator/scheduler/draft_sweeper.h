@@ -36,6 +36,7 @@ class DraftSweeper {
     Task task;  ///< It has no outputs until they have been read, and then those that are left.
     files::Access access;
     std::string last_tried;
+    Bytes queue;  ///< Of that output.
     Instant due = Instant::max();
     uint32_t failures = 0;
     bool is_repeating = false;

@@ -266,7 +266,7 @@ void FolderDrafts::write(uint32_t attempt, const std::string& build, std::span<c
   expect_same_folder(ErrorKind::not_found);
   // The folder may have no room for two drafts.
   for (uint32_t earlier = 1; earlier < attempt; ++earlier) {
-    check();
+    visit_.expect_caller();
     if (ranges.front().offset == 0) take_back_if_unsynced(earlier, build);
     try_to_discard(earlier, /*may_go_on=*/true);
     visit_.moved();

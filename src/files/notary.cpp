@@ -122,7 +122,12 @@ void Notary::expect_writable(const Access& access, const std::string& path) cons
 
 void Notary::expect_safe_for_workers(const Destination& output) const {
   const std::string draft = folder_of(output.path) + "/" + output.draft_name(0);
-  naming("write", {output.path}, [&] { office().lender->expect_safe_to_write(s3::parse_object(draft)); });
+  try {
+    naming("write", {output.path}, [&] { office().lender->expect_safe_to_write(s3::parse_object(draft)); });
+  } catch (const Error& error) {
+    // The run can wait for a server that takes no writes just now, and no write is signed until it has been tried.
+    if (error.kind() != ErrorKind::unavailable) throw;
+  }
 }
 
 Bytes Notary::pass_to_read(const std::string& path) const { return pass_for({.inputs = {{0, {{path}}}}}, 0); }

@@ -46,14 +46,19 @@ Output::Output(const Machine& machine, const Access& access, const Destination& 
         return Storage(machine, access, is_on_s3(destination.path) ? destination.path : folder_of(destination.path),
                        check);
       })) {
-  if (is_on_s3(destination.path))
-    on_s3_ = naming("write", {destination.path}, [&] { return drafts_on_s3(machine.s3(access), destination, cores); });
+  naming("write", {destination.path}, [&] {
+    if (is_on_s3(destination.path)) {
+      direct_ = drafts_on_s3(machine.s3(access), destination, cores);
+    } else if (!machine.lanes) {
+      direct_ = drafts_in_folder(machine, access, destination, cores, direct_visit());
+    }
+  });
 }
 
 template <class Step>
 auto Output::with_drafts(const Storage& storage, Step step) const {
   return naming("write", {destination_.path}, [&] {
-    if (on_s3_) return storage.blame([&] { return step(*on_s3_, storage.check()); });
+    if (direct_) return storage.blame([&] { return step(*direct_, storage.check()); });
     return storage.visit([machine = machine_, access = access_, destination = destination_, cores = cores_, step,
                           &storage](Lane::Visit& visit) {
       const auto check = [&] { visit.borrow([&] { storage.check()(); }); };

@@ -56,7 +56,7 @@ class Output {
   const Destination destination_;
   const size_t cores_;
   const Storage storage_;
-  std::unique_ptr<Drafts> on_s3_;
+  std::unique_ptr<Drafts> direct_;  ///< Unless each step goes through a lane.
 };
 
 }  // namespace loomsplit::files

@@ -63,6 +63,16 @@ std::shared_ptr<Lane> Lanes::of(const Access& access, const std::string& path) {
   return lanes_.at(key);
 }
 
+Lane::Visit& direct_visit() {
+  struct Direct final : Lane::Visit {
+    void moved(Duration /*extra*/) override {}
+    std::stop_token stop() const override { return {}; }
+    void borrow(const std::function<void()>& use) override { use(); }
+  };
+  static Direct direct;
+  return direct;
+}
+
 Storage::Storage(const Machine& machine, const Access& access, const std::string& path, Check check)
     : path_(path), check_(std::move(check)), extra_silence_(machine.extra_silence) {
   if (!machine.lanes || is_on_s3(path)) {

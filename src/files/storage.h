@@ -27,6 +27,9 @@ class Lanes {
   std::map<std::pair<Bytes, std::string>, std::shared_ptr<Lane>> lanes_;
 };
 
+/// For calls that are made on the caller's own thread.
+Lane::Visit& direct_visit();
+
 /// The storage of one location, for one user. Thread-safe.
 class Storage {
  public:
@@ -50,7 +53,7 @@ class Storage {
   template <class Work>
   auto visit(Work work) const {
     return blame([&] {
-      if (Direct direct; !lane_) return work(direct);
+      if (!lane_) return work(direct_visit());
       return lane_->run(std::move(work), check_, {path_, extra_silence_});
     });
   }
@@ -62,12 +65,6 @@ class Storage {
   }
 
  private:
-  struct Direct final : Lane::Visit {
-    void moved(Duration /*extra*/) override {}
-    std::stop_token stop() const override { return {}; }
-    void borrow(const std::function<void()>& use) override { use(); }
-  };
-
   std::string path_, name_;
   Check check_;
   Duration extra_silence_;

@@ -16,8 +16,6 @@ constexpr std::string_view kHeading = "loomsplit notary 1\n";
 constexpr auto kReadableFor = std::chrono::hours(24);
 constexpr auto kUrlsLast = std::chrono::minutes(15);
 constexpr Duration kAskTimeEvery = std::chrono::minutes(10), kAskTimeAgainAfter = std::chrono::seconds(1);
-/// A server may be silent while it joins the parts of a large object.
-constexpr Duration kLongestSilence = std::chrono::minutes(2);
 constexpr Duration kLongestAnswer = std::chrono::seconds(3);
 
 struct Question {
@@ -97,7 +95,7 @@ const Notary::Office& Notary::office() const {
   return *office_;
 }
 
-s3::Client Notary::client() const { return {office().link, office().sign, {.silence = kLongestSilence}}; }
+s3::Client Notary::client() const { return {office().link, office().sign}; }
 
 void Notary::expect_not_own(const std::string& path) const {
   if (lies_in_any(path, office().own)) refuse_as_own();

@@ -9,6 +9,7 @@
 
 #include "api/users.h"
 #include "coordinator/service/record_table.h"
+#include "coordinator/service/recovery_grace.h"
 #include "launch/certificates.h"
 #include "launch/etcd_keeper.h"
 #include "launch/etcd_upgrade.h"
@@ -106,6 +107,7 @@ Recovery prepare_data(const EtcdProgram& program, const Config& config, bool dro
   const Recovery found = while_it_runs(*etcd, std::bind_front(read_records, alone, drop_damaged));
   state::Etcd records(alone.etcd_options(alone.coordinators));
   if (config.coordinators.size() > 1) forbid_collection(config, records);
+  coordinator::RecoveryGrace(records).begin();
   open_roster_after_recovery(config, records);
   fs::remove_all(scratch);
   return found;

@@ -14,6 +14,12 @@ namespace {
 
 constexpr Duration kFirstPause = std::chrono::milliseconds(25), kLongestPause = std::chrono::seconds(4);
 constexpr Duration kShunnedFor = std::chrono::seconds(30);
+/// A node that hasn't answered for so long must first answer a knock, for which it has as long.
+constexpr Duration kKnockTime = std::chrono::seconds(2);
+/// A server may be silent while it joins the parts of a large object.
+constexpr Duration kLongestJoining = std::chrono::minutes(2);
+
+bool joins_parts(const Request& request) { return request.method == "POST" && request.query.contains("uploadId"); }
 
 /// Another signature would do.
 bool is_out_of_date(const Reply& reply) {
@@ -59,31 +65,54 @@ WallTime Link::now() const {
   return last_date_ ? last_date_->first + (Clock::now() - last_date_->second) : WallTime::clock::now();
 }
 
-Link::Node& Link::next_node() {
-  for (size_t left = nodes_.size(); left > 0; --left) {
-    Node& node = nodes_[turn_++ % nodes_.size()];
-    if (node.shunned_until.load() < Clock::now()) return node;
+/// A knock finds a silent node much sooner than a call, whose answer may take time.
+Link::Node& Link::next_node(const std::stop_token& stop) {
+  const size_t first = turn_++;
+  for (size_t step = 0; nodes_.size() > 1 && step < nodes_.size(); ++step) {
+    Node& node = nodes_[(first + step) % nodes_.size()];
+    if (node.shunned_until.load() < Clock::now() && answers(node, stop)) return node;
   }
-  return nodes_[turn_++ % nodes_.size()];
+  return nodes_[first % nodes_.size()];
 }
 
-Reply Link::try_once(const Call& call, const Sign& sign, const Patience& patience) {
-  net::HttpCall http{.method = call.request.method,
-                     .target = sign(call.request),
-                     .headers = call.headers,
-                     .body = call.body,
-                     .into = call.into,
-                     .timeout = patience.silence,
-                     .is_patient = true,
-                     .stop = patience.stop};
+bool Link::answers(Node& node, const std::stop_token& stop) {
+  const Instant now = Clock::now();
+  if (std::max(node.answered_at.load(), node.http.last_transfer()) > now - kKnockTime) return true;
+  // One caller is enough to see whether it is back.
+  if (node.shunned_until.load() != Instant()) node.shunned_until = now + kShunnedFor;
+  try {
+    node.http.call({.method = "HEAD", .headers = {{"host", host_}}, .timeout = kKnockTime, .stop = stop});
+    node.note_answer();
+    return true;
+  } catch (const Error&) {
+    if (!stop.stop_requested()) node.shunned_until = Clock::now() + kShunnedFor;
+    return false;
+  }
+}
+
+void Link::Node::note_answer() {
+  answered_at = Clock::now();
+  shunned_until = Instant();
+}
+
+Reply Link::try_once(Node& node, const Call& call, const Sign& sign, const Patience& patience) {
+  net::HttpCall http{
+      .method = call.request.method,
+      .target = sign(call.request),
+      .headers = call.headers,
+      .body = call.body,
+      .into = call.into,
+      .timeout = joins_parts(call.request) ? std::max(patience.silence, kLongestJoining) : patience.silence,
+      .is_patient = true,
+      .stop = patience.stop};
   http.headers.insert(call.request.headers.begin(), call.request.headers.end());
   http.headers["host"] = host_;
-  Node& node = next_node();
   absl::Cleanup unless_answered = [&] {
     if (!patience.stop.stop_requested()) node.shunned_until = Clock::now() + kShunnedFor;
   };
   Reply reply{node.http.call(http)};
   std::move(unless_answered).Cancel();
+  node.note_answer();
 
   if (absl::Time date; absl::ParseTime("%a, %d %b %Y %H:%M:%S GMT", reply.headers["date"], &date, nullptr)) {
     const std::lock_guard lock(mutex_);
@@ -104,16 +133,20 @@ Reply Link::send(Call call, const Sign& sign, const Patience& patience) {
   if (call.request.method == "PUT" && !call.request.headers.contains(kChecksumHeader))
     call.request.headers[kChecksumHeader] = checksum_of(call.body);
   const Instant deadline = Clock::now() + patience.retrying;
+  const auto is_shunned = [](const Node& node) { return Clock::now() < node.shunned_until.load(); };
+  size_t late_tries = nodes_.size() - 1;
   for (Duration most = kFirstPause;; most = std::min(2 * most, kLongestPause)) {
+    Node& node = next_node(patience.stop);
     try {
-      Reply reply = try_once(call, sign, patience);
+      Reply reply = try_once(node, call, sign, patience);
       if (may_pass(reply)) throw reply.error();
       return reply;
     } catch (const Error& error) {
       std::random_device random;
       const Duration pause(std::uniform_int_distribution(most.count() / 2, most.count())(random));
-      if (error.kind() != ErrorKind::unavailable || Clock::now() + pause > deadline || !sleep_for(pause, patience.stop))
-        throw;
+      const bool has_another_node = is_shunned(node) && !std::ranges::all_of(nodes_, is_shunned);
+      const bool may_try = Clock::now() + pause <= deadline || (has_another_node && late_tries-- > 0);
+      if (error.kind() != ErrorKind::unavailable || !may_try || !sleep_for(pause, patience.stop)) throw;
     }
   }
 }

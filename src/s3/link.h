@@ -12,7 +12,7 @@ namespace loomsplit::s3 {
 
 struct Patience {
   Duration silence = std::chrono::seconds(20);   ///< A try ends once no byte has moved for so long.
-  Duration retrying = std::chrono::seconds(30);  ///< No try starts so long after the first.
+  Duration retrying = std::chrono::seconds(30);  ///< After that, only nodes that may yet answer get a try.
   std::stop_token stop;                          ///< Ends all calls at once, as `unavailable`.
 };
 
@@ -50,13 +50,15 @@ class Link {
  private:
   struct Node {
     Node(const net::HttpClientOptions& options, net::TlsContext tls) : http(options, std::move(tls)) {}
+    void note_answer();
 
     net::HttpClient http;
-    std::atomic<Instant> shunned_until{};
+    std::atomic<Instant> shunned_until{}, answered_at{Instant::min()};
   };
 
-  Node& next_node();
-  Reply try_once(const Call& call, const Sign& sign, const Patience& patience);
+  Node& next_node(const std::stop_token& stop);
+  bool answers(Node& node, const std::stop_token& stop);
+  Reply try_once(Node& node, const Call& call, const Sign& sign, const Patience& patience);
 
   const Server server_;
   const std::string host_;

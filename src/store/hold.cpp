@@ -116,11 +116,6 @@ bool Hold::has(const Digest& digest) {
   return held_.contains(digest);
 }
 
-Instant Hold::end() {
-  const std::lock_guard lock(mutex_);
-  return ends_.of_all;
-}
-
 void Hold::write(const Ends& ends) {
   write_file_durably(
       path_, fmt::format("loomsplit hold 1\n{} {}\n", seconds_until(ends.of_all), seconds_until(ends.of_taking_new)));

@@ -32,8 +32,6 @@ class Hold {
   /// For a chunk that the sweep would otherwise remove.
   bool spares(const Digest& digest);
   bool has(const Digest& digest);
-  /// In the past, if nothing is held.
-  Instant end();
 
  private:
   struct Ends {

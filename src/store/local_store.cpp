@@ -49,7 +49,6 @@ LocalStore::LocalStore(const NodeOptions& options)
       hold_(options.directory, [this] { return list_all(); }),
       cache_(options.cache_bytes),
       objects_(options.site.get()),
-      acquaintance_(hold_.end()),
       claims_(/*is_alone=*/options.peers.size() <= 1) {
   // The graces that the last process granted are forgotten, so assume the longest that safety rests on.
   const SweepGuard::Protection longest{Clock::now() + options.lasting_grace, Clock::now() + options.brief_grace,
@@ -91,10 +90,15 @@ std::pair<uint64_t, Copy> LocalStore::reserve(const Digest& digest) {
   const uint64_t id = std::uniform_int_distribution<uint64_t>()(random);
   const Turn turn(*this, digest);
   site_guard_.reserve(digest, id, Clock::now());
-  acquaintance_.note(digest);
   const std::optional<uint64_t> size = files_.size(digest);
   if (!size || counts_as_missing(digest)) return {id, Copy::none};
   return {id, *size > kLongestPointer ? Copy::bytes : Copy::pointer};
+}
+
+SiteObject LocalStore::name_object(const ChunkRef& chunk) {
+  const SiteObject object{chunk, random_nonce()};
+  acquaintance_.note(object);
+  return object;
 }
 
 void LocalStore::point(const SiteObject& object, const std::optional<std::string>& vouched, uint64_t reservation,
@@ -117,9 +121,9 @@ void LocalStore::point(const SiteObject& object, const std::optional<std::string
   // The upload will ask about it, and leave little time for hashing.
   const std::optional<SiteObject> kept = grace == Grace::sent ? pointer_of(digest) : std::nullopt;
   if (vouched && kept == object) {
-    objects_.note_good(object, *vouched);
+    objects_.note_sent(object, *vouched);
   } else if (vouched && kept) {
-    objects_.judge(*kept, Scrutiny::if_changed);
+    objects_.judge_for_upload(*kept, /*may_hash=*/true, Clock::now() - *reserved);
   }
 }
 
@@ -145,7 +149,7 @@ Need LocalStore::need_of(uint64_t sweep, const SiteObject& listed) {
   if (own == listed) return counts_as_missing(digest) ? Need::spared : Need::pointed_to;
   // A backup's pointer may lead to any object of the chunk.
   if (site_guard_.spares(sweep, listed) || hold_.has(digest)) return Need::spared;
-  return acquaintance_.need_of(digest);
+  return acquaintance_.need_of(listed);
 }
 
 Verdict LocalStore::judge(const SiteObject& object, Scrutiny scrutiny) {
@@ -196,7 +200,6 @@ bool LocalStore::erase(const Digest& digest) {
   cache_.erase(digest);
   set_checked(digest, std::nullopt);
   objects_.forget(digest);
-  if (options_.site) acquaintance_.note(digest);
   return files_.remove(digest);
 }
 
@@ -227,10 +230,12 @@ bool LocalStore::keep(const ChunkRef& chunk, Grace grace, Claim claim, Instant c
   if ((object ? object->chunk.bytes : version->bytes) != chunk.bytes) return false;
   bool is_good = is_checked(chunk.digest, *version);
   const bool may_hash = Clock::now() < check_until;
+  if (object && grace == Grace::named && claim != kNoClaim) objects_.end_upload(*object, options_.brief_grace);
   // An object can change without a trace in its pointer, and a user who is told that it is held may drop the last copy.
-  if (object && (is_good ? grace == Grace::sent : may_hash)) {
-    const Scrutiny in_steady_use = may_hash ? Scrutiny::if_changed : Scrutiny::no_hashing;
-    const Verdict verdict = objects_.judge(*object, is_good ? in_steady_use : Scrutiny::afresh);
+  if (object && (grace == Grace::sent || (!is_good && may_hash))) {
+    if (!is_good && !may_hash) objects_.end_upload(*object, {});
+    const Verdict verdict = grace == Grace::sent ? objects_.judge_for_upload(*object, may_hash, options_.named_grace)
+                                                 : objects_.judge(*object, Scrutiny::afresh);
     if (verdict.kind == Verdict::bad) return false;
     is_good = verdict.kind == Verdict::good;
   } else if (!is_good && may_hash) {

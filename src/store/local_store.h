@@ -38,6 +38,7 @@ class LocalStore {
 
   // For chunks in the site's store. See `SiteGuard`.
   std::pair<uint64_t, Copy> reserve(const Digest& digest);
+  SiteObject name_object(const ChunkRef& chunk);
   /// `vouched` is the object's version, if an upload's word for its bytes is to be taken.
   void point(const SiteObject& object, const std::optional<std::string>& vouched, uint64_t reservation, Grace grace,
              Claim claim);

@@ -23,8 +23,13 @@ constexpr size_t kRepairsAtOnce = 4;
 /// One pass. A node's error only takes that node out of it.
 class Pass {
  public:
-  Pass(NodeSet& nodes, Site* site, SiteCopies& site_copies, std::stop_token stop)
-      : nodes_(nodes), site_(site), site_copies_(site_copies), stop_(std::move(stop)), views_(nodes.refs().size()) {}
+  Pass(NodeSet& nodes, Site* site, bool follows_recovery, SiteCopies& site_copies, std::stop_token stop)
+      : nodes_(nodes),
+        site_(site),
+        follows_recovery_(follows_recovery),
+        site_copies_(site_copies),
+        stop_(std::move(stop)),
+        views_(nodes.refs().size()) {}
 
   MaintenanceReport run(const CheckStore& check, const LiveChunks& live_chunks,
                         const std::function<bool()>& may_collect, const DescribeLoss& describe, const Hurry& hurry,
@@ -63,15 +68,11 @@ class Pass {
       overlook_stored_again();
       overlook_released(live_chunks());
     }
-    if (!report_.lost.empty()) {
-      std::ranges::sort(report_.lost);
-      report_.loss = fmt::format("the store has no copy left of {} chunks that are in use", report_.lost.size());
-      if (describe) report_.loss += ": " + describe(report_.lost);
-    }
+    tell_of(report_.lost, "the store has no copy left of", describe);
+    tell_of(report_.withheld, "the site's store has, but fails to give just now,", describe);
     if (is_partial || (awaits_names && awaits_names())) return std::move(report_);
     // No amount of waiting brings back a lost chunk.
-    if (report_.site_failure.empty() && report_.unreachable_nodes.empty() &&
-        report_.short_of_copies == report_.lost.size()) {
+    if (report_.site_failure.empty() && report_.unreachable_nodes.empty() && !has_more_to_repair()) {
       on_each_node([this](size_t node) {
         call(nodes_, node, encode_request(RepairedRequest{views_[node].sweep, report_.loss}), stop_);
       });
@@ -95,6 +96,16 @@ class Pass {
     size_t copies = 0;
     std::vector<size_t> lacking_homes;
   };
+
+  bool has_more_to_repair() const { return report_.short_of_copies > report_.lost.size() + report_.withheld.size(); }
+
+  void tell_of(std::vector<ChunkRef>& chunks, std::string_view fate, const DescribeLoss& describe) {
+    if (chunks.empty()) return;
+    std::ranges::sort(chunks);
+    report_.loss +=
+        fmt::format("{}{} {} chunks that are in use", report_.loss.empty() ? "" : "; ", fate, chunks.size());
+    if (describe) report_.loss += ": " + describe(chunks);
+  }
 
   /// A checkpoint that was replaced during the pass is gone, and no loss.
   void overlook_released(std::vector<ChunkRef> still_live) {
@@ -161,7 +172,7 @@ class Pass {
   }
 
   void go_through_site(bool collect) {
-    SiteSweep sweep{.live = live_, .may_collect = collect};
+    SiteSweep sweep{.live = live_, .may_collect = collect, .follows_recovery = follows_recovery_};
     for (const View& view : views_) sweep.sweeps.push_back(view.reachable ? std::optional(view.sweep) : std::nullopt);
     try {
       swept_ = sweep_site(*site_, nodes_, sweep, stop_);
@@ -300,7 +311,7 @@ class Pass {
 
   /// Named chunks go first, in this pass and in the nodes' room.
   void repair_unnamed() {
-    if (report_.short_of_copies > report_.lost.size()) return;
+    if (has_more_to_repair()) return;
     std::vector<Digest> digests;
     for (const View& view : views_) std::ranges::copy(view.unnamed, std::back_inserter(digests));
     std::ranges::sort(digests);
@@ -369,9 +380,12 @@ class Pass {
     } catch (const Error& error) {
       if (stop_.stop_requested()) throw;
       const std::lock_guard lock(mutex_);
-      // A store with checksums refuses to give a damaged object. Naming it deletes nothing.
-      const bool is_unreadable = lacks_only_pointers(shortage) && swept_.failures.empty();
-      if (error.kind() == ErrorKind::not_found || is_unreadable) report_.lost.push_back(shortage.chunk);
+      if (error.kind() == ErrorKind::not_found) {
+        report_.lost.push_back(shortage.chunk);
+      } else if (lacks_only_pointers(shortage) && swept_.failures.empty()) {
+        // It may be throttled. But a store with checksums refuses a damaged object in the same way, so it is named.
+        report_.withheld.push_back(shortage.chunk);
+      }
       return std::nullopt;
     }
   }
@@ -405,6 +419,7 @@ class Pass {
 
   NodeSet& nodes_;
   Site* const site_;
+  const bool follows_recovery_;
   SiteCopies& site_copies_;
   const std::stop_token stop_;
   std::vector<View> views_;
@@ -423,7 +438,7 @@ MaintenanceReport Maintenance::run(const LiveChunks& live, const std::stop_token
                                    const Hurry& hurry, const std::function<bool()>& awaits_names,
                                    const std::function<bool()>& has_other_records) {
   try {
-    return Pass(*client_.nodes_, site_, *client_.site_, stop)
+    return Pass(*client_.nodes_, site_, follows_recovery_, *client_.site_, stop)
         .run(check_, live, may_collect, describe, hurry, awaits_names, has_other_records);
   } catch (const Error&) {
     if (stop.stop_requested()) return {};

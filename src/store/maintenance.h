@@ -19,15 +19,20 @@ using CheckStore = std::function<void(size_t node)>;
 
 class Site;
 
+/// After a recovery, disks that are lost or moved aside may have the only pointers to an object in the site's store.
+/// So all objects from before it stay for so long, and one can go back to those disks.
+constexpr Duration kSparedAfterRecovery = std::chrono::hours(23);
+
 struct MaintenanceReport {
   uint64_t live_chunks = 0;
   uint64_t live_bytes = 0;
   uint64_t site_bytes = 0;  ///< Of all objects in the site's store.
   uint64_t copies_made = 0;
   uint64_t copies_removed = 0;
-  uint64_t short_of_copies = 0;  ///< Live chunks that still lack a copy on one of their homes.
-  std::vector<ChunkRef> lost;    ///< Live chunks of which all nodes say that they hold no copy.
-  std::string loss;              ///< The same in words, or empty.
+  uint64_t short_of_copies = 0;    ///< Live chunks that still lack a copy on one of their homes.
+  std::vector<ChunkRef> lost;      ///< Live chunks of which all nodes say that they hold no copy.
+  std::vector<ChunkRef> withheld;  ///< Live chunks that the site's store has, and doesn't give.
+  std::string loss;                ///< Both in words, or empty.
   std::vector<std::string> unreachable_nodes;
   std::string site_failure;  ///< Why the site's store wasn't checked, or its garbage wasn't deleted.
 };
@@ -35,8 +40,8 @@ struct MaintenanceReport {
 /// Garbage collection and repair. Passes are safe to interrupt, to run late and to run from two processes at once.
 class Maintenance {
  public:
-  explicit Maintenance(Client& client, CheckStore check = {}, Site* site = nullptr)
-      : client_(client), check_(std::move(check)), site_(site) {}
+  explicit Maintenance(Client& client, CheckStore check = {}, Site* site = nullptr, bool follows_recovery = false)
+      : client_(client), check_(std::move(check)), site_(site), follows_recovery_(follows_recovery) {}
 
   /// One pass: calls `live`, removes the other chunks whose grace is over, and copies live chunks to the homes
   /// that lack them. It blocks, so give it its own thread, and repeat it every 10 to 30 s. Nodes that don't answer
@@ -71,6 +76,7 @@ class Maintenance {
   Client& client_;
   const CheckStore check_;
   Site* const site_;
+  const bool follows_recovery_;
 };
 
 }  // namespace loomsplit::store

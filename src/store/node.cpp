@@ -154,7 +154,7 @@ class OpenStore {
     Reservation reservation;
     if (const std::optional<ChunkRef> chunk = call.check(request.chunk)) {
       require(!options_.site->is_exposed(), "the site's folder takes no new data");
-      const SiteObject fresh{*chunk, random_nonce()};
+      const SiteObject fresh = store_.name_object(*chunk);
       reservation.fresh = {fresh, options_.site->pass_to_write(fresh, call.payload)};
     }
     std::tie(reservation.id, reservation.copy) = store_.reserve(request.chunk.digest);

@@ -102,7 +102,7 @@ def test_it_can_be_turned_on_with_data_in_place_and_then_takes_all_large_data(si
     assert endless.state("steps").iteration
     assert set(site.objects()) > lasting and bytes_on(coordinator) < before + SIZE
     await_repair(coordinator)
-    eventually(lambda: not coordinator.health()["warnings"])
+    assert not coordinator.health()["warnings"]
     assert_nothing_leaks(site, client, group)
 
 

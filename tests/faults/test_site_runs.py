@@ -121,14 +121,14 @@ def campaign(kind, root):
         assert wait_until(cluster.is_whole, 120)
     assert wait_until(lambda: site.is_labelled() and all(not each.health()["warnings"] for each in cluster.direct), 120)
     check_that_bytes_pass_the_nodes_by(cluster)
-    endless = cluster.admin.submit(counter(), {"x": np.arange(SIZE)}, workers=1, checkpoint_every=1)
+    endless = cluster.admin.submit(counter(), {"x": np.arange(SIZE)}, workers=2, checkpoint_every=1)
     assert wait_until(lambda: count_of(endless), 300)
     shutil.rmtree(scene.old_data)
     scene.copy_disk(scene.old_data)  # It points to objects that will be gone.
 
     def work(user):
         client, jobs = ls.connect(), []
-        for seed in itertools.takewhile(lambda _: not is_over.wait(1), itertools.count(user * 10_000 + 1)):
+        for seed in itertools.takewhile(lambda _: not is_over.wait(0.5), itertools.count(user * 10_000 + 1)):
             jobs.append((insist(lambda: client.submit(graph(), inputs(seed), workers=3, key=str(seed))), seed))
             check(*jobs[-1])
         return jobs
@@ -147,7 +147,7 @@ def campaign(kind, root):
         jobs = [job for user in users for job in user.result()]
     insist(endless.cancel)
     run(find_program(), "await-repair", "--config", cluster.coordinators[0].config)
-    assert count_of(endless) and jobs
+    assert count_of(endless) and len(jobs) > len(FAULTS[kind])
     for job, seed in jobs:
         check(cluster.admin.run(job.id), seed)
     assert not cluster.new_crashes()

@@ -71,12 +71,18 @@ class SiteFaults : public testing::TestWithParam<std::tuple<decltype(&faulty_fol
     const int call = calls_++;
     if (call < first || call >= first + std::get<1>(GetParam())) return false;
     // A writer tries again if another has been served meanwhile.
-    if (std::this_thread::get_id() == writer_) {
-      is_bystanders_turn_ = true;
+    if (is_putting_ && !is_bystanders_turn_.exchange(true)) {
       error_of([&] { client_->read_chunk(chunk_of(bystander_)); });
       is_bystanders_turn_ = false;
     }
     return true;
+  }
+
+  ChunkRef put(const Bytes& bytes, Grace grace, Claim claim) {
+    is_putting_ = true;
+    const ChunkRef chunk = client_->put_chunk(bytes, grace, claim);
+    is_putting_ = false;
+    return chunk;
   }
 
   /// As the API does it.
@@ -88,11 +94,11 @@ class SiteFaults : public testing::TestWithParam<std::tuple<decltype(&faulty_fol
         acknowledged_[chunk] = bytes;
         return;
       }
-      client_->put_chunk(bytes, Grace::sent, kUsersData);
+      put(bytes, Grace::sent, kUsersData);
     }
   }
 
-  void store_output(const Bytes& bytes) { acknowledged_[client_->put_chunk(bytes, Grace::of_attempt, 1)] = bytes; }
+  void store_output(const Bytes& bytes) { acknowledged_[put(bytes, Grace::of_attempt, 1)] = bytes; }
 
   void pass() {
     std::vector<ChunkRef> live;
@@ -125,9 +131,8 @@ class SiteFaults : public testing::TestWithParam<std::tuple<decltype(&faulty_fol
 
   std::shared_ptr<Site> open_site() const { return std::make_shared<Site>(site_->options()); }
 
-  const std::thread::id writer_ = std::this_thread::get_id();
   std::atomic<int> first_failure_ = -1, calls_ = 0;
-  std::atomic<bool> is_bystanders_turn_ = false;
+  std::atomic<bool> is_putting_ = false, is_bystanders_turn_ = false;
   Bytes bystander_;
   std::vector<ChunkRef> used_;
   std::map<ChunkRef, Bytes> acknowledged_;

@@ -264,6 +264,8 @@ Health Front::health() {
     if (!report.lost.empty()) {
       health.warnings.emplace_back("the store has lost data that is in use: `loomsplit await-repair` says whose");
     }
+    if (!report.withheld.empty())
+      health.warnings.emplace_back("the site's store fails to give data in use: `loomsplit await-repair` says whose");
     if (health.ok) add_full_records(health);
   } catch (const Error& error) {
     health.problem = error.what();

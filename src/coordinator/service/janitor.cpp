@@ -113,7 +113,7 @@ bool Janitor::pass(const std::optional<state::ElectedMember>& leader, const std:
   const std::stop_callback on_stop(stop, end), on_interrupt(interrupt, end);
   try {
     store::MaintenanceReport report =
-        store::Maintenance(store_, options_.check_store, options_.site())
+        store::Maintenance(store_, options_.check_store, options_.site(), recovery_grace_.lasts())
             .run([&] { return live_chunks(either.get_token()); }, either.get_token(), [this] { return may_collect(); },
                  std::bind_front(&Janitor::describe_loss, this), [this] { return attempts_; },
                  [this] { return roots_are_partial_; }, [this] { return has_other_records_; });

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <thread>
 
+#include "coordinator/service/recovery_grace.h"
 #include "coordinator/service/router.h"
 #include "store/maintenance.h"
 
@@ -63,6 +64,7 @@ class Janitor {
   state::Etcd& etcd_;
   store::Client& store_;
   const JanitorOptions options_;
+  RecoveryGrace recovery_grace_{etcd_};
   std::atomic<uint64_t> etcd_bytes_ = 0;
   /// What each run's detail refers to, so that a pass reads only those that have changed.
   std::map<RunId, Known> known_;

@@ -3,13 +3,14 @@
 #include <spdlog/spdlog.h>
 
 #include "base/codec.h"
+#include "base/sleep.h"
 #include "store/requests.h"
 #include "store/seals.h"
 
 namespace loomsplit::store {
 namespace {
 
-constexpr Duration kShunnedFor = std::chrono::seconds(10);
+constexpr Duration kShunnedFor = std::chrono::seconds(10), kKnockEvery = std::chrono::seconds(2);
 constexpr int kMostRounds = 4;
 
 /// By node.
@@ -78,7 +79,7 @@ void tell_homes(NodeSet& nodes, const ChunkRef& chunk, const Request& news) {
 SiteCopies::SiteCopies(NodeSet& nodes, std::string machine)
     : nodes_(nodes),
       machine_(std::move(machine)),
-      visitor_({.silence = nodes.options().timeout, .retrying = nodes.options().timeout * 3 / 2}) {}
+      visitor_({.silence = nodes.options().timeout, .retrying = nodes.options().timeout}) {}
 
 std::optional<ChunkRef> SiteCopies::write(ByteView bytes, Grace grace, Claim claim) {
   const uint64_t tenure = nodes_.latest_tenure();
@@ -105,7 +106,7 @@ std::optional<ChunkRef> SiteCopies::write(ByteView bytes, Grace grace, Claim cla
   if (unspent->pass.server && checksum.empty()) return std::nullopt;
 
   std::optional<Whereabouts> place = locate(nodes_, {possession}, holders);
-  const bool is_there = visit(chunk, [&] {
+  const bool is_there = visit(chunk, reservations.at(namer).fresh.pass, [&] {
     if (place && holds(place->pass, bytes)) return;
     place.reset();
     if (!unspent) unspent = codec::decode<Reservation>(call(nodes_, namer, request, {})).fresh;
@@ -123,17 +124,18 @@ std::optional<ChunkRef> SiteCopies::write(ByteView bytes, Grace grace, Claim cla
 
 bool SiteCopies::holds(const SitePass& pass, ByteView bytes) {
   const auto found = std::make_unique_for_overwrite<char[]>(bytes.size());
-  return visitor_.read(pass, {found.get(), bytes.size()}) && ByteView(found.get(), bytes.size()) == bytes;
+  return visitor_.read(pass, {found.get(), bytes.size()}, Caching::bypass) &&
+         ByteView(found.get(), bytes.size()) == bytes;
 }
 
 bool SiteCopies::read(const ChunkRef& chunk, const SitePass& pass, std::span<char> out) {
   bool is_found = false;
-  visit(chunk, [&] { is_found = visitor_.read(pass, out); });
+  visit(chunk, pass, [&] { is_found = visitor_.read(pass, out, Caching::use); });
   if (is_found) report_visit(chunk, pass);
   return is_found && digest_of({out.data(), out.size()}) == chunk.digest;
 }
 
-bool SiteCopies::visit(const ChunkRef& chunk, const std::function<void()>& action) {
+bool SiteCopies::visit(const ChunkRef& chunk, const SitePass& pass, const std::function<void()>& action) {
   for (int round = 1;; ++round) {
     const Instant began = Clock::now();
     try {
@@ -144,9 +146,28 @@ bool SiteCopies::visit(const ChunkRef& chunk, const std::function<void()>& actio
       // A server that serves others meanwhile is only crowded, and the nodes would be more so.
       if (served_at_.load() > began && round < kMostRounds) continue;
       complain(chunk, error);
+      if (Clock::now() - began >= visitor_.way().slow_failure()) shun_until_it_answers(chunk, pass);
       return false;
     }
   }
+}
+
+void SiteCopies::shun_until_it_answers(const ChunkRef& chunk, const SitePass& pass) {
+  const std::lock_guard lock(knocker_mutex_);
+  if (is_silent_) return;
+  knocker_ = std::jthread([this, chunk, pass](const std::stop_token& stop) {
+    while (sleep_for(kKnockEvery, stop)) {
+      try {
+        as_site_failure([&] { visitor_.knock(pass, stop); });
+        break;
+      } catch (const Error& error) {
+        if (!stop.stop_requested()) complain(chunk, error);
+      }
+    }
+    const std::lock_guard at_end(knocker_mutex_);
+    is_silent_ = false;
+  });
+  is_silent_ = true;
 }
 
 void SiteCopies::report_visit(const ChunkRef& chunk, const SitePass& pass) {

@@ -34,13 +34,13 @@ Verdict ObjectJudge::judge(const SiteObject& object, Scrutiny scrutiny) {
 bool ObjectJudge::read(const SiteObject& object, std::span<char> out) {
   const Instant began = Clock::now();
   // If the read fails, nothing vouches for the object until another succeeds.
-  const std::optional<size_t> good_version = finding_of(object).good_version;
+  const Finding known = finding_of(object);
   update(object, [&](Finding& finding) { finding = {object.nonce, finding.flaw}; });
   const bool is_good = site().read(object, out);
   if (!is_good && finding_of(object).flaw == Flaw::none)
     spdlog::warn("the site's store has lost or damaged the chunk {}", to_hex(object.chunk.digest));
   update(object, [&](Finding& finding) {
-    finding = is_good ? Finding{object.nonce, Flaw::none, good_version, began}
+    finding = is_good ? Finding{object.nonce, Flaw::none, known.good_version, began, known.sent_at, known.vouched_until}
                       : Finding{object.nonce, finding.flaw == Flaw::absent ? Flaw::absent : Flaw::bad};
   });
   return is_good;
@@ -48,6 +48,35 @@ bool ObjectJudge::read(const SiteObject& object, std::span<char> out) {
 
 void ObjectJudge::note_good(const SiteObject& object, const std::string& version) {
   update(object, [&](Finding& finding) { finding.good_version = std::hash<std::string>()(version); });
+}
+
+void ObjectJudge::note_sent(const SiteObject& object, const std::string& version) {
+  note_good(object, version);
+  begin_upload(object);
+}
+
+Verdict ObjectJudge::judge_for_upload(const SiteObject& object, bool may_hash, Duration moment) {
+  const Finding known = finding_of(object);
+  const Instant now = Clock::now();
+  if (!may_hash) return now < known.vouched_until ? judge(object, Scrutiny::no_hashing) : Verdict();
+  if (known.sent_at > now - moment) return judge(object, Scrutiny::if_changed);
+  Verdict verdict = judge(object, Scrutiny::afresh);
+  if (verdict.kind == Verdict::good) begin_upload(object);
+  return verdict;
+}
+
+void ObjectJudge::begin_upload(const SiteObject& object) {
+  update(object, [](Finding& finding) {
+    finding.sent_at = Clock::now();
+    finding.vouched_until = Instant::max();
+  });
+}
+
+void ObjectJudge::end_upload(const SiteObject& object, Duration lasts) {
+  update(object, [&](Finding& finding) {
+    finding.sent_at = Instant::min();
+    finding.vouched_until = std::min(finding.vouched_until, Clock::now() + lasts);
+  });
 }
 
 bool ObjectJudge::was_read_after(const SiteObject& object, Instant time) const {

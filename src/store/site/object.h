@@ -38,9 +38,8 @@ enum class Copy : uint8_t { none, bytes, pointer };
 enum class Need : uint8_t {
   none,
   spared,
-  pointed_to,   ///< By a pointer that counts as a copy.
-  unheard_of,   ///< See `Acquaintance`.
-  indifferent,  ///< It is unheard of since a start without a hold, as on a new disk.
+  pointed_to,  ///< By a pointer that counts as a copy.
+  unheard_of,  ///< It needs it no more than with `none`, but earlier records may. See `Acquaintance`.
 };
 
 /// How closely an object is looked at.

@@ -65,11 +65,13 @@ class Folder : public Site::Place {
                        fmt::format("{}.{}", status.st_ctim.tv_sec, status.st_ctim.tv_nsec)};
   }
 
-  Listing list(const std::string& prefix, const s3::Patience& patience) override {
+  Listing list(const std::string& prefix, const s3::Patience&, const Moved& moved) override {
     const std::string start = root_ / prefix;
     Listing listing;
-    for (const fs::path& path : fs::recursive_directory_iterator(fs::path(start).parent_path())) {
-      if (patience.stop.stop_requested()) fail(ErrorKind::unavailable, "the listing was stopped");
+    const fs::path folder = fs::path(start).parent_path();
+    if (!fs::exists(folder)) return listing;
+    for (const fs::path& path : fs::recursive_directory_iterator(folder)) {
+      moved();
       if (!path.native().starts_with(start)) continue;
       struct stat status {};
       listing.emplace_back(prefix + path.native().substr(start.size()),
@@ -126,7 +128,7 @@ class Bucket : public Site::Place {
 
   std::optional<s3::Version> version(const std::string& path) override { return client_.find(at(path)); }
 
-  Listing list(const std::string& prefix, const s3::Patience& patience) override {
+  Listing list(const std::string& prefix, const s3::Patience& patience, const Moved&) override {
     const s3::Object start = at(prefix);
     Listing listing;
     for (const s3::Listed& listed : s3::Client(link_, sign_, patience).list(start)) {

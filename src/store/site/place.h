@@ -20,7 +20,7 @@ class Site::Place {
   virtual std::optional<s3::Version> version(const std::string& path) = 0;
   /// The paths that start with `prefix`, each with its size. That is 0 if it can't be had.
   using Listing = std::vector<std::pair<std::string, uint64_t>>;
-  virtual Listing list(const std::string& prefix, const s3::Patience& patience) = 0;
+  virtual Listing list(const std::string& prefix, const s3::Patience& patience, const Moved& moved) = 0;
   virtual void remove(const std::string& path) = 0;
 };
 

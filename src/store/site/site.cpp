@@ -1,7 +1,6 @@
 #include "store/site/site.h"
 
 #include <fmt/ranges.h>
-#include <spdlog/spdlog.h>
 
 #include "store/digest.h"
 #include "store/site/place.h"
@@ -17,19 +16,20 @@ Site::Site(SiteOptions options)
 
 Site::~Site() = default;
 
-void Site::visit(const std::function<void()>& action) {
-  std::unique_lock lock(mutex_), probe(probe_mutex_, std::defer_lock);
-  if (!last_failure_.empty() && !probe.try_lock()) throw Error(ErrorKind::unavailable, last_failure_);
-  lock.unlock();
-  try {
-    as_site_failure(action);
-  } catch (const Error& error) {
-    lock.lock();
-    last_failure_ = error.what();
-    throw;
-  }
-  lock.lock();
-  last_failure_.clear();
+void Site::expect_answer() {
+  const std::lock_guard lock(mutex_);
+  if (silence_) throw *silence_;
+}
+
+auto Site::visit(const std::string& path, auto work, const std::stop_token& stop) {
+  const auto at_place = [place = place_, path, work](const Moved& moved) { return work(*place, path, moved); };
+  return as_site_failure([&] { return visitor_.way().go(/*is_folder=*/!options_.account, path, at_place, stop); });
+}
+
+template <class Result>
+Result Site::call(Result (Place::*method)(const std::string&), const std::string& path) {
+  expect_answer();
+  return visit(path, [method](Place& place, const std::string& at, const Moved&) { return (place.*method)(at); });
 }
 
 std::string Site::path_of(const std::string& name) {
@@ -45,7 +45,7 @@ std::string Site::path_of(const SiteObject& object) {
 
 std::optional<std::string> Site::write_label() {
   try {
-    as_site_failure([&] { place_->write_label(path_of(kLabelName)); });
+    visit(path_of(kLabelName), [](Place& place, const std::string& at, const Moved&) { place.write_label(at); });
     return std::nullopt;
   } catch (const Error& error) {
     return error.what();
@@ -53,8 +53,23 @@ std::optional<std::string> Site::write_label() {
 }
 
 void Site::check_label() {
+  expect_answer();
+  check_label_anyway();
+}
+
+void Site::check_label_anyway() {
   const std::string label = path_of(kLabelName);
-  visit([&] { was_labelled_ = place_->version(label).has_value(); });
+  const Instant began = Clock::now();
+  try {
+    was_labelled_ =
+        visit(label, [](Place& place, const std::string& at, const Moved&) { return place.version(at).has_value(); });
+    const std::lock_guard lock(mutex_);
+    silence_.reset();
+  } catch (const Error& error) {
+    const std::lock_guard lock(mutex_);
+    if (silence_ || Clock::now() - began >= visitor_.way().slow_failure()) silence_ = error;
+    throw;
+  }
   if (was_labelled_) return;
   fail(ErrorKind::unavailable,
        "the site's store lacks the file {}. Is it mounted, and its `location` right? To go on without its data, create "
@@ -64,16 +79,15 @@ void Site::check_label() {
 
 bool Site::probe(const Nonce& name, ProbeStep step) {
   check_label();
-  return as_site_failure([this, step, path = path_of(fmt::format("PROBE-{:02x}", fmt::join(name, "")))] {
-    if (step == ProbeStep::make) place_->write_label(path);
-    if (step == ProbeStep::remove) place_->remove(path);
-    return place_->version(path).has_value();
-  });
+  const std::string path = path_of(fmt::format("PROBE-{:02x}", fmt::join(name, "")));
+  if (step == ProbeStep::make) call(&Place::write_label, path);
+  if (step == ProbeStep::remove) call(&Place::remove, path);
+  return call(&Place::version, path).has_value();
 }
 
 bool Site::is_exposed() {
   if (options_.account || options_.trusts_workers) return false;
-  return as_site_failure([this, mark = path_of(kWorkersMark)] { return place_->version(mark).has_value(); });
+  return call(&Place::version, path_of(kWorkersMark)).has_value();
 }
 
 std::optional<std::string> Site::objection() {
@@ -89,62 +103,64 @@ std::optional<std::string> Site::objection() {
 void Site::note_worker() {
   if (options_.account || options_.trusts_workers || is_exposed()) return;
   check_label();
-  as_site_failure([&] { place_->write_label(path_of(kWorkersMark)); });
+  call(&Place::write_label, path_of(kWorkersMark));
 }
 
-bool Site::is_anothers(const SiteObject& object) {
-  return as_site_failure([this, path = path_of(object)] { return place_->is_anothers(path); });
-}
+bool Site::is_anothers(const SiteObject& object) { return call(&Place::is_anothers, path_of(object)); }
 
 SitePass Site::pass_to_write(const SiteObject& object, ByteView checksum) {
   require(!options_.account || checksum.size() == s3::checksum_of("").size(), "a write to a bucket needs a checksum");
-  return as_site_failure([&, path = path_of(object)] { return place_->pass_to_write(path, checksum); });
+  expect_answer();
+  return visit(path_of(object), [checksum = Bytes(checksum)](Place& place, const std::string& at, const Moved&) {
+    return place.pass_to_write(at, checksum);
+  });
 }
 
 SitePass Site::pass_to_read(const SiteObject& object) { return place_->pass_to_read(path_of(object)); }
 
 std::optional<std::string> Site::settle(const SiteObject& object) {
   const std::optional<std::string> found = version(object);
-  const auto sync_name = [this, path = path_of(object)] { return place_->sync_name(path); };
-  return found && as_site_failure(sync_name) ? found : std::nullopt;
+  return found && call(&Place::sync_name, path_of(object)) ? found : std::nullopt;
 }
 
 bool Site::read(const SiteObject& object, std::span<char> out) {
   const SitePass pass = pass_to_read(object);
-  return is_found([&] { return visitor_.read(pass, out); }) &&
+  expect_answer();
+  return is_found([&] { return as_site_failure([&] { return visitor_.read(pass, out, Caching::bypass); }); }) &&
          digest_of({out.data(), out.size()}) == object.chunk.digest;
 }
 
 std::optional<std::string> Site::version(const SiteObject& object) {
   std::optional<std::string> tag;
   is_found([&, path = path_of(object)] {
-    if (const auto found = place_->version(path); found && found->bytes == object.chunk.bytes) tag = found->etag;
+    if (const auto found = call(&Place::version, path); found && found->bytes == object.chunk.bytes) tag = found->etag;
     return tag.has_value();
   });
   return tag;
 }
 
 bool Site::is_found(const std::function<bool()>& look) {
-  bool found = false;
-  visit([&] { found = look(); });
-  if (found) return true;
+  if (look()) return true;
   check_label();
-  visit([&] { found = look(); });
-  return found;
+  return look();
 }
 
 std::vector<std::pair<SiteObject, uint64_t>> Site::list_from(const std::string& start, const s3::Patience& patience) {
-  check_label();
   const std::string top = path_of("");
   std::vector<std::pair<SiteObject, uint64_t>> objects;
-  for (const auto& [path, bytes] : as_site_failure([&] { return place_->list(top + start, patience); })) {
+  const auto list = [patience](Place& place, const std::string& at, const Moved& moved) {
+    return place.list(at, patience, moved);
+  };
+  for (const auto& [path, bytes] : visit(top + start, list, patience.stop)) {
     if (const std::optional<SiteObject> object = object_named(path.substr(top.size())))
       objects.emplace_back(*object, bytes);
   }
+  check_label();
   return objects;
 }
 
 std::vector<SiteObject> Site::list(const std::stop_token& stop, std::vector<ChunkRef>* whole) {
+  check_label_anyway();
   std::vector<SiteObject> objects;
   for (const auto& [object, bytes] : list_from("", {.stop = stop})) {
     objects.push_back(object);
@@ -155,18 +171,19 @@ std::vector<SiteObject> Site::list(const std::stop_token& stop, std::vector<Chun
 
 std::optional<Bytes> Site::search(const ChunkRef& chunk) {
   const std::string name = name_of({chunk});
-  try {
-    for (const auto& [object, size] : list_from(name.substr(0, name.rfind('-') + 1), options_.patience)) {
+  check_label();
+  std::optional<Error> failure;
+  for (const auto& [object, size] : list_from(name.substr(0, name.rfind('-') + 1), options_.patience)) {
+    try {
       if (Bytes bytes(chunk.bytes, '\0'); read(object, bytes)) return bytes;
+    } catch (const Error& error) {
+      failure = error;
     }
-  } catch (const Error& error) {
-    spdlog::debug("can't search for the chunk {}: {}", to_hex(chunk.digest), error.what());
   }
+  if (failure) throw *failure;
   return std::nullopt;
 }
 
-void Site::remove(const SiteObject& object) {
-  as_site_failure([this, path = path_of(object)] { place_->remove(path); });
-}
+void Site::remove(const SiteObject& object) { call(&Place::remove, path_of(object)); }
 
 }  // namespace loomsplit::store

@@ -28,8 +28,11 @@ class Site {
   /// Once in a cluster's life. The label tells the store from a bare mount point, or from the wrong bucket.
   /// Gives the cause if it fails.
   std::optional<std::string> write_label();
-  /// Throws unless that is there.
+  /// Throws unless that is there. If it is slow to fail, the store is *silent*: every call that would wait for it
+  /// fails at once, so that a node's threads stay free, and no writer gets a pass.
   void check_label();
+  /// The same, but it asks even a silent store, which ends that state.
+  void check_label_anyway();
 
   /// Returns whether that probe is there afterwards.
   bool probe(const Nonce& name, ProbeStep step);
@@ -58,15 +61,19 @@ class Site {
   std::optional<std::string> version(const SiteObject& object);
   /// Leaves out files of other names. `whole` gets the chunks that have an object of the right size.
   std::vector<SiteObject> list(const std::stop_token& stop, std::vector<ChunkRef>* whole = nullptr);
-  /// The chunk's bytes, from any object that has them. Nothing also while the store fails.
+  /// The chunk's bytes, from any object that has them. It throws if it can't tell that none does.
   std::optional<Bytes> search(const ChunkRef& chunk);
   void remove(const SiteObject& object);
 
   class Place;
 
  private:
-  /// While the store fails, only one caller at a time waits for it, so that a node's other threads stay free.
-  void visit(const std::function<void()>& action);
+  void expect_answer();
+  /// Gives what `work(place, path, moved)` does. See `SiteWay::go`.
+  auto visit(const std::string& path, auto work, const std::stop_token& stop = {});
+  /// The same for a method that takes just the path, unless the store is silent.
+  template <class Result>
+  Result call(Result (Place::*method)(const std::string&), const std::string& path);
   /// Absence counts only where the label is.
   bool is_found(const std::function<bool()>& look);
   /// The objects whose names start so, each with the size that it has.
@@ -77,11 +84,10 @@ class Site {
 
   const SiteOptions options_;
   SiteVisitor visitor_;
-  const std::unique_ptr<Place> place_;
+  const std::shared_ptr<Place> place_;
   std::atomic<bool> was_labelled_ = false;
-  std::mutex probe_mutex_;
   std::mutex mutex_;
-  std::string last_failure_;
+  std::optional<Error> silence_;
 };
 
 }  // namespace loomsplit::store

@@ -76,8 +76,8 @@ class Sweeper {
   }
 
   bool is_unwanted(size_t object) const {
-    const size_t let_go = count(object, Need::none), restored = count(object, Need::unheard_of);
-    return let_go + restored + count(object, Need::indifferent) == needs_.size() && (let_go > 0 || restored == 0);
+    const size_t namers = count(object, Need::none);
+    return namers + count(object, Need::unheard_of) == needs_.size() && (namers > 0 || !sweep_.follows_recovery);
   }
 
   /// Takes the place of a chunk's first object, and gives the next chunk's.

@@ -9,6 +9,7 @@ struct SiteSweep {
   std::vector<std::optional<uint64_t>> sweeps;  ///< By node, if it has begun one.
   std::span<const ChunkRef> live;               ///< Sorted.
   bool may_collect = false;
+  bool follows_recovery = false;  ///< See `kSparedAfterRecovery`.
 };
 
 struct SweptSite {

@@ -29,7 +29,7 @@ void SiteTroubles::look(Site& site) {
   std::string failure;
   std::optional<std::string> objection;
   try {
-    site.check_label();
+    site.check_label_anyway();
     objection = site.objection();
   } catch (const std::exception& error) {
     failure = error.what();

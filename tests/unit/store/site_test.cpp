@@ -23,7 +23,7 @@ class SiteStore : public testing::Test {
 
   ChunkRef put(ByteView bytes) { return client_.put_chunk(bytes, Grace::of_attempt, 1); }
   MaintenanceReport pass(const std::vector<ChunkRef>& live) {
-    return Maintenance(client_, {}, site_.get()).run([&] { return live; });
+    return Maintenance(client_, {}, site_.get(), follows_recovery_).run([&] { return live; });
   }
   /// A put doesn't wait for its third pointer.
   ChunkRef put_everywhere(ByteView bytes) {
@@ -65,6 +65,7 @@ class SiteStore : public testing::Test {
     return std::make_shared<Site>(SiteOptions{.location = location, .cluster = [] { return "ours"; }});
   }
 
+  bool follows_recovery_ = false;
   const Bytes bytes_ = net::random_bytes(4 * kLargeBytes + 5);
   ScratchDirectory folder_;
   const std::shared_ptr<Site> site_ = site_at(folder_.path());
@@ -172,11 +173,32 @@ TEST_F(SiteStore, AnObjectOutlivesAllItsNodesDisks) {
 }
 
 TEST_F(SiteStore, ARestoreOfAllNodesSparesNewerObjects) {
-  Maintenance(client_).hold(1000);
+  follows_recovery_ = true;
   add_object(chunk_of(bytes_), bytes_);
   for (size_t node = 0; node < 3; ++node) cluster_.start(node);
   ASSERT_TRUE(eventually([&] { return pass({}).unreachable_nodes.empty(); }));
   EXPECT_THAT(objects(), SizeIs(1));
+}
+
+TEST_F(SiteStore, AfterARecoveryOnlyLaterObjectsAreDeleted) {
+  const ChunkRef earlier = put_everywhere(bytes_);
+  follows_recovery_ = true;
+  for (size_t node = 0; node < 3; ++node) restart_with(node, site_);
+  put_everywhere(net::random_bytes(kLargeBytes));
+  for (int i = 0; i < 4; ++i) pass({});
+  EXPECT_THAT(objects(), ElementsAre(testing::Field(&SiteObject::chunk, earlier)));
+  follows_recovery_ = false;
+  EXPECT_EQ(pass({}).site_bytes, 0);
+}
+
+TEST_F(SiteStore, AChunkWithoutPointersIsNotLostWhileTheFolderIsAway) {
+  const ChunkRef chunk = put_everywhere(bytes_);
+  for (size_t node = 0; node < 3; ++node) fs::remove(cluster_.file(node, chunk));
+  while_unmounted([&] {
+    EXPECT_EQ(error_of([&] { client_.read_chunk(chunk); }), ErrorKind::unavailable);
+    EXPECT_THAT(pass({chunk}).lost, IsEmpty());
+  });
+  EXPECT_TRUE(client_.read_chunk(chunk) == bytes_);
 }
 
 TEST_F(SiteStore, AChunkOutlivesAllItsPointers) {
@@ -259,7 +281,7 @@ TEST_F(SiteStore, SparesWhatABackupHoldsThoughBytesHaveReplacedItsPointers) {
 }
 
 TEST_F(SiteStore, ARestoreSparesTheObjectsThatAreNewerThanItsBackup) {
-  Maintenance(client_).hold(1000);
+  follows_recovery_ = true;
   add_object(chunk_of(bytes_), bytes_);
   for (size_t node = 0; node < 2; ++node) cluster_.start(node);
   cluster_.restart_empty(2);

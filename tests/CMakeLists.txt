@@ -22,7 +22,8 @@ add_executable(s3_server_test s3/real_server_test.cpp)
 target_link_libraries(s3_server_test PRIVATE loomsplit_s3 GTest::gmock GTest::gtest_main)
 
 # A program of its own, since it stands between the store and the C library.
-add_executable(site_faults_test site/site_faults_test.cpp site/faulty_sites.cpp early_logger.cpp)
+add_executable(site_faults_test site/site_faults_test.cpp site/site_outages_test.cpp site/faulty_sites.cpp
+               early_logger.cpp)
 target_include_directories(site_faults_test PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(site_faults_test PRIVATE loomsplit_store GTest::gmock GTest::gtest_main spdlog::spdlog)
 foreach(call open read write fsync stat lstat mkdir unlink)

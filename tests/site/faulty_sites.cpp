@@ -29,6 +29,8 @@ bool is_object_of(const fs::path& path, const ChunkRef& chunk) {
 
 class Folder;
 std::atomic<Folder*> the_folder = nullptr;
+/// A call that has hung may have been left behind by its caller.
+std::atomic<int> calls_under_way = 0;
 bool has_had_folder = false;
 
 class Folder : public FaultySite {
@@ -37,7 +39,10 @@ class Folder : public FaultySite {
     has_had_folder = true;
     the_folder = this;
   }
-  ~Folder() override { the_folder = nullptr; }
+  ~Folder() override {
+    the_folder = nullptr;
+    while (calls_under_way > 0) std::this_thread::yield();
+  }
 
   SiteOptions options() const override {
     return {.location = root_, .cluster = [] { return kCluster; }};
@@ -119,6 +124,13 @@ class Bucket : public FaultySite {
     const std::lock_guard lock(mutex_);
     for (auto& [key, object] : objects_) {
       if (is_object_of(key, chunk)) object = {flipped(object.bytes), ++writes_, object.is_durable};
+    }
+  }
+
+  void rot(const ChunkRef& chunk) override {
+    const std::lock_guard lock(mutex_);
+    for (auto& [key, object] : objects_) {
+      if (is_object_of(key, chunk)) object.bytes = flipped(object.bytes);
     }
   }
 
@@ -208,8 +220,11 @@ class Bucket : public FaultySite {
 };
 
 bool fails(const char* path, Folder::Effect effect = Folder::Effect::none) {
+  ++calls_under_way;
   Folder* folder = the_folder;
-  return folder != nullptr && folder->call(path, effect);
+  const bool has_failed = folder != nullptr && folder->call(path, effect);
+  --calls_under_way;
+  return has_failed;
 }
 
 bool fails(int file, Folder::Effect effect = Folder::Effect::none) {

@@ -16,6 +16,8 @@ class FaultySite {
   virtual SiteOptions options() const = 0;
   /// Flips a bit in each object of the chunk.
   virtual void damage(const ChunkRef& chunk) = 0;
+  /// The same, and if it can, without changing their versions.
+  virtual void rot(const ChunkRef& chunk) { damage(chunk); }
   /// As a power cut may, it spoils all that wasn't confirmed as durable.
   virtual void drop_unsynced() = 0;
   virtual void remove_objects() = 0;

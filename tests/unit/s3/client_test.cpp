@@ -87,6 +87,23 @@ TEST(S3Client, LeavesANodeThatCutsItsAnswersShort) {
   EXPECT_LT(broken.requests(), 10);
 }
 
+TEST(S3Client, GetsPastASilentNodeWhateverItsPatience) {
+  const Scripted sound({{200, {}, "text"}});
+  std::atomic<bool> is_silent = true, answers_knocks = false;
+  const net::HttpServer silent({.address = {"127.0.0.1", 0}}, [&](net::HttpRequest& request) {
+    if (request.path != "/" || !answers_knocks) is_silent.wait(true);
+    return net::HttpResponse();
+  });
+  const std::vector endpoints{"http://" + to_string(silent.address()), sound.endpoint()};
+  for (const Patience& patience : {kEndless, {.silence = std::chrono::seconds(2), .retrying = {}}}) {
+    const Client client = client_of(endpoints, patience);
+    for (int call = 0; call < 4; ++call) EXPECT_NO_THROW(client.get(kObject));
+    answers_knocks = true;
+  }
+  is_silent = false;
+  is_silent.notify_all();
+}
+
 TEST(S3Client, OnlyAMissingKeyIsAbsent) {
   const Scripted server({error(404, "NoSuchKey"), {404}, error(403, "AccessDenied"), {507}});
   const Client client = client_of({server.endpoint()});

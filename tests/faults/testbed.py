@@ -13,6 +13,7 @@ import time
 from pathlib import Path
 
 import psutil
+import pytest
 
 import loomsplit as ls
 from loomsplit.cluster import find_program
@@ -60,6 +61,18 @@ def wait_until(condition, seconds):
             if value := condition():
                 return value
         time.sleep(0.05)
+
+
+@contextlib.contextmanager
+def hung(folder, *prefix):
+    """Each use of it blocks, as on a hard mount whose server is away. It is FUSE, which nobody serves."""
+    if not os.access("/dev/fuse", os.W_OK):
+        pytest.skip("it needs /dev/fuse")
+    with open("/dev/fuse", "r+b", buffering=0) as device:
+        options = f"fd={device.fileno()},rootmode=40000,user_id=0,group_id=0"
+        run(*prefix, "mount", "-inc", "-t", "fuse", "-o", options, "hung", folder, pass_fds=[device.fileno()])
+        yield
+    run(*prefix, "umount", "-incl", folder)
 
 
 class Machine:

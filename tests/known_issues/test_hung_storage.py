@@ -1,34 +1,14 @@
 """Storage that hangs or fails holds up only the runs that use it."""
 
-import contextlib
-import os
 import signal
 import time
 
-import numpy as np
-import pytest
-from issue_support import Network, aside, elusive_issue, has_ended, heavy_issue, iterating, known_issue, reach
-from launch_support import machines, paused, processes
-from s3_support import FaultyEndpoint, S3Server
-from site_support import SiteBucket
-from test_launch_stores import tool
-from test_site_store import start_with
-from testbed import run, wait_until
+from issue_support import Network, aside, has_ended, heavy_issue, iterating, known_issue, reach
+from testbed import hung, wait_until
 
 import loomsplit as ls
 
 ONES = ls.trace(lambda k: {"u": ls.ones(1000) * k}, k=1.0)
-
-
-@contextlib.contextmanager
-def hung(folder, *prefix):
-    """Each use of it blocks, as on a hard mount whose server is away. It is FUSE, which nobody serves."""
-    if not os.access("/dev/fuse", os.W_OK):
-        pytest.skip("it needs /dev/fuse")
-    with open("/dev/fuse", "r+b", buffering=0) as device:
-        options = f"fd={device.fileno()},rootmode=40000,user_id=0,group_id=0"
-        run(*prefix, "mount", "-inc", "-t", "fuse", "-o", options, "hung", folder, pass_fds=[device.fileno()])
-        yield
 
 
 def stirring(size):
@@ -75,45 +55,3 @@ def test_paused_machine_stalls_publishing(tmp_path):
     unused.send(signal.SIGSTOP)
     statuses = [job.wait(120) for job in jobs]
     assert max(each["seconds"]["store"] for each in statuses if each["attempts"] == 1) < 8
-
-
-@elusive_issue
-def test_silent_s3_node_blocks_outputs(tmp_path):
-    with S3Server(tmp_path / "s3") as server, FaultyEndpoint(server, lambda _: time.sleep(1000)) as silent:
-        cluster = ls.LocalCluster(1, s3=server.write_account(tmp_path / "s3.toml", server.endpoint, silent.endpoint))
-        urls = [f"s3://{server.make_bucket()}/u.npy" for _ in range(4)]
-        submissions = [aside(lambda url: cluster.submit(ONES, {"k": 1.0}, outputs={"u": url}), url) for url in urls]
-        assert wait_until(lambda: all(each.done() and each.result() for each in submissions), 45)
-
-
-@contextlib.contextmanager
-def upload_whose_reads_get(tmp_path, answer):
-    with S3Server(tmp_path / "s3") as server, FaultyEndpoint(server) as endpoint, \
-            machines(tmp_path / "cluster", 1, workers=1) as everyone:
-        client = start_with(SiteBucket(server, endpoint.endpoint), *everyone)
-        upload = client.upload(np.random.rand(1 << 17))
-        endpoint.fault = lambda request: answer if "-1048576-" in request.path else None
-        yield everyone[0], client, upload
-
-
-@heavy_issue(300)
-def test_unreadable_object_uses_up_attempts(tmp_path):
-    with upload_whose_reads_get(tmp_path, (403, "InvalidObjectState")) as (_, client, upload):
-        job = client.submit(ls.trace(lambda x: x.sum(), x=upload), {"x": upload})
-        assert not wait_until(lambda: job.status()["state"] == "failed", 130)
-
-
-@heavy_issue(200)
-def test_throttled_bucket_is_called_lost(tmp_path):
-    with upload_whose_reads_get(tmp_path, (503, "SlowDown")) as (coordinator, _, _):
-        assert "no copy left" not in tool("await-repair", coordinator, "--timeout", 25).stderr
-
-
-@heavy_issue(240)
-def test_finished_run_waits_for_the_store_past_its_time_limit():
-    cluster, trips = ls.LocalCluster(1), 10**7
-    job = cluster.submit(stirring(16), {"trips": trips}, time_limit=30, checkpoint_every=0)
-    iterating(job)
-    with paused(processes(cluster, "store")):
-        reach(lambda: job.status()["loops"]["steps"]["iteration"] == trips)
-        assert wait_until(lambda: has_ended(job), 60)

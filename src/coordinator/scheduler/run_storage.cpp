@@ -58,10 +58,10 @@ void Run::tend_storage() {
     if (detail_->trouble().empty() && !context_.store_lacks_nodes) return end_fetch();
     gives_up_waiting(kStoreIsUnavailable);
   } else if (const std::string reason = in<phase::Storing>() ? reason_for_waiting() : ""; !reason.empty()) {
-    // Its work is done, even if only in its overtime. So the wait has a time limit of its own.
     const Duration waited = context_.now() - in<phase::Storing>()->since;
     if (waited >= kLongestOutage) return give_up_waiting(reason);
-    if (to_seconds(waited) > record().time_limit)
+    // It may have finished in its overtime, so the limit counts afresh.
+    if (in<phase::Storing>()->is_publishing && to_seconds(waited) > record().time_limit)
       end(RunState::failed, "it reached its time limit, as " + reason, /*resumable=*/true);
   }
 }

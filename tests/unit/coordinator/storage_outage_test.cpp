@@ -134,18 +134,20 @@ TEST_F(StorageOutage, OutagesOfTheStorageNodesNeverUseUpARunsAttempts) {
 }
 
 TEST_F(StorageOutage, AFinishedRunWaitsForTheStoreForAnHour) {
-  const RunId run = world_.submit({.devices = 4});
-  world_.store_down = true;
-  world_.finish(run);
-  world_.pass(59min);
-  EXPECT_EQ(world_.record(run).state, RunState::running);
-  world_.pass(2min);
-  EXPECT_THAT(world_.record(run).error, HasSubstr("it has waited for 3600 s: its result can't be stored"));
-  world_.store_down = false;
-  world_.ask(call::Resume{run});
-  world_.pass(2s);
-  world_.finish(run);
-  EXPECT_EQ(world_.record(run).state, RunState::succeeded);
+  for (const bool has_stored_its_outputs : {true, false}) {
+    const RunId run = world_.submit({.devices = 4, .options = {.time_limit = 30}});
+    world_.store_down = true;
+    has_stored_its_outputs ? world_.finish(run) : fail(run, {}, FailureKind::store);
+    world_.pass(59min);
+    EXPECT_EQ(world_.record(run).state, RunState::running);
+    world_.pass(2min);
+    EXPECT_THAT(world_.record(run).error, testing::ContainsRegex("it has waited for 3600 s: .* store"));
+    world_.store_down = false;
+    world_.ask(call::Resume{run});
+    world_.pass(2s);
+    world_.finish(run);
+    EXPECT_EQ(world_.record(run).state, RunState::succeeded);
+  }
 }
 
 }  // namespace

@@ -39,7 +39,8 @@ void Run::await_storage(const std::string& machine, const protocol::AttemptFaile
   for (const QuickCheckpoint& checkpoint : detail.quick_checkpoints) checkpoints.insert(checkpoint.name);
   if (!storage_) storage_.emplace(context_, id_, detail.submission->files.access);
   storage_->note_failure(machine, failed, std::move(checkpoints));
-  await(Awaited::storage, "it waits for " + storage_->trouble());
+  const std::string reason = "it waits for " + storage_->trouble();
+  await(Awaited::storage, failed.storage.chunk ? fmt::format("{}: {}", kStoreIsUnavailable, reason) : reason);
 }
 
 bool Run::awaits_storage() const {

@@ -104,7 +104,8 @@ net::HttpResponse set_limits(const Call& call) {
       optional_field<double>(body, "share"), optional_field<uint32_t>(body, "max_queued"),
       optional_field<uint32_t>(body, "max_workers"), optional_field<uint64_t>(body, "max_bytes")};
   require(wanted.share.value_or(1) > 0, "`share` must be more than 0");
-  return reply_with_limits(call, call.services.runs.set_limits(change_of(call), call.name, wanted));
+  return reply_with_limits(
+      call, call.services.runs.set_limits(change_of(call), call.name, wanted, marks_of_limits(call.name)));
 }
 
 constexpr HttpRoute kRoutes[] = {

@@ -33,11 +33,27 @@ net::HttpResponse add_array(const Call& call) {
   const auto keep_for = optional_field<double>(body, "keep_for");
   NamedChunks claim;
   claim.add(array);
-  return reply_with_text(call.services.runs.write(checking_again(change_of(call), [&] { verify(call, claim); }), [&] {
-    verify(call, claim);
-    call.services.runs.check_quota(call.caller, 0);
-    return call.services.uploads.addition(call.caller.user, array, name, keep_for);
+  const auto check = [&] {
+    verify(call, claim, [&] { call.services.runs.check_quota(call.caller, array.blob.chunks); });
+  };
+  return reply_with_text(call.services.runs.write(checking_again(change_of(call), check), [&] {
+    check();
+    coordinator::Write write = call.services.uploads.addition(call.caller.user, array, name, keep_for);
+    write.chunks = array.blob.chunks;
+    return write;
   }));
+}
+
+/// For an upload whose hashes become known only as it is sent.
+net::HttpResponse hold_chunks(const Call& call) {
+  const Json body = call.body();
+  allow_only(body, {"chunks"});
+  const store::Blob so_far = blob_from(list_field(body, "chunks"));
+  NamedChunks claim{.is_final = false};
+  claim.add(so_far);
+  call.services.runs.check_quota(call.caller, so_far.chunks);
+  call.services.chunks.missing(call.account, claim);
+  return reply(Json::object());
 }
 
 net::HttpResponse list_arrays(const Call& call) {
@@ -61,16 +77,16 @@ constexpr HttpRoute kRoutes[] = {
     {"POST /v1/chunks", Access::user, put_chunks},          {"POST /v1/arrays", Access::user, add_array},
     {"GET /v1/arrays", Access::user, list_arrays},          {"GET /v1/arrays/{id}", Access::user, describe_array},
     {"GET /v1/arrays/{id}/data", Access::user, array_data}, {"DELETE /v1/arrays/{id}", Access::user, delete_array},
+    {"POST /v1/chunks/hold", Access::user, hold_chunks},
 };
 
 }  // namespace
 
-void verify(const Call& call, const NamedChunks& claim) {
+void verify(const Call& call, const NamedChunks& claim, const std::function<void()>& check_quota) {
   store::Blob missing{call.services.chunks.missing(call.account, claim)};
   if (missing.chunks.empty()) return;
-  // Less isn't worth a call to the scheduler, which in any case takes nothing from a user who is over the quota.
-  if (missing.bytes() >= store::kMaxChunkBytes)
-    call.services.runs.check_quota(call.caller, call.services.chunks.bytes_never_sent(call.account, missing.chunks));
+  // Less isn't worth a call to the scheduler, which weighs it in the end.
+  if (missing.bytes() >= store::kMaxChunkBytes) check_quota();
   offer_lease(call);
   throw MissingChunks(std::move(missing.chunks));
 }

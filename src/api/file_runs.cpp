@@ -23,12 +23,16 @@ constexpr Duration kPatience = std::chrono::seconds(20);
 constexpr size_t kJobsPerUser = 16;
 /// Tiles and chunks, over all the runs of a request.
 constexpr uint64_t kMaxHashes = 8'000'000;
+constexpr uint64_t kQuicklyCopiedBytes = uint64_t{1} << 30, kLeastWeighedBytes = uint64_t{32} << 20;
 
 /// The steps from drafts to submissions. All that is quick to check comes before the reading.
 class Completion {
  public:
-  Completion(coordinator::Coordinator& owner, FileRuns::Order order, const std::stop_token& stop)
-      : owner_(owner), order_(std::move(order)), errands_(owner.file_errands(order_.access, stop)) {}
+  Completion(coordinator::Coordinator& owner, Budget& memory, FileRuns::Order order, const std::stop_token& stop)
+      : owner_(owner),
+        order_(std::move(order)),
+        errands_(owner.file_errands(order_.access, stop)),
+        memory_(memory, order_.caller.user, [stop] { return stop.stop_requested(); }) {}
 
   FileRuns::Submissions finish(GraphChecker& graphs, coordinator::PinProgress& progress) && {
     describe_inputs();
@@ -41,6 +45,7 @@ class Completion {
       // The compiler needs these, and reads only the store.
       for (auto& [name, input] : draft.inputs) input.copies = input.copies || indices.contains(name);
     }
+    if (order_.only_checks) return {};
     pin_inputs(progress);
     FileRuns::Submissions submissions;
     for (Draft& draft : order_.drafts) {
@@ -74,8 +79,18 @@ class Completion {
     Submission& submission = draft.submission;
     submission.files.outputs = files::destinations_for(draft.outputs, types);
     // The key's run may have written them, and then this only gives that run.
-    submission.only_repeats = submission.only_repeats || has_run(submission.key);
-    if (submission.only_repeats) return;
+    const auto repeats = [&] {
+      return submission.only_repeats = submission.only_repeats || has_run(owner_.runs(), order_.caller, submission.key);
+    };
+    if (repeats()) return;
+    try {
+      expect_room_for_outputs(submission);
+    } catch (const Error&) {
+      if (!repeats()) throw;  // Another client may have submitted it meanwhile.
+    }
+  }
+
+  void expect_room_for_outputs(Submission& submission) {
     errands_.tend({.outputs = submission.files.outputs});
     for (auto& [name, output] : submission.files.outputs) {
       const auto [folder, is_new] = landmarks_.try_emplace(files::folder_of(output.path));
@@ -84,28 +99,64 @@ class Completion {
     }
   }
 
-  bool has_run(const std::string& key) const {
-    const coordinator::RunQuery query{.user = order_.caller.user, .key = key};
-    return !key.empty() && !parse_object(owner_.runs().list(order_.caller, query)).at("runs").empty();
+  /// Equal data counts once, so only copying shows what a file adds. A file like this one would take long to show it.
+  void refuse_copies_beyond_the_quota(const std::vector<const Draft*>& drafts) const {
+    const std::string& user = order_.caller.user;
+    const uint64_t quota = owner_.runs().limits(order_.caller, user).max_bytes.value_or(UINT64_MAX);
+    for (const Draft* draft : drafts) {
+      for (const auto& [name, input] : draft->inputs) {
+        const uint64_t bytes = tilings_.at(input.reference).type.bytes();
+        if (!input.copies || bytes <= std::max(quota, kQuicklyCopiedBytes)) continue;
+        fail(ErrorKind::refused, "user '{}' may keep {} MiB in the store, and a copy of {} has {} MiB", user,
+             quota >> 20, to_string(input.reference), bytes >> 20);
+      }
+    }
+    owner_.runs().check_quota(order_.caller, {});
+  }
+
+  void weigh_copies(const std::vector<const Draft*>& drafts) {
+    std::set<files::Reference> seen;
+    std::vector<store::ChunkRef> chunks;
+    for (const Draft* draft : drafts) {
+      for (const auto& [name, input] : draft->inputs) {
+        if (input.copies && seen.insert(input.reference).second)
+          std::ranges::copy(copied_[input.reference], std::back_inserter(chunks));
+      }
+    }
+    owner_.runs().check_quota(order_.caller, std::move(chunks));
+  }
+
+  /// Copying ends soon after the quota is full.
+  void note_copied(const files::Reference& file, const store::ChunkRef& chunk) {
+    copied_[file].push_back(chunk);
+    if ((copied_bytes_ += chunk.bytes) < next_weighing_) return;
+    next_weighing_ = copied_bytes_ + std::max(copied_bytes_ / 8, kLeastWeighedBytes);
+    check_new_runs(owner_.runs(), order_.caller, order_.drafts, std::bind_front(&Completion::weigh_copies, this));
   }
 
   void pin_inputs(coordinator::PinProgress& progress) {
     std::map<FileInput, size_t> numbers;
     std::vector<coordinator::FileToPin> files;
-    uint64_t hashes = 0, copied_bytes = 0;
+    uint64_t hashes = 0;
     for_each_input([&](Submission& /*submission*/, const std::string& /*name*/, const FileInput& input) {
       const files::Tiling& tiling = tilings_.at(input.reference);
       hashes += input.copies ? 3 * tiling.type.bytes() / store::kMaxChunkBytes : tiling.count();
       if (!numbers.emplace(input, files.size()).second) return;
       files.push_back({{input.reference, tiling, files::random_mark()}, input.copies, input.checksum.has_value()});
-      copied_bytes += input.copies ? tiling.type.bytes() : 0;
     });
     require(hashes <= kMaxHashes, "the runs of this request name too many bytes of files: submit fewer at a time");
-    if (copied_bytes > 0) owner_.runs().check_quota(order_.caller, copied_bytes);
+    if (std::ranges::any_of(files, &coordinator::FileToPin::copies)) {
+      check_new_runs(owner_.runs(), order_.caller, order_.drafts,
+                     std::bind_front(&Completion::refuse_copies_beyond_the_quota, this));
+    }
+    memory_.take(coordinator::memory_to_pin(files) + hashes * sizeof(files::TileHash));
     store::Renewal renewal(owner_.store(), store::Grace::lasting, store::kNoClaim, {},
                            store::ClientOptions().renew_every);
     coordinator::pin(errands_, files, owner_.sealing(), progress,
-                     [&](const store::ChunkRef& chunk) { renewal.add(chunk); });
+                     [&](const files::Reference& file, const store::ChunkRef& chunk) {
+                       renewal.add(chunk);
+                       note_copied(file, chunk);
+                     });
     for_each_input([&](Submission& submission, const std::string& name, const FileInput& input) {
       const coordinator::FileToPin& pinned = files[numbers.at(input)];
       require(input.checksum.value_or(pinned.checksum) == pinned.checksum,
@@ -122,6 +173,9 @@ class Completion {
   coordinator::Coordinator& owner_;
   FileRuns::Order order_;
   const coordinator::FileErrands errands_;
+  Budget::Part memory_;
+  std::map<files::Reference, std::vector<store::ChunkRef>> copied_;
+  uint64_t copied_bytes_ = 0, next_weighing_ = kLeastWeighedBytes;
   std::map<files::Reference, files::Tiling> tilings_;
   std::map<std::string, std::vector<uint64_t>> landmarks_;  ///< By folder.
 };
@@ -205,7 +259,7 @@ std::shared_ptr<FileRuns::Job> FileRuns::find_or_start(const coordinator::Reques
 
 FileRuns::Submissions FileRuns::complete(const coordinator::RequestId& request, const Order& order) {
   auto work = [this, order](const std::stop_token& stop, coordinator::PinProgress& progress) {
-    return Completion(owner_, order, stop).finish(graphs_, progress);
+    return Completion(owner_, memory_, order, stop).finish(graphs_, progress);
   };
   return std::get<Submissions>(await(request, order.caller.user, order.access, std::move(work)));
 }

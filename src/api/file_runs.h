@@ -5,28 +5,13 @@
 #include <mutex>
 #include <thread>
 
+#include "api/budget.h"
+#include "api/drafts.h"
 #include "coordinator/coordinator.h"
 #include "coordinator/service/pinning.h"
 #include "net/http_server.h"
 
 namespace loomsplit::api {
-
-struct FileInput {
-  files::Reference reference;
-  bool copies = false;
-  std::optional<files::Checksum> checksum;  ///< That its values must have.
-
-  auto operator<=>(const FileInput&) const = default;
-};
-
-/// A submission whose files have yet to be looked at.
-struct Draft {
-  coordinator::Submission submission;
-  std::map<std::string, FileInput> inputs;
-  std::map<std::string, std::string> outputs;
-
-  bool has_files() const { return !inputs.empty() || !outputs.empty(); }
-};
 
 /// Tells the client to repeat its request.
 struct StillReading : Error {
@@ -50,6 +35,7 @@ class FileRuns {
     coordinator::Caller caller;
     files::Access access;
     std::vector<Draft> drafts;  ///< They have one graph, which is in the store.
+    bool only_checks = false;   ///< No values are read, and it gives no submissions.
   };
 
   FileRuns(coordinator::Coordinator& owner, GraphChecker& graphs);
@@ -88,6 +74,7 @@ class FileRuns {
 
   coordinator::Coordinator& owner_;
   GraphChecker& graphs_;
+  Budget memory_{"memory for pinning files", size_t{1} << 30, size_t{1} << 20};
   std::mutex mutex_;
   std::map<coordinator::RequestId, std::shared_ptr<Job>> jobs_;
   std::jthread tidier_;  ///< Starts with the first job.

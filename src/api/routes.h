@@ -49,8 +49,8 @@ const std::vector<HttpRoute>& all_routes();
 /// Throws `not_found` if there is none. Sets `name` to what stood for its `{...}`.
 const HttpRoute& find_route(const net::HttpRequest& request, std::string& name);
 
-/// Throws `MissingChunks` if some have yet to be uploaded, or `refused` if the caller's quota has no room for those.
-void verify(const Call& call, const NamedChunks& claim);
+/// Throws `MissingChunks` if some have yet to be uploaded. Before it asks for many, it calls `check_quota`.
+void verify(const Call& call, const NamedChunks& claim, const std::function<void()>& check_quota);
 
 /// These two throw `denied`: if the caller has no folders, and if the run's user has lost one that the run had.
 files::Access access_of(const Call& call);

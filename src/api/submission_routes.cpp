@@ -95,7 +95,21 @@ class Batch {
     std::vector<Submission> submissions;
     submissions.reserve(drafts_.size());
     for (Draft& draft : drafts_) submissions.push_back(std::move(draft.submission));
+    drafts_.clear();
     return submissions;
+  }
+
+  /// All of `check` that needs no input's values.
+  void check_ahead(const coordinator::RequestId& request) {
+    claim_ = {.is_final = false};
+    claim_.add(shared_.graph);
+    if (std::ranges::none_of(drafts_, &Draft::has_files)) {
+      find_chunks();
+      return check_graph();
+    }
+    order_.only_checks = true;
+    look_at_files(request);
+    services_.file_runs.forget(request);
   }
 
   const std::map<store::ChunkRef, Bytes>& enclosed() const { return enclosed_; }
@@ -108,7 +122,8 @@ class Batch {
   }
 
   void find_chunks() const {
-    verify(call_, claim_);
+    verify(call_, claim_,
+           [&] { check_new_runs(services_.runs, call_.caller, drafts_, std::bind_front(&Batch::check_quota, this)); });
     services_.chunks.keep(call_.account, borrowed_);
   }
 
@@ -121,17 +136,30 @@ class Batch {
     std::map<std::string, files::Destination> destinations;
   };
 
-  std::vector<Submission> check_with_files(const coordinator::RequestId& request) {
-    FileRuns::Order order{call_.caller, access_of(call_), std::move(drafts_)};
+  std::vector<Submission> look_at_files(const coordinator::RequestId& request) {
+    order_.access = access_of(call_);
     claim_.is_final = false;
     find_chunks();
     check_release();
-    std::vector<Submission> submissions = await_files(call_, [&] {
-      access_ = order.access = access_of(call_);
-      return services_.file_runs.complete(request, order);
+    return await_files(call_, [&] {
+      access_ = order_.access = access_of(call_);
+      return services_.file_runs.complete(request, order_);
     });
+  }
+
+  void check_quota(const std::vector<const Draft*>& drafts) const {
+    NamedChunks all;
+    all.add(shared_.graph);
+    for (const Draft* draft : drafts) {
+      for (const auto& [name, array] : draft->submission.inputs) all.add(array.blob);
+    }
+    services_.runs.check_quota(call_.caller, {all.chunks.begin(), all.chunks.end()});
+  }
+
+  std::vector<Submission> check_with_files(const coordinator::RequestId& request) {
+    std::vector<Submission> submissions = look_at_files(request);
     for (size_t index = 0; index < submissions.size(); ++index) {
-      for (const auto& [name, file] : order.drafts[index].inputs) borrow(submissions[index].inputs.at(name));
+      for (const auto& [name, file] : drafts_[index].inputs) borrow(submissions[index].inputs.at(name));
     }
     claim_.is_final = true;
     find_chunks();
@@ -305,7 +333,8 @@ class Batch {
   GoneUploads shared_gone_;
   FileInputs shared_files_;
   std::set<std::string> destinations_;
-  std::vector<Draft> drafts_;
+  FileRuns::Order order_{call_.caller};
+  std::vector<Draft>& drafts_ = order_.drafts;
   std::optional<files::Access> access_;  ///< With which the files were looked at.
   NamedChunks claim_;
   std::set<store::ChunkRef> borrowed_;  ///< From uploads and outputs, which may be deleted at any moment.
@@ -354,20 +383,34 @@ net::HttpResponse submit(const Call& call) {
   return reply({{"id", std::to_string(run)}});
 }
 
-net::HttpResponse sweep(const Call& call) {
-  const Json body = call.body();
+Json sweep_in(const Call& call) {
+  Json body = call.body();
   allow_only(body, {"graph", "graph_identity", "inputs", "workers", "checkpoint_every", "time_limit", "priority",
                     "timeline", "runs"});
   const Json& runs = list_field(body, "runs");
   require(!runs.empty() && runs.size() <= coordinator::kMaxBatch, "a request has 1 to {} runs", coordinator::kMaxBatch);
-  const auto add_runs = [&](Batch& batch) {
-    for (const Json& run : runs) {
-      allow_only(run, {"key", "inputs", "outputs"});
-      batch.add_run(run, object_field(run, "inputs"));
-    }
-  };
+  return body;
+}
+
+void add_runs(const Json& sweep, Batch& batch) {
+  for (const Json& run : list_field(sweep, "runs")) {
+    allow_only(run, {"key", "inputs", "outputs"});
+    batch.add_run(run, object_field(run, "inputs"));
+  }
+}
+
+net::HttpResponse check_sweep(const Call& call) {
+  const Json body = sweep_in(call);
+  Batch batch(call, body);
+  add_runs(body, batch);
+  batch.check_ahead(change_of(call).ticket.id);
+  return reply(Json::object());
+}
+
+net::HttpResponse sweep(const Call& call) {
+  const Json body = sweep_in(call);
   Json receipts = Json::array();
-  for (const auto& [run, problem] : submit_once(call, body, add_runs)) {
+  for (const auto& [run, problem] : submit_once(call, body, [&](Batch& batch) { add_runs(body, batch); })) {
     receipts.push_back(problem ? Json{{"error", to_json(Error(problem->kind, problem->message))}}
                                : Json{{"id", std::to_string(run)}});
   }
@@ -377,6 +420,7 @@ net::HttpResponse sweep(const Call& call) {
 constexpr HttpRoute kRoutes[] = {
     {"POST /v1/runs", Access::user, submit},
     {"POST /v1/sweeps", Access::user, sweep},
+    {"POST /v1/sweeps/check", Access::user, check_sweep},
 };
 
 }  // namespace

@@ -162,13 +162,6 @@ std::vector<ChunkRef> UserChunks::missing(const std::string& account, const Name
   return unknown;
 }
 
-uint64_t UserChunks::bytes_never_sent(const std::string& account, std::span<const ChunkRef> chunks) {
-  const std::map<ChunkRef, bool> receipts = read_receipts(account, chunks);
-  uint64_t bytes = 0;
-  for (const ChunkRef& chunk : chunks) bytes += receipts.contains(chunk) ? 0 : chunk.bytes;
-  return bytes;
-}
-
 /// The chunk that is named lists those that hold the note, which may be long.
 ChunkRef UserChunks::put_note(const std::string& account, ByteView note) {
   return store_.put_chunk(heading(secret(), account) + codec::encode(store_.put(note)));

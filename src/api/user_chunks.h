@@ -56,9 +56,6 @@ class UserChunks {
   /// The chunks that the user hasn't sent, or that are no longer there. The others' grace starts again.
   std::vector<store::ChunkRef> missing(const std::string& account, const NamedChunks& claim);
 
-  /// Of those that have no receipt. The others may count towards the quota already.
-  uint64_t bytes_never_sent(const std::string& account, std::span<const store::ChunkRef> chunks);
-
   /// Starts the grace again of chunks that the caller may use for another reason. Throws `not_found` if one is gone.
   void keep(const std::string& account, const std::set<store::ChunkRef>& chunks);
 

@@ -29,6 +29,8 @@ Bytes user_key(const std::string& name) { return "api/users/" + name; }
 Bytes token_key(const std::string& token_hash) { return "api/tokens/" + token_hash; }
 /// Tells a name's leftovers from limits that were set ahead for a new user.
 Bytes removal_key(const std::string& name) { return "api/removed/" + name; }
+/// The name's limits were set since its last removal.
+Bytes limits_key(const std::string& name) { return "api/limited/" + name; }
 const Bytes kUnusedKey = "api/unused";
 
 Identity identity_in(ByteView stored) {
@@ -64,6 +66,10 @@ void validate_user_name(std::string_view name) {
   require(!name.empty() && name.size() <= kMaxNameBytes && absl::ascii_isalnum(name.front()) &&
               std::ranges::all_of(name, is_plain),
           "a user's name has 1 to {} letters, digits and `._@-`, and starts with a letter or digit", kMaxNameBytes);
+}
+
+std::map<Bytes, Bytes> marks_of_limits(const std::string& name) {
+  return {{limits_key(name), encode_record(Json::object())}};
 }
 
 size_t suspend_tokens(state::Etcd& etcd) {
@@ -150,6 +156,7 @@ void Users::add(const coordinator::Change& change, const Caller& user, const std
     if (was_removed) {
       complete_revocation(name);  // The removal's coordinator may not have got that far.
       write.newcomer = name;
+      write.keeps_limits = read({limits_key(name)}, write).front().has_value();
       write.values[removal_key(name)] = std::nullopt;
     }
     if (!replace && has_data()) {
@@ -173,6 +180,7 @@ void Users::remove(const coordinator::Change& change, const std::string& name) {
     if (const std::optional<Bytes> old = read({user_key(name)}, write).front()) {
       write.values = {{user_key(name), std::nullopt},
                       {token_key(token_hash_in(*old)), std::nullopt},
+                      {limits_key(name), std::nullopt},
                       {removal_key(name), encode_record(Json::object())}};
     }
     return write;

@@ -16,6 +16,8 @@ constexpr std::string_view kFirstAdmin = "admin";
 
 /// Names appear in keys, logs and metrics, so they are plain: letters, digits and `._@-`.
 void validate_user_name(std::string_view name);
+/// What is written with a name's limits, so that a newcomer keeps those that were set after its last holder's removal.
+std::map<Bytes, Bytes> marks_of_limits(const std::string& name);
 
 /// For records from the past, which lack later revocations, before anyone serves them. Gives the number of users.
 size_t suspend_tokens(state::Etcd& etcd);

@@ -121,7 +121,8 @@ class RunService {
   virtual void set_drained(const Change& change, const std::string& name, bool drained) = 0;
 
   /// For admins. Replaces the user's limits, and gives those in force.
-  virtual UserLimits set_limits(const Change& change, const std::string& user, const UserLimits& limits) = 0;
+  virtual UserLimits set_limits(const Change& change, const std::string& user, const UserLimits& limits,
+                                const std::map<Bytes, Bytes>& marks) = 0;
 
   /// The limits in force, defaults filled in. Users may ask for their own.
   virtual UserLimits limits(const Caller& caller, const std::string& user) = 0;
@@ -129,8 +130,8 @@ class RunService {
   /// What the user's runs and uploads kept in the store at the last pass over it. Users may ask for their own.
   virtual uint64_t stored_bytes(const Caller& caller, const std::string& user) = 0;
 
-  /// Throws `refused` unless the caller's quota has room for `more` bytes.
-  virtual void check_quota(const Caller& caller, uint64_t more) = 0;
+  /// Throws `refused` unless the caller's quota has room for those of the chunks that it doesn't count yet.
+  virtual void check_quota(const Caller& caller, std::vector<store::ChunkRef> more) = 0;
 
   /// Gives the write's answer. `prepare` reads etcd, and isn't called if an earlier try has taken effect.
   virtual JsonText write(const Change& change, const std::function<Write()>& prepare) = 0;

@@ -67,8 +67,10 @@ struct Write {
   std::map<Bytes, std::optional<Bytes>> values;  ///< At most `kMaxKeysInWrite`.
   std::optional<std::string> newcomer;           ///< A name that gets a new holder, and so loses its limits and usage.
   JsonText answer = "{}";
+  bool keeps_limits = false;                           ///< Those were set for the newcomer.
+  std::optional<std::vector<store::ChunkRef>> chunks;  ///< It is refused unless the caller's quota has room for these.
 
-  void serialize(auto& archive) { archive(expected, values, newcomer, answer); }
+  void serialize(auto& archive) { archive(expected, values, newcomer, answer, keeps_limits, chunks); }
 };
 
 constexpr size_t kMaxKeysInWrite = 4;

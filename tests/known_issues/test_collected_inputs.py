@@ -6,7 +6,7 @@ import time
 
 import numpy as np
 import zarr
-from issue_support import Network, heavy_issue, reach
+from issue_support import Network, heavy_promise, reach
 
 import loomsplit as ls
 
@@ -24,7 +24,7 @@ def with_a_quota(tmp_path, mebibytes):
     return cluster, ada
 
 
-@heavy_issue(300)
+@heavy_promise(300)
 def test_held_upload_cannot_be_extended(tmp_path):
     (cluster, ada), x = with_a_quota(tmp_path, 40), np.random.rand(3 << 20)
     upload = ada.upload(x, keep_for=600)
@@ -37,7 +37,7 @@ def test_held_upload_cannot_be_extended(tmp_path):
     assert ada.upload(x).id == upload.id
 
 
-@heavy_issue(200)
+@heavy_promise(200)
 def test_key_retry_refused_once_inputs_are_collected(tmp_path):
     (cluster, ada), x = with_a_quota(tmp_path, 12), np.random.rand(1 << 20)
     graph = ls.trace(lambda x: (x + 1, x + 2), x=x)
@@ -47,7 +47,7 @@ def test_key_retry_refused_once_inputs_are_collected(tmp_path):
     assert ada.submit(graph, {"x": x}, key="study").id == job.id
 
 
-@heavy_issue(200)
+@heavy_promise(200)
 def test_long_streamed_upload_loses_its_start(tmp_path):
     class Stalling(dict):
         def __getitem__(self, name):

@@ -149,8 +149,13 @@ def post_sweep(upload: Upload, body: Json, runs: list[Json]) -> list[Json]:
     gone = _gone_uploads(upload.session, runs)
     # These start nothing: each has a run under its key already, or its request fails. So they go first.
     repeats = _batches([run for run in runs if _uploads_of(run) & gone])
-    for batch in repeats + _batches([run for run in runs if not _uploads_of(run) & gone]):
+    others, refusal = _batches([run for run in runs if not _uploads_of(run) & gone]), None
+    for batch in repeats + others:
         try:
+            if others and batch is others[0]:
+                refusal = _check_ahead(upload, body, others[1:])
+            if refusal:
+                raise refusal
             answers = upload.post("/v1/sweeps", {**body, "runs": batch})["runs"]
         except LoomsplitError as error:
             accepted = sum("id" in receipt for receipt in receipts.values())
@@ -164,6 +169,18 @@ def post_sweep(upload: Upload, body: Json, runs: list[Json]) -> list[Json]:
             answers = [{"error": {"message": str(error)}}] * len(batch)
         receipts.update((run["key"], answer) for run, answer in zip(batch, answers))
     return [receipts[run["key"]] for run in runs]
+
+
+def _check_ahead(upload: Upload, body: Json, batches: list[list[Json]]) -> Refused | None:
+    """Only the cluster can look at the cases' own files, outputs and earlier runs."""
+    try:
+        for batch in batches:
+            inputs = (each for run in batch for each in run["inputs"].values())
+            if "outputs" in batch[0] or any("file" in each or "run" in each for each in inputs):
+                upload.post("/v1/sweeps/check", {**body, "runs": batch})
+    except Refused as refusal:
+        return refusal
+    return None
 
 
 def _uploads_of(run: Json) -> set[str]:

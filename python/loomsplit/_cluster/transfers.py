@@ -6,8 +6,10 @@ import bisect
 import itertools
 import json
 import math
+import threading
 import weakref
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from typing import Any
 
 import numpy as np
@@ -16,9 +18,12 @@ from numpy.typing import NDArray
 from .. import _core
 from .._base.dtypes import name_of, supported
 from .._program.graph import Graph
+from ..errors import LoomsplitError, NotFound
 from .progress import byte_bar
 from .session import Json, Session, encoded, finish, target_of
 from .streams import BLOCK_BYTES, blocks_of
+
+_HOLD_EVERY_SECONDS = 15.0  # A store that is short of room waits a minute for an upload's next sign of life.
 
 _graph_chunks: weakref.WeakKeyDictionary[Graph, tuple[_core.Upload, Json]] = weakref.WeakKeyDictionary()
 
@@ -31,6 +36,29 @@ def _bytes_of(array: NDArray[Any]) -> memoryview:
 def _finish_with_bar(task: _core.Task, name: str, progress: bool | None) -> bytes:
     with byte_bar(name, progress) as show:
         return finish(task, show)
+
+
+def _hold(session: Session, chunks: list[Json]) -> None:
+    with suppress(NotFound):  # Release 0.4.0 has no such request.
+        session.call("POST", "/v1/chunks/hold", {"chunks": chunks.copy()})
+
+
+@contextmanager
+def _held_chunks(session: Session) -> Iterator[list[Json]]:
+    """The cluster keeps those that are added to the list, however long the next ones take."""
+    chunks: list[Json] = []
+    ended = threading.Event()
+
+    def keep_holding() -> None:
+        while not ended.wait(_HOLD_EVERY_SECONDS):
+            with suppress(LoomsplitError):  # The upload itself meets whatever lasts.
+                _hold(session, chunks)
+
+    threading.Thread(target=keep_holding, daemon=True).start()
+    try:
+        yield chunks
+    finally:
+        ended.set()
 
 
 class Upload:
@@ -56,11 +84,14 @@ class Upload:
 
     def stream_array(self, array: Any) -> Json:
         """Sends it at once, and holds little of it at a time."""
-        dtype, chunks, done = supported(array.dtype), [], 0
-        with byte_bar("upload", self._progress) as show:
+        dtype, done, weighed = supported(array.dtype), 0, 0
+        with byte_bar("upload", self._progress) as show, _held_chunks(self.session) as chunks:
             for block in blocks_of(array):
                 part = _core.Upload()
                 chunks += json.loads(finish(part.add(block, False)))
+                if len(chunks) > weighed + weighed // 8:  # So little is sent past the quota.
+                    _hold(self.session, chunks)
+                    weighed = len(chunks)
                 finish(self.session.core.send_all(part))
                 show(done := done + len(block), int(array.size) * dtype.itemsize)
         return {"dtype": name_of(dtype), "shape": array.shape, "chunks": chunks}

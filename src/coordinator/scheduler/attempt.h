@@ -112,6 +112,7 @@ class Attempt {
   /// unless all participants of each loop agree on its trip counts and the outputs are whole.
   void collect_result();
   void append_chunks(std::vector<store::ChunkRef>& chunks) const;
+  const SaveOrder& saves() const { return saves_; }
 
  private:
   struct Member {

@@ -52,6 +52,8 @@ NewRun make_new_run(Submission submission) {
   require(interval >= 0 && interval <= kMaxSeconds, "checkpoint_every must be from 0 (off) to {} seconds, not {}",
           kMaxSeconds, interval);
   check_time_limit(options.time_limit);
+  std::vector<store::ChunkRef> chunks;
+  append_chunks(submission, chunks);
   return {.key = submission.key,
           .fingerprint = fingerprint_of(submission),
           .priority = options.priority,
@@ -59,7 +61,8 @@ NewRun make_new_run(Submission submission) {
           .small_inputs = std::move(submission.small_inputs),
           .only_repeats = submission.only_repeats,
           .upload_seconds = submission.upload_seconds,
-          .detail = {.text = to_stored(RunDetail{.submission = std::move(submission)})}};
+          .detail = {.text = to_stored(RunDetail{.submission = std::move(submission)})},
+          .chunks = std::move(chunks)};
 }
 
 Bytes encode(const Request& request) { return codec::encode(request); }

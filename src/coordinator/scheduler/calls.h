@@ -20,9 +20,10 @@ struct NewRun {
   bool only_repeats = false;
   double upload_seconds = 0;
   Document detail;
+  std::vector<store::ChunkRef> chunks;  ///< Of its graph and inputs, for the quota.
 
   void serialize(auto& archive) {
-    archive(key, fingerprint, priority, time_limit, small_inputs, only_repeats, detail, upload_seconds);
+    archive(key, fingerprint, priority, time_limit, small_inputs, only_repeats, detail, upload_seconds, chunks);
   }
 };
 
@@ -160,8 +161,10 @@ struct Roots {
   bool partial = false;  ///< An attempt that is being adopted may need others.
   /// The holders of those that may have put others. Only with these may the pass hurry.
   std::optional<std::vector<store::Claim>> attempts;
+  /// By user, the saved values that may be in no document yet.
+  std::map<std::string, std::vector<store::ChunkRef>> saved;
 
-  void serialize(auto& archive) { archive(chunks, documents, submissions, partial, attempts); }
+  void serialize(auto& archive) { archive(chunks, documents, submissions, partial, attempts, saved); }
 };
 
 /// What became of a try that had a ticket.
@@ -247,15 +250,16 @@ struct Limits {
   using Answer = UserLimits;
   std::string user;
   std::optional<UserLimits> replacement;
+  std::map<Bytes, Bytes> marks;  ///< The API's keys that are written with a replacement.
 
-  void serialize(auto& archive) { archive(user, replacement); }
+  void serialize(auto& archive) { archive(user, replacement, marks); }
 };
 
-/// Gives what the user has in the store. Given `more` bytes, it refuses unless their quota has room for those.
+/// Gives what the user has in the store. Given `more` chunks, it refuses unless their quota has room for those.
 struct Storage {
   using Answer = uint64_t;
   std::string user;
-  std::optional<uint64_t> more;
+  std::optional<std::vector<store::ChunkRef>> more;
 
   void serialize(auto& archive) { archive(user, more); }
 };

@@ -36,6 +36,10 @@ class CountedChunks {
     return bytes;
   }
 
+  bool contains(const store::ChunkRef& chunk) const {
+    return std::ranges::binary_search(at_last_pass_, prefix_of(chunk)) || since_.contains(prefix_of(chunk));
+  }
+
   void serialize(auto& archive) { archive(at_last_pass_); }
 
  private:
@@ -48,6 +52,12 @@ class CountedChunks {
 
   std::vector<uint64_t> at_last_pass_;
   std::set<uint64_t> since_;
+};
+
+/// What a request adds to its user's stored bytes.
+struct NewChunks {
+  std::set<store::ChunkRef> chunks;
+  uint64_t bytes = 0;
 };
 
 }  // namespace loomsplit::coordinator

@@ -430,6 +430,7 @@ void Run::append_roots(Roots& roots) const {
   if (detail_) checkpoints_->append_chunks(roots.chunks);
   if (planner_) planner_->comeback.append_chunks(roots.chunks);
   if (in<phase::Attempting>()) attempt().append_chunks(roots.chunks);
+  if (in<phase::Attempting>()) attempt().saves().append_chunks(roots.saved[record().user]);
   if (in<phase::Adopting>() || (in<phase::Attempting>() && attempt().has_unknown_chunks())) roots.partial = true;
 }
 

@@ -113,10 +113,12 @@ class Scheduler {
   Census answer(const Caller& caller, const call::Count& count);
   std::optional<Successor> answer(const Caller& caller, call::Reach& reach);
   Roots answer(const Caller& caller, const call::FindRoots& find);
-  RunId accept(const std::string& user, NewRun submission);
+  RunId accept(const std::string& user, NewRun submission, NewChunks& added);
   void check_room_in_queue(const std::string& user);
   uint64_t stored_bytes(const std::string& user) const;
-  void check_quota(const std::string& user, uint64_t more) const;
+  /// Throws unless there is room for `chunks` beside those that the request has `added`, which they then join.
+  void check_quota(const std::string& user, std::span<const store::ChunkRef> chunks, NewChunks& added) const;
+  void check_quota(const std::string& user, std::span<const store::ChunkRef> chunks) const;
   const RunRecord& visible_run(const Caller& caller, RunId id) const;
   bool is_at_rest(RunId id) const;
   bool is_satisfied(const call::Watch& watch) const;
@@ -141,6 +143,7 @@ class Scheduler {
   std::vector<std::pair<Request, Respond>> held_;  ///< Tries that wait for the next commit, or for an overtaken client.
   std::set<std::string> other_builds_;             ///< Those that the log has named.
   std::map<uint64_t, Leaver> leavers_;
+  bool knows_counted_chunks_ = false;  ///< A new scheduler has only their bytes.
   std::string obstacle_to_collection_;
   Instant next_tick_;
   Instant others_stop_until_;

@@ -48,9 +48,10 @@ void Scheduler::reply(Respond respond, Reply reply) {
 
 std::vector<Receipt> Scheduler::answer(const Caller& caller, call::Submit& submit) {
   std::vector<Receipt> receipts;
+  NewChunks added;
   for (NewRun& submission : submit.runs) {
     try {
-      receipts.push_back({.run = accept(caller.user, std::move(submission))});
+      receipts.push_back({.run = accept(caller.user, std::move(submission), added)});
     } catch (const Error& error) {
       ++context_.counters.refused;
       receipts.push_back({.problem = Problem{error.kind(), error.what()}});
@@ -64,7 +65,7 @@ std::monostate Scheduler::answer(const Caller& caller, call::Foresee& foresee) {
   return {};
 }
 
-RunId Scheduler::accept(const std::string& user, NewRun submission) {
+RunId Scheduler::accept(const std::string& user, NewRun submission, NewChunks& added) {
   if (const RunRecord* earlier = context_.registry.find(user, submission.key)) {
     if (is_same_submission(earlier->fingerprint, submission.fingerprint)) return earlier->id;
     fail(ErrorKind::refused, "the key '{}' belongs to run {}, which has another graph, other inputs or other options",
@@ -74,11 +75,11 @@ RunId Scheduler::accept(const std::string& user, NewRun submission) {
     fail(ErrorKind::not_found, "the run of the key '{}' and an upload that it names have been deleted", submission.key);
   }
   check_room_in_queue(user);
-  check_quota(user, 0);
   if (const uint32_t bound = context_.policy.max_ended_runs; context_.registry.exceeds_share(user, bound)) {
     fail(ErrorKind::refused, "the cluster keeps {} ended runs, and user '{}' has a full share of them: delete some",
          bound, user);
   }
+  check_quota(user, submission.chunks, added);
   const RunRecord& record =
       context_.registry.add({.user = user,
                              .key = std::move(submission.key),
@@ -109,11 +110,27 @@ uint64_t Scheduler::stored_bytes(const std::string& user) const {
   return found == context_.stored_bytes.end() ? 0 : found->second;
 }
 
-void Scheduler::check_quota(const std::string& user, uint64_t more) const {
+void Scheduler::check_quota(const std::string& user, std::span<const store::ChunkRef> chunks, NewChunks& added) const {
+  const auto counted = context_.counted_chunks.find(user);
+  std::set<store::ChunkRef> fresh;
+  uint64_t more = added.bytes;
+  for (const store::ChunkRef& chunk : chunks) {
+    const bool is_counted = counted != context_.counted_chunks.end() && counted->second.contains(chunk);
+    if (!is_counted && !added.chunks.contains(chunk) && fresh.insert(chunk).second) more += disk_bytes(chunk);
+  }
   const uint64_t quota = *context_.limits_of(user).max_bytes, stored = stored_bytes(user);
-  if (stored + more <= quota) return;
-  fail(ErrorKind::refused, "user '{}' may keep {} in the store, and has {}{}: delete uploads or ended runs", user,
-       in_mebibytes(quota), in_mebibytes(stored), more > 0 ? fmt::format(" before these {}", in_mebibytes(more)) : "");
+  if ((knows_counted_chunks_ ? stored + more : std::max(stored, more)) > quota) {
+    fail(ErrorKind::refused, "user '{}' may keep {} in the store, and has {}{}: delete uploads or ended runs", user,
+         in_mebibytes(quota), in_mebibytes(stored),
+         stored <= quota ? fmt::format(" before these {}", in_mebibytes(more)) : "");
+  }
+  added.chunks.merge(fresh);
+  added.bytes = more;
+}
+
+void Scheduler::check_quota(const std::string& user, std::span<const store::ChunkRef> chunks) const {
+  NewChunks added;
+  check_quota(user, chunks, added);
 }
 
 const RunRecord& Scheduler::visible_run(const Caller& caller, RunId id) const {
@@ -169,7 +186,7 @@ RunView Scheduler::answer(const Caller& caller, const call::Resume& resume) {
     require(record.state != RunState::succeeded, "run {} has succeeded: there is nothing to resume", record.id);
     require(record.resumable, "run {} can't be resumed, since it would fail again: {}", record.id, record.error);
     check_room_in_queue(record.user);
-    if (record.error.starts_with(kFilledTheQuota)) check_quota(record.user, 0);
+    if (record.error.starts_with(kFilledTheQuota)) check_quota(record.user, {});
     fatal_runs_.erase(record.id);
     run(record.id).resume(resume.time_limit);
   }
@@ -261,6 +278,7 @@ UserLimits Scheduler::answer(const Caller& caller, const call::Limits& limits) {
     auto& all = context_.registry.edit_cluster().limits;
     all[limits.user] = *replacement;
     if (*replacement == UserLimits{}) all.erase(limits.user);
+    for (const auto& [key, value] : limits.marks) context_.registry.ledger().write(key, value, context_.registry.age());
     context_.admission_due = true;
   }
   UserLimits in_force = context_.limits_of(limits.user);
@@ -279,6 +297,7 @@ std::monostate Scheduler::answer(const Caller& caller, call::ReportStorage& repo
   context_.registry.set_usage(report.bytes);
   context_.stored_bytes = std::move(report.bytes);
   context_.counted_chunks = std::move(report.chunks);
+  knows_counted_chunks_ = true;
   obstacle_to_collection_ = std::move(report.obstacle);
   return {};
 }

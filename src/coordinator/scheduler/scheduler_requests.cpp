@@ -72,7 +72,7 @@ struct AimsOf {
     outcomes.insert(apply.write.expected.begin(), apply.write.expected.end());
     Aims aims;
     for (const auto& [key, value] : outcomes) aims.push_back({"record " + key, codec::encode(value)});
-    if (apply.write.newcomer) aims.push_back(at_limits(*apply.write.newcomer, {}));
+    if (apply.write.newcomer && !apply.write.keeps_limits) aims.push_back(at_limits(*apply.write.newcomer, {}));
     return aims;
   }
 
@@ -155,7 +155,7 @@ std::monostate Scheduler::answer(const Caller& /*caller*/, const call::VoidLease
 }
 
 /// While `read_under` is current, the ledger knows of every write that the reads can have missed.
-JsonText Scheduler::answer(const Caller& /*caller*/, call::Apply& apply) {
+JsonText Scheduler::answer(const Caller& caller, call::Apply& apply) {
   Ledger& ledger = context_.registry.ledger();
   Write& write = apply.write;
   require(write.values.size() <= kMaxKeysInWrite, "a write has at most {} keys", kMaxKeysInWrite);
@@ -163,9 +163,10 @@ JsonText Scheduler::answer(const Caller& /*caller*/, call::Apply& apply) {
   if (!leases_.is_current(apply.read_under) || std::ranges::any_of(write.expected, has_changed)) {
     fail(ErrorKind::unavailable, "the user or the array may have been changed at the same time");
   }
+  if (write.chunks) check_quota(caller.user, *write.chunks);
   for (auto& [key, value] : write.values) ledger.write(key, std::move(value), context_.registry.age());
   if (write.newcomer) {
-    context_.registry.edit_cluster().limits.erase(*write.newcomer);
+    if (!write.keeps_limits) context_.registry.edit_cluster().limits.erase(*write.newcomer);
     context_.slots.forget_usage(*write.newcomer);
     context_.stored_bytes.erase(*write.newcomer);
     context_.registry.set_usage(context_.stored_bytes);

@@ -160,8 +160,9 @@ void Front::set_drained(const Change& change, const std::string& name, bool drai
   router_.change(change, call::Drain{name, drained});
 }
 
-UserLimits Front::set_limits(const Change& change, const std::string& user, const UserLimits& limits) {
-  return router_.change(change, call::Limits{user, limits});
+UserLimits Front::set_limits(const Change& change, const std::string& user, const UserLimits& limits,
+                             const std::map<Bytes, Bytes>& marks) {
+  return router_.change(change, call::Limits{user, limits, marks});
 }
 
 UserLimits Front::limits(const Caller& caller, const std::string& user) {
@@ -172,7 +173,9 @@ uint64_t Front::stored_bytes(const Caller& caller, const std::string& user) {
   return router_.call(caller, call::Storage{user});
 }
 
-void Front::check_quota(const Caller& caller, uint64_t more) { router_.call(caller, call::Storage{caller.user, more}); }
+void Front::check_quota(const Caller& caller, std::vector<store::ChunkRef> more) {
+  router_.call(caller, call::Storage{caller.user, std::move(more)});
+}
 
 JsonText Front::write(const Change& change, const std::function<Write()>& prepare) {
   if (std::optional<JsonText> answer = router_.recall<call::Apply>(change)) return *std::move(answer);

@@ -45,10 +45,11 @@ class Front : public RunService {
   std::pair<std::string, files::RunFiles> files_of(const Caller& caller, RunId run) override;
   JsonText workers(const Caller& caller) override;
   void set_drained(const Change& change, const std::string& name, bool drained) override;
-  UserLimits set_limits(const Change& change, const std::string& user, const UserLimits& limits) override;
+  UserLimits set_limits(const Change& change, const std::string& user, const UserLimits& limits,
+                        const std::map<Bytes, Bytes>& marks) override;
   UserLimits limits(const Caller& caller, const std::string& user) override;
   uint64_t stored_bytes(const Caller& caller, const std::string& user) override;
-  void check_quota(const Caller& caller, uint64_t more) override;
+  void check_quota(const Caller& caller, std::vector<store::ChunkRef> more) override;
   JsonText write(const Change& change, const std::function<Write()>& prepare) override;
   void refuse(const Change& change, const Error& refusal) override;
   Lease renew(const std::optional<Lease>& lease) override;

@@ -171,6 +171,7 @@ std::vector<store::ChunkRef> Janitor::live_chunks(const std::stop_token& stop) {
     if (known_.at(root.run).root != root) doubts_.push_back(fmt::format("the run {} is lost; delete it", root.run));
     std::ranges::copy(known_.at(root.run).chunks, std::back_inserter(by_user[root.user]));
   }
+  for (const auto& [user, chunks] : roots.saved) std::ranges::copy(chunks, std::back_inserter(by_user[user]));
   call::ReportStorage usage{.obstacle = doubts_.empty() ? "" : doubts_.front()};
   for (auto& [user, chunks] : by_user) {
     std::ranges::sort(chunks);

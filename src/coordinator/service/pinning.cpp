@@ -63,7 +63,7 @@ void copy(const FileErrands& errands, std::vector<FileToPin>& files, const store
     const auto answers = errands.run(shares, [&](size_t index, ByteView answer) {
       progress.bytes_done += shares[index].end - shares[index].begin;
       const store::Blob blob = codec::decode<protocol::SealedBlob>(answer).blob;
-      for (const store::ChunkRef& chunk : blob.chunks) on_copied(chunk);
+      for (const store::ChunkRef& chunk : blob.chunks) on_copied(shares[index].manifest.reference, chunk);
     });
     for (size_t index = 0; index < shares.size(); ++index) {
       const store::Blob& blob = answers[index].blob;

@@ -20,7 +20,7 @@ struct PinProgress {
 };
 
 /// Gets each chunk of a copy as soon as it is stored.
-using OnCopied = std::function<void(const store::ChunkRef&)>;
+using OnCopied = std::function<void(const files::Reference&, const store::ChunkRef&)>;
 
 /// The most bytes that `pin` holds.
 uint64_t memory_to_pin(const std::vector<FileToPin>& files);
@@ -28,6 +28,6 @@ uint64_t memory_to_pin(const std::vector<FileToPin>& files);
 /// Has all workers read the files, and fills in the rest. Throws unless each was the same throughout.
 void pin(
     const FileErrands& errands, std::vector<FileToPin>& files, const store::Sealing& sealing, PinProgress& progress,
-    const OnCopied& on_copied = [](const store::ChunkRef&) {});
+    const OnCopied& on_copied = [](const files::Reference&, const store::ChunkRef&) {});
 
 }  // namespace loomsplit::coordinator

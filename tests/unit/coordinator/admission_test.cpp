@@ -214,16 +214,38 @@ TEST(Slots, AreMoreWhenWorkersAreOnSeveralMachines) {
   }
 }
 
+constexpr uint64_t kBlock = 4096;
+
+std::vector<store::ChunkRef> chunk(uint8_t name, uint64_t bytes) { return {{{name}, bytes}}; }
+
+TEST(Quota, TheCommitWeighsOnlyChunksThatAreNewToTheirOwner) {
+  World world(4, {.max_bytes_per_user = 100 * kBlock});
+  const auto held = chunk(1, 60 * kBlock);
+  world.ask(call::ReportStorage{{{"bob", 60 * kBlock}, {"eve", 60 * kBlock}}, {{"bob", CountedChunks(held)}}});
+  const auto upload = [&](const std::string& user, const std::vector<store::ChunkRef>& chunks) {
+    world.ask(call::Apply{{.chunks = chunks}, world.ask(call::Renew{})}, {user});
+  };
+  upload("bob", held);
+  EXPECT_EQ(kind_thrown([&] { upload("eve", held); }), ErrorKind::refused);
+  EXPECT_EQ(kind_thrown([&] { upload("bob", chunk(2, 41 * kBlock)); }), ErrorKind::refused);
+  world.replace_scheduler();
+  upload("bob", held);
+  EXPECT_EQ(kind_thrown([&] { upload("bob", chunk(2, 101 * kBlock)); }), ErrorKind::refused);
+}
+
 TEST(Quota, StopsNewRunsOfAUserWhoIsOverItButNotARepeatedKey) {
-  World world(4, {.max_bytes_per_user = 1000});
+  World world(4, {.max_bytes_per_user = 1000 * kBlock});
   const RunId run = world.submit({.user = "bob", .key = "first"});
-  world.ask(call::ReportStorage{{{"bob", 1001}, {"eve", 900}}});
+  world.ask(call::ReportStorage{{{"bob", 1000 * kBlock + 1}, {"eve", 900 * kBlock}}});
   EXPECT_THAT(world.try_submit({.user = "bob"}).problem.value().message, HasSubstr("delete uploads or ended runs"));
   EXPECT_EQ(world.submit({.user = "bob", .key = "first"}), run);
-  EXPECT_EQ(world.ask(call::Storage{"eve", 100}, {"eve"}), 900);
-  EXPECT_EQ(kind_thrown([&] { world.ask(call::Storage{"eve", 101}, {"eve"}); }), ErrorKind::refused);
+  EXPECT_EQ(world.ask(call::Storage{"eve", chunk(1, 100 * kBlock)}, {"eve"}), 900 * kBlock);
+  EXPECT_EQ(kind_thrown([&] {
+              world.ask(call::Storage{"eve", chunk(1, 100 * kBlock + 1)}, {"eve"});
+            }),
+            ErrorKind::refused);
   EXPECT_EQ(kind_thrown([&] { world.ask(call::Storage{"bob"}, {"eve"}); }), ErrorKind::denied);
-  world.ask(call::Limits{"bob", UserLimits{.max_bytes = 2000}});
+  world.ask(call::Limits{"bob", UserLimits{.max_bytes = 2000 * kBlock}});
   EXPECT_FALSE(world.try_submit({.user = "bob"}).problem);
 }
 

@@ -28,7 +28,7 @@ TEST(Pinning, TellsOfACopysFirstChunksBeforeItsLastAreStored) {
   std::vector<FileToPin> files{{{{"/x.npy"}, files::Tiling::of(type, {1})}, /*copies=*/true}};
   PinProgress progress;
   pin({.credentials = credentials, .desks = {{desk.address()}}}, files, {}, progress,
-      [&](const store::ChunkRef& chunk) { told_bytes += chunk.bytes; });
+      [&](const files::Reference&, const store::ChunkRef& chunk) { told_bytes += chunk.bytes; });
   EXPECT_GT(shares, 1);
   EXPECT_EQ(told_bytes, type.bytes());
 }

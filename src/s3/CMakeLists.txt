@@ -1,2 +1,2 @@
 find_package(tomlplusplus REQUIRED)
-loomsplit_library(s3 loomsplit_net absl::time tomlplusplus::tomlplusplus)
+loomsplit_library(s3 loomsplit_net absl::time tomlplusplus::tomlplusplus xxhash)

@@ -1,7 +1,11 @@
 #include "s3/client.h"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 #include <absl/time/time.h>
+#include <xxhash.h>
+
+#include <set>
 
 #include "s3/xml.h"
 
@@ -46,6 +50,30 @@ std::map<std::string, std::string> condition_for(Replace replace) {
   return {{"if-none-match", "*"}};
 }
 
+/// TCP's checksum lets damage pass, and S3 has none for a range.
+class Readings {
+ public:
+  explicit Readings(const Server& server)
+      : is_guarded_(std::ranges::all_of(server.endpoints, [](const auto& url) { return net::parse_url(url).tls; })) {}
+
+  bool confirm(ByteView bytes, const Version& version) {
+    constexpr size_t kMost = 8;
+    if (is_guarded_ || (bytes.size() == version.bytes && is_md5_of(bytes, version.etag))) return true;
+    if (!seen_.emplace(XXH3_64bits(bytes.data(), bytes.size()), version.bytes, version.etag).second) return true;
+    if (seen_.size() == kMost) fail(ErrorKind::unavailable, "the S3 server's answers are damaged on their way");
+    return false;
+  }
+
+ private:
+  static bool is_md5_of(ByteView bytes, const std::string& etag) {
+    Bytes md5;
+    return absl::Base64Unescape(checksum_of(bytes), &md5) && etag == '"' + absl::BytesToHexString(md5) + '"';
+  }
+
+  const bool is_guarded_;
+  std::set<std::tuple<uint64_t, uint64_t, std::string>> seen_;
+};
+
 }  // namespace
 
 Sign signing_with(std::shared_ptr<const Link> link, Keys keys, std::chrono::seconds lifetime) {
@@ -58,17 +86,29 @@ Sign signing_with(std::shared_ptr<const Link> link, Keys keys, std::chrono::seco
 /// The answer to a `HEAD` wouldn't say what is missing.
 std::optional<Version> Client::find(const Object& object) const {
   char first = 0;
-  return read(object, 0, {&first, 1});
+  return read_unchecked(object, 0, {&first, 1});
 }
 
 std::optional<Bytes> Client::get(const Object& object) const {
-  Reply reply = send({{"GET", object}});
-  if (is_absent(reply)) return std::nullopt;
-  return successful(std::move(reply)).body;
+  for (Readings readings(link_->server());;) {
+    Reply reply = send({{"GET", object}});
+    if (is_absent(reply)) return std::nullopt;
+    reply = successful(std::move(reply));
+    if (readings.confirm(reply.body, {reply.body.size(), reply.headers["etag"]})) return std::move(reply.body);
+  }
 }
 
 std::optional<Version> Client::read(const Object& object, uint64_t offset, std::span<char> out,
                                     const std::string& etag) const {
+  for (Readings readings(link_->server());;) {
+    std::optional<Version> version = read_unchecked(object, offset, out, etag);
+    if (!version || version->bytes <= offset) return version;
+    if (readings.confirm({out.data(), std::min<size_t>(out.size(), version->bytes - offset)}, *version)) return version;
+  }
+}
+
+std::optional<Version> Client::read_unchecked(const Object& object, uint64_t offset, std::span<char> out,
+                                              const std::string& etag) const {
   Call call{{"GET", object}, {{"range", fmt::format("bytes={}-{}", offset, offset + out.size() - 1)}}, {}, out};
   if (!etag.empty()) call.headers["if-match"] = etag;
   Reply reply = send(call);

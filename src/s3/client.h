@@ -59,10 +59,13 @@ class Client {
     return {link_, sign_, {patience_.silence, patience_.retrying, stop}};
   }
 
-  // These three give nothing if there is no such object. They sign `{"GET", object}`, and past its end also "HEAD".
+  // These four give nothing if there is no such object. They sign `{"GET", object}`, and past its end also "HEAD".
   std::optional<Version> find(const Object& object) const;
-  std::optional<Bytes> get(const Object& object) const;
   /// Fills as much of `out`, which isn't empty, as the object has from `offset` on. With an `etag`, throws `Changed`.
+  std::optional<Version> read_unchecked(const Object& object, uint64_t offset, std::span<char> out,
+                                        const std::string& etag = "") const;
+  // Without TLS these two read until two answers agree, unless one is the whole object, and its MD5 is the ETag.
+  std::optional<Bytes> get(const Object& object) const;
   std::optional<Version> read(const Object& object, uint64_t offset, std::span<char> out,
                               const std::string& etag = "") const;
 

@@ -80,7 +80,8 @@ def test_a_run_fetches_each_byte_about_once_and_in_long_ranges(cluster, site, s3
 
     site.endpoint.fault = count
     assert cluster.submit(ls.trace(lambda u: u.max(), u=u), {"u": file}, workers=1).result() == u.max()
-    assert sum(fetched) < 1.6 * sum(sizes.values()) and len(fetched) < 250
+    times = 1 if name == "u.zarr" else 2  # Over http, a part of an object is confirmed by a second reading.
+    assert sum(fetched) < 1.6 * times * sum(sizes.values()) and len(fetched) < 250 * times
 
 
 def test_a_client_with_keys_reads_by_itself(s3_server, bucket, own_keys, tmp_path):

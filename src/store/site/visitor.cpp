@@ -55,7 +55,7 @@ std::string own_account() { return fmt::format("{} {}", ::geteuid(), read_file("
 bool SiteVisitor::read(const SitePass& pass, std::span<char> out, Caching caching) {
   if (pass.server) {
     const std::optional<s3::Version> version = way_.go(/*is_folder=*/false, file_of(pass), [&](const Moved&) {
-      return client_for(*pass.server, pass.target).read({}, 0, out);
+      return client_for(*pass.server, pass.target).read_unchecked({}, 0, out);
     });
     return version && version->bytes == out.size();
   }

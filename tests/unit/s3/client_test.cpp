@@ -42,7 +42,10 @@ Client client_of(std::vector<std::string> endpoints, const Patience& patience = 
 }
 
 TEST(S3Client, RepeatsWhatIsThrottled) {
-  const Scripted server({error(503, "SlowDown"), {429}, error(400, "RequestTimeout"), {200, {}, "text"}});
+  const Scripted server({error(503, "SlowDown"),
+                         {429},
+                         error(400, "RequestTimeout"),
+                         {200, {{"etag", "\"1cb251ec0d568de6a929b520c4aed8d1\""}}, "text"}});
   EXPECT_EQ(client_of({server.endpoint()}).get(kObject), "text");
   EXPECT_EQ(server.requests(), 4);
 }
@@ -102,6 +105,22 @@ TEST(S3Client, GetsPastASilentNodeWhateverItsPatience) {
   }
   is_silent = false;
   is_silent.notify_all();
+}
+
+TEST(S3Client, WithoutTlsReadsUntilTwoAnswersAgreeOrOneMatchesItsEtag) {
+  const auto answer = [](const Bytes& body, int total) {
+    const std::string range = fmt::format("bytes 0-2/{}", total);
+    return net::HttpResponse{206, {{"content-range", range}, {"etag", "\"900150983cd24fb0d6963f7d28e17f72\""}}, body};
+  };
+  for (const int total : {3, 100}) {
+    const Scripted server({answer("Xbc", total), answer("abc", total), answer("aXc", total), answer("abc", total)});
+    Bytes found(3, '\0');
+    client_of({server.endpoint()}).read(kObject, 0, found);
+    EXPECT_EQ(found, "abc");
+    EXPECT_EQ(server.requests(), total == 3 ? 2 : 4);
+  }
+  const Scripted server({{200, {}, "tXxt"}, {200, {}, "text"}});
+  EXPECT_EQ(client_of({server.endpoint()}).get(kObject), "text");
 }
 
 TEST(S3Client, OnlyAMissingKeyIsAbsent) {

@@ -124,6 +124,7 @@ void Registrar::label_site() {
       Draft draft(etcd_);
       if (!draft.entry || !coordinators_health_().against_changes.empty()) continue;
       note_roster(draft.roster);
+      if (draft.roster.is_provisional) continue;
       // Nothing is put there without the label, so nodes can be restarted in turn with all data in their reach.
       if (const auto node = node_without_site(); node && !draft.roster.has_site) {
         const std::lock_guard lock(mutex_);
@@ -275,7 +276,9 @@ Duration Registrar::tend(size_t node, const store::Standing& standing) {
   if (draft.entry) note_roster(draft.roster);
   const store::Tenants told = draft.roster.tenants;
   if (!seat(node, draft.roster, standing.disk)) return kLookEvery;
+  const std::string cluster = draft.roster.cluster;
   Judgement judgement = judge_store(draft.roster, name, standing, watches_.size(), random_id());
+  if (draft.roster.cluster != cluster) draft.roster.has_site = site_ != nullptr;
   const bool is_alone = config_.coordinators.size() == 1;
   const bool is_welcome = judgement.refusal.empty();
   if (!is_welcome) draft.roster.tenants = told;
@@ -322,11 +325,12 @@ void Registrar::end_trial(size_t node) {
 
 void open_roster_after_recovery(const Config& config, state::Etcd& etcd) {
   Draft draft(etcd);
-  if (!draft.entry) draft.roster.inherited = true;
+  if (!draft.entry) draft.roster.inherited = draft.roster.is_provisional = true;
   // The cluster's id names its part of the site's store, so it must outlast a lost roster.
   if (const store::Disk disk = store::examine_disk(store_directory(config));
       !draft.entry && disk.kind == store::Disk::labelled) {
     draft.roster.cluster = disk.label.cluster;
+    draft.roster.is_provisional = false;
     draft.roster.has_site = !config.site_store.location.empty();
   }
   for (const store::NodeRef& node : config.storage_nodes()) {

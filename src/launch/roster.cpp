@@ -47,6 +47,13 @@ bool is_foreign(const Roster& roster, const std::string& node, const store::Stan
   return !(has_place && place->second.recovered && (place->second.unseen || standing.is_accepted));
 }
 
+/// The stores that bear the provisional id are renamed in their turn.
+void take_back_id(Roster& roster, const store::Label& label) {
+  roster.cluster = label.cluster;
+  roster.is_provisional = false;
+  for (auto& [node, place] : roster.places) place.recovered = place.unseen = true;
+}
+
 /// A disk may have come from another node.
 uint64_t highest_mark_of(const Roster& roster, const std::string& store) {
   const bool is_named = std::ranges::any_of(roster.places, [&](const auto& one) { return one.second.store == store; });
@@ -70,6 +77,7 @@ std::string to_json(const Roster& roster) {
   nlohmann::json json = roster;
   json["tenants"] = roster.tenants;
   json["has_site"] = roster.has_site;
+  json["is_provisional"] = roster.is_provisional;
   json["version"] = kVersion;
   return json.dump();
 }
@@ -80,6 +88,7 @@ Roster roster_from_json(std::string_view text) {
   auto roster = json.get<Roster>();
   roster.tenants = json.value("tenants", store::Tenants());  // Release 0.3.0 leaves them out.
   roster.has_site = json.value("has_site", false);
+  roster.is_provisional = json.value("is_provisional", false);
   return roster;
 }
 
@@ -100,6 +109,9 @@ void grant_tenure(Roster& roster, const std::string& node, const store::Tenancy&
 Judgement judge_store(Roster& roster, const std::string& node, const store::Standing& standing, size_t nodes,
                       const std::string& fresh_id) {
   const Disk& disk = standing.disk;
+  if (roster.is_provisional && disk.kind == Disk::labelled && disk.label.cluster != roster.cluster &&
+      standing.has_chunks)
+    take_back_id(roster, disk.label);
   const bool foreign = is_foreign(roster, node, standing);
   if (foreign && standing.has_chunks) {
     return {fmt::format(
@@ -138,6 +150,7 @@ Judgement judge_store(Roster& roster, const std::string& node, const store::Stan
                          .unseen = is_renamed,
                          .adopted = before.adopted || (disk.kind == Disk::labelled && id.starts_with(kInheritedStore)),
                          .seals = before.seals || (!standing.key.empty() && standing.key == roster.key)};
+  roster.is_provisional &= std::ranges::any_of(roster.places, [](const auto& one) { return one.second.unseen; });
   return {"", disk.kind == Disk::labelled && disk.label == label ? std::nullopt : std::optional(label)};
 }
 

@@ -41,6 +41,8 @@ struct Roster {
   std::map<std::string, Place> places;  ///< By node.
   store::Tenants tenants;
   bool has_site = false;  ///< The site's store has been labelled, so one without the label is the wrong one.
+  /// A recovery has lost `cluster`, which names its part of the site's store. The first store with data brings it back.
+  bool is_provisional = false;
 
   bool operator==(const Roster&) const = default;
 };

@@ -137,5 +137,21 @@ TEST_F(Stores, RecordsFromBeforeTheLabelsTakeTheStoresThatAreThere) {
   EXPECT_THAT(settle("a", labelled("theirs", "a1")), HasSubstr("another cluster"));
 }
 
+TEST_F(Stores, TheFirstStoreWithDataBringsBackAnIdThatARecoveryHasLost) {
+  const Place open{.recovered = true, .given_up = true, .unseen = true};
+  const Roster lost{.cluster = "anew", .inherited = true, .places = {{"a", open}, {"b", open}}, .is_provisional = true};
+  roster_ = lost;
+  EXPECT_EQ(settle("a", {}), "");
+  EXPECT_TRUE(roster_.is_provisional);
+  EXPECT_EQ(settle("b", labelled("ours", "b1")), "");
+  EXPECT_EQ(settle("a", labelled("anew", roster_.places["a"].store)), "");
+  EXPECT_EQ(roster_.cluster, "ours");
+  EXPECT_THAT(settle("a", labelled("theirs", "a1")), HasSubstr("another cluster"));
+
+  roster_ = lost;
+  for (const char* node : {"a", "b"}) EXPECT_EQ(settle(node, {}), "");
+  EXPECT_FALSE(roster_.is_provisional);
+}
+
 }  // namespace
 }  // namespace loomsplit::launch

@@ -6,4 +6,3 @@
 - **Fix.** `recover` takes the id from its machine's store.
 - **Tests.** `test_a_recovery_that_drops_the_list_of_stores_keeps_the_sites_data`.
 - **Cost.** None.
-- **Left.** If that machine has no labelled store either, the id is new. Moving the old folder's contents into the new one mends it.

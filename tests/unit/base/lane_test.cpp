@@ -52,6 +52,32 @@ TEST_F(LaneTest, WaitsForACallThatMoves) {
   EXPECT_EQ(*lane_->run(crawl), 7);
 }
 
+TEST_F(LaneTest, GrowsPatientWithStorageThatIsOnlySlow) {
+  lane_ = std::make_unique<Lane>("the disk", LaneLimits{.silence = 100ms, .most_silence = 1min});
+  const auto gets_through = [this] {
+    try {
+      return lane_->run([](Lane::Visit&) { return std::this_thread::sleep_for(400ms), true; });
+    } catch (const StorageOutage&) {
+      mend();
+      return false;
+    }
+  };
+  int tries = 1;
+  while (tries < 10 && !gets_through()) ++tries;
+  EXPECT_LT(tries, 10);
+}
+
+TEST_F(LaneTest, OneFileThatHangsLeavesThreadsForTheOthers) {
+  const auto hang = [this](Lane::Visit& visit) {
+    while (is_hung_) std::this_thread::sleep_for(1ms);
+    visit.borrow([this] { ++calls_; });
+  };
+  for (int each = 0; each < 5; ++each) EXPECT_THROW(lane_->run(hang, [] {}, {"a file"}), StorageOutage);
+  EXPECT_TRUE(lane_->run([](Lane::Visit&) { return true; }, [] {}, {"another", 1min}));
+  mend();
+  EXPECT_EQ(calls_, 0) << "a call that was left behind borrows nothing";
+}
+
 TEST_F(LaneTest, ACallerWhoLeavesIsNoOutage) {
   lane_ = std::make_unique<Lane>("the disk");
   EXPECT_THROW(use([&] { require(calls_ == 0, "enough"); }), Error);

@@ -33,7 +33,7 @@ class ErrandRound : public testing::Test {
     return run_round(errands_, {"task"}, [](size_t, ByteView) {}).at(0);
   }
 
-  FileErrands errands_{.credentials{"secret"}};
+  FileErrands errands_{net::Credentials("secret")};
   std::atomic<int> begun_ = 0, recalled_ = 0;
   std::list<net::RpcServer> servers_;
 };

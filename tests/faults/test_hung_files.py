@@ -38,7 +38,7 @@ class User:
 
     def expect_a_quick_run(self):
         run = ThreadPoolExecutor().submit(lambda: expect_right(self.submit(self.folder)))
-        run.result(BYSTANDERS_SECONDS)
+        assert run.exception(BYSTANDERS_SECONDS) is None, run.exception()
 
 
 def expect_right(job):
@@ -108,10 +108,11 @@ def bucket(root):
         yield
         machine.reconnect()
 
-    with S3Server(root / "s3", f"{NETWORK}.254") as server:
+    server = S3Server(root / "s3", f"{NETWORK}.254", 9000)
+    cluster = Cluster(root, [1, 1], ["--s3", server.write_account(root / "s3.toml")])
+    with server:
         np.save(root / "x.npy", X)
         place = server.copy_in(root / "x.npy", server.make_bucket()).removesuffix("/x.npy")
-        cluster = Cluster(root, [1, 1], ["--s3", server.write_account(root / "s3.toml")])
         check_outages(cluster, place, f"the bucket {place}", hanging_for)
 
 

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 #include <xxhash.h>
 
@@ -25,6 +26,8 @@ constexpr const char* kArray = "array";
 constexpr const char* kDiscarded = "discarded";
 /// The output has its name, but that may not last.
 constexpr const char* kUnsynced = "unsynced";
+/// An extended attribute of the output, which names its run and build.
+constexpr const char* kSignature = "user.loomsplit";
 constexpr std::string_view kPartPrefix = "part-", kReceiptPrefix = "published-";
 
 constexpr size_t kLeastShareBytes = 8 << 20, kWriteBytes = 1 << 20;
@@ -35,6 +38,12 @@ constexpr double kMostSecondsASync = 600;
 /// The user can write to the folder too, so no link is followed.
 Descriptor try_open(const Descriptor& folder, const std::string& name, int flags) {
   return Descriptor(openat(folder.get(), name.c_str(), flags | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC, 0600));
+}
+
+Descriptor find_in(const Descriptor& folder, const std::string& name, int flags) {
+  Descriptor file = try_open(folder, name, flags);
+  check_lookup(static_cast<bool>(file));
+  return file;
 }
 
 Descriptor open_in(const Descriptor& folder, const std::string& name, int flags) {
@@ -59,12 +68,10 @@ std::optional<struct stat> status_of(const Descriptor& folder, const std::string
   return std::nullopt;
 }
 
-std::vector<std::string> marks_in(const Descriptor& draft, std::string_view prefix) {
-  std::vector<std::string> names;
-  std::error_code gone;
-  for (const fs::path& path : fs::directory_iterator(path_through(draft), gone)) {
-    if (path.filename().string().starts_with(prefix)) names.push_back(path.filename());
-  }
+std::set<std::string> marks_in(const Descriptor& draft, std::string_view prefix) {
+  if (!draft) return {};
+  std::set<std::string> names = names_in(draft);
+  std::erase_if(names, [&](const std::string& name) { return !name.starts_with(prefix); });
   return names;
 }
 
@@ -101,7 +108,6 @@ void write_at(const Descriptor& opened, uint64_t offset, ByteView bytes, Lane::V
 
 /// One by one, since all together may take longer than storage may be silent.
 void remove_chunks(const Descriptor& store, Lane::Visit& visit) {
-  if (!store) return;
   for (const std::string& name : marks_in(store, "")) {
     unlinkat(store.get(), name.c_str(), 0);
     visit.moved();
@@ -134,6 +140,34 @@ std::optional<std::string> receipt_for(const Descriptor& folder, const std::stri
                      status->st_mtim.tv_nsec, XXH3_64bits(build.data(), build.size()));
 }
 
+/// Two plain files, or two folders of those.
+bool have_same_bytes(const Descriptor& one, const Descriptor& other, Lane::Visit& visit) {
+  if (!one || !other) return false;
+  const mode_t kind = status_of(one, "").value().st_mode & S_IFMT;
+  if (kind != (status_of(other, "").value().st_mode & S_IFMT)) return false;
+  if (S_ISDIR(kind)) {
+    return std::ranges::all_of(names_in(one), [&](const std::string& name) {
+      return have_same_bytes(find_in(one, name, O_RDONLY), find_in(other, name, O_RDONLY), visit);
+    });
+  }
+  const auto next_piece = [&](const Descriptor& file) {
+    Bytes piece(kWriteBytes, '\0');
+    size_t done = 0;
+    for (ssize_t count = 1; count > 0 && done < piece.size(); done += count) {
+      count = TEMP_FAILURE_RETRY(read(file.get(), &piece[done], piece.size() - done));
+      check_call(count >= 0);
+    }
+    visit.moved();
+    visit.expect_caller();
+    piece.resize(done);
+    return piece;
+  };
+  for (Bytes piece; S_ISREG(kind) && (piece = next_piece(one)) == next_piece(other);) {
+    if (piece.empty()) return true;
+  }
+  return false;
+}
+
 class FolderDrafts final : public Drafts {
  public:
   FolderDrafts(const Machine& machine, const Access& access, const Destination& destination, size_t cores,
@@ -164,6 +198,10 @@ class FolderDrafts final : public Drafts {
   bool give_name(uint32_t attempt, const Descriptor& draft) const;
   void write_draft(uint32_t attempt, std::span<const Range> ranges, const Check& check) const;
   uint32_t publisher(uint32_t attempt, const std::string& build) const;
+  std::string signature(const std::string& build) const {
+    return fmt::format("{:x}-{:x}", destination_.mark, XXH3_64bits(build.data(), build.size()));
+  }
+  bool is_own_and_unchanged(uint32_t attempt, const std::string& build) const;
   bool is_published(uint32_t attempt, const std::string& build) const { return publisher(attempt, build) > 0; }
   Descriptor whole_draft(uint32_t attempt) const;
   void share(const Descriptor& made, mode_t most) const;
@@ -282,12 +320,22 @@ void FolderDrafts::write(uint32_t attempt, const std::string& build, std::span<c
 
 /// A later attempt does this, so the run can't have succeeded with that one.
 void FolderDrafts::take_back_if_unsynced(uint32_t attempt, const std::string& build) const {
-  const Descriptor draft = try_open(folder_, destination_.draft_name(attempt), O_DIRECTORY);
+  const Descriptor draft = find_in(folder_, destination_.draft_name(attempt), O_DIRECTORY);
   if (!draft || !status_of(draft, kUnsynced)) return;
   const std::optional<std::string> receipt = receipt_for(folder_, name_, destination_.is_zarr(), build);
   if (receipt && status_of(draft, *receipt))
     check_call(renameat(folder_.get(), name_.c_str(), draft.get(), "withdrawn") == 0);
   try_to_discard(attempt, /*may_go_on=*/false);
+}
+
+/// A restored cluster runs again what has succeeded since its backup, and the receipts of that are gone.
+bool FolderDrafts::is_own_and_unchanged(uint32_t attempt, const std::string& build) const {
+  const Descriptor output = find_in(folder_, name_, O_PATH);
+  const std::string own = signature(build);
+  std::string found(own.size(), '\0');
+  if (getxattr(path_through(output).c_str(), kSignature, found.data(), found.size()) < 0 || found != own) return false;
+  return destination_.type.bytes() == 0 ||
+         have_same_bytes(find_in(whole_draft(attempt), kArray, O_RDONLY), find_in(folder_, name_, O_RDONLY), visit_);
 }
 
 /// This attempt, an earlier one, or 0 if the name is free.
@@ -298,11 +346,13 @@ uint32_t FolderDrafts::publisher(uint32_t attempt, const std::string& build) con
   for (uint32_t earlier = attempt; receipt && earlier > 0; --earlier) {
     if (status_of(folder_, destination_.draft_name(earlier) + "/" + *receipt)) return earlier;
   }
-  refuse_to_replace();
+  if (!receipt || !is_own_and_unchanged(attempt, build)) refuse_to_replace();
+  make_file(make_draft(attempt), *receipt);
+  return attempt;
 }
 
 Descriptor FolderDrafts::whole_draft(uint32_t attempt) const {
-  Descriptor draft = try_open(folder_, destination_.draft_name(attempt), O_DIRECTORY);
+  Descriptor draft = find_in(folder_, destination_.draft_name(attempt), O_DIRECTORY);
   int64_t written = 0;
   for (const std::string& name : marks_in(draft, kPartPrefix)) {
     if (uint64_t bytes = 0; absl::SimpleAtoi(name.substr(name.find('.') + 1), &bytes))
@@ -326,6 +376,8 @@ void FolderDrafts::expect_publishable(uint32_t attempt, const std::string& build
 bool FolderDrafts::is_link_to_draft(uint32_t attempt) const {
   std::error_code no_link;
   const std::string target = fs::read_symlink(path_through(folder_) / name_, no_link);
+  errno = no_link.value();
+  check_lookup(!no_link);
   return target.ends_with(destination_.draft_name(attempt) + "/" + kArray);
 }
 
@@ -353,6 +405,8 @@ void FolderDrafts::publish(uint32_t attempt, const std::string& build) const {
   if (named_by == 0) {
     const Descriptor draft = whole_draft(attempt);
     if (const auto receipt = receipt_for(draft, kArray, destination_.is_zarr(), build)) make_file(draft, *receipt);
+    const std::string own = signature(build);
+    lsetxattr((path_through(draft) / kArray).c_str(), kSignature, own.data(), own.size(), 0);  // If it has any.
     visit_.moved();
     expect_synced(try_sync(draft));
     visit_.moved();
@@ -363,7 +417,7 @@ void FolderDrafts::publish(uint32_t attempt, const std::string& build) const {
     errno = number;
     check_call(named_by > 0);
   }
-  const Descriptor draft = try_open(folder_, destination_.draft_name(named_by), O_DIRECTORY);
+  const Descriptor draft = find_in(folder_, destination_.draft_name(named_by), O_DIRECTORY);
   const bool is_synced = try_sync(folder_);
   if (!is_synced) try_open(draft, kUnsynced, O_WRONLY | O_CREAT);
   expect_synced(is_synced && !(draft && status_of(draft, kUnsynced)));
@@ -372,7 +426,7 @@ void FolderDrafts::publish(uint32_t attempt, const std::string& build) const {
 
 void FolderDrafts::discard(uint32_t attempt, bool may_go_on) const {
   expect_same_folder(ErrorKind::unavailable);
-  const Descriptor draft = try_open(folder_, destination_.draft_name(attempt), O_DIRECTORY);
+  const Descriptor draft = find_in(folder_, destination_.draft_name(attempt), O_DIRECTORY);
   if (!draft) return check_call(errno == ENOENT);
   // Either this or `publish` gets the array, so nothing that is half removed is published.
   check_call(renameat(draft.get(), kArray, draft.get(), kDiscarded) == 0 || errno == ENOENT);

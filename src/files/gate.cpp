@@ -17,7 +17,9 @@ namespace fs = std::filesystem;
 
 bool is_there(const fs::path& path) {
   struct stat status {};
-  return lstat(path.c_str(), &status) == 0;
+  const bool is_found = lstat(path.c_str(), &status) == 0;
+  check_lookup(is_found);
+  return is_found;
 }
 
 mode_t mode_of(const Descriptor& file) {
@@ -28,7 +30,9 @@ mode_t mode_of(const Descriptor& file) {
 
 Descriptor try_open(const fs::path& path, uint64_t flags) {
   open_how how{.flags = flags | O_CLOEXEC, .resolve = RESOLVE_NO_MAGICLINKS};
-  return Descriptor(static_cast<int>(syscall(SYS_openat2, AT_FDCWD, path.c_str(), &how, sizeof how)));
+  Descriptor file(static_cast<int>(syscall(SYS_openat2, AT_FDCWD, path.c_str(), &how, sizeof how)));
+  check_lookup(static_cast<bool>(file));
+  return file;
 }
 
 Descriptor reopen(const Descriptor& found) {
@@ -55,6 +59,21 @@ void fail_by_errno() {
 
 void check_call(bool ok) {
   if (!ok) fail_by_errno();
+}
+
+void check_lookup(bool ok) {
+  check_call(ok || errno == ENOENT || errno == ENOTDIR || errno == EACCES || errno == EPERM || errno == ELOOP ||
+             errno == ENAMETOOLONG || errno == EINVAL);
+}
+
+std::set<std::string> names_in(const Descriptor& folder) {
+  std::set<std::string> names;
+  std::error_code failure;
+  for (fs::directory_iterator entry(path_through(folder), failure), end; entry != end; entry.increment(failure))
+    names.insert(entry->path().filename());
+  errno = failure.value();
+  check_call(!failure || errno == ENOENT);
+  return names;
 }
 
 Gate::Gate(const Machine& machine, const Access& access) : is_owner_(access.is_owner), own_{"/proc", "/sys"} {
@@ -87,12 +106,8 @@ void Gate::refresh(const fs::path& folder) {
 void Gate::expect_unlisted(const Descriptor& folder, const fs::path& path) {
   struct statfs system {};
   if (fstatfs(folder.get(), &system) != 0 || system.f_type != FUSE_SUPER_MAGIC) return;
-  const auto [listing, is_new] = listings_.try_emplace(path.parent_path());
-  if (std::error_code unreadable; is_new) {
-    for (fs::directory_iterator entry(path_through(folder), unreadable), end; entry != end; entry.increment(unreadable))
-      listing->second.insert(entry->path().filename());
-  }
-  if (listing->second.contains(path.filename())) {
+  if (!listings_.contains(path.parent_path())) listings_.emplace(path.parent_path(), names_in(folder));
+  if (listings_.at(path.parent_path()).contains(path.filename())) {
     fail(ErrorKind::unavailable, "its file system lists `{}`, but for now says that there is no such file",
          path.filename().string());
   }
@@ -104,7 +119,6 @@ Descriptor Gate::find(const fs::path& path, const Paths& allowed) {
   if (!found) {
     // Why it failed is only for those who may look there.
     const int number = errno;
-    if (number == ESTALE || number == EIO || number == EMFILE || number == ENOMEM || number == ENOSYS) fail_by_errno();
     if (is_owner_ && is_there(path)) fail(ErrorKind::not_found, "a link to it is broken");
     if (!path.has_relative_path() || is_there(path)) refuse_as_unlisted();
     const Descriptor folder = find(path.parent_path(), allowed);

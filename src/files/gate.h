@@ -43,5 +43,9 @@ std::filesystem::path real_path_of(const Descriptor& file);
 /// Throws what `errno` says. Only a fault that may pass is `unavailable`.
 [[noreturn]] void fail_by_errno();
 void check_call(bool ok);
+/// Lets a call fail only for what is or isn't at its path, so that a fault of the storage never passes for an absence.
+void check_lookup(bool ok);
+
+std::set<std::string> names_in(const Descriptor& folder);
 
 }  // namespace loomsplit::files

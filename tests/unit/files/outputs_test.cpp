@@ -7,6 +7,7 @@
 #include <sys/inotify.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
+#include <sys/xattr.h>
 
 #include <cstdlib>
 #include <fstream>
@@ -98,6 +99,28 @@ TEST_P(OutputTest, ARunThatIsResumedKnowsItsOwnOutput) {
   output_.publish(2, "build");
   output_.discard(2, /*may_go_on=*/true);
   output_.publish(3, "build");
+  EXPECT_TRUE(is_whole());
+}
+
+TEST_P(OutputTest, ARestoredRunKnowsItsOwnOutputIfThatHasItsBytes) {
+  if (setxattr(folder_.c_str(), "user.test", "", 0, 0) != 0) GTEST_SKIP() << "it needs extended attributes";
+  write_all(1);
+  output_.publish(1, "build");
+  output_.discard(1);
+  write(1, 0, "12345679");
+  EXPECT_THROW(output_.publish(1, "build"), Unusable);
+  write_all(2);
+  output_.publish(2, "build");
+  output_.publish(2, "build");
+  EXPECT_TRUE(is_whole());
+}
+
+TEST_P(OutputTest, AFaultOfTheStorageIsNoAbsenceAndNoDenial) {
+  write_all(1);
+  for (const uint32_t call : {SYS_getdents64, SYS_openat2}) {
+    with_failing(call, -1, ENOTCONN, [&] { EXPECT_THROW(output_of_run(1).publish(1, "build"), Outage); });
+  }
+  output_.publish(1, "build");
   EXPECT_TRUE(is_whole());
 }
 

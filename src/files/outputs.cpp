@@ -50,7 +50,7 @@ Output::Output(const Machine& machine, const Access& access, const Destination& 
     if (is_on_s3(destination.path)) {
       direct_ = drafts_on_s3(machine.s3(access), destination, cores);
     } else if (!machine.lanes) {
-      direct_ = drafts_in_folder(machine, access, destination, cores, direct_visit());
+      direct_ = storage_.blame([&] { return drafts_in_folder(machine, access, destination, cores, direct_visit()); });
     }
   });
 }

@@ -18,10 +18,20 @@ from testbed import NETWORK, Cluster, hung, isolated, wait_until, why_no_namespa
 import loomsplit as ls
 
 X = np.arange(1e6)
-DOUBLE = ls.trace(lambda x: {"y": ls.shard(x * 2, axis=0)}, x=X)
 NUMBERS = itertools.count()
 #: Less than storage may be silent, so a run that waits for another's fails the test.
 BYSTANDERS_SECONDS = 18
+
+
+def double_on_both(x):
+    outputs = {}
+    for device, name in enumerate("yz"):
+        with ls.device(device):
+            outputs[name] = x * 2 + device
+    return outputs
+
+
+DOUBLE = ls.trace(double_on_both, x=X)
 
 
 class User:
@@ -34,7 +44,8 @@ class User:
 
     def submit(self, place, reads=True):
         x = self.client.file(f"{place}/x.npy") if reads else X
-        return self.client.submit(DOUBLE, {"x": x}, outputs={"y": f"{place}/{next(NUMBERS)}.npy"}, workers=2)
+        outputs = {name: f"{place}/{next(NUMBERS)}.npy" for name in "yz"}
+        return self.client.submit(DOUBLE, {"x": x}, outputs=outputs, workers=2)
 
     def expect_a_quick_run(self):
         run = ThreadPoolExecutor().submit(lambda: expect_right(self.submit(self.folder)))
@@ -76,7 +87,7 @@ def check_outages(cluster, place, name, hanging_for):
         bob.expect_a_quick_run()
         for job in jobs:
             expect_right(job)
-            assert name in job.status()["failures"][0]["cause"]
+            assert name in str(job.status()["failures"]), job.report()
 
         with held_in_the_queue(cluster):
             jobs = [ada.submit(place, reads) for reads in (False, True)]

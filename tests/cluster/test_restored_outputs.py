@@ -1,14 +1,19 @@
 """Unfinished runs go on after a restore."""
 
-from issue_support import heavy_issue, reach
-from launch_support import API_PORT, PROGRAM, admin_login, machines, start
+import os
+
+import pytest
+from launch_support import API_PORT, PROGRAM, admin_login, eventually, machines, start
 from testbed import run
 
 import loomsplit as ls
 
 
-@heavy_issue(300)
-def test_restored_run_fails_on_its_own_output(tmp_path):
+def test_a_restored_run_knows_its_own_output(tmp_path):
+    try:
+        os.setxattr(tmp_path, "user.test", b"")
+    except OSError:
+        pytest.skip("it needs extended attributes")
     with machines(root := tmp_path / "cluster", 1, workers=1) as (coordinator, worker):
         start(coordinator, worker)
         (folder := tmp_path / "outputs").mkdir()
@@ -17,7 +22,7 @@ def test_restored_run_fails_on_its_own_output(tmp_path):
         job = client.submit(graph, {"k": 1.0}, outputs={"x": folder / "x.npy"})
         coordinator.copy_disk()
         job.wait(120)
-        reach(lambda: len(list(folder.iterdir())) == 1)
+        eventually(lambda: len(list(folder.iterdir())) == 1)
         worker.kill()
         coordinator.put_old_disk_back()
         run(PROGRAM, "recover", "--config", coordinator.folder / "node.toml")

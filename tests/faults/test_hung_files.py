@@ -87,7 +87,7 @@ def check_outages(cluster, place, name, hanging_for):
         bob.expect_a_quick_run()
         for job in jobs:
             expect_right(job)
-            assert name in str(job.status()["failures"]), job.report()
+            assert str(place) in job.status()["failures"][0]["cause"]
 
         with held_in_the_queue(cluster):
             jobs = [ada.submit(place, reads) for reads in (False, True)]

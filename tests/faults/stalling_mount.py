@@ -2,7 +2,6 @@
 
 import contextlib
 import errno
-import os
 import stat
 import struct
 import threading

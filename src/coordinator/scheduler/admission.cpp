@@ -5,7 +5,7 @@
 namespace loomsplit::coordinator {
 namespace {
 
-/// A user's small run passes their first, once that has waited so long for something other than room.
+/// A user's small run passes their first, once that has waited so long.
 constexpr Duration kSmallRunsPassAfter = std::chrono::seconds(1);
 /// Time enough for a run that has moved to have its new workers.
 constexpr Duration kBetweenMoves = std::chrono::seconds(1);
@@ -113,7 +113,8 @@ bool Admission::take_turn(Pass& pass, const Turn& turn) {
   const Instant now = context_.now();
   Try result = try_run(pass, turn.head);
   Head& head = heads_[turn.user];
-  if (head.run != turn.head || result.lack < Lack::workers) head = {turn.head, now, result.claim.demand.width};
+  if (head.run != turn.head || result.lack == Lack::nothing || result.lack == Lack::allowance) head = {turn.head, now};
+  if (result.lack == Lack::room) head.width = result.claim.demand.width;
   if (result.lack == Lack::workers && now - head.since >= kOverdue) {
     for (const RunId id : context_.queue.behind_head(turn.user, /*looks_far=*/true)) {
       if (result.lack == Lack::workers) result = try_run(pass, id);

@@ -34,7 +34,7 @@ class Admission {
   /// A user's first run while it waits.
   struct Head {
     RunId run = 0;
-    Instant since;       ///< Of its reservation, or of its wait for anything but room.
+    Instant since;       ///< Of its reservation, or else of its wait.
     uint32_t width = 0;  ///< If it lacks only room.
   };
   struct Pass {

@@ -16,7 +16,7 @@ void Comeback::note(const PlanPtr& plan, const std::vector<Team>& teams, bool is
   const bool is_strained = strain_of(*plan, teams) > 1;
   if (!is_strained || !last_ || last_->plan != plan) last_ = Seating::of(plan, teams);
   is_short_ = is_makeshift || is_strained || (full_ && plan->width() < full_->plan->width());
-  if (!is_short_ && !is_full(plan)) usable_when_full_ = context_.pool.roster(context_.now())->workers.size();
+  if (!is_short_ && !is_full(plan)) usable_when_full_ = usable();
   if (!is_short_) full_ = last_;
   crew_.clear();
   for (const Worker* worker : crew_of(teams)) crew_.push_back(worker->hello.id);
@@ -28,7 +28,7 @@ std::optional<Lineup> Comeback::redeal(const std::optional<Seating>& seating, co
   if (!lineup) return std::nullopt;
   const std::vector<Worker*> crew = crew_of(lineup->teams);
   const bool serves = crew.size() <= allowance && 2 * crew.size() >= lineup->plan->width() &&
-                      context_.pool.can_post(*lineup->plan, crew);
+                      context_.pool.can_post(lineup->plan->target, crew);
   return serves ? lineup : std::nullopt;
 }
 

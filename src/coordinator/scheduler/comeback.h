@@ -23,7 +23,8 @@ class Comeback {
   /// The full plan if it can have that with no strain, or else the last. It has no more workers than `allowance`.
   std::optional<Lineup> lineup(const Placement& placement, size_t allowance) const;
   /// Whether many more workers have come since its full plan began. A restart is then a chance to widen.
-  bool is_outgrown(const Placement& placement) const { return full_ && 4 * placement.usable() > 5 * usable_when_full_; }
+  bool is_outgrown() const { return full_ && 4 * usable() > 5 * usable_when_full_; }
+  PlanPtr last_plan() const { return last_ ? last_->plan : nullptr; }
   bool is_full(const PlanPtr& plan) const { return full_ && full_->plan == plan; }
   /// Null unless the last attempt has had to do with less.
   const CompiledPlan* missed_plan() const { return full_ && is_short_ ? full_->plan.get() : nullptr; }
@@ -41,6 +42,7 @@ class Comeback {
   std::optional<Lineup> redeal(const std::optional<Seating>& seating, const Placement& placement,
                                size_t allowance) const;
   std::vector<const Worker*> last_crew() const;
+  size_t usable() const { return context_.pool.roster(context_.now())->workers.size(); }
 
   Context& context_;
   const RunId run_;

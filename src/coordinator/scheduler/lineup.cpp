@@ -55,6 +55,24 @@ uint64_t taken_bytes(const Worker& worker, RunId run, const Placement& placement
          (own == worker.assignments.end() ? 0 : own->second.bytes);
 }
 
+/// Each rank takes the smallest workers that will do, on the first machine that has enough.
+std::vector<Team> seat_in_order(const Needs& needs, std::vector<Team> machines, const HasMemory& has_memory) {
+  for (Team& free : machines) std::ranges::stable_sort(free, {}, [](const Worker* one) { return one->hello.memory_bytes; });
+  std::vector<Team> teams;
+  for (const Needs::Rank& rank : needs.ranks) {
+    const auto suits = [&](const Worker* worker) { return has_memory(*worker, rank.bytes_each); };
+    const auto home = std::ranges::find_if(
+        machines, [&](const Team& free) { return std::ranges::count_if(free, suits) >= rank.team; });
+    if (home == machines.end()) return {};
+    Team& team = teams.emplace_back();
+    std::ranges::copy_if(*home, std::back_inserter(team), suits);
+    team.resize(rank.team);
+    for (Worker* member : team) std::erase(*home, member);
+    if (home->empty()) machines.erase(home);
+  }
+  return teams;
+}
+
 class Dealer {
  public:
   Dealer(const Seating& seating, RunId run, const Placement& placement)
@@ -282,6 +300,38 @@ bool has_room(const Lineup& lineup, RunId run, const Placement& placement) {
   return std::ranges::all_of(shares_of(*lineup.plan, all_ranks(*lineup.plan), lineup.teams), [&](const auto& entry) {
     return taken_bytes(*entry.first, run, placement) + entry.second.bytes <= entry.first->hello.memory_bytes;
   });
+}
+
+uint64_t room_for(RunId run, const Worker& worker, const Placement& placement) {
+  return worker.hello.memory_bytes - std::min(worker.hello.memory_bytes, taken_bytes(worker, run, placement));
+}
+
+Needs Needs::of(const CompiledPlan& plan) {
+  Needs needs{plan.target};
+  for (const RankPlan& rank : plan.ranks) needs.ranks.push_back({rank.team, rank.bytes_a_worker()});
+  return needs;
+}
+
+size_t Needs::width() const {
+  return std::transform_reduce(ranks.begin(), ranks.end(), size_t{0}, std::plus(), std::mem_fn(&Rank::team));
+}
+
+std::vector<Team> seat(const Needs& needs, const Placement& placement, const WorkerPool& pool,
+                       const HasMemory& has_memory) {
+  std::vector<Team> machines;
+  for (Worker* worker : placement.largest_first()) {
+    if (machines.empty() || machines.back().front()->machine != worker->machine) machines.emplace_back();
+    machines.back().push_back(worker);
+  }
+  const auto among = [&](std::vector<Team> some) {
+    std::vector<Team> teams = seat_in_order(needs, std::move(some), has_memory);
+    return !teams.empty() && pool.can_post(needs.target, crew_of(teams)) ? teams : std::vector<Team>();
+  };
+  if (needs.target.machine_count() > 1) return among(std::move(machines));
+  for (const Team& machine : machines) {
+    if (std::vector<Team> teams = among({machine}); !teams.empty()) return teams;
+  }
+  return {};
 }
 
 Seating Seating::of(PlanPtr plan, const std::vector<Team>& teams) {

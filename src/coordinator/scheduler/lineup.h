@@ -22,6 +22,28 @@ double slowdown_by(double strain, const CompiledPlan& plan);
 /// Whether the workers have the memory now, beside all but the run's own assignments.
 bool has_room(const Lineup& lineup, RunId run, const Placement& placement);
 
+/// What is free for it there, with its own assignment.
+uint64_t room_for(RunId run, const Worker& worker, const Placement& placement);
+
+/// All that decides whether a plan fits on some workers.
+struct Needs {
+  struct Rank {
+    uint32_t team = 1;
+    uint64_t bytes_each = 0;
+  };
+
+  static Needs of(const CompiledPlan& plan);
+  size_t width() const;
+
+  partition::Target target;
+  std::vector<Rank> ranks;
+};
+
+using HasMemory = std::function<bool(const Worker&, uint64_t bytes)>;
+/// Whole teams, by rank, or none if they don't fit. A plan for one machine stays on one.
+std::vector<Team> seat(const Needs& needs, const Placement& placement, const WorkerPool& pool,
+                       const HasMemory& has_memory);
+
 /// A lineup by its names, which outlast the workers.
 struct Seating {
   struct Bench {

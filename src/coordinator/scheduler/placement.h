@@ -55,6 +55,7 @@ class Placement {
   /// The mean of the runs that had workers when the pass began, or 1.
   double usual_width() const { return usual_width_; }
 
+  bool has_room(const Worker& worker, uint64_t bytes, SlotClass slot_class) const;
   /// In rank order, or none if too few have room. The least busy come first; among equals, the fewest machines.
   /// But it is the `preferred` workers, if there are some and they have room.
   std::vector<Worker*> choose(const Demand& demand, SlotClass slot_class, const std::vector<Worker*>& preferred = {});
@@ -86,7 +87,6 @@ class Placement {
   std::vector<Workers> likely_groups(const Demand& demand) const;
   std::optional<std::vector<RunId>> in_the_way(const Worker& worker, uint64_t bytes, const Ranking& may_go,
                                                bool express) const;
-  bool has_room(const Worker& worker, uint64_t bytes, SlotClass slot_class) const;
   bool has_room(const Worker& worker, uint64_t bytes, SlotClass slot_class, const Reserved& reserved) const;
 
   std::shared_ptr<Ground> ground_;

@@ -54,7 +54,8 @@ Planner::Planner(Context& context, RunId run, const Submission& submission, cons
 uint32_t Planner::widest(const Placement& placement) const {
   const size_t all = std::min<size_t>(wanted(), placement.usable()), quick = std::min(all, placement.quick());
   const bool gains = static_cast<double>(quick) * placement.slowdown() > static_cast<double>(all);
-  return gains && !chose_its_width() && !needs_slow_machines_ ? quick : all;
+  const bool insists = chose_its_width() && record().attempts == 0;
+  return gains && !insists && !needs_slow_machines_ ? quick : all;
 }
 
 /// A run that has lost a few of its workers needs one plan at most, and no new search.
@@ -141,21 +142,11 @@ bool Planner::lower_demands(const Demand& demand, const Placement& placement) {
   return true;
 }
 
-bool Planner::may_fit_with_absent(const Demand& demand) const {
-  WorkerPool& pool = context_.pool;
-  const LeastNeed least = least_need(*forecast(), demand);
-  const RosterPtr usable = pool.roster(context_.now());
-  uint64_t largest = 0;
-  size_t large_enough = 0;
-  bool could_gain = demand.width < wanted() && pool.all().size() > usable->workers.size();
-  for (const auto& [id, worker] : pool.all()) {
-    could_gain = could_gain || (worker.hello.memory_bytes >= least.on_each && !usable->contains(&worker));
-    largest = std::max(largest, worker.hello.memory_bytes);
-    if (worker.hello.memory_bytes >= demand.bytes) ++large_enough;
-  }
-  const uint64_t in_all = least.in_all / kMostSavedByWidth, known = pool.known_bytes(context_.now());
-  return pool.gathering() || large_enough >= demand.width || (pool.memory_bytes() < known && in_all <= known) ||
-         (could_gain && in_all / std::min<size_t>(wanted(), pool.all().size()) <= largest);
+bool Planner::may_fit_with_strangers(const Demand& demand) const {
+  const WorkerPool& pool = context_.pool;
+  const uint64_t known = pool.known_bytes(context_.now());
+  return pool.gathering() ||
+         (pool.memory_bytes() < known && least_need(*forecast(), demand).in_all / kMostSavedByWidth <= known);
 }
 
 Planner::Workers Planner::make_do(const Demand& best, Placement& placement, bool takes_any_width) const {
@@ -185,7 +176,7 @@ std::optional<Lineup> Planner::plan_at_hand(Placement& placement, size_t booked)
     if (own && (plan == own->plan || demand.width <= own_worth)) continue;
     const Workers workers = placement.choose(demand, SlotClass::restart);
     if (workers.empty() || !keeps_teams_whole(*plan, workers)) continue;
-    if (!context_.pool.can_post(*plan, workers)) continue;
+    if (!context_.pool.can_post(plan->target, workers)) continue;
     const std::vector<Team> teams = teams_as_planned(*plan, workers);
     return Lineup{plan, teams, strain_of(*plan, teams)};
   }
@@ -195,7 +186,6 @@ std::optional<Lineup> Planner::plan_at_hand(Placement& placement, size_t booked)
 /// Another plan has all workers load their inputs again. Under strain it can put that off until it has lost as much
 /// time, in the hope that the workers come back. But it has its unsaved work to redo first.
 bool Planner::is_worth_keeping(const Lineup& lineup) const {
-  if (lineup.strain == 1) return true;
   const CompiledPlan& plan = *lineup.plan;
   const double narrowing = plan.width() / static_cast<double>(crew_of(lineup.teams).size());
   const double lost = (slowdown_by(lineup.strain, plan) - slowdown_by(narrowing, plan)) *
@@ -205,7 +195,7 @@ bool Planner::is_worth_keeping(const Lineup& lineup) const {
 
 void Planner::foresee_restart(Placement& placement, const std::stop_token& stop) const {
   const Requester requester{record().user, stop, /*is_restart=*/true};
-  if (const auto lineup = comeback.lineup(placement, wanted()); lineup && is_worth_keeping(*lineup)) return;
+  if (kept_lineup(placement, wanted(), /*bears_strain=*/true)) return;
   const uint32_t width = widest(placement);
   const auto found = std::make_shared<ForecastPtr>(keeps_forecast_for(width) ? forecast() : nullptr);
   if (!*found) {

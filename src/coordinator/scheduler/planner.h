@@ -16,6 +16,18 @@ struct Offer {
   size_t sharers = 0;
   double slowdown = 1;           ///< By the slow machines that it can't do without.
   std::vector<Worker*> holders;  ///< Workers that hold the run's inputs, if they are as good as any others.
+  PlanPtr plan;                  ///< If only this one will do, with its teams whole.
+};
+
+/// What a restart on some workers could have. With neither, the run fits nowhere among them.
+struct Prospect {
+  std::optional<Lineup> lineup;              ///< Of a plan that is compiled.
+  std::optional<partition::Target> missing;  ///< Its plan may fit, and would be better.
+};
+
+enum class Counting : uint8_t {
+  free_memory,  ///< With what the run has now.
+  all_memory,
 };
 
 /// How many times longer it takes on workers that have so many other runs.
@@ -38,7 +50,8 @@ class Planner {
   /// The most workers that the run could use, and may have.
   uint32_t wanted() const { return std::min(most_workers_, *context_.limits_of(record().user).max_workers); }
   bool chose_its_width() const { return has_own_width_ && !tries_fewer_workers_; }
-  /// The workers that candidates are drawn from. Slow machines are left out if that gains.
+  /// The workers that candidates are drawn from. Slow machines are left out if that gains, though a run that
+  /// chose its width begins with it.
   uint32_t widest(const Placement& placement) const;
 
   /// For a run that waits for workers. If its forecast is out of date, this drops it, and gives the next one's target.
@@ -53,15 +66,23 @@ class Planner {
   partition::Target target_on(const Workers& workers, const Forecast& forecast) const;
   /// No workers are large enough for its best offer. Returns whether it had a preference left to give up.
   bool lower_demands(const Demand& demand, const Placement& placement);
-  /// Once it had none: whether workers that are away might bring the memory.
-  bool may_fit_with_absent(const Demand& demand) const;
-
+  /// Once it had none: whether workers that this scheduler has yet to meet might bring the memory.
+  bool may_fit_with_strangers(const Demand& demand) const;
   /// For a restart whose `best` workers are full: as many others as may have room now. It can move later.
   Workers make_do(const Demand& best, Placement& placement, bool takes_any_width) const;
   /// For a restart: a plan that is compiled already and nearly as good, with workers for it.
   std::optional<Lineup> plan_at_hand(Placement& placement, size_t booked) const;
-  /// Rather than any plan that is made for the workers that are left.
-  bool is_worth_keeping(const Lineup& lineup) const;
+
+  // These are in planner_prospects.cpp.
+
+  /// With which a restart keeps one of its plans. Nothing if it should have one for the workers that are there now.
+  std::optional<Lineup> kept_lineup(const Placement& placement, size_t allowance, bool bears_strain) const;
+  /// A restart falls back on this, so it neither fails nor waits for good where this has a lineup.
+  Prospect prospect(const Placement& placement, size_t allowance, Counting counting) const;
+  /// Compiles what a prospect was missing, unless it `is_trying`.
+  void try_target(const partition::Target& target, const Requester& requester);
+  bool is_trying() const { return (trying_ && !trying_->stop_requested()) || context_.now() < next_try_; }
+
   /// While it executes: compiles what it would need to restart in `placement`, or after the loss of a machine.
   void foresee_restart(Placement& placement, const std::stop_token& stop) const;
   void compile_standby(const CompiledPlan& own, const Workers& crew, const Requester& requester) const;
@@ -103,6 +124,7 @@ class Planner {
   /// It moves to the tuned plan once that is compiled.
   bool restarts_in_haste() const { return last_plan.is_slow_to_tune && !record().has_just_moved(); }
   bool keeps_forecast_for(uint32_t width) const;
+  bool is_worth_keeping(const Lineup& lineup) const;
   partition::Target target_to_forecast(const partition::Target& cluster, uint32_t width) const;
   void start_search_again(MemoryFloor floor);
 
@@ -112,6 +134,9 @@ class Planner {
   const bool has_own_width_;
   Outlook outlook_;
   bool has_new_forecast_ = false;
+  std::vector<Needs> tried_;               ///< For prospects. One that couldn't be compiled has no ranks.
+  std::optional<std::stop_token> trying_;  ///< The request for the next.
+  Instant next_try_;
 
   /// Plans are made for the workers' memory, so what follows holds only while the same ones are usable.
   ProcessMark known_among_ = 0;

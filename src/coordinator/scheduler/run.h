@@ -287,11 +287,12 @@ class Run {
   bool may_hear_of_holders() const;
   Try try_on(Placement& placement, const Terms& terms);
   bool fetch_forecast(Placement& placement);
-  Try settle_too_large(const Demand& demand, Placement& placement);
+  std::optional<Try> settle_too_large(Offer& offer, Placement& placement);
   Try take(const Offer& offer, Placement& placement, const Terms& terms);
   bool is_held_up_by_compiler() const;
   std::optional<Try> try_to_come_back(Placement& placement, uint32_t allowance);
   bool restart_with_plan_at_hand(Placement& placement);
+  bool restart_by_prospect(const Placement& placement);
   void restart_with(const Lineup& lineup, bool is_makeshift, const Placement& placement);
   void book(const std::vector<Worker*>& workers, SlotClass slot_class, const Placement& placement);
   void use_plan(const PlanPtr& plan, std::vector<Team> teams);
@@ -335,7 +336,9 @@ class Run {
   void move(phase::Stop::Purpose purpose, std::string reason);
   void leave(const protocol::WorkerId& worker, const std::string& cause);
   void heed_notice();
-  void leave_drained(uint64_t too_few_bytes = 0);
+  Prospect prospect_elsewhere() const;
+  void leave_drained();
+  bool has_nowhere_to_go() const;
   bool can_checkpoint() const;
   void begin_stop(phase::Stop::Purpose purpose, std::string reason, Duration patience);
   void call_off_stop();

@@ -28,51 +28,33 @@ void Run::heed_notice() {
   if (in<phase::Executing>()) leave((*stopping)->hello.id, "was stopped");
 }
 
-/// Workers with no more room than `too_few_bytes` have been tried, and won't do.
-void Run::leave_drained(uint64_t too_few_bytes) {
+/// Other runs may keep their memory for longer than this one needs to finish.
+Prospect Run::prospect_elsewhere() const {
+  const Placement sound(context_.pool, context_.pool.sound(context_.now(), id_), context_.policy);
+  return planner_->prospect(sound, context_.allowance_of(record().user, crew().size()), Counting::free_memory);
+}
+
+void Run::leave_drained() {
   if (context_.registry.cluster().drained.empty()) return;
   const auto drained = std::ranges::find_if(crew(), &Worker::drained);
-  if (drained == crew().end()) return;
-  const protocol::WorkerId worker = (*drained)->hello.id;
-  std::vector<Worker*> others = context_.pool.sound(context_.now(), id_);
-  if (others.empty()) return;
-  if (in<phase::Compiling>()) return wait_again();
+  if (drained == crew().end() || context_.pool.sound(context_.now(), id_).empty()) return;
+  if (in<phase::Compiling>() && (record().attempts == 0 || prospect_elsewhere().lineup)) return wait_again();
   if (!in<phase::Executing>() || !can_checkpoint() || may_hear_of_old_checkpoint()) return;
-  if (too_few_bytes == 0 && context_.now() < in<phase::Working>()->stays_until) return;
+  if (context_.now() < in<phase::Working>()->stays_until || planner_->is_trying()) return;
 
-  // Other runs may keep their memory for longer than this one needs to finish.
-  const auto room_on = [this](const Worker* other) { return other->room_for(id_); };
-  std::erase_if(others, [&](const Worker* other) { return room_on(other) <= too_few_bytes; });
-  if (others.empty()) return;
+  const auto [lineup, missing] = prospect_elsewhere();
+  if (missing) return planner_->try_target(*missing, requester());
+  in<phase::Working>()->stays_until = context_.now() + kLookAgainAfter;
+  if (!lineup) return;
+  leave((*drained)->hello.id, "was drained");
+  if (auto* stopping = in<phase::Stopping>()) stopping->stop.bytes_elsewhere = lineup->plan->most_memory_bytes();
+}
 
-  const auto leave_for = [this, worker](const CompiledPlan& plan) {
-    in<phase::Working>()->stays_until = context_.now() + kLookAgainAfter;
-    leave(worker, "was drained");
-    if (!in<phase::Stopping>()) return;
-    planner_->note_need(plan);
-    in<phase::Stopping>()->stop.elsewhere = {plan.width(), plan.most_memory_bytes()};
-  };
-  const auto has_the_memory = [&, bytes = attempt().plan().most_memory_bytes()](const Worker* other) {
-    return room_on(other) >= bytes;
-  };
-  const size_t allowed = planner_->wanted();
-  if (std::min<size_t>(std::ranges::count_if(others, has_the_memory), allowed) >= crew().size())
-    return leave_for(attempt().plan());
-
-  others.resize(std::min(others.size(), allowed));
-  partition::Target target = context_.pool.target_for(others);
-  target.use_every_worker = planner_->chose_its_width();
-  in<phase::Working>()->stays_until = Instant::max();
-  const uint64_t room = room_on(std::ranges::min(others, {}, room_on));
-  const auto on_plan = [this, leave_for, room, bytes = target.memory_bytes](const Result<PlanPtr>& result) {
-    in<phase::Working>()->stays_until = context_.now() + kLookAgainAfter;
-    if (!in<phase::Executing>() || std::ranges::none_of(crew(), &Worker::drained)) return;
-    const auto* plan = std::get_if<PlanPtr>(&result);
-    const uint64_t needed = plan != nullptr ? (*plan)->most_memory_bytes() : UINT64_MAX;
-    if (needed <= room) return leave_for(**plan);
-    leave_drained(std::min(bytes, needed - 1));  // A plan is made for the memory of its smallest worker.
-  };
-  context_.plans.plan(planner_->source, target, requester(), in_this_phase(on_plan));
+/// Other machines may have been drained or filled since it was told to stop, and it can't go back to a drained one.
+bool Run::has_nowhere_to_go() const {
+  if (in<phase::Working>()->has_notice) return false;
+  if (std::ranges::any_of(crew(), &Worker::drained)) return !prospect_elsewhere().lineup;
+  return in<phase::Stopping>()->stop.purpose == phase::Stop::Purpose::move && context_.pool.usable(context_.now()).empty();
 }
 
 }  // namespace loomsplit::coordinator

@@ -71,7 +71,7 @@ struct Stop {
   std::string reason;
   Instant began;
   Instant deadline;
-  Demand elsewhere;                  ///< What it needs, if a drain makes it move.
+  uint64_t bytes_elsewhere = 0;      ///< What it needs on each worker, if a drain makes it move.
   std::optional<Instant> paused_at;  ///< It has its checkpoint, and keeps its workers until that is safe.
 
   bool is_voluntary() const { return purpose <= Purpose::set_aside; }

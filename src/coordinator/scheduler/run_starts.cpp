@@ -9,6 +9,15 @@ namespace {
 /// A worker tells of its copies just after it has joined.
 constexpr Duration kForNewsOfCopies = std::chrono::milliseconds(500);
 
+/// See `Placement::choose`.
+std::vector<Worker*> choose(const Offer& offer, Placement& placement, const WorkerPool& pool, SlotClass slot_class,
+                            const std::vector<Worker*>& preferred = {}) {
+  if (!offer.plan) return placement.choose(offer.demand, slot_class, preferred);
+  return crew_of(seat(Needs::of(*offer.plan), placement, pool, [&](const Worker& worker, uint64_t bytes) {
+    return placement.has_room(worker, bytes, slot_class);
+  }));
+}
+
 }  // namespace
 
 Try Run::try_to_start(Placement& placement, const Terms& terms) {
@@ -48,9 +57,12 @@ Try Run::try_on(Placement& placement, const Terms& terms) {
     const Demand narrower{allowance, planner_->needed_bytes(allowance), offer.demand.one_machine};
     if (placement.large_enough(narrower) >= allowance) offer = {narrower};
   }
-  if (offer.demand.width > (restarting() ? left : spare))
-    return {Lack::allowance, fmt::format("its user may use at most {} workers at once", allowed)};
-  if (placement.large_enough(offer.demand) < offer.demand.width) return settle_too_large(offer.demand, placement);
+  const auto is_allowed = [&] { return offer.demand.width <= (restarting() ? left : spare); };
+  if (is_allowed() && placement.large_enough(offer.demand) < offer.demand.width) {
+    if (const std::optional<Try> result = settle_too_large(offer, placement)) return *result;
+  }
+  if (!is_allowed() && restarting() && was_drained_ && restart_by_prospect(placement)) return {Lack::nothing};
+  if (!is_allowed()) return {Lack::allowance, fmt::format("its user may use at most {} workers at once", allowed)};
   return take(offer, placement, terms);
 }
 
@@ -59,16 +71,16 @@ std::optional<Try> Run::try_to_come_back(Placement& placement, uint32_t allowanc
   Comeback& comeback = planner_->comeback;
   if (!restarting()) comeback.forget();
   if (!restarting() || may_hear_of_holders()) return std::nullopt;
-  const std::optional<Lineup> lineup = comeback.lineup(placement, allowance);
-  const bool is_whole = lineup && lineup->strain == 1;
+  const std::optional<Lineup> dealt = comeback.lineup(placement, allowance);
+  const bool is_whole = dealt && dealt->strain == 1;
   if (!comeback.doubted(lost_workers_at_).empty()) return Try{.reason = "more of its workers may have failed"};
   if (!is_whole && comeback.expects_return(lost_workers_at_)) {
     planner_->foresee_restart(placement, foreseen_.token());
     return Try{.reason = "a worker is starting again"};
   }
   const bool has_chosen_to_move = record().has_just_moved() && !planner_->forced_moves.contains(record().attempts);
-  if (!lineup || (comeback.is_outgrown(placement) && lineup->plan->width() < planner_->wanted())) return std::nullopt;
-  if (!(has_chosen_to_move ? is_whole : planner_->is_worth_keeping(*lineup))) return std::nullopt;
+  const std::optional<Lineup> lineup = planner_->kept_lineup(placement, allowance, !has_chosen_to_move);
+  if (!lineup) return std::nullopt;
   if (!has_room(*lineup, id_, placement)) {
     if (context_.now() - lost_workers_at_ >= kOverdue) return std::nullopt;
     return Try{.reason = "its workers are freeing its last attempt's memory"};
@@ -92,21 +104,37 @@ bool Run::fetch_forecast(Placement& placement) {
   return planner_->forecast() != nullptr;
 }
 
-Try Run::settle_too_large(const Demand& demand, Placement& placement) {
+/// Nothing if it has replaced the offer with one that fits.
+std::optional<Try> Run::settle_too_large(Offer& offer, Placement& placement) {
+  const Demand demand = offer.demand;
   if (planner_->lower_demands(demand, placement)) {
     context_.admission_due = true;
-    return {};
+    return Try{};
   }
   // The plan that it had may have been made for other measurements of the links.
-  if (restarting() && restart_with_plan_at_hand(placement)) return {Lack::nothing};
+  if (restarting() && (restart_with_plan_at_hand(placement) || restart_by_prospect(placement))) return Try{Lack::nothing};
+  Prospect prospect = planner_->prospect(placement, planner_->wanted(), Counting::all_memory);
+  if (prospect.lineup) {
+    const PlanPtr& plan = prospect.lineup->plan;
+    offer = {.demand = {plan->width(), plan->most_memory_bytes(), plan->target.machine_count() == 1}, .plan = plan};
+    return std::nullopt;
+  }
+  if (!prospect.missing && placement.usable() < context_.pool.all().size()) {
+    const Placement with_absent(context_.pool, context_.pool.ordered(), context_.policy);
+    prospect = planner_->prospect(with_absent, planner_->wanted(), Counting::all_memory);
+  }
+  if (prospect.missing && !prospect.lineup) {
+    planner_->try_target(*prospect.missing, requester());
+    return Try{.reason = "it is being compiled"};
+  }
   uint64_t largest = 0;
   for (const auto& [id, worker] : context_.pool.all()) largest = std::max(largest, worker.hello.memory_bytes);
   const std::string need = fmt::format(
       "it needs {} of memory on each of {} workers, even with windows of 1, and {} have that much (the largest has {})",
       in_mebibytes(demand.bytes), demand.width, placement.large_enough(demand), in_mebibytes(largest));
-  if (planner_->may_fit_with_absent(demand)) return {Lack::workers, need + "; it waits for more workers"};
+  if (prospect.lineup || planner_->may_fit_with_strangers(demand)) return Try{Lack::workers, need + "; it waits for more workers"};
   end(RunState::failed, need, /*resumable=*/true);
-  return {Lack::nothing};
+  return Try{Lack::nothing};
 }
 
 Try Run::take(const Offer& offer, Placement& placement, const Terms& terms) {
@@ -122,12 +150,15 @@ Try Run::take(const Offer& offer, Placement& placement, const Terms& terms) {
 
   const SlotClass usual = restarting() ? SlotClass::restart : SlotClass::normal;
   SlotClass slot_class = usual;
-  std::vector<Worker*> workers = placement.choose(demand, usual, offer.holders);
+  std::vector<Worker*> workers = choose(offer, placement, context_.pool, usual, offer.holders);
   if (workers.empty() && restarting()) {
     lacks_room_since_ = claim.since;
-    workers = planner_->make_do(demand, placement, now - claim.since >= kOverdue);
+    const bool is_overdue = now - claim.since >= kOverdue;
+    if (!offer.plan) workers = planner_->make_do(demand, placement, is_overdue);
+    const bool takes_anything = is_overdue || (was_drained_ && !placement.is_freeing_memory());
+    if (workers.empty() && takes_anything && restart_by_prospect(placement)) return {Lack::nothing};
   }
-  if (workers.empty() && claim.may_go_express) workers = placement.choose(demand, slot_class = SlotClass::express);
+  if (workers.empty() && claim.may_go_express) workers = choose(offer, placement, context_.pool, slot_class = SlotClass::express);
   if (workers.empty()) {
     if (terms.standing == Standing::first) lacks_room_since_ = claim.since;
     if (restarting()) {
@@ -140,7 +171,7 @@ Try Run::take(const Offer& offer, Placement& placement, const Terms& terms) {
   if (slot_class == SlotClass::normal && claim.stays_put && !terms.set_aside.empty()) {
     Placement after_them = placement;
     for (const Claim& theirs : terms.set_aside) after_them.reserve(theirs.demand);
-    workers = after_them.choose(demand, slot_class);
+    workers = choose(offer, after_them, context_.pool, slot_class);
     if (workers.empty()) return {.reason = "it has no checkpoints, so runs that were set aside get the room first"};
   }
   book(workers, slot_class, placement);
@@ -149,8 +180,12 @@ Try Run::take(const Offer& offer, Placement& placement, const Terms& terms) {
     if (problem != nullptr) return stumble(*problem, "compiling");
     use_plan(std::get<PlanPtr>(result), teams_as_planned(*std::get<PlanPtr>(result), crew()));
   };
-  context_.plans.plan(planner_->source, planner_->target_on(workers, *planner_->forecast()), requester(),
-                      in_this_phase(use));
+  if (offer.plan) {
+    use(offer.plan);
+  } else {
+    context_.plans.plan(planner_->source, planner_->target_on(workers, *planner_->forecast()), requester(),
+                        in_this_phase(use));
+  }
   return {Lack::nothing};
 }
 
@@ -183,6 +218,12 @@ bool Run::restart_with_plan_at_hand(Placement& placement) {
                             8 * workers.size() < size_t{7} * record().workers;
   restart_with(*lineup, is_makeshift, placement);
   return true;
+}
+
+bool Run::restart_by_prospect(const Placement& placement) {
+  const auto lineup = planner_->prospect(placement, context_.allowance_of(record().user), Counting::free_memory).lineup;
+  if (lineup) restart_with(*lineup, /*is_makeshift=*/false, placement);
+  return lineup.has_value();
 }
 
 void Run::restart_with(const Lineup& lineup, bool is_makeshift, const Placement& placement) {

@@ -106,7 +106,7 @@ void Run::begin_stop(Purpose purpose, std::string reason, Duration patience) {
 Level Run::level_to_leave() const {
   const phase::Stopping& stopping = *in<phase::Stopping>();
   const bool stays_in_memory =
-      stopping.stop.purpose == Purpose::move && planner_->leaves_room_for_copies(stopping.stop.elsewhere.bytes);
+      stopping.stop.purpose == Purpose::move && planner_->leaves_room_for_copies(stopping.stop.bytes_elsewhere);
   return stays_in_memory ? Level::quick : Level::durable;
 }
 
@@ -126,7 +126,7 @@ void Run::tend_stop() {
   const std::optional<bool> is_safe = checkpoints_->has_secured_pause(level_to_leave());
   if (!is_safe) return;
   time_to_secure_ = now - *stopping->stop.paused_at;
-  if (*is_safe) return finish_stop();
+  if (*is_safe) return has_nowhere_to_go() ? call_off_stop() : finish_stop();
   context_.host.note(fmt::format("run {} stays where it is, since its state can't be saved", id_));
   in<phase::Working>()->stays_until = now + kRetryAfter + kStintsAMove * time_to_secure_;
   in<phase::Working>()->stint->forget_lap();
@@ -156,14 +156,7 @@ bool Run::weigh_checkpoint(const CheckpointLedger::Gathered& gathered) {
   if (!std::ranges::all_of(attempt().loops_under_way().since, is_saved)) return false;
 
   if (!stopping->stop.is_voluntary() || stopping->has_notice) return true;
-  // Other machines may have been drained or filled meanwhile, and a run can't go back to its own.
-  const Demand& wanted = stopping->stop.elsewhere;
-  const auto has_room = [&](const Worker* other) { return other->room_for(id_) >= wanted.bytes; };
-  const bool has_lost_room =
-      stopping->stop.purpose == Purpose::move &&
-      (context_.pool.usable(context_.now()).empty() ||
-       std::cmp_less(std::ranges::count_if(context_.pool.sound(context_.now(), id_), has_room), wanted.width));
-  if (!has_lost_room && gathered.span.to >= kStintsAMove * redo) return true;
+  if (!has_nowhere_to_go() && gathered.span.to >= kStintsAMove * redo) return true;
   call_off_stop();
   return false;
 }
@@ -206,8 +199,10 @@ void Run::record_move(bool set_aside, const std::string& reason) {
   RunRecord& record = context_.registry.edit(id_);
   if (!planner_->forced_moves.contains(record.attempts)) {
     // It wants another plan, unless spare workers can stand in for slow ones.
-    if (std::ranges::max(crew(), {}, &Worker::slowdown)->slowdown == 1) planner_->comeback.forget_last();
-    if (!planner_->last_plan.is_makeshift && !in<phase::Working>()->stint->is_strained())
+    const bool is_slowed = std::ranges::max(crew(), {}, &Worker::slowdown)->slowdown > 1;
+    if (!is_slowed) planner_->comeback.forget_last();
+    const bool wants_its_width_back = is_slowed && planner_->chose_its_width();
+    if (!wants_its_width_back && !planner_->last_plan.is_makeshift && !in<phase::Working>()->stint->is_strained())
       planner_->comeback.forget_full();
   }
   add_latest(record.moves, {record.attempts, set_aside, reason, context_.host.date()});

@@ -11,15 +11,17 @@ double per_share(const Context& context, const std::string& user, double workers
   return workers / *context.limits_of(user).share;
 }
 
-/// The other user mustn't then have the same right, or the two would keep changing places.
+/// The other user mustn't at once have the same right, or the two would keep changing places. Past use shifts slowly.
 bool goes_before(Context& context, const Claim& waiter, const std::string& other) {
   if (waiter.user == other) return false;
   const Slots& slots = context.slots;
-  if (const uint32_t held = slots.held(waiter.user); held > 0) {
-    return per_share(context, waiter.user, held + waiter.demand.width) < per_share(context, other, slots.held(other));
-  }
   const auto usage = [&](const std::string& user) { return per_share(context, user, slots.usage(user)); };
-  return context.registry.at(waiter.run).attempts == 0 || usage(waiter.user) < usage(other);
+  const bool has_used_less = usage(waiter.user) < usage(other);
+  const uint32_t held = slots.held(waiter.user);
+  if (held == 0) return context.registry.at(waiter.run).attempts == 0 || has_used_less;
+  const double others = per_share(context, other, slots.held(other));
+  return per_share(context, waiter.user, held + waiter.demand.width) < others ||
+         (per_share(context, waiter.user, held) < others && has_used_less);
 }
 
 Placement::Ranking victims_for(Context& context, const Claim& waiter, const std::vector<Run*>& running) {

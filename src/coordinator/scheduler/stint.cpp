@@ -114,7 +114,8 @@ std::optional<Offer> Stint::best_offer(Placement& placement) {
   Offer offer = planner_.best_offer(*outlook_.forecast, placement, /*has_workers=*/true);
   Demand& demand = offer.demand;
   demand.bytes = std::max(demand.bytes, offer.candidate->prediction.memory_bytes);
-  if ((planner_.chose_its_width() && demand.width < crew_.size() && !planner_.last_plan.is_makeshift) ||
+  const bool keeps_its_width = planner_.chose_its_width() && !planner_.last_plan.is_makeshift && !is_on_grey_machine();
+  if ((keeps_its_width && demand.width < crew_.size()) ||
       demand.width > context_.allowance_of(record().user, crew_.size()) || !offer.candidate->fits() ||
       !placement.in_the_way(demand, {{record().id, 0}}))
     return std::nullopt;
@@ -159,8 +160,8 @@ bool Stint::should_return(const Placement& placement, Duration cost) const {
   if (full == &attempt_.plan()) time.loading /= wanted.machines;
   if (gain * lasting < kClearlyRepaid * seconds_to_move(time, cost)) return false;
 
-  const auto lineup = planner_.comeback.lineup(placement, context_.allowance_of(record().user, crew_.size()));
-  if (!lineup || lineup->plan.get() != full || lineup->strain > 1) return false;
+  const auto lineup = planner_.kept_lineup(placement, context_.allowance_of(record().user, crew_.size()), /*bears_strain=*/false);
+  if (!lineup || lineup->plan.get() != full) return false;
   const Roster sound(context_.pool.sound(context_.now(), record().id));
   return std::ranges::all_of(crew_of(lineup->teams), std::bind_front(&Roster::contains, &sound));
 }

@@ -117,11 +117,6 @@ uint64_t Worker::planned_bytes() const {
   return total;
 }
 
-uint64_t Worker::room_for(RunId run) const {
-  const auto own = assignments.find(run);
-  return free_bytes() + (own == assignments.end() ? 0 : own->second.bytes);
-}
-
 std::string_view Worker::state() const {
   if (!connected() || stuck) return "lost";
   const bool free = assignments.empty() && leaving.empty();

@@ -135,8 +135,6 @@ struct Worker {
   size_t load() const;
   uint64_t planned_bytes() const;
   uint64_t free_bytes() const { return hello.memory_bytes - std::min(hello.memory_bytes, planned_bytes()); }
-  /// What is free once that run has left.
-  uint64_t room_for(RunId run) const;
   std::string_view state() const;
   protocol::Peer as_peer(plan::Rank rank) const {
     return {rank, hello.id, hello.incarnation, hello.machine, hello.address, hello.place};
@@ -245,9 +243,9 @@ class WorkerPool {
   std::map<uint32_t, partition::Route>& routes() { return routes_; }
   /// The machines are numbered in the order given.
   partition::Target target_for(const std::vector<Worker*>& workers) const;
-  /// Whether they share the memory for the plan's bulletin, if it has one.
-  bool can_post(const CompiledPlan& plan, const std::vector<Worker*>& workers) const {
-    return !plan.target.has_bulletin() || target_for(workers).within_machine == partition::kSharedMemory;
+  /// Whether they share the memory for the bulletin of a plan for that target, if it has one.
+  bool can_post(const partition::Target& target, const std::vector<Worker*>& workers) const {
+    return !target.has_bulletin() || target_for(workers).within_machine == partition::kSharedMemory;
   }
   /// The same object as last time for so many workers, if it is equal.
   std::shared_ptr<const partition::Target> shared_target_for(const std::vector<Worker*>& workers);

@@ -78,7 +78,7 @@ BY_PROMISE = {
         }, unit=("coordinator_test", "Preserving.*")),
         Mutant("stop_at_any_checkpoint", SCHEDULER + "run_stops.cpp", {
             "redo > kNegligibleRedo &&": "false &&",
-            "!has_lost_room && gathered.span.to >= kStintsAMove * redo": "!has_lost_room",
+            " && gathered.span.to >= kStintsAMove * redo) return": ") return",
         }, "cluster", seed=1049),
     ],
     "ends_rightly": [

@@ -57,7 +57,8 @@ uint64_t taken_bytes(const Worker& worker, RunId run, const Placement& placement
 
 /// Each rank takes the smallest workers that will do, on the first machine that has enough.
 std::vector<Team> seat_in_order(const Needs& needs, std::vector<Team> machines, const HasMemory& has_memory) {
-  for (Team& free : machines) std::ranges::stable_sort(free, {}, [](const Worker* one) { return one->hello.memory_bytes; });
+  for (Team& free : machines)
+    std::ranges::stable_sort(free, {}, [](const Worker* one) { return one->hello.memory_bytes; });
   std::vector<Team> teams;
   for (const Needs::Rank& rank : needs.ranks) {
     const auto suits = [&](const Worker* worker) { return has_memory(*worker, rank.bytes_each); };

@@ -79,8 +79,8 @@ class Planner {
   std::optional<Lineup> kept_lineup(const Placement& placement, size_t allowance, bool bears_strain) const;
   /// A restart falls back on this, so it neither fails nor waits for good where this has a lineup.
   Prospect prospect(const Placement& placement, size_t allowance, Counting counting) const;
-  /// Compiles what a prospect was missing, unless it `is_trying`.
-  void try_target(const partition::Target& target, const Requester& requester);
+  /// Compiles what a prospect was missing, unless it `is_trying`. It may call `then` before it returns.
+  void try_target(const partition::Target& target, const Requester& requester, std::function<void()> then);
   bool is_trying() const { return (trying_ && !trying_->stop_requested()) || context_.now() < next_try_; }
 
   /// While it executes: compiles what it would need to restart in `placement`, or after the loss of a machine.

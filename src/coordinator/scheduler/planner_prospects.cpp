@@ -33,7 +33,8 @@ Prospect Planner::prospect(const Placement& placement, size_t allowance, Countin
   const auto seats = [&](const Needs& needs) {
     if (needs.width() > allowance) return std::vector<Team>();
     return seat(needs, placement, context_.pool, [&](const Worker& worker, uint64_t bytes) {
-      return bytes <= (counting == Counting::all_memory ? worker.hello.memory_bytes : room_for(run_, worker, placement));
+      return bytes <=
+             (counting == Counting::all_memory ? worker.hello.memory_bytes : room_for(run_, worker, placement));
     });
   };
   const auto line_up = [&](const PlanPtr& plan) -> std::optional<Lineup> {
@@ -55,14 +56,16 @@ Prospect Planner::prospect(const Placement& placement, size_t allowance, Countin
   std::ranges::stable_sort(at_hand, std::greater{}, &CompiledPlan::width);
   for (Workers large = placement.largest_first(); !large.empty() && !missing;) {
     uint64_t least_needed = UINT64_MAX;
-    Workers workers(large.begin(), large.begin() + std::min<ptrdiff_t>({std::ssize(large), wanted(), static_cast<ptrdiff_t>(allowance)}));
+    Workers workers(large.begin(), large.begin() + std::min<ptrdiff_t>({std::ssize(large), wanted(),
+                                                                        static_cast<ptrdiff_t>(allowance)}));
     for (; !workers.empty() && !missing; narrow(workers)) {
       partition::Target target = partition::first_workers(context_.pool.target_for(workers), workers.size());
       target.use_every_worker = has_own_width_;
       for (const PlanPtr& plan : at_hand) {
         if (have_one_shape(plan->target, target) && (lineup = line_up(plan))) return prospect;
       }
-      const auto tried = std::ranges::find_if(tried_, [&](const Needs& one) { return have_one_shape(one.target, target); });
+      const auto tried =
+          std::ranges::find_if(tried_, [&](const Needs& one) { return have_one_shape(one.target, target); });
       // One that would fit has left the cache.
       if (tried == tried_.end() || !seats(*tried).empty()) {
         missing = context_.plans.plan_like(source, target);
@@ -86,19 +89,20 @@ Prospect Planner::prospect(const Placement& placement, size_t allowance, Countin
   return prospect;
 }
 
-void Planner::try_target(const partition::Target& target, const Requester& requester) {
+void Planner::try_target(const partition::Target& target, const Requester& requester, std::function<void()> then) {
   constexpr Duration kRetryAfter = std::chrono::seconds(1);
   if (is_trying()) return;
   trying_ = requester.stop;
   next_try_ = context_.now() + kRetryAfter;
-  context_.plans.plan(source, target, requester, [this, target](const Result<PlanPtr>& result) {
+  context_.plans.plan(source, target, requester, [this, target, then = std::move(then)](const Result<PlanPtr>& result) {
     trying_.reset();
     const auto* plan = std::get_if<PlanPtr>(&result);
     if (plan == nullptr && std::get<Problem>(result).kind == ErrorKind::unavailable) return;
-    const bool is_news = std::erase_if(tried_, [&](const Needs& one) { return have_one_shape(one.target, target); }) == 0;
-    tried_.push_back(plan != nullptr ? Needs::of(**plan) : Needs{target});
+    const bool is_news =
+        std::erase_if(tried_, [&](const Needs& one) { return have_one_shape(one.target, target); }) == 0;
+    tried_.emplace_back(plan != nullptr ? Needs::of(**plan) : Needs()).target = target;
     if (is_news) next_try_ = {};
-    context_.admission_due = true;
+    then();
   });
 }
 

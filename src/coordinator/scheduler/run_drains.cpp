@@ -43,7 +43,7 @@ void Run::leave_drained() {
   if (context_.now() < in<phase::Working>()->stays_until || planner_->is_trying()) return;
 
   const auto [lineup, missing] = prospect_elsewhere();
-  if (missing) return planner_->try_target(*missing, requester());
+  if (missing) return planner_->try_target(*missing, requester(), in_this_phase([this] { leave_drained(); }));
   in<phase::Working>()->stays_until = context_.now() + kLookAgainAfter;
   if (!lineup) return;
   leave((*drained)->hello.id, "was drained");
@@ -54,7 +54,8 @@ void Run::leave_drained() {
 bool Run::has_nowhere_to_go() const {
   if (in<phase::Working>()->has_notice) return false;
   if (std::ranges::any_of(crew(), &Worker::drained)) return !prospect_elsewhere().lineup;
-  return in<phase::Stopping>()->stop.purpose == phase::Stop::Purpose::move && context_.pool.usable(context_.now()).empty();
+  return in<phase::Stopping>()->stop.purpose == phase::Stop::Purpose::move &&
+         context_.pool.usable(context_.now()).empty();
 }
 
 }  // namespace loomsplit::coordinator

@@ -112,7 +112,8 @@ std::optional<Try> Run::settle_too_large(Offer& offer, Placement& placement) {
     return Try{};
   }
   // The plan that it had may have been made for other measurements of the links.
-  if (restarting() && (restart_with_plan_at_hand(placement) || restart_by_prospect(placement))) return Try{Lack::nothing};
+  if (restarting() && (restart_with_plan_at_hand(placement) || restart_by_prospect(placement)))
+    return Try{Lack::nothing};
   Prospect prospect = planner_->prospect(placement, planner_->wanted(), Counting::all_memory);
   if (prospect.lineup) {
     const PlanPtr& plan = prospect.lineup->plan;
@@ -124,7 +125,7 @@ std::optional<Try> Run::settle_too_large(Offer& offer, Placement& placement) {
     prospect = planner_->prospect(with_absent, planner_->wanted(), Counting::all_memory);
   }
   if (prospect.missing && !prospect.lineup) {
-    planner_->try_target(*prospect.missing, requester());
+    planner_->try_target(*prospect.missing, requester(), [this] { context_.admission_due = true; });
     return Try{.reason = "it is being compiled"};
   }
   uint64_t largest = 0;
@@ -132,7 +133,8 @@ std::optional<Try> Run::settle_too_large(Offer& offer, Placement& placement) {
   const std::string need = fmt::format(
       "it needs {} of memory on each of {} workers, even with windows of 1, and {} have that much (the largest has {})",
       in_mebibytes(demand.bytes), demand.width, placement.large_enough(demand), in_mebibytes(largest));
-  if (prospect.lineup || planner_->may_fit_with_strangers(demand)) return Try{Lack::workers, need + "; it waits for more workers"};
+  if (prospect.lineup || planner_->may_fit_with_strangers(demand))
+    return Try{Lack::workers, need + "; it waits for more workers"};
   end(RunState::failed, need, /*resumable=*/true);
   return Try{Lack::nothing};
 }
@@ -158,7 +160,8 @@ Try Run::take(const Offer& offer, Placement& placement, const Terms& terms) {
     const bool takes_anything = is_overdue || (was_drained_ && !placement.is_freeing_memory());
     if (workers.empty() && takes_anything && restart_by_prospect(placement)) return {Lack::nothing};
   }
-  if (workers.empty() && claim.may_go_express) workers = choose(offer, placement, context_.pool, slot_class = SlotClass::express);
+  if (workers.empty() && claim.may_go_express)
+    workers = choose(offer, placement, context_.pool, slot_class = SlotClass::express);
   if (workers.empty()) {
     if (terms.standing == Standing::first) lacks_room_since_ = claim.since;
     if (restarting()) {

@@ -160,7 +160,8 @@ bool Stint::should_return(const Placement& placement, Duration cost) const {
   if (full == &attempt_.plan()) time.loading /= wanted.machines;
   if (gain * lasting < kClearlyRepaid * seconds_to_move(time, cost)) return false;
 
-  const auto lineup = planner_.kept_lineup(placement, context_.allowance_of(record().user, crew_.size()), /*bears_strain=*/false);
+  const auto lineup =
+      planner_.kept_lineup(placement, context_.allowance_of(record().user, crew_.size()), /*bears_strain=*/false);
   if (!lineup || lineup->plan.get() != full) return false;
   const Roster sound(context_.pool.sound(context_.now(), record().id));
   return std::ranges::all_of(crew_of(lineup->teams), std::bind_front(&Roster::contains, &sound));

@@ -1,76 +1,14 @@
+#include "unit/coordinator/moves.h"
+
 #include <random>
 
 #include "protocol/replay_buffer.h"
-#include "unit/coordinator/world.h"
 
 namespace loomsplit::coordinator {
 namespace {
 
 using ::testing::Not;
 using ::testing::SizeIs;
-
-/// Every run has 100 ms of work an iteration, which its workers share equally. They wait for the slowest.
-class Moves : public ::testing::Test {
- protected:
-  static Job heavy(uint32_t devices, std::string user = "ann") {
-    return {.devices = devices, .work_us = 1e5, .user = std::move(user)};
-  }
-
-  World& start(size_t workers, Policy policy = {}, size_t per_machine = 1) {
-    iterations_.clear();
-    slowdown.assign(workers, 1);
-    link.assign(workers, 1);
-    return world_.emplace(workers, policy, per_machine);
-  }
-
-  void work(Duration duration) {
-    World& world = *world_;
-    for (; duration > Duration{}; duration -= kTick) {
-      for (const auto& [run, record] : world.records) iterate(run);
-      world.pass(kTick);
-      for (size_t i = 0; i < world.workers.size(); ++i) answer(i);
-    }
-  }
-
-  std::vector<double> slowdown, link;  ///< By worker.
-  bool takes_checkpoints = true;
-  LoopId loop_under_way = kInner;  ///< Predictions are of the inner one.
-  double wait_a_worker = 0;        ///< Which no prediction knows of.
-
- private:
-  void iterate(RunId run) {
-    World& world = *world_;
-    const std::vector<size_t> crew = world.crew(run);
-    if (crew.empty()) return;
-    const auto width = static_cast<double>(crew.size());
-    double iteration = 0;
-    for (const size_t i : crew) iteration = std::max(iteration, 0.1 / width * slowdown[i] * link[i]);
-    iteration += wait_a_worker * width;
-    const protocol::AttemptId attempt = world.order(run).attempt;
-    const double done = iterations_[attempt] += 0.1 / iteration;
-    for (const size_t i : crew) {
-      protocol::AttemptPulse& pulse = world.workers[i].pulses[attempt];
-      pulse = {attempt, true, {.loops = {{loop_under_way, 0, static_cast<uint64_t>(done)}}}, pulse.effort};
-      pulse.effort.elapsed += 0.1;
-      pulse.effort.computing += 0.1 * (0.1 / width * slowdown[i]) / iteration;
-    }
-  }
-
-  void answer(size_t i) {
-    World& world = *world_;
-    for (const RunId run : std::exchange(world.workers[i].stopping, {})) {
-      if (takes_checkpoints) world.checkpoint(run, {kOuter, {}, ++saved_});
-    }
-    while (std::exchange(world.workers[i].probed, false)) {
-      world.pause_scheduler(from_seconds(world.workers[i].probed_bytes > 0 ? link[i] * 1e-3 : 1e-4));
-      world.say(i, protocol::ProbeHeard{});
-    }
-  }
-
-  std::optional<World> world_;
-  std::map<protocol::AttemptId, double> iterations_;
-  int64_t saved_ = 0;
-};
 
 TEST_F(Moves, ALongRunMakesWayAtADurableCheckpointAndComesBack) {
   World& world = start(2, exclusive(), 2);
@@ -440,124 +378,47 @@ TEST_F(Moves, TwoLongRunsThatDoNotFitTogetherTakeLongTurns) {
   }
 }
 
-TEST_F(Moves, ADrainMovesARunAtACheckpoint) {
-  World& world = start(2);
-  const RunId run = world.submit(heavy(2));
-  work(5s);
-  world.ask(call::Drain{"m0"});
-  work(1s);
-  EXPECT_THAT(world.crew(run), ElementsAre(1));
-  EXPECT_THAT(world.order(run).resumes, SizeIs(1));
-  EXPECT_THAT(world.record(run).failures, IsEmpty());
-}
-
-TEST_F(Moves, ADrainedRunLeavesOutAWorkerThatIsTooSmall) {
+TEST_F(Moves, ASmallRunCostsItsUserNoTurns) {
   World& world = start(4);
-  world.crash(2);
-  world.crash(3);
-  world.pass(5s);
-  Job job = heavy(2);
-  job.bytes = kWorkerMemory * 3 / 4;
-  const RunId run = world.submit(job);
-  work(5s);
-  ASSERT_THAT(world.crew(run), ElementsAre(0, 1));
-  world.workers[2].hello.memory_bytes = kWorkerMemory / 10;
-  world.join(2);
-  world.join(3);
-  world.ask(call::Drain{"m0"});
-  world.ask(call::Drain{"m1"});
-  work(5s);
-  EXPECT_THAT(world.crew(run), ElementsAre(3));
-  EXPECT_THAT(world.order(run).resumes, SizeIs(1));
-}
-
-TEST_F(Moves, ADrainLetsARunFinishThatHasNoCheckpointsOrFitsNowhereElse) {
-  Job without_checkpoints = heavy(2), large = heavy(2);
-  without_checkpoints.options.checkpoint_every = 0;
-  large.bytes = kWorkerMemory * 3 / 2;
-  for (const Job& job : {without_checkpoints, large}) {
-    World& world = start(2);
-    const RunId run = world.submit(job);
-    work(5s);
-    world.ask(call::Drain{"m0"});
-    work(1min);
-    EXPECT_THAT(world.crew(run), ElementsAre(0, 1));
-    EXPECT_EQ(world.record(run).attempts, 1);
-    EXPECT_EQ(world.ask(call::Workers{})[0].state, "draining");
-  }
-}
-
-TEST_F(Moves, ADrainedRunStaysIfItsUserMayNoLongerHaveTheWorkersThatItNeeds) {
-  World& world = start(4);
-  Job job = heavy(2);
-  job.bytes = kWorkerMemory * 3 / 2;
-  const RunId run = world.submit(job);
-  work(5s);
-  ASSERT_THAT(world.crew(run), ElementsAre(0, 1));
-  world.ask(call::Limits{world.record(run).user, UserLimits{.max_workers = 1}});
-  world.ask(call::Drain{"m0"});
-  work(20s);
-  EXPECT_THAT(world.crew(run), ElementsAre(0, 1));
-  EXPECT_EQ(world.record(run).attempts, 1);
-}
-
-TEST_F(Moves, ADrainedRunStaysIfTheOtherMachinesAreDrainedBeforeItsCheckpoint) {
-  World& world = start(2);
-  const RunId run = world.submit(heavy(2));
-  work(5s);
-  world.ask(call::Drain{"m0"});
-  world.pass(2 * kTick);
-  ASSERT_TRUE(world.workers[0].stopping.contains(run));
-  world.ask(call::Drain{"m1"});
-  work(20s);
-  EXPECT_THAT(world.crew(run), ElementsAre(0, 1));
-  EXPECT_EQ(world.record(run).attempts, 1);
-}
-
-TEST_F(Moves, ADrainedRunStaysWhileTheOnlyOtherMachineSitsOut) {
-  for (const Duration until_drained : {200ms, 5000ms}) {
-    World& world = start(2);
-    const RunId run = world.submit(heavy(2));
-    world.say(1, protocol::AttemptFailed{world.order(run).attempt, protocol::FailureKind::out_of_memory});
-    work(until_drained);
-    world.ask(call::Drain{"m0"});
-    work(5min);
-    EXPECT_THAT(world.crew(run), ElementsAre(0));
-    EXPECT_EQ(world.record(run).attempts, 2);
-    world.crash(1);
-    ++world.workers[1].hello.incarnation;
-    world.join(1);
-    work(15s);
-    EXPECT_THAT(world.crew(run), ElementsAre(1));
-  }
-}
-
-TEST_F(Moves, ADrainedRunWaitsWhileTheOnlyOtherMachineSitsOutForFailingAnother) {
-  World& world = start(4, {}, /*per_machine=*/2);
-  const RunId other = world.submit(heavy(4, "bob"));
-  world.say(2, protocol::AttemptFailed{world.order(other).attempt, protocol::FailureKind::out_of_memory});
-  world.finish(other);
-  const RunId run = world.submit(heavy(2));
-  world.ask(call::Drain{"m0"});
-  work(25s);
-  EXPECT_THAT(world.crew(run), ElementsAre(0, 1));
+  const Job large{.devices = 4, .bytes = 3 * kWorkerMemory};
+  Job others = large;
+  others.user = "bob";
+  const RunId first = world.submit(others), small = world.submit({.devices = 1});
   work(10s);
-  EXPECT_THAT(world.crew(run), ElementsAre(2, 3));
+  const RunId second = world.submit(large);
+  work(5s);
+  ASSERT_TRUE(world.executing(second));
+  work(20min);
+  for (const RunId run : {first, second}) {
+    EXPECT_NEAR(world.record(run).seconds.execute, 600, 70);
+    EXPECT_LE(world.record(run).attempts, 16);
+  }
+  EXPECT_EQ(world.record(small).attempts, 1);
 }
 
-TEST_F(Moves, ADrainedMachineTakesTheBlameForACut) {
-  World& world = start(2);
-  const RunId first = world.submit(heavy(2));
-  world.parted = {"m1"};
-  world.complain(first, 0, 1);
-  work(5s);
-  const size_t kept = world.crew(first).at(0);
-  world.ask(call::Drain{world.workers[kept].hello.machine});
-  const RunId second = world.submit(heavy(2, "bob"));
-  work(5s);
-  EXPECT_THAT(world.crew(second), ElementsAre(1 - kept));
-  ASSERT_THAT(world.crew(first), ElementsAre(1 - kept));
-  EXPECT_THAT(world.order(first).resumes, SizeIs(1));
+TEST_F(Moves, UsersWithLongQueuesShareAnOddWorkerInLongTurns) {
+  World& world = start(3, exclusive(), 3);
+  for (int count = 0; count < 10; ++count) world.submit({.devices = 1, .user = count % 2 == 0 ? "ann" : "bob"});
+  work(20min);
+  EXPECT_LE(world.ask(call::Count{}).counters.attempts, 32);
+}
+
+TEST_F(Moves, AQuickTestPassesItsUsersRunThatLacksRoom) {
+  for (const bool was_set_aside : {true, false}) {
+    World& world = start(2);
+    const auto submit_large = [&](const char* user, RunOptions options = {}) {
+      return world.submit({.bytes = kWorkerMemory * 5 / 4, .user = user, .options = options});
+    };
+    if (!was_set_aside) submit_large("cat", {.checkpoint_every = 0});
+    const RunId early = submit_large(was_set_aside ? "ann" : "bob");
+    work(40s);
+    const RunId late = submit_large(was_set_aside ? "bob" : "ann");
+    work(5s);
+    ASSERT_FALSE(world.executing(was_set_aside ? early : late));
+    const RunId quick = world.submit({.devices = 1});
+    work(500ms);
+    EXPECT_TRUE(world.executing(quick));
+  }
 }
 
 TEST_F(Moves, ARunWidensWhenMachinesJoinUnlessItChoseItsWidth) {
@@ -640,7 +501,7 @@ TEST_F(Moves, ARunLeavesASlowMachineOrLinkAndStaysAway) {
   }
 }
 
-TEST_F(Moves, ARunThatChoseItsWidthLeavesASlowMachineOnlyForASpareOne) {
+TEST_F(Moves, ARunThatChoseItsWidthLeavesASlowMachineAndGetsThatWidthBack) {
   for (const uint32_t width : {7U, 8U}) {
     World& world = start(8);
     Job job = heavy(8);
@@ -648,10 +509,36 @@ TEST_F(Moves, ARunThatChoseItsWidthLeavesASlowMachineOnlyForASpareOne) {
     slowdown[3] = 3;
     const RunId run = world.submit(job);
     work(15s);
+    EXPECT_THAT(world.crew(run), testing::UnorderedElementsAre(0, 1, 2, 4, 5, 6, 7));
+    EXPECT_EQ(world.record(run).attempts, 2);
+    slowdown[3] = 1;
+    work(10min);
     EXPECT_THAT(world.crew(run), SizeIs(width));
-    EXPECT_EQ(std::ranges::count(world.crew(run), 3), width == 8 ? 1 : 0);
-    EXPECT_EQ(world.record(run).attempts, width == 8 ? 1 : 2);
+    EXPECT_EQ(world.record(run).attempts, width == 8 ? 3 : 2);
   }
+}
+
+TEST_F(Moves, ARunThatANewMachineSuitsBetterDoesNotMoveForItsOldPlan) {
+  World& world = start_uneven({1, 1, 1, 1, 3}, {});
+  world.round_trip_us = 30'000;
+  wait_a_worker = 0.0075;
+  world.ask(call::Drain{"m4"});
+  work(1s);
+  const RunId run = world.submit(heavy(8));
+  work(10s);
+  ASSERT_THAT(world.crew(run), SizeIs(4));
+  world.ask(call::Drain{"m4", false});
+  world.crash(3);
+  ASSERT_THAT(world.crew(run), ElementsAre(4, 5, 6));
+  wait_a_worker = 0;
+  world.join(3);
+  std::map<uint32_t, std::vector<size_t>> crews;
+  for (int second = 0; second < 120; ++second) {
+    crews[world.record(run).attempts] = world.crew(run);
+    work(1s);
+  }
+  const RunRecord record = world.record(run);
+  for (const Move& move : record.moves) EXPECT_NE(crews[move.attempt], crews[move.attempt + 1]) << move.reason;
 }
 
 TEST_F(Moves, ARunTakesASlowMachineIfItLacksTheMemoryWithout) {

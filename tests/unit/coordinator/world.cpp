@@ -11,6 +11,12 @@ size_t rank_in(const protocol::StartAttempt& start) {
   return rank;
 }
 
+std::vector<size_t> even_machines(size_t workers, size_t on_each) {
+  std::vector<size_t> machines(workers / on_each, on_each);
+  machines.push_back(workers % on_each);
+  return machines;
+}
+
 /// Of a million iterations.
 partition::PlacementOption fake_option(const Job& job, const partition::Target& target) {
   const auto width = static_cast<uint32_t>(target.machines.size());
@@ -70,11 +76,17 @@ plan::Moment moment_of(NodeId node, int64_t outer, int64_t inner) {
   return fake_plan(1, 0)->order.moment_of(node, {{kOuter, outer}, {kInner, inner}});
 }
 
-World::World(size_t worker_count, Policy rules, size_t per_machine) : policy(rules), workers(worker_count) {
-  if (policy.expected_workers == 0) policy.expected_workers = worker_count;
+World::World(size_t worker_count, Policy rules, size_t per_machine)
+    : World(even_machines(worker_count, per_machine), rules) {}
+
+World::World(const std::vector<size_t>& machines, Policy rules) : policy(rules) {
+  std::vector<std::string> homes;
+  for (size_t index = 0; const size_t size : machines) homes.resize(homes.size() + size, fmt::format("m{}", index++));
+  workers.resize(homes.size());
+  if (policy.expected_workers == 0) policy.expected_workers = workers.size();
   replace_scheduler();
-  for (size_t i = 0; i < worker_count; ++i) {
-    const std::string machine = fmt::format("m{}", i / per_machine);
+  for (size_t i = 0; i < workers.size(); ++i) {
+    const std::string& machine = homes[i];
     workers[i].hello = {.id = fmt::format("{}/{}", machine, i), .machine = machine, .memory_bytes = kWorkerMemory};
     workers[i].hello.shelf.port = workers[i].hello.address.port = i;
     join(i);
@@ -400,6 +412,7 @@ void World::compile(Source source, partition::Target target, Requester requester
     if (job.gathers && target.machines.size() > 1) job.bytes *= 2 * target.machines.size();
     if (job.work_us && target.is_hasty) *job.work_us *= job.hasty_slowdown;
     const partition::Target teams = partition::in_teams(target, team());
+    if (job.is_undivided) job.bytes *= teams.machines.size();
     const auto plan = fake_plan(teams.machines.size(), job.bytes);
     for (size_t rank = 0; rank < plan->ranks.size(); ++rank) plan->ranks[rank].team = teams.team_of(rank);
     for (RankPlan& rank : plan->ranks) rank.state_bytes = {{kOuter, copy_bytes}, {kInner, copy_bytes}};
@@ -416,6 +429,7 @@ void World::compile(Source source, partition::Target target, Requester requester
     if (compiler_confused) plan->source.indices[0] = blob_of("another run's indices");
     plan->target = target;
     plan->placement.chosen = fake_option(job, target);
+    if (job.is_undivided) plan->placement.chosen.prediction.memory_bytes = plan->most_memory_bytes();
     done(plan);
   });
 }

@@ -41,6 +41,7 @@ struct Job {
   uint64_t bytes_if_roomy = 0;        ///< What a plan takes on each worker, where those have that much.
   uint32_t rounds_from = UINT32_MAX;  ///< A plan with so many ranks also has the compiler's loop `kRounds`.
   bool loops_are_side_by_side = false;
+  bool is_undivided = false;  ///< Each team takes all its `bytes`.
 };
 
 struct FakeWorker {
@@ -77,6 +78,8 @@ struct FakeWorker {
 class World : public Host {
  public:
   explicit World(size_t worker_count, Policy rules = {}, size_t per_machine = 1024);
+  /// With so many workers on each machine.
+  World(const std::vector<size_t>& machines, Policy rules);
 
   /// The scheduler dies, with all that it had under way, and another starts from what is durable.
   void replace_scheduler();

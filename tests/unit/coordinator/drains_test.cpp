@@ -1,0 +1,212 @@
+// A drain moves a run only if it can go on elsewhere, and a run fails for memory only if it fits nowhere.
+#include "unit/coordinator/moves.h"
+
+namespace loomsplit::coordinator {
+namespace {
+
+using ::testing::SizeIs;
+
+/// It fits only in a team of four.
+const Job kUndivided{.devices = 4, .bytes = kWorkerMemory * 7 / 2, .is_undivided = true};
+
+TEST_F(Moves, ADrainMovesARunAtACheckpoint) {
+  World& world = start(2);
+  const RunId run = world.submit(heavy(2));
+  work(5s);
+  world.ask(call::Drain{"m0"});
+  work(1s);
+  EXPECT_THAT(world.crew(run), ElementsAre(1));
+  EXPECT_THAT(world.order(run).resumes, SizeIs(1));
+  EXPECT_THAT(world.record(run).failures, IsEmpty());
+}
+
+TEST_F(Moves, ADrainedRunLeavesOutAWorkerThatIsTooSmall) {
+  World& world = start(4);
+  world.crash(2);
+  world.crash(3);
+  world.pass(5s);
+  Job job = heavy(2);
+  job.bytes = kWorkerMemory * 3 / 4;
+  const RunId run = world.submit(job);
+  work(5s);
+  ASSERT_THAT(world.crew(run), ElementsAre(0, 1));
+  world.workers[2].hello.memory_bytes = kWorkerMemory / 10;
+  world.join(2);
+  world.join(3);
+  world.ask(call::Drain{"m0"});
+  world.ask(call::Drain{"m1"});
+  work(5s);
+  EXPECT_THAT(world.crew(run), ElementsAre(3));
+  EXPECT_THAT(world.order(run).resumes, SizeIs(1));
+}
+
+TEST_F(Moves, ADrainLetsARunFinishThatHasNoCheckpointsOrFitsNowhereElse) {
+  Job without_checkpoints = heavy(2), large = heavy(2);
+  without_checkpoints.options.checkpoint_every = 0;
+  large.bytes = kWorkerMemory * 3 / 2;
+  for (const Job& job : {without_checkpoints, large}) {
+    World& world = start(2);
+    const RunId run = world.submit(job);
+    work(5s);
+    world.ask(call::Drain{"m0"});
+    work(1min);
+    EXPECT_THAT(world.crew(run), ElementsAre(0, 1));
+    EXPECT_EQ(world.record(run).attempts, 1);
+    EXPECT_EQ(world.ask(call::Workers{})[0].state, "draining");
+  }
+}
+
+TEST_F(Moves, ADrainedRunStaysIfItsUserMayNoLongerHaveTheWorkersThatItNeeds) {
+  World& world = start(4);
+  Job job = heavy(2);
+  job.bytes = kWorkerMemory * 3 / 2;
+  const RunId run = world.submit(job);
+  work(5s);
+  ASSERT_THAT(world.crew(run), ElementsAre(0, 1));
+  world.ask(call::Limits{world.record(run).user, UserLimits{.max_workers = 1}});
+  world.ask(call::Drain{"m0"});
+  work(20s);
+  EXPECT_THAT(world.crew(run), ElementsAre(0, 1));
+  EXPECT_EQ(world.record(run).attempts, 1);
+}
+
+TEST_F(Moves, ADrainedRunStaysIfTheOtherMachinesAreDrainedBeforeItsCheckpoint) {
+  World& world = start(2);
+  const RunId run = world.submit(heavy(2));
+  work(5s);
+  world.ask(call::Drain{"m0"});
+  world.pass(2 * kTick);
+  ASSERT_TRUE(world.workers[0].stopping.contains(run));
+  world.ask(call::Drain{"m1"});
+  work(20s);
+  EXPECT_THAT(world.crew(run), ElementsAre(0, 1));
+  EXPECT_EQ(world.record(run).attempts, 1);
+}
+
+TEST_F(Moves, ADrainedRunStaysWhileTheOnlyOtherMachineSitsOut) {
+  for (const Duration until_drained : {200ms, 5000ms}) {
+    World& world = start(2);
+    const RunId run = world.submit(heavy(2));
+    world.say(1, protocol::AttemptFailed{world.order(run).attempt, protocol::FailureKind::out_of_memory});
+    work(until_drained);
+    world.ask(call::Drain{"m0"});
+    work(5min);
+    EXPECT_THAT(world.crew(run), ElementsAre(0));
+    EXPECT_EQ(world.record(run).attempts, 2);
+    world.crash(1);
+    ++world.workers[1].hello.incarnation;
+    world.join(1);
+    work(15s);
+    EXPECT_THAT(world.crew(run), ElementsAre(1));
+  }
+}
+
+TEST_F(Moves, ADrainedRunWaitsWhileTheOnlyOtherMachineSitsOutForFailingAnother) {
+  World& world = start(4, {}, /*per_machine=*/2);
+  const RunId other = world.submit(heavy(4, "bob"));
+  world.say(2, protocol::AttemptFailed{world.order(other).attempt, protocol::FailureKind::out_of_memory});
+  world.finish(other);
+  const RunId run = world.submit(heavy(2));
+  world.ask(call::Drain{"m0"});
+  work(25s);
+  EXPECT_THAT(world.crew(run), ElementsAre(0, 1));
+  work(10s);
+  EXPECT_THAT(world.crew(run), ElementsAre(2, 3));
+}
+
+TEST_F(Moves, ADrainedMachineTakesTheBlameForACut) {
+  World& world = start(2);
+  const RunId first = world.submit(heavy(2));
+  world.parted = {"m1"};
+  world.complain(first, 0, 1);
+  work(5s);
+  const size_t kept = world.crew(first).at(0);
+  world.ask(call::Drain{world.workers[kept].hello.machine});
+  const RunId second = world.submit(heavy(2, "bob"));
+  work(5s);
+  EXPECT_THAT(world.crew(second), ElementsAre(1 - kept));
+  ASSERT_THAT(world.crew(first), ElementsAre(1 - kept));
+  EXPECT_THAT(world.order(first).resumes, SizeIs(1));
+}
+
+TEST_F(Moves, ADrainedTeamLeavesOnlyForAMachineThatCanHoldIt) {
+  for (const size_t other : {3, 4}) {
+    World& world = start_uneven({4, other, 2}, {.team = 4});
+    const RunId run = world.submit(kUndivided);
+    work(5s);
+    ASSERT_THAT(world.crew(run), ElementsAre(0));
+    world.ask(call::Drain{"m0"});
+    work(1min);
+    EXPECT_THAT(world.crew(run), ElementsAre(other == 4 ? 4 : 0));
+    EXPECT_EQ(world.record(run).attempts, other == 4 ? 2 : 1);
+  }
+}
+
+TEST_F(Moves, ADrainedRunTakesTheOnlyShapeThatFits) {
+  World& world = start_uneven({6, 4, 1, 1}, {.team = 6});
+  Job job = kUndivided;
+  job.devices = 6;
+  const RunId run = world.submit(job);
+  work(5s);
+  world.ask(call::Drain{"m0"});
+  work(2s);
+  EXPECT_THAT(world.crew(run), ElementsAre(6));
+  EXPECT_THAT(world.order(run).resumes, SizeIs(1));
+}
+
+TEST_F(Moves, ARunThatKeepsItsPlanUnderStrainGoesThroughARollingDrain) {
+  World& world = start(18, {.team = 3}, /*per_machine=*/6);
+  const RunId run = world.submit({.devices = 18, .loading = 100});
+  work(5s);
+  for (const size_t machine : {0, 1, 2}) {
+    if (machine > 0) world.ask(call::Drain{fmt::format("m{}", machine - 1), false});
+    world.ask(call::Drain{fmt::format("m{}", machine)});
+    work(2s);
+    ASSERT_THAT(world.crew(run), SizeIs(6));
+    EXPECT_EQ(world.record(run).workers, 12);
+    for (const size_t worker : world.crew(run)) EXPECT_NE(worker / 6, machine);
+  }
+}
+
+TEST_F(Moves, ARunWaitsForTheOnlyMachineThatCanHoldItsTeam) {
+  for (const bool has_started : {true, false}) {
+    World& world = start_uneven({4, 2, 2}, {.team = 4});
+    if (has_started) world.submit(kUndivided);
+    work(5s);
+    for (size_t worker = 0; worker < 4; ++worker) world.crash(worker);
+    if (!has_started) world.submit(kUndivided);
+    for (size_t worker = 0; worker < 4; ++worker) {
+      work(1min);
+      ASSERT_THAT(world.view(1).waiting.value().reason, HasSubstr("it waits for more workers"));
+      world.join(worker);
+    }
+    work(1s);
+    EXPECT_THAT(world.crew(1), ElementsAre(0));
+  }
+}
+
+TEST_F(Moves, ARunFailsOnceTheOnlyMachineForItsTeamIsForgotten) {
+  World& world = start_uneven({4, 2, 2}, {.team = 4});
+  const RunId run = world.submit(kUndivided);
+  for (size_t worker = 0; worker < 4; ++worker) world.crash(worker);
+  work(kForgetLostAfter - 1s);
+  EXPECT_EQ(world.record(run).state, RunState::running);
+  work(2s);
+  EXPECT_THAT(world.record(run).error, HasSubstr("of memory"));
+}
+
+TEST_F(Moves, ATeamTakesItsOnlyMachineThoughOthersAreLessBusy) {
+  for (const uint64_t bytes : {uint64_t{0}, 2 * kWorkerMemory}) {
+    World& world = start_uneven({4, 2, 2}, {.team = 4});
+    const RunId other = world.submit({.devices = 4, .bytes = bytes});
+    ASSERT_THAT(world.crew(other), ElementsAre(0));
+    const RunId run = world.submit(kUndivided);
+    work(1s);
+    EXPECT_EQ(world.executing(run), bytes == 0);
+    world.finish(other);
+    EXPECT_THAT(world.crew(run), ElementsAre(0));
+  }
+}
+
+}  // namespace
+}  // namespace loomsplit::coordinator

@@ -1,0 +1,81 @@
+#pragma once
+
+#include "unit/coordinator/world.h"
+
+namespace loomsplit::coordinator {
+
+/// Every run has 100 ms of work an iteration, which its workers share equally. They wait for the slowest.
+class Moves : public ::testing::Test {
+ protected:
+  static Job heavy(uint32_t devices, std::string user = "ann") {
+    return {.devices = devices, .work_us = 1e5, .user = std::move(user)};
+  }
+
+  World& start(size_t workers, Policy policy = {}, size_t per_machine = 1) {
+    World& world = world_.emplace(workers, policy, per_machine);
+    reset();
+    return world;
+  }
+
+  World& start_uneven(const std::vector<size_t>& machines, Policy policy) {
+    World& world = world_.emplace(machines, policy);
+    reset();
+    return world;
+  }
+
+  void work(Duration duration) {
+    World& world = *world_;
+    for (; duration > Duration{}; duration -= kTick) {
+      for (const auto& [run, record] : world.records) iterate(run);
+      world.pass(kTick);
+      for (size_t i = 0; i < world.workers.size(); ++i) answer(i);
+    }
+  }
+
+  std::vector<double> slowdown, link;  ///< By worker.
+  bool takes_checkpoints = true;
+  LoopId loop_under_way = kInner;  ///< Predictions are of the inner one.
+  double wait_a_worker = 0;        ///< Which no prediction knows of.
+
+ private:
+  void reset() {
+    iterations_.clear();
+    slowdown.assign(world_->workers.size(), 1);
+    link = slowdown;
+  }
+
+  void iterate(RunId run) {
+    World& world = *world_;
+    const std::vector<size_t> crew = world.crew(run);
+    if (crew.empty()) return;
+    const auto width = static_cast<double>(crew.size());
+    double iteration = 0;
+    for (const size_t i : crew) iteration = std::max(iteration, 0.1 / width * slowdown[i] * link[i]);
+    iteration += wait_a_worker * width;
+    const protocol::AttemptId attempt = world.order(run).attempt;
+    const double done = iterations_[attempt] += 0.1 / iteration;
+    for (const size_t i : crew) {
+      protocol::AttemptPulse& pulse = world.workers[i].pulses[attempt];
+      pulse = {attempt, true, {.loops = {{loop_under_way, 0, static_cast<uint64_t>(done)}}}, pulse.effort};
+      pulse.effort.elapsed += 0.1;
+      pulse.effort.computing += 0.1 * (0.1 / width * slowdown[i]) / iteration;
+    }
+  }
+
+  void answer(size_t i) {
+    World& world = *world_;
+    for (const RunId run : std::exchange(world.workers[i].stopping, {})) {
+      if (takes_checkpoints) world.checkpoint(run, {kOuter, {}, ++saved_});
+    }
+    while (std::exchange(world.workers[i].probed, false)) {
+      world.pause_scheduler(from_seconds(world.workers[i].probed_bytes > 0 ? link[i] * 1e-3 : 1e-4));
+      world.say(i, protocol::ProbeHeard{});
+    }
+  }
+
+  std::optional<World> world_;
+  std::map<protocol::AttemptId, double> iterations_;
+  int64_t saved_ = 0;
+};
+
+}  // namespace loomsplit::coordinator

@@ -86,8 +86,9 @@ struct AttemptPulse {
   Effort effort;
   Duration age{};  ///< As in `Span`.
   Stages stages;
+  Duration in_map{};  ///< For how long it has been in one map that may not end.
 
-  void serialize(auto& archive) { archive(attempt, working, stats, effort, age, stages); }
+  void serialize(auto& archive) { archive(attempt, working, stats, effort, age, stages, in_map); }
 };
 
 struct WorkerHeartbeat {
@@ -112,6 +113,13 @@ struct WorkerHeartbeat {
     archive(attempts, stuck, round_trip_us, message_us, falters, quiet_peers, lossy_peers, is_swamped, is_crowded,
             is_deaf, starved, resting);
   }
+};
+
+/// See `KillHead`.
+struct HeadGone {
+  int32_t pid = 0;
+
+  void serialize(auto& archive) { archive(pid); }
 };
 
 struct NeedPlan {
@@ -319,7 +327,7 @@ struct MayVoterLeave {
 using ToScheduler =
     std::variant<Hello, WorkerHeartbeat, NeedPlan, CheckpointPart, Logged, AttemptFinished, AttemptFailed,
                  OperationFailed, AttemptGone, ProbeHeard, CopyHeld, CopySpread, SettledBefore, ReplayDone, RoutesTimed,
-                 AttemptPulse, RollCalled, MayILeave, ChunksStored, MayVoterLeave, StorageTried>;
+                 AttemptPulse, RollCalled, MayILeave, ChunksStored, MayVoterLeave, StorageTried, HeadGone>;
 
 /// Of the logged values in a message.
 inline size_t logged_bytes(const ToScheduler& message) {

@@ -146,6 +146,13 @@ struct LeaveRoom {
   void serialize(auto& archive) { archive(bytes); }
 };
 
+/// That process has gone silent, and keeps memory that this worker lent it. `HeadGone` answers, if it has ended.
+struct KillHead {
+  int32_t pid = 0;
+
+  void serialize(auto& archive) { archive(pid); }
+};
+
 /// The attempt is now this scheduler's. The worker repeats all that may not have been saved, and then reports as usual.
 struct Adopt {
   AttemptId attempt;
@@ -291,6 +298,6 @@ struct NameTaken {
 using ToWorker =
     std::variant<Welcome, SchedulerHeartbeat, StartAttempt, EndAttempt, CheckpointSettled, FailureFound, LinkProbe,
                  CheckpointsWanted, SpreadCopy, DropCopy, Adopt, LogSaved, LogHeard, TimeRoutes, CallRoll, LeaveAnswer,
-                 NameTaken, CheckpointsSpaced, PauseAttempt, Lend, LeaveRoom, TryStorage>;
+                 NameTaken, CheckpointsSpaced, PauseAttempt, Lend, LeaveRoom, TryStorage, KillHead>;
 
 }  // namespace loomsplit::protocol

@@ -75,6 +75,7 @@ class Executor::Engine {
   }
 
   bool has_long_block() const { return long_block_.has_value(); }
+  bool long_block_may_not_end() const { return long_block_ && plan_->may_not_end(*long_block_->task); }
 
   void compute_long_block() {
     long_failure_ =
@@ -303,6 +304,7 @@ Executor::~Executor() = default;
 void Executor::receive(plan::Rank from, ByteView packet) { engine_->receive(from, packet); }
 bool Executor::run(Duration budget) { return engine_->run(budget); }
 bool Executor::has_long_block() const { return engine_->has_long_block(); }
+bool Executor::long_block_may_not_end() const { return engine_->long_block_may_not_end(); }
 void Executor::compute_long_block() { engine_->compute_long_block(); }
 void Executor::finish_long_block() { engine_->finish_long_block(); }
 plan::Moment Executor::frontier() const { return engine_->frontier(); }

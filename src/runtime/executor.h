@@ -113,6 +113,7 @@ class Executor {
 
   /// `run` has come to a long block. Until `finish_long_block`, it runs only tasks that are short and small.
   bool has_long_block() const;
+  bool long_block_may_not_end() const;
   /// For any thread, side by side with other calls.
   void compute_long_block();
   /// Once that has returned. Follow it with `run`.

@@ -177,7 +177,13 @@ protocol::AttemptPulse Attempt::pulse() const {
   // An attempt with tasks ready hasn't stalled, however long it waits for its turn.
   const bool working = loading_ || resuming_ || ready_ || long_block_moves_ || storing || attempt_host_->receiving();
   const Instant now = host_.now();
-  return {id_, !over_ && working, stats_, effort_.read(now), age(), effort_.stages(began_, now)};
+  return {id_,
+          !over_ && working,
+          stats_,
+          effort_.read(now),
+          age(),
+          effort_.stages(began_, now),
+          now - map_began_.value_or(now)};
 }
 
 void Attempt::tell_if_iterating_again() {
@@ -199,6 +205,7 @@ void Attempt::run(Duration budget) {
     if (long_block_ && long_block_->done()) {
       long_block_.reset();
       long_block_moves_ = false;
+      note_map(false);
       if (over_) return;
       executor_->finish_long_block();
     }
@@ -213,7 +220,13 @@ void Attempt::run(Duration budget) {
   });
 }
 
+void Attempt::note_map(bool is_in_one) {
+  const std::lock_guard lock(stats_mutex_);
+  map_began_ = is_in_one ? std::optional(host_.now()) : std::nullopt;
+}
+
 void Attempt::begin_long_block() {
+  note_map(executor_->long_block_may_not_end());
   long_block_moves_ = true;
   long_block_ =
       attempt_host_->compute_aside([this] { guarded(kInternalFailure, [&] { executor_->compute_long_block(); }); });

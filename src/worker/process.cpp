@@ -32,6 +32,7 @@
 #include "worker/reading_budget.h"
 #include "worker/roll_call.h"
 #include "worker/route_trial.h"
+#include "worker/siblings.h"
 #include "worker/spare_copies.h"
 #include "worker/speed.h"
 #include "worker/worker.h"
@@ -252,6 +253,8 @@ class Process final : Host {
   void copy(ByteView from, char* to, uint32_t team) override {
     tape::copy_in_team(loader_.teams().of(team).get(), from, to);
   }
+
+  bool kill_neighbour(int32_t pid) override { return kill_sibling(pid); }
 
   void in_turn(Job job) override { orders_->submit(std::move(job)); }
 

@@ -90,6 +90,10 @@ void Worker::obey(const protocol::LeaveRoom& order, const Scheduler& /*scheduler
   room_left_ = host_.lend_memory(order.bytes);
 }
 
+void Worker::obey(const protocol::KillHead& order, const Scheduler& scheduler) {
+  if (host_.kill_neighbour(order.pid)) scheduler->send(protocol::HeadGone{order.pid});
+}
+
 void Worker::obey(const protocol::Welcome& welcome, const Scheduler& scheduler) {
   room_left_ = nullptr;
   for (const protocol::AttemptClaim& loan : loans()) {

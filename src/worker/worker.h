@@ -54,6 +54,7 @@ class Worker {
   void queue_order(protocol::ToWorker order, const Scheduler& scheduler);
   void obey(protocol::StartAttempt& order, const Scheduler& scheduler);
   void obey(const protocol::Lend& order, const Scheduler& scheduler);
+  void obey(const protocol::KillHead& order, const Scheduler& scheduler);
   void obey(const protocol::LeaveRoom& order, const Scheduler& scheduler);
   void obey(const protocol::Welcome& welcome, const Scheduler& scheduler);
   void obey(const protocol::Adopt& order, const Scheduler& scheduler);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "coordinator/scheduler/silent_heads.h"
+
 namespace loomsplit::coordinator {
 namespace {
 
@@ -151,6 +153,7 @@ void Admission::tick() {
   next_review_ = now + kReviewEvery;
   context_.admission_due = true;  // So whatever time alone ends needs no timer of its own.
   std::erase_if(foreseen_, [&](const auto& entry) { return now >= entry.second.second; });
+  kill_silent_heads(context_, restarts_claims_, claims_);
 
   std::vector<Run*> running;
   for (const Worker* worker : context_.pool.by_id()) {

@@ -304,6 +304,8 @@ void Attempt::pulse(plan::Rank rank, const protocol::AttemptPulse& pulse) {
   update_stats(member, pulse.stats);
   member.effort.update(pulse.effort);
   member.stages = pulse.stages;
+  if (pulse.in_map < member.in_map) longest_map_ = std::max(longest_map_, member.in_map);
+  member.in_map = pulse.in_map;
   for (Worker* worker : member.team) worker->assignments.at(id_.run).computing = member.effort.recent_share();
 }
 
@@ -468,6 +470,14 @@ Setback Attempt::weigh_complaints() {
   std::string cause = "lost contact with " + members_[*partners.begin()].worker->hello.id;
   if (partners.size() > 1) cause += fmt::format(" and {} more", partners.size() - 1);
   return {.worker = members_[blamed].worker->hello.id, .cause = cause, .is_loss = true};
+}
+
+Duration Attempt::time_in_unusual_map() const {
+  Duration longest{};
+  for (const Member& member : members_) {
+    if (!member.finished) longest = std::max(longest, member.in_map);
+  }
+  return longest > 3 * longest_map_ ? longest : Duration{};
 }
 
 UnderWay Attempt::loops_under_way() const {

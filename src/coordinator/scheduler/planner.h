@@ -109,6 +109,7 @@ class Planner {
   LastPlan last_plan;
   Comeback comeback;
   std::set<uint32_t> forced_moves;  ///< The attempts that ended for workers that left, or came back.
+  uint32_t maps_cut_short = 0;
   Corrections corrections;
   /// Its width when a slow machine held it up, until it has been measured without one. Otherwise 0.
   uint32_t width_when_slowed = 0;

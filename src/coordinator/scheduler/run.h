@@ -340,6 +340,7 @@ class Run {
   void leave_drained();
   bool has_nowhere_to_go() const;
   bool can_checkpoint() const;
+  bool is_stuck_in_map() const;
   void begin_stop(phase::Stop::Purpose purpose, std::string reason, Duration patience);
   void call_off_stop();
   void tend_stop();

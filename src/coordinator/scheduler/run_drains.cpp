@@ -39,7 +39,7 @@ void Run::leave_drained() {
   const auto drained = std::ranges::find_if(crew(), &Worker::drained);
   if (drained == crew().end() || context_.pool.sound(context_.now(), id_).empty()) return;
   if (in<phase::Compiling>() && (record().attempts == 0 || prospect_elsewhere().lineup)) return wait_again();
-  if (!in<phase::Executing>() || !can_checkpoint() || may_hear_of_old_checkpoint()) return;
+  if (!in<phase::Executing>() || !(can_checkpoint() || is_stuck_in_map()) || may_hear_of_old_checkpoint()) return;
   if (context_.now() < in<phase::Working>()->stays_until || planner_->is_trying()) return;
 
   const auto [lineup, missing] = prospect_elsewhere();

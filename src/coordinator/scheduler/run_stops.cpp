@@ -18,6 +18,7 @@ constexpr int kIterationsAwaited = 3;
 constexpr Duration kMostOvertime = std::chrono::minutes(10);
 /// Outer iterations that took less than this together aren't waited for.
 constexpr Duration kNegligibleRedo = std::chrono::milliseconds(250);
+constexpr Duration kPatienceForAMap = std::chrono::seconds(30);
 constexpr Duration kRetryAfter = std::chrono::seconds(30);
 
 /// Before the first has ended, what it had taken so long ago.
@@ -33,6 +34,17 @@ bool Run::can_checkpoint() const {
   return in<phase::Working>() && checkpoints_->is_on() && attempt().plan().users_loops() > 0;
 }
 
+/// So that it must leave without a fresh checkpoint. The map may only be slow, so it gets twice as long each time.
+bool Run::is_stuck_in_map() const {
+  constexpr uint32_t kMostDoublings = 20;
+  const Duration in_map = attempt().time_in_unusual_map();
+  if (in_map < kPatienceForAMap * (1 << std::min(planner_->maps_cut_short, kMostDoublings))) return false;
+  const double at_risk = work_at_risk(detail_->get(), attempt().age().value_or(in_map), checkpoints_->weakened(),
+                                      attempt().loops_under_way())
+                             .any;
+  return kStintsAMove * to_seconds(in_map) >= at_risk;
+}
+
 std::span<Worker* const> Run::crew() const {
   if (const auto* compiling = in<phase::Compiling>()) return compiling->booking.workers();
   return in<phase::Attempting>() ? in<phase::Attempting>()->booking.workers() : std::span<Worker* const>();
@@ -41,9 +53,10 @@ std::span<Worker* const> Run::crew() const {
 Tenure Run::tenure() const {
   Tenure tenure{assigned_at_, stint()};
   if (const auto* executing = in<phase::Executing>()) {
+    const bool can_leave =
+        (can_checkpoint() && executing->stint->has_iterated()) || (checkpoints_->is_on() && is_stuck_in_map());
     // One on a drained machine is still there because it has nowhere else to go, and it could never come back.
-    tenure.may_move = can_checkpoint() && executing->stint->has_iterated() &&
-                      context_.now() >= executing->stays_until &&
+    tenure.may_move = can_leave && context_.now() >= executing->stays_until &&
                       stint() >= std::max(kShortestStint, kStintsAMove * cost_of_moving()) &&
                       std::ranges::none_of(crew(), &Worker::is_leaving);
   } else if (const auto* stopping = in<phase::Stopping>()) {
@@ -115,6 +128,14 @@ void Run::tend_stop() {
   if (stopping == nullptr) return;
   const Instant now = context_.now();
   if (!stopping->stop.paused_at) {
+    const bool is_awaited = stopping->stop.purpose == Purpose::set_aside ||
+                            (stopping->stop.is_voluntary() && std::ranges::any_of(crew(), &Worker::is_leaving));
+    if (is_awaited && is_stuck_in_map()) {
+      if (has_nowhere_to_go()) return call_off_stop();
+      ++planner_->maps_cut_short;
+      in<phase::Stopping>()->stop.reason += ", and a long map was cut short";
+      return finish_stop();
+    }
     if (now < stopping->stop.deadline) return;
     if (!stopping->stop.is_voluntary()) return finish_stop();
     // The deadline may have been set before this scheduler had timed an iteration.

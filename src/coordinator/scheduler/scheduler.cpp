@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "coordinator/scheduler/link_prober.h"
+#include "coordinator/scheduler/silent_heads.h"
 
 namespace loomsplit::coordinator {
 namespace {
@@ -106,6 +107,8 @@ void Scheduler::receive(ChannelId channel, protocol::ToScheduler message) {
             if (worker->machine->release(*worker, content.attempt)) context_.admission_due = true;
           } else if constexpr (std::is_same_v<Message, protocol::StorageTried>) {
             if (runs_.contains(content.run)) run(content.run).receive(*worker, content);
+          } else if constexpr (std::is_same_v<Message, protocol::HeadGone>) {
+            release_loans(context_, *worker->machine, content);
           } else if constexpr (std::is_same_v<Message, protocol::CopyHeld>) {
             hear(*worker, content);
           } else if constexpr (std::is_same_v<Message, protocol::CopySpread>) {

@@ -51,6 +51,7 @@ struct Leaving {
   uint64_t bytes = 0;
   bool returning = false;        ///< Its run restarts, and does best on the workers that have its inputs.
   const Worker* user = nullptr;  ///< Whose process has the memory: the head of the team.
+  bool is_recalled = false;      ///< See silent_heads.h.
 };
 
 /// A copy of a checkpoint's pieces in a worker's memory. Runs may book the room of one that isn't planned.

@@ -129,6 +129,39 @@ TEST_F(Moves, ADrainedMachineTakesTheBlameForACut) {
   EXPECT_THAT(world.order(first).resumes, SizeIs(1));
 }
 
+TEST_F(Moves, ADrainCutsShortAMapThatNeverEndsIfTheRunCanGoElsewhere) {
+  for (const auto& [every, has_room] : {std::pair(2.0, true), {0.0, true}, {2.0, false}}) {
+    World& world = start(2);
+    const RunId run = world.submit({.bytes = has_room ? 0 : 2 * kWorkerMemory, .options = {.checkpoint_every = every}});
+    work(5s);
+    if (every > 0) world.checkpoint(run, {kOuter, {}, 1});
+    map_takes[run] = Duration::max();
+    world.ask(call::Drain{"m0"});
+    work(29s);
+    EXPECT_EQ(world.record(run).attempts, 1);
+    work(3s);
+    EXPECT_EQ(world.ask(call::Workers{})[0].state, has_room ? "drained" : "draining");
+    EXPECT_THAT(world.order(run).resumes, SizeIs(has_room && every > 0 ? 1 : 0));
+    EXPECT_EQ(world.record(run).strikes, 0);
+  }
+}
+
+TEST_F(Moves, ADrainWaitsForAMapThatIsNoLongerThanUsualOrFollowsMuchUnsavedWork) {
+  for (const bool is_usual : {true, false}) {
+    World& world = start(2);
+    const RunId run = world.submit();
+    if (is_usual) map_takes[run] = 2min;
+    work(10min + 1s);
+    if (is_usual) world.checkpoint(run, {kOuter, {}, 0});
+    map_takes[run] = 2min;
+    world.ask(call::Drain{"m0"});
+    work(110s);
+    EXPECT_EQ(world.record(run).attempts, 1);
+    work(15s);
+    EXPECT_EQ(world.record(run).moves.at(0).reason, "worker m0/0 was drained");
+  }
+}
+
 TEST_F(Moves, ADrainedTeamLeavesOnlyForAMachineThatCanHoldIt) {
   for (const size_t other : {3, 4}) {
     World& world = start_uneven({4, other, 2}, {.team = 4});

@@ -79,6 +79,27 @@ TEST_F(Lending, ASilentHeadMayStillHaveTheMemory) {
   EXPECT_THAT(planned_bytes(), Each(0));
 }
 
+TEST_F(Lending, ASilentHeadIsKilledIfItsRunNeedsTheLendersMemory) {
+  const RunId run = world_.submit({.devices = 8, .bytes = 5 * kWorkerMemory});
+  world_.workers[4].beating = false;
+  world_.pass(4s);
+  EXPECT_THAT(world_.workers[5].killed, ElementsAre(4));
+  EXPECT_EQ(world_.record(run).attempts, 1);
+  world_.say(5, protocol::HeadGone{4});
+  EXPECT_EQ(world_.record(run).attempts, 2);
+}
+
+TEST_F(Lending, ASilentHeadIsSparedUntilSomeRunNeedsThatMemory) {
+  const RunId run = world_.submit({.devices = 8, .bytes = kWorkerMemory});
+  world_.workers[4].beating = false;
+  world_.pass(1min);
+  world_.finish(run);
+  EXPECT_THAT(world_.workers[5].killed, IsEmpty());
+  world_.submit({.devices = 8, .bytes = kWorkerMemory * 11 / 2});
+  world_.pass(1s);
+  EXPECT_THAT(world_.workers[5].killed, ElementsAre(4));
+}
+
 TEST_F(Lending, ACrashedHeadHasFreedTheMemory) {
   const RunId run = world_.submit({.devices = 8, .bytes = 5 * kWorkerMemory});
   world_.crash(0);

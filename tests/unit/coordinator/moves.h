@@ -34,12 +34,14 @@ class Moves : public ::testing::Test {
 
   std::vector<double> slowdown, link;  ///< By worker.
   bool takes_checkpoints = true;
-  LoopId loop_under_way = kInner;  ///< Predictions are of the inner one.
-  double wait_a_worker = 0;        ///< Which no prediction knows of.
+  LoopId loop_under_way = kInner;       ///< Predictions are of the inner one.
+  std::map<RunId, Duration> map_takes;  ///< From now on, each iteration of these runs is one such map.
+  double wait_a_worker = 0;             ///< Which no prediction knows of.
 
  private:
   void reset() {
     iterations_.clear();
+    map_takes.clear();
     slowdown.assign(world_->workers.size(), 1);
     link = slowdown;
   }
@@ -53,10 +55,13 @@ class Moves : public ::testing::Test {
     for (const size_t i : crew) iteration = std::max(iteration, 0.1 / width * slowdown[i] * link[i]);
     iteration += wait_a_worker * width;
     const protocol::AttemptId attempt = world.order(run).attempt;
-    const double done = iterations_[attempt] += 0.1 / iteration;
+    Duration in_map = map_takes.contains(run) ? world.workers[crew[0]].pulses[attempt].in_map + kTick : Duration{};
+    if (in_map > Duration{} && in_map >= map_takes[run]) in_map = {};
+    const double done = iterations_[attempt] += in_map > Duration{} ? 0 : 0.1 / iteration;
     for (const size_t i : crew) {
       protocol::AttemptPulse& pulse = world.workers[i].pulses[attempt];
       pulse = {attempt, true, {.loops = {{loop_under_way, 0, static_cast<uint64_t>(done)}}}, pulse.effort};
+      pulse.in_map = in_map;
       pulse.effort.elapsed += 0.1;
       pulse.effort.computing += 0.1 * (0.1 / width * slowdown[i]) / iteration;
     }
@@ -65,7 +70,11 @@ class Moves : public ::testing::Test {
   void answer(size_t i) {
     World& world = *world_;
     for (const RunId run : std::exchange(world.workers[i].stopping, {})) {
-      if (takes_checkpoints) world.checkpoint(run, {kOuter, {}, ++saved_});
+      if (world.executing(run) && world.workers[i].pulses[world.order(run).attempt].in_map > Duration{}) {
+        world.workers[i].stopping.insert(run);
+      } else if (takes_checkpoints) {
+        world.checkpoint(run, {kOuter, {}, ++saved_});
+      }
     }
     while (std::exchange(world.workers[i].probed, false)) {
       world.pause_scheduler(from_seconds(world.workers[i].probed_bytes > 0 ? link[i] * 1e-3 : 1e-4));

@@ -378,6 +378,19 @@ TEST_F(Moves, TwoLongRunsThatDoNotFitTogetherTakeLongTurns) {
   }
 }
 
+TEST_F(Moves, ARunInALongMapIsSetAsideButGetsTwiceAsLongEachTime) {
+  World& world = start(2, exclusive(), 2);
+  const RunId old = world.submit();
+  map_takes[old] = Duration::max();
+  for (const Duration patience : {30s, 60s, 120s}) {
+    const RunId brief = world.submit({.user = "bob"});
+    work(patience - 1s);
+    EXPECT_FALSE(world.executing(brief));
+    work(2s);
+    world.finish(brief);
+  }
+}
+
 TEST_F(Moves, ASmallRunCostsItsUserNoTurns) {
   World& world = start(4);
   const Job large{.devices = 4, .bytes = 3 * kWorkerMemory};

@@ -88,7 +88,7 @@ World::World(const std::vector<size_t>& machines, Policy rules) : policy(rules) 
   for (size_t i = 0; i < workers.size(); ++i) {
     const std::string& machine = homes[i];
     workers[i].hello = {.id = fmt::format("{}/{}", machine, i), .machine = machine, .memory_bytes = kWorkerMemory};
-    workers[i].hello.shelf.port = workers[i].hello.address.port = i;
+    workers[i].hello.pid = workers[i].hello.shelf.port = workers[i].hello.address.port = i;
     join(i);
   }
 }
@@ -292,6 +292,7 @@ void World::send(ChannelId channel, protocol::ToWorker message) {
   }
   if (const auto* loan = std::get_if<protocol::Lend>(&message)) worker->loans[loan->attempt.run] = *loan;
   if (const auto* room = std::get_if<protocol::LeaveRoom>(&message)) worker->room_left = room->bytes;
+  if (const auto* order = std::get_if<protocol::KillHead>(&message)) worker->killed.insert(order->pid);
   if (const auto* end = std::get_if<protocol::EndAttempt>(&message)) {
     EXPECT_GE(records.at(end->attempt.run).attempts, end->attempt.number) << "the number must be durable first";
     worker->attempts.erase(end->attempt.run);

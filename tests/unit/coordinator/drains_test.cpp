@@ -136,6 +136,7 @@ TEST_F(Moves, ADrainCutsShortAMapThatNeverEndsIfTheRunCanGoElsewhere) {
     work(5s);
     if (every > 0) world.checkpoint(run, {kOuter, {}, 1});
     map_takes[run] = Duration::max();
+    takes_checkpoints = false;
     world.ask(call::Drain{"m0"});
     work(29s);
     EXPECT_EQ(world.record(run).attempts, 1);
@@ -155,8 +156,10 @@ TEST_F(Moves, ADrainWaitsForAMapThatIsNoLongerThanUsualOrFollowsMuchUnsavedWork)
     if (is_usual) world.checkpoint(run, {kOuter, {}, 0});
     map_takes[run] = 2min;
     world.ask(call::Drain{"m0"});
-    work(110s);
-    EXPECT_EQ(world.record(run).attempts, 1);
+    work(20s);
+    const double at_risk = world.view(run).work_at_risk->any;
+    work(90s);
+    EXPECT_EQ(world.record(run).attempts, 1) << is_usual << " " << at_risk << " " << world.record(run).moves.at(0).date - world.record(run).submitted_at;
     work(15s);
     EXPECT_EQ(world.record(run).moves.at(0).reason, "worker m0/0 was drained");
   }

@@ -152,14 +152,14 @@ TEST_F(Moves, ADrainWaitsForAMapThatIsNoLongerThanUsualOrFollowsMuchUnsavedWork)
     World& world = start(2);
     const RunId run = world.submit();
     if (is_usual) map_takes[run] = 2min;
+    takes_checkpoints = false;
     work(10min + 1s);
+    takes_checkpoints = true;
     if (is_usual) world.checkpoint(run, {kOuter, {}, 0});
     map_takes[run] = 2min;
     world.ask(call::Drain{"m0"});
-    work(20s);
-    const double at_risk = world.view(run).work_at_risk->any;
-    work(90s);
-    EXPECT_EQ(world.record(run).attempts, 1) << is_usual << " " << at_risk << " " << world.record(run).moves.at(0).date - world.record(run).submitted_at;
+    work(110s);
+    EXPECT_EQ(world.record(run).attempts, 1);
     work(15s);
     EXPECT_EQ(world.record(run).moves.at(0).reason, "worker m0/0 was drained");
   }

@@ -1,14 +1,10 @@
-"""Teams keep to their memory, and runs get over faults and drains on any plan."""
+"""A team gets over a crash in time."""
 
 import os
 import signal
-import time
 
-import numpy as np
-from issue_support import (Network, aside, checkpointed, elusive_issue, has_ended, heavy_issue, iterating, iteration,
-                           known_issue, mixing, reach)
-from mapping_programs import square_root
-from testbed import run, wait_until
+from issue_support import Network, heavy_issue, iterating, iteration
+from testbed import wait_until
 
 import loomsplit as ls
 

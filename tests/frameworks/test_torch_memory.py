@@ -166,3 +166,26 @@ def test_a_far_parameter_a_far_tie_and_far_layers_without_weights():
         change()
         with pytest.raises(ls.Invalid, match="has changed since the import"):
             ls.run_local(graph, {"x": x})
+
+
+WRITES = {
+    "masked_fill_": lambda d, x: d.masked_fill_(x > 3, 0),
+    "tril_": lambda d, x: d.tril_(),
+    "cumsum_": lambda d, x: d.cumsum_(0),
+    "addmm_": lambda d, x: d.addmm_(x, x),
+    "a view": lambda d, x: d.T.tril_(),
+    "out": lambda d, x: torch.neg(x, out=d),
+    "transposed out": lambda d, x: torch.neg(x.T, out=d),
+    "two outs": lambda d, x: torch.sort(x.T, out=(d, torch.empty(3, 3, dtype=torch.int64)))[0],
+}
+
+
+@pytest.mark.parametrize("write", WRITES)
+@pytest.mark.parametrize("is_transposed", [False, True])
+def test_a_write_keeps_the_strides_that_decide_between_a_copy_and_a_view(write, is_transposed):
+    def function(x):
+        d = (x.T if is_transposed else x) * 2
+        written = WRITES[write](d, x)
+        return d.contiguous().add_(100), d, written
+
+    check(function, x=torch.arange(9.0).view(3, 3))

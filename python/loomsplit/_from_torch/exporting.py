@@ -22,12 +22,14 @@ from ..errors import Invalid, InvalidType
 from .aliases import refuse_writes_after_choices, separate_loops_operands
 from .autocast import keep_casts
 from .conditions import add_conditions
-from .memory import ShowingMemory, layouts_that_matter, showing_questions_in_bodies, skip_idle_dropout
+from .memory import (
+    ShowingMemory, keep_strides_in_writes, layouts_that_matter, showing_questions_in_bodies, skip_idle_dropout,
+)
 from .numpy_memory import watching_numpy
 from .operations import decompositions
 from .state import State
 from .substitutions import as_in_eager_mode, without_folding
-from .threads import hidden_from_other_threads
+from .threads import apart_from_eager_loops, hidden_from_other_threads
 
 _OTHER_INPUT = 113  # No state starts as this.
 # An export replaces its modules' tensors, and parts of PyTorch, for all threads.
@@ -126,6 +128,9 @@ class Call(torch.nn.Module):  # type: ignore[misc]
             return path
         return ".".join(filter(None, (self.owner_names[int(number)], rest)))
 
+    def own_tensors(self) -> dict[str, Any]:
+        return dict([*self.named_parameters(remove_duplicate=False), *self.named_buffers(remove_duplicate=False)])
+
     def stand_in(self, name: str) -> Any:
         """A new tensor, since PyTorch would take two examples that are one tensor to be so always."""
         (shape, dtype), example = self.types[name], self.examples[name]
@@ -140,7 +145,7 @@ class Call(torch.nn.Module):  # type: ignore[misc]
         return dict(_filled(examples, "", tensors))
 
     def exported(self) -> Any:
-        with hidden_from_other_threads(self):
+        with apart_from_eager_loops(), hidden_from_other_threads(self):
             return self._exported()
 
     def _exported(self) -> Any:
@@ -159,6 +164,7 @@ class Call(torch.nn.Module):  # type: ignore[misc]
             specs = program.graph_signature.input_specs
             names = dict(zip(program.graph_signature.user_inputs, self.types))
             self.laid_out = {names.get(x.arg.name) or self.public_name(x.target) for x in specs if x.arg.name in bound}
+            program.graph_module.apply(keep_strides_in_writes)
             keep_casts(program.graph_module)
             program.graph_module.apply(add_conditions)
             program.graph_module.apply(separate_loops_operands)

@@ -123,6 +123,31 @@ def _is_contiguous(node: Any) -> bool:
     return all(x.is_contiguous() for x in _tensors(node))
 
 
+def keep_strides_in_writes(module: Any) -> None:
+    """Decomposing puts an operation's new result, with its own strides, in the place of the tensor that it wrote.
+
+    A later `contiguous` or `reshape` would then decide otherwise whether to copy. Only `copy_` keeps the strides.
+    """
+    graph, aten = module.graph, torch.ops.aten
+    for node in list(graph.nodes):
+        if op_of(node) == "copy" or all(map(_is_contiguous, node.all_input_nodes)):
+            continue
+        for place, target in enumerate(dict.fromkeys(written_by(node))):
+            parts = [x for x in node.users if x.target is operator.getitem and x.args[1] == place]
+            results = [node] if isinstance(node.meta.get("val"), torch.Tensor) else parts
+            if not any(x.ndim > 1 and x.numel() for x in _tensors(target)):
+                continue
+            with graph.inserting_before(node):
+                draft = graph.call_function(aten.clone.default, (target,))
+            node.replace_input_with(target, draft)
+            with graph.inserting_after(node):
+                written = graph.call_function(aten.copy_.default, (target, draft))
+            draft.meta = written.meta = node.meta | {"val": target.meta["val"], "unbacked_bindings": None}
+            for result in results:
+                result.replace_all_uses_with(written)
+    module.recompile()
+
+
 def _has_known_layout(node: Any, is_view: bool, unknown: set[Any]) -> bool:
     """An export only guesses how a kernel lays its result out, unless its operands are contiguous, or all alike."""
     operands = node.all_input_nodes

@@ -51,24 +51,27 @@ class _Model:
 
     def weights(self) -> dict[str, Any]:
         with EXPORTING:
-            state = self.first_call.state_dict(keep_vars=True)
+            state = self.first_call.state_dict(keep_vars=True) | self.first_call.own_tensors()
         tensors = {self.first_call.public_name(path): x for path, x in state.items() if isinstance(x, torch.Tensor)}
         return {name: tensors[name] for name in self.names if name in tensors and not tensors[name].is_meta}
 
-    def import_again(self, arguments: Mapping[str, Any]) -> Graph:
+    def import_again(self, arguments: Mapping[str, Any], given: Collection[str]) -> Graph:
         with EXPORTING:
             call = self.call_with(arguments)
             program, first = _exported(call), self.first_graph
             again = converted(call, program, self.place, describe_classes(arguments, is_import=False))[0]
-            if not _are_alike(first, again) and first._memory == again._memory and self.has_only_cached(call, program):
-                return Graph(first._core, again._classes)
-            return again
+            if _are_alike(first, again) or first._memory != again._memory:
+                return again
+            return Graph(first._core, again._classes) if self.has_only_cached(call, program, given) else again
 
-    def has_only_cached(self, call: Call, program: Any) -> bool:
+    def has_only_cached(self, call: Call, program: Any, given: Collection[str]) -> bool:
         """Whether it is the first program, but for tables that one computes and the other holds."""
 
         def folded(call: Call, program: Any) -> Graph:
-            return converted(call, with_computed_tables(program, call), self.place, {})[0]
+            buffers, nests = dict(call.named_buffers(remove_duplicate=False)), tuple(f"{name}." for name in given)
+            replaced = {id(x) for path, x in buffers.items() if f"{call.public_name(path)}.".startswith(nests)}
+            left_out = {path: x for path, x in buffers.items() if id(x) not in replaced}
+            return converted(call, with_computed_tables(program, left_out), self.place, {})[0]
 
         with contextlib.suppress(Exception), torch.no_grad():  # The first may no longer fit the modules' tensors.
             first = converted(self.first_call, self.first_program, self.place, {})[0]  # Its constants are the user's.
@@ -92,9 +95,9 @@ class _Model:
         what = next((repr(name) for name in names if name and name not in self.names), "the model")
         return f"{what} has changed since the import"
 
-    def expect_program(self, graph: Graph) -> Graph:
+    def expect_program(self, graph: Graph, given: Collection[str]) -> Graph:
         try:
-            again = self.import_again(self.examples)
+            again = self.import_again(self.examples, given)
         except Invalid as error:
             raise Invalid(f"{self.describe_change()}; {_REMEDY}. Importing it now fails: {error}") from error
         if not _are_alike(graph, again) or graph._memory != again._memory:
@@ -114,7 +117,11 @@ class _Model:
         if not _are_alike(first, second):
             return False
         try:
-            return not (state.notes or state.logs) or _are_alike(first, self.after_calls(2, is_much_later=True)[0])
+            if (state.notes or state.logs) and not _are_alike(first, self.after_calls(2, is_much_later=True)[0]):
+                return False
+            # Outside modules, what these calls have changed stays so.
+            is_undone = not self.first_call.state.leaves_traces
+            return is_undone or _are_alike(self.first_graph, self.import_again(self.examples, ()))
         except Invalid:
             return False
 

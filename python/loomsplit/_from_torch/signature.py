@@ -13,7 +13,9 @@ from .._foreign.program import Block, Op, Rule, Statement, Value, needed_by
 from .._foreign.replay import collector_paused, to_graph
 from .._nests.inputs import argument_type
 from .._nests.models import Notes
+from .._nests.nest import map_leaves
 from .._nests.outputs import STRUCTURE, flat_outputs
+from .._program.source import digest_of_input
 from ..errors import Invalid
 from .exporting import Call
 from .nodes import constant, inline
@@ -30,24 +32,36 @@ def _identity(tensor: Any) -> Hashable:
     return tensor.untyped_storage(), tensor.storage_offset(), tensor.shape, tensor.stride(), tensor.dtype
 
 
+def _is_copy(a: Any, b: Any) -> bool:
+    return (a.shape, a.dtype) == (b.shape, b.dtype) and bool(a.is_meta or b.is_meta or torch.equal(a.cpu(), b.cpu()))
+
+
 class _Inputs:
     def __init__(self, call: Call, program: Any, statements: list[Statement]) -> None:
         self.call, self.statements = call, statements
         self.values = {name: (Value(), like) for name, like in call.types.items()}
         self.placeholders = dict(zip(program.graph_signature.user_inputs, call.types))
         self.weights: dict[Hashable, tuple[list[str], Any, Value]] = {}  # A tied one has several names.
-        for path, tensor in call.state_dict(keep_vars=True).items():
-            self.add_weight(call.public_name(path), tensor)
+        self.extra_state: dict[str, Any] = {}  # The leaves of the `state_dict` that are no parameters or buffers.
+        self.caching: set[str] = set()  # What the names of the weights that a constant may be made of start with.
+        self.add_weights(own := call.own_tensors())
         for name, number in call.numbers.items():
             self.values[name] = (value := Value()), argument_type(name, number)
             rule = Rule(functools.partial(_expect_number, name=name, number=number))
             statements.append(Op("input", rule, [value], [], f"input {name!r}", has_effect=True))
-        own = dict([*call.named_parameters(remove_duplicate=False), *call.named_buffers(remove_duplicate=False)])
         tensors = {**program.state_dict, **program.constants, **own}
         self.arguments = [self.argument(spec, tensors) for spec in program.graph_signature.input_specs]
 
-    def add_weight(self, name: str, tensor: Any) -> None:
-        self.weights.setdefault(_identity(tensor), ([], tensor, Value()))[0].append(name)
+    def add_weights(self, own: Mapping[str, Any]) -> None:
+        storages = {x.untyped_storage() for x in own.values() if x.layout == torch.strided}
+        for path, entry in self.call.state_dict(keep_vars=True).items():
+            name, is_tensor = self.call.public_name(path), isinstance(entry, torch.Tensor)
+            if is_tensor and path in own and entry is not own[path] and _is_copy(entry, own[path]):
+                entry = own[path]
+            if is_tensor and entry.untyped_storage() in storages:
+                self.weights.setdefault(_identity(entry), ([], entry, Value()))[0].append(name)
+            else:
+                map_leaves(self.extra_state.setdefault, entry, name)
 
     def argument(self, spec: Any, tensors: Mapping[str, Any]) -> Value:
         if spec.kind == InputKind.USER_INPUT:
@@ -61,6 +75,7 @@ class _Inputs:
                     f"the program keeps a view of the weight {names[0]!r}, which wouldn't follow a run's weights; take "
                     "the view inside forward()"
                 )
+        self.caching |= self.call.state.keepers.get(tensor.untyped_storage(), set())
         return constant(tensor, self.statements, self.call.public_name(str(spec.target)))
 
     def memory(self, specs: list[Any], program: Any) -> dict[str, Any] | None:
@@ -102,16 +117,20 @@ def converted(call: Call, program: Any, place: str, notes: Notes) -> tuple[ls.Gr
     results = inline(program.graph_module, inputs.arguments, block.statements, place)
     block.results += [result for spec, result in zip(specs, results) if spec.kind == OutputKind.USER_OUTPUT]
     needed, weights = needed_by(block, ()), []
-    other_names: dict[str, str | None] = {}
+    other_names: dict[str, str | None] = dict.fromkeys(inputs.extra_state)
+    fixed = dict(inputs.extra_state)
     for names, tensor, value in inputs.weights.values():
         if taken := inputs.values.keys() & names:
             raise Invalid(f"an input and a weight are both named {min(taken)!r}")
         if value in needed:
             inputs.values[names[0]] = value, argument_type(names[0], tensor)
             weights += names
+        elif (tensor.is_floating_point() or tensor.is_complex()) and names[0].startswith(tuple(inputs.caching)):
+            fixed |= dict.fromkeys(names, tensor)
         other_names |= dict.fromkeys(names[1:], names[0]) if value in needed else dict.fromkeys(names)
     classes, memory = Classes(), inputs.memory(specs, program)
-    outputs = flat_outputs(call.result(), classes, notes, other_names, memory, torch={"imported": True})
+    digests = {name: digest for name, x in fixed.items() if (digest := digest_of_input(name, x))}
+    outputs = flat_outputs(call.result(), classes, notes, other_names, memory, digests, torch={"imported": True})
     block.results += [Value(outputs[STRUCTURE])] if STRUCTURE in outputs else []
     graph = to_graph(block, inputs.values, list(outputs), "PyTorch")
     graph._classes.update(classes)

@@ -18,8 +18,7 @@ from torch.utils import _pytree
 
 from ..errors import Invalid
 from .python_numbers import disguise_numbers, pythons_functions, pythons_functions_for_dynamo
-
-_COMPILE_AND_CALL = control_flow._hop_compile_and_call
+from .threads import compile_and_call, is_exporter
 
 
 @contextlib.contextmanager
@@ -37,8 +36,10 @@ def _unknown(tensor: Any) -> Any:
 
 def _loop_or_branch(function: Any, arguments: Any, keywords: Any = None) -> Any:
     """Dynamo traces it, as in eager mode."""
+    if not is_exporter():
+        return compile_and_call(function, arguments, keywords)
     with pythons_functions_for_dynamo(), without_folding():
-        return _COMPILE_AND_CALL(function, _pytree.tree_map_only(torch.Tensor, _unknown, arguments), keywords)
+        return compile_and_call(function, _pytree.tree_map_only(torch.Tensor, _unknown, arguments), keywords)
 
 
 def _refuse_scalar_masks(index: Any) -> None:

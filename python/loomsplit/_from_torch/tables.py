@@ -1,6 +1,7 @@
 """Computes a program's tables beforehand, so that it is the same whether a cache held them or not."""
 
 import types
+from collections.abc import Mapping
 from typing import Any
 
 import torch
@@ -13,9 +14,9 @@ def _can_compute(node: Any) -> bool:
     return is_plain and isinstance(node.meta.get("val"), torch.Tensor | None)
 
 
-def with_computed_tables(program: Any, module: Any) -> Any:
-    """Like the exported program, with PyTorch's value for all that needs only constants and the module's buffers."""
-    tensors = {**program.constants, **dict(module.named_buffers(remove_duplicate=False))}
+def with_computed_tables(program: Any, buffers: Mapping[str, Any]) -> Any:
+    """Like the exported program, with PyTorch's value for all that needs only constants and these buffers."""
+    tensors = {**program.constants, **buffers}
     inputs = zip(program.graph.find_nodes(op="placeholder"), program.graph_signature.input_specs)
     known = {node: tensors[spec.target] for node, spec in inputs if spec.target in tensors}
     folded = types.SimpleNamespace(graph=torch.fx.Graph())

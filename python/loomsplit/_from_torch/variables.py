@@ -16,10 +16,10 @@ from .._nests.nest import child_name, children
 SEARCHED_DEPTH, _SEARCHED_ITEMS = 5, 256
 
 
-def _names_in(code: Any) -> Iterator[str]:
+def names_in(code: Any) -> Iterator[str]:
     yield from code.co_names
     for inner in filter(inspect.iscode, code.co_consts):
-        yield from _names_in(inner)
+        yield from names_in(inner)
 
 
 def variables_of(name: str, holder: Any) -> dict[Any, Any]:
@@ -28,7 +28,7 @@ def variables_of(name: str, holder: Any) -> dict[Any, Any]:
     if inspect.ismethod(holder):
         return {name: holder.__self__}
     if inspect.isfunction(holder):
-        found = {key: holder.__globals__[key] for key in _names_in(holder.__code__) if key in holder.__globals__}
+        found = {key: holder.__globals__[key] for key in names_in(holder.__code__) if key in holder.__globals__}
         for key, cell in zip(holder.__code__.co_freevars, holder.__closure__ or ()):
             with contextlib.suppress(ValueError):  # It isn't bound yet.
                 found[key] = cell.cell_contents

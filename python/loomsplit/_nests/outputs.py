@@ -129,7 +129,7 @@ def note_in(structure: bytes | None, key: str) -> dict[str, Any]:
 
 def flat_outputs(
     result: Any, classes: Classes, records: Mapping[str, Any], other_names: Mapping[str, str | None] | None = None,
-    memory: Mapping[str, Any] | None = None, **notes: Any,
+    memory: Mapping[str, Any] | None = None, fixed: Mapping[str, str] | None = None, **notes: Any,
 ) -> dict[str, Any]:
     """The outputs by name. `records` describes the arguments' classes, and the other notes go only with that."""
     if result is None:
@@ -138,7 +138,7 @@ def flat_outputs(
     if isinstance(structure, str):
         outputs, structure = {_LONE_OUTPUT: result}, _LONE_OUTPUT
     notes = (notes | {"records": records} if records else {}) | ({"other_names": other_names} if other_names else {})
-    notes |= {"memory": memory} if memory else {}
+    notes |= ({"memory": memory} if memory else {}) | ({"fixed": fixed} if fixed else {})
     if notes:
         structure = {"kind": "array", "output": structure} if isinstance(structure, str) else structure
         structure.update(notes)

@@ -35,7 +35,7 @@ from ..errors import Invalid, InvalidType
 from .calls import inline, matrix_inputs
 from .origin import Origin
 from .references import FileArray, read_together
-from .source import Source, digests
+from .source import Source, digest_of_input, digests
 from .sparse_argument import SparseArgument
 
 _OLD_HASH = ".__static__"  # Up to release 0.3.0, each imported pytree had an input with this suffix.
@@ -104,13 +104,18 @@ class Graph:
         for expect in self._premises.values():
             expect()
         if self._source and not models and self._needs_source(given):
-            return self, self._source.expect_program(self)._classes
+            return self, self._source.expect_program(self, given)._classes
         return self._with_models(models, inputs)
 
     @functools.cached_property
     def _other_names(self) -> dict[str, str | None]:
         """Those that a run may pass besides the inputs' own. Each is tied to an input, or else unused."""
         return note_in(self._core.constant_output(STRUCTURE), "other_names")
+
+    @functools.cached_property
+    def _fixed(self) -> dict[str, str]:
+        """The digests of those unused names whose values may have gone into the program itself."""
+        return note_in(self._core.constant_output(STRUCTURE), "fixed")
 
     @functools.cached_property
     def _memory(self) -> dict[str, Any]:
@@ -124,6 +129,12 @@ class Graph:
     def _under_own_names(self, arrays: Mapping[str, Any]) -> dict[str, Any]:
         renamed: dict[str, Any] = {}
         for name, array in arrays.items():
+            if name in self._fixed and digest_of_input(name, array) != self._fixed[name]:
+                raise Invalid(
+                    f"the program doesn't read {name!r}, but may hold a cache or a copy of the value that it had at "
+                    "the import. Load this value into the model, empty its caches and import it again; or, if it is "
+                    "unused, leave it out"
+                )
             own = self._other_names.get(name, name)
             if own is not None and not _are_one(renamed.setdefault(own, array), array):
                 raise Invalid(f"the weight {own!r} was tied to another when it was imported, but now they differ")
@@ -196,7 +207,8 @@ class Graph:
         return nested_outputs(inline(graph._core, graph.inputs, flat), classes)
 
     def _expect_weights(self, taken: Mapping[str, bytes]) -> None:
-        for name, _ in sorted(taken.items() - digests(self.weights, taken).items()):
+        self._as_of_now(self.inputs.keys() - taken.keys(), {}, {})
+        for name, _ in sorted(taken.items() - digests(self._with_weights({}, {}), taken).items()):
             raise Invalid(
                 f"the weight {name!r} has changed since its graph was called in a traced function, which holds the "
                 "old one; trace that again, or have it take the weights as arguments and pass them on"
@@ -241,7 +253,7 @@ class Graph:
             return self, self._classes
         given = f"the input {', '.join(map(repr, [name for name in models if name in notes][:3]))}"
         try:
-            again = self._made_again(origin, origin.arguments(inputs, models, notes, self._is_import))
+            again = self._made_again(origin, origin.arguments(inputs, models, notes, self._is_import), inputs)
         except Exception as error:  # The user's code may raise anything.
             cause = f"{given}: {type(error).__name__}: {error}"
             raise InvalidType(f"the function fails when it is traced again with {cause}; {_BY_NAME}") from error
@@ -254,11 +266,11 @@ class Graph:
             f"parts or settings that differ, or draws its constants anew; make the graph again, or, {_BY_NAME}"
         )
 
-    def _made_again(self, origin: Origin, arguments: Mapping[str, Any]) -> "Graph":
+    def _made_again(self, origin: Origin, arguments: Mapping[str, Any], given: Collection[str]) -> "Graph":
         """The importers load their frameworks, and are built on this module."""
         make: Callable[..., Graph] = trace
         if self._source:
-            return self._source.import_again(arguments)
+            return self._source.import_again(arguments, given)
         if (settings := self._notes[1]) is not None:
             make = pkgutil.resolve_name("loomsplit._from_jax.function:import_again")
             return make(origin, arguments, settings)

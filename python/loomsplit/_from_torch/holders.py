@@ -1,0 +1,217 @@
+"""The places in which a call can leave something: its modules, and whatever else its variables reach."""
+
+import collections
+import contextlib
+import dataclasses
+import functools
+import gc
+import inspect
+import random
+import sys
+import types
+from collections.abc import Iterator, Mapping
+from typing import Any, NamedTuple
+
+import numpy as np
+import torch
+from torch._subclasses.fake_tensor import is_fake
+from torch.utils import _pytree
+
+from .._nests.caches import is_cache, parts_of
+from .._nests.nest import child_name
+from .variables import SEARCHED_DEPTH, names_in, variables_of
+
+ABSENT = object()
+_GENERATORS = np.random.Generator, np.random.RandomState, random.Random
+_CONTAINERS = dict, list, collections.deque
+_LIBRARIES = {"logging", "loomsplit", "numpy", "torch"}  # Their own variables hold nothing of a model's.
+# Their objects may hold a model's tensors, but count only for themselves, and often in other threads.
+_TOOLS = sys.stdlib_module_names - {"argparse", "builtins", "collections", "functools", "types"} | {"tqdm"}
+
+
+class Unread:
+    """In place of a value that a model may only note or add to."""
+
+    def __add__(self, _: Any) -> "Unread":
+        return self
+
+    __radd__ = __sub__ = __add__
+
+    def __setitem__(self, index: Any, value: Any) -> None:
+        """It stays unknown."""
+
+    def __bool__(self) -> bool:
+        raise TypeError("the value is read")
+
+    def __eq__(self, _: Any) -> bool:
+        return bool(self)
+
+
+def leaves(value: Any) -> list[Any]:
+    return list(_pytree.tree_leaves([parts_of(x) if is_cache(x) else x for x in _pytree.tree_leaves(value)]))
+
+
+def has_fakes(value: Any) -> bool:
+    return any(isinstance(x, torch.Tensor) and is_fake(x) for x in leaves(value))
+
+
+def _home_of(value: Any) -> str:
+    home = value.__module__ if inspect.isfunction(value) or isinstance(value, type) else type(value).__module__
+    return str(home).partition(".")[0]
+
+
+def _users_classes(kind: type) -> list[type]:
+    homes = ((base, _home_of(base)) for base in kind.__mro__)
+    return [base for base, home in homes if home not in _LIBRARIES and home not in sys.stdlib_module_names]
+
+
+def _slots_of(value: Any) -> dict[str, Any]:
+    members = (item for base in _users_classes(type(value)) if "__slots__" in vars(base) for item in vars(base).items())
+    return {name: slot for name, slot in members if inspect.ismemberdescriptor(slot)}
+
+
+@dataclasses.dataclass(eq=False)
+class Holder:
+    """A container, a closure's cell, a class, or an object's slots."""
+
+    name: str
+    held: Any
+    is_a_modules: bool
+    is_a_tools: bool
+    keeper: str  # The name of the module that leads to it, if one does.
+    used_keys: set[str] | None = None  # Of a Python module's variables, those that the code names.
+
+    def items(self) -> dict[Any, Any]:
+        if isinstance(self.held, types.CellType):
+            return dict(zip([""], gc.get_referents(self.held)))
+        if isinstance(self.held, type):
+            return dict(vars(self.held))
+        if isinstance(self.held, _CONTAINERS):
+            # A subclass's own `items` may do anything, such as load modules.
+            return dict(dict.items(self.held) if isinstance(self.held, dict) else enumerate(list(self.held)))
+        found = {}
+        for name, slot in _slots_of(self.held).items():
+            with contextlib.suppress(AttributeError):
+                found[name] = slot.__get__(self.held)
+        return found
+
+    def put(self, key: Any, value: Any) -> None:
+        held: Any = self.held
+        if isinstance(held, types.CellType):
+            held.cell_contents = None if value is ABSENT else value
+        elif isinstance(held, type):
+            type.__delattr__(held, key) if value is ABSENT else type.__setattr__(held, key, value)
+        elif isinstance(held, _CONTAINERS):
+            held.__delitem__(key) if value is ABSENT else held.__setitem__(key, value)
+        else:
+            slot = _slots_of(held)[key]
+            slot.__delete__(held) if value is ABSENT else slot.__set__(held, value)
+
+    def changes(self, before: Mapping[Any, Any]) -> dict[Any, Any]:
+        now = dict.fromkeys(before, ABSENT) | self.items()
+        return {key: x for key, x in now.items() if x is not before.get(key, ABSENT)}
+
+    def is_log(self) -> bool:
+        return isinstance(self.held, list) and not self.is_a_modules
+
+    def is_the_models(self, key: Any) -> bool:
+        return not self.is_a_tools and (self.used_keys is None or key in self.used_keys)
+
+    def restore(self, before: Mapping[Any, Any]) -> None:
+        """All of a module, and elsewhere only what would be left without data: other threads may change the rest."""
+        changes = self.changes(before).items()
+        keys = [key for key, x in changes if self.is_a_modules or has_fakes(x) or Unread in map(type, leaves(x))]
+        if keys and isinstance(self.held, list | collections.deque):
+            self.held.clear()
+            self.held.extend(before.values())
+            return
+        for key in keys:
+            self.put(key, before.get(key, ABSENT))
+
+
+class _Step(NamedTuple):
+    name: str
+    value: Any
+    depth: int = 0
+    is_a_modules: bool = False
+    is_a_tools: bool = False
+    keeper: str = ""
+
+
+def _is_users_module(value: Any) -> bool:
+    if not issubclass(type(value), types.ModuleType) or "-packages" in str(vars(value).get("__file__")):
+        return False
+    return (home := value.__name__.partition(".")[0]) not in _LIBRARIES and home not in sys.stdlib_module_names
+
+
+class Reach:
+    """One search, from the modules and the callee."""
+
+    def __init__(self, callee: Any, modules: Mapping[str, Any]) -> None:
+        self.generators: dict[str, Any] = {}
+        self.caches: list[Any] = []
+        self._holders: dict[int, Holder] = {}
+        pending, seen = collections.deque([*map(_Step, modules, modules.values()), _Step("", callee)]), {}
+        while pending:
+            step = pending.popleft()
+            if id(step.value) not in seen and step.depth <= SEARCHED_DEPTH and not inspect.ismodule(step.value):
+                seen[id(step.value)] = step.value
+                pending += self._visit(step)
+        self.holders = list(self._holders.values())
+
+    def _add(self, step: _Step, held: Any) -> Holder:
+        holder = Holder(step.name, held, step.is_a_modules, step.is_a_tools, step.keeper)
+        return self._holders.setdefault(id(held), holder)
+
+    def _visit(self, step: _Step) -> Iterator[_Step]:
+        name, value, kind = step.name, step.value, type(step.value)
+        is_module = issubclass(kind, torch.nn.Module)
+        step = step._replace(
+            is_a_modules=is_module or (step.is_a_modules and issubclass(kind, (tuple, *_CONTAINERS))),
+            is_a_tools=not is_module and (step.is_a_tools or _home_of(value) in _TOOLS),
+            keeper=name if is_module else step.keeper,
+        )
+        parts: dict[Any, Any] = {}
+        if kind in _GENERATORS:
+            self.generators[name] = value
+        elif kind is functools._lru_cache_wrapper:
+            self.caches.append(value)
+        elif kind in (staticmethod, classmethod, property):
+            yield step._replace(value=value.fget if kind is property else value.__func__)
+        elif inspect.ismethod(value):
+            yield step._replace(value=value.__func__)
+            parts = {name: value.__self__}
+        elif is_module:
+            for held in vars(value), value._buffers, value._parameters:
+                if isinstance(held, dict):
+                    self._add(step, held)
+            parts = variables_of(name, value) | {base.__name__: base for base in _users_classes(kind)}
+        elif issubclass(kind, _CONTAINERS):
+            parts = variables_of(name, self._add(step, value).items())
+        elif _home_of(value) in _LIBRARIES:
+            return
+        elif isinstance(value, type):
+            parts = self._add(step := step._replace(keeper=""), value).items()
+        elif inspect.isfunction(value):
+            parts = self._parts_of_function(step := step._replace(keeper=""))
+        else:
+            parts = variables_of(name, value) | {base.__name__: base for base in _users_classes(kind)}
+            if isinstance(attributes := getattr(value, "__dict__", None), dict):
+                self._add(step, attributes)
+            if _slots_of(value):
+                parts |= variables_of(name, self._add(step, value).items())
+        yield from (step._replace(name=str(key), value=part, depth=step.depth + 1) for key, part in parts.items())
+
+    def _parts_of_function(self, step: _Step) -> dict[Any, Any]:
+        function, used = step.value, set(names_in(step.value.__code__))
+        parts = variables_of(step.name, function)
+        scopes = {"": function.__globals__} | {key: vars(x) for key, x in parts.items() if _is_users_module(x)}
+        for name, scope in scopes.items():
+            holder = self._add(step._replace(name=name), scope)
+            holder.used_keys = (holder.used_keys or set()) | used
+            parts = {child_name(name, key): scope[key] for key in sorted(used & scope.keys())} | parts
+        for key, cell in zip(function.__code__.co_freevars, function.__closure__ or ()):
+            self._add(step._replace(name=key), cell)
+        defaults = dict[Any, Any](enumerate(function.__defaults__ or ())) | (function.__kwdefaults__ or {})
+        own = defaults | self._add(step, vars(function)).items()
+        return {f"{function.__name__}.{key}": x for key, x in own.items()} | parts

@@ -1,0 +1,139 @@
+"""What a model keeps outside its parameters and buffers is followed, or refused."""
+
+import concurrent.futures
+import types
+
+import pytest
+import torch
+from torch import nn
+from torch_support import assert_agrees, check
+
+import loomsplit as ls
+
+X = torch.arange(3.0)
+
+
+def model_of(start, step):
+    """Each has classes and globals of its own."""
+    scope = dict(globals(), helper=types.ModuleType("helper"))
+    exec(f"""
+import dataclasses, functools, itertools, queue, numpy as np
+
+@dataclasses.dataclass(slots=True)
+class Slots:
+    kept: object = None
+
+def function(default={{}}):
+    return default
+
+class Model(nn.Linear):
+    def __init__(self):
+        global kept
+        super().__init__(3, 3)
+        self.slots, self.other, self.list = Slots(), types.SimpleNamespace(), [None]
+        {start}
+
+    @staticmethod
+    @functools.lru_cache
+    def table():
+        return torch.arange(3.0).cos()
+
+    def forward(self, x):
+        global kept
+        {step}
+        return super().forward(x)
+""", scope)
+    return scope["Model"]()
+
+
+PLACES = [
+    "self.slots.kept", "self.other.kept", "self.list[0]", "Model.kept", "function.kept", "function()['kept']",
+    "helper.kept", "kept",
+]
+
+
+@pytest.mark.parametrize("start, step", [
+    *((f"{place} = 0", f"{place} += 1; x = x * ({place} == 50)") for place in PLACES),
+    *((f"{place} = X", f"x = {place} = {place} + x") for place in PLACES),
+    ("self.t = 0.0", "self.t += np.float32(0.1); x = x * bool(self.t < 5)"),
+    ("self.t = np.zeros(1)", "self.t += 1; x = x * bool(self.t < 50)"),
+    ("self.n = itertools.count()", "x = x * (next(self.n) < 50)"),
+    ("self.phase = 'a'", "self.phase = chr(ord(self.phase) + 1); x = x * (self.phase == 'z')"),
+    ("self.other.new = True", "x = x * self.other.new; self.other.new = False"),
+    ("kept = []", "kept.append('call'); x = x * (len(kept) < 50)"),
+])
+def test_state_is_refused_whatever_and_wherever_it_is(start, step):
+    with pytest.raises(ls.Invalid, match="from call to call"):
+        ls.from_torch(model := model_of(start, step), x=X)
+    assert type(model(X)) is torch.Tensor
+
+
+@pytest.mark.parametrize("start, step", [
+    *((f"{place} = None", f"{place} = X.sin() if {place} is None else {place}; x = x + {place}") for place in PLACES),
+    *((f"{place} = 0", f"{place} += 1") for place in PLACES),
+    ("pass", "x = x + self.table()"),
+    ("self.name = ''", "self.name += 'a'"),
+    ("kept = queue.Queue(99)", "kept.put('call')"),
+])
+def test_a_cache_or_a_note_is_no_state_wherever_it_is(start, step):
+    graph = ls.from_torch(model := model_of(start, step), x=X)
+    for _ in range(2):
+        assert_agrees(ls.run_local(graph, {"x": X}), model(X))
+
+
+@pytest.mark.parametrize("place", ["self.cache", "self.other.cache", "Model.cache"])
+def test_a_weight_behind_a_cache_must_keep_its_value(place):
+    start = f"self.gain = nn.Parameter(torch.rand(3)); {place} = self.gain.detach().exp()"
+    graph = check(model := model_of(start, f"x = x * {place}"), x=X)
+    for each in graph, ls.Graph.from_bytes(graph.to_bytes()):
+        assert_agrees(ls.run_local(each, {"x": X, **model.state_dict()}), model(X))
+        with pytest.raises(ls.Invalid, match="doesn't read 'gain'"):
+            ls.run_local(each, {"x": X, **model.state_dict(), "gain": X})
+
+
+def test_an_unused_weight_may_vary_if_only_another_layer_keeps_a_tensor():
+    model = nn.Sequential(model_of("self.mask = X + 1", "x = x * self.mask * torch.tensor([1.0, 2, 3])"), nn.Tanh())
+    model[1].spare = nn.Parameter(torch.ones(3))
+    assert_agrees(ls.run_local(ls.from_torch(model, x=X), {"x": X, **model.state_dict(), "1.spare": X}), model(X))
+
+
+@pytest.mark.parametrize("wrap", [torch.tensor, lambda scale: {"scale": scale}])
+def test_extra_state_must_keep_its_value(wrap):
+    model = model_of("self.scale = 2.0", "x = x * self.scale")
+    type(model).get_extra_state = lambda self: wrap(self.scale)
+    graph = check(model, x=X)
+    assert_agrees(ls.run_local(graph, {"x": X, **model.state_dict()}), model(X))
+    with pytest.raises(ls.Invalid, match="doesn't read '_extra_state"):
+        ls.run_local(graph, {"x": X, **model.state_dict(), "_extra_state": wrap(3.0)})
+
+
+def test_a_weight_that_a_hook_copies_is_an_input():
+    model, other = nn.Linear(3, 3), nn.Linear(3, 3)
+    model.register_state_dict_post_hook(lambda _, state, *rest: state.update({k: x.clone() for k, x in state.items()}))
+    assert_agrees(ls.run_local(check(model, input=X), {"input": X, **other.state_dict()}), other(X))
+
+
+def test_a_buffer_that_the_run_replaces_hides_no_change():
+    model = model_of("self.shift, self.k = nn.Buffer(torch.zeros(3)), 2.0", "x = x + self.k * self.shift")
+    graph = ls.from_torch(model, x=X)
+    caller = ls.trace(lambda x, shift: graph(x=x, shift=shift), x=X, shift=X)
+    model.k = 5.0
+    for each in graph, caller:
+        with pytest.raises(ls.Invalid, match="has changed since the import"):
+            ls.run_local(each, {"x": X, "shift": X})
+
+
+def test_another_threads_eager_loop_waits_for_an_export():
+    def double():
+        return torch.while_loop(lambda i, _: i < 3, lambda i, x: (i + 1, x * 2), (torch.tensor(0), X))[1]
+
+    def meanwhile(x):
+        if not loops:
+            loops.append(pool.submit(double))
+            ended.extend(concurrent.futures.wait(loops, 3).done)
+        return -x
+
+    loops, ended, wanted = [], [], double()
+    with concurrent.futures.ThreadPoolExecutor(1) as pool:
+        ls.from_torch(meanwhile, x=X)
+    assert not ended and torch.equal(loops[0].result(), wanted) and not torch.compiler.is_compiling()

@@ -91,6 +91,20 @@ def test_a_weight_behind_a_cache_must_keep_its_value(place):
             ls.run_local(each, {"x": X, **model.state_dict(), "gain": X})
 
 
+@pytest.mark.parametrize("start, step", [
+    ("self.cache = None", "self.cache = self.gain(X) if self.cache is None else self.cache; x = x * self.cache"),
+    ("kept = {}", "x = x * (kept[0] if 0 in kept else kept.setdefault(0, self.gain(X))); kept[1] = 1"),
+])
+def test_a_layer_that_a_cache_spares_must_keep_its_weights(start, step):
+    model = model_of(f"self.gain, self.spare = nn.Linear(3, 3), nn.Linear(3, 3); {start}", step)
+    wanted, weights = torch.no_grad()(model)(X), model.state_dict()
+    graph = ls.from_torch(model, x=X)
+    assert_agrees(ls.run_local(graph, {"x": X, **weights, "spare.bias": X}), wanted)
+    assert_agrees(ls.run_local(graph, {"x": X}), wanted)
+    with pytest.raises(ls.Invalid, match="doesn't read 'gain.bias'"):
+        ls.run_local(graph, {"x": X, **weights, "gain.bias": X})
+
+
 def test_an_unused_weight_may_vary_if_only_another_layer_keeps_a_tensor():
     model = nn.Sequential(model_of("self.mask = X + 1", "x = x * self.mask * torch.tensor([1.0, 2, 3])"), nn.Tanh())
     model[1].spare = nn.Parameter(torch.ones(3))

@@ -34,3 +34,10 @@ def test_a_list_whose_length_matters_in_one_call_only_is_taken_for_a_log():
 def test_a_cache_that_is_filled_from_parameters_counts_as_a_change():
     layer, cache, x = torch.nn.Linear(1, 1), {}, torch.ones(1)
     ls.run_local(check(lambda x: x * cache.setdefault("gain", layer.bias.exp()), x=x), {"x": x})
+
+
+def test_a_cache_of_a_weight_that_is_also_read_keeps_the_old_value():
+    layer, x = torch.nn.Linear(1, 1), torch.zeros(1)
+    cached = layer.bias.detach().clone()
+    graph = ls.from_torch(lambda x: layer(x) + cached, x=x)
+    assert ls.run_local(graph, {"x": x, "layer.bias": x + 5}) == 10

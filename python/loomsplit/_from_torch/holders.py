@@ -129,6 +129,26 @@ class Holder:
             self.put(key, before.get(key, ABSENT))
 
 
+Place = tuple[Holder, Any]
+
+
+@contextlib.contextmanager
+def emptied(places: list[Place], nothing: Any) -> Iterator[None]:
+    """`nothing` is None, or `ABSENT`."""
+    before = {holder: holder.items() for holder, _ in places}
+    try:
+        for holder, key in places:
+            holder.put(key, None if isinstance(holder.held, list | collections.deque) else nothing)
+        yield
+    finally:
+        for holder, key in places:
+            holder.put(key, before[holder][key])
+        for holder, items in before.items():
+            if isinstance(holder.held, dict) and holder.used_keys is None and list(holder.items()) != list(items):
+                for key in items:
+                    holder.held[key] = holder.held.pop(key, items[key])  # Their order may matter.
+
+
 class _Step(NamedTuple):
     name: str
     value: Any

@@ -13,7 +13,7 @@ import numpy as np
 import torch
 
 from .._nests.nest import child_name
-from .holders import ABSENT, Holder, Reach, Unread, has_fakes, leaves
+from .holders import ABSENT, Holder, Place, Reach, Unread, has_fakes, leaves
 
 _MANY_CALLS = 25_200  # A multiple of the usual periods.
 _MOST_WATCHED_ELEMENTS = 4096
@@ -55,9 +55,9 @@ class State:
     def __init__(self, callee: Any, modules: Mapping[str, Any]) -> None:
         self.changed: dict[str, None] = {}  # Names, in order.
         self.leaves_traces = False  # Whether some of those are outside modules.
-        # For the memory of each tensor that was held before the call, how the names of its modules' weights start.
-        self.keepers: weakref.WeakKeyDictionary[Any, set[str]] = weakref.WeakKeyDictionary()
-        self.notes: list[tuple[Holder, Any]] = []  # The places of the plain values that the last call changed.
+        # Where the tensors were held before the call, by their memory.
+        self.places: weakref.WeakKeyDictionary[Any, list[Place]] = weakref.WeakKeyDictionary()
+        self.notes: list[Place] = []  # The places of the plain values that the last call changed.
         self.logs: list[list[Any]] = []  # The lists to which it added those or, outside modules, tensors.
         self._roots = callee, modules
         self._holders: list[Holder] = []
@@ -74,10 +74,10 @@ class State:
         reach = Reach(*self._roots)
         self._holders, self._generators = reach.holders, reach.generators
         before = [holder.items() for holder in self._holders]
-        self.keepers |= {storage: {""} for storage in _storages_among(leaves(gc.get_referents(*reach.caches)))}
         for holder, items in zip(self._holders, before):
-            for storage in _storages_among(items.values()):
-                self.keepers.setdefault(storage, set()).add(holder.keeper and f"{holder.keeper}.")
+            for key, x in items.items():
+                for storage in _storages_among([x]):
+                    self.places.setdefault(storage, []).append((holder, key))
         try:
             yield
         finally:

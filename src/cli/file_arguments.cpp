@@ -72,7 +72,7 @@ Json LocalFileOutputs::write(arrays::Arrays& outputs) const {
   const absl::Cleanup tidy = [&] {
     for (const auto& [name, draft] : drafts) {
       try {
-        if (!has_succeeded) draft.finish_publishing(kAttempt);
+        if (!has_succeeded) draft.withdraw(kAttempt);
         draft.discard(kAttempt);
       } catch (const std::exception& error) {
         fmt::print(stderr, "warning: unfinished files may be left: {}\n", error.what());

@@ -38,8 +38,7 @@ class Drafts {
   virtual void publish(uint32_t attempt, const std::string& build) const = 0;
   virtual void discard(uint32_t attempt, bool may_go_on) const = 0;
 
-  virtual bool is_half_published() const { return false; }
-  virtual void finish_publishing(uint32_t /*attempt*/) const {}
+  virtual void withdraw(uint32_t /*attempt*/) const {}
   virtual void lay_probe() const {}
   virtual Sight look(uint32_t /*attempt*/) const { return {}; }
 };

@@ -92,12 +92,8 @@ void Output::publish(uint32_t attempt, const std::string& build) const {
   with_drafts([=](const Drafts& drafts) { drafts.publish(attempt, build); });
 }
 
-bool Output::is_half_published() const {
-  return with_drafts([](const Drafts& drafts) { return drafts.is_half_published(); });
-}
-
-void Output::finish_publishing(uint32_t attempt) const {
-  with_drafts([=](const Drafts& drafts) { drafts.finish_publishing(attempt); });
+void Output::withdraw(uint32_t attempt) const {
+  with_drafts([=](const Drafts& drafts) { drafts.withdraw(attempt); });
 }
 
 void Output::lay_probe() const {

@@ -31,10 +31,9 @@ class Output {
   /// Throws if `publish` would, as things are. An empty array, which no worker writes, gets its draft here.
   void expect_publishable(uint32_t attempt, const std::string& build) const;
 
-  /// Only a Zarr store on S3 can be.
-  bool is_half_published() const;
-  /// Completes what was begun, if this attempt's draft or an earlier one can. It begins nothing.
-  void finish_publishing(uint32_t attempt) const;
+  /// For a run that has ended without success: removes what its attempts have half published, as only a Zarr store on
+  /// S3 can be. A whole output stays.
+  void withdraw(uint32_t attempt) const;
 
   /// Removes what is left of that attempt's draft, and leaves the output alone. If the run `may_go_on`, the proof that
   /// it has published that stays.

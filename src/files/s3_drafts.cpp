@@ -26,6 +26,10 @@ constexpr const char* kZarrAttributes = ".zattrs";
 constexpr const char* kPublished = "published";
 /// In a draft, with the claim: a write that takes the name may be on its way.
 constexpr const char* kNaming = "naming";
+/// How long a write that takes the name is waited for, and how long a removal under that name is valid.
+constexpr std::chrono::seconds kOnItsWayFor(45);
+/// The nodes of one server may have different clocks.
+constexpr std::chrono::seconds kMostSkew(15);
 constexpr std::string_view kListPrefix = "uploads-";
 
 struct Sent {
@@ -66,13 +70,21 @@ class S3Drafts : public Drafts {
   void discard(uint32_t attempt, bool /*may_go_on*/) const override { discard_but(attempt, {}); }
 
  protected:
-  void discard_but(uint32_t attempt, std::set<std::string> ended) const {
+  void abort_uploads_but(uint32_t attempt, std::set<std::string> ended) const {
     std::vector<s3::Upload> uploads;
     for (const auto& [name, sent] : uploads_of(attempt, "")) {
       if (ended.insert(sent.upload).second) uploads.push_back({at(name), sent.upload});
     }
     parallel_for(uploads.size(), kSmallRequestsAtOnce, [&](size_t index) { client_.abort(uploads[index]); });
-    const std::vector<s3::Listed> left = client_.list(draft(attempt));
+  }
+
+  void discard_but(uint32_t attempt, std::set<std::string> ended) const {
+    abort_uploads_but(attempt, std::move(ended));
+    remove_all(draft(attempt));
+  }
+
+  void remove_all(const s3::Object& prefix) const {
+    const std::vector<s3::Listed> left = client_.list(prefix);
     parallel_for(left.size(), kSmallRequestsAtOnce, [&](size_t index) {
       client_.remove({at("").bucket, left[index].key});
     });
@@ -236,20 +248,20 @@ class ZarrDrafts final : public S3Drafts {
 
   void publish(uint32_t attempt, const std::string& build) const override { publish_as(attempt, claim_of(build)); }
 
-  bool is_half_published() const override { return !claim_on_the_name().empty() && !client_.find(at(kZarrMetadata)); }
-
-  /// Removing chunks could race with a slow publisher, and give an array with holes. So what was begun is finished.
-  void finish_publishing(uint32_t attempt) const override {
+  void withdraw(uint32_t attempt) const override {
+    bool may_take_the_name = false;
     for (uint32_t each = attempt; each > 0; --each) {
-      const Bytes begun = client_.get(draft(each, kNaming)).value_or("");
-      if (!begun.empty() && unless_hopeless([&] { publish_as(each, begun); })) return;
+      // In this order no publisher, however slow, can add a chunk or the metadata afterwards: see `write_once`.
+      remove_all(list_at(each, fmt::format("{:016x}", destination_.mark)));
+      abort_uploads_but(each, {});
+      for (const s3::Listed& note : client_.list(draft(each, kNaming))) may_take_the_name |= is_recent(note);
     }
     const std::string claim = claim_on_the_name();
-    for (bool is_done = claim.empty(); !is_done && attempt > 0; --attempt) {
-      is_done = unless_hopeless([&] {
-        if (!is_published(claim) && has_the_name(claim)) complete_store(attempt, claim, whole_chunks(attempt, claim));
-      });
-    }
+    if (claim.empty() && may_take_the_name)
+      fail(ErrorKind::unavailable, "a write that takes its name may be on its way");
+    unless_hopeless([&] {
+      if (!claim.empty() && !is_published(claim)) remove_half_made_store(attempt, claim);
+    });
   }
 
   void discard(uint32_t attempt, bool /*may_go_on*/) const override {
@@ -280,6 +292,69 @@ class ZarrDrafts final : public S3Drafts {
                          client_.send({{"HEAD", at(kZarrMetadata)}}).headers[kClaimHeader];
     const size_t place = claims.find(fmt::format("{:016x}", destination_.mark));
     return place == claims.npos ? "" : claims.substr(place, claim_of("").size());
+  }
+
+  bool is_recent(const s3::Listed& note) const { return client_.now() < note.modified + kOnItsWayFor + kMostSkew; }
+
+  /// Every run that has this path finds it.
+  s3::Object notice_of_removal(const std::string& name = "") const {
+    const Destination any_run{.mark = XXH3_64bits(destination_.path.data(), destination_.path.size())};
+    return s3::parse_object(
+        fmt::format("{}/{}/removing-{}", folder_of(destination_.path), any_run.draft_name(kProbe), name));
+  }
+
+  void expect_no_removal_on_its_way() const {
+    for (const s3::Listed& notice : client_.list(notice_of_removal())) {
+      if (is_recent(notice)) fail(ErrorKind::unavailable, "a half-made store is still being removed from there");
+      client_.remove({at("").bucket, notice.key});
+    }
+  }
+
+  bool has_a_later_draft(uint32_t attempt) const {
+    s3::Object all = draft(attempt);
+    all.key.erase(all.key.rfind('-') + 1);
+    return std::ranges::any_of(client_.list(all), [&](const s3::Listed& each) {
+      return std::strtoul(&each.key[all.key.size()], nullptr, 10) > attempt;
+    });
+  }
+
+  /// False if the store is no longer this attempt's and half made.
+  ///
+  /// A removal that came late could hit the next store of this name, which would then read as zeros. So each is signed,
+  /// for a short time, before a notice is put up, and is sent only if the store is still the old one after that. A
+  /// publisher waits until the notice has gone, which says that all were answered, or has outlived them.
+  bool remove_own(uint32_t attempt, const std::string& claim, std::span<const s3::Object> objects) const {
+    std::vector<std::function<void()>> removals;
+    for (const s3::Object& object : objects) removals.push_back(client_.prepare_removal(object, kOnItsWayFor));
+    const s3::Object notice = notice_of_removal(std::to_string(random_mark()));
+    client_.put(notice, claim);
+    const bool is_due = !has_a_later_draft(attempt) && !client_.find(at(kZarrMetadata)) &&
+                        client_.get(at(kZarrAttributes)) == attributes_of(claim);
+    parallel_for(is_due ? objects.size() : 0, kSmallRequestsAtOnce, [&](size_t index) {
+      if (objects[index] == at(kZarrAttributes) || bears(objects[index], claim)) removals[index]();
+    });
+    client_.remove(notice);
+    return is_due;
+  }
+
+  bool bears(const s3::Object& object, const std::string& claim) const {
+    bool is_own = false;
+    unless_hopeless([&] { is_own = has_own(object, claim); });
+    return is_own;
+  }
+
+  /// The attributes go last, since they say whose the rest is.
+  void remove_half_made_store(uint32_t attempt, const std::string& claim) const {
+    std::vector<s3::Object> chunks;
+    for (const s3::Listed& each : client_.list(s3::parse_object(destination_.path + "/"))) {
+      if (each.key != at(kZarrAttributes).key) chunks.push_back({at("").bucket, each.key});
+    }
+    for (size_t first = 0; first < chunks.size(); first += kSmallRequestsAtOnce) {
+      if (!remove_own(attempt, claim,
+                      std::span(chunks).subspan(first, std::min(kSmallRequestsAtOnce, chunks.size() - first))))
+        return;
+    }
+    remove_own(attempt, claim, std::array{at(kZarrAttributes)});
   }
 
   static std::string attributes_of(const std::string& claim) { return fmt::format(R"({{"loomsplit": "{}"}})", claim); }
@@ -398,6 +473,7 @@ class ZarrDrafts final : public S3Drafts {
   void publish_as(uint32_t attempt, const std::string& claim) const {
     if (is_published(claim)) return;
     const std::vector<UploadList::value_type> all = whole_chunks(attempt, claim);
+    expect_no_removal_on_its_way();
     if (take_the_name(attempt, claim)) complete_store(attempt, claim, all);
   }
 

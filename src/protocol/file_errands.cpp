@@ -22,11 +22,8 @@ void tend(const files::Output& output, const TendOutputs& task) {
       return output.expect_publishable(task.attempt, this_build());
     case publish:
       return output.publish(task.attempt, this_build());
-    case make_room:
-      if (output.is_half_published()) return;
-      break;
-    case finish_and_discard:
-      output.finish_publishing(task.attempt);
+    case withdraw_and_discard:
+      output.withdraw(task.attempt);
       break;
     case discard:
       break;

@@ -90,8 +90,7 @@ struct TendOutputs {
     remove_probe,
     expect_publishable,
     publish,
-    make_room,           ///< Discards those that no half-published output needs.
-    finish_and_discard,  ///< For a run that has ended without success.
+    withdraw_and_discard,  ///< For a run that has ended without success.
     discard,
   };
 

@@ -138,6 +138,16 @@ void Client::remove(const Object& object) const {
   if (Reply reply = send({{"DELETE", object}}); !is_absent(reply)) successful(std::move(reply));
 }
 
+std::function<void()> Client::prepare_removal(const Object& object, std::chrono::seconds lifetime) const {
+  return [*this, object, url = sign_({"DELETE", object, {{kLifetimeField, std::to_string(lifetime.count())}}})] {
+    const auto once = [&url, is_sent = false](const Request& /*request*/) mutable {
+      if (std::exchange(is_sent, true)) fail(ErrorKind::unavailable, "the S3 server didn't answer a removal");
+      return url;
+    };
+    Client(link_, once, {.silence = patience_.silence, .retrying = {}, .stop = patience_.stop}).remove(object);
+  };
+}
+
 Page Client::list_page(const Object& prefix, const std::string& from, uint32_t most) const {
   Request request{"GET", {prefix.bucket}};
   request.query = {{"list-type", "2"}, {"prefix", prefix.key}, {"max-keys", std::to_string(most)}};

@@ -88,6 +88,11 @@ class Client {
   void abort(const Upload& upload) const;
   Parts list_parts(const Upload& upload, uint32_t page = kPageEntries) const;
 
+  /// Signs the removal now. The result sends it, only once, and the server refuses it once `lifetime` has passed.
+  std::function<void()> prepare_removal(const Object& object, std::chrono::seconds lifetime) const;
+
+  WallTime now() const { return link_->now(); }
+
   /// For any other operation.
   Reply send(const Call& call) const { return link_->send(call, sign_, patience_); }
 

@@ -79,10 +79,10 @@ std::string Signer::sign(const Request& request, WallTime from, std::chrono::sec
   std::map<std::string, std::string> encoded{{"X-Amz-Algorithm", kAlgorithm},
                                              {"X-Amz-Credential", net::url_encode(keys_.access_key + "/" + scope)},
                                              {"X-Amz-Date", time},
-                                             {"X-Amz-Expires", std::to_string(lifetime.count())},
                                              {"X-Amz-SignedHeaders", net::url_encode(names)}};
   if (!keys_.session_token.empty()) encoded["X-Amz-Security-Token"] = net::url_encode(keys_.session_token);
   for (const auto& [name, value] : request.query) encoded.emplace(net::url_encode(name), net::url_encode(value));
+  encoded.emplace(kLifetimeField, std::to_string(lifetime.count()));
   const std::string path = path_of(request.object), query = absl::StrJoin(encoded, "&", absl::PairFormatter("="));
 
   const std::string canonical =

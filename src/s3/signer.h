@@ -29,6 +29,9 @@ class Signer {
   Keys keys_;
 };
 
+/// In a request's query, it replaces the signer's `lifetime`.
+constexpr char kLifetimeField[] = "X-Amz-Expires";
+
 constexpr char kChecksumHeader[] = "content-md5";
 /// That header's value. Of S3's checksums, only this one is checked by every server.
 std::string checksum_of(ByteView body);

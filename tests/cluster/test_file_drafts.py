@@ -99,7 +99,7 @@ def test_a_publisher_whose_chunks_are_gone_gives_the_name_back(start, endpoint, 
 
 
 @pytest.mark.parametrize("restarts", [False, True])
-def test_a_half_made_store_is_finished_once_the_storage_is_back(start, endpoint, s3_server, bucket, restarts):
+def test_a_half_made_store_is_removed_once_the_storage_is_back(start, endpoint, s3_server, bucket, restarts):
     url, refused = f"s3://{bucket}/u.zarr", []
 
     def fail_from_the_second_chunk_on(request):
@@ -108,19 +108,49 @@ def test_a_half_made_store_is_finished_once_the_storage_is_back(start, endpoint,
             refused.append(request.path)
             return DENIED
 
-    def expect_it_whole():
-        endpoint.fault = lambda request: None
+    def expect_it_gone():
+        later = []
+        endpoint.fault = lambda request: later.append((request.command, request.path))
         eventually(lambda: not s3_server.sizes(f"{bucket}/.loomsplit-"))
-        assert (s3_server.load(url) == 7).all()
+        assert not s3_server.sizes(bucket)
+        assert not [path for method, path in later if method in ("PUT", "POST") and "/u.zarr/" in path]
 
     endpoint.fault = fail_from_the_second_chunk_on
     with start() as cluster:
         assert cluster.submit(FILL, {"k": 7.0}, outputs={"u": url}).wait()["state"] == "failed"
         eventually(lambda: len(refused) > 1)
         if not restarts:
-            return expect_it_whole()
+            return expect_it_gone()
     with start():
-        expect_it_whole()
+        expect_it_gone()
+
+
+@pytest.mark.parametrize("resumes", [False, True])
+def test_a_removal_that_is_held_up_hits_no_later_store(start, endpoint, s3_server, bucket, resumes):
+    outputs, is_held, may_go_on = {"u": f"s3://{bucket}/u.zarr"}, threading.Event(), threading.Event()
+
+    def refuse_the_metadata_and_hold_the_removals(request):
+        if request.command == "PUT" and "/.zarray" in request.path and not is_held.is_set():
+            return DENIED
+        if request.command == "DELETE" and "/u.zarr/" in request.path and "uploadId" not in request.path:
+            assert "X-Amz-Expires=45&" in request.path
+            is_held.set()
+            may_go_on.wait()
+
+    endpoint.fault = refuse_the_metadata_and_hold_the_removals
+    with start() as cluster:
+        try:
+            run = cluster.submit(FILL, {"k": 7.0}, outputs=outputs)
+            assert run.wait()["state"] == "failed" and is_held.wait(60)
+            for path in [] if resumes else s3_server.sizes(f"{bucket}/u.zarr/"):
+                s3_server.delete(path)
+            run = run.resume() if resumes else cluster.submit(FILL, {"k": 7.0}, outputs=outputs)
+            eventually(lambda: "being removed" in str(status := run.status()) or status["state"] == "succeeded")
+        finally:
+            may_go_on.set()
+        run.result()
+        eventually(lambda: not s3_server.sizes(f"{bucket}/.loomsplit-"))
+    assert (s3_server.load(outputs["u"]) == 7).all()
 
 
 def test_a_bucket_that_fails_keeps_no_draft_in_a_folder(start, endpoint, bucket, tmp_path):

@@ -35,13 +35,13 @@ DraftSweeper::Debt& DraftSweeper::owe(RunId run, Task task, const files::RunFile
 }
 
 DraftSweeper::Debt& DraftSweeper::owe_for_end(const RunRecord& record, const files::RunFiles* files) {
-  const Task::Step step = record.state == RunState::succeeded ? Task::Step::discard : Task::Step::finish_and_discard;
+  const Task::Step step = record.state == RunState::succeeded ? Task::Step::discard : Task::Step::withdraw_and_discard;
   return owe(record.id, {.step = step, .attempt = record.attempts, .may_go_on = record.resumable}, files);
 }
 
 void DraftSweeper::note_attempt(RunId run, const files::RunFiles& files) {
   if (files.outputs.empty() || !std::exchange(registry_.edit(run).has_drafts, true)) return;
-  const Task task{.step = Task::Step::make_room, .attempt = registry_.at(run).attempts - 1, .may_go_on = true};
+  const Task task{.step = Task::Step::discard, .attempt = registry_.at(run).attempts - 1, .may_go_on = true};
   auto& outputs = owe(run, task, &files).task.outputs;
   // In a folder, the workers make room before they write.
   std::erase_if(outputs, [](const auto& output) { return !files::is_on_s3(output.second.path); });

@@ -17,8 +17,8 @@ void forget_landmarks(auto& outputs) {
 /// Removes the drafts that attempts leave in users' storage, and tries until it has. A run's record says whether that
 /// is owed, so the next scheduler goes on with it.
 ///
-/// Nothing writes under an output's name for a run that has succeeded. For any other, a publication that was begun is
-/// finished first, since the output must be whole or absent.
+/// Nothing is written under an output's name once its run has ended. What is half published there is removed, since an
+/// output must be whole or absent.
 class DraftSweeper {
  public:
   DraftSweeper(Host& host, Registry& registry, const WorkerPool& pool);

@@ -8,6 +8,7 @@ import time
 import numpy as np
 import pytest
 import requests
+import zarr
 from launch_support import eventually
 from s3_support import FaultyEndpoint
 
@@ -160,6 +161,31 @@ def test_a_bucket_that_fails_keeps_no_draft_in_a_folder(start, endpoint, bucket,
     with start() as cluster:
         cluster.submit(graph, {"k": 7.0}, outputs={"a": f"s3://{bucket}/a.npy", "b": folder / "b.npy"}).result()
         eventually(lambda: os.listdir(folder) == ["b.npy"])
+
+
+def test_sweeping_in_an_outage_holds_up_no_folder(start, endpoint, bucket, tmp_path):
+    graph, is_back = ls.trace(lambda k: {"u": k + 1}, k=1.0), threading.Event()
+
+    def hang_the_sweeps(request):
+        if request.command == "DELETE":
+            is_back.wait()
+
+    endpoint.fault = hang_the_sweeps
+    with start() as cluster:
+        try:
+            runs = cluster.sweep(graph, [{"k": float(k)} for k in range(80)], outputs={"u": f"s3://{bucket}/{{}}.npy"})
+            runs = [*runs, cluster.submit(graph, {"k": 1.0}, outputs={"u": tmp_path / "u.npy"})]
+            assert max(run.wait(120)["seconds"]["store"] for run in runs) < 20
+        finally:
+            is_back.set()
+
+
+def test_a_slow_read_that_moves_is_not_cut_off(start, endpoint, s3_server, bucket, tmp_path):
+    zarr.array(np.arange(60.0), chunks=1, store=str(tmp_path / "x.zarr"))
+    with start() as cluster:
+        file, slow_until = cluster.file(s3_server.copy_in(tmp_path / "x.zarr", bucket)), time.monotonic() + 30
+        endpoint.fault = lambda request: time.sleep(time.monotonic() < slow_until)
+        assert np.array_equal(file.read(), np.arange(60.0))
 
 
 def test_a_dead_attempts_draft_goes_while_the_next_writes(start, endpoint, s3_server, bucket):

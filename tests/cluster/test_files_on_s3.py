@@ -255,7 +255,7 @@ def test_a_store_that_is_cancelled_as_it_is_published_has_no_holes(cluster, site
     assert run.cancel()["state"] == "cancelled"
     eventually(lambda: not s3_server.sizes(f"{bucket}/.loomsplit-"))
     may_go_on.set()
-    assert np.array_equal(s3_server.load(url), X[:, None] + X)
+    assert not s3_server.sizes(f"{bucket}/u.zarr/")
     assert np.array_equal(run.resume().result()["u"].read(), X[:, None] + X)
 
 

@@ -71,4 +71,4 @@ Roll calls dial all pairs again, up to 256 machines. A first silence is forgiven
 ## What remains
 
 A way that passes nothing at all between two machines for 3 s is a cut, even if the reason is a queue. The 64 machines' queues were never measured. And while other traffic keeps a worker's links crowded, a cut of just one port or connection can take 30 s to notice, and mere losses count as a crowd.
-From either end, that looks like a queue which drops only long packets, and which `test_crowd.py` must outlast for 6 s. Only moving the stream to a new connection would serve both.
+From either end, that looks like a queue which drops only long packets, and which `test_crowd.py` must outlast for 6 s. Only [moving the stream](moving-streams.md) to a new connection serves both, which came later.

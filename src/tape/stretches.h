@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <ranges>
 
 #include "tape/footprint.h"
 
@@ -18,6 +19,14 @@ class Stretches {
       visit(stretch->second, next->first - stretch->first);
       stretch = next;
     }
+  }
+
+  /// If more than `most` lie within the touch, they become the one that `join` makes of them.
+  void join_if_many(const Touch& touch, int most, auto join) {
+    const auto first = by_first_byte_.lower_bound(touch.begin), end = std::prev(by_first_byte_.upper_bound(touch.end));
+    if (end->first <= touch.begin || std::ranges::next(first, most, end) == end) return;
+    first->second = join(std::ranges::subrange(first, end) | std::views::values);
+    by_first_byte_.erase(std::next(first), end);
   }
 
  private:

@@ -16,6 +16,8 @@ namespace {
 constexpr int64_t kLeastFetchedBytes = 128, kMostFetchedBytes = 4 << 10;
 /// More would leave the first cache before it is used.
 constexpr int64_t kMostFetchedAtOnce = 8 << 10;
+/// Each turn of a transpose spans its whole array. Joining so many stretches bounds the work, and can only add waits.
+constexpr int kMostStretchesATouch = 32;
 
 struct Access {
   uint32_t member = 0;  ///< One past the last stands for everyone.
@@ -40,6 +42,26 @@ void add_access(Accesses& all, const Access& access, std::vector<int32_t>& neede
   if (stale == all.end() && std::ranges::count_if(all, is_alike) == 2) stale = std::ranges::find_if(all, is_alike);
   if (stale != all.end()) all.erase(stale);
   all.push_back(access);
+}
+
+/// Of several stretches' accesses, those that `add_access` would have kept of one's.
+Accesses latest_of(const auto& stretches, uint32_t members) {
+  std::vector<std::array<const Access*, 2>> latest(2 * (members + size_t{1}));
+  for (const Access& access : stretches | std::views::join) {
+    auto& [first, second] = latest[2 * access.member + (access.writes ? 1 : 0)];
+    if (first == nullptr || access.turns > first->turns) {
+      if (first != nullptr && first->loop != access.loop) second = first;
+      first = &access;
+    } else if (access.loop != first->loop && (second == nullptr || access.turns > second->turns)) {
+      second = &access;
+    }
+  }
+  Accesses kept;
+  for (const Access* access : latest | std::views::join) {
+    if (access != nullptr) kept.push_back(*access);
+  }
+  std::ranges::sort(kept, {}, [](const Access& each) { return std::pair(each.turns, each.writes); });
+  return kept;
 }
 
 /// The other members' accesses that have left these bytes where `access` would miss them.
@@ -139,7 +161,9 @@ class Router {
       may_wait = true;
       const Access access{doer, loop, done, touch.writes};
       int64_t end = touch.begin;
-      changing_[buffers_[touch.buffer]].for_each(touch, [&](Accesses& all, int64_t bytes) {
+      Stretches<Accesses>& stretches = changing_[buffers_[touch.buffer]];
+      stretches.join_if_many(touch, kMostStretchesATouch, [&](const auto& many) { return latest_of(many, members_); });
+      stretches.for_each(touch, [&](Accesses& all, int64_t bytes) {
         end += bytes;
         if (done > 0 && doer < members_) {  // Earlier periods only lead up to this one.
           if (Accesses takers = takers_before(all, access); !takers.empty())

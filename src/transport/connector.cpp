@@ -20,6 +20,8 @@ constexpr size_t kMaxKnocks = 1024;
 constexpr int kAcceptsPerTurn = 32;
 constexpr int kDeadlineCheckMs = 100, kDueCheckMs = 10;
 
+bool makes_a_link(const LinkHandshake& handshake) { return handshake.purpose() == Purpose::link; }
+
 net::Listener listen_as_member(const Connector::Options& options) {
   options.credentials.check_may_listen(options.listen);
   return net::listen_on(options.listen);
@@ -159,7 +161,7 @@ void Connector::advance_all() {
   pending_.remove_if([this](Pending& pending) {
     const bool goes_on = advance(pending);
     const std::lock_guard lock(mutex_);
-    if (!goes_on || pending.handshake.is_probe()) {
+    if (!goes_on || !makes_a_link(pending.handshake)) {
       heard_.erase(&pending);
     } else if (pending.has_input) {
       heard_[&pending] = pending.handshake.peer();
@@ -177,30 +179,34 @@ bool Connector::advance(Pending& pending) {
       return peer < options_.incarnation || !(dialing(peer) || owner_.is_connected(peer));
     });
     if (pending.wait != net::Wait::none) return !is_late(pending);
-    if (handshake.is_probe()) owner_.answered(handshake.peer());
-    if (auto stream = handshake.take_stream()) owner_.connected(handshake.peer(), std::move(stream));
+    if (!makes_a_link(handshake)) owner_.answered(handshake.peer());
+    if (auto stream = handshake.take_stream()) {
+      makes_a_link(handshake) ? owner_.connected(handshake.peer(), std::move(stream))
+                              : owner_.moved(handshake.peer(), std::move(stream), handshake.dialed());
+    }
   } catch (const std::exception& error) {
-    if (handshake.dialed() && !handshake.is_probe()) owner_.dial_failed(handshake.peer(), error.what());
+    if (handshake.dialed() && makes_a_link(handshake)) owner_.dial_failed(handshake.peer(), error.what());
   }
   return false;
 }
 
 bool Connector::is_late(const Pending& pending) const {
-  const bool may_queue = pending.handshake.has_reached_machine() && !pending.handshake.is_probe();
+  const bool may_queue = pending.handshake.has_reached_machine() && makes_a_link(pending.handshake);
   return Clock::now() - pending.began > (may_queue ? kMostTimeouts : 1) * options_.handshake_timeout;
 }
 
 bool Connector::is_needless(Incarnation peer, Purpose purpose) const {
   if (purpose == Purpose::knock) return knocks_.size() >= kMaxKnocks;
   if (purpose == Purpose::link) return dialing(peer) || owner_.is_connected(peer);
-  return std::ranges::any_of(pending_, [peer](const Pending& pending) {
-    return pending.handshake.is_probe() && pending.handshake.peer() == peer && pending.handshake.has_reached_machine();
-  });
+  const auto is_alike = [&](const LinkHandshake& other) {
+    return other.purpose() == purpose && other.peer() == peer && other.has_reached_machine();
+  };
+  return std::ranges::count_if(pending_, is_alike, &Pending::handshake) >= (purpose == Purpose::move ? 2 : 1);
 }
 
 bool Connector::dialing(Incarnation peer) const {
   return std::ranges::any_of(pending_, [peer](const Pending& pending) {
-    return pending.handshake.dialed() && !pending.handshake.is_probe() && pending.handshake.peer() == peer;
+    return pending.handshake.dialed() && makes_a_link(pending.handshake) && pending.handshake.peer() == peer;
   });
 }
 

@@ -43,6 +43,7 @@ class Connector {
     std::function<size_t()> count_peers;
     std::function<bool(Incarnation)> is_connected;
     std::function<void(Incarnation, std::unique_ptr<ByteStream>)> connected;
+    std::function<void(Incarnation, std::unique_ptr<ByteStream>, bool dialed)> moved;
     /// Not called for a dial that merely timed out, or that the peer declined.
     std::function<void(Incarnation, const std::string& why)> dial_failed;
     /// A probe got through, from either side.
@@ -61,6 +62,8 @@ class Connector {
   void dial(PeerAddress destination) { request(std::move(destination), Purpose::link); }
   /// Does nothing while an earlier probe has reached the peer's machine: a busy peer would only get busier.
   void probe(PeerAddress destination) { request(std::move(destination), Purpose::probe); }
+  /// Like that, but two may be under way, since one that loses packets takes seconds.
+  void move(PeerAddress destination) { request(std::move(destination), Purpose::move); }
   void knock(PeerAddress destination, Instant due) { request(std::move(destination), Purpose::knock, due); }
   /// Ends the dials of that peer, which a cut may have left in TCP's ever longer pauses.
   void abandon(Incarnation peer);

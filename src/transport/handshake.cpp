@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "transport/frame.h"
+#include "transport/movable_stream.h"
 #include "transport/shared_stream.h"
 #include "transport/socket_stream.h"
 #include "transport/system.h"
@@ -26,10 +27,14 @@ Bytes digest(ByteView greeting) {
   return out;
 }
 
+uint64_t short_digest(ByteView bytes) {
+  uint64_t number = 0;
+  std::memcpy(&number, digest(bytes).data(), sizeof number);
+  return number;
+}
+
 Incarnation incarnation_of(const ProcessKey::Public& key, const std::string& holder) {
-  Incarnation incarnation = 0;
-  std::memcpy(&incarnation, digest(Bytes(bytes_of(key)) + holder).data(), sizeof incarnation);
-  return incarnation | 1;
+  return short_digest(Bytes(bytes_of(key)) + holder) | 1;
 }
 
 }  // namespace
@@ -102,7 +107,7 @@ Wait LinkHandshake::hear_proof(Admit admit) {
     stage_ = Stage::verdict;
     return Wait::none;
   }
-  verdict_ = !is_probe() && admit(peer_) ? kAdmitted : kDeclined;
+  verdict_ = purpose_ == Purpose::move || (purpose_ == Purpose::link && admit(peer_)) ? kAdmitted : kDeclined;
   if (medium_ == Medium::shared_memory && verdict_[0] == kAdmitted) {
     memory_ = SharedStream::make_memory();
     send_with_fd(fd(), kAdmitted, memory_);
@@ -128,7 +133,11 @@ Wait LinkHandshake::hear_verdict() {
 
 std::unique_ptr<ByteStream> LinkHandshake::take_stream() {
   if (verdict_[0] != kAdmitted) return nullptr;
-  if (medium_ == Medium::tcp) return std::make_unique<SocketStream>(std::move(socket_), tls_);
+  if (medium_ == Medium::tcp) {
+    auto socket = std::make_unique<SocketStream>(std::move(socket_), tls_);
+    if (purpose_ == Purpose::move) return socket;
+    return std::make_unique<MovableStream>(std::move(socket), short_digest(connectors_ + acceptors_));
+  }
   Descriptor bell(checked(fcntl(fd(), F_DUPFD_CLOEXEC, 0), "keep a local socket"));
   return std::make_unique<SharedStream>(std::move(bell), memory_, dialed());
 }

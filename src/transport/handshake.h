@@ -28,8 +28,8 @@ Incarnation incarnation_for(const net::Credentials& credentials, const ProcessKe
 enum class Medium : uint64_t { tcp, shared_memory };
 
 /// A probe ends with the handshake, and only shows that the two processes reach each other. A knock ends before it,
-/// once the peer's system has taken the connection.
-enum class Purpose : uint64_t { link, probe, knock };
+/// once the peer's system has taken the connection. A move gives a link a further connection.
+enum class Purpose : uint64_t { link, probe, knock, move };
 
 class LinkHandshake {
  public:
@@ -48,7 +48,7 @@ class LinkHandshake {
 
   int fd() const { return socket_.fd(); }
   bool dialed() const { return side_ == net::Side::connector; }
-  bool is_probe() const { return purpose_ == Purpose::probe; }
+  Purpose purpose() const { return purpose_; }
   Incarnation peer() const { return peer_; }
   bool has_reached_machine() const { return medium_ != Medium::tcp || !socket_.is_connecting(); }
 

@@ -225,7 +225,12 @@ bool Switchboard::judge_silence(Neighbour& other) {
     connector_->knock(other.destination,
                       Clock::now() + Duration(chance % (options_.silence_timeout / kTicksPerTimeout).count()));
   }
-  if (silence.wants_probe() && !other.users.empty()) connector_->probe(other.destination);
+  if (other.users.empty()) return true;
+  if (silence.wants_move() && other.link.can_move()) {
+    connector_->move(other.destination);
+  } else if (silence.wants_probe()) {
+    connector_->probe(other.destination);
+  }
   return true;
 }
 

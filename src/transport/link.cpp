@@ -19,12 +19,20 @@ constexpr size_t kBulkBytes = 128 << 10;
 void Link::connect(std::unique_ptr<ByteStream> stream) {
   stream_ = std::move(stream);
   rings_ = dynamic_cast<SharedStream*>(stream_.get());
+  sockets_ = dynamic_cast<MovableStream*>(stream_.get());
   activity_.heard = true;
   gauge_ = {};
   watch(EPOLL_CTL_ADD);
   if (!write_error_.empty()) shutdown(stream_->fd(), SHUT_RDWR);
   flush();
   if (rings_ == nullptr) ping();
+}
+
+void Link::add_connection(std::unique_ptr<ByteStream> socket, bool dialed) {
+  poll_for(EPOLL_CTL_ADD, socket->fd(), /*output=*/false);
+  sockets_->add(std::move(socket), dialed);
+  if (dialed) gauge_.restart_counts();
+  watch_all_connections();
 }
 
 void Link::put_on_trial() {
@@ -38,6 +46,7 @@ void Link::disconnect() {
   if (stream_) epoll_ctl(poller_, EPOLL_CTL_DEL, stream_->fd(), nullptr);
   stream_.reset();
   rings_ = nullptr;
+  sockets_ = nullptr;
   std::exchange(parser_, {});  // Assignment would keep the buffer.
   on_trial_ = has_had_input_ = false;
   write_error_.clear();
@@ -122,6 +131,8 @@ Instant Link::nudge_if_overdue(Instant now) {
 
 void Link::service(FrameSink sink) {
   size_t arrived = 0;
+  const bool is_moving = sockets_ != nullptr && sockets_->is_moving();
+  const int written = stream_->fd();
   try {
     stream_->read([&](ByteView bytes) {
       arrived += bytes.size();
@@ -130,6 +141,11 @@ void Link::service(FrameSink sink) {
   } catch (const Error&) {
     if (write_error_.empty()) throw;
     throw Error(ErrorKind::unavailable, write_error_);
+  }
+  if (is_moving) {
+    if (!write_error_.empty() && stream_->fd() != written) throw Error(ErrorKind::unavailable, write_error_);
+    if (stream_->fd() != written) gauge_.restart_counts();
+    watch_all_connections();
   }
   activity_.moved_bulk |= rings_ == nullptr && (arrived >= kBulkBytes || has_backlog());
   if (has_backlog()) flush();
@@ -168,6 +184,7 @@ void Link::take_pong(ByteView body) {
 Link::Activity Link::take_activity() {
   if (!activity_.receiving) parser_.release();
   if (!activity_.sent) gathered_.shrink_to_fit();
+  if (sockets_ != nullptr) sockets_->forget_acknowledged();
   return std::exchange(activity_, {});
 }
 
@@ -192,12 +209,23 @@ void Link::give_up_writing(const std::exception& error) {
   if (stream_) shutdown(stream_->fd(), SHUT_RDWR);
 }
 
+bool Link::wants_output() const {
+  return sockets_ != nullptr && (sockets_->is_behind() || (has_backlog() && !on_trial_));
+}
+
 void Link::watch(int operation) {
-  const bool output = has_backlog() && rings_ == nullptr && !on_trial_;
-  if (operation == EPOLL_CTL_MOD && output == watching_output_) return;
+  if (operation == EPOLL_CTL_ADD || wants_output() != watching_output_)
+    poll_for(operation, stream_->fd(), wants_output());
+}
+
+void Link::watch_all_connections() {
+  for (const int fd : sockets_->fds()) poll_for(EPOLL_CTL_MOD, fd, fd == stream_->fd() && wants_output());
+}
+
+void Link::poll_for(int operation, int fd, bool output) {
   epoll_event event{.events = EPOLLIN | (output ? EPOLLOUT : 0U), .data = {.u64 = key_}};
-  checked(epoll_ctl(poller_, operation, stream_->fd(), &event), "watch a connection");
-  watching_output_ = output;
+  checked(epoll_ctl(poller_, operation, fd, &event), "watch a connection");
+  if (fd == stream_->fd()) watching_output_ = output;
 }
 
 }  // namespace loomsplit::transport

@@ -6,13 +6,14 @@
 #include "base/time.h"
 #include "transport/frame.h"
 #include "transport/link_timer.h"
+#include "transport/movable_stream.h"
 #include "transport/overdue.h"
 #include "transport/shared_stream.h"
 #include "transport/weather.h"
 
 namespace loomsplit::transport {
 
-/// Frames to and from one peer, over one connection: if that breaks, so does the link, unless it is on trial.
+/// Frames to and from one peer, over one stream: if that breaks, so does the link, unless it is on trial.
 /// It answers pings by itself. Not thread-safe.
 class Link {
  public:
@@ -30,6 +31,9 @@ class Link {
   ~Link() { close(); }
 
   void connect(std::unique_ptr<ByteStream> stream);
+  /// See `MovableStream::add`.
+  bool can_move() const { return sockets_ != nullptr && writable_; }
+  void add_connection(std::unique_ptr<ByteStream> socket, bool dialed);
   /// Frees the connection and the buffers. Later frames are dropped.
   void close();
 
@@ -90,12 +94,16 @@ class Link {
   void write(Gather bytes, AttemptKey key = {});
   bool flush();
   void give_up_writing(const std::exception& error);
+  bool wants_output() const;
   void watch(int operation);
+  void watch_all_connections();
+  void poll_for(int operation, int fd, bool output);
 
   int poller_;
   uint64_t key_;
   std::unique_ptr<ByteStream> stream_;
-  SharedStream* rings_ = nullptr;
+  SharedStream* rings_ = nullptr;  ///< It is one of these two.
+  MovableStream* sockets_ = nullptr;
   FrameParser parser_;
   Bytes gathered_;
   Backlog backlog_;

@@ -10,6 +10,7 @@ constexpr int kTicksToCut = kTicksPerTimeout - 1;
 constexpr int kTicksToDie = kTicksToCut + kTicksPerTimeout / 2;
 constexpr int kTicksToWorry = kTicksPerTimeout / 3;
 constexpr int kTicksOfProbes = kTicksPerTimeout / 2 - 1;
+constexpr int kTicksToMove = kTicksPerTimeout * 2 / 3;
 
 }  // namespace
 
@@ -42,6 +43,8 @@ int Silence::knocks_due() const {
   const int unreached = ticks_ - reached_at_;
   return unreached < kTicksToWorry ? 0 : (unreached - 1) / 2;
 }
+
+bool Silence::wants_move() const { return held_up_at_ > 0 && ticks_ >= moved_at_ + kTicksToMove; }
 
 bool Silence::wants_probe() const { return !has_answered_ && ticks_ + kTicksOfProbes >= std::min(cut_at(), dead_at()); }
 

@@ -23,6 +23,7 @@ class Silence {
   void count(Signs signs);
   /// The peer itself, on a fresh connection.
   void note_answer();
+  void note_move() { moved_at_ = ticks_; }
 
   int ticks() const { return ticks_; }
   bool has_answered() const { return has_answered_; }
@@ -32,6 +33,8 @@ class Silence {
   /// How many bare connections to try in this tick. Each is one small packet each way, and none waits for another.
   int knocks_due() const;
   bool wants_probe() const;
+  /// A crowd puts the verdict off, and may hide a dead connection. A fresh one serves either way.
+  bool wants_move() const;
 
  private:
   int cut_at() const;
@@ -40,6 +43,7 @@ class Silence {
   int ticks_ = 0;
   int reached_at_ = 0;
   int held_up_at_ = 0;
+  int moved_at_ = 0;
   bool has_answered_ = false;
 };
 

@@ -10,7 +10,6 @@
 namespace loomsplit::transport {
 namespace {
 
-constexpr size_t kTlsRecordBytes = 16 << 10;
 /// Up to here, joining the two parts costs less than a gathering write.
 constexpr size_t kJoinBytes = 2048;
 constexpr size_t kReadBytes = 128 << 10;

@@ -5,6 +5,8 @@
 
 namespace loomsplit::transport {
 
+constexpr size_t kTlsRecordBytes = 16 << 10;
+
 /// A stream over TCP, with or without TLS.
 class SocketStream final : public ByteStream {
  public:

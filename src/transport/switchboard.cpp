@@ -57,8 +57,9 @@ Switchboard::Switchboard(const MeshOptions& options)
       Connector::Options{options.incarnation, options.credentials, options.listen, options.shared_memory,
                          options.silence_timeout, options.key},
       Connector::Owner{count_peers, is_connected, std::bind_front(&Switchboard::connected, this),
-                       std::bind_front(&Switchboard::dial_failed, this), std::bind_front(&Switchboard::answered, this),
-                       std::bind_front(&Switchboard::knocked, this), std::bind_front(&Switchboard::overheard, this)});
+                       std::bind_front(&Switchboard::moved, this), std::bind_front(&Switchboard::dial_failed, this),
+                       std::bind_front(&Switchboard::answered, this), std::bind_front(&Switchboard::knocked, this),
+                       std::bind_front(&Switchboard::overheard, this)});
   keeper_ = std::jthread(std::bind_front(&Switchboard::keep, this));
 }
 
@@ -230,6 +231,19 @@ void Switchboard::connected(Incarnation incarnation, std::unique_ptr<ByteStream>
     drop(*fresh, false, error.what());
   }
   busy_links_changed_ = true;
+}
+
+void Switchboard::moved(Incarnation incarnation, std::unique_ptr<ByteStream> socket, bool dialed) {
+  const Lock lock(mutex_);
+  const auto found = neighbours_.find(incarnation);
+  if (found == neighbours_.end() || !found->second->link.can_move()) return;
+  const std::shared_ptr other = found->second;
+  other->silence.note_move();
+  try {
+    other->link.add_connection(std::move(socket), dialed);
+  } catch (const std::exception& error) {
+    drop(*other, false, error.what());
+  }
 }
 
 void Switchboard::dial_failed(Incarnation incarnation, const std::string& why) {

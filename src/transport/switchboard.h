@@ -109,6 +109,7 @@ class Switchboard {
 
   const std::shared_ptr<Neighbour>& neighbour(Incarnation incarnation);
   void connected(Incarnation incarnation, std::unique_ptr<ByteStream> stream);
+  void moved(Incarnation incarnation, std::unique_ptr<ByteStream> socket, bool dialed);
   void dial_failed(Incarnation incarnation, const std::string& why);
   void answered(Incarnation incarnation);
   void knocked(Incarnation incarnation, const TcpState& knock);

@@ -25,6 +25,8 @@ struct Weather {
 class WeatherGauge {
  public:
   Weather read(const TcpState& now);
+  /// The next state is of another connection.
+  void restart_counts() { last_ = {}; }
   /// Over the last several seconds.
   bool is_lossy() const;
 

@@ -4,6 +4,7 @@ import os
 import signal
 
 import numpy as np
+import psutil
 import pytest
 import scipy.sparse as sp
 from launch_support import eventually
@@ -126,3 +127,16 @@ def test_of_two_plans_that_do_not_fit_the_smaller_is_named(tmp_path):
 def test_the_price_of_a_product_in_strips_grows_as_its_rows_do(tmp_path):
     small, large = (plan_of_multigrid(side, tmp_path, team=8)["placement"]["iteration_seconds"] for side in (700, 1400))
     assert large < 6 * small
+
+
+def test_a_large_team_links_a_long_transform_in_little_processor_time():
+    def program(trips):
+        start = ls.arange(1 << 24).astype("float32")
+        return ls.fori_loop(0, trips, lambda _, u: ls.sin(ls.fft.irfft(ls.fft.rfft(u * u))), start)[5]
+
+    with ls.LocalCluster(32, worker_memory=200 << 20, team=32) as cluster:
+        run = cluster.submit(ls.trace(program, trips=1), {"trips": 0}, workers=32)
+        assert run.result(200) == 5
+        ((head, *_),) = run.report()["teams"]
+        pid = next(each["pid"] for each in cluster.workers() if each["id"] == head)
+        assert psutil.Process(pid).cpu_times().user < 6

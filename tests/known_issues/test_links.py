@@ -4,8 +4,8 @@ import re
 import signal
 import time
 
-from issue_support import (Network, churn, failures, heavy_promise, iterating, iteration, known_issue, reach, ring,
-                           traced)
+from issue_support import (Network, churn, elusive_issue, failures, heavy_promise, iterating, iteration, known_issue,
+                           reach, traced)
 from testbed import run, wait_until
 
 import loomsplit as ls
@@ -38,21 +38,23 @@ def test_lossy_link_loses_its_run(tmp_path):
     assert has_left or healthy <= 1.8 * rate(job)
 
 
-@known_issue
-def test_lossy_links_hide_a_cut_of_one_connection(tmp_path):
-    cluster = Network(tmp_path, [1] * 3)
-    job = cluster.admin.submit(*ring(3), workers=3, checkpoint_every=0)
-    iterating(job)
-    one, other, lossy = cluster.worker_machines
-    sockets = run(*one.inside("ss", "--tcp", "--numeric", "--no-header", "state", "established", "dst", other.host))
-    ports = ", ".join(" . ".join(pair) for pair in re.findall(r":(\d+) +\S+:(\d+)", sockets))
-    for peer in one, other:
-        lossy.lose(f"ip saddr {peer.host} numgen inc mod 4 == 0")
+@elusive_issue
+def test_lossy_links_hide_a_cut_of_two_workers_ports(tmp_path):
+    def ports_of(machine):
+        sockets = run(*machine.inside("ss", "--tcp", "--numeric", "--listening", "--processes"))
+        return ", ".join(re.findall(rf":(\d+) .*pid={cluster.pid(machine.host + '/0')},", sockets))
+
+    cluster = Network(tmp_path, [4] * 2, settings=["--team", 1])
+    graph, inputs = traced(lambda x, trips: ls.fori_loop(0, trips, lambda _, x: x.T + x, x, name="steps"), (256, 256))
+    iterating(job := cluster.admin.submit(graph, inputs, workers=8, checkpoint_every=0))
+    one, other = cluster.worker_machines
+    for deaf, unheard in (one, other), (other, one):
+        deaf.lose(f"ip saddr {unheard.host} numgen inc mod 5 == 0")
     time.sleep(1)
-    one.lose(f"ip saddr {other.host} tcp dport . tcp sport {{ {ports} }}")
+    for rule in f"dport {{ {ports_of(one)} }}", f"sport {{ {ports_of(other)} }}":
+        one.lose(f"ip saddr {other.host} tcp {rule}")
     is_noticed = wait_until(lambda: failures(job), 5.5)
-    lossy.reconnect()
-    reach(lambda: failures(job))
+    reach(lambda: failures(job), 35)
     assert is_noticed
 
 

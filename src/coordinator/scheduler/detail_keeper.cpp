@@ -68,6 +68,12 @@ void DetailKeeper::tick() {
   if (changed_ || has_new_samples || !has_saved(detail_.entries(), detail_.log.truncated)) save();
 }
 
+void DetailKeeper::end_receipt() {
+  if (log_bytes_of_receipt_ == receipted_log_bytes_) return;
+  context_.registry.when_durable(
+      [self = shared_from_this(), bytes = log_bytes_of_receipt_] { self->receipted_log_bytes_ = bytes; });
+}
+
 void DetailKeeper::append_chunks(std::vector<store::ChunkRef>& chunks) const {
   chunks.insert(chunks.end(), sealed_chunks_.begin(), sealed_chunks_.end());
 }

@@ -39,6 +39,13 @@ class DetailKeeper : public std::enable_shared_from_this<DetailKeeper> {
   /// The run is being deleted, so a save that fails isn't repeated.
   void give_up();
   uint64_t unsaved_log_bytes() const { return detail_.log.bytes - std::min(detail_.log.bytes, saved_log_bytes_); }
+  /// Workers keep these, until they get a receipt.
+  uint64_t unreceipted_log_bytes() const {
+    return detail_.log.bytes - std::min(detail_.log.bytes, receipted_log_bytes_);
+  }
+  void begin_receipt() { log_bytes_of_receipt_ = detail_.log.bytes; }
+  /// Once the record is committed, the log counts as receipted up to the last `begin_receipt`.
+  void end_receipt();
   bool at_rest() const { return !saving_ && !changed_; }
   /// Why the last save failed, if it did.
   const std::string& trouble() const { return trouble_; }
@@ -70,6 +77,7 @@ class DetailKeeper : public std::enable_shared_from_this<DetailKeeper> {
   bool given_up_ = false;
   bool saved_truncated_ = detail_.log.truncated;
   uint64_t saved_log_bytes_ = detail_.log.bytes;
+  uint64_t receipted_log_bytes_ = saved_log_bytes_, log_bytes_of_receipt_ = saved_log_bytes_;
   uint64_t saved_samples_ = detail_.log_samples.seen;
   Instant next_try_;
   std::string trouble_;

@@ -23,6 +23,8 @@ class LogTurns {
     uint64_t storing = 0;  ///< In it, and on their way to the store.
     bool awaits_pieces = false;
     bool is_crowded = false;  ///< Held values will soon have to be dropped, and computed again.
+    /// Workers would have to drop values before they get receipts, and no other scheduler could then adopt the run.
+    bool awaits_receipts = false;
   };
 
   void owe(ChannelId channel, const protocol::LogHeard& answer) { owed_.emplace_back(channel, answer); }
@@ -37,7 +39,7 @@ class LogTurns {
     std::erase_if(crowded_since_, [&](const auto& run) { return !unsaved_of(run.first).is_crowded; });
     for (const auto& [channel, heard] : std::exchange(owed_, {})) {
       const RunId run = heard.attempt.run;
-      if (const Unsaved bytes = unsaved_of(run); !is_little(bytes)) {
+      if (const Unsaved bytes = unsaved_of(run); !is_little(bytes) || bytes.awaits_receipts) {
         if (must_slow_down(run, bytes, now) || (!turns_.contains(run) && turns_.size() == kRunsAtOnce)) {
           owe(channel, heard);
           continue;
@@ -52,7 +54,7 @@ class LogTurns {
  private:
   /// Held values mostly wait only for a worker's next report. But they may wait for work that this would hold up.
   bool must_slow_down(RunId run, const Unsaved& bytes, Instant now) {
-    if (bytes.storing > kMostStoringBytes) return true;
+    if (bytes.storing > kMostStoringBytes || bytes.awaits_receipts) return true;
     return bytes.is_crowded && now - crowded_since_.try_emplace(run, now).first->second < kTurn;
   }
 

@@ -102,7 +102,8 @@ class Run {
   LogTurns::Unsaved unsaved_log() const {
     const bool has_attempt = in<phase::Attempting>() != nullptr;
     return {has_attempt ? attempt().log().held_bytes() : 0, detail_ ? detail_->unsaved_log_bytes() : 0,
-            has_attempt && attempt().log().awaits_pieces(), has_attempt && attempt().log().is_crowded()};
+            has_attempt && attempt().log().awaits_pieces(), has_attempt && attempt().log().is_crowded(),
+            in<phase::Working>() && detail_->unreceipted_log_bytes() > attempt().plan().target.log_backlog_bytes()};
   }
   bool is_executing(const protocol::AttemptId& id) const {
     return in<phase::Working>() && attempt().id() == id.whole();

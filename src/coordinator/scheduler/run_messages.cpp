@@ -59,10 +59,19 @@ void Run::receive(plan::Rank /*rank*/, const protocol::SettledBefore& settled) {
 
 void Run::acknowledge_log() {
   std::optional<protocol::LogSaved>& pending = in<phase::Working>()->log_receipt;
-  if (!pending) pending = attempt().log_receipt();
-  if (!pending || !detail_->has_saved(pending->entries, pending->truncated)) return;
+  if (!pending) {
+    pending = attempt().log_receipt();
+    detail_->begin_receipt();
+  }
+  if (!pending) return detail_->end_receipt();  // Any bytes without one are an earlier attempt's.
+  if (!detail_->has_saved(pending->entries, pending->truncated)) {
+    const bool is_urgent = detail_->unreceipted_log_bytes() > attempt().plan().target.log_backlog_bytes() / 2;
+    if (is_urgent && detail_->at_rest()) detail_->save();
+    return;
+  }
   context_.registry.when_durable(
       in_this_phase([this, receipt = *std::exchange(pending, {})] { attempt().send_log_receipt(receipt); }));
+  detail_->end_receipt();
 }
 
 void Run::draw_conclusions() {

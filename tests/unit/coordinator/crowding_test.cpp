@@ -43,6 +43,16 @@ TEST(LogTurns, HoldARunBackForTheStoreAndBrieflyForItsOtherWorkers) {
   EXPECT_THAT(host.answered, ElementsAre(2));
 }
 
+TEST(LogTurns, HoldARunBackWhileItsWorkersAwaitReceipts) {
+  Listener host;
+  LogTurns turns;
+  turns.owe(1, {{1, 1}, 1});
+  turns.answer(host, Instant(), [](RunId) { return LogTurns::Unsaved{.awaits_receipts = true}; });
+  EXPECT_THAT(host.answered, ElementsAre());
+  turns.answer(host, Instant(), [](RunId) { return LogTurns::Unsaved{}; });
+  EXPECT_THAT(host.answered, ElementsAre(1));
+}
+
 TEST(LongRowOfLoops, CostsTheSchedulerLinearTime) {
   constexpr LoopId kLoops = 400'000;
   const auto plan = fake_plan(1, 0);

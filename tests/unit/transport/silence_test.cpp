@@ -75,5 +75,17 @@ TEST(Overhearing, KnowsTheMachinesOfAllConnections) {
   EXPECT_TRUE(eventually([&] { return !Overhearing(10ms).has_heard(machine); }));
 }
 
+TEST(Silence, AsksForAFreshConnectionOnlyWhereACrowdPutsItsVerdictOff) {
+  Silence calm, crowded;
+  for (int tick = 0; tick < kTicksPerTimeout - 2; ++tick) {
+    calm.count({});
+    crowded.count({.is_reached = true, .is_held_up = true});
+  }
+  EXPECT_FALSE(calm.wants_move());
+  EXPECT_TRUE(crowded.wants_move());
+  crowded.note_move();
+  EXPECT_FALSE(crowded.wants_move());
+}
+
 }  // namespace
 }  // namespace loomsplit::transport

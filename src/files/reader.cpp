@@ -24,6 +24,7 @@ constexpr double kSecondsAnAnswer = 10, kSecondsAChunk = 1e-4, kLeastBytesASecon
 constexpr double kMostSecondsForChunks = 60;
 /// For a read that gives no byte. A file may have to come from tape.
 constexpr Duration kLongestWait = std::chrono::minutes(2);
+constexpr Duration kLongestIdleGrant = std::chrono::seconds(3);
 constexpr int kCheckEveryMs = 100;
 /// Of processor time. A call that hangs takes a little whenever the system tries its server again.
 constexpr double kLeastSecondsOfWork = 0.01;
@@ -80,6 +81,9 @@ class Reader::Parser {
   ~Parser() { end(); }
 
   int socket() const { return socket_.get(); }
+  void signal(int number) const {
+    if (pid_ > 0) kill(pid_, number);
+  }
 
   double processor_seconds() const {
     clockid_t clock = 0;
@@ -139,7 +143,7 @@ Reader::Reader(const Machine& machine, const Access& access, Reference reference
       access_(access),
       reference_(std::move(reference)),
       callers_check_(std::move(check)),
-      source_(naming("read", reference_, [&] { return Source(machine, access, reference_.path, check_); })) {
+      source_(make_source({})) {
   open();
 }
 
@@ -148,10 +152,15 @@ Reader::Reader(const Reader& first, Twin)
       access_(first.access_),
       reference_(first.reference_),
       callers_check_(first.callers_check_),
-      source_(naming("read", reference_,
-                     [&] { return Source(machine_, access_, reference_.path, check_, first.of_metadata_); })),
+      source_(make_source(first.of_metadata_)),
       metadata_(first.metadata_) {
   open();
+}
+
+Source Reader::make_source(const Versions& known) {
+  Machine machine = machine_;
+  machine.moved = [this] { note_progress(); };
+  return naming("read", reference_, [&] { return Source(machine, access_, reference_.path, check_, known); });
 }
 
 void Reader::open() {
@@ -203,6 +212,7 @@ Answer Reader::ask(const Message& question, double more_seconds) {
   const double allowed = kSecondsAnAnswer + more_seconds;
   const double before = parser_->processor_seconds();
   double worked = before;
+  moved_at_ = Clock::now();
   of_last_answer_.clear();
   send_message(parser_->socket(), question);
   // It counts its looks, so that a pause of the whole machine is no silence.
@@ -215,7 +225,8 @@ Answer Reader::ask(const Message& question, double more_seconds) {
     if (has_spoken || seconds > worked + kLeastSecondsOfWork) {
       worked = seconds;
       silence = {};
-      machine_.moved();
+      regain_memory();
+      note_progress();
     }
     const std::string& storage = source_.storage().name();
     if (silence > kLongestWait) throw StorageOutage(storage, storage + " doesn't answer");
@@ -256,12 +267,32 @@ uint64_t Reader::bytes_to_read(const Box& box) const {
 void Reader::take_memory(uint64_t bytes) {
   if (taken_bytes_ > kMostReusedBytes) give_back_memory();
   grant_.reset();
+  has_lost_grant_ = false;
   const auto while_waiting = [this] {
     give_back_memory();
     check_();
   };
   if (machine_.take_memory) grant_ = machine_.take_memory(bytes, while_waiting);
   taken_bytes_ = bytes;
+}
+
+void Reader::note_progress() {
+  moved_at_ = Clock::now();
+  machine_.moved();
+}
+
+/// Other users' reads must not wait for one whose storage hangs.
+void Reader::keep_memory_if_moving() {
+  if (!grant_) return;
+  has_lost_grant_ = Clock::now() - moved_at_ > kLongestIdleGrant;
+  has_lost_grant_ ? grant_.reset() : grant_->renew();
+}
+
+void Reader::regain_memory() {
+  if (!std::exchange(has_lost_grant_, false)) return;
+  parser_->signal(SIGSTOP);
+  grant_ = machine_.take_memory(taken_bytes_, check_);
+  parser_->signal(SIGCONT);
 }
 
 void Reader::give_back_memory() {

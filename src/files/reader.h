@@ -39,6 +39,7 @@ class Reader {
   /// It asks the server for nothing that opening `first` has brought.
   Reader(const Reader& first, Twin);
 
+  Source make_source(const Versions& known);
   void open();
   void fetch(const WantFile& wanted, std::span<char> out);
   template <class Answer>
@@ -50,6 +51,9 @@ class Reader {
   uint64_t bytes_to_read(const Box& box) const;
   void take_memory(uint64_t bytes);
   void give_back_memory();
+  void keep_memory_if_moving();
+  void regain_memory();
+  void note_progress();
 
   const Machine machine_;
   const Access access_;
@@ -57,9 +61,11 @@ class Reader {
   std::unique_ptr<MemoryGrant> grant_;
   const Check callers_check_;
   const Check check_ = [this] {
-    if (grant_) grant_->renew();
+    keep_memory_if_moving();
     callers_check_();
   };
+  Instant moved_at_;
+  bool has_lost_grant_ = false;
   Source source_;
   Versions of_metadata_, of_last_answer_;
   std::map<WantFile, Bytes> metadata_;

@@ -48,11 +48,13 @@ char* ThreadTeam::claim(size_t bytes, bool is_long) {
   bool has_it = (is_long || long_claims_ == 0) && take();
   if (!has_it && is_long) {
     ++long_claims_;
-    for (const Instant start = Clock::now(); !has_it && Clock::now() - start < kWaitForATeam; has_it = take())
-      std::this_thread::sleep_for(kNapOfAMember);
+    // A block that has had it for that long may keep it for hours.
+    const Instant give_up = std::min(Clock::now(), long_since_.load()) + kWaitForATeam;
+    for (; !has_it && Clock::now() < give_up; has_it = take()) std::this_thread::sleep_for(kNapOfAMember);
     --long_claims_;
   }
   if (!has_it) return nullptr;
+  if (is_long) long_since_ = Clock::now();
   const std::lock_guard lock(memory_mutex_);
   claimed_bytes_ = bytes;
   if (!memory_ || bytes > memory_bytes_) {
@@ -65,6 +67,7 @@ char* ThreadTeam::claim(size_t bytes, bool is_long) {
 }
 
 void ThreadTeam::release() {
+  long_since_.store(Instant::max(), std::memory_order_relaxed);
   claimed_bytes_.store(0, std::memory_order_release);
   is_claimed_.store(false, std::memory_order_release);
 }

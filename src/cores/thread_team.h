@@ -87,7 +87,8 @@ class ThreadTeam final : public tape::Team {
   std::atomic<uint32_t> stride_ = 1;
   Roster roster_;
   alignas(128) std::atomic<bool> is_claimed_ = false, is_in_block_ = false;
-  std::atomic<int32_t> long_claims_ = 0;  ///< That wait.
+  std::atomic<int32_t> long_claims_ = 0;              ///< That wait.
+  std::atomic<Instant> long_since_ = Instant::max();  ///< If a long block has it.
   std::mutex memory_mutex_;
   std::unique_ptr<char, decltype(&std::free)> memory_{nullptr, std::free};
   size_t memory_bytes_ = 0;

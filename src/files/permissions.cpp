@@ -21,17 +21,25 @@ using Acl = std::map<std::pair<uint16_t, uint32_t>, uint16_t>;
 
 bool is_masked(uint16_t tag) { return tag == ACL_USER || tag == ACL_GROUP || tag == ACL_GROUP_OBJ; }
 
-/// Of its group, and of those that its ACL names.
-Acl shared_rights(const Descriptor& file, mode_t mode) {
-  const uint16_t mask = (mode & S_IRWXG) >> 3;
-  Acl acl{{{ACL_GROUP_OBJ, kNoId}, mask}};
+/// Empty if it has none.
+Acl load(const Descriptor& file, const char* name) {
   Bytes stored(XATTR_SIZE_MAX, '\0');
-  stored.resize(std::max<ssize_t>(fgetxattr(file.get(), kAclName, stored.data(), stored.size()), 0));
+  stored.resize(std::max<ssize_t>(fgetxattr(file.get(), name, stored.data(), stored.size()), 0));
+  Acl acl;
   posix_acl_xattr_entry entry{};
   for (size_t at = sizeof(posix_acl_xattr_header); at + sizeof entry <= stored.size(); at += sizeof entry) {
     std::memcpy(&entry, &stored[at], sizeof entry);
-    if (is_masked(entry.e_tag)) acl[{entry.e_tag, entry.e_id}] = entry.e_perm & mask;
+    acl[{entry.e_tag, entry.e_id}] = entry.e_perm;
   }
+  return acl;
+}
+
+/// Those of the group, and of all that it names.
+Acl shared_rights(Acl acl, uint16_t most) {
+  if (const auto mask = acl.find({ACL_MASK, kNoId}); mask != acl.end()) most &= mask->second;
+  std::erase_if(acl, [](const auto& entry) { return !is_masked(entry.first.first); });
+  acl.try_emplace({ACL_GROUP_OBJ, kNoId}, most);
+  for (auto& [who, rights] : acl) rights &= most;
   return acl;
 }
 
@@ -49,17 +57,21 @@ void share_like(const Descriptor& folder, const Descriptor& made, mode_t most) {
   using Status = struct stat;
   Status model{}, own{};
   if (fstat(folder.get(), &model) != 0 || fstat(made.get(), &own) != 0) return;
-  const bool has_group = own.st_gid == model.st_gid || fchown(made.get(), -1, model.st_gid) == 0;
-  const mode_t mode = (model.st_mode | S_IRWXU) & most;
+  // A default ACL says who gets new files. And in a sticky folder, the right to write isn't one to others' files.
+  Acl for_new_files = load(folder, "system.posix_acl_default");
+  const bool has_default = !for_new_files.empty(), is_sticky = (model.st_mode & S_ISVTX) != 0 && !has_default;
+  const bool has_group = own.st_gid == model.st_gid || (!is_sticky && fchown(made.get(), -1, model.st_gid) == 0);
+  mode_t mode = (model.st_mode | S_IRWXU) & most;
+  if (has_default) mode &= ~S_IRWXO | for_new_files[{ACL_OTHER, kNoId}];
   fchmod(made.get(), mode);
 
-  Acl acl = shared_rights(folder, mode);
-  acl.merge(shared_rights(made, mode));  // From the folder's default ACL.
-  if (!has_group) acl[{ACL_GROUP, model.st_gid}] |= std::exchange(acl[{ACL_GROUP_OBJ, kNoId}], mode & S_IRWXO);
-  const uint16_t owners = (mode & S_IRWXU) >> 6, others = mode & S_IRWXO;
+  const uint16_t owners = (mode & S_IRWXU) >> 6, groups = (mode & S_IRWXG) >> 3, others = mode & S_IRWXO;
+  Acl acl =
+      shared_rights(has_default ? for_new_files : load(folder, kAclName), is_sticky ? groups & ~ACL_WRITE : groups);
+  if (!has_group) acl[{ACL_GROUP, model.st_gid}] |= std::exchange(acl[{ACL_GROUP_OBJ, kNoId}], others);
   if (model.st_uid != own.st_uid && model.st_uid != 0) acl[{ACL_USER, model.st_uid}] = owners;
   if (acl.size() == 1) return;
-  uint16_t mask = 0;
+  uint16_t mask = groups;
   for (const auto& [who, rights] : acl) mask |= rights;
   acl.insert({{{ACL_USER_OBJ, kNoId}, owners}, {{ACL_MASK, kNoId}, mask}, {{ACL_OTHER, kNoId}, others}});
   store(acl, made);

@@ -199,9 +199,13 @@ class Cluster:
         number = len(list((self.root / "disks").iterdir())) + 1
         machine = Machine(self.root, number, workers, [each.disk for each in self.coordinators])
         run(find_program(), "add-machine", self.root / "cluster", machine.host, "--workers-per-machine", workers)
+        self.prepare(machine)
         machine.start()
         self.worker_machines.append(machine)
         return machine
+
+    def prepare(self, machine):
+        """Before a worker machine first starts."""
 
     def machine(self, host):
         return next(machine for machine in self.machines if machine.host == host)

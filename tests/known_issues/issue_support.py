@@ -13,9 +13,8 @@ import numpy as np
 import psutil
 import pytest
 import testbed
-from launch_support import PROGRAM
 from programs import each, stir
-from testbed import run, wait_until
+from testbed import wait_until
 
 import loomsplit as ls
 
@@ -52,14 +51,9 @@ class Network(testbed.Cluster):
         super().__init__(root, workers, settings)
         time.sleep(2.5)  # The scheduler waits that long for more workers.
 
-    def add_machine(self, workers):
-        machine = testbed.Machine(self.root, len(self.machines) + 1, workers, [each.disk for each in self.coordinators])
-        run(PROGRAM, "add-machine", self.root / "cluster", machine.host, "--workers-per-machine", workers)
+    def prepare(self, machine):
         settings = machine.config.read_text()
         machine.config.write_text(settings.replace("[workers]\n", f"[workers]\nmemory_bytes = {self.memory}\n"))
-        machine.start()
-        self.worker_machines.append(machine)
-        return machine
 
     def user(self, name, *folders):
         client = ls.connect(token=self.admin.add_user(name))

@@ -28,6 +28,7 @@ _MONOTONIC = {
 _SKIPPED = _MONOTONIC | {"Softmax"}
 _NEUTRAL = {"Add": 0, "AddV2": 0, "BiasAdd": 0, "Div": 1, "Mul": 1, "Pow": 1, "RealDiv": 1, "Sub": 0}
 _SUMS = {"Add", "AddV2"}
+_KNOWN = {"Const", "OnesLike", "Rank", "Shape", "Size", "ZerosLike"}
 # With some shapes and arguments they do nothing, and are dropped.
 _MAY_IDLE = {
     *"BroadcastTo Cast EnsureShape MirrorPad Pad PadV2 ReverseV2 Slice Split SplitV Squeeze StridedSlice Tile".split(),
@@ -84,13 +85,28 @@ def _passed_to(tensors: Sequence[Tensor], nodes: Mapping[str, Node]) -> set[Node
     return found
 
 
-def _offset_sums(nodes: Mapping[str, Node], spellings: Spellings) -> set[int]:
+def _constants(nodes: Mapping[str, Node], feeds: Container[Tensor]) -> set[str]:
+    """The optimiser may compute these as they are written, before it rewrites anything."""
+    users = collections.defaultdict(list)
+    for node in nodes.values():
+        for name, _ in node.inputs:
+            users[name].append(node)
+    pending = [name for name, node in nodes.items() if node.kind in _KNOWN and (name, 0) not in feeds]
+    found = set(pending)
+    while pending:
+        for user in users[pending.pop()]:
+            if user.name not in found and not user.is_stateful and all(name in found for name, _ in user.inputs):
+                found.add(user.name)
+                pending.append(user.name)
+    return found
+
+
+def _offset_sums(nodes: Mapping[str, Node], constants: Container[str], spellings: Spellings) -> set[int]:
     """Those that a constant is added to. The optimiser may fold that into them, as it makes x of (1 + x) - 1."""
-    constants = {name for name, node in nodes.items() if node.kind in ("Const", "Fill", "OnesLike")}
     offsets = [node for node in nodes.values() if node.kind in (*_SUMS, "Sub")]
     offsets = [node for node in offsets if any(x.name in constants for x in _passed_to(node.inputs, nodes))]
     terms = _passed_to([x for node in offsets for x in node.inputs], nodes)
-    return {spellings.of(node) for node in terms if node.kind in _SUMS}
+    return {spellings.of(node) for node in terms if node.kind in (*_SUMS, "Sub")}
 
 
 class Rewrites:
@@ -115,7 +131,8 @@ class Rewrites:
         spellings = Spellings(nodes, feeds)
         moved = [x for node in _passed_to(results, nodes) if node.kind in _MAY_IDLE for x in node.inputs]
         self._note_kept(nodes, results if is_top else moved, spellings)
-        offset_sums = _offset_sums(nodes, spellings)
+        constants = _constants(nodes, feeds)
+        offset_sums = _offset_sums(nodes, constants, spellings)
         uses = collections.Counter([*results, *(tensor for node in nodes.values() for tensor in node.inputs)])
 
         def maker(tensor: Tensor, may_be_shared: bool = False) -> Node | None:
@@ -136,6 +153,8 @@ class Rewrites:
             return bool(node and node.kind == "Const" and not (x := tf.make_ndarray(node["value"])).shape and x == 1)
 
         for node in nodes.values():
+            if node.name in constants:
+                continue
             if node.kind in ("ArgMax", "ArgMin"):
                 while inner := skipped(node.inputs[0], _SATURATING):
                     node.inputs[0] = inner.inputs[0]
@@ -147,7 +166,7 @@ class Rewrites:
                     if is_one(one) and spellings.of(inner) not in offset_sums:
                         node.kind, node.inputs[0] = "Log1p", other
             elif node.kind == "Sub" and (inner := maker(node.inputs[0], True)) and inner.kind == "Exp":
-                if is_one(node.inputs[1]):
+                if is_one(node.inputs[1]) and spellings.of(node) not in offset_sums:
                     node.kind, node.inputs = "Expm1", inner.inputs[:1]
 
     def _carry(self, node: Node, op: Op, results: list[Value], statements: list[Statement]) -> None:

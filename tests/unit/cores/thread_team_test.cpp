@@ -6,6 +6,7 @@
 #include <future>
 
 #include "cores/affinity.h"
+#include "cores/tuning.h"
 #include "graph/builder.h"
 #include "tape/program.h"
 #include "unit/kernels/arrays.h"
@@ -67,6 +68,15 @@ TEST_F(TeamOnMessages, GivesTheBitsOfOneThreadAlsoWhileTheTeamIsBusy) {
   ASSERT_NE(team_->claim(64, /*is_long=*/false), nullptr);
   EXPECT_EQ(team_->claim(64, /*is_long=*/false), nullptr);
   EXPECT_TRUE(outcome_of(program) == alone);
+}
+
+TEST(ThreadTeam, IsNotAwaitedOnceALongBlockHasKeptIt) {
+  constexpr int kMaps = 200;
+  ThreadTeam team(2);
+  ASSERT_NE(team.claim(64, /*is_long=*/true), nullptr);
+  const Instant start = Clock::now();
+  for (int map = 0; map < kMaps; ++map) ASSERT_EQ(team.claim(64, /*is_long=*/true), nullptr);
+  EXPECT_LT(Clock::now() - start, kMaps / 2 * kWaitForATeam);
 }
 
 TEST(ThreadTeam, ShedsWhatABlockUnderWayHasNotClaimed) {

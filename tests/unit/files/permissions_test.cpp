@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
+#include <linux/posix_acl.h>
+#include <linux/posix_acl_xattr.h>
 #include <sys/fsuid.h>
 #include <sys/stat.h>
 #include <sys/xattr.h>
@@ -29,10 +31,10 @@ class AnOutput : public ::testing::Test {
     setfsuid(own_user);
     setfsgid(own_group);
   }
-  bool opens_to(uid_t user, gid_t group) const {
+  bool opens_to(uid_t user, gid_t group, int how = O_RDWR) const {
     const std::string path = "/proc/self/fd/" + std::to_string(made_.get());
     Descriptor opened;
-    as(user, group, [&] { opened = Descriptor(open(path.c_str(), O_RDWR | O_CLOEXEC)); });
+    as(user, group, [&] { opened = Descriptor(open(path.c_str(), how | O_CLOEXEC)); });
     return static_cast<bool>(opened);
   }
   bool lacks_acls() const {
@@ -57,6 +59,28 @@ TEST_F(AnOutput, OpensToTheFoldersOwnerAndToAGroupThatTheClusterIsNotIn) {
   EXPECT_TRUE(opens_to(kAda, kStrangers));
   EXPECT_TRUE(opens_to(kBob, kLab));
   EXPECT_FALSE(opens_to(kBob, kServices));
+}
+
+TEST_F(AnOutput, GoesByTheFoldersDefaultAcl) {
+  if (lacks_acls()) GTEST_SKIP() << "it needs ACLs";
+  const struct {
+    posix_acl_xattr_header header{POSIX_ACL_XATTR_VERSION};
+    posix_acl_xattr_entry entries[5]{
+        {ACL_USER_OBJ, 7}, {ACL_USER, 7, kService}, {ACL_GROUP_OBJ, 0}, {ACL_MASK, 7}, {ACL_OTHER, 0}};
+  } acl;
+  fchmod(folder_.get(), 0775);
+  ASSERT_EQ(fsetxattr(folder_.get(), "system.posix_acl_default", &acl, sizeof acl, 0), 0);
+  share_like(folder_, made_, 0664);
+  EXPECT_TRUE(opens_to(kAda, kLab) && opens_to(kService, kServices));
+  EXPECT_FALSE(opens_to(kBob, kLab, O_RDONLY) || opens_to(kBob, kStrangers, O_RDONLY));
+}
+
+TEST_F(AnOutput, InAStickyFolderIsOnlyReadByItsGroup) {
+  if (lacks_acls()) GTEST_SKIP() << "it needs ACLs";
+  fchmod(folder_.get(), 01770);
+  share_like(folder_, made_, 0664);
+  EXPECT_TRUE(opens_to(kBob, kLab, O_RDONLY));
+  EXPECT_FALSE(opens_to(kBob, kLab));
 }
 
 }  // namespace

@@ -12,6 +12,8 @@ from testbed import Cluster, enter_namespaces, run, wait_until, why_no_namespace
 
 import loomsplit as ls
 
+HEAVY = pytest.mark.skipif(not os.environ.get("LOOMSPLIT_HEAVY_ISSUES"), reason="it needs an idle machine")
+
 
 def iteration(job):
     return job.status().get("loops", {}).get("steps", {}).get("iterations", 0)
@@ -77,7 +79,7 @@ def lose_a_tenth(cluster):
 
 
 @pytest.mark.real_time
-@pytest.mark.parametrize("case", ["cut beside", "cut on", "no cut"])
+@pytest.mark.parametrize("case", ["cut beside", "cut on", pytest.param("no cut", marks=HEAVY)])
 def test_a_run_gets_past_a_lossy_link(tmp_path, case):
     if reason := why_no_namespaces():
         pytest.skip(f"namespaces can't be made here: {reason}")

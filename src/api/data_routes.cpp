@@ -47,12 +47,10 @@ net::HttpResponse add_array(const Call& call) {
 /// For an upload whose hashes become known only as it is sent.
 net::HttpResponse hold_chunks(const Call& call) {
   const Json body = call.body();
-  allow_only(body, {"chunks"});
+  allow_only(body, {"chunks", "only_check"});
   const store::Blob so_far = blob_from(list_field(body, "chunks"));
-  NamedChunks claim{.is_final = false};
-  claim.add(so_far);
   call.services.runs.check_quota(call.caller, so_far.chunks);
-  call.services.chunks.missing(call.account, claim);
+  if (!optional_field<bool>(body, "only_check").value_or(false)) call.services.chunks.hold(call.account, so_far.chunks);
   return reply(Json::object());
 }
 

@@ -29,7 +29,11 @@ Json Call::body() const {
   constexpr size_t kBytesPerValue = 160, kCopies = 3;
   if (request.body.empty()) return Json::object();
   allowance().take_memory(kCopies * request.body.size());
-  allowance().take_memory(kBytesPerValue * count_values(request.body));
+  const size_t tree_bytes = kBytesPerValue * count_values(request.body);
+  allowance().take_memory(tree_bytes);
+  // Dropping a half-built tree takes memory too, and ends the process if there is none. So a shortage must show here.
+  void* volatile trial = ::operator new(tree_bytes + kCopies * request.body.size());
+  ::operator delete(trial);
   return parse_object(request.body);
 }
 

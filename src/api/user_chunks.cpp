@@ -162,6 +162,12 @@ std::vector<ChunkRef> UserChunks::missing(const std::string& account, const Name
   return unknown;
 }
 
+void UserChunks::hold(const std::string& account, std::span<const ChunkRef> chunks) {
+  std::vector<ChunkRef> sent;
+  for (const auto& [chunk, booleans] : read_receipts(account, chunks)) sent.push_back(chunk);
+  store_.missing(sent, store::Grace::lasting);
+}
+
 /// The chunk that is named lists those that hold the note, which may be long.
 ChunkRef UserChunks::put_note(const std::string& account, ByteView note) {
   return store_.put_chunk(heading(secret(), account) + codec::encode(store_.put(note)));

@@ -56,6 +56,9 @@ class UserChunks {
   /// The chunks that the user hasn't sent, or that are no longer there. The others' grace starts again.
   std::vector<store::ChunkRef> missing(const std::string& account, const NamedChunks& claim);
 
+  /// Keeps those that the user has sent for another minute at least, however short of room the store is.
+  void hold(const std::string& account, std::span<const store::ChunkRef> chunks);
+
   /// Starts the grace again of chunks that the caller may use for another reason. Throws `not_found` if one is gone.
   void keep(const std::string& account, const std::set<store::ChunkRef>& chunks);
 

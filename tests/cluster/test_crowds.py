@@ -43,15 +43,14 @@ def test_slow_readers_of_a_large_log_take_turns(cluster):
     adas, bobs = (ls.connect(cluster.url, user=user).submit(graph, {"x": 1.0}) for user in ("ada", "bob"))
     adas.wait(), bobs.wait()
     eventually(lambda: list(adas.logs()))
+    headers, path = {"Loomsplit-User": "ada", "Loomsplit-Release": "any"}, f"/v1/runs/{adas.id}/logs"
     with ThreadPoolExecutor() as pool:
-        with crowd(cluster, 20, f"GET /v1/runs/{adas.id}/logs") as answered:
-            eventually(lambda: answered() >= 7)
-            assert len(list(bobs.logs())) == 1
-            with crowd(cluster, 20, f"GET /v1/runs/{adas.id}/logs") as more:
-                patient = pool.submit(lambda: list(adas.logs()))
-                time.sleep(5)
-                assert (answered() + more()) * 32 * 4 / 3 <= 1152
-                assert adas.status()["state"] == "succeeded"
+        with crowd(cluster, 100, f"GET {path}"):
+            eventually(lambda: "Loomsplit-Busy" in http("GET", cluster.url + path, 60, headers=headers).headers)
+            patient = pool.submit(lambda: list(adas.logs()))
+            assert len(list(bobs.logs())) == 1 and adas.status()["state"] == "succeeded"
+            time.sleep(3)
+            assert processes(cluster, "coordinator")[0].memory_info().rss < 1536 * MIB
         assert np.array_equal(patient.result(60)[0].value, np.arange(4 * MIB))
 
 

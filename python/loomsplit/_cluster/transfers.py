@@ -38,9 +38,9 @@ def _finish_with_bar(task: _core.Task, name: str, progress: bool | None) -> byte
         return finish(task, show)
 
 
-def _hold(session: Session, chunks: list[Json]) -> None:
+def _hold(session: Session, chunks: list[Json], only_check: bool) -> None:
     with suppress(NotFound):  # Release 0.4.0 has no such request.
-        session.call("POST", "/v1/chunks/hold", {"chunks": chunks.copy()})
+        session.call("POST", "/v1/chunks/hold", {"chunks": chunks.copy(), "only_check": only_check})
 
 
 @contextmanager
@@ -52,7 +52,7 @@ def _held_chunks(session: Session) -> Iterator[list[Json]]:
     def keep_holding() -> None:
         while not ended.wait(_HOLD_EVERY_SECONDS):
             with suppress(LoomsplitError):  # The upload itself meets whatever lasts.
-                _hold(session, chunks)
+                _hold(session, chunks, only_check=False)
 
     threading.Thread(target=keep_holding, daemon=True).start()
     try:
@@ -90,7 +90,7 @@ class Upload:
                 part = _core.Upload()
                 chunks += json.loads(finish(part.add(block, False)))
                 if len(chunks) > weighed + weighed // 8:  # So little is sent past the quota.
-                    _hold(self.session, chunks)
+                    _hold(self.session, chunks, only_check=True)
                     weighed = len(chunks)
                 finish(self.session.core.send_all(part))
                 show(done := done + len(block), int(array.size) * dtype.itemsize)

@@ -32,6 +32,8 @@ constexpr Duration kKeptIdleFor = 5s;
 /// A job is judged by the processor time that it takes, unless it takes this many times as long by the clock.
 constexpr int kMostCrowding = 3;
 constexpr size_t kHelperThreads = 4;
+/// As when the system has no memory to load the program.
+constexpr std::string_view kNeverStarted = "exited with status 127";
 
 StoreAccess access_to(const std::vector<store::NodeRef>& storage_nodes, const std::string& machine,
                       const net::Credentials& credentials) {
@@ -129,6 +131,8 @@ class Compilers::Impl {
     if (!id) return;
     // The first death may have had another cause.
     if (!std::exchange(tasks_.at(*id).has_died, true)) return turns_.put_back(*id);
+    if (exit->description.starts_with(kNeverStarted))
+      return finish(*id, Problem{ErrorKind::unavailable, "no compiler can be started: it " + exit->description});
     finish(*id, Problem{ErrorKind::internal, "the compiler crashed twice on this graph: it " + exit->description});
   }
 

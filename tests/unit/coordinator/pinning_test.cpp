@@ -1,6 +1,7 @@
 #include "coordinator/service/pinning.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
+#include <sys/resource.h>
 
 #include "base/codec.h"
 #include "net/rpc.h"
@@ -31,6 +32,30 @@ TEST(Pinning, TellsOfACopysFirstChunksBeforeItsLastAreStored) {
       [&](const files::Reference&, const store::ChunkRef& chunk) { told_bytes += chunk.bytes; });
   EXPECT_GT(shares, 1);
   EXPECT_EQ(told_bytes, type.bytes());
+}
+
+TEST(Pinning, ACopyWhoseTilesSpanTheFirstAxisHoldsFewOfItsTasksAtOnce) {
+  const auto peak_mebibytes = [] {
+    rusage usage{};
+    getrusage(RUSAGE_SELF, &usage);
+    return usage.ru_maxrss >> 10;
+  };
+  const net::Credentials credentials{"secret"};
+  const net::RpcServer desk({.address = {"127.0.0.1", 0}, .credentials = credentials}, [&](ByteView request) {
+    const auto task = codec::decode<protocol::FileErrand>(request).task;
+    if (const auto* tiles = std::get_if<errand::HashTiles>(&task))
+      return codec::encode(errand::HashTiles::Answer{std::vector<files::TileHash>(tiles->end - tiles->first)});
+    require(!std::holds_alternative<errand::Copy>(task), "copying has begun");
+    return codec::encode(std::monostate());
+  });
+  // Each of its 2,000 tasks has 28,000 hashes, which makes 900 MiB.
+  const Type type{DType::float64, {8760, 1000, 1000}};
+  std::vector<FileToPin> files{{{{"/u.zarr"}, files::Tiling::of(type, {8760, 6, 6})}, /*copies=*/true}};
+  PinProgress progress;
+  const auto before = peak_mebibytes();
+  EXPECT_THAT([&] { pin({.credentials = credentials, .desks = {{desk.address()}}}, files, {}, progress); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("copying has begun")));
+  EXPECT_LT(peak_mebibytes() - before, 500);
 }
 
 }  // namespace

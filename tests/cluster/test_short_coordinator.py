@@ -7,8 +7,7 @@ import resource
 
 import numpy as np
 import psutil
-from issue_support import elusive_issue, reach
-from launch_support import alive
+from launch_support import alive, eventually
 
 import loomsplit as ls
 
@@ -21,8 +20,7 @@ def limit_memory(process, soft):
     process.rlimit(resource.RLIMIT_DATA, (soft, process.rlimit(resource.RLIMIT_DATA)[1]))
 
 
-@elusive_issue
-def test_compiler_that_cannot_start_gives_500():
+def test_a_compiler_that_cannot_start_is_not_called_a_bug():
     x = np.ones(8)
     with ls.LocalCluster(workers=1) as cluster:
         for _ in range(5):  # So that the coordinator has its threads and its heap.
@@ -32,13 +30,12 @@ def test_compiler_that_cannot_start_gives_500():
         limit_memory(coordinator, 1 << 20)
         for compiler in compilers:
             compiler.kill()
-        reach(lambda: not alive(compilers))
+        eventually(lambda: not alive(compilers))
         with contextlib.suppress(ls.Unavailable):
             assert cluster.submit(ls.trace(lambda x: x + 1, x=x), {"x": x})
 
 
-@elusive_issue
-def test_long_list_ends_a_coordinator_that_is_short_of_memory():
+def test_a_long_list_does_not_end_a_coordinator_that_is_short_of_memory():
     body = json.dumps({"chunks": [[0]] * 400_000})
     with ls.LocalCluster(workers=1) as cluster:
         coordinator = coordinator_of(cluster)

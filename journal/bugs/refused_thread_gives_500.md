@@ -9,4 +9,4 @@
   `test_a_submission_is_repeated_if_the_compilers_are_refused_memory` shows the first. The second was found by reading, and has no test.
   A compile that is refused memory still fails its run, which can be resumed, since it would otherwise be repeated for ever.
 - **Left.** A coordinator that is refused memory in the middle of a long JSON list aborts, probably because the library allocates as it frees one. It is started again, as after any crash.
-  A compiler that can't even start, as under an inherited limit of 1 MiB, still gives 500: `the compiler crashed twice`. No fix was tried for either. `tests/known_issues/test_shortages.py` shows both.
+  A compiler that can't even start, as under an inherited limit of 1 MiB, still gives 500: `the compiler crashed twice`. [Both were taken up later](coordinator_short_of_memory.md).

@@ -8,3 +8,5 @@
 - **Cost.** One more export for such a model. Its counters outside modules advance during the import.
 
 Restoring those would undo other threads' changes. Objects of the standard library, such as queues, aren't aged for the same reason.
+
+The first fix refused a running mean and a histogram (`torch_harmless_statistics_are_refused`), so an aged value now takes all arithmetic. A branch on a counter is still refused, even if it only logs, as it was for a module's own. Trying both ways would run that code, which may save files, on fake tensors.

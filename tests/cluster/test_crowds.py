@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
-from launch_support import eventually, paused, processes
+from launch_support import eventually, http, paused, processes
 
 import loomsplit as ls
 

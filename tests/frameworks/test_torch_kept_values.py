@@ -58,6 +58,7 @@ PLACES = [
     ("self.t = 0.0", "self.t += np.float32(0.1); x = x * bool(self.t < 5)"),
     ("self.t = np.zeros(1)", "self.t += 1; x = x * bool(self.t < 50)"),
     ("self.n = itertools.count()", "x = x * (next(self.n) < 50)"),
+    ("kept = 0", "kept += 1; x = x * (kept // 50)"),
     ("self.phase = 'a'", "self.phase = chr(ord(self.phase) + 1); x = x * (self.phase == 'z')"),
     ("self.other.new = True", "x = x * self.other.new; self.other.new = False"),
     ("kept = []", "kept.append('call'); x = x * (len(kept) < 50)"),
@@ -71,6 +72,8 @@ def test_state_is_refused_whatever_and_wherever_it_is(start, step):
 @pytest.mark.parametrize("start, step", [
     *((f"{place} = None", f"{place} = X.sin() if {place} is None else {place}; x = x + {place}") for place in PLACES),
     *((f"{place} = 0", f"{place} += 1") for place in PLACES),
+    ("kept = 0", "kept += 1; self.other.mean = 6 / kept"),
+    ("self.sizes = np.zeros(9)", "self.sizes[len(x)] += 1"),
     ("pass", "x = x + self.table()"),
     ("self.name = ''", "self.name += 'a'"),
     ("kept = queue.Queue(99)", "kept.put('call')"),
@@ -81,34 +84,28 @@ def test_a_cache_or_a_note_is_no_state_wherever_it_is(start, step):
         assert_agrees(ls.run_local(graph, {"x": X}), model(X))
 
 
-@pytest.mark.parametrize("place", ["self.cache", "self.other.cache", "Model.cache"])
-def test_a_weight_behind_a_cache_must_keep_its_value(place):
-    start = f"self.gain = nn.Parameter(torch.rand(3)); {place} = self.gain.detach().exp()"
-    graph = check(model := model_of(start, f"x = x * {place}"), x=X)
-    for each in graph, ls.Graph.from_bytes(graph.to_bytes()):
-        assert_agrees(ls.run_local(each, {"x": X, **model.state_dict()}), model(X))
-        with pytest.raises(ls.Invalid, match="doesn't read 'gain'"):
-            ls.run_local(each, {"x": X, **model.state_dict(), "gain": X})
-
-
 @pytest.mark.parametrize("start, step", [
-    ("self.cache = None", "self.cache = self.gain(X) if self.cache is None else self.cache; x = x * self.cache"),
-    ("kept = {}", "x = x * (kept[0] if 0 in kept else kept.setdefault(0, self.gain(X))); kept[1] = 1"),
+    *((f"{at} = None", f"{at} = self.gain(X) if {at} is None else {at}; x = x * {at}") for at in PLACES),
+    ("self.ready = False", "self.c = self.c if self.ready else self.gain(X); self.ready = True; x = x * self.c"),
+    ("kept = {}", "x = x * (kept[0] if kept else kept.setdefault(0, self.gain(X)))"),
+    ("Model.made = functools.lru_cache(lambda self: self.gain(X))", "x = x * self.made()"),
+    ("Model.made = functools.cache(lambda self: self.gain(X))", "x = x * self.made()"),
 ])
-def test_a_layer_that_a_cache_spares_must_keep_its_weights(start, step):
-    model = model_of(f"self.gain, self.spare = nn.Linear(3, 3), nn.Linear(3, 3); {start}", step)
+def test_a_weight_behind_a_cache_must_keep_its_value(start, step):
+    model = model_of(f"self.gain = nn.Linear(3, 3); {start}", step)
     wanted, weights = torch.no_grad()(model)(X), model.state_dict()
     graph = ls.from_torch(model, x=X)
-    assert_agrees(ls.run_local(graph, {"x": X, **weights, "spare.bias": X}), wanted)
-    assert_agrees(ls.run_local(graph, {"x": X}), wanted)
-    with pytest.raises(ls.Invalid, match="doesn't read 'gain.bias'"):
-        ls.run_local(graph, {"x": X, **weights, "gain.bias": X})
+    for each in graph, ls.Graph.from_bytes(graph.to_bytes()):
+        assert_agrees(ls.run_local(each, {"x": X, **weights}), wanted)
+        with pytest.raises(ls.Invalid, match="doesn't read 'gain.bias'"):
+            ls.run_local(each, {"x": X, **weights, "gain.bias": X})
 
 
-def test_an_unused_weight_may_vary_if_only_another_layer_keeps_a_tensor():
-    model = nn.Sequential(model_of("self.mask = X + 1", "x = x * self.mask * torch.tensor([1.0, 2, 3])"), nn.Tanh())
-    model[1].spare = nn.Parameter(torch.ones(3))
-    assert_agrees(ls.run_local(ls.from_torch(model, x=X), {"x": X, **model.state_dict(), "1.spare": X}), model(X))
+def test_an_unused_weight_may_vary_beside_a_plain_table_and_another_layers_cache():
+    caching = model_of("self.c = None", "self.c = X.sin() if self.c is None else self.c; x = x * self.c")
+    model = nn.Sequential(caching, model_of("self.mask, self.spare = X + 1, nn.Parameter(-X)", "x = x * self.mask"))
+    wanted = model(X)
+    assert_agrees(ls.run_local(ls.from_torch(model, x=X), {"x": X, **model.state_dict(), "1.spare": X}), wanted)
 
 
 @pytest.mark.parametrize("wrap", [torch.tensor, lambda scale: {"scale": scale}])

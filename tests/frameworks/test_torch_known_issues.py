@@ -41,3 +41,15 @@ def test_a_cache_of_a_weight_that_is_also_read_keeps_the_old_value():
     cached = layer.bias.detach().clone()
     graph = ls.from_torch(lambda x: layer(x) + cached, x=x)
     assert ls.run_local(graph, {"x": x, "layer.bias": x + 5}) == 10
+
+
+@pytest.mark.xfail(reason="a known issue", raises=ls.Invalid, strict=True)
+def test_a_counter_that_only_decides_when_to_log_counts_as_state():
+    def function(x):
+        calls[0] += 1
+        if calls[0] % 100 == 0:
+            print("still here")
+        return -x
+
+    calls = [0]
+    check(function, x=torch.ones(1))

@@ -22,7 +22,6 @@ from ..errors import Invalid, InvalidType
 from .aliases import refuse_writes_after_choices, separate_loops_operands
 from .autocast import keep_casts
 from .conditions import add_conditions
-from .holders import Place
 from .memory import (
     ShowingMemory, keep_strides_in_writes, layouts_that_matter, showing_questions_in_bodies, skip_idle_dropout,
 )
@@ -81,8 +80,6 @@ class Call(torch.nn.Module):  # type: ignore[misc]
         self.examples: dict[str, Any] = {}
         self.laid_out: set[str] = set()  # The inputs and weights whose strides matter.
         self.offsets_matter = False
-        self.kept: dict[Place, None] = {}  # Where the model holds the program's constants of floats.
-        self.behind_caches: set[str] = set()  # The weights that it reads only if one of those is missing.
         map_arguments(self._declare, examples)
         self.state = state = State(callee, {self.public_name(path): x for path, x in self.named_modules() if path})
         self.earlier_calls: int | None = None  # With a number, the state that the last call leaves is a result too.

@@ -30,12 +30,14 @@ _TOOLS = sys.stdlib_module_names - {"argparse", "builtins", "collections", "func
 
 
 class Unread:
-    """In place of a value that a model may only note or add to."""
+    """In place of a value that a model may only note, or compute other notes from."""
 
-    def __add__(self, _: Any) -> "Unread":
+    def __add__(self, *_: Any) -> "Unread":
         return self
 
-    __radd__ = __sub__ = __add__
+    __radd__ = __sub__ = __rsub__ = __mul__ = __rmul__ = __truediv__ = __rtruediv__ = __add__
+    __floordiv__ = __rfloordiv__ = __mod__ = __pow__ = __rpow__ = __neg__ = __abs__ = __round__ = __getitem__ = __add__
+    __iter__ = __array_ufunc__ = None
 
     def __setitem__(self, index: Any, value: Any) -> None:
         """It stays unknown."""
@@ -129,26 +131,6 @@ class Holder:
             self.put(key, before.get(key, ABSENT))
 
 
-Place = tuple[Holder, Any]
-
-
-@contextlib.contextmanager
-def emptied(places: list[Place], nothing: Any) -> Iterator[None]:
-    """`nothing` is None, or `ABSENT`."""
-    before = {holder: holder.items() for holder, _ in places}
-    try:
-        for holder, key in places:
-            holder.put(key, None if isinstance(holder.held, list | collections.deque) else nothing)
-        yield
-    finally:
-        for holder, key in places:
-            holder.put(key, before[holder][key])
-        for holder, items in before.items():
-            if isinstance(holder.held, dict) and holder.used_keys is None and list(holder.items()) != list(items):
-                for key in items:
-                    holder.held[key] = holder.held.pop(key, items[key])  # Their order may matter.
-
-
 class _Step(NamedTuple):
     name: str
     value: Any
@@ -170,6 +152,7 @@ class Reach:
     def __init__(self, callee: Any, modules: Mapping[str, Any]) -> None:
         self.generators: dict[str, Any] = {}
         self.caches: list[Any] = []
+        self.code: set[types.CodeType] = set()
         self._holders: dict[int, Holder] = {}
         pending, seen = collections.deque([*map(_Step, modules, modules.values()), _Step("", callee)]), {}
         while pending:
@@ -224,6 +207,7 @@ class Reach:
 
     def _parts_of_function(self, step: _Step) -> dict[Any, Any]:
         function, used = step.value, set(names_in(step.value.__code__))
+        self.code.add(function.__code__)
         parts = variables_of(step.name, function)
         scopes = {"": function.__globals__} | {key: vars(x) for key, x in parts.items() if _is_users_module(x)}
         for name, scope in scopes.items():

@@ -1,7 +1,6 @@
 """An imported model, which is exported again whenever a run depends on it. See journal/exporting-again.md."""
 
 import contextlib
-import itertools
 import os
 from collections.abc import Collection, Mapping
 from typing import Any
@@ -16,13 +15,11 @@ from .._program.graph import Graph
 from .._program.origin import Origin
 from ..errors import Invalid
 from .exporting import EXPORTING, Call, how_to_call
-from .holders import ABSENT, Place, emptied
 from .signature import converted
 from .state import State
 from .tables import with_computed_tables
 from .variables import anchored, owners_in
 
-_MOST_KINDS_OF_CACHES = 8
 _REMEDY = "import it again, or, to run the graph as it is, pass all its weights or load it from a file"
 
 
@@ -128,19 +125,6 @@ class _Model:
         except Invalid:
             return False
 
-    def weights_behind_caches(self) -> set[str]:
-        """A held tensor is a cache of an unread weight if the model reads that weight once the tensor is gone."""
-        call, found = self.first_call, set[str]()
-        unread = {call.public_name(path) for path, _ in call.named_parameters()}.difference(self.names)
-        kinds: dict[Any, list[Place]] = {}
-        for holder, key in call.kept if unread else ():
-            kinds.setdefault(key, []).append((holder, key))
-        for places, nothing in itertools.product(list(kinds.values())[:_MOST_KINDS_OF_CACHES], (None, ABSENT)):
-            with contextlib.suppress(Exception), emptied(places, nothing):  # Without a plain table, it just fails.
-                probe = self.call_with(self.examples)
-                found |= unread.intersection(converted(probe, probe.exported(), self.place, {})[1])
-        return found
-
     def refuse_state(self) -> None:
         """Each run is like a first call. That is right if a call leaves no trace on the next, as with a cache."""
         changed = self.first_call.state.changed
@@ -164,9 +148,6 @@ def import_program(callee: Any, examples: Mapping[str, Any]) -> Graph:
         call, notes = model.first_call, describe_classes(model.examples, is_import=False)
         model.first_program = _exported(call)
         graph, model.names = converted(call, model.first_program, model.place, notes)
-        call.behind_caches = model.weights_behind_caches()
-        if call.behind_caches:
-            graph = converted(call, model.first_program, model.place, notes)[0]
         model.first_graph = Graph(graph._core)
         if graph._memory:
             expect_memory(graph._memory | {"written": []}, model.call_with(examples).examples)

@@ -32,10 +32,6 @@ def _identity(tensor: Any) -> Hashable:
     return tensor.untyped_storage(), tensor.storage_offset(), tensor.shape, tensor.stride(), tensor.dtype
 
 
-def _is_inexact(tensor: Any) -> bool:
-    return bool(tensor.is_floating_point() or tensor.is_complex())
-
-
 def _is_copy(a: Any, b: Any) -> bool:
     return (a.shape, a.dtype) == (b.shape, b.dtype) and bool(a.is_meta or b.is_meta or torch.equal(a.cpu(), b.cpu()))
 
@@ -47,6 +43,7 @@ class _Inputs:
         self.placeholders = dict(zip(program.graph_signature.user_inputs, call.types))
         self.weights: dict[Hashable, tuple[list[str], Any, Value]] = {}  # A tied one has several names.
         self.extra_state: dict[str, Any] = {}  # The leaves of the `state_dict` that are no parameters or buffers.
+        self.cached: set[str] = set()  # How the names of the weights that a constant may be computed from start.
         self.add_weights(own := call.own_tensors())
         for name, number in call.numbers.items():
             self.values[name] = (value := Value()), argument_type(name, number)
@@ -78,8 +75,7 @@ class _Inputs:
                     f"the program keeps a view of the weight {names[0]!r}, which wouldn't follow a run's weights; take "
                     "the view inside forward()"
                 )
-        if _is_inexact(tensor):
-            self.call.kept |= dict.fromkeys(self.call.state.places.get(tensor.untyped_storage(), []))
+        self.cached |= self.call.state.caches.get(tensor.untyped_storage(), set())
         return constant(tensor, self.statements, self.call.public_name(str(spec.target)))
 
     def memory(self, specs: list[Any], program: Any) -> dict[str, Any] | None:
@@ -122,15 +118,15 @@ def converted(call: Call, program: Any, place: str, notes: Notes) -> tuple[ls.Gr
     block.results += [result for spec, result in zip(specs, results) if spec.kind == OutputKind.USER_OUTPUT]
     needed, weights = needed_by(block, ()), []
     other_names: dict[str, str | None] = dict.fromkeys(inputs.extra_state)
-    fixed, keepers = dict(inputs.extra_state), {holder.keeper for holder, _ in call.kept}
+    fixed = dict(inputs.extra_state)
     for names, tensor, value in inputs.weights.values():
         if taken := inputs.values.keys() & names:
             raise Invalid(f"an input and a weight are both named {min(taken)!r}")
         if value in needed:
             inputs.values[names[0]] = value, argument_type(names[0], tensor)
             weights += names
-        elif any(name in call.behind_caches or name.rpartition(".")[0] in keepers for name in names):
-            fixed |= dict.fromkeys(names, tensor) if _is_inexact(tensor) else {}
+        elif any(name.startswith(tuple(inputs.cached)) and not name.endswith("num_batches_tracked") for name in names):
+            fixed |= dict.fromkeys(names, tensor)
         other_names |= dict.fromkeys(names[1:], names[0]) if value in needed else dict.fromkeys(names)
     classes, memory = Classes(), inputs.memory(specs, program)
     digests = {name: digest for name, x in fixed.items() if (digest := digest_of_input(name, x))}

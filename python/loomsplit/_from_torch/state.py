@@ -13,7 +13,8 @@ import numpy as np
 import torch
 
 from .._nests.nest import child_name
-from .holders import ABSENT, Holder, Place, Reach, Unread, has_fakes, leaves
+from .holders import ABSENT, Holder, Reach, Unread, has_fakes, leaves
+from .kept_tensors import caches_in
 
 _MANY_CALLS = 25_200  # A multiple of the usual periods.
 _MOST_WATCHED_ELEMENTS = 4096
@@ -41,23 +42,14 @@ def _contents(items: Mapping[Any, Any]) -> dict[Any, Hashable]:
     }
 
 
-def _storages_among(values: Any) -> Iterator[Any]:
-    for x in values:
-        if type(x) is tuple:
-            yield from _storages_among(x)
-        elif type(x) in (torch.Tensor, torch.nn.Parameter) and x.layout == torch.strided:
-            yield torch.func.debug_unwrap(x).untyped_storage()
-
-
 class State:
     """It serves to refuse at the import, and to tidy up. Whatever it misses makes a submission's export differ."""
 
     def __init__(self, callee: Any, modules: Mapping[str, Any]) -> None:
         self.changed: dict[str, None] = {}  # Names, in order.
         self.leaves_traces = False  # Whether some of those are outside modules.
-        # Where the tensors were held before the call, by their memory.
-        self.places: weakref.WeakKeyDictionary[Any, list[Place]] = weakref.WeakKeyDictionary()
-        self.notes: list[Place] = []  # The places of the plain values that the last call changed.
+        self.caches: weakref.WeakKeyDictionary[Any, set[str]] = weakref.WeakKeyDictionary()  # See `caches_in`.
+        self.notes: list[tuple[Holder, Any]] = []  # The places of the plain values that the last call changed.
         self.logs: list[list[Any]] = []  # The lists to which it added those or, outside modules, tensors.
         self._roots = callee, modules
         self._holders: list[Holder] = []
@@ -74,10 +66,8 @@ class State:
         reach = Reach(*self._roots)
         self._holders, self._generators = reach.holders, reach.generators
         before = [holder.items() for holder in self._holders]
-        for holder, items in zip(self._holders, before):
-            for key, x in items.items():
-                for storage in _storages_among([x]):
-                    self.places.setdefault(storage, []).append((holder, key))
+        for storage, start in caches_in(reach):
+            self.caches.setdefault(storage, set()).add(start)
         try:
             yield
         finally:

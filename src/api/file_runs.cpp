@@ -197,6 +197,7 @@ auto refusing_in_the_end(const std::stop_token& stop, const auto& work) {
 auto answer_in_time(coordinator::Coordinator& owner, const net::HttpRequest& request, const files::Access& access,
                     const auto& task) {
   coordinator::FileErrands errands = owner.file_errands(access, {});
+  errands.is_for_a_submission = false;
   Instant moved = Clock::now();
   errands.watch = [&](bool has_moved) {
     if (request.abandoned()) fail(ErrorKind::unavailable, "the client has left");

@@ -175,7 +175,9 @@ Lane::Outcome Lane::carry(std::function<Outcome(Visit&)> work, const std::functi
     } else {
       state_->calls.erase(call.get());
     }
-    if (lock) lock.unlock();
+    if (!lock) lock.lock();
+    call->due = std::min(call->due, Clock::now() + call->silence);  // Nobody is left to be more patient.
+    lock.unlock();
     call->left.request_stop();
     const std::lock_guard returned(call->loan);
     throw;

@@ -31,9 +31,9 @@ constexpr const char* kSignature = "user.loomsplit";
 constexpr std::string_view kPartPrefix = "part-", kReceiptPrefix = "published-";
 
 constexpr size_t kLeastShareBytes = 8 << 20, kWriteBytes = 1 << 20;
-/// A sync shows no progress, so it gets the time that its bytes take at this speed.
+/// A sync shows no progress, so it gets the time that its bytes take at this speed, and more for others' before them.
 constexpr double kLeastSyncedASecond = 4e6;
-constexpr double kMostSecondsASync = 600;
+constexpr double kLeastSecondsASync = 100, kMostSecondsASync = 700;
 
 /// The user can write to the folder too, so no link is followed.
 Descriptor try_open(const Descriptor& folder, const std::string& name, int flags) {
@@ -76,11 +76,14 @@ std::set<std::string> marks_in(const Descriptor& draft, std::string_view prefix)
 }
 
 /// Some file systems can't sync a folder, and need not.
-bool try_sync(const Descriptor& file) {
-  return fsync(file.get()) == 0 || (errno == EINVAL && S_ISDIR(status_of(file, "").value().st_mode));
+bool try_sync(const Descriptor& file, Lane::Visit& visit, uint64_t bytes = 0) {
+  visit.moved(
+      from_seconds(std::min(kLeastSecondsASync + static_cast<double>(bytes) / kLeastSyncedASecond, kMostSecondsASync)));
+  const int failure = fsync(file.get()) == 0 ? 0 : errno;
+  visit.moved();
+  errno = failure;
+  return failure == 0 || (failure == EINVAL && S_ISDIR(status_of(file, "").value().st_mode));
 }
-
-void sync(const Descriptor& file) { check_call(try_sync(file)); }
 
 void write_at(const Descriptor& opened, uint64_t offset, ByteView bytes, Lane::Visit& visit, const Check& check) {
   if (bytes.empty()) return;
@@ -262,11 +265,6 @@ void FolderDrafts::write_draft(uint32_t attempt, std::span<const Range> ranges, 
     share(file, 0664);
     return file;
   };
-  const auto sync_slowly = [&](const Descriptor& file, uint64_t written) {
-    visit_.moved(from_seconds(std::min(static_cast<double>(written) / kLeastSyncedASecond, kMostSecondsASync)));
-    sync(file);
-    visit_.moved();
-  };
   const bool is_first = ranges.front().offset == 0;
   const Descriptor array = destination_.is_zarr() ? make_folder(draft, kArray) : make_shared(draft, kArray);
   if (destination_.is_zarr()) {
@@ -288,14 +286,14 @@ void FolderDrafts::write_draft(uint32_t attempt, std::span<const Range> ranges, 
       const Descriptor file = make_shared(array, name);
       if (name != kZarrMetadata) check_call(ftruncate(file.get(), chunks.file_bytes()) == 0);
       for (const Range& part : parts) write_at(file, part.offset, part.bytes, visit_, check);
-      sync_slowly(file, chunks.file_bytes());
+      check_call(try_sync(file, visit_, chunks.file_bytes()));
     }
   } else {
     const Bytes header = arrays::npy_header(destination_.type);
     if (is_first) write_at(array, 0, header, visit_, check);
     for (const Range& range : ranges) write_at(array, header.size() + range.offset, range.bytes, visit_, check);
   }
-  for (const Descriptor* each : {&array, &draft, &folder_}) sync_slowly(*each, bytes);
+  for (const Descriptor* each : {&array, &draft, &folder_}) check_call(try_sync(*each, visit_, bytes));
   check();
 }
 
@@ -407,9 +405,7 @@ void FolderDrafts::publish(uint32_t attempt, const std::string& build) const {
     if (const auto receipt = receipt_for(draft, kArray, destination_.is_zarr(), build)) make_file(draft, *receipt);
     const std::string own = signature(build);
     lsetxattr((path_through(draft) / kArray).c_str(), kSignature, own.data(), own.size(), 0);  // If it has any.
-    visit_.moved();
-    expect_synced(try_sync(draft));
-    visit_.moved();
+    expect_synced(try_sync(draft, visit_));
     visit_.expect_caller();  // The run may have ended while its storage hung.
     const bool is_named = give_name(attempt, draft);
     const int number = errno;
@@ -418,7 +414,7 @@ void FolderDrafts::publish(uint32_t attempt, const std::string& build) const {
     check_call(named_by > 0);
   }
   const Descriptor draft = find_in(folder_, destination_.draft_name(named_by), O_DIRECTORY);
-  const bool is_synced = try_sync(folder_);
+  const bool is_synced = try_sync(folder_, visit_);
   if (!is_synced) try_open(draft, kUnsynced, O_WRONLY | O_CREAT);
   expect_synced(is_synced && !(draft && status_of(draft, kUnsynced)));
   unlinkat(draft.get(), kArray, 0);  // Or a slow repeat of this could give the name again, once the user has freed it.

@@ -114,10 +114,6 @@ struct Look {
   void serialize(auto& archive) { archive(outputs, attempt); }
 };
 
-template <class Task>
-constexpr bool kIsForPinning =
-    std::is_same_v<Task, HashTiles> || std::is_same_v<Task, Copy> || std::is_same_v<Task, ExpectVersions>;
-
 }  // namespace errand
 
 /// A desk's answer to an empty request, about the errand of that connection. An errand ends when its connection does.
@@ -133,8 +129,9 @@ struct FileErrand {
 
   files::Access access;
   Task task;
+  bool is_for_a_submission = false;  ///< Nobody would repeat that, so its storage may be silent for longer.
 
-  void serialize(auto& archive) { archive(access, task); }
+  void serialize(auto& archive) { archive(access, task, is_for_a_submission); }
 };
 
 }  // namespace loomsplit::protocol

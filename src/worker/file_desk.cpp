@@ -16,8 +16,8 @@ namespace errand = protocol::errand;
 
 /// Nearly all of them wait for their turn.
 constexpr size_t kMostErrands = 2048;
-/// A submission that has been reading for long shouldn't fail for a short outage. It makes 2 minutes in all.
-constexpr Duration kExtraSilenceInPinning = std::chrono::seconds(100);
+/// It makes 2 minutes in all.
+constexpr Duration kExtraSilenceForSubmissions = std::chrono::seconds(100);
 
 template <class Task>
 std::string storage_of(const Task& task) {
@@ -120,7 +120,7 @@ Bytes FileDesk::serve(ByteView request, bool from_coordinator, const std::stop_t
       };
       return machine_.take_memory ? machine_.take_memory(bytes, wait) : nullptr;
     };
-    if constexpr (errand::kIsForPinning<Task>) machine.extra_silence = kExtraSilenceInPinning;
+    if (asked.is_for_a_submission) machine.extra_silence = kExtraSilenceForSubmissions;
     return codec::encode(Clerk{machine, asked.access, check, store_}(task));
   };
   return unless_short([&] { return std::visit(carry_out, asked.task); });

@@ -6,6 +6,7 @@ import os
 import subprocess
 import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -145,8 +146,18 @@ def open_files(root):
     assert not cluster.new_crashes()
 
 
+def slow_calls(root):
+    cluster = Cluster(root, [1])
+    ada = User(cluster, "ada")
+    x = ls.file(ada.folder / "x.npy")
+    with hung(ada.folder, *mounts_of(cluster.worker_machines[0])):
+        submission = ThreadPoolExecutor().submit(ada.client.submit, DOUBLE, {"x": x})
+        time.sleep(26)
+        assert not submission.done(), submission.exception()
+
+
 @pytest.mark.timeout(600)
-@pytest.mark.parametrize("case", ["folder", "bucket", "open_files"])
+@pytest.mark.parametrize("case", ["folder", "bucket", "open_files", "slow_calls"])
 def test_only_the_runs_that_use_it_are_held_up(tmp_path, case):
     if reason := why_no_namespaces():
         pytest.skip(reason)

@@ -34,6 +34,7 @@ class Round {
   std::vector<Bytes> finish(const std::function<void(size_t, ByteView)>& on_done) && {
     for (size_t done = 0; done < requests_.size();) {
       if (errands_.stop.stop_requested()) fail(ErrorKind::unavailable, "the work on the run's files was stopped");
+      if (has_moved_) seen_moving_ = Clock::now();
       errands_.watch(std::exchange(has_moved_, false));
       take_pulses();
       hand_out();
@@ -146,7 +147,7 @@ class Round {
       const ErrandPulse pulse = answer != nullptr ? codec::decode<ErrandPulse>(*answer) : ErrandPulse::still;
       desk.owes_pulse = false;
       desk.heard = Clock::now();
-      if (pulse == ErrandPulse::moving) seen_moving_ = desk.moved = desk.heard;
+      if (pulse == ErrandPulse::moving) desk.moved = desk.heard;
       has_moved_ = has_moved_ || pulse != ErrandPulse::still;
       return false;
     }
@@ -155,7 +156,7 @@ class Round {
       return false;
     }
     answers_[desk.task] = std::move(*answer);
-    failing_since_ = Instant::max();
+    seen_moving_ = Clock::now();
     desk.is_busy = false;
     for (Desk& other : desks_) {
       if (!other.is_busy || other.task != desk.task) continue;
@@ -172,9 +173,7 @@ class Round {
     if (error.kind() != ErrorKind::unavailable) throw Error(error.kind(), last_failure_);
     const auto is_a_copy = [&](const Desk& other) { return other.is_busy && other.task == desk.task; };
     if (std::ranges::none_of(desks_, is_a_copy)) unassigned_.insert(desk.task);
-    if (Clock::now() - seen_moving_ < kRepeatAfter) return;
-    failing_since_ = failing_since_ < seen_moving_ ? Clock::now() : std::min(failing_since_, Clock::now());
-    if (Clock::now() - failing_since_ > kLongestFailing) throw Error(error.kind(), last_failure_);
+    if (Clock::now() - seen_moving_ > kLongestFailing) throw Error(error.kind(), last_failure_);
   }
 
   const FileErrands& errands_;
@@ -182,8 +181,7 @@ class Round {
   std::vector<Bytes> answers_;
   std::set<size_t> unassigned_;
   bool has_moved_ = false;
-  Instant looked_ = Clock::now(), seen_moving_;
-  Instant failing_since_ = Instant::max();
+  Instant looked_ = Clock::now(), seen_moving_ = looked_;
   std::string last_failure_ = "no worker is connected, and only workers use files";
   const std::shared_ptr<Mailbox<Reply>> replies_ = std::make_shared<Mailbox<Reply>>();
   std::vector<Desk> desks_;

@@ -22,7 +22,7 @@ constexpr Duration kLongestPoll = std::chrono::seconds(3);
 template <class Task>
 std::map<std::string, typename Task::Answer> ask_each_machine(const FileErrands& errands, const Task& task) {
   using Reply = std::pair<std::string, net::RpcResult>;
-  const Bytes request = codec::encode(protocol::FileErrand{errands.access, task});
+  const Bytes request = codec::encode(protocol::FileErrand{errands.access, task, errands.is_for_a_submission});
   const auto replies = std::make_shared<Mailbox<Reply>>();
   std::map<std::string, std::vector<protocol::FileDesk>> unasked;
   for (const protocol::FileDesk& desk : errands.desks) unasked[desk.machine].push_back(desk);
@@ -92,7 +92,7 @@ std::vector<typename Task::Answer> FileErrands::run(const std::vector<Task>& tas
   std::vector<Bytes> requests;
   requests.reserve(tasks.size());
   for (const Task& task : tasks) {
-    protocol::FileErrand errand{access, task};
+    protocol::FileErrand errand{access, task, is_for_a_submission};
     if constexpr (requires { task.reference; }) {
       notary.expect_readable(access, task.reference.path);
       errand.access.pass = notary.pass_to_read(task.reference.path);

@@ -16,6 +16,7 @@ struct FileErrands {
   files::Access access;
   std::stop_token stop;
   Duration patience = std::chrono::minutes(2);  ///< With a worker that gives no sign of life.
+  bool is_for_a_submission = true;
   /// `run` calls it often, with whether anything has moved meanwhile. It may throw to give up.
   std::function<void(bool has_moved)> watch = [](bool /*has_moved*/) {};
 

@@ -238,7 +238,7 @@ void SchedulerHost::tend_outputs(const std::vector<protocol::FileDesk>& desks, c
                                  const Done<std::monostate>& done) {
   const std::stop_source either;
   const auto work = [errands = FileErrands{resources_.credentials, resources_.notary, desks, access, either.get_token(),
-                                           kPatienceWithADesk},
+                                           kPatienceWithADesk, /*is_for_a_submission=*/false},
                      task, either, stop, term = stop_.get_token()] {
     const auto give_up = [&] { either.request_stop(); };
     const std::stop_callback if_unwanted(stop, give_up), if_deposed(term, give_up);

@@ -124,6 +124,21 @@ TEST_P(OutputTest, AFaultOfTheStorageIsNoAbsenceAndNoDenial) {
   EXPECT_TRUE(is_whole());
 }
 
+TEST_P(OutputTest, ASyncMayBeSilentForLong) {
+  struct Visit final : Lane::Visit {
+    void moved(Duration extra) override { most = std::max(most, extra); }
+    std::stop_token stop() const override { return {}; }
+    void borrow(const std::function<void()>& use) override { use(); }
+
+    Duration most{};
+  } visit;
+  const auto drafts = drafts_in_folder({}, kOwnRights, {path_, {DType::uint8, {8}}}, 1, visit);
+  drafts->write(1, "build", std::array{Range{0, "12345678"}}, [] {});
+  EXPECT_GE(std::exchange(visit.most, {}) + Lanes::kLimits.silence, std::chrono::minutes(2));
+  drafts->publish(1, "build");
+  EXPECT_GE(visit.most + Lanes::kLimits.silence, std::chrono::minutes(2));
+}
+
 TEST_P(OutputTest, ADraftThatLostAPartIsNotPublished) {
   write(1, 0, "1234");
   output_.discard(1);

@@ -44,6 +44,7 @@ struct Lane::Call final : Visit {
 
   void moved(Duration extra) override {
     const std::lock_guard lock(lane->mutex);
+    note_pace();
     lane->answered = Clock::now();
     lane->failure.reset();
     due = lane->answered + silence + about.extra_silence + extra;
@@ -54,6 +55,7 @@ struct Lane::Call final : Visit {
     if (left.stop_requested()) fail(ErrorKind::unavailable, "its caller has left");
     use();
   }
+  void note_pace() const;
   void make(std::function<Outcome(Visit&)>& work);
 
   const std::shared_ptr<State> lane;
@@ -102,6 +104,14 @@ bool Lane::State::admits(Call& call) const {
   return true;
 }
 
+/// At the end of a step.
+void Lane::Call::note_pace() const {
+  const Duration took = Clock::now() - (due - silence), most = lane->limits.most_silence;
+  if (took <= lane->limits.silence || took >= most) return;
+  lane->slow_silence = std::max(lane->silence(), std::min(fell_silent ? 2 * silence : silence, most));
+  lane->slow_until = Clock::now() + most;
+}
+
 void Lane::Call::make(std::function<Outcome(Visit&)>& work) {
   std::optional<std::string> failure;
   try {
@@ -119,10 +129,7 @@ void Lane::Call::make(std::function<Outcome(Visit&)>& work) {
     if (!failure) lane->answered = Clock::now();
     lane->failure = std::move(failure);
   }
-  if (fell_silent && Clock::now() < due + lane->limits.most_silence - silence) {
-    lane->slow_silence = std::max(lane->silence(), std::min(2 * silence, lane->limits.most_silence));
-    lane->slow_until = Clock::now() + lane->limits.most_silence;
-  }
+  note_pace();
   is_over = true;
   lane->calls.erase(this);
   lane->has_room.notify_all();

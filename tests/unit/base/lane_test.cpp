@@ -67,6 +67,18 @@ TEST_F(LaneTest, GrowsPatientWithStorageThatIsOnlySlow) {
   EXPECT_LT(tries, 10);
 }
 
+TEST_F(LaneTest, StaysPatientWhileItsStorageStaysSlow) {
+  lane_ = std::make_unique<Lane>("the disk", LaneLimits{.silence = 200ms, .most_silence = 3s});
+  for (int call = 0; call < 12; ++call) {
+    try {
+      lane_->run([](Lane::Visit&) { std::this_thread::sleep_for(380ms); });
+    } catch (const StorageOutage&) {
+      mend();
+    }
+    EXPECT_TRUE(lane_->is_slow());
+  }
+}
+
 TEST_F(LaneTest, OneFileThatHangsLeavesThreadsForTheOthers) {
   const auto hang = [this](Lane::Visit& visit) {
     while (is_hung_) std::this_thread::sleep_for(1ms);

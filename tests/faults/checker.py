@@ -442,7 +442,8 @@ def outlives_scheduler(history):
 
 
 def no_hang(history):
-    for event in history.calls:
+    """Busy cores excuse any delay, but every run must still end."""
+    for event in [] if STARVATION in history.faults else history.calls:
         limit = ERROR_TIMEOUT if history.under(["majority", "space"], event["start"], event["end"]) else ANSWER_TIMEOUT
         if event["end"] - event["start"] > limit * REQUESTS_IN_CALL.get(event["op"], 1):
             yield f"a call of {event['op']} took {event['end'] - event['start']:.1f} s, from {event['start']:.1f}"
@@ -513,10 +514,9 @@ STARVATION = {"op": "fault", "kind": "starvation", "scope": "majority", "start":
 
 def violations(events, any_load=False):
     history = History([*events, STARVATION] if any_load else events)
-    checks = [check for check in CHECKS if not (any_load and check is no_hang)]
     with ThreadPoolExecutor() as pool:
         list(pool.map(reference, set(map(history.job, history.submissions))))
-    return [(check.__name__, text) for check in checks for text in dict.fromkeys(check(history))]
+    return [(check.__name__, text) for check in CHECKS for text in dict.fromkeys(check(history))]
 
 
 def interrupted_attempts(history):

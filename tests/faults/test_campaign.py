@@ -16,6 +16,8 @@ from testbed import why_no_namespaces
 
 CROWDED = ["--crowded", "--kinds", "worker_crash", "worker_pause", "worker_machine_crash", "workers_parted",
            "scheduler_crash", "machine_drains", "full_disk"]
+NO_REBOOTS = ["--kinds", "scheduler_crash", "everything_crashes", "clocks_ahead", "empty_disk", "old_disk",
+              "old_disk_and_stale_peer", "damaged_file"]
 
 
 def verdict(output):
@@ -60,6 +62,6 @@ def test_every_promise_holds_while_runs_are_set_aside(tmp_path):
 
 @pytest.mark.any_load
 @pytest.mark.timeout(1800)
-@pytest.mark.parametrize("options", [[], CROWDED], ids=["every_fault", "crowded"])
+@pytest.mark.parametrize("options", [[], CROWDED, NO_REBOOTS], ids=["every_fault", "crowded", "no_reboots"])
 def test_nothing_is_lost_or_wrong_on_busy_cores(tmp_path, options):
     assert campaign(tmp_path, "--any-load", *options)["runs"]["succeeded"]

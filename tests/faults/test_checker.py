@@ -209,7 +209,7 @@ def test_a_doctored_record_fails(name):
 def test_busy_cores_excuse_only_what_a_pause_would(name):
     check, doctor = DOCTORINGS[name]
     doctor(record := true_record())
-    is_about_time = check in ("no_hang", "gets_its_turn", "outlives_scheduler")
+    is_about_time = check in ("no_hang", "gets_its_turn", "outlives_scheduler") and name != "endless run"
     is_excused = is_about_time or name in ("quick checkpoint lost", "unavailable with a majority")
     assert (check not in broken_checks(record, any_load=True)) == is_excused
 

@@ -38,6 +38,7 @@ Version version_of(const s3::Version& object) {
 Source::Source(const Machine& machine, const Access& access, std::string path, Check check, Versions versions)
     : path_(std::move(path)),
       check_(std::move(check)),
+      moved_(machine.moved),
       storage_(machine, access, path_, check_),
       gate_(std::make_shared<Gate>(machine, access)),
       versions_(std::move(versions)) {
@@ -76,7 +77,15 @@ void Source::open(const std::string& name, const std::function<void(const Descri
 void Source::fetch(const std::string& name, uint64_t offset, std::span<char> out) {
   const s3::Object object = s3::parse_object(path_of(name));
   std::optional<s3::Version> found;
-  run_checked(check_, [&](const std::stop_token& stop) {
+  Instant noted = Clock::now();
+  const auto check = [&] {
+    if (const Instant last = client_->last_transfer(); last > noted) {
+      noted = last;
+      moved_();
+    }
+    check_();
+  };
+  run_checked(check, [&](const std::stop_token& stop) {
     const s3::Client client = client_->stopped_by(stop);
     if (object.key.empty()) return;
     found = storage_.blame([&] { return out.empty() ? client.find(object) : client.read(object, offset, out); });

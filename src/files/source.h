@@ -35,6 +35,7 @@ class Source {
 
   const std::string path_;
   const Check check_;
+  const std::function<void()> moved_;
   const Storage storage_;
   std::shared_ptr<Gate> gate_;  ///< A call that was left behind shares it, so nothing may follow an error.
   std::unique_ptr<s3::Client> client_;

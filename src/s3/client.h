@@ -56,8 +56,10 @@ class Client {
       : link_(std::move(link)), sign_(std::move(sign)), patience_(std::move(patience)) {}
 
   Client stopped_by(const std::stop_token& stop) const {
-    return {link_, sign_, {patience_.silence, patience_.retrying, stop}};
+    return {link_, sign_, {patience_.silence, patience_.retrying, stop, patience_.lateness}};
   }
+
+  Instant last_transfer() const { return link_->last_transfer(); }
 
   // These four give nothing if there is no such object. They sign `{"GET", object}`, and past its end also "HEAD".
   std::optional<Version> find(const Object& object) const;

@@ -13,7 +13,7 @@ namespace loomsplit::s3 {
 namespace {
 
 constexpr Duration kFirstPause = std::chrono::milliseconds(25), kLongestPause = std::chrono::seconds(4);
-constexpr Duration kShunnedFor = std::chrono::seconds(30);
+constexpr Duration kShunnedFor = std::chrono::seconds(30), kLateFor = std::chrono::minutes(10);
 /// A node that hasn't answered for so long must first answer a knock, for which it has as long.
 constexpr Duration kKnockTime = std::chrono::seconds(2);
 /// A server may be silent while it joins the parts of a large object.
@@ -65,6 +65,12 @@ WallTime Link::now() const {
   return last_date_ ? last_date_->first + (Clock::now() - last_date_->second) : WallTime::clock::now();
 }
 
+Instant Link::last_transfer() const {
+  Instant last;
+  for (const Node& node : nodes_) last = std::max(last, node.http.last_transfer());
+  return last;
+}
+
 /// A knock finds a silent node much sooner than a call, whose answer may take time.
 Link::Node& Link::next_node(const std::stop_token& stop) {
   const size_t first = turn_++;
@@ -80,6 +86,10 @@ bool Link::answers(Node& node, const std::stop_token& stop) {
   if (std::max(node.answered_at.load(), node.http.last_transfer()) > now - kKnockTime) return true;
   // One caller is enough to see whether it is back.
   if (node.shunned_until.load() != Instant()) node.shunned_until = now + kShunnedFor;
+  return knock(node, stop);
+}
+
+bool Link::knock(Node& node, const std::stop_token& stop) {
   try {
     node.http.call({.method = "HEAD", .headers = {{"host", host_}}, .timeout = kKnockTime, .stop = stop});
     node.note_answer();
@@ -96,15 +106,17 @@ void Link::Node::note_answer() {
 }
 
 Reply Link::try_once(Node& node, const Call& call, const Sign& sign, const Patience& patience) {
-  net::HttpCall http{
-      .method = call.request.method,
-      .target = sign(call.request),
-      .headers = call.headers,
-      .body = call.body,
-      .into = call.into,
-      .timeout = joins_parts(call.request) ? std::max(patience.silence, kLongestJoining) : patience.silence,
-      .is_patient = true,
-      .stop = patience.stop};
+  Duration silence = patience.silence;
+  if (Clock::now() < node.late_until.load()) silence = std::max(silence, patience.lateness);
+  if (joins_parts(call.request)) silence = std::max(silence, kLongestJoining);
+  net::HttpCall http{.method = call.request.method,
+                     .target = sign(call.request),
+                     .headers = call.headers,
+                     .body = call.body,
+                     .into = call.into,
+                     .timeout = silence,
+                     .is_patient = true,
+                     .stop = patience.stop};
   http.headers.insert(call.request.headers.begin(), call.request.headers.end());
   http.headers["host"] = host_;
   absl::Cleanup unless_answered = [&] {
@@ -134,18 +146,24 @@ Reply Link::send(Call call, const Sign& sign, const Patience& patience) {
     call.request.headers[kChecksumHeader] = checksum_of(call.body);
   const Instant deadline = Clock::now() + patience.retrying;
   const auto is_shunned = [](const Node& node) { return Clock::now() < node.shunned_until.load(); };
-  size_t late_tries = nodes_.size() - 1;
+  size_t spare_tries = nodes_.size() - 1;
   for (Duration most = kFirstPause;; most = std::min(2 * most, kLongestPause)) {
     Node& node = next_node(patience.stop);
+    const Instant began = Clock::now();
+    const bool is_hasty = patience.silence < patience.lateness && began >= node.late_until.load();
     try {
       Reply reply = try_once(node, call, sign, patience);
       if (may_pass(reply)) throw reply.error();
       return reply;
     } catch (const Error& error) {
+      if (is_hasty && Clock::now() - began >= patience.silence && knock(node, patience.stop)) {
+        node.late_until = Clock::now() + kLateFor;
+        continue;
+      }
       std::random_device random;
       const Duration pause(std::uniform_int_distribution(most.count() / 2, most.count())(random));
       const bool has_another_node = is_shunned(node) && !std::ranges::all_of(nodes_, is_shunned);
-      const bool may_try = Clock::now() + pause <= deadline || (has_another_node && late_tries-- > 0);
+      const bool may_try = Clock::now() + pause <= deadline || (has_another_node && spare_tries-- > 0);
       if (error.kind() != ErrorKind::unavailable || !may_try || !sleep_for(pause, patience.stop)) throw;
     }
   }

@@ -14,6 +14,8 @@ struct Patience {
   Duration silence = std::chrono::seconds(20);   ///< A try ends once no byte has moved for so long.
   Duration retrying = std::chrono::seconds(30);  ///< After that, only nodes that may yet answer get a try.
   std::stop_token stop;                          ///< Ends all calls at once, as `unavailable`.
+  /// In place of `silence`, for a node that has lately kept a call waiting that long, and yet answered a knock.
+  Duration lateness = std::chrono::minutes(2);
 };
 
 struct Call {
@@ -42,6 +44,9 @@ class Link {
   /// By the server's clock, once that has answered. So a wrong clock here spoils no signature.
   WallTime now() const;
 
+  /// When bytes of a large body last moved, in any call.
+  Instant last_transfer() const;
+
   /// Repeats a call that was throttled or got no answer, after growing pauses and at other nodes. So the reply may be
   /// to a repeat of what has been done already. Throws `unavailable` when its patience ends.
   /// A `PUT` gets a checksum unless it has one, and is repeated if the server finds its body damaged.
@@ -53,11 +58,12 @@ class Link {
     void note_answer();
 
     net::HttpClient http;
-    std::atomic<Instant> shunned_until{}, answered_at{Instant::min()};
+    std::atomic<Instant> shunned_until{}, late_until{}, answered_at{Instant::min()};
   };
 
   Node& next_node(const std::stop_token& stop);
   bool answers(Node& node, const std::stop_token& stop);
+  bool knock(Node& node, const std::stop_token& stop);
   Reply try_once(Node& node, const Call& call, const Sign& sign, const Patience& patience);
 
   const Server server_;

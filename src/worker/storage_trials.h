@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <map>
 #include <mutex>
 
@@ -7,7 +8,7 @@
 
 namespace loomsplit::worker {
 
-/// Answers `protocol::TryStorage`. A whole sweep may wait for one storage, so a try under way answers all who ask.
+/// Answers `protocol::TryStorage`. A whole sweep may wait for one storage, so each user's tries of it take turns.
 class StorageTrials {
  public:
   explicit StorageTrials(Host& host) : host_(host) {}
@@ -16,15 +17,17 @@ class StorageTrials {
 
  private:
   struct Question {
-    uint64_t number = 0;
+    protocol::TryStorage order;
     std::shared_ptr<Channel> scheduler;
   };
+  using Queue = std::pair<std::string, std::string>;  ///< The user and the storage.
 
+  void go_through(const Queue& queue);
   bool is_reached(const protocol::TryStorage& order);
 
   Host& host_;
   std::mutex mutex_;
-  std::map<std::string, std::map<uint64_t, Question>> asked_;  ///< By storage and run.
+  std::map<Queue, std::list<Question>> asked_;  ///< Each has a job in the background.
 };
 
 }  // namespace loomsplit::worker

@@ -25,7 +25,7 @@ class SiteOutages : public testing::TestWithParam<decltype(&faulty_folder)> {
 
   std::shared_ptr<Site> open_site(Duration silence = 20s) const {
     SiteOptions options = site_->options();
-    options.patience = {silence, silence};
+    options.patience.silence = options.patience.retrying = silence;
     return std::make_shared<Site>(options);
   }
   static ChunkRef put(Client& client, const Bytes& bytes) { return client.put_chunk(bytes, Grace::sent, kUsersData); }
@@ -58,6 +58,7 @@ TEST_P(SiteOutages, ANodeServesOnWhileItHangs) {
   const std::shared_ptr<Site> nodes_site = open_site(/*silence=*/1s);
   cluster_.restart_with(0, nodes_site);
   Client client(cluster_.refs, cluster_.credentials);
+  ASSERT_TRUE(eventually([&] { return goes_to_the_site(client); }));
   is_hung_ = true;
   EXPECT_THROW(nodes_site->check_label(), Error);
   parallel_for(200, 100, [&](size_t) {

@@ -79,7 +79,7 @@ void tell_homes(NodeSet& nodes, const ChunkRef& chunk, const Request& news) {
 SiteCopies::SiteCopies(NodeSet& nodes, std::string machine)
     : nodes_(nodes),
       machine_(std::move(machine)),
-      visitor_({.silence = nodes.options().timeout, .retrying = nodes.options().timeout}) {}
+      visitor_({.silence = nodes.options().timeout, .retrying = nodes.options().timeout, .lateness = {}}) {}
 
 std::optional<ChunkRef> SiteCopies::write(ByteView bytes, Grace grace, Claim claim) {
   const uint64_t tenure = nodes_.latest_tenure();

@@ -18,7 +18,7 @@ Site::~Site() = default;
 
 void Site::expect_answer() {
   const std::lock_guard lock(mutex_);
-  if (silence_) throw *silence_;
+  if (silence_) throw Error(ErrorKind::unavailable, *silence_);
 }
 
 auto Site::visit(const std::string& path, auto work, const std::stop_token& stop) {
@@ -67,7 +67,7 @@ void Site::check_label_anyway() {
     silence_.reset();
   } catch (const Error& error) {
     const std::lock_guard lock(mutex_);
-    if (silence_ || Clock::now() - began >= visitor_.way().slow_failure()) silence_ = error;
+    if (silence_ || Clock::now() - began >= visitor_.way().slow_failure()) silence_ = error.what();
     throw;
   }
   if (was_labelled_) return;
@@ -162,7 +162,7 @@ std::vector<std::pair<SiteObject, uint64_t>> Site::list_from(const std::string& 
 std::vector<SiteObject> Site::list(const std::stop_token& stop, std::vector<ChunkRef>* whole) {
   check_label_anyway();
   std::vector<SiteObject> objects;
-  for (const auto& [object, bytes] : list_from("", {.stop = stop})) {
+  for (const auto& [object, bytes] : list_from("", {.stop = stop, .lateness = {}})) {
     objects.push_back(object);
     if (whole != nullptr && bytes == object.chunk.bytes) whole->push_back(object.chunk);
   }

@@ -15,7 +15,7 @@ struct SiteOptions {
   std::function<std::string()> cluster;
   /// The admin's word that workers may reach other runs' objects. See `Site::is_exposed`.
   bool trusts_workers = false;
-  s3::Patience patience{.silence = std::chrono::seconds(10), .retrying = std::chrono::seconds(3)};
+  s3::Patience patience{.silence = std::chrono::seconds(10), .retrying = std::chrono::seconds(3), .lateness = {}};
 };
 
 /// The site's store, for those who hold its keys: storage nodes and coordinators. Blocking and thread-safe. Its
@@ -87,7 +87,7 @@ class Site {
   const std::shared_ptr<Place> place_;
   std::atomic<bool> was_labelled_ = false;
   std::mutex mutex_;
-  std::optional<Error> silence_;
+  std::optional<std::string> silence_;
 };
 
 }  // namespace loomsplit::store

@@ -48,7 +48,7 @@ class SiteWay {
   struct Failure {
     bool is_recent() const;
 
-    Error error;
+    std::string cause;
     Instant time;
     std::weak_ptr<const Instant> call;
   };

@@ -98,7 +98,7 @@ TEST(S3Client, GetsPastASilentNodeWhateverItsPatience) {
     return net::HttpResponse();
   });
   const std::vector endpoints{"http://" + to_string(silent.address()), sound.endpoint()};
-  for (const Patience& patience : {kEndless, {.silence = std::chrono::seconds(2), .retrying = {}}}) {
+  for (const Patience& patience : {kEndless, {.silence = std::chrono::seconds(2), .retrying = {}, .lateness = {}}}) {
     const Client client = client_of(endpoints, patience);
     for (int call = 0; call < 4; ++call) EXPECT_NO_THROW(client.get(kObject));
     answers_knocks = true;
@@ -121,6 +121,15 @@ TEST(S3Client, WithoutTlsReadsUntilTwoAnswersAgreeOrOneMatchesItsEtag) {
   }
   const Scripted server({{200, {}, "tXxt"}, {200, {}, "text"}});
   EXPECT_EQ(client_of({server.endpoint()}).get(kObject), "text");
+}
+
+TEST(S3Client, WaitsLongerForAServerThatIsOnlyLate) {
+  const net::HttpServer late({.address = {"127.0.0.1", 0}}, [](net::HttpRequest& request) {
+    if (request.method == "PUT") std::this_thread::sleep_for(std::chrono::seconds(1));
+    return net::HttpResponse();
+  });
+  const Patience patience{.silence = std::chrono::milliseconds(200), .retrying = {}};
+  EXPECT_TRUE(client_of({"http://" + to_string(late.address())}, patience).put(kObject, "text"));
 }
 
 TEST(S3Client, OnlyAMissingKeyIsAbsent) {

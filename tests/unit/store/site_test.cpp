@@ -87,6 +87,12 @@ TEST(SiteBucket, GivesNoPassThatCouldWriteOtherBytesLater) {
   EXPECT_EQ(error_of([&] { site.pass_to_write({}, ""); }), ErrorKind::invalid);
 }
 
+TEST(SiteWay, WaitsLongerForAFolderThatIsOnlyLate) {
+  SiteWay way({.silence = std::chrono::milliseconds(500)});
+  const auto late = [](const Moved&) { std::this_thread::sleep_for(std::chrono::milliseconds(800)); };
+  EXPECT_TRUE(eventually([&] { return !error_of([&] { way.go(/*is_folder=*/true, "file", late); }); }));
+}
+
 TEST(Pointer, IsNoneOnceAnyBitIsWrong) {
   const SiteObject object{{digest_of("x"), kMaxChunkBytes}, random_nonce()};
   const Bytes text = pointer_to(object);

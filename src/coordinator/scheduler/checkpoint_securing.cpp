@@ -22,6 +22,8 @@ constexpr int kTriesInALimit = 10;
 constexpr Duration kLongestWaitForPartners = std::chrono::minutes(1);
 /// To get its workers and its plan.
 constexpr Duration kForARestart = std::chrono::seconds(15);
+/// Twice what a scheduler without a majority takes.
+constexpr Duration kToStandDown = std::chrono::seconds(10);
 
 bool stands_for(const CheckpointName& one, const CheckpointName& other) {
   return one == other || supersedes(one, other);
@@ -277,6 +279,10 @@ std::optional<bool> CheckpointKeeper::has_secured_pause(Level level) {
     }
   }
   if (is_on_its_way) return std::nullopt;
+  // If the store is down with most coordinators, this scheduler is about to go. The next would know neither the
+  // checkpoint nor, once that has ended, the attempt.
+  if (level == Level::quick && !detail_->trouble().empty() && context_.now() - wait.since < kToStandDown)
+    return std::nullopt;
   return has_last && (level == Level::quick || detail_->trouble().empty());
 }
 

@@ -238,6 +238,28 @@ TEST_F(Comebacks, AStoppingMachineStaysUntilItsRunsHaveLeftAtAFreshCheckpoint) {
   EXPECT_FALSE(world.workers[4].is_needed);
 }
 
+TEST_F(Comebacks, ARunThatLeavesKeepsItsAttemptWhileItsSchedulerMayBeLosingTheMajority) {
+  for (const bool stands_down : {true, false}) {
+    World& world = start(3, /*team=*/4, {.devices = 8});
+    const auto give_notice = [&] {
+      for (size_t worker = 4; worker < 8; ++worker) world.say(worker, protocol::MayILeave{});
+    };
+    const auto noticed = static_cast<int64_t>(iteration_);
+    world.store_down = true;
+    world.hold_commits = stands_down;
+    give_notice();
+    work(8s);
+    world.store_down = !stands_down;
+    world.hold_commits = false;
+    if (stands_down) change_scheduler();
+    give_notice();
+    work(4s);
+    ASSERT_THAT(world.crew(run_), ElementsAre(0, 8));
+    ASSERT_FALSE(world.order(run_).resumes.empty());
+    EXPECT_GT(world.order(run_).resumes[0].name.iteration, noticed);
+  }
+}
+
 TEST_F(Comebacks, ARunWithNowhereToGoIsSavedBeforeItsMachineStops) {
   World& world = start(1, /*team=*/4, {.devices = 4});
   for (size_t worker = 0; worker < 4; ++worker) world.say(worker, protocol::MayILeave{});

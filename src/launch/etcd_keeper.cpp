@@ -135,6 +135,7 @@ void EtcdKeeper::run(const std::stop_token& stop) {
     }
   };
   while (!stop.stop_requested()) {
+    witness_.note_step();
     attempt([this] { etcd_ ? watch() : try_to_start(); });
     std::this_thread::sleep_for(50ms);
   }
@@ -323,6 +324,7 @@ void EtcdKeeper::recover() {
   commit_every_entry(etcd_log_folder(config_));
   witness_.update([&](MemberState& self) {
     for (const CoordinatorRef& member : config_.voters()) self.marks[member.name] += kRejoinLeap;
+    self.history = started_by(self);
     self.worked_at = self.now;
     self.old = false;
     self.learner = 0;

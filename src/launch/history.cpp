@@ -36,19 +36,24 @@ bool worked_since_command(const MemberState& one, const MemberState& recovered) 
          is_dated_after_command(one, recovered);
 }
 
-/// Needs no clock, but says nothing of a backup.
-bool stopped_with(const MemberState& one, const MemberState& recovered) {
-  const auto known = recovered.history.marks_before.find(one.name);
-  return descends_from(recovered, one) && known != recovered.history.marks_before.end() &&
-         one.mark_of(one.name) <= known->second + kLastTicks;
+uint64_t mark_in(const std::map<std::string, uint64_t>& marks, const MemberState& one) {
+  return marks.contains(one.name) ? marks.at(one.name) : 0;
 }
 
 uint64_t known_mark(const MemberState& one, const MemberState& recovered) {
-  const auto known = recovered.history.marks_before.find(one.name);
-  return known == recovered.history.marks_before.end() ? 0 : known->second;
+  return std::max(mark_in(recovered.history.marks_before, one), mark_in(recovered.history.overruled, one));
 }
 
+/// Needs no clock, but says nothing of a backup.
+bool stopped_with(const MemberState& one, const MemberState& recovered) {
+  const uint64_t known = known_mark(one, recovered);
+  return descends_from(recovered, one) && known > 0 && one.mark_of(one.name) <= known + kLastTicks;
+}
+
+/// An id is DATE-SOURCE, and DATE.START-SOURCE once it runs.
+std::string date_of(const History& history) { return history.id.substr(0, history.id.find_first_of(".-")); }
 std::string source_of(const History& history) { return history.id.substr(history.id.find('-') + 1); }
+std::string command_of(const History& history) { return date_of(history) + "-" + source_of(history); }
 
 /// All machines are stopped for a recovery, so all later work is of this kind. Only a clock could call it earlier.
 bool went_on_without_source(const MemberState& one, const MemberState& recovered) {
@@ -59,7 +64,8 @@ bool went_on_without_source(const MemberState& one, const MemberState& recovered
 bool overtakes(const MemberState& one, const MemberState& recovered) {
   const bool works = one.running && idle_for(one) < kStillWorkingMs;
   const bool is_sound = one.has_log && !one.old;
-  return works || descends_from(one, recovered) || (is_sound && went_on_without_source(one, recovered)) ||
+  const bool is_repeat = one.history.ancestors.contains(command_of(recovered.history));
+  return works || is_repeat || descends_from(one, recovered) || (is_sound && went_on_without_source(one, recovered)) ||
          (worked_since_command(one, recovered) && !stopped_with(one, recovered));
 }
 
@@ -81,9 +87,18 @@ History recovered_from(const MemberState& self) {
                .tentative = true,
                .commanded_at = self.now};
   next.ancestors.insert(self.history.id);
-  for (const auto& [name, mark] : self.rival_marks) {
-    if (self.history.tentative) next.marks_before[name] = std::max(next.marks_before[name], mark);
-  }
+  if (!self.history.tentative) return next;
+  next.overruled = self.history.overruled;
+  for (const auto& [name, mark] : self.rival_marks) next.overruled[name] = std::max(next.overruled[name], mark);
+  return next;
+}
+
+History started_by(const MemberState& self) {
+  History next = self.history;
+  next.ancestors.insert(command_of(next));
+  // Others can have joined only the earlier of two starts, so that has the greater id.
+  next.id = fmt::format("{}.{:016x}{}-{}", date_of(next), ~static_cast<uint64_t>(self.now), keeper_of(self.process),
+                        source_of(next));
   return next;
 }
 
@@ -115,8 +130,8 @@ bool would_lose_work(const MemberState& self, const MemberState& member) {
   if (self.founders.empty() || share_history(self, member)) return false;
   if (self.founders != member.founders || !descends_from(member, self)) return true;
   if (self.history.tentative) return false;
-  return self.worked_mark > known_mark(self, member) + kLastTicks || went_on_without_source(self, member) ||
-         worked_since_command(self, member);
+  return self.worked_mark > mark_in(member.history.marks_before, self) + kLastTicks ||
+         went_on_without_source(self, member) || worked_since_command(self, member);
 }
 
 }  // namespace loomsplit::launch

@@ -24,10 +24,14 @@ struct History {
   std::map<std::string, uint64_t> marks_before;  ///< How far that disk knew each coordinator to have come.
   bool tentative = false;
   int64_t commanded_at = 0;  ///< When `loomsplit recover` ran, in milliseconds by this machine's clock.
+  std::map<std::string, uint64_t> overruled;  ///< Rivals' marks that it had heard when the command was repeated.
 };
 
 /// The history that a recovery from `self`'s disk begins, now.
 History recovered_from(const MemberState& self);
+/// The history in which the recovery that `self` has been told to make begins to run. A disk that goes back to the
+/// command runs it again, and must then not pass for a member of the first.
+History started_by(const MemberState& self);
 /// `member`'s history, by the clock of `self`, which joins it.
 History joined_by(const MemberState& self, const MemberState& member);
 

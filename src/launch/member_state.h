@@ -71,6 +71,7 @@ struct MemberState {
   bool has_started = false;  ///< The machine has had data, on whatever disk.
   bool has_voted = false;    ///< As `running`. Up to release 0.4.0, also if it would start without asking.
   bool failing = false;      ///< Its etcd has just failed to start or run. A hang doesn't count: a cut looks the same.
+  bool is_stuck = false;     ///< Its keeper stands, as on a hung disk. The others take that for silence.
   bool leaving = false;      ///< It is about to give up its damaged data, so no other may.
   bool shielded = false;     ///< Its etcd defragments, so no other may. See quota_watch.h.
   int64_t now = 0;           ///< By the same clock as `worked_at`.

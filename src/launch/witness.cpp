@@ -19,6 +19,7 @@ namespace fs = std::filesystem;
 
 constexpr std::chrono::milliseconds kAnswerTimeout{700};
 constexpr std::chrono::seconds kNewsHoldsFor{10};
+constexpr std::chrono::seconds kLongestStep{15};
 /// Less than passes between the news of a recovery and its first answer.
 constexpr std::chrono::milliseconds kPermissionHoldsFor{200};
 constexpr std::string_view kOnlyAsking = "?";
@@ -129,7 +130,7 @@ Witness::Witness(const Config& config)
       const std::lock_guard lock(mutex_);
       calls_[caller.name] = caller;
     }
-    return to_json(state());
+    return to_json(answer());
   });
   for (const CoordinatorRef& peer : config.coordinators) {
     const net::Address address = peer.at(&Ports::keeper);
@@ -226,6 +227,19 @@ MemberState Witness::state() const {
       state.vouched.insert(process);
   }
   return state;
+}
+
+MemberState Witness::answer() const {
+  MemberState told = state();
+  const std::lock_guard lock(mutex_);
+  told.is_stuck = last_step_ && Clock::now() - *last_step_ > kLongestStep;
+  if (told.is_stuck) told.trouble = "stands still. Does its disk hang?";
+  return told;
+}
+
+void Witness::note_step(Instant now) {
+  const std::lock_guard lock(mutex_);
+  last_step_ = now;
 }
 
 void Witness::update(const std::function<void(MemberState&)>& change) {
@@ -376,7 +390,8 @@ std::vector<MemberState> Witness::exchange() {
   for (auto& [address, reply] : replies) {
     const auto [result, is_prompt] = reply.get();
     if (const Bytes* message = std::get_if<Bytes>(&result)) {
-      answers.push_back(hear(*message, asked_at));
+      const MemberState peer = hear(*message, asked_at);
+      peer.is_stuck ? note_no_answer(address, /*was_refused=*/false) : answers.push_back(peer);
       has_answered_.insert(address);
     } else {
       note_no_answer(address, is_prompt);

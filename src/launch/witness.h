@@ -34,6 +34,8 @@ class Witness {
   void remember() {
     update([](MemberState&) {});
   }
+  /// The keeper calls it between any two steps. See `MemberState::is_stuck`.
+  void note_step(Instant now = Clock::now());
   void set_running(bool running);
   /// Until it stops running.
   void note_acceptance();
@@ -51,6 +53,7 @@ class Witness {
  private:
   /// Without `asked_at`, it is a call.
   MemberState hear(ByteView message, std::optional<Instant> asked_at = {});
+  MemberState answer() const;
   coordinator::CoordinatorsHealth coordinators_health() const;
   void save(const Bytes& text);
   void call_announced_voters();
@@ -63,6 +66,7 @@ class Witness {
   std::optional<LogReader> log_;
   mutable std::mutex mutex_;
   bool has_called_ = false;
+  std::optional<Instant> last_step_;
   MemberState state_;
   std::map<std::string, std::pair<MemberState, Instant>> heard_;
   std::map<std::string, MemberState> calls_;  ///< What each caller has last told, since the latest exchange began.

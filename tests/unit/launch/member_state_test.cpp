@@ -240,6 +240,40 @@ TEST(History, ARecoveryOutranksOnlyWorkFromBeforeItsCommandWhateverTheClocksSay)
   }
 }
 
+MemberState started(MemberState state) {
+  state.history = started_by(state);
+  state.recovering = state.old = false;
+  return running(state);
+}
+
+TEST(History, ARecoveryThatAnOldDiskRunsAgainYieldsToTheFirstAndConfirmsNothing) {
+  MemberState copy = commanded(idle(member("a", 9), 0), 0);
+  MemberState follower = joined(idle(member("b", 20), 0), started(copy));
+  copy.now += 1000;
+  MemberState repeat = started(copy);
+  repeat.marks["a"] = 99;
+  repeat.hear(follower);
+  EXPECT_NE(objection_to_changes(repeat, {&follower, 1}), "");
+  for (const bool tentative : {false, true}) {
+    follower.history.tentative = tentative;
+    for (const MemberState& old : {copy, repeat}) {
+      EXPECT_TRUE(outranks(follower, old));
+      EXPECT_FALSE(outranks(old, follower));
+    }
+  }
+}
+
+TEST(History, ADiskThatARepeatedCommandOverrulesKeepsItsLaterRecords) {
+  MemberState self = commanded(idle(member("a", 9), 3 * kHour), kHour), served_on = idle(member("b", 99), 2 * kHour);
+  served_on.worked_mark = 99;
+  served_on.went_on_without = {"a"};
+  ASSERT_TRUE(outranks(served_on, self));
+  self.hear(served_on);
+  self = member_state_from_json(to_json(commanded(self, 0)));
+  EXPECT_TRUE(outranks(self, served_on));
+  EXPECT_TRUE(would_lose_work(served_on, self));
+}
+
 TEST(History, ACommandFromTheFutureOutranksOnlyDisksThatItsMarksShowToHaveStopped) {
   const MemberState self = commanded(idle(member("a", 9), 0), -kHour);
   EXPECT_EQ(action(self, {idle(member("b", 99), 3 * kHour), emptied("c")}), StartDecision::wait);

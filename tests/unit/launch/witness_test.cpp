@@ -45,12 +45,32 @@ class OvertakenAnswer : public testing::Test {
     fail(ErrorKind::internal, "no exchange had just two answers");
   }
 
- private:
   const ScratchDirectory scratch_;
   const std::array<net::ReservedPort, 4> ports_;
   Config config_{.name = "a", .data = scratch_.path(), .secret = scratch_.path() / "secret", .encrypt = false};
   std::optional<Witness> witness_;
 };
+
+using StuckKeeper = OvertakenAnswer;
+
+TEST_F(StuckKeeper, SaysSo) {
+  net::RpcClient keeper(config_.coordinators[0].at(&Ports::keeper), config_.member_credentials());
+  for (const int minutes : {1, 0}) {
+    witness_->note_step(Clock::now() - std::chrono::minutes(minutes));
+    EXPECT_EQ(member_state_from_json(keeper.call(to_json(voter("b", 9)), std::chrono::minutes(1))).is_stuck,
+              minutes > 0);
+  }
+}
+
+TEST_F(StuckKeeper, IsHeardButCountsAsSilent) {
+  MemberState stuck = voter("b", 9);
+  stuck.is_stuck = true;
+  const net::RpcServer b({config_.coordinators[1].at(&Ports::keeper), config_.member_credentials()},
+                         [&](ByteView) { return to_json(stuck); });
+  for (int tries = 0; tries < 60 && witness_->state().mark_of("b") == 0; ++tries)
+    EXPECT_TRUE(witness_->exchange().empty());
+  EXPECT_EQ(witness_->state().mark_of("b"), 9);
+}
 
 TEST_F(OvertakenAnswer, VouchesIfItsProcessHasOnlyGoneOn) { EXPECT_TRUE(informs(voter("b", 9), voter("b", 10))); }
 

@@ -228,6 +228,9 @@ void EtcdKeeper::resume(uint64_t term) {
     }
     // The witnesses hear of this start before it can promise anything.
     tick();
+    // It may confirm a change and crash before the next tick, and a recovery must still give way to that.
+    witness_.note_work();
+    witness_.remember();
   } catch (const Error&) {
     witness_.set_failing(true);  // The others mustn't wait for a full disk to go first.
     throw;
@@ -328,6 +331,7 @@ void EtcdKeeper::recover() {
     self.worked_at = self.now;
     self.old = false;
     self.learner = 0;
+    self.joined_at = {};  // It may be from a log that was given up.
   });
   exchange();
   launch({.members = {*config_.own_voter()}}, {}, /*force_new_cluster=*/true);

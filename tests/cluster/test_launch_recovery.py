@@ -148,6 +148,10 @@ def test_an_operator_can_insist_on_a_recovery_after_a_fast_clock_was_set_right(t
         assert b.has("first")
 
 
+def standing(machine):
+    return json.loads((machine.data / "etcd/standing.json").read_text())
+
+
 def test_a_disk_that_goes_back_to_a_recovery_before_its_start_does_not_repeat_it(cluster):
     a, b, c = cluster
     kill(*cluster)
@@ -167,6 +171,53 @@ def test_a_disk_that_goes_back_to_a_recovery_before_its_start_does_not_repeat_it
         start(b, c)
     a.start()
     assert all(machine.has("later") for machine in cluster)
+
+
+def test_a_recovery_that_an_old_disk_repeats_alone_is_another_history(cluster):
+    a, b, c = cluster
+    kill(*cluster)
+    recover(a)
+    a.copy_disk()
+    start(b, c)
+    eventually(lambda: b.said("votes again") and c.said("votes again"))
+    b.put("later")
+    assert all(machine.has("later") for machine in cluster)
+    kill(*cluster)
+    a.put_old_disk_back()
+    a.start()
+    eventually(lambda: not standing(a)["recovering"])
+    assert standing(a)["history"]["id"] != standing(b)["history"]["id"]
+    start(b, c)
+    eventually(lambda: a.said("votes again"))
+    assert all(machine.has("later") for machine in cluster)
+
+
+def test_a_start_is_on_the_disk_as_work_before_etcd_can_confirm_any(cluster):
+    kill(*cluster)
+    before = [standing(machine)["worked_mark"] for machine in cluster]
+    folder = cluster[0].folder / "bin"
+    folder.mkdir()
+    (folder / "etcd").write_text(f'#!/bin/sh\n[ "$1" = --version ] && exec {ETCD} "$@"\n'
+                                 f'touch {folder}/launched\nexit 1\n')
+    (folder / "etcd").chmod(0o700)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("PATH", str(folder), prepend=os.pathsep)
+        start(*cluster)
+    eventually((folder / "launched").exists, pause=0.002)
+    assert [standing(machine)["worked_mark"] for machine in cluster] != before
+
+
+def test_a_recovery_forgets_where_the_disk_joined_a_log_that_it_may_have_given_up(cluster):
+    a, b, c = cluster
+    a.empty_disk()
+    a.start()
+    eventually(lambda: a.said("votes again"))
+    kill(*cluster)
+    assert standing(a)["joined_at"]["index"] > 0
+    recover(a)
+    a.start()
+    eventually(lambda: not standing(a)["recovering"])
+    assert standing(a)["joined_at"] == {"term": 0, "index": 0}
 
 
 def test_a_recovery_that_has_run_alone_yields_to_those_that_worked_meanwhile(cluster):

@@ -148,7 +148,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
     Instant next_wish;  ///< For a fresh checkpoint.
     std::optional<runtime::CheckpointName> last;
     std::optional<Instant> paused_at;
-    std::map<LoopId, Duration> under_way;  ///< See `UnderWay`. It was last noted at this age.
+    UnderWay under_way;  ///< It was last noted at this age.
     Duration age{};
     Duration longest_unstored{};
     Duration longest_storable{};  ///< The same, of the loops that have a checkpoint to store.

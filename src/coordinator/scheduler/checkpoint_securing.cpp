@@ -64,19 +64,22 @@ bool CheckpointKeeper::needs_store() const {
 }
 
 void CheckpointKeeper::note_under_way(const UnderWay& under_way, Duration age) {
-  attempt_->under_way = under_way.since;
+  attempt_->under_way = under_way;
   attempt_->age = age;
   measure_unstored();
-  if (!budget_ || under_way.since.size() < 2) return;
-  for (const auto& [loop, since] : under_way.since) budget_->note_under_way(loop);
+  for (const auto& [loop, since] : under_way.since) {
+    if (budget_ && under_way.has_another_beside(loop)) budget_->note_under_way(loop);
+  }
 }
 
 void CheckpointKeeper::measure_unstored() {
-  const UnderWay all{attempt_->plan.get(), attempt_->under_way};
+  const UnderWay& all = attempt_->under_way;
   UnderWay storable{all.plan};
   for (const QuickCheckpoint& quick : detail().quick_checkpoints) {
-    const auto loop = all.since.find(all.plan->outermost_loop(quick.name));
-    if (loop != all.since.end() && !quick.is_spare && is_only_in_memory(quick)) storable.since.insert(*loop);
+    if (quick.is_spare || !is_only_in_memory(quick)) continue;
+    for (const auto& loop : all.since) {
+      if (all.plan->are_nested(quick.name.loop, loop.first)) storable.since.insert(loop);
+    }
   }
   attempt_->longest_unstored = longest_unstored(detail(), attempt_->age, all);
   attempt_->longest_storable = longest_unstored(detail(), attempt_->age, storable);

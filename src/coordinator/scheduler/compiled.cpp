@@ -177,10 +177,13 @@ plan::FrameId CompiledPlan::users_parent(LoopId loop) const {
                                                                              : parent;
 }
 
-LoopId CompiledPlan::outermost_loop(const runtime::CheckpointName& checkpoint) const {
-  const auto step =
-      std::ranges::find_if(checkpoint.path, [&](const auto& one) { return !loops.at(one.loop).is_group; });
-  return step == checkpoint.path.end() ? checkpoint.loop : step->loop;
+bool CompiledPlan::are_nested(LoopId one, LoopId other) const {
+  const auto lies_in = [&](LoopId inner, LoopId outer) {
+    plan::FrameId frame = plan::frame_of(inner);
+    while (frame != plan::kRootFrame && frame != plan::frame_of(outer)) frame = users_parent(plan::loop_of(frame));
+    return frame != plan::kRootFrame;
+  };
+  return lies_in(one, other) || lies_in(other, one);
 }
 
 NamedPath CompiledPlan::named(const Path& path) const {

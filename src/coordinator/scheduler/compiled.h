@@ -135,9 +135,9 @@ struct CompiledPlan {
   /// These two count workers, of which a rank may have several.
   uint32_t width() const;
   uint64_t most_memory_bytes() const;
-  /// These three pass over groups, unless the checkpoint is of a group that lies in no other loop.
+  /// For these three, no loop lies in a group.
   plan::FrameId users_parent(LoopId loop) const;
-  LoopId outermost_loop(const runtime::CheckpointName& checkpoint) const;
+  bool are_nested(LoopId one, LoopId other) const;  ///< Either way round, or the same.
   NamedPath named(const Path& path) const;
   /// Where the iterations before a checkpoint begin and end.
   std::pair<plan::Moment, plan::Moment> skipped_by(const runtime::CheckpointName& checkpoint) const;

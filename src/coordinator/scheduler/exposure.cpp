@@ -39,17 +39,20 @@ Spans spans_of(const RunDetail& detail, Least least, const Weakened& left_out = 
   return spans;
 }
 
+Duration last_saved(const Spans& spans, const CompiledPlan& plan, LoopId loop) {
+  Duration last = Duration::min();
+  for (const auto& [name, span] : spans) {
+    if (plan.are_nested(name.loop, loop)) last = std::max(last, span.to);
+  }
+  return last;
+}
+
 /// The time up to which every loop under way has been saved.
 Duration all_saved_until(const Spans& covering, Duration age, const UnderWay& under_way) {
-  std::map<LoopId, Duration> saved_until = under_way.since;
-  if (saved_until.empty()) return age;
-  for (const auto& [name, span] : covering) {
-    if (const auto loop = saved_until.find(under_way.plan->outermost_loop(name)); loop != saved_until.end())
-      loop->second = std::max(loop->second, span.to);
+  for (const auto& [loop, since] : under_way.since) {
+    if (!under_way.standing.contains(loop)) age = std::min(age, std::max(since, last_saved(covering, *under_way.plan, loop)));
   }
-  Duration end = age;
-  for (const auto& [loop, until] : saved_until) end = std::min(end, until);
-  return end;
+  return age;
 }
 
 Duration uncovered(const Spans& covering, Duration age, const UnderWay& under_way = {}) {
@@ -159,12 +162,16 @@ bool is_reached_by_jumps(const RunDetail& detail, const CheckpointLedger::Gather
   return redone_after(detail, next) - set_up <= slack;
 }
 
-std::set<LoopId> loops_saved_since(const RunDetail& detail, const CompiledPlan& plan, Duration age) {
-  std::set<LoopId> loops;
-  for (const auto& [name, span] : detail.exposure.spans) {
-    if (span.to >= age) loops.insert(plan.outermost_loop(name));
+std::optional<LoopId> unsaved_loop(const RunDetail& detail, const CheckpointName& next, Duration age, const UnderWay& under_way) {
+  for (const auto& [loop, since] : under_way.since) {
+    if (under_way.standing.contains(loop) || under_way.plan->are_nested(next.loop, loop)) continue;
+    if (last_saved(detail.exposure.spans, *under_way.plan, loop) < age) return loop;
   }
-  return loops;
+  return std::nullopt;
+}
+
+bool UnderWay::has_another_beside(LoopId loop) const {
+  return std::ranges::any_of(since, [&](const auto& other) { return !plan->are_nested(other.first, loop); });
 }
 
 }  // namespace loomsplit::coordinator

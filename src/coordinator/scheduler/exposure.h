@@ -14,10 +14,13 @@ namespace loomsplit::coordinator {
 /// Quick checkpoints that one more fault could take, or that are lost already.
 using Weakened = std::set<runtime::CheckpointName>;
 
-/// The outermost loops that are under way. If they run side by side, one's checkpoints don't cover another's work.
+/// The loops that are under way, at any depth. If they run side by side, one's checkpoints don't cover another's work.
 struct UnderWay {
   const CompiledPlan* plan = nullptr;
   std::map<LoopId, Duration> since;  ///< When each was first seen to be.
+  std::set<LoopId> standing;         ///< These do no work meanwhile, and can take no checkpoint.
+
+  bool has_another_beside(LoopId loop) const;
 };
 
 /// An adopted attempt keeps what it has noted.
@@ -41,7 +44,7 @@ bool is_reached_directly(const RunDetail& detail, const runtime::CheckpointName&
 std::vector<runtime::CheckpointName> all_reached_directly(const RunDetail& detail);
 /// Whether it repeats no more than `slack` on the way, as the inner loops of those iterations have checkpoints.
 bool is_reached_by_jumps(const RunDetail& detail, const CheckpointLedger::Gathered& next, Duration slack);
-/// The outermost loops that have had a checkpoint, at any depth, since then.
-std::set<LoopId> loops_saved_since(const RunDetail& detail, const CompiledPlan& plan, Duration age);
+/// A loop that goes on, and that neither `next` nor any checkpoint since that age speaks for.
+std::optional<LoopId> unsaved_loop(const RunDetail& detail, const runtime::CheckpointName& next, Duration age, const UnderWay& under_way);
 
 }  // namespace loomsplit::coordinator

@@ -288,6 +288,22 @@ TEST_F(Preserving, ADeleteThatIsRefusedAndNotRepeatedDropsNothing) {
   EXPECT_EQ(durable(), 1);
 }
 
+TEST(RefusedDelete, LeavesAResumedRunAbleToStoreItsLog) {
+  World world(1);
+  const RunId run = world.submit({.devices = 1, .options = {.checkpoint_every = 0}});
+  world.hold_saves = true;
+  world.ask(call::Cancel{run});
+  world.pass(700ms);
+  ASSERT_EQ(kind_thrown([&] { world.ask(call::Erase{run}); }), ErrorKind::unavailable);
+  world.hold_saves = false;
+  world.ask(call::Resume{run});
+  world.pass(2s);
+  const protocol::LoggedValue value{kLoss, {{kOuter, 0}, {kInner, 0}}, "x"};
+  world.say(0, protocol::Logged{world.order(run).attempt, {value}, moment_of(kTake, 1, 0)});
+  world.pass(10s);
+  EXPECT_EQ(world.durable_detail(run).entries(), 1);
+}
+
 class AfterAFailure : public Preserving {
  protected:
   void fail_for_good() {

@@ -1,0 +1,41 @@
+#include "coordinator/scheduler/loop_watch.h"
+
+namespace loomsplit::coordinator {
+namespace {
+
+constexpr Duration kLongestSuddenStep = std::chrono::seconds(5);
+constexpr int kStepsAwaited = 3;
+
+void note_move(LoopWatch::Loop& loop, Duration age) {
+  if (age <= loop.moved_at) return;
+  // The time until the first move includes all that came before the loop.
+  loop.longest_step = std::max(++loop.moves > 2 ? loop.longest_step : Duration{}, age - loop.moved_at);
+  loop.moved_at = age;
+  loop.idle = {};
+}
+
+}  // namespace
+
+bool LoopWatch::Loop::stands() const { return idle > kLongestSuddenStep + kStepsAwaited * longest_step; }
+
+void LoopWatch::update(const CompiledPlan& plan, const runtime::Stats& stats, Duration age, Duration from) {
+  loops_.resize(plan.users_loops());
+  for (const runtime::LoopStats& now : stats.loops) {
+    if (now.loop >= loops_.size()) continue;
+    Loop& loop = loops_[now.loop];
+    const bool has_left = std::exchange(loop.instances, now.instances) != now.instances;
+    if (std::exchange(loop.iterations, now.iterations) == now.iterations && !has_left) continue;
+    loop.since = has_left ? std::nullopt : std::optional(loop.since.value_or(from));
+    for (plan::FrameId frame = plan::frame_of(now.loop); frame != plan::kRootFrame;
+         frame = plan.users_parent(plan::loop_of(frame)))
+      note_move(loops_.at(plan::loop_of(frame)), age);
+  }
+}
+
+void LoopWatch::note_pulse(bool is_working, uint64_t tasks, Duration age) {
+  const Duration last = std::exchange(age_, age);
+  if (std::exchange(tasks_, tasks) == tasks && is_working) return;
+  for (Loop& loop : loops_) loop.idle += age - std::max(last, loop.moved_at);
+}
+
+}  // namespace loomsplit::coordinator

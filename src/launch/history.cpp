@@ -85,7 +85,8 @@ History recovered_from(const MemberState& self) {
                // The marks of a recovery that has begun have leapt past work that it knows nothing of.
                .marks_before = self.history.tentative ? self.history.marks_before : self.marks,
                .tentative = true,
-               .commanded_at = self.now};
+               .commanded_at = self.now,
+.parent = self.history.tentative ? self.history.parent : self.history.id};
   next.ancestors.insert(self.history.id);
   if (!self.history.tentative) return next;
   next.overruled = self.history.overruled;
@@ -130,6 +131,7 @@ bool would_lose_work(const MemberState& self, const MemberState& member) {
   if (self.founders.empty() || share_history(self, member)) return false;
   if (self.founders != member.founders || !descends_from(member, self)) return true;
   if (self.history.tentative) return false;
+  if (self.history.id != member.history.parent) return true;  // Its marks can't be compared.
   return self.worked_mark > mark_in(member.history.marks_before, self) + kLastTicks ||
          went_on_without_source(self, member) || worked_since_command(self, member);
 }

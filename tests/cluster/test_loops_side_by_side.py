@@ -18,10 +18,6 @@ def reached(run):
     return {name: loops.get(name, {}).get("iteration", 0) for name in ("first", "second")}
 
 
-def stored(run):
-    return {point["loop"]: point["iteration"] for point in run.status()["checkpoints"] if point["durable"]}
-
-
 def test_a_time_limit_saves_both_loops_inside_an_outer_one():
     def pair(seed, steps):
         with ls.device(0):
@@ -34,7 +30,8 @@ def test_a_time_limit_saves_both_loops_inside_an_outer_one():
         run = cluster.submit(graph, INPUTS, workers=2, checkpoint_every=600, time_limit=4)
         with pytest.raises(ls.RunFailed, match="time limit"):
             run.result(timeout=100)
-        assert stored(run).keys() == {"first", "second"}
+        run.resume()
+        assert {point["loop"] for point in eventually(lambda: run.status()["resumed_from"])} == {"first", "second"}
 
 
 def test_a_loop_that_waits_for_an_earlier_one_is_no_work_at_risk():

@@ -100,7 +100,8 @@ TEST(LaterLoop, TakesCheckpointsHoweverManyOfItsValuesWait) {
 }
 
 TEST(LaterLoop, IsAtRiskThoughAnotherTakesCheckpoints) {
-  const auto plan = fake_plan(1, 0);
+  const auto plan = std::make_shared<CompiledPlan>(*fake_plan(1, 0));
+  plan->layout.loops[1].parent = plan::kRootFrame;
   RunDetail detail{.checkpoints = {{{0, {}, 90}}, {{1, {}, 10}}}};
   detail.exposure.spans = {{{0, {}, 90}, {1s, 29s}}, {{1, {}, 10}, {1s, 5s}}};
   EXPECT_EQ(work_at_risk(detail, 30s, {}, {plan.get(), {{0, 2s}}}).any, 2);

@@ -274,6 +274,17 @@ TEST(History, ADiskThatARepeatedCommandOverrulesKeepsItsLaterRecords) {
   EXPECT_TRUE(would_lose_work(served_on, self));
 }
 
+TEST(History, ADiskThatMissedTwoRecoveriesKeepsItsRecords) {
+  MemberState self = started(commanded(idle(member("a", 9), 3 * kHour), kHour));
+  self.history.tentative = false;
+  self.marks["b"] += kRejoinLeap;
+  MemberState served_on = idle(member("b", 99), 2 * kHour);
+  served_on.worked_mark = 99;
+  const MemberState again = commanded(self, 0);
+  EXPECT_TRUE(would_lose_work(served_on, again));
+  EXPECT_FALSE(would_lose_work(joined(idle(member("c", 9), kHour), self), again));
+}
+
 TEST(History, ACommandFromTheFutureOutranksOnlyDisksThatItsMarksShowToHaveStopped) {
   const MemberState self = commanded(idle(member("a", 9), 0), -kHour);
   EXPECT_EQ(action(self, {idle(member("b", 99), 3 * kHour), emptied("c")}), StartDecision::wait);

@@ -86,7 +86,7 @@ History recovered_from(const MemberState& self) {
                .marks_before = self.history.tentative ? self.history.marks_before : self.marks,
                .tentative = true,
                .commanded_at = self.now,
-.parent = self.history.tentative ? self.history.parent : self.history.id};
+               .parent = self.history.tentative ? self.history.parent : self.history.id};
   next.ancestors.insert(self.history.id);
   if (!self.history.tentative) return next;
   next.overruled = self.history.overruled;

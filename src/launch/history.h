@@ -25,7 +25,7 @@ struct History {
   bool tentative = false;
   int64_t commanded_at = 0;  ///< When `loomsplit recover` ran, in milliseconds by this machine's clock.
   std::map<std::string, uint64_t> overruled;  ///< Rivals' marks that it had heard when the command was repeated.
-  std::string parent;  ///< The ancestor that `marks_before` is of.
+  std::string parent;                         ///< The ancestor that `marks_before` is of.
 };
 
 /// The history that a recovery from `self`'s disk begins, now.

@@ -71,7 +71,7 @@ TEST(LongRowOfLoops, CostsTheSchedulerLinearTime) {
   // It takes milliseconds, and took minutes.
   const std::clock_t began = std::clock();
   EXPECT_EQ(attempt.reading().all_iterations, kLoops);
-  EXPECT_EQ(attempt.loops_under_way().since.size(), kLoops - 1);
+  EXPECT_EQ(attempt.loops_under_way().since.size(), kLoops);
   EXPECT_LT(std::clock() - began, 5 * CLOCKS_PER_SEC);
 }
 

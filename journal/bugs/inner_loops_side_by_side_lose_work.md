@@ -1,0 +1,16 @@
+# A stop saved one of two inner loops, and waited for a loop that stood
+
+**Found by** an independent tester (a model): `inner_loops_side_by_side_lose_work` and `waiting_loop_blocks_every_stop`.
+
+**How it showed.** With two independent loops inside a third, a drain, SIGTERM or time limit stopped at the first one's checkpoint. The other went back, and `work_at_risk` hid that.
+A loop that waited at an `ls.map` for an earlier loop kept every stop waiting. That came with the fix that made such maps wait.
+
+**Cause.** The scheduler knew only of outermost loops, and took any that had begun to be at work.
+
+**Fix.** `LoopWatch` follows each rank's counts at every depth. A checkpoint speaks for the loops around and inside its own. A loop stands once no participant has moved in it for 5 s and three of its longest steps, not counting long operations. Nobody waits for such a loop, though its quick checkpoint is still made durable. If the awaited loop ends or comes to stand, the stop asks for checkpoints again.
+
+**Not built.** Workers could say which loops wait for earlier work. That would miss the other reasons to stand, such as a full log.
+
+**Tests.** `tests/cluster/test_loops_side_by_side.py`. Two unit tests had relied on a nested loop's being ignored or taken for an outer one; their plans and counts now say what they mean.
+
+**Cost.** A stop waits for an iteration of the slowest inner loop. Beside a busy loop on the same worker, a step that is suddenly over 5 s longer than three earlier ones is redone.

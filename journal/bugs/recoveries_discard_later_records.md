@@ -12,3 +12,5 @@
 **Not built.** Refusing changes until the first tick is saved would add a second to every start.
 
 **Cost.** One more sync at each start of etcd. A majority that only started after the command, and confirmed nothing, now also makes the recovery give way. `standing.json` has two more optional keys.
+
+**Left as it is.** In `missed_voter_stops_cluster_that_went_back`, three of four disks go back to before a restore, with no `recover`. The fourth then stops them, which is right: nothing tells that from three rollbacks. The manual now gives the steps for undoing a restore, and by the third fix the losing side keeps its records.

@@ -302,6 +302,7 @@ void Attempt::pulse(plan::Rank rank, const protocol::AttemptPulse& pulse) {
   if (pulse.working) last_computed_ = last_work_ = context_.now();
   member.last_pulse = context_.now();
   update_stats(member, pulse.stats);
+  member.watch.note_pulse(pulse.working, pulse.stats.tasks, age().value_or(Duration{}));
   member.effort.update(pulse.effort);
   member.stages = pulse.stages;
   if (pulse.in_map < member.in_map) longest_map_ = std::max(longest_map_, member.in_map);
@@ -314,16 +315,9 @@ void Attempt::update_stats(Member& member, runtime::Stats stats) {
   if (member.finished || stats.tasks < member.stats->tasks) return;
   if (stats.tasks > member.stats->tasks) last_computed_ = last_work_ = context_.now();
   if (stats.received_messages != member.stats->received_messages) last_work_ = context_.now();
-  for (const runtime::LoopStats& loop : stats.loops) {
-    if (loop.instances > 0) {
-      member.under_way.erase(loop.loop);
-    } else if (loop.iterations > 0 && loop.loop < plan_->users_loops() &&
-               plan_->users_parent(loop.loop) == plan::kRootFrame) {
-      // An adopted attempt may have been in the loop from its start.
-      member.under_way.try_emplace(loop.loop,
-                                   adopted_ && member.stats->tasks == 0 ? Duration{} : age().value_or(Duration{}));
-    }
-  }
+  const Duration now = age().value_or(Duration{});
+  // An adopted attempt may have been in a loop from its start.
+  member.watch.update(*plan_, stats, now, adopted_ && member.stats->tasks == 0 ? Duration{} : now);
   member.stats = std::move(stats);
 }
 
@@ -485,9 +479,12 @@ UnderWay Attempt::loops_under_way() const {
   std::map<LoopId, size_t> members;
   for (const Member& member : members_) {
     if (member.finished) continue;
-    for (const auto& [loop, since] : member.under_way) {
-      ++members[loop];
-      all.since[loop] = std::max(all.since[loop], since);
+    for (LoopId loop = 0; loop < member.watch.loops().size(); ++loop) {
+      const LoopWatch::Loop& seen = member.watch.loops()[loop];
+      if (!seen.since) continue;
+      if (++members[loop] == 1) all.standing.insert(loop);
+      if (!seen.stands()) all.standing.erase(loop);
+      all.since[loop] = std::max(all.since[loop], *seen.since);
     }
   }
   // A leader that holds only a counter enters long before the others.

@@ -3,6 +3,7 @@
 #include "coordinator/scheduler/checkpoint_keeper.h"
 #include "coordinator/scheduler/context.h"
 #include "coordinator/scheduler/effort.h"
+#include "coordinator/scheduler/loop_watch.h"
 #include "coordinator/scheduler/pace.h"
 #include "coordinator/scheduler/save_order.h"
 
@@ -124,7 +125,7 @@ class Attempt {
     uint32_t local_rank = 0;   ///< See `StartAttempt`.
     std::vector<protocol::LedLoop> loops;
     Shared<runtime::Stats> stats;
-    std::map<LoopId, Duration> under_way;  ///< As in `UnderWay`.
+    LoopWatch watch;
     EffortHistory effort;
     protocol::Stages stages;
     std::optional<protocol::AttemptFinished> finished;

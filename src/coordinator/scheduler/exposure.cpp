@@ -50,7 +50,7 @@ Duration last_saved(const Spans& spans, const CompiledPlan& plan, LoopId loop) {
 /// The time up to which every loop under way has been saved.
 Duration all_saved_until(const Spans& covering, Duration age, const UnderWay& under_way) {
   for (const auto& [loop, since] : under_way.since) {
-    if (!under_way.standing.contains(loop)) age = std::min(age, std::max(since, last_saved(covering, *under_way.plan, loop)));
+    if (under_way.goes_on(loop)) age = std::min(age, std::max(since, last_saved(covering, *under_way.plan, loop)));
   }
   return age;
 }
@@ -162,9 +162,10 @@ bool is_reached_by_jumps(const RunDetail& detail, const CheckpointLedger::Gather
   return redone_after(detail, next) - set_up <= slack;
 }
 
-std::optional<LoopId> unsaved_loop(const RunDetail& detail, const CheckpointName& next, Duration age, const UnderWay& under_way) {
+std::optional<LoopId> unsaved_loop(const RunDetail& detail, const CheckpointName& next, Duration age,
+                                   const UnderWay& under_way) {
   for (const auto& [loop, since] : under_way.since) {
-    if (under_way.standing.contains(loop) || under_way.plan->are_nested(next.loop, loop)) continue;
+    if (!under_way.goes_on(loop) || under_way.plan->are_nested(next.loop, loop)) continue;
     if (last_saved(detail.exposure.spans, *under_way.plan, loop) < age) return loop;
   }
   return std::nullopt;

@@ -20,6 +20,7 @@ struct UnderWay {
   std::map<LoopId, Duration> since;  ///< When each was first seen to be.
   std::set<LoopId> standing;         ///< These do no work meanwhile, and can take no checkpoint.
 
+  bool goes_on(LoopId loop) const { return since.contains(loop) && !standing.contains(loop); }
   bool has_another_beside(LoopId loop) const;
 };
 
@@ -45,6 +46,7 @@ std::vector<runtime::CheckpointName> all_reached_directly(const RunDetail& detai
 /// Whether it repeats no more than `slack` on the way, as the inner loops of those iterations have checkpoints.
 bool is_reached_by_jumps(const RunDetail& detail, const CheckpointLedger::Gathered& next, Duration slack);
 /// A loop that goes on, and that neither `next` nor any checkpoint since that age speaks for.
-std::optional<LoopId> unsaved_loop(const RunDetail& detail, const runtime::CheckpointName& next, Duration age, const UnderWay& under_way);
+std::optional<LoopId> unsaved_loop(const RunDetail& detail, const runtime::CheckpointName& next, Duration age,
+                                   const UnderWay& under_way);
 
 }  // namespace loomsplit::coordinator

@@ -354,7 +354,7 @@ void Run::resume(std::optional<double> time_limit) {
   RunRecord& record = context_.registry.reopen(id_);
   lacks_room_since_.reset();
   outage_.reset();
-  deleted_at_.reset();
+  if (std::exchange(deleted_at_, std::nullopt) && detail_) detail_->save();
   record.error.clear();
   record.resumable = false;
   record.strikes = 0;

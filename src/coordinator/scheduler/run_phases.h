@@ -73,6 +73,7 @@ struct Stop {
   Instant deadline;
   uint64_t bytes_elsewhere = 0;      ///< What it needs on each worker, if a drain makes it move.
   std::optional<Instant> paused_at;  ///< It has its checkpoint, and keeps its workers until that is safe.
+  std::optional<LoopId> awaited;     ///< The last checkpoint wouldn't do, as this loop had none.
 
   bool is_voluntary() const { return purpose <= Purpose::set_aside; }
 };

@@ -128,6 +128,11 @@ void Run::tend_stop() {
   if (stopping == nullptr) return;
   const Instant now = context_.now();
   if (!stopping->stop.paused_at) {
+    if (auto& awaited = in<phase::Stopping>()->stop.awaited;
+        awaited && !attempt().loops_under_way().goes_on(*awaited)) {
+      awaited.reset();
+      checkpoints_->want_checkpoints();
+    }
     const bool is_awaited = stopping->stop.purpose == Purpose::set_aside ||
                             (stopping->stop.is_voluntary() && std::ranges::any_of(crew(), &Worker::is_leaving));
     if (is_awaited && is_stuck_in_map()) {
@@ -171,10 +176,9 @@ bool Run::weigh_checkpoint(const CheckpointLedger::Gathered& gathered) {
 
   // Loops can run side by side. One that seems to be under way may have exited since the last pulse.
   const Duration asked_at = gathered.span.to - (context_.now() - stopping->stop.began);
-  std::set<LoopId> saved = loops_saved_since(detail, attempt().plan(), asked_at - protocol::kHeartbeatPeriod);
-  saved.insert(attempt().plan().outermost_loop(gathered.name));
-  const auto is_saved = [&](const auto& loop) { return saved.contains(loop.first); };
-  if (!std::ranges::all_of(attempt().loops_under_way().since, is_saved)) return false;
+  std::optional<LoopId>& awaited = in<phase::Stopping>()->stop.awaited;
+  awaited = unsaved_loop(detail, gathered.name, asked_at - protocol::kHeartbeatPeriod, attempt().loops_under_way());
+  if (awaited) return false;
 
   if (!stopping->stop.is_voluntary() || stopping->has_notice) return true;
   if (!has_nowhere_to_go() && gathered.span.to >= kStintsAMove * redo) return true;

@@ -236,8 +236,9 @@ CheckpointName FrameRunner::checkpoint_name(const Step& step) const {
 }
 
 LoopStats FrameRunner::stats() const {
+  const auto working = std::ranges::find_if(steps_, [](const auto& step) { return step->gate == Gate::go; });
   return {.loop = plan::loop_of(frame_.id),
-          .instances = control_.instance() / frame_.tracks,
+          .instances = (working == steps_.end() ? control_.instance() : (*working)->tag.instance) / frame_.tracks,
           .iterations = control_.finished(),
           .digest = digest_,
           .iteration = latest_iteration_,

@@ -54,7 +54,7 @@ struct Fault {
 /// One worker's view of one loop in one attempt.
 struct LoopStats {
   LoopId loop = 0;
-  uint64_t instances = 0;      ///< Those that it has left.
+  uint64_t instances = 0;      ///< Those that it has left, with all their iterations finished.
   uint64_t iterations = 0;     ///< Those that it has finished, over all instances.
   uint64_t digest = 0;         ///< A hash of the instances' trip counts, in order.
   int64_t iteration = 0;       ///< How far the latest instance has come, counting iterations skipped by a resume.

@@ -8,8 +8,7 @@ constexpr int kStepsAwaited = 3;
 
 void note_move(LoopWatch::Loop& loop, Duration age) {
   if (age <= loop.moved_at) return;
-  // The time until the first move includes all that came before the loop.
-  loop.longest_step = std::max(++loop.moves > 2 ? loop.longest_step : Duration{}, age - loop.moved_at);
+  if (loop.since) loop.longest_step = std::max(loop.longest_step, age - loop.moved_at);
   loop.moved_at = age;
   loop.idle = {};
 }
@@ -25,10 +24,10 @@ void LoopWatch::update(const CompiledPlan& plan, const runtime::Stats& stats, Du
     Loop& loop = loops_[now.loop];
     const bool has_left = std::exchange(loop.instances, now.instances) != now.instances;
     if (std::exchange(loop.iterations, now.iterations) == now.iterations && !has_left) continue;
-    loop.since = has_left ? std::nullopt : std::optional(loop.since.value_or(from));
     for (plan::FrameId frame = plan::frame_of(now.loop); frame != plan::kRootFrame;
          frame = plan.users_parent(plan::loop_of(frame)))
       note_move(loops_.at(plan::loop_of(frame)), age);
+    loop.since = has_left ? std::nullopt : std::optional(loop.since.value_or(from));
   }
 }
 

@@ -12,7 +12,6 @@ class LoopWatch {
     std::optional<Duration> since;  ///< When its present instance was first seen to iterate.
     Duration moved_at{};            ///< Of itself, or of a loop inside it.
     Duration longest_step{};
-    uint64_t moves = 0;
     Duration idle{};  ///< Since then, without the time in which it may have had a long operation.
 
     /// As when it waits for an earlier loop. It can then take no checkpoint.

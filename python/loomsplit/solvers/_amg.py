@@ -6,6 +6,7 @@ identity blocks, which any product keeps that keeps its rows' sums.
 
 from __future__ import annotations
 
+import functools
 import math
 from collections.abc import Callable
 from typing import Any, NamedTuple
@@ -26,7 +27,7 @@ from ..errors import Invalid
 from ._aggregates import aggregate
 from ._multigrid import v_cycle
 from ._operators import Map, Preconditioner, float_dtype, ratio, square_matrix
-from ._preconditioners import by_compressed_rows, greatest_eigenvalue, inverse_diagonal, polynomial
+from ._preconditioners import at_first_use, by_compressed_rows, greatest_eigenvalue, inverse_diagonal, polynomial
 from ._scales import limits, shrinker
 from ._slots import Product, Slots, Transpose, heaviest, summed, terms_of, used_slots
 from ._symmetry import is_symmetric, symmetrized
@@ -85,7 +86,7 @@ class _Kind(NamedTuple):
     """What all levels share."""
 
     is_symmetric: Array
-    sign: Array  # Of the whole diagonal of a symmetric matrix, or else 0.
+    sign: Array  # That of the whole diagonal, if the cycle can and must be definite, or else 0.
     inverts_zeros: bool  # What counts as zero is taken to be as large as the noise, and isn't left out.
 
     def reciprocals(self, values: Array, noise: ArrayLike) -> Array:
@@ -208,8 +209,9 @@ def _cycle(
     return v_cycle(level.product, smooth, lambda r: prolongation @ descend(step.restricted(runs, r)))
 
 
-def _solver(matrix: SparseMatrix, modes: Array, coarsenings: list[_Coarsening], inverts_zeros: bool) -> Map:
-    """With `inverts_zeros`, what counts as zero is taken to be as large as the noise, and isn't left out."""
+def _solver(
+    modes: Array, coarsenings: list[_Coarsening], matrix: SparseMatrix, is_definite: bool, inverts_zeros: bool = False
+) -> Map:
     size, dtype = matrix.shape[0], float_dtype(matrix)
     wide = matrix.with_stored(matrix.stored.astype(FLOAT64))
     inverse = inverse_diagonal(wide)[:, None, None]
@@ -220,7 +222,7 @@ def _solver(matrix: SparseMatrix, modes: Array, coarsenings: list[_Coarsening], 
         slots = once("slots", lambda: _Rows.of(matrix.pattern), matrix.pattern).filled(matrix.stored)
         level = _level(slots, lambda x: (wide @ x.ravel())[:, None], sqrt(abs(inverse)), inverse)
         symmetric, signs = is_symmetric(level.product, inverse[:, 0]), sign(inverse)
-        common = where(symmetric & equal(signs.min(), signs.max()), signs.max(), 0)
+        common = where(symmetric & is_definite & equal(signs.min(), signs.max()), signs.max(), 0)
         cycle = _cycle(level, noise, modes, coarsenings, _Kind(symmetric, common, inverts_zeros))
 
     def solve(r: Array) -> Array:
@@ -244,17 +246,18 @@ def _rows_of(A: Any, what: str) -> SparseMatrix:
 class AlgebraicMultigrid(Preconditioner):
     """One V-cycle. It comes from `amg`."""
 
-    def __init__(self, matrix: SparseMatrix, solver: Callable[[SparseMatrix, bool], Map]) -> None:
-        super().__init__(matrix.shape[0], solver(matrix, False))
-        self._pattern, self._stored, self._solver = matrix.pattern, matrix.stored.copy(), solver
+    def __init__(self, matrix: SparseMatrix, solver: Callable[..., Map]) -> None:
+        self._matrix, self._solver = SparseMatrix(matrix.pattern, matrix.stored.copy()), solver
+        definite = at_first_use(lambda: solver(self._matrix, is_definite=True))
+        super().__init__(matrix.shape[0], solver(matrix, is_definite=False), lambda r: definite()(r))
 
     def _with_nullspace(self) -> Preconditioner:
         """An eigensolver must be led towards the nullspace, which a linear solver must keep out of."""
-        return Preconditioner(self.shape[0], self._solver(SparseMatrix(self._pattern, self._stored), True))
+        return Preconditioner(self.shape[0], self._solver(self._matrix, is_definite=True, inverts_zeros=True))
 
     def update(self, A: Any) -> AlgebraicMultigrid:
         """The preconditioner of another matrix with the same pattern. It keeps the aggregates, and so costs less."""
-        matrix, own = _rows_of(A, "update"), self._pattern
+        matrix, own = _rows_of(A, "update"), self._matrix.pattern
         message = "update needs a matrix with the pattern that amg was given; call amg again"
         given, common = matrix.pattern, min(matrix.pattern.nnz, own.nnz)
         if given.shape != own.shape or any(each.nnz > common and not each.has_spares for each in (given, own)):
@@ -289,4 +292,4 @@ def amg(A: Any, near_nullspace: ArrayLike | None = None) -> AlgebraicMultigrid:
     """
     matrix, coarsenings = _rows_of(A, "amg"), list[_Coarsening]()
     modes = _modes(near_nullspace, matrix.shape[0])
-    return AlgebraicMultigrid(matrix, lambda each, inverts_zeros: _solver(each, modes, coarsenings, inverts_zeros))
+    return AlgebraicMultigrid(matrix, functools.partial(_solver, modes, coarsenings))

@@ -35,12 +35,12 @@ class Preconditioner:
 
 def definite(M: Any) -> Any:
     """The form of a preconditioner that stays definite, if it has one."""
-    return Preconditioner(M.shape[0], M._solve_definite) if type(M) is Preconditioner else M
+    return Preconditioner(M.shape[0], M._solve_definite) if isinstance(M, Preconditioner) else M
 
 
 def positive(M: Any) -> Any:
     """The form that is positive definite even for an indefinite matrix, if it has one."""
-    return Preconditioner(M.shape[0], M._solve_positive) if type(M) is Preconditioner else M
+    return Preconditioner(M.shape[0], M._solve_positive) if isinstance(M, Preconditioner) else M
 
 
 def square_matrix(value: Any, what: str) -> Matrix:

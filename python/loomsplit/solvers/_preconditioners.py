@@ -129,7 +129,7 @@ def by_compressed_rows(matrix: Matrix) -> SparseMatrix:
     return csr_matrix((matrix.ravel(), np.tile(np.arange(size), size), np.arange(size + 1) * size), matrix.shape)
 
 
-def _at_first_use(make: Callable[[], Made]) -> Callable[[], Made]:
+def at_first_use(make: Callable[[], Made]) -> Callable[[], Made]:
     """Traces `make` only if it is called, but then before the loops that have been opened since."""
     trace = current_trace()
     depth = trace.builder.depth()
@@ -147,7 +147,7 @@ def _factored(name: str, matrix: Matrix, diagonal: Array, blocks: int | None, ki
         return asarray
     factors = Factors(by_compressed_rows(matrix), diagonal, count, kind)
 
-    @_at_first_use
+    @at_first_use
     def checked() -> Factors:
         """A check would keep unused factors from being pruned."""
         check(~isinf(factors.inverse_pivots()), f"{name} met a zero pivot; reorder the matrix, or give a shift")
@@ -194,5 +194,5 @@ def ilu(A: Any, blocks: int | None = None, *, shift: ArrayLike = 0.0) -> Precond
     diagonal = _diagonal(matrix) + asarray(shift).astype(float_dtype(matrix))
     plain, definite = (
         _factored("ilu", matrix, diagonal, blocks, kind) for kind in (Factorization.ILU, Factorization.DEFINITE_ILU))
-    positive = _at_first_use(lambda: _factored("ilu", *_positive(matrix, diagonal), blocks, Factorization.DEFINITE_ILU))
+    positive = at_first_use(lambda: _factored("ilu", *_positive(matrix, diagonal), blocks, Factorization.DEFINITE_ILU))
     return Preconditioner(len(diagonal), plain, definite, lambda r: positive()(r))

@@ -106,6 +106,8 @@ TEST(LaterLoop, IsAtRiskThoughAnotherTakesCheckpoints) {
   detail.exposure.spans = {{{0, {}, 90}, {1s, 29s}}, {{1, {}, 10}, {1s, 5s}}};
   EXPECT_EQ(work_at_risk(detail, 30s, {}, {plan.get(), {{0, 2s}}}).any, 2);
   EXPECT_EQ(work_at_risk(detail, 30s, {}, {plan.get(), {{0, 2s}, {1, 2s}}}).any, 26);
+  plan->layout.loops[1].parent = plan::frame_of(0);
+  EXPECT_EQ(work_at_risk(detail, 30s, {}, {plan.get(), {{0, 2s}, {1, 2s}}}).any, 2) << "it skips a loop inside it";
 }
 
 TEST(LaterLoop, IsNotUnderWayOnceItOrAnEarlierOneHasFailed) {

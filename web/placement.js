@@ -5,8 +5,10 @@ import { bytes, count, duration, withoutAttempt } from "./format.js";
 
 const where = ({ workers, machines }) => `${count(workers, "worker")} on ${count(machines, "machine")}`;
 
-function reason({ requested, alternatives, iteration_seconds: seconds }) {
-  if (requested) return "The run asked for its number of workers, and got as many as it could use.";
+function reason({ placement: { requested, alternatives, iteration_seconds: seconds }, failures, attempts }) {
+  const lost = failures.find(({ attempt, worker }) => worker && attempt === attempts - 1);
+  if (lost) return `The run was placed again after it lost worker ${lost.worker}.`;
+  if (requested) return "The run asked for a number of workers, and gets fewer only if it can't use or have them.";
   const others = alternatives.filter((option) => option.fits);
   if (!others.length) return "No other placement would do.";
   if (others.every((option) => option.iteration_seconds >= seconds)) return "It was predicted to be the quickest.";
@@ -28,7 +30,7 @@ export function placementView(status) {
   };
   const options = [placement, ...placement.alternatives].sort((a, b) => a.workers - b.workers);
   return [
-    h("p.verdict", h("strong", `${where(placement)}. `), reason(placement)),
+    h("p.verdict", h("strong", `${where(placement)}. `), reason(status)),
     table(["Placement", placement.loop ? `An iteration of ${placement.loop}` : "The run", "Limited by"], options.map(row)),
     placement.gathers.length > 0 && h("ul.muted", placement.gathers.map(gatherNote)),
   ];

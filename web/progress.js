@@ -59,7 +59,9 @@ export class LoopTable {
     const label = (loop) => h("strong", { style: `padding-left: ${loop.depth}em` }, loop.name);
     const loops = nested(layout.loops, report);
     const overshoots = hasFailedForGood(status) && loops.some(({ depth }) => depth > 0);
-    const note = overshoots && empty("Inner loops are counted until the workers stopped, a little past the failure.");
+    const note = status.resumable
+      ? empty("These are the last counts that the workers sent. They may have gone further.")
+      : overshoots && empty("Inner loops are counted until the workers stopped, a little past the failure.");
     if (!loops.every(({ name }) => Object.hasOwn(status.loops ?? {}, name))) {
       const rows = loops.map((loop) => {
         const { window, iteration, max_in_flight: inFlight, workers } = report.loops[loop.name];
@@ -83,20 +85,23 @@ export class LoopTable {
   }
 }
 
-function verdict({ computing, waiting_for: slowest, state }) {
+function verdict({ computing, waiting_for: slowest, state }, layout) {
   const shares = Object.values(computing).sort((a, b) => a - b);
   const [wait, computes] = state === "running" ? ["wait", "computes"] : ["waited", "computed"];
   const median = percent(shares[(shares.length - 1) >> 1]);
   if (shares.length === 1) return `The only worker ${computes} ${median} of the time.`;
+  if (!slowest && layout?.workers.some(({ team }) => team.length > 1))
+    return `The median share is ${median}. A team has one share for all its workers, which includes waits within it, and pauses.`;
   const busiest = `the busiest ${computes} ${percent(shares.at(-1))} of the time, and the median ${median}`;
   if (!slowest) return `No one worker ${state === "running" ? "holds" : "held"} up the others: ${busiest}.`;
   const rest = `, which ${computes} or ${state === "running" ? "is" : "was"} frozen ${percent(computing[slowest])} of the time. The median is ${median}.`;
   return [`The others ${wait} for `, h("strong.slowest", slowest), rest];
 }
 
-export function effortChart(status) {
+export function effortChart(status, layout) {
   const workers = Object.entries(status.computing);
-  if (!workers.length) return empty(withoutAttempt(status));
+  const endedUnmeasured = status.state !== "running" && workers.every(([, share]) => share === 0);
+  if (!workers.length || endedUnmeasured) return empty(withoutAttempt(status));
   const wide = isWide(Object.keys(status.computing));
   const groups = [...Map.groupBy(workers, ([id]) => (wide ? machineOf(id) : id))];
   const column = ([name, members]) => {
@@ -106,7 +111,7 @@ export function effortChart(status) {
     return h(isSlowest ? "span.slowest" : "span", { title }, h("i", { style: `height: ${100 * share}%` }));
   };
   return [
-    h("p.verdict", verdict(status)),
+    h("p.verdict", verdict(status, layout)),
     h(
       "div.chart",
       h("div.scale.muted", h("span", "100%"), h("span", "0%")),

@@ -51,7 +51,7 @@ function controls(session, id, onChange) {
     const element = h(`button.${action}`, { hidden: "", click }, label);
     return element;
   };
-  const cancel = button("Cancel run", "cancel", `Cancel run ${id}? It can be resumed from its checkpoints.`);
+  const cancel = button("Cancel run", "cancel", `Cancel run ${id}? It can be resumed from its last checkpoint, or else from its start.`);
   const resume = button("Resume", "resume");
   session.onRecovery(() => (refusal.textContent = ""));
   let state;
@@ -86,7 +86,6 @@ export function showRun(session, id) {
     update(heading, h("h1", `Run ${id}`), badge(status.state), about);
     update(notice, notices(status));
     update(stats, figures(status));
-    update(effortBody, effortChart(status));
     update(placementBody, placementView(status));
     if (status.state === "succeeded") outputs.show();
     buttons.show(status);
@@ -108,6 +107,7 @@ export function showRun(session, id) {
       partition.show(layout, status);
       logs.follow();
     }
+    update(effortBody, effortChart(status, known.layout));
     update(historyBody, historyView(status, known.report));
     update(loopsBody, loops.render(status, known.layout, known.report));
     return !hasEnded(status) || status.resumable;

@@ -84,6 +84,7 @@ def test_a_run_is_followed_through_a_restart_cancelled_and_resumed(browser, own_
     browser.find(".events .failure", busiest)
     browser.find(".events .failure", "last seen in ring iteration")
     browser.find(".history", "resumed from ring")
+    browser.find(".placement .verdict", f"after it lost worker {busiest}")
 
     browser.find("button.cancel").click()
     browser.switch_to.alert.accept()
@@ -94,6 +95,32 @@ def test_a_run_is_followed_through_a_restart_cancelled_and_resumed(browser, own_
     browser.find(".events .paused", "Resumed")
     browser.find(".events .paused", "cancelled by")
     assert browser.errors() == []
+
+
+def test_a_cancelled_runs_count_is_a_lower_bound_and_no_checkpoint_is_promised(browser, cluster):
+    run = submit_lopsided(cluster, checkpoint_every=0)
+    browser.get(f"{cluster.url}/#/runs/{run.id}")
+    browser.find(".loops td", "ring")
+    browser.find("button.cancel").click()
+    question = browser.switch_to.alert.text
+    browser.switch_to.alert.accept()
+    assert "or else from its start" in question
+    browser.find(".loops", "may have gone further")
+
+
+def test_shares_of_computing_that_were_not_measured_are_not_claimed(browser, cluster):
+    def chart(computing, teams):
+        return browser.execute_async_script(
+            """const [status, layout, done] = arguments;
+            const module = new URL("progress.js", document.querySelector("script[src]").src);
+            import(module).then(({ effortChart }) => done([effortChart(status, layout)].flat()[0].textContent));""",
+            {"computing": computing, "state": "failed", "attempts": 1},
+            {"workers": [{"id": team[0], "team": team} for team in teams]})
+
+    browser.get(cluster.url)
+    assert chart({"m/0": 0}, [["m/0"]]) == "The last attempt left no figures."
+    assert "waits within it" in chart({"m/0": 1, "m/1": 1}, [["m/0", "m/1"]])
+    assert "waits within it" not in chart({"m/0": 1, "m/1": 1}, [["m/0"], ["m/1"]])
 
 
 def test_a_click_that_arrives_late_undoes_no_later_one(browser, cluster):

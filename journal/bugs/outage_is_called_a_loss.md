@@ -5,5 +5,5 @@
 - **Cause.** Repair listed an unreadable object among the lost, and a search that failed answered "none".
 - **Fix.** Such a search fails as `unavailable`. Repair lists those objects apart, and `health` and `await-repair` say that the store fails to give them.
 - **Rejected.** Telling throttling from damage by the status. A server may answer 5xx for a damaged object too, whose owner must still be named.
-- **Tests.** `test_a_throttled_object_is_named_and_not_called_lost`, `SiteStore.AChunkWithoutPointersIsNotLostWhileTheFolderIsAway`.
+- **Tests.** `test_a_throttled_object_is_named_and_not_called_lost`, `SiteStore.AChunkWithoutPointersIsNotLostWhileTheFolderIsAway`, `test_a_chunk_without_pointers_is_not_called_lost_while_the_folder_is_away`.
 - **Cost.** A large chunk that is really lost is only called so once every node reaches the site's store.

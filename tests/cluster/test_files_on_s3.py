@@ -241,10 +241,11 @@ def test_what_an_old_attempt_had_signed_cannot_touch_the_output(cluster, site, s
 
 def test_a_store_that_is_cancelled_as_it_is_published_has_no_holes(cluster, site, s3_server, bucket):
     url, completions = f"s3://{bucket}/u.zarr", itertools.count()
-    is_held, may_go_on = threading.Event(), threading.Event()
+    is_held, may_go_on, late_answers = threading.Event(), threading.Event(), []
 
     def hold_one_chunk(request):
         if request.command == "POST" and "uploadId" in request.path and next(completions) == 1:
+            request.answer = lambda status, headers, body: late_answers.append(status)
             is_held.set()
             may_go_on.wait()
 
@@ -255,7 +256,8 @@ def test_a_store_that_is_cancelled_as_it_is_published_has_no_holes(cluster, site
     assert run.cancel()["state"] == "cancelled"
     eventually(lambda: not s3_server.sizes(f"{bucket}/.loomsplit-"))
     may_go_on.set()
-    assert not s3_server.sizes(f"{bucket}/u.zarr/")
+    eventually(lambda: late_answers)
+    assert late_answers == [404] and not s3_server.sizes(f"{bucket}/u.zarr/")
     assert np.array_equal(run.resume().result()["u"].read(), X[:, None] + X)
 
 

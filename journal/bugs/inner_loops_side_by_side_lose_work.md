@@ -7,7 +7,7 @@ A loop that waited at an `ls.map` for an earlier loop kept every stop waiting. T
 
 **Cause.** The scheduler knew only of outermost loops, and took any that had begun to be at work.
 
-**Fix.** `LoopWatch` follows each rank's counts at every depth. A checkpoint speaks for the loops around and inside its own. A loop stands once no participant has moved in it for 5 s and three of its longest steps, not counting long operations. Nobody waits for such a loop, though its quick checkpoint is still made durable. If the awaited loop ends or comes to stand, the stop asks for checkpoints again.
+**Fix.** `LoopWatch` follows each rank's counts at every depth. A checkpoint speaks for the loops around and inside its own. A loop stands once no participant has moved in it for 5 s and three of its longest steps, while it was idle or went on with other loops. Nobody waits for such a loop, though its quick checkpoint is still made durable. If the awaited loop ends or comes to stand, the stop asks for checkpoints again.
 
 **Failed attempts.** Workers counted an instance when its exit was decided, so its last iterations looked like a new one that never ended. The simulator's seed 217 showed that, as did another tester's `finished_loop_is_awaited`. It now counts once they are finished.
 The time before a loop's first move also counted as a step, so a late or adopted loop never came to stand (`standing_loop_still_blocks_stops`).
@@ -16,4 +16,4 @@ The time before a loop's first move also counted as a step, so a late or adopted
 
 **Tests.** `tests/cluster/test_loops_side_by_side.py`. `LongRowOfLoops` now counts its one nested loop too. `LaterLoop.IsAtRiskThoughAnotherTakesCheckpoints` had passed a nested loop as an outer one, and now has both cases.
 
-**Cost.** A stop waits for an iteration of the slowest inner loop. Beside a busy loop on the same worker, a step that is suddenly over 5 s longer than three earlier ones is redone.
+**Cost.** A stop waits for an iteration of the slowest inner loop. Beside a busy loop on the same worker, a step that is over 5 s longer than three of the longest that were timed isn't awaited. That is still open (`slow_loop_is_taken_to_stand`); workers should count each loop's tasks.

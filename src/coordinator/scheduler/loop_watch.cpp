@@ -33,8 +33,12 @@ void LoopWatch::update(const CompiledPlan& plan, const runtime::Stats& stats, Du
 
 void LoopWatch::note_pulse(bool is_working, uint64_t tasks, Duration age) {
   const Duration last = std::exchange(age_, age);
-  if (std::exchange(tasks_, tasks) == tasks && is_working) return;
-  for (Loop& loop : loops_) loop.idle += age - std::max(last, loop.moved_at);
+  const bool is_idle = std::exchange(tasks_, tasks) == tasks && !is_working;
+  const bool another_moved = std::ranges::any_of(loops_, [&](const Loop& loop) { return loop.moved_at > last; });
+  for (Loop& loop : loops_) {
+    if (is_idle) loop.idle += age - std::max(last, loop.moved_at);
+    if (another_moved) loop.idle = age - loop.moved_at;
+  }
 }
 
 }  // namespace loomsplit::coordinator

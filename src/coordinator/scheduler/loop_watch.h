@@ -12,7 +12,7 @@ class LoopWatch {
     std::optional<Duration> since;  ///< When its present instance was first seen to iterate.
     Duration moved_at{};            ///< Of itself, or of a loop inside it.
     Duration longest_step{};
-    Duration idle{};  ///< Since then, without the time in which it may have had a long operation.
+    Duration idle{};  ///< Since then, while the rank did nothing, or went on with other loops.
 
     /// As when it waits for an earlier loop. It can then take no checkpoint.
     bool stands() const;

@@ -26,6 +26,7 @@ constexpr double kExtraForAPlainLap = 0.5, kForgivenALap = 0.5;
 constexpr double kTolerated = 0.1;
 constexpr size_t kFewestUsualLaps = 5, kUsualLaps = 15;
 constexpr size_t kMostSlowLinks = 2;
+constexpr Duration kGuessRememberedFor = std::chrono::minutes(10);
 
 }  // namespace
 
@@ -79,11 +80,17 @@ std::set<std::string> StragglerWatch::lossy_machines(Instant now) const {
   std::map<std::string, int64_t> links;
   for (size_t rank = 0; rank < crew_.size(); ++rank)
     links[crew_[rank]->hello.machine] += std::ssize(plan_.ranks[rank].peers);
-  // A tie goes against the one with fewer sound links to its credit.
-  Complaints<std::pair<int64_t, std::string>> complaints;
+  // A tie goes against the one with fewer sound links to its credit, and then against one that a guess has spared.
+  using Standing = std::pair<std::pair<int64_t, bool>, std::string>;
+  std::map<std::string, Standing> standings;
+  for (const Worker* worker : crew_) {
+    const std::string& name = worker->hello.machine;
+    standings[name] = {{links[name], now >= worker->machine->spared_until}, name};
+  }
+  Complaints<Standing> complaints;
   for (const auto& [one, other] : named_machines(crew_, &Worker::lossy_peers, now)) {
-    complaints.add({links[one], one}, {links[other], other});
-    complaints.add({links[other], other}, {links[one], one});
+    complaints.add(standings.at(one), standings.at(other));
+    complaints.add(standings.at(other), standings.at(one));
   }
   std::set<std::string> lossy;
   while (!complaints.empty()) {
@@ -308,6 +315,11 @@ StragglerWatch::Slowdowns StragglerWatch::judge(const Lap& lap, double slowed, I
                                 dossier.lost >= price ? slowdown : 1};
     if (!pool_.evidence().note_slow(machine, std::move(workers), straggling, pool_.machines().size(), now)) continue;
     found[machine] = suspicion;
+    // One link doesn't show which of its ends is bad.
+    for (Worker* worker : crew_) {
+      if (sign == Sign::losses && dossiers_.size() == 2 && worker->hello.machine != machine)
+        worker->machine->spared_until = now + kGuessRememberedFor;
+    }
     dossier.laps = dossier.lost = 0;
   }
   return found;

@@ -88,6 +88,7 @@ struct Machine {
   Instant had_room;              ///< For all its copies.
   Instant swamped_until;         ///< By what its workers last said. Until then, dials that fail prove nothing.
   Instant crowded_until;         ///< And until then, a silence may be a queue's.
+  Instant spared_until;          ///< The other end of a lossy link has lately been blamed, by a guess.
 
   bool holds_a_teams_copy() const;
   /// What that worker's process held of that attempt, or of any, is free. Returns whether there was something.

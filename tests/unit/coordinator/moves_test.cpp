@@ -775,6 +775,22 @@ TEST_F(Grey, ARunLeavesAMachineThatLosesPacketsEvenFromTheStart) {
   }
 }
 
+TEST_F(Grey, ARunOnTwoMachinesLeavesTheLossyOneAtItsSecondGuess) {
+  for (const size_t rank : {0, 1}) {
+    World& world = start_with_names(5);
+    wait_a_worker = 0;
+    const RunId run = world.submit(heavy(2));
+    work(10s);
+    const size_t victim = world.crew(run).at(rank);
+    single_out(world, victim, &FakeWorker::lossy_peers);
+    wait_a_worker = 0.05;
+    for (int second = 0; second < 45 && std::ranges::count(world.crew(run), victim) > 0; ++second) work(1s);
+    EXPECT_EQ(std::ranges::count(world.crew(run), victim), 0);
+    EXPECT_THAT(world.crew(run), SizeIs(2));
+    EXPECT_LE(world.record(run).moves.size(), 2U);
+  }
+}
+
 TEST_F(Grey, ARunLeavesAMachineWhoseCoresAreTakenUnlessAllAre) {
   for (const size_t victims : {1, 4}) {
     World& world = start(4);

@@ -10,3 +10,4 @@ Scripts: tensorflow_log1p_rewrite_is_half_of_grapplers, masks_and_saturation_sli
 - **Tests.** New cases of the optimiser's and the masks' tests in `test_jax_and_tensorflow_corners.py`.
 - **Cost.** A comparison where an operation after a saturating one keeps the shape. Beside such a sum, `log(1 + x)` loses a tiny `x`, as it does eagerly.
 - **A regression,** found by another tester (a model) with tensorflow_expm1_rewrite_goes_too_far: Grappler folds constants first. So nothing that is constant is rewritten now, computed constants count as offsets, and `exp(x) - 1` has the sums' guard.
+  Arrays of ones count as 1 too, if their shape is known and adds nothing (tensorflow_expm1_misses_arrays_of_ones).

@@ -7,3 +7,4 @@
 - **Test.** `tests/unit/files/permissions_test.cpp`, and `test_an_output_has_its_folders_group`.
 - **Cost.** A few calls for each file. Without POSIX ACLs, only the group is given.
 - **A regression,** found by another tester (a model) with output_overrides_private_default_acl: the folder's own ACL overrode its default one, and a sticky folder's group could overwrite outputs. A default ACL now decides, and a sticky folder passes on no right to write.
+  That left a sticky folder's user out where there are no ACLs (sticky_folder_without_acls_hides_output), so there the group is given after all.

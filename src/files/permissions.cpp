@@ -43,12 +43,12 @@ Acl shared_rights(Acl acl, uint16_t most) {
   return acl;
 }
 
-void store(const Acl& acl, const Descriptor& file) {
+bool store(const Acl& acl, const Descriptor& file) {
   Bytes stored;
   const auto append = [&](const auto& part) { stored.append(reinterpret_cast<const char*>(&part), sizeof part); };
   append(posix_acl_xattr_header{POSIX_ACL_XATTR_VERSION});
   for (const auto& [who, rights] : acl) append(posix_acl_xattr_entry{who.first, rights, who.second});
-  fsetxattr(file.get(), kAclName, stored.data(), stored.size(), 0);
+  return fsetxattr(file.get(), kAclName, stored.data(), stored.size(), 0) == 0;
 }
 
 }  // namespace
@@ -74,7 +74,9 @@ void share_like(const Descriptor& folder, const Descriptor& made, mode_t most) {
   uint16_t mask = groups;
   for (const auto& [who, rights] : acl) mask |= rights;
   acl.insert({{{ACL_USER_OBJ, kNoId}, owners}, {{ACL_MASK, kNoId}, mask}, {{ACL_OTHER, kNoId}, others}});
-  store(acl, made);
+  if (store(acl, made) || has_group || !is_sticky || (mode & S_IROTH) != 0) return;
+  // Without ACLs only the group lets a user in, and she needs its right to write in order to delete a folder.
+  if (fchown(made.get(), -1, model.st_gid) == 0) fchmod(made.get(), S_ISDIR(own.st_mode) ? mode : mode & ~S_IWGRP);
 }
 
 }  // namespace loomsplit::files

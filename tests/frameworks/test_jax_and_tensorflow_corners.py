@@ -481,7 +481,8 @@ def test_bins_and_nearest_pixels_are_jaxs(old, new):
     lambda x: tf.math.log(tf.nn.softmax(x)[1:]), lambda x: tf.cast(tf.argmax(p := tf.sigmoid(x)), x.dtype) + p[0],
     lambda x: tf.argmax(tf.cast(tf.sigmoid(x), tf.float64)),
     lambda x: x / (tf.exp(tf.constant(1.7e-7)) - 1), lambda x: x / tf.math.log(1 + tf.constant(1.7e-7)),
-    lambda x: tf.math.log((tf.exp(x * 1e-9) - 1) + 1),
+    lambda x: tf.math.log((tf.exp(x * 1e-9) - 1) + 1), lambda x: tf.exp(x * 1e-9) - tf.ones_like(x),
+    lambda x: tf.math.log(tf.ones(5) + x * 1e-9), lambda x: tf.exp(x * 1e-12) - tf.ones((2, 5)),
     lambda x: tf.math.log(u := 1 + (abs(x) + 7) * 1e-8) / (u - tf.constant(2.0) / 2),
 ])
 def test_what_tensorflows_optimiser_keeps_from_saturating(fn):

@@ -56,6 +56,12 @@ def _if_idle(before: ls.Array, after: ls.Array, result: ls.Array, otherwise: Any
     return ls.where((ls.equal(before, after) | ls.isnan(before)).all(), before, plain)
 
 
+def _unless_broadcast(x: ls.Array, spread: ls.Array, kind: str) -> Any:
+    if x.shape == spread.shape:
+        return ls.expm1(x) if kind == "Expm1" else ls.log1p(x)
+    return ls.exp(spread) - 1 if kind == "Expm1" else ls.log(spread + 1)
+
+
 def _may_vanish(node: Node, nodes: Mapping[str, Node]) -> bool:
     constants = [x for name, _ in node.inputs if node.kind in _NEUTRAL and (x := nodes.get(name)) and x.kind == "Const"]
     return node.kind in _MAY_VANISH or any(_is_neutral(node, tf.make_ndarray(x["value"])) for x in constants)
@@ -115,6 +121,9 @@ class Rewrites:
     def __init__(self, graph_def: Any, nodes: Mapping[str, Node]) -> None:
         self._counts = collections.Counter(node.kind for node in nodes.values())
         self._counts.update(node.op for function in graph_def.library.function for node in function.node_def)
+        shapes = [node.attr.get("shape") for node in graph_def.node if node.op == "Placeholder"]
+        self._has_shapes = all(x is not None and tf.TensorShape(x.shape).is_fully_defined() for x in shapes)
+        self._beside_ones: dict[Node, str] = {}  # They only broadcast, and this function follows.
         self._kept: set[Node] = set()  # They have another use, for certain.
         self._ranked_like: dict[Value, Value] = {}
         self._softmaxes: dict[Value, Value] = {}  # Each has a value that is 0 where the choice matters.
@@ -149,8 +158,17 @@ class Rewrites:
             return node if sum(x.kind == node.kind for x in _above(node, nodes)) == self._counts[node.kind] else None
 
         def is_one(tensor: Tensor) -> bool:
-            node = maker(tensor, may_be_shared=True)
-            return bool(node and node.kind == "Const" and not (x := tf.make_ndarray(node["value"])).shape and x == 1)
+            if not (node := maker(tensor, may_be_shared=True)):
+                return False
+            if node.kind == "Const":
+                return bool(np.all(tf.make_ndarray(node["value"]) == 1))
+            return self._has_shapes and (node.kind == "OnesLike" or (node.kind == "Fill" and is_one(node.inputs[1])))
+
+        def rewrite(node: Node, kind: str, x: Tensor, ones: Tensor) -> None:
+            if (one := maker(ones, True)) and one.kind == "Const" and not one["value"].tensor_shape.dim:
+                node.kind, node.inputs = kind, [x]
+            elif kind_of(node["T"]) == "f":
+                node.kind, node.inputs, self._beside_ones[node] = "Mul", [x, ones], kind
 
         for node in nodes.values():
             if node.name in constants:
@@ -164,10 +182,10 @@ class Rewrites:
                 for one, other in inner.inputs, inner.inputs[::-1]:
                     # In log(u) / (u - 1), the rounding of u cancels only if both have it, or neither.
                     if is_one(one) and spellings.of(inner) not in offset_sums:
-                        node.kind, node.inputs[0] = "Log1p", other
+                        rewrite(node, "Log1p", other, one)
             elif node.kind == "Sub" and (inner := maker(node.inputs[0], True)) and inner.kind == "Exp":
                 if is_one(node.inputs[1]) and spellings.of(node) not in offset_sums:
-                    node.kind, node.inputs = "Expm1", inner.inputs[:1]
+                    rewrite(node, "Expm1", inner.inputs[0], node.inputs[1])
 
     def _carry(self, node: Node, op: Op, results: list[Value], statements: list[Statement]) -> None:
         """Past an operation that the optimiser may drop."""
@@ -185,6 +203,10 @@ class Rewrites:
 
     def checked(self, node: Node, op: Op, results: list[Value], statements: list[Statement]) -> list[Value]:
         """The results of an operation that is computed as it is written."""
+        if kind := self._beside_ones.get(node):
+            inputs = [op.inputs[0], *results]
+            statements.append(Op(kind, Rule(_unless_broadcast), inputs, [result := Value()], op.place, {"kind": kind}))
+            return [result]
         if node.kind in ("ArgMax", "ArgMin") and (x := self._ranked_like.get(op.inputs[0])):
             doubt = Doubt(functools.partial(_moves, op), f"{_REASON}; rank the values before they saturate")
             return doubted(Op(node.kind, op.rule, [x, *op.inputs[1:]], results, op.place), doubt, statements)

@@ -12,7 +12,7 @@ from testbed import Cluster, enter_namespaces, run, wait_until, why_no_namespace
 
 import loomsplit as ls
 
-CUTS = 4
+CUTS = 5
 
 
 def cut_a_run_that_logs_much(cluster, way):

@@ -779,7 +779,9 @@ TEST_F(Grey, ARunOnTwoMachinesLeavesTheLossyOneAtItsSecondGuess) {
   for (const size_t rank : {0, 1}) {
     World& world = start_with_names(5);
     wait_a_worker = 0;
-    const RunId run = world.submit(heavy(2));
+    auto job = heavy(2);
+    job.options.workers = 2;
+    const RunId run = world.submit(job);
     work(10s);
     const size_t victim = world.crew(run).at(rank);
     single_out(world, victim, &FakeWorker::lossy_peers);

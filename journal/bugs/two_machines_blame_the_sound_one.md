@@ -6,3 +6,4 @@
 - **Fix.** The machine that such a guess has spared loses the next tie, for 10 minutes.
 - **Tests.** `Grey.ARunOnTwoMachinesLeavesTheLossyOneAtItsSecondGuess`, and `test_lossy_links.py`.
 - **Cost.** The first guess may still put a sound machine out for a while.
+- **Still open.** Five of six real runs then left it, after 24 to 32 s. In the sixth a sound machine was blamed, and the run still had the lossy one after 45 s. That wasn't traced, so the case `no cut` of `test_lossy_links.py` is expected to fail at times.

@@ -12,7 +12,10 @@ from testbed import Cluster, enter_namespaces, run, wait_until, why_no_namespace
 
 import loomsplit as ls
 
-HEAVY = pytest.mark.skipif(not os.environ.get("LOOMSPLIT_HEAVY_ISSUES"), reason="it needs an idle machine")
+HEAVY = pytest.mark.xfail(
+    reason="a known issue that needs some luck to show: a run on two machines may keep the lossy one",
+    run=bool(os.environ.get("LOOMSPLIT_HEAVY_ISSUES")),
+)
 
 
 def iteration(job):

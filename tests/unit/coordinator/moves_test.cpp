@@ -781,7 +781,11 @@ TEST_F(Grey, ARunOnTwoMachinesLeavesTheLossyOneAtItsSecondGuess) {
     wait_a_worker = 0;
     auto job = heavy(2);
     job.options.workers = 2;
+    for (const size_t early_name : {0, 1, 2}) world.crash(early_name);
+    work(20s);
     const RunId run = world.submit(job);
+    work(10s);
+    for (const size_t early_name : {0, 1, 2}) world.join(early_name);
     work(10s);
     const size_t victim = world.crew(run).at(rank);
     single_out(world, victim, &FakeWorker::lossy_peers);

@@ -32,6 +32,10 @@ constexpr Duration kProbePatience = 4s;
 /// If so much is answered before a probe is due, no tunnel is clogged.
 constexpr size_t kTellingBytes = 2 << 20;
 
+struct StillBusy : Error {
+  using Error::Error;
+};
+
 Duration slowest_upload(const Request& request) {
   return from_seconds(static_cast<double>(request.body.size()) / kSlowestBytesPerSecond);
 }
@@ -182,7 +186,18 @@ std::optional<Bytes> Session::ask(size_t server, const net::HttpCall& call, Pend
 }
 
 Bytes Session::repeat(const Request& request, PendingChange* change) {
-  if (request.body.size() < kWatchedBytes) return ask_in_turn(request, change);
+  try {
+    return ask_watched(request, change, Clock::now());
+  } catch (const StillBusy&) {
+    Bytes answer;
+    turned_away_.take(request.body.size() + request.into.size(), request.stop,
+                      [&, until = Clock::now() + kLongestBusy] { answer = ask_watched(request, change, until); });
+    return answer;
+  }
+}
+
+Bytes Session::ask_watched(const Request& request, PendingChange* change, Instant busy_until) {
+  if (request.body.size() < kWatchedBytes) return ask_in_turn(request, change, busy_until);
   std::stop_source either;
   const std::stop_callback on_stop(request.stop, [&] { either.request_stop(); });
   std::optional<std::vector<std::string>> outage;
@@ -192,7 +207,7 @@ Bytes Session::repeat(const Request& request, PendingChange* change) {
     });
     Request watched = request;
     watched.stop = either.get_token();
-    return ask_in_turn(watched, change);
+    return ask_in_turn(watched, change, busy_until);
   } catch (const Stopped&) {
     if (!outage || request.stop.stop_requested()) throw;
     give_up(*outage);
@@ -238,7 +253,7 @@ std::optional<std::vector<std::string>> Session::await_outage(Duration slow_uplo
   return std::nullopt;
 }
 
-Bytes Session::ask_in_turn(const Request& request, PendingChange* change) {
+Bytes Session::ask_in_turn(const Request& request, PendingChange* change, Instant busy_until) {
   net::HttpCall call{.method = request.method,
                      .target = request.target,
                      .headers = headers_,
@@ -248,7 +263,6 @@ Bytes Session::ask_in_turn(const Request& request, PendingChange* change) {
                      .stop = request.stop};
   call.headers["Content-Type"] = request.content_type;
   Instant began = Clock::now();
-  const Instant busy_until = began + kLongestBusy;
   Instant deadline = began + give_up_after_.load();
   int renewals = 0;
   std::vector<std::string> problems(servers_.size());
@@ -276,7 +290,7 @@ Bytes Session::ask_in_turn(const Request& request, PendingChange* change) {
         sleep_for(kBusyPause - (Clock::now() - start), request.stop);
         began = Clock::now();
         deadline = began + give_up_after_.load();
-        if (began >= busy_until) fail(ErrorKind::unavailable, "for an hour, {}", problems[server]);
+        if (began >= busy_until) throw StillBusy(ErrorKind::unavailable, problems[server]);
       }
       // The cluster wasn't away while bytes were moving.
       const Instant moved = servers_[server].http->last_transfer();
@@ -298,6 +312,7 @@ void Session::give_up(const std::vector<std::string>& problems) {
   const std::string message =
       fmt::format("the cluster has not been available for {:.0f} s ({})", to_seconds(give_up_after_.load()), causes);
   turns_.fail_waiting(message);
+  turned_away_.fail_waiting(message);
   throw Error(ErrorKind::unavailable, message);
 }
 

@@ -89,9 +89,10 @@ class Session {
     std::unique_ptr<std::atomic<bool>> has_other_release = std::make_unique<std::atomic<bool>>();
   };
 
-  /// A large body may take any time to send or store, so it is also given up on an outage.
   Bytes repeat(const Request& request, PendingChange* change);
-  Bytes ask_in_turn(const Request& request, PendingChange* change);
+  /// A large body may take any time to send or store, so it is also given up on an outage.
+  Bytes ask_watched(const Request& request, PendingChange* change, Instant busy_until);
+  Bytes ask_in_turn(const Request& request, PendingChange* change, Instant busy_until);
   /// Gives each coordinator's problem once the cluster has served nothing for too long, or nothing on a stop.
   std::optional<std::vector<std::string>> await_outage(Duration slow_upload, const std::stop_token& stop);
   /// Gives nothing if it is worth trying again, and then may have put a better account in `problem`.
@@ -106,6 +107,7 @@ class Session {
   LeaseKeeper leases_;
   Roster roster_;
   Turns turns_;
+  Turns turned_away_{2};  ///< Each try of those costs a busy coordinator a connection, and part of a body.
   std::atomic<Duration> give_up_after_{kGiveUpAfter};
   std::atomic<bool> uploads_are_slow_ = false;
   std::atomic<Instant> last_served_{}, last_outage_{};

@@ -17,7 +17,8 @@ void Turns::take(uint64_t bytes, const std::stop_token& stop, const std::functio
       waiting_.erase(self);
       wake_first();
     };
-    if (!self->woken.wait(lock, stop, [&] { return self->failure || (self == waiting_.begin() && moving_ < kAtOnce); }))
+    if (!self->woken.wait(lock, stop,
+                          [&] { return self->failure || (self == waiting_.begin() && moving_ < at_once_); }))
       throw Stopped();
     if (const auto& failure = self->failure) throw Error(ErrorKind::unavailable, *failure);
     ++moving_;

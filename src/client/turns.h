@@ -19,6 +19,8 @@ class Turns {
  public:
   static constexpr size_t kAtOnce = 48;
 
+  explicit Turns(size_t at_once = kAtOnce) : at_once_(at_once) {}
+
   /// Waits for a turn, unless the bytes are few, and calls `move`.
   void take(uint64_t bytes, const std::stop_token& stop, const std::function<void()>& move);
   /// They throw `unavailable`, and don't each sit out the same outage.
@@ -32,6 +34,7 @@ class Turns {
 
   void wake_first();
 
+  const size_t at_once_;
   std::mutex mutex_;
   std::list<Waiter> waiting_;
   size_t moving_ = 0;

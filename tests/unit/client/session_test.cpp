@@ -67,6 +67,26 @@ TEST(Session, WaitsForItsTurnAtABusyCoordinatorWhichHasLostNoTry) {
   EXPECT_EQ(session.change({.method = "POST", .target = "/"}), "first lease: ");
 }
 
+TEST(Session, OnlyTwoUploadsAtATimeKeepAskingABusyCoordinator) {
+  constexpr size_t kUploads = 8;
+  std::mutex mutex;
+  std::map<std::string, size_t> refusals;
+  bool has_room = false;
+  const net::HttpServer server({.address = {"127.0.0.1", 0}}, [&](net::HttpRequest& request) {
+    const std::lock_guard lock(mutex);
+    if (has_room || request.method == "GET") return net::HttpResponse{.body = "stored"};
+    has_room = ++refusals[request.path] == 4;
+    return net::HttpResponse{.status = 503, .headers = {{"Loomsplit-Busy", "1"}}};
+  });
+  Session session({.url = "http://" + to_string(server.address())});
+  parallel_for(kUploads, kUploads, [&](size_t i) {
+    EXPECT_EQ(session.exchange({.method = "POST", .target = fmt::format("/{}", i), .body = Bytes(1 << 20, 'x')}),
+              "stored");
+  });
+  const std::lock_guard lock(mutex);
+  EXPECT_LE(std::ranges::count_if(refusals, [](const auto& upload) { return upload.second > 1; }), 2);
+}
+
 TEST(Session, ManyThreadsDownloadThroughFewConnections) {
   std::mutex mutex;
   std::set<uint16_t> ports;

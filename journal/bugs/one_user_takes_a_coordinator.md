@@ -11,6 +11,8 @@ A fixed part for each user would either be small, or let a few users take everyt
 Only refusing would have failed plain HTTP clients that used to be served, and only waiting looks like an outage to Loomsplit's own. So the first wait, and the second are told after 2 s.
 Bodies and parsing have separate budgets, or requests that hold bodies would wait for each other's memory.
 
+With the script's 80 uploads in 80 clients, 1,000 connections were turned away and made anew every 2 s. Another user's run then took 60 s, and the uploads 112 s. Now a client repeats two large requests at a time, and they took 7 s and 44 s, which is the link's speed. Each figure is of one run, on 4 cores of a busy machine.
+
 The first test of the log's readers counted their answers after 5 s, and passed without the fix on a busy machine. It now demands the busy answer.
 
 A long poll whose client has left still keeps its place for up to 20 s. Details that a change reads aren't booked.

@@ -89,6 +89,8 @@ def test_a_cache_or_a_note_is_no_state_wherever_it_is(start, step):
     ("self.ready = False", "self.c = self.c if self.ready else self.gain(X); self.ready = True; x = x * self.c"),
     ("kept = {}", "x = x * (kept[0] if kept else kept.setdefault(0, self.gain(X)))"),
     ("Model.made = functools.lru_cache(lambda self: self.gain(X))", "x = x * self.made()"),
+    ("Model.c = functools.cached_property(lambda m: m.gain(X)); Model.c.__set_name__(Model, 'c')", "x = x * self.c"),
+    ("self.c = None", "self.c = self.c or self.gain(X)[0].item(); x = x * self.c"),
     ("Model.made = functools.cache(lambda self: self.gain(X))", "x = x * self.made()"),
 ])
 def test_a_weight_behind_a_cache_must_keep_its_value(start, step):

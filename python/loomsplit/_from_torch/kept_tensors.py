@@ -37,10 +37,30 @@ def _storages_among(values: Any) -> Iterator[Any]:
             yield torch.func.debug_unwrap(x).untyped_storage()
 
 
+def _methods(reach: Reach) -> list[types.CodeType]:
+    return [code for code in reach.code if not code.co_name.endswith(_CONSTRUCTORS)]
+
+
+def _is_lazy_property(member: Any) -> bool:
+    """Like `functools.cached_property`, it leaves its value in the object, under its own name."""
+    return hasattr(type(member), "__get__") and not inspect.ismemberdescriptor(member)
+
+
+def keepers_of_numbers(reach: Reach) -> set[str]:
+    """As in `caches_in`, for caches that hold a tensor's value as Python's number."""
+    takers = (code for code in _methods(reach) if not {"float", "item"}.isdisjoint(code.co_names))
+    written = set[str]().union(*map(_written_by, takers))
+    return {
+        holder.keeper and f"{holder.keeper}." for holder in reach.holders
+        if holder.is_a_modules and any(key in written and isinstance(x, float) for key, x in holder.items().items())
+    }
+
+
 def caches_in(reach: Reach) -> Iterator[tuple[Any, str]]:
     """The memory of each, and how the names of the weights that it may be computed from start."""
-    methods = (code for code in reach.code if not code.co_name.endswith(_CONSTRUCTORS))
-    written = set[str]().union(*map(_written_by, methods))
+    written = set[str]().union(*map(_written_by, _methods(reach)))
+    members = (item for holder in reach.holders if isinstance(holder.held, type) for item in holder.items().items())
+    written |= {name for name, member in members if _is_lazy_property(member)}
     for holder in reach.holders:
         way = filter(None, holder.name.removeprefix(holder.keeper).split("."))
         is_filled = any(name in written or f"{name}." in written for name in way)

@@ -43,7 +43,8 @@ class _Inputs:
         self.placeholders = dict(zip(program.graph_signature.user_inputs, call.types))
         self.weights: dict[Hashable, tuple[list[str], Any, Value]] = {}  # A tied one has several names.
         self.extra_state: dict[str, Any] = {}  # The leaves of the `state_dict` that are no parameters or buffers.
-        self.cached: set[str] = set()  # How the names of the weights that a constant may be computed from start.
+        # How the names of the weights that a constant may be computed from start.
+        self.cached = set(call.state.keepers_of_numbers)
         self.add_weights(own := call.own_tensors())
         for name, number in call.numbers.items():
             self.values[name] = (value := Value()), argument_type(name, number)

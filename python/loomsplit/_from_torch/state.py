@@ -14,7 +14,7 @@ import torch
 
 from .._nests.nest import child_name
 from .holders import ABSENT, Holder, Reach, Unread, has_fakes, leaves
-from .kept_tensors import caches_in
+from .kept_tensors import caches_in, keepers_of_numbers
 
 _MANY_CALLS = 25_200  # A multiple of the usual periods.
 _MOST_WATCHED_ELEMENTS = 4096
@@ -49,6 +49,7 @@ class State:
         self.changed: dict[str, None] = {}  # Names, in order.
         self.leaves_traces = False  # Whether some of those are outside modules.
         self.caches: weakref.WeakKeyDictionary[Any, set[str]] = weakref.WeakKeyDictionary()  # See `caches_in`.
+        self.keepers_of_numbers: set[str] = set()
         self.notes: list[tuple[Holder, Any]] = []  # The places of the plain values that the last call changed.
         self.logs: list[list[Any]] = []  # The lists to which it added those or, outside modules, tensors.
         self._roots = callee, modules
@@ -66,6 +67,7 @@ class State:
         reach = Reach(*self._roots)
         self._holders, self._generators = reach.holders, reach.generators
         before = [holder.items() for holder in self._holders]
+        self.keepers_of_numbers = keepers_of_numbers(reach)
         for storage, start in caches_in(reach):
             self.caches.setdefault(storage, set()).add(start)
         try:

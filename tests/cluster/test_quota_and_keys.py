@@ -9,6 +9,7 @@ import zarr
 from launch_support import eventually, http, paused, processes
 
 import loomsplit as ls
+from loomsplit._cluster import transfers
 
 MIB = 1 << 20
 ONES = ls.trace(lambda k: {"u": ls.ones(10) * k}, k=1.0)
@@ -78,6 +79,23 @@ def test_a_stream_or_a_copy_ends_soon_after_the_quota_is_full(tmp_path, copies):
         with pytest.raises(ls.Refused, match="may keep 40"):
             ada.submit(ls.trace(lambda x: x.sum(), x=x), {"x": x}) if copies else ada.upload(x)
         assert 4 * len(large_chunks(cluster)) <= 128
+
+
+def test_a_stalled_stream_goes_on_asking_the_cluster_to_hold_its_start(cluster, monkeypatch):
+    def holds():
+        lines = http("GET", f"{cluster.url}/metrics", 60).text.splitlines()
+        return sum(float(line.split()[-1]) for line in lines if "/v1/chunks/hold" in line and '"200"' in line)
+
+    class Stalling(dict):
+        def __getitem__(self, name):
+            if name == "4":  # The first block has been sent.
+                before = holds()
+                eventually(lambda: holds() >= before + 3)
+            return super().__getitem__(name)
+
+    monkeypatch.setattr(transfers, "_HOLD_EVERY_SECONDS", 0.1)
+    zarr.array(x := noise(40), chunks=MIB, store=(chunks := {}))
+    assert np.array_equal(cluster.upload(zarr.open_array(Stalling(chunks), "r")).read(), x) and holds() >= 3
 
 
 def test_a_copy_that_is_far_beyond_the_quota_is_refused_unread(cluster, tmp_path):

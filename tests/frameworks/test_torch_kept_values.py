@@ -59,6 +59,8 @@ PLACES = [
     ("self.t = np.zeros(1)", "self.t += 1; x = x * bool(self.t < 50)"),
     ("self.n = itertools.count()", "x = x * (next(self.n) < 50)"),
     ("kept = 0", "kept += 1; x = x * (kept // 50)"),
+    ("self.list = [2] + [1] * 50", "x = x * self.list.pop()"),
+    ("kept = [1] * 50 + [2]", "x = x * kept.pop(0)"),
     ("self.phase = 'a'", "self.phase = chr(ord(self.phase) + 1); x = x * (self.phase == 'z')"),
     ("self.other.new = True", "x = x * self.other.new; self.other.new = False"),
     ("kept = []", "kept.append('call'); x = x * (len(kept) < 50)"),
@@ -118,6 +120,11 @@ def test_extra_state_must_keep_its_value(wrap):
     assert_agrees(ls.run_local(graph, {"x": X, **model.state_dict()}), model(X))
     with pytest.raises(ls.Invalid, match="doesn't read '_extra_state"):
         ls.run_local(graph, {"x": X, **model.state_dict(), "_extra_state": wrap(3.0)})
+
+
+def test_a_sparse_buffer_is_refused_by_its_layout():
+    with pytest.raises(ls.Invalid, match="sparse_coo"):
+        ls.from_torch(model_of("self.a = nn.Buffer(torch.eye(3).to_sparse())", "pass"), x=X)
 
 
 def test_a_weight_that_a_hook_copies_is_an_input():

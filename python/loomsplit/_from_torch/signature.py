@@ -29,6 +29,8 @@ def _expect_number(x: ls.Array, name: str, number: Any) -> list[ls.Array]:
 
 
 def _identity(tensor: Any) -> Hashable:
+    if tensor.layout != torch.strided:
+        raise Invalid(f"the model holds a tensor of the layout {tensor.layout}; use its to_dense()")
     return tensor.untyped_storage(), tensor.storage_offset(), tensor.shape, tensor.stride(), tensor.dtype
 
 
@@ -59,7 +61,7 @@ class _Inputs:
             name, is_tensor = self.call.public_name(path), isinstance(entry, torch.Tensor)
             if is_tensor and path in own and entry is not own[path] and _is_copy(entry, own[path]):
                 entry = own[path]
-            if is_tensor and entry.untyped_storage() in storages:
+            if is_tensor and (entry.layout != torch.strided or entry.untyped_storage() in storages):
                 self.weights.setdefault(_identity(entry), ([], entry, Value()))[0].append(name)
             else:
                 map_leaves(self.extra_state.setdefault, entry, name)

@@ -130,7 +130,9 @@ class State:
         found, kinds = [], (torch.Tensor, int, float, torch.SymInt, torch.SymFloat)
         for holder, items in zip(self._holders, self._first_items):
             for key, value in holder.changes(items).items():
-                if holder.is_a_modules and isinstance(value, int | float):
+                if value is ABSENT:
+                    found += [0] if holder.is_the_models(key) else []  # Each call mustn't use something up.
+                elif holder.is_a_modules and isinstance(value, int | float):
                     found += [] if isinstance(items.get(key), int | float) else [0]  # They mustn't grow in number.
                 elif holder.is_a_modules or ((key in items or not holder.is_log()) and has_fakes(value)):
                     found += [x for x in leaves(value) if isinstance(x, kinds)]

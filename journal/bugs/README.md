@@ -8,23 +8,20 @@ Each file has one bug, or several of one cause: who found it, how it showed, its
 
 | Kind | Scripts, or the case |
 | --- | --- |
-| Lost data | **A snapshot of a running etcd** ([design](../trustees.md); the test is in `tests/voters`), **fast_clock_lets_abandoned_recovery_erase_work** (mended in part), **a lone coordinator's rollback**, one that resolves its own name, **a mount that no machine has**, and [rot within an hour of an object's use](rotten_object_still_confirms_an_upload.md) |
+| Lost data | **A snapshot of a running etcd** ([design](../trustees.md); the test is in `tests/voters`), **fast_clock_lets_abandoned_recovery_erase_work** (mended in part), **a lone coordinator's rollback**, one that resolves its own name, **a mount that no machine has**, and [rot within a minute of a large upload](upload_trusts_a_rotten_object.md) |
 | Privacy | **A worker with the nodes' account in a site's folder**. That seals never expire was [only argued to be sound](workers_reach_others_objects.md). |
-| Lost work | **One worker machine**, **checkpoints after a stop's signal**, iterations of over 3 s at Ctrl-C, and a coordinator that is killed while another stops |
-| Wrong values | **Tables with another's bytes**, **code that detects the export**, **a PyTorch list at one exact length**, a user's own `ExportedProgram`, **histograms' edges**, and reads from S3 without `https` |
+| Lost work | **One worker machine**, **checkpoints after a stop's signal**, iterations of over 3 s at Ctrl-C, a coordinator that is killed while another stops, a move while the store and then the scheduler fail, and **slow_loop_is_taken_to_stand** on one worker (found by reading; its test hasn't yet shown it) |
+| Wrong values | **Tables with another's bytes**, **code that detects the export**, **a PyTorch list at one exact length**, a user's own `ExportedProgram`, **histograms' edges**, **a PyTorch cache of a weight that is also read**, and equal damage in two answers from S3 without `https` |
 | Coordinators | **third_does_not_vouch_after_a_backup**, **short_rollback_stops_all_collection** (its fix was undone), and a first `recover` after a clock's correction |
-| PyTorch | **Other threads during an export**, **a cache that an eager call fills** |
-| TensorFlow | [A needless failure](tensorflow_repeated_sigmoid.md) where a longer expression is spelled twice (probably a regression) |
-| Hung storage | **hung_folder_stops_all_users_files**, hung_folder_keeps_an_ended_runs_memory, s3_outage_stalls_users_of_folders, s3_outage_stalls_other_users_runs, s3_outage_sidelines_healthy_machines, abandoned_submissions_block_all_users_files; **one_hung_mount_hangs_the_run**, hung_mount_on_one_worker_hangs_runs; **silent_s3_node_blocks_outputs**, silent_bucket_stalls_every_write; **paused_machine_stalls_publishing**, slow_machine_holds_up_others_inputs |
-| The site's store | **unreadable_object_uses_up_attempts**, site_outage_holds_unrelated_run, **throttled_bucket_is_called_lost** (a regression), **outage_turns_a_search_into_a_loss**, **a finished run that waits past its time limit** |
-| Memory and connections | **reading_one_value_exhausts_a_workers_machine**, copy_within_quota_exhausts_coordinator, readers_of_a_large_log_exhaust_coordinator, one_users_downloads_lock_out_everyone; **team_passes_its_memory_bound**, idle_team_keeps_its_memory, large_chunks_pass_memory_bound, strided_slice_reads_everything |
-| Restarts, drains and moves | **paused_head_hangs_its_run**, **grown_cluster_moves_run_for_ever**, **drain_never_frees_a_worker_from_a_map**, stuck_maps_are_never_set_aside, **second_drain_never_ends** (its test hasn't yet shown it), **drain_fails_or_strands_a_teams_run**, teams_run_fails_while_its_machine_reboots, **run_of_all_machines_stays_on_a_grey_one**, **team_links_for_long_after_a_crash**, **short_cut_of_scheduler_costs_an_attempt** |
-| Quotas and keys | **streamed_upload_ignores_quota**, waiting_saved_values_pass_the_quota, **equal_copy_is_refused_for_quota**, repeated_key_refused_for_its_own_output, **held_upload_cannot_be_extended**, **key_retry_refused_once_inputs_are_collected**, **sweep_with_files_submits_before_checking**, long_sweep_submits_before_checking_outputs, **long_streamed_upload_loses_its_start**, **limits_set_ahead_are_dropped** |
-| The queue | **one_small_run_forfeits_its_users_share**, set_aside_run_blocks_its_users_quick_test |
-| Files | **Publishing after a run's end**, **user_cannot_read_her_output**, **restored_run_fails_on_its_own_output**, **short_zarr_with_long_chunks_is_called_damaged**, slow_slice_fails_as_unavailable |
-| The library | **amg_keeps_cg_from_converging**, **amg_update_refuses_its_own_pattern**, **map_runs_unused_results**, **timeout_comes_three_seconds_late** |
+| PyTorch | **Other threads during an export**, **a cache that an eager call fills**, **a counter that only decides when to log** (a regression), and extra state that holds a string |
+| Memory | Several requests at a coordinator that is refused memory. The budget for reads leaves out files' metadata, runs that start meanwhile, and the store's traffic. |
+| Links | **[two_machines_blame_the_sound_one](two_machines_blame_the_sound_one.md)** (its test is in `tests/faults`), and **a cut of two workers' ports on lossy links** |
+| Quota | **Chunks that nothing names** |
+| Files | **A late `.zattrs`**, a held publication that lands after its run's end, and a restored run without extended attributes |
+| The library | **map_runs_unused_results** |
+| The web page | **Inputs from files and uploads**, flat matrices, and spaces in paths |
 
-The README also has the older rows that break a promise. No tester has yet tried the fixes that followed [the testers' finds in the first fixes](#fixes-bring-bugs). Nothing ran on NFS, and the simulator still has no files.
+The README also has the older rows that break a promise. No tester has yet tried the fixes that followed [the latest finds in fixes](#fixes-bring-bugs), connections that move on lossy links, the web page's fixes, or those for rot, recoveries and several S3 nodes in the site's store. No upgrade from 0.4.0 has run since the fixes of hangs. Nothing ran on NFS, and the simulator still has no files.
 
 ## What the fixes cost the main job
 
@@ -51,4 +48,4 @@ The host was busy during one turn of 0.2.0, and all ranges overlap. A quieter co
 
 Each group of fixes was given to a tester who hadn't written it. Every one of them found something, and dozens of finds were regressions: most in the tracer, the importers and the table reader, where a new refusal or a new rule met a program that had been right.
 
-After 0.4.0 it was the same. Six testers found 42 bugs in and around the first fixes, and about half were regressions.
+After 0.4.0 it was the same. Six testers found 42 bugs in and around the first fixes, and about half were regressions. Three more found about 20 in the fixes of hangs and limits, most of them regressions. Five of those took slow storage for silent.

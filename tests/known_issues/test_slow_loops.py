@@ -1,5 +1,7 @@
 """A loop with long iterations, beside a quick one on its worker."""
 
+import time
+
 import numpy as np
 from issue_support import ENDLESS, heavy_issue, reach
 
@@ -10,7 +12,7 @@ import loomsplit as ls
 def test_slow_loop_is_taken_to_stand():
     def heavy(_, x):
         square = x[:, None] + x
-        for _ in range(80):
+        for _ in range(40):
             square = ls.tanh(square @ square * 1e-3)
         return square.mean(0)
 
@@ -22,6 +24,7 @@ def test_slow_loop_is_taken_to_stand():
     with ls.LocalCluster(workers=2) as cluster:
         run = cluster.submit(ls.trace(both, **inputs), inputs, workers=1, checkpoint_every=600)
         reach(lambda: (run.status().get("loops") or {}).get("slow", {}).get("iteration"), 120)
+        time.sleep(2)
         cluster.drain(run.report()["workers"][0])
         resumed = reach(lambda: run.status()["resumed_from"], 100)
-    assert "slow" in [point["loop"] for point in resumed]
+    assert {point["loop"]: point["iteration"] for point in resumed}["slow"] > 1

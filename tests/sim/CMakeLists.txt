@@ -10,11 +10,12 @@ add_test(NAME simulate_rows COMMAND simulate --rows --seeds 1..1000 --require-co
 add_test(NAME simulate_halos COMMAND simulate --halos --seeds 1..600 --require-coverage)
 # Two fifths of these are random storms.
 add_test(NAME simulate_cluster COMMAND simulate --cluster --seeds 1..5400 --require-coverage)
-add_test(NAME simulate_cluster_refusals COMMAND simulate --cluster --seeds 1000000000..1000000400)
-add_test(NAME simulate_cluster_racks COMMAND simulate --cluster --seeds 1999000000..1999000100)
-add_test(NAME simulate_cluster_teams COMMAND simulate --cluster --seeds 2000000000..2000000300)
-add_test(NAME simulate_cluster_kept_plans COMMAND simulate --cluster --seeds 7000000000..7000000400)
-add_test(NAME simulate_cluster_absence COMMAND simulate --cluster --seeds 8000000000..8000000100)
+add_test(NAME simulate_cluster_refusals COMMAND simulate --cluster --seeds 1000000000..1000000400 --require-coverage)
+add_test(NAME simulate_cluster_racks COMMAND simulate --cluster --seeds 1999000000..1999000100 --require-coverage)
+add_test(NAME simulate_cluster_teams COMMAND simulate --cluster --seeds 2000000000..2000000300 --require-coverage)
+add_test(NAME simulate_cluster_kept_plans COMMAND simulate --cluster --seeds 7000000000..7000000400 --require-coverage)
+add_test(NAME simulate_cluster_absence COMMAND simulate --cluster --seeds 8000000000..8000000100 --require-coverage)
+add_test(NAME simulate_cluster_reshuffles COMMAND simulate --cluster --seeds 9000000000..9000000400 --require-coverage)
 # Rare cases, which those seeds miss.
 foreach(seed 3325 8964 9256 15268 21067 56900 78297 90322 200131)
   add_test(NAME simulate_cluster_${seed} COMMAND simulate --cluster --seeds ${seed})

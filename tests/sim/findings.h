@@ -90,7 +90,10 @@ void expect(bool ok, fmt::format_string<Args...> format, Args&&... args) {
   X(log_held_back) X(log_dropped) X(let_go) X(partner_elsewhere) X(partner_lost) X(restarted_quick) X(released) \
   X(set_aside) X(took_turns) X(risk_was_true) X(culprit_failed) X(widened) X(left_straggler) X(fault_in_move) \
   X(struck_while_spreading) X(machine_lost) X(partner_lost_too) X(power_lost) X(saved_on_cancel) X(logged_in_pieces) \
-  X(row_skipped)
+  X(row_skipped) \
+  /* From here on, only some later ranges of seeds must have them. */ \
+  X(lent) X(shrunk_team) X(guest_rank) X(rack_lost) X(notice_given) X(uneven_teams) X(drained) X(stayed_drained) \
+  X(waited_for_workers) X(rounds_lost) X(rounds_gained) X(narrowed) X(answer_outlived_term)
 // clang-format on
 
 #define LOOMSPLIT_SIM_ENUMERATOR(name) name,

@@ -82,6 +82,8 @@ bool report(const Totals& totals, const Options& options) {
     fmt::print("Programs with each feature:\n");
     for (size_t k = 0; k < totals.covered.size(); ++k) {
       if (subject_of(static_cast<Feature>(k)) != options.subject) continue;
+      if (options.subject == Subject::cluster && !cluster::is_expected(static_cast<Feature>(k), options.first))
+        continue;
       fmt::print("  {:<22}{:>7}{}\n", kFeatureNames[k], totals.covered[k], totals.covered[k] ? "" : "  never covered");
       covered = covered && totals.covered[k] > 0;
     }

@@ -122,6 +122,21 @@ std::optional<Offer> Stint::best_offer(Placement& placement) {
   return offer;
 }
 
+/// An offer counts on the quickest and least busy workers, which may lack the room, or the size for its teams. The
+/// restart would then come back to where the run is.
+bool Stint::can_have(const Offer& offer, const Placement& placement) {
+  std::vector<Worker*> workers = placement.largest_first();
+  std::erase_if(workers, [&](const Worker* worker) {
+    return worker->slowdown > offer.slowdown || worker->load() - worker->assignments.count(record().id) > offer.sharers;
+  });
+  if (workers.size() == placement.usable()) return true;
+  const Placement as_offered(context_.pool, std::move(workers), context_.policy);
+  if (!as_offered.in_the_way(offer.demand, {{record().id, 0}})) return false;
+  const auto [lineup, missing] = planner_.prospect(as_offered, offer.demand.width, Counting::free_memory);
+  if (missing && !lineup) planner_.try_target(*missing, requester_, [] {});
+  return lineup.has_value();
+}
+
 /// For a run that has a makeshift plan and no checkpoints. Its length may be only a guess, so a young one goes by pace.
 /// Tuning was found to pay, which predictions from two different measurements of the links can hide.
 bool Stint::should_begin_again(const partition::Prediction& better) const {
@@ -209,7 +224,8 @@ std::string Stint::reason_to_move(Placement& placement, std::optional<Duration> 
   if (!(gain >= least_gain) || gain * record().seconds.execute < seconds) return "";
   promising_laps_ = promising_laps + 1;
   const Worker& slowest = **std::ranges::max_element(crew_, {}, &Worker::slowdown);
-  if ((slowest.slowdown == 1 && promising_laps_ < kLapsToBeSure) || !has_settled()) return "";
+  if ((slowest.slowdown == 1 && promising_laps_ < kLapsToBeSure) || !has_settled() || !can_have(*offer, placement))
+    return "";
   return slowest.slowdown > 1
              ? fmt::format("machine {} made it {:.1f} times slower", slowest.hello.machine, slowest.slowdown)
              : fmt::format("it should be {:.1f} times quicker on {} workers", 1 / (1 - gain), offer->demand.width);

@@ -42,6 +42,7 @@ class Stint {
   bool is_on_grey_machine() const;
   double learn(const Lap& lap);
   std::optional<Offer> best_offer(Placement& placement);
+  bool can_have(const Offer& offer, const Placement& placement);
   bool should_begin_again(const partition::Prediction& better) const;
   bool should_leave_makeshift(const partition::Prediction& better, Duration cost);
   double time_ratio(const Offer& offer) const;

@@ -54,6 +54,19 @@ void audit_write(Stage& stage, const RunRecord& record) {
   }
 }
 
+void audit_moves(const Stage& stage, const RunRecord& record) {
+  // From a fault until the scheduler knows of it, and has its checkpoint.
+  constexpr Duration kUnsettledFor = 6s;
+  for (const coordinator::Move& move : record.moves) {
+    const auto from = stage.crews.find({record.id, move.attempt}), to = stage.crews.find({record.id, move.attempt + 1});
+    if (move.set_aside || from == stage.crews.end() || to == stage.crews.end()) continue;
+    const auto upheaval = stage.upheavals.lower_bound(from->second.ended - kUnsettledFor);
+    expect(
+        from->second.parts != to->second.parts || (upheaval != stage.upheavals.end() && *upheaval <= to->second.began),
+        "move: attempt {} of run {} moves to where it was, since {}", move.attempt, record.id, move.reason);
+  }
+}
+
 void audit_chunks(const Stage& stage, const RunRecord& record) {
   const auto need = [&](const store::Blob& blob, std::string_view what) {
     expect(!stage.store.was_collected(blob), "chunks: {} of run {} has been collected", what, record.id);

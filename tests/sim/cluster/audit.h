@@ -9,6 +9,7 @@ namespace loomsplit::sim::cluster {
 /// Before the record replaces the one in etcd.
 void audit_write(Stage& stage, const coordinator::RunRecord& record);
 /// Nothing that a durable record needs has been collected.
+void audit_moves(const Stage& stage, const coordinator::RunRecord& record);
 void audit_chunks(const Stage& stage, const coordinator::RunRecord& record);
 void audit_start(Stage& stage, uint64_t epoch, const protocol::StartAttempt& order);
 

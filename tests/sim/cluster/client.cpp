@@ -42,7 +42,7 @@ void Client::act() {
 Request Client::next_request() {
   if (run_ == 0) return {{user_}, call::Submit{}};
   if (last_ && last_->resumable && !may_be_resumed_ && !stage_.jobs[number_].crashes_workers &&
-      stage_.random.chance(0.3)) {
+      (is_at_rest_ || !stage_.users_await_rest) && stage_.random.chance(0.3)) {
     may_be_resumed_ = true;
     return {{user_}, call::Resume{run_, 1e6}};
   }
@@ -83,6 +83,9 @@ void Client::check(const RunView& view) {
   stage_.coverage.note(Feature::resumed_by_user, last_ && last_->resumable && !has_ended(record.state));
   may_be_resumed_ = false;
   last_ = record;
+  is_at_rest_ = view.at_rest;
+  stage_.coverage.note(Feature::waited_for_workers,
+                       view.waiting && view.waiting->reason.ends_with("it waits for more workers"));
 
   // Collection may have taken a detail that was replaced while the answer waited.
   if (stage_.store.was_collected(record.detail.blob)) return;

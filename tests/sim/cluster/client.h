@@ -35,6 +35,7 @@ class Client {
   bool wants_cancel_ = false;
   bool may_be_cancelled_ = false;
   bool may_be_resumed_ = false;
+  bool is_at_rest_ = false;
   bool done_ = false;
 };
 

@@ -34,7 +34,8 @@ Cluster::Cluster(Stage& stage, int workers, bool tight, std::optional<int> worke
 }
 
 void Cluster::start_worker(Party party) {
-  const std::string machine = fmt::format("m{}", party / workers_per_machine_);
+  const std::string machine =
+      fmt::format("m{}", stage_.machines.empty() ? party / workers_per_machine_ : stage_.machines[party]);
   const uint32_t place = stage_.hears_machines ? party % workers_per_machine_ : 0;
   stage_.contacts.try_emplace(machine, workers_per_machine_);
   stage_.nodes[party] = nodes_.emplace_back(std::make_unique<Node>(stage_, party, machine, place)).get();
@@ -132,6 +133,7 @@ void Cluster::collect() {
 
 void Cluster::check_at_rest() {
   for (const auto& client : clients_) client->check_durable();
+  for (const auto& [id, record] : stage_.etcd.runs) audit_moves(stage_, record);
   for (Node* node : stage_.nodes) {
     expect(node->parts().empty(), "free: worker {} keeps an attempt", node->party());
     expect(!node->holds_copies(), "free: worker {} keeps a checkpoint", node->party());
@@ -143,11 +145,13 @@ void Cluster::check_at_rest() {
   while (!answer && stage_.world.now() < deadline) stage_.world.step();
   expect(answer && *answer, "hang: the scheduler doesn't answer");
   const auto& workers = std::get<std::vector<WorkerView>>(**answer);
-  const size_t idle = std::ranges::count(workers, "idle", &WorkerView::state);
+  const size_t idle = std::ranges::count(workers, "idle", &WorkerView::state) +
+                      std::ranges::count(workers, "drained", &WorkerView::state);
   expect(idle == stage_.nodes.size(), "free: {} of {} workers are idle", idle, stage_.nodes.size());
 }
 
 void Cluster::cut(Party from, Party to, Duration lasting) {
+  stage_.upheavals.insert({stage_.world.now(), stage_.world.now() + lasting});
   stage_.world.after(lasting, [this, entry = stage_.cuts.emplace(from, to)] { stage_.cuts.erase(entry); });
 }
 
@@ -176,6 +180,7 @@ void Cluster::inflict(Feature fault, Party victim, Party other, Duration lasting
   stage_.write(fmt::format("{} (worker {}, other {}, {:.1f} s)", kFeatureNames[static_cast<size_t>(fault)], victim,
                            other, to_seconds(lasting)));
   stage_.coverage.note(fault, !done());
+  stage_.upheavals.insert({stage_.world.now(), stage_.world.now() + lasting});
   Node& node = *stage_.nodes[victim];
   const bool coin = stage_.random.chance(0.5);
   switch (fault) {
@@ -210,8 +215,19 @@ void Cluster::inflict(Feature fault, Party victim, Party other, Duration lasting
 
 void Cluster::give_notice(Party victim, Duration lasting) {
   Node& node = *stage_.nodes[victim];
+  stage_.coverage.note(Feature::notice_given);
+  stage_.upheavals.insert(stage_.world.now());
   node.after(20ms, [=, this, &node] {
     node.may_leave() ? inflict(Feature::worker_crash, victim, 0, lasting) : give_notice(victim, lasting);
+  });
+}
+
+void Cluster::drain(const std::string& machine, bool drained) {
+  stage_.write(fmt::format("{} is {}", machine, drained ? "drained" : "put back"));
+  stage_.upheavals.insert(stage_.world.now());
+  drained_[machine] = drained;
+  stage_.terms.back()->call({{.admin = true}, call::Drain{machine, drained}}, [=, this](std::optional<Reply> reply) {
+    if (!reply) stage_.world.after(1s, [=, this] { drain(machine, drained_[machine]); });
   });
 }
 

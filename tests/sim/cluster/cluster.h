@@ -25,6 +25,7 @@ class Cluster {
 
   /// Tells a worker to stop. It is away for so long once it has.
   void give_notice(Party victim, Duration lasting);
+  void drain(const std::string& machine, bool drained = true);
 
   /// Lets schedulers hand over. One that does so with no cause breaks a rule.
   void post_lookouts();
@@ -51,6 +52,7 @@ class Cluster {
   const int workers_per_machine_;
   std::optional<Lookouts> lookouts_;
   size_t handovers_ = 0;
+  std::map<std::string, bool> drained_;  ///< What the operator last wanted.
   std::array<std::optional<Instant>, kCoordinatorCount> stranded_until_;
   std::vector<std::unique_ptr<Node>> nodes_;
   std::vector<std::unique_ptr<Term>> terms_;

@@ -204,6 +204,30 @@ Job snapshots_job(Random& random) {
   return job;
 }
 
+Job shuffling_job(Random& random) {
+  constexpr int64_t kSize = 24;
+  const Type type{DType::float64, {kSize}}, places_type{DType::int64, {kSize}};
+  std::array<double, kSize> data{};
+  std::array<int64_t, kSize> places{};
+  for (double& element : data) element = random.fraction();
+  for (int64_t& place : places) place = random.below(kSize);
+  GraphBuilder builder;
+  const auto integer = [&](int64_t value) { return builder.scalar(value); };
+  const auto divided = [&](NodeId array) { return builder.op(Op::shard, {array}, {0}); };
+  const Values state =
+      builder.begin_loop({integer(0), divided(builder.input("u", type)), divided(builder.input("at", places_type))});
+  builder.begin_body(builder.op(Op::less, {state[0], integer(60)}));
+  const NodeId at = divided(builder.op(Op::mod, {builder.op(Op::add, {state[2], state[0]}), integer(kSize)}));
+  const NodeId next = builder.op(Op::sin, {divided(builder.op(Op::take, {divided(state[1]), at}, {0}))});
+  builder.output("u", builder.end_loop({builder.op(Op::add, {state[0], integer(1)}), next, at})[1]);
+  Job job{.program = {.graph = prune(builder.finish())}, .task_time = std::chrono::milliseconds(150)};
+  job.program.inputs["u"] = {type, Bytes(reinterpret_cast<const char*>(data.data()), sizeof data)};
+  job.program.inputs["at"] = {places_type, Bytes(reinterpret_cast<const char*>(places.data()), sizeof places)};
+  job.options = {.workers = partition::kMaxWorkers, .checkpoint_every = 0.3};
+  job.truth = find_truth(job.program, UINT64_MAX).value();
+  return job;
+}
+
 Job overtaking_job() {
   GraphBuilder builder;
   const Type type{DType::float64, {1000}};

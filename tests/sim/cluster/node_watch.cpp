@@ -10,6 +10,7 @@ using namespace protocol;
 void Node::watch_loans(const plan::WorkerPlan& plan, const StartAttempt& order) {
   const auto& loans = stage_.loans[{order.attempt, plan.rank}];
   expect(loans.size() + 1 == order.team, "loan: a team of {} has {} lenders", order.team, loans.size());
+  stage_.coverage.note(Feature::shrunk_team, order.team < plan.team);
   uint64_t bytes = order.charter.memory_bytes;
   for (const auto& [lender, lent] : loans) {
     expect(lender->machine() == machine(), "loan: worker {} lends to another machine", lender->party());

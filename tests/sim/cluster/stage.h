@@ -37,6 +37,14 @@ struct Etcd {
   Duration latency = 4ms;
 };
 
+/// Who was told to run an attempt.
+struct Crew {
+  Instant began, ended;
+  std::set<std::pair<store::Digest, const Node*>> parts;  ///< With the lenders'.
+  std::set<uint32_t> team_sizes;
+  bool has_rounds = false;
+};
+
 struct Stage {
   Stage(uint64_t number, Coverage& seen) : seed(number), world(seed), coverage(seen) {}
 
@@ -74,6 +82,12 @@ struct Stage {
   worker::Limits limits;
   std::optional<uint64_t> log_backlog_bytes;  ///< In place of what schedulers allow.
   std::vector<std::string> racks;             ///< By worker, if they name any.
+  std::vector<int> machines;                  ///< By worker, if they differ in size.
+  /// What plans take beyond their own needs: the first among all their ranks, and the second in each.
+  uint64_t divided_bytes = 0, undivided_bytes = 0;
+  bool users_await_rest = false;  ///< Before they resume a run.
+  std::set<Instant> upheavals;    ///< When a fault or a drain begins or ends.
+  std::map<protocol::AttemptId, Crew> crews;
   std::string slow_machine;
   bool work_divides = false;  ///< A timed job is as many times quicker as it has workers, and is predicted to be.
   uint64_t stops = 0;         ///< How often a worker was asked for a last checkpoint.
@@ -92,6 +106,7 @@ struct Stage {
   std::map<coordinator::RunId, std::vector<coordinator::Checkpoint>> saved_when_queued;
   std::optional<Party> spreading;                   ///< The last worker that began to spread a copy.
   std::map<store::Digest, store::Digest> meanings;  ///< By graph.
+  std::set<store::Digest> parts_with_rounds;
   std::string diary;
 };
 

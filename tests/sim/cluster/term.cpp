@@ -21,6 +21,27 @@ Changes first_part_of(Changes changes, Random& random) {
   return {.runs = std::move(changes.runs)};
 }
 
+void note_part(Stage& stage, const protocol::StartAttempt& order, const Node& node) {
+  Crew& crew = stage.crews[order.attempt.whole()];
+  crew.began = stage.world.now();
+  crew.parts.emplace(order.plan_key, &node);
+  crew.team_sizes.insert(order.team);
+  crew.has_rounds = stage.parts_with_rounds.contains(order.plan_key);
+  stage.coverage.note(Feature::uneven_teams, crew.team_sizes.size() > 1);
+  stage.coverage.note(Feature::guest_rank, order.attempt.berth > 0);
+  const auto last = stage.crews.find({order.attempt.run, order.attempt.number - 1});
+  if (last != stage.crews.end() && !order.resumes.empty() && last->second.has_rounds != crew.has_rounds)
+    stage.coverage.note(crew.has_rounds ? Feature::rounds_gained : Feature::rounds_lost);
+}
+
+/// The programs are too small to fill a worker.
+void add_ballast(const Stage& stage, CompiledPlan& plan) {
+  if (stage.divided_bytes + stage.undivided_bytes == 0) return;
+  for (RankPlan& rank : plan.ranks)
+    rank.memory_bytes += stage.divided_bytes * rank.team / plan.width() + stage.undivided_bytes;
+  plan.placement.chosen.prediction.memory_bytes = plan.most_memory_bytes();
+}
+
 }  // namespace
 
 Term::Term(Stage& stage, const Policy& policy, int coordinator_id)
@@ -102,10 +123,16 @@ void Term::call(Request request, Respond respond) {
 void Term::send(ChannelId id, protocol::ToWorker message) {
   if (auto* order = std::get_if<protocol::StartAttempt>(&message)) {
     audit_start(stage_, epoch_, *order);
+    note_part(stage_, *order, *channels_[id - 1]->node);
     order->log_backlog_bytes = stage_.log_backlog_bytes.value_or(order->log_backlog_bytes);
   }
-  if (const auto* order = std::get_if<protocol::Lend>(&message))
+  if (const auto* order = std::get_if<protocol::Lend>(&message)) {
     stage_.loans[{order->attempt, order->charter.rank}][channels_[id - 1]->node] = order->charter.memory_bytes;
+    stage_.crews[order->attempt].parts.emplace(order->plan_key, channels_[id - 1]->node);
+    stage_.coverage.note(Feature::lent);
+  }
+  if (const auto* order = std::get_if<protocol::EndAttempt>(&message))
+    stage_.crews[order->attempt.whole()].ended = stage_.world.now();
   if (!open_.contains(id)) return;
   Channel& channel = *channels_[id - 1];
   channel.down->send([&channel, message = std::move(message)] { channel.node->receive(channel, message); });
@@ -209,6 +236,10 @@ void Term::compile(Source source, partition::Target target, Requester requester,
     if (stage_.work_divides) {
       partition::Prediction& time = plan.placement.chosen.prediction;
       time.iteration = time.executing = time.busiest = 1.0 / static_cast<double>(target.machines.size());
+    }
+    add_ballast(stage_, plan);
+    for (const RankPlan& rank : plan.ranks) {
+      if (plan.saved_loops() < plan.loops.size()) stage_.parts_with_rounds.insert(rank.key);
     }
     stage_.compiled.push_back(target);
     using Answer = Result<CompiledPlan>;

@@ -29,6 +29,8 @@ constexpr uint64_t kFirstWithRacks = kFirstWithTeams - 1'000'000;
 constexpr uint64_t kFirstWithKeptPlans = 7'000'000'000;
 /// From here on, workers are long without a scheduler, or are told to stop without one.
 constexpr uint64_t kFirstWithAbsence = 8'000'000'000;
+/// From here on, machines differ in size, memory is tight, and runs are drained or narrowed.
+constexpr uint64_t kFirstWithReshuffles = 9'000'000'000;
 
 Duration recovery_limit(Feature fault) {
   if (fault == worker_crash) return 1s;
@@ -44,7 +46,9 @@ class Trial {
 
   Outcome run() && {
     try {
-      if (seed_ >= kFirstWithAbsence) {
+      if (seed_ >= kFirstWithReshuffles) {
+        seed_ % 20 == 0 ? narrowing() : seed_ % 20 == 1 ? retries_in_elections() : reshuffling();
+      } else if (seed_ >= kFirstWithAbsence) {
         seed_ % 2 == 0 ? long_absence() : notice_in_an_election();
       } else if (seed_ >= kFirstWithKeptPlans) {
         with_kept_plans();
@@ -108,6 +112,9 @@ class Trial {
       expect(stage_.world.now() < deadline, "hang: a run doesn't end");
     }
     pass(15s);
+    while (seed_ >= kFirstWithReshuffles &&
+           stage_.upheavals.upper_bound(stage_.world.now() - 15s) != stage_.upheavals.end())
+      pass(1s);
     cluster.check_at_rest();
   }
 
@@ -227,6 +234,118 @@ class Trial {
     const coordinator::RunRecord& record = stage_.etcd.runs.at(1);
     expect(!has_notice || (record.failures.empty() && job.redone.size() <= kMostRedoneAMove * record.moves.size()),
            "move: with notice, {} iterations are done twice", job.redone.size());
+  }
+
+  /// Gives the size of each. The run fits on the first one at least, or else on all together.
+  std::vector<int> draw_uneven_machines() {
+    std::vector<int> sizes(random_.between(2, 4));
+    for (int& size : sizes) size = random_.between(1, 3);
+    std::ranges::sort(sizes, std::greater{});
+    for (int machine = 0; const int size : sizes) stage_.machines.insert(stage_.machines.end(), size, machine++);
+    stage_.team = random_.between(1, 3);
+    const uint64_t nearly_all = stage_.worker_memory_bytes / 10 * 9;
+    if (random_.chance(0.4)) {
+      stage_.undivided_bytes = nearly_all * (std::cmp_less(stage_.team, sizes[0]) ? 1 : sizes[0]);
+    } else if (random_.chance(0.6)) {
+      stage_.divided_bytes = nearly_all * random_.between(1, std::min<int64_t>(3, std::ssize(stage_.machines)));
+    }
+    return sizes;
+  }
+
+  /// Machines are drained, stopped, lost and put back. Drains alone are never undone, and must strand no run.
+  void reshuffling() {
+    const std::vector<int> sizes = draw_uneven_machines();
+    stage_.round_trip_us = random_.among({0, 200});
+    stage_.work_divides = random_.chance(0.5);
+    stage_.users_await_rest = true;
+    Cluster cluster(stage_, std::ssize(stage_.machines));
+    for (int64_t jobs = random_.among({1, 1, 2}); jobs > 0; --jobs) {
+      Job job = random_.chance(0.3) ? shuffling_job(random_) : long_job(random_);
+      if (random_.chance(0.3)) job.options.workers.reset();
+      cluster.submit(std::move(job), 3s);
+    }
+    pass(6s);
+    stage_.time_for_a_new_plan = random_.among<Duration>({0s, 0s, 3s});
+    const bool only_drains = stage_.jobs.size() == 1 && random_.chance(0.5);
+    for (int64_t changes = random_.between(1, 5); changes > 0; --changes) {
+      const int machine = random_.below(sizes.size());
+      only_drains ? drain_for_good(cluster, machine, sizes) : disturb(cluster, machine);
+      pass(up_to(random_.among<Duration>({300ms, 3s, 10s})));
+    }
+    finish(cluster);
+    expect(!only_drains || stage_.etcd.runs.at(1).strikes == 0, "drain: it counts against the run");
+  }
+
+  void drain_for_good(Cluster& cluster, int machine, const std::vector<int>& sizes) {
+    const std::string name = fmt::format("m{}", machine);
+    cluster.drain(name);
+    if (random_.chance(0.5)) return;
+    pass(25s);
+    const bool stays = std::ranges::any_of(
+        stage_.nodes, [&](Node* node) { return node->machine() == name && (node->lends() || !node->parts().empty()); });
+    outcome_.coverage.note(stays ? stayed_drained : drained, !cluster.done());
+    const uint64_t bytes = stage_.divided_bytes + stage_.undivided_bytes;
+    for (size_t other = 0; other < sizes.size(); ++other) {
+      const uint64_t together =
+          stage_.divided_bytes > 0 || std::cmp_less_equal(sizes[other], stage_.team) ? sizes[other] : 1;
+      const bool is_free = !stage_.etcd.cluster.drained.contains(fmt::format("m{}", other));
+      expect(!stays || !is_free || bytes >= together * stage_.worker_memory_bytes,
+             "drain: the run stays on {}, though m{} has room", name, other);
+    }
+  }
+
+  void disturb(Cluster& cluster, int machine) {
+    const Duration lasting = up_to(random_.among<Duration>({1s, 10s, 40s}));
+    const Feature change = random_.among(
+        {drained, drained, notice_given, worker_crash, worker_crash, worker_pause, scheduler_crash, cancel_asked});
+    const std::string name = fmt::format("m{}", machine);
+    if (change == scheduler_crash || change == cancel_asked) return cluster.inflict(change, 0, 0, lasting);
+    if (change == drained) {
+      cluster.drain(name);
+      return stage_.world.after(lasting, [&cluster, name] { cluster.drain(name, false); });
+    }
+    const bool strikes_all = random_.chance(0.6);
+    for (const Node* node : std::vector(stage_.nodes)) {
+      if (node->machine() != name || !(strikes_all || random_.chance(0.5))) continue;
+      change == notice_given ? cluster.give_notice(node->party(), lasting)
+                             : cluster.inflict(change, node->party(), 0, lasting);
+    }
+  }
+
+  /// A run that asked for every machine does without a slow one.
+  void narrowing() {
+    stage_.round_trip_us = 0;
+    stage_.work_divides = true;
+    Cluster cluster(stage_, 3, /*tight=*/true);
+    cluster.submit(long_job(random_), 3s);
+    pass(8s);
+    stage_.slow_machine = fmt::format("m{}", random_.below(3));
+    const Job& job = stage_.jobs[0];
+    const int64_t done = std::ssize(job.first_done);
+    pass(15s);
+    const coordinator::RunRecord& record = stage_.etcd.runs.at(1);
+    const bool is_unhindered = (std::ssize(job.first_done) - done) * job.iteration_time / 3 > 12s;
+    if (record.attempts == 1 && (is_unhindered || cluster.done()))
+      return finish(cluster);  // It may have only a counter.
+    expect(record.attempts == 2 && record.workers == 2, "move: attempt {} has {} workers", record.attempts,
+           record.workers);
+    for (const auto& [key, node] : stage_.crews.at({1, 2}).parts)
+      expect(node->machine() != stage_.slow_machine, "move: the run is on the slow machine");
+    outcome_.coverage.note(narrowed);
+    finish(cluster);
+  }
+
+  /// Schedulers die between a write and its answer.
+  void retries_in_elections() {
+    Cluster cluster(stage_, 1);
+    cluster.add_scribe(20);
+    for (int64_t faults = random_.between(1, 4); faults > 0; --faults) {
+      const size_t written = stage_.etcd.registers["key0"].values.size();
+      while (stage_.etcd.registers["key0"].values.size() == written && !cluster.done()) stage_.world.step();
+      cluster.inflict(scheduler_crash, 0, 0, up_to(2s));
+      outcome_.coverage.note(answer_outlived_term, !cluster.done());
+    }
+    finish(cluster);
   }
 
   /// The workers give up their attempt, but none of their copies.
@@ -657,6 +776,7 @@ class Trial {
     for (Party party = 0; party < std::ssize(stage_.racks); ++party) {
       if (stage_.racks[party] == rack) cluster.inflict(worker_crash, party, 0, 12s);
     }
+    outcome_.coverage.note(rack_lost);
     finish(cluster);
     check_rework(stage_.jobs[0], worker_crash, struck);
   }
@@ -806,5 +926,17 @@ class Trial {
 }  // namespace
 
 Outcome run_trial(uint64_t seed) { return Trial(seed).run(); }
+
+bool is_expected(Feature feature, uint64_t seed) {
+  const auto among = [&](std::initializer_list<Feature> features) { return std::ranges::count(features, feature) > 0; };
+  if (seed >= kFirstWithReshuffles)
+    return feature >= uneven_teams || among({shrunk_team, notice_given, resumed_by_user});
+  if (seed >= kFirstWithAbsence) return among({let_go, notice_given, adopted, restarted_quick});
+  if (seed >= kFirstWithKeptPlans) return among({shrunk_team, guest_rank, notice_given, adopted_resumed});
+  if (seed >= kFirstWithTeams) return feature <= etcd_fails || among({lent, adopted, restarted_quick, saved_on_cancel});
+  if (seed >= kFirstWithRacks) return among({rack_lost, struck_while_spreading, restarted_quick});
+  if (seed >= kFirstRefusal) return among({piece_not_saved, cancelled, adopted, restarted_quick});
+  return feature < lent;
+}
 
 }  // namespace loomsplit::sim::cluster

@@ -15,6 +15,8 @@
 // - recovery: in a drill, the run iterates again within the time that docs/operators/faults.md gives.
 // - flap: a scheduler hands over only if it is cut off, and one cut causes one handover.
 // - move: a long run makes way within 5 s, at a durable checkpoint, or widens or leaves a slow machine within 15 s.
+//   Unless something else changes meanwhile, no move leads back to the same plan on the same workers.
+// - drain: a drain neither fails nor stops a run, and frees its machine if another has the room.
 // - undone: in a drill, the iterations from before the fault that are done twice take at most 1.5 intervals for each
 //   level, or are a single one.
 // - rework: with those after the fault, they take at most one iteration more. Where an iteration takes longer than an
@@ -27,5 +29,7 @@ namespace loomsplit::sim::cluster {
 
 /// One cluster around the real scheduler: a storm of overlapping faults, or a drill that times the recovery from one.
 Outcome run_trial(uint64_t seed);
+/// Whether a few hundred seeds of that one's range should have the feature. The first range takes thousands.
+bool is_expected(Feature feature, uint64_t seed);
 
 }  // namespace loomsplit::sim::cluster

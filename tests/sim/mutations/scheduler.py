@@ -1,6 +1,6 @@
 """Mutants of the scheduler."""
 
-from .mutant import WITH_ABSENCE, WITH_KEPT_PLANS, WITH_RACKS, WITH_TEAMS, Mutant
+from .mutant import WITH_ABSENCE, WITH_KEPT_PLANS, WITH_RACKS, WITH_RESHUFFLES, WITH_TEAMS, Mutant
 
 SCHEDULER = "coordinator/scheduler/"
 ADOPTION = SCHEDULER + "adoption.cpp"
@@ -84,6 +84,8 @@ BY_PROMISE = {
     "ends_rightly": [
         Mutant("excuse_no_suspect", SCHEDULER + "run.cpp", {
             "if (context_.suspects.": "if (false && context_.suspects."}, "cluster"),
+        Mutant("forget_absent_workers", SCHEDULER + "run_starts.cpp", {
+            "placement.usable() < context_.pool.all().size()": "false"}, "cluster", seed=WITH_RESHUFFLES),
         Mutant("first_heard_failure_wins", SCHEDULER + "attempt.cpp", {
             "fault_ && fault_->moment <= fault.moment": "fault_"}, "cluster"),
         Mutant("fail_at_once", SCHEDULER + "attempt.cpp", {" || frontier_ <= fault_->moment": ""}, "cluster"),
@@ -122,8 +124,7 @@ BY_PROMISE = {
         Mutant("forget_answers", SCHEDULER + "scheduler_requests.cpp", {
             "ledger.find(ticket.id)": "ledger.find({})"}, "cluster"),
         Mutant("lose_answers_in_election", SCHEDULER + "ledger.cpp", {
-            "for (RequestRecord& record : records) insert(std::move(record));": ""},
-            unit=("coordinator_test", "Requests*")),
+            "for (RequestRecord& record : records) insert(std::move(record));": ""}, "cluster", seed=WITH_RESHUFFLES),
         Mutant("ignore_keys", SCHEDULER + "scheduler_calls.cpp", {"find(user, submission.key)": "find(0)"}, "cluster"),
     ],
     "never_late": [
@@ -164,7 +165,13 @@ BY_PROMISE = {
         Mutant("set_aside_until_election", SCHEDULER + "run_adoption.cpp", {
             "return wait_again();": "return;"}, "cluster", seed=201),
         Mutant("move_to_slow_machine", SCHEDULER + "placement.cpp", {
-            "std::ceil(worker->slowdown - 1)": "0"}, unit=("coordinator_test", "Moves.*")),
+            "std::ceil(worker->slowdown - 1)": "0"}, "cluster", seed=WITH_RESHUFFLES),
+        Mutant("return_to_an_outgrown_plan", SCHEDULER + "stint.cpp", {
+            "planner_.kept_lineup(": "planner_.comeback.lineup(", ", /*bears_strain=*/false": "",
+        }, unit=("coordinator_test", "Moves.ARunThatANewMachine*")),
+        Mutant("drain_to_nowhere", SCHEDULER + "run_drains.cpp", {
+            "sound(context_.pool, context_.pool.sound(context_.now(), id_)":
+            "sound(context_.pool, context_.pool.ordered()"}, "cluster", seed=WITH_RESHUFFLES),
         Mutant("keep_ranks_on_slow_machine", SCHEDULER + "lineup.cpp", {
             " * worker.slowdown": ""}, "cluster", seed=105),
     ],

@@ -122,14 +122,13 @@ std::optional<Offer> Stint::best_offer(Placement& placement) {
   return offer;
 }
 
-/// An offer counts on the quickest and least busy workers, which may lack the room, or the size for its teams. The
-/// restart would then come back to where the run is.
+/// An offer counts on the quickest and least busy workers, which may lack the room, or the size for its teams. Its
+/// memory may be only an estimate. The restart would then come back to where the run is.
 bool Stint::can_have(const Offer& offer, const Placement& placement) {
   std::vector<Worker*> workers = placement.largest_first();
   std::erase_if(workers, [&](const Worker* worker) {
     return worker->slowdown > offer.slowdown || worker->load() - worker->assignments.count(record().id) > offer.sharers;
   });
-  if (workers.size() == placement.usable()) return true;
   const Placement as_offered(context_.pool, std::move(workers), context_.policy);
   if (!as_offered.in_the_way(offer.demand, {{record().id, 0}})) return false;
   const auto [lineup, missing] = planner_.prospect(as_offered, offer.demand.width, Counting::free_memory);

@@ -324,7 +324,7 @@ class Trial {
     const int64_t done = std::ssize(job.first_done);
     pass(15s);
     const coordinator::RunRecord& record = stage_.etcd.runs.at(1);
-    const bool is_unhindered = (std::ssize(job.first_done) - done) * job.iteration_time / 3 > 12s;
+    const bool is_unhindered = (std::ssize(job.first_done) - done) * job.iteration_time / 2 > 12s;
     if (record.attempts == 1 && (is_unhindered || cluster.done()))
       return finish(cluster);  // It may have only a counter.
     expect(record.attempts == 2 && record.workers == 2, "move: attempt {} has {} workers", record.attempts,

@@ -12,4 +12,4 @@
 - **Options that lost.** A higher price yields for only 60 s. Wrapping each map in a loop of one iteration would order it, but not stop it from taking the one place for a long block from earlier work. Waiting for the global frontier would cost a round trip to the scheduler for each map. Cutting off later pieces of every failed call would leave a shared scatter's mail half written.
 - **Tests.** `tests/cluster/test_endless_maps.py`, with random programs and idle workers after each end; `test_maps_that_wait_for_their_turns` in the simulator; `Watchdog.GivesUpOnAKernelThatOutlivesItsAttempt`.
 - **Cost.** Each map that loops starts a thread, and a worker's iterations no longer overlap across it. On busy cores, an iteration with a map of 100 rows took at best 69 µs, for 23; with 100,000 rows it was level. On two crowded cores a tester found tiny maps 9 to 27 times as slow. `kernels` has changed, so clients of 0.4.0 must be upgraded to submit.
-- **Open.** A drain, and setting aside, wait for a fresh checkpoint, which such a run never takes: drain_never_frees_a_worker_from_a_map.py and stuck_maps_are_never_set_aside.py.
+- **Drains and turns** came later: see drain_never_frees_a_worker_from_a_map.md.

@@ -85,9 +85,9 @@ struct Stage {
   std::vector<int> machines;                  ///< By worker, if they differ in size.
   /// What plans take beyond their own needs: the first among all their ranks, and the second in each.
   uint64_t divided_bytes = 0, undivided_bytes = 0;
-  std::optional<uint64_t> spare_bytes;  ///< In place of a target's. With few, small exchanges take rounds.
-  bool users_await_rest = false;        ///< Before they resume a run.
-  std::set<Instant> upheavals;          ///< When a fault or a drain begins or ends.
+  bool favours_rounds = false;    ///< Even small arrays are exchanged in them.
+  bool users_await_rest = false;  ///< Before they resume a run.
+  std::set<Instant> upheavals;    ///< When a fault or a drain begins or ends.
   std::map<protocol::AttemptId, Crew> crews;
   std::string slow_machine;
   bool work_divides = false;  ///< A timed job is as many times quicker as it has workers, and is predicted to be.

@@ -228,11 +228,14 @@ void Term::compile(Source source, partition::Target target, Requester requester,
     // These plans are all small, so for some graphs they count as large.
     const bool through_store = source.graph.chunks.at(0).digest[0] % 3 == 0;
     partition::Target cramped = target;
-    cramped.spare_bytes = stage_.spare_bytes.value_or(target.spare_bytes);
+    if (stage_.favours_rounds) {
+      cramped.spare_bytes = 0;
+      cramped.between_machines = {.latency_us = 0.01, .byte_ns = 100};
+    }
     CompiledPlan plan = compile_graph(
         prune(load_graph(stage_.store.read(source.graph))), source.graph, indices, cramped,
         [&](ByteView annex) { return stage_.store.put(annex); }, through_store ? 0 : kMostSentPlanBytes);
-    plan.target.spare_bytes = target.spare_bytes;
+    plan.target = target;
     const store::Digest graph = store::digest_of(stage_.store.read(source.graph));
     if (stage_.meanings.try_emplace(graph, plan.meaning).first->second != plan.meaning)
       stage_.world.after(0s, [] { throw Violation("checkpoint: two plans of one graph have different meanings"); });

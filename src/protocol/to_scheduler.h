@@ -87,8 +87,9 @@ struct AttemptPulse {
   Duration age{};  ///< As in `Span`.
   Stages stages;
   Duration in_map{};  ///< For how long it has been in one map that may not end.
+  Duration longest_map{};  ///< Of those that have.
 
-  void serialize(auto& archive) { archive(attempt, working, stats, effort, age, stages, in_map); }
+  void serialize(auto& archive) { archive(attempt, working, stats, effort, age, stages, in_map, longest_map); }
 };
 
 struct WorkerHeartbeat {

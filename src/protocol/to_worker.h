@@ -149,8 +149,9 @@ struct LeaveRoom {
 /// That process has gone silent, and keeps memory that this worker lent it. `HeadGone` answers, if it has ended.
 struct KillHead {
   int32_t pid = 0;
+  bool only_if_paused = true;  ///< One that runs may be about to join again, as a cut heals.
 
-  void serialize(auto& archive) { archive(pid); }
+  void serialize(auto& archive) { archive(pid, only_if_paused); }
 };
 
 /// The attempt is now this scheduler's. The worker repeats all that may not have been saved, and then reports as usual.

@@ -183,7 +183,7 @@ protocol::AttemptPulse Attempt::pulse() const {
           effort_.read(now),
           age(),
           effort_.stages(began_, now),
-          now - map_began_.value_or(now)};
+          now - map_began_.value_or(now), longest_map_};
 }
 
 void Attempt::tell_if_iterating_again() {
@@ -222,6 +222,7 @@ void Attempt::run(Duration budget) {
 
 void Attempt::note_map(bool is_in_one) {
   const std::lock_guard lock(stats_mutex_);
+  if (map_began_) longest_map_ = std::max(longest_map_, host_.now() - *map_began_);
   map_began_ = is_in_one ? std::optional(host_.now()) : std::nullopt;
 }
 

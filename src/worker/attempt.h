@@ -185,9 +185,10 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   std::optional<plan::Moment> failure_;  ///< The earliest that is known, here or elsewhere.
   plan::Moment frontier_;                ///< The last that was sent.
   const Instant began_ = host_.now();
-  Instant paused_at_;  ///< This and the next two change under `stats_mutex_`.
+  Instant paused_at_;  ///< This and the next three change under `stats_mutex_`.
   Duration paused_for_{};
   std::optional<Instant> map_began_;  ///< See `AttemptPulse::in_map`.
+  Duration longest_map_{};
   Instant frontier_due_;
 
   std::shared_ptr<AttemptHost> attempt_host_;  ///< Last, since it calls into the rest.

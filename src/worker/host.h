@@ -91,7 +91,7 @@ class Host {
   /// Caches leave so much to a neighbour, for as long as the result lasts.
   virtual std::shared_ptr<void> lend_memory(uint64_t bytes) = 0;
   /// See `kill_sibling`.
-  virtual bool kill_neighbour(int32_t /*pid*/) { return false; }
+  virtual bool kill_neighbour(const protocol::KillHead& /*order*/) { return false; }
 
   /// One at a time, in order. They may wait for the compute thread, so heartbeats must not wait for them.
   virtual void in_turn(Job job) = 0;

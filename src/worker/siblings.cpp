@@ -10,7 +10,7 @@
 
 namespace loomsplit::worker {
 
-bool kill_sibling(pid_t pid) {
+bool kill_sibling(pid_t pid, bool only_if_paused) {
   if (pid <= 1 || pid == getpid()) return false;
   std::string line;
   if (!std::getline(std::ifstream(fmt::format("/proc/{}/stat", pid)), line)) return kill(pid, 0) != 0 && errno == ESRCH;
@@ -18,7 +18,7 @@ bool kill_sibling(pid_t pid) {
   pid_t parent = 0;
   std::istringstream(line.substr(line.rfind(')') + 1)) >> state >> parent;
   if (parent != getppid()) return true;
-  kill(pid, SIGKILL);
+  if (state == 'T' || state == 't' || !only_if_paused) kill(pid, SIGKILL);
   return state == 'Z';  // Its parent may be paused too.
 }
 

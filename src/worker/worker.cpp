@@ -91,7 +91,7 @@ void Worker::obey(const protocol::LeaveRoom& order, const Scheduler& /*scheduler
 }
 
 void Worker::obey(const protocol::KillHead& order, const Scheduler& scheduler) {
-  if (host_.kill_neighbour(order.pid)) scheduler->send(protocol::HeadGone{order.pid});
+  if (host_.kill_neighbour(order)) scheduler->send(protocol::HeadGone{order.pid});
 }
 
 void Worker::obey(const protocol::Welcome& welcome, const Scheduler& scheduler) {

@@ -305,7 +305,7 @@ void Attempt::pulse(plan::Rank rank, const protocol::AttemptPulse& pulse) {
   member.watch.note_pulse(pulse.working, pulse.stats.tasks, age().value_or(Duration{}));
   member.effort.update(pulse.effort);
   member.stages = pulse.stages;
-  if (pulse.in_map < member.in_map) longest_map_ = std::max(longest_map_, member.in_map);
+  longest_map_ = std::max(longest_map_, pulse.longest_map);
   member.in_map = pulse.in_map;
   for (Worker* worker : member.team) worker->assignments.at(id_.run).computing = member.effort.recent_share();
 }

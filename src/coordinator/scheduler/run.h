@@ -156,6 +156,11 @@ class Run {
   /// It goes back into its user's queue, if a checkpoint comes in time and can be saved.
   void set_aside(std::string reason) { move(phase::Stop::Purpose::set_aside, std::move(reason)); }
 
+  /// Whether a map has kept someone waiting for too long, so that the run must leave without a fresh checkpoint.
+  bool is_stuck_in_map(Instant awaited_since) const;
+  /// Its run takes checkpoints, and could come back.
+  bool may_be_set_aside_in_map(Instant awaited_since) const;
+  void cut_map_short(bool set_aside, const std::string& reason);
   /// Gives up the workers, and waits for others.
   void set_back(const Setback& setback);
   void tick();
@@ -341,7 +346,6 @@ class Run {
   void leave_drained();
   bool has_nowhere_to_go() const;
   bool can_checkpoint() const;
-  bool is_stuck_in_map() const;
   void begin_stop(phase::Stop::Purpose purpose, std::string reason, Duration patience);
   void call_off_stop();
   void tend_stop();

@@ -35,17 +35,23 @@ Prospect Run::prospect_elsewhere() const {
 }
 
 void Run::leave_drained() {
-  if (context_.registry.cluster().drained.empty()) return;
-  const auto drained = std::ranges::find_if(crew(), &Worker::drained);
+  const bool has_drains = !context_.registry.cluster().drained.empty();
+  const auto drained = has_drains ? std::ranges::find_if(crew(), &Worker::drained) : crew().end();
+  if (auto* working = in<phase::Working>()) {
+    working->drained_since = drained == crew().end() ? std::nullopt : std::optional(working->drained_since.value_or(context_.now()));
+  }
   if (drained == crew().end() || context_.pool.sound(context_.now(), id_).empty()) return;
   if (in<phase::Compiling>() && (record().attempts == 0 || prospect_elsewhere().lineup)) return wait_again();
-  if (!in<phase::Executing>() || !(can_checkpoint() || is_stuck_in_map()) || may_hear_of_old_checkpoint()) return;
+  if (!is_working() || may_hear_of_old_checkpoint()) return;
+  const bool is_stuck = is_stuck_in_map(in<phase::Working>()->drained_since.value());
+  if (!is_stuck && !(in<phase::Executing>() && can_checkpoint())) return;
   if (context_.now() < in<phase::Working>()->stays_until || planner_->is_trying()) return;
 
   const auto [lineup, missing] = prospect_elsewhere();
   if (missing) return planner_->try_target(*missing, requester(), in_this_phase([this] { leave_drained(); }));
   in<phase::Working>()->stays_until = context_.now() + kLookAgainAfter;
   if (!lineup) return;
+  if (is_stuck) return cut_map_short(/*set_aside=*/false, fmt::format("worker {} was drained", (*drained)->hello.id));
   leave((*drained)->hello.id, "was drained");
   if (auto* stopping = in<phase::Stopping>()) stopping->stop.bytes_elsewhere = lineup->plan->most_memory_bytes();
 }

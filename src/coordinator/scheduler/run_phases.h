@@ -57,6 +57,7 @@ struct Working : Attempting {
   Instant stays_until;                            ///< After a move that was called off, or had nowhere to go.
   std::optional<protocol::LogSaved> log_receipt;  ///< For the workers, once the log that it speaks of is saved.
   std::optional<Instant> hinders_collection_since;
+  std::optional<Instant> drained_since;
   bool has_notice = false;         ///< A worker is stopping, so any checkpoint is better than staying.
   bool has_missed_notice = false;  ///< None came, or none could be saved.
 };

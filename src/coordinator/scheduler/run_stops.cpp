@@ -18,7 +18,8 @@ constexpr int kIterationsAwaited = 3;
 constexpr Duration kMostOvertime = std::chrono::minutes(10);
 /// Outer iterations that took less than this together aren't waited for.
 constexpr Duration kNegligibleRedo = std::chrono::milliseconds(250);
-constexpr Duration kPatienceForAMap = std::chrono::seconds(30);
+constexpr Duration kLeastWaitForAMap = std::chrono::seconds(30);
+constexpr std::string_view kMapWasCutShort = ", and a long map was cut short";
 constexpr Duration kRetryAfter = std::chrono::seconds(30);
 
 /// Before the first has ended, what it had taken so long ago.
@@ -34,15 +35,28 @@ bool Run::can_checkpoint() const {
   return in<phase::Working>() && checkpoints_->is_on() && attempt().plan().users_loops() > 0;
 }
 
-/// So that it must leave without a fresh checkpoint. The map may only be slow, so it gets twice as long each time.
-bool Run::is_stuck_in_map() const {
+/// The map may only be slow. So it gets as long again as it had taken, and twice that after each cut.
+bool Run::is_stuck_in_map(Instant awaited_since) const {
   constexpr uint32_t kMostDoublings = 20;
-  const Duration in_map = attempt().time_in_unusual_map();
-  if (in_map < kPatienceForAMap * (1 << std::min(planner_->maps_cut_short, kMostDoublings))) return false;
-  const double at_risk = work_at_risk(detail_->get(), attempt().age().value_or(in_map), checkpoints_->weakened(),
-                                      attempt().loops_under_way())
-                             .any;
-  return kStintsAMove * to_seconds(in_map) >= at_risk;
+  const auto* stopping = in<phase::Stopping>();
+  if (!is_executing() || is_paused() || (stopping && !stopping->stop.is_voluntary())) return false;
+  const Duration in_map = attempt().time_in_unusual_map(), waited = std::min(in_map, context_.now() - awaited_since);
+  if (waited < kLeastWaitForAMap) return false;
+  const auto was_cut = [](const Move& move) { return move.reason.ends_with(kMapWasCutShort); };
+  const auto cuts = std::max<uint32_t>(planner_->maps_cut_short, std::ranges::count_if(record().moves, was_cut));
+  if (waited < std::clamp(in_map - waited, kLeastWaitForAMap, kMostOvertime) * (1 << std::min(cuts, kMostDoublings))) return false;
+  const WorkAtRisk at_risk = work_at_risk(detail_->get(), attempt().age().value_or(in_map), checkpoints_->weakened(), attempt().loops_under_way());
+  return kStintsAMove * to_seconds(in_map) >= at_risk.any;
+}
+
+bool Run::may_be_set_aside_in_map(Instant awaited_since) const {
+  return is_stuck_in_map(awaited_since) && checkpoints_->is_on() && std::ranges::none_of(crew(), &Worker::is_leaving);
+}
+
+void Run::cut_map_short(bool set_aside, const std::string& reason) {
+  ++planner_->maps_cut_short;
+  planner_->forced_moves.insert(record().attempts);
+  record_move(set_aside, fmt::format("{}{}", reason, kMapWasCutShort));
 }
 
 std::span<Worker* const> Run::crew() const {
@@ -53,10 +67,8 @@ std::span<Worker* const> Run::crew() const {
 Tenure Run::tenure() const {
   Tenure tenure{assigned_at_, stint()};
   if (const auto* executing = in<phase::Executing>()) {
-    const bool can_leave =
-        (can_checkpoint() && executing->stint->has_iterated()) || (checkpoints_->is_on() && is_stuck_in_map());
     // One on a drained machine is still there because it has nowhere else to go, and it could never come back.
-    tenure.may_move = can_leave && context_.now() >= executing->stays_until &&
+    tenure.may_move = can_checkpoint() && executing->stint->has_iterated() && context_.now() >= executing->stays_until &&
                       stint() >= std::max(kShortestStint, kStintsAMove * cost_of_moving()) &&
                       std::ranges::none_of(crew(), &Worker::is_leaving);
   } else if (const auto* stopping = in<phase::Stopping>()) {
@@ -132,14 +144,6 @@ void Run::tend_stop() {
         awaited && !attempt().loops_under_way().goes_on(*awaited)) {
       awaited.reset();
       checkpoints_->want_checkpoints();
-    }
-    const bool is_awaited = stopping->stop.purpose == Purpose::set_aside ||
-                            (stopping->stop.is_voluntary() && std::ranges::any_of(crew(), &Worker::is_leaving));
-    if (is_awaited && is_stuck_in_map()) {
-      if (has_nowhere_to_go()) return call_off_stop();
-      ++planner_->maps_cut_short;
-      in<phase::Stopping>()->stop.reason += ", and a long map was cut short";
-      return finish_stop();
     }
     if (now < stopping->stop.deadline) return;
     if (!stopping->stop.is_voluntary()) return finish_stop();

@@ -32,7 +32,8 @@ Placement::Ranking victims_for(Context& context, const Claim& waiter, const std:
     if (tenure.is_being_set_aside) victims[run->record().id] = std::numeric_limits<double>::infinity();
     const bool has_overtaken_it =
         user == waiter.user && run->record().id > waiter.run && tenure.assigned_at >= waiter.lost_workers_at;
-    if (waiter.stays_put || !tenure.may_move || !(has_overtaken_it || goes_before(context, waiter, user))) continue;
+    const bool may_go = tenure.may_move || run->may_be_set_aside_in_map(waiter.since);
+    if (waiter.stays_put || !may_go || !(has_overtaken_it || goes_before(context, waiter, user))) continue;
     victims[run->record().id] = per_share(context, user, context.slots.held(user));
   }
   return victims;
@@ -68,8 +69,8 @@ const Claim* set_aside_for_one(Context& context, const std::vector<Claim>& waiti
     if (!victims || !may_pass(waiter, !victims->empty())) continue;
     for (Run* run : running) {
       if (!victims->contains(run->record().id) || run->tenure().is_being_set_aside) continue;
-      run->set_aside(run->record().user == waiter.user ? "an earlier run needed the room to restart"
-                                                       : "another user's run needed the room");
+      const std::string reason = run->record().user == waiter.user ? "an earlier run needed the room to restart" : "another user's run needed the room";
+      run->is_stuck_in_map(waiter.since) ? run->cut_map_short(/*set_aside=*/true, reason) : run->set_aside(reason);
     }
     return &waiter;
   }

@@ -5,6 +5,7 @@
 namespace loomsplit::coordinator {
 
 void kill_silent_heads(Context& context, const std::vector<Claim>& restarts, const std::vector<Claim>& queued) {
+  constexpr Duration kToJoinAgain = std::chrono::seconds(10);
   if (context.pool.connected() == context.pool.all().size()) return;
   std::set<const Worker*> doomed;
   for (Worker* lender : context.pool.by_id()) {
@@ -20,8 +21,8 @@ void kill_silent_heads(Context& context, const std::vector<Claim>& restarts, con
         continue;
       doomed.insert(loan.user);
       if (!std::exchange(loan.is_recalled, true))
-        context.host.note(fmt::format("worker {} is killed, since it keeps its team's memory", loan.user->hello.id));
-      context.host.send(lender->channel, protocol::KillHead{loan.user->hello.pid});
+        context.host.note(fmt::format("worker {} keeps its team's memory, so it is killed unless it joins again", loan.user->hello.id));
+      context.host.send(lender->channel, protocol::KillHead{loan.user->hello.pid, context.now() - loan.user->heard < kToJoinAgain});
     }
   }
 }

@@ -29,6 +29,9 @@ void Scribe::hear(const std::optional<Reply>& reply) {
            "lost: write {} of {} is acknowledged as {}, and isn't durable", number_, key_, *answer);
     written.acknowledged = number_;
   }
+  const bool is_refused = reply && std::holds_alternative<Problem>(*reply);
+  expect(!is_refused || !stage_.etcd.registers[key_].values.contains(number_),
+         "once: write {} of {} is refused, and has taken effect", number_, key_);
   stage_.world.after(stage_.world.delay(500ms), [this] { act(); });
 }
 

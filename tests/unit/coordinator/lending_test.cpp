@@ -84,6 +84,9 @@ TEST_F(Lending, ASilentHeadIsKilledIfItsRunNeedsTheLendersMemory) {
   world_.workers[4].beating = false;
   world_.pass(4s);
   EXPECT_THAT(world_.workers[5].killed, ElementsAre(4));
+  EXPECT_TRUE(world_.workers[5].spares_running_heads);
+  world_.pass(10s);
+  EXPECT_FALSE(world_.workers[5].spares_running_heads);
   EXPECT_EQ(world_.record(run).attempts, 1);
   world_.say(5, protocol::HeadGone{4});
   EXPECT_EQ(world_.record(run).attempts, 2);

@@ -60,8 +60,10 @@ class Moves : public ::testing::Test {
     const double done = iterations_[attempt] += in_map > Duration{} ? 0 : 0.1 / iteration;
     for (const size_t i : crew) {
       protocol::AttemptPulse& pulse = world.workers[i].pulses[attempt];
+      const Duration longest_map = std::max(pulse.longest_map, in_map < pulse.in_map ? pulse.in_map : Duration{});
       pulse = {attempt, true, {.loops = {{loop_under_way, 0, static_cast<uint64_t>(done)}}}, pulse.effort};
       pulse.in_map = in_map;
+      pulse.longest_map = longest_map;
       pulse.effort.elapsed += 0.1;
       pulse.effort.computing += 0.1 * (0.1 / width * slowdown[i]) / iteration;
     }

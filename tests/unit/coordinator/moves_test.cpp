@@ -391,6 +391,22 @@ TEST_F(Moves, ARunInALongMapIsSetAsideButGetsTwiceAsLongEachTime) {
   }
 }
 
+TEST_F(Moves, AMapGetsAsLongAgainOnceSomeoneWaitsButAtMostTenMinutes) {
+  for (const bool is_drained : {true, false}) {
+    for (const Duration age : {2min, 59min}) {
+      World& world = start(2, exclusive());
+      const RunId run = world.submit();
+      map_takes[run] = Duration::max();
+      work(age);
+      is_drained ? void(world.ask(call::Drain{"m0"})) : void(world.submit({.user = "bob"}));
+      work(std::min<Duration>(age, 10min) - 1s);
+      EXPECT_THAT(world.record(run).moves, IsEmpty());
+      work(12s);
+      EXPECT_THAT(world.record(run).moves, SizeIs(1));
+    }
+  }
+}
+
 TEST_F(Moves, ASmallRunCostsItsUserNoTurns) {
   World& world = start(4);
   const Job large{.devices = 4, .bytes = 3 * kWorkerMemory};

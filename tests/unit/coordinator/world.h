@@ -60,6 +60,7 @@ struct FakeWorker {
   std::map<protocol::AttemptId, protocol::StartAttempt> guests;  ///< Its further ranks of those.
   std::map<RunId, protocol::Lend> loans;
   uint64_t room_left = 0;
+  bool spares_running_heads = true;
   std::set<int32_t> killed;  ///< The processes that it was told to kill. Each worker's is its number.
   std::vector<LoopId> settled;
   Duration interval{};  ///< From the last of those.

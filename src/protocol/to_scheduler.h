@@ -86,7 +86,7 @@ struct AttemptPulse {
   Effort effort;
   Duration age{};  ///< As in `Span`.
   Stages stages;
-  Duration in_map{};  ///< For how long it has been in one map that may not end.
+  Duration in_map{};       ///< For how long it has been in one map that may not end.
   Duration longest_map{};  ///< Of those that have.
 
   void serialize(auto& archive) { archive(attempt, working, stats, effort, age, stages, in_map, longest_map); }

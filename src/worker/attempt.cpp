@@ -183,7 +183,8 @@ protocol::AttemptPulse Attempt::pulse() const {
           effort_.read(now),
           age(),
           effort_.stages(began_, now),
-          now - map_began_.value_or(now), longest_map_};
+          now - map_began_.value_or(now),
+          longest_map_};
 }
 
 void Attempt::tell_if_iterating_again() {

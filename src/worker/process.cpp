@@ -254,7 +254,9 @@ class Process final : Host {
     tape::copy_in_team(loader_.teams().of(team).get(), from, to);
   }
 
-  bool kill_neighbour(const protocol::KillHead& order) override { return kill_sibling(order.pid, order.only_if_paused); }
+  bool kill_neighbour(const protocol::KillHead& order) override {
+    return kill_sibling(order.pid, order.only_if_paused);
+  }
 
   void in_turn(Job job) override { orders_->submit(std::move(job)); }
 

@@ -305,7 +305,6 @@ void Attempt::pulse(plan::Rank rank, const protocol::AttemptPulse& pulse) {
   member.watch.note_pulse(pulse.working, pulse.stats.tasks, age().value_or(Duration{}));
   member.effort.update(pulse.effort);
   member.stages = pulse.stages;
-  longest_map_ = std::max(longest_map_, pulse.longest_map);
   member.in_map = pulse.in_map;
   for (Worker* worker : member.team) worker->assignments.at(id_.run).computing = member.effort.recent_share();
 }
@@ -466,12 +465,12 @@ Setback Attempt::weigh_complaints() {
   return {.worker = members_[blamed].worker->hello.id, .cause = cause, .is_loss = true};
 }
 
-Duration Attempt::time_in_unusual_map() const {
+Duration Attempt::time_in_map() const {
   Duration longest{};
   for (const Member& member : members_) {
     if (!member.finished) longest = std::max(longest, member.in_map);
   }
-  return longest > 3 * longest_map_ ? longest : Duration{};
+  return longest;
 }
 
 UnderWay Attempt::loops_under_way() const {

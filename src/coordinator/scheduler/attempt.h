@@ -93,8 +93,8 @@ class Attempt {
   /// Weighs the complaints and the watchdog.
   std::optional<Setback> judge();
 
-  /// For how long some worker has been in one map that may not end, if that is far longer than any earlier one took.
-  Duration time_in_unusual_map() const;
+  /// For how long some worker has been in one map that may not end.
+  Duration time_in_map() const;
   /// As of the last pulses: those that have begun to iterate, and have yet to exit.
   UnderWay loops_under_way() const;
   /// To end a failure's cause: the loops and iterations that the worker had last told of, or else that another had.
@@ -170,7 +170,6 @@ class Attempt {
   size_t finished_ = 0;
   std::optional<Instant> began_;
   Instant last_work_;
-  Duration longest_map_{};  ///< Of those that have ended.
   std::optional<Instant> last_computed_;
   std::vector<Complaint> complaints_;
   Instant verdict_at_ = Instant::max();

@@ -38,7 +38,8 @@ void Run::leave_drained() {
   const bool has_drains = !context_.registry.cluster().drained.empty();
   const auto drained = has_drains ? std::ranges::find_if(crew(), &Worker::drained) : crew().end();
   if (auto* working = in<phase::Working>()) {
-    working->drained_since = drained == crew().end() ? std::nullopt : std::optional(working->drained_since.value_or(context_.now()));
+    working->drained_since =
+        drained == crew().end() ? std::nullopt : std::optional(working->drained_since.value_or(context_.now()));
   }
   if (drained == crew().end() || context_.pool.sound(context_.now(), id_).empty()) return;
   if (in<phase::Compiling>() && (record().attempts == 0 || prospect_elsewhere().lineup)) return wait_again();

@@ -13,7 +13,10 @@ const Setback kNotAdoptable{.cause = "the scheduler changed", .strikes = 0};
 
 }  // namespace
 
-void Run::receive(plan::Rank rank, const protocol::AttemptPulse& pulse) { attempt().pulse(rank, pulse); }
+void Run::receive(plan::Rank rank, const protocol::AttemptPulse& pulse) {
+  planner_->longest_map = std::max(planner_->longest_map, pulse.longest_map);
+  attempt().pulse(rank, pulse);
+}
 
 void Run::receive(plan::Rank rank, const protocol::NeedPlan& /*request*/) {
   if (attempt().was_adopted()) return set_back(kNotAdoptable);

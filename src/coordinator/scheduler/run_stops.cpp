@@ -40,12 +40,14 @@ bool Run::is_stuck_in_map(Instant awaited_since) const {
   constexpr uint32_t kMostDoublings = 20;
   const auto* stopping = in<phase::Stopping>();
   if (!is_executing() || is_paused() || (stopping && !stopping->stop.is_voluntary())) return false;
-  const Duration in_map = attempt().time_in_unusual_map(), waited = std::min(in_map, context_.now() - awaited_since);
-  if (waited < kLeastWaitForAMap) return false;
+  const Duration in_map = attempt().time_in_map(), waited = std::min(in_map, context_.now() - awaited_since);
+  if (waited < kLeastWaitForAMap || in_map < kIterationsAwaited * planner_->longest_map) return false;
   const auto was_cut = [](const Move& move) { return move.reason.ends_with(kMapWasCutShort); };
   const auto cuts = std::max<uint32_t>(planner_->maps_cut_short, std::ranges::count_if(record().moves, was_cut));
-  if (waited < std::clamp(in_map - waited, kLeastWaitForAMap, kMostOvertime) * (1 << std::min(cuts, kMostDoublings))) return false;
-  const WorkAtRisk at_risk = work_at_risk(detail_->get(), attempt().age().value_or(in_map), checkpoints_->weakened(), attempt().loops_under_way());
+  if (waited < std::clamp(in_map - waited, kLeastWaitForAMap, kMostOvertime) * (1 << std::min(cuts, kMostDoublings)))
+    return false;
+  const WorkAtRisk at_risk = work_at_risk(detail_->get(), attempt().age().value_or(in_map), checkpoints_->weakened(),
+                                          attempt().loops_under_way());
   return kStintsAMove * to_seconds(in_map) >= at_risk.any;
 }
 
@@ -68,7 +70,8 @@ Tenure Run::tenure() const {
   Tenure tenure{assigned_at_, stint()};
   if (const auto* executing = in<phase::Executing>()) {
     // One on a drained machine is still there because it has nowhere else to go, and it could never come back.
-    tenure.may_move = can_checkpoint() && executing->stint->has_iterated() && context_.now() >= executing->stays_until &&
+    tenure.may_move = can_checkpoint() && executing->stint->has_iterated() &&
+                      context_.now() >= executing->stays_until &&
                       stint() >= std::max(kShortestStint, kStintsAMove * cost_of_moving()) &&
                       std::ranges::none_of(crew(), &Worker::is_leaving);
   } else if (const auto* stopping = in<phase::Stopping>()) {

@@ -69,7 +69,8 @@ const Claim* set_aside_for_one(Context& context, const std::vector<Claim>& waiti
     if (!victims || !may_pass(waiter, !victims->empty())) continue;
     for (Run* run : running) {
       if (!victims->contains(run->record().id) || run->tenure().is_being_set_aside) continue;
-      const std::string reason = run->record().user == waiter.user ? "an earlier run needed the room to restart" : "another user's run needed the room";
+      const std::string reason = run->record().user == waiter.user ? "an earlier run needed the room to restart"
+                                                                   : "another user's run needed the room";
       run->is_stuck_in_map(waiter.since) ? run->cut_map_short(/*set_aside=*/true, reason) : run->set_aside(reason);
     }
     return &waiter;

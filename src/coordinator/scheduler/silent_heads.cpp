@@ -21,8 +21,10 @@ void kill_silent_heads(Context& context, const std::vector<Claim>& restarts, con
         continue;
       doomed.insert(loan.user);
       if (!std::exchange(loan.is_recalled, true))
-        context.host.note(fmt::format("worker {} keeps its team's memory, so it is killed unless it joins again", loan.user->hello.id));
-      context.host.send(lender->channel, protocol::KillHead{loan.user->hello.pid, context.now() - loan.user->heard < kToJoinAgain});
+        context.host.note(fmt::format("worker {} keeps its team's memory, so it is killed unless it joins again",
+                                      loan.user->hello.id));
+      context.host.send(lender->channel,
+                        protocol::KillHead{loan.user->hello.pid, context.now() - loan.user->heard < kToJoinAgain});
     }
   }
 }

@@ -140,7 +140,7 @@ TEST_F(Moves, ADrainCutsShortAMapThatNeverEndsIfTheRunCanGoElsewhere) {
     world.ask(call::Drain{"m0"});
     work(29s);
     EXPECT_EQ(world.record(run).attempts, 1);
-    work(3s); 
+    work(3s);
     EXPECT_EQ(world.ask(call::Workers{})[0].state, has_room ? "drained" : "draining");
     EXPECT_THAT(world.order(run).resumes, SizeIs(has_room && every > 0 ? 1 : 0));
     EXPECT_EQ(world.record(run).strikes, 0);

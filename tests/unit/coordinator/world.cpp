@@ -292,7 +292,10 @@ void World::send(ChannelId channel, protocol::ToWorker message) {
   }
   if (const auto* loan = std::get_if<protocol::Lend>(&message)) worker->loans[loan->attempt.run] = *loan;
   if (const auto* room = std::get_if<protocol::LeaveRoom>(&message)) worker->room_left = room->bytes;
-  if (const auto* order = std::get_if<protocol::KillHead>(&message)) { worker->killed.insert(order->pid); worker->spares_running_heads = order->only_if_paused; }
+  if (const auto* order = std::get_if<protocol::KillHead>(&message)) {
+    worker->killed.insert(order->pid);
+    worker->spares_running_heads = order->only_if_paused;
+  }
   if (const auto* end = std::get_if<protocol::EndAttempt>(&message)) {
     EXPECT_GE(records.at(end->attempt.run).attempts, end->attempt.number) << "the number must be durable first";
     worker->attempts.erase(end->attempt.run);

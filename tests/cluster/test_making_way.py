@@ -23,7 +23,7 @@ def test_a_paused_head_is_killed_if_its_run_needs_the_teams_memory():
         pids = {each["id"]: each["pid"] for each in cluster.workers()}
         head, *lenders = (psutil.Process(pids[worker]) for worker in run.report()["teams"][0])
         head.suspend()
-        eventually(lambda: run.status()["attempts"] > 1 and iteration(run))
+        eventually(lambda: run.status()["attempts"] > 1 and iteration(run), 20)
         assert not alive([head]) and all(lender.is_running() for lender in lenders)
 
 

@@ -34,7 +34,7 @@ def stuck_run(client):
 
     x = np.full(10, 2.0)
     run = client.submit(ls.trace(program, x=x), {"x": x}, workers=1)
-    eventually(lambda: run.status()["computing"])
+    eventually(lambda: run.status()["executed_seconds"] > 3.5)  # Or a drain would just restart it.
     return run
 
 

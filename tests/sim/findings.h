@@ -93,7 +93,7 @@ void expect(bool ok, fmt::format_string<Args...> format, Args&&... args) {
   X(row_skipped) \
   /* From here on, only some later ranges of seeds must have them. */ \
   X(lent) X(shrunk_team) X(guest_rank) X(rack_lost) X(notice_given) X(uneven_teams) X(drained) X(stayed_drained) \
-  X(waited_for_workers) X(rounds_lost) X(rounds_gained) X(narrowed) X(answer_outlived_term)
+  X(waited_for_workers) X(narrowed) X(answer_outlived_term)
 // clang-format on
 
 #define LOOMSPLIT_SIM_ENUMERATOR(name) name,

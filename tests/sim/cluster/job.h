@@ -45,7 +45,7 @@ Job row_job(Random& random);
 Job solves_job();
 /// A loop that saves a divided array, and a view of it, in each iteration.
 Job snapshots_job(Random& random);
-/// A loop that gathers a divided array by computed indices. That takes rounds, unless one rank has it all.
+/// A loop that gathers a divided array by computed indices.
 Job shuffling_job(Random& random);
 /// A quick loop logs and saves much, beside a slow one that comes before it in the program.
 Job overtaking_job();

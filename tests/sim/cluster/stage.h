@@ -42,7 +42,6 @@ struct Crew {
   Instant began, ended;
   std::set<std::pair<store::Digest, const Node*>> parts;  ///< With the lenders'.
   std::set<uint32_t> team_sizes;
-  bool has_rounds = false;
 };
 
 struct Stage {
@@ -85,7 +84,6 @@ struct Stage {
   std::vector<int> machines;                  ///< By worker, if they differ in size.
   /// What plans take beyond their own needs: the first among all their ranks, and the second in each.
   uint64_t divided_bytes = 0, undivided_bytes = 0;
-  bool favours_rounds = false;    ///< Even small arrays are exchanged in them.
   bool users_await_rest = false;  ///< Before they resume a run.
   std::set<Instant> upheavals;    ///< When a fault or a drain begins or ends.
   std::map<protocol::AttemptId, Crew> crews;
@@ -107,7 +105,6 @@ struct Stage {
   std::map<coordinator::RunId, std::vector<coordinator::Checkpoint>> saved_when_queued;
   std::optional<Party> spreading;                   ///< The last worker that began to spread a copy.
   std::map<store::Digest, store::Digest> meanings;  ///< By graph.
-  std::set<store::Digest> parts_with_rounds;
   std::string diary;
 };
 

@@ -26,12 +26,8 @@ void note_part(Stage& stage, const protocol::StartAttempt& order, const Node& no
   crew.began = stage.world.now();
   crew.parts.emplace(order.plan_key, &node);
   crew.team_sizes.insert(order.team);
-  crew.has_rounds = stage.parts_with_rounds.contains(order.plan_key);
   stage.coverage.note(Feature::uneven_teams, crew.team_sizes.size() > 1);
   stage.coverage.note(Feature::guest_rank, order.attempt.berth > 0);
-  const auto last = stage.crews.find({order.attempt.run, order.attempt.number - 1});
-  if (last != stage.crews.end() && !order.resumes.empty() && last->second.has_rounds != crew.has_rounds)
-    stage.coverage.note(crew.has_rounds ? Feature::rounds_gained : Feature::rounds_lost);
 }
 
 /// The programs are too small to fill a worker.
@@ -227,15 +223,9 @@ void Term::compile(Source source, partition::Target target, Requester requester,
     for (const auto& [input, blob] : source.indices) indices[input] = {blob, stage_.store.read(blob)};
     // These plans are all small, so for some graphs they count as large.
     const bool through_store = source.graph.chunks.at(0).digest[0] % 3 == 0;
-    partition::Target cramped = target;
-    if (stage_.favours_rounds) {
-      cramped.spare_bytes = 0;
-      cramped.between_machines = {.latency_us = 0.01, .byte_ns = 100};
-    }
     CompiledPlan plan = compile_graph(
-        prune(load_graph(stage_.store.read(source.graph))), source.graph, indices, cramped,
+        prune(load_graph(stage_.store.read(source.graph))), source.graph, indices, target,
         [&](ByteView annex) { return stage_.store.put(annex); }, through_store ? 0 : kMostSentPlanBytes);
-    plan.target = target;
     const store::Digest graph = store::digest_of(stage_.store.read(source.graph));
     if (stage_.meanings.try_emplace(graph, plan.meaning).first->second != plan.meaning)
       stage_.world.after(0s, [] { throw Violation("checkpoint: two plans of one graph have different meanings"); });
@@ -244,9 +234,6 @@ void Term::compile(Source source, partition::Target target, Requester requester,
       time.iteration = time.executing = time.busiest = 1.0 / static_cast<double>(target.machines.size());
     }
     add_ballast(stage_, plan);
-    for (const RankPlan& rank : plan.ranks) {
-      if (plan.saved_loops() < plan.loops.size()) stage_.parts_with_rounds.insert(rank.key);
-    }
     stage_.compiled.push_back(target);
     using Answer = Result<CompiledPlan>;
     return std::make_shared<CompiledPlan>(

@@ -258,7 +258,6 @@ class Trial {
     stage_.round_trip_us = random_.among({0, 200});
     stage_.work_divides = random_.chance(0.5);
     stage_.users_await_rest = true;
-    stage_.favours_rounds = true;
     Cluster cluster(stage_, std::ssize(stage_.machines));
     for (int64_t jobs = random_.among({1, 1, 2}); jobs > 0; --jobs) {
       Job job = random_.chance(0.3) ? shuffling_job(random_) : long_job(random_);

@@ -161,6 +161,7 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [tenures.md](tenures.md) | Keeping a replaced store from counting as a copy |
 | [trustees.md](trustees.md) | A peer vouches for a disk, and no machine for its own |
 | [site-store.md](site-store.md) | Large chunks in a shared folder or an S3 bucket |
+| [lanes.md](lanes.md) | Calls to storage that may hang, and how workers leave them behind |
 | [judging-objects.md](judging-objects.md) | When an object in the site's store counts as a copy, and when another may go |
 | [five-copies.md](five-copies.md) | The store of five coordinators |
 | [store-on-many-nodes.md](store-on-many-nodes.md) | Repeated requests, and inputs that all machines need |

@@ -16,16 +16,25 @@ Each file has one bug, or several of one cause: who found it, how it showed, its
 | PyTorch | **Other threads during an export**, **a cache that an eager call fills**, **a counter that only decides when to log** (a regression), and extra state that holds a string |
 | Memory | Several requests at a coordinator that is refused memory. The budget for reads leaves out files' metadata, runs that start meanwhile, and the store's traffic. |
 | Links | **[two_machines_blame_the_sound_one](two_machines_blame_the_sound_one.md)** (its test is in `tests/faults`), and **a cut of two workers' ports on lossy links** |
+| Drains | A long, finite map is cut short (finite_map_loses_all_its_work, mended in part), and a run that is between attempts as its last machine is drained |
 | Quota | **Chunks that nothing names** |
 | Files | **A late `.zattrs`**, a held publication that lands after its run's end, and a restored run without extended attributes |
 | The library | **map_runs_unused_results** |
 | The web page | **Inputs from files and uploads**, flat matrices, and spaces in paths |
 
-The README also has the older rows that break a promise. No tester has yet tried the fixes that followed [the latest finds in fixes](#fixes-bring-bugs), connections that move on lossy links, the web page's fixes, or those for rot, recoveries and several S3 nodes in the site's store. No upgrade from 0.4.0 has run since the fixes of hangs. Nothing ran on NFS, and the simulator still has no files.
+The README also has the older rows that break a promise. No tester has yet tried the fixes that followed [the latest finds in fixes](#fixes-bring-bugs), connections that move on lossy links, the web page's fixes, or those for rot, recoveries and several S3 nodes in the site's store. No upgrade from 0.4.0 has run since the fixes of hangs. Nothing ran on NFS, and the simulator still has no files, and never restarts between plans with and without rounds. Most new tests of drains, memory and lanes weren't run without their fixes.
 
 ## What the fixes cost the main job
 
 `python -m bench.submit` on an otherwise idle virtual machine of 32 cores, by turns, three times each after one warm-up. Each figure is the median of three turns' medians, with their range, in seconds.
+
+| Graph | Release 0.4.0 | With the fixes up to 8e23bcfa |
+| --- | --- | --- |
+| New | 0.291 (0.279 to 0.299) | 0.300 (0.285 to 0.315) |
+| Seen | 0.197 (0.193 to 0.198) | 0.198 (0.191 to 0.207) |
+| The whole command | 4.9 (4.8 to 5.0) | 5.2 (5.1 to 5.4) |
+
+The runs' ranges overlap, with the same bits. The whole command, which starts and stops a cluster, takes 5% longer; the cause wasn't sought.
 
 | Graph | Release 0.4.0 | With the fixes up to a66a2c51 |
 | --- | --- | --- |

@@ -59,6 +59,7 @@ class Batch {
     }
     shared_.options = options_from(body);
     add_inputs(object_field(body, "inputs"), shared_.inputs, shared_files_, shared_gone_);
+    sources_.shared = sources_in(object_field(body, "inputs"));
   }
 
   void add_run(const Json& run, const Json& own_inputs) {
@@ -75,6 +76,7 @@ class Batch {
     submission.key = key_from(run);
     GoneUploads gone = shared_gone_;
     add_inputs(own_inputs, submission.inputs, draft.inputs, gone);
+    sources_.own.push_back(sources_in(own_inputs));
     if (!gone.empty()) take_from_earlier_run(submission, gone);
   }
 
@@ -113,6 +115,7 @@ class Batch {
   }
 
   const std::map<store::ChunkRef, Bytes>& enclosed() const { return enclosed_; }
+  const RequestSources& sources() const { return sources_; }
 
   /// What may have changed since `check`.
   void check_again() const {
@@ -332,6 +335,7 @@ class Batch {
   Submission shared_;
   GoneUploads shared_gone_;
   FileInputs shared_files_;
+  RequestSources sources_;
   std::set<std::string> destinations_;
   FileRuns::Order order_{call_.caller};
   std::vector<Draft>& drafts_ = order_.drafts;
@@ -366,7 +370,7 @@ std::vector<coordinator::Receipt> submit_once(const Call& call, const Json& body
   Batch batch(call, body);
   add_runs(batch);
   std::vector<Submission> submissions = batch.check(change.ticket.id);
-  show_inputs(submissions, batch.enclosed());
+  show_inputs(submissions, batch.enclosed(), batch.sources());
   for (Submission& submission : submissions) submission.upload_seconds = to_seconds(Clock::now() - began);
   std::vector<coordinator::Receipt> receipts =
       call.services.runs.submit_batch(checking_again(change, [&] { batch.check_again(); }), std::move(submissions));

@@ -322,6 +322,29 @@ def test_a_search_finds_values_however_they_are_spelled_and_errors_as_they_are_s
     assert not any(map(finds, ["dt=1.5", "dt=", "flag=False", "pair=[2]", f"seed={2**60 + 1}", "d=1"]))
 
 
+def test_inputs_from_files_and_uploads_are_shown_and_all_are_counted(browser, own_cluster, tmp_path):
+    paths = [tmp_path / "a b.npy", tmp_path / "a  b.npy", tmp_path / f"{'é' * 120}x.npy"]
+    for path in paths:
+        np.save(path, np.arange(9.0))
+    shared = {"m": np.array([[1, 2], [3, 4]]), "large": np.ones(9)}
+    graph = ls.trace(lambda x, m, large: {"y": x + large + m.sum()}, x=np.ones(9), **shared)
+    output = tmp_path / "y   z.npy"
+    first = own_cluster.submit(graph, {"x": np.ones(9), **shared}, outputs={"y": output})
+    first.wait(60)
+    browser.get(f"{own_cluster.url}/#/runs/{first.id}")
+    browser.find("main .muted", "m=[[1,2],[3,4]] and 2 more")
+    browser.find(".outputs", str(output))
+
+    uploads = [own_cluster.upload(np.full(9, value)) for value in (1.0, 2.0)]
+    runs = own_cluster.sweep(graph, [{"x": x} for x in (*map(ls.file, paths), *uploads)], shared=shared)
+    shown = [*paths[:2], f"…{'é' * 97}x.npy", *(f"upload:{upload.id}" for upload in uploads)]
+    browser.get(own_cluster.url)
+    for source in shown:
+        browser.find(".runs .inputs", f"x={source} and 2 more")
+    browser.get(f"{own_cluster.url}/#/runs/{runs[1].id}")
+    browser.find("main .muted", f"x={paths[1]} m=[[1,2],[3,4]] and 1 more")
+
+
 def test_values_are_shown_exactly(browser, cluster):
     inputs = {"count": 2**53 + 1, "wave": complex(-1, -0.0), "zero": -0.0}
 

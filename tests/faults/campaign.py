@@ -63,7 +63,7 @@ def main():
     scene = Scene(Cluster(options.folder, WORKERS, CROWDED_SETTINGS if options.crowded else []), rng)
     recorder = Recorder(record, "faults")
     command = [sys.executable, HERE / "load.py", record, "--seed", str(options.seed)]
-    command += (CROWDED_LOAD if options.crowded else []) + load_options
+    command += (CROWDED_LOAD if options.crowded else []) + judging + load_options
     load = subprocess.Popen(command, stdout=subprocess.PIPE)
     load.stdout.readline()
     for name, seconds in list(itertools.islice(schedule(rng, options.kinds), options.faults or len(options.kinds))):

@@ -35,13 +35,23 @@ class GaveUp(Exception):
 
 
 class Ending:
-    def __init__(self):
+    def __init__(self, awaits_progress=False):
         self.asked = threading.Event()
         self.deadline = float("inf")
+        self.awaits_progress = awaits_progress
+        self.furthest = {}
 
     def ask(self, *_):
         self.deadline = min(self.deadline, time.monotonic() + FINISHING_SECONDS)
         self.asked.set()
+
+    def note(self, status):
+        """Busy cores promise no pace, so new work starts the wait again. Work that an attempt repeats doesn't."""
+        for name, loop in status.get("loops", {}).items():
+            if loop["iterations"] > self.furthest.get((status["id"], name), 0):
+                self.furthest[status["id"], name] = loop["iterations"]
+                if self.awaits_progress and self.asked.is_set():
+                    self.deadline = time.monotonic() + FINISHING_SECONDS
 
     def pause(self, seconds):
         if time.monotonic() > self.deadline:
@@ -106,6 +116,7 @@ class Person:
             status = self.insist("status", run.status, run=run.id)
             if status is None or status["state"] in ENDED or time.monotonic() > until:
                 return status
+            self.ending.note(status)
             self.ending.pause(POLL_SECONDS)
 
     def finish(self, run):
@@ -324,8 +335,9 @@ def main():
     parser.add_argument("--open-trips", type=int, default=100000, help="the same for open widths, which may move")
     parser.add_argument("--long-devices", type=int, default=8, help="the most devices that a long run is pinned to")
     parser.add_argument("--think", type=float, default=3, help="a client's mean pause between short runs, in seconds")
+    parser.add_argument("--any-load", action="store_true", help="the cores are busy, so wait for runs that advance")
     options = parser.parse_args()
-    ending = Ending()
+    ending = Ending(awaits_progress=options.any_load)
     signal.signal(signal.SIGTERM, ending.ask)
 
     users = [f"user{number}" for number in range(options.users)]

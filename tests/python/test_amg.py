@@ -8,6 +8,7 @@ from numpy_oracle import run
 
 import loomsplit as ls
 from loomsplit import solvers
+from loomsplit.solvers._operators import definite
 
 
 def patches(shape, seed=0):
@@ -124,10 +125,12 @@ def test_the_cycle_is_symmetric_and_definite_where_coarse_rows_lack_room(seed, s
 
     def fn(A, b):
         M = solvers.amg(A, ls.concatenate([ls.ones((size, 1)), b[:, 1:modes]], 1))
-        return M(b), [solve(A, b[:, 0], M=M, maxiter=200) for solve in (solvers.cg, solvers.minres)]
+        return M(b), definite(M)(b), [solve(A, b[:, 0], M=M, maxiter=200) for solve in (solvers.cg, solvers.minres)]
 
-    applied, solutions = run(fn, A, b)
-    np.testing.assert_allclose(b.T @ applied, applied.T @ b, rtol=1e-8)
+    plain, for_cg, solutions = run(fn, A, b)
+    for applied in plain, for_cg:
+        np.testing.assert_allclose(b.T @ applied, applied.T @ b, rtol=1e-8)
+    assert np.linalg.eigvalsh(b.T @ for_cg).min() > 0
     for solution in solutions:
         expect_solved(A, b[:, 0], solution, 1e-5, 50)
 

@@ -7,4 +7,4 @@
 - **Test.** `test_state_that_a_run_would_not_keep_is_refused` and `test_caches_and_notes_are_no_state`, in `tests/frameworks/test_torch_changes.py`.
 - **Cost.** One more export at the import of such a model.
 
-Refusing every read of the list would refuse a hook's `features[-1]`. A test for one exact length, as `len(past) == 7`, still passes unnoticed.
+Refusing every read of the list would refuse a hook's `features[-1]`. A test for one exact length, as `len(past) == 7`, was [mended later](torch_counts_of_calls.md).

@@ -9,4 +9,4 @@
 
 Restoring those would undo other threads' changes. Objects of the standard library, such as queues, aren't aged for the same reason.
 
-The first fix refused a running mean and a histogram (`torch_harmless_statistics_are_refused`), so an aged value now takes all arithmetic. A branch on a counter is still refused, even if it only logs, as it was for a module's own. Trying both ways would run that code, which may save files, on fake tensors.
+The first fix refused a running mean and a histogram (`torch_harmless_statistics_are_refused`), so an aged value now takes all arithmetic. It also refused [a counter that only times a message](torch_counts_of_calls.md).

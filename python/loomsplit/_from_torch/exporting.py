@@ -83,7 +83,7 @@ class Call(torch.nn.Module):  # type: ignore[misc]
         map_arguments(self._declare, examples)
         self.state = state = State(callee, {self.public_name(path): x for path, x in self.named_modules() if path})
         self.earlier_calls: int | None = None  # With a number, the state that the last call leaves is a result too.
-        self.is_much_later = False  # Whether the last call finds the state aged.
+        self.age = 0  # Unless it is 0, the last call finds the state aged, with so many entries in each log.
         results = []
 
         def call(tensors: Any) -> Any:
@@ -99,7 +99,7 @@ class Call(torch.nn.Module):  # type: ignore[misc]
             with watching_numpy() as use:
                 for _ in range(self.earlier_calls or 0):
                     call([torch.full_like(x, _OTHER_INPUT) for x in tensors])
-                with state.aged() if self.is_much_later else contextlib.nullcontext():
+                with state.aged(self.age) if self.age else contextlib.nullcontext():
                     result = call(tensors)
                 results.append(result if self.earlier_calls is None else (result, state.left_behind()))
                 outputs = flat_outputs(results[-1], Classes(), {})

@@ -19,6 +19,7 @@ from torch.utils import _pytree
 
 from .._nests.caches import is_cache, parts_of
 from .._nests.nest import child_name
+from .probes import Unread
 from .variables import SEARCHED_DEPTH, names_in, variables_of
 
 ABSENT = object()
@@ -27,26 +28,6 @@ _CONTAINERS = dict, list, collections.deque
 _LIBRARIES = {"logging", "loomsplit", "numpy", "torch"}  # Their own variables hold nothing of a model's.
 # Their objects may hold a model's tensors, but count only for themselves, and often in other threads.
 _TOOLS = sys.stdlib_module_names - {"argparse", "builtins", "collections", "functools", "types"} | {"tqdm"}
-
-
-class Unread:
-    """In place of a value that a model may only note, or compute other notes from."""
-
-    def __add__(self, *_: Any) -> "Unread":
-        return self
-
-    __radd__ = __sub__ = __rsub__ = __mul__ = __rmul__ = __truediv__ = __rtruediv__ = __add__
-    __floordiv__ = __rfloordiv__ = __mod__ = __pow__ = __rpow__ = __neg__ = __abs__ = __round__ = __getitem__ = __add__
-    __iter__ = __array_ufunc__ = None
-
-    def __setitem__(self, index: Any, value: Any) -> None:
-        """It stays unknown."""
-
-    def __bool__(self) -> bool:
-        raise TypeError("the value is read")
-
-    def __eq__(self, _: Any) -> bool:
-        return bool(self)
 
 
 def leaves(value: Any) -> list[Any]:

@@ -20,6 +20,8 @@ from .state import State
 from .tables import with_computed_tables
 from .variables import anchored, owners_in
 
+_GREAT_AGE = 25_199  # The next is a multiple of the usual periods.
+_GREATEST_AGE, _MOST_AGES = 100_000, 64
 _REMEDY = "import it again, or, to run the graph as it is, pass all its weights or load it from a file"
 
 
@@ -104,20 +106,28 @@ class _Model:
             raise Invalid(f"{self.describe_change()}, or the program differs from call to call; {_REMEDY}")
         return again
 
-    def after_calls(self, count: int, is_much_later: bool = False) -> tuple[Graph, State]:
+    def after_calls(self, count: int, age: int = 0) -> tuple[Graph, State]:
         """The result and the state that a call leaves, after that many with other inputs. It has no checks."""
         call = self.call_with(self.examples)
-        call.earlier_calls, call.is_much_later = count, is_much_later
+        call.earlier_calls, call.age = count, age
         program = _exported(call)
         program.graph.eliminate_dead_code(lambda node: node.op in ("placeholder", "output"))
         return converted(call, program, self.place, {})[0], call.state
+
+    def are_later_calls_like(self, first: Graph) -> bool:
+        """A much later one, and those at which a comparison with a log's length turns."""
+        later, state = self.after_calls(2, _GREAT_AGE)
+        ages = {age for turns in state.turns.values() for x in turns if 0 < (age := _GREAT_AGE + x) <= _GREATEST_AGE}
+        if not _are_alike(first, later) or len(ages) > _MOST_AGES:
+            return False
+        return all(_are_alike(first, self.after_calls(2, age)[0]) for age in sorted(ages))
 
     def are_calls_alike(self) -> bool:
         (first, _), (second, state) = self.after_calls(0), self.after_calls(1)
         if not _are_alike(first, second):
             return False
         try:
-            if (state.notes or state.logs) and not _are_alike(first, self.after_calls(2, is_much_later=True)[0]):
+            if (state.notes or state.logs) and not self.are_later_calls_like(first):
                 return False
             # Outside modules, what these calls have changed stays so.
             is_undone = not self.first_call.state.leaves_traces

@@ -6,7 +6,7 @@ import functools
 import math
 import operator
 import sys
-from collections.abc import Iterator
+from collections.abc import Hashable, Iterator
 from typing import Any
 from unittest.mock import patch
 
@@ -14,8 +14,9 @@ import torch
 from torch.fx.experimental.symbolic_shapes import has_static_value
 
 from ..errors import Invalid
+from .probes import Length
 
-_PYTHONS_MAX, _PYTHONS_MIN, _PYTHONS_POW, _PYTHONS_ISINSTANCE = max, min, math.pow, isinstance
+_PYTHONS_MAX, _PYTHONS_MIN, _PYTHONS_POW, _PYTHONS_ISINSTANCE, _PYTHONS_LEN = max, min, math.pow, isinstance, len
 _TRACED = torch.Tensor, torch.SymInt, torch.SymFloat
 _LIKE_NUMBERS = {torch.SymBool: False, torch.SymInt: 0, torch.SymFloat: 0.0}
 _OPERATORS = "add", "sub", "mul", "truediv", "radd", "rsub", "rmul", "rtruediv", "eq", "ne", "lt", "le", "gt", "ge"
@@ -125,6 +126,19 @@ def pythons_functions() -> Iterator[None]:
             yield
 
 
-def pythons_functions_for_dynamo() -> contextlib.AbstractContextManager[None]:
+def watching_lengths(logs: list[Any], turns: dict[Hashable, list[int]]) -> Any:
+    """Within it, `len` of one of these is a `Length`."""
+    watched = set(map(id, logs))
+
+    def length(value: Any) -> int:
+        count = _PYTHONS_LEN(value)
+        return Length(count, turns) if id(value) in watched and _is_called_by_the_program() else count
+
+    return patch.object(builtins, "len", length) if logs else contextlib.nullcontext()
+
+
+@contextlib.contextmanager
+def pythons_functions_for_dynamo() -> Iterator[None]:
     """It knows the built-in ones by their identity."""
-    return _with_functions(_PYTHONS_MAX, _PYTHONS_MIN, _power_in_a_body)
+    with _with_functions(_PYTHONS_MAX, _PYTHONS_MIN, _power_in_a_body), patch.object(builtins, "len", _PYTHONS_LEN):
+        yield

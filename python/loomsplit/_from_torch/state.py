@@ -13,10 +13,11 @@ import numpy as np
 import torch
 
 from .._nests.nest import child_name
-from .holders import ABSENT, Holder, Reach, Unread, has_fakes, leaves
+from .holders import ABSENT, Holder, Reach, has_fakes, leaves
 from .kept_tensors import caches_in, keepers_of_numbers
+from .probes import Unread
+from .python_numbers import watching_lengths
 
-_MANY_CALLS = 25_200  # A multiple of the usual periods.
 _MOST_WATCHED_ELEMENTS = 4096
 
 
@@ -52,6 +53,7 @@ class State:
         self.keepers_of_numbers: set[str] = set()
         self.notes: list[tuple[Holder, Any]] = []  # The places of the plain values that the last call changed.
         self.logs: list[list[Any]] = []  # The lists to which it added those or, outside modules, tensors.
+        self.turns: dict[Hashable, list[int]] = {}  # Of the aged call: see `Length`.
         self._roots = callee, modules
         self._holders: list[Holder] = []
         self._first_items: list[dict[Any, Any]] = []
@@ -108,22 +110,23 @@ class State:
                 self.notes.append((holder, key))
 
     @contextlib.contextmanager
-    def aged(self) -> Iterator[None]:
+    def aged(self, length: int) -> Iterator[None]:
         """Around a call, which fails or computes something else if it depends on the notes or the logs."""
         notes = [(holder, key, holder.items()[key]) for holder, key in self.notes]
         logs = [(log, list(log)) for log in self.logs]
         for holder, key, _ in notes:
             holder.put(key, Unread())
         for log, _ in logs:
-            log[:] = [log[-1] if _is_plain(log[-1]) else Unread()] * (_MANY_CALLS - 1)
+            log[:] = [log[-1] if _is_plain(log[-1]) else Unread()] * length
         try:
-            yield
+            with watching_lengths(self.logs, self.turns):
+                yield
         finally:
             for holder, key, value in notes:
                 with contextlib.suppress(IndexError):  # The call has shortened that list.
                     holder.put(key, value)
             for log, entries in logs:
-                log[:_MANY_CALLS - 1] = entries
+                log[:length] = entries
 
     def left_behind(self) -> list[Any]:
         """The tensors that the calls have stored, and the numbers beside them. Notes and logs are left to `aged`."""

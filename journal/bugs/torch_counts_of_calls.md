@@ -1,0 +1,12 @@
+# A count of calls was missed in a list's length, and refused where it only timed a message
+
+- **Found by** an independent tester (a model), with `torch_history_list_is_taken_for_a_log` and `torch_harmless_statistics_are_refused`. These are the cases that their first fixes left.
+- **Symptom.** A program with `len(past) == 7` was imported, and every run was a first call. One with `if calls % 100 == 0: print(...)` was refused, which was a regression.
+- **Cause.** The import tried one great length of a growing list. It took every branch on a changing number for a read.
+- **Fix.** In that late call, `len` of such a list gives a number that records what it is compared with. The program is exported again at each length where an answer turns, up to 100,000, and must compute the same. A changing number may decide an `if` whose source assigns nothing, and calls only `print`, `logging` and a few pure functions.
+- **Test.** `tests/frameworks/test_torch_counts.py`.
+- **Cost.** One or two more exports for each comparison, at the import only. They run that branch on fake tensors. A program with over 64 such lengths is refused.
+
+Refusing every `len` would refuse a log that empties itself when it is full. Trying a counter's branches both ways would run code that may save files, so the source is read instead. A branch that logs through the user's own function is therefore still refused.
+
+**Still open:** a length that is counted without `len`, looked up in a dict or set, or put through other arithmetic than `+`, `-`, `//` and `%` with integers. No finite number of calls can cover every program. `test_torch_known_issues.py` has the first case.

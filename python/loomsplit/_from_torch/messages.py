@@ -1,0 +1,62 @@
+"""Tells from a program's source whether a branch does nothing but print or log."""
+
+import ast
+import inspect
+import linecache
+import logging
+import time
+import types
+import warnings
+from typing import Any
+
+import torch
+
+_LEVELS = "debug", "info", "warning", "error", "critical", "log"
+_HARMLESS = (
+    print, warnings.warn, time.time, time.monotonic, time.perf_counter,
+    *(getattr(home, level) for home in (logging, logging.Logger, logging.LoggerAdapter) for level in _LEVELS),
+)
+_PURE_BUILTINS = {"abs", "float", "format", "int", "len", "max", "min", "repr", "round", "str"}
+_SUMMARIES = {"abs", "detach", "dim", "item", "max", "mean", "min", "norm", "numel", "size", "std", "sum", "tolist"}
+
+
+def _value_of(node: ast.expr, frame: types.FrameType) -> Any:
+    """Of a name or its attribute, without running any code."""
+    if isinstance(node, ast.Attribute):
+        return inspect.getattr_static(_value_of(node.value, frame), node.attr, None)
+    scopes = frame.f_locals, frame.f_globals, frame.f_builtins
+    return next((x[node.id] for x in scopes if node.id in x), None) if isinstance(node, ast.Name) else None
+
+
+def _is_summary(function: ast.expr, frame: types.FrameType) -> bool:
+    if not isinstance(function, ast.Attribute) or function.attr not in _SUMMARIES:
+        return False
+    of = function.value
+    return _is_summary(of.func, frame) if isinstance(of, ast.Call) else isinstance(_value_of(of, frame), torch.Tensor)
+
+
+def _is_harmless(node: ast.AST, frame: types.FrameType) -> bool:
+    if isinstance(node, ast.Call):
+        function, known = _value_of(node.func, frame), (*_HARMLESS, *(frame.f_builtins[x] for x in _PURE_BUILTINS))
+        return any(function is x for x in known) or _is_summary(node.func, frame)
+    if isinstance(node, ast.stmt):
+        return isinstance(node, ast.If | ast.Expr | ast.Pass)
+    return not isinstance(node, ast.NamedExpr | ast.Yield | ast.YieldFrom | ast.Await)
+
+
+def quiet_answer(frame: types.FrameType) -> bool | None:
+    """For a condition in an `if` that assigns nothing, and calls only what is known to be harmless. Otherwise None.
+
+    Either answer is sound there. This one skips the message, in the usual spellings.
+    """
+    try:
+        tree = ast.parse("".join(linecache.getlines(frame.f_code.co_filename, frame.f_globals)))
+    except SyntaxError:
+        return None
+    branches = (x for x in ast.walk(tree) if isinstance(x, ast.If) and x.lineno > frame.f_code.co_firstlineno)
+    branch = next((x for x in branches if x.lineno <= frame.f_lineno <= (x.test.end_lineno or 0)), None)
+    if not branch or not all(_is_harmless(node, frame) for node in ast.walk(branch)):
+        return None
+    last = branch.test.values[-1] if isinstance(branch.test, ast.BoolOp) else branch.test
+    is_negated = isinstance(last, ast.UnaryOp) and isinstance(last.operand, ast.BinOp | ast.Compare)
+    return is_negated != isinstance(branch.body[0], ast.Pass)

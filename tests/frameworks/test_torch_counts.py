@@ -1,0 +1,82 @@
+"""A count of calls, in a number or as a list's length, may time a model's messages but not change its values."""
+
+import importlib.util
+import pickle
+
+import pytest
+import torch
+from torch_support import assert_agrees
+
+import loomsplit as ls
+
+X = torch.arange(3.0)
+
+
+@pytest.fixture
+def model_with(tmp_path):
+    def make(step):
+        (path := tmp_path / "counting.py").write_text("""
+import logging, torch
+log, past = logging.getLogger("counting"), []
+
+class Model(torch.nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.n, self.gain, self.logger = 0, 2, log
+
+    def info(self):
+        self.gain = 3
+
+    def forward(self, x):
+        self.n += 1
+        past.append(x)
+        STEP
+        return x * self.gain
+""".replace("STEP", step.replace("\n", "\n        ")))
+        spec = importlib.util.spec_from_file_location("counting", path)
+        spec.loader.exec_module(module := importlib.util.module_from_spec(spec))
+        return module.Model()
+
+    return make
+
+
+@pytest.mark.parametrize("step", [
+    "if self.n % 100 == 0: print(f'call {self.n:d}', x.abs().max().item())",
+    "if self.n > 50 and self.n % 10 == 0:\n    logging.debug('call %d', self.n)",
+    "if not self.n % 100: self.logger.warning(f'call {self.n:5d} of {len(x)}')",
+    "if self.n % 100: pass\nelse: log.warning('call %d', self.n)",
+    "if self.n in (10, 20): log.info('early')\nelif self.n == 30: log.info('late')",
+    "if len(past) == 50: past.clear()",
+    "if len(past) > 50: del past[0]",
+    "x = past[len(past) - 1]",
+    "x = torch.cond(x.sum() > 0, lambda y: y * len(y), lambda y: -y, (x,))",
+])
+def test_a_count_that_changes_no_value_is_no_state(model_with, step, capsys, caplog):
+    graph = ls.from_torch(model := model_with(step), x=X)
+    assert_agrees(ls.run_local(graph, {"x": X}), model(X))
+    assert "call" not in capsys.readouterr().out and not [x for x in caplog.records if x.name == "counting"]
+
+
+@pytest.mark.parametrize("step", [
+    "if self.n == 50: print('now'); x = -x",
+    "if self.n != 50: print('not yet')\nelse: return x",
+    "if self.n == 50: self.info()",
+    "if self.n == 50: print(self.info())",
+    "if self.n == 50 and self.info(): print('now')",
+    "if (late := self.n > 50): print('late')\nx = x * late",
+    "x = x + 1\nif self.n == 50: print(x.neg_())",
+    "print = self.info\nif self.n == 50: print()",
+    *(f"x = x * ({test})" for test in [
+        "len(past) == 7", "7 != len(past)", "len(past) - 1 in (8, 9)", "5 < len(past) < 7", "len(past) % 11 == 5",
+        "len(past) // 10 == 4", "100 - len(past) == 4", "len(past) >= 30_000",
+    ]),
+])
+def test_a_count_that_changes_a_value_is_refused(model_with, step):
+    with pytest.raises(ls.Invalid, match="from call to call"):
+        ls.from_torch(model_with(step), x=X)
+
+
+def test_a_noted_length_is_pickled_as_a_number():
+    past, lengths = [], []
+    ls.from_torch(lambda x: past.append(x) or lengths.append(len(past)) or -x, x=X)
+    assert b"loomsplit" not in pickle.dumps(lengths)

@@ -4,7 +4,8 @@ import concurrent.futures
 
 import pytest
 import torch
-from torch_support import check
+from test_torch_kept_values import X, model_of
+from torch_support import assert_agrees, check
 
 import loomsplit as ls
 
@@ -41,3 +42,26 @@ def test_a_cache_of_a_weight_that_is_also_read_keeps_the_old_value():
     cached = layer.bias.detach().clone()
     graph = ls.from_torch(lambda x: layer(x) + cached, x=x)
     assert ls.run_local(graph, {"x": x, "layer.bias": x + 5}) == 10
+
+
+@pytest.mark.parametrize("step", [
+    "self.c = self.c or int(self.k); x = x * self.c",
+    "self.c = self.c or self.k[None].tolist(); x = x * self.c[0]",
+    "self.c = self.k.numpy().copy() if self.c is None else self.c; x = x * torch.tensor(self.c)",
+    "self.child.c = self.k + 1 if self.child.c is None else self.child.c; x = x * self.child.c",
+])
+def test_a_cache_of_another_kind_hides_a_passed_weight(step):
+    start = "self.k, self.child = nn.Buffer(torch.tensor({})), nn.Identity(); self.c = self.child.c = None"
+    model, other = (model_of(start.format(k), step) for k in (2, 900))
+    model(X)
+    assert_agrees(ls.run_local(ls.from_torch(model, x=X), {"x": X, **other.state_dict()}), other(X))
+
+
+@pytest.mark.parametrize("start, step", [
+    ("self.s = itertools.cycle([1] * 9 + [9])", "x = x * next(self.s)"),
+    ("self.s = [1] * 9 + [9]", "self.s.append(self.s.pop(0)); x = x * self.s[0]"),
+])
+def test_a_schedule_whose_first_values_are_equal_is_missed(start, step):
+    graph = ls.from_torch(model_of(start, step), x=X)
+    weights = graph._source.weights()
+    assert len({ls.run_local(graph, {"x": X, **weights}).tobytes() for _ in range(10)}) == 2

@@ -28,6 +28,15 @@ The README also has the older rows that break a promise. No tester has yet tried
 
 `python -m bench.submit` on an otherwise idle virtual machine of 32 cores, by turns, three times each after one warm-up. Each figure is the median of three turns' medians, with their range, in seconds.
 
+| Graph | Release 0.4.0 | With the fixes up to c24456aa |
+| --- | --- | --- |
+| New | 0.311 (0.297 to 0.328) | 0.314 (0.294 to 0.331) |
+| Set-up of a new one | 0.122 (0.115 to 0.133) | 0.149 (0.131 to 0.151) |
+| Seen | 0.189 (0.189 to 0.217) | 0.199 (0.197 to 0.216) |
+| The whole command | 5.2 (5.0 to 5.3) | 5.2 (5.1 to 5.5) |
+
+The ranges overlap, those of the set-up barely. Both gave the same bits.
+
 | Graph | Release 0.4.0 | With the fixes up to 8e23bcfa |
 | --- | --- | --- |
 | New | 0.291 (0.279 to 0.299) | 0.300 (0.285 to 0.315) |

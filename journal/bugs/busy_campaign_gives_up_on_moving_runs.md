@@ -14,6 +14,8 @@ CI's own record wasn't kept, so that its runs moved too is inferred.
 
 **Fix.** Under `--any-load`, the 180 s start again whenever some run reaches an iteration that it never had. A run that hangs, starves or restarts for ever is reported once the others have ended, and one that iterates for ever meets the test's timeout. The faults, seed, workload and checker are the same, as is the wait on idle cores.
 
-**Test.** `tests/faults/test_load.py`.
+An independent reader (a model) agreed that the test was wrong, but found this less strict: one run could hang until another had ended, and pass. As it proposed, the checker now also gives each run a clock of its own, in `stops_advancing`.
+
+**Test.** `tests/faults/test_load_ending.py`.
 
 **Wrong guesses.** Five to eight attempts suggested that turns threw work away, but the iterations never fell. The largest count of any one loop stood at 1,328 for three minutes, which looked like a hang. That is the length of each of the 20 loops.

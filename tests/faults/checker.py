@@ -28,6 +28,7 @@ from record import describe_logs, describe_outputs, describe_saved, read_record
 WORKER_TIMEOUT, SCHEDULER_TIMEOUT, ERROR_TIMEOUT = 5, 10, 30
 TURN_TIMEOUT = 30  # The half-life of a user's past use.
 LONGEST_YIELD = 60
+BUSY_TIMEOUT = 180  # No promise: how long a run may go without a new iteration, however busy the cores.
 NOT_ADOPTED = "the scheduler changed"
 ANSWER_TIMEOUT = SCHEDULER_TIMEOUT + 5  # With a majority. A client may wait for 5 s on a silent coordinator.
 REQUESTS_IN_CALL = {"submit": 3, "sweep": 3, "upload": 3, "result": 3, "download": 3, "logs": 2, "saved": 5, "state": 3}
@@ -101,6 +102,10 @@ def is_iterating(status):
 def awaits_its_turn(status):
     is_aside = any(move["set_aside"] and move["attempt"] == status["attempts"] for move in status.get("moves", []))
     return status["state"] == "queued" or (status["state"] == "running" and is_aside)
+
+
+def is_next(event):
+    return awaits_its_turn(event["got"]) and event["got"].get("queue", {}).get("place", 1) == 1
 
 
 def setbacks(status):
@@ -383,9 +388,6 @@ def gets_its_turn(history):
     """A run that is first among its user's waits for no longer than a turn, once it claims room. One that was set
     aside first yields for as long as it has executed. Time in which there may have been no scheduler doesn't count."""
 
-    def is_next(event):
-        return awaits_its_turn(event["got"]) and event["got"].get("queue", {}).get("place", 1) == 1
-
     def time_with_scheduler(start, end):
         seconds = 0
         for since, until in gaps:
@@ -441,8 +443,24 @@ def outlives_scheduler(history):
                 yield f"run {run} lost an attempt to a coordinator's fault, at {at:.1f}: {cause}"
 
 
+def stops_advancing(history, run):
+    """After the faults. Repeated work is no advance, and a wait behind its user's other runs doesn't count."""
+    since = max((fault["end"] for fault in history.faults if fault is not STARVATION), default=-math.inf)
+    furthest = Counter()
+    for number, event in enumerate(view for view in history.views(run) if view["op"] == "status"):
+        status = event["got"]
+        counts = Counter({name: loop["iterations"] for name, loop in status.get("loops", {}).items()})
+        is_due = is_next(event) or (status["state"] == "running" and not awaits_its_turn(status))
+        if number == 0 or counts - furthest or not is_due:
+            since = max(since, event["end"])
+        furthest |= counts
+        if event["start"] - since > BUSY_TIMEOUT:
+            return True
+    return False
+
+
 def no_hang(history):
-    """Busy cores excuse any delay, but every run must still end."""
+    """Busy cores excuse delays, but every run must still advance, and end."""
     for event in [] if STARVATION in history.faults else history.calls:
         limit = ERROR_TIMEOUT if history.under(["majority", "space"], event["start"], event["end"]) else ANSWER_TIMEOUT
         if event["end"] - event["start"] > limit * REQUESTS_IN_CALL.get(event["op"], 1):
@@ -451,6 +469,8 @@ def no_hang(history):
         views = history.views(run)
         if views and views[-1]["got"]["state"] in ("queued", "running"):
             yield f"run {run} never ended: {views[-1]['got']}"
+        if stops_advancing(history, run):
+            yield f"run {run} reached no new iteration for {BUSY_TIMEOUT} s after the last fault"
         for start, end in stalls(history, run):
             if end > stall_deadline(history, run, start):
                 near = [each["kind"] for each in history.faults if each["start"] <= end and start <= each["end"] + 5]

@@ -1,10 +1,11 @@
-"""When the load gives up on runs that haven't ended."""
+"""How the load and the checker tell slow runs from hung ones."""
 
 import types
 
 import pytest
 
 import load
+from checker import STARVATION, History, stops_advancing
 
 STEP, STEPS = 10, 100
 
@@ -35,3 +36,17 @@ def seconds_until_it_gives_up(monkeypatch, awaits_progress, iterations_at):
 ])
 def test_only_new_work_on_busy_cores_is_awaited(monkeypatch, awaits_progress, iterations_at, expected):
     assert seconds_until_it_gives_up(monkeypatch, awaits_progress, iterations_at) == expected
+
+
+@pytest.mark.parametrize("status_at, is_reported", [
+    pytest.param(lambda step: {"loops": {"sweep": {"iterations": step}}}, False, id="slow"),
+    pytest.param(lambda step: {"loops": {"sweep": {"iterations": 5}}}, True, id="hung"),
+    pytest.param(lambda step: {"loops": {"sweep": {"iterations": step % 2}}}, True, id="repeats work"),
+    pytest.param(lambda step: {"state": "queued", "queue": {"place": 1}}, True, id="starved"),
+    pytest.param(lambda step: {"state": "queued", "queue": {"place": 2}}, False, id="behind its user's"),
+])
+def test_a_run_that_stood_is_reported_though_it_ended_later(status_at, is_reported):
+    statuses = [{"state": "running", **status_at(step)} for step in range(22)] + [{"state": "succeeded"}]
+    events = [{"op": "status", "run": "1", "start": STEP * step, "end": STEP * step, "got": {"attempts": 1, **status}}
+              for step, status in enumerate(statuses)]
+    assert stops_advancing(History([*events, STARVATION]), "1") == is_reported

@@ -10,3 +10,5 @@
 Refusing every `len` would refuse a log that empties itself when it is full. Trying a counter's branches both ways would run code that may save files, so the source is read instead. A branch that logs through the user's own function is therefore still refused.
 
 **Still open:** a length that is counted without `len`, looked up in a dict or set, or put through other arithmetic than `+`, `-`, `//` and `%` with integers. No finite number of calls can cover every program. `test_torch_known_issues.py` has the first case.
+
+An independent tester (a model) then showed, with `torch_length_in_a_set_is_missed`, that `len(log) in {30, 60}` and `len(log) * 32 == 960` are still accepted. `Length` follows no hash, product or quotient.

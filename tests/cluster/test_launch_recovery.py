@@ -528,6 +528,10 @@ def test_a_first_start_that_was_cut_short_is_made_again(tmp_path, monkeypatch):
 
 
 def test_coordinators_whose_first_logs_name_no_members_begin_again(tmp_path, monkeypatch):
+    def is_sleep(child):
+        with contextlib.suppress(psutil.NoSuchProcess):  # The one that gives the version ends at once.
+            return child.name() == "sleep"
+
     with machines(tmp_path, 3) as group:
         (tmp_path / "etcd").write_text(f'#!/bin/sh\n[ "$1" = --version ] && exec {ETCD} "$@"\nexec /bin/sleep 600\n')
         (tmp_path / "etcd").chmod(0o700)
@@ -540,7 +544,7 @@ def test_coordinators_whose_first_logs_name_no_members_begin_again(tmp_path, mon
         with monkeypatch.context() as patch:
             patch.setenv("PATH", str(tmp_path), prepend=os.pathsep)
             start(*group)
-        eventually(lambda: all(any(child.name() == "sleep" for child in each.children()) for each in group))
+        eventually(lambda: all(any(map(is_sleep, each.children())) for each in group))
         kill(*group)
         for machine in group:
             shutil.copytree(tmp_path / "stillborn", machine.data / "etcd/data")

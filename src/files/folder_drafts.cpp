@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
-#include <sys/xattr.h>
 #include <unistd.h>
 #include <xxhash.h>
 
@@ -14,6 +13,7 @@
 #include "files/gate.h"
 #include "files/landmarks.h"
 #include "files/permissions.h"
+#include "files/signature.h"
 #include "files/zarr_chunks.h"
 
 namespace loomsplit::files {
@@ -26,8 +26,6 @@ constexpr const char* kArray = "array";
 constexpr const char* kDiscarded = "discarded";
 /// The output has its name, but that may not last.
 constexpr const char* kUnsynced = "unsynced";
-/// An extended attribute of the output, which names its run and build.
-constexpr const char* kSignature = "user.loomsplit";
 constexpr std::string_view kPartPrefix = "part-", kReceiptPrefix = "published-";
 
 constexpr size_t kLeastShareBytes = 8 << 20, kWriteBytes = 1 << 20;
@@ -329,9 +327,7 @@ void FolderDrafts::take_back_if_unsynced(uint32_t attempt, const std::string& bu
 /// A restored cluster runs again what has succeeded since its backup, and the receipts of that are gone.
 bool FolderDrafts::is_own_and_unchanged(uint32_t attempt, const std::string& build) const {
   const Descriptor output = find_in(folder_, name_, O_PATH);
-  const std::string own = signature(build);
-  std::string found(own.size(), '\0');
-  if (getxattr(path_through(output).c_str(), kSignature, found.data(), found.size()) < 0 || found != own) return false;
+  if (!bears_signature(output, signature(build))) return false;
   return destination_.type.bytes() == 0 ||
          have_same_bytes(find_in(whole_draft(attempt), kArray, O_RDONLY), find_in(folder_, name_, O_RDONLY), visit_);
 }
@@ -402,9 +398,8 @@ void FolderDrafts::publish(uint32_t attempt, const std::string& build) const {
   uint32_t named_by = publisher(attempt, build);
   if (named_by == 0) {
     const Descriptor draft = whole_draft(attempt);
+    try_to_sign(find_in(draft, kArray, O_PATH), signature(build));  // First, since a receipt names the file's time.
     if (const auto receipt = receipt_for(draft, kArray, destination_.is_zarr(), build)) make_file(draft, *receipt);
-    const std::string own = signature(build);
-    lsetxattr((path_through(draft) / kArray).c_str(), kSignature, own.data(), own.size(), 0);  // If it has any.
     expect_synced(try_sync(draft, visit_));
     visit_.expect_caller();  // The run may have ended while its storage hung.
     const bool is_named = give_name(attempt, draft);

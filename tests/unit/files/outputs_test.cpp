@@ -115,6 +115,19 @@ TEST_P(OutputTest, ARestoredRunKnowsItsOwnOutputIfThatHasItsBytes) {
   EXPECT_TRUE(is_whole());
 }
 
+TEST_P(OutputTest, ARestoredRunKnowsItsOwnOutputWithoutExtendedAttributes) {
+  write_all(1);
+  with_failing(SYS_setxattr, -1, EOPNOTSUPP,
+               [&] { with_failing(SYS_lsetxattr, -1, EOPNOTSUPP, [&] { output_of_run(1).publish(1, "build"); }); });
+  output_.discard(1);
+  write(1, 0, "12345679");
+  EXPECT_THROW(output_.publish(1, "build"), Unusable);
+  write_all(2);
+  EXPECT_THROW(output_.publish(2, "another build"), Unusable);
+  output_.publish(2, "build");
+  EXPECT_TRUE(is_whole());
+}
+
 TEST_P(OutputTest, AFaultOfTheStorageIsNoAbsenceAndNoDenial) {
   write_all(1);
   for (const uint32_t call : {SYS_getdents64, SYS_openat2}) {
@@ -242,6 +255,19 @@ TEST_P(NpyTest, AMountPointWithNothingMountedIsRefused) {
   EXPECT_NO_THROW(expect_mounted(folder, path_.c_str()));
   std::ofstream(path_) << "server:/lab " << folder_.string() << "/ nfs nofail 0 0\n/dev/a / ext4 defaults 0 1\n";
   EXPECT_THROW(expect_mounted(folder, path_.c_str()), Error);
+}
+
+TEST_P(NpyTest, SoIsOneOfAnEnabledMountUnit) {
+  const Descriptor folder(open(folder_.c_str(), O_RDONLY));
+  const fs::path units = folder_ / "units", wanted = units / "remote-fs.target.wants";
+  fs::create_directories(wanted);
+  fs::create_symlink("../gone.mount", wanted / "gone.mount");
+  std::ofstream(units / "lab.mount") << "[Mount]\nWhat=server:/lab\n Where = " << folder_.string() << "/\n";
+  EXPECT_NO_THROW(expect_mounted(folder, path_.c_str(), units.c_str()));
+  fs::create_symlink("../lab.mount", wanted / "lab.mount");
+  EXPECT_THROW(expect_mounted(folder, path_.c_str(), units.c_str()), Error);
+  std::ofstream(units / "lab.mount", std::ios::app) << "[Unit]\nConditionHost=another\n";
+  EXPECT_NO_THROW(expect_mounted(folder, path_.c_str(), units.c_str()));
 }
 
 TEST(Landmarks, OneMachinesOwnDiskIsNotAnothers) {

@@ -197,6 +197,20 @@ TEST_F(SiteStore, AfterARecoveryOnlyLaterObjectsAreDeleted) {
   EXPECT_EQ(pass({}).site_bytes, 0);
 }
 
+TEST_F(SiteStore, AfterARecoveryStoringAChunkAgainAndDroppingItLeavesItsEarlierObject) {
+  const ChunkRef chunk = put_everywhere(bytes_);
+  const fs::path earlier = only_file();
+  follows_recovery_ = true;
+  for (size_t node = 0; node < 3; ++node) {
+    fs::remove(cluster_.file(node, chunk));
+    restart_with(node, site_);
+  }
+  put_everywhere(bytes_);
+  for (int i = 0; i < 4; ++i) pass({chunk});
+  for (int i = 0; i < 4; ++i) pass({});
+  EXPECT_TRUE(exists(earlier));
+}
+
 TEST_F(SiteStore, AChunkWithoutPointersIsNotLostWhileTheFolderIsAway) {
   const ChunkRef chunk = put_everywhere(bytes_);
   for (size_t node = 0; node < 3; ++node) fs::remove(cluster_.file(node, chunk));

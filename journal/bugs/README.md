@@ -19,7 +19,7 @@ Each file has one bug, or several of one cause: who found it, how it showed, its
 | Drains | A long, finite map is cut short (finite_map_loses_all_its_work, mended in part), and a run that is between attempts as its last machine is drained |
 | The queue | [A narrower run waits for over a turn](narrower_run_waits_over_a_turn.md), which can fail the crowded campaign |
 | Quota | **Chunks that nothing names** |
-| Files | **A late `.zattrs`**, a held publication that lands after its run's end, and a restored run without extended attributes |
+| Files | **A late `.zattrs`**, and a held publication that lands after its run's end |
 | The library | **map_runs_unused_results** |
 | Searches | Paths with spaces, their case, and the count of inputs that aren't shown ([seen once](page_hides_inputs_from_files.md)) |
 | Unconfirmed, from reading | A PyTorch list that is read only to print at one length may be newly refused. `Stint::can_have` may approve a move by a kept plan that doesn't fit. `awaits_receipts` may hold up a stop's checkpoint while the store is down. `kill_silent_heads` may kill a head just after a long cut heals. `would_lose_work` may keep a needless `etcd/differed` for a history of 0.4.0. `take_back_id` may take the id of another cluster's disk. |

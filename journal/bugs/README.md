@@ -17,7 +17,6 @@ Each file has one bug, or several of one cause: who found it, how it showed, its
 | Memory | Several requests at a coordinator that is refused memory. The budget for reads leaves out files' metadata, runs that start meanwhile, and the store's traffic. |
 | Links | **[two_machines_blame_the_sound_one](two_machines_blame_the_sound_one.md)** (its test is in `tests/faults`), and **a cut of two workers' ports on lossy links** |
 | Drains | A long, finite map is cut short (finite_map_loses_all_its_work, mended in part), and a run that is between attempts as its last machine is drained |
-| The queue | [A narrower run waits for over a turn](narrower_run_waits_over_a_turn.md), which can fail the crowded campaign |
 | Quota | **Chunks that nothing names** |
 | Files | **A late `.zattrs`**, and a held publication that lands after its run's end |
 | The library | **map_runs_unused_results** |

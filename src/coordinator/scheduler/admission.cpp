@@ -9,6 +9,8 @@ namespace {
 
 /// A user's small run passes their first, once that has waited so long.
 constexpr Duration kSmallRunsPassAfter = std::chrono::seconds(1);
+/// From then on, no run that has waited less is more urgent for being wider.
+constexpr Duration kLongOverdue = 2 * kOverdue;
 /// Time enough for a run that has moved to have its new workers.
 constexpr Duration kBetweenMoves = std::chrono::seconds(1);
 constexpr Duration kReviewEvery = std::chrono::milliseconds(250);
@@ -45,20 +47,24 @@ bool Admission::is_queued(RunId id) const {
   return record != nullptr && context_.queue.contains(*record);
 }
 
-/// Usage alone could pass a run over for ever. This is rare enough to leave the shares as they are.
+/// Usage alone could pass a run over for ever. It still decides most turns, and at least every other one.
 void Admission::favour_overdue() {
   const Instant now = context_.now();
-  if (claims_.empty() || now - promoted_ < kShortestStint || std::ranges::count(claims_, favoured_, &Claim::run) > 0)
-    return;
+  if (claims_.empty() || std::ranges::count(claims_, favoured_, &Claim::run) > 0) return;
   const auto urgency = [&](const Claim& claim) {
+    const Duration wait = now - claim.since;
+    const bool is_long_overdue = wait >= kLongOverdue;
     // The wider a run is, the less likely it is to find room by chance.
-    const double weight = claim.demand.width * *context_.limits_of(claim.user).share;
-    return now - claim.since < kOverdue ? 0 : weight * to_seconds(now - claim.since);
+    const double weight = (is_long_overdue ? 1 : claim.demand.width) * *context_.limits_of(claim.user).share;
+    return std::pair(is_long_overdue, wait < kOverdue ? 0 : weight * to_seconds(wait));
   };
   const Claim& longest = *std::ranges::max_element(claims_, {}, urgency);
-  if (urgency(longest) == 0) return;
+  const auto [is_long_overdue, weighted_wait] = urgency(longest);
+  const bool is_due = now - promoted_ >= kShortestStint || (is_long_overdue && usage_has_had_a_turn_);
+  if (weighted_wait == 0 || !is_due) return;
   favoured_ = longest.run;
   promoted_ = now;
+  usage_has_had_a_turn_ = false;
 }
 
 Try Admission::try_run(Pass& pass, RunId id, Standing standing) {
@@ -66,6 +72,7 @@ Try Admission::try_run(Pass& pass, RunId id, Standing standing) {
   Try result = run.try_to_start(pass.placement, {pass.owed[run.record().user], pass.set_aside, standing});
   if (result.lack != Lack::nothing) return result;
   std::erase_if(pass.set_aside, [&](const Claim& claim) { return claim.run == id; });
+  usage_has_had_a_turn_ |= id != favoured_;
   if (id == favoured_ && !is_queued(id)) favoured_ = 0;
   return result;
 }

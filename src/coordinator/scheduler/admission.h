@@ -66,6 +66,7 @@ class Admission {
   Head reserved_;  ///< The first that lacked room.
 
   RunId favoured_ = 0;  ///< It goes first until it has started: it was overdue, or room has been made for it.
+  bool usage_has_had_a_turn_ = false;  ///< A run that wasn't favoured has started since `promoted_`.
   std::map<std::string, std::pair<CancelScope, Instant>> foreseen_;  ///< By user, and until when.
   Instant promoted_, moved_, next_review_;
 };

@@ -454,6 +454,46 @@ TEST(Queue, LongOverdueRunsFollowEachOtherClosely) {
   for (const RunId run : waiting) EXPECT_EQ(world.record(run).attempts, 1);
 }
 
+/// Each of `users` has a sweep of runs that need all eight workers.
+void start_wide_sweeps(World& world, int users) {
+  for (int user = 0; user < users; ++user) {
+    for (int i = 0; i < 20; ++i) world.submit({.devices = 8, .user = "wide" + std::to_string(user)});
+  }
+}
+
+TEST(Queue, LaterAndWiderRunsDontKeepANarrowerOneWaiting) {
+  World world(8, exclusive());
+  const RunId past = world.submit({.devices = 8});
+  world.pass(60s);
+  start_wide_sweeps(world, 20);
+  world.finish(past);
+  for (int second = 0; second < 20; ++second) finish_current(world);
+  const RunId narrower = world.submit({.devices = 5});
+  for (int second = 0; second < 24; ++second) finish_current(world);
+  EXPECT_EQ(world.record(narrower).attempts, 1);
+}
+
+TEST(Queue, RunsThatAreLongOverdueTogetherTakeEveryOtherTurn) {
+  World world(2, exclusive());
+  std::vector<RunId> waiting;
+  for (int user = 0; user < 8; ++user) {
+    const RunId past = world.submit({.user = "old" + std::to_string(user)});
+    world.pass(10s);
+    world.finish(past);
+  }
+  world.submit({.user = "newcomer", .options = {.checkpoint_every = 0}});
+  for (int user = 0; user < 8; ++user) waiting.push_back(world.submit({.user = "old" + std::to_string(user)}));
+  world.pass(20s);
+  for (int user = 0; user < 20; ++user) world.submit({.user = std::to_string(user)});
+  std::string turns;
+  for (int turn = 0; turn < 16; ++turn) {
+    world.pass(300ms);
+    world.finish(world.workers[0].attempts.begin()->first);
+    turns += std::ranges::count(waiting, world.workers[0].attempts.begin()->first) > 0 ? 'o' : 'n';
+  }
+  EXPECT_EQ(turns, "oonononononononn");  // The first has been favoured since it was overdue.
+}
+
 TEST(Memory, ARunThatCanNeverFitFailsAndLetsTheNextGo) {
   World world(2);
   const RunId huge = world.submit({.bytes = kWorkerMemory * 3});

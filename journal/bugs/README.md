@@ -20,7 +20,6 @@ Each file has one bug, or several of one cause: who found it, how it showed, its
 | Quota | **Chunks that nothing names** |
 | Files | **A late `.zattrs`**, and a held publication that lands after its run's end |
 | The library | **map_runs_unused_results** |
-| Searches | Paths with spaces, their case, and the count of inputs that aren't shown ([seen once](page_hides_inputs_from_files.md)) |
 | Unconfirmed, from reading | A PyTorch list that is read only to print at one length may be newly refused. `Stint::can_have` may approve a move by a kept plan that doesn't fit. `awaits_receipts` may hold up a stop's checkpoint while the store is down. `kill_silent_heads` may kill a head just after a long cut heals. `would_lose_work` may keep a needless `etcd/differed` for a history of 0.4.0. `take_back_id` may take the id of another cluster's disk. |
 
 The README also has the older rows that break a promise. No tester has yet tried the fixes that followed [the latest finds in fixes](#fixes-bring-bugs), connections that move on lossy links, the web page's fixes, or those for rot, recoveries and several S3 nodes in the site's store. A rolling upgrade from 0.4.0 held once with three voters and once with five; none had four voters, file outputs or long runs. Nothing ran on NFS, and the simulator still has no files, and never restarts between plans with and without rounds. Most new tests of drains, memory and lanes weren't run without their fixes.

@@ -6,4 +6,4 @@
 - **Fix.** The record has each input's path, upload or earlier output, nests values by their shape, and counts every input that it doesn't show. The whole page keeps spaces.
 - **Test.** `test_inputs_from_files_and_uploads_are_shown_and_all_are_counted`, in Chromium.
 - **Cost.** None beyond the record's 640 bytes for inputs. A long path shows its last 200 bytes. Earlier runs stay as they were.
-- **Open.** An independent tester (a model) found that records of 0.4.0 still open. In one run, a search missed a path with a space, ignored a path's case, and matched the count of inputs that aren't shown.
+- **Searches.** An independent tester (a model) then found that a search missed a path with a space, ignored a path's case, and matched the count of inputs that aren't shown. Paths were compared as numbers are, word by word. An input that is spelled as shown is now one word, and only numbers may be spelled otherwise. The same test shows it, and fails without this.

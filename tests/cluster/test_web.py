@@ -344,6 +344,14 @@ def test_inputs_from_files_and_uploads_are_shown_and_all_are_counted(browser, ow
     browser.get(f"{own_cluster.url}/#/runs/{runs[1].id}")
     browser.find("main .muted", f"x={paths[1]} m=[[1,2],[3,4]] and 1 more")
 
+    def found(words):
+        page = requests.get(f"{own_cluster.url}/v1/runs", params={"search": words}, timeout=30).json()
+        return [run["id"] for run in page["runs"]]
+
+    for run, source in zip(runs, shown):
+        assert found(f"x={source}") == found(f" m=[1,2,3,4.0] x={source} {run.id}") == [run.id]
+    assert not found(f"x={shown[2]}".replace("npy", "NPY")) and not found("=1") and not found("=2")
+
 
 def test_values_are_shown_exactly(browser, cluster):
     inputs = {"count": 2**53 + 1, "wave": complex(-1, -0.0), "zero": -0.0}

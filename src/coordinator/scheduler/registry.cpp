@@ -2,6 +2,7 @@
 
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
@@ -37,10 +38,33 @@ bool same_elements(const std::string& left, const std::string& right) {
 
 bool mentions(const RunRecord& run, const std::string& word) {
   const auto is_input = [&](const auto& input) {
-    return word.starts_with(input.first + "=") && same_elements(input.second, word.substr(input.first.size() + 1));
+    const auto& [name, shown] = input;
+    const bool is_source = shown.find_first_of("/:") != std::string::npos || shown.starts_with("…");
+    return !name.empty() && !is_source && word.starts_with(name + "=") &&
+           same_elements(shown, word.substr(name.size() + 1));
   };
   return run.key.find(word) != std::string::npos || run.error.find(word) != std::string::npos ||
          std::to_string(run.id) == word || std::ranges::any_of(run.small_inputs, is_input);
+}
+
+/// An input that is spelled as it is shown counts as one word, since a path may have spaces.
+bool matches(const RunRecord& run, std::string_view search) {
+  while (!search.empty()) {
+    size_t length = 0;
+    for (const auto& [name, shown] : run.small_inputs) {
+      const size_t end = name.size() + 1 + shown.size();
+      const bool ends_a_word = end == search.size() || (end < search.size() && search[end] == ' ');
+      if (!name.empty() && ends_a_word && search.starts_with(absl::StrCat(name, "=", shown)))
+        length = std::max(length, end);
+    }
+    if (length == 0) {
+      length = std::min(search.find(' '), search.size());
+      if (!mentions(run, std::string(search.substr(0, length)))) return false;
+    }
+    search.remove_prefix(length);
+    search.remove_prefix(std::min(search.find_first_not_of(' '), search.size()));
+  }
+  return true;
 }
 
 }  // namespace
@@ -74,8 +98,7 @@ RunPage Registry::list(const RunQuery& query) const {
   const auto take = [&](const RunRecord& record) {
     if ((query.state && record.state != *query.state) || (query.user && record.user != *query.user)) return;
     const bool is_named = names_a_run && words[1] == std::to_string(record.id);
-    if (!is_named && !std::ranges::all_of(words, [&](const std::string& word) { return mentions(record, word); }))
-      return;
+    if (!is_named && !matches(record, query.search)) return;
     if (page.runs.size() == limit) {
       page.next = page.runs.back().id;
     } else {

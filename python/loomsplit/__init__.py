@@ -16,7 +16,7 @@ from .cluster import (
 
 globals().update(_following_matrices(globals()))
 
-__version__ = "0.4.0"
+__version__ = "0.4.1"
 
 __all__ = [  # noqa: F405
     "Array", "ArrayType", "Client", "Denied", "FileArray", "Graph", "Invalid", "InvalidIndex", "InvalidType",

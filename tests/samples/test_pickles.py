@@ -9,7 +9,7 @@ import pytest
 import loomsplit as ls
 
 
-@pytest.mark.parametrize("release", ["0.3.0", "0.4.0"])
+@pytest.mark.parametrize("release", ["0.3.0", "0.4.0", "0.4.1"])
 def test_pickles_of_an_earlier_release_load(release):
     kept = pickle.loads((Path(__file__).parent / release / "objects.pickle").read_bytes())
     classes = dict(client=ls.Client, upload=ls.UploadedArray, run=ls.Run, output=ls.RunOutput, saved=ls.SavedValues)

@@ -165,6 +165,23 @@ def test_lobpcg_passes_no_guess_beside_an_offset_and_many_penalties(dtype, offse
     np.testing.assert_allclose(values - offset, np.linalg.eigvalsh(GRID[INSIDE][:, INSIDE].toarray())[:3], atol=2e-3)
 
 
+def test_lobpcg_takes_an_eigenvalue_that_many_rows_share_once_it_has_stayed_put():
+    line, is_edge = sp.diags([-1, 2, -1.0], [-1, 0, 1], (32, 32)), np.pad(np.zeros((30, 30)), 1, constant_values=1)
+    inside = sp.diags(1 - is_edge.ravel())
+    A = (inside @ (sp.kronsum(line, line) * 31**2) @ inside + sp.diags(is_edge.ravel())).tocsr().astype("float32")
+    X = np.random.default_rng(1).normal(size=(32 * 32, 3)).astype("float32")
+    graph = ls.trace(lambda X: solvers.lobpcg(A, X, M=solvers.jacobi(A), largest=False)[0], X=X)
+    np.testing.assert_allclose(ls.run_local(graph, {"X": X}), 1, rtol=1e-5)
+
+
+@pytest.mark.parametrize("offset", [0, 5e5])
+def test_lobpcg_takes_a_crowded_eigenvalue_only_once_it_has_stayed_put(offset):
+    A = sp.diags([-1, 2 + offset, -1.0], [-1, 0, 1], (20_000, 20_000), "csr")
+    X = np.random.default_rng(1).normal(size=(20_000, 1))
+    graph = ls.trace(lambda X: solvers.lobpcg(A, X)[0], X=X)
+    np.testing.assert_allclose(ls.run_local(graph, {"X": X}) - offset, 4, atol=5e-6)
+
+
 @both_precisions
 def test_multigrid_does_not_hide_the_zero_of_a_ring_from_lobpcg(dtype):
     A = sp.diags([-1, -1, 2, -1, -1], [-255, -1, 0, 1, 255], (256, 256), "csr", dtype)

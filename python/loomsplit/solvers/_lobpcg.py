@@ -37,6 +37,7 @@ _MANY = 16  # From so many vectors on, a step's dense products outweigh all else
 _SAMPLED_ROWS, _QUANTILES = 1021, 33
 _SHARE_OF_WIDTH = 1e-4  # With more, `float32` often stops while it passes the next eigenvector.
 _LEAST_SHARE = 1e-11  # Of an eigenvalue. One that many rows share has no width around it.
+_SHORTEST_REST = 64  # Iterations. In fewer, an eigenvalue may only be passing the next one.
 _LOOSE, _SETTLED = 0.1, 0.01  # As shares of an eigenvalue: a residual that doesn't pin it down, and a change that does.
 
 
@@ -72,6 +73,18 @@ class _Pairs(NamedTuple):
         return _Pairs._make(map(pick, self, other))
 
 
+class _Past(NamedTuple):
+    """Eigenvalues, noted each time that the iterations have doubled."""
+
+    older: Array
+    newer: Array
+    due: Array
+
+    def after(self, values: Array, iterations: Array) -> "_Past":
+        noted = self.newer, values, 2 * iterations
+        return _Past._make(where(iterations >= self.due, new, old) for new, old in zip(noted, self))
+
+
 class _State(NamedTuple):
     """After a cycle, with new products."""
 
@@ -81,6 +94,7 @@ class _State(NamedTuple):
     iterations: Array
     improves: Array
     excess: Array  # The greatest residual of a zero that has converged short of its aim, or 0 once that is settled.
+    past: _Past
 
 
 def _within(pairs: _Pairs, floor: Array) -> Array:
@@ -186,6 +200,14 @@ class _Problem:
         width = maximum(distances[:-1], distances[1:]).min(0)
         least = builtins.max(8 * _AIM * self._eps, _LEAST_SHARE)
         return clip(min(share, _SHARE_OF_WIDTH) * width, least * abs(values), share * abs(values))
+
+    def excused(self, pairs: _Pairs, past: _Past) -> _Pairs:
+        """The width can ask for a residual that is out of reach, so an eigenvalue that stays put does without it."""
+        if self._tolerance is not None:
+            return pairs
+        is_still = abs(pairs.values - past.older) <= self._default_tolerance(pairs.values)
+        relative = self._eps ** (1 / 3) * abs(pairs.values) * self._size(pairs.vectors.weighted)
+        return pairs._replace(allowed=where(is_still, relative, pairs.allowed))
 
     def rounding(self, pairs: _Pairs) -> Array:
         """The residuals that an error in each element's last bit makes. Large entries count only where a vector is."""
@@ -368,7 +390,8 @@ def _solve(problem: _Problem, first: _Pairs, iterations: Array, limit: Array, na
         pairs, directions = problem.improved(state[0], state[2], inertia)
         if name is not None:
             log(name, max(length(pairs.residuals, 0)))
-        return pairs, state[1] + 1, directions
+        past = state[3].after(pairs.values, state[1] + 1)
+        return problem.excused(pairs, past), state[1] + 1, directions, past
 
     def restart(old: _State) -> _State:
         goals, directions = problem.goals(old), old.pairs.vectors.each(zeros_like)
@@ -381,7 +404,7 @@ def _solve(problem: _Problem, first: _Pairs, iterations: Array, limit: Array, na
         goals_of_zeros = maximum(goals, aim)
         stays_zero = is_extra & problem.is_zero(old.pairs, old.rounding, blur)
 
-        def is_due(state: tuple[_Pairs, Array, _Block]) -> Array:
+        def is_due(state: tuple[_Pairs, Array, _Block, _Past]) -> Array:
             is_zero = stays_zero | problem.is_zero(state[0], old.rounding, blur)
             can_improve = problem.can_improve(state[0], where(is_zero, goals_of_zeros, goals))
             is_early = state[1] < least
@@ -389,9 +412,10 @@ def _solve(problem: _Problem, first: _Pairs, iterations: Array, limit: Array, na
             return is_wanted & may_go_on(*state[:2])
 
         improve = functools.partial(step, inertia=problem.inertia(old, stays_zero))
-        reached, iterations, _ = while_loop(is_due, improve, (old.pairs, old.iterations, directions), name="lobpcg")
+        begun = old.pairs, old.iterations, directions, old.past
+        reached, iterations, _, past = while_loop(is_due, improve, begun, name="lobpcg")
         pairs, is_independent = problem.refreshed(problem.without_specks(reached, goals))
-        pairs = pairs._replace(norms=where(is_independent, pairs.norms, np.nan))
+        pairs = problem.excused(pairs, past)._replace(norms=where(is_independent, pairs.norms, np.nan))
         rounding = problem.rounding(pairs)
         # More rounding is excused only where the recurrences show that nothing else is left.
         is_spent = _within(reached, 2 * _AIM * rounding)
@@ -407,13 +431,14 @@ def _solve(problem: _Problem, first: _Pairs, iterations: Array, limit: Array, na
         is_kept = ~is_extra | (converged & ~is_open & (excess < old.excess))
         pairs = pairs.or_else(old.pairs, is_kept)
         converged, excess = is_extra | (converged & ~is_open), where(is_extra, 0, excess)
-        return _State(pairs, rounding, converged, iterations, improves.any() | is_open, excess)
+        return _State(pairs, rounding, converged, iterations, improves.any() | is_open, excess, past)
 
     def goes_on(state: _State) -> Array:
         return where(state.converged, state.excess > 0, state.improves) & may_go_on(state.pairs, state.iterations)
 
     rounding = problem.rounding(first)
     converged = (_within(first, _AIM * rounding) & ~problem.is_loose(first, rounding)).all()
-    start = _State(first, rounding, converged, iterations, full((), True), zeros((), first.values.dtype))
+    past = _Past(first.values * np.nan, first.values * np.nan, iterations + _SHORTEST_REST)
+    start = _State(first, rounding, converged, iterations, full((), True), zeros((), first.values.dtype), past)
     end: _State = while_loop(goes_on, restart, start, name="lobpcg_restarts")
     return end

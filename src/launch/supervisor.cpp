@@ -25,7 +25,7 @@ using namespace std::chrono_literals;
 
 constexpr uintmax_t kMaxLogBytes = 8 << 20;
 constexpr Duration kStopGrace = 5s;
-constexpr Duration kHeadStart = 3s;
+constexpr Duration kBriefStop = 3s;
 constexpr Duration kEchoWithin = 50ms;  // `timeout` signals its child, and then the child's group.
 constexpr int kMostTriesToStop = 3;
 constexpr int kHopelessFailures = 7;  // About 3 s, in which a killed predecessor lets go of its files.
@@ -156,9 +156,28 @@ void Supervisor::give_head_starts() {
   for (Child& child : children_) {
     if (child.service.has_head_start) ask_to_stop(child);
   }
-  const auto is_stopping = [](Child& child) { return child.times_asked_to_stop > 0 && !child.process->exit(); };
-  const Instant deadline = Clock::now() + kHeadStart;
-  while (!hurries_ && Clock::now() < deadline && std::ranges::any_of(children_, is_stopping)) heed_signals(2ms);
+  const Instant soon = Clock::now() + kBriefStop;
+  const auto has_head_start = [](const Child& child) { return child.service.has_head_start; };
+  // A program that has started this one can't send a further signal, and mustn't hang as it ends.
+  if (await_ends(has_head_start, soon) || hurries_ || watch_input_) return;
+  spdlog::warn("waiting up to {} s for runs to reach a checkpoint. To give that up, press Ctrl-C again",
+               to_seconds(kLongestLinger));
+  await_ends(has_head_start, Instant::max());
+}
+
+bool Supervisor::await_ends(const std::function<bool(const Child&)>& is_due, Instant deadline) {
+  for (; !hurries_ && Clock::now() < std::min(deadline, kill_at_); heed_signals(2ms)) {
+    bool all_have_stopped = true;
+    for (Child& child : children_) {
+      if (is_due(child)) {
+        all_have_stopped &= has_stopped(child);
+      } else if (child.times_asked_to_stop == 0) {
+        tend(child);
+      }
+    }
+    if (all_have_stopped) return true;
+  }
+  return false;
 }
 
 void Supervisor::stop(int stop_order) {
@@ -166,19 +185,13 @@ void Supervisor::stop(int stop_order) {
   for (Child& child : children_) {
     if (child.service.stop_order == stop_order && child.times_asked_to_stop == 0) ask_to_stop(child);
   }
-  for (; !hurries_ && Clock::now() < kill_at_; heed_signals(2ms)) {
-    bool all_have_stopped = true;
-    for (Child& child : children_) {
-      if (child.service.stop_order > stop_order && child.times_asked_to_stop == 0) tend(child);
-      if (child.service.stop_order == stop_order) all_have_stopped &= has_stopped(child);
-    }
-    if (all_have_stopped) break;
-  }
+  const auto is_due = [&](const Child& child) { return child.service.stop_order == stop_order; };
+  await_ends(is_due, Instant::max());
   for (Child& child : children_) {
-    if (child.service.stop_order != stop_order || !child.process) continue;
-    if (!child.process->exit() && !hurries_) spdlog::warn("{} didn't stop in time; killing it", child.service.name);
-    child.process.reset();
+    if (is_due(child) && child.process && !child.process->exit() && !hurries_)
+      spdlog::warn("{} didn't stop in time; killing it", child.service.name);
   }
+  children_.remove_if(is_due);
 }
 
 void Supervisor::ask_to_stop(Child& child) {

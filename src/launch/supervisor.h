@@ -23,7 +23,7 @@ struct Service {
   std::function<void()> before_restart = [] {};  ///< An exception from it puts the restart off.
   std::function<void()> meanwhile = [] {};       ///< Called often while it runs. Exceptions are ignored.
   std::function<void()> on_killed = [] {};       ///< By SIGKILL, which is no fault of its own.
-  bool has_head_start = false;  ///< It is asked to stop before all others, who wait only briefly for it.
+  bool has_head_start = false;  ///< It is asked to stop before all others, who may not wait for its end.
 };
 
 /// Make one, on the main thread and before any other thread starts: it takes over the process's signals.
@@ -62,6 +62,8 @@ class Supervisor {
   void tend(Child& child);
   void heed_signals(std::chrono::milliseconds wait);
   void give_head_starts();
+  /// Restarts the others meanwhile. Returns whether all that are due have stopped.
+  bool await_ends(const std::function<bool(const Child&)>& is_due, Instant deadline);
   void stop(int stop_order);
   void ask_to_stop(Child& child);
   bool has_stopped(Child& child);

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import math
 import os
 import signal
 import subprocess
@@ -203,6 +204,32 @@ def test_a_local_cluster_stops_its_runs_at_a_fresh_checkpoint(tmp_path):
         job = cluster.run(job.id)
         assert job.state("churn").iteration > 100
         assert not job.status()["failures"]
+
+
+def test_ctrl_c_waits_for_an_iteration_that_takes_long(tmp_path):
+    up = psutil.Popen([PROGRAM, "up", "--workers", "1", "--port", "0", "--dir", tmp_path], stdout=subprocess.PIPE)
+    try:
+        client = ls.connect(Terminal(up.stdout.fileno()).expect(r"(http://[\d.:]+)\s")[1])
+        seconds = min(client.submit(slow_loop(1, 4), {"k": k}).wait(120)["seconds"]["execute"] for k in (0.1, 0.2)) / 4
+        job = client.submit(slow_loop(1000, math.ceil(12 / seconds)), {"k": 0.1}, checkpoint_every=1000)
+        eventually(lambda: job.status()["seconds"]["execute"] > 4)  # A younger attempt isn't waited for.
+        up.send_signal(signal.SIGINT)
+        assert up.wait(150) == 0
+    finally:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            up.kill()
+        up.stdout.close()
+    with ls.LocalCluster(workers=1, dir=tmp_path) as cluster:
+        assert cluster.run(job.id).state("slow").iteration >= 1
+
+
+def slow_loop(trips, products):
+    def step(_, x):
+        for _ in range(products):
+            x = ls.sin(x @ x)
+        return x
+
+    return ls.trace(lambda k: ls.fori_loop(0, trips, step, ls.ones((1000, 1000)) * k, name="slow").sum(), k=0.1)
 
 
 def test_a_local_cluster_waits_only_briefly_for_a_fresh_checkpoint(tmp_path):

@@ -7,4 +7,14 @@
 - **Tests.** `test_a_recovery_yields_to_those_started_without_it_though_its_clock_was_fast`, `History.ARecoveryYieldsToThoseThatWereStartedWithoutItUntilTheOperatorInsists`, `History.WorkThatARecoveredDiskNeverHeardOfIsKeptWhateverTheClocksSay`.
 - **Cost.** Two keys in `standing.json`. To recover from a machine that was away while a sound one restarted and worked, the operator must insist. After a recovery from any but the newest disk, `health` warns and nothing is collected until `etcd/differed` is deleted.
 - **Rejected.** Yielding to every unknown mark: the machine that is stopped first could then not be recovered from while the others are whole.
-- **Left.** If the others weren't stopped for the command, only clocks tell whether they worked on before it or after. A fast one then lets the recovery win, and their records wait in `etcd/differed`. Work is noted within about two seconds, so a crash sooner after a start leaves it to the clocks too.
+
+## If the others weren't stopped for the command
+
+- **Showed as** a recovery that won, with the later records only in `etcd/differed`.
+- **Fix.** `recover` asks the other voters for their state, and notes the answers. It yields to a majority that serves then, and to any that answers and works later. That is an order of events, and needs no clock.
+  For voters that it can't hear, the command and each disk's last work are also dated by uptime, which nobody can set. Both are only further reasons to yield, and a repeated command forgets them.
+- **Tests.** `test_a_recovery_with_a_fast_clock_yields_to_those_that_were_not_stopped_for_it`, with and without a cut, and three of `History`. The model in `tests/voters` has no recoveries, so it checks neither rule.
+- **Cost.** Four keys in `standing.json`, which earlier releases ignore. `recover` takes 3 s longer if a machine is silent. A command that ran before the others had stopped must be repeated.
+- **Rejected.** Letting uptimes overrule the calendar, which would mend [the first command after a clock's correction](corrected_clock_blocks_every_recovery.md). A paused virtual machine's uptime may stand still, so its old command would look new, and win.
+- **Left:** a fast clock, others that work on beyond a cut, and a boot before they meet, all together. The disks and clocks are then those of a right command on an old backup, with the others switched off, which must win. So no rule can serve both.
+  `test_recovery_with_a_fast_clock_beyond_a_cut_outranks_later_work_after_a_boot` is expected to fail.

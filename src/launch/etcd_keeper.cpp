@@ -170,7 +170,8 @@ void EtcdKeeper::try_to_start() {
               .keeps_crashing = crashes_ >= kHopelessCrashes ||
                                 (unreadable_since_ && Clock::now() > *unreadable_since_ + kSettledAge),
               .others_commit = [&] { return commits(config_, others(peers)); },
-              .a_silent_one_runs = [&] { return a_silent_one_runs(config_, peers); },
+              .a_silent_one_runs =
+                  [&] { return must_give_way(self, witness_.recently_heard()) || a_silent_one_runs(config_, peers); },
               .has_just_begun = has_just_begun});
   const bool keeps_its_turn = decision.action == StartDecision::wait && Clock::now() < ended_at_ + kTimeToResume;
   if (decision.action != StartDecision::resume && !keeps_its_turn) witness_.set_shielded(false);
@@ -277,6 +278,7 @@ void EtcdKeeper::rejoin(std::span<const MemberState> peers) {
             .worked_at = self.now,
             .fourth = self.fourth,
             .clock_leads = self.clock_leads,
+            .worked_uptime = self.uptime,
             .now = self.now,
             .build = self.build,
             .retention = self.retention,
@@ -386,7 +388,8 @@ void EtcdKeeper::watch() {
   const std::vector<MemberState> peers = tick();
   look_for_damage(peers);
   const MemberState self = witness_.state();
-  if (is_superseded(self, peers, config_.voters().size())) {
+  // A recovered etcd tells any other that can call it that it has been expelled.
+  if (is_superseded(self, peers, config_.voters().size()) || must_give_way(self, witness_.recently_heard())) {
     spdlog::warn("{}: the disk has turned out to be out of date or damaged; stopping etcd", config_.name);
     return end_etcd();
   }

@@ -30,10 +30,20 @@ bool is_dated_after_command(const MemberState& one, const MemberState& recovered
          one.worked_at - lead->second > recovered.history.commanded_at + kMarginMs;
 }
 
+bool is_of_this_boot(const Uptime& moment, const MemberState& state) {
+  return !moment.boot.empty() && moment.boot == state.uptime.boot && moment.milliseconds <= state.uptime.milliseconds;
+}
+
+bool is_later_by_uptime(const MemberState& one, const MemberState& recovered) {
+  const Uptime &work = one.worked_uptime, &command = recovered.history.commanded_uptime;
+  return is_of_this_boot(work, one) && is_of_this_boot(command, recovered) &&
+         one.uptime.milliseconds - work.milliseconds + kMarginMs < recovered.uptime.milliseconds - command.milliseconds;
+}
+
 /// A date in the future tells nothing, so it counts against the recovery.
 bool worked_since_command(const MemberState& one, const MemberState& recovered) {
   return command_age(recovered) < -kMarginMs || idle_for(one) + kMarginMs < command_age(recovered) ||
-         is_dated_after_command(one, recovered);
+         is_dated_after_command(one, recovered) || is_later_by_uptime(one, recovered);
 }
 
 uint64_t mark_in(const std::map<std::string, uint64_t>& marks, const MemberState& one) {
@@ -60,12 +70,21 @@ bool went_on_without_source(const MemberState& one, const MemberState& recovered
   return one.went_on_without.contains(source_of(recovered.history)) && one.worked_mark > known_mark(one, recovered);
 }
 
+bool outlasted_command(const MemberState& one, const MemberState& recovered) {
+  const auto later = recovered.history.later_from.find(one.name);
+  return later != recovered.history.later_from.end() && one.worked_mark >= later->second;
+}
+
+bool is_later_without_clocks(const MemberState& one, const MemberState& recovered) {
+  return went_on_without_source(one, recovered) || outlasted_command(one, recovered);
+}
+
 /// Whether a history that a majority has joined shows a tentative recovery to be abandoned or needless.
 bool overtakes(const MemberState& one, const MemberState& recovered) {
   const bool works = one.running && idle_for(one) < kStillWorkingMs;
   const bool is_sound = one.has_log && !one.old;
   const bool is_repeat = one.history.ancestors.contains(command_of(recovered.history));
-  return works || is_repeat || descends_from(one, recovered) || (is_sound && went_on_without_source(one, recovered)) ||
+  return works || is_repeat || descends_from(one, recovered) || (is_sound && is_later_without_clocks(one, recovered)) ||
          (worked_since_command(one, recovered) && !stopped_with(one, recovered));
 }
 
@@ -79,14 +98,20 @@ int64_t common_date(const MemberState& self) {
 
 }  // namespace
 
-History recovered_from(const MemberState& self) {
+History recovered_from(const MemberState& self, std::span<const MemberState> peers, size_t voters) {
   History next{.id = fmt::format("{:016x}-{}", common_date(self), self.name),
                .ancestors = self.history.ancestors,
                // The marks of a recovery that has begun have leapt past work that it knows nothing of.
                .marks_before = self.history.tentative ? self.history.marks_before : self.marks,
                .tentative = true,
                .commanded_at = self.now,
-               .parent = self.history.tentative ? self.history.parent : self.history.id};
+               .parent = self.history.tentative ? self.history.parent : self.history.id,
+               .commanded_uptime = self.uptime};
+  for (const MemberState& peer : peers) {
+    // A majority can confirm a change, and crash before any disk notes that as work.
+    const bool serves = peer.running && fellow_voters(peer, peers) > counted_voters(peer, voters) / 2;
+    if (peer.founders == self.founders) next.later_from[peer.name] = serves ? 0 : peer.worked_mark + 1;
+  }
   next.ancestors.insert(self.history.id);
   if (!self.history.tentative) return next;
   next.overruled = self.history.overruled;
@@ -133,7 +158,7 @@ bool would_lose_work(const MemberState& self, const MemberState& member) {
   if (self.history.tentative) return false;
   if (self.history.id != member.history.parent) return true;  // Its marks can't be compared.
   return self.worked_mark > mark_in(member.history.marks_before, self) + kLastTicks ||
-         went_on_without_source(self, member) || worked_since_command(self, member);
+         is_later_without_clocks(self, member) || worked_since_command(self, member);
 }
 
 }  // namespace loomsplit::launch

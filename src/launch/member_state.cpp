@@ -324,9 +324,13 @@ bool may_be_replaced(const MemberState& self, std::span<const MemberState> peers
   return !is_member && count(peers, &MemberState::running) > 0 && !bears_its_name(self, peers);
 }
 
+bool must_give_way(const MemberState& self, std::span<const MemberState> peers) {
+  return self.history.tentative && rival_of(self, peers) != nullptr;
+}
+
 std::string objection_to_changes(const MemberState& self, std::span<const MemberState> peers) {
-  // Its etcd commits alone until the keeper ends it, which takes an answer from the rival, and not just a call.
-  if (self.history.tentative && (self.running || self.recovering) && rival_of(self, peers)) {
+  // Its etcd commits alone until the keeper ends it.
+  if ((self.running || self.recovering) && must_give_way(self, peers)) {
     return "this coordinator's recovery must give way to later records. If this lasts, check that it reaches the "
            "others";
   }

@@ -65,6 +65,7 @@ struct MemberState {
   uint64_t worked_mark = 0;                     ///< Its own mark at `worked_at`.
   std::set<std::string> went_on_without;        ///< The voters that it had by then not met since its machine's start.
   std::map<std::string, uint64_t> rival_marks;  ///< Those that its tentative recovery has heard from other histories.
+  Uptime worked_uptime;                         ///< The same moment as `worked_at`.
 
   bool has_log = false;  ///< These describe the moment.
   bool running = false;
@@ -75,6 +76,7 @@ struct MemberState {
   bool leaving = false;      ///< It is about to give up its damaged data, so no other may.
   bool shielded = false;     ///< Its etcd defragments, so no other may. See quota_watch.h.
   int64_t now = 0;           ///< By the same clock as `worked_at`.
+  Uptime uptime;
   bool expects_voter = false;  ///< Its etcd serves, and would take a fourth voter for a peer.
   LogPosition log_end;         ///< These three are a `LogSummary`, read after the calls that `reached` tells of.
   uint64_t term = 0;
@@ -120,6 +122,8 @@ size_t fellow_voters(const MemberState& self, std::span<const MemberState> peers
 bool bears_its_name(const MemberState& self, std::span<const MemberState> peers);
 /// Whether it must leave etcd, the election and the stores alone, since another machine may have taken its place.
 bool may_be_replaced(const MemberState& self, std::span<const MemberState> peers);
+/// Whether its tentative recovery must give way to one of `peers`.
+bool must_give_way(const MemberState& self, std::span<const MemberState> peers);
 /// Why a coordinator may acknowledge no change, or nothing.
 std::string objection_to_changes(const MemberState& self, std::span<const MemberState> peers);
 

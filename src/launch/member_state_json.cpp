@@ -10,14 +10,16 @@ namespace loomsplit::launch {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogPosition, term, index)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogSeal, file, bytes, crc)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Uptime, boot, milliseconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(History, id, ancestors, marks_before, tentative, commanded_at,
-                                                overruled, parent)
+                                                overruled, parent, commanded_uptime, later_from)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FourthVoter, name, host, ports, authority)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberState, name, disk, founders, marks, old, learner, recovering, etcd, seal,
                                    history, worked_at, has_log, running, has_started, has_voted, failing, leaving,
                                    shielded, now, log_end, build, process, reached, trouble, joined_at, fourth, builds,
                                    expects_voter, term, voters, followed, trustee, vouched, clock_leads, retention,
-                                   admin_token_hash, worked_mark, went_on_without, rival_marks, is_stuck)
+                                   admin_token_hash, worked_mark, went_on_without, rival_marks, is_stuck, worked_uptime,
+                                   uptime)
 
 namespace {
 

@@ -4,10 +4,12 @@
 #include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
+#include <fstream>
 #include <future>
 
 #include "base/codec.h"
 #include "base/file.h"
+#include "base/parallel.h"
 #include "launch/etcd_command.h"
 #include "launch/fourth_voter.h"
 #include "protocol/build.h"
@@ -20,6 +22,8 @@ namespace fs = std::filesystem;
 constexpr std::chrono::milliseconds kAnswerTimeout{700};
 constexpr std::chrono::seconds kNewsHoldsFor{10};
 constexpr std::chrono::seconds kLongestStep{15};
+constexpr std::chrono::seconds kCommandsPatience{3};
+constexpr std::chrono::seconds kCallsComeWithin{4};
 /// Less than passes between the news of a recovery and its first answer.
 constexpr std::chrono::milliseconds kPermissionHoldsFor{200};
 constexpr std::string_view kOnlyAsking = "?";
@@ -29,6 +33,22 @@ fs::path state_file(const Config& config) { return config.data / "etcd" / "stand
 
 int64_t wall_time() {
   return std::chrono::floor<std::chrono::milliseconds>(std::chrono::system_clock::now()).time_since_epoch().count();
+}
+
+Uptime uptime() {
+  static const std::string boot = [] {
+    std::string id;
+    std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
+    return id;
+  }();
+  timespec time{};
+  clock_gettime(CLOCK_BOOTTIME, &time);
+  return {boot, time.tv_sec * 1000 + time.tv_nsec / 1'000'000};
+}
+
+void read_clocks(MemberState& state) {
+  state.now = wall_time();
+  state.uptime = uptime();
 }
 
 std::string random_id() { return absl::BytesToHexString(net::random_bytes(8)); }
@@ -46,6 +66,7 @@ MemberState lasting_part(MemberState state) {
   state.has_log = state.running = state.has_started = state.has_voted = state.failing = state.leaving = false;
   state.shielded = state.expects_voter = false;
   state.now = 0;
+  state.uptime = {};
   state.trouble.clear();
   state.build.clear();
   state.retention = 0;
@@ -73,8 +94,8 @@ MemberState load(const Config& config, ByteView saved) {
           config.data.string(), state.name, config.name);
   // Release 0.2.0 noted neither the recovery's id nor its time.
   if (state.recovering && !state.history.tentative) {
-    state.now = wall_time();
-    state.history = recovered_from(state);
+    read_clocks(state);
+    state.history = recovered_from(state, {}, config.voters().size());
   }
   return lasting_part(std::move(state));
 }
@@ -218,7 +239,7 @@ MemberState Witness::state() const {
   MemberState state = state_;
   state.has_log = log;
   state.has_started = started;
-  state.now = wall_time();
+  read_clocks(state);
   state.followed.clear();
   state.vouched.clear();
   for (const auto& [peer, known] : acquaintances_) {
@@ -301,6 +322,7 @@ void Witness::set_expects_voter(bool expects) {
 void Witness::note_work() {
   const std::lock_guard lock(mutex_);
   state_.worked_at = wall_time();
+  state_.worked_uptime = uptime();
   state_.worked_mark = state_.mark_of(state_.name);
   state_.went_on_without.clear();
   for (const auto& [name, mark] : state_.marks) {
@@ -316,7 +338,7 @@ void Witness::set_trouble(std::string trouble) {
 coordinator::CoordinatorsHealth Witness::coordinators_health() const {
   const std::lock_guard lock(mutex_);
   MemberState self = state_;
-  self.now = wall_time();
+  read_clocks(self);
   auto all = heard_;
   all[self.name] = {self, Clock::now()};
   std::vector<MemberState> peers;
@@ -415,6 +437,15 @@ std::vector<MemberState> Witness::exchange() {
   return answers;
 }
 
+std::vector<MemberState> Witness::recently_heard() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<MemberState> peers;
+  for (const auto& [name, news] : heard_) {
+    if (name != state_.name && Clock::now() - news.second <= kCallsComeWithin) peers.push_back(news.first);
+  }
+  return peers;
+}
+
 void Witness::note_no_answer(const net::Address& address, bool was_refused) {
   const std::lock_guard lock(mutex_);
   for (const CoordinatorRef& peer : config_.coordinators) {
@@ -479,12 +510,29 @@ FourthVoter ask_for_voter(const Config& config) {
   }
 }
 
+std::vector<MemberState> ask_other_voters(const Config& config) {
+  const net::Credentials credentials = config.member_credentials().among_coordinators();
+  const std::vector<CoordinatorRef> voters = with_voter(config, load(config, read_saved(config)).fourth).voters();
+  std::vector<MemberState> answers(voters.size());
+  parallel_for(voters.size(), voters.size(), [&](size_t index) {
+    if (voters[index].name == config.name) return;
+    try {
+      net::RpcClient keeper(voters[index].at(&Ports::keeper), credentials, kLimits);
+      answers[index] = member_state_from_json(keeper.call(kOnlyAsking, kCommandsPatience));
+    } catch (const Error& error) {
+      spdlog::debug("{}: {}", voters[index].name, error.what());
+    }
+  });
+  std::erase_if(answers, [](const MemberState& answer) { return answer.name.empty(); });
+  return answers;
+}
+
 std::string disk_of(const Config& config) { return load(config, read_saved(config)).disk; }
 
 void edit_member_state(const Config& config, const std::function<void(MemberState&)>& change) {
   const Bytes saved = read_saved(config);
   MemberState state = load(config, saved);
-  state.now = wall_time();
+  read_clocks(state);
   change(state);
   if (const Bytes text = to_json(lasting_part(state)); text != saved) write_state(config, text);
 }

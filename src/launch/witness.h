@@ -49,6 +49,8 @@ class Witness {
 
   /// Tells all others, and returns the state of those that answer promptly. From those it learns of a fourth voter.
   std::vector<MemberState> exchange();
+  /// Also those that only call. A call may be stale, so it can be a reason to hold back, but never to go ahead.
+  std::vector<MemberState> recently_heard() const;
 
  private:
   /// Without `asked_at`, it is a call.
@@ -102,6 +104,9 @@ class WitnessAsker {
 
 /// As the keeper of that coordinator knows it. Throws `unavailable` if it is silent.
 FourthVoter ask_for_voter(const Config& config);
+
+/// For a coordinator that is stopped: the states of those that answer. They are told nothing.
+std::vector<MemberState> ask_other_voters(const Config& config);
 
 /// See `MemberState::disk`.
 std::string disk_of(const Config& config);

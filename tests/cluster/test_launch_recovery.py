@@ -273,27 +273,63 @@ def test_a_recovery_that_no_majority_has_joined_calls_no_token_wrong(tmp_path, c
     eventually(lambda: ask_api(tmp_path, a, "GET", "runs", "wrong").status_code == 401)
 
 
-def close_its_way_out(machine, own_peer_port=7075):
+def close_its_way_out(machine):
     """As by a firewall: from its next start, its calls to the other coordinators are refused, and theirs arrive."""
     config = machine.folder / "node.toml"
     head, *entries = config.read_text().split("[[coordinators]]")
-    own, other = ("= 7075", f"= {own_peer_port}"), ("= 707", "= 2107")
-    entries = [entry.replace(*(own if machine.host in entry else other)) for entry in entries]
+    entries = [entry if machine.host in entry else entry.replace("= 707", "= 2107") for entry in entries]
     config.write_text("[[coordinators]]".join([head, *entries]))
 
 
 def test_a_recovery_that_hears_of_a_working_majority_takes_no_change_itself(tmp_path, cluster):
-    a, b, _ = cluster
+    a, b, c = cluster
     a.kill()
     recover(a)
-    close_its_way_out(a, own_peer_port=21075)  # Or its etcd would tell the others' that they are expelled.
+    close_its_way_out(a)
     ls.connect(**admin_login(tmp_path, f"{b.host}:{API_PORT}")).add_user("ada")
     a.start()
-    eventually(lambda: a.said("can now join"))
-    wait_for_ticks(b, 3)
-    eventually(lambda: ask_api(tmp_path, a, "GET", "runs").ok)
-    reply = ask_api(tmp_path, a, "DELETE", "users/ada")
+    eventually(lambda: a.said("a recovery must first hear") or a.said("stopping etcd"))
+    reply = eventually(lambda: [ask_api(tmp_path, a, "DELETE", "users/ada")])[0]
     assert reply.status_code == 503 and "recovery" in reply.text
+    b.put("later")
+    assert c.has("later")
+
+
+def test_a_recovery_that_has_begun_stops_for_later_records_that_can_only_call_it(cluster):
+    a, b, c = cluster
+    a.kill()
+    recover(a)
+    close_its_way_out(a)
+    wait_for_ticks(b, 5)
+    kill(b, c)
+    a.start()
+    eventually(lambda: a.said("can now join"))
+    start(b, c)
+    b.put("later")
+    assert c.has("later") and not a.runs_etcd()
+
+
+@pytest.mark.parametrize("hears_them", [True, False])
+def test_a_recovery_with_a_fast_clock_yields_to_those_that_were_not_stopped_for_it(cluster, hears_them):
+    recover_too_early_with_a_fast_clock(*cluster, hears_them)
+    with clock_off_by("+2h"):  # That hour has passed.
+        start(*cluster)
+    eventually(lambda: any(machine.said("votes again") for machine in cluster))
+    assert all(machine.has("later") for machine in cluster)
+
+
+def recover_too_early_with_a_fast_clock(a, b, c, hears_them):
+    wait_for_ticks(a, 2)
+    a.kill()
+    config = (a.folder / "node.toml").read_text()
+    if not hears_them:
+        close_its_way_out(a)
+    with clock_off_by("+1h"):
+        recover(a)
+    (a.folder / "node.toml").write_text(config)
+    b.put("later")
+    wait_for_ticks(b, 7)
+    kill(b, c)
 
 
 def test_recoveries_of_all_coordinators_become_one(cluster):

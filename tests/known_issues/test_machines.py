@@ -4,6 +4,7 @@ import contextlib
 import os
 import shutil
 import signal
+import zlib
 
 import numpy as np
 import psutil
@@ -12,7 +13,7 @@ import requests
 from issue_support import elusive_issue, known_issue, reach
 from launch_support import API_PORT, PROGRAM, admin_login, eventually, kill, machines, paused
 from test_launch_majorities import begin, etcd_of
-from test_launch_recovery import clock_off_by, close_its_way_out, wait_for_ticks
+from test_launch_recovery import clock_off_by, recover_too_early_with_a_fast_clock, standing
 from testbed import run, wait_until
 
 import loomsplit as ls
@@ -64,29 +65,20 @@ def test_health_is_ok_on_a_recovered_coordinator_alone(tmp_path):
         assert is_healthy == takes_uploads
 
 
-@known_issue
-def test_needless_recovery_that_can_only_be_called_stops_the_others(tmp_path):
-    with machines(tmp_path, 3) as everyone:
-        a, b, c = begin(everyone)
-        a.kill()
-        run(PROGRAM, "recover", "--config", a.folder / "node.toml")
-        close_its_way_out(a)
-        a.start()
-        reach(lambda: a.said("can now join"))
-        assert not wait_until(lambda: b.said("has yet to stop") or c.said("has yet to stop"), 60)
+def date_the_command_before_this_boot(machine):
+    state = standing(machine)
+    del state["checksum"]
+    state["history"]["commanded_uptime"]["boot"] = "an earlier one"
+    state["checksum"] = zlib.crc32(json.dumps(state, sort_keys=True, separators=(",", ":")).encode())
+    (machine.data / "etcd/standing.json").write_text(json.dumps(state))
 
 
 @known_issue
-def test_recovery_with_a_fast_clock_outranks_those_that_were_never_stopped_for_it(tmp_path):
+def test_recovery_with_a_fast_clock_beyond_a_cut_outranks_later_work_after_a_boot(tmp_path):
     with machines(tmp_path, 3) as everyone:
         a, b, c = begin(everyone)
-        wait_for_ticks(a, 2)
-        a.kill()
-        with clock_off_by("+1h"):
-            run(PROGRAM, "recover", "--config", a.folder / "node.toml")
-        b.put("later")
-        wait_for_ticks(b, 5)
-        kill(b, c)
+        recover_too_early_with_a_fast_clock(a, b, c, hears_them=False)
+        date_the_command_before_this_boot(a)
         with clock_off_by("+2h"):  # That hour has passed.
             start(everyone)
         reach(lambda: any((machine.data / "etcd/differed").exists() for machine in everyone))

@@ -212,9 +212,9 @@ MemberState idle(MemberState state, int64_t for_ms, int64_t now = 100 * kHour) {
 }
 
 /// After `loomsplit recover`, so long ago.
-MemberState commanded(MemberState state, int64_t ago_ms) {
+MemberState commanded(MemberState state, int64_t ago_ms, const std::vector<MemberState>& answers = {}) {
   state.now -= ago_ms;
-  state.history = recovered_from(state);
+  state.history = recovered_from(state, answers, 3);
   state.now += ago_ms;
   state.recovering = state.old = true;
   return state;
@@ -312,6 +312,41 @@ TEST(History, ARecoveryYieldsToThoseThatWereStartedWithoutItUntilTheOperatorInsi
   self.hear(other);
   EXPECT_TRUE(outranks(other, self));
   EXPECT_TRUE(outranks(commanded(self, 0), other));
+}
+
+TEST(History, ARecoveryYieldsToAMajorityThatServedAtItsCommandWhateverTheClocksSay) {
+  const MemberState source = idle(member("a", 9), 0), b = member("b", 9), c = member("c", 9);
+  for (const int64_t seeming_age : {-kHour, int64_t{0}, kHour}) {
+    const MemberState self = commanded(source, seeming_age, {running(b), running(c)}), stopped = idle(b, 2 * kHour);
+    EXPECT_TRUE(outranks(stopped, self));
+    EXPECT_FALSE(outranks(self, stopped));
+    EXPECT_TRUE(would_lose_work(stopped, self));
+    EXPECT_TRUE(outranks(commanded(self, 0), stopped));
+  }
+}
+
+TEST(History, ARecoveryYieldsToAMinorityThatAnsweredItsCommandOnlyIfThatHasWorkedSince) {
+  MemberState other = idle(member("b", 99), kHour);
+  other.worked_mark = 50;
+  const MemberState self = commanded(idle(member("a", 9), 0), 0, {running(other)});
+  EXPECT_TRUE(outranks(self, other));
+  ++other.worked_mark;
+  EXPECT_TRUE(outranks(other, self));
+  EXPECT_FALSE(outranks(self, other));
+}
+
+TEST(History, UptimesShowWorkToBeLaterUntilEitherMachineBoots) {
+  MemberState source = idle(member("a", 9), 0), other = idle(member("b", 99), kHour);
+  source.uptime = {"a's boot", 500'000};
+  MemberState self = member_state_from_json(to_json(commanded(source, 0)));
+  self.uptime.milliseconds += 60'000;
+  other.uptime = {"b's boot", 100'000};
+  other.worked_uptime = {"b's boot", 30'000};
+  EXPECT_TRUE(outranks(self, other));
+  other.worked_uptime.milliseconds = 50'000;
+  EXPECT_TRUE(outranks(other, self));
+  other.uptime.boot = "b's next boot";
+  EXPECT_TRUE(outranks(self, other));
 }
 
 TEST(History, WorkThatARecoveredDiskNeverHeardOfIsKeptWhateverTheClocksSay) {

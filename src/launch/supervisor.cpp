@@ -153,6 +153,7 @@ void Supervisor::heed_signals(std::chrono::milliseconds wait) {
 }
 
 void Supervisor::give_head_starts() {
+  kill_at_ = Clock::now() + kStopGrace;
   for (Child& child : children_) {
     if (child.service.has_head_start) ask_to_stop(child);
   }

@@ -1,6 +1,7 @@
 """Restarting machines."""
 
 import contextlib
+import json
 import os
 import shutil
 import signal

@@ -17,11 +17,19 @@ SHIELD = "--listen-peer-urls=https://127.0.0.1:0"
 
 
 @pytest.fixture(autouse=True)
-def small_quota(tmp_path_factory, monkeypatch):
-    etcd = tmp_path_factory.mktemp("bin") / "etcd"
-    etcd.write_text(f'#!/bin/sh\nexec {shutil.which("etcd")} "$@" --quota-backend-bytes={QUOTA}\n')
-    etcd.chmod(0o700)
-    monkeypatch.setenv("PATH", f"{etcd.parent}:{os.environ['PATH']}")
+def wrapper(tmp_path_factory, monkeypatch):
+    """Gives etcd a small quota. A shielded start is noted in `shielded`, and stands if it can remove `hold`."""
+    folder = tmp_path_factory.mktemp("bin")
+    (folder / "etcd").write_text(f"""#!/bin/sh
+case "$*" in *{SHIELD}*)
+  echo "$*" >> {folder}/shielded
+  rm {folder}/hold 2> /dev/null && kill -STOP $$
+esac
+exec {shutil.which("etcd")} "$@" --quota-backend-bytes={QUOTA}
+""")
+    (folder / "etcd").chmod(0o700)
+    monkeypatch.setenv("PATH", f"{folder}:{os.environ['PATH']}")
+    return folder
 
 
 def fill_with_history(machine):
@@ -45,42 +53,58 @@ def file_bytes(machine):
 
 
 def is_shielded(machine):
+    return any(map(has_shield, machine.children()))
+
+
+def has_shield(process):
     with contextlib.suppress(psutil.Error):
-        return any(SHIELD in child.cmdline() for child in machine.children())
+        return SHIELD in process.cmdline()
+
+
+def is_stopped(process):
+    with contextlib.suppress(psutil.Error):
+        return process.status() == psutil.STATUS_STOPPED
 
 
 @pytest.mark.parametrize("away, fill", [(0, fill_with_history), (1, fill_with_history), (0, fill_nearly)])
-def test_members_defragment_one_at_a_time_where_no_snapshot_reaches_them(tmp_path, away, fill):
+def test_members_defragment_one_at_a_time_where_no_snapshot_reaches_them(tmp_path, wrapper, away, fill):
     def all_have_shrunk():
         now = {machine for machine in group if is_shielded(machine)}
         assert sum(bool(is_shielded(machine)) for machine in now) <= 1
-        shielded.update(now)
         return all(file_bytes(machine) < QUOTA / 2 for machine in group) and not now
 
     with machines(tmp_path, 3) as everyone:
         start(*everyone)
         eventually(everyone[0].health)
-        group, shielded = everyone[away:], set()
+        group = everyone[away:]
         if away:
             everyone[0].kill()
         fill(group[0])
         eventually(lambda: all(file_bytes(machine) > QUOTA / 2 for machine in group))
         eventually(all_have_shrunk, 150)
-        assert shielded == set(group)
+        starts = (wrapper / "shielded").read_text()
+        assert [machine for machine in everyone if str(machine.data) in starts] == group
         for machine in group:
             machine.put("afterwards")
             assert machine.has("first")
             socket.create_connection((machine.host, PEER_PORT)).close()
 
 
-def test_a_member_that_loses_its_turn_defragments_later_though_the_alarm_is_gone(tmp_path):
+def test_a_member_that_loses_its_turn_defragments_later_though_the_alarm_is_gone(tmp_path, wrapper):
+    def has_seen_the_alarm(machine):
+        return is_shielded(machine) or "NOSPACE" in str(machine.etcd("maintenance/status"))
+
+    def held():
+        children = (child for machine in group for child in machine.children())
+        return [child for child in children if has_shield(child) and is_stopped(child)]
+
+    (wrapper / "hold").touch()
     with machines(tmp_path, 3) as group:
         start(*group)
         eventually(group[0].health)
         fill_nearly(group[0])
-        eventually(lambda: all("NOSPACE" in str(machine.etcd("maintenance/status")) for machine in group))
-        shielded = eventually(lambda: next(filter(is_shielded, group), None), 150, pause=0.005)
-        (etcd,) = (child for child in shielded.children() if SHIELD in child.cmdline())
+        eventually(lambda: all(map(has_seen_the_alarm, group)))
+        (etcd,) = eventually(held, 150)
         etcd.kill()
         eventually(lambda: all(file_bytes(machine) < QUOTA / 2 for machine in group), 150)
 

@@ -258,7 +258,8 @@ def test_roles_may_stop_in_any_order(tmp_path, order, in_an_election):
         start(*everyone)
         for machine in everyone[:3]:
             eventually(lambda: machine.health()["workers"] == 4 and not machine.health().get("warnings"))
-        *others, crashing = sorted(everyone[:3], key=lambda machine: machine.health()["elected"] == in_an_election)
+        elected = {machine: eventually(machine.health)["elected"] for machine in everyone[:3]}
+        *others, crashing = sorted(elected, key=lambda machine: elected[machine] == in_an_election)
         job, latest = reach_a_quick_checkpoint(login(tmp_path, everyone))
         crashing.kill()
         roles = {"coordinators": others, "workers": everyone[3:5], "storage": everyone[5:7], "voter": everyone[7:]}

@@ -34,8 +34,8 @@ exec {shutil.which("etcd")} "$@" --quota-backend-bytes={QUOTA}
 
 def fill_with_history(machine):
     machine.put("first")
-    with contextlib.suppress(requests.HTTPError):
-        while "NOSPACE" not in str(machine.etcd("maintenance/status")):
+    with contextlib.suppress(requests.HTTPError, requests.ConnectionError):  # It has refused, or restarts.
+        while "NOSPACE" not in str(eventually(lambda: machine.etcd("maintenance/status"))):
             with contextlib.suppress(requests.Timeout):
                 machine.etcd("kv/put", key=encode("changing"), value=encode("{" * (MIB // 2)))
 
@@ -44,8 +44,12 @@ def fill_nearly(machine):
     """One large write raises the alarm, and small ones would still fit."""
     machine.put("first")
     for _ in range(36):
+        # How much room the writes take depends on their timing.
+        if int(eventually(lambda: machine.etcd("maintenance/status"))["dbSize"]) >= QUOTA * 3 / 4:
+            break
         eventually(lambda: machine.etcd("kv/put", key=encode("changing"), value=encode("{" * (MIB // 2))))
-    machine.etcd("maintenance/alarm", action="ACTIVATE", alarm="NOSPACE", memberID=machine.member_id())
+    member = machine.member_id()
+    eventually(lambda: machine.etcd("maintenance/alarm", action="ACTIVATE", alarm="NOSPACE", memberID=member))
 
 
 def file_bytes(machine):

@@ -4,9 +4,9 @@
 // and collects nothing, so two recoveries can never both take work, and giving one up loses none.
 //
 // A recovery gives way to work that may be later than its command. That needs no clock if the command heard the others,
-// or if they were started without the recovered machine. Otherwise any of three measures can show work to be later: ages
-// by uptime, ages by the calendar clocks, and dates by those clocks' last known difference. Work that the recovered disk
-// had heard of before the command is never later, so an operator can always insist.
+// or if they were started without the recovered machine. Otherwise any of three measures can show work to be later:
+// ages by uptime, ages by the calendar clocks, and dates by those clocks' last known difference. Work that the
+// recovered disk had heard of before the command is never later, so an operator can always insist.
 #pragma once
 
 #include <map>

@@ -12,7 +12,7 @@ import psutil
 import pytest
 import requests
 from issue_support import elusive_issue, known_issue, reach
-from launch_support import API_PORT, PROGRAM, admin_login, eventually, kill, machines, paused
+from launch_support import API_PORT, PROGRAM, admin_login, eventually, machines, paused
 from test_launch_majorities import begin, etcd_of
 from test_launch_recovery import clock_off_by, recover_too_early_with_a_fast_clock, standing
 from testbed import run, wait_until

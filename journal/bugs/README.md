@@ -8,7 +8,7 @@ Each file has one bug, or several of one cause: who found it, how it showed, its
 
 | Kind | Scripts, or the case |
 | --- | --- |
-| Lost data | **A snapshot of a running etcd** ([design](../trustees.md); the test is in `tests/voters`), **[fast_clock_lets_abandoned_recovery_erase_work](fast_clock_lets_abandoned_recovery_erase_work.md)** (only beyond a cut, and after a boot), **a lone coordinator's rollback**, one that resolves its own name, **a mount that no machine has**, and [rot within a minute of a large upload](upload_trusts_a_rotten_object.md) |
+| Lost data | **A snapshot of a running etcd** ([design](../trustees.md); the test is in `tests/voters`), **[fast_clock_lets_abandoned_recovery_erase_work](fast_clock_lets_abandoned_recovery_erase_work.md)** (only beyond a cut, and after a boot), **a lone coordinator's rollback**, one that resolves its own name, and **a mount that no machine has** |
 | Privacy | **A worker with the nodes' account in a site's folder**. That seals never expire was [only argued to be sound](workers_reach_others_objects.md). |
 | Lost work | **One worker machine**, **checkpoints after a stop's signal**, iterations of over 3 s as a `LocalCluster` closes, a coordinator that is killed while another stops, a move while the store and then the scheduler fail, and **slow_loop_is_taken_to_stand** on one worker (found by reading; its test hasn't yet shown it) |
 | Wrong values | **Tables with another's bytes**, **code that detects the export**, **a PyTorch list that is counted without `len`**, a user's own `ExportedProgram`, **histograms' edges**, **a PyTorch cache of a weight that is also read**, **[more caches, schedules and logarithms](imports_miss_more_spellings.md)**, and equal damage in two answers from S3 without `https` |

@@ -1,5 +1,9 @@
 #include "api/change.h"
 
+#include <absl/strings/numbers.h>
+
+#include <cstring>
+
 #include "store/digest.h"
 
 namespace loomsplit::api {
@@ -74,6 +78,22 @@ net::HttpResponse settling_refusals(const HttpRoute& route, const Call& call, ne
   // Another copy has taken effect. As a repeat, this one gets its answer.
   headers.emplace("loomsplit-first-lease", *header(call, "loomsplit-lease"));
   return route.handle(call);
+}
+
+Instant began_at(const Call& call) {
+  constexpr double kMostSeconds = 1e9;
+  double seconds = 0;
+  require(absl::SimpleAtod(header(call, "loomsplit-elapsed").value_or("0"), &seconds) && seconds >= 0 &&
+              seconds <= kMostSeconds,
+          "Loomsplit-Elapsed must be a number of seconds");
+  return call.arrived - from_seconds(seconds);
+}
+
+store::Uploader uploader_of(const Call& call) {
+  store::Uploader uploader{.began = began_at(call), .can_resend = header(call, "loomsplit-can-resend").has_value()};
+  if (const std::optional<std::string> id = header(call, "loomsplit-request"))
+    std::memcpy(&uploader.request, store::digest_of(call.account + '\n' + *id).data(), sizeof uploader.request);
+  return uploader;
 }
 
 void offer_lease(const Call& call) {

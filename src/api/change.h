@@ -24,6 +24,10 @@ coordinator::Change checking_again(coordinator::Change change, std::function<voi
 /// the try is still on its way. `headers` are those of the call.
 net::HttpResponse settling_refusals(const HttpRoute& route, const Call& call, net::HttpHeaders& headers);
 
+/// When the client began its work for this request, if it says so. Otherwise, when this try arrived.
+Instant began_at(const Call& call);
+store::Uploader uploader_of(const Call& call);
+
 /// Spares a client that is about to repeat its request from asking for a lease first.
 void offer_lease(const Call& call);
 

@@ -81,7 +81,7 @@ constexpr HttpRoute kRoutes[] = {
 }  // namespace
 
 void verify(const Call& call, const NamedChunks& claim, const std::function<void()>& check_quota) {
-  store::Blob missing{call.services.chunks.missing(call.account, claim)};
+  store::Blob missing{call.services.chunks.missing(call.account, claim, uploader_of(call))};
   if (missing.chunks.empty()) return;
   // Less isn't worth a call to the scheduler, which weighs it in the end.
   if (missing.bytes() >= store::kMaxChunkBytes) check_quota();

@@ -18,6 +18,7 @@ struct Call {
   std::string account;                                   ///< See `Identity`.
   std::string name;                                      ///< What stood for the `{...}` in the route's path.
   mutable std::optional<coordinator::Lease> next_lease;  ///< Goes out with the answer, whatever that is.
+  Instant arrived = Clock::now();
 
   /// Only a route that needs a user has one.
   Allowance& allowance() const { return *static_cast<Allowance*>(request.held.get()); }

@@ -1,6 +1,5 @@
 // Turns requests into submissions that the coordinator can trust.
 #include <absl/strings/escaping.h>
-#include <absl/strings/numbers.h>
 
 #include "api/change.h"
 #include "api/shown_inputs.h"
@@ -350,23 +349,12 @@ class Batch {
   size_t names_bytes_ = 0;
 };
 
-/// What the client says that it has spent on this submission before this try.
-double earlier_seconds(const Call& call) {
-  constexpr double kMostSeconds = 1e9;
-  const auto said = call.request.headers.find("loomsplit-elapsed");
-  double seconds = 0;
-  require(said == call.request.headers.end() ||
-              (absl::SimpleAtod(said->second, &seconds) && seconds >= 0 && seconds <= kMostSeconds),
-          "Loomsplit-Elapsed must be a number of seconds");
-  return seconds;
-}
-
 /// A repeat isn't checked again, since the uploads and runs that it names may be gone by now.
 std::vector<coordinator::Receipt> submit_once(const Call& call, const Json& body,
                                               const std::function<void(Batch&)>& add_runs) {
   const coordinator::Change change = change_of(call);
   if (auto receipts = call.services.runs.earlier_receipts(change)) return *std::move(receipts);
-  const Instant began = Clock::now() - from_seconds(earlier_seconds(call));
+  const Instant began = began_at(call);
   Batch batch(call, body);
   add_runs(batch);
   std::vector<Submission> submissions = batch.check(change.ticket.id);

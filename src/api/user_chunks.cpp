@@ -129,7 +129,8 @@ std::map<ChunkRef, bool> UserChunks::read_receipts(const std::string& account, s
   return found;
 }
 
-std::vector<ChunkRef> UserChunks::missing(const std::string& account, const NamedChunks& claim) {
+std::vector<ChunkRef> UserChunks::missing(const std::string& account, const NamedChunks& claim,
+                                          const store::Uploader& uploader) {
   std::vector<ChunkRef> unknown;
   for (const ChunkRef& chunk : claim.chunks) {
     if (const std::optional<bool> booleans = sent_.find({account, chunk})) {
@@ -146,7 +147,7 @@ std::vector<ChunkRef> UserChunks::missing(const std::string& account, const Name
   }
   const store::Claim holder = holder_of(account);
   const auto look_for = [&](store::Grace grace) {
-    for (const ChunkRef& gone : store_.missing(sent, grace, holder)) receipts.erase(gone);
+    for (const ChunkRef& gone : store_.missing(sent, grace, holder, uploader)) receipts.erase(gone);
   };
   // An upload holds its chunks until it has them all, and nothing slow is left to do.
   const bool is_under_way = std::ranges::any_of(unknown, is_large);

@@ -54,7 +54,8 @@ class UserChunks {
   void put_enclosed(const std::string& account, const std::map<store::ChunkRef, Bytes>& pieces);
 
   /// The chunks that the user hasn't sent, or that are no longer there. The others' grace starts again.
-  std::vector<store::ChunkRef> missing(const std::string& account, const NamedChunks& claim);
+  std::vector<store::ChunkRef> missing(const std::string& account, const NamedChunks& claim,
+                                       const store::Uploader& uploader = {});
 
   /// Keeps those that the user has sent for another minute at least, however short of room the store is.
   void hold(const std::string& account, std::span<const store::ChunkRef> chunks);

@@ -262,6 +262,7 @@ Bytes Session::ask_in_turn(const Request& request, PendingChange* change, Instan
                      .is_patient = true,
                      .stop = request.stop};
   call.headers["Content-Type"] = request.content_type;
+  if (request.can_resend) call.headers["Loomsplit-Can-Resend"] = "1";
   Instant began = Clock::now();
   Instant deadline = began + give_up_after_.load();
   int renewals = 0;

@@ -44,6 +44,7 @@ struct Request {
   Duration extra_time{};  ///< That a healthy server takes on purpose, as in a long poll.
   std::stop_token stop;
   Instant began = Clock::now();  ///< When the work for it did.
+  bool can_resend = false;       ///< The client still has all the chunks that it names.
 };
 
 /// The request named chunks that this user has yet to upload, or files that the workers are still reading.

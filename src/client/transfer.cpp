@@ -93,10 +93,14 @@ Json Upload::add(const arrays::Array& array) {
 
 Bytes Upload::post(Session& session, Request request, const TransferOptions& options) const {
   request.began = began_;
+  request.can_resend = true;
   if (options.stop.stop_requested()) throw Stopped();
   int rounds = 0;
   return session.change(request, [&](const ChunksWanted& wanted) {
-    if (!wanted.read_of_files) {
+    const auto is_at_hand = [this](const store::Digest& digest) { return chunks_.contains(digest); };
+    if (request.can_resend && !std::ranges::all_of(wanted.digests, is_at_hand)) {
+      request.can_resend = false;  // It was sent ahead, and the cluster may only have doubted it.
+    } else if (!wanted.read_of_files) {
       if (++rounds == kUploadRounds) fail(ErrorKind::unavailable, "the cluster keeps losing what was uploaded to it");
       send_chunks(session, wanted.digests, options);
     } else if (options.on_progress && wanted.read_of_files->second > 0) {

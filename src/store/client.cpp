@@ -177,10 +177,11 @@ Referral Client::refer(const ChunkRef& chunk, const NodeRef& reader) {
   return answer && !answer->error ? codec::decode<Referral>(answer->reply) : Referral();
 }
 
-std::vector<ChunkRef> Client::missing(std::span<const ChunkRef> chunks, Grace grace, Claim claim) {
+std::vector<ChunkRef> Client::missing(std::span<const ChunkRef> chunks, Grace grace, Claim claim,
+                                      const Uploader& uploader) {
   std::vector<ChunkRef> missing;
   for_each_batch(chunks, [&](std::span<const ChunkRef> batch) {
-    std::ranges::copy(keep_copies(*nodes_, batch, grace, claim), std::back_inserter(missing));
+    std::ranges::copy(keep_copies(*nodes_, batch, grace, claim, uploader), std::back_inserter(missing));
   });
   return missing;
 }

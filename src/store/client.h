@@ -14,6 +14,7 @@
 #include "store/digest.h"
 #include "store/grace.h"
 #include "store/strided_range.h"
+#include "store/uploader.h"
 
 namespace loomsplit::store {
 
@@ -74,7 +75,8 @@ class Client {
 
   /// Those of `chunks`, in order, that a majority of their homes don't hold durably, with that size. The others need
   /// no upload: their grace starts again, as if they had just been put.
-  std::vector<ChunkRef> missing(std::span<const ChunkRef> chunks, Grace grace = Grace::lasting, Claim claim = kNoClaim);
+  std::vector<ChunkRef> missing(std::span<const ChunkRef> chunks, Grace grace = Grace::lasting, Claim claim = kNoClaim,
+                                const Uploader& uploader = {});
 
   /// For coordinators, once nothing refers to the claim's chunks through it. It never fails: what a node that doesn't
   /// answer holds is left to collection.

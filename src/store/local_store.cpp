@@ -123,7 +123,7 @@ void LocalStore::point(const SiteObject& object, const std::optional<std::string
   if (vouched && kept == object) {
     objects_.note_sent(object, *vouched);
   } else if (vouched && kept) {
-    objects_.judge_for_upload(*kept, /*may_hash=*/true, Clock::now() - *reserved);
+    objects_.judge_for_upload(*kept, {}, /*may_hash=*/true, Clock::now() - *reserved);
   }
 }
 
@@ -222,7 +222,7 @@ SharedBytes LocalStore::read_unclaimed(const Digest& digest) {
   return bytes;
 }
 
-bool LocalStore::keep(const ChunkRef& chunk, Grace grace, Claim claim, Instant check_until) {
+bool LocalStore::keep(const ChunkRef& chunk, Grace grace, Claim claim, Instant check_until, const Uploader& uploader) {
   const Turn turn(*this, chunk.digest);
   const std::optional<FileVersion> version = files_.version(chunk.digest);
   if (!version || counts_as_missing(chunk.digest)) return false;
@@ -230,12 +230,13 @@ bool LocalStore::keep(const ChunkRef& chunk, Grace grace, Claim claim, Instant c
   if ((object ? object->chunk.bytes : version->bytes) != chunk.bytes) return false;
   bool is_good = is_checked(chunk.digest, *version);
   const bool may_hash = Clock::now() < check_until;
-  if (object && grace == Grace::named && claim != kNoClaim) objects_.end_upload(*object, options_.brief_grace);
+  if (object && grace == Grace::named && claim != kNoClaim) objects_.end_upload(*object);
   // An object can change without a trace in its pointer, and a user who is told that it is held may drop the last copy.
   if (object && (grace == Grace::sent || (!is_good && may_hash))) {
-    if (!is_good && !may_hash) objects_.end_upload(*object, {});
-    const Verdict verdict = grace == Grace::sent ? objects_.judge_for_upload(*object, may_hash, options_.named_grace)
-                                                 : objects_.judge(*object, Scrutiny::afresh);
+    if (!is_good && !may_hash) objects_.forget_uploads(*object);
+    const Verdict verdict = grace == Grace::sent
+                                ? objects_.judge_for_upload(*object, uploader, may_hash, options_.named_grace)
+                                : objects_.judge(*object, Scrutiny::afresh);
     if (verdict.kind == Verdict::bad) return false;
     is_good = verdict.kind == Verdict::good;
   } else if (!is_good && may_hash) {

@@ -30,7 +30,8 @@ class LocalStore {
   /// See `ReadWholeRequest`.
   SharedBytes read_unclaimed(const Digest& digest);
   /// See `KeepRequest`. After `check_until` it hashes nothing, but still asks for an upload's object.
-  bool keep(const ChunkRef& chunk, Grace grace, Claim claim = kNoClaim, Instant check_until = Instant::max());
+  bool keep(const ChunkRef& chunk, Grace grace, Claim claim = kNoClaim, Instant check_until = Instant::max(),
+            const Uploader& uploader = {});
   /// See `ReleaseRequest`.
   void release(Claim claim);
   /// See `HoldRequest`.

@@ -220,10 +220,13 @@ class OpenStore {
 
   Bytes answer(const KeepRequest& request, const Call& call) {
     const Instant check_until = Clock::now() + kCheckingTime;
+    // A coordinator of an earlier release doesn't say, and may be repeating a request.
+    const Uploader uploader =
+        uploader_in(call.from_coordinator ? call.payload : "").value_or(Uploader{Clock::now() - options_.brief_grace});
     Bytes held(request.chunks.size(), 0);
     parallel_for(held.size(), options_.site && request.grace == Grace::sent ? kLooksAtOnce : 1, [&](size_t index) {
       const ChunkRef& chunk = request.chunks[index];
-      if (call.may_know_of(chunk, index) && store_.keep(chunk, request.grace, request.claim, check_until))
+      if (call.may_know_of(chunk, index) && store_.keep(chunk, request.grace, request.claim, check_until, uploader))
         held[index] = 1;
     });
     return held;

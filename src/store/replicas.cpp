@@ -149,7 +149,8 @@ std::variant<Bytes, SitePass> read_any_copy(NodeSet& nodes, const ChunkRef& chun
   return reply;
 }
 
-std::vector<ChunkRef> keep_copies(NodeSet& nodes, std::span<const ChunkRef> chunks, Grace grace, Claim claim) {
+std::vector<ChunkRef> keep_copies(NodeSet& nodes, std::span<const ChunkRef> chunks, Grace grace, Claim claim,
+                                  const Uploader& uploader) {
   struct Tally {
     size_t held = 0;
     size_t answers = 0;
@@ -165,7 +166,8 @@ std::vector<ChunkRef> keep_copies(NodeSet& nodes, std::span<const ChunkRef> chun
   for (size_t node = 0; node < asked_about.size(); ++node) {
     KeepRequest request{.grace = grace, .claim = claim};
     for (const size_t i : asked_about[node]) request.chunks.push_back(chunks[i]);
-    if (!request.chunks.empty()) inquiry.ask(node, requests[node] = encode_request(request, seals_of(request.chunks)));
+    const Bytes payload = seals_of(request.chunks) + (grace == Grace::sent ? describe(uploader) : "");
+    if (!request.chunks.empty()) inquiry.ask(node, requests[node] = encode_request(request, payload));
   }
 
   const size_t tolerated = nodes.copies() - nodes.majority();

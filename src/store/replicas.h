@@ -3,6 +3,7 @@
 
 #include "store/node_set.h"
 #include "store/site/object.h"
+#include "store/uploader.h"
 
 namespace loomsplit::store {
 
@@ -17,6 +18,7 @@ Bytes read_any_copy(NodeSet& nodes, const ChunkRef& chunk, uint64_t offset, uint
                     const std::stop_token& stop = {});
 
 /// Restarts the grace of the chunks, and returns those that a majority of homes don't hold. At most `kBatchChunks`.
-std::vector<ChunkRef> keep_copies(NodeSet& nodes, std::span<const ChunkRef> chunks, Grace grace, Claim claim);
+std::vector<ChunkRef> keep_copies(NodeSet& nodes, std::span<const ChunkRef> chunks, Grace grace, Claim claim,
+                                  const Uploader& uploader);
 
 }  // namespace loomsplit::store

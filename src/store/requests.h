@@ -44,7 +44,7 @@ struct ReadRequest {
 };
 
 /// Restarts the grace of the chunks that are held durably. The reply has a byte for each chunk: 1 if it is held.
-/// The payload is their seals.
+/// The payload is their seals, and with `Grace::sent` then describes the `Uploader`.
 ///
 /// The node first hashes those that are not in steady use. If time runs out, the rest count as held only without a
 /// claim: whoever has one has the bytes too, and puts them again.

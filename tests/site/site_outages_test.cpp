@@ -92,13 +92,34 @@ TEST_P(SiteOutages, WithoutTimeToHashOnlyAnUploadUnderWayVouchesForAnObject) {
   const std::shared_ptr<Site> site = open_site();
   const SiteObject object = site->list({}).at(0);
   ObjectJudge judge(site.get());
-  const auto in_haste = [&] { return judge.judge_for_upload(object, /*may_hash=*/false, {}).kind; };
+  const auto in_haste = [&] { return judge.judge_for_upload(object, {}, /*may_hash=*/false, {}).kind; };
   ASSERT_EQ(judge.judge(object, Scrutiny::afresh).kind, Verdict::good);
   EXPECT_EQ(in_haste(), Verdict::unknown);
   judge.note_sent(object, site->version(object).value());
   EXPECT_EQ(in_haste(), Verdict::good);
-  judge.end_upload(object, {});
+  judge.end_upload(object);
   EXPECT_EQ(in_haste(), Verdict::unknown);
+}
+
+TEST_P(SiteOutages, AnUploadsWordCountsOnlyForRequestsThatOverlapWithIt) {
+  put(client_, bytes_);
+  const std::shared_ptr<Site> site = open_site();
+  const SiteObject object = site->list({}).at(0);
+  ObjectJudge judge(site.get());
+  const auto may_skip = [&](const Uploader& uploader) {
+    return judge.judge_for_upload(object, uploader, /*may_hash=*/false, {}).kind == Verdict::good;
+  };
+  const Instant before = Clock::now(), after = before + 1h;
+  judge.note_sent(object, site->version(object).value());
+  EXPECT_FALSE(may_skip({.began = after, .can_resend = true}));
+  EXPECT_TRUE(may_skip({.began = after, .request = 7}));
+  judge.end_upload(object);
+  for (const bool can_resend : {false, true}) {
+    EXPECT_TRUE(may_skip({before, 0, can_resend}));
+    EXPECT_TRUE(may_skip({after, 7, can_resend}));
+    EXPECT_FALSE(may_skip({after, 8, can_resend}));
+    EXPECT_FALSE(may_skip({after, 0, can_resend}));
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(, SiteOutages, testing::Values(faulty_folder, faulty_bucket));

@@ -40,7 +40,7 @@ bool ObjectJudge::read(const SiteObject& object, std::span<char> out) {
   if (!is_good && finding_of(object).flaw == Flaw::none)
     spdlog::warn("the site's store has lost or damaged the chunk {}", to_hex(object.chunk.digest));
   update(object, [&](Finding& finding) {
-    finding = is_good ? Finding{object.nonce, Flaw::none, known.good_version, began, known.sent_at, known.vouched_until}
+    finding = is_good ? Finding{object.nonce, Flaw::none, known.good_version, began, known.sighting}
                       : Finding{object.nonce, finding.flaw == Flaw::absent ? Flaw::absent : Flaw::bad};
   });
   return is_good;
@@ -55,28 +55,37 @@ void ObjectJudge::note_sent(const SiteObject& object, const std::string& version
   begin_upload(object);
 }
 
-Verdict ObjectJudge::judge_for_upload(const SiteObject& object, bool may_hash, Duration moment) {
-  const Finding known = finding_of(object);
-  const Instant now = Clock::now();
-  if (!may_hash) return now < known.vouched_until ? judge(object, Scrutiny::no_hashing) : Verdict();
-  if (known.sent_at > now - moment) return judge(object, Scrutiny::if_changed);
-  Verdict verdict = judge(object, Scrutiny::afresh);
-  if (verdict.kind == Verdict::good) begin_upload(object);
+bool ObjectJudge::Sighting::counts_for(const Uploader& uploader) const {
+  return (request != 0 && request == uploader.request) ||
+         (uploader.can_resend ? at : upload_ended_at) >= uploader.began;
+}
+
+Verdict ObjectJudge::judge_for_upload(const SiteObject& object, const Uploader& uploader, bool may_hash,
+                                      Duration moment) {
+  const Sighting last = finding_of(object).sighting;
+  const bool counts = last.counts_for(uploader);
+  if (!may_hash && !counts) return {};
+  const bool is_fresh = counts && last.upload_ended_at == Instant::max() && last.at > Clock::now() - moment;
+  const Scrutiny scrutiny = !may_hash ? Scrutiny::no_hashing : is_fresh ? Scrutiny::if_changed : Scrutiny::afresh;
+  Verdict verdict = judge(object, scrutiny);
+  if (verdict.kind != Verdict::good) return verdict;
+  if (scrutiny == Scrutiny::afresh) begin_upload(object);
+  if (uploader.request != 0) update(object, [&](Finding& finding) { finding.sighting.request = uploader.request; });
   return verdict;
 }
 
 void ObjectJudge::begin_upload(const SiteObject& object) {
+  update(object, [](Finding& finding) { finding.sighting = {Clock::now(), Instant::max(), finding.sighting.request}; });
+}
+
+void ObjectJudge::end_upload(const SiteObject& object) {
   update(object, [](Finding& finding) {
-    finding.sent_at = Clock::now();
-    finding.vouched_until = Instant::max();
+    finding.sighting.upload_ended_at = std::min(finding.sighting.upload_ended_at, Clock::now());
   });
 }
 
-void ObjectJudge::end_upload(const SiteObject& object, Duration lasts) {
-  update(object, [&](Finding& finding) {
-    finding.sent_at = Instant::min();
-    finding.vouched_until = std::min(finding.vouched_until, Clock::now() + lasts);
-  });
+void ObjectJudge::forget_uploads(const SiteObject& object) {
+  update(object, [](Finding& finding) { finding.sighting = {}; });
 }
 
 bool ObjectJudge::was_read_after(const SiteObject& object, Instant time) const {

@@ -7,6 +7,7 @@
 
 #include "base/time.h"
 #include "store/site/object.h"
+#include "store/uploader.h"
 
 namespace loomsplit::store {
 
@@ -24,11 +25,13 @@ class ObjectJudge {
   /// On the word of an uploader, who has just written or compared its bytes.
   void note_sent(const SiteObject& object, const std::string& version);
   /// Whether an upload may skip it. Rot leaves no trace in a version, so it is hashed, unless an upload that is still
-  /// under way saw its bytes a `moment` ago. Without time for that, it is good only on the word of an upload that is
-  /// under way or has just ended: a large one could never end otherwise.
-  Verdict judge_for_upload(const SiteObject& object, bool may_hash, Duration moment);
-  /// That upload's word lasts for so much longer, for the sake of its request's repeats.
-  void end_upload(const SiteObject& object, Duration lasts);
+  /// under way saw its bytes a `moment` ago. A large upload could never end if that were all. So without time to hash,
+  /// it is good if its bytes were seen since this upload began. For one that may have sent ahead, that is since the
+  /// start of any upload that hadn't ended by then.
+  Verdict judge_for_upload(const SiteObject& object, const Uploader& uploader, bool may_hash, Duration moment);
+  void end_upload(const SiteObject& object);
+  /// No upload's word counts for it any more.
+  void forget_uploads(const SiteObject& object);
   /// Whether a read that began after that time has found it good.
   bool was_read_after(const SiteObject& object, Instant time) const;
 
@@ -39,13 +42,21 @@ class ObjectJudge {
   void forget(const Digest& digest);
 
  private:
+  /// Of the object's bytes, by an upload.
+  struct Sighting {
+    Instant at = Instant::min();
+    Instant upload_ended_at = Instant::min();
+    uint64_t request = 0;  ///< The last that it was good for.
+
+    bool counts_for(const Uploader& uploader) const;
+  };
+
   struct Finding {
     Nonce nonce{};
     Flaw flaw = Flaw::none;
     std::optional<size_t> good_version;  ///< Hashed, to save memory.
     Instant read_at = Instant::min();
-    Instant sent_at = Instant::min();  ///< When an upload that hasn't ended saw its bytes.
-    Instant vouched_until = Instant::min();
+    Sighting sighting;
   };
 
   void note_good(const SiteObject& object, const std::string& version);

@@ -56,7 +56,8 @@ def jam_then_cut(cluster):
     assert float(verdict[1]) <= 3.5  # By the worker's own ticks, whatever the load.
 
 
-@pytest.mark.parametrize("case", [pytest.param("handshakes", marks=pytest.mark.every_core), "packets"])
+@pytest.mark.parametrize("case", [pytest.param("handshakes", marks=pytest.mark.every_core),
+                                  pytest.param("packets", marks=pytest.mark.real_time)])
 def test_a_crowd_costs_no_attempt(tmp_path, case):
     if reason := why_no_namespaces():
         pytest.skip(f"namespaces can't be made here: {reason}")

@@ -91,6 +91,7 @@ def lose_machines(cluster, team):
     assert np.array_equal(state.value, after(x, state.iteration))
 
 
+@pytest.mark.real_time  # Busy cores alone can cost an attempt.
 @pytest.mark.timeout(400)
 @pytest.mark.parametrize("team", [1, WORKERS])
 def test_each_loss_is_one_restart_with_the_same_plan(tmp_path, team):

@@ -22,7 +22,28 @@ from bench.peers.s3_client import S3Client
 MINIO = Path(__file__).resolve().parents[2] / "build/s3-server/bin/minio"
 
 
-class S3Server(S3Client):
+class S3Arrays(S3Client):
+    def copy_in(self, path, folder):
+        """Puts a file or a whole folder into "BUCKET[/PREFIX]", and gives its URL."""
+        for file in filter(Path.is_file, [path, *path.rglob("*")]):
+            self.put(f"{folder}/{file.relative_to(path.parent)}", file.read_bytes())
+        return f"s3://{folder}/{path.name}"
+
+    def load(self, url):
+        """The array as NumPy or zarr-python reads it, or None."""
+        path = url.removeprefix("s3://")
+        try:
+            if path.endswith(".npy"):
+                return np.load(io.BytesIO(self.get(path)))
+            self.get(f"{path}/.zarray")
+        except FileNotFoundError:
+            return None
+        import zarr
+
+        return zarr.open_array({name[len(path) + 1 :]: self.get(name) for name in self.sizes(f"{path}/")}, "r")[...]
+
+
+class S3Server(S3Arrays):
     """It has keys of its own, and calls nobody. `prefix` starts its command, as for a network namespace."""
 
     def __init__(self, folder, host="127.0.0.1", port=None, prefix=()):
@@ -69,25 +90,6 @@ class S3Server(S3Client):
         settings = {"endpoints": endpoints or [self.endpoint], **keys}
         file.write_text("".join(f"{name} = {json.dumps(value)}\n" for name, value in settings.items()))
         return file
-
-    def copy_in(self, path, folder):
-        """Puts a file or a whole folder into "BUCKET[/PREFIX]", and gives its URL."""
-        for file in filter(Path.is_file, [path, *path.rglob("*")]):
-            self.put(f"{folder}/{file.relative_to(path.parent)}", file.read_bytes())
-        return f"s3://{folder}/{path.name}"
-
-    def load(self, url):
-        """The array as NumPy or zarr-python reads it, or None."""
-        path = url.removeprefix("s3://")
-        try:
-            if path.endswith(".npy"):
-                return np.load(io.BytesIO(self.get(path)))
-            self.get(f"{path}/.zarray")
-        except FileNotFoundError:
-            return None
-        import zarr
-
-        return zarr.open_array({name[len(path) + 1 :]: self.get(name) for name in self.sizes(f"{path}/")}, "r")[...]
 
     def __enter__(self):
         self.start()

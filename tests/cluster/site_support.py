@@ -1,5 +1,6 @@
 """The two kinds of site's store, as tests see them."""
 
+import contextlib
 import re
 
 
@@ -29,6 +30,14 @@ class SiteFolder(_Site):
     def names(self):
         return [str(path) for path in self.location.rglob("*")]
 
+    @contextlib.contextmanager
+    def outage(self):
+        """As if it weren't mounted."""
+        (own,) = self.location.iterdir()
+        own.rename(self.location.with_name("away"))
+        yield
+        self.location.with_name("away").rename(own)
+
 
 class SiteBucket(_Site):
     def __init__(self, server, endpoint=None):
@@ -42,3 +51,9 @@ class SiteBucket(_Site):
 
     def names(self):
         return list(self.server.sizes(self.bucket))
+
+    @contextlib.contextmanager
+    def outage(self):
+        self.server.kill()
+        yield
+        self.server.start()

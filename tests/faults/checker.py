@@ -56,7 +56,8 @@ def reference(job):
 
 class History:
     def __init__(self, events):
-        self.calls = [event for event in events if event["op"] != "fault"]
+        self.calls = [event for event in events if event["op"] not in ("fault", "layout")]
+        self.layout = next((event for event in events if event["op"] == "layout"), {})
         self.faults = [event for event in events if event["op"] == "fault"]
         self.submissions = {}  # The first that gave each run.
         for event in self.answered("submit"):
@@ -116,6 +117,20 @@ def exact(history):
     for event in history.answered("result"):
         if event["got"] != reference(history.job(event["run"])).outputs:
             yield f"run {event['run']} gave outputs that the single-machine run doesn't: {event['got']}"
+
+
+def whole_or_absent(history):
+    """An output file is right from the moment that it appears, stays, and is there once its run has succeeded."""
+    appeared = set()
+    for event in history.answered("peek"):
+        run, got = event["run"], event["got"]
+        has_succeeded = any(v["got"]["state"] == "succeeded" and v["end"] <= event["start"] for v in history.views(run))
+        if got is not None:
+            appeared.add(run)
+            if got != (reference(history.job(run)).outputs or {}).get("x"):
+                yield f"the output file of run {run} held what the single-machine run doesn't give: {got}"
+        elif has_succeeded or run in appeared:
+            yield f"the output file of run {run} was missing at {event['start']:.1f}"
 
 
 def logged_once(history):
@@ -234,6 +249,26 @@ def width(history):
         used, bound = len(event["got"]["workers"]), history.submissions[event["run"]]["options"].get("workers")
         if bound and used > bound:
             yield f"run {event['run']} had {used} workers, over {bound}"
+
+
+def true_teams(history):
+    """A team keeps to one machine, and to the size that the cluster forces."""
+    for event in history.answered("report"):
+        for team in event["got"].get("teams", []):
+            if spread(team) != "one machine" or len(team) > (history.layout.get("team") or math.inf):
+                yield f"run {event['run']} had the team {team}"
+
+
+def stays_drained(history):
+    """From when a machine is shown as drained until that is undone, it has no run."""
+    for fault in (each for each in history.faults if "drained" in each):
+        since, until = fault["drained"]
+        for event in history.answered("status"):
+            status = event["got"]
+            if since <= event["start"] and event["end"] <= until and status["state"] == "running":
+                is_live = is_iterating(status) and all(e["attempt"] != status["attempts"] for e in setbacks(status))
+                if is_live and any(worker.startswith(f"{fault['victim']}/") for worker in status["computing"]):
+                    yield f"run {event['run']} computed on the drained {fault['victim']}"
 
 
 def one_run_per_key(history):
@@ -525,7 +560,7 @@ def heals(history):
 
 CHECKS = [exact, logged_once, saved_once, true_state, agreement, window, width, one_run_per_key, durable]
 CHECKS += [keeps_progress, stays_deleted, no_going_back, never_late, ends_rightly, resumes, no_hang, explicit_errors]
-CHECKS += [gets_its_turn, outlives_scheduler, isolated, heals]
+CHECKS += [gets_its_turn, outlives_scheduler, isolated, heals, whole_or_absent, true_teams, stays_drained]
 
 
 # Starved processes are as good as paused, so any number may be away at any time. That excuses no loss or wrong answer.
@@ -585,6 +620,10 @@ def summary(events):
         "resumed_from_checkpoints": sum(bool(report["resumed_from"]) for report in reports),
         "restarted_shapes": dict(Counter(history.job(report["id"]).shape for report in reports if report["failures"])),
         "moves": dict(Counter("set aside" if m["set_aside"] else "moved" for r in reports for m in r["moves"])),
+        "shapes": dict(Counter(history.job(each["id"]).shape for each in reports if each["state"] == "succeeded")),
+        "largest_team": max((len(team) for report in reports for team in report.get("teams", [])), default=0),
+        "output_files": len({event["run"] for event in history.answered("peek") if event["got"]}),
+        "site_objects": history.layout.get("site_objects", 0),
         "states_read": len(history.answered("state")),
         "uploads": len(history.answered("upload")),
         "sweeps": len(history.answered("sweep")),

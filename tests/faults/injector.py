@@ -35,10 +35,10 @@ class Kind(NamedTuple):
 KINDS = {}
 
 
-def fault(scope, seconds, quiet_after=0, strikes_twice=False, stops_store=False):
+def fault(scope, seconds, quiet_after=0, strikes_twice=False, stops_store=False, among=KINDS):
     def register(function):
         inject = contextlib.contextmanager(function)
-        KINDS[function.__name__] = Kind(inject, scope, seconds, quiet_after, strikes_twice, stops_store)
+        among[function.__name__] = Kind(inject, scope, seconds, quiet_after, strikes_twice, stops_store)
         return function
 
     return register
@@ -49,6 +49,7 @@ class Scene:
 
     def __init__(self, cluster, rng):
         self.cluster, self.rng = cluster, rng
+        self.seen = {"problems": []}  # What the current fault adds to its line of the record.
         # Repair takes a while, and damage to all three copies at once is more than the store promises to survive.
         self.bad_disk = rng.choice(cluster.coordinators)
         self.old_data = cluster.root / "disks" / self.bad_disk.host / "old"
@@ -91,7 +92,11 @@ class Scene:
         return [self.cluster.machine(host) for host in pair]
 
     def majority(self):
-        return self.rng.sample(self.cluster.coordinators, 2)
+        """The fewest voters without which the others can't serve."""
+        return self.rng.sample(self.cluster.voters, (len(self.cluster.voters) + 1) // 2)
+
+    def other_voters(self, machine):
+        return [each for each in self.cluster.voters if each is not machine]
 
 
 def _is_stopped(machine):
@@ -99,7 +104,7 @@ def _is_stopped(machine):
     return all(child.status() in (psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE) for child in children)
 
 
-def _names(machines):
+def names(machines):
     return ", ".join(machine.host for machine in machines)
 
 
@@ -119,13 +124,17 @@ def _frozen(worker):
     _signal(worker, signal.SIGCONT)
 
 
-def _killed(*machines, meanwhile=lambda: None):
+def kill_at_once(machines):
     for machine in machines:
-        machine.send(signal.SIGSTOP)  # So that all end at one moment.
+        machine.send(signal.SIGSTOP)
     for machine in machines:
         machine.kill()
+
+
+def killed(*machines, meanwhile=lambda: None):
+    kill_at_once(machines)
     meanwhile()
-    yield _names(machines)
+    yield names(machines)
     for machine in machines:
         machine.start()
 
@@ -142,7 +151,7 @@ def _cut(*machines, deaf=True, mute=True):
             machine.stop_hearing()
         if mute:
             machine.stop_sending()
-    yield _names(machines)
+    yield names(machines)
     for machine in machines:
         machine.reconnect()
 
@@ -151,7 +160,7 @@ def _parted(machine, others):
     machine.stop_hearing(*(other.host for other in others))
     for other in others:
         other.stop_hearing(machine.host)
-    yield f"{machine.host} from {_names(others)}"
+    yield f"{machine.host} from {names(others)}"
     for each in (machine, *others):
         each.reconnect()
 
@@ -173,7 +182,7 @@ def relay_crash(scene):
 
 @fault("worker", 3)
 def worker_machine_crash(scene):
-    yield from _killed(scene.worker_machine())
+    yield from killed(scene.worker_machine())
 
 
 @fault("worker", 6)
@@ -234,7 +243,7 @@ def folded_cut(scene):
 
 @fault("coordinator", 11)
 def scheduler_crash(scene):
-    yield from _killed(scene.cluster.scheduler())
+    yield from killed(scene.cluster.scheduler())
 
 
 @fault("coordinator", 11)
@@ -249,9 +258,9 @@ def scheduler_cut(scene):
 
 @fault("coordinator", 15)
 def scheduler_parted(scene):
-    """Workers and clients still reach it, while the other two replace it."""
+    """Workers and clients still reach it, while the others replace it."""
     scheduler = scene.cluster.scheduler()
-    yield from _parted(scheduler, [each for each in scene.cluster.coordinators if each is not scheduler])
+    yield from _parted(scheduler, scene.other_voters(scheduler))
 
 
 @fault("coordinator", 15)
@@ -277,7 +286,7 @@ def scheduler_without_store(scene):
 
 @fault("majority", 31)
 def no_majority(scene):
-    yield from scene.rng.choice([_cut, _killed])(*scene.majority())
+    yield from scene.rng.choice([_cut, killed])(*scene.majority())
 
 
 @fault("majority", 13.5, quiet_after=14)
@@ -288,14 +297,14 @@ def majority_cut(scene):
 
 @fault("majority", 1)
 def everything_crashes(scene):
-    yield from _killed(*scene.cluster.machines)
+    yield from killed(*scene.cluster.machines)
 
 
 def _wrongly_dated(machines, offset):
     for machine in machines:
         machine.kill()
         machine.start(offset)
-    yield f"{_names(machines)} by {offset}"
+    yield f"{names(machines)} by {offset}"
     for machine in machines:
         machine.kill()
         machine.start()
@@ -314,7 +323,7 @@ def clocks_behind(scene):
 
 @fault("coordinator", 1)
 def empty_disk(scene):
-    yield from _killed(scene.bad_disk, meanwhile=scene.bad_disk.erase_disk)
+    yield from killed(scene.bad_disk, meanwhile=scene.bad_disk.erase_disk)
 
 
 @fault("coordinator", 1)
@@ -323,26 +332,29 @@ def old_disk(scene):
         scene.bad_disk.erase_disk()
         run("cp", "--archive", "--sparse=always", scene.old_data, scene.bad_disk.data)
 
-    yield from _killed(scene.bad_disk, meanwhile=swap)
+    yield from killed(scene.bad_disk, meanwhile=swap)
 
 
 @fault("majority", 8)
 def old_disk_and_stale_peer(scene):
-    """The two make a majority that knows nothing of the last seconds, and the third starts late."""
+    """With the stale voters, it makes a majority that knows nothing of the last seconds. The others start late."""
     rolled_back, copy = scene.bad_disk, scene.old_data.with_name("recent")
-    stale, late = scene.rng.sample([each for each in scene.cluster.coordinators if each is not rolled_back], 2)
-    stale.kill()
+    others = scene.rng.sample(scene.other_voters(rolled_back), len(scene.cluster.voters) - 1)
+    stale, late = others[: len(others) // 2], others[len(others) // 2 :]
+    for machine in stale:
+        machine.kill()
     scene.copy_disk(copy)
     wait_until(scene.cluster.admin.health, 30)
     time.sleep(3)
-    late.kill()
-    rolled_back.kill()
+    for machine in *late, rolled_back:
+        machine.kill()
     rolled_back.erase_disk()
     copy.rename(rolled_back.data)
-    rolled_back.start()
-    stale.start()
-    yield f"{rolled_back.host}, with {stale.host} stale"
-    late.start()
+    for machine in rolled_back, *stale:
+        machine.start()
+    yield f"{rolled_back.host}, with {names(stale)} stale"
+    for machine in late:
+        machine.start()
 
 
 @fault("coordinator", 1)
@@ -374,7 +386,7 @@ def _filled(machines, spare):
     for machine in machines:
         # A shrinking tmpfs is refused if it holds more by then.
         assert wait_until(lambda: _shrink(machine, spare), 10), "the disk can't be shrunk"
-    yield _names(machines)
+    yield names(machines)
     for machine in machines:
         machine.resize_disk()
 

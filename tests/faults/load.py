@@ -27,6 +27,7 @@ from relay import Relay
 ENDED = ("succeeded", "failed", "cancelled")
 POLL_SECONDS = 0.2
 FINISHING_SECONDS = 180  # What hasn't ended this long after the load stops is left for the checker to report.
+LARGE_ROWS = 128  # A state of 2 MiB, whose shards are large enough for a site's store.
 LIMITED_USER, LIMITED_QUEUE = "limited", 2
 
 
@@ -76,6 +77,12 @@ def connect_to_each(token):
     return [connect_in_order(urls[first:] + urls[:first], token) for first in range(len(urls))]
 
 
+def open_place(options):
+    import places  # Only then does it need zarr, and tests/cluster on its path.
+
+    return places.Bucket(options.place, options.s3) if options.s3 else places.Folder(options.place)
+
+
 class Person:
     """One client, which does one thing at a time."""
 
@@ -85,6 +92,8 @@ class Person:
         self.keys = (f"{name}/{number}" for number in itertools.count())
         self.recorder = Recorder(options.record, name)
         self.staged = set()  # The runs that save values.
+        self.place = options.place and open_place(options)
+        self.targets = {}  # Of the runs whose output `x` is a file.
         self.client, self.second_client = connect(tokens[user], self.rng), connect(tokens[user], self.rng)
         self.strangers = {
             "NotFound": connect(tokens[self.rng.choice(sorted(tokens.keys() - {user}))], self.rng),
@@ -114,10 +123,16 @@ class Person:
         until = time.monotonic() + seconds
         while True:
             status = self.insist("status", run.status, run=run.id)
+            if run.id in self.targets:
+                self.insist("peek", lambda: self.peek(self.targets[run.id]), run=run.id)
             if status is None or status["state"] in ENDED or time.monotonic() > until:
                 return status
             self.ending.note(status)
             self.ending.pause(POLL_SECONDS)
+
+    def peek(self, location):
+        array = self.place.load(location)
+        return None if array is None else describe_array(array)
 
     def finish(self, run):
         while (status := self.watch(run)) and status["resumable"]:
@@ -127,7 +142,12 @@ class Person:
         self.collect(run)
 
     def collect(self, run, **marks):
-        self.insist("result", lambda: describe_outputs(run.result(timeout=0)), run=run.id, **marks)
+        def read_result():
+            outputs = run.result(timeout=0)
+            files = {name: self.peek(each.location) for name, each in outputs.items() if hasattr(each, "location")}
+            return describe_outputs({name: outputs[name] for name in outputs.keys() - files}) | files
+
+        self.insist("result", read_result, run=run.id, **marks)
         self.insist("report", run.report, run=run.id, **marks)
         self.insist("logs", lambda: describe_logs(run.logs(follow=True)), run=run.id, **marks)
         self.read_saved(run, **marks)
@@ -182,6 +202,17 @@ class Person:
             self.insist("find_upload", lambda: handle.append(self.client.uploaded(array_id)), array=array_id)
             if handle:
                 self.plain(job, x=handle[0], **options)
+
+    def filed(self, job, **options):
+        """From a file to a file, at whose path it looks with each poll."""
+        key, handle = next(self.keys), []
+        name = key.replace("/", "-")
+        source = self.place.save(f"{name}-in.npy", job.inputs["x"])
+        target = f"{self.place.location}/{name}{self.rng.choice(['.npy', '.zarr'])}"
+        self.insist("find_file", lambda: handle.append(self.place.handle(self.client, source)))
+        if handle and (run := self.submit(job, key, x=handle[0], outputs={"x": target}, **options)):
+            self.targets[run.id] = target
+            self.finish(run)
 
     def swept(self, job, **options):
         """Twice with one key, through two clients. Each case is also recorded as a submission of its own."""
@@ -288,6 +319,13 @@ class Person:
             job, workers = draw(self.rng), self.rng.choice(widths) or None
             habit(job, workers=workers, checkpoint_every=self.rng.choice([None, 0.3, 0.3, 0.05]))
 
+    def repeat(self, habit, draw, widths):
+        """At least once, so that no record lacks it."""
+        while True:
+            habit(self, draw(self.rng), workers=self.rng.choice(widths), checkpoint_every=0.3)
+            if self.ending.asked.wait(POLL_SECONDS):
+                return
+
     def read_back(self, events):
         self.insist("list", lambda: self.client.runs(limit=None))
         mine = [event for event in events if event.get("user") == self.user and "got" in event]
@@ -335,6 +373,10 @@ def main():
     parser.add_argument("--open-trips", type=int, default=100000, help="the same for open widths, which may move")
     parser.add_argument("--long-devices", type=int, default=8, help="the most devices that a long run is pinned to")
     parser.add_argument("--think", type=float, default=3, help="a client's mean pause between short runs, in seconds")
+    parser.add_argument("--maps", action="store_true", help="a further client, whose programs have `ls.map`")
+    parser.add_argument("--large", action="store_true", help="a further client, whose arrays have megabytes")
+    parser.add_argument("--place", help="a folder or s3://BUCKET, for a further client's inputs and outputs")
+    parser.add_argument("--s3", metavar="FILE", help="that bucket's endpoint and keys, as `init` takes them")
     parser.add_argument("--any-load", action="store_true", help="the cores are busy, so wait for runs that advance")
     options = parser.parse_args()
     ending = Ending(awaits_progress=options.any_load)
@@ -364,6 +406,16 @@ def main():
     tasks = [(Person("bursts", LIMITED_USER, tokens, options, ending).work, False, 3 * options.think, widths, draw_job)]
     for (name, role), user in zip(roles.items(), itertools.cycle(users)):
         tasks.append((Person(name, user, tokens, options, ending).work, *role))
+    further = {"maps": (Person.plain, "mapped", 8)} if options.maps else {}
+    if options.large:
+        further["large"] = (Person.plain, "lookup", LARGE_ROWS)
+    if options.place:
+        with ls.connect() as admin:
+            admin.set_folders(users[0], write=options.place)
+        further["files"] = (Person.filed, "stencil", 8)
+    for name, (habit, shape, rows) in further.items():
+        draw = functools.partial(draw_whole_array_job, long_trips=options.long_trips, shape=shape, rows=rows)
+        tasks.append((Person(name, users[0], tokens, options, ending).repeat, habit, draw, options.array_widths))
     print("loading", flush=True)
     all_at_once(tasks)
 

@@ -263,6 +263,21 @@ def sparse(x, trips, window):
     return x, {"products": k}
 
 
+def mapped(x, trips, window):
+    """Each row goes its own way through a loop."""
+
+    def settle(row):
+        def unsettled(state):
+            return (state[0] < 2) | ((state[0] < 40) & (state[1][0] * 1000 % 1 > 0.1))
+
+        return ls.while_loop(unsettled, lambda state: (state[0] + 1, chaos(state[1])), (0, row), name="settle")[1]
+
+    def step(x):
+        return [ls.reshape(ls.map(settle, ls.reshape(0.9 * x + 0.1 * ls.roll(x, 1), (-1, WIDTH))), (-1,))]
+
+    return in_stages(step, x, trips // 100 + 1, window)
+
+
 SHAPES = {shape.__name__: shape for shape in (nested, pipeline, search, doomed)}
 SOLVERS = {
     "cg": lambda matrix: functools.partial(ls.solvers.cg, M=ls.solvers.ilu(matrix, blocks=8)),
@@ -274,6 +289,8 @@ SOLVERS = {
 SOLVES = {name: [method] for name, method in SOLVERS.items()} | {"all_solvers": list(SOLVERS.values())}
 WHOLE_ARRAY_SHAPES = {each.__name__: each for each in (stencil, sparse, row, narrow, indexed, sorts, labels, lookup)}
 WHOLE_ARRAY_SHAPES |= {name: functools.partial(solves, methods) for name, methods in SOLVES.items()}
+DRAWN_SHAPES = list(WHOLE_ARRAY_SHAPES)  # A further one would change the load of every seed.
+WHOLE_ARRAY_SHAPES["mapped"] = mapped
 
 
 @functools.cache
@@ -326,6 +343,6 @@ def draw_job(rng, long_trips=None, long_devices=8):
     return Job(shape, devices, rng.choice([1, 4, 32, 32]), trips, rng.getrandbits(48))
 
 
-def draw_whole_array_job(rng, long_trips=None, shape=None):
-    job = draw_job(rng, long_trips)._replace(shape=shape or rng.choice(list(WHOLE_ARRAY_SHAPES)))
+def draw_whole_array_job(rng, long_trips=None, shape=None, rows=8):
+    job = draw_job(rng, long_trips, rows)._replace(shape=shape or rng.choice(DRAWN_SHAPES))
     return job._replace(window=32) if job.shape in SOLVES else job  # The window of the library's loops.

@@ -8,6 +8,7 @@ from collections import Counter
 from pathlib import Path
 
 import pytest
+from s3_support import S3Server
 
 from checker import CHECKS, summary
 from injector import KINDS
@@ -18,6 +19,13 @@ CROWDED = ["--crowded", "--kinds", "worker_crash", "worker_pause", "worker_machi
            "scheduler_crash", "machine_drains", "full_disk"]
 NO_REBOOTS = ["--kinds", "scheduler_crash", "everything_crashes", "clocks_ahead", "empty_disk", "old_disk",
               "old_disk_and_stale_peer", "damaged_file"]
+LIGHT_LOAD = "--clients 2 --long-widths 6 --array-widths 4 --long-trips 4000 --maps".split()
+LAYOUTS = {
+    "fourth_voter": "--voter --machines 2 2 2 --racks 2 --team 2 --site folder --files bucket --kinds rack_crash "
+                    "voter_loses_its_disk one_stays_down_after_a_power_cut machine_drains_fully site_outage",
+    "five_coordinators": "--coordinators 5 --machines 3 2 1 --site bucket --files folder --kinds two_of_five_crash "
+                         "one_stays_down_after_a_power_cut old_disk_and_stale_peer worker_machine_crash site_outage",
+}
 
 
 def verdict(output):
@@ -65,3 +73,14 @@ def test_every_promise_holds_while_runs_are_set_aside(tmp_path):
 @pytest.mark.parametrize("options", [[], CROWDED, NO_REBOOTS], ids=["every_fault", "crowded", "no_reboots"])
 def test_nothing_is_lost_or_wrong_on_busy_cores(tmp_path, options):
     assert campaign(tmp_path, "--any-load", *options)["runs"]["succeeded"]
+
+
+@pytest.mark.any_load
+@pytest.mark.timeout(1800)
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_nothing_is_lost_or_wrong_in_other_layouts(tmp_path, layout):
+    """The clients with maps, files and large arrays each finish a run, however soon the faults end."""
+    S3Server.expect_installed()
+    exercised = campaign(tmp_path, "--any-load", *LAYOUTS[layout].split(), *LIGHT_LOAD)
+    assert exercised["faults"].keys() == set(LAYOUTS[layout].partition("--kinds")[2].split())
+    assert exercised["shapes"]["mapped"] and exercised["output_files"] and exercised["site_objects"]

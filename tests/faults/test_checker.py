@@ -134,7 +134,30 @@ def count_too_few_after_a_restart(record):
         worker["iterations"] -= 1
 
 
+def peek(record, **seen):
+    """At the first run's output file, just after each of the named events."""
+    for name, got in seen.items():
+        times = {"start": record[name]["end"], "end": record[name]["end"] + 0.1}
+        record[f"peek after {name}"] = {"op": "peek", "run": "1", **times, "got": got}
+
+
+def force_teams(record, size, *teams):
+    record["layout"] = {"op": "layout", "start": 0, "end": 0, "team": size}
+    record["report"]["got"]["teams"] = list(teams)
+
+
+def drain(record, since, until):
+    record["fault"].update(victim="a", drained=[since, until])
+    record["further"]["got"]["computing"] = {"a/0": 1.0}
+
+
 DOCTORINGS = {
+    "partial output file": ("whole_or_absent", lambda r: peek(r, running="a part")),
+    "output file goes": ("whole_or_absent", lambda r: peek(r, running=reference(JOB).outputs["x"], further=None)),
+    "success without its file": ("whole_or_absent", lambda r: peek(r, ended=None)),
+    "team across machines": ("true_teams", lambda r: force_teams(r, 2, ["a/0", "b/0"])),
+    "team too large": ("true_teams", lambda r: force_teams(r, 2, ["a/0", "a/1", "a/2"])),
+    "run on a drained machine": ("stays_drained", lambda r: drain(r, 104, 105)),
     "mixed result": ("exact", mix_iterations),
     "partial result": ("exact", lambda r: r["result"]["got"].pop("first")),
     "result of a failed run": ("exact", lambda r: r["result"].update(run="2")),
@@ -196,6 +219,14 @@ DOCTORINGS = {
 
 def test_a_true_record_passes():
     assert broken_checks(true_record()) == set()
+
+
+def test_a_true_record_with_files_teams_and_a_drain_passes():
+    record, x = true_record(), reference(JOB).outputs["x"]
+    peek(record, running=None, further=x, ended=x)
+    force_teams(record, 2, ["a/0", "a/1"], ["b/0"])
+    drain(record, 104.1, 105)
+    assert broken_checks(record) == set()
 
 
 @pytest.mark.parametrize("name", DOCTORINGS)

@@ -84,21 +84,6 @@ def check_that_bytes_pass_the_nodes_by(cluster):
 
 
 @contextlib.contextmanager
-def unmounted(site):
-    (own,) = site.location.iterdir()
-    own.rename(site.location.with_name("away"))
-    yield
-    site.location.with_name("away").rename(own)
-
-
-@contextlib.contextmanager
-def server_killed(site):
-    site.server.kill()
-    yield
-    site.server.start()
-
-
-@contextlib.contextmanager
 def server_paused(site):
     site.server.process.send_signal(signal.SIGSTOP)
     yield
@@ -109,11 +94,11 @@ def campaign(kind, root):
     cluster, is_over = Cluster(root, [2, 2, 1]), threading.Event()
     scene = Scene(cluster, random.Random(1))
     if kind == "folder":
-        site, outages = SiteFolder(root / "site"), [unmounted]
+        site, outages = SiteFolder(root / "site"), [SiteFolder.outage]
     else:
         server = S3Server(root / "site", f"{NETWORK}.254")
         server.start()
-        site, outages = SiteBucket(server), [server_killed, server_paused]
+        site, outages = SiteBucket(server), [SiteBucket.outage, server_paused]
     for machine in cluster.coordinators:
         site.configure(machine.config)
         machine.leave()

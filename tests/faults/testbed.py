@@ -2,6 +2,7 @@
 
 import atexit
 import contextlib
+import functools
 import json
 import os
 import re
@@ -53,6 +54,16 @@ def enter_namespaces():
         os.execvp("unshare", isolated(sys.executable, *sys.argv))
 
 
+@functools.cache
+def make_network():
+    assert INSIDE in os.environ, "this would change the real network"
+    run("mount", "-t", "tmpfs", "run", "/run")
+    run("ip", "link", "set", "lo", "up")
+    run("ip", "link", "add", "switch", "type", "bridge")
+    run("ip", "address", "add", f"{NETWORK}.254/24", "dev", "switch")
+    run("ip", "link", "set", "switch", "up")
+
+
 def wait_until(condition, seconds):
     """Gives the condition's first true value, or None."""
     deadline = time.monotonic() + seconds
@@ -81,7 +92,7 @@ class Machine:
         self.config = root / "cluster" / "machines" / self.host / "node.toml"
         self.disk, self.logs = root / "disks" / self.host, root / "logs" / self.host
         self.data = self.disk / "data"
-        self.process = None
+        self.process, self.rack = None, None
         self.disk.mkdir(parents=True)
         self.logs.mkdir(parents=True)
         run("mount", "-t", "tmpfs", "-o", f"size={DISK_BYTES}", "disk", self.disk)
@@ -163,27 +174,26 @@ class Machine:
 
 
 class Cluster:
-    """Three coordinators, and worker machines with the given numbers of workers. `settings` are flags of `init`."""
+    """Coordinators, and worker machines with the given numbers of workers. `settings` are flags of `init`."""
 
-    def __init__(self, root, workers, settings=()):
-        assert INSIDE in os.environ, "this would change the real network"
-        self.root = Path(root).resolve()
-        run("mount", "-t", "tmpfs", "run", "/run")
-        run("ip", "link", "set", "lo", "up")
-        run("ip", "link", "add", "switch", "type", "bridge")
-        run("ip", "address", "add", f"{NETWORK}.254/24", "dev", "switch")
-        run("ip", "link", "set", "switch", "up")
-        self.coordinators = [Machine(self.root, number, 0) for number in (1, 2, 3)]
+    def __init__(self, root, workers, settings=(), coordinators=3, voter=False, racks=0, site=None):
+        make_network()
+        self.root, self.racks, self.site = Path(root).resolve(), racks, site
+        self.voters = [Machine(self.root, number + 1, 0) for number in range(coordinators + voter)]
+        self.coordinators = self.voters[:coordinators]
         self.worker_machines, self._known_crashes = [], set()
         folder = self.root / "cluster"
         hosts = ",".join(each.host for each in self.coordinators)
-        run(find_program(), "init", folder, "--coordinators", hosts, *settings)
+        run(find_program(), "init", folder, "--coordinators", hosts, *settings,
+            *(["--voter", self.voters[-1].host] if voter else []))
         os.environ["LOOMSPLIT_URL"] = ",".join(f"https://{each.host}:7070" for each in self.coordinators)
         os.environ["LOOMSPLIT_CA"] = str(folder / "ca.pem")
         os.environ["LOOMSPLIT_TOKEN"] = (folder / "admin" / "token").read_text().strip()
         self.admin = ls.connect()
         self.direct = [ls.connect(url) for url in os.environ["LOOMSPLIT_URL"].split(",")]
-        for machine in self.coordinators:
+        for machine in self.coordinators if site else []:
+            site.configure(machine.config)
+        for machine in self.voters:
             machine.start()
         for count in workers:
             self.add_machine(count)
@@ -192,13 +202,15 @@ class Cluster:
 
     @property
     def machines(self):
-        return self.coordinators + self.worker_machines
+        return self.voters + self.worker_machines
 
     def add_machine(self, workers):
         """It can't see the storage nodes' files, so it reaches them only over the network."""
         number = len(list((self.root / "disks").iterdir())) + 1
         machine = Machine(self.root, number, workers, [each.disk for each in self.coordinators])
-        run(find_program(), "add-machine", self.root / "cluster", machine.host, "--workers-per-machine", workers)
+        machine.rack = f"rack{number % self.racks}" if self.racks else None
+        run(find_program(), "add-machine", self.root / "cluster", machine.host, "--workers-per-machine", workers,
+            *(["--rack", machine.rack] if machine.rack else []))
         self.prepare(machine)
         machine.start()
         self.worker_machines.append(machine)
@@ -229,7 +241,7 @@ class Cluster:
         return (
             all(client.health() for client in self.direct)
             and len(self.ready_workers()) == sum(machine.workers for machine in self.machines)
-            and _vote_alike(self.coordinators)
+            and _vote_alike(self.voters)
         )
 
 

@@ -45,6 +45,18 @@ This is how each of [the promises](../docs/researchers/promises.md) was held in 
 | A new token works everywhere from the answer on, and a revoked one nowhere. | `explicit_errors`, `isolated` | Each coordinator is asked after each change, and again after the last fault. |
 | A stray or malformed connection to any port harms nothing. | `heals`, and all others | No process crashes, and every other promise holds. |
 
+## Other layouts
+
+Options of the campaign give it a fourth voter, five coordinators, racks, forced teams and a site's store, and clients with files, S3, maps and large arrays. Two cases use them all between them, with `--any-load`, so they judge no time limit and no quick checkpoint.
+Each further client finishes at least one run, so what the cases assert of their coverage isn't left to chance. New shapes and faults stay out of the default draws, which would change every seed's load.
+
+| Promise | Check | What the record must show |
+| --- | --- | --- |
+| An output file is whole or absent. | `whole_or_absent`, `exact` | With each poll, NumPy or zarr-python reads the path. It has nothing or the reference's array, never goes, and is there after a success. |
+| A team keeps to one machine, and to a forced size. | `true_teams` | The teams of every report. |
+| A drain ends, and the machine then has no run. | `heals`, `stays_drained` | No live attempt computes there from `drained` until the drain is undone. |
+| Three of four voters, or four of five, serve after a power cut. So do three of five after a crash of two. | `heals` | The cluster is healthy before the others start. |
+
 ## Held by other tests
 
 The load doesn't exercise these while faults are injected. Names without a folder are in `tests/cluster/`.

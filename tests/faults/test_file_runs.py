@@ -73,12 +73,14 @@ def cut_off(machine):
 
 def campaign(root):
     cluster, shared, rng, is_over = Cluster(root, [2, 2, 2]), root / "shared", random.Random(1), threading.Event()
+    outcomes, restarted = [], "succeeded after a restart"
     shared.mkdir()
     cluster.admin.set_folders("admin", write=shared)
 
     def work(user):
         numbers, own = itertools.takewhile(lambda _: not is_over.is_set(), itertools.count()), random.Random(user)
-        return Counter(one_run(ls.connect(), shared / f"{user}-{number}", own) for number in numbers)
+        for number in numbers:
+            outcomes.append(one_run(ls.connect(), shared / f"{user}-{number}", own))
 
     def await_new(pattern):
         before, deadline = set(glob.glob(f"{shared}/{pattern}")), time.monotonic() + 60
@@ -88,15 +90,20 @@ def campaign(root):
     with ThreadPoolExecutor() as pool:
         users = [pool.submit(work, user) for user in range(3)]
         try:
-            for fault, on_scheduler in itertools.product([kill, pause, cut_off], [False, True]):
+            # A fault may miss every run, so more follow until one has hit.
+            further = itertools.takewhile(lambda _: restarted not in outcomes, [(kill, False)] * 20)
+            each_once = itertools.product([kill, pause, cut_off], [False, True])
+            for fault, on_scheduler in itertools.chain(each_once, further):
                 victim = cluster.scheduler() if on_scheduler else rng.choice(cluster.worker_machines)
                 await_new("*/.*/published-*" if on_scheduler else "*/.*/array")
                 fault(victim)
                 assert wait_until(cluster.is_whole, 120)
         finally:
             is_over.set()
-        print(outcomes := sum((user.result() for user in users), Counter()))
-    assert outcomes["succeeded after a restart"] and not cluster.new_crashes()
+        for user in users:
+            user.result()
+    print(Counter(outcomes))
+    assert restarted in outcomes and not cluster.new_crashes()
 
 
 def unshared_folder(root):

@@ -3,15 +3,11 @@
 Each costs one restart and no bit, with teams and without. The compilers are held, so only its first plan can serve.
 """
 
-import contextlib
 import os
 import subprocess
 import sys
-import threading
-import time
 
 import numpy as np
-import psutil
 import pytest
 from checker import is_iterating
 from testbed import Cluster, enter_namespaces, wait_until, why_no_namespaces
@@ -38,17 +34,15 @@ def after(x, steps):
     return x
 
 
-def hold_compilers(machine):
-    supervisor = psutil.Process(machine.process.pid)
-    while True:
-        for process in supervisor.children(recursive=True):
-            with contextlib.suppress(psutil.Error):
-                if "compiler" in process.cmdline():
-                    process.suspend()
-        time.sleep(0.02)
+def start_and_lose_machines(cluster, team):
+    x = np.random.default_rng(0).integers(0, 2**62, SIZE)
+    job = cluster.admin.submit(ls.trace(program, x=x), {"x": x}, workers=MACHINES * WORKERS, checkpoint_every=0.5)
+    assert wait_until(lambda: job.status()["attempts"], 90)
+    with cluster.scheduler().compilers_held():
+        lose_machines(cluster, team, job, x)
 
 
-def lose_machines(cluster, team):
+def lose_machines(cluster, team, job, x):
     def iterating_in(attempt):
         def look():
             status = job.status()
@@ -63,10 +57,6 @@ def lose_machines(cluster, team):
     def keep_their_ranks(teams, lost):
         return all(new[0] == old[0] for old, new in zip(first, teams) if not old[0].startswith(f"{lost.host}/"))
 
-    x = np.random.default_rng(0).integers(0, 2**62, SIZE)
-    job = cluster.admin.submit(ls.trace(program, x=x), {"x": x}, workers=MACHINES * WORKERS, checkpoint_every=0.5)
-    assert wait_until(lambda: job.status()["attempts"], 90)
-    threading.Thread(target=hold_compilers, args=[cluster.scheduler()], daemon=True).start()
     _, first = iterating_in(1)
     killed, stopped, _ = cluster.worker_machines
 
@@ -104,4 +94,4 @@ def test_each_loss_is_one_restart_with_the_same_plan(tmp_path, team):
 if __name__ == "__main__":
     enter_namespaces()
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:CORES])
-    lose_machines(Cluster(sys.argv[1], [WORKERS] * MACHINES, ["--team", sys.argv[2]]), int(sys.argv[2]))
+    start_and_lose_machines(Cluster(sys.argv[1], [WORKERS] * MACHINES, ["--team", sys.argv[2]]), int(sys.argv[2]))

@@ -10,6 +10,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import threading
 import time
 from pathlib import Path
 
@@ -131,6 +132,27 @@ class Machine:
             self.send(signal.SIGKILL)
             self.process.wait()
             psutil.wait_procs(processes, timeout=30)
+
+    @contextlib.contextmanager
+    def compilers_held(self):
+        """Stops each of its compilers within 20 ms of its start."""
+
+        def hold():
+            while not is_over.wait(0.02):
+                for process in psutil.Process(self.process.pid).children(recursive=True):
+                    with contextlib.suppress(psutil.Error):
+                        if "compiler" in process.cmdline():
+                            process.suspend()
+                            held.add(process)
+
+        held, is_over = set(), threading.Event()
+        (holder := threading.Thread(target=hold, daemon=True)).start()
+        yield
+        is_over.set()
+        holder.join()
+        for process in held:
+            with contextlib.suppress(psutil.Error):
+                process.resume()
 
     def leave(self):
         self.process.terminate()

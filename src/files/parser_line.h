@@ -16,8 +16,9 @@ constexpr const char* kParserCommand = "parse-array";
 /// From the reader, these two are asked once and then many times. The parser answers `Layout` and `Done`.
 struct OpenArray {
   std::string name;
+  Shape known_shape;  ///< Empty, unless an earlier parser found it in the version that the reader insists on.
 
-  void serialize(auto& archive) { archive(name); }
+  void serialize(auto& archive) { archive(name, known_shape); }
 };
 using ReadBox = Box;
 /// Like that, but the parser only opens each file that it would read.

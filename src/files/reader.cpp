@@ -144,7 +144,16 @@ Reader::Reader(const Machine& machine, const Access& access, Reference reference
       reference_(std::move(reference)),
       callers_check_(std::move(check)),
       source_(make_source({})) {
-  open();
+  open({});
+}
+
+Reader::Reader(const Machine& machine, const Access& access, const Manifest& manifest, Check check)
+    : machine_(machine),
+      access_(access),
+      reference_(manifest.reference),
+      callers_check_(std::move(check)),
+      source_(make_source({})) {
+  open(manifest.tiling.type.shape);
 }
 
 Reader::Reader(const Reader& first, Twin)
@@ -154,7 +163,7 @@ Reader::Reader(const Reader& first, Twin)
       callers_check_(first.callers_check_),
       source_(make_source(first.of_metadata_)),
       metadata_(first.metadata_) {
-  open();
+  open(source_.is_on_s3() ? first.layout_.type.shape : Shape());
 }
 
 Source Reader::make_source(const Versions& known) {
@@ -163,12 +172,12 @@ Source Reader::make_source(const Versions& known) {
   return naming("read", reference_, [&] { return Source(machine, access_, reference_.path, check_, known); });
 }
 
-void Reader::open() {
+void Reader::open(const Shape& known_shape) {
   naming("read", reference_, [&] {
     expect_to_exist();
     memory_ = make_memory();
     parser_ = std::make_unique<Parser>(machine_, memory_);
-    layout_ = ask<Layout>(OpenArray{reference_.name}, 0);
+    layout_ = ask<Layout>(OpenArray{reference_.name, known_shape}, 0);
     layout_.unpacking_bytes = std::min(layout_.unpacking_bytes, kMostParserBytes);
     layout_.copying_bytes = std::min(layout_.copying_bytes, layout_.unpacking_bytes);
     tiling_ = Tiling::of(layout_.type, layout_.grain);

@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "files/manifest.h"
 #include "files/parser_line.h"
 #include "files/source.h"
 
@@ -14,6 +15,8 @@ class Reader {
  public:
   Reader(
       const Machine& machine, const Access& access, Reference reference, Check check = [] {});
+  /// For `load`, which checks that the file is still the manifest's.
+  Reader(const Machine& machine, const Access& access, const Manifest& manifest, Check check);
   ~Reader();
 
   const Reference& reference() const { return reference_; }
@@ -40,7 +43,7 @@ class Reader {
   Reader(const Reader& first, Twin);
 
   Source make_source(const Versions& known);
-  void open();
+  void open(const Shape& known_shape);
   void fetch(const WantFile& wanted, std::span<char> out);
   template <class Answer>
   Answer ask(const Message& question, double more_seconds);

@@ -11,6 +11,8 @@ namespace {
 
 /// A request takes as long as about so many bytes do.
 constexpr uint64_t kBytesOfARequest = 128 << 10;
+/// HDF5 reads a header in several pieces.
+constexpr size_t kLeastRequestBytes = 4 << 10;
 constexpr uint64_t kLongReadBytes = 1 << 20;
 /// HDF5 reads a node of its index before the last few chunks that lie in front of that.
 constexpr uint64_t kKeptBytes = 2 << 20;
@@ -87,7 +89,7 @@ bool File::holds(uint64_t offset) const { return answer_ == answers && begin_ <=
 size_t File::read_directly(uint64_t offset, std::span<char> out) {
   size_t done = 0;
   for (ssize_t count = 1; count > 0 && done < out.size() && offset < size_; done += count, offset += count) {
-    if (is_object_ && !holds(offset)) ask(offset, out.size() - done);
+    if (is_object_ && !holds(offset)) ask(offset, std::max(out.size() - done, kLeastRequestBytes));
     const size_t wanted = std::min<uint64_t>({out.size() - done, end_ - offset, kMostBytesACall});
     count = TEMP_FAILURE_RETRY(pread(window_.get(), &out[done], wanted, static_cast<off_t>(offset - begin_)));
     files::check_call(count >= 0);

@@ -23,7 +23,7 @@ class Format {
 
 std::unique_ptr<Format> open_npy(File file);
 /// Null if it is no HDF5 file.
-std::unique_ptr<Format> open_hdf5(File file, const std::string& name);
+std::unique_ptr<Format> open_hdf5(File file, const files::OpenArray& array);
 std::unique_ptr<Format> open_zarr(const std::string& name);
 
 /// Of a chunk. Larger ones than `files::kMaxGrainBytes` are never unpacked, and count as one byte more.

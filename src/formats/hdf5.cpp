@@ -194,10 +194,10 @@ void select_box(hid_t space, const Box& box) {
 
 class Hdf5 final : public Format {
  public:
-  Hdf5(File file, const std::string& name)
+  Hdf5(File file, const files::OpenArray& array)
       : file_(std::move(file)),
         root_(checked(H5Fopen("/file", H5F_ACC_RDONLY, hdf5_access_to(&file_)))),
-        dataset_(open_dataset(root_, name)),
+        dataset_(open_dataset(root_, array.name)),
         element_(element_of(checked(H5Dget_type(dataset_)))) {
     const hid_t properties = checked(H5Dget_create_plist(dataset_));
     expect_own_data(properties);
@@ -205,7 +205,7 @@ class Hdf5 final : public Format {
     require(H5Sget_simple_extent_type(space_) != H5S_NULL, "that dataset has no shape");
     stored_ = Box::whole(stored_shape(dataset_));
     const auto rank = static_cast<int>(stored_.size.size());
-    layout_ = {{element_.dtype, netcdf::shape_of_variable(root_, dataset_)}, Shape(rank, 1)};
+    layout_ = {{element_.dtype, netcdf::shape_of_variable(root_, dataset_, array.known_shape)}, Shape(rank, 1)};
     if (layout_.type.shape != stored_.size) fill_ = fill_of_unwritten_records(properties, element_);
     batch_ = layout_.type.shape;
     if (H5Pget_layout(properties) != H5D_CHUNKED) return;
@@ -252,7 +252,7 @@ class Hdf5 final : public Format {
 
 }  // namespace
 
-std::unique_ptr<Format> open_hdf5(File file, const std::string& name) {
+std::unique_ptr<Format> open_hdf5(File file, const files::OpenArray& array) {
   // Writers hold a lock, and until they close the file it may lack what they have written.
   require(!file.is_locked(), "a program has it open for writing; close it first");
   if (!has_signature(file)) return nullptr;
@@ -261,7 +261,7 @@ std::unique_ptr<Format> open_hdf5(File file, const std::string& name) {
   const H5Z_class2_t lzf{H5Z_CLASS_T_VERS, kLzfFilter, /*encoder_present=*/0, /*decoder_present=*/1, "lzf", nullptr,
                          nullptr,          unpack_lzf};
   checked(H5Zregister(&lzf));
-  return std::make_unique<Hdf5>(std::move(file), name);
+  return std::make_unique<Hdf5>(std::move(file), array);
 }
 
 }  // namespace loomsplit::formats

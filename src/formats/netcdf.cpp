@@ -76,7 +76,10 @@ std::vector<Variable> variables_in(hid_t file) {
   std::vector<Variable> variables;
   for (const std::string& name : datasets_in(file)) {
     const hid_t dataset = checked(H5Dopen2(file, name.c_str(), H5P_DEFAULT));
-    variables.emplace_back(dataset);
+    const hid_t properties = checked(H5Dget_create_plist(dataset));
+    // netCDF writes none, and its shape may depend on other files.
+    if (H5Pget_layout(properties) != H5D_VIRTUAL) variables.emplace_back(dataset);
+    H5Pclose(properties);
     H5Dclose(dataset);
   }
   return variables;
@@ -93,12 +96,18 @@ std::string shown_name(std::string path) {
   return path.substr(start).starts_with(kHidden) ? path.erase(start, kHidden.size()) : path;
 }
 
-Shape shape_of_variable(hid_t file, hid_t dataset) {
+Shape shape_of_variable(hid_t file, hid_t dataset, const Shape& known) {
   std::array<hsize_t, H5S_MAX_RANK> most{};
   checked(H5Sget_simple_extent_dims(checked(H5Dget_space(dataset)), nullptr, most.data()));
   if (std::ranges::count(most, H5S_UNLIMITED) == 0) return stored_shape(dataset);
   Variable own(dataset);
   if (own.scales.empty() && own.numbers.empty()) return own.shape;
+  if (known.size() == own.shape.size()) {
+    for (size_t axis = 0; axis < known.size(); ++axis) {
+      if (most[axis] == H5S_UNLIMITED) own.shape[axis] = std::max(own.shape[axis], known[axis]);
+    }
+    return own.shape;
+  }
 
   const std::vector<Variable> all = variables_in(file);
   std::map<int, haddr_t> by_number;

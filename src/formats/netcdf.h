@@ -16,6 +16,7 @@ std::string hidden_name(std::string path);
 std::string shown_name(std::string path);
 
 /// An unlimited dimension is as long as the longest of its variables. In other files this is the stored shape.
-Shape shape_of_variable(hid_t file, hid_t dataset);
+/// It reads all their headers, unless the shape is `known`.
+Shape shape_of_variable(hid_t file, hid_t dataset, const Shape& known);
 
 }  // namespace loomsplit::formats::netcdf

@@ -21,18 +21,18 @@ constexpr int kKeptBytes = 10 << 20;
 /// It holds a .npy file's header, and often an HDF5 file's metadata.
 constexpr uint64_t kHeadBytes = 16 << 10;
 
-std::unique_ptr<Format> open_any(const std::string& name) {
+std::unique_ptr<Format> open_any(const files::OpenArray& array) {
   std::optional<File> file = File::open("", kHeadBytes);
-  if (!file) return open_zarr(name);
+  if (!file) return open_zarr(array.name);
   Bytes start(arrays::kNpyMagic.size(), '\0');
   require(file->read_some(0, start) == start.size(), "it is cut short");
   if (start == arrays::kNpyMagic) {
-    require(name.empty(), "a .npy file holds one array, which has no name");
+    require(array.name.empty(), "a .npy file holds one array, which has no name");
     return open_npy(*std::move(file));
   }
   require(!start.starts_with("CDF"), "it is classic netCDF; convert it with `nccopy -k nc4`");
   require(!start.starts_with("PK"), "it is an archive, as .npz files are; unpack it");
-  std::unique_ptr<Format> hdf5 = open_hdf5(*std::move(file), name);
+  std::unique_ptr<Format> hdf5 = open_hdf5(*std::move(file), array);
   require(hdf5 != nullptr, "it is not a .npy file, an HDF5 file or a Zarr store");
   return hdf5;
 }
@@ -46,7 +46,7 @@ void serve() {
   std::optional<files::SharedBytes> buffer;
   while (const std::optional<files::Message> question = files::receive_message(STDIN_FILENO)) {
     if (!format) {
-      format = open_any(std::get<files::OpenArray>(*question).name);
+      format = open_any(std::get<files::OpenArray>(*question));
       files::send_message(STDIN_FILENO, format->layout());
       continue;
     }

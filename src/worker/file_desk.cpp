@@ -48,7 +48,7 @@ struct Clerk {
   }
 
   protocol::SealedBlob operator()(const errand::Copy& task) const {
-    files::Reader reader = open(task.manifest.reference);
+    files::Reader reader(machine, access, task.manifest, check);
     Bytes bytes(task.end - task.begin, '\0');
     files::load(reader, task.manifest, std::array{files::Piece::range(task.begin, bytes)});
     return {store.put(bytes, store::Grace::lasting, store::kUsersData)};

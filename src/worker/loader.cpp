@@ -66,7 +66,7 @@ void load_files(const plan::WorkerPlan& plan, const files::Machine& machine, con
                                     : files::Piece::range(extent.offset, {to, extent.bytes}));
     }
     if (pieces.empty()) continue;
-    files::Reader reader(machine, files.access, manifest.reference, [&] { stop_if(abandoned); });
+    files::Reader reader(machine, files.access, manifest, [&] { stop_if(abandoned); });
     files::load(reader, manifest, pieces, plan.team);
     for (auto& [index, buffer] : buffers) lease.fill(index, std::move(buffer));
   }

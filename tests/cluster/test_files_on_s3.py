@@ -12,6 +12,7 @@ from pathlib import Path
 from types import SimpleNamespace
 from urllib.parse import parse_qs
 
+import netCDF4
 import numpy as np
 import pytest
 import requests
@@ -82,6 +83,19 @@ def test_a_run_fetches_each_byte_about_once_and_in_long_ranges(cluster, site, s3
     assert cluster.submit(ls.trace(lambda u: u.max(), u=u), {"u": file}, workers=1).result() == u.max()
     times = 1 if name == "u.zarr" else 2  # Over http, a part of an object is confirmed by a second reading.
     assert sum(fetched) < 1.6 * times * sum(sizes.values()) and len(fetched) < 250 * times
+
+
+def test_loading_a_netcdf_variable_reads_no_neighbours_header(cluster, site, s3_server, bucket, tmp_path):
+    with netCDF4.Dataset(tmp_path / "history.nc", "w") as file:
+        file.createDimension("t"), file.createDimension("x", 32768)
+        for index in range(60):
+            file.createVariable(f"v{index}", "f4", ("t", "x"), fill_value=-1)[: 2 + (index == 30)] = index
+    url, calls = s3_server.copy_in(tmp_path / "history.nc", bucket), []
+    site.endpoint.fault = lambda request: calls.append(request.path)
+    variable, to_open = cluster.file(url, "v7"), len(calls)
+    run = cluster.submit(ls.trace(lambda v: v.sum(1), v=variable), {"v": variable}, workers=1)
+    assert run.result().tolist() == [7 * 32768, 7 * 32768, -32768]
+    assert len(calls) - to_open < 2.6 * to_open  # The submission describes it, and then pins it.
 
 
 def test_a_client_with_keys_reads_by_itself(s3_server, bucket, own_keys, tmp_path):

@@ -174,6 +174,22 @@ def test_a_scale_of_plain_hdf5_lengthens_nothing(tmp_path):
     assert_holds(ls.file(tmp_path / "u.h5", "u"), [5, 6])
 
 
+@pytest.mark.parametrize("is_netcdf", [False, True])
+def test_a_virtual_dataset_spoils_no_neighbour(tmp_path, is_netcdf):
+    x, unlimited = np.arange(24.0).reshape(6, 4), h5py.h5s.UNLIMITED
+    with h5py.File(tmp_path / "u.h5", "w") as file:
+        file.create_dataset("t", data=x[:, 0], maxshape=[None]).make_scale("t")
+        file.create_dataset("u", data=x, maxshape=(None, 4)).dims[0].attach_scale(file["t"])
+        layout = h5py.VirtualLayout((6, 4), "f8", maxshape=(None, 4))
+        layout[:unlimited] = h5py.VirtualSource("frames.h5", "u", (6, 4), maxshape=(None, 4))[:unlimited]
+        file.create_virtual_dataset("frames", layout)
+        if is_netcdf:
+            file.attrs["_NCProperties"] = "version=2"
+    assert_holds(ls.file(tmp_path / "u.h5", "u"), x)
+    with pytest.raises(ls.Invalid, match="lie in other datasets"):
+        ls.file(tmp_path / "u.h5", "frames")
+
+
 @pytest.mark.filterwarnings("ignore::DeprecationWarning", "ignore::RuntimeWarning")
 def test_what_xarray_wrote(tmp_path):
     data = xarray.Dataset({"u": (("t", "x"), np.arange(60.0).reshape(6, 10))}, {"x": np.arange(10)})

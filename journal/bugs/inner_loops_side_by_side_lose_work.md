@@ -16,4 +16,4 @@ The time before a loop's first move also counted as a step, so a late or adopted
 
 **Tests.** `tests/cluster/test_loops_side_by_side.py`. `LongRowOfLoops` now counts its one nested loop too. `LaterLoop.IsAtRiskThoughAnotherTakesCheckpoints` had passed a nested loop as an outer one, and now has both cases.
 
-**Cost.** A stop waits for an iteration of the slowest inner loop. Beside a busy loop on the same worker, a step that is over 5 s longer than three of the longest that were timed isn't awaited. That is still open (`slow_loop_is_taken_to_stand`); workers should count each loop's tasks.
+**Cost.** A stop waits for an iteration of the slowest inner loop. A slow loop beside a busy one was at first [taken to stand](slow_loop_is_taken_to_stand.md).

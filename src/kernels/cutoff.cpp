@@ -14,6 +14,7 @@ constexpr int kSignal = SIGURG;
 struct Stoppable {
   const Cutoff::Watch* watch;
   uint32_t position, piece;
+  int open_loops = 0;
   sigjmp_buf exit;
 };
 
@@ -101,6 +102,21 @@ bool Cutoff::Watch::stops(uint32_t position, uint32_t piece) const {
   return cutoff_.abandoned_ || position >= cutoff_.limit_ || place_of(position, piece) > last_wanted_;
 }
 
+/// A team's threads share the line, so it is seldom written.
+void Cutoff::Watch::note_progress() const {
+  if (!cutoff_.has_progress_.load(std::memory_order_relaxed))
+    cutoff_.has_progress_.store(true, std::memory_order_relaxed);
+}
+
 void shield_from_cutoff() { set_current(nullptr); }
+
+void count_open_loops(int change) {
+  if (Stoppable* work = current.load(std::memory_order_relaxed)) work->open_loops += change;
+}
+
+void note_rows_done(int own_loops) {
+  const Stoppable* work = current.load(std::memory_order_relaxed);
+  if (work != nullptr && work->open_loops == own_loops) work->watch->note_progress();
+}
 
 }  // namespace loomsplit::kernels

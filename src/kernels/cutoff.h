@@ -28,6 +28,8 @@ class Cutoff {
   /// These two are for any thread. A limit holds until the next, and `abandon` for good.
   void set_limit(uint32_t first_unwanted);
   void abandon();
+  /// Whether a map has got nearer to its end since the last call. See `note_rows_done`.
+  bool take_progress() { return has_progress_.exchange(false, std::memory_order_relaxed); }
 
   /// A thread must have called this before it helps under another's `Watch`.
   static void admit_this_thread();
@@ -44,6 +46,7 @@ class Cutoff {
     /// Within this watch, nothing after that piece of the work at that position is wanted.
     void stop_after(uint32_t position, uint32_t piece) const;
     bool stops(uint32_t position, uint32_t piece) const;
+    void note_progress() const;
 
    private:
     Cutoff& cutoff_;
@@ -56,6 +59,7 @@ class Cutoff {
 
   std::atomic<uint32_t> limit_ = kNoLimit;
   std::atomic<bool> abandoned_ = false;
+  std::atomic<bool> has_progress_ = false;
   std::mutex mutex_;
   std::optional<pthread_t> watcher_;
   std::span<const pthread_t> helpers_;
@@ -63,6 +67,12 @@ class Cutoff {
 
 /// The work that this thread is doing under a `Cutoff`, if any, can't be stopped from here on.
 void shield_from_cutoff();
+
+/// This thread enters (1) or leaves (-1) a loop of a map.
+void count_open_loops(int change);
+/// Rows of a map have ended, or have left a loop. That is progress unless it is inside another loop than their own,
+/// which could repeat it for ever.
+void note_rows_done(int own_loops = 0);
 
 /// How a kernel fails the run.
 template <class... Args>

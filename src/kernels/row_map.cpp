@@ -134,6 +134,7 @@ class Program {
       const int64_t run = output_.is_shared ? 1 : lanes;
       for (int64_t lane = 0; lane < lanes; lane += run)
         std::copy_n(memory.read(output_), run * output_.bytes, result + (first + lane) * output_.bytes);
+      note_rows_done();
     }
   }
 
@@ -285,11 +286,12 @@ class Program {
     void operator()(const Memory& memory, int64_t lanes) const {
       std::iota(memory.write<Lane>(origins), memory.write<Lane>(origins) + lanes, 0);
       for (const Move& entry : entries) entry.all(memory, lanes);
+      count_open_loops(1);
       while (true) {
         condition(memory, lanes);
         if (std::memchr(memory.read(predicate), 0, predicate.is_shared ? 1 : lanes) != nullptr)
           lanes = retire(memory, lanes);
-        if (lanes == 0) return;
+        if (lanes == 0) return count_open_loops(-1);
         body(memory, lanes);
         for (const Move& advance : advances) advance.all(memory, lanes);
       }
@@ -306,6 +308,7 @@ class Program {
       const Lanes staying = lanes_where(memory, predicate, true, lanes, list);
       for (const Move& entry : entries) Move{entry.to, entry.to}.gather(memory, staying);
       Move{origins, origins}.gather(memory, staying);
+      note_rows_done(/*own_loops=*/1);
       return std::ssize(staying);
     }
   };

@@ -86,10 +86,10 @@ struct AttemptPulse {
   Effort effort;
   Duration age{};  ///< As in `Span`.
   Stages stages;
-  Duration in_map{};       ///< For how long it has been in one map that may not end.
-  Duration longest_map{};  ///< Of those that have.
+  Duration map_stall{};          ///< For how long it has been in a map that may not end, and has finished no row.
+  Duration longest_map_stall{};  ///< Of those that are over.
 
-  void serialize(auto& archive) { archive(attempt, working, stats, effort, age, stages, in_map, longest_map); }
+  void serialize(auto& archive) { archive(attempt, working, stats, effort, age, stages, map_stall, longest_map_stall); }
 };
 
 struct WorkerHeartbeat {

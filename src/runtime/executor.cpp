@@ -65,11 +65,13 @@ class Executor::Engine {
       budget -= cost;
       if (values_wait) unflushed_ += cost;
       first = false;
-      ++tasks_;
+      ready.frame->note_task(++tasks_);
       advance_frames();
       if (long_block_ && !had_long_block) break;  // The caller has yet to start it.
     }
     flush();
+    if (long_block_) long_block_->frame->note_task(tasks_ + 1);
+    for (const ReadyTask& waiting : put_off_) waiting.frame->note_task(tasks_ + 1);
     finished_ = root_->todo == 0;
     return can_run() || (!long_block_ && !put_off_.empty());
   }
@@ -86,6 +88,7 @@ class Executor::Engine {
     context_.space = *std::exchange(long_space_, std::nullopt);
     const ReadyTask block = *std::exchange(long_block_, std::nullopt);
     durations_[block.task] = context_.host.now() - long_block_began_;
+    block.frame->note_task(tasks_);
     block.frame->end_block(*block.step, *block.task, long_failure_);
   }
 
@@ -159,6 +162,7 @@ class Executor::Engine {
                 .peak_memory_bytes = peak_memory_bytes()};
     for (size_t index = 1; index < context_.frames.size(); ++index) {
       stats.loops.push_back(context_.frames[index]->stats());
+      stats.latest_tasks.push_back(context_.frames[index]->latest_task());
     }
     return stats;
   }

@@ -103,6 +103,9 @@ class FrameRunner {
 
   const std::deque<Instance>& instances() const { return instances_; }
   LoopStats stats() const;
+  /// See `Stats::latest_tasks`.
+  uint64_t latest_task() const { return latest_task_; }
+  void note_task(uint64_t number) { latest_task_ = number; }
 
  private:
   // Within a step.
@@ -188,6 +191,7 @@ class FrameRunner {
   std::optional<Instant> left_to_tasks_at_;  ///< When the last iteration began, if it wasn't in a stay.
   bool awake_ = false;
   bool talking_ = false;
+  uint64_t latest_task_ = 0;
 };
 
 }  // namespace loomsplit::runtime

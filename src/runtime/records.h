@@ -92,9 +92,12 @@ struct Stats {
   uint64_t received_messages = 0;
   uint64_t tasks = 0;
   uint64_t peak_memory_bytes = 0;
+  /// For each of `loops`, what `tasks` was after its latest. One more than `tasks` if it has one that is under way, or
+  /// that waits only for the processor.
+  std::vector<uint64_t> latest_tasks;
 
   void serialize(auto& archive) {
-    archive(loops, data_messages, control_messages, received_messages, tasks, peak_memory_bytes);
+    archive(loops, data_messages, control_messages, received_messages, tasks, peak_memory_bytes, latest_tasks);
   }
 };
 

@@ -35,6 +35,10 @@ const Instance& Tracks::instance_at(const Path& path) const {
   fail(ErrorKind::internal, "a checkpoint's instance isn't under way");
 }
 
+uint64_t Tracks::latest_task() const {
+  return std::ranges::max_element(tracks_, {}, &FrameRunner::latest_task)->latest_task();
+}
+
 LoopStats Tracks::stats() const {
   LoopStats total;
   for (const FrameRunner& track : tracks_) {

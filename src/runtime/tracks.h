@@ -25,6 +25,7 @@ class Tracks {
   const Instance& instance_at(const Path& path) const;
   Marking& marking() { return marking_; }
   LoopStats stats() const;
+  uint64_t latest_task() const;
 
  private:
   struct Site {

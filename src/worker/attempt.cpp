@@ -183,8 +183,8 @@ protocol::AttemptPulse Attempt::pulse() const {
           effort_.read(now),
           age(),
           effort_.stages(began_, now),
-          now - map_began_.value_or(now),
-          longest_map_};
+          now - map_stalled_since_.value_or(now),
+          longest_map_stall_};
 }
 
 void Attempt::tell_if_iterating_again() {
@@ -206,7 +206,7 @@ void Attempt::run(Duration budget) {
     if (long_block_ && long_block_->done()) {
       long_block_.reset();
       long_block_moves_ = false;
-      note_map(false);
+      restart_map_stall(false);
       if (over_) return;
       executor_->finish_long_block();
     }
@@ -221,14 +221,14 @@ void Attempt::run(Duration budget) {
   });
 }
 
-void Attempt::note_map(bool is_in_one) {
+void Attempt::restart_map_stall(bool is_in_one) {
   const std::lock_guard lock(stats_mutex_);
-  if (map_began_) longest_map_ = std::max(longest_map_, host_.now() - *map_began_);
-  map_began_ = is_in_one ? std::optional(host_.now()) : std::nullopt;
+  if (map_stalled_since_) longest_map_stall_ = std::max(longest_map_stall_, host_.now() - *map_stalled_since_);
+  map_stalled_since_ = is_in_one ? std::optional(host_.now()) : std::nullopt;
 }
 
 void Attempt::begin_long_block() {
-  note_map(executor_->long_block_may_not_end());
+  restart_map_stall(executor_->long_block_may_not_end());
   long_block_moves_ = true;
   long_block_ =
       attempt_host_->compute_aside([this] { guarded(kInternalFailure, [&] { executor_->compute_long_block(); }); });
@@ -278,6 +278,7 @@ Duration Attempt::report() {
     const bool due = logs_ && host_.now() >= frontier_due_;
     if (due || !log_.empty() || (finished_ && (logs_ || failure_))) send_frontier();
     if (long_block_) long_block_moves_ = long_block_->has_moved();
+    if (cutoff_.take_progress() && map_stalled_since_) restart_map_stall(true);
     if (executor_->review_held_exits()) {
       set_ready(true);
       host_.wake();

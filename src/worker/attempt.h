@@ -129,7 +129,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   void flush_log();
   void send_frontier();
   void begin_long_block();
-  void note_map(bool is_in_one);
+  void restart_map_stall(bool is_in_one);
   void finish();
   void store_outputs_after_saves();
   void store_outputs();
@@ -187,8 +187,8 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   const Instant began_ = host_.now();
   Instant paused_at_;  ///< This and the next three change under `stats_mutex_`.
   Duration paused_for_{};
-  std::optional<Instant> map_began_;  ///< See `AttemptPulse::in_map`.
-  Duration longest_map_{};
+  std::optional<Instant> map_stalled_since_;  ///< See `AttemptPulse::map_stall`.
+  Duration longest_map_stall_{};
   Instant frontier_due_;
 
   std::shared_ptr<AttemptHost> attempt_host_;  ///< Last, since it calls into the rest.

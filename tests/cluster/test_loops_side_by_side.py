@@ -47,3 +47,21 @@ def test_a_loop_that_waits_for_an_earlier_one_is_no_work_at_risk():
         eventually(lambda: reached(run)["second"] > 0 and run.status()["seconds"]["execute"] > 4)
         eventually(lambda: run.status()["work_at_risk"]["seconds"] < 2, seconds=40)
         assert reached(run)["second"] <= 10
+
+
+def test_a_drain_waits_for_a_long_iteration_beside_a_quick_loop():
+    def both(seed, steps):
+        def count_down(i, x):
+            return ls.map(lambda e: ls.while_loop(lambda s: s > 0, lambda s: s - 1, e), ls.where(i == 2, steps, x))
+
+        # The sorts give the plan the scratch that the quick loop needs to go on beside the map.
+        start = ls.sort(ls.sort(ls.arange(300_000) * seed % 977) * seed % 13)[:10]
+        return spin("first", ls.arange(4) + seed, steps, count_down) + spin("second", start, steps)
+
+    with ls.LocalCluster(workers=2) as cluster:
+        run = cluster.submit(ls.trace(both, **INPUTS), INPUTS, workers=1, checkpoint_every=600)
+        eventually(lambda: reached(run)["first"] == 2 and reached(run)["second"] > 0)
+        cluster.drain(run.report()["workers"][0])
+        drained_at, before = run.status()["seconds"]["execute"], reached(run)["second"]
+        eventually(lambda: run.status()["seconds"]["execute"] > drained_at + 9, seconds=60)
+        assert run.status()["attempts"] == 1 and reached(run)["second"] > before

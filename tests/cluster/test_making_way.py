@@ -38,6 +38,20 @@ def stuck_run(client):
     return run
 
 
+def test_a_drain_waits_for_a_map_whose_rows_keep_finishing():
+    def program(trips):
+        return ls.map(lambda e: ls.while_loop(lambda s: s > 0, lambda s: s - 1, e), ls.arange(1 << 20) + trips).sum()
+
+    with ls.LocalCluster(2) as cluster:
+        run = cluster.submit(ls.trace(program, trips=0), {"trips": 2_000_000}, workers=1, checkpoint_every=0)
+        eventually(lambda: run.status()["executed_seconds"] > 1)
+        cluster.drain(run.report()["workers"][0])
+        drained_at = run.status()["executed_seconds"]
+        eventually(lambda: run.status()["executed_seconds"] > max(30, drained_at) + drained_at + 3, 120)
+        status = run.status()
+        assert status["state"] == "running" and status["attempts"] == 1 and not status["moves"]
+
+
 def test_a_drain_and_another_users_turn_cut_an_endless_map_short():
     with ls.LocalCluster(2) as pair, ls.LocalCluster(1, runs_per_worker=1, express_workers=0) as single:
         drained, hog = stuck_run(pair), stuck_run(single)

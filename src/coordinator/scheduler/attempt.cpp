@@ -305,7 +305,7 @@ void Attempt::pulse(plan::Rank rank, const protocol::AttemptPulse& pulse) {
   member.watch.note_pulse(pulse.working, pulse.stats.tasks, age().value_or(Duration{}));
   member.effort.update(pulse.effort);
   member.stages = pulse.stages;
-  member.in_map = pulse.in_map;
+  member.map_stall = pulse.map_stall;
   for (Worker* worker : member.team) worker->assignments.at(id_.run).computing = member.effort.recent_share();
 }
 
@@ -465,10 +465,18 @@ Setback Attempt::weigh_complaints() {
   return {.worker = members_[blamed].worker->hello.id, .cause = cause, .is_loss = true};
 }
 
-Duration Attempt::time_in_map() const {
+Duration Attempt::map_stall() const {
   Duration longest{};
   for (const Member& member : members_) {
-    if (!member.finished) longest = std::max(longest, member.in_map);
+    if (!member.finished) longest = std::max(longest, member.map_stall);
+  }
+  return longest;
+}
+
+Duration Attempt::step_of(LoopId loop) const {
+  Duration longest{};
+  for (const Member& member : members_) {
+    if (loop < member.watch.loops().size()) longest = std::max(longest, member.watch.loops()[loop].step());
   }
   return longest;
 }

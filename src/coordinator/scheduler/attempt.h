@@ -93,8 +93,10 @@ class Attempt {
   /// Weighs the complaints and the watchdog.
   std::optional<Setback> judge();
 
-  /// For how long some worker has been in one map that may not end.
-  Duration time_in_map() const;
+  /// The longest `AttemptPulse::map_stall` of its workers.
+  Duration map_stall() const;
+  /// See `LoopWatch::Loop::step`.
+  Duration step_of(LoopId loop) const;
   /// As of the last pulses: those that have begun to iterate, and have yet to exit.
   UnderWay loops_under_way() const;
   /// To end a failure's cause: the loops and iterations that the worker had last told of, or else that another had.
@@ -132,7 +134,7 @@ class Attempt {
     plan::Moment frontier;
     bool logs = false;
     Instant last_pulse;
-    Duration in_map{};
+    Duration map_stall{};
   };
   struct Complaint {
     plan::Rank reporter = 0;

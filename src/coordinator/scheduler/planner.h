@@ -110,7 +110,7 @@ class Planner {
   Comeback comeback;
   std::set<uint32_t> forced_moves;  ///< The attempts that ended for workers that left, or came back.
   uint32_t maps_cut_short = 0;
-  Duration longest_map{};  ///< Of those that have ended.
+  Duration longest_map_stall{};  ///< Of those that are over.
   Corrections corrections;
   /// Its width when a slow machine held it up, until it has been measured without one. Otherwise 0.
   uint32_t width_when_slowed = 0;

@@ -14,7 +14,7 @@ const Setback kNotAdoptable{.cause = "the scheduler changed", .strikes = 0};
 }  // namespace
 
 void Run::receive(plan::Rank rank, const protocol::AttemptPulse& pulse) {
-  planner_->longest_map = std::max(planner_->longest_map, pulse.longest_map);
+  planner_->longest_map_stall = std::max(planner_->longest_map_stall, pulse.longest_map_stall);
   attempt().pulse(rank, pulse);
 }
 

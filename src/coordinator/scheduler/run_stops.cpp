@@ -35,20 +35,21 @@ bool Run::can_checkpoint() const {
   return in<phase::Working>() && checkpoints_->is_on() && attempt().plan().users_loops() > 0;
 }
 
-/// The map may only be slow. So it gets as long again as it had taken, and twice that after each cut.
+/// A map whose rows keep finishing will end. A row that doesn't may only be slow, so it gets as long as the work that a
+/// cut would lose had taken, and twice that after each cut.
 bool Run::is_stuck_in_map(Instant awaited_since) const {
   constexpr uint32_t kMostDoublings = 20;
   const auto* stopping = in<phase::Stopping>();
   if (!is_executing() || is_paused() || (stopping && !stopping->stop.is_voluntary())) return false;
-  const Duration in_map = attempt().time_in_map(), waited = std::min(in_map, context_.now() - awaited_since);
-  if (waited < kLeastWaitForAMap || in_map < kIterationsAwaited * planner_->longest_map) return false;
+  const Duration stall = attempt().map_stall(), waited = std::min(stall, context_.now() - awaited_since);
+  if (waited < kLeastWaitForAMap || stall < kIterationsAwaited * planner_->longest_map_stall) return false;
   const auto was_cut = [](const Move& move) { return move.reason.ends_with(kMapWasCutShort); };
   const auto cuts = std::max<uint32_t>(planner_->maps_cut_short, std::ranges::count_if(record().moves, was_cut));
-  if (waited < std::clamp(in_map - waited, kLeastWaitForAMap, kMostOvertime) * (1 << std::min(cuts, kMostDoublings)))
-    return false;
-  const WorkAtRisk at_risk = work_at_risk(detail_->get(), attempt().age().value_or(in_map), checkpoints_->weakened(),
+  const WorkAtRisk at_risk = work_at_risk(detail_->get(), attempt().age().value_or(stall), checkpoints_->weakened(),
                                           attempt().loops_under_way());
-  return kStintsAMove * to_seconds(in_map) >= at_risk.any;
+  const Duration lost = std::max(stall, from_seconds(at_risk.any));
+  const Duration patience = std::clamp(lost - waited, kLeastWaitForAMap, kMostOvertime);
+  return waited >= patience * (1 << std::min(cuts, kMostDoublings)) && kStintsAMove * stall >= lost;
 }
 
 bool Run::may_be_set_aside_in_map(Instant awaited_since) const {
@@ -152,8 +153,10 @@ void Run::tend_stop() {
     if (!stopping->stop.is_voluntary()) return finish_stop();
     // The deadline may have been set before this scheduler had timed an iteration.
     const Duration waited = now - stopping->stop.began;
-    if (!attempt().was_adopted() || waited >= kPatience + kIterationsAwaited * mean_iteration(attempt(), waited))
-      call_off_stop();
+    Duration step = attempt().was_adopted() ? mean_iteration(attempt(), waited) : Duration{};
+    // Or by a quick loop beside the one that is awaited.
+    if (stopping->stop.awaited) step = std::max(step, attempt().step_of(*stopping->stop.awaited));
+    if (waited >= kPatience + kIterationsAwaited * step) call_off_stop();
     return;
   }
   const std::optional<bool> is_safe = checkpoints_->has_secured_pause(level_to_leave());

@@ -145,8 +145,10 @@ void Cluster::check_at_rest() {
   while (!answer && stage_.world.now() < deadline) stage_.world.step();
   expect(answer && *answer, "hang: the scheduler doesn't answer");
   const auto& workers = std::get<std::vector<WorkerView>>(**answer);
-  const size_t idle = std::ranges::count(workers, "idle", &WorkerView::state) +
-                      std::ranges::count(workers, "drained", &WorkerView::state);
+  const size_t idle = std::ranges::count_if(workers, [&](const WorkerView& worker) {
+    const auto drained = drained_.find(worker.machine);
+    return worker.state == (drained != drained_.end() && drained->second ? "drained" : "idle");
+  });
   expect(idle == stage_.nodes.size(), "free: {} of {} workers are idle", idle, stage_.nodes.size());
 }
 

@@ -165,6 +165,44 @@ TEST_F(Moves, ADrainWaitsForAMapThatIsNoLongerThanUsualOrFollowsMuchUnsavedWork)
   }
 }
 
+TEST_F(Moves, ARowThatEndsNoMoreGetsAsLongAsTheRowsBeforeItTook) {
+  World& world = start(2);
+  const RunId run = world.submit({.options = {.checkpoint_every = 0}});
+  map_takes[run] = 1s;
+  work(5s);
+  world.ask(call::Drain{"m0"});
+  work(5min - 5s);
+  map_takes[run] = Duration::max();
+  work(5min - 5s);
+  EXPECT_EQ(world.record(run).attempts, 1);
+  work(20s);
+  EXPECT_EQ(world.ask(call::Workers{})[0].state, "drained");
+}
+
+TEST_F(Moves, AStopWaitsForASlowLoopBesideAQuickOne) {
+  World& world = start(2);
+  const RunId run = world.submit({.devices = 1, .options = {.checkpoint_every = 600}, .loops_are_side_by_side = true});
+  const protocol::AttemptId attempt = world.order(run).attempt;
+  constexpr uint64_t kSlowStep = 30;
+  for (uint64_t second = 1; second < 2 * kSlowStep; ++second) {
+    world.workers[0].pulses[attempt] = {attempt,
+                                        true,
+                                        {.loops = {{kOuter, 0, second / kSlowStep}, {kInner, 0, 1000 * second}},
+                                         .tasks = second,
+                                         .latest_tasks = {second + 1, second}}};
+    world.pass(1s);
+    if (second <= kSlowStep + 1) continue;
+    world.say(0, protocol::MayILeave{});
+    ASSERT_TRUE(world.workers[0].is_needed) << second;
+    if (world.workers[0].stopping.erase(run) > 0) world.checkpoint(run, {kInner, {}, static_cast<int64_t>(second)});
+    ASSERT_EQ(world.record(run).attempts, 1) << second;
+  }
+  world.checkpoint(run, {kOuter, {}, 2});
+  world.pass(1s);
+  EXPECT_THAT(world.crew(run), ElementsAre(1));
+  EXPECT_THAT(world.order(run).resumes, SizeIs(2));
+}
+
 TEST_F(Moves, ADrainedTeamLeavesOnlyForAMachineThatCanHoldIt) {
   for (const size_t other : {3, 4}) {
     World& world = start_uneven({4, other, 2}, {.team = 4});

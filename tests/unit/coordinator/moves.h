@@ -55,15 +55,17 @@ class Moves : public ::testing::Test {
     for (const size_t i : crew) iteration = std::max(iteration, 0.1 / width * slowdown[i] * link[i]);
     iteration += wait_a_worker * width;
     const protocol::AttemptId attempt = world.order(run).attempt;
-    Duration in_map = map_takes.contains(run) ? world.workers[crew[0]].pulses[attempt].in_map + kTick : Duration{};
-    if (in_map > Duration{} && in_map >= map_takes[run]) in_map = {};
-    const double done = iterations_[attempt] += in_map > Duration{} ? 0 : 0.1 / iteration;
+    Duration map_stall =
+        map_takes.contains(run) ? world.workers[crew[0]].pulses[attempt].map_stall + kTick : Duration{};
+    if (map_stall > Duration{} && map_stall >= map_takes[run]) map_stall = {};
+    const double done = iterations_[attempt] += map_stall > Duration{} ? 0 : 0.1 / iteration;
     for (const size_t i : crew) {
       protocol::AttemptPulse& pulse = world.workers[i].pulses[attempt];
-      const Duration longest_map = std::max(pulse.longest_map, in_map < pulse.in_map ? pulse.in_map : Duration{});
+      const Duration longest_map_stall =
+          std::max(pulse.longest_map_stall, map_stall < pulse.map_stall ? pulse.map_stall : Duration{});
       pulse = {attempt, true, {.loops = {{loop_under_way, 0, static_cast<uint64_t>(done)}}}, pulse.effort};
-      pulse.in_map = in_map;
-      pulse.longest_map = longest_map;
+      pulse.map_stall = map_stall;
+      pulse.longest_map_stall = longest_map_stall;
       pulse.effort.elapsed += 0.1;
       pulse.effort.computing += 0.1 * (0.1 / width * slowdown[i]) / iteration;
     }
@@ -72,7 +74,7 @@ class Moves : public ::testing::Test {
   void answer(size_t i) {
     World& world = *world_;
     for (const RunId run : std::exchange(world.workers[i].stopping, {})) {
-      if (world.executing(run) && world.workers[i].pulses[world.order(run).attempt].in_map > Duration{}) {
+      if (world.executing(run) && world.workers[i].pulses[world.order(run).attempt].map_stall > Duration{}) {
         world.workers[i].stopping.insert(run);
       } else if (takes_checkpoints) {
         world.checkpoint(run, {kOuter, {}, ++saved_});

@@ -4,6 +4,8 @@
 #include <future>
 #include <thread>
 
+#include "graph/map_form.h"
+#include "kernels/kernel.h"
 #include "tape/program.h"
 #include "unit/tape/random_block.h"
 
@@ -66,6 +68,47 @@ TEST(Cutoff, LetsNoAbandonedProgramReturnWhateverItDidLast) {
   program.run(nullptr, nullptr, cutoff);
   cutoff.abandon();
   EXPECT_THROW(program.run(nullptr, nullptr, cutoff), Error);
+}
+
+NodeId map_over(GraphBuilder& builder, NodeId rows, const Graph& body) {
+  return builder.op(Op::map, {rows}, MapForm::attrs_for(body, 1, builder.type_of(rows).shape[0]));
+}
+
+/// Counts down to 0, and runs `inner`'s map in each step. It fails at -3, and stands for a row that would never end.
+Graph count_down(const std::optional<Graph>& inner = {}) {
+  GraphBuilder builder;
+  const NodeId zero = builder.scalar(int64_t{0});
+  const NodeId left = builder.begin_loop({builder.input("x", {DType::int64, {}})})[0];
+  builder.begin_body(builder.op(Op::not_equal, {left, zero}));
+  builder.check(builder.op(Op::less, {builder.scalar(int64_t{-3}), left}), "it would never end");
+  NodeId next = builder.op(Op::sub, {left, builder.scalar(int64_t{1})});
+  if (inner) {
+    const NodeId one_row = builder.op(Op::reshape, {builder.op(Op::abs, {left})}, {1});
+    next = builder.op(Op::add, {next, builder.op(Op::reshape, {map_over(builder, one_row, *inner)})});
+  }
+  builder.output("y", builder.end_loop({next})[0]);
+  return builder.finish();
+}
+
+bool makes_progress(const Graph& body, std::array<int64_t, 2> rows) {
+  GraphBuilder builder;
+  const NodeId map = map_over(builder, builder.input("x", {DType::int64, {2}}), body);
+  const kernels::Signature signature = kernels::signature_of(builder.graph(), map);
+  const auto kernel = kernels::make_kernel(signature);
+  testing::GuardedBuffer workspace(testing::garbage(kernels::workspace_bytes(signature), 64));
+  std::array<int64_t, 2> result{};
+  const void* const operand = rows.data();
+  Cutoff cutoff;
+  const auto work = [&] { kernel->run(result.data(), &operand, workspace.data()); };
+  EXPECT_THROW(Cutoff::Watch(cutoff).run(Cutoff::kAlwaysWanted, work), Error);
+  return cutoff.take_progress();
+}
+
+TEST(Cutoff, HearsOfRowsThatEndButNotOfWhatAnEndlessRowRepeats) {
+  for (const Graph& body : {count_down(), count_down(count_down())}) {
+    EXPECT_TRUE(makes_progress(body, {1, -1}));
+    EXPECT_FALSE(makes_progress(body, {-1, -1}));
+  }
 }
 
 TEST(Cutoff, CanStopAnyProgramSinceNoneAllocates) {

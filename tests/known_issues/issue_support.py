@@ -1,6 +1,7 @@
 """Marks, clusters and programs for the tests of known issues.
 
-A test's `assert` is the promise. A step of its set-up that goes wrong raises something else.
+A test's `assert` is the promise. A step of its set-up that goes wrong raises something else, and so does harm beyond
+the issue's.
 """
 
 import contextlib
@@ -41,6 +42,18 @@ def reach(condition, seconds=60):
     if value := wait_until(condition, seconds):
         return value
     raise RuntimeError("a step of the set-up never happened")
+
+
+def at_worst(holds, seen):
+    """Bounds an issue's harm. Anything worse is a failure that no mark expects."""
+    if not holds:
+        pytest.fail(f"this is worse than the known issue: {seen}")
+
+
+def succeeds(job, seconds=200):
+    reach(lambda: has_ended(job), seconds)
+    at_worst((status := job.status())["state"] == "succeeded", status)
+    return status
 
 
 class Network(testbed.Cluster):

@@ -6,7 +6,7 @@ import shutil
 
 import numpy as np
 import scipy.sparse
-from issue_support import churn, has_ended, iterating, known_issue, traced
+from issue_support import churn, has_ended, iterating, known_issue, succeeds, traced
 from launch_support import processes
 from testbed import run, wait_until
 from waiting_log import attempts_with_a_waiting_log
@@ -17,9 +17,12 @@ import loomsplit as ls
 @known_issue
 def test_run_without_checkpoints_holds_up_another_user():
     with ls.LocalCluster(workers=1, runs_per_worker=1, express_workers=0) as cluster:
-        iterating(cluster.submit(*traced(churn), checkpoint_every=0))
+        iterating(endless := cluster.submit(*traced(churn), checkpoint_every=0))
         short = ls.connect(cluster.url, user="ada").submit(*traced(churn, trips=1))
-        assert wait_until(lambda: has_ended(short), 10)
+        had_its_turn = wait_until(lambda: has_ended(short), 10)
+        endless.cancel()
+        succeeds(short)
+        assert had_its_turn
 
 
 @known_issue

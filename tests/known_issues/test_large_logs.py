@@ -1,7 +1,8 @@
 """Runs that log more than the scheduler, the quota or the store has room for."""
 
 import numpy as np
-from issue_support import ENDLESS, elusive_issue, failures, has_ended, reach
+from issue_support import ENDLESS, at_worst, churn, elusive_issue, failures, has_ended, reach, succeeds, traced
+from record import describe_array
 
 import loomsplit as ls
 
@@ -19,17 +20,26 @@ def log_endlessly(client, workers):
 
 @elusive_issue
 def test_workers_that_log_much_in_one_iteration_take_further_attempts():
-    def step(_, x):
-        for field in range(40):
-            ls.log(f"field{field}", x := x + 1)
-        return x
+    """The value that comes first takes seconds, so the other workers' 120 MiB must wait for it."""
 
-    x = np.arange(4 * MIB / 8)
-    graph = ls.trace(lambda x: ls.fori_loop(0, 2, step, ls.shard(x, axis=0)).sum(), x=x)
-    with ls.LocalCluster(workers=3) as cluster:
-        job = cluster.submit(graph, {"x": x}, workers=3)
-        reach(lambda: failures(job) or has_ended(job), PATIENCE)
-        assert not [cause for cause in failures(job) if "logged" in cause]
+    def step(_, x):
+        with ls.device(0):
+            ls.log("first", (slow := churn(x, 500_000, "inner"))[0])
+        for device in 1, 2, 3:
+            with ls.device(device):
+                ls.log(f"field{device}", ls.arange(40 * MIB // 8) * x[device])
+        return slow
+
+    graph, inputs = traced(lambda x, trips: ls.fori_loop(0, trips, step, x), trips=2)
+    with ls.LocalCluster(workers=4, team=1) as cluster:
+        succeeds(job := cluster.submit(graph, inputs, workers=4), PATIENCE)
+        expected = []
+        ls.run_local(graph, inputs, on_log=lambda name, value, _: expected.append((name, describe_array(value))))
+        logged = [(each.name, describe_array(each.value)) for each in job.logs()]
+        at_worst(sorted(logged) == sorted(expected), logged)
+        further = [cause for cause in failures(job) if "logged" in cause]
+        at_worst(len(further) < 6, further)  # Each attempt has room for one of the six large values at least.
+        assert not further
 
 
 @elusive_issue
@@ -40,4 +50,5 @@ def test_run_that_logs_quickly_passes_its_quota_by_far():
         job = log_endlessly(ls.connect(cluster.url, user="modest"), workers=2)
         reach(lambda: has_ended(job), PATIENCE)
         logged = sum(each.value.nbytes for each in job.logs())
+        at_worst(logged < quota + 160 * MIB, logged)  # Twice what the README says.
         assert logged < 2 * quota

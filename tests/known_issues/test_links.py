@@ -4,7 +4,7 @@ import re
 import signal
 import time
 
-from issue_support import Network, churn, elusive_issue, failures, iterating, known_issue, reach, traced
+from issue_support import Network, churn, elusive_issue, failures, iterating, iteration, known_issue, reach, traced
 from testbed import run, wait_until
 
 import loomsplit as ls
@@ -42,4 +42,6 @@ def test_run_on_one_machine_stays_when_that_turns_slow(tmp_path):
         time.sleep(0.16)
         slow.send(signal.SIGCONT)
         time.sleep(0.02)
-    assert job.status()["moves"]
+    has_moved, reached = job.status()["moves"], iteration(job)
+    reach(lambda: iteration(job) > reached)
+    assert has_moved

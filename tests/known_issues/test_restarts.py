@@ -3,8 +3,10 @@
 import signal
 import time
 
-from issue_support import Network, churn, elusive_issue, iterating, iteration, known_issue, mixing, reach, ring, traced
+from issue_support import (Network, at_worst, churn, elusive_issue, iterating, iteration, known_issue, mixing, reach,
+                           ring, traced)
 from launch_support import paused, processes
+from test_launch_stops import slow_loop
 from testbed import run, wait_until
 
 import loomsplit as ls
@@ -12,7 +14,7 @@ import loomsplit as ls
 
 @known_issue
 def test_machines_run_two_shares_until_a_narrower_plan_is_compiled(tmp_path):
-    """It loses two machines, so no plan that it compiles beforehand fits."""
+    """It loses two machines, so no plan that it compiles beforehand fits. The compilers are held meanwhile."""
 
     def step(_, x):
         for shift in range(12_000):
@@ -22,23 +24,27 @@ def test_machines_run_two_shares_until_a_narrower_plan_is_compiled(tmp_path):
     cluster = Network(tmp_path, [1] * 5)
     job = cluster.admin.submit(*traced(lambda x, trips: ls.fori_loop(0, trips, step, x), 1 << 16), workers=5)
     iterating(job, seconds=200)
-    for machine in cluster.worker_machines[:2]:
-        machine.send(signal.SIGKILL)
-    reach(lambda: job.status()["failures"])
-    iterating(job, attempt=2, seconds=200)
-    assert len(job.report()["teams"]) <= 3 and not job.status()["moves"]
+    with cluster.scheduler().compilers_held():
+        for machine in cluster.worker_machines[:2]:
+            machine.send(signal.SIGKILL)
+        reach(lambda: job.status()["failures"])
+        at_worst(iterating(job, attempt=2, seconds=200)["state"] == "running", job.status())
+        shares = len(job.report()["teams"])
+    assert shares <= 3
 
 
 @known_issue
 def test_restart_stands_still_without_a_scheduler():
     with ls.LocalCluster(workers=2) as cluster:
-        iterating(cluster.submit(*ring(2), workers=2))
+        iterating(job := cluster.submit(*ring(2), workers=2))
         victim, survivor = processes(cluster, "worker")
         with paused(processes(cluster, "coordinator")):
             victim.kill()
             time.sleep(4)
             before = survivor.cpu_times().user
-            assert wait_until(lambda: survivor.cpu_times().user > before + 1, 5)
+            goes_on = wait_until(lambda: survivor.cpu_times().user > before + 1, 5)
+        at_worst(iterating(job, attempt=2)["state"] == "running", job.status())
+        assert goes_on
 
 
 @known_issue
@@ -86,8 +92,35 @@ def test_stopping_machines_give_up_a_checkpoint_that_takes_minutes_to_store(tmp_
 def test_only_worker_machine_holds_both_copies_of_a_quick_checkpoint(tmp_path):
     cluster = Network(tmp_path, [2])
     job = mixing(cluster.admin, 32, workers=1, checkpoint_every=1)
-    (latest,) = reach(lambda: [each for each in job.status()["checkpoints"][-1:] if not each["durable"]])
+    *earlier, latest = reach(lambda: (seen := job.status()["checkpoints"]) and not seen[-1]["durable"] and seen)
     (machine,) = cluster.worker_machines
     machine.kill()
     machine.start()
-    assert any(each["iteration"] >= latest["iteration"] for each in iterating(job, 2)["resumed_from"])
+    status = iterating(job, 2)
+    resumed = max((each["iteration"] for each in status["resumed_from"]), default=0)
+    at_worst(status["state"] == "running" and all(e["iteration"] <= resumed for e in earlier if e["durable"]), status)
+    assert resumed >= latest["iteration"]
+
+
+@known_issue
+def test_run_that_restarts_as_its_last_machine_is_drained_waits():
+    with ls.LocalCluster(workers=1) as cluster:
+        iterating(job := cluster.submit(*traced(churn), checkpoint_every=0))
+        cluster.drain(worker := job.report()["workers"][0])
+        processes(cluster, "worker")[0].kill()
+        restarts = wait_until(lambda: job.status()["attempts"] > 1, 10)
+        cluster.drain(worker, False)
+        at_worst(iterating(job, attempt=2)["state"] == "running", job.status())
+        assert restarts
+
+
+@known_issue
+def test_closing_a_local_cluster_waits_for_no_long_iteration(tmp_path):
+    with ls.LocalCluster(workers=1, dir=tmp_path) as cluster:
+        job = cluster.submit(slow_loop(1000, 1000), {"k": 0.1}, checkpoint_every=1000)  # 2 Tflop an iteration.
+        reach(lambda: job.status()["seconds"]["execute"] > 4, 120)  # A younger attempt isn't waited for.
+    with ls.LocalCluster(workers=1, dir=tmp_path) as cluster:
+        job = cluster.run(job.id)
+        status = reach(lambda: (seen := job.status())["attempts"] > 1 and seen.get("loops") and seen, 120)
+        at_worst(status["state"] == "running", status)
+        assert status["resumed_from"]

@@ -4,7 +4,9 @@ import subprocess
 from pathlib import Path
 
 import numpy as np
-from issue_support import Network, churn, elusive_issue, has_ended, iterating, iteration, known_issue, reach, traced
+from issue_support import (Network, at_worst, checkpointed, churn, elusive_issue, has_ended, iterating, iteration,
+                           known_issue, reach, succeeds, traced)
+from launch_support import processes
 from testbed import run, wait_until
 
 import loomsplit as ls
@@ -12,29 +14,25 @@ import loomsplit as ls
 
 @elusive_issue
 def test_error_in_large_steps_waits_for_long_operation_that_has_begun():
-    """The long operation begins while the loop waits for the other worker."""
+    """The long operation begins while the check's large step waits for the other worker, as no team would."""
 
     def power(row, size):
         square = ls.broadcast_to(row[:size], (size, size)) + ls.arange(size)[:, None]
         return ls.max(square @ square)
 
     def program(row):
-        def step(i, x):
-            with ls.device(1):
-                other = power(row + x, 800)
-            with ls.device(0):
-                x = power(row + other, 800) % 7
-                ls.check((i < 2) | (x < 0), "the planned failure")
-                return x
-
+        with ls.device(1):
+            other = churn(ls.arange(1 << 14) * 1e-5 + row[0] / 10, 300_000)[0].astype(np.int64)
         with ls.device(0):
-            return ls.fori_loop(0, 3, step, row[0]), power(row, 8000)
+            ls.check((x := power(row + other, 1500) % 7) < 0, "the planned failure")
+            return x, power(row, 8000)
 
     inputs = {"row": np.ones(8000, np.int64)}
-    with ls.LocalCluster(workers=2, worker_memory="3GB") as cluster:
+    with ls.LocalCluster(workers=2, team=1, worker_memory="3GB") as cluster:
         job = cluster.submit(ls.trace(program, **inputs), inputs, workers=2)
-        reach(lambda: job.status()["attempts"])
-        assert wait_until(lambda: has_ended(job), 15)
+        reach(lambda: has_ended(job), 250)
+        at_worst("the planned failure" in str(job.status()["error"]), job.status())
+        assert max(worker.cpu_times().user for worker in processes(cluster, "worker")) < 4  # The rest takes 1 s.
 
 
 @elusive_issue
@@ -48,7 +46,9 @@ def test_slow_link_leaves_more_work_at_risk(tmp_path):
                             "latency", "100ms"))
     job = cluster.admin.submit(*traced(program, 1), workers=1)
     iterating(job)
-    assert not wait_until(lambda: job.status()["work_at_risk"]["seconds"] > 15, 45), job.status()["checkpoints"]
+    is_exposed = wait_until(lambda: job.status()["work_at_risk"]["seconds"] > 15, 45)
+    reach(lambda: checkpointed(job), 150)
+    assert not is_exposed
 
 
 @elusive_issue
@@ -58,15 +58,22 @@ def test_steps_that_get_slow_on_another_device_take_no_checkpoint():
     def program(x, trips):
         def step(t, x):
             with ls.device(1):
-                return churn(x, ls.where(t < trips, 2, 50_000), "inner")
+                return churn(x, ls.where(t < trips, 2, 300_000), "inner")
 
         with ls.device(0):
-            return ls.fori_loop(0, 10**9, step, x, name="steps")
+            return ls.fori_loop(0, 10**9, step, x, name="steps", window=window)
 
-    with ls.LocalCluster(workers=2) as cluster:
-        job = cluster.submit(*traced(program, trips=2000), workers=2, checkpoint_every=1)
-        reach(lambda: iteration(job) > 2000)
-        assert not wait_until(lambda: job.status()["work_at_risk"]["seconds"] > 4, 15)
+    def saved_slow_steps():
+        points = job.status()["checkpoints"]
+        return [each["iteration"] - quick for each in points if each["loop"] == "steps" and each["iteration"] > quick]
+
+    quick, window = 200, 16
+    with ls.LocalCluster(workers=2, team=1) as cluster:
+        job = cluster.submit(*traced(program, trips=quick), workers=2, checkpoint_every=1)
+        reach(lambda: iteration(job) > quick)
+        first = min(reach(saved_slow_steps, 250))
+        at_worst(first <= 2 * window, first)
+        assert first <= 4
 
 
 @known_issue
@@ -84,4 +91,7 @@ def test_underestimated_operation_holds_its_worker():
         job = cluster.submit(ls.trace(lambda x: (x[:, None] * 1e300 % (x * 1e-300)).sum(), x=x), {"x": x})
         reach(lambda: job.status()["computing"])
         other = ls.connect(cluster.url, user="bob").submit(ls.trace(lambda x: x + 1, x=1.0), {"x": 1.0})
-        assert wait_until(lambda: has_ended(other), 2)
+        is_prompt = wait_until(lambda: has_ended(other), 2)
+        for each in other, job:
+            succeeds(each)
+        assert is_prompt

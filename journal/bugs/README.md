@@ -18,7 +18,7 @@ Each file has one bug, or several of one cause: who found it, how it showed, its
 | Links | **[two_machines_blame_the_sound_one](two_machines_blame_the_sound_one.md)** (its test is in `tests/faults`), and **a cut of two workers' ports on lossy links** |
 | Drains | **[A map whose rows all end late](finite_map_loses_all_its_work.md)**, and a run that is between attempts as its last machine is drained |
 | Quota | **Chunks that nothing names** |
-| Files | **A late `.zattrs`**, and a held publication that lands after its run's end |
+| Files | **[A held call that lands after its run's end](late_attributes_take_the_path.md)** |
 | The library | **map_runs_unused_results** |
 | Unconfirmed, from reading | A PyTorch list that is read only to print at one length may be newly refused. `Stint::can_have` may approve a move by a kept plan that doesn't fit. `awaits_receipts` may hold up a stop's checkpoint while the store is down. `kill_silent_heads` may kill a head just after a long cut heals. `would_lose_work` may keep a needless `etcd/differed` for a history of 0.4.0. `take_back_id` may take the id of another cluster's disk. |
 

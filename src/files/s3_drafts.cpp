@@ -26,7 +26,7 @@ constexpr const char* kZarrAttributes = ".zattrs";
 constexpr const char* kPublished = "published";
 /// In a draft, with the claim: a write that takes the name may be on its way.
 constexpr const char* kNaming = "naming";
-/// How long a write that takes the name is waited for, and how long a removal under that name is valid.
+/// How long a write that takes the name is valid, or a removal under that name.
 constexpr std::chrono::seconds kOnItsWayFor(45);
 /// The nodes of one server may have different clocks.
 constexpr std::chrono::seconds kMostSkew(15);
@@ -249,16 +249,14 @@ class ZarrDrafts final : public S3Drafts {
   void publish(uint32_t attempt, const std::string& build) const override { publish_as(attempt, claim_of(build)); }
 
   void withdraw(uint32_t attempt) const override {
-    bool may_take_the_name = false;
     for (uint32_t each = attempt; each > 0; --each) {
       // In this order no publisher, however slow, can add a chunk or the metadata afterwards: see `write_once`.
       remove_all(list_at(each, fmt::format("{:016x}", destination_.mark)));
       abort_uploads_but(each, {});
-      for (const s3::Listed& note : client_.list(draft(each, kNaming))) may_take_the_name |= is_recent(note);
     }
+    const bool may_be_named = is_naming_on_its_way(attempt);
     const std::string claim = claim_on_the_name();
-    if (claim.empty() && may_take_the_name)
-      fail(ErrorKind::unavailable, "a write that takes its name may be on its way");
+    if (claim.empty() && may_be_named) wait_for_naming();
     unless_hopeless([&] {
       if (!claim.empty() && !is_published(claim)) remove_half_made_store(attempt, claim);
     });
@@ -295,6 +293,19 @@ class ZarrDrafts final : public S3Drafts {
   }
 
   bool is_recent(const s3::Listed& note) const { return client_.now() < note.modified + kOnItsWayFor + kMostSkew; }
+
+  bool is_naming_on_its_way(uint32_t attempt) const {
+    for (; attempt > 0; --attempt) {
+      for (const s3::Listed& note : client_.list(draft(attempt, kNaming))) {
+        if (is_recent(note)) return true;
+      }
+    }
+    return false;
+  }
+
+  [[noreturn]] static void wait_for_naming() {
+    fail(ErrorKind::unavailable, "a write that takes its name may be on its way");
+  }
 
   /// Every run that has this path finds it.
   s3::Object notice_of_removal(const std::string& name = "") const {
@@ -431,12 +442,29 @@ class ZarrDrafts final : public S3Drafts {
     });
   }
 
+  /// A plain `PUT` can't be recalled, and a late one would take the name again once the user has freed it. So it is
+  /// signed for a short time, before a note is put up, and none follows until it has landed, failed or expired.
+  /// False if the name was taken meanwhile.
+  bool write_attributes(uint32_t attempt, const std::string& claim) const {
+    const bool may_be_named = is_naming_on_its_way(attempt);
+    if (has_the_name(claim)) return true;
+    if (may_be_named) wait_for_naming();
+    const auto create = client_.prepare_creation(at(kZarrAttributes), attributes_of(claim), kOnItsWayFor);
+    client_.put(draft(attempt, kNaming), claim);
+    try {
+      return create();
+    } catch (const Error& error) {
+      if (error.kind() != ErrorKind::unavailable || dynamic_cast<const s3::TurnedAway*>(&error) != nullptr)
+        client_.remove(draft(attempt, kNaming));
+      throw;
+    }
+  }
+
   /// False if the array has been published meanwhile. Other programs write the metadata first, and no attributes.
   bool take_the_name(uint32_t attempt, const std::string& claim) const {
-    client_.put(draft(attempt, kNaming), claim);
-    const bool is_new = client_.put(at(kZarrAttributes), attributes_of(claim), Replace::no);
+    const bool is_own = write_attributes(attempt, claim);
     client_.remove(draft(attempt, kNaming));
-    expect_no_part_missing(is_new || has_the_name(claim));
+    expect_no_part_missing(is_own || has_the_name(claim));
     try {
       return !has_own(at(kZarrMetadata), claim);
     } catch (const Error& error) {

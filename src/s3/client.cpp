@@ -138,13 +138,24 @@ void Client::remove(const Object& object) const {
   if (Reply reply = send({{"DELETE", object}}); !is_absent(reply)) successful(std::move(reply));
 }
 
+Client Client::for_one_try(Request request, std::chrono::seconds lifetime) const {
+  request.query[kLifetimeField] = std::to_string(lifetime.count());
+  const auto once = [url = sign_(request), is_sent = false](const Request& /*request*/) mutable {
+    if (std::exchange(is_sent, true)) fail(ErrorKind::unavailable, "the S3 server didn't answer a change");
+    return url;
+  };
+  return {link_, once, {.silence = patience_.silence, .retrying = {}, .stop = patience_.stop}};
+}
+
 std::function<void()> Client::prepare_removal(const Object& object, std::chrono::seconds lifetime) const {
-  return [*this, object, url = sign_({"DELETE", object, {{kLifetimeField, std::to_string(lifetime.count())}}})] {
-    const auto once = [&url, is_sent = false](const Request& /*request*/) mutable {
-      if (std::exchange(is_sent, true)) fail(ErrorKind::unavailable, "the S3 server didn't answer a removal");
-      return url;
-    };
-    Client(link_, once, {.silence = patience_.silence, .retrying = {}, .stop = patience_.stop}).remove(object);
+  return [object, client = for_one_try({"DELETE", object}, lifetime)] { client.remove(object); };
+}
+
+std::function<bool()> Client::prepare_creation(const Object& object, Bytes bytes, std::chrono::seconds lifetime) const {
+  Request request{"PUT", object, {}, condition_for(Replace::no)};
+  request.headers[kChecksumHeader] = checksum_of(bytes);
+  return [object, bytes = std::move(bytes), client = for_one_try(request, lifetime)] {
+    return client.put(object, bytes, Replace::no);
   };
 }
 

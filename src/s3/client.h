@@ -92,6 +92,8 @@ class Client {
 
   /// Signs the removal now. The result sends it, only once, and the server refuses it once `lifetime` has passed.
   std::function<void()> prepare_removal(const Object& object, std::chrono::seconds lifetime) const;
+  /// The same for a `put` that replaces nothing.
+  std::function<bool()> prepare_creation(const Object& object, Bytes bytes, std::chrono::seconds lifetime) const;
 
   WallTime now() const { return link_->now(); }
 
@@ -100,6 +102,9 @@ class Client {
 
  private:
   static constexpr uint32_t kPageEntries = 1000;
+
+  /// A client that sends just that request, once. Its signature is made now.
+  Client for_one_try(Request request, std::chrono::seconds lifetime) const;
 
   std::shared_ptr<Link> link_;
   Sign sign_;

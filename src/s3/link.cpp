@@ -153,8 +153,9 @@ Reply Link::send(Call call, const Sign& sign, const Patience& patience) {
     const bool is_hasty = patience.silence < patience.lateness && began >= node.late_until.load();
     try {
       Reply reply = try_once(node, call, sign, patience);
-      if (may_pass(reply)) throw reply.error();
-      return reply;
+      if (!may_pass(reply)) return reply;
+      if (reply.status / 100 == 4 || (reply.status == 503 && !reply.code.empty())) throw TurnedAway(reply.error());
+      throw reply.error();
     } catch (const Error& error) {
       if (is_hasty && Clock::now() - began >= patience.silence && knock(node, patience.stop)) {
         node.late_until = Clock::now() + kLateFor;

@@ -33,6 +33,11 @@ struct Reply : net::HttpReply {
   Error error() const;
 };
 
+/// For now. The server has said so itself, so it won't carry that try out later, as it may after a gateway's error.
+struct TurnedAway : Error {
+  explicit TurnedAway(const Error& error) : Error(error) {}
+};
+
 /// The connections to one server, which a process keeps for all its clients. Blocking and thread-safe: each call in
 /// progress has its own.
 class Link {

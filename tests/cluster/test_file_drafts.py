@@ -88,6 +88,23 @@ def test_a_write_that_arrives_late_brings_nothing_back(start, endpoint, s3_serve
     assert writes and not s3_server.sizes(f"{bucket}/u.zarr/")
 
 
+def test_nor_does_one_of_the_attributes_that_got_no_answer(start, endpoint, s3_server, bucket):
+    held = []
+
+    def hold_the_name(request):
+        if request.command == "PUT" and "/.zattrs" in request.path and not held:
+            held.append(dict(url=endpoint.endpoint + request.path, data=request.body, headers=dict(request.headers)))
+            return 504, "GatewayTimeout"
+
+    endpoint.fault = hold_the_name
+    with start() as cluster:
+        cluster.submit(FILL, {"k": 7.0}, outputs={"u": f"s3://{bucket}/u.zarr"}).result()
+    for path in s3_server.sizes(f"{bucket}/u.zarr/"):
+        s3_server.delete(path)
+    assert requests.put(**held[0], timeout=60).status_code == 403
+    assert not s3_server.sizes(f"{bucket}/u.zarr/")
+
+
 def test_a_publisher_whose_chunks_are_gone_gives_the_name_back(start, endpoint, s3_server, bucket):
     def lose_the_chunks(request):
         if request.command == "POST" and "uploadId" in request.path and "/.z" not in request.path:

@@ -19,20 +19,22 @@ def test_no_output_lands_under_a_mount_point_that_no_machine_knows_of(tmp_path):
 
 
 @known_issue
-def test_no_write_that_s3_held_for_long_takes_the_path(tmp_path):
+def test_no_output_appears_after_its_run_has_ended(tmp_path):
     held = []
 
-    def hold_the_name(request):
-        if request.command == "PUT" and "/.zattrs" in request.path and not held:
+    def hold_the_completion(request):
+        if request.command == "POST" and "/u.npy?" in request.path and "uploadId" in request.path and not held:
             held.append(dict(url=endpoint.endpoint + request.path, data=request.body, headers=dict(request.headers)))
-            return 504, "GatewayTimeout"
+        return (504, "GatewayTimeout") if held else None
 
-    with S3Server(tmp_path) as s3_server, FaultyEndpoint(s3_server, hold_the_name) as endpoint:
-        store = f"{s3_server.make_bucket()}/u.zarr"
+    with S3Server(tmp_path) as s3_server, FaultyEndpoint(s3_server, hold_the_completion) as endpoint:
+        url = f"s3://{s3_server.make_bucket()}/u.npy"
         with ls.LocalCluster(1, s3=s3_server.write_account(tmp_path / "s3.toml", endpoint.endpoint)) as cluster:
-            cluster.submit(GRAPH, {"k": 7.0}, outputs={"u": f"s3://{store}"}).result()
-        for path in s3_server.sizes(store):
-            s3_server.delete(path)
-        requests.put(**held[0], timeout=60)
-        reach(lambda: s3_server.sizes(store).keys() <= {f"{store}/.zattrs"})  # No array comes back.
-        assert not s3_server.sizes(store)
+            run = cluster.submit(GRAPH, {"k": 7.0}, outputs={"u": url})
+            reach(lambda: held)
+            reach(lambda: run.cancel()["state"] == "cancelled" and s3_server.load(url) is None)
+        endpoint.fault = lambda request: None
+        requests.post(**held[0], timeout=60)
+        late = s3_server.load(url)
+        reach(lambda: late is None or list(late) == [7] * 9, 1)  # It is whole and right.
+        assert late is None

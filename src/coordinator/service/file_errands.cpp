@@ -1,10 +1,13 @@
 #include "coordinator/service/file_errands.h"
 
+#include <spdlog/spdlog.h>
+
 #include <deque>
 #include <set>
+#include <thread>
 
 #include "base/codec.h"
-#include "coordinator/scheduler/async.h"
+#include "base/sleep.h"
 #include "coordinator/service/errand_round.h"
 #include "coordinator/service/mailbox.h"
 #include "net/rpc.h"
@@ -84,6 +87,24 @@ std::map<std::string, std::set<uint64_t>> survey_folders(const FileErrands& erra
   return landmarks;
 }
 
+void warn_of_a_left_probe(const Error& error) {
+  spdlog::warn("a probe may be left in an output's folder: {}", error.what());
+}
+
+/// If the machines have different folders, only one of them can do it. It goes on for a moment after a stop.
+void clean_up_everywhere(FileErrands errands, const protocol::errand::TendOutputs& task) {
+  const auto later = std::make_unique<std::stop_source>();
+  const std::jthread timer([&, stop = std::exchange(errands.stop, later->get_token())](const std::stop_token& done) {
+    while (!stop.stop_requested() && sleep_for(kLookEvery, done)) continue;
+    if (sleep_for(kLongestPoll, done)) later->request_stop();
+  });
+  try {
+    ask_each_machine(errands, task);
+  } catch (const Error& error) {
+    warn_of_a_left_probe(error);
+  }
+}
+
 }  // namespace
 
 template <class Task>
@@ -121,15 +142,21 @@ std::vector<uint64_t> FileErrands::landmarks_for(const files::Destination& desti
   if (files::is_on_s3(destination.path)) return {};
   const errand::Look look{{{"", destination}}, files::kProbe};
   const bool probes = has_several_machines(*this);
-  if (probes) tend({Step::lay_probe, look.outputs});
-  const auto found = result_of([&] { return survey_folders(*this, look)[""]; });
-  if (probes) {
-    // If they differ, only one of them can remove it.
-    const errand::TendOutputs removal{Step::remove_probe, look.outputs};
-    std::holds_alternative<Problem>(found) ? void(ask_each_machine(*this, removal)) : tend(removal);
+  const errand::TendOutputs removal{Step::remove_probe, look.outputs};
+  std::set<uint64_t> landmarks;
+  try {
+    if (probes) tend({Step::lay_probe, look.outputs});
+    landmarks = survey_folders(*this, look)[""];
+  } catch (const Error&) {
+    if (probes) clean_up_everywhere(*this, removal);
+    throw;
   }
-  if (const auto* problem = std::get_if<Problem>(&found)) throw Error(problem->kind, problem->message);
-  const auto& landmarks = std::get<std::set<uint64_t>>(found);
+  try {
+    if (probes) tend(removal);
+  } catch (const Error& error) {
+    // A folder that lets nothing be removed can still take outputs.
+    stop.stop_requested() ? clean_up_everywhere(*this, removal) : warn_of_a_left_probe(error);
+  }
   if (landmarks.empty())
     fail(ErrorKind::unavailable, "can't write {}: no worker can open its folder", destination.path);
   return {landmarks.begin(), landmarks.end()};

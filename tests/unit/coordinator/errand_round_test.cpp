@@ -59,5 +59,51 @@ TEST_F(ErrandRound, AnErrandEndsWhenItsCallerLeaves) {
   EXPECT_EQ(recalled_, 1);
 }
 
+class Probe : public ErrandRound {
+ protected:
+  using Step = protocol::errand::TendOutputs::Step;
+
+  /// Two machines share a folder. `meanwhile` is called once an errand has done its work, unless that is a removal.
+  void add_machines(const std::function<void(const std::stop_token& left)>& meanwhile) {
+    const auto serve = [=, this](ByteView request, bool /*from_coordinator*/, const std::stop_token& left) {
+      if (request.empty()) return codec::encode(ErrandPulse::moving);
+      const auto errand = codec::decode<protocol::FileErrand>(request);
+      const auto* tend = std::get_if<protocol::errand::TendOutputs>(&errand.task);
+      const bool removes = tend != nullptr && tend->step == Step::remove_probe;
+      if (removes && !allows_removal_) fail(ErrorKind::unavailable, "Operation not permitted");
+      if (tend != nullptr) is_there_ = !removes;
+      if (!removes) meanwhile(left);
+      return tend != nullptr ? codec::encode(std::monostate())
+                             : codec::encode(protocol::errand::Look::Answer{{"", {{7}, true}}});
+    };
+    for (const char* machine : {"one", "other"}) {
+      const net::RpcServerOptions options{.address = {"127.0.0.1", 0}, .credentials = errands_.credentials};
+      errands_.desks.push_back({servers_.emplace_back(options, serve).address(), "", machine});
+    }
+  }
+  void TearDown() override { servers_.clear(); }
+  std::vector<uint64_t> landmarks() const { return errands_.landmarks_for({.path = "/lab/u.npy"}); }
+
+  std::atomic<bool> is_there_ = false, allows_removal_ = true;
+};
+
+TEST_F(Probe, IsRemovedThoughItsSubmissionIsStopped) {
+  const std::stop_source submission;
+  errands_.stop = submission.get_token();
+  add_machines([submission](const std::stop_token& left) {
+    submission.request_stop();
+    sleep_for(1min, left);
+  });
+  EXPECT_THROW(landmarks(), Error);
+  EXPECT_FALSE(is_there_);
+}
+
+TEST_F(Probe, ThatCannotBeRemovedRefusesNoOutput) {
+  allows_removal_ = false;
+  add_machines([](const std::stop_token& /*left*/) {});
+  EXPECT_EQ(landmarks(), std::vector<uint64_t>{7});
+  EXPECT_TRUE(is_there_);
+}
+
 }  // namespace
 }  // namespace loomsplit::coordinator

@@ -7,4 +7,12 @@
 - **Rejected.** `x-amz-checksum-mode`: an object has such a checksum only if its writer asked for one, and it covers no range of ours. Failing on a wrong MD5: an encrypted object's ETag looks like one, and isn't.
 - **Tests.** `S3Client.WithoutTlsReadsUntilTwoAnswersAgreeOrOneMatchesItsEtag`.
 - **Cost.** Over `http`, twice the bytes and requests for `.npy` and HDF5, which `test_a_run_fetches_each_byte_about_once_and_in_long_ranges` now allows. Zarr's chunks cost an MD5. `https` is unchanged.
-- **Left.** Damage that is the same in two answers, as from a proxy's cache, has the very bytes that a sound server would send for another object. No client can tell.
+
+## The same damage in two answers
+
+- **Showed as** a wrong input, through a relay that damaged one number in the same way each time, as a proxy's cache would.
+- **Fix, for Zarr.** Once one object of an array has matched its ETag, as `.zarray` does first, the server is known to make them so. Then a whole chunk whose ETag looks like an MD5 must match it, unless it is encrypted. Eight answers that don't count as an outage.
+- **Tests.** `test_a_chunk_of_a_zarr_store_must_match_its_etag` and `S3Client.EqualAnswersMustMatchAnEtagOnceASiblingHasMatchedItsOwn`.
+- **Cost.** A store can't be read over `http` if its `.zarray` has a true MD5 and a chunk a false one, as a server with a file system behind it might give. None was seen.
+- **Still open** for a part of an object, and for objects that were uploaded in parts or are encrypted: `tests/known_issues/test_damaged_ranges.py`. An object that was uploaded in parts has an ETag that depends on their sizes, and some servers make it up. A damaged answer then has the very bytes that a sound server would send for another object, so no client can tell.
+  For an `.npy` that was written in one piece, a worker could hash it all, in order. But no sibling shows that its ETag is an MD5, so a mismatch would prove nothing. Refusing `http` would end the only way to use many sites' servers.

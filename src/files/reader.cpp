@@ -163,6 +163,7 @@ Reader::Reader(const Reader& first, Twin)
       callers_check_(first.callers_check_),
       source_(make_source(first.of_metadata_)),
       metadata_(first.metadata_) {
+  source_.learn_from(first.source_);
   open(source_.is_on_s3() ? first.layout_.type.shape : Shape());
 }
 

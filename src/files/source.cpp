@@ -88,7 +88,9 @@ void Source::fetch(const std::string& name, uint64_t offset, std::span<char> out
   run_checked(check, [&](const std::stop_token& stop) {
     const s3::Client client = client_->stopped_by(stop);
     if (object.key.empty()) return;
-    found = storage_.blame([&] { return out.empty() ? client.find(object) : client.read(object, offset, out); });
+    found = storage_.blame([&] {
+      return out.empty() ? client.find(object) : client.read(object, offset, out, "", etags_are_checksums_.get());
+    });
   });
   note(name, found ? version_of(*found) : Version{});
 }

@@ -28,6 +28,8 @@ class Source {
   /// Only on S3. Fills as much of `out` as the object has from `offset` on.
   void fetch(const std::string& name, uint64_t offset, std::span<char> out);
   void look_at(const std::string& name);
+  /// For a twin, which doesn't fetch the metadata again.
+  void learn_from(const Source& first) { etags_are_checksums_ = first.etags_are_checksums_; }
 
  private:
   std::string path_of(const std::string& name) const;
@@ -39,6 +41,7 @@ class Source {
   const Storage storage_;
   std::shared_ptr<Gate> gate_;  ///< A call that was left behind shares it, so nothing may follow an error.
   std::unique_ptr<s3::Client> client_;
+  std::shared_ptr<std::atomic<bool>> etags_are_checksums_ = std::make_shared<std::atomic<bool>>();
   Versions versions_;
 };
 

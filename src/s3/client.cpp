@@ -1,5 +1,6 @@
 #include "s3/client.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 #include <absl/time/time.h>
@@ -56,21 +57,35 @@ class Readings {
   explicit Readings(const Server& server)
       : is_guarded_(std::ranges::all_of(server.endpoints, [](const auto& url) { return net::parse_url(url).tls; })) {}
 
-  bool confirm(ByteView bytes, const Version& version) {
+  bool confirm(ByteView bytes, const Version& version, EtagsAreChecksums* siblings = nullptr) {
     constexpr size_t kMost = 8;
-    if (is_guarded_ || (bytes.size() == version.bytes && is_md5_of(bytes, version.etag))) return true;
-    if (!seen_.emplace(XXH3_64bits(bytes.data(), bytes.size()), version.bytes, version.etag).second) return true;
-    if (seen_.size() == kMost) fail(ErrorKind::unavailable, "the S3 server's answers are damaged on their way");
+    if (is_guarded_) return true;
+    const bool may_be_checksum = bytes.size() == version.bytes && looks_like_md5(version.etag);
+    if (may_be_checksum && is_md5_of(bytes, version.etag)) {
+      if (siblings != nullptr) *siblings = true;
+      return true;
+    }
+    const bool is_repeat = !seen_.emplace(XXH3_64bits(bytes.data(), bytes.size()), version.bytes, version.etag).second;
+    const bool is_refuted = may_be_checksum && siblings != nullptr && *siblings;
+    if (is_repeat && !is_refuted) return true;
+    if (++tries_ == kMost) fail(ErrorKind::unavailable, "the S3 server's answers are damaged on their way");
     return false;
   }
 
  private:
+  static bool looks_like_md5(std::string_view etag) {
+    constexpr size_t kDigits = 32;
+    const auto is_digit = [](char each) { return absl::ascii_isxdigit(each) && !absl::ascii_isupper(each); };
+    return etag.size() == kDigits + 2 && std::ranges::all_of(etag.substr(1, kDigits), is_digit);
+  }
+
   static bool is_md5_of(ByteView bytes, const std::string& etag) {
     Bytes md5;
     return absl::Base64Unescape(checksum_of(bytes), &md5) && etag == '"' + absl::BytesToHexString(md5) + '"';
   }
 
   const bool is_guarded_;
+  size_t tries_ = 0;
   std::set<std::tuple<uint64_t, uint64_t, std::string>> seen_;
 };
 
@@ -98,17 +113,25 @@ std::optional<Bytes> Client::get(const Object& object) const {
   }
 }
 
-std::optional<Version> Client::read(const Object& object, uint64_t offset, std::span<char> out,
-                                    const std::string& etag) const {
+std::optional<Version> Client::read(const Object& object, uint64_t offset, std::span<char> out, const std::string& etag,
+                                    EtagsAreChecksums* siblings) const {
   for (Readings readings(link_->server());;) {
-    std::optional<Version> version = read_unchecked(object, offset, out, etag);
+    bool is_encrypted = false;  // Its ETag may then be anything.
+    std::optional<Version> version = read_once(object, offset, out, etag, is_encrypted);
     if (!version || version->bytes <= offset) return version;
-    if (readings.confirm({out.data(), std::min<size_t>(out.size(), version->bytes - offset)}, *version)) return version;
+    const ByteView bytes(out.data(), std::min<size_t>(out.size(), version->bytes - offset));
+    if (readings.confirm(bytes, *version, is_encrypted ? nullptr : siblings)) return version;
   }
 }
 
 std::optional<Version> Client::read_unchecked(const Object& object, uint64_t offset, std::span<char> out,
                                               const std::string& etag) const {
+  bool is_encrypted = false;
+  return read_once(object, offset, out, etag, is_encrypted);
+}
+
+std::optional<Version> Client::read_once(const Object& object, uint64_t offset, std::span<char> out,
+                                         const std::string& etag, bool& is_encrypted) const {
   Call call{{"GET", object}, {{"range", fmt::format("bytes={}-{}", offset, offset + out.size() - 1)}}, {}, out};
   if (!etag.empty()) call.headers["if-match"] = etag;
   Reply reply = send(call);
@@ -117,6 +140,7 @@ std::optional<Version> Client::read_unchecked(const Object& object, uint64_t off
   const bool is_past_the_end = reply.status == kPastTheEnd;
   reply = successful(is_past_the_end ? send({{"HEAD", object}}) : std::move(reply));
 
+  is_encrypted = reply.headers.contains("x-amz-server-side-encryption");
   const bool is_partial = reply.status == kPartial;
   const std::string& range = reply.headers["content-range"];
   const uint64_t sent = reply.body.empty() ? number_in(reply.headers["content-length"]) : reply.body.size();

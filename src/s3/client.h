@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <optional>
 
@@ -44,6 +45,10 @@ struct Changed : Error {
   Changed() : Error(ErrorKind::invalid, "it changed while it was being read") {}
 };
 
+/// Of objects that were written together, as a Zarr store's are: whether one's ETag has turned out to be its MD5.
+/// Some servers make ETags that only look so.
+using EtagsAreChecksums = std::atomic<bool>;
+
 /// For a process that holds the keys.
 Sign signing_with(std::shared_ptr<const Link> link, Keys keys,
                   std::chrono::seconds lifetime = std::chrono::minutes(15));
@@ -68,8 +73,9 @@ class Client {
                                         const std::string& etag = "") const;
   // Without TLS these two read until two answers agree, unless one is the whole object, and its MD5 is the ETag.
   std::optional<Bytes> get(const Object& object) const;
-  std::optional<Version> read(const Object& object, uint64_t offset, std::span<char> out,
-                              const std::string& etag = "") const;
+  /// Once `siblings` is set, which this does, a whole object must match an ETag that looks like an MD5.
+  std::optional<Version> read(const Object& object, uint64_t offset, std::span<char> out, const std::string& etag = "",
+                              EtagsAreChecksums* siblings = nullptr) const;
 
   /// False if it mustn't replace what is there, which may be the work of its own earlier try. Some servers replace all
   /// the same.
@@ -103,6 +109,8 @@ class Client {
  private:
   static constexpr uint32_t kPageEntries = 1000;
 
+  std::optional<Version> read_once(const Object& object, uint64_t offset, std::span<char> out, const std::string& etag,
+                                   bool& is_encrypted) const;
   /// A client that sends just that request, once. Its signature is made now.
   Client for_one_try(Request request, std::chrono::seconds lifetime) const;
 

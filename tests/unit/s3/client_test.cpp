@@ -123,6 +123,27 @@ TEST(S3Client, WithoutTlsReadsUntilTwoAnswersAgreeOrOneMatchesItsEtag) {
   EXPECT_EQ(client_of({server.endpoint()}).get(kObject), "text");
 }
 
+TEST(S3Client, EqualAnswersMustMatchAnEtagOnceASiblingHasMatchedItsOwn) {
+  const auto read = [](bool has_a_sibling, const std::string& etag, const net::HttpHeaders& more = {}) {
+    const auto answer = [](const Bytes& body, const std::string& tag, net::HttpHeaders headers) {
+      headers["etag"] = '"' + tag + '"';
+      return net::HttpResponse{200, headers, body};
+    };
+    const Scripted sibling({answer("abc", "900150983cd24fb0d6963f7d28e17f72", {})}),
+        server({answer("aXc", etag, more)});
+    EtagsAreChecksums siblings = false;
+    Bytes found(3, '\0');
+    if (has_a_sibling) client_of({sibling.endpoint()}).read(kObject, 0, found, "", &siblings);
+    client_of({server.endpoint()}).read(kObject, 0, found, "", &siblings);
+    return found;
+  };
+  const std::string other(32, 'a');
+  EXPECT_THAT([&] { read(true, other); }, fails(ErrorKind::unavailable));
+  EXPECT_EQ(read(false, other), "aXc");
+  EXPECT_EQ(read(true, other + "-1"), "aXc");
+  EXPECT_EQ(read(true, other, {{"x-amz-server-side-encryption", "aws:kms"}}), "aXc");
+}
+
 TEST(S3Client, WaitsLongerForAServerThatIsOnlyLate) {
   const net::HttpServer late({.address = {"127.0.0.1", 0}}, [](net::HttpRequest& request) {
     if (request.method == "PUT") std::this_thread::sleep_for(std::chrono::seconds(1));

@@ -17,7 +17,7 @@ Each file has one bug, or several of one cause: who found it, how it showed, its
 | Memory | Several requests at a coordinator that is refused memory. The budget for reads leaves out files' metadata, runs that start meanwhile, and the store's traffic. |
 | Links | **[two_machines_blame_the_sound_one](two_machines_blame_the_sound_one.md)** (its test is in `tests/faults`), and **a cut of two workers' ports on lossy links** |
 | Drains | **[A map whose rows all end late](finite_map_loses_all_its_work.md)**, and a run that is between attempts as its last machine is drained |
-| Quota | **Chunks that nothing names** |
+| Quota | **[Chunks that nothing names](ways_past_the_quota.md)**, and **a run that logs quickly** |
 | Files | **[A held call that lands after its run's end](late_attributes_take_the_path.md)** |
 | The library | **map_runs_unused_results** |
 | Unconfirmed, from reading | A PyTorch list that is read only to print at one length may be newly refused. `Stint::can_have` may approve a move by a kept plan that doesn't fit. `awaits_receipts` may hold up a stop's checkpoint while the store is down. `kill_silent_heads` may kill a head just after a long cut heals. `would_lose_work` may keep a needless `etcd/differed` for a history of 0.4.0. `take_back_id` may take the id of another cluster's disk. |

@@ -13,4 +13,4 @@ The commit doesn't charge. The next count would be the first to free a finished 
 
 `Quota.StopsNewRunsOfAUserWhoIsOverItButNotARepeatedKey` had a quota of 2,000 bytes, less than a graph's one block. Its numbers are now blocks, and its margins still one byte.
 
-Open: chunks that nothing names count for nobody during their hour (`test_unclaimed_chunks.py`). Charging them would refuse, for an hour, a user who has abandoned an upload and has nothing to delete.
+[Two ways past the quota](ways_past_the_quota.md) are still open.

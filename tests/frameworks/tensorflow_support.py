@@ -1,4 +1,5 @@
 import contextlib
+import importlib
 
 import numpy as np
 import pytest
@@ -54,7 +55,7 @@ class Model:
 def workload_model(problem):
     # Importing the adapter switches TensorFlow to its first style for good.
     with control_flow("frames"), pytest.MonkeyPatch.context() as patch:
-        patch.setattr(v1, "disable_eager_execution", lambda: None)
+        patch.setattr(importlib.import_module("tensorflow.compat.v1"), "disable_eager_execution", lambda: None)
         from bench.peers.tensorflow_adapter import Adapter, Value
     adapter = Adapter()
     fn, inputs = problem.build(adapter)

@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "graph/attributes.h"
+#include "graph/map_results.h"
 #include "graph/prune.h"
 #include "graph/text.h"
 #include "graph/validate.h"
@@ -242,6 +243,7 @@ Graph GraphBuilder::finish() {
   root.insert(root.begin(), leaves_.begin(), leaves_.end());
   Graph graph = has_garbage_ ? compact(graph_) : std::move(graph_);
   *this = {};
+  drop_unused_map_results(graph);
   validate(graph);
   return graph;
 }

@@ -80,7 +80,7 @@ class GraphBuilder {
   /// So far. What has been abandoned is still there to be read.
   const Graph& graph() const { return graph_; }
 
-  /// Leaves the builder empty.
+  /// Leaves the builder empty. Maps lose their unused results: see `map_results.h`.
   Graph finish();
 
  private:

@@ -185,3 +185,42 @@ def test_a_called_graph_checks_its_inputs_and_keeps_its_lines():
     caller = ls.trace(lambda x: -graph(x=x), x=np.ones(2))
     inner, outer = (dict(re.findall(r"= (\w+) .*# (.*)", str(each))) for each in (graph, caller))
     assert inner["take"] == outer["take"] != outer["neg"]
+
+
+def test_a_map_skips_unused_results():
+    def first_results(table, places):
+        return ls.map(lambda i: (table[i], table[i + 1]), places)[0]
+
+    assert run(first_results, np.arange(4.0), np.array([0, 3])).tolist() == [0, 3]
+
+
+def pairs(t, p):
+    return ls.map(lambda i: (t[i], t[i + 1]), p)
+
+
+def checked(i):
+    ls.check(i < 4, "too far")
+    return i
+
+
+@pytest.mark.parametrize("use", [
+    lambda t, p: ls.map(lambda i: (t[i + 1] > 0, t[i] * ls.ones(2), i + t[i + 1] * 1j), p)[1][:, 1],
+    lambda t, p: ls.map(lambda i: (t[i], ls.while_loop(lambda k: t[k] >= 0, lambda k: k + 1, i)), p)[0],
+    lambda t, p: ls.map(lambda i, bad: (t[i], bad), p, t[p + 1])[0],
+    lambda t, p: ls.map(lambda bad, i: (t[i], bad), t[p + 1], p)[0],
+    lambda t, p: (lambda bad: ls.map(lambda i: (t[i], bad[0]), p)[0])(t[p + 1]),
+    lambda t, p: ls.map(lambda *pair: pair, *pairs(t, p))[0],
+    lambda t, p: ls.map(lambda row: pairs(t, row), p[:, None])[0][:, 0],
+    lambda t, p: ls.fori_loop(0, 2, lambda _, state: pairs(t, p), (t[:2], t[:2]))[0],
+    lambda t, p: (ls.map(lambda i: t[checked(i) + 1], p), t[p])[1],
+    lambda t, p: ls.trace(pairs, t=np.ones(4), p=np.ones(2, int))(t=t, p=p)[0],
+])
+def test_what_only_a_maps_unused_result_needs_never_runs(use):
+    assert run(use, np.arange(4.0), np.array([0, 3])).tolist() == [0, 3]
+
+
+def test_a_map_keeps_its_checks_and_the_results_that_are_used():
+    with pytest.raises(ls.RunFailed, match="too far"):
+        run(lambda p: ls.map(lambda i: (i, checked(i)), p)[0], np.array([0, 4]))
+    found = run(lambda p: ls.map(lambda i: (i, i * 2.5, i > 1, i + ls.arange(3)), p)[1::2], np.array([1, 2]))
+    assert [x.tolist() for x in found] == [[2.5, 5], [[1, 2, 3], [2, 3, 4]]]

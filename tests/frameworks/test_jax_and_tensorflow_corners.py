@@ -1,6 +1,10 @@
 """NaN, zeros, long and extreme terms, and checks: an import does what its framework does, or fails and says why."""
 
 import itertools
+import os
+import platform
+import subprocess
+import sys
 
 import jax
 import jax.numpy as jnp
@@ -468,6 +472,17 @@ def test_bins_and_nearest_pixels_are_jaxs(old, new):
     np.testing.assert_array_equal(found["00"], wanted["00"])
 
 
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="it names an instruction set")
+def test_bins_are_those_of_jax_without_fused_products():
+    script = """
+import jax, jax.numpy as jnp, numpy as np, loomsplit as ls
+for end, bins in (26, 10), (96, 10), (37, 7), (46, 30), (96, 100):
+    x, count = np.arange(-5, end, dtype=np.float32), lambda x: jnp.histogram(x, bins)[0]
+    np.testing.assert_array_equal(ls.run_local(ls.from_jax(count, x=x), {"x": x}), jax.jit(count)(x))
+"""
+    subprocess.run([sys.executable, "-c", script], env={**os.environ, "XLA_FLAGS": "--xla_cpu_max_isa=AVX"}, check=True)
+
+
 @pytest.mark.parametrize("fn", [
     lambda x: tf.argmax(tf.sigmoid(x)), lambda x: tf.argmin(tf.identity(tf.tanh(-x))),
     lambda x: tf.math.log(tf.nn.softmax(x)), lambda x: tf.math.log(1 + x * x) / (x * x),
@@ -484,6 +499,14 @@ def test_bins_and_nearest_pixels_are_jaxs(old, new):
     lambda x: tf.math.log((tf.exp(x * 1e-9) - 1) + 1), lambda x: tf.exp(x * 1e-9) - tf.ones_like(x),
     lambda x: tf.math.log(tf.ones(5) + x * 1e-9), lambda x: tf.exp(x * 1e-12) - tf.ones((2, 5)),
     lambda x: tf.math.log(u := 1 + (abs(x) + 7) * 1e-8) / (u - tf.constant(2.0) / 2),
+    lambda x: tf.math.log(tf.cast(1, x.dtype) + x * 1e-9), lambda x: tf.exp(x * 1e-9) - tf.cast(1, x.dtype),
+    lambda x: tf.math.log(1 + (y := x * 1e-9) + y * y), lambda x: tf.math.log(0.5 + x * 1e-9 + 0.5),
+    lambda x: tf.math.log(2 + x * 1e-9 - 1), lambda x: tf.math.log(1 - (-tf.sin(x * 1e-9))),
+    lambda x: tf.math.log(tf.sqrt(1.0) + x * 1e-9), lambda x: tf.exp(x * 1e-9) - 0.5 - 0.5,
+    lambda x: tf.math.log(tf.reshape(1 + x * 1e-9, [5])), lambda x: tf.math.log(1 - x * 1e-9),
+    lambda x: tf.function(lambda a, b: tf.math.log(a + b), autograph=False)(tf.constant(1.0), x * 1e-9),
+    lambda x: tf.math.log((u := 1 + x * 1e-9) + x * 1e-10) * tf.sin(u),
+    lambda x: tf.math.log(u := tf.sqrt(1.0) + (abs(x) + 7) * 1e-8) / (u - 1),
 ])
 def test_what_tensorflows_optimiser_keeps_from_saturating(fn):
     x = np.float32([20, 30, 25, -200, 1e-9])

@@ -82,11 +82,3 @@ def test_a_sum_after_a_loop_that_drops_a_frames_labels_is_refused():
 def test_a_value_on_a_bins_edge_may_move():
     found, wanted = from_jax(lambda x: jnp.histogram(x, 10)[0], x=np.arange(-5, 26, dtype=np.float32))
     np.testing.assert_array_equal(found["00"], wanted["00"])
-
-
-@pytest.mark.parametrize("fn", [
-    lambda x: tf.math.log(tf.cast(1, x.dtype) + x), lambda x: tf.exp(x) - tf.cast(1, x.dtype),
-])
-def test_tensorflows_log1p_and_expm1_are_missed_with_a_cast_one(fn):
-    found, _ = from_tensorflow(lambda x: fn(x) / x, x=np.float32([1e-9, 3e-8]))
-    np.testing.assert_allclose(found["00"], 1, rtol=1e-3)

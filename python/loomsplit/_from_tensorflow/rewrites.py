@@ -19,6 +19,7 @@ from .._foreign.doubts import doubted
 from .._foreign.program import Doubt, Op, Rule, Statement, Value
 from .nodes import Node, Tensor
 from .spellings import Spellings
+from .sums import Sums
 
 _SATURATING = {"Atan", "Elu", "Erf", "Exp", "Expm1", "Selu", "Sigmoid", "Softplus", "Softsign", "Tanh"}
 _FALLING = {"Acos", "Erfc", "Neg", "Rsqrt"}
@@ -125,6 +126,7 @@ class Rewrites:
         self._has_shapes = all(x is not None and tf.TensorShape(x.shape).is_fully_defined() for x in shapes)
         self._beside_ones: dict[Node, str] = {}  # They only broadcast, and this function follows.
         self._kept: set[Node] = set()  # They have another use, for certain.
+        self._sums = Sums()
         self._ranked_like: dict[Value, Value] = {}
         self._softmaxes: dict[Value, Value] = {}  # Each has a value that is 0 where the choice matters.
 
@@ -143,6 +145,9 @@ class Rewrites:
         constants = _constants(nodes, feeds)
         offset_sums = _offset_sums(nodes, constants, spellings)
         uses = collections.Counter([*results, *(tensor for node in nodes.values() for tensor in node.inputs)])
+        sums = [node for node in nodes.values() if node.kind in (*_SUMS, "Sub")]
+        self._sums.shared.update(node for node in sums if uses[node.name, 0] > 1 or node.controls)
+        self._sums.offset.update(node for node in sums if offset_sums and spellings.of(node) in offset_sums)
 
         def maker(tensor: Tensor, may_be_shared: bool = False) -> Node | None:
             if tensor in feeds or not (node := nodes.get(tensor[0])):
@@ -162,6 +167,8 @@ class Rewrites:
                 return False
             if node.kind == "Const":
                 return bool(np.all(tf.make_ndarray(node["value"]) == 1))
+            if node.kind == "Cast":
+                return is_one(node.inputs[0])
             return self._has_shapes and (node.kind == "OnesLike" or (node.kind == "Fill" and is_one(node.inputs[1])))
 
         def rewrite(node: Node, kind: str, x: Tensor, ones: Tensor) -> None:
@@ -192,6 +199,8 @@ class Rewrites:
         is_idle = node.kind == "Reshape" or any(_is_neutral(node, x.data) for x in op.inputs)
         if len(results) != 1 or not (is_idle or node.kind in _MAY_IDLE):
             return
+        if is_idle:
+            self._sums.pass_on(op.inputs, results[0])
         for likes, otherwise in (self._ranked_like, None), (self._softmaxes, 1):
             if before := next((likes[x] for x in op.inputs if x in likes), None):
                 inputs = [likes.get(x, x) for x in op.inputs]
@@ -210,6 +219,8 @@ class Rewrites:
         if node.kind in ("ArgMax", "ArgMin") and (x := self._ranked_like.get(op.inputs[0])):
             doubt = Doubt(functools.partial(_moves, op), f"{_REASON}; rank the values before they saturate")
             return doubted(Op(node.kind, op.rule, [x, *op.inputs[1:]], results, op.place), doubt, statements)
+        if node.kind in (*_SUMS, "Exp", "Log", "Neg", "Sub") and results and kind_of(node["T"]) == "f":
+            results = [self._sums.rewritten(node, op, results[0], statements)]
         if node.kind == "Log" and (x := self._softmaxes.get(op.inputs[0])):
             results = doubted(Op(node.kind, None, [x], results, op.place), _OF_SOFTMAX, statements)
         self._carry(node, op, results, statements)

@@ -1,11 +1,35 @@
-# Imports miss more caches, schedules and spellings of `log1p`
+# Imports missed more caches, schedules and spellings of `log1p`
 
-These are **open**, and no fix has been tried. An independent tester (a model) found them. Each gives a wrong value with no error.
+An independent tester (a model) found all three. Each gave a wrong value with no error.
 
-| Script | Symptom | Cause | A fix to try |
-| --- | --- | --- | --- |
-| `torch_more_caches_hide_passed_weights` | A passed weight is ignored behind a cache that is an integer, a list or a NumPy array, or that a child holds of its parent's weight. | `kept_tensors.py` sees only tensors and floats, and guards only the holder's weights. | Count any value that a method writes, and guard every unread weight. |
-| `probe_state` | A schedule in an iterator, or in a list that rotates, isn't refused if its first values are equal. | By reading: iterators aren't watched, and only the changed entries of a list are aged. | Watch iterators, and age all of a list whose entries move. |
-| `tensorflow_log1p_misses_cast_one` | `log(one + x)` and `exp(x) - one` saturate if `one` is a cast, as does `log(1 + x + x * x)`. | TensorFlow first folds constants and reorders sums. | Fold constants, and doubt the logarithm of any other sum with one. |
+## Caches: `torch_more_caches_hide_passed_weights`
 
-`test_torch_known_issues.py` and `test_jax_and_tensorflow_known_issues.py`, in `tests/frameworks`, have their tests.
+- **Symptom.** A passed weight was ignored behind a cache that is an integer, a list or a NumPy array, or that a child holds of its parent's weight. So was one that the program also reads.
+- **Cause.** The import guessed a cache's weights from where it lies, and knew only tensors and floats.
+- **Fix.** `refills.py` empties whatever a method may have filled, calls the model on fake tensors, and follows which weights go into the new values. Those must then keep their values. It tries `None`, then removal, then turning the flags and sizes beside the cache. Where Python asks for data, as in `int(t)`, it gets ones.
+- **Test.** `test_only_the_weight_that_a_cache_of_any_kind_comes_from_is_held` and the next, in `tests/frameworks/test_torch_kept_values.py`.
+- **Cost.** Up to three more calls at the import of a model with a filled cache. A weight behind one can't be passed as an upload, even if it is also read.
+
+Guarding every unread weight would refuse another checkpoint's unused head beside a rotary table, and still miss a weight that is read.
+
+**Still open:** a value that no call fills again, and a read weight behind an `lru_cache`. The first is a constant like any other, which `functional_call` keeps too. Clearing the second would change the model for good. `test_torch_known_issues.py` has the first.
+
+## Schedules: `probe_state`
+
+- **Symptom.** A schedule in an iterator, or in a list that rotates, wasn't refused if its first values were equal.
+- **Cause.** The late call made unusable only those values that the call before had changed.
+- **Fix.** So it does with every iterator, since nothing shows whether one has advanced. Any other place in which it leaves an unusable value is added, and all of a sequence in which one moves, until no more are found. Sets, and arrays of up to 16 MiB, are watched too, and deques and dicts that grow count as logs.
+- **Test.** New cases of `test_state_is_refused_whatever_and_wherever_it_is` and the next, in `test_torch_kept_values.py`.
+- **Cost.** Three more exports for a model that reaches an iterator, and one for each round, up to 16.
+
+Making all of a changed list unusable would refuse a count that lies beside a setting. **Still open:** an iterator in a tuple or a default argument, which can't be replaced in place.
+
+## Logarithms: `tensorflow_log1p_misses_cast_one`
+
+- **Symptom.** `log(one + x)` and `exp(x) - one` saturated if `one` was a cast, as did `log(1 + x + x * x)`.
+- **Cause.** TensorFlow first folds constants and gathers them in sums. The import looked only for a literal.
+- **Fix.** `sums.py` keeps each sum's terms, also across calls. When the program is traced, constants are known: if they add up to 1, the rest goes to `log1p`.
+- **Test.** New cases of `test_what_tensorflows_optimiser_keeps_from_saturating`.
+- **Cost.** None at run time.
+
+Of 55 spellings, 50 agree with the optimised graph. In four, such as `log(1 + (x - y))`, TensorFlow moves the 1 inwards and loses the tiny terms, while the import keeps them. The fifth is `log(u) / (u - 1)`, which stays as written. Failing the run wherever the two values differ would fail any `log(1 + x + y)` near zero.

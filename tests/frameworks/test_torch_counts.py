@@ -16,7 +16,7 @@ X = torch.arange(3.0)
 def model_with(tmp_path):
     def make(step):
         (path := tmp_path / "counting.py").write_text("""
-import logging, torch
+import logging, numpy as np, torch
 log, past = logging.getLogger("counting"), []
 
 class Model(torch.nn.Module):
@@ -48,6 +48,9 @@ class Model(torch.nn.Module):
     "if self.n in (10, 20): log.info('early')\nelif self.n == 30: log.info('late')",
     "if len(past) == 50: past.clear()",
     "if len(past) > 50: del past[0]",
+    "if len(past) == 50: print('call', np.mean([y.mean().item() for y in past]))",
+    "if len(past) % 50 == 0: print(f'call {torch.stack(past).mean():.3f}')",
+    "if len(past) == 50: total = torch.stack(past).sum(); past.clear()",
     "x = past[len(past) - 1]",
     "x = torch.cond(x.sum() > 0, lambda y: y * len(y), lambda y: -y, (x,))",
 ])
@@ -68,7 +71,9 @@ def test_a_count_that_changes_no_value_is_no_state(model_with, step, capsys, cap
     "print = self.info\nif self.n == 50: print()",
     *(f"x = x * ({test})" for test in [
         "len(past) == 7", "7 != len(past)", "len(past) - 1 in (8, 9)", "5 < len(past) < 7", "len(past) % 11 == 5",
-        "len(past) // 10 == 4", "100 - len(past) == 4", "len(past) >= 30_000",
+        "len(past) // 10 == 4", "100 - len(past) == 4", "len(past) >= 30_000", "len(past) in {30, 60}",
+        "{30: 2}.get(len(past), 1)", "len(past) * 32 == 960", "0.3 <= len(past) / 100 < 0.6", "float(len(past)) == 9",
+        "sum(1 for _ in past) == 3", "len(past[:9]) == 6", "(not len(past) % 11)", "past.__len__() == 40",
     ]),
 ])
 def test_a_count_that_changes_a_value_is_refused(model_with, step):
@@ -80,3 +85,14 @@ def test_a_noted_length_is_pickled_as_a_number():
     past, lengths = [], []
     ls.from_torch(lambda x: past.append(x) or lengths.append(len(past)) or -x, x=X)
     assert b"loomsplit" not in pickle.dumps(lengths)
+
+
+def test_a_count_in_a_closures_list_may_time_a_message():
+    def step(x):
+        calls[0] += 1
+        if calls[0] % 100 == 0:
+            print("a hundred more")
+        return -x
+
+    calls = [0]
+    assert_agrees(ls.run_local(ls.from_torch(step, x=X), {"x": X}), -X)

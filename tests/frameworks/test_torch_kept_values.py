@@ -17,7 +17,7 @@ def model_of(start, step):
     """Each has classes and globals of its own."""
     scope = dict(globals(), helper=types.ModuleType("helper"))
     exec(f"""
-import dataclasses, functools, itertools, queue, numpy as np
+import collections, dataclasses, functools, itertools, queue, numpy as np
 
 @dataclasses.dataclass(slots=True)
 class Slots:
@@ -64,6 +64,23 @@ PLACES = [
     ("self.phase = 'a'", "self.phase = chr(ord(self.phase) + 1); x = x * (self.phase == 'z')"),
     ("self.other.new = True", "x = x * self.other.new; self.other.new = False"),
     ("kept = []", "kept.append('call'); x = x * (len(kept) < 50)"),
+    *((f"{place} = {schedule}", f"x = x * next({place})") for place in ("self.s", "kept") for schedule in [
+        "itertools.cycle([1] * 9 + [9])", "iter([1] * 99 + [9])", "(1 + n // 99 for n in range(999))",
+    ]),
+    ("self.s = itertools.cycle([1] * 9 + [9]).__next__", "x = x * self.s()"),
+    ("self.s = [1] * 9 + [9]", "self.s.append(self.s.pop(0)); x = x * self.s[0]"),
+    ("self.s = [1] * 99", "self.s.append(9); x = x * self.s.pop(0)"),
+    ("kept = collections.deque([1] * 99 + [9])", "kept.rotate(-1); x = x * kept[0]"),
+    ("kept = collections.deque([1] * 99, 99)", "kept.append(9); x = x * kept[0]"),
+    ("self.s = [torch.sin] * 9 + [torch.cos]", "self.s.append(self.s.pop(0)); x = self.s[0](x)"),
+    ("self.s = [X] * 9 + [-X]", "self.s.append(self.s.pop(0)); x = x * self.s[0]"),
+    ("self.n = self.late = 0", "x = x * (1 + self.late); self.n += 1; self.late = self.n // 99"),
+    ("self.s = set()", "self.s.add(len(self.s)); x = x * (len(self.s) < 50)"),
+    ("self.s = set()", "x = x * (0 in self.s); self.s.add(0)"),
+    ("self.s = np.zeros(5000)", "self.s[0] += 1; x = x * bool(self.s[0] < 50)"),
+    ("kept = {}", "kept[str(len(kept))] = 'call'; x = x * (len(kept) == 50)"),
+    *((f"kept = collections.deque([], {most})", "kept.append(1); x = x * (len(kept) == 9)") for most in (None, 9, 99)),
+    ("self.s, self.when = [], 30", "self.s.append('call'); x = x * (self.s.count('call') == self.when)"),
 ])
 def test_state_is_refused_whatever_and_wherever_it_is(start, step):
     with pytest.raises(ls.Invalid, match="from call to call"):
@@ -79,6 +96,14 @@ def test_state_is_refused_whatever_and_wherever_it_is(start, step):
     ("pass", "x = x + self.table()"),
     ("self.name = ''", "self.name += 'a'"),
     ("kept = queue.Queue(99)", "kept.put('call')"),
+    ("self.batches = iter(range(9))", "pass"),
+    ("self.ids = itertools.count()", "self.id = next(self.ids)"),
+    ("self.s = [0, 2]", "self.s[0] += 1; x = x * self.s[1]"),
+    ("self.s = [0] * 9", "self.s.append(self.s.pop(0) + 1)"),
+    ("self.shapes = set()", "self.shapes.add(len(x))"),
+    ("kept = collections.deque([], 9)", "kept.append(1.5); self.mean = np.mean(kept)"),
+    ("kept = []", "kept.append(1.5); self.mean = sum(kept[-10:]) / len(kept)"),
+    ("kept = {}", "kept[len(kept)] = 'call'"),
 ])
 def test_a_cache_or_a_note_is_no_state_wherever_it_is(start, step):
     graph = ls.from_torch(model := model_of(start, step), x=X)
@@ -103,6 +128,42 @@ def test_a_weight_behind_a_cache_must_keep_its_value(start, step):
         assert_agrees(ls.run_local(each, {"x": X, **weights}), wanted)
         with pytest.raises(ls.Invalid, match="doesn't read 'gain.bias'"):
             ls.run_local(each, {"x": X, **weights, "gain.bias": X})
+
+
+@pytest.mark.parametrize("also", ["", "; x = x + self.k"], ids=["unread", "read"])
+@pytest.mark.parametrize("start, step", [
+    ("pass", "self.c = self.c or int(self.k); x = x * self.c"),
+    ("self.c = 0", "self.c = self.c or self.k.item(); x = x * self.c"),
+    ("pass", "self.c = self.c or self.k[None].tolist(); x = x * self.c[0]"),
+    ("pass", "self.c = self.k.numpy().copy() if self.c is None else self.c; x = x * torch.tensor(self.c)"),
+    ("pass", "self.c = X / self.k.item() if self.c is None else self.c; x = x * self.c"),
+    ("pass", "self.child.c = self.k + 1 if self.child.c is None else self.child.c; x = x * self.child.c"),
+    ("pass", "self.child.d = self.child.d if hasattr(self.child, 'd') else self.k + 1; x = x * self.child.d"),
+    ("self.stale = True", "self.c = self.k + 1 if self.stale else self.c; self.stale = False; x = x * self.c"),
+    ("self.size = 0", "self.c = self.k + 1 if self.size < 3 else self.c; self.size = 3; x = x * self.c"),
+    ("self.c = {}", "self.c[3] = self.c[3] if 3 in self.c else int(self.k); x = x * self.c[3]"),
+    ("kept = []", "kept or kept.append(self.k + 1); x = x * kept[0]"),
+])
+def test_only_the_weight_that_a_cache_of_any_kind_comes_from_is_held(start, step, also):
+    start = f"self.k, self.child = nn.Buffer(torch.tensor(2)), nn.Identity(); self.c = self.child.c = None; {start}"
+    (model := model_of(start, step + also))(X)
+    graph = ls.from_torch(model, x=X)
+    nn.init.normal_(model.bias)
+    for weights in {}, model.state_dict():
+        assert_agrees(ls.run_local(graph, {"x": X, **weights}), model(X))
+    with pytest.raises(ls.Invalid, match="'k'.* cache|cache .*'k'"):
+        ls.run_local(graph, {"x": X, **model.state_dict(), "k": torch.tensor(900)})
+
+
+@pytest.mark.parametrize("table", [
+    "X.to(self.bias)", "self.bias.new_ones(3)", "torch.ones_like(self.bias)", "X.type_as(y)", "X[:y.shape[0]]",
+    "torch.ones(3, dtype=self.bias.dtype, device=y.device)",
+])
+def test_a_cache_that_takes_only_a_weights_type_holds_no_weight(table):
+    step = f"self.norm = self.bias.norm(); y = x * self.bias[0].item(); self.c = {table} if self.c is None else self.c"
+    model, other = (model_of("self.c = None", f"{step}; x = y * self.c") for _ in range(2))
+    torch.no_grad()(model)(X)
+    assert_agrees(ls.run_local(ls.from_torch(model, x=X), {"x": X, **other.state_dict()}), other(X))
 
 
 def test_an_unused_weight_may_vary_beside_a_plain_table_and_another_layers_cache():

@@ -4,17 +4,42 @@ import concurrent.futures
 
 import pytest
 import torch
-from test_torch_kept_values import X, model_of
-from torch_support import assert_agrees, check
+from torch_support import check
 
 import loomsplit as ls
 
 pytestmark = pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
 
 
-@pytest.mark.parametrize("function", [lambda x: x * (type(x) is torch.Tensor), lambda x: x * isinstance(x.item(), int)])
+@pytest.mark.parametrize("function", [
+    lambda x: x * (x.__class__ is torch.Tensor), lambda x: x * torch.compiler.is_exporting(),
+])
 def test_code_can_tell_that_it_is_being_exported(function):
     check(function, x=torch.tensor(3))
+
+
+def test_a_users_exported_program_has_min_for_max_in_a_loop():
+    class Mean(torch.nn.Module):
+        def forward(self, x):
+            return torch.cond(x.sum() > 0, lambda y: y / max(len(y), 1), torch.neg, (x,))
+
+    x = torch.ones(4)
+    assert ls.run_local(ls.from_torch(torch.export.export(Mean(), (x,))), {"x": x})[0] == 0.25
+
+
+@pytest.mark.xfail(reason="a known issue", raises=ls.Invalid, strict=True)
+def test_a_count_that_times_a_logging_function_of_ones_own_is_refused():
+    def report():
+        print("a hundred more")
+
+    def step(x):
+        calls[0] += 1
+        if calls[0] % 100 == 0:
+            report()
+        return -x
+
+    calls = [0]
+    check(step, x=torch.ones(1))
 
 
 def test_another_thread_lists_fake_parameters_during_an_export():
@@ -25,9 +50,9 @@ def test_another_thread_lists_fake_parameters_during_an_export():
     assert kinds == {torch.nn.Parameter}
 
 
-def test_a_list_that_is_counted_without_len_is_taken_for_a_log():
+def test_a_list_that_is_counted_without_len_up_to_a_computed_length_is_taken_for_a_log():
     past, x = [], torch.ones(1)
-    graph = ls.from_torch(lambda x: past.append(x) or x * (sum(1 for _ in past) == 3), x=x)
+    graph = ls.from_torch(lambda x: past.append(x) or x * (sum(1 for _ in past) == int('3')), x=x)
     assert [ls.run_local(graph, {"x": x}).item() for _ in range(3)] == [0, 0, 1]
 
 
@@ -37,31 +62,8 @@ def test_a_cache_that_is_filled_from_parameters_counts_as_a_change():
     ls.run_local(check(lambda x: x * cache.setdefault("gain", layer.bias.exp()), x=x), {"x": x})
 
 
-def test_a_cache_of_a_weight_that_is_also_read_keeps_the_old_value():
+def test_a_copy_of_a_weight_that_no_call_makes_keeps_the_old_value():
     layer, x = torch.nn.Linear(1, 1), torch.zeros(1)
     cached = layer.bias.detach().clone()
     graph = ls.from_torch(lambda x: layer(x) + cached, x=x)
     assert ls.run_local(graph, {"x": x, "layer.bias": x + 5}) == 10
-
-
-@pytest.mark.parametrize("step", [
-    "self.c = self.c or int(self.k); x = x * self.c",
-    "self.c = self.c or self.k[None].tolist(); x = x * self.c[0]",
-    "self.c = self.k.numpy().copy() if self.c is None else self.c; x = x * torch.tensor(self.c)",
-    "self.child.c = self.k + 1 if self.child.c is None else self.child.c; x = x * self.child.c",
-])
-def test_a_cache_of_another_kind_hides_a_passed_weight(step):
-    start = "self.k, self.child = nn.Buffer(torch.tensor({})), nn.Identity(); self.c = self.child.c = None"
-    model, other = (model_of(start.format(k), step) for k in (2, 900))
-    model(X)
-    assert_agrees(ls.run_local(ls.from_torch(model, x=X), {"x": X, **other.state_dict()}), other(X))
-
-
-@pytest.mark.parametrize("start, step", [
-    ("self.s = itertools.cycle([1] * 9 + [9])", "x = x * next(self.s)"),
-    ("self.s = [1] * 9 + [9]", "self.s.append(self.s.pop(0)); x = x * self.s[0]"),
-])
-def test_a_schedule_whose_first_values_are_equal_is_missed(start, step):
-    graph = ls.from_torch(model_of(start, step), x=X)
-    weights = graph._source.weights()
-    assert len({ls.run_local(graph, {"x": X, **weights}).tobytes() for _ in range(10)}) == 2

@@ -9,7 +9,7 @@ import inspect
 import random
 import sys
 import types
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -36,6 +36,10 @@ def leaves(value: Any) -> list[Any]:
 
 def has_fakes(value: Any) -> bool:
     return any(isinstance(x, torch.Tensor) and is_fake(x) for x in leaves(value))
+
+
+def has_unread(value: Any) -> bool:
+    return any(issubclass(type(x), Unread) for x in leaves(value))
 
 
 def _home_of(value: Any) -> str:
@@ -94,22 +98,34 @@ class Holder:
         now = dict.fromkeys(before, ABSENT) | self.items()
         return {key: x for key, x in now.items() if x is not before.get(key, ABSENT)}
 
+    def is_sequence(self) -> bool:
+        return isinstance(self.held, list | collections.deque)
+
+    def refill(self, entries: Iterable[Any]) -> None:
+        self.held.clear()
+        self.held.extend(entries)
+
     def is_log(self) -> bool:
-        return isinstance(self.held, list) and not self.is_a_modules
+        return self.is_sequence() and not self.is_a_modules
 
     def is_the_models(self, key: Any) -> bool:
         return not self.is_a_tools and (self.used_keys is None or key in self.used_keys)
 
-    def restore(self, before: Mapping[Any, Any]) -> None:
+    def restore(self, before: Mapping[Any, Any], is_whole: bool = False) -> None:
         """All of a module, and elsewhere only what would be left without data: other threads may change the rest."""
         changes = self.changes(before).items()
-        keys = [key for key, x in changes if self.is_a_modules or has_fakes(x) or Unread in map(type, leaves(x))]
-        if keys and isinstance(self.held, list | collections.deque):
-            self.held.clear()
-            self.held.extend(before.values())
+        keys = [
+            key for key, x in changes
+            if self.is_a_modules or (is_whole and self.is_the_models(key)) or has_fakes(x) or has_unread(x)
+        ]
+        if keys and self.is_sequence():
+            self.refill(before.values())
             return
         for key in keys:
             self.put(key, before.get(key, ABSENT))
+
+
+Place = tuple[Holder, Any]  # With a key.
 
 
 class _Step(NamedTuple):

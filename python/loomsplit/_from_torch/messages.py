@@ -4,20 +4,23 @@ import ast
 import inspect
 import linecache
 import logging
+import statistics
 import time
 import types
 import warnings
 from typing import Any
 
+import numpy as np
 import torch
 
 _LEVELS = "debug", "info", "warning", "error", "critical", "log"
 _HARMLESS = (
-    print, warnings.warn, time.time, time.monotonic, time.perf_counter,
+    print, warnings.warn, time.time, time.monotonic, time.perf_counter, statistics.mean, torch.cat, torch.stack,
+    np.array, np.max, np.mean, np.median, np.min, np.std, np.sum,
     *(getattr(home, level) for home in (logging, logging.Logger, logging.LoggerAdapter) for level in _LEVELS),
 )
-_PURE_BUILTINS = {"abs", "float", "format", "int", "len", "max", "min", "repr", "round", "str"}
-_SUMMARIES = {"abs", "detach", "dim", "item", "max", "mean", "min", "norm", "numel", "size", "std", "sum", "tolist"}
+_PURE_BUILTINS = {"abs", "float", "format", "int", "len", "max", "min", "repr", "round", "str", "sum"}
+_SUMMARIES = {*"abs detach dim format item join max mean min norm numel size std sum tolist".split()}
 
 
 def _value_of(node: ast.expr, frame: types.FrameType) -> Any:
@@ -29,10 +32,10 @@ def _value_of(node: ast.expr, frame: types.FrameType) -> Any:
 
 
 def _is_summary(function: ast.expr, frame: types.FrameType) -> bool:
+    """A method of a tensor or a string, or of what has no name yet, such as a log's entry."""
     if not isinstance(function, ast.Attribute) or function.attr not in _SUMMARIES:
         return False
-    of = function.value
-    return _is_summary(of.func, frame) if isinstance(of, ast.Call) else isinstance(_value_of(of, frame), torch.Tensor)
+    return isinstance(_value_of(function.value, frame), torch.Tensor | str | None)
 
 
 def _is_harmless(node: ast.AST, frame: types.FrameType) -> bool:

@@ -15,13 +15,15 @@ from .._program.graph import Graph
 from .._program.origin import Origin
 from ..errors import Invalid
 from .exporting import EXPORTING, Call, how_to_call
+from .holders import Place
+from .refills import EMPTY_VALUES
 from .signature import converted
-from .state import State
+from .state import Age, State
 from .tables import with_computed_tables
 from .variables import anchored, owners_in
 
 _GREAT_AGE = 25_199  # The next is a multiple of the usual periods.
-_GREATEST_AGE, _MOST_AGES = 100_000, 64
+_MOST_AGES, _MOST_ROUNDS = 64, 16
 _REMEDY = "import it again, or, to run the graph as it is, pass all its weights or load it from a file"
 
 
@@ -106,7 +108,17 @@ class _Model:
             raise Invalid(f"{self.describe_change()}, or the program differs from call to call; {_REMEDY}")
         return again
 
-    def after_calls(self, count: int, age: int = 0) -> tuple[Graph, State]:
+    def weights_behind_caches(self) -> set[str]:
+        if not self.first_call.own_tensors():
+            return set()
+        refills = self.first_call.state.refills(self.first_program.constants.values())
+        for empty in EMPTY_VALUES:
+            if refills.unfilled:
+                with as_invalid("PyTorch can't export it", Exception):
+                    self.call_with(self.examples).refill(refills, empty)
+        return refills.weights
+
+    def after_calls(self, count: int, age: Age | None = None) -> tuple[Graph, State]:
         """The result and the state that a call leaves, after that many with other inputs. It has no checks."""
         call = self.call_with(self.examples)
         call.earlier_calls, call.age = count, age
@@ -114,13 +126,27 @@ class _Model:
         program.graph.eliminate_dead_code(lambda node: node.op in ("placeholder", "output"))
         return converted(call, program, self.place, {})[0], call.state
 
+    def is_like_at_a_guess(self, first: Graph, age: Age) -> bool:
+        try:
+            return _are_alike(first, self.after_calls(2, age)[0])
+        except Invalid:  # That shows nothing: a summary of the log may need data.
+            return True
+
     def are_later_calls_like(self, first: Graph) -> bool:
-        """A much later one, and those at which a comparison with a log's length turns."""
-        later, state = self.after_calls(2, _GREAT_AGE)
-        ages = {age for turns in state.turns.values() for x in turns if 0 < (age := _GREAT_AGE + x) <= _GREATEST_AGE}
-        if not _are_alike(first, later) or len(ages) > _MOST_AGES:
+        """A much later one, with all unread that the notes reach, and those at which a log's length may matter."""
+        also: list[Place] = []
+        for _ in range(_MOST_ROUNDS):
+            later, state = self.after_calls(2, Age(_GREAT_AGE, also))
+            if not _are_alike(first, later):
+                return False
+            if not state.reached:
+                break
+            also += state.reached
+        if state.reached or len(ages := sorted(state.turns.ages())) > _MOST_AGES:
             return False
-        return all(_are_alike(first, self.after_calls(2, age)[0]) for age in sorted(ages))
+        if not all(_are_alike(first, self.after_calls(2, Age(age, also, True))[0]) for age in ages):
+            return False
+        return all(self.is_like_at_a_guess(first, Age(age, also, True)) for age in state.guessed_ages())
 
     def are_calls_alike(self) -> bool:
         (first, _), (second, state) = self.after_calls(0), self.after_calls(1)
@@ -157,6 +183,7 @@ def import_program(callee: Any, examples: Mapping[str, Any]) -> Graph:
             model = _Model(callee, examples, by_position)
         call, notes = model.first_call, describe_classes(model.examples, is_import=False)
         model.first_program = _exported(call)
+        call.behind_caches = model.weights_behind_caches()
         graph, model.names = converted(call, model.first_program, model.place, notes)
         model.first_graph = Graph(graph._core)
         if graph._memory:

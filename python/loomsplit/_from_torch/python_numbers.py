@@ -6,19 +6,19 @@ import functools
 import math
 import operator
 import sys
-from collections.abc import Hashable, Iterator
-from typing import Any
+from collections.abc import Iterator, Mapping
+from typing import Any, cast
 from unittest.mock import patch
 
 import torch
 from torch.fx.experimental.symbolic_shapes import has_static_value
 
 from ..errors import Invalid
-from .probes import Length
+from .lengths import Turns, followed
 
 _PYTHONS_MAX, _PYTHONS_MIN, _PYTHONS_POW, _PYTHONS_ISINSTANCE, _PYTHONS_LEN = max, min, math.pow, isinstance, len
 _TRACED = torch.Tensor, torch.SymInt, torch.SymFloat
-_LIKE_NUMBERS = {torch.SymBool: False, torch.SymInt: 0, torch.SymFloat: 0.0}
+LIKE_NUMBERS = {torch.SymBool: False, torch.SymInt: 0, torch.SymFloat: 0.0}
 _OPERATORS = "add", "sub", "mul", "truediv", "radd", "rsub", "rmul", "rtruediv", "eq", "ne", "lt", "le", "gt", "ge"
 _TRACERS = {"functools", "loomsplit", "sympy", "torch"}  # These must see symbols as they are.
 
@@ -79,7 +79,7 @@ def _power_in_a_body(base: Any, exponent: Any) -> Any:
 
 
 def _symbols(number: Any) -> set[Any]:
-    return set(number.node.expr.free_symbols) if type(number) in _LIKE_NUMBERS else set()
+    return set(number.node.expr.free_symbols) if type(number) in LIKE_NUMBERS else set()
 
 
 def _unsimplified(name: str) -> Any:
@@ -101,15 +101,15 @@ def _unsimplified(name: str) -> Any:
     return method
 
 
-def _is_instance(value: Any, kinds: Any) -> bool:
-    if type(value) in _LIKE_NUMBERS and _is_called_by_the_program():
-        return _PYTHONS_ISINSTANCE(_LIKE_NUMBERS[type(value)], kinds) or _PYTHONS_ISINSTANCE(value, kinds)
+def is_instance(value: Any, kinds: Any) -> bool:
+    if type(value) in LIKE_NUMBERS and _is_called_by_the_program():
+        return _PYTHONS_ISINSTANCE(LIKE_NUMBERS[type(value)], kinds) or _PYTHONS_ISINSTANCE(value, kinds)
     return _PYTHONS_ISINSTANCE(value, kinds)
 
 
 def disguise_numbers() -> None:
     """From now on within `pythons_functions`, a computed number passes for one of Python's. This slows an export."""
-    vars(builtins)["isinstance"] = _is_instance
+    vars(builtins)["isinstance"] = is_instance
 
 
 @contextlib.contextmanager
@@ -126,13 +126,15 @@ def pythons_functions() -> Iterator[None]:
             yield
 
 
-def watching_lengths(logs: list[Any], turns: dict[Hashable, list[int]]) -> Any:
-    """Within it, `len` of one of these is a `Length`."""
-    watched = set(map(id, logs))
+def watching_lengths(logs: Mapping[int, tuple[int, int]], turns: Turns) -> Any:
+    """Within it, `len` of these is followed. By its id, each has its age, and how many entries are only imagined."""
 
     def length(value: Any) -> int:
         count = _PYTHONS_LEN(value)
-        return Length(count, turns) if id(value) in watched and _is_called_by_the_program() else count
+        if id(value) not in logs or not _is_called_by_the_program():
+            return count
+        age, imagined = logs[id(value)]
+        return cast(int, followed(count + imagined, turns, age))
 
     return patch.object(builtins, "len", length) if logs else contextlib.nullcontext()
 

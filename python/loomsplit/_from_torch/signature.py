@@ -125,6 +125,8 @@ def converted(call: Call, program: Any, place: str, notes: Notes) -> tuple[ls.Gr
     for names, tensor, value in inputs.weights.values():
         if taken := inputs.values.keys() & names:
             raise Invalid(f"an input and a weight are both named {min(taken)!r}")
+        if call.behind_caches.intersection(names):
+            fixed |= dict.fromkeys(names, tensor)
         if value in needed:
             inputs.values[names[0]] = value, argument_type(names[0], tensor)
             weights += names

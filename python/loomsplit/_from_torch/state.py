@@ -1,24 +1,35 @@
 """What a call changes outside its arguments: in its modules, and in whatever else its variables reach."""
 
+import array
 import contextlib
 import gc
-import itertools
 import pickle
 import random
+import sys
 import weakref
-from collections.abc import Hashable, Iterator, Mapping
-from typing import Any
+import zlib
+from collections.abc import Container, Hashable, Iterable, Iterator, Mapping, Sequence
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
 
 from .._nests.nest import child_name
-from .holders import ABSENT, Holder, Reach, has_fakes, leaves
-from .kept_tensors import caches_in, keepers_of_numbers
-from .probes import Unread
+from .disguises import disguised
+from .holders import ABSENT, Holder, Place, Reach, has_fakes, has_unread, leaves
+from .kept_tensors import caches_in, keepers_of_numbers, possible_caches
+from .lengths import Turns, guessed_ages
+from .probes import Unread, is_iterator, unread
 from .python_numbers import watching_lengths
+from .refills import Refills
 
-_MOST_WATCHED_ELEMENTS = 4096
+_MOST_WATCHED_BYTES = 1 << 24
+
+
+class Age(NamedTuple):
+    entries: int  # In each log.
+    also: Sequence[Place] = ()  # What is unread besides the notes.
+    is_at_a_turn: bool = False  # Then a log's entries can be read, as for a message.
 
 
 def _text(value: Any) -> str:
@@ -28,6 +39,10 @@ def _text(value: Any) -> str:
         return object.__repr__(value)
 
 
+def _name_of(holder: Holder, key: Any) -> str:
+    return child_name(holder.name, key).removesuffix(".")
+
+
 def _is_plain(value: Any) -> bool:
     """Whether its text is all there is to it."""
     if any(isinstance(x, torch.Tensor | torch.SymInt | torch.SymFloat | torch.SymBool) for x in leaves(value)):
@@ -35,12 +50,17 @@ def _is_plain(value: Any) -> bool:
     return " at 0x" not in _text(value)
 
 
-def _contents(items: Mapping[Any, Any]) -> dict[Any, Hashable]:
-    """Of the values that count in place."""
-    return {
-        key: x.tobytes() if type(x) is np.ndarray else repr(x) for key, x in items.items()
-        if type(x) is itertools.count or (type(x) is np.ndarray and x.size <= _MOST_WATCHED_ELEMENTS)
-    }
+def _content(value: Any) -> Hashable:
+    """Of a value that changes in place. Otherwise None."""
+    if type(value) is np.ndarray and value.nbytes <= _MOST_WATCHED_BYTES:
+        return zlib.crc32(value.tobytes())
+    if type(value) in (array.array, bytearray) and len(value) <= _MOST_WATCHED_BYTES:
+        return zlib.crc32(value)
+    return (len(value), hash(frozenset(value))) if type(value) is set else None
+
+
+def _contents(holder: Holder, items: Mapping[Any, Any]) -> dict[Any, Hashable]:
+    return {key: now for key, x in items.items() if holder.is_the_models(key) and (now := _content(x)) is not None}
 
 
 class State:
@@ -51,9 +71,11 @@ class State:
         self.leaves_traces = False  # Whether some of those are outside modules.
         self.caches: weakref.WeakKeyDictionary[Any, set[str]] = weakref.WeakKeyDictionary()  # See `caches_in`.
         self.keepers_of_numbers: set[str] = set()
-        self.notes: list[tuple[Holder, Any]] = []  # The places of the plain values that the last call changed.
-        self.logs: list[list[Any]] = []  # The lists to which it added those or, outside modules, tensors.
-        self.turns: dict[Hashable, list[int]] = {}  # Of the aged call: see `Length`.
+        self.notes: list[Place] = []  # The places of the plain values that the last call changed.
+        self.logs: list[Holder] = []  # The containers to which it added those or, outside modules, tensors.
+        self.turns = Turns()
+        self.reached: list[Place] = []  # Other places, in which the aged call left what it had from the notes.
+        self._stand_ins: list[Unread] = []
         self._roots = callee, modules
         self._holders: list[Holder] = []
         self._first_items: list[dict[Any, Any]] = []
@@ -62,6 +84,12 @@ class State:
     def _draws(self) -> dict[str, bytes]:
         states = {"numpy.random": np.random.get_state(legacy=False), "random": random.getstate(), **self._generators}
         return {name: pickle.dumps(state) for name, state in states.items()}
+
+    def refills(self, constants: Iterable[Any]) -> Refills:
+        """For the caches that the export found filled, and left so."""
+        reach = Reach(*self._roots)
+        caches = [place for place in possible_caches(reach, constants) if _name_of(*place) not in self.changed]
+        return Refills(reach, caches)
 
     @contextlib.contextmanager
     def restored(self) -> Iterator[None]:
@@ -80,15 +108,16 @@ class State:
             for cache in reach.caches:
                 if has_fakes(gc.get_referents(cache)):
                     cache.cache_clear()
-            self._holders, self._first_items = [], []
+            self._holders, self._first_items, self._stand_ins = [], [], []
 
     @contextlib.contextmanager
     def noting_changes(self) -> Iterator[None]:
         """Around a call within the export."""
         before, draws = [holder.items() for holder in self._holders], self._draws()
-        contents = list(map(_contents, before))
+        contents = list(map(_contents, self._holders, before))
         self._first_items = self._first_items or before
-        yield
+        with disguised(self._holders):
+            yield
         self.changed |= {name: None for name, state in self._draws().items() if state != draws[name]}
         self.notes, self.logs = [], []
         for holder, items, earlier in zip(self._holders, before, contents):
@@ -96,37 +125,64 @@ class State:
 
     def _note_changes(self, holder: Holder, before: Mapping[Any, Any], contents: Mapping[Any, Hashable]) -> None:
         changes = {key: x for key, x in holder.changes(before).items() if not str(key).startswith("__")}  # Dynamo's.
-        in_place = [key for key, now in _contents(before).items() if now != contents.get(key)] if contents else []
+        in_place = [key for key, content in contents.items() if _content(before[key]) != content]
         keys = list(dict.fromkeys([*changes, *in_place]))
-        self.changed |= {child_name(holder.name, key).removesuffix("."): None for key in keys}
+        self.changed |= {_name_of(holder, key): None for key in keys}
         self.leaves_traces |= bool(in_place or (keys and not holder.is_a_modules))
-        added = holder.held[len(before):] if isinstance(holder.held, list) else []
+        added = [x for key, x in changes.items() if key not in before]
         if (holder.is_log() and has_fakes(added)) or (added and not holder.is_a_tools and _is_plain(added)):
-            self.logs.append(holder.held)
-            return
+            self.logs.append(holder)
+            if holder.is_sequence():
+                return
+        earlier = set(map(id, before.values())) if keys else set()
         for key in filter(holder.is_the_models, keys):
-            old = before.get(key, ABSENT)
-            if key not in changes or (_is_plain(changes[key]) and _text(changes[key]) != _text(old)):
+            new, old = changes.get(key), before.get(key, ABSENT)
+            has_moved = id(new) in earlier and old is not ABSENT
+            if key not in changes or (_text(new) != _text(old) if _is_plain(new) else has_moved):
                 self.notes.append((holder, key))
+        for key in (key for key, x in before.items() if is_iterator(x) and holder.is_the_models(key)):
+            self.notes.append((holder, key))
+            self.changed[_name_of(holder, key)] = None
+
+    def _reached_by_unread(self, notes: Container[Place], logs: Container[Holder]) -> Iterator[Place]:
+        """An entry that has moved within a sequence may reach any place in it."""
+        held = {id(holder.held) for holder in self._holders}
+        for holder in (holder for holder in self._holders if holder not in logs):
+            items = holder.items()
+            keys = [key for key, x in items.items() if id(x) not in held and has_unread(x)]
+            keys = [key for key in keys if (holder, key) not in notes]
+            has_moved = holder.is_sequence() and any(holder.held[key] is x for key in keys for x in self._stand_ins)
+            yield from ((holder, key) for key in (items if has_moved else keys) if holder.is_the_models(key))
 
     @contextlib.contextmanager
-    def aged(self, length: int) -> Iterator[None]:
+    def aged(self, age: Age) -> Iterator[None]:
         """Around a call, which fails or computes something else if it depends on the notes or the logs."""
-        notes = [(holder, key, holder.items()[key]) for holder, key in self.notes]
-        logs = [(log, list(log)) for log in self.logs]
-        for holder, key, _ in notes:
-            holder.put(key, Unread())
-        for log, _ in logs:
-            log[:] = [log[-1] if _is_plain(log[-1]) else Unread()] * length
+        own = {id(holder.held): holder for holder in self._holders}
+        places = {*self.notes, *((own[id(other.held)], key) for other, key in age.also if id(other.held) in own)}
+        items = {holder: holder.items() for holder in {holder for holder, _ in places}}
+        notes = {(holder, key): items[holder][key] for holder, key in places if key in items[holder]}
+        logs = {log: log.items() for log in self.logs if log.is_sequence()}
+        sizes = {id(log.held): (age.entries, age.entries - len(log.held)) for log in self.logs}
+        self._stand_ins = list(map(unread, notes.values()))
+        for (holder, key), stand_in in zip(notes, self._stand_ins):
+            holder.put(key, stand_in)
+        for log in logs:
+            count, last = min(age.entries + 1, getattr(log.held, "maxlen", None) or sys.maxsize) - 1, log.held[-1]
+            log.refill([last if age.is_at_a_turn or _is_plain(last) else Unread()] * count)
+            sizes[id(log.held)] = count, 0
         try:
-            with watching_lengths(self.logs, self.turns):
+            with watching_lengths(sizes, self.turns):
                 yield
+            self.reached = [place for place in self._reached_by_unread(notes, logs) if place not in notes]
         finally:
-            for holder, key, value in notes:
+            for (holder, key), value in notes.items():
                 with contextlib.suppress(IndexError):  # The call has shortened that list.
                     holder.put(key, value)
-            for log, entries in logs:
-                log[:length] = entries
+            for log, entries in logs.items():
+                log.refill([*entries.values(), *list(log.held)[sizes[id(log.held)][0]:]])
+
+    def guessed_ages(self) -> list[int]:
+        return guessed_ages(Reach(*self._roots), self.logs, self.turns) if self.logs else []
 
     def left_behind(self) -> list[Any]:
         """The tensors that the calls have stored, and the numbers beside them. Notes and logs are left to `aged`."""

@@ -17,6 +17,7 @@ from torch.fx.experimental import proxy_tensor
 from torch.utils import _pytree
 
 from ..errors import Invalid
+from .disguises import undisguised
 from .python_numbers import disguise_numbers, pythons_functions, pythons_functions_for_dynamo
 from .threads import compile_and_call, is_exporter
 
@@ -38,7 +39,7 @@ def _loop_or_branch(function: Any, arguments: Any, keywords: Any = None) -> Any:
     """Dynamo traces it, as in eager mode."""
     if not is_exporter():
         return compile_and_call(function, arguments, keywords)
-    with pythons_functions_for_dynamo(), without_folding():
+    with pythons_functions_for_dynamo(), undisguised(), without_folding():
         return compile_and_call(function, _pytree.tree_map_only(torch.Tensor, _unknown, arguments), keywords)
 
 

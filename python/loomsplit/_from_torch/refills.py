@@ -1,0 +1,94 @@
+"""Finds the weights that filled caches come from, by a call that has to fill them again.
+
+See journal/bugs/imports_miss_more_spellings.md.
+"""
+
+import contextlib
+from collections.abc import Hashable, Iterator, Mapping, Sequence
+from typing import Any
+
+import torch
+
+from .holders import ABSENT, Place, Reach, leaves
+from .kept_tensors import flags_of
+from .numpy_memory import untraced
+
+_INPUT = ""  # Among the names of weights, it stands for any argument.
+_NEED_DATA = {"__array__", "__bool__", "__float__", "__index__", "__int__", "numpy"}
+_ONLY_FIRST_COUNTS = {"expand_as", "reshape_as", "to", "type_as", "view_as"}
+# What a cache may hold before the first call. With 0 the tensors stay, and the flags and sizes beside them change.
+EMPTY_VALUES = None, ABSENT, 0
+
+
+def _identities(nest: Any) -> Iterator[Hashable]:
+    for x in leaves(nest):
+        if isinstance(x, torch.Tensor) and x.layout == torch.strided:
+            yield torch.func.debug_unwrap(x).untyped_storage()
+        elif isinstance(x, torch.SymInt | torch.SymFloat | torch.SymBool) and type(x) not in (int, float, bool):
+            yield from x.node.expr.free_symbols
+
+
+class _Sources(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
+    """Follows which weights each tensor and computed number comes from."""
+
+    def __init__(self, weights: Mapping[str, Any], arguments: Sequence[Any]) -> None:
+        super().__init__()
+        self._known: dict[Hashable, set[str]] = {}
+        self.taken: list[set[str]] = []  # Of the data that Python asked for, as a call with full caches doesn't.
+        self._note(arguments, {_INPUT})
+        for name, weight in weights.items():
+            self._note(weight, {name})
+
+    def _note(self, nest: Any, sources: set[str]) -> None:
+        for key in _identities(nest):
+            self._known.setdefault(key, set()).update(sources)
+
+    def of(self, nest: Any) -> set[str]:
+        return {name for key in _identities(nest) for name in self._known.get(key, ())}
+
+    def __torch_function__(self, function: Any, _: Any, arguments: Any = (), keywords: Any = None) -> Any:
+        name = "" if torch.compiler.is_dynamo_compiling() else getattr(function, "__name__", "")
+        if not name or name in ("__get__", "untyped_storage"):
+            return function(*arguments, **(keywords or {}))
+        operands = arguments[:1] if name in _ONLY_FIRST_COUNTS else (arguments, keywords)
+        takes_type = name.startswith("new_") or name.endswith("_like")
+        sources = self.of((arguments[1:], keywords) if takes_type else operands)
+        if name in _NEED_DATA and sources:
+            self.taken.append(sources)
+            with untraced():
+                return function(torch.ones(arguments[0].shape, dtype=arguments[0].dtype), *arguments[1:])
+        result = function(*arguments, **(keywords or {}))
+        self._note(arguments[0] if name == "__setitem__" else result, sources)
+        return result
+
+
+class Refills:
+    def __init__(self, reach: Reach, caches: Sequence[Place]) -> None:
+        self.unfilled, self._flags, self._holders = list(caches), flags_of(reach, caches), reach.holders
+        self.weights: set[str] = set()
+
+    def _empty(self, empty: Any) -> None:
+        for holder, key in reversed(self.unfilled):  # A list's later entries go first.
+            if empty != 0 or isinstance(holder.items()[key], int | float):
+                holder.put(key, empty)
+        for holder, key in self._flags if empty == 0 else ():
+            flag = holder.items()[key]
+            holder.put(key, not flag if type(flag) is bool else 0)
+
+    @contextlib.contextmanager
+    def watching(self, empty: Any, weights: Mapping[str, Any], arguments: Sequence[Any]) -> Iterator[None]:
+        """Around a call within an export. It shows what it can, even if it fails."""
+        before, sources = [holder.items() for holder in self._holders], _Sources(weights, arguments)
+        try:
+            self._empty(empty)
+            emptied = {holder: holder.items() for holder, _ in self.unfilled}
+            with contextlib.suppress(Exception), sources:
+                yield
+            changes = {holder: holder.changes(items) for holder, items in emptied.items()}
+            if found := [sources.of(changes[holder][key]) for holder, key in self.unfilled if key in changes[holder]]:
+                # What an argument went into is no cache of weights.
+                self.weights.update(*(names for names in found + sources.taken if _INPUT not in names))
+            self.unfilled = [(holder, key) for holder, key in self.unfilled if key not in changes[holder]]
+        finally:
+            for holder, items in zip(self._holders, before):
+                holder.restore(items, is_whole=True)

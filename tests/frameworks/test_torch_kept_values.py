@@ -104,6 +104,8 @@ def test_state_is_refused_whatever_and_wherever_it_is(start, step):
     ("kept = collections.deque([], 9)", "kept.append(1.5); self.mean = np.mean(kept)"),
     ("kept = []", "kept.append(1.5); self.mean = sum(kept[-10:]) / len(kept)"),
     ("kept = {}", "kept[len(kept)] = 'call'"),
+    ("self.s = set()", "self.s.add(len(self.s)); self.size = len(self.s)"),
+    ("self.s = np.zeros(5000)", "self.s[:-1] = self.s[1:]; self.s[-1] += 1; self.mean = self.s.mean()"),
 ])
 def test_a_cache_or_a_note_is_no_state_wherever_it_is(start, step):
     graph = ls.from_torch(model := model_of(start, step), x=X)
@@ -143,6 +145,7 @@ def test_a_weight_behind_a_cache_must_keep_its_value(start, step):
     ("self.size = 0", "self.c = self.k + 1 if self.size < 3 else self.c; self.size = 3; x = x * self.c"),
     ("self.c = {}", "self.c[3] = self.c[3] if 3 in self.c else int(self.k); x = x * self.c[3]"),
     ("kept = []", "kept or kept.append(self.k + 1); x = x * kept[0]"),
+    ("Model.d = functools.cached_property(lambda m: m.k + 1); Model.d.__set_name__(Model, 'd')", "x = x * self.d"),
 ])
 def test_only_the_weight_that_a_cache_of_any_kind_comes_from_is_held(start, step, also):
     start = f"self.k, self.child = nn.Buffer(torch.tensor(2)), nn.Identity(); self.c = self.child.c = None; {start}"

@@ -67,3 +67,8 @@ def test_a_copy_of_a_weight_that_no_call_makes_keeps_the_old_value():
     cached = layer.bias.detach().clone()
     graph = ls.from_torch(lambda x: layer(x) + cached, x=x)
     assert ls.run_local(graph, {"x": x, "layer.bias": x + 5}) == 10
+
+
+@pytest.mark.xfail(reason="a known issue, which depends on the processor", raises=AssertionError, strict=False)
+def test_an_infinity_may_stand_for_nan():
+    check(lambda x: torch.nn.functional.gelu(x), x=torch.full((64,), torch.inf))

@@ -67,6 +67,14 @@ def test_a_model_gives_pytorchs_values(name):
     check(model.eval(), **inputs)
 
 
+@pytest.mark.parametrize("name", ["bert", "gpt2", "llama"])
+def test_no_setting_is_emptied_as_if_it_were_a_cache(name):
+    model, inputs = MODELS[name]()
+    source = ls.from_torch(model.eval(), **inputs)._source
+    caches = source.first_call.state.refills(source.first_program.constants.values()).unfilled
+    assert all(isinstance(holder.items()[key], torch.Tensor) for holder, key in caches)
+
+
 @pytest.mark.parametrize("name, is_static", [("gpt2", False), ("llama", False), ("llama", True), ("mistral", False)])
 def test_a_cache_is_a_nest(name, is_static):
     torch.manual_seed(0)

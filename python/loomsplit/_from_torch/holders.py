@@ -147,6 +147,7 @@ class Reach:
     """One search, from the modules and the callee."""
 
     def __init__(self, callee: Any, modules: Mapping[str, Any]) -> None:
+        self.callee = callee
         self.generators: dict[str, Any] = {}
         self.caches: list[Any] = []
         self.code: set[types.CodeType] = set()

@@ -1,22 +1,25 @@
 """Tells a model's caches, which may be computed from weights, from its tables, which only a constructor writes."""
 
+import collections
 import dis
 import functools
 import gc
 import inspect
 import types
-from collections.abc import Container, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import numpy as np
 import torch
 
-from .holders import Holder, Place, Reach, leaves
-from .variables import owners_in
+from .holders import Place, Reach, leaves
+from .variables import names_in, owners_in
 
 _CONSTRUCTORS = "__init__", "__post_init__", "init_weights", "reset_parameters"
 _ASSIGNING, _FILLING = {"STORE_ATTR", "STORE_DEREF", "STORE_GLOBAL"}, {"append", "extend", "setdefault", "update"}
 _TAKERS = {"array", "asarray", "float", "int", "item", "numpy", "tolist"}
+_SETTING = {"__dict__", "register_buffer", "setattr", "vars"}
+_FUNCTIONS = functools.partial, types.FunctionType, types.MethodType
 
 
 @functools.lru_cache(4096)
@@ -52,20 +55,13 @@ def _is_data(value: Any, kinds: Any) -> bool:
     return any(issubclass(type(x), kinds) and type(x) is not bool for x in leaves(value))
 
 
-def _places(reach: Reach, written: Container[str]) -> Iterator[tuple[Holder, Any, Any]]:
-    for holder in reach.holders:
-        way = filter(None, holder.name.removeprefix(holder.keeper).split("."))
-        is_filled = any(name in written or f"{name}." in written for name in way)
-        yield from ((holder, key, x) for key, x in holder.items().items() if is_filled or key in written)
-
-
 def _written_with(reach: Reach, takers: set[str]) -> set[str]:
     return set[str]().union(*(_written_by(code) for code in methods_in(reach) if not takers.isdisjoint(code.co_names)))
 
 
-def _written(reach: Reach) -> set[str]:
+def _lazy_properties(reach: Reach) -> set[str]:
     members = (item for holder in reach.holders if isinstance(holder.held, type) for item in holder.items().items())
-    return {name for name, member in members if _is_lazy_property(member)}.union(*map(_written_by, methods_in(reach)))
+    return {name for name, member in members if _is_lazy_property(member)}
 
 
 def keepers_of_numbers(reach: Reach) -> set[str]:
@@ -80,8 +76,12 @@ def keepers_of_numbers(reach: Reach) -> set[str]:
 
 def caches_in(reach: Reach) -> Iterator[tuple[Any, str]]:
     """The memory of each, and how the names of the weights that it may be computed from start."""
-    for holder, _, value in _places(reach, _written(reach)):
-        yield from ((storage, holder.keeper and f"{holder.keeper}.") for storage in _storages_among([value]))
+    written = _lazy_properties(reach).union(*map(_written_by, methods_in(reach)))
+    for holder in reach.holders:
+        way = filter(None, holder.name.removeprefix(holder.keeper).split("."))
+        is_filled = any(name in written or f"{name}." in written for name in way)
+        values = (x for key, x in holder.items().items() if is_filled or key in written)
+        yield from ((storage, holder.keeper and f"{holder.keeper}.") for storage in _storages_among(values))
     for cache in reach.caches:
         held = leaves(gc.get_referents(cache))
         keys = [key for x in gc.get_referents(cache) if isinstance(x, dict) for key in x]
@@ -89,25 +89,60 @@ def caches_in(reach: Reach) -> Iterator[tuple[Any, str]]:
             yield from ((storage, "") for storage in _storages_among(held))
 
 
+def _called(reach: Reach) -> set[types.CodeType]:
+    """The methods that a call may run, as far as their names tell."""
+    by_name = collections.defaultdict(set)
+    for method in methods_in(reach):
+        by_name[method.co_name].add(method)
+    for holder in reach.holders:
+        for key, x in holder.items().items():
+            code = getattr(x, "__code__", None) if type(x) in _FUNCTIONS and type(key) is str else None
+            if code and "-packages" not in code.co_filename:  # A library's wrappers would lead to all its methods.
+                by_name[key or holder.name].add(code)
+    hooks = (x for holder in reach.holders if holder.is_a_modules for x in holder.items().values())
+    starts = (getattr(x, "func", x) for x in (reach.callee, *hooks) if type(x) in _FUNCTIONS)
+    found = {x.__code__ for x in starts if hasattr(x, "__code__")} | by_name["forward"] | by_name["__call__"]
+    pending = list(found)
+    while pending:
+        caller = pending.pop()
+        new = {x for name in (*names_in(caller), *caller.co_freevars) for x in by_name[name]} - found
+        found |= new
+        pending += new
+    return found
+
+
+def _assigned_by(code: types.CodeType) -> set[str]:
+    """As `_written_by`, without the texts of code that sets nothing by name."""
+    texts = set() if _SETTING & {*code.co_names} else {x for x in code.co_consts if isinstance(x, str)}
+    stored = {step.argval for step in dis.get_instructions(code) if step.opname in _ASSIGNING}
+    return {*_written_by(code)} - texts | stored
+
+
+def _names_of(place: Place) -> set[Any]:
+    holder, key = place
+    own = holder.name.rpartition(".")[2]
+    return {own} if isinstance(holder.held, types.CellType) else {key, f"{own}."}
+
+
 def possible_caches(reach: Reach, constants: Iterable[Any]) -> list[Place]:
-    """Where a method may have left one of a program's constants, or numbers that it took from a tensor."""
-    held = set(_storages_among(constants))
-    places = [(holder, key) for holder, key, x in _places(reach, _written(reach)) if held & {*_storages_among([x])}]
-    written, kinds = _written_with(reach, _TAKERS), (int, float, np.ndarray, np.generic)
-    places += [
-        (holder, key) for holder in reach.holders if not isinstance(holder.held, list)
-        for key, x in holder.items().items()
-        if (key in written or f"{holder.name.rpartition('.')[2]}." in written) and _is_data(x, kinds)
-    ]
-    return [(holder, key) for holder, key in dict.fromkeys(places) if holder.is_the_models(key)]
+    """Where a call may leave one of a program's constants, or numbers that it takes from a tensor."""
+    held, called, kinds = set(_storages_among(constants)), _called(reach), (int, float, np.ndarray, np.generic)
+    written = _lazy_properties(reach).union(*map(_assigned_by, called))
+    taken = set[str]().union(*(_assigned_by(code) for code in called if _TAKERS & {*code.co_names}))
+    found = []
+    for holder in reach.holders:
+        for key, x in holder.items().items():
+            if (names := _names_of((holder, key))) & written and holder.is_the_models(key):
+                is_taken = names & taken and not holder.is_sequence() and _is_data(x, kinds)
+                found += [(holder, key)] if is_taken or held & {*_storages_among([x])} else []
+    return found
 
 
 def flags_of(reach: Reach, caches: Iterable[Place]) -> list[Place]:
     """The flags and sizes that may decide whether these are filled. A writer of theirs, or its caller, sets them."""
-    names = {name for holder, key in caches for name in (key, f"{holder.name.rpartition('.')[2]}.")}
-    writers = {code.co_name for code in methods_in(reach) if names & _written_by(code)}
-    near = (code for code in methods_in(reach) if writers & {code.co_name, *code.co_names})
-    written = set[str]().union(*map(_written_by, near))
+    names, called = set[Any]().union(*map(_names_of, caches)), _called(reach)
+    writers = {code.co_name for code in called if names & _assigned_by(code)}
+    written = set[str]().union(*(_assigned_by(code) for code in called if writers & {code.co_name, *code.co_names}))
     return [
         (holder, key) for holder in reach.holders for key, x in holder.items().items()
         if key in written and type(x) in (bool, int) and holder.is_the_models(key)

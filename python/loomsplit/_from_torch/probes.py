@@ -12,11 +12,12 @@ from .messages import quiet_answer
 class Unread:
     """In place of a value that a model may only note, compute other notes from, or use to time its messages."""
 
-    def __add__(self, *_: Any) -> "Unread":
+    def __add__(self, *_: Any, **__: Any) -> "Unread":
         return self
 
     __radd__ = __sub__ = __rsub__ = __mul__ = __rmul__ = __truediv__ = __rtruediv__ = __add__
     __floordiv__ = __rfloordiv__ = __mod__ = __pow__ = __rpow__ = __neg__ = __abs__ = __round__ = __getitem__ = __add__
+    max = mean = min = std = sum = __add__
     __iter__ = __array_ufunc__ = None
 
     def __setitem__(self, index: Any, value: Any) -> None:

@@ -2,6 +2,7 @@
 
 import array
 import contextlib
+import dataclasses
 import gc
 import pickle
 import random
@@ -9,7 +10,7 @@ import sys
 import weakref
 import zlib
 from collections.abc import Container, Hashable, Iterable, Iterator, Mapping, Sequence
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 
 import numpy as np
 import torch
@@ -138,7 +139,9 @@ class State:
         for key in filter(holder.is_the_models, keys):
             new, old = changes.get(key), before.get(key, ABSENT)
             has_moved = id(new) in earlier and old is not ABSENT
-            if key not in changes or (_text(new) != _text(old) if _is_plain(new) else has_moved):
+            if key not in changes and type(old) is set and len(old) > cast(tuple[int], contents[key])[0]:
+                self.logs.append(dataclasses.replace(holder, name=_name_of(holder, key), held=old))
+            elif key not in changes or (_text(new) != _text(old) if _is_plain(new) else has_moved):
                 self.notes.append((holder, key))
         for key in (key for key, x in before.items() if is_iterator(x) and holder.is_the_models(key)):
             self.notes.append((holder, key))

@@ -6,13 +6,13 @@ An independent tester (a model) found all three. Each gave a wrong value with no
 
 - **Symptom.** A passed weight was ignored behind a cache that is an integer, a list or a NumPy array, or that a child holds of its parent's weight. So was one that the program also reads.
 - **Cause.** The import guessed a cache's weights from where it lies, and knew only tensors and floats.
-- **Fix.** `refills.py` empties whatever a method may have filled, calls the model on fake tensors, and follows which weights go into the new values. Those must then keep their values. It tries `None`, then removal, then turning the flags and sizes beside the cache. Where Python asks for data, as in `int(t)`, it gets ones.
+- **Fix.** `refills.py` empties whatever a method may have filled, calls the model on fake tensors, and follows which weights go into the new values. Those must then keep their values. It tries `None`, then removal, then turning the flags and sizes beside the cache. An `lru_cache` is bypassed, since clearing it would change the model for good. Where Python asks for data, as in `int(t)`, it gets ones.
 - **Test.** `test_only_the_weight_that_a_cache_of_any_kind_comes_from_is_held` and the next, in `tests/frameworks/test_torch_kept_values.py`.
 - **Cost.** Up to three more calls at the import of a model with a filled cache. A weight behind one can't be passed as an upload, even if it is also read.
 
 Guarding every unread weight would refuse another checkpoint's unused head beside a rotary table, and still miss a weight that is read.
 
-**Still open:** a value that no call fills again, and a read weight behind an `lru_cache`. The first is a constant like any other, which `functional_call` keeps too. Clearing the second would change the model for good. `test_torch_known_issues.py` has the first.
+**Still open:** a value that no call fills again. It is a constant like any other, which `functional_call` keeps too. `test_torch_known_issues.py` has a case.
 
 ## Schedules: `probe_state`
 
@@ -22,7 +22,7 @@ Guarding every unread weight would refuse another checkpoint's unused head besid
 - **Test.** New cases of `test_state_is_refused_whatever_and_wherever_it_is` and the next, in `test_torch_kept_values.py`.
 - **Cost.** Three more exports for a model that reaches an iterator, and one for each round, up to 16.
 
-Making all of a changed list unusable would refuse a count that lies beside a setting. **Still open:** an iterator in a tuple or a default argument, which can't be replaced in place.
+Making all of a changed list unusable would refuse a count that lies beside a setting.
 
 ## Logarithms: `tensorflow_log1p_misses_cast_one`
 

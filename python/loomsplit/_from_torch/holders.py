@@ -19,7 +19,7 @@ from torch.utils import _pytree
 
 from .._nests.caches import is_cache, parts_of
 from .._nests.nest import child_name
-from .probes import Unread
+from .probes import Unread, is_iterator
 from .variables import SEARCHED_DEPTH, names_in, variables_of
 
 ABSENT = object()
@@ -53,13 +53,15 @@ def _users_classes(kind: type) -> list[type]:
 
 
 def _slots_of(value: Any) -> dict[str, Any]:
+    if isinstance(value, types.FunctionType):
+        return {"defaults": vars(types.FunctionType)["__defaults__"]}
     members = (item for base in _users_classes(type(value)) if "__slots__" in vars(base) for item in vars(base).items())
     return {name: slot for name, slot in members if inspect.ismemberdescriptor(slot)}
 
 
 @dataclasses.dataclass(eq=False)
 class Holder:
-    """A container, a closure's cell, a class, or an object's slots."""
+    """A container, a closure's cell, a class, an object's slots, or a function's defaults."""
 
     name: str
     held: Any
@@ -215,5 +217,8 @@ class Reach:
         for key, cell in zip(function.__code__.co_freevars, function.__closure__ or ()):
             self._add(step._replace(name=key), cell)
         defaults = dict[Any, Any](enumerate(function.__defaults__ or ())) | (function.__kwdefaults__ or {})
+        if is_iterator(tuple(defaults.values())):
+            for held in function, function.__kwdefaults__ or {}:
+                self._add(step, held)
         own = defaults | self._add(step, vars(function)).items()
         return {f"{function.__name__}.{key}": x for key, x in own.items()} | parts

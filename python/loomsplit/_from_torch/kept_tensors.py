@@ -138,6 +138,21 @@ def possible_caches(reach: Reach, constants: Iterable[Any]) -> list[Place]:
     return found
 
 
+def memoized(reach: Reach, constants: Iterable[Any]) -> list[Place]:
+    """The `lru_cache`s that hold one of a program's constants, or may hold numbers that were taken from a tensor."""
+    held = set(_storages_among(constants))
+
+    def is_filled(cache: Any) -> bool:
+        code = getattr(cache.__wrapped__, "__code__", None)
+        takes = code and _TAKERS & {*code.co_names} and "-packages" not in code.co_filename
+        holds = held & {*_storages_among(leaves(gc.get_referents(cache)))}
+        return bool(cache.cache_info().currsize and (takes or holds))
+
+    filled = {id(cache) for cache in reach.caches if is_filled(cache)}
+    places = ((holder, key, x) for holder in reach.holders for key, x in holder.items().items()) if filled else ()
+    return [(holder, key) for holder, key, x in places if id(x) in filled and holder.is_the_models(key)]
+
+
 def flags_of(reach: Reach, caches: Iterable[Place]) -> list[Place]:
     """The flags and sizes that may decide whether these are filled. A writer of theirs, or its caller, sets them."""
     names, called = set[Any]().union(*map(_names_of, caches)), _called(reach)

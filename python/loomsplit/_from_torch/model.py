@@ -113,7 +113,7 @@ class _Model:
             return set()
         refills = self.first_call.state.refills(self.first_program.constants.values())
         for empty in EMPTY_VALUES:
-            if refills.unfilled:
+            if not refills.is_done():
                 with as_invalid("PyTorch can't export it", Exception):
                     self.call_with(self.examples).refill(refills, empty)
         return refills.weights

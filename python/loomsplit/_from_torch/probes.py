@@ -48,7 +48,9 @@ class _UnreadIterator(Unread):
 
 
 def is_iterator(value: Any) -> bool:
-    """Or a function that advances one. Nothing shows whether a call has done so. A class of the user's own shows it."""
+    """Or a tuple with one, or a function that advances one. Only one of the user's own class shows that it has."""
+    if type(value) is tuple:
+        return any(map(is_iterator, value))
     if type(value) is functools.partial:
         return value.func is next
     if issubclass(type(value), types.MethodWrapperType):
@@ -56,5 +58,7 @@ def is_iterator(value: Any) -> bool:
     return hasattr(type(value), "__next__") and type(value).__module__ in ("builtins", "itertools")
 
 
-def unread(value: Any) -> Unread:
+def unread(value: Any) -> Any:
+    if type(value) is tuple and is_iterator(value):
+        return tuple(unread(x) if is_iterator(x) else x for x in value)
     return _UnreadIterator(value) if is_iterator(value) else Unread()

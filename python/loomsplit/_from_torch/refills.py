@@ -4,7 +4,7 @@ See journal/bugs/imports_miss_more_spellings.md.
 """
 
 import contextlib
-from collections.abc import Hashable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
 from typing import Any
 
 import torch
@@ -62,12 +62,27 @@ class _Sources(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
         return result
 
 
+def _bypassed(cache: Any, results: list[Any]) -> Callable[..., Any]:
+    def compute(*arguments: Any, **keywords: Any) -> Any:
+        results.append(result := cache.__wrapped__(*arguments, **keywords))
+        return result
+
+    return compute
+
+
 class Refills:
-    def __init__(self, reach: Reach, caches: Sequence[Place]) -> None:
+    def __init__(self, reach: Reach, caches: Sequence[Place], memoized: Sequence[Place]) -> None:
+        self._memoized = memoized
         self.unfilled, self._flags, self._holders = list(caches), flags_of(reach, caches), reach.holders
         self.weights: set[str] = set()
 
-    def _empty(self, empty: Any) -> None:
+    def is_done(self) -> bool:
+        return not (self.unfilled or self._memoized)
+
+    def _empty(self, empty: Any, results: list[Any]) -> None:
+        for holder, key in self._memoized:
+            holder.put(key, _bypassed(holder.items()[key], results))
+        self._memoized = ()
         for holder, key in reversed(self.unfilled):  # A list's later entries go first.
             if empty != 0 or isinstance(holder.items()[key], int | float):
                 holder.put(key, empty)
@@ -80,12 +95,14 @@ class Refills:
         """Around a call within an export. It shows what it can, even if it fails."""
         before, sources = [holder.items() for holder in self._holders], _Sources(weights, arguments)
         try:
-            self._empty(empty)
+            results: list[Any] = []
+            self._empty(empty, results)
             emptied = {holder: holder.items() for holder, _ in self.unfilled}
             with contextlib.suppress(Exception), sources:
                 yield
             changes = {holder: holder.changes(items) for holder, items in emptied.items()}
-            if found := [sources.of(changes[holder][key]) for holder, key in self.unfilled if key in changes[holder]]:
+            results += [changes[holder][key] for holder, key in self.unfilled if key in changes[holder]]
+            if found := list(map(sources.of, results)):
                 # What an argument went into is no cache of weights.
                 self.weights.update(*(names for names in found + sources.taken if _INPUT not in names))
             self.unfilled = [(holder, key) for holder, key in self.unfilled if key not in changes[holder]]

@@ -9,7 +9,7 @@ import random
 import sys
 import weakref
 import zlib
-from collections.abc import Container, Hashable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Container, Hashable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple, cast
 
 import numpy as np
@@ -18,7 +18,7 @@ import torch
 from .._nests.nest import child_name
 from .disguises import disguised
 from .holders import ABSENT, Holder, Place, Reach, has_fakes, has_unread, leaves
-from .kept_tensors import caches_in, keepers_of_numbers, possible_caches
+from .kept_tensors import caches_in, keepers_of_numbers, memoized, possible_caches
 from .lengths import Turns, guessed_ages
 from .probes import Unread, is_iterator, unread
 from .python_numbers import watching_lengths
@@ -86,11 +86,11 @@ class State:
         states = {"numpy.random": np.random.get_state(legacy=False), "random": random.getstate(), **self._generators}
         return {name: pickle.dumps(state) for name, state in states.items()}
 
-    def refills(self, constants: Iterable[Any]) -> Refills:
+    def refills(self, constants: Collection[Any]) -> Refills:
         """For the caches that the export found filled, and left so."""
         reach = Reach(*self._roots)
         caches = [place for place in possible_caches(reach, constants) if _name_of(*place) not in self.changed]
-        return Refills(reach, caches)
+        return Refills(reach, caches, memoized(reach, constants))
 
     @contextlib.contextmanager
     def restored(self) -> Iterator[None]:

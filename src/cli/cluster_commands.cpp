@@ -300,6 +300,7 @@ void add_role(CLI::App& app) {
   process.add_option("note", arguments->started_note);
   process.add_option("--supervisor", arguments->supervisor);
   process.add_flag("--temporary", arguments->is_temporary);
+  process.add_flag("--local", arguments->is_local);
   process.callback([arguments] { launch::run_role(*arguments); });
 }
 

@@ -36,6 +36,9 @@ struct Policy {
   Duration durable_within = std::chrono::minutes(10);
   /// Workers that store their parts of one checkpoint at once. It is no setting, but follows from the store's size.
   uint32_t store_writers = UINT32_MAX;
+  /// Whether a stopping coordinator, storage node or voter has runs take checkpoints first. It is no setting: a local
+  /// cluster has stopped its workers for that.
+  bool leavers_await_fresh_checkpoints = true;
   Duration time_limit = std::chrono::hours(24);
   /// A run fails once this many attempts have failed with no new checkpoint.
   uint32_t max_fruitless_attempts = 30;

@@ -127,7 +127,7 @@ void tune_compilers_allocator() {
 }
 
 /// Returns whether the scheduler's leave was sought, as that of another build's can't be.
-bool coordinate(const Config& config) {
+bool coordinate(const Config& config, bool is_local) {
   limit_arenas();
   tune_compilers_allocator();
   const CoordinatorRef* self = config.own_coordinator();
@@ -157,6 +157,8 @@ bool coordinate(const Config& config) {
     registrar.report(health);
     return health;
   };
+  coordinator::Policy policy = make_policy(config.settings);
+  policy.leavers_await_fresh_checkpoints = !is_local;
   coordinator::Coordinator coordinator(
       {.name = self->name,
        .credentials = config.member_credentials(),
@@ -165,7 +167,7 @@ bool coordinate(const Config& config) {
        .advertised_host = self->host,
        .etcd = etcd,
        .storage_nodes = config.storage_nodes(),
-       .policy = make_policy(config.settings),
+       .policy = policy,
        .coordinators_health = coordinators_health,
        .check_store = [&](size_t node) { registrar.check(node); },
        .has_site = !config.site_store.location.empty(),
@@ -187,8 +189,8 @@ bool coordinate(const Config& config) {
 }
 
 /// The farewell comes after its last write.
-void run_coordinator(const Config& config) {
-  if (coordinate(config)) bid_stores_farewell(config);
+void run_coordinator(const Config& config, bool is_local) {
+  if (coordinate(config, is_local)) bid_stores_farewell(config);
 }
 
 std::string worker_host(const Config& config) {
@@ -242,7 +244,7 @@ void run_worker(const Config& config, uint32_t index, uint64_t supervisor) {
 }  // namespace
 
 void run_role(const RoleArguments& arguments) {
-  const auto& [role, config_file, index, started_note, supervisor, is_temporary] = arguments;
+  const auto& [role, config_file, index, started_note, supervisor, is_temporary, is_local] = arguments;
   const sigset_t signals = termination();
   sigprocmask(SIG_BLOCK, &signals, nullptr);
   const StandardFloatEnvironment environment;
@@ -254,7 +256,7 @@ void run_role(const RoleArguments& arguments) {
   Config config = read_config(config_file);
   config.started_note = started_note;
   config.is_temporary = is_temporary;
-  if (role == "coordinator") return run_coordinator(config);
+  if (role == "coordinator") return run_coordinator(config, is_local);
   if (role == "store") return run_store(config);
   require(role == "worker", "there is no process called {}", role);
   run_worker(config, index, supervisor);

@@ -16,6 +16,7 @@ struct RoleArguments {
   std::filesystem::path started_note;
   uint64_t supervisor = 0;  ///< See `protocol::Hello`.
   bool is_temporary = false;
+  bool is_local = false;  ///< Its supervisor has all the workers, and stops them first.
 };
 
 /// Works as a "coordinator", "store" or "worker" until SIGTERM. A worker has an `index`, and its machine's

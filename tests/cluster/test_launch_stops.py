@@ -271,6 +271,26 @@ def test_roles_may_stop_in_any_order(tmp_path, order, in_an_election):
         assert job.state("churn").iteration >= latest
 
 
+@pytest.mark.parametrize("first", ["coordinators", "storage", "voter"])
+def test_work_before_a_stop_is_kept_though_the_workers_stop_later(tmp_path, first):
+    """One coordinator has crashed, so the first role to go takes the majority or the store with it."""
+    with machines(tmp_path, 3, workers=2, storage=2, voter=1) as everyone:
+        start(*everyone)
+        for machine in everyone[:3]:
+            eventually(lambda: machine.health()["workers"] == 4 and not machine.health().get("warnings"))
+        crashing, *others = sorted(everyone[:3], key=lambda machine: eventually(machine.health)["elected"])
+        job = login(tmp_path, others).submit(ls.trace(churn, seed=0.1), {"seed": 0.1}, checkpoint_every=1000)
+        reached = eventually(lambda: job.status().get("loops", {}).get("churn", {}).get("iteration", 0))
+        crashing.kill()
+        roles = {"coordinators": others, "workers": everyone[3:5], "storage": everyone[5:7], "voter": everyone[7:]}
+        for group in roles.pop(first), roles.pop("workers"), *roles.values():
+            tell_to_stop(*group)
+            await_ends(*group)
+        start(*everyone[:3], *everyone[5:])
+        eventually(others[0].health)
+        assert job.state("churn").iteration >= reached
+
+
 def test_workers_that_stop_in_an_election_store_a_cancelled_runs_checkpoint(tmp_path):
     with machines(tmp_path, 3, workers=3) as everyone:
         coordinators, (crashing, *others) = everyone[:3], everyone[3:]

@@ -88,6 +88,8 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
 
   /// Has every loop take a checkpoint as soon as it can.
   void want_checkpoints();
+  /// The same, unless one is on its way, or the last wish is too recent.
+  void wish_for_fresh_one(Duration until_next);
   /// Halts the attempt at its last checkpoint, and sends that on its way to this level.
   void pause(Level level);
   /// Whether the state of the pause is at that level. Nothing while it may yet get there.
@@ -221,7 +223,6 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   void abandon_slow_partners();
   std::optional<Duration> overdue_at(Duration age) const;
   std::optional<Duration> overdue() const { return overdue_at(durable_age()); }
-  void wish_for_fresh_one(Duration until_next);
   void renew_durable();
   bool has_earned_promotion();
   bool hasten(const Wait& wait);

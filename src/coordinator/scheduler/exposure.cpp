@@ -126,6 +126,17 @@ Duration longest_unstored(const RunDetail& detail, Duration age, const UnderWay&
   return age - all_saved_until(spans_of(detail, Least::durable), age, under_way);
 }
 
+bool is_saved_since(const RunDetail& detail, Duration age, const UnderWay& under_way) {
+  Spans fresh = spans_of(detail, Least::quick);
+  std::erase_if(fresh, [&, names = listed(detail, Least::quick)](const auto& entry) {
+    return entry.second.to < age || !lead_to(names, entry.first);
+  });
+  const auto is_saved = [&](const auto& loop) {
+    return !under_way.goes_on(loop.first) || last_saved(fresh, *under_way.plan, loop.first) >= age;
+  };
+  return under_way.since.empty() ? !fresh.empty() : std::ranges::all_of(under_way.since, is_saved);
+}
+
 Duration redone_after(const RunDetail& detail, const CheckpointLedger::Gathered& next) {
   Spans spans = spans_of(detail, Least::taken);
   spans[next.name] = next.span;

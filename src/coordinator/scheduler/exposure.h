@@ -38,6 +38,9 @@ double skipped_seconds(const RunDetail& detail);
 WorkAtRisk work_at_risk(const RunDetail& detail, Duration age, const Weakened& weakened, const UnderWay& under_way);
 /// The longest that a loop under way has gone without a durable checkpoint.
 Duration longest_unstored(const RunDetail& detail, Duration age, const UnderWay& under_way);
+/// Whether the loops that go on, or any if none is known to, have counting checkpoints from after that age, which a
+/// restart reaches directly.
+bool is_saved_since(const RunDetail& detail, Duration age, const UnderWay& under_way);
 /// If all that have been taken came to count, with this one.
 Duration redone_after(const RunDetail& detail, const CheckpointLedger::Gathered& next);
 /// Whether a restart reaches this checkpoint without repeating an iteration of a loop around it.

@@ -132,7 +132,10 @@ class Run {
   bool awaits_holders() const;
   /// See `CheckpointKeeper::is_worth_waiting_for`.
   bool holds_up_leaver(const protocol::CopyId& id, Instant since);
-  /// The same for a worker, for whom other workers may stand in.
+  /// Has it save the work that it had done by then, and tells whether to wait for that. `deadline` is the asker's to
+  /// keep, and empty at first.
+  bool saves_work_until(Instant since, std::optional<Instant>& deadline);
+  /// As `holds_up_leaver`, for a worker, for whom other workers may stand in.
   bool holds_up_worker(const protocol::CopyId& id, Instant since);
   bool cannot_store_checkpoint() const { return detail_ && checkpoints_->is_in_trouble(); }
   bool outruns_store() const { return detail_ && checkpoints_->outruns_store(); }

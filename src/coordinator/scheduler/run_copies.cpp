@@ -10,6 +10,11 @@ constexpr Duration kPatienceForRoom = std::chrono::seconds(30);
 constexpr Duration kTriesForAFailedRun = std::chrono::seconds(10);
 /// Or else the run stays, and its checkpoints are stored after all.
 constexpr Duration kDeletionRepeatedWithin = std::chrono::seconds(30);
+/// A coordinator, storage node or voter that stops waits for so long, and so many iterations more.
+constexpr Duration kPatienceForAFreshOne = std::chrono::seconds(10);
+constexpr int kIterationsToAFreshOne = 3;
+/// A loop that is entered after a wish for checkpoints needs another.
+constexpr Duration kBetweenWishes = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -130,6 +135,27 @@ bool Run::holds_up_leaver(const protocol::CopyId& id, Instant since) {
   if (!detail_) return has_new_copies_ && context_.now() - since < wait.patience;
   return checkpoints_->is_worth_waiting_for(id, wait) ||
          (has_ended(record().state) && unstored() != Unstored::nothing) || awaits_holders();
+}
+
+bool Run::saves_work_until(Instant since, std::optional<Instant>& deadline) {
+  const Instant now = context_.now();
+  if (may_heed_notice(now - since)) return true;
+  if (deadline && in<phase::Storing>()) return now < *deadline;
+  if (!heeds_notice()) return false;
+  if (in<phase::Stopping>() && in<phase::Working>()->has_notice) return true;
+  if (!attempt().age()) return attempt().was_adopted() && now - since < protocol::kSilenceTimeout;
+  const Duration age_then = *attempt().age() - (now - since);
+  const UnderWay under_way = attempt().loops_under_way();
+  // It has only just begun, or is between loops, where it can take no checkpoint.
+  if (under_way.since.empty() && !deadline && (age_then < kShortestStint || attempt().reading().all_iterations > 0))
+    return false;
+  if (age_then < Duration{} || is_saved_since(detail_->get(), age_then - protocol::kHeartbeatPeriod, under_way))
+    return false;
+  if (!deadline)
+    deadline = now + kPatienceForAFreshOne + kIterationsToAFreshOne * in<phase::Working>()->stint->iteration();
+  if (now >= *deadline) return false;
+  checkpoints_->wish_for_fresh_one(kBetweenWishes);
+  return true;
 }
 
 bool Run::holds_up_worker(const protocol::CopyId& id, Instant since) {

@@ -263,11 +263,20 @@ bool Scheduler::still_needs(Worker& worker) {
   return true;
 }
 
+bool Scheduler::awaits_fresh_checkpoints(Leaver& leaver) {
+  if (!context_.policy.leavers_await_fresh_checkpoints) return false;
+  bool awaits = false;
+  for (const auto& [id, run] : runs_) awaits |= run->saves_work_until(leaver.since, leaver.deadlines[id]);
+  return awaits;
+}
+
 /// The other machines may be stopping too, and workers can store nothing once the coordinators have gone.
 bool Scheduler::stores_before_leaving(uint64_t leaver) {
-  auto& [since, awaited, is_listed] = leavers_.try_emplace(leaver, Leaver{context_.now()}).first->second;
+  Leaver& known = leavers_.try_emplace(leaver, Leaver{context_.now()}).first->second;
+  auto& [since, awaited, is_listed, deadlines] = known;
   if (!is_listed) {
-    is_listed = !awaits_holders() && !may_hear_of_other_runs();
+    is_listed = !awaits_fresh_checkpoints(known) && !awaits_holders() && !may_hear_of_other_runs();
+    if (is_listed) deadlines.clear();
     for (const auto& [name, worker] : context_.pool.all()) {
       for (const auto& [id, copy] : worker.copies) awaited.insert({id.attempt, id.name});
     }

@@ -44,8 +44,9 @@ class Scheduler {
   /// What a coordinator or storage node that is stopping waits for.
   struct Leaver {
     Instant since;
-    std::set<protocol::CopyId> awaited;  ///< Without their ranks.
-    bool is_listed = false;              ///< No more will be added.
+    std::set<protocol::CopyId> awaited;                 ///< Without their ranks.
+    bool is_listed = false;                             ///< No more will be added.
+    std::map<RunId, std::optional<Instant>> deadlines;  ///< For fresh checkpoints.
   };
 
   void join(ChannelId channel, protocol::Hello hello);
@@ -55,6 +56,7 @@ class Scheduler {
   void hear(Worker& worker, const protocol::WorkerHeartbeat& heartbeat);
   void hear(Worker& worker, const protocol::CopyHeld& held);
   bool still_needs(Worker& worker);
+  bool awaits_fresh_checkpoints(Leaver& leaver);
   bool stores_before_leaving(uint64_t leaver);
   bool is_storing() const;
   /// Whether a coordinator, storage node or voter that is stopping must stay.

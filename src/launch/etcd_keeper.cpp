@@ -68,6 +68,14 @@ bool is_unborn(const Config& config, const MemberState& self) {
   return self.mark_of(self.name) == 0 && LogReader(etcd_log_folder(config)).catch_up().end.index == 0;
 }
 
+/// Whether one of `members` has all that this log ends with, so that nothing is lost with it.
+bool is_only_behind(const Config& config, const std::vector<CoordinatorRef>& members) try {
+  const std::optional<LogStretch> end = last_entries(etcd_log_folder(config));
+  return end && std::ranges::any_of(members, [&](const auto& one) { return confirms_entries(config, one, *end); });
+} catch (const std::exception&) {
+  return false;
+}
+
 /// Once all members have a newer series, etcd raises the cluster's version, and an older one can't join.
 void check_may_join(const EtcdRelease& own, std::span<const MemberState> members) {
   const auto is_newer = [&](const MemberState& member) {
@@ -254,7 +262,8 @@ void EtcdKeeper::rejoin(std::span<const MemberState> peers) {
   const std::vector<MemberState> members = current_members(witness_.state(), peers);
   const MemberState& member = members.at(0);
   check_may_join(program_.release, members);
-  differs_ = differs_ || (may_be_contradicted_ && !has_agreed_ && !witness_.state().old);
+  differs_ = differs_ ||
+             (may_be_contradicted_ && !has_agreed_ && !witness_.state().old && !is_only_behind(config_, others(peers)));
   witness_.update([](MemberState& self) { self.old = true; });
   const std::string own_url = etcd_peer_url(*config_.own_voter());
   state::Membership membership(keeper_options(config_, others(peers)));

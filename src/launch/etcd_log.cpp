@@ -120,7 +120,8 @@ struct Change {
 struct Replay {
   LogPosition last;
   uint64_t term = 0, vote = 0, commit = 0;
-  std::map<uint64_t, Change> changes;  ///< By index.
+  std::map<uint64_t, Change> changes;                ///< By index.
+  std::optional<std::map<uint64_t, uint32_t>> sums;  ///< Of the entries, by index, if they are wanted.
   uint32_t crc = 0;
   fs::path file;
   size_t end = 0;  ///< Of the whole records in that file.
@@ -159,14 +160,21 @@ struct Replay {
     } else if (type == snapshot_record) {
       // One from a later leader voids the entries that were here.
       const uint64_t index = take_field(data, first);
-      last = std::max(last, LogPosition{take_field(data, second), index});
+      const LogPosition position{take_field(data, second), index};
+      if (sums && position > last) sums->clear();
+      last = std::max(last, position);
     }
     return true;
   }
 
   void take_entry(ByteView entry) {
+    const ByteView whole = entry;
     const uint64_t type = take_field(entry, first);
     last = {take_field(entry, second), take_field(entry, third)};
+    if (sums) {
+      sums->erase(sums->lower_bound(last.index), sums->end());
+      sums->emplace(last.index, crc32(0, reinterpret_cast<const Bytef*>(whole.data()), whole.size()));
+    }
     changes.erase(changes.lower_bound(last.index), changes.end());
     if (type != kChangeOfMembers) return;
     ByteView change = take_bytes(entry, fourth_as_bytes);
@@ -213,15 +221,26 @@ uint64_t first_index_in(const std::string& name) { return std::strtoull(&name[na
 
 /// Nothing if etcd would refuse it. Only the last file's verdict counts: etcd may not need the others, and each begins
 /// with the state and the CRC.
-std::optional<Replay> whole_log(const fs::path& folder, size_t newest_files) {
+std::optional<Replay> whole_log(const fs::path& folder, size_t newest_files, Replay log = {}) {
   const auto names = files_in(folder);
   require(!names.empty(), "can't list etcd's log in {}", folder.string());
-  Replay log;
   bool is_whole = false;
   for (const std::string& name : names | std::views::take(std::min(newest_files, names.size())) | std::views::reverse) {
     is_whole = log.read(folder / name);
   }
   return is_whole && log.end != 0 ? std::optional(log) : std::nullopt;
+}
+
+/// Nothing if it lacks one of those entries.
+std::optional<uint32_t> sum_of(const Replay& log, uint64_t first_index, uint64_t last_index) {
+  uint32_t crc = 0;
+  for (uint64_t index = first_index; index <= last_index; ++index) {
+    const auto sum = log.sums->find(index);
+    if (sum == log.sums->end()) return std::nullopt;
+    const uint32_t word = htole32(sum->second);
+    crc = crc32(crc, reinterpret_cast<const Bytef*>(&word), sizeof word);
+  }
+  return crc;
 }
 
 /// Carries `crc` on.
@@ -295,6 +314,29 @@ LogSummary LogReader::catch_up() {
   }
   if (members.index < log.first_index) members.voters.clear();
   return {log.last, log.term, members.voters, log.file.filename(), log.end, log.crc};
+}
+
+std::optional<LogStretch> last_entries(const fs::path& folder) {
+  // A member that has differed for longer than this has been audited since.
+  constexpr uint64_t kMostEntries = 10'000;
+  const std::optional<Replay> log = whole_log(folder, /*newest_files=*/2, {.sums{std::in_place}});
+  if (!log || log->sums->empty()) return std::nullopt;
+  const uint64_t last = log->last.index;
+  const uint64_t begin = std::max(log->sums->begin()->first, last - std::min(last, kMostEntries));
+  const std::optional<uint32_t> crc = sum_of(*log, begin, last);
+  return crc ? std::optional(LogStretch{begin, last, *crc}) : std::nullopt;
+}
+
+bool has_committed(const fs::path& folder, const LogStretch& stretch) {
+  std::vector<std::string> needed;
+  for (const std::string& name : files_in(folder)) {
+    needed.push_back(name);
+    if (first_index_in(name) <= stretch.first) break;
+  }
+  Replay log{.sums{std::in_place}};
+  for (const std::string& name : std::views::reverse(needed)) log.read(folder / name);
+  return stretch.first <= stretch.last && stretch.last <= log.commit &&
+         sum_of(log, stretch.first, stretch.last) == stretch.crc;
 }
 
 void rewrite_log(const fs::path& folder) {

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -39,6 +40,20 @@ class LogReader {
   const std::filesystem::path folder_;
   std::unique_ptr<Progress> progress_;
 };
+
+/// Entries in a row, with a checksum of their terms and contents.
+struct LogStretch {
+  uint64_t first = 0, last = 0;
+  uint32_t crc = 0;
+
+  void serialize(auto& archive) { archive(first, last, crc); }
+};
+
+/// The end of the log, or nothing if it is damaged or has no entries. etcd must be stopped.
+std::optional<LogStretch> last_entries(const std::filesystem::path& folder);
+/// Whether the log still has those very entries, and knows them to be committed. Terms alone don't tell: disks that
+/// were rolled back can have used one twice.
+bool has_committed(const std::filesystem::path& folder, const LogStretch& stretch);
 
 /// After a failed sync, the system's cache keeps pages that the disk never got, and etcd would append to those. So
 /// before it starts, this writes the newest file's records again, in place and durably.

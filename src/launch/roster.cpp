@@ -47,11 +47,14 @@ bool is_foreign(const Roster& roster, const std::string& node, const store::Stan
   return !(has_place && place->second.recovered && (place->second.unseen || standing.is_accepted));
 }
 
-/// The stores that bear the provisional id are renamed in their turn.
+/// The stores that have been given the provisional id are renamed in their turn. The others must bear this one.
 void take_back_id(Roster& roster, const store::Label& label) {
   roster.cluster = label.cluster;
   roster.is_provisional = false;
-  for (auto& [node, place] : roster.places) place.recovered = place.unseen = true;
+  for (auto& [node, place] : roster.places) {
+    place.recovered = true;
+    place.unseen = !place.unseen;
+  }
 }
 
 /// A disk may have come from another node.

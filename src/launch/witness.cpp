@@ -27,6 +27,7 @@ constexpr std::chrono::seconds kCallsComeWithin{4};
 /// Less than passes between the news of a recovery and its first answer.
 constexpr std::chrono::milliseconds kPermissionHoldsFor{200};
 constexpr std::string_view kOnlyAsking = "?";
+constexpr std::string_view kAboutEntries = "#";  // A `LogStretch` follows.
 const net::ChannelLimits kLimits{.max_message_bytes = 64 << 10, .max_queued_bytes = 1 << 20};
 
 fs::path state_file(const Config& config) { return config.data / "etcd" / "standing.json"; }
@@ -146,6 +147,10 @@ Witness::Witness(const Config& config)
                                       .limits = kLimits};
   server_.emplace(options, [this](ByteView request) {
     if (request.empty()) return codec::encode(coordinators_health());
+    if (request.starts_with(kAboutEntries)) {
+      const auto stretch = codec::decode<LogStretch>(request.substr(kAboutEntries.size()));
+      return codec::encode(has_committed(etcd_log_folder(config_), stretch));
+    }
     if (request != kOnlyAsking) {
       const MemberState caller = hear(request);
       const std::lock_guard lock(mutex_);
@@ -525,6 +530,16 @@ std::vector<MemberState> ask_other_voters(const Config& config) {
   });
   std::erase_if(answers, [](const MemberState& answer) { return answer.name.empty(); });
   return answers;
+}
+
+bool confirms_entries(const Config& config, const CoordinatorRef& voter, const LogStretch& stretch) {
+  try {
+    net::RpcClient keeper(voter.at(&Ports::keeper), config.member_credentials().among_coordinators(), kLimits);
+    return codec::decode<bool>(keeper.call(Bytes(kAboutEntries) + codec::encode(stretch), kCommandsPatience));
+  } catch (const Error& error) {
+    spdlog::debug("{}: {}", voter.name, error.what());
+    return false;
+  }
 }
 
 std::string disk_of(const Config& config) { return load(config, read_saved(config)).disk; }

@@ -108,6 +108,9 @@ FourthVoter ask_for_voter(const Config& config);
 /// For a coordinator that is stopped: the states of those that answer. They are told nothing.
 std::vector<MemberState> ask_other_voters(const Config& config);
 
+/// Whether that voter says that it `has_committed` them. Release 0.4.0 doesn't know the question.
+bool confirms_entries(const Config& config, const CoordinatorRef& voter, const LogStretch& stretch);
+
 /// See `MemberState::disk`.
 std::string disk_of(const Config& config);
 

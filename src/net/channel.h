@@ -59,6 +59,8 @@ class Channel {
   virtual Instant last_moved() const = 0;
   virtual Traffic traffic() const = 0;
   virtual const Address& peer() const = 0;
+  /// Whether the name that it called has since passed to another machine. It may block, as `moves_of` does.
+  virtual bool has_lost_its_name() const = 0;
   /// Once it is open. Without TLS, all members are one user's processes on one machine, and count as coordinators.
   virtual bool peer_is_coordinator() const = 0;
   /// Once it is open. Without TLS, it has no name.

@@ -49,12 +49,23 @@ void Connection::start_connector() {
     std::thread([this, self = shared_from_this()] {
       try {
         const Endpoint endpoint = resolve(peer_, limits_.handshake_timeout);
+        {
+          const std::lock_guard lock(mutex_);
+          looked_up_ = endpoint;
+        }
         loop::post([this, self, endpoint] { guarded([&] { attach(start_connecting(endpoint)); }); });
       } catch (const std::exception& error) {
         close_soon(Error(ErrorKind::unavailable, error.what()));
       }
     }).detach();
   });
+}
+
+bool Connection::has_lost_its_name() const {
+  std::unique_lock lock(mutex_);
+  const std::optional<Endpoint> endpoint = looked_up_;
+  lock.unlock();
+  return endpoint && leads_elsewhere(peer_, *endpoint);
 }
 
 void Connection::start_acceptor(Descriptor socket) {

@@ -31,6 +31,7 @@ class Connection final : public Channel, public std::enable_shared_from_this<Con
   Instant last_moved() const override { return last_moved_; }
   Traffic traffic() const override;
   const Address& peer() const override { return peer_; }
+  bool has_lost_its_name() const override;
   bool peer_is_coordinator() const override { return peer_is_coordinator_; }
   const Holder& peer_holder() const override { return peer_holder_; }
 
@@ -64,6 +65,7 @@ class Connection final : public Channel, public std::enable_shared_from_this<Con
   std::atomic<size_t> queued_bytes_ = 0;
   std::atomic<Instant> last_moved_{};
   mutable std::mutex mutex_;
+  std::optional<Endpoint> looked_up_;
   int socket_ = -1;  ///< That of `stream_`, while there is one.
   SendQueue sent_;   ///< Given to `send`, and not yet seen by the loop.
 

@@ -63,6 +63,10 @@ Endpoint with_port(Endpoint endpoint, uint16_t port) {
   return endpoint;
 }
 
+bool is_same(const Endpoint& one, const Endpoint& other) {
+  return one.size == other.size && std::memcmp(raw(one), raw(other), one.size) == 0;
+}
+
 /// The latest answer for each name, however late it came. Thread-safe.
 class KnownHosts {
  public:
@@ -80,9 +84,6 @@ class KnownHosts {
     const std::lock_guard lock(mutex_);
     if (code != 0) return code;
     Host& known = hosts_[host];
-    const auto is_same = [](const Endpoint& one, const Endpoint& other) {
-      return one.size == other.size && std::memcmp(raw(one), raw(other), one.size) == 0;
-    };
     const bool stays = std::ranges::find_first_of(found, known.endpoints, is_same) != found.end();
     known.moves += !known.endpoints.empty() && !stays;
     known.endpoints = std::move(found);
@@ -93,6 +94,13 @@ class KnownHosts {
     const std::lock_guard lock(mutex_);
     const std::vector<Endpoint>& known = hosts_[host].endpoints;
     return known.empty() ? std::nullopt : std::optional(known[turn % known.size()]);
+  }
+
+  bool has(const Address& address, const Endpoint& endpoint) {
+    const std::lock_guard lock(mutex_);
+    return std::ranges::any_of(hosts_[address.host].endpoints, [&](const Endpoint& known) {
+      return is_same(with_port(known, address.port), endpoint);
+    });
   }
 
   /// Nothing if it is time to look again.
@@ -169,6 +177,10 @@ uint64_t moves_of(const Address& address) {
   if (known.find(address.host, 0)) resolve(address, 2 * kWaitForNews);
   const Duration rest = std::max<Duration>(std::chrono::seconds(1), 20 * std::min(Clock::now() - start, kWaitForNews));
   return known.trust_moves_until(address.host, start + rest);
+}
+
+bool leads_elsewhere(const Address& address, const Endpoint& earlier) {
+  return moves_of(address) > 0 && !KnownHosts::get().has(address, earlier);
 }
 
 Listener listen_on(const Address& address) {

@@ -34,6 +34,8 @@ std::optional<Endpoint> resolve_at_once(const Address& address);
 /// How often this process has seen the host's name pass to other addresses. A connection from before that may lead to a
 /// machine that has been replaced. It looks the name up at most once a second, and seldom while that is slow.
 uint64_t moves_of(const Address& address);
+/// Whether the name no longer has an endpoint that `resolve` once gave. It looks the name up as `moves_of` does.
+bool leads_elsewhere(const Address& address, const Endpoint& earlier);
 
 struct Listener {
   Descriptor socket;

@@ -3,6 +3,7 @@
 //   compute      runs executors, and moves their packets
 //   long block   one for each attempt that is in a long block
 //   link         finds the scheduler, sends heartbeats, and watches the compute thread
+//   name         leaves a cluster's only coordinator once its name has passed to another machine
 //   orders       starts and ends attempts, in the scheduler's order
 //   background   loads and stores
 #include "worker/process.h"
@@ -15,6 +16,7 @@
 #include <csignal>
 #include <cstdlib>
 
+#include "base/sleep.h"
 #include "base/system.h"
 #include "base/ticks.h"
 #include "files/launcher.h"
@@ -41,6 +43,7 @@ namespace loomsplit::worker {
 namespace {
 
 constexpr Duration kExpiryPeriod = std::chrono::minutes(1);
+constexpr Duration kNameLookPeriod = std::chrono::seconds(2);
 constexpr size_t kShelfThreads = 4;
 static_assert(2 * sizeof(transport::Ring) <= plan::kBytesANearPeer);
 
@@ -149,10 +152,21 @@ class Process final : Host {
       stop.request_stop();
     }).detach();
     const std::jthread link(std::bind_front(&Process::keep_link, this));
+    std::jthread name;
+    if (options_.coordinators.size() == 1 && !net::resolve_at_once(options_.coordinators[0]))
+      name = std::jthread(std::bind_front(&Process::follow_name, this));
     compute_.run(stop.get_token());
   }
 
  private:
+  /// One of several is deposed by the others, but a lone one that has been replaced may never learn of it.
+  void follow_name(const std::stop_token& stop) {
+    while (sleep_for(kNameLookPeriod, stop)) {
+      const std::shared_ptr<net::Channel> channel = last_called_;
+      if (channel && channel->has_lost_its_name()) channel->close();
+    }
+  }
+
   void keep_link(const std::stop_token& stop) {
     for (FreezeWatch watch; !stop.stop_requested();) {
       const Instant next_tick = worker_->tick(), due = watch.next_wake(Clock::now(), next_tick);
@@ -185,6 +199,7 @@ class Process final : Host {
     channels_[coordinator] =
         net::Channel::connect(options_.coordinators[coordinator], options_.credentials,
                               {.on_message = on_message, .on_close = on_close, .on_transfer = on_transfer});
+    last_called_ = channels_[coordinator];
     return std::make_shared<CoordinatorChannel>(channels_[coordinator]);
   }
 
@@ -379,6 +394,7 @@ class Process final : Host {
   std::atomic<bool> serving_ = false, is_ending_ = false;
 
   std::vector<std::shared_ptr<net::Channel>> channels_{options_.coordinators.size()};  ///< The latest to each.
+  std::atomic<std::shared_ptr<net::Channel>> last_called_;
   std::optional<Background> background_{std::in_place};
   /// An attempt takes at most two, so those whose storage hangs leave enough for the others.
   std::optional<Background> transfers_{std::in_place, 1024};

@@ -446,3 +446,21 @@ def test_only_a_trusted_machine_becomes_the_voter(tmp_path):
     for _ in range(2):
         assert run_program("add-voter", tmp_path / "none", "s").returncode == 0
     assert file.read_text().startswith("# An") and file.read_text().count("[voter]") == 1
+
+
+def test_a_follower_that_has_only_forgotten_its_last_entries_keeps_no_records_aside(tmp_path):
+    with machines(tmp_path, 3) as three:
+        begin(three)
+        leader = eventually(lambda: three[0].etcd("maintenance/status").get("leader"))
+        follower = next(machine for machine in three if machine.member_id() != leader)
+        os.kill(follower.process.pid, signal.SIGSTOP)  # So it tells no later mark.
+        with paused([etcd := etcd_of(follower)]):
+            eventually(lambda: etcd.status() == psutil.STATUS_STOPPED)
+            shutil.copytree(follower.data / "etcd", follower.folder / "copy")
+        follower.put("confirmed")
+        follower.kill()
+        shutil.rmtree(follower.data / "etcd")
+        (follower.folder / "copy").rename(follower.data / "etcd")
+        follower.start()
+        assert follower.has("confirmed")
+        assert not (follower.data / "etcd/differed").exists()

@@ -192,6 +192,27 @@ def replace_the_only_store(root, whose):
     assert np.array_equal(client.run(run.id).result(120)["y"], x + 2.5)
 
 
+def replace_the_only_one_as_it_runs(root, _):
+    use_hosts(root, f"{OLD_ADDRESS} {NAME}\n")
+    roles = ["--coordinators", NAME, "--workers", "127.0.9.2", "--workers-per-machine", 1]
+    run_program("init", root / "cluster", *roles, check=True)
+    worker = Machine(root / "cluster", "127.0.9.2")
+    new, old = namesakes(root)
+    old.start(program_with_hosts_of_its_own(root))
+    worker.start()
+    eventually(lambda: old.health()["workers"])
+
+    (root / "hosts").write_text(f"{NEW_ADDRESS} {NAME}\n")
+    new.start()
+    eventually(lambda: new.health()["workers"], 120)
+    client = ls.connect(**admin_login(root / "cluster", f"{NAME}:{API_PORT}"))
+    assert client.submit(ls.trace(lambda x: {"y": x + 0.5}, x=1.0), {"x": 2.0}).result(120)["y"] == 2.5
+
+
+def test_workers_leave_a_replaced_coordinator_that_never_learns_of_it(tmp_path):
+    run_isolated(__file__, tmp_path, "replace_the_only_one_as_it_runs", "")
+
+
 @pytest.mark.timeout(300)
 @pytest.mark.parametrize("whose", ["records and store", "records", "store"])
 def test_a_replaced_machine_that_was_alone_in_its_role_confirms_nothing(tmp_path, whose):

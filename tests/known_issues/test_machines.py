@@ -2,18 +2,13 @@
 
 import contextlib
 import json
-import os
-import shutil
-import signal
 import zlib
 
 import numpy as np
-import psutil
-import pytest
 import requests
-from issue_support import elusive_issue, known_issue, reach
-from launch_support import API_PORT, PROGRAM, admin_login, eventually, machines, paused
-from test_launch_majorities import begin, etcd_of
+from issue_support import known_issue, reach
+from launch_support import API_PORT, PROGRAM, admin_login, machines
+from test_launch_majorities import begin
 from test_launch_recovery import clock_off_by, recover_too_early_with_a_fast_clock, standing
 from testbed import run, wait_until
 
@@ -94,23 +89,3 @@ def test_stopped_coordinator_waits_for_its_trustee_though_the_third_has_run_thro
         trustee.kill()
         a.start()
         assert not wait_until(lambda: a.said("2 of 3 coordinators answer"), 60)
-
-
-@elusive_issue
-def test_follower_that_has_only_forgotten_its_last_entries_holds_up_collection(tmp_path):
-    with machines(tmp_path, 3) as three:
-        begin(three)
-        leader = eventually(lambda: three[0].etcd("maintenance/status").get("leader"))
-        follower = next(machine for machine in three if machine.member_id() != leader)
-        os.kill(follower.process.pid, signal.SIGSTOP)  # So it tells no later mark.
-        with paused([etcd := etcd_of(follower)]):
-            eventually(lambda: etcd.status() == psutil.STATUS_STOPPED)
-            shutil.copytree(follower.data / "etcd", follower.folder / "copy")
-        follower.put("confirmed")
-        follower.kill()
-        shutil.rmtree(follower.data / "etcd")
-        (follower.folder / "copy").rename(follower.data / "etcd")
-        follower.start()
-        if not follower.has("confirmed"):
-            pytest.fail("a confirmed change was lost, which is not this issue")
-        assert not (follower.data / "etcd/differed").exists()

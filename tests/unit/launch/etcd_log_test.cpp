@@ -30,6 +30,32 @@ TEST(EtcdLog, TellsTheVotersWithOrWithoutSnapshots) {
   }
 }
 
+TEST(EtcdLog, ContinuesAnEarlierCopyButNotOneWithOtherEntriesOfTheSameTerms) {
+  const auto write = [](state::EtcdServer& server, const char* value) {
+    state::Etcd etcd(server.options());
+    for (int i = 0; i < 4; ++i) etcd.put("key", value, Clock::now() + kPatience);
+    server.kill();
+    return last_entries(server.log_folder(0)).value();
+  };
+  state::EtcdServer server;
+  const std::filesystem::path data = server.log_folder(0).parent_path(), copy = data.string() + ".copy";
+  const LogStretch shared = write(server, "shared");
+  std::filesystem::copy(data, copy, std::filesystem::copy_options::recursive);
+  server.start();
+  const LogStretch given_up = write(server, "one");
+  EXPECT_TRUE(has_committed(server.log_folder(0), shared));
+
+  std::filesystem::remove_all(data);
+  std::filesystem::rename(copy, data);
+  EXPECT_FALSE(has_committed(server.log_folder(0), given_up));
+  for (int start = 0; start < 3; ++start) {
+    server.start();
+    write(server, "two");
+  }
+  EXPECT_TRUE(has_committed(server.log_folder(0), shared));
+  EXPECT_FALSE(has_committed(server.log_folder(0), given_up));
+}
+
 TEST(EtcdLog, AMemberThatAbstainsLeadsOnlyLaterTerms) {
   state::EtcdServer server;
   state::Etcd etcd(server.options());

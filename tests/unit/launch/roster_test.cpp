@@ -153,5 +153,16 @@ TEST_F(Stores, TheFirstStoreWithDataBringsBackAnIdThatARecoveryHasLost) {
   EXPECT_FALSE(roster_.is_provisional);
 }
 
+TEST_F(Stores, OnceARecoveryHasItsIdBackAnotherClustersDiskIsLeftAlone) {
+  const Place open{.recovered = true, .unseen = true};
+  roster_ = {.cluster = "anew", .inherited = true, .places = {{"a", open}, {"b", open}, {"c", open}}};
+  roster_.is_provisional = true;
+  EXPECT_EQ(settle("a", labelled("ours", "a1")), "");
+  EXPECT_THAT(settle("b", labelled("theirs", "b7")), HasSubstr("another cluster"));
+  EXPECT_EQ(settle("b", labelled("ours", "b1")), "");
+  EXPECT_EQ(settle("c", labelled("ours", "c1")), "");
+  EXPECT_EQ(roster_.cluster, "ours");
+}
+
 }  // namespace
 }  // namespace loomsplit::launch

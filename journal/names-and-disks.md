@@ -16,7 +16,7 @@ A machine expels its name's member only if more peers reach it than reach anothe
 A current disk needs nobody's word, so a cut in one direction stops nothing. A lone coordinator has no peers, so every coordinator also waits at boot until its name leads to itself.
 
 It costs an old or empty disk up to one more tick, about a second, before it joins. `test_launch_successors.py` replaces a machine in three ways, none of them a cut under a running machine.
-A lone one keeps calling its name, and stops once another machine answers. **Left:** one that resolves its name to itself has nobody to tell it.
+A lone one keeps calling its name, and stops once another machine answers. One that resolves its name to itself has nobody to tell it, so [its clients and workers leave it](bugs/replaced_lone_coordinator_swallows_results.md).
 
 ## Generations in place of ages
 

@@ -16,4 +16,11 @@
 - **Cost.** A request, which nodes of 0.2.0 refuse. A silent node delays a coordinator's stop by its timeout of 0.5 s. A node that has had no farewell stays until 20 s after the coordinators have gone.
 - **Incomplete at first.** If a lone coordinator stopped in order, started, and crashed, all within about 10 s, nodes still left at once.
   It now bids farewell after its last write, and any later write of its own takes that back: no checkpoint is listed without one. Test: `test_storage_nodes_forget_the_farewell_of_a_coordinator_that_came_back`.
-- **Left.** Of several coordinators, if one stops in order and another's whole machine is killed within 10 s, those that are stopping take both for stopped. That can cost the work of those seconds.
+
+## One stops, and another is killed
+
+- **Cause.** One orderly stop in the last 10 s made every refused connection look like another.
+- **Fix.** A storage node counts the farewells, and leaves early only if half of the coordinators have sent one. A worker hears no such count, so with several coordinators it always waits its 20 s.
+- **Test.** `test_others_wait_for_a_coordinator_that_is_killed_just_after_another_has_stopped`.
+- **Cost.** A worker that has a run or copies, and stops just after the coordinators, stays for up to 20 s.
+- **Left.** A coordinator that is told to stop while half of the voters' machines are down leaves at once, since it has no scheduler to ask.

@@ -116,12 +116,15 @@ struct Change {
   bool founds = false;
 };
 
+/// Each entry's checksum, by its index.
+using EntrySums = std::map<uint64_t, uint32_t>;
+
 /// Follows the records as etcd does when it starts.
 struct Replay {
   LogPosition last;
   uint64_t term = 0, vote = 0, commit = 0;
-  std::map<uint64_t, Change> changes;                ///< By index.
-  std::optional<std::map<uint64_t, uint32_t>> sums;  ///< Of the entries, by index, if they are wanted.
+  std::map<uint64_t, Change> changes;  ///< By index.
+  std::optional<EntrySums> sums;       ///< If they are wanted.
   uint32_t crc = 0;
   fs::path file;
   size_t end = 0;  ///< Of the whole records in that file.
@@ -319,7 +322,7 @@ LogSummary LogReader::catch_up() {
 std::optional<LogStretch> last_entries(const fs::path& folder) {
   // A member that has differed for longer than this has been audited since.
   constexpr uint64_t kMostEntries = 10'000;
-  const std::optional<Replay> log = whole_log(folder, /*newest_files=*/2, {.sums{std::in_place}});
+  const std::optional<Replay> log = whole_log(folder, /*newest_files=*/2, {.sums = EntrySums()});
   if (!log || log->sums->empty()) return std::nullopt;
   const uint64_t last = log->last.index;
   const uint64_t begin = std::max(log->sums->begin()->first, last - std::min(last, kMostEntries));
@@ -333,7 +336,7 @@ bool has_committed(const fs::path& folder, const LogStretch& stretch) {
     needed.push_back(name);
     if (first_index_in(name) <= stretch.first) break;
   }
-  Replay log{.sums{std::in_place}};
+  Replay log{.sums = EntrySums()};
   for (const std::string& name : std::views::reverse(needed)) log.read(folder / name);
   return stretch.first <= stretch.last && stretch.last <= log.commit &&
          sum_of(log, stretch.first, stretch.last) == stretch.crc;

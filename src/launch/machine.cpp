@@ -187,7 +187,7 @@ void start_machine(Supervisor& supervisor, Config config, const std::string& suf
     if (role != "worker" && !config.started_note.empty()) command.arguments.push_back(config.started_note);
     if (role == "worker") command.arguments.push_back(fmt::format("--supervisor={}", id));
     if (config.is_temporary) command.arguments.emplace_back("--temporary");
-    if (role == "coordinator" && leaving != ShutdownOrder::workers_first) command.arguments.emplace_back("--local");
+    if (leaving != ShutdownOrder::workers_first) command.arguments.emplace_back("--local");
     return Service{name, command, order, mend_file};
   };
   const bool workers_first = leaving == ShutdownOrder::workers_first;

@@ -104,7 +104,8 @@ void run_store(const Config& config) {
     // A coordinator bids its own store farewell if it has done the waiting for both.
     if (leaves_at_once || (config.own_coordinator() && (node.has_heard_of_a_stop() || is_deserted()))) return true;
     // One that has crashed refuses connections too, until it is restarted.
-    const bool has_heard = node.has_heard_of_a_stop() && (config.coordinators.size() > 1 || !node.was_used_again());
+    const size_t coordinators = config.coordinators.size();
+    const bool has_heard = 2 * node.farewells() >= coordinators && (coordinators > 1 || !node.was_used_again());
     return (node.may_leave(protocol::kLeaversPatience) && Clock::now() >= found_by) || (has_heard && is_deserted());
   });
 }
@@ -210,7 +211,7 @@ std::string worker_host(const Config& config) {
   }
 }
 
-void run_worker(const Config& config, uint32_t index, uint64_t supervisor) {
+void run_worker(const Config& config, uint32_t index, uint64_t supervisor, bool is_local) {
   const WorkersConfig& workers = config.workers;
   const auto port = static_cast<uint16_t>(workers.first_port == 0 ? 0 : workers.first_port + index);
   worker::Options options{.id = fmt::format("{}/{}", config.name, index),
@@ -227,6 +228,8 @@ void run_worker(const Config& config, uint32_t index, uint64_t supervisor) {
                           .scoreboard = Descriptor(STDIN_FILENO),
                           .shared_chunks = Descriptor(workers.count > 1U ? kExtraDescriptor : -1),
                           .is_deserted = desertion_check(config, &Ports::workers)};
+  // It hears only that some coordinator has stopped in order. Others that refuse it may have crashed, and come back.
+  if (config.coordinators.size() > 1 && !is_local) options.is_deserted = [] { return false; };
   options.files.own = {config.data, config.secret, config.tls.key, config.api.key, config.s3, config.site_store.s3};
   std::vector<net::Address> notaries;
   for (const CoordinatorRef& each : config.coordinators) {
@@ -259,7 +262,7 @@ void run_role(const RoleArguments& arguments) {
   if (role == "coordinator") return run_coordinator(config, is_local);
   if (role == "store") return run_store(config);
   require(role == "worker", "there is no process called {}", role);
-  run_worker(config, index, supervisor);
+  run_worker(config, index, supervisor, is_local);
 }
 
 }  // namespace loomsplit::launch

@@ -371,6 +371,7 @@ class StoreNode::Impl {
            (expects_nobody && served_at_.load() < now - patience);
   }
 
+  size_t farewells() const { return has_heard_of_a_stop() ? farewells_.load() : 0; }
   bool was_used_again() const { return was_used_again_; }
 
   bool has_heard_of_a_stop() const {
@@ -420,6 +421,8 @@ class StoreNode::Impl {
   }
 
   Bytes answer(const FarewellRequest&, const Call&) {
+    if (!has_heard_of_a_stop()) farewells_ = 0;
+    ++farewells_;
     farewell_at_ = Clock::now();
     was_used_again_ = false;
     return {};
@@ -489,6 +492,7 @@ class StoreNode::Impl {
   std::atomic<bool> is_leaving_ = false, is_dismissed_ = false;
   std::atomic<Instant> served_at_ = Instant::min(), needed_at_ = Instant::min();
   std::atomic<Instant> written_at_ = Clock::now(), farewell_at_ = Instant::min();
+  std::atomic<size_t> farewells_ = 0;
   std::atomic<bool> was_used_again_ = false;
   std::mutex tenancy_mutex_;
   Tenancy tenancy_{.own = {absl::BytesToHexString(net::random_bytes(8))}};
@@ -505,6 +509,8 @@ StoreNode::~StoreNode() = default;
 const net::Address& StoreNode::address() const { return impl_->address(); }
 
 bool StoreNode::may_leave(Duration patience) { return impl_->may_leave(patience); }
+
+size_t StoreNode::farewells() const { return impl_->farewells(); }
 
 bool StoreNode::was_used_again() const { return impl_->was_used_again(); }
 

@@ -51,6 +51,8 @@ class StoreNode {
   bool may_leave(Duration patience);
   /// Whether a coordinator has stopped in order, and the cluster hasn't worked on without it.
   bool has_heard_of_a_stop() const;
+  /// How many have bidden farewell in that stop.
+  size_t farewells() const;
   /// A coordinator has written since the last farewell.
   bool was_used_again() const;
 

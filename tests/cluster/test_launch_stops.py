@@ -118,6 +118,23 @@ def test_storage_nodes_wait_for_a_lone_coordinator_that_has_crashed(tmp_path):
         await_ends(*others)
 
 
+def test_others_wait_for_a_coordinator_that_is_killed_just_after_another_has_stopped(tmp_path):
+    with machines(tmp_path, 3, workers=2, storage=2, voter=1) as everyone:
+        start(*everyone)
+        for machine in everyone[:3]:
+            eventually(lambda: machine.health()["workers"] == 4 and not machine.health().get("warnings"))
+        stopping, crashing, staying = sorted(everyone[:3], key=lambda machine: eventually(machine.health)["elected"])
+        reach_a_quick_checkpoint(login(tmp_path, [staying]))
+        stopping.stop()
+        crashing.kill()
+        with paused(children(staying, "coordinator")):
+            for machine in everyone[3:5]:
+                eventually(lambda: "lost the scheduler" in (machine.data / "logs/worker-0.log").read_text())
+            tell_to_stop(*everyone[3:7])
+            time.sleep(2)
+            assert [machine.process.poll() for machine in everyone[3:7]] == [None] * 4
+
+
 def test_storage_nodes_wait_for_no_coordinator_that_has_stopped(tmp_path):
     with keeps_its_checkpoint(tmp_path, storage=2) as (coordinator, *others):
         coordinator.stop()

@@ -89,3 +89,15 @@ def test_stopped_coordinator_waits_for_its_trustee_though_the_third_has_run_thro
         trustee.kill()
         a.start()
         assert not wait_until(lambda: a.said("2 of 3 coordinators answer"), 60)
+
+
+@known_issue
+def test_five_wait_if_a_third_stops_while_two_have_empty_disks(tmp_path):
+    with machines(tmp_path, 5) as everyone:
+        *sound, stopped, first, second = begin(everyone)
+        sound[0].put("confirmed")
+        for machine in first, second:
+            machine.empty_disk()
+        stopped.stop()
+        start([stopped, first, second])
+        assert not wait_until(lambda: any(machine.said("has the newest data") for machine in everyone), 60)

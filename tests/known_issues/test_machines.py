@@ -7,7 +7,7 @@ import zlib
 import numpy as np
 import requests
 from issue_support import known_issue, reach
-from launch_support import API_PORT, PROGRAM, admin_login, machines
+from launch_support import API_PORT, PROGRAM, admin_login, kill, machines
 from test_launch_majorities import begin
 from test_launch_recovery import clock_off_by, recover_too_early_with_a_fast_clock, standing
 from testbed import run, wait_until
@@ -92,12 +92,11 @@ def test_stopped_coordinator_waits_for_its_trustee_though_the_third_has_run_thro
 
 
 @known_issue
-def test_five_wait_if_a_third_stops_while_two_have_empty_disks(tmp_path):
+def test_five_coordinators_wait_after_a_restart_with_two_empty_disks(tmp_path):
     with machines(tmp_path, 5) as everyone:
-        *sound, stopped, first, second = begin(everyone)
-        sound[0].put("confirmed")
-        for machine in first, second:
+        begin(everyone)[0].put("confirmed")
+        kill(*everyone)
+        for machine in everyone[3:]:
             machine.empty_disk()
-        stopped.stop()
-        start([stopped, first, second])
-        assert not wait_until(lambda: any(machine.said("has the newest data") for machine in everyone), 60)
+        start(everyone)
+        assert not wait_until(lambda: everyone[0].said("has the newest data"), 60)

@@ -228,8 +228,9 @@ def test_ctrl_c_waits_for_an_iteration_that_takes_long(tmp_path):
     try:
         client = ls.connect(Terminal(up.stdout.fileno()).expect(r"(http://[\d.:]+)\s")[1])
         seconds = min(client.submit(slow_loop(1, 4), {"k": k}).wait(120)["seconds"]["execute"] for k in (0.1, 0.2)) / 4
-        job = client.submit(slow_loop(1000, math.ceil(12 / seconds)), {"k": 0.1}, checkpoint_every=1000)
-        eventually(lambda: job.status()["seconds"]["execute"] > 4)  # A younger attempt isn't waited for.
+        job = client.submit(slow_loop(1000, math.ceil(6 / seconds)), {"k": 0.1}, checkpoint_every=1000)
+        # Once it has timed an iteration, the scheduler's patience suits this machine's load.
+        done = eventually(lambda: job.status().get("loops", {}).get("slow", {}).get("iterations"), 120)
         up.send_signal(signal.SIGINT)
         assert up.wait(150) == 0
     finally:
@@ -237,7 +238,7 @@ def test_ctrl_c_waits_for_an_iteration_that_takes_long(tmp_path):
             up.kill()
         up.stdout.close()
     with ls.LocalCluster(workers=1, dir=tmp_path) as cluster:
-        assert cluster.run(job.id).state("slow").iteration >= 1
+        assert cluster.run(job.id).state("slow").iteration > done
 
 
 def slow_loop(trips, products):

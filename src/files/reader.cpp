@@ -102,7 +102,8 @@ class Reader::Parser {
 
   [[noreturn]] void explain_end() {
     const int status = end();
-    if (!WIFSIGNALED(status) || WTERMSIG(status) == SIGKILL || WTERMSIG(status) == SIGTERM)
+    constexpr std::array kFromOutside{SIGKILL, SIGTERM, SIGHUP};
+    if (!WIFSIGNALED(status) || std::ranges::count(kFromOutside, WTERMSIG(status)) > 0)
       fail(ErrorKind::unavailable, "the process that parses it has ended");
     fail(ErrorKind::invalid, "it is damaged: its parser crashed ({})", strsignal(WTERMSIG(status)));
   }

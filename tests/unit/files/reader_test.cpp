@@ -23,6 +23,26 @@ TEST(Reader, AChunkThatGoesAwayDoesNotBecomeTheFillValue) {
   EXPECT_THROW(reader.read({{2}, {2}}), Unusable);
 }
 
+TEST(Reader, AHangUpIsNoSignOfDamage) {
+  std::string pattern = std::filesystem::temp_directory_path() / "reader-XXXXXX";
+  const std::filesystem::path store = mkdtemp(pattern.data());
+  const absl::Cleanup tidy = [&] { std::filesystem::remove_all(store); };
+  write_file_durably(store / ".zarray", R"({"zarr_format": 2, "shape": [4], "chunks": [4], "dtype": "|u1",
+                                            "order": "C", "compressor": null, "fill_value": 97})");
+  const auto before = std::signal(SIGHUP, SIG_DFL);  // The parser inherits that.
+  Reader reader({LOOMSPLIT_PROGRAM}, kOwnRights, {store});
+  std::signal(SIGHUP, before);
+  pid_t parser = 0;
+  if (!(std::ifstream("/proc/thread-self/children") >> parser)) GTEST_SKIP() << "this system lists no children";
+  kill(parser, SIGHUP);
+  try {
+    reader.read({{0}, {2}});
+    ADD_FAILURE() << "its parser has ended";
+  } catch (const Error& error) {
+    EXPECT_EQ(error.kind(), ErrorKind::unavailable) << error.what();
+  }
+}
+
 TEST(Reader, ASilentReadLetsOthersHaveItsMemoryAndThenAsksAgain) {
   struct Grant : MemoryGrant {
     ~Grant() override { wake(); }

@@ -10,16 +10,15 @@ Each file has one bug, or several of one cause: who found it, how it showed, its
 | --- | --- |
 | Lost data | **A snapshot of a running etcd** ([design](../trustees.md); the test is in `tests/voters`), **[fast_clock_lets_abandoned_recovery_erase_work](fast_clock_lets_abandoned_recovery_erase_work.md)** (only beyond a cut, and after a boot), **a lone coordinator's rollback**, and **a mount that no machine has** |
 | Privacy | **A worker with the nodes' account in a site's folder**. That seals never expire was [only argued to be sound](workers_reach_others_objects.md). |
-| Lost work | **One worker machine**, iterations of over 3 s as a `LocalCluster` closes, and a move while the store and then the scheduler fail |
+| Lost work | **One worker machine**, iterations of over 3 s as a `LocalCluster` closes, and **[a worker's stop while the store and then the scheduler fail](stops_while_the_store_is_down.md)** |
 | Wrong values | **Tables with another's bytes**, **[code that detects the export, and a user's own `ExportedProgram`](torch_code_detects_the_export.md)**, **[a PyTorch list that turns at a computed length](torch_counts_of_calls.md)**, **[histograms' edges](jax_bins_and_pixels.md)**, **[a copy of a weight that no call makes](imports_miss_more_spellings.md)**, and **[equal damage in two answers from S3](s3_reads_without_tls_go_unchecked.md)** without `https` |
 | Coordinators | **[third_does_not_vouch_after_a_backup](third_does_not_vouch_after_a_backup.md)** (no fix is possible), **two empty disks of five**, [the first disk with data after a recovery that has lost the cluster's id](recovery_takes_another_clusters_disk.md), and a first `recover` after a clock's correction |
 | PyTorch | **Other threads during an export**, **a cache that an eager call fills**, **[a counter that times a logging function of your own](torch_counts_of_calls.md)**, and extra state that holds a string |
 | Memory | Several requests at a coordinator that is refused memory. The budget for reads leaves out files' metadata, runs that start meanwhile, and the store's traffic. |
 | Links | **[two_machines_blame_the_sound_one](two_machines_blame_the_sound_one.md)** (its test is in `tests/faults`), and **a cut of two workers' ports on lossy links** |
-| Drains | **[A map whose rows all end late](finite_map_loses_all_its_work.md)**, and a run that is between attempts as its last machine is drained |
+| Drains | **[A map whose rows all end late](finite_map_loses_all_its_work.md)** |
 | Quota | **[Chunks that nothing names](ways_past_the_quota.md)**, and **a run that logs quickly** |
 | Files | **[A held call that lands after its run's end](late_attributes_take_the_path.md)** |
-| Unconfirmed, from reading | `Stint::can_have` may approve a move by a kept plan that doesn't fit. `awaits_receipts` may hold up a stop's checkpoint while the store is down. `kill_silent_heads` may kill a head just after a long cut heals. |
 
 The README also has the older rows that break a promise. No tester has yet tried the fixes that followed [the latest finds in fixes](#fixes-bring-bugs), connections that move on lossy links, the web page's fixes, or those for rot, recoveries and several S3 nodes in the site's store. A rolling upgrade from 0.4.0 held once with three voters and once with five; none had four voters, file outputs or long runs. Nothing ran on NFS, and the simulator still has no files, and never restarts between plans with and without rounds. Most new tests of drains, memory and lanes weren't run without their fixes.
 

@@ -8,7 +8,7 @@
   - A restart still looks for its best plan first. It falls back on the prospect, so what a drain saw is never missed.
   - A run fails for memory only if it has no prospect, even with the workers that are away. Only for workers that a new scheduler has never met is an estimate left.
 - **Also found.** The simulator showed two more such moves. An offer counted on quick or idle workers that lacked the memory, or on the estimated memory of a plan that wasn't compiled. `Stint::can_have` now asks the prospect. Reading showed that a team could fail for memory merely because its only machine was the busiest.
-- **Left as it is.** A run that is between attempts when its last machine is drained waits for workers, like a queued one.
+- **Mended later.** [A run between attempts](last_drain_strands_a_restart.md) waited if its last machine was drained.
 - **Options that lost.** A back-off would only hide endless moves. Making the whole search for the best plan free of side effects would be a rewrite, and the fallback gives the same guarantee.
 - **Tests.** `drains_test.cpp` and `Moves.ARunThatANewMachineSuitsBetter*`. The simulator's seeds from 9000000000 have uneven machines and teams, tight memory, and drains. None restarts from a plan with rounds on one without: a small gather by computed indices never did, even with no spare bytes and cheap hops. In all its ranges, no move may return to the same workers unless something else changed.
 - **Cost.** A run that fits nowhere compiles a few narrower plans before it fails. A move to a narrower plan waits for that to be compiled.

@@ -2,7 +2,8 @@
 
 import contextlib
 
-from issue_support import churn, known_issue, reach
+import psutil
+from issue_support import churn, heavy_issue, iterating, known_issue, reach, traced
 from launch_support import paused, processes
 
 import loomsplit as ls
@@ -25,3 +26,16 @@ def test_status_lists_no_checkpoints_until_the_detail_is_read():
             replace_scheduler(cluster)
             with contextlib.suppress(ls.Unavailable):
                 assert job.status()["checkpoints"]
+
+
+@heavy_issue(240)
+def test_workers_stop_loses_work_if_the_store_and_then_the_scheduler_fail():
+    with ls.LocalCluster(workers=3) as cluster:
+        job = cluster.submit(*traced(churn), workers=1, checkpoint_every=600)
+        reach(lambda: job.status()["executed_seconds"] > 4)
+        pid = next(each["pid"] for each in cluster.workers() if each["id"] == job.report()["workers"][0])
+        with paused(processes(cluster, "store")):
+            psutil.Process(pid).terminate()
+            reach(lambda: job.status()["moves"], 100)
+            replace_scheduler(cluster)
+        assert iterating(job, attempt=2)["resumed_from"]

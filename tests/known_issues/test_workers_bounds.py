@@ -81,7 +81,10 @@ def test_cut_in_one_direction_repeats_three_long_iterations():
     """This seed's loop has two levels, iterations of 1.67 s and an interval of 1 s."""
     simulate = Path(__file__).parents[2] / "build/release/simulate"
     done = subprocess.run([simulate, "--cluster", "--seeds", "7008"], capture_output=True, text=True, timeout=60)
-    assert done.returncode == 0, done.stdout.splitlines()[-2:]
+    verdict = done.stdout.splitlines()[-2:]
+    if done.returncode != 0 and not verdict[0].startswith("seed 7008: rework: 5.00 s is done twice"):
+        raise RuntimeError(f"it fails for something else than three iterations: {verdict}")
+    assert done.returncode == 0, verdict
 
 
 @elusive_issue

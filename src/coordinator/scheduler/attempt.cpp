@@ -433,6 +433,11 @@ std::optional<Setback> Attempt::judge() {
     const Worker& accused = *members_[complaint.accused].worker;
     if (accused.suspect(now)) return Setback{.worker = accused.hello.id, .cause = "went silent", .is_loss = true};
   }
+  // One that can't hear the scheduler either proves nothing against its peer.
+  for (const Complaint& complaint : complaints_) {
+    if (const Worker& reporter = *members_[complaint.reporter].worker; reporter.is_deaf)
+      return Setback{.worker = reporter.hello.id, .cause = "went deaf", .is_loss = true};
+  }
   if (now >= verdict_at_ && !context_.roll_call.is_awaited(now)) return weigh_complaints();
   for (const Member& member : members_) {
     // Its order or its pulses are held up, so nothing is known of its work.

@@ -93,7 +93,8 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   /// Halts the attempt at its last checkpoint, and sends that on its way to this level.
   void pause(Level level);
   /// Whether the state of the pause is at that level. Nothing while it may yet get there.
-  std::optional<bool> has_secured_pause(Level level);
+  /// One that `must_leave` makes do with a quick checkpoint that only this scheduler knows.
+  std::optional<bool> has_secured_pause(Level level, bool must_leave);
   void end_pause();
 
   /// Asked again and again by whoever needs the copy gone, which hastens its way to the store.

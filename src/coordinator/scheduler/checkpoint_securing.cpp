@@ -264,7 +264,7 @@ std::optional<bool> CheckpointKeeper::can_spare(const protocol::CopyId& id, Inst
   return std::nullopt;
 }
 
-std::optional<bool> CheckpointKeeper::has_secured_pause(Level level) {
+std::optional<bool> CheckpointKeeper::has_secured_pause(Level level, bool must_leave) {
   const Wait wait{attempt_->paused_at.value()};
   if (context_.now() - wait.since >= kLongestWaitForStore) return false;
   const CheckpointName& last = attempt_->last.value();
@@ -286,7 +286,7 @@ std::optional<bool> CheckpointKeeper::has_secured_pause(Level level) {
   // checkpoint nor, once that has ended, the attempt.
   if (level == Level::quick && !detail_->trouble().empty() && context_.now() - wait.since < kToStandDown)
     return std::nullopt;
-  return has_last && (level == Level::quick || detail_->trouble().empty());
+  return has_last && ((level == Level::quick && must_leave) || detail_->trouble().empty());
 }
 
 bool CheckpointKeeper::settle_unreachable(Instant since) {

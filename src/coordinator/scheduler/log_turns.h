@@ -24,6 +24,7 @@ class LogTurns {
     bool awaits_pieces = false;
     bool is_crowded = false;  ///< Held values will soon have to be dropped, and computed again.
     /// Workers would have to drop values before they get receipts, and no other scheduler could then adopt the run.
+    /// That doesn't hold up a run that must leave, whose last checkpoint comes behind its values.
     bool awaits_receipts = false;
   };
 

@@ -103,7 +103,8 @@ class Run {
     const bool has_attempt = in<phase::Attempting>() != nullptr;
     return {has_attempt ? attempt().log().held_bytes() : 0, detail_ ? detail_->unsaved_log_bytes() : 0,
             has_attempt && attempt().log().awaits_pieces(), has_attempt && attempt().log().is_crowded(),
-            in<phase::Working>() && detail_->unreceipted_log_bytes() > attempt().plan().target.log_backlog_bytes()};
+            is_working() && !must_leave() &&
+                detail_->unreceipted_log_bytes() > attempt().plan().target.log_backlog_bytes()};
   }
   bool is_executing(const protocol::AttemptId& id) const {
     return in<phase::Working>() && attempt().id() == id.whole();
@@ -164,6 +165,8 @@ class Run {
   /// Its run takes checkpoints, and could come back.
   bool may_be_set_aside_in_map(Instant awaited_since) const;
   void cut_map_short(bool set_aside, const std::string& reason);
+  /// The worker was drained just now, while the run was between attempts. Had the run been on it, it could have stayed.
+  bool may_fall_back_on(const Worker& worker) const;
   /// Gives up the workers, and waits for others.
   void set_back(const Setback& setback);
   void tick();
@@ -265,6 +268,10 @@ class Run {
   void tend_checkpoints();
   Duration stint() const { return in<phase::Working>() ? in<phase::Working>()->stint->age() : Duration{}; }
 
+  /// Its attempt is about to end, with or without the checkpoint that it is asked for.
+  bool must_leave() const {
+    return in<phase::Stopping>() && (in<phase::Stopping>()->has_notice || !in<phase::Stopping>()->stop.is_voluntary());
+  }
   bool is_paused() const { return in<phase::Stopping>() && in<phase::Stopping>()->stop.paused_at; }
 
   bool prepare();
@@ -347,6 +354,8 @@ class Run {
   void heed_notice();
   Prospect prospect_elsewhere() const;
   void leave_drained();
+  std::vector<Worker*> workers_to_start_on() const;
+  void fall_back_on_drained();
   bool has_nowhere_to_go() const;
   bool can_checkpoint() const;
   void begin_stop(phase::Stop::Purpose purpose, std::string reason, Duration patience);
@@ -375,6 +384,7 @@ class Run {
   Instant lost_workers_at_ = context_.now();
   CancelScope foreseen_;               ///< For the plan that it needs if those don't come back.
   bool was_drained_ = false;           ///< Its last attempt had a worker that was drained or stopping.
+  bool falls_back_ = false;            ///< Until its next attempt. See `may_fall_back_on`.
   bool has_new_copies_ = false;        ///< Workers have told of some, and its detail has yet to be read.
   std::optional<Instant> deleted_at_;  ///< By a request that had to be refused, and should soon be repeated.
   const Instant known_since_ = context_.now();

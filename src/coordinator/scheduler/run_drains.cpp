@@ -42,7 +42,10 @@ void Run::leave_drained() {
         drained == crew().end() ? std::nullopt : std::optional(working->drained_since.value_or(context_.now()));
   }
   if (drained == crew().end() || context_.pool.sound(context_.now(), id_).empty()) return;
-  if (in<phase::Compiling>() && (record().attempts == 0 || prospect_elsewhere().lineup)) return wait_again();
+  if (in<phase::Compiling>() && (record().attempts == 0 || prospect_elsewhere().lineup)) {
+    falls_back_ = false;
+    return wait_again();
+  }
   if (!is_working() || may_hear_of_old_checkpoint()) return;
   const bool is_stuck = is_stuck_in_map(in<phase::Working>()->drained_since.value());
   if (!is_stuck && !(in<phase::Executing>() && can_checkpoint())) return;
@@ -55,6 +58,27 @@ void Run::leave_drained() {
   if (is_stuck) return cut_map_short(/*set_aside=*/false, fmt::format("worker {} was drained", (*drained)->hello.id));
   leave((*drained)->hello.id, "was drained");
   if (auto* stopping = in<phase::Stopping>()) stopping->stop.bytes_elsewhere = lineup->plan->most_memory_bytes();
+}
+
+bool Run::may_fall_back_on(const Worker& worker) const {
+  return is_coming_back() && worker.drained && worker.last_undrained >= lost_workers_at_ &&
+         context_.now() < worker.last_undrained + kLongestTurn;
+}
+
+void Run::fall_back_on_drained() {
+  if (!restarting() || falls_back_ || context_.registry.cluster().drained.empty()) return;
+  if (std::ranges::any_of(context_.pool.by_id(), [&](const Worker* worker) { return may_fall_back_on(*worker); }))
+    context_.admission_due = falls_back_ = true;
+}
+
+std::vector<Worker*> Run::workers_to_start_on() const {
+  std::vector<Worker*> workers = context_.pool.usable(context_.now(), id_);
+  if (!falls_back_) return workers;
+  std::ranges::copy_if(context_.pool.by_id(), std::back_inserter(workers), [&](const Worker* worker) {
+    return may_fall_back_on(*worker) && context_.pool.is_fit(*worker, context_.now());
+  });
+  std::ranges::sort(workers, in_rank_order);
+  return workers;
 }
 
 /// Other machines may have been drained or filled since it was told to stop, and it can't go back to a drained one.

@@ -23,14 +23,15 @@ std::vector<Worker*> choose(const Offer& offer, Placement& placement, const Work
 Try Run::try_to_start(Placement& placement, const Terms& terms) {
   const InHand in_hand(context_.host, id_);
   std::optional<Placement> elsewhere;
-  if (!context_.pool.evidence().avoided_by(id_, context_.now()).empty()) {
-    elsewhere.emplace(context_.pool, context_.pool.usable(context_.now(), id_), context_.policy);
+  if (falls_back_ || !context_.pool.evidence().avoided_by(id_, context_.now()).empty()) {
+    elsewhere.emplace(context_.pool, workers_to_start_on(), context_.policy);
     elsewhere->heed_reservations_of(placement);
   }
   Placement& where = elsewhere ? *elsewhere : placement;
   if (is_held_up_by_compiler() && !may_hear_of_holders() && restart_with_plan_at_hand(where)) return {Lack::nothing};
   Try result = in<phase::Waiting>() && prepare() ? try_on(where, terms) : Try{};
   if (auto* waiting = in<phase::Waiting>(); waiting && !result.reason.empty()) waiting->reason = result.reason;
+  if (where.usable() == 0 || result.lack == Lack::workers) fall_back_on_drained();
   return has_ended(record().state) ? Try{Lack::nothing} : result;
 }
 
@@ -322,6 +323,7 @@ void Run::note_plan(const PlanPtr& plan, const std::vector<Team>& teams, bool is
 
 void Run::execute(phase::Attempting attempting) {
   outage_.reset();
+  falls_back_ = false;
   enter(phase::Executing{{std::move(attempting)}});
   phase::Working& working = *in<phase::Working>();
   working.stint = std::make_unique<Stint>(context_, *planner_, attempt(), working.booking, requester());

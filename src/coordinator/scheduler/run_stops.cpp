@@ -159,7 +159,7 @@ void Run::tend_stop() {
     if (waited >= kPatience + kIterationsAwaited * step) call_off_stop();
     return;
   }
-  const std::optional<bool> is_safe = checkpoints_->has_secured_pause(level_to_leave());
+  const std::optional<bool> is_safe = checkpoints_->has_secured_pause(level_to_leave(), must_leave());
   if (!is_safe) return;
   time_to_secure_ = now - *stopping->stop.paused_at;
   if (*is_safe) return has_nowhere_to_go() ? call_off_stop() : finish_stop();
@@ -190,7 +190,7 @@ bool Run::weigh_checkpoint(const CheckpointLedger::Gathered& gathered) {
   awaited = unsaved_loop(detail, gathered.name, asked_at - protocol::kHeartbeatPeriod, attempt().loops_under_way());
   if (awaited) return false;
 
-  if (!stopping->stop.is_voluntary() || stopping->has_notice) return true;
+  if (must_leave()) return true;
   if (!has_nowhere_to_go() && gathered.span.to >= kStintsAMove * redo) return true;
   call_off_stop();
   return false;

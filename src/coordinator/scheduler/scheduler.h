@@ -57,6 +57,7 @@ class Scheduler {
   void hear(Worker& worker, const protocol::CopyHeld& held);
   bool still_needs(Worker& worker);
   bool awaits_fresh_checkpoints(Leaver& leaver);
+  std::string_view state_of(const Worker& worker) const;
   bool stores_before_leaving(uint64_t leaver);
   bool is_storing() const;
   /// Whether a coordinator, storage node or voter that is stopping must stay.

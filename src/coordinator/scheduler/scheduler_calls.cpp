@@ -237,11 +237,17 @@ std::vector<WorkerView> Scheduler::answer(const Caller& /*caller*/, const call::
   std::vector<WorkerView> views;
   for (Worker* worker : context_.pool.ordered()) {
     const protocol::Hello& hello = worker->hello;
-    views.push_back({hello.id, hello.machine, hello.pid, net::to_string(hello.address), std::string(worker->state()),
+    views.push_back({hello.id, hello.machine, hello.pid, net::to_string(hello.address), std::string(state_of(*worker)),
                      static_cast<uint32_t>(worker->assignments.size()), hello.memory_bytes,
                      Room(*worker).used_bytes() + worker->room_left, hello.rack});
   }
   return views;
+}
+
+std::string_view Scheduler::state_of(const Worker& worker) const {
+  const auto may_need_it = [&](const auto& entry) { return entry.second->may_fall_back_on(worker); };
+  const std::string_view state = worker.state();
+  return state == "drained" && std::ranges::any_of(runs_, may_need_it) ? "draining" : state;
 }
 
 std::monostate Scheduler::answer(const Caller& caller, const call::Drain& drain) {
@@ -261,6 +267,9 @@ std::monostate Scheduler::answer(const Caller& caller, const call::Drain& drain)
     names.insert(drain.name);
   } else {
     names.erase(drain.name);
+  }
+  for (Worker* worker : context_.pool.by_id()) {
+    if (!worker->drained) worker->last_undrained = context_.now();
   }
   context_.pool.set_drained(names);
   context_.registry.edit_cluster().drained = std::move(names);
@@ -309,7 +318,7 @@ Census Scheduler::answer(const Caller& /*caller*/, const call::Count& count) {
                 .retained = context_.registry.runs().size(),
                 .connected = static_cast<uint32_t>(context_.pool.connected())};
   census.counters.compiles = context_.plans.compiles();
-  for (const auto& [id, worker] : context_.pool.all()) ++census.workers[std::string(worker.state())];
+  for (const auto& [id, worker] : context_.pool.all()) ++census.workers[std::string(state_of(worker))];
   census.is_storing = count.leaver ? holds_up(*count.leaver) : is_storing();
   handover_.describe(census, context_.now());
   std::ranges::copy(context_.pool.evidence().warnings(), std::back_inserter(census.problems));

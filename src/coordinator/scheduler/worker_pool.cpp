@@ -245,6 +245,11 @@ Roster::Roster(std::vector<Worker*> in_rank_order)
   }
 }
 
+bool WorkerPool::is_fit(const Worker& worker, Instant now) const {
+  return worker.connected() && !worker.suspect(now) && !worker.stuck && !worker.stopping_since &&
+         !evidence_.keeps_out(worker.hello);
+}
+
 RosterPtr WorkerPool::roster(Instant now) {
   if (roster_ && now < roster_lasts_until_) return roster_;
   // What is derived from it, such as the machines' speeds, gets no older than this.
@@ -253,7 +258,7 @@ RosterPtr WorkerPool::roster(Instant now) {
   std::erase_if(usable, [&](const Worker* worker) {
     if (!worker->connected() || worker->suspect(now)) return true;
     roster_lasts_until_ = std::min(roster_lasts_until_, worker->heard + kSuspectAfter);
-    return worker->stuck || worker->drained || worker->stopping_since || evidence_.keeps_out(worker->hello);
+    return worker->drained || !is_fit(*worker, now);
   });
   leave_out(evidence_.culprits(), usable);
   return roster_ = std::make_shared<Roster>(std::move(usable));

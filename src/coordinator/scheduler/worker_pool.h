@@ -114,7 +114,8 @@ struct Worker {
   std::vector<uint64_t> quiet_peers, lossy_peers;
   float starved = 0;
   bool drained = false;
-  double slowdown = 1;  ///< What its machine was seen to do to a run. See `Evidence`.
+  Instant last_undrained = Instant::min();  ///< If it is drained: when that was done, unless it was before it joined.
+  double slowdown = 1;                      ///< What its machine was seen to do to a run. See `Evidence`.
   double round_trip_us = 0;
   double message_us = 0;
   Probing probing;
@@ -212,6 +213,8 @@ class WorkerPool {
   void set_drained(const std::set<std::string>& names);
 
   std::vector<Worker*> ordered() const;
+  /// Whether it may be given work, unless it is drained.
+  bool is_fit(const Worker& worker, Instant now) const;
   /// Those that may be given work, in rank order. If it is for one run, they leave out the machines that it avoids.
   std::vector<Worker*> usable(Instant now, std::optional<RunId> run = {});
   /// Of the usable workers. A large cluster keeps the same one for a while, until `revise` is called.

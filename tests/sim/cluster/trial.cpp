@@ -278,10 +278,6 @@ class Trial {
 
   void drain_for_good(Cluster& cluster, int machine, const std::vector<int>& sizes) {
     const std::string name = fmt::format("m{}", machine);
-    // A run that is between attempts has no machine to stay on.
-    for (const Instant end = stage_.world.now() + 15s;
-         stage_.crews.rbegin()->second.ended != Instant() && !cluster.done(); pass(1ms))
-      expect(stage_.world.now() < end, "drain: the run has left, and doesn't go on");
     cluster.drain(name);
     if (random_.chance(0.5)) return;
     pass(25s);

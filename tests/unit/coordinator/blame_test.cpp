@@ -37,6 +37,17 @@ TEST_F(Blame, OneComplaintFindsAWholePartition) {
   EXPECT_THAT(warnings(), ElementsAre(HasSubstr("machine m2 "), HasSubstr("machine m3 ")));
 }
 
+TEST_F(Blame, AWorkerThatHearsNobodyGetsNoPeerBlamed) {
+  const RunId run = world_.submit({.devices = 8});
+  world_.workers[2].beating = false;
+  world_.say(2, protocol::WorkerHeartbeat{.is_deaf = true});
+  world_.complain(run, 2, 0);
+  world_.pass(1s);
+  ASSERT_THAT(world_.record(run).failures, SizeIs(1));
+  EXPECT_EQ(world_.record(run).failures[0].worker, world_.workers[2].hello.id);
+  EXPECT_THAT(warnings(), IsEmpty());
+}
+
 TEST_F(Blame, AMachineThatIsCutOffIsBlamedThoughItComplains) {
   const RunId run = world_.submit({.devices = 8});
   world_.parted = {"m0"};

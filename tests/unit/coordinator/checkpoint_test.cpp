@@ -208,6 +208,24 @@ TEST(Log, ThatTheStoreRefusesIsGivenAsTheReasonForWaiting) {
   EXPECT_FALSE(world.view(run).waiting);
 }
 
+TEST(Log, ThatTheStoreRefusesHoldsUpNoLastCheckpoint) {
+  World world(2);
+  const RunId run = world.submit({.devices = 1});
+  world.store_down = true;
+  world.pass(5s);
+  int batches = 0;
+  for (; world.workers[0].log_answers == batches; ++batches) {
+    ASSERT_LT(batches, 100);
+    protocol::Logged logged{world.order(run).attempt, {}, moment_of(kTake, batches + 1, 0)};
+    for (int64_t i = 0; i < 40'000; ++i) logged.values.push_back(loss(batches, i));
+    world.say(0, logged);
+    world.pass(kTick);
+  }
+  world.say(0, protocol::MayILeave{});
+  world.pass(1s);
+  EXPECT_EQ(world.workers[0].log_answers, batches);
+}
+
 TEST(Log, WakesAReaderOnceEntriesAreDurable) {
   World world(1);
   const RunId run = world.submit();

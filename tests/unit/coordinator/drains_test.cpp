@@ -83,6 +83,46 @@ TEST_F(Moves, ADrainedRunStaysIfTheOtherMachinesAreDrainedBeforeItsCheckpoint) {
   EXPECT_EQ(world.record(run).attempts, 1);
 }
 
+TEST_F(Moves, ARunThatIsBetweenAttemptsGoesOnThoughItsLastMachineIsDrained) {
+  for (const bool has_a_small_one : {false, true}) {
+    World& world = start_uneven({2, 1, 1, 1}, {});
+    const RunId run = world.submit({.devices = 5, .bytes = kWorkerMemory * 3 / 2});
+    work(5s);
+    world.hold_compiles = true;
+    world.replace_scheduler();  // The next has no standby plan.
+    for (size_t worker = 0; worker < 5; ++worker) world.crash(worker);
+    for (size_t worker = 0; worker < 5; ++worker) world.join(worker);
+    work(5s);
+    ASSERT_FALSE(world.executing(run));
+    for (const char* machine : {"m0", "m1", "m2"}) world.ask(call::Drain{machine});
+    if (!has_a_small_one) world.ask(call::Drain{"m3"});
+    EXPECT_EQ(world.ask(call::Workers{})[0].state, "draining");
+    const RunId queued = world.submit({.bytes = kWorkerMemory * 3 / 2});
+    world.hold_compiles = false;
+    work(5s);
+    world.finish(run);
+    work(1s);
+    EXPECT_EQ(world.record(queued).attempts, 0);
+    EXPECT_EQ(world.ask(call::Workers{})[0].state, "drained");
+  }
+}
+
+TEST_F(Moves, ADrainMovesNoRunWhileItsCheckpointCannotBeRecorded) {
+  World& world = start(3);
+  const RunId run = world.submit({.devices = 1});
+  work(5s);
+  world.store_down = true;
+  world.ask(call::Drain{"m0"});
+  work(1min);
+  EXPECT_THAT(world.crew(run), ElementsAre(0));
+  EXPECT_THAT(world.record(run).moves, IsEmpty());
+  world.store_down = false;
+  work(90s);
+  EXPECT_THAT(world.crew(run), ElementsAre(1));
+  EXPECT_THAT(world.record(run).moves, SizeIs(1));
+  EXPECT_THAT(world.order(run).resumes, SizeIs(1));
+}
+
 TEST_F(Moves, ADrainedRunStaysWhileTheOnlyOtherMachineSitsOut) {
   for (const Duration until_drained : {200ms, 5000ms}) {
     World& world = start(2);

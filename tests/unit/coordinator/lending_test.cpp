@@ -92,6 +92,18 @@ TEST_F(Lending, ASilentHeadIsKilledIfItsRunNeedsTheLendersMemory) {
   EXPECT_EQ(world_.record(run).attempts, 2);
 }
 
+TEST_F(Lending, AHeadIsSparedIfItsLendersAreBackFirstAfterALongCut) {
+  world_.submit({.devices = 8, .bytes = 5 * kWorkerMemory});
+  for (size_t worker = 4; worker < 8; ++worker) world_.workers[worker].beating = false;
+  world_.pass(30s);
+  for (size_t worker = 5; worker < 8; ++worker) {
+    world_.workers[worker].beating = true;
+    world_.join(worker);
+    world_.pass(1s);
+    EXPECT_THAT(world_.workers[worker].killed, IsEmpty());
+  }
+}
+
 TEST_F(Lending, ASilentHeadIsSparedUntilSomeRunNeedsThatMemory) {
   const RunId run = world_.submit({.devices = 8, .bytes = kWorkerMemory});
   world_.workers[4].beating = false;

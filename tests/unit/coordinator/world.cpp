@@ -332,6 +332,7 @@ void World::send(ChannelId channel, protocol::ToWorker message) {
         [this, channel, id = adopt->attempt] { scheduler_->receive(channel, protocol::ReplayDone{id}); });
   }
   if (const auto* answer = std::get_if<protocol::LeaveAnswer>(&message)) worker->is_needed = answer->is_needed;
+  worker->log_answers += std::holds_alternative<protocol::LogHeard>(message) ? 1 : 0;
   if (const auto* drop = std::get_if<protocol::DropCopy>(&message)) worker->copies.erase(drop->copy);
   if (const auto* order = std::get_if<protocol::CallRoll>(&message); order && worker->beating)
     call_roll(*worker, *order);

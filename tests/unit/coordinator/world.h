@@ -70,6 +70,7 @@ struct FakeWorker {
   std::set<RunId> stopping;                                      ///< Those that want a last checkpoint.
   std::map<protocol::AttemptId, protocol::AttemptPulse> pulses;  ///< What it reports, if not just that it works.
   int heartbeats = 0;                                            ///< From the scheduler.
+  int log_answers = 0;
   bool is_missed = false;
   bool is_needed = true;  ///< From the last `LeaveAnswer`.
   std::optional<protocol::TimeRoutes> trial;

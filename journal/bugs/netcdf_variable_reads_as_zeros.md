@@ -8,5 +8,5 @@
 - **Tests.** `tests/python/test_netcdf.py` compares random files with the library that wrote them. `test_a_scale_of_plain_hdf5_lengthens_nothing`.
 - **Cost.** Opening a variable with an unlimited dimension reads every dataset's header, as netCDF's own library does.
 - **Two more regressions,** found by an independent tester (a model).
-  - hdf5_neighbour_spoils_a_plain_dataset.py: asking for the shape of a virtual dataset elsewhere in the file crashed the parser. Those are now skipped (`test_a_virtual_dataset_spoils_no_neighbour`).
+  - hdf5_neighbour_spoils_a_plain_dataset.py: asking for the shape of a virtual dataset elsewhere in the file crashed the parser. Those are now skipped (`test_a_virtual_dataset_spoils_no_neighbour`). With `--newer`, a neighbour that this HDF5 can't open caused a refusal, which it now does only in netCDF (`test_an_unreadable_neighbour_matters_only_in_netcdf`).
   - netcdf_on_s3_takes_minutes_to_open.py: with 400 variables and 30 ms a request, `ls.file` took 40 s for 0.3, and every reader of the run did the same. Loading now takes the pinned shape (`test_loading_a_netcdf_variable_reads_no_neighbours_header`), and a request brings at least 4 KiB. `ls.file` then took 25 s, and the run 50 s, once each. The script still fails: it allows 200 requests, and its 400 headers lie 256 KiB apart. Fetching them side by side wasn't tried.

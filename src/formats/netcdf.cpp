@@ -8,6 +8,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/error.h"
 #include "formats/hdf5_calls.h"
 
 namespace loomsplit::formats::netcdf {
@@ -72,10 +73,16 @@ struct Variable {
   bool is_scale, has_values;
 };
 
-std::vector<Variable> variables_in(hid_t file) {
+/// Those that this library can open. `unreadable` gets the name of another.
+std::vector<Variable> variables_in(hid_t file, std::string& unreadable) {
   std::vector<Variable> variables;
   for (const std::string& name : datasets_in(file)) {
-    const hid_t dataset = checked(H5Dopen2(file, name.c_str(), H5P_DEFAULT));
+    const hid_t dataset = H5Dopen2(file, name.c_str(), H5P_DEFAULT);
+    rethrow_hdf5_read_error();
+    if (dataset < 0) {
+      unreadable = name;
+      continue;
+    }
     const hid_t properties = checked(H5Dget_create_plist(dataset));
     // netCDF writes none, and its shape may depend on other files.
     if (H5Pget_layout(properties) != H5D_VIRTUAL) variables.emplace_back(dataset);
@@ -109,7 +116,8 @@ Shape shape_of_variable(hid_t file, hid_t dataset, const Shape& known) {
     return own.shape;
   }
 
-  const std::vector<Variable> all = variables_in(file);
+  std::string unreadable;
+  const std::vector<Variable> all = variables_in(file, unreadable);
   std::map<int, haddr_t> by_number;
   for (const Variable& each : all) {
     if (each.is_scale && !each.own_number.empty()) by_number[each.own_number[0]] = each.scales[0];
@@ -117,6 +125,7 @@ Shape shape_of_variable(hid_t file, hid_t dataset, const Shape& known) {
   if (by_number.empty() && std::ranges::all_of(all, &Variable::has_values) &&
       checked(H5Aexists(file, "_NCProperties")) == 0)
     return own.shape;
+  require(unreadable.empty(), "its records can't be counted, since its variable `{}` can't be read", unreadable);
   for (size_t axis = 0; axis < own.shape.size(); ++axis) {
     const haddr_t dimension = own.dimension(axis, by_number);
     if (most[axis] != H5S_UNLIMITED || dimension == HADDR_UNDEF) continue;

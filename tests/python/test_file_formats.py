@@ -190,6 +190,25 @@ def test_a_virtual_dataset_spoils_no_neighbour(tmp_path, is_netcdf):
         ls.file(tmp_path / "u.h5", "frames")
 
 
+@pytest.mark.parametrize("is_netcdf", [False, True])
+def test_an_unreadable_neighbour_matters_only_in_netcdf(tmp_path, is_netcdf):
+    with h5py.File(path := tmp_path / "u.h5", "w") as file:
+        file.create_dataset("t", data=[0, 1], maxshape=[None]).make_scale("t")
+        file.create_dataset("u", data=[5, 6], maxshape=[None]).dims[0].attach_scale(file["t"])
+        offset = file.create_dataset("later", data=np.ones(7)).id.get_offset()
+        if is_netcdf:
+            file.attrs["_NCProperties"] = "version=2"
+    layout = b"\x01" + offset.to_bytes(8, "little")  # Its version comes first.
+    path.write_bytes(path.read_bytes().replace(b"\x03" + layout, b"\x09" + layout))
+    with pytest.raises(ls.Invalid, match="bad version"):
+        ls.file(path, "later")
+    if is_netcdf:
+        with pytest.raises(ls.Invalid, match="`later` can't be read"):
+            ls.file(path, "u")
+    else:
+        assert_holds(ls.file(path, "u"), [5, 6])
+
+
 @pytest.mark.filterwarnings("ignore::DeprecationWarning", "ignore::RuntimeWarning")
 def test_what_xarray_wrote(tmp_path):
     data = xarray.Dataset({"u": (("t", "x"), np.arange(60.0).reshape(6, 10))}, {"x": np.arange(10)})

@@ -16,7 +16,7 @@ Each file has one bug, or several of one cause: who found it, how it showed, its
 | PyTorch | **Other threads during an export**, **a cache that an eager call fills**, **[a counter that times a logging function of your own](torch_counts_of_calls.md)**, and extra state that holds a string |
 | Memory | Several requests at a coordinator that is refused memory. The budget for reads leaves out files' metadata, runs that start meanwhile, and the store's traffic. |
 | Links | **[two_machines_blame_the_sound_one](two_machines_blame_the_sound_one.md)** (its test is in `tests/faults`), and **a cut of two workers' ports on lossy links** |
-| Drains | **[A map whose rows all end late](finite_map_loses_all_its_work.md)** |
+| Drains and moves | **[A map whose rows all end late](finite_map_loses_all_its_work.md)**, and **[a move to the same workers](stops_while_the_store_is_down.md#two-other-suspicions-from-that-reading)** |
 | Quota | **[Chunks that nothing names](ways_past_the_quota.md)**, and **a run that logs quickly** |
 | Files | **[A held call that lands after its run's end](late_attributes_take_the_path.md)** |
 

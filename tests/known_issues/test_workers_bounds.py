@@ -76,15 +76,22 @@ def test_steps_that_get_slow_on_another_device_take_no_checkpoint():
         assert first <= 4
 
 
+def seed_passes(seed, known_failure):
+    simulate = Path(__file__).parents[2] / "build/release/simulate"
+    done = subprocess.run([simulate, "--cluster", "--seeds", str(seed)], capture_output=True, text=True, timeout=60)
+    at_worst(done.returncode == 0 or f"seed {seed}: {known_failure}" in done.stdout, done.stdout.splitlines()[-2:])
+    return done.returncode == 0
+
+
 @known_issue
 def test_cut_in_one_direction_repeats_three_long_iterations():
     """This seed's loop has two levels, iterations of 1.67 s and an interval of 1 s."""
-    simulate = Path(__file__).parents[2] / "build/release/simulate"
-    done = subprocess.run([simulate, "--cluster", "--seeds", "7008"], capture_output=True, text=True, timeout=60)
-    verdict = done.stdout.splitlines()[-2:]
-    if done.returncode != 0 and not verdict[0].startswith("seed 7008: rework: 5.00 s is done twice"):
-        raise RuntimeError(f"it fails for something else than three iterations: {verdict}")
-    assert done.returncode == 0, verdict
+    assert seed_passes(7008, "rework: 5.00 s is done twice")
+
+
+@elusive_issue
+def test_run_moves_to_where_it_was():
+    assert seed_passes(9000002394, "move: attempt 2 of run 1 moves to where it was")
 
 
 @elusive_issue

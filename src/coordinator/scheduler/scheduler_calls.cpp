@@ -262,7 +262,9 @@ std::monostate Scheduler::answer(const Caller& caller, const call::Drain& drain)
             "the whole machine {} is drained: undrain that", worker.hello.machine);
     names.erase(id);
   }
-  if (!known) fail(ErrorKind::not_found, "there is no worker or machine '{:.256}'", drain.name);
+  if (!known)
+    fail(ErrorKind::not_found,
+         "there is no worker or machine '{:.256}', or it has been away since the scheduler changed", drain.name);
   if (drain.drained) {
     names.insert(drain.name);
   } else {

@@ -191,6 +191,17 @@ class Person:
             self.insist("cancel", run.cancel, run=run.id)
             (self.finish if self.rng.random() < 0.75 else self.collect)(run)
 
+    def inspected(self, job, **options):
+        """Cancelled once a stage has a checkpoint, so that there is a state to read."""
+        if run := self.submit(job, next(self.keys), **options):
+            while (status := self.watch(run, 0)) and status["state"] not in ENDED:
+                if any(each["loop"] == STAGES for each in status.get("checkpoints", [])):
+                    self.insist("cancel", run.cancel, run=run.id)
+                    break
+                self.ending.note(status)
+                self.ending.pause(POLL_SECONDS)
+            self.finish(run)
+
     def timed_out(self, job, **options):
         self.plain(job, time_limit=self.rng.uniform(0.05, 1), **options)
 
@@ -406,9 +417,9 @@ def main():
     tasks = [(Person("bursts", LIMITED_USER, tokens, options, ending).work, False, 3 * options.think, widths, draw_job)]
     for (name, role), user in zip(roles.items(), itertools.cycle(users)):
         tasks.append((Person(name, user, tokens, options, ending).work, *role))
-    further = {"maps": (Person.plain, "mapped", 8)} if options.maps else {}
+    further = {"maps": (Person.inspected, "mapped", 8)} if options.maps else {}
     if options.large:
-        further["large"] = (Person.plain, "lookup", LARGE_ROWS)
+        further["large"] = (Person.inspected, "lookup", LARGE_ROWS)
     if options.place:
         with ls.connect() as admin:
             admin.set_folders(users[0], write=options.place)

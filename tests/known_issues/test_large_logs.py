@@ -44,11 +44,14 @@ def test_workers_that_log_much_in_one_iteration_take_further_attempts():
 
 @elusive_issue
 def test_run_that_logs_quickly_passes_its_quota_by_far():
+    """It shows in about two tries of three."""
     quota = 8 * MIB
-    with ls.LocalCluster(workers=2) as cluster:
-        cluster.set_limits("modest", max_bytes=quota)
-        job = log_endlessly(ls.connect(cluster.url, user="modest"), workers=2)
-        reach(lambda: has_ended(job), PATIENCE)
-        logged = sum(each.value.nbytes for each in job.logs())
+    for _ in range(8):
+        with ls.LocalCluster(workers=2) as cluster:
+            cluster.set_limits("modest", max_bytes=quota)
+            job = log_endlessly(ls.connect(cluster.url, user="modest"), workers=2)
+            reach(lambda: has_ended(job), PATIENCE)
+            at_worst("quota" in job.status()["error"], job.status())
+            logged = sum(each.value.nbytes for each in job.logs())
         at_worst(logged < quota + 160 * MIB, logged)  # Twice what the README says.
         assert logged < 2 * quota

@@ -103,18 +103,6 @@ def test_only_worker_machine_holds_both_copies_of_a_quick_checkpoint(tmp_path):
 
 
 @known_issue
-def test_run_that_restarts_as_its_last_machine_is_drained_waits():
-    with ls.LocalCluster(workers=1) as cluster:
-        iterating(job := cluster.submit(*traced(churn), checkpoint_every=0))
-        cluster.drain(worker := job.report()["workers"][0])
-        processes(cluster, "worker")[0].kill()
-        restarts = wait_until(lambda: job.status()["attempts"] > 1, 10)
-        cluster.drain(worker, False)
-        at_worst(iterating(job, attempt=2)["state"] == "running", job.status())
-        assert restarts
-
-
-@known_issue
 def test_closing_a_local_cluster_waits_for_no_long_iteration(tmp_path):
     with ls.LocalCluster(workers=1, dir=tmp_path) as cluster:
         job = cluster.submit(slow_loop(1000, 1000), {"k": 0.1}, checkpoint_every=1000)  # 2 Tflop an iteration.

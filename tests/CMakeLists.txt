@@ -19,7 +19,7 @@ target_link_libraries(worker_test PRIVATE loomsplit_partition)
 
 # s3/test_real_server.py starts a server, and runs this against it.
 add_executable(s3_server_test s3/real_server_test.cpp)
-target_link_libraries(s3_server_test PRIVATE loomsplit_s3 GTest::gmock GTest::gtest_main)
+target_link_libraries(s3_server_test PRIVATE loomsplit_files loomsplit_s3 GTest::gmock GTest::gtest_main)
 
 # A program of its own, since it stands between the store and the C library.
 add_executable(site_faults_test site/site_faults_test.cpp site/site_outages_test.cpp site/faulty_sites.cpp

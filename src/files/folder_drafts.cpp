@@ -141,6 +141,10 @@ std::optional<std::string> receipt_for(const Descriptor& folder, const std::stri
                      status->st_mtim.tv_nsec, XXH3_64bits(build.data(), build.size()));
 }
 
+bool has_receipt_of_any_build(const Descriptor& draft, const std::string& receipt) {
+  return !marks_in(draft, std::string_view(receipt).substr(0, receipt.rfind('-') + 1)).empty();
+}
+
 /// Two plain files, or two folders of those.
 bool have_same_bytes(const Descriptor& one, const Descriptor& other, Lane::Visit& visit) {
   if (!one || !other) return false;
@@ -199,10 +203,10 @@ class FolderDrafts final : public Drafts {
   bool give_name(uint32_t attempt, const Descriptor& draft) const;
   void write_draft(uint32_t attempt, std::span<const Range> ranges, const Check& check) const;
   uint32_t publisher(uint32_t attempt, const std::string& build) const;
-  std::string signature(const std::string& build) const {
-    return fmt::format("{:x}-{:x}", destination_.mark, XXH3_64bits(build.data(), build.size()));
-  }
-  bool is_own_and_unchanged(uint32_t attempt, const std::string& build) const;
+  std::string signature() const { return fmt::format("{:x}", destination_.mark); }
+  bool is_own(uint32_t attempt, const std::string& receipt) const;
+  bool has_the_drafts_bytes(uint32_t attempt) const;
+  bool is_placeholder(uint32_t attempt) const;
   bool is_published(uint32_t attempt, const std::string& build) const { return publisher(attempt, build) > 0; }
   Descriptor whole_draft(uint32_t attempt) const;
   void share(const Descriptor& made, mode_t most) const;
@@ -319,28 +323,38 @@ void FolderDrafts::take_back_if_unsynced(uint32_t attempt, const std::string& bu
   const Descriptor draft = find_in(folder_, destination_.draft_name(attempt), O_DIRECTORY);
   if (!draft || !status_of(draft, kUnsynced)) return;
   const std::optional<std::string> receipt = receipt_for(folder_, name_, destination_.is_zarr(), build);
-  if (receipt && status_of(draft, *receipt))
+  if (receipt && has_receipt_of_any_build(draft, *receipt))
     check_call(renameat(folder_.get(), name_.c_str(), draft.get(), "withdrawn") == 0);
   try_to_discard(attempt, /*may_go_on=*/false);
 }
 
-/// A restored cluster runs again what has succeeded since its backup, and the receipts of that are gone.
-bool FolderDrafts::is_own_and_unchanged(uint32_t attempt, const std::string& build) const {
+/// A run starts again after an upgrade. So it does after a restore, and then its receipts are gone.
+bool FolderDrafts::is_own(uint32_t attempt, const std::string& receipt) const {
+  for (; attempt > 0; --attempt) {
+    if (has_receipt_of_any_build(find_in(folder_, destination_.draft_name(attempt), O_DIRECTORY), receipt)) return true;
+  }
   const Descriptor output = find_in(folder_, name_, O_PATH);
-  if (!bears_signature(output, signature(build))) return false;
+  if (!output) return false;
+  // Release 0.4.0 signed nothing, and noted no landmarks.
+  const bool may_be_older = destination_.landmarks.empty() && destination_.type.bytes() > 0 && !has_attribute(output) &&
+                            status_of(output, "").value().st_uid == geteuid();
+  return may_be_older || bears_signature(output, signature());
+}
+
+bool FolderDrafts::has_the_drafts_bytes(uint32_t attempt) const {
   return destination_.type.bytes() == 0 ||
          have_same_bytes(find_in(whole_draft(attempt), kArray, O_RDONLY), find_in(folder_, name_, O_RDONLY), visit_);
 }
 
 /// This attempt, an earlier one, or 0 if the name is free.
 uint32_t FolderDrafts::publisher(uint32_t attempt, const std::string& build) const {
-  if (!status_of(folder_, name_) || is_link_to_draft(attempt)) return 0;
+  if (!status_of(folder_, name_) || is_placeholder(attempt)) return 0;
   const std::optional<std::string> receipt = receipt_for(folder_, name_, destination_.is_zarr(), build);
   // Every attempt of one build gives the same bits.
   for (uint32_t earlier = attempt; receipt && earlier > 0; --earlier) {
     if (status_of(folder_, destination_.draft_name(earlier) + "/" + *receipt)) return earlier;
   }
-  if (!receipt || !is_own_and_unchanged(attempt, build)) refuse_to_replace();
+  if (!receipt || !is_own(attempt, *receipt) || !has_the_drafts_bytes(attempt)) refuse_to_replace();
   make_file(make_draft(attempt), *receipt);
   return attempt;
 }
@@ -375,11 +389,17 @@ bool FolderDrafts::is_link_to_draft(uint32_t attempt) const {
   return target.ends_with(destination_.draft_name(attempt) + "/" + kArray);
 }
 
+/// An earlier attempt's stays if its storage failed just then.
+bool FolderDrafts::is_placeholder(uint32_t attempt) const {
+  while (attempt > 0 && !is_link_to_draft(attempt)) --attempt;
+  return attempt > 0;
+}
+
 /// No call here replaces data, and NFS has them all, unlike `RENAME_NOREPLACE`.
 bool FolderDrafts::give_name(uint32_t attempt, const Descriptor& draft) const {
   const char* const name = name_.c_str();
   const auto rename = [&] { return renameat(draft.get(), kArray, folder_.get(), name) == 0; };
-  if (destination_.is_zarr() || is_link_to_draft(attempt)) return rename();
+  if (destination_.is_zarr() || is_placeholder(attempt)) return rename();
   // BeeGFS may refuse a link between folders, or make a symbolic one. That holds the name until the array takes it.
   if (linkat(draft.get(), kArray, folder_.get(), name, 0) != 0) {
     if (errno != EPERM && errno != EXDEV && errno != EOPNOTSUPP) return false;
@@ -398,7 +418,7 @@ void FolderDrafts::publish(uint32_t attempt, const std::string& build) const {
   uint32_t named_by = publisher(attempt, build);
   if (named_by == 0) {
     const Descriptor draft = whole_draft(attempt);
-    try_to_sign(find_in(draft, kArray, O_PATH), signature(build));  // First, since a receipt names the file's time.
+    try_to_sign(find_in(draft, kArray, O_PATH), signature());  // First, since a receipt names the file's time.
     if (const auto receipt = receipt_for(draft, kArray, destination_.is_zarr(), build)) make_file(draft, *receipt);
     expect_synced(try_sync(draft, visit_));
     visit_.expect_caller();  // The run may have ended while its storage hung.
@@ -421,7 +441,7 @@ void FolderDrafts::discard(uint32_t attempt, bool may_go_on) const {
   if (!draft) return check_call(errno == ENOENT);
   // Either this or `publish` gets the array, so nothing that is half removed is published.
   check_call(renameat(draft.get(), kArray, draft.get(), kDiscarded) == 0 || errno == ENOENT);
-  if (is_link_to_draft(attempt)) unlinkat(folder_.get(), name_.c_str(), 0);
+  if (is_link_to_draft(attempt)) check_call(unlinkat(folder_.get(), name_.c_str(), 0) == 0 || errno == ENOENT);
   std::error_code failure;
   const bool stays = may_go_on && !marks_in(draft, kReceiptPrefix).empty();
   remove_chunks(try_open(draft, kDiscarded, O_DIRECTORY), visit_);

@@ -26,7 +26,7 @@ class Output {
   void write(uint32_t attempt, const std::string& build, std::span<const Range> ranges, const Check& check) const;
 
   /// Durably gives the draft its name, and replaces nothing. It may be repeated, also for a later attempt of the same
-  /// `build`, until `discard` is called.
+  /// `build`, until `discard` is called. What another build has published for this run must have the draft's bytes.
   void publish(uint32_t attempt, const std::string& build) const;
   /// Throws if `publish` would, as things are. An empty array, which no worker writes, gets its draft here.
   void expect_publishable(uint32_t attempt, const std::string& build) const;

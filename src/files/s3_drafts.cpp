@@ -154,6 +154,16 @@ class S3Drafts : public Drafts {
     return true;
   }
 
+  /// The claim of this run that the text has, with whatever build. Empty if there is none.
+  std::string claim_in(const std::string& text) const {
+    const size_t place = text.find(fmt::format("{:016x}", destination_.mark));
+    return place == text.npos ? "" : text.substr(place, claim_of("").size());
+  }
+
+  std::string claim_header_of(const s3::Object& object) const {
+    return client_.send({{"HEAD", object}}).headers[kClaimHeader];
+  }
+
   /// False if the name is taken or the upload has ended, which an earlier try may have done.
   bool complete(const s3::Upload& upload, const auto& parts) const {
     try {
@@ -175,15 +185,15 @@ class NpyDrafts final : public S3Drafts {
   using S3Drafts::S3Drafts;
 
   void expect_publishable(uint32_t attempt, const std::string& build) const override {
-    if (is_published(build)) return;
+    if (is_published(attempt, build)) return;
     if (destination_.type.bytes() == 0) write_with(client_, attempt, claim_of(build), std::array{Range{}});
     upload_of(attempt, build);
   }
 
   void publish(uint32_t attempt, const std::string& build) const override {
-    if (is_published(build)) return;
+    if (is_published(attempt, build)) return;
     const s3::Upload upload = upload_of(attempt, build);
-    expect_no_part_missing(complete(upload, [&] { return whole_parts(upload); }) || is_published(build));
+    expect_no_part_missing(complete(upload, [&] { return whole_parts(upload); }) || is_published(attempt, build));
   }
 
  private:
@@ -226,7 +236,19 @@ class NpyDrafts final : public S3Drafts {
     return parts;
   }
 
-  bool is_published(const std::string& build) const { return has_own(at(""), claim_of(build)); }
+  /// A run starts again after an upgrade, and another build may give other bits.
+  bool is_published(uint32_t attempt, const std::string& build) const {
+    try {
+      return has_own(at(""), claim_of(build));
+    } catch (const Error& error) {
+      if (error.kind() != ErrorKind::invalid || claim_in(claim_header_of(at(""))).empty()) throw;
+      const bool is_empty = destination_.type.bytes() == 0;
+      if (is_empty ? client_.get(at("")) != header_
+                   : !client_.consists_of(at(""), whole_parts(upload_of(attempt, build))))
+        throw;
+      return true;
+    }
+  }
 
   const Bytes header_ = arrays::npy_header(destination_.type);
   const uint64_t bytes_ = header_.size() + destination_.type.bytes();
@@ -241,7 +263,7 @@ class ZarrDrafts final : public S3Drafts {
 
   void expect_publishable(uint32_t attempt, const std::string& build) const override {
     const std::string claim = claim_of(build);
-    if (is_published(claim)) return;
+    if (is_published_by_any_build(attempt, claim)) return;
     if (destination_.type.bytes() == 0) client_.put(list_at(attempt, claim), codec::encode(UploadList()));
     whole_chunks(attempt, claim);
   }
@@ -249,11 +271,7 @@ class ZarrDrafts final : public S3Drafts {
   void publish(uint32_t attempt, const std::string& build) const override { publish_as(attempt, claim_of(build)); }
 
   void withdraw(uint32_t attempt) const override {
-    for (uint32_t each = attempt; each > 0; --each) {
-      // In this order no publisher, however slow, can add a chunk or the metadata afterwards: see `write_once`.
-      remove_all(list_at(each, fmt::format("{:016x}", destination_.mark)));
-      abort_uploads_but(each, {});
-    }
+    stop_publishers(attempt);
     const bool may_be_named = is_naming_on_its_way(attempt);
     const std::string claim = claim_on_the_name();
     if (claim.empty() && may_be_named) wait_for_naming();
@@ -284,12 +302,16 @@ class ZarrDrafts final : public S3Drafts {
     }
   }
 
-  /// Of this run, with whatever build. Empty if there is none.
+  void stop_publishers(uint32_t attempt) const {
+    for (uint32_t each = attempt; each > 0; --each) {
+      // In this order no publisher, however slow, can add a chunk or the metadata afterwards: see `write_once`.
+      remove_all(list_at(each, fmt::format("{:016x}", destination_.mark)));
+      abort_uploads_but(each, {});
+    }
+  }
+
   std::string claim_on_the_name() const {
-    const Bytes claims = client_.get(at(kZarrAttributes)).value_or("") +
-                         client_.send({{"HEAD", at(kZarrMetadata)}}).headers[kClaimHeader];
-    const size_t place = claims.find(fmt::format("{:016x}", destination_.mark));
-    return place == claims.npos ? "" : claims.substr(place, claim_of("").size());
+    return claim_in(client_.get(at(kZarrAttributes)).value_or("") + claim_header_of(at(kZarrMetadata)));
   }
 
   bool is_recent(const s3::Listed& note) const { return client_.now() < note.modified + kOnItsWayFor + kMostSkew; }
@@ -430,6 +452,29 @@ class ZarrDrafts final : public S3Drafts {
     }
   }
 
+  /// A run starts again after an upgrade, and another build may give other bits. So a store that one has begun is
+  /// removed, and a whole one is compared.
+  bool is_published_by_any_build(uint32_t attempt, const std::string& claim) const {
+    try {
+      return is_published(claim);
+    } catch (const Error& error) {
+      const std::string earlier = error.kind() == ErrorKind::invalid ? claim_on_the_name() : "";
+      if (earlier.empty() || earlier == claim) throw;
+      stop_publishers(attempt - 1);
+      if (!is_published(earlier)) {
+        remove_half_made_store(attempt, earlier);
+        return is_published(claim);
+      }
+      if (client_.get(at(kZarrMetadata)) != chunks_.metadata()) throw;
+    }
+    const std::vector<UploadList::value_type> all = whole_chunks(attempt, claim);
+    parallel_for(all.size(), threads_, [&](size_t index) {
+      const s3::Version part{static_cast<uint64_t>(chunks_.file_bytes()), all[index].second.etag};
+      if (!client_.consists_of(at(all[index].first), {{1, part}})) refuse_to_replace();
+    });
+    return true;
+  }
+
   /// A plain `PUT` may take effect at any time, even once the user has removed the store. But an attempt has one upload
   /// for each name, which ends once, at the latest when it is discarded. False as for `complete`.
   bool write_once(uint32_t attempt, const std::string& claim, const std::string& name, ByteView contents) const {
@@ -499,7 +544,7 @@ class ZarrDrafts final : public S3Drafts {
   }
 
   void publish_as(uint32_t attempt, const std::string& claim) const {
-    if (is_published(claim)) return;
+    if (is_published_by_any_build(attempt, claim)) return;
     const std::vector<UploadList::value_type> all = whole_chunks(attempt, claim);
     expect_no_removal_on_its_way();
     if (take_the_name(attempt, claim)) complete_store(attempt, claim, all);

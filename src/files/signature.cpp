@@ -27,6 +27,8 @@ void try_to_sign(const Descriptor& file, const std::string& signature) {
   utimensat(AT_FDCWD, path_through(file).c_str(), times, 0);
 }
 
+bool has_attribute(const Descriptor& file) { return getxattr(path_through(file).c_str(), kAttribute, nullptr, 0) >= 0; }
+
 bool bears_signature(const Descriptor& file, const std::string& signature) {
   std::string found(signature.size(), '\0');
   if (getxattr(path_through(file).c_str(), kAttribute, found.data(), found.size()) >= 0 || errno == ERANGE)

@@ -8,6 +8,7 @@ namespace loomsplit::files {
 
 /// A repeat changes nothing.
 void try_to_sign(const Descriptor& file, const std::string& signature);
+bool has_attribute(const Descriptor& file);
 bool bears_signature(const Descriptor& file, const std::string& signature);
 
 }  // namespace loomsplit::files

@@ -4,6 +4,7 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 #include <absl/time/time.h>
+#include <openssl/evp.h>
 #include <xxhash.h>
 
 #include <set>
@@ -151,6 +152,26 @@ std::optional<Version> Client::read_once(const Object& object, uint64_t offset, 
   expect_sense(sent == count && (is_partial ? range.starts_with(fmt::format("bytes {}-", offset)) : offset == 0));
   std::ranges::copy(reply.body, out.begin());
   return version;
+}
+
+bool Client::consists_of(const Object& object, const Parts& parts) const {
+  constexpr uint64_t kPieceBytes = 8 << 20, kMd5Bytes = 16;
+  const std::optional<Version> whole = find(object);
+  if (!whole) return false;
+  const std::unique_ptr<EVP_MD_CTX, void (*)(EVP_MD_CTX*)> hash(EVP_MD_CTX_new(), EVP_MD_CTX_free);
+  uint64_t offset = 0;
+  Bytes piece, md5(kMd5Bytes, '\0');
+  for (const auto& [number, part] : parts) {
+    ensure(hash && EVP_DigestInit(hash.get(), EVP_md5()) == 1, "MD5 failed");
+    for (const uint64_t end = offset + part.bytes; offset < end; offset += piece.size()) {
+      piece.resize(std::min(kPieceBytes, end - offset));
+      if (end > whole->bytes || !read(object, offset, piece, whole->etag)) return false;
+      EVP_DigestUpdate(hash.get(), piece.data(), piece.size());
+    }
+    EVP_DigestFinal(hash.get(), reinterpret_cast<uint8_t*>(md5.data()), nullptr);
+    if (part.etag.find(absl::BytesToHexString(md5)) == std::string::npos) return false;
+  }
+  return offset == whole->bytes;
 }
 
 bool Client::put(const Object& object, ByteView bytes, Replace replace) const {

@@ -77,6 +77,9 @@ class Client {
   std::optional<Version> read(const Object& object, uint64_t offset, std::span<char> out, const std::string& etag = "",
                               EtagsAreChecksums* siblings = nullptr) const;
 
+  /// Whether the object is just those parts, end to end. False if their ETags aren't MD5s. It reads it all.
+  bool consists_of(const Object& object, const Parts& parts) const;
+
   /// False if it mustn't replace what is there, which may be the work of its own earlier try. Some servers replace all
   /// the same.
   bool put(const Object& object, ByteView bytes, Replace replace = Replace::yes) const;

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "base/parallel.h"
+#include "files/drafts.h"
 #include "s3/client.h"
 
 namespace loomsplit::s3 {
@@ -118,6 +119,38 @@ TEST_F(RealServer, SignsAgainWhatIsOutOfDate) {
 TEST_F(RealServer, AMissingBucketIsNoMissingObject) {
   const Object object{"no-such-bucket", "key"};
   EXPECT_THAT([&] { client.find(object); }, fails(ErrorKind::not_found, HasSubstr("NoSuchBucket")));
+}
+
+struct OutputsOfTwoBuilds : RealServer {
+  void publish(const std::string& name, uint32_t attempt, const std::string& build, ByteView bytes, uint64_t run = 1) {
+    const Type type{DType::uint8, {std::ssize(bytes)}};
+    const auto drafts = files::drafts_on_s3(client, {fmt::format("s3://{}/{}", at("").bucket, name), type, run}, 1);
+    if (!bytes.empty()) drafts->write(attempt, build, std::array{files::Range{0, bytes}}, [] {});
+    drafts->expect_publishable(attempt, build);
+    drafts->publish(attempt, build);
+    drafts->discard(attempt, /*may_go_on=*/false);
+  }
+};
+
+TEST_F(OutputsOfTwoBuilds, AreOneIfTheyHaveTheSameRunAndBytes) {
+  const Bytes bytes((9 << 20) + 1, 'a');
+  const auto is_taken = fails(ErrorKind::invalid, HasSubstr("exists already"));
+  for (const std::string format : {".npy", ".zarr"}) {
+    const std::string name = "whole/u" + format;
+    publish(name, 1, "old", bytes);
+    EXPECT_THAT([&] { publish(name, 2, "other", bytes.substr(1) + "b"); }, is_taken);
+    EXPECT_THAT([&] { publish(name, 1, "new", bytes, /*run=*/2); }, is_taken);
+    publish(name, 3, "new", bytes);
+    for (const uint32_t attempt : {1, 2}) publish("empty/u" + format, attempt, std::to_string(attempt), "");
+  }
+}
+
+TEST_F(OutputsOfTwoBuilds, AStoreThatTheFirstHasBegunIsMadeAfresh) {
+  publish("half/u.zarr", 1, "old", "1234");
+  client.remove(at("half/u.zarr/.zarray"));
+  publish("half/u.zarr", 2, "new", "5678");
+  EXPECT_EQ(client.get(at("half/u.zarr/0")), "5678");
+  EXPECT_TRUE(client.find(at("half/u.zarr/.zarray")));
 }
 
 }  // namespace

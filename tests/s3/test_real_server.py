@@ -22,4 +22,5 @@ def test_the_client_against_a_real_server(s3_server):
 def test_the_client_through_throttling_and_lost_requests(s3_server):
     faults = itertools.cycle([None, (503, "SlowDown"), None, None, "drop"])
     with FaultyEndpoint(s3_server, lambda request: next(faults)) as faulty:
-        run_tests(s3_server, faulty.endpoint, "--gtest_filter=-*SignsAgain*")  # That one counts its tries.
+        # One counts its tries, and a publication leaves some of its own to the scheduler.
+        run_tests(s3_server, faulty.endpoint, "--gtest_filter=RealServer.*:-*SignsAgain*")

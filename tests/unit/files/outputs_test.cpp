@@ -53,6 +53,12 @@ class OutputTest : public testing::TestWithParam<std::string> {
   ~OutputTest() override { fs::remove_all(folder_); }
 
   Output output_of_run(uint64_t mark) const { return {{}, kOwnRights, {path_, {DType::uint8, {8}}, mark}}; }
+  /// As a run has that was submitted after release 0.4.0.
+  Output with_landmarks() const {
+    return {{},
+            kOwnRights,
+            {.path = path_, .type = {DType::uint8, {8}}, .mark = 1, .landmarks = output_.look(kProbe).landmarks}};
+  }
   void write(
       uint32_t attempt, uint64_t offset, ByteView bytes, const std::function<void()>& check = [] {}) const {
     output_.write(attempt, "build", std::array{Range{offset, bytes}}, check);
@@ -80,13 +86,17 @@ TEST_P(OutputTest, AnOldAttemptCannotTouchIt) {
   EXPECT_EQ(std::distance(fs::directory_iterator(folder_), {}), 1);
 }
 
-TEST_P(OutputTest, OnlyItsOwnRunAndBuildMayPublishAgain) {
+TEST_P(OutputTest, OnlyItsOwnRunMayPublishAgainAndAnotherBuildOnlyTheSameBytes) {
   write_all(1);
   output_.publish(1, "build");
   output_.publish(1, "build");
   write_all(2);
   output_.publish(2, "build");
-  EXPECT_THROW(output_.publish(2, "later build"), Unusable);
+  write(3, 0, "12345679");
+  EXPECT_THROW(output_.publish(3, "later build"), Unusable);
+  removexattr(path_.c_str(), "user.loomsplit");
+  write_all(4);
+  with_landmarks().publish(4, "later build");
   EXPECT_THROW(output_of_run(2).publish(1, "build"), Unusable);
   EXPECT_TRUE(is_whole());
 }
@@ -123,9 +133,19 @@ TEST_P(OutputTest, ARestoredRunKnowsItsOwnOutputWithoutExtendedAttributes) {
   write(1, 0, "12345679");
   EXPECT_THROW(output_.publish(1, "build"), Unusable);
   write_all(2);
-  EXPECT_THROW(output_.publish(2, "another build"), Unusable);
-  output_.publish(2, "build");
+  with_landmarks().publish(2, "another build");
   EXPECT_TRUE(is_whole());
+}
+
+TEST_P(OutputTest, OnlyARunOfTheReleaseThatSignedNothingTakesAnUnsignedOutputForItsOwn) {
+  write_all(1);
+  fs::copy(folder_ / Destination{.mark = 1}.draft_name(1) / "array", path_, fs::copy_options::recursive);
+  fs::last_write_time(path_, std::chrono::floor<std::chrono::seconds>(fs::last_write_time(path_)));
+  EXPECT_THROW(with_landmarks().publish(1, "build"), Unusable);
+  write(2, 0, "12345679");
+  EXPECT_THROW(output_.publish(2, "build"), Unusable);
+  write_all(3);
+  output_.publish(3, "build");
 }
 
 TEST_P(OutputTest, AFaultOfTheStorageIsNoAbsenceAndNoDenial) {
@@ -246,6 +266,18 @@ TEST_P(NpyTest, ASymbolicLinkToTheDraftIsNotTheOutput) {
   fs::create_symlink(folder_ / Destination{.mark = 1}.draft_name(1) / "array", path_);
   output_.publish(1, "build");
   output_.discard(1);
+  EXPECT_TRUE(!fs::is_symlink(path_) && is_whole());
+}
+
+TEST_P(NpyTest, NorIsOneThatAnEarlierAttemptCouldNotRemove) {
+  write_all(1);
+  fs::create_symlink(folder_ / Destination{.mark = 1}.draft_name(1) / "array", path_);
+  with_failing(SYS_unlinkat, -1, EIO, [&] {
+    EXPECT_THROW(output_of_run(1).discard(1), Error);
+    output_of_run(1).write(2, "build", std::array{Range{0, "12345678"}}, [] {});
+  });
+  ASSERT_TRUE(fs::is_symlink(path_));
+  output_.publish(2, "build");
   EXPECT_TRUE(!fs::is_symlink(path_) && is_whole());
 }
 

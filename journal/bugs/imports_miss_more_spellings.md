@@ -33,3 +33,14 @@ Making all of a changed list unusable would refuse a count that lies beside a se
 - **Cost.** None at run time.
 
 Of 55 spellings, 50 agree with the optimised graph. In four, such as `log(1 + (x - y))`, TensorFlow moves the 1 inwards and loses the tiny terms, while the import keeps them. The fifth is `log(u) / (u - 1)`, which stays as written. Failing the run wherever the two values differ would fail any `log(1 + x + y)` near zero.
+
+## Regressions of these fixes
+
+Another independent tester (a model) found four within an hour. `test_torch_kept_values.py` and `test_torch_substitutions.py` have their cases.
+
+| Script | Symptom | Fix |
+| --- | --- | --- |
+| `import_repeats_a_models_one_time_setup` | The refill ran a setup such as `self.freqs /= 2` again, on the real tensor, and changed the model for good. | It gets copies of real tensors, arrays, sets and generators. It is left out if the code names a way to write files. NumPy's global generator may still advance. |
+| `one_time_check_freezes_a_weight` | A weight that the setup only checks or notes couldn't be passed. | A truth value is no source, nor is a number that no call reads. That costs two more exports. |
+| `iterators_without_state_are_refused` | `repeat`, a `cycle` that each call goes round, and a generator that only takes messages were refused. | The first two are compared by one whole round, and `send` passes through. |
+| `disguised_type_is_not_type` | `type[X]` failed, and `type(cls)` wasn't `type`. | [`type` is replaced](torch_code_detects_the_export.md) only if the code does nothing but call it. |

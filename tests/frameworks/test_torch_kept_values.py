@@ -68,6 +68,7 @@ PLACES = [
         "itertools.cycle([1] * 9 + [9])", "iter([1] * 99 + [9])", "(1 + n // 99 for n in range(999))",
     ]),
     ("self.s = itertools.cycle([1] * 9 + [9]).__next__", "x = x * self.s()"),
+    ("self.s = itertools.cycle([1] * 9 + [9]); [next(self.s) for _ in range(20)]", "x = x * next(self.s)"),
     ("self.s = 2, itertools.cycle([1] * 9 + [9])", "x = x * next(self.s[1])"),
     ("self.s = lambda it=itertools.cycle([1] * 9 + [9]): next(it)", "x = x * self.s()"),
     ("self.s = lambda *, it=itertools.cycle([1] * 9 + [9]): next(it)", "x = x * self.s()"),
@@ -99,7 +100,10 @@ def test_state_is_refused_whatever_and_wherever_it_is(start, step):
     ("pass", "x = x + self.table()"),
     ("self.name = ''", "self.name += 'a'"),
     ("kept = queue.Queue(99)", "kept.put('call')"),
-    ("self.batches = iter(range(9))", "pass"),
+    ("self.batches = iter(range(9))", "x = x * next(self.batches) if self.batches and len(x) > 5 else x"),
+    ("self.s = itertools.repeat(2)", "x = x * next(self.s)"),
+    ("self.s = itertools.cycle([2, 3])", "x = x * next(self.s) + next(self.s)"),
+    ("self.s = (None for _ in itertools.count()); next(self.s)", "x = self.s.send('call') or x"),
     ("self.s = lambda k=2, ids=itertools.count(): (next(ids), k)[1]", "x = x * self.s()"),
     ("self.ids = itertools.count()", "self.id = next(self.ids)"),
     ("self.s = [0, 2]", "self.s[0] += 1; x = x * self.s[1]"),
@@ -173,6 +177,40 @@ def test_a_cache_that_takes_only_a_weights_type_holds_no_weight(table):
     model, other = (model_of("self.c = None", f"{step}; x = y * self.c") for _ in range(2))
     torch.no_grad()(model)(X)
     assert_agrees(ls.run_local(ls.from_torch(model, x=X), {"x": X, **other.state_dict()}), other(X))
+
+
+@pytest.mark.parametrize("start, setup", [
+    ("self.raw = X + 1", "self.c = self.raw.mul_(2)"),
+    ("self.raw = X + 1", "self.raw.data[1:] /= 2; self.c = self.raw"),
+    ("self.raw = X + 1", "self.raw.numpy()[:] *= 2; self.c = self.raw"),
+    ("self.raw = np.float32([2, 3, 4])", "self.raw *= 2; self.c = torch.from_numpy(self.raw)"),
+    ("self.raw = np.zeros(3, 'f4'),", "self.raw[0][:] = self.k.numpy(); self.c = torch.from_numpy(self.raw[0])"),
+    ("pass", "assert self.bias.isfinite().all(); self.c = X + 1"),
+    ("pass", "self.c = self.bias.data.new(3).fill_(2)"),
+])
+def test_a_setup_neither_runs_again_nor_holds_a_weight_that_it_only_checks(start, setup):
+    start = f"self.c, self.k = None, nn.Buffer(X + 2); {start}"
+    step = f"if self.c is None: {setup}\n        x = x * self.c"
+    model, other = (model_of(start, step) for _ in range(2))
+    before = model(X)
+    assert_agrees(ls.run_local(ls.from_torch(model, x=X), {"x": X, **other.state_dict()}), other(X))
+    assert torch.equal(model(X), before)
+
+
+def test_a_number_that_no_call_reads_holds_no_weight():
+    step = "self.c = self.bias.norm().item() if self.c is None else self.c"
+    model, other = (model_of("self.c = None", step) for _ in range(2))
+    model(X)
+    assert_agrees(ls.run_local(ls.from_torch(model, x=X), {"x": X, **other.state_dict()}), other(X))
+
+
+def test_a_setup_that_writes_a_file_is_not_run_again(tmp_path):
+    path = tmp_path / "table.npy"
+    step = f"if self.c is None: self.c = self.k + 1; np.save({str(path)!r}, self.c.numpy())\n        x = x * self.c"
+    (model := model_of("self.c, self.k = None, nn.Buffer(X + 2)", step))(X)
+    before = path.read_bytes()
+    ls.from_torch(model, x=X)
+    assert path.read_bytes() == before
 
 
 def test_an_unused_weight_may_vary_beside_a_plain_table_and_another_layers_cache():

@@ -210,6 +210,7 @@ def test_pythons_min_takes_single_elements_of_two_shapes(limit):
 
 @pytest.mark.parametrize("function", [
     lambda x: x * (type(x) is torch.Tensor), lambda x: x * (type(x + 1) in {torch.Tensor}),
+    lambda x: x * {int: 3, type: 2}[type(int)], lambda x: x * (type(int) in [int.__class__]) * bool(type[int]),
     lambda x: x * isinstance(x.item(), int), lambda x: x * (type(x.item()) is int),
     lambda x: x * (type(int) is type and isinstance(int, type) and type("New", (), {"k": 2}).k),
     lambda x: torch.cond(x > 0, lambda y: y * isinstance(y, torch.Tensor) * (type(1) is int), torch.neg, (x,)),

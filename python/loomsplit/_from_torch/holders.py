@@ -23,7 +23,7 @@ from .probes import Unread, is_iterator
 from .variables import SEARCHED_DEPTH, names_in, variables_of
 
 ABSENT = object()
-_GENERATORS = np.random.Generator, np.random.RandomState, random.Random
+GENERATORS = np.random.Generator, np.random.RandomState, random.Random
 _CONTAINERS = dict, list, collections.deque
 _LIBRARIES = {"logging", "loomsplit", "numpy", "torch"}  # Their own variables hold nothing of a model's.
 # Their objects may hold a model's tensors, but count only for themselves, and often in other threads.
@@ -175,7 +175,7 @@ class Reach:
             keeper=name if is_module else step.keeper,
         )
         parts: dict[Any, Any] = {}
-        if kind in _GENERATORS:
+        if kind in GENERATORS:
             self.generators[name] = value
         elif kind is functools._lru_cache_wrapper:
             self.caches.append(value)

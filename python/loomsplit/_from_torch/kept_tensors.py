@@ -18,6 +18,7 @@ from .variables import names_in, owners_in
 _CONSTRUCTORS = "__init__", "__post_init__", "init_weights", "reset_parameters"
 _ASSIGNING, _FILLING = {"STORE_ATTR", "STORE_DEREF", "STORE_GLOBAL"}, {"append", "extend", "setdefault", "update"}
 _TAKERS = {"array", "asarray", "float", "int", "item", "numpy", "tolist"}
+_FILE_WRITERS = "dump", "open", "remove", "rename", "rmtree", "save", "to_csv", "tofile", "unlink", "write"
 _SETTING = {"__dict__", "register_buffer", "setattr", "vars"}
 _FUNCTIONS = functools.partial, types.FunctionType, types.MethodType
 
@@ -109,6 +110,12 @@ def _called(reach: Reach) -> set[types.CodeType]:
         found |= new
         pending += new
     return found
+
+
+def may_write_files(reach: Reach) -> bool:
+    """Then no setup may run again."""
+    own = (code for code in _called(reach) if "-packages" not in code.co_filename)
+    return any(name.startswith(_FILE_WRITERS) for code in own for name in names_in(code))
 
 
 def _assigned_by(code: types.CodeType) -> set[str]:

@@ -108,10 +108,19 @@ class _Model:
             raise Invalid(f"{self.describe_change()}, or the program differs from call to call; {_REMEDY}")
         return again
 
+    def is_unread(self, places: list[Place]) -> bool:
+        try:
+            unread = self.after_calls(0, Age(0, places))[0]
+            return _are_alike(self.after_calls(0)[0], unread)
+        except Invalid:
+            return False
+
     def weights_behind_caches(self) -> set[str]:
         if not self.first_call.own_tensors():
             return set()
         refills = self.first_call.state.refills(self.first_program.constants.values())
+        if (numbers := refills.numbers()) and self.is_unread(numbers):
+            refills.unfilled = [place for place in refills.unfilled if place not in numbers]
         for empty in EMPTY_VALUES:
             if not refills.is_done():
                 with as_invalid("PyTorch can't export it", Exception):

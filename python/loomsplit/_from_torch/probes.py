@@ -1,9 +1,13 @@
 """Values that stand in for a model's notes, and show whether a call depends on them."""
 
 import functools
+import gc
+import itertools
+import operator
 import sys
 import threading
 import types
+from collections.abc import Iterator
 from typing import Any
 
 from .messages import quiet_answer
@@ -43,6 +47,13 @@ class _UnreadIterator(Unread):
     def __next__(self) -> Any:
         return Unread() if threading.get_ident() == self._exporter else next(self._real)
 
+    def __bool__(self) -> bool:
+        return True
+
+    def send(self, message: Any) -> Any:
+        answer = self._real.send(message)
+        return answer if answer is None or threading.get_ident() != self._exporter else Unread()
+
     def __call__(self) -> Any:
         return Unread() if threading.get_ident() == self._exporter else self._real()
 
@@ -56,6 +67,18 @@ def is_iterator(value: Any) -> bool:
     if issubclass(type(value), types.MethodWrapperType):
         return str(value.__name__) == "__next__"
     return hasattr(type(value), "__next__") and type(value).__module__ in ("builtins", "itertools")
+
+
+def one_round(value: Any) -> tuple[int, ...] | None:
+    """The ids of what an endless `repeat`, or a `cycle` that has seen all its values, gives next. It stays as it is."""
+    if type(value) is itertools.repeat and operator.length_hint(value, -1) < 0:
+        return (id(next(value)),)
+    if type(value) is not itertools.cycle:
+        return None
+    parts = gc.get_referents(value)
+    if any(operator.length_hint(x, 1) for x in parts if isinstance(x, Iterator)):
+        return None
+    return tuple(map(id, itertools.islice(value, sum(len(x) for x in parts if type(x) is list))))
 
 
 def unread(value: Any) -> Any:

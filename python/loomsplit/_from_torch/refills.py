@@ -3,17 +3,24 @@
 See journal/bugs/imports_miss_more_spellings.md.
 """
 
+import array
 import contextlib
+import copy
 from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
 from typing import Any
 
+import numpy as np
 import torch
+from torch._subclasses.fake_tensor import is_fake
+from torch.utils import _pytree
 
-from .holders import ABSENT, Place, Reach, leaves
+from .holders import ABSENT, GENERATORS, Place, Reach, leaves
 from .kept_tensors import flags_of
 from .numpy_memory import untraced
+from .probes import is_iterator, unread
 
 _INPUT = ""  # Among the names of weights, it stands for any argument.
+_MOST_COPIED_BYTES = 1 << 24
 _NEED_DATA = {"__array__", "__bool__", "__float__", "__index__", "__int__", "numpy"}
 _ONLY_FIRST_COUNTS = {"expand_as", "reshape_as", "to", "type_as", "view_as"}
 # What a cache may hold before the first call. With 0 the tensors stay, and the flags and sizes beside them change.
@@ -35,6 +42,7 @@ class _Sources(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
         super().__init__()
         self._known: dict[Hashable, set[str]] = {}
         self.taken: list[set[str]] = []  # Of the data that Python asked for, as a call with full caches doesn't.
+        self._copies: dict[int, tuple[Any, Any]] = {}  # By its id, each real tensor and its copy.
         self._note(arguments, {_INPUT})
         for name, weight in weights.items():
             self._note(weight, {name})
@@ -46,20 +54,45 @@ class _Sources(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
     def of(self, nest: Any) -> set[str]:
         return {name for key in _identities(nest) for name in self._known.get(key, ())}
 
+    def _copy_of(self, x: Any) -> Any:
+        if is_fake(x):
+            return x
+        if id(x) not in self._copies:
+            with untraced():
+                own = x.detach().clone()
+            self._copies |= {id(x): (x, own), id(own): (own, own)}
+        return self._copies[id(x)][1]
+
     def __torch_function__(self, function: Any, _: Any, arguments: Any = (), keywords: Any = None) -> Any:
         name = "" if torch.compiler.is_dynamo_compiling() else getattr(function, "__name__", "")
         if not name or name in ("__get__", "untyped_storage"):
             return function(*arguments, **(keywords or {}))
+        if any(isinstance(x, torch.Tensor) and not is_fake(x) for x in leaves((arguments, keywords))):
+            arguments, keywords = _pytree.tree_map_only(torch.Tensor, self._copy_of, (arguments, keywords))
         operands = arguments[:1] if name in _ONLY_FIRST_COUNTS else (arguments, keywords)
-        takes_type = name.startswith("new_") or name.endswith("_like")
+        takes_type = name == "new" or name.startswith("new_") or name.endswith("_like")
         sources = self.of((arguments[1:], keywords) if takes_type else operands)
         if name in _NEED_DATA and sources:
-            self.taken.append(sources)
+            self.taken += [] if name == "__bool__" else [sources]  # That is mostly a check.
             with untraced():
                 return function(torch.ones(arguments[0].shape, dtype=arguments[0].dtype), *arguments[1:])
         result = function(*arguments, **(keywords or {}))
         self._note(arguments[0] if name == "__setitem__" else result, sources)
         return result
+
+
+def _protected(value: Any) -> Any:
+    """What a setup that runs again may change in place of it. `_Sources` does that for tensors."""
+    if type(value) is tuple:
+        parts = tuple(map(_protected, value))
+        return value if all(new is old for new, old in zip(parts, value)) else parts
+    if issubclass(type(value), np.ndarray):
+        own = value.copy() if value.nbytes <= _MOST_COPIED_BYTES else value.view()
+        own.flags.writeable = value.nbytes <= _MOST_COPIED_BYTES
+        return own
+    if type(value) in (array.array, bytearray, set):
+        return copy.copy(value)
+    return copy.deepcopy(value) if type(value) in GENERATORS else unread(value) if is_iterator(value) else value
 
 
 def _bypassed(cache: Any, results: list[Any]) -> Callable[..., Any]:
@@ -76,10 +109,21 @@ class Refills:
         self.unfilled, self._flags, self._holders = list(caches), flags_of(reach, caches), reach.holders
         self.weights: set[str] = set()
 
+    def numbers(self) -> list[Place]:
+        """The caches that hold no tensor."""
+        return [
+            (holder, key) for holder, key in self.unfilled
+            if not any(isinstance(x, torch.Tensor) for x in leaves(holder.items()[key]))
+        ]
+
     def is_done(self) -> bool:
         return not (self.unfilled or self._memoized)
 
     def _empty(self, empty: Any, results: list[Any]) -> None:
+        for holder in self._holders:
+            for key, x in holder.items().items():
+                if holder.is_the_models(key) and (own := _protected(x)) is not x:
+                    holder.put(key, own)
         for holder, key in self._memoized:
             holder.put(key, _bypassed(holder.items()[key], results))
         self._memoized = ()

@@ -16,11 +16,11 @@ import numpy as np
 import torch
 
 from .._nests.nest import child_name
-from .disguises import disguised
+from .disguises import disguised, disguises_for
 from .holders import ABSENT, Holder, Place, Reach, has_fakes, has_unread, leaves
-from .kept_tensors import caches_in, keepers_of_numbers, memoized, possible_caches
+from .kept_tensors import caches_in, keepers_of_numbers, may_write_files, memoized, possible_caches
 from .lengths import Turns, guessed_ages
-from .probes import Unread, is_iterator, unread
+from .probes import Unread, is_iterator, one_round, unread
 from .python_numbers import watching_lengths
 from .refills import Refills
 
@@ -57,7 +57,7 @@ def _content(value: Any) -> Hashable:
         return zlib.crc32(value.tobytes())
     if type(value) in (array.array, bytearray) and len(value) <= _MOST_WATCHED_BYTES:
         return zlib.crc32(value)
-    return (len(value), hash(frozenset(value))) if type(value) is set else None
+    return (len(value), hash(frozenset(value))) if type(value) is set else one_round(value)
 
 
 def _contents(holder: Holder, items: Mapping[Any, Any]) -> dict[Any, Hashable]:
@@ -81,6 +81,7 @@ class State:
         self._holders: list[Holder] = []
         self._first_items: list[dict[Any, Any]] = []
         self._generators: dict[str, Any] = {}
+        self._disguises: list[tuple[dict[str, Any], str]] = []
 
     def _draws(self) -> dict[str, bytes]:
         states = {"numpy.random": np.random.get_state(legacy=False), "random": random.getstate(), **self._generators}
@@ -89,6 +90,8 @@ class State:
     def refills(self, constants: Collection[Any]) -> Refills:
         """For the caches that the export found filled, and left so."""
         reach = Reach(*self._roots)
+        if may_write_files(reach):
+            return Refills(reach, [], [])
         caches = [place for place in possible_caches(reach, constants) if _name_of(*place) not in self.changed]
         return Refills(reach, caches, memoized(reach, constants))
 
@@ -97,6 +100,7 @@ class State:
         """Around an export, which leaves fake tensors behind, and copies in place of its modules' containers."""
         reach = Reach(*self._roots)
         self._holders, self._generators = reach.holders, reach.generators
+        self._disguises = disguises_for(reach)
         before = [holder.items() for holder in self._holders]
         self.keepers_of_numbers = keepers_of_numbers(reach)
         for storage, start in caches_in(reach):
@@ -117,7 +121,7 @@ class State:
         before, draws = [holder.items() for holder in self._holders], self._draws()
         contents = list(map(_contents, self._holders, before))
         self._first_items = self._first_items or before
-        with disguised(self._holders):
+        with disguised(self._disguises):
             yield
         self.changed |= {name: None for name, state in self._draws().items() if state != draws[name]}
         self.notes, self.logs = [], []
@@ -143,9 +147,10 @@ class State:
                 self.logs.append(dataclasses.replace(holder, name=_name_of(holder, key), held=old))
             elif key not in changes or (_text(new) != _text(old) if _is_plain(new) else has_moved):
                 self.notes.append((holder, key))
-        for key in (key for key, x in before.items() if is_iterator(x) and holder.is_the_models(key)):
-            self.notes.append((holder, key))
-            self.changed[_name_of(holder, key)] = None
+        for key, x in before.items():
+            if is_iterator(x) and key not in contents and holder.is_the_models(key):
+                self.notes.append((holder, key))
+                self.changed[_name_of(holder, key)] = None
 
     def _reached_by_unread(self, notes: Container[Place], logs: Container[Holder]) -> Iterator[Place]:
         """An entry that has moved within a sequence may reach any place in it."""

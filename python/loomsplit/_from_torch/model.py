@@ -110,8 +110,8 @@ class _Model:
 
     def is_unread(self, places: list[Place]) -> bool:
         try:
-            unread = self.after_calls(0, Age(0, places))[0]
-            return _are_alike(self.after_calls(0)[0], unread)
+            unread = self.after_calls(1, Age(1, places))[0]
+            return _are_alike(self.after_calls(1)[0], unread)
         except Invalid:
             return False
 

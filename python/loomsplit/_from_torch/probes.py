@@ -47,7 +47,7 @@ class _UnreadIterator(Unread):
     def __next__(self) -> Any:
         return Unread() if threading.get_ident() == self._exporter else next(self._real)
 
-    def __bool__(self) -> bool:
+    def __bool__(self, *_: Any) -> bool:
         return True
 
     def send(self, message: Any) -> Any:

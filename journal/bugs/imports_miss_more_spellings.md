@@ -32,7 +32,9 @@ Making all of a changed list unusable would refuse a count that lies beside a se
 - **Test.** New cases of `test_what_tensorflows_optimiser_keeps_from_saturating`.
 - **Cost.** None at run time.
 
-Of 55 spellings, 50 agree with the optimised graph. In four, such as `log(1 + (x - y))`, TensorFlow moves the 1 inwards and loses the tiny terms, while the import keeps them. The fifth is `log(u) / (u - 1)`, which stays as written. Failing the run wherever the two values differ would fail any `log(1 + x + y)` near zero.
+The first fix also followed sums through reshapes and neutral operands, and took `1 / s` for `s`. So `log(1 / (1 + exp(-x)))` had the wrong sign, as another independent tester (a model) found with `tensorflow_log_sigmoid_has_the_wrong_sign`. Now only sums are followed.
+
+**Still open:** a reshape or a product with 1 between the sum and the logarithm, which has a test in `test_jax_and_tensorflow_known_issues.py`. And in `log(1 + (x - y))` TensorFlow moves the 1 inwards and loses the tiny terms, while the import keeps them. Failing the run wherever the two values differ would fail any `log(1 + x + y)` near zero.
 
 ## Regressions of these fixes
 

@@ -89,3 +89,8 @@ def test_a_zero_may_have_the_other_sign():
     zeros = np.float32([0.0, -0.0] * 33)
     found, wanted = from_tensorflow(lambda a, b: tf.maximum(a, b), a=zeros, b=-zeros)
     np.testing.assert_array_equal(np.signbit(found["00"]), np.signbit(wanted["00"]))
+
+
+def test_tensorflows_log1p_is_missed_behind_a_reshape():
+    found, _ = from_tensorflow(lambda x: tf.math.log(tf.reshape(1 + x, [2])) / x, x=np.float32([1e-9, 3e-8]))
+    np.testing.assert_allclose(found["00"], 1, rtol=1e-3)

@@ -199,8 +199,6 @@ class Rewrites:
         is_idle = node.kind == "Reshape" or any(_is_neutral(node, x.data) for x in op.inputs)
         if len(results) != 1 or not (is_idle or node.kind in _MAY_IDLE):
             return
-        if is_idle:
-            self._sums.pass_on(op.inputs, results[0])
         for likes, otherwise in (self._ranked_like, None), (self._softmaxes, 1):
             if before := next((likes[x] for x in op.inputs if x in likes), None):
                 inputs = [likes.get(x, x) for x in op.inputs]

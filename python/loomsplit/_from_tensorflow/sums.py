@@ -31,8 +31,9 @@ def _log_of_sum(result: Any, *terms: Any, added: int) -> Any:
     variables, total = _split(terms, added)
     if not variables or variables[-1] >= added or variables == list(range(added)) or not np.all(total == 1):
         return result
-    rest = functools.reduce(ls.add, (terms[i] for i in variables))
-    return ls.log1p(rest) if rest.shape == result.shape else result
+    if any(terms[i].shape != result.shape for i in variables):
+        return result
+    return ls.log1p(functools.reduce(ls.add, (terms[i] for i in variables)))
 
 
 def _exp_less_constants(result: Any, x: Any, *terms: Any, added: int) -> Any:
@@ -65,10 +66,6 @@ class Sums:
                 second = ([negated], []) if negated else ([], [operands[1]])
             self._sums[result] = _Sum(first[0] + second[0], first[1] + second[1], node)
 
-    def pass_on(self, operands: Sequence[Value], result: Value) -> None:
-        """Through an operation that changes at most the shape."""
-        self._sums |= {result: self._sums[x] for x in operands if x in self._sums}
-
     def rewritten(self, node: Node, op: Op, result: Value, statements: list[Statement]) -> Value:
         self._note(node, op.inputs, result)
         known = self._sums.get(op.inputs[0] if node.kind == "Log" else result)
@@ -77,7 +74,7 @@ class Sums:
         terms, options = [*known.added, *known.subtracted], {"added": len(known.added)}
         if node.kind == "Log":
             rule, inputs = Rule(_log_of_sum, range(1, len(terms) + 1)), [result, *terms]
-        elif (x := self._operands["Exp"].get(terms[0])) and known.subtracted:
+        elif (x := self._operands["Exp"].get(terms[0])) and len(known.added) == 1:
             rule, inputs = Rule(_exp_less_constants, range(2, len(terms) + 2)), [result, x, *terms]
         else:
             return result

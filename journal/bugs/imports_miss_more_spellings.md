@@ -6,13 +6,15 @@ An independent tester (a model) found all three. Each gave a wrong value with no
 
 - **Symptom.** A passed weight was ignored behind a cache that is an integer, a list or a NumPy array, or that a child holds of its parent's weight. So was one that the program also reads.
 - **Cause.** The import guessed a cache's weights from where it lies, and knew only tensors and floats.
-- **Fix.** `refills.py` empties whatever a method may have filled, calls the model on fake tensors, and follows which weights go into the new values. Those must then keep their values. It tries `None`, then removal, then turning the flags and sizes beside the cache. An `lru_cache` is bypassed, since clearing it would change the model for good. Where Python asks for data, as in `int(t)`, it gets ones.
-- **Test.** `test_only_the_weight_that_a_cache_of_any_kind_comes_from_is_held` and the next, in `tests/frameworks/test_torch_kept_values.py`.
-- **Cost.** Up to three more calls at the import of a model with a filled cache. A weight behind one can't be passed as an upload, even if it is also read.
+- **Fix.** A cache is any constant, number or array that the call's own code may store, with numbers only from code that takes a tensor's data. If one is filled, the unread weights within its module, and those that this code names, must keep their values.
+- **Test.** `test_a_cache_of_any_kind_holds_the_unread_weight_that_the_call_names`, in `tests/frameworks/test_torch_kept_values.py`.
+- **Cost.** A parameter that only an untaken branch names is held too, beside a filled cache.
 
-Guarding every unread weight would refuse another checkpoint's unused head beside a rotary table, and still miss a weight that is read.
+Guarding every unread weight would refuse another checkpoint's unused head beside a rotary table.
 
-**Still open:** a value that no call fills again. It is a constant like any other, which `functional_call` keeps too. `test_torch_known_issues.py` has a case.
+**An attempt that failed.** The import emptied the caches, called the model on fake tensors, and followed which weights went into the new values. That was exact, also for weights that are read. But it ran the model's one-time setup again. Another independent tester (a model) showed that `self.freqs /= 2` then changed the model for good (`import_repeats_a_models_one_time_setup`), and that a weight which the setup only checks was held (`one_time_check_freezes_a_weight`). Copies of tensors and arrays mended both scripts, but a setup can write anywhere, so the attempt was undone.
+
+**Still open:** a weight that is also read, or one of a layer outside the cache's module. `test_torch_known_issues.py` has both.
 
 ## Schedules: `probe_state`
 
@@ -22,7 +24,7 @@ Guarding every unread weight would refuse another checkpoint's unused head besid
 - **Test.** New cases of `test_state_is_refused_whatever_and_wherever_it_is` and the next, in `test_torch_kept_values.py`.
 - **Cost.** Three more exports for a model that reaches an iterator, and one for each round, up to 16.
 
-Making all of a changed list unusable would refuse a count that lies beside a setting.
+Making all of a changed list unusable would refuse a count that lies beside a setting. The first fix refused `repeat`, a `cycle` that each call goes round, and a generator that only takes messages (`iterators_without_state_are_refused`). The first two are now compared by one whole round, and `send` passes through.
 
 ## Logarithms: `tensorflow_log1p_misses_cast_one`
 
@@ -35,14 +37,3 @@ Making all of a changed list unusable would refuse a count that lies beside a se
 The first fix also followed sums through reshapes and neutral operands, and took `1 / s` for `s`. So `log(1 / (1 + exp(-x)))` had the wrong sign, as another independent tester (a model) found with `tensorflow_log_sigmoid_has_the_wrong_sign`. Now only sums are followed.
 
 **Still open:** a reshape or a product with 1 between the sum and the logarithm, which has a test in `test_jax_and_tensorflow_known_issues.py`. And in `log(1 + (x - y))` TensorFlow moves the 1 inwards and loses the tiny terms, while the import keeps them. Failing the run wherever the two values differ would fail any `log(1 + x + y)` near zero.
-
-## Regressions of these fixes
-
-Another independent tester (a model) found four within an hour. `test_torch_kept_values.py` and `test_torch_substitutions.py` have their cases.
-
-| Script | Symptom | Fix |
-| --- | --- | --- |
-| `import_repeats_a_models_one_time_setup` | The refill ran a setup such as `self.freqs /= 2` again, on the real tensor, and changed the model for good. | It gets copies of real tensors, arrays, sets and generators. It is left out if the code names a way to write files. NumPy's global generator may still advance. |
-| `one_time_check_freezes_a_weight` | A weight that the setup only checks or notes couldn't be passed. | A truth value is no source, nor is a number that no call reads. That costs two more exports. |
-| `iterators_without_state_are_refused` | `repeat`, a `cycle` that each call goes round, and a generator that only takes messages were refused. | The first two are compared by one whole round, and `send` passes through. |
-| `disguised_type_is_not_type` | `type[X]` failed, and `type(cls)` wasn't `type`. | [`type` is replaced](torch_code_detects_the_export.md) only if the code does nothing but call it. |

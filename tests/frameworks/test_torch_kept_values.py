@@ -140,7 +140,6 @@ def test_a_weight_behind_a_cache_must_keep_its_value(start, step):
             ls.run_local(each, {"x": X, **weights, "gain.bias": X})
 
 
-@pytest.mark.parametrize("also", ["", "; x = x + self.k"], ids=["unread", "read"])
 @pytest.mark.parametrize("start, step", [
     ("pass", "self.c = self.c or int(self.k); x = x * self.c"),
     ("self.c = 0", "self.c = self.c or self.k.item(); x = x * self.c"),
@@ -153,18 +152,17 @@ def test_a_weight_behind_a_cache_must_keep_its_value(start, step):
     ("self.size = 0", "self.c = self.k + 1 if self.size < 3 else self.c; self.size = 3; x = x * self.c"),
     ("self.c = {}", "self.c[3] = self.c[3] if 3 in self.c else int(self.k); x = x * self.c[3]"),
     ("Model.made = functools.lru_cache(lambda self: self.k + 1)", "x = x * self.made()"),
-    ("self.made = functools.cache(lambda: int(self.k))", "x = x * self.made()"),
     ("kept = []", "kept or kept.append(self.k + 1); x = x * kept[0]"),
     ("Model.d = functools.cached_property(lambda m: m.k + 1); Model.d.__set_name__(Model, 'd')", "x = x * self.d"),
 ])
-def test_only_the_weight_that_a_cache_of_any_kind_comes_from_is_held(start, step, also):
+def test_a_cache_of_any_kind_holds_the_unread_weight_that_the_call_names(start, step):
     start = f"self.k, self.child = nn.Buffer(torch.tensor(2)), nn.Identity(); self.c = self.child.c = None; {start}"
-    (model := model_of(start, step + also))(X)
+    (model := model_of(start, step))(X)
     graph = ls.from_torch(model, x=X)
     nn.init.normal_(model.bias)
     for weights in {}, model.state_dict():
         assert_agrees(ls.run_local(graph, {"x": X, **weights}), model(X))
-    with pytest.raises(ls.Invalid, match="'k'.* cache|cache .*'k'"):
+    with pytest.raises(ls.Invalid, match="doesn't read 'k'"):
         ls.run_local(graph, {"x": X, **model.state_dict(), "k": torch.tensor(900)})
 
 

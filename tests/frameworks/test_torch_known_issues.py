@@ -4,7 +4,8 @@ import concurrent.futures
 
 import pytest
 import torch
-from torch_support import check
+from test_torch_kept_values import X, model_of
+from torch_support import assert_agrees, check
 
 import loomsplit as ls
 
@@ -12,7 +13,7 @@ pytestmark = pytest.mark.xfail(reason="a known issue", raises=AssertionError, st
 
 
 @pytest.mark.parametrize("function", [
-    lambda x: x * (x.__class__ is torch.Tensor), lambda x: x * torch.compiler.is_exporting(),
+    lambda x: x * (type(x) is torch.Tensor), lambda x: x * torch.compiler.is_exporting(),
 ])
 def test_code_can_tell_that_it_is_being_exported(function):
     check(function, x=torch.tensor(3))
@@ -62,11 +63,15 @@ def test_a_cache_that_is_filled_from_parameters_counts_as_a_change():
     ls.run_local(check(lambda x: x * cache.setdefault("gain", layer.bias.exp()), x=x), {"x": x})
 
 
-def test_a_copy_of_a_weight_that_no_call_makes_keeps_the_old_value():
-    layer, x = torch.nn.Linear(1, 1), torch.zeros(1)
-    cached = layer.bias.detach().clone()
-    graph = ls.from_torch(lambda x: layer(x) + cached, x=x)
-    assert ls.run_local(graph, {"x": x, "layer.bias": x + 5}) == 10
+@pytest.mark.parametrize("step", [
+    "self.c = self.bias.exp() if self.c is None else self.c; x = x * self.c",
+    "self.child.c = self.gain(X) if self.child.c is None else self.child.c; x = x * self.child.c",
+], ids=["also read", "another layer"])
+def test_a_cache_keeps_a_weights_old_value(step):
+    start = "self.gain, self.child = nn.Linear(3, 3), nn.Identity(); self.c = self.child.c = None"
+    model, other = (model_of(start, step) for _ in range(2))
+    torch.nn.init.constant_(other.bias, 2), torch.nn.init.constant_(other.gain.bias, 9), torch.no_grad()(model)(X)
+    assert_agrees(ls.run_local(ls.from_torch(model, x=X), {"x": X, **other.state_dict()}), other(X))
 
 
 @pytest.mark.xfail(reason="a known issue, which depends on the processor", raises=AssertionError, strict=False)

@@ -68,11 +68,10 @@ def test_a_model_gives_pytorchs_values(name):
 
 
 @pytest.mark.parametrize("name", ["bert", "gpt2", "llama"])
-def test_no_setting_is_emptied_as_if_it_were_a_cache(name):
+def test_no_setting_is_taken_for_a_cache(name):
     model, inputs = MODELS[name]()
-    source = ls.from_torch(model.eval(), **inputs)._source
-    caches = source.first_call.state.refills(source.first_program.constants.values()).unfilled
-    assert all(isinstance(holder.items()[key], torch.Tensor) for holder, key in caches)
+    model.spare = nn.Parameter(torch.zeros(1))
+    ls.run_local(ls.from_torch(model.eval(), **inputs), {**inputs, **model.state_dict(), "spare": torch.ones(1)})
 
 
 @pytest.mark.parametrize("name, is_static", [("gpt2", False), ("llama", False), ("llama", True), ("mistral", False)])

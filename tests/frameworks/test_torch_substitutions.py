@@ -209,18 +209,9 @@ def test_pythons_min_takes_single_elements_of_two_shapes(limit):
 
 
 @pytest.mark.parametrize("function", [
-    lambda x: x * (type(x) is torch.Tensor), lambda x: x * (type(x + 1) in {torch.Tensor}),
-    lambda x: x * {int: 3, type: 2}[type(int)], lambda x: x * (type(int) in [int.__class__]) * bool(type[int]),
-    lambda x: x * isinstance(x.item(), int), lambda x: x * (type(x.item()) is int),
-    lambda x: x * (type(int) is type and isinstance(int, type) and type("New", (), {"k": 2}).k),
-    lambda x: torch.cond(x > 0, lambda y: y * isinstance(y, torch.Tensor) * (type(1) is int), torch.neg, (x,)),
-    lambda x: torch.cond(x > 0, lambda y: y * (type(y) is torch.Tensor), torch.neg, (x,)) * (type(x) is torch.Tensor),
+    lambda x: x * isinstance(x.item(), int), lambda x: x * {int: 3, type: 2}[type(int)] * isinstance(int, type),
+    lambda x: torch.cond(x > 0, lambda y: y * isinstance(y, torch.Tensor), torch.neg, (x,)),
 ])
-def test_type_and_isinstance_answer_as_in_an_eager_call(function):
+def test_isinstance_answers_as_in_an_eager_call(function):
     check(function, x=torch.tensor(3))
-    assert not {"type", "isinstance"} & globals().keys()
-
-
-def test_a_parameter_has_its_type():
-    layer = torch.nn.Linear(1, 1)
-    check(lambda x: layer(x) * (type(layer.bias) is torch.nn.Parameter), x=torch.ones(1))
+    assert "isinstance" not in globals()

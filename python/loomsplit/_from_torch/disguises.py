@@ -1,85 +1,39 @@
-"""In the user's own files, `type` and `isinstance` take an export's tensors and numbers for real ones.
+"""In the user's own files, `isinstance` takes an export's computed numbers for Python's from the start of a call.
 
-PyTorch must see them as they are, and `type` is too much in use to be replaced everywhere. So these are put among the
-variables of those files.
+`disguise_numbers` comes too late for `isinstance(x.item(), int)`, which fetches the function first.
 """
 
 import contextlib
-import dis
-import types
 from collections.abc import Iterable, Iterator
 from typing import Any
 
-import torch
-from torch._subclasses.fake_tensor import FakeTensor
+from .holders import Holder
+from .python_numbers import is_instance
 
-from .holders import Reach
-from .python_numbers import LIKE_NUMBERS, is_instance
-from .threads import is_exporter
-from .variables import names_in
-
-
-class _LikeType(type):
-    def __call__(cls, *arguments: Any, **keywords: Any) -> Any:
-        if (kind := type(*arguments, **keywords)) is FakeTensor and is_exporter():
-            return torch.nn.Parameter if isinstance(arguments[0], torch.nn.Parameter) else torch.Tensor
-        return type(LIKE_NUMBERS[kind]) if id(kind) in map(id, LIKE_NUMBERS) else kind
-
-    def __getitem__(cls, kind: Any) -> Any:
-        return types.GenericAlias(type, kind)
-
-    def __instancecheck__(cls, value: Any) -> bool:
-        return isinstance(value, type)
-
-    def __subclasscheck__(cls, kind: Any) -> bool:
-        return issubclass(kind, type)
-
-
-class _Type(type, metaclass=_LikeType):
-    pass
-
-
-_DISGUISES: dict[str, Any] = {"type": _Type, "isinstance": is_instance}
-_in_place: list[tuple[dict[str, Any], str]] = []
+_scopes: list[dict[str, Any]] = []
 
 
 def _put_in() -> None:
-    for scope, name in _in_place:
-        scope.setdefault(name, _DISGUISES[name])
+    for scope in _scopes:
+        scope.setdefault("isinstance", is_instance)
 
 
 def _take_out() -> None:
-    for scope, name in _in_place:
-        if scope.get(name) is _DISGUISES[name]:
-            del scope[name]
-
-
-def _only_calls_type(code: types.CodeType) -> bool:
-    if "type" not in names_in(code):
-        return True
-    loads = (x for x in dis.get_instructions(code) if x.opname in ("LOAD_GLOBAL", "LOAD_NAME") and x.argval == "type")
-    inner = (x for x in code.co_consts if isinstance(x, types.CodeType))
-    return all("NULL" in x.argrepr for x in loads) and all(map(_only_calls_type, inner))
-
-
-def disguises_for(reach: Reach) -> list[tuple[dict[str, Any], str]]:
-    """Each is a file's variables and a name. Code that does more with `type` than call it needs the real one."""
-    own = (code for code in reach.code if "-packages" not in code.co_filename)
-    names = list(_DISGUISES) if all(map(_only_calls_type, own)) else ["isinstance"]
-    scopes = (x for x in reach.holders if x.used_keys and "-packages" not in str(x.held.get("__file__")))
-    return [(x.held, name) for x in scopes for name in names if x.is_the_models(name)]
+    for scope in _scopes:
+        if scope.get("isinstance") is is_instance:
+            del scope["isinstance"]
 
 
 @contextlib.contextmanager
-def disguised(places: Iterable[tuple[dict[str, Any], str]]) -> Iterator[None]:
-    outer = list(_in_place)
-    _in_place.extend(places)
+def disguised(holders: Iterable[Holder]) -> Iterator[None]:
+    outer, scopes = list(_scopes), (x.held for x in holders if x.used_keys and x.is_the_models("isinstance"))
+    _scopes.extend(scope for scope in scopes if "-packages" not in str(scope.get("__file__")))
     _put_in()
     try:
         yield
     finally:
         _take_out()
-        _in_place[:] = outer
+        _scopes[:] = outer
         _put_in()
 
 

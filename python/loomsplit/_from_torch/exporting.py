@@ -27,7 +27,6 @@ from .memory import (
 )
 from .numpy_memory import watching_numpy
 from .operations import decompositions
-from .refills import Refills
 from .state import Age, State
 from .substitutions import as_in_eager_mode, without_folding
 from .threads import apart_from_eager_loops, hidden_from_other_threads
@@ -35,10 +34,6 @@ from .threads import apart_from_eager_loops, hidden_from_other_threads
 _OTHER_INPUT = 113  # No state starts as this.
 # An export replaces its modules' tensors, and parts of PyTorch, for all threads.
 EXPORTING = threading.RLock()
-
-
-class _NoExportNeeded(Exception):
-    pass
 
 
 def _is_pytorchs_tuple(value: Any) -> bool:
@@ -89,8 +84,7 @@ class Call(torch.nn.Module):  # type: ignore[misc]
         self.state = state = State(callee, {self.public_name(path): x for path, x in self.named_modules() if path})
         self.earlier_calls: int | None = None  # With a number, the state that the last call leaves is a result too.
         self.age: Age | None = None  # With one, the last call finds the state aged.
-        self.behind_caches: set[str] = set()  # The weights from which a filled cache is known to come.
-        self._in_place_of_export: Callable[[Callable[[], Any], Any], None] | None = None
+        self.behind_caches: set[str] = set()  # The weights from which a filled cache may come.
         results = []
 
         def call(tensors: Any) -> Any:
@@ -103,8 +97,6 @@ class Call(torch.nn.Module):  # type: ignore[misc]
 
         # Exporting would take tensors in attributes for weights, and undoes assignments to attributes.
         def forward(*tensors: Any) -> tuple[Any, ...]:
-            if self._in_place_of_export:
-                self._in_place_of_export(lambda: call(tensors), tensors)
             with watching_numpy() as use:
                 for _ in range(self.earlier_calls or 0):
                     call([torch.full_like(x, _OTHER_INPUT) for x in tensors])
@@ -152,17 +144,6 @@ class Call(torch.nn.Module):  # type: ignore[misc]
         """New nests that hold no data, for later exports. The user's own may change."""
         tensors = {name: self.stand_in(name).new_empty(()).expand(like.shape) for name, like in self.types.items()}
         return dict(_filled(examples, "", tensors))
-
-    def refill(self, refills: Refills, empty: Any) -> None:
-        def watch(call: Callable[[], Any], tensors: Any) -> None:
-            weights = {self.public_name(path): x for path, x in self.own_tensors().items()}
-            with refills.watching(empty, weights, tensors):
-                call()
-            raise _NoExportNeeded
-
-        self._in_place_of_export = watch
-        with contextlib.suppress(_NoExportNeeded):
-            self.exported()
 
     def exported(self) -> Any:
         with apart_from_eager_loops(), hidden_from_other_threads(self):

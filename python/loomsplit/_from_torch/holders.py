@@ -23,7 +23,7 @@ from .probes import Unread, is_iterator
 from .variables import SEARCHED_DEPTH, names_in, variables_of
 
 ABSENT = object()
-GENERATORS = np.random.Generator, np.random.RandomState, random.Random
+_GENERATORS = np.random.Generator, np.random.RandomState, random.Random
 _CONTAINERS = dict, list, collections.deque
 _LIBRARIES = {"logging", "loomsplit", "numpy", "torch"}  # Their own variables hold nothing of a model's.
 # Their objects may hold a model's tensors, but count only for themselves, and often in other threads.
@@ -113,13 +113,10 @@ class Holder:
     def is_the_models(self, key: Any) -> bool:
         return not self.is_a_tools and (self.used_keys is None or key in self.used_keys)
 
-    def restore(self, before: Mapping[Any, Any], is_whole: bool = False) -> None:
+    def restore(self, before: Mapping[Any, Any]) -> None:
         """All of a module, and elsewhere only what would be left without data: other threads may change the rest."""
         changes = self.changes(before).items()
-        keys = [
-            key for key, x in changes
-            if self.is_a_modules or (is_whole and self.is_the_models(key)) or has_fakes(x) or has_unread(x)
-        ]
+        keys = [key for key, x in changes if self.is_a_modules or has_fakes(x) or has_unread(x)]
         if keys and self.is_sequence():
             self.refill(before.values())
             return
@@ -175,7 +172,7 @@ class Reach:
             keeper=name if is_module else step.keeper,
         )
         parts: dict[Any, Any] = {}
-        if kind in GENERATORS:
+        if kind in _GENERATORS:
             self.generators[name] = value
         elif kind is functools._lru_cache_wrapper:
             self.caches.append(value)

@@ -18,7 +18,6 @@ from .variables import names_in, owners_in
 _CONSTRUCTORS = "__init__", "__post_init__", "init_weights", "reset_parameters"
 _ASSIGNING, _FILLING = {"STORE_ATTR", "STORE_DEREF", "STORE_GLOBAL"}, {"append", "extend", "setdefault", "update"}
 _TAKERS = {"array", "asarray", "float", "int", "item", "numpy", "tolist"}
-_FILE_WRITERS = "dump", "open", "remove", "rename", "rmtree", "save", "to_csv", "tofile", "unlink", "write"
 _SETTING = {"__dict__", "register_buffer", "setattr", "vars"}
 _FUNCTIONS = functools.partial, types.FunctionType, types.MethodType
 
@@ -112,12 +111,6 @@ def _called(reach: Reach) -> set[types.CodeType]:
     return found
 
 
-def may_write_files(reach: Reach) -> bool:
-    """Then no setup may run again."""
-    own = (code for code in _called(reach) if "-packages" not in code.co_filename)
-    return any(name.startswith(_FILE_WRITERS) for code in own for name in names_in(code))
-
-
 def _assigned_by(code: types.CodeType) -> set[str]:
     """As `_written_by`, without the texts of code that sets nothing by name."""
     texts = set() if _SETTING & {*code.co_names} else {x for x in code.co_consts if isinstance(x, str)}
@@ -145,27 +138,8 @@ def possible_caches(reach: Reach, constants: Iterable[Any]) -> list[Place]:
     return found
 
 
-def memoized(reach: Reach, constants: Iterable[Any]) -> list[Place]:
-    """The `lru_cache`s that hold one of a program's constants, or may hold numbers that were taken from a tensor."""
-    held = set(_storages_among(constants))
-
-    def is_filled(cache: Any) -> bool:
-        code = getattr(cache.__wrapped__, "__code__", None)
-        takes = code and _TAKERS & {*code.co_names} and "-packages" not in code.co_filename
-        holds = held & {*_storages_among(leaves(gc.get_referents(cache)))}
-        return bool(cache.cache_info().currsize and (takes or holds))
-
-    filled = {id(cache) for cache in reach.caches if is_filled(cache)}
-    places = ((holder, key, x) for holder in reach.holders for key, x in holder.items().items()) if filled else ()
-    return [(holder, key) for holder, key, x in places if id(x) in filled and holder.is_the_models(key)]
-
-
-def flags_of(reach: Reach, caches: Iterable[Place]) -> list[Place]:
-    """The flags and sizes that may decide whether these are filled. A writer of theirs, or its caller, sets them."""
-    names, called = set[Any]().union(*map(_names_of, caches)), _called(reach)
-    writers = {code.co_name for code in called if names & _assigned_by(code)}
-    written = set[str]().union(*(_assigned_by(code) for code in called if writers & {code.co_name, *code.co_names}))
-    return [
-        (holder, key) for holder in reach.holders for key, x in holder.items().items()
-        if key in written and type(x) in (bool, int) and holder.is_the_models(key)
-    ]
+def weights_near(reach: Reach, caches: Iterable[Place], weights: Iterable[str]) -> set[str]:
+    """Those within the caches' modules, and those that the call's code names, and so may hand to any module."""
+    starts = tuple(holder.keeper and f"{holder.keeper}." for holder, _ in caches)
+    named = {name for code in _called(reach) for name in (*names_in(code), *code.co_freevars)}
+    return {x for x in weights if x.startswith(starts) or all(y.isdecimal() or y in named for y in x.split("."))}

@@ -16,7 +16,6 @@ from .._program.origin import Origin
 from ..errors import Invalid
 from .exporting import EXPORTING, Call, how_to_call
 from .holders import Place
-from .refills import EMPTY_VALUES
 from .signature import converted
 from .state import Age, State
 from .tables import with_computed_tables
@@ -108,25 +107,6 @@ class _Model:
             raise Invalid(f"{self.describe_change()}, or the program differs from call to call; {_REMEDY}")
         return again
 
-    def is_unread(self, places: list[Place]) -> bool:
-        try:
-            unread = self.after_calls(1, Age(1, places))[0]
-            return _are_alike(self.after_calls(1)[0], unread)
-        except Invalid:
-            return False
-
-    def weights_behind_caches(self) -> set[str]:
-        if not self.first_call.own_tensors():
-            return set()
-        refills = self.first_call.state.refills(self.first_program.constants.values())
-        if (numbers := refills.numbers()) and self.is_unread(numbers):
-            refills.unfilled = [place for place in refills.unfilled if place not in numbers]
-        for empty in EMPTY_VALUES:
-            if not refills.is_done():
-                with as_invalid("PyTorch can't export it", Exception):
-                    self.call_with(self.examples).refill(refills, empty)
-        return refills.weights
-
     def after_calls(self, count: int, age: Age | None = None) -> tuple[Graph, State]:
         """The result and the state that a call leaves, after that many with other inputs. It has no checks."""
         call = self.call_with(self.examples)
@@ -192,7 +172,8 @@ def import_program(callee: Any, examples: Mapping[str, Any]) -> Graph:
             model = _Model(callee, examples, by_position)
         call, notes = model.first_call, describe_classes(model.examples, is_import=False)
         model.first_program = _exported(call)
-        call.behind_caches = model.weights_behind_caches()
+        weights = map(call.public_name, call.own_tensors())
+        call.behind_caches = call.state.behind_caches(model.first_program.constants.values(), weights)
         graph, model.names = converted(call, model.first_program, model.place, notes)
         model.first_graph = Graph(graph._core)
         if graph._memory:

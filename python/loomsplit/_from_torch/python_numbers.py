@@ -18,7 +18,7 @@ from .lengths import Turns, followed
 
 _PYTHONS_MAX, _PYTHONS_MIN, _PYTHONS_POW, _PYTHONS_ISINSTANCE, _PYTHONS_LEN = max, min, math.pow, isinstance, len
 _TRACED = torch.Tensor, torch.SymInt, torch.SymFloat
-LIKE_NUMBERS = {torch.SymBool: False, torch.SymInt: 0, torch.SymFloat: 0.0}
+_LIKE_NUMBERS = {torch.SymBool: False, torch.SymInt: 0, torch.SymFloat: 0.0}
 _OPERATORS = "add", "sub", "mul", "truediv", "radd", "rsub", "rmul", "rtruediv", "eq", "ne", "lt", "le", "gt", "ge"
 _TRACERS = {"functools", "loomsplit", "sympy", "torch"}  # These must see symbols as they are.
 
@@ -79,7 +79,7 @@ def _power_in_a_body(base: Any, exponent: Any) -> Any:
 
 
 def _symbols(number: Any) -> set[Any]:
-    return set(number.node.expr.free_symbols) if type(number) in LIKE_NUMBERS else set()
+    return set(number.node.expr.free_symbols) if type(number) in _LIKE_NUMBERS else set()
 
 
 def _unsimplified(name: str) -> Any:
@@ -102,8 +102,8 @@ def _unsimplified(name: str) -> Any:
 
 
 def is_instance(value: Any, kinds: Any) -> bool:
-    if type(value) in LIKE_NUMBERS and _is_called_by_the_program():
-        return _PYTHONS_ISINSTANCE(LIKE_NUMBERS[type(value)], kinds) or _PYTHONS_ISINSTANCE(value, kinds)
+    if type(value) in _LIKE_NUMBERS and _is_called_by_the_program():
+        return _PYTHONS_ISINSTANCE(_LIKE_NUMBERS[type(value)], kinds) or _PYTHONS_ISINSTANCE(value, kinds)
     return _PYTHONS_ISINSTANCE(value, kinds)
 
 

@@ -81,6 +81,10 @@ class _Inputs:
         self.cached |= self.call.state.caches.get(tensor.untyped_storage(), set())
         return constant(tensor, self.statements, self.call.public_name(str(spec.target)))
 
+    def may_be_cached(self, name: str) -> bool:
+        is_near = name.startswith(tuple(self.cached)) or name in self.call.behind_caches
+        return is_near and not name.endswith("num_batches_tracked")
+
     def memory(self, specs: list[Any], program: Any) -> dict[str, Any] | None:
         """The note for `expect_memory`."""
         call = self.call
@@ -125,12 +129,10 @@ def converted(call: Call, program: Any, place: str, notes: Notes) -> tuple[ls.Gr
     for names, tensor, value in inputs.weights.values():
         if taken := inputs.values.keys() & names:
             raise Invalid(f"an input and a weight are both named {min(taken)!r}")
-        if call.behind_caches.intersection(names):
-            fixed |= dict.fromkeys(names, tensor)
         if value in needed:
             inputs.values[names[0]] = value, argument_type(names[0], tensor)
             weights += names
-        elif any(name.startswith(tuple(inputs.cached)) and not name.endswith("num_batches_tracked") for name in names):
+        elif any(map(inputs.may_be_cached, names)):
             fixed |= dict.fromkeys(names, tensor)
         other_names |= dict.fromkeys(names[1:], names[0]) if value in needed else dict.fromkeys(names)
     classes, memory = Classes(), inputs.memory(specs, program)

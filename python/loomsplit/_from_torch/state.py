@@ -9,20 +9,19 @@ import random
 import sys
 import weakref
 import zlib
-from collections.abc import Collection, Container, Hashable, Iterator, Mapping, Sequence
+from collections.abc import Container, Hashable, Iterable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple, cast
 
 import numpy as np
 import torch
 
 from .._nests.nest import child_name
-from .disguises import disguised, disguises_for
+from .disguises import disguised
 from .holders import ABSENT, Holder, Place, Reach, has_fakes, has_unread, leaves
-from .kept_tensors import caches_in, keepers_of_numbers, may_write_files, memoized, possible_caches
+from .kept_tensors import caches_in, keepers_of_numbers, possible_caches, weights_near
 from .lengths import Turns, guessed_ages
 from .probes import Unread, is_iterator, one_round, unread
 from .python_numbers import watching_lengths
-from .refills import Refills
 
 _MOST_WATCHED_BYTES = 1 << 24
 
@@ -81,26 +80,22 @@ class State:
         self._holders: list[Holder] = []
         self._first_items: list[dict[Any, Any]] = []
         self._generators: dict[str, Any] = {}
-        self._disguises: list[tuple[dict[str, Any], str]] = []
 
     def _draws(self) -> dict[str, bytes]:
         states = {"numpy.random": np.random.get_state(legacy=False), "random": random.getstate(), **self._generators}
         return {name: pickle.dumps(state) for name, state in states.items()}
 
-    def refills(self, constants: Collection[Any]) -> Refills:
-        """For the caches that the export found filled, and left so."""
+    def behind_caches(self, constants: Iterable[Any], weights: Iterable[str]) -> set[str]:
+        """Those from which a cache may come that the export found filled, and left so."""
         reach = Reach(*self._roots)
-        if may_write_files(reach):
-            return Refills(reach, [], [])
         caches = [place for place in possible_caches(reach, constants) if _name_of(*place) not in self.changed]
-        return Refills(reach, caches, memoized(reach, constants))
+        return weights_near(reach, caches, weights) if caches else set()
 
     @contextlib.contextmanager
     def restored(self) -> Iterator[None]:
         """Around an export, which leaves fake tensors behind, and copies in place of its modules' containers."""
         reach = Reach(*self._roots)
         self._holders, self._generators = reach.holders, reach.generators
-        self._disguises = disguises_for(reach)
         before = [holder.items() for holder in self._holders]
         self.keepers_of_numbers = keepers_of_numbers(reach)
         for storage, start in caches_in(reach):
@@ -121,7 +116,7 @@ class State:
         before, draws = [holder.items() for holder in self._holders], self._draws()
         contents = list(map(_contents, self._holders, before))
         self._first_items = self._first_items or before
-        with disguised(self._disguises):
+        with disguised(self._holders):
             yield
         self.changed |= {name: None for name, state in self._draws().items() if state != draws[name]}
         self.notes, self.logs = [], []

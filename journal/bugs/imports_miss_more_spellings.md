@@ -12,7 +12,7 @@ An independent tester (a model) found all three. Each gave a wrong value with no
 
 Guarding every unread weight would refuse another checkpoint's unused head beside a rotary table.
 
-**An attempt that failed.** The import emptied the caches, called the model on fake tensors, and followed which weights went into the new values. That was exact, also for weights that are read. But it ran the model's one-time setup again. Another independent tester (a model) showed that `self.freqs /= 2` then changed the model for good (`import_repeats_a_models_one_time_setup`), and that a weight which the setup only checks was held (`one_time_check_freezes_a_weight`). Copies of tensors and arrays mended both scripts, but a setup can write anywhere, so the attempt was undone.
+**An attempt that failed.** The import emptied the caches, called the model on fake tensors, and followed which weights went into the new values. That was exact, also for weights that are read. But it ran the model's one-time setup again. Another independent tester (a model) showed that `self.freqs /= 2` then changed the model for good (`import_repeats_a_models_one_time_setup`), and that a weight which the setup only checks was held (`one_time_check_freezes_a_weight`). Copies of tensors and arrays mended both scripts, but a setup can write anywhere, as to a file (`import_overwrites_a_models_cache_file`), or wait for ever, so the attempt was undone.
 
 **Still open:** a weight that is also read, or one of a layer outside the cache's module. `test_torch_known_issues.py` has both.
 
@@ -34,6 +34,6 @@ Making all of a changed list unusable would refuse a count that lies beside a se
 - **Test.** New cases of `test_what_tensorflows_optimiser_keeps_from_saturating`.
 - **Cost.** None at run time.
 
-The first fix also followed sums through reshapes and neutral operands, and took `1 / s` for `s`. So `log(1 / (1 + exp(-x)))` had the wrong sign, as another independent tester (a model) found with `tensorflow_log_sigmoid_has_the_wrong_sign`. Now only sums are followed.
+The first fix also followed sums through reshapes and neutral operands, and took `1 / s` for `s`. So `log(1 / (1 + exp(-x)))` had the wrong sign, as another independent tester (a model) found with `tensorflow_log_sigmoid_has_the_wrong_sign`. Now only sums are followed. The same slip made `argmax(1 / exp(x))` fail its run (`tensorflow_argmax_of_a_reciprocal_fails`).
 
 **Still open:** a reshape or a product with 1 between the sum and the logarithm, which has a test in `test_jax_and_tensorflow_known_issues.py`. And in `log(1 + (x - y))` TensorFlow moves the 1 inwards and loses the tiny terms, while the import keeps them. Failing the run wherever the two values differ would fail any `log(1 + x + y)` near zero.

@@ -505,6 +505,7 @@ for end, bins in (26, 10), (96, 10), (37, 7), (46, 30), (96, 100):
     lambda x: tf.math.log(tf.sqrt(1.0) + x * 1e-9), lambda x: tf.exp(x * 1e-9) - 0.5 - 0.5,
     lambda x: tf.math.log(1 / (1 + tf.exp(-x / 50))), lambda x: tf.math.log(1 - x * 1e-9),
     lambda x: tf.math.log(1 / (1 + abs(x)) + abs(x)), lambda x: 1 / (tf.exp(x / 50) + 0.5) - 1.5,
+    lambda x: tf.argmax(1 / tf.exp(x / 50)), lambda x: tf.argmax(1 / tf.sigmoid(x / 50)),
     lambda x: tf.math.log(1 ** (1 + abs(x))), lambda x: tf.math.log(tf.reshape(1 + abs(x), [5, 1]) + tf.eye(5) * x * x),
     lambda x: tf.function(lambda a, b: tf.math.log(a + b), autograph=False)(tf.constant(1.0), x * 1e-9),
     lambda x: tf.math.log((u := 1 + x * 1e-9) + x * 1e-10) * tf.sin(u),

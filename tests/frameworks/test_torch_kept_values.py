@@ -112,6 +112,7 @@ def test_state_is_refused_whatever_and_wherever_it_is(start, step):
     ("kept = collections.deque([], 9)", "kept.append(1.5); self.mean = np.mean(kept)"),
     ("kept = []", "kept.append(1.5); self.mean = sum(kept[-10:]) / len(kept)"),
     ("kept = {}", "kept[len(kept)] = 'call'"),
+    ("self.s = bytearray()", "self.s.append(1)"),
     ("self.s = set()", "self.s.add(len(self.s)); self.size = len(self.s)"),
     ("self.s = np.zeros(5000)", "self.s[:-1] = self.s[1:]; self.s[-1] += 1; self.mean = self.s.mean()"),
 ])

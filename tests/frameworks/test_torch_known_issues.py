@@ -64,7 +64,7 @@ def test_a_cache_that_is_filled_from_parameters_counts_as_a_change():
 
 
 @pytest.mark.parametrize("step", [
-    "self.c = self.bias.exp() if self.c is None else self.c; x = x * self.c",
+    "self.c = self.bias.exp() if self.c is None else self.c; x = self.gain(x) * self.c",
     "self.child.c = self.gain(X) if self.child.c is None else self.child.c; x = x * self.child.c",
 ], ids=["also read", "another layer"])
 def test_a_cache_keeps_a_weights_old_value(step):

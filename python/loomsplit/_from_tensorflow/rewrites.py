@@ -196,7 +196,8 @@ class Rewrites:
 
     def _carry(self, node: Node, op: Op, results: list[Value], statements: list[Statement]) -> None:
         """Past an operation that the optimiser may drop."""
-        is_idle = node.kind == "Reshape" or any(_is_neutral(node, x.data) for x in op.inputs)
+        sides = op.inputs[1:] if node.kind in ("Div", "Pow", "RealDiv") else op.inputs
+        is_idle = node.kind == "Reshape" or any(_is_neutral(node, x.data) for x in sides)
         if len(results) != 1 or not (is_idle or node.kind in _MAY_IDLE):
             return
         for likes, otherwise in (self._ranked_like, None), (self._softmaxes, 1):

@@ -55,7 +55,7 @@ def _content(value: Any) -> Hashable:
     if type(value) is np.ndarray and value.nbytes <= _MOST_WATCHED_BYTES:
         return zlib.crc32(value.tobytes())
     if type(value) in (array.array, bytearray) and len(value) <= _MOST_WATCHED_BYTES:
-        return zlib.crc32(value)
+        return len(value), zlib.crc32(value)
     return (len(value), hash(frozenset(value))) if type(value) is set else one_round(value)
 
 
@@ -138,7 +138,8 @@ class State:
         for key in filter(holder.is_the_models, keys):
             new, old = changes.get(key), before.get(key, ABSENT)
             has_moved = id(new) in earlier and old is not ABSENT
-            if key not in changes and type(old) is set and len(old) > cast(tuple[int], contents[key])[0]:
+            may_grow = key not in changes and type(old) in (array.array, bytearray, set)
+            if may_grow and len(old) > cast(tuple[int], contents[key])[0]:
                 self.logs.append(dataclasses.replace(holder, name=_name_of(holder, key), held=old))
             elif key not in changes or (_text(new) != _text(old) if _is_plain(new) else has_moved):
                 self.notes.append((holder, key))

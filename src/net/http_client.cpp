@@ -92,7 +92,7 @@ class HttpClient::Impl {
     const uint64_t moves = moves_of_name();
     const Instant start = Clock::now();
     const Duration connect_timeout = std::min(options_.connect_timeout, call.timeout);
-    std::unique_ptr<HttpConnection> connection = take_idle(moves);
+    std::unique_ptr<HttpConnection> connection = call.needs_new_connection ? nullptr : take_idle(moves);
     const bool is_new = !connection;
     const size_t turn = turn_;
     absl::Cleanup unless_connected = [&] { turn_ = turn + 1; };

@@ -34,6 +34,8 @@ struct HttpCall {
   bool is_patient = false;
   /// Ends the call at once, as `unavailable`.
   std::stop_token stop;
+  /// For a request that can't be repeated. A server may be closing a connection that was kept.
+  bool needs_new_connection = false;
 };
 
 struct HttpReply {

@@ -189,7 +189,7 @@ Client Client::for_one_try(Request request, std::chrono::seconds lifetime) const
     if (std::exchange(is_sent, true)) fail(ErrorKind::unavailable, "the S3 server didn't answer a change");
     return url;
   };
-  return {link_, once, {.silence = patience_.silence, .retrying = {}, .stop = patience_.stop}};
+  return {link_, once, {.silence = patience_.silence, .retrying = {}, .stop = patience_.stop, .has_one_try = true}};
 }
 
 std::function<void()> Client::prepare_removal(const Object& object, std::chrono::seconds lifetime) const {

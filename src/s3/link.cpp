@@ -116,7 +116,8 @@ Reply Link::try_once(Node& node, const Call& call, const Sign& sign, const Patie
                      .into = call.into,
                      .timeout = silence,
                      .is_patient = true,
-                     .stop = patience.stop};
+                     .stop = patience.stop,
+                     .needs_new_connection = patience.has_one_try};
   http.headers.insert(call.request.headers.begin(), call.request.headers.end());
   http.headers["host"] = host_;
   absl::Cleanup unless_answered = [&] {
@@ -148,13 +149,16 @@ Reply Link::send(Call call, const Sign& sign, const Patience& patience) {
   const auto is_shunned = [](const Node& node) { return Clock::now() < node.shunned_until.load(); };
   size_t spare_tries = nodes_.size() - 1;
   for (Duration most = kFirstPause;; most = std::min(2 * most, kLongestPause)) {
-    Node& node = next_node(patience.stop);
+    Node* const proven = patience.has_one_try ? last_to_serve_.load() : nullptr;
+    Node& node = proven != nullptr && !is_shunned(*proven) ? *proven : next_node(patience.stop);
     const Instant began = Clock::now();
     const bool is_hasty = patience.silence < patience.lateness && began >= node.late_until.load();
     try {
       Reply reply = try_once(node, call, sign, patience);
+      if (reply.ok()) last_to_serve_ = &node;
       if (!may_pass(reply)) return reply;
-      if (reply.status / 100 == 4 || (reply.status == 503 && !reply.code.empty())) throw TurnedAway(reply.error());
+      const bool is_servers_own = (reply.status == 500 || reply.status == 503) && !reply.code.empty();
+      if (reply.status / 100 == 4 || is_servers_own) throw TurnedAway(reply.error());
       throw reply.error();
     } catch (const Error& error) {
       if (is_hasty && Clock::now() - began >= patience.silence && knock(node, patience.stop)) {

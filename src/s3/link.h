@@ -16,6 +16,8 @@ struct Patience {
   std::stop_token stop;                          ///< Ends all calls at once, as `unavailable`.
   /// In place of `silence`, for a node that has lately kept a call waiting that long, and yet answered a knock.
   Duration lateness = std::chrono::minutes(2);
+  /// A call that has only one try goes on a new connection, to the node that last served one.
+  bool has_one_try = false;
 };
 
 struct Call {
@@ -75,6 +77,7 @@ class Link {
   const std::string host_;
   std::deque<Node> nodes_;
   std::atomic<size_t> turn_;
+  std::atomic<Node*> last_to_serve_ = nullptr;
   mutable std::mutex mutex_;
   std::optional<std::pair<WallTime, Instant>> last_date_;
 };

@@ -144,6 +144,28 @@ TEST(S3Client, EqualAnswersMustMatchAnEtagOnceASiblingHasMatchedItsOwn) {
   EXPECT_EQ(read(true, other, {{"x-amz-server-side-encryption", "aws:kms"}}), "aXc");
 }
 
+TEST(S3Client, AnOnlyTryGoesToANodeThatServes) {
+  const Scripted broken({net::HttpResponse{502}}), sound({net::HttpResponse{200}});
+  const Client client = client_of({broken.endpoint(), sound.endpoint()});
+  for (int round = 0; round < 3; ++round) {
+    client.put(kObject, "note");
+    EXPECT_TRUE(client.prepare_creation(kObject, "text", std::chrono::seconds(45))());
+    EXPECT_NO_THROW(client.prepare_removal(kObject, std::chrono::seconds(45))());
+  }
+}
+
+TEST(S3Client, OnlyTheServersOwnErrorSaysThatATryIsOver) {
+  const Scripted server({error(500, "InternalError"), error(503, "SlowDown"), {503}, error(504, "GatewayTimeout")});
+  for (const bool is_over : {true, true, false, false}) {
+    try {
+      client_of({server.endpoint()}).prepare_creation(kObject, "text", std::chrono::seconds(45))();
+      ADD_FAILURE() << "it was refused";
+    } catch (const Error& error) {
+      EXPECT_EQ(dynamic_cast<const TurnedAway*>(&error) != nullptr, is_over) << error.what();
+    }
+  }
+}
+
 TEST(S3Client, WaitsLongerForAServerThatIsOnlyLate) {
   const net::HttpServer late({.address = {"127.0.0.1", 0}}, [](net::HttpRequest& request) {
     if (request.method == "PUT") std::this_thread::sleep_for(std::chrono::seconds(1));

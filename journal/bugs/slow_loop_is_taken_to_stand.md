@@ -7,5 +7,5 @@
 - **Wrong guess.** The first test passed without the fix. Its quick loop stood still beside the long block, which had taken all the plan's scratch.
 - **The script asks too much.** It drains just as an iteration ends, and wants the next one too. With iterations of 2 s, both it and its control leave within 0.2 s at the checkpoint of the one that has just ended. It calls that a bug, though no finished iteration is lost.
 - **An option that lost.** A count in `LoopStats` would have changed a stored format.
-- **Tests.** `LoopWatch.ALoopBesideOneThatMovesStandsOnlyOnceItHasNoTasks`, `Moves.AStopWaitsForASlowLoopBesideAQuickOne` and `test_a_drain_waits_for_a_long_iteration_beside_a_quick_loop`. Without the fix the first two failed, and the third's program was moved too soon.
+- **Tests.** `LoopWatch.ALoopBesideOneThatMovesStandsOnlyOnceItHasNoTasks`, `Moves.AStopWaitsForASlowLoopBesideAQuickOne` and `test_a_drain_waits_for_a_long_iteration_beside_a_quick_loop`. Without the fix the first two failed, and the third's program was moved too soon. The heavy `tests/known_issues/test_slow_loops.py` checks that the drain ends with that iteration kept.
 - **Cost.** One store to memory for each task, which wasn't timed, and one number for each loop in a pulse.

@@ -6,9 +6,9 @@ An independent tester (a model) found all three. Each gave a wrong value with no
 
 - **Symptom.** A passed weight was ignored behind a cache that is an integer, a list or a NumPy array, or that a child holds of its parent's weight. So was one that the program also reads.
 - **Cause.** The import guessed a cache's weights from where it lies, and knew only tensors and floats.
-- **Fix.** A cache is any constant, number or array that the call's own code may store, with numbers only from code that takes a tensor's data. If one is filled, the unread weights within its module, and those that this code names, must keep their values.
+- **Fix.** A cache is any constant, number or array that the call's own code may store, with numbers only from code that takes a tensor's data, also under an `lru_cache` (`memoized_number_hides_a_passed_weight`). If one is filled, the unread weights within its module, and those that this code names, must keep their values.
 - **Test.** `test_a_cache_of_any_kind_holds_the_unread_weight_that_the_call_names`, in `tests/frameworks/test_torch_kept_values.py`.
-- **Cost.** A parameter that only an untaken branch names is held too, beside a filled cache.
+- **Cost.** A parameter that only an untaken branch names is held too, beside a filled cache, or beside a number like `self.n = int(x.shape[0])`, which looks like one (`unused_weight_is_refused_beside_any_cache`). The error says to leave it out.
 
 Guarding every unread weight would refuse another checkpoint's unused head beside a rotary table.
 

@@ -153,6 +153,8 @@ def test_a_weight_behind_a_cache_must_keep_its_value(start, step):
     ("self.size = 0", "self.c = self.k + 1 if self.size < 3 else self.c; self.size = 3; x = x * self.c"),
     ("self.c = {}", "self.c[3] = self.c[3] if 3 in self.c else int(self.k); x = x * self.c[3]"),
     ("Model.made = functools.lru_cache(lambda self: self.k + 1)", "x = x * self.made()"),
+    ("self.made = functools.cache(lambda: int(self.k))", "x = x * self.made()"),
+    ("Model.made = functools.cache(lambda self: self.k.item())", "x = x * self.made()"),
     ("kept = []", "kept or kept.append(self.k + 1); x = x * kept[0]"),
     ("Model.d = functools.cached_property(lambda m: m.k + 1); Model.d.__set_name__(Model, 'd')", "x = x * self.d"),
 ])

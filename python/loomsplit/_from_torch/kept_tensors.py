@@ -66,12 +66,19 @@ def _lazy_properties(reach: Reach) -> set[str]:
 
 def keepers_of_numbers(reach: Reach) -> set[str]:
     """As in `caches_in`, for caches that hold a tensor's value as Python's number or NumPy's array."""
+    if _has_memoized_numbers(reach):
+        return {""}
     return {
         holder.keeper and f"{holder.keeper}."
         for takers, kinds in (({"float", "item"}, float), ({"numpy"}, np.ndarray))
         for written in [_written_with(reach, takers)] for holder in reach.holders
         if holder.is_a_modules and any(key in written and isinstance(x, kinds) for key, x in holder.items().items())
     }
+
+
+def _reaches_weights(cache: Any) -> bool:
+    keys = [key for x in gc.get_referents(cache) if isinstance(x, dict) for key in x]
+    return bool(owners_in((cache.__wrapped__, *keys)))
 
 
 def caches_in(reach: Reach) -> Iterator[tuple[Any, str]]:
@@ -82,11 +89,15 @@ def caches_in(reach: Reach) -> Iterator[tuple[Any, str]]:
         is_filled = any(name in written or f"{name}." in written for name in way)
         values = (x for key, x in holder.items().items() if is_filled or key in written)
         yield from ((storage, holder.keeper and f"{holder.keeper}.") for storage in _storages_among(values))
-    for cache in reach.caches:
-        held = leaves(gc.get_referents(cache))
-        keys = [key for x in gc.get_referents(cache) if isinstance(x, dict) for key in x]
-        if owners_in((cache.__wrapped__, *keys)):
-            yield from ((storage, "") for storage in _storages_among(held))
+    for cache in filter(_reaches_weights, reach.caches):
+        yield from ((storage, "") for storage in _storages_among(leaves(gc.get_referents(cache))))
+
+
+def _has_memoized_numbers(reach: Reach) -> bool:
+    """Whether an `lru_cache` may hold numbers that were taken from a weight."""
+    codes = ((cache, getattr(cache.__wrapped__, "__code__", None)) for cache in reach.caches)
+    takers = (cache for cache, code in codes if code and _TAKERS & {*names_in(code)})
+    return any(cache.cache_info().currsize and _reaches_weights(cache) for cache in takers)
 
 
 def _called(reach: Reach) -> set[types.CodeType]:

@@ -34,10 +34,18 @@ exec {shutil.which("etcd")} "$@" --quota-backend-bytes={QUOTA}
 
 def fill_with_history(machine):
     machine.put("first")
-    with contextlib.suppress(requests.HTTPError, requests.ConnectionError):  # It has refused, or restarts.
-        while "NOSPACE" not in str(eventually(lambda: machine.etcd("maintenance/status"))):
-            with contextlib.suppress(requests.Timeout):
-                machine.etcd("kv/put", key=encode("changing"), value=encode("{" * (MIB // 2)))
+    while True:
+        try:
+            if "NOSPACE" in str(machine.etcd("maintenance/status")):
+                return
+            machine.etcd("kv/put", key=encode("changing"), value=encode("{" * (MIB // 2)))
+        except requests.Timeout:
+            continue
+        except requests.HTTPError:
+            return
+        except requests.ConnectionError:
+            eventually(lambda: machine.said("restarting it to defragment"), 10)  # Or else it has crashed.
+            return
 
 
 def fill_nearly(machine):

@@ -292,7 +292,8 @@ def test_a_recovery_that_hears_of_a_working_majority_takes_no_change_itself(tmp_
     reply = eventually(lambda: [ask_api(tmp_path, a, "DELETE", "users/ada")])[0]
     assert reply.status_code == 503 and "recovery" in reply.text
     b.put("later")
-    assert c.has("later")
+    wait_for_ticks(b, 5)
+    assert c.has("later") and not a.runs_etcd()
 
 
 def test_a_recovery_that_has_begun_stops_for_later_records_that_can_only_call_it(cluster):
@@ -328,7 +329,7 @@ def recover_too_early_with_a_fast_clock(a, b, c, hears_them):
         recover(a)
     (a.folder / "node.toml").write_text(config)
     b.put("later")
-    wait_for_ticks(b, 7)
+    wait_for_ticks(b, 5 if hears_them else 7)  # Uptimes are compared with a margin of 2 s.
     kill(b, c)
 
 

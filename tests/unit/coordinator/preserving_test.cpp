@@ -190,8 +190,9 @@ TEST_F(Preserving, TriesThatOneLeaverHasSpentDoNotLetTheNextGo) {
   world_.store_full = true;
   EXPECT_LE(stay_of_a_stopping_worker(1min), protocol::kLeaversPatience + kTick);
   world_.store_full = false;
-  ASSERT_TRUE(world_.ask(call::Count{1}).is_storing);
-  world_.checkpoint(run_, outer(2));
+  stay_of_a_stopping_coordinator(5s);
+  EXPECT_EQ(durable(), 1);
+  world_.checkpoint(run_, outer(2));  // The fresh one, for which it also waits.
   EXPECT_LT(stay_of_a_stopping_coordinator(5s), 5s);
   EXPECT_EQ(durable(), 2);
 }

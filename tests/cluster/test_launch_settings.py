@@ -72,5 +72,5 @@ def test_a_voter_that_only_one_configuration_names_is_not_adopted(tmp_path):
             file.write(f'\n[voter]\nname = "phantom"\nhost = "{b.host}0"\n')
         mark = b.marks()[b.host]
         b.start()
-        eventually(lambda: a.marks()[b.host] > mark + 3)
+        eventually(lambda: a.marks().get(b.host, 0) > mark + 3)
         assert "phantom" not in (a.data / "etcd/standing.json").read_text()

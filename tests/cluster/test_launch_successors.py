@@ -64,7 +64,7 @@ def replace_and_wake(root, how):
     client.upload(np.arange(1000.0))
     old.copy_running_disk()
     mark = old.marks()[NAME]
-    eventually(lambda: min(first.marks()[NAME], second.marks()[NAME]) > mark)
+    eventually(lambda: min(first.marks().get(NAME, 0), second.marks().get(NAME, 0)) > mark)
     old.send(signal.SIGSTOP)
     (root / "hosts").write_text(f"{NEW_ADDRESS} {NAME}\n")
     if how == "with a copied disk":
@@ -91,7 +91,7 @@ def replace_and_return(root, how):
     new.start()
     new.put("replaced")
     eventually(lambda: new.said("votes again") or not new.said("joining afresh"))
-    eventually(lambda: first.marks()[NAME] > old.marks()[NAME] + 2)
+    eventually(lambda: first.marks().get(NAME, 0) > old.marks()[NAME] + 2)
     while (scheduler := eventually(new.health)["scheduler"]) != NAME:
         holder = first if scheduler == first.host else second
         (process,) = (child for child in holder.children() if "coordinator" in child.cmdline())

@@ -480,7 +480,8 @@ for end, bins in (26, 10), (96, 10), (37, 7), (46, 30), (96, 100):
     x, count = np.arange(-5, end, dtype=np.float32), lambda x: jnp.histogram(x, bins)[0]
     np.testing.assert_array_equal(ls.run_local(ls.from_jax(count, x=x), {"x": x}), jax.jit(count)(x))
 """
-    subprocess.run([sys.executable, "-c", script], env={**os.environ, "XLA_FLAGS": "--xla_cpu_max_isa=AVX"}, check=True)
+    variables = {**os.environ, "PYTHONPATH": os.pathsep.join(sys.path), "XLA_FLAGS": "--xla_cpu_max_isa=AVX"}
+    subprocess.run([sys.executable, "-c", script], env=variables, check=True)
 
 
 @pytest.mark.parametrize("fn", [

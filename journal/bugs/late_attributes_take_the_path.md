@@ -3,7 +3,7 @@
 - **Found by** reading, as what [an earlier fix](late_put_brings_back_a_store_of_zeros.md) left.
 - **Showed as** a lone `.zattrs` where the user had removed a Zarr output, if a gateway had answered 504 and passed the write on later. The next run with that path was refused.
 - **Cause.** The write was valid for 15 minutes, and was repeated at once, so the run ended while its first try was still on its way.
-- **Fix.** It is signed for 45 s, before its note is put up, and sent once. The next try waits until it has landed, or the server has turned it away, or the note is a minute old. So none is valid when the run succeeds, or when its draft is withdrawn.
+- **Fix.** It is signed for 45 s, before its note is put up, and its tries share that signature. The run goes on once each has landed or been turned away, or the note is a minute old. So none is valid when the run succeeds, or when its draft is withdrawn.
 - **Test.** `test_nor_does_one_of_the_attributes_that_got_no_answer`, which was expected to fail before.
 - **Cost.** A minute for a run whose write is lost with no answer from the server, and two small requests for each store. A lost reply costs nothing.
 - **Turned down.** A copy from the draft would fail once that has gone, but not every server heeds `If-None-Match` for a copy, so two runs could both take the name.

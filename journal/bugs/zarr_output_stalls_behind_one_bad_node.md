@@ -6,3 +6,7 @@
 - **Fix.** An only try, as a removal has too, goes on a new connection to the node that last served a request. A 500 with an S3 code counts as the server's last word, so nothing is waited out.
 - **Tests.** `S3Client.AnOnlyTryGoesToANodeThatServes` and `S3Client.OnlyTheServersOwnErrorSaysThatATryIsOver`. The new connection has none but the script, since that needs a race.
 - **Cost.** A handshake for each such request. A gateway's error or a lost request at that one write still costs a minute.
+
+The same tester then showed it behind a balancer that alternates (zarr_output_stalls_behind_a_balancer.py), where no choice of node helps. So the write now has up to four tries in a row, with one signature. If one lands while another is unanswered, a second note makes the run wait that out, once. So with `--gateway` the run succeeds after 61 s, which that script still counts as a failure. The test is `test_a_store_gets_its_name_though_each_first_try_is_turned_away`; its case of a gateway's error is `test_nor_does_one_of_the_attributes_that_got_no_answer`.
+
+By reading, the removal of a half-made store could be put off in the same way, for as long as such a balancer has a bad node and no other traffic. That wasn't tried.

@@ -26,6 +26,8 @@ constexpr const char* kZarrAttributes = ".zattrs";
 constexpr const char* kPublished = "published";
 /// In a draft, with the claim: a write that takes the name may be on its way.
 constexpr const char* kNaming = "naming";
+/// In a draft: a try of that write may still land, though another has.
+constexpr const char* kNamingAgain = "naming-again";
 /// How long a write that takes the name is valid, or a removal under that name.
 constexpr std::chrono::seconds kOnItsWayFor(45);
 /// The nodes of one server may have different clocks.
@@ -274,7 +276,7 @@ class ZarrDrafts final : public S3Drafts {
     stop_publishers(attempt);
     const bool may_be_named = is_naming_on_its_way(attempt);
     const std::string claim = claim_on_the_name();
-    if (claim.empty() && may_be_named) wait_for_naming();
+    if (may_be_named && (claim.empty() || is_naming_on_its_way(attempt, kNamingAgain))) wait_for_naming();
     unless_hopeless([&] {
       if (!claim.empty() && !is_published(claim)) remove_half_made_store(attempt, claim);
     });
@@ -316,9 +318,9 @@ class ZarrDrafts final : public S3Drafts {
 
   bool is_recent(const s3::Listed& note) const { return client_.now() < note.modified + kOnItsWayFor + kMostSkew; }
 
-  bool is_naming_on_its_way(uint32_t attempt) const {
+  bool is_naming_on_its_way(uint32_t attempt, const char* kind = kNaming) const {
     for (; attempt > 0; --attempt) {
-      for (const s3::Listed& note : client_.list(draft(attempt, kNaming))) {
+      for (const s3::Listed& note : client_.list(draft(attempt, kind))) {
         if (is_recent(note)) return true;
       }
     }
@@ -488,21 +490,35 @@ class ZarrDrafts final : public S3Drafts {
   }
 
   /// A plain `PUT` can't be recalled, and a late one would take the name again once the user has freed it. So it is
-  /// signed for a short time, before a note is put up, and none follows until it has landed, failed or expired.
+  /// signed for a short time, before a note is put up, and nothing follows until each try has landed, failed or
+  /// expired.
   /// False if the name was taken meanwhile.
   bool write_attributes(uint32_t attempt, const std::string& claim) const {
     const bool may_be_named = is_naming_on_its_way(attempt);
-    if (has_the_name(claim)) return true;
-    if (may_be_named) wait_for_naming();
+    const bool is_named = has_the_name(claim);
+    if (may_be_named && (!is_named || is_naming_on_its_way(attempt, kNamingAgain))) wait_for_naming();
+    if (is_named) return true;
     const auto create = client_.prepare_creation(at(kZarrAttributes), attributes_of(claim), kOnItsWayFor);
     client_.put(draft(attempt, kNaming), claim);
-    try {
-      return create();
-    } catch (const Error& error) {
-      if (error.kind() != ErrorKind::unavailable || dynamic_cast<const s3::TurnedAway*>(&error) != nullptr)
-        client_.remove(draft(attempt, kNaming));
-      throw;
+    // Nothing comes between the tries, so that a balancer gives them to different nodes.
+    constexpr int kMostTries = 4;
+    std::optional<bool> is_new;
+    int unanswered = 0;
+    for (int tries = 1; !is_new.has_value(); ++tries) {
+      try {
+        is_new = create();
+      } catch (const Error& error) {
+        const bool may_pass = error.kind() == ErrorKind::unavailable;
+        if (may_pass && dynamic_cast<const s3::TurnedAway*>(&error) == nullptr) ++unanswered;
+        if (may_pass && tries < kMostTries) continue;
+        if (unanswered == 0) client_.remove(draft(attempt, kNaming));
+        if (unanswered > 1) client_.put(draft(attempt, kNamingAgain), claim);
+        throw;
+      }
     }
+    if (unanswered <= (*is_new ? 0 : 1)) return *is_new;
+    client_.put(draft(attempt, kNamingAgain), claim);
+    wait_for_naming();
   }
 
   /// False if the array has been published meanwhile. Other programs write the metadata first, and no attributes.

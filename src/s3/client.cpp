@@ -200,7 +200,7 @@ std::function<bool()> Client::prepare_creation(const Object& object, Bytes bytes
   Request request{"PUT", object, {}, condition_for(Replace::no)};
   request.headers[kChecksumHeader] = checksum_of(bytes);
   return [object, bytes = std::move(bytes), client = for_one_try(request, lifetime)] {
-    return client.put(object, bytes, Replace::no);
+    return Client(client).put(object, bytes, Replace::no);  // Each copy has one try.
   };
 }
 

@@ -101,7 +101,7 @@ class Client {
 
   /// Signs the removal now. The result sends it, only once, and the server refuses it once `lifetime` has passed.
   std::function<void()> prepare_removal(const Object& object, std::chrono::seconds lifetime) const;
-  /// The same for a `put` that replaces nothing.
+  /// The same for a `put` that replaces nothing. Each call is one try, and all expire together.
   std::function<bool()> prepare_creation(const Object& object, Bytes bytes, std::chrono::seconds lifetime) const;
 
   WallTime now() const { return link_->now(); }

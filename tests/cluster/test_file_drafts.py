@@ -105,6 +105,21 @@ def test_nor_does_one_of_the_attributes_that_got_no_answer(start, endpoint, s3_s
     assert not s3_server.sizes(f"{bucket}/u.zarr/")
 
 
+def test_a_store_gets_its_name_though_each_first_try_is_turned_away(start, endpoint, s3_server, bucket):
+    last = [""]
+
+    def balance(request):
+        is_naming = request.command == "PUT" and "/.zattrs" in request.path
+        if "/.zattrs" in request.path:
+            last.append(request.command)
+        return (503, "ServiceUnavailable") if is_naming and last[-2] != "PUT" else None
+
+    endpoint.fault = balance
+    with start() as cluster:
+        cluster.submit(FILL, {"k": 7.0}, outputs={"u": f"s3://{bucket}/u.zarr"}).result(120)
+    assert (s3_server.load(f"s3://{bucket}/u.zarr") == 7).all()
+
+
 def test_a_publisher_whose_chunks_are_gone_gives_the_name_back(start, endpoint, s3_server, bucket):
     def lose_the_chunks(request):
         if request.command == "POST" and "uploadId" in request.path and "/.z" not in request.path:

@@ -7,3 +7,4 @@
 - **Failed attempt.** Asking that only at `maxiter` took 10,000 iterations, and then failed if the residual had just wandered up.
 - **Tests.** The two that end in `once_it_has_stayed_put`, in `tests/python/test_solver_scales.py`.
 - **Cost.** Such solves take at least 128 iterations, and up to four times as many as in 0.4.0 beyond that.
+  On 98 problems, another tester (a model) saw no new failure, and errors up to 40 times those of the tighter rule, all within the manual's tolerance. One beam with an offset of 1e6 stopped past its next eigenvalue, at 3e-8 of its value.

@@ -10,3 +10,5 @@
 The same tester then showed it behind a balancer that alternates (zarr_output_stalls_behind_a_balancer.py), where no choice of node helps. So the write now has up to four tries in a row, with one signature. If one lands while another is unanswered, a second note makes the run wait that out, once. So with `--gateway` the run succeeds after 61 s, which that script still counts as a failure. The test is `test_a_store_gets_its_name_though_each_first_try_is_turned_away`; its case of a gateway's error is `test_nor_does_one_of_the_attributes_that_got_no_answer`.
 
 By reading, the removal of a half-made store could be put off in the same way, for as long as such a balancer has a bad node and no other traffic. That wasn't tried.
+
+A node that served reads and failed writes kept a half-made store there (half_made_store_stays_behind_a_node_that_only_reads.py), since the read before each removal chose it. Now only a change does. That has no test but the script.

@@ -155,7 +155,7 @@ Reply Link::send(Call call, const Sign& sign, const Patience& patience) {
     const bool is_hasty = patience.silence < patience.lateness && began >= node.late_until.load();
     try {
       Reply reply = try_once(node, call, sign, patience);
-      if (reply.ok()) last_to_serve_ = &node;
+      if (reply.ok() && call.request.method != "GET" && call.request.method != "HEAD") last_to_serve_ = &node;
       if (!may_pass(reply)) return reply;
       const bool is_servers_own = (reply.status == 500 || reply.status == 503) && !reply.code.empty();
       if (reply.status / 100 == 4 || is_servers_own) throw TurnedAway(reply.error());

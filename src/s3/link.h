@@ -16,7 +16,7 @@ struct Patience {
   std::stop_token stop;                          ///< Ends all calls at once, as `unavailable`.
   /// In place of `silence`, for a node that has lately kept a call waiting that long, and yet answered a knock.
   Duration lateness = std::chrono::minutes(2);
-  /// A call that has only one try goes on a new connection, to the node that last served one.
+  /// A call that has only one try goes on a new connection, to the node that last took a change.
   bool has_one_try = false;
 };
 

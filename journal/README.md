@@ -187,5 +187,6 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [release-0.1.0.md](release-0.1.0.md) | The first release's speed, capacity and recovery times, against its targets |
 | [release-0.2.0.md](release-0.2.0.md) | The second release's speed, by turns with an earlier build and with its peers |
 | [release-0.4.0.md](release-0.4.0.md) | The fourth release's checks: upgrading, samples, installing, and the size of the code |
+| [release-0.4.1.md](release-0.4.1.md) | The checks of the release that only mends: a record under faults, the testers' scripts and upgrades |
 | [figures-0.4.0.md](figures-0.4.0.md) | The fourth release's speed on one machine, against 0.3.0, its peers and its targets |
 | [bugs/](bugs/README.md) | Each bug found since release 0.2.0, mended or open, and what the fixes cost |

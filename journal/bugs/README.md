@@ -15,17 +15,27 @@ Each file has one bug, or several of one cause: who found it, how it showed, its
 | Coordinators | **[third_does_not_vouch_after_a_backup](third_does_not_vouch_after_a_backup.md)** (no fix is possible), **two empty disks of five**, [the first disk with data after a recovery that has lost the cluster's id](recovery_takes_another_clusters_disk.md), and a first `recover` after a clock's correction |
 | The scheduler | [A takeover that needs the only copy](takeover_waits_for_paused_machine.md), and [a drain of a machine that is away](drain_forgets_absent_machine.md) |
 | PyTorch | **Other threads during an export**, **a cache that an eager call fills**, **[a counter that times a logging function of your own](torch_counts_of_calls.md)**, and extra state that holds a string |
+| Refusals | [An unused weight beside what looks like a cache](imports_miss_more_spellings.md), and a large NumPy array that each call of a PyTorch model changes |
 | Memory | Several requests at a coordinator that is refused memory. The budget for reads leaves out files' metadata, runs that start meanwhile, and the store's traffic. |
 | Links | **[two_machines_blame_the_sound_one](two_machines_blame_the_sound_one.md)** (its test is in `tests/faults`), and **a cut of two workers' ports on lossy links** |
 | Drains and moves | **[A map whose rows all end late](finite_map_loses_all_its_work.md)**, and **[a move to the same workers](stops_while_the_store_is_down.md#two-other-suspicions-from-that-reading)** |
 | Quota | **[Chunks that nothing names](ways_past_the_quota.md)**, and **a run that logs quickly** |
-| Files | **[A held call that lands after its run's end](late_attributes_take_the_path.md)** |
+| Files | **[A held call that lands after its run's end](late_attributes_take_the_path.md)**, and **half_made_store_stays_behind_a_balancer** |
 
-The README also has the older rows that break a promise. No tester has yet tried the fixes that followed [the latest finds in fixes](#fixes-bring-bugs), connections that move on lossy links, the web page's fixes, or those for rot, recoveries and several S3 nodes in the site's store. A rolling upgrade from 0.4.0 held once with three voters and once with five; none had four voters, file outputs or long runs. Nothing ran on NFS, and the simulator still has no files, and never restarts between plans with and without rounds. Most new tests of drains, memory and lanes weren't run without their fixes.
+The README also has the older rows that break a promise. No tester has yet tried the fixes that followed [the latest finds in fixes](#fixes-bring-bugs), connections that move on lossy links, or those for several S3 nodes in the site's store. The latest fixes of the queue, mounts, a replaced lone coordinator, short logs, wrong clocks, long maps and upgrades with file outputs were read, or met in a campaign, but no tester aimed faults at them. [The release's checks](../release-0.4.1.md) say what was tried last. Nothing ran on NFS, and the simulator still has no files, and never restarts between plans with and without rounds. Most new tests of drains, memory and lanes weren't run without their fixes.
 
 ## What the fixes cost the main job
 
 `python -m bench.submit` on an otherwise idle virtual machine of 32 cores, by turns, three times each after one warm-up. Each figure is the median of three turns' medians, with their range, in seconds.
+
+| Graph | Release 0.4.0 | Release 0.4.1 (68226a0c) |
+| --- | --- | --- |
+| New | 0.283 (0.261 to 0.348) | 0.351 (0.285 to 0.355) |
+| Set-up of a new one | 0.120 (0.112 to 0.138) | 0.123 (0.120 to 0.154) |
+| Seen | 0.187 (0.179 to 0.208) | 0.202 (0.186 to 0.202) |
+| The whole command | 4.9 (4.6 to 5.1) | 5.2 (4.9 to 5.4) |
+
+The ranges overlap, but a new graph's median is 24% higher, and three turns can't tell that from noise. Both gave the same bits. An earlier comparison, at c7eb0dd3, had a crowded host: both builds took 1.4 to 4 s.
 
 | Graph | Release 0.4.0 | With the fixes up to c24456aa |
 | --- | --- | --- |
@@ -66,3 +76,5 @@ The host was busy during one turn of 0.2.0, and all ranges overlap. A quieter co
 Each group of fixes was given to a tester who hadn't written it. Every one of them found something, and dozens of finds were regressions: most in the tracer, the importers and the table reader, where a new refusal or a new rule met a program that had been right.
 
 After 0.4.0 it was the same. Six testers found 42 bugs in and around the first fixes, and about half were regressions. Three more found about 20 in the fixes of hangs and limits, most of them regressions. Five of those took slow storage for silent.
+
+The last fixes were no different. Four testers found about 20 bugs, most of them regressions. One gave TensorFlow's logistic loss the wrong sign, and another ran a PyTorch model's set-up again, which changed the user's tensors. Both fixes were cut back.

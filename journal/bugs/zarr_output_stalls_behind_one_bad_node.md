@@ -12,3 +12,4 @@ The same tester then showed it behind a balancer that alternates (zarr_output_st
 By reading, the removal of a half-made store could be put off in the same way, for as long as such a balancer has a bad node and no other traffic. That wasn't tried.
 
 A node that served reads and failed writes kept a half-made store there (half_made_store_stays_behind_a_node_that_only_reads.py), since the read before each removal chose it. Now only a change does. That has no test but the script.
+The tester then showed that, twice in two tries (half_made_store_stays_behind_a_balancer.py). It is open, with a test in `tests/known_issues/test_output_files.py`.

@@ -231,6 +231,7 @@ def test_ctrl_c_waits_for_an_iteration_that_takes_long(tmp_path):
         job = client.submit(slow_loop(1000, math.ceil(6 / seconds)), {"k": 0.1}, checkpoint_every=1000)
         # Once it has timed an iteration, the scheduler's patience suits this machine's load.
         done = eventually(lambda: job.status().get("loops", {}).get("slow", {}).get("iterations"), 120)
+        time.sleep(1)  # Right at its end, that iteration's own checkpoint would do.
         up.send_signal(signal.SIGINT)
         assert up.wait(150) == 0
     finally:

@@ -183,6 +183,7 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [design-review.md](design-review.md) | Two reviews of the code, a search and a reading of every line: what they mended, and what they left |
 | [solvers-at-scale.md](solvers-at-scale.md) | Thirteen whole-array solvers on eight machines, before and after, six of them held out |
 | [separate-machines.md](separate-machines.md) | Wide runs and files on 64 machines of 8 cores: each question, and what the machines answered |
+| [where-the-time-goes.md](where-the-time-goes.md) | The large main job on 64 machines: its phases, its waits and its limit |
 | [baseline.md](baseline.md) | The first whole version, and its figures |
 | [release-0.1.0.md](release-0.1.0.md) | The first release's speed, capacity and recovery times, against its targets |
 | [release-0.2.0.md](release-0.2.0.md) | The second release's speed, by turns with an earlier build and with its peers |

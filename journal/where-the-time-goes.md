@@ -4,3 +4,63 @@
 
 The main job with a billion points makes about half of MPI's rate on 64 machines, and one machine can't show why. How far is it from the limit of those machines' memory and links?
 Do the teams compute, send or wait, and for what? Is the slowest team always the same one, which a spare could replace, or another in each iteration?
+
+## Release 0.4.1
+
+There were 64 virtual EPYC machines of 4 cores, on hosts that others share, with tunnels for links, and three coordinators.
+The job is `python -m bench.large_job --devices 1024 --columns 32768 --limits 20 170 --phases`. Each column is one run, and all gave MPI's checksum.
+
+**The limit** for 170 iterations is 4.8 s. An iteration must move 48 bytes for each of 2³⁰ points. The machines together moved 3,808 GB/s in a plain update, so that takes 13.5 ms.
+It also needs one global sum, which took MPI 14.9 ms among 256 ranks. With even pieces the machine with 21 GB/s sets the pace, and the limit is 9.1 s. The median machine had 57 GB/s.
+MPI's loop took 17.0 and 15.5 s.
+
+| | By default | `--workers 256` | The same, again | The same, with no checkpoints |
+| --- | --- | --- | --- | --- |
+| Machines used | **32** | 64 | 64 | 64 |
+| 170 iterations, seconds from submit to result | 20.4 | 23.2 | 21.3 | 21.1 |
+| As a multiple of the limit | 4.2 | 4.8 | 4.4 | 4.4 |
+| The rows below are from a run of | 170 iterations | 20 | 20 | 20 |
+| **Seconds until half, 90% and all had finished** | | | | |
+| Compiling and loading | 0.02, 0.03, 0.03 | 0.22, 0.25, 0.28 | 0.06, 0.07, 0.09 | 0.13, 0.13, 0.14 |
+| The work before the loop | 0.19, 0.20, 0.20 | 1.01, 1.01, 1.02 | 0.91, 0.92, 0.93 | 0.43, 0.43, 0.45 |
+| The loop | 20.12, 20.13, 20.14 | 3.95, 3.96, 3.98 | 3.73, 3.74, 3.76 | 3.42, 3.43, 3.45 |
+| The work after it | 20.14, 20.15, 20.19 | 3.96, 3.98, 4.03 | 3.74, 3.76, 3.78 | 3.43, 3.45, 3.51 |
+| The result was in hand | 20.4 | 4.3 | 3.9 | 3.6 |
+| **Percent of the loop, until 90% had finished: the median machine (least to most)** | | | | |
+| Computing | 49 (40-82) | 27 (17-69) | 25 (19-66) | 21 (14-67) |
+| Waiting for a sum or a decision | 49 (16-58) | 62 (29-75) | 59 (31-76) | 68 (22-79) |
+| Waiting for a halo | 0.5 (0-9) | 7 (0-37) | 10 (0-32) | 7 (0-38) |
+| Sending, receiving and choosing work | 0.9 (0.6-1.9) | 0.6 (0.4-1.6) | 0.5 (0.3-1.6) | 0.5 (0.3-1.3) |
+| **Milliseconds of an iteration: typical, and the slowest 1%** | | | | |
+| From one to the next | 106, 241 | 125, 462 | 119, 435 | 170, 185 |
+| The median machine computes | 58, 62 | 31, 179 | 32, 46 | 32, 38 |
+| That iteration's slowest machine computes | 91, 215 | 95, 445 | 85, 356 | 114, 167 |
+| Machines that were slowest at some time | 12 | 4 | 9 | 6 |
+| **By the kernel's counters, in the run of 170: percent on the median and the worst machine** | | | | |
+| Disks were busy | 0, 0.2 | 0, 0.3 | 0, 0.6 | 0, 0 |
+| Cores were in the kernel, tunnels included | 4, 12 | 14, 22 | 15, 22 | 9, 16 |
+| The host took cores away | 0.4, 38 | 0.9, 34 | 1.5, 27 | 0.6, 31 |
+
+The last three rows of the first column count all 64 machines. A wait is put down to the first packet that arrives in it. Time in which a team's members wait for each other counts as computing.
+
+**Why the last were last.** No phase has a long tail, since every sum brings all machines together. The tail lies inside each iteration: the slowest machine computes three times as long as the median one, with the same work and no fault.
+Those are the machines whose hosts take cores away. In all four columns, the machine that was slowest most often was among the four that lost most to their hosts in the long run. They change within a minute: of the six that lost most in the first run
+on 64 machines, two were among the six in the last. So a spare helps only if moves take seconds, and a team must not wait for its robbed core.
+
+**What follows, by size.** Of the 125 ms of an iteration:
+
+| Milliseconds | Cause | Remedy |
+| --- | --- | --- |
+| About 60 | Waiting for the slowest machine | Members take tiles as they become free. Then uneven pieces, or a spare. |
+| About 30 | Two global sums | One, by forecasts |
+| 32, where 14 would do | The median machine moves 88 bytes a point | Fewer passes, streaming stores |
+| Not told from noise, but 5 points of all cores' time | Checkpoints | Streams |
+
+Twice MPI's rate is 48 ms an iteration. That is below the 53 ms that even pieces allow on these machines, so it can't be reached here without giving slow machines less.
+
+**Also found.**
+
+- The default took only 32 of the 64 idle machines, and for one run of 20 iterations 16, which doubled its time to 7.6 s. A second default run of 170 took 24.0 s. Half the machines are no slower today, so the choice will only cost once the stalls are gone.
+- A first iteration that touches fresh memory takes up to six times as long, and the first run's work before the loop took 1.4 s where a later one's took 0.2.
+
+**What failed.** A timeline keeps 20,000 events a team, and the runs of 170 iterations passed that in all but the first column. I saw so only after giving the machines back, which is why three columns have the short run's figures.

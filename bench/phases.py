@@ -4,6 +4,7 @@ import json
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
+from operator import itemgetter
 from pathlib import Path
 from typing import Any
 
@@ -31,7 +32,7 @@ class Team:
         arrivals = sorted((e["ts"], e["args"]["bytes"]) for e in events if e["name"] == "receive")
         times = [at for at, _ in arrivals]
         self.spans = []
-        for event in sorted((e for e in events if e["ph"] == "X"), key=lambda e: e["ts"]):
+        for event in sorted((e for e in events if e["ph"] == "X"), key=itemgetter("ts")):
             start = event["ts"] / 1e6 - origin
             span = Span(COMPUTING, start, start + event["dur"] / 1e6)
             if event["cat"] == "wait":

@@ -44,7 +44,7 @@ Only delimiters that can read the first 256 KiB cut the whole text. If two can, 
 
 ## What the format defines
 
-Six forms were first listed as beyond any rule. Most do leave evidence in some of their files, and those are refused. The rest have the very bytes that one ordinary program writes, and the manual defines them.
+Six forms were first listed as beyond any rule. Most do leave evidence in some of their files, and those are refused. The rest have the very bytes that one ordinary program writes, and the manual defines them. This is the state of 0.4.1; the next section narrows it.
 
 | Text | Read as | May also be | Refused where |
 | --- | --- | --- | --- |
@@ -59,6 +59,36 @@ On 3,499 ordinary files of a fresh seed, these refusals cost none. Files that 0.
 Of the 22, 13 have two possible headers, and 3 are pairs such as `1,2`. Refusing every named column that starts at 0 was rejected, since that is any counter or list of edges.
 
 An independent search found four forms near these that a rule can tell, and they are now refused: a gap above pandas' header `0`, a delimiter in the one name above it, an unnamed index in a file with a blank line after every line, and printed labels such as `trial 1`.
+
+## Guesses that compete
+
+`tests/python/twin_tables.py` has eight texts, each of which two writers give for different numbers. 0.4.1 misread one writer of each. In four, the reading that it took rested on a guess: that a line without `#` is a title, that a last delimiter is spare, or that a comma marks decimals. Those are now refused wherever the other reading is complete.
+
+| Text | Rival | Settled by | Still read, since the rival has no writer or no index |
+| --- | --- | --- | --- |
+| A title with one cell fewer than the rows, and no header | Names beside an unnamed index | `skip`, `index`, a shape | Padded rows; one cell of several words above a blank line |
+| A title with still fewer, right above the rows | An index of several levels | The same | Padded rows; a blank line; fractions among the first columns, unless the first repeats from one row to the next |
+| A delimiter at the end of every row, and no header | An empty last column | `delimiter`, a shape | Some row lacks it; it is a space |
+| `x` above `7,5` and `2,25`, for a vector of floats | An unnamed index, and integers | `decimal`, or `delimiter` and `index` | No name; a cell such as `2,05` or `-0,5`; a whole part that repeats |
+
+The last column is a judgement. pandas can be made to write an unnamed index with repeats, or two levels of fractions that don't group, by `index_label=False`, and those are still misread when no shape rules it out (for decimal commas, even with one). They have the bytes of most columns with decimal commas, and of any titled matrix of floats, which must be read.
+
+On 5,000 ordinary and 5,000 twisted tables of fresh seeds, 0.4.1 gave the truth in 17,221 reads of the ordinary ones. Of those, 112 are now refused, each with an option that gives the truth: 48 for a last delimiter, 55 for decimal commas and 9 for titles. No read became wrong. Two stayed wrong, both of the first form below.
+Nine small tables were saved again in 335 ways, as people and spreadsheets do, and read through Python and the command line. Seven of 777 reads became refusals, all with no header and no shape: four had a spare delimiter, and three an empty last column, which 0.4.1 dropped. One file of each kind had the same bytes.
+A first draft also doubted padded rows and rows with a spare delimiter, which cost 22 more reads and mended none: no program pads and leaves out the index's name without aligning, which another rule sees.
+
+### The four that no reader can mend
+
+A reader is a function of the bytes and the options. Where two writers give the same bytes, it must misread one or refuse both. Refusing is right where the bytes are unusual. These four are what a default call writes for a table with no title, index, missing value or locale:
+
+| Text | Plain writer | Other meaning | To refuse it is to refuse |
+| --- | --- | --- | --- |
+| `Results`, `0`, `894`, `7` | `to_csv(index=False)` of a named column | A title above pandas' header `0` | Every named column of integers that starts at 0, such as CSR's `indptr` |
+| `400.5,450.5` above `1.5,2.5` | `savetxt(delimiter=",")` | A header of fractions | Every matrix of floats with no header |
+| `3.5  6.5` | `savetxt(delimiter="  ")`, or any padded format | An empty cell between single spaces | Every table whose columns are two spaces apart |
+| `1.5`, `2`, a blank line | `savetxt`, and an editor's last line | A last value that is missing | Every column with a blank line at its end |
+
+The second is a strict proof: any table of numbers can be read with its first row as names. The other three could be refused at the price in the last column, and `numpy.loadtxt` reads each as we do (the first with `skiprows=1`). In each the other meaning has another shape, so a run, whose graph knows the shape, gets the truth or a refusal: `test_a_table_with_the_bytes_of_another_is_not_misread`. Only a read with no shape is exposed.
 
 ## Choices, and wrong guesses
 

@@ -82,6 +82,7 @@ class Grammar {
     }
     doubt_rival_headers(all);
     if (!has_header) add_without_header(all);
+    if (!has_header && !above_.empty()) add_rival_of_title(above_.back(), all);
     const bool is_header_open =
         !has_header || is_spaced() || (lowest != nullptr && lowest->is_comment && lowest != &above_.back());
     if (!above_.empty() && is_header_open) add_with_other_delimiter(above_.back(), all);
@@ -282,6 +283,39 @@ class Grammar {
     }
   }
 
+  /// A line that looks like a title, or like the name above decimal commas, may also name all columns but an index.
+  /// The programs that write such a header pad nothing.
+  void add_rival_of_title(const Heading& line, std::vector<Reading>& all) const {
+    if (options_.index || options_.header == 0U || line.is_comment || line.size >= width_ || is_prose(line) ||
+        ((options_.header || has_spare_delimiter(line)) && cut_otherwise(line)) || rows_[0].size > width_ ||
+        any_of(sample_, is_padded) ||
+        any_of(all, [&](const Reading& reading) { return reading.header_line == line.line; })) {
+      return;
+    }
+    const size_t index = width_ - line.size;
+    if (!(index == 1 ? may_have_one_index(line) : may_have_levels(index))) return;
+    all.emplace_back(under(line, index, index)).doubt =
+        fmt::format("line {0} may be a title, or a header with no name for the index; give skip={0} or index={1}",
+                    line.line, index);
+  }
+
+  bool may_have_one_index(const Heading& line) const {
+    if (is_sentence(line) && starts_after_gap()) return false;
+    const auto is_two_numbers = [&](const Row& row) {
+      const std::string_view second = cells_.at(row, 1);
+      return cells_.at(row, 0) != "-0" && !(second.size() > 1 && second[0] == '0');
+    };
+    return !are_decimals() || (is_distinct(0) && all_of(sample_, is_two_numbers));
+  }
+
+  /// The levels of an index are whole numbers or labels, or the first one groups the rows.
+  bool may_have_levels(size_t count) const {
+    const auto is_key = [&](size_t at) { return all_in(at, is_whole) || (at == 0 && has_labels_); };
+    const auto first = cells_.column(0, sample_);
+    return !starts_after_gap() &&
+           (all_of(std::views::iota(size_t{0}, count), is_key) || std::ranges::adjacent_find(first) != first.end());
+  }
+
   void add_with_other_delimiter(const Heading& line, std::vector<Reading>& all) const {
     const std::optional<Heading> names = cut_otherwise(line);
     if (!names) return;
@@ -475,6 +509,13 @@ class Grammar {
     if (!options_.delimiter && reading.names.empty() && may_have_empty_cells()) {
       return fmt::format("line {} may have an empty cell between two spaces; give delimiter=\"spaces\" if it has none",
                          rows_[0].line);
+    }
+    if (!options_.delimiter && reading.header_line == 0 && !is_spaced() &&
+        all_of(rows_, [&](const Row& row) { return row.size > width_; })) {
+      return fmt::format(
+          "line {} may end in an empty cell or a spare delimiter; write nan for NaN, or give delimiter={} if it is "
+          "spare",
+          rows_[0].line, delimiter_ == '\t' ? "\"tab\"" : excerpt(std::string{delimiter_}));
     }
     if (options_.header || rows_.size() == 1) return {};
     const bool is_named =

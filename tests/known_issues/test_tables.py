@@ -1,54 +1,11 @@
-"""Two ordinary writers give the same bytes for different numbers, so one of them is misread."""
+"""A table with the very bytes of a plain one is read as that, unless its shape is known."""
 
-import io
-
-import numpy as np
-import pandas as pd
 import pytest
+import twin_tables
 from issue_support import known_issue
-
-import loomsplit as ls
-
-
-def saved(rows, **options):
-    np.savetxt(text := io.StringIO(), rows, **{"fmt": "%g", "comments": "", **options})
-    return text.getvalue()
-
-
-def framed(rows, columns=None, index=None, **options):
-    return pd.DataFrame(rows, index, columns).to_csv(**{"index": index is not None, "float_format": "%g", **options})
-
-
-TWO_LEVELS = pd.MultiIndex.from_tuples([(4, 7), (9, 2)])
-INDEXED = framed([[726, 570]] * 2, ["x", "t"], [0.25, 0.5], sep=" ", index_label=False)
-# The text, its numbers, and another writer's text for other numbers.
-FORMS = {
-    "a title above pandas' header": ("Results\n" + framed([894, 7]), [894, 7], framed([0, 894, 7], ["Results"])),
-    "a header of fractions": (framed([[1.5, 2.5]], [400.5, 450.5]), [1.5, 2.5],
-                              saved([[400.5, 450.5], [1.5, 2.5]], delimiter=",")),
-    "an index below a gap": (INDEXED.replace("t\n", "t\n\n"),
-                             [[726, 570]] * 2, saved([[0.25, 726, 570], [0.5, 726, 570]], header="x t\n")),
-    "an index before integers": (framed([5, 25], ["x"], [7, 2], index_label=False), [5, 25],
-                                 framed([7.5, 2.25], ["x"], sep=";", decimal=",")),
-    "an empty last column": (framed([[1.5, 2, None]] * 2, header=False), [[1.5, 2, np.nan]] * 2,
-                             saved([[1.5, 2]] * 2, fmt="%g,", delimiter="")),
-    "an empty column between spaces": (framed([[3.5, None, 6.5]] * 2, header=False, sep=" "), [[3.5, np.nan, 6.5]] * 2,
-                                       saved([[3.5, 6.5]] * 2, delimiter="  ")),
-    "an empty last cell": (saved(["1.5", "2", ""], fmt="%s"), [1.5, 2, np.nan], saved([1.5, 2]) + "\n"),
-    "one name above two indexes": (framed([1.5, 2.5], ["x"], TWO_LEVELS, index_label=False), [1.5, 2.5],
-                                   saved([[4, 7, 1.5], [9, 2, 2.5]], delimiter=",", header="x")),
-}
 
 
 @known_issue
-@pytest.mark.parametrize("form", FORMS)
+@pytest.mark.parametrize("form", twin_tables.PLAIN)
 def test_table_with_the_bytes_of_another(tmp_path, form):
-    text, numbers, other = FORMS[form]
-    if text != other:
-        raise RuntimeError(f"the bytes can tell: {text!r}, {other!r}")
-    (tmp_path / "table.txt").write_text(text)
-    try:
-        found = ls.read_array(tmp_path / "table.txt", "float64", (2,) if form == "an index before integers" else None)
-    except ls.Invalid:
-        return
-    assert np.array_equal(found, numbers, equal_nan=True)
+    assert twin_tables.is_right_or_refused(form, tmp_path / "table.txt")

@@ -5,6 +5,7 @@ import collections
 import generated_tables
 import numpy as np
 import pytest
+import twin_tables
 
 import loomsplit as ls
 
@@ -112,6 +113,16 @@ def test_an_option_settles_a_vector(file, text, options):
     ("a\tb\n1,5\t2\t\n4\t5\t\n", {"index": 0}, [[1.5, 2], [4, 5]]),
     ("Time,x\n10:00,1.5,\n10:01,2.5,\n", {"index": 0}, [1.5, 2.5]),
     (",,x\n0,0,1.5\n0,1,2.5\n", {"index": 2}, [1.5, 2.5]),
+    ("x t\n\n0.25 726 570\n0.5 12 13\n", {"index": 1}, [[726, 570], [12, 13]]),
+    ("x t\n\n0.25 726 570\n0.5 12 13\n", {"skip": 1}, [[0.25, 726, 570], [0.5, 12, 13]]),
+    ("x\n\n0.25;726\n0.5;12\n", {"index": 1}, [726, 12]),
+    ("wind speed\n0.25,726\n0.5,12\n", {"index": 1}, [726, 12]),
+    ("x\n4,7,1.5\n9,2,2.5\n", {"index": 2}, [1.5, 2.5]),
+    ("x\n4,7,1.5\n9,2,2.5\n", {"skip": 1}, [[4, 7, 1.5], [9, 2, 2.5]]),
+    ("x\n0.5\t0.25\t1.5\n0.5\t0.75\t2.5\n", {"index": 2}, [1.5, 2.5]),
+    ("x\n5,7,3,1.5\n4,2,3,2.5\n", {"index": 3}, [1.5, 2.5]),
+    ("1.5,2,\n3.5,4,\n", {"delimiter": ","}, [[1.5, 2], [3.5, 4]]),
+    ("1,5\t2\t\n3,5\t4\t\n", {"delimiter": "tab"}, [[1.5, 2], [3.5, 4]]),
 ])
 def test_an_option_settles_an_array(file, text, options, want):
     assert_settles(lambda **given: ls.read_array(file(text), **given), options, want)
@@ -131,19 +142,46 @@ def test_commas_that_no_format_of_decimals_writes_may_follow_an_index(file):
     assert_settles(lambda **given: read_x(file("x\n48,10\n6,7\n"), **given), {"delimiter": ",", "index": 1}, [10, 7])
 
 
+def test_a_name_above_pairs_is_read_where_they_are_no_index_and_integers(file):
+    assert_settles(lambda **given: read_x(file("x\n7,5\n2,25\n"), **given), {"decimal": ","}, [7.5, 2.25])
+    assert read_x(file("x\n7,5\n2,25\n"), delimiter=",", index=1).tolist() == [5, 25]
+    for text, want in [("7,5\n2,05", [7.5, 2.05]), ("7,5\n-0,25", [7.5, -0.25]), ("7,5\n7,25", [7.5, 7.25])]:
+        assert read_x(file("x\n" + text)).tolist() == want
+    assert read_x(file("7,5\n2,25\n")).tolist() == [7.5, 2.25]
+
+
+@pytest.mark.parametrize("text", ["Results\n4,7,1\n9,2,2\n", "My results\n\n4 7 1\n9 2 2\n", "4;7;1;\n9;2;2;\n"])
+def test_a_shape_settles_a_title_or_a_spare_delimiter(file, text):
+    assert ls.read_array(file(text), shape=(2, 3)).tolist() == [[4, 7, 1], [9, 2, 2]]
+
+
 @pytest.mark.parametrize("text, want", [
     ("from,to\n0,1\n1,2\n", [[0, 1], [1, 2]]),
     ("t\n0\n0.5\n1\n", [0, 0.5, 1]),
     ("1990;2001\n1985;2020\n", [[1990, 2001], [1985, 2020]]),
-    ("My results\n\n0.25 726 570\n0.75 12 13\n", [[0.25, 726, 570], [0.75, 12, 13]]),
+    ("Results of May\n\n0.25 726 570 1 2\n", [0.25, 726, 570, 1, 2]),
+    ("My results\n\n0.25  726  570\n0.75   12   13\n", [[0.25, 726, 570], [0.75, 12, 13]]),
+    ("My results\n\n0.25,726\n0.75,12\n", [[0.25, 726], [0.75, 12]]),
+    ("Results\n\n4,7,1\n9,2,2\n", [[4, 7, 1], [9, 2, 2]]),
+    ("Results\n0.5,7.5,1\n1.5,2.5,2\n", [[0.5, 7.5, 1], [1.5, 2.5, 2]]),
+    ("Results\nx,y,t\n4,7,1\n9,2,2\n", [[4, 7, 1], [9, 2, 2]]),
     ("662 688  72\n485  52 431\n", [[662, 688, 72], [485, 52, 431]]),
     ("1.5  2\n13.5  4\n", [[1.5, 2], [13.5, 4]]),
-    ("1.5,2,\n3.5,4,\n", [[1.5, 2], [3.5, 4]]),
+    ("x,y,\n1.5,2,\n3.5,4,\n", [[1.5, 2], [3.5, 4]]),
+    ("# x,y\n1.5,2,\n3.5,4,\n", [[1.5, 2], [3.5, 4]]),
+    ("1.5,2,\n3.5,4\n", [[1.5, 2], [3.5, 4]]),
+    ("1.5 2 \n3.5 4 \n", [[1.5, 2], [3.5, 4]]),
     ("x       t       \n743     825     \n74      1       \n", [[743, 825], [74, 1]]),
     ("Output of 7 May\n        x\nrow0  715\nrow1  991\n", [715, 991]),
 ])
 def test_what_one_ordinary_writer_gives_needs_no_option(file, text, want):
     assert ls.read_array(file(text)).tolist() == want
+
+
+@pytest.mark.parametrize("form", twin_tables.FORMS)
+def test_a_table_with_the_bytes_of_another_is_not_misread(tmp_path, form):
+    assert twin_tables.is_right_or_refused(form, tmp_path / "table.txt", np.shape(twin_tables.FORMS[form][1]))
+    assert form in twin_tables.PLAIN or twin_tables.is_right_or_refused(form, tmp_path / "table.txt")
 
 
 def test_a_name_or_a_shape_shows_that_the_first_numbers_are_a_row(file):

@@ -62,7 +62,7 @@ An independent search found four forms near these that a rule can tell, and they
 
 ## Guesses that compete
 
-`tests/python/twin_tables.py` has eight texts, each of which two writers give for different numbers. 0.4.1 misread one writer of each. In four, the reading that it took rested on a guess: that a line without `#` is a title, that a last delimiter is spare, or that a comma marks decimals. Those are now refused wherever the other reading is complete.
+`tests/python/twin_tables.py` began with eight texts, each of which two writers give for different numbers. 0.4.1 misread one writer of each. In four, the reading that it took rested on a guess: that a line without `#` is a title, that a last delimiter is spare, or that a comma marks decimals. Those are now refused wherever the other reading is complete.
 
 | Text | Rival | Settled by | Still read, since the rival has no writer or no index |
 | --- | --- | --- | --- |
@@ -71,7 +71,7 @@ An independent search found four forms near these that a rule can tell, and they
 | A delimiter at the end of every row, and no header | An empty last column | `delimiter`, a shape | Some row lacks it; it is a space |
 | `x` above `7,5` and `2,25`, for a vector of floats | An unnamed index, and integers | `decimal`, or `delimiter` and `index` | No name; a cell such as `2,05` or `-0,5`; a whole part that repeats |
 
-The last column is a judgement. pandas can be made to write an unnamed index with repeats, or two levels of fractions that don't group, by `index_label=False`, and those are still misread when no shape rules it out (for decimal commas, even with one). They have the bytes of most columns with decimal commas, and of any titled matrix of floats, which must be read.
+The last column is a judgement. pandas can be made to write an unnamed index with repeats, or two levels of fractions that don't group, by `index_label=False`, and those are still misread when no shape rules it out (for decimal commas, even with one). They have the bytes of most columns with decimal commas, and of any titled matrix of floats, which must be read. `tests/known_issues/test_tables.py` has both.
 
 On 5,000 ordinary and 5,000 twisted tables of fresh seeds, 0.4.1 gave the truth in 17,221 reads of the ordinary ones. Of those, 112 are now refused, each with an option that gives the truth: 48 for a last delimiter, 55 for decimal commas and 9 for titles. No read became wrong. Two stayed wrong, both of the first form below.
 Nine small tables were saved again in 335 ways, as people and spreadsheets do, and read through Python and the command line. Seven of 777 reads became refusals, all with no header and no shape: four had a spare delimiter, and three an empty last column, which 0.4.1 dropped. One file of each kind had the same bytes.

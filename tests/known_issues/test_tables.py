@@ -1,4 +1,4 @@
-"""A table with the very bytes of a plain one is read as that, unless its shape is known."""
+"""A table with the very bytes of an ordinary one is read as that."""
 
 import pytest
 import twin_tables
@@ -6,6 +6,6 @@ from issue_support import known_issue
 
 
 @known_issue
-@pytest.mark.parametrize("form", twin_tables.PLAIN)
+@pytest.mark.parametrize("form", twin_tables.PLAIN + twin_tables.ORDINARY)
 def test_table_with_the_bytes_of_another(tmp_path, form):
-    assert twin_tables.is_right_or_refused(form, tmp_path / "table.txt")
+    assert twin_tables.is_right_or_refused(form, tmp_path / "table.txt", (2,) if "repeats" in form else None)

@@ -178,7 +178,7 @@ def test_what_one_ordinary_writer_gives_needs_no_option(file, text, want):
     assert ls.read_array(file(text)).tolist() == want
 
 
-@pytest.mark.parametrize("form", twin_tables.FORMS)
+@pytest.mark.parametrize("form", [form for form in twin_tables.FORMS if form not in twin_tables.ORDINARY])
 def test_a_table_with_the_bytes_of_another_is_not_misread(tmp_path, form):
     assert twin_tables.is_right_or_refused(form, tmp_path / "table.txt", np.shape(twin_tables.FORMS[form][1]))
     assert form in twin_tables.PLAIN or twin_tables.is_right_or_refused(form, tmp_path / "table.txt")

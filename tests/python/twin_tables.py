@@ -18,6 +18,7 @@ def framed(rows, columns=None, index=None, **options):
 
 
 TWO_LEVELS = pd.MultiIndex.from_tuples([(4, 7), (9, 2)])
+FRACTIONS = pd.MultiIndex.from_tuples([(0.5, 7.5), (9.5, 0.25)])
 INDEXED = framed([[726, 570]] * 2, ["x", "t"], [0.25, 0.5], sep=" ", index_label=False)
 # The text, its numbers, and another writer's text for other numbers.
 FORMS = {
@@ -35,10 +36,16 @@ FORMS = {
     "an empty last cell": (saved(["1.5", "2", ""], fmt="%s"), [1.5, 2, np.nan], saved([1.5, 2]) + "\n"),
     "one name above two indexes": (framed([1.5, 2.5], ["x"], TWO_LEVELS, index_label=False), [1.5, 2.5],
                                    saved([[4, 7, 1.5], [9, 2, 2.5]], delimiter=",", header="x")),
+    "an index with repeats": (framed([5, 25], ["x"], [7, 7], index_label=False), [5, 25],
+                              framed([7.5, 7.25], ["x"], sep=";", decimal=",")),
+    "two indexes of fractions": (framed([1.5, 2.5], ["x"], FRACTIONS, index_label=False), [1.5, 2.5],
+                                 saved([[0.5, 7.5, 1.5], [9.5, 0.25, 2.5]], delimiter=",", header="x")),
 }
 # These are also plain tables, with no title, spare delimiter or decimal comma.
 PLAIN = ["a title above pandas' header", "a header of fractions", "an empty column between spaces",
          "an empty last cell"]
+# These are also ordinary tables, with decimal commas or a title.
+ORDINARY = ["an index with repeats", "two indexes of fractions"]
 
 
 def is_right_or_refused(form, path, shape=None):

@@ -217,7 +217,8 @@ def machines(root, coordinators, workers=0, storage=0, program=PROGRAM, voter=No
     """Yields the coordinators, worker machines, storage nodes and voter, not yet started. Added ones end too."""
     # Processes that test side by side have nearby ids, so they get different networks.
     network = f"127.{1 + os.getpid() % 254}.{random.SystemRandom().randrange(256)}"
-    hosts, flags = [], ["--workers-per-machine", 2] + ["--no-voter"] * (voter == 0)
+    a_storage_node_votes = voter is None and coordinators == 3 and storage > 0
+    hosts, flags = [], ["--workers-per-machine", 2] + ["--no-voter"] * (not voter and not a_storage_node_votes)
     counts = {"--coordinators": coordinators, "--workers": workers, "--storage": storage, "--voter": voter or 0}
     for flag, count in counts.items():
         group = [f"{network}.{len(hosts) + i + 1}" for i in range(count)]

@@ -48,7 +48,7 @@ def join_without_a_peers_name(root):
     """Runs in namespaces of its own, which end with all its processes."""
     hosts = ["127.0.9.1", "127.0.9.2", "named.lab.test"]
     use_hosts(root, "127.0.9.3 named.lab.test\n")
-    run_program("init", root / "cluster", "--coordinators", ",".join(hosts), check=True)
+    run_program("init", root / "cluster", "--coordinators", ",".join(hosts), "--no-voter", check=True)
     first, rolled_back, named = group = [Machine(root / "cluster", host) for host in hosts]
     config = named.folder / "node.toml"
     config.write_text('listen = "127.0.9.3"\n' + config.read_text())

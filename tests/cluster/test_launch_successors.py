@@ -46,7 +46,7 @@ def namesakes(root):
 def start_all_but_the_successor(root):
     """For a script in namespaces of its own, which end with all its processes."""
     use_hosts(root, f"{OLD_ADDRESS} {NAME}\n")
-    run_program("init", root / "cluster", "--coordinators", f"127.0.9.1,127.0.9.2,{NAME}", check=True)
+    run_program("init", root / "cluster", "--coordinators", f"127.0.9.1,127.0.9.2,{NAME}", "--no-voter", check=True)
     first, second = (Machine(root / "cluster", name) for name in ["127.0.9.1", "127.0.9.2"])
     new, old = namesakes(root)
     old_program = program_with_hosts_of_its_own(root)

@@ -207,7 +207,7 @@ class Cluster:
         folder = self.root / "cluster"
         hosts = ",".join(each.host for each in self.coordinators)
         run(find_program(), "init", folder, "--coordinators", hosts, *settings,
-            *(["--voter", self.voters[-1].host] if voter else []))
+            *(["--voter", self.voters[-1].host] if voter else ["--no-voter"]))
         os.environ["LOOMSPLIT_URL"] = ",".join(f"https://{each.host}:7070" for each in self.coordinators)
         os.environ["LOOMSPLIT_CA"] = str(folder / "ca.pem")
         os.environ["LOOMSPLIT_TOKEN"] = (folder / "admin" / "token").read_text().strip()

@@ -85,7 +85,7 @@ def write_cluster(folder, kind, graph):
         root = Path(scratch) / kind
         if kind == "shared":
             machines = ["--coordinators", ",".join(COORDINATORS), "--workers", WORKERS, "--workers-per-machine", 2]
-            run("init", root, *machines)
+            run("init", root, *machines, "--no-voter")
         with KINDS[kind](root) as login:
             contents = fill(login, graph)
         (folder / f"{kind}.json").write_text(json.dumps(contents, indent=2) + "\n")

@@ -81,7 +81,7 @@ struct Config {
 
   std::vector<CoordinatorRef> coordinators;
   std::vector<store::NodeRef> storage;  ///< Besides the coordinators.
-  std::optional<CoordinatorRef> voter;  ///< See fourth_voter.h.
+  std::optional<CoordinatorRef> voter;  ///< See extra_voter.h.
   /// On a voter that was added later: its etcd's certificate, and the `widened` authority that allows it.
   std::filesystem::path voter_certificate, voter_authority;
   std::shared_ptr<const Descriptor> etcd_authority;  ///< Set by `with_voter`, to take the place of `tls.ca`.

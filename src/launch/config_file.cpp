@@ -177,7 +177,7 @@ toml::table write_voter(const CoordinatorRef& voter, toml::table table = {}) {
   return table;
 }
 
-void write_fourth_voter(const Config& config, toml::table& top) {
+void write_extra_voter(const Config& config, toml::table& top) {
   if (!config.voter) return;
   top.insert("voter", write_voter(*config.voter,
                                   texts({{"certificate", config.voter_certificate}, {"ca", config.voter_authority}})));
@@ -192,7 +192,7 @@ std::string text_of(const toml::table& top) {
 void write_servers(const Config& config, toml::table& top) {
   toml::array coordinators, storage;
   for (const CoordinatorRef& coordinator : config.coordinators) coordinators.push_back(write_voter(coordinator));
-  write_fourth_voter(config, top);
+  write_extra_voter(config, top);
   for (const store::NodeRef& node : config.storage) {
     storage.push_back(toml::table{{"name", node.name}, {"host", node.address.host}, {"port", node.address.port}});
   }
@@ -259,7 +259,7 @@ std::string config_text(const Config& config) {
 
 std::string voter_section(const Config& config) {
   toml::table top;
-  write_fourth_voter(config, top);
+  write_extra_voter(config, top);
   return text_of(top);
 }
 

@@ -6,7 +6,7 @@
 
 #include "base/file.h"
 #include "launch/etcd_upgrade.h"
-#include "launch/fourth_voter.h"
+#include "launch/extra_voter.h"
 #include "launch/kept_data.h"
 #include "launch/store_probe.h"
 
@@ -163,16 +163,16 @@ void EtcdKeeper::try_to_start() {
   const bool waited = Clock::now() - started_ > kWitnessGrace, has_just_begun = Clock::now() - started_ < kTickPeriod;
   const std::vector<MemberState> peers = exchange();
   const MemberState self = witness_.state();
-  if (self.fourth != voter_) {
-    config_ = with_voter(config_, self.fourth);
-    voter_ = self.fourth;
+  if (self.extra_voter != voter_) {
+    config_ = with_voter(config_, self.extra_voter);
+    voter_ = self.extra_voter;
     return;
   }
   const StartDecision decision =
       decide({.self = self,
               .peers = peers,
               .voters = config_.voters().size(),
-              .is_fourth = !config_.own_coordinator(),
+              .is_extra = !config_.own_coordinator(),
               .proposer = config_.name == std::ranges::min(config_.coordinators, {}, &CoordinatorRef::name).name,
               .waited = waited,
               .keeps_crashing = crashes_ >= kHopelessCrashes ||
@@ -285,7 +285,7 @@ void EtcdKeeper::rejoin(std::span<const MemberState> peers) {
             .etcd = self.etcd,
             .history = joined_by(self, member),
             .worked_at = self.now,
-            .fourth = self.fourth,
+            .extra_voter = self.extra_voter,
             .clock_leads = self.clock_leads,
             .worked_uptime = self.uptime,
             .now = self.now,
@@ -403,9 +403,9 @@ void EtcdKeeper::watch() {
     return end_etcd();
   }
   if (!etcd_) return;
-  witness_.set_expects_voter(config_.voter && self.fourth == voter_ && has_opened_log_);
-  if (self.fourth != voter_ && may_restart_for_voter(self, peers)) {
-    spdlog::info("{}: restarting etcd, so that {} can join as the fourth voter", config_.name, self.fourth.name);
+  witness_.set_expects_voter(config_.voter && self.extra_voter == voter_ && has_opened_log_);
+  if (self.extra_voter != voter_ && may_restart_for_voter(self, peers)) {
+    spdlog::info("{}: restarting etcd, so that {} can join as the fourth voter", config_.name, self.extra_voter.name);
     return stop_etcd();
   }
   finish_joining(self, peers);

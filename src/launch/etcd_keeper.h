@@ -61,7 +61,7 @@ class EtcdKeeper {
 
   const EtcdProgram program_;
   Config config_;  ///< It takes in `voter_` only while etcd is stopped.
-  FourthVoter voter_;
+  ExtraVoter voter_;
   const std::filesystem::path log_;
   const Instant started_ = Clock::now();
   Witness witness_;

@@ -209,7 +209,7 @@ StartDecision decide_without_usable_data(const Situation& now) {
                         all_of_them(now), now.peers.size() + 1)};
   }
   const std::string cause = now.self.has_log ? "this disk is out of date or damaged" : "this disk is empty";
-  if (now.is_fourth && count(now.peers, &MemberState::running) > 0 && !is_expected(now)) {
+  if (now.is_extra && count(now.peers, &MemberState::running) > 0 && !is_expected(now)) {
     return {StartDecision::wait, cause +
                                      ", and it catches up once all three coordinators serve, and reach it. "
                                      "Those of release 0.3.0 must be upgraded first"};
@@ -354,7 +354,7 @@ size_t counted_voters(const MemberState& self, size_t configured) {
 bool may_restart_for_voter(const MemberState& self, std::span<const MemberState> peers) {
   if (self.learner != 0 || self.recovering || self.shielded || fellow_voters(self, peers) < 2) return false;
   return std::ranges::none_of(peers, [&](const MemberState& peer) {
-    return peer.name < self.name && peer.name != self.fourth.name && has_yet_to_expect_voter(peer);
+    return peer.name < self.name && peer.name != self.extra_voter.name && has_yet_to_expect_voter(peer);
   });
 }
 
@@ -374,9 +374,9 @@ bool is_superseded(const MemberState& self, std::span<const MemberState> peers, 
 StartDecision decide(const Situation& now) {
   const MemberState& self = now.self;
   for (const MemberState& peer : now.peers) {
-    if (!now.is_fourth || peer.fourth.name.empty() || peer.fourth.name == self.name) continue;
+    if (!now.is_extra || peer.extra_voter.name.empty() || peer.extra_voter.name == self.name) continue;
     return {StartDecision::wait,
-            fmt::format("the cluster's fourth voter is {}, and it takes no fifth", peer.fourth.name)};
+            fmt::format("the cluster's fourth voter is {}, and it takes no fifth", peer.extra_voter.name)};
   }
   if (self.recovering && self.has_log) return decide_on_recovery(now);
   if (!self.has_log || is_superseded(self, now.peers, now.voters)) return decide_without_usable_data(now);

@@ -34,14 +34,14 @@ inline constexpr char kAllDataIsGone[] =
     "nothing, empty every storage node's data directory, and delete the .started file beside each coordinator's "
     "configuration";
 
-/// See fourth_voter.h.
-struct FourthVoter {
+/// See extra_voter.h.
+struct ExtraVoter {
   std::string name;  ///< Empty if there is none.
   std::string host;
   std::map<std::string, uint16_t> ports;
   std::string authority;  ///< In PEM format. Empty if the cluster's own will do.
 
-  bool operator==(const FourthVoter&) const = default;
+  bool operator==(const ExtraVoter&) const = default;
 };
 
 /// What a coordinator, or the fourth voter, keeps beside its etcd data, and tells the others.
@@ -59,7 +59,7 @@ struct MemberState {
   History history;
   int64_t worked_at = 0;  ///< When it last ran with a majority, in milliseconds by this machine's clock.
   LogPosition joined_at;  ///< Among four: an entry from after its promotion was committed.
-  FourthVoter fourth;
+  ExtraVoter extra_voter;
   std::map<std::string, std::string> builds;    ///< The others', as of their marks.
   std::map<std::string, int64_t> clock_leads;   ///< How far each other's clock was ahead, when last of this history.
   uint64_t worked_mark = 0;                     ///< Its own mark at `worked_at`.
@@ -139,7 +139,7 @@ struct Situation {
   const MemberState& self;             ///< Having heard `peers`.
   std::span<const MemberState> peers;  ///< Those that answer.
   size_t voters = 0;                   ///< The coordinators, and the fourth voter if there is one.
-  bool is_fourth = false;
+  bool is_extra = false;
   bool proposer = false;  ///< Only one coordinator may name the founders.
   bool waited = false;    ///< Others that are starting at the same time have had their chance to object to a recovery.
   bool keeps_crashing = false;

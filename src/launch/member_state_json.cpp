@@ -13,10 +13,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogSeal, file, bytes, crc)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Uptime, boot, milliseconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(History, id, ancestors, marks_before, tentative, commanded_at,
                                                 overruled, parent, commanded_uptime, later_from)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FourthVoter, name, host, ports, authority)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExtraVoter, name, host, ports, authority)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberState, name, disk, founders, marks, old, learner, recovering, etcd, seal,
                                    history, worked_at, has_log, running, has_started, has_voted, failing, leaving,
-                                   shielded, now, log_end, build, process, reached, trouble, joined_at, fourth, builds,
+                                   shielded, now, log_end, build, process, reached, trouble, joined_at, extra_voter, builds,
                                    expects_voter, term, voters, followed, trustee, vouched, clock_leads, retention,
                                    admin_token_hash, worked_mark, went_on_without, rival_marks, is_stuck, worked_uptime,
                                    uptime)
@@ -24,6 +24,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberState, name, disk, founders, marks, old
 namespace {
 
 constexpr int kVersion = 1;
+constexpr char kExtraVoterKey[] = "fourth";  // As every release knows it.
 
 /// A trouble may quote a path, which needn't be UTF-8.
 std::string text_of(const nlohmann::json& json) {
@@ -41,6 +42,8 @@ std::string to_json(const MemberState& state) {
   nlohmann::json json = state;
   json["version"] = kVersion;
   json["history"]["first_mark"] = 0;  // Release 0.3.0 requires the key.
+  json[kExtraVoterKey] = json.at("extra_voter");
+  json.erase("extra_voter");
   json["checksum"] = checksum_of(json);
   return text_of(json);
 }
@@ -58,6 +61,7 @@ MemberState member_state_from_json(std::string_view text) {
     if (json.at("version") > kVersion) fail(ErrorKind::refused, "it was written by a newer version of Loomsplit");
     require(json.contains("marks"), "it is damaged: it has no marks");
     whole.update(json);
+    if (json.contains(kExtraVoterKey)) whole["extra_voter"] = json.at(kExtraVoterKey);
     return whole.get<MemberState>();
   } catch (const nlohmann::json::exception& error) {
     fail(ErrorKind::invalid, "it is damaged: {}", absl::CEscape(error.what()));

@@ -13,7 +13,7 @@
 #include "launch/certificates.h"
 #include "launch/etcd_keeper.h"
 #include "launch/etcd_upgrade.h"
-#include "launch/fourth_voter.h"
+#include "launch/extra_voter.h"
 #include "launch/host.h"
 #include "launch/kept_data.h"
 #include "launch/registrar.h"
@@ -147,7 +147,7 @@ Recovery recover(const Config& config, bool drop_damaged) {
   const Recovery found = prepare_data(program, config, drop_damaged);
   const std::vector<MemberState> peers = ask_other_voters(config);
   edit_member_state(config, [&](MemberState& self) {
-    self.history = recovered_from(self, peers, with_voter(config, self.fourth).voters().size());
+    self.history = recovered_from(self, peers, with_voter(config, self.extra_voter).voters().size());
     self.rival_marks.clear();
     self.recovering = true;
     self.seal = {};

@@ -3,7 +3,7 @@
 #include "base/parallel.h"
 #include "launch/auditor.h"
 #include "launch/etcd_keeper.h"
-#include "launch/fourth_voter.h"
+#include "launch/extra_voter.h"
 #include "launch/roster.h"
 #include "launch/store_probe.h"
 #include "store/maintenance.h"
@@ -27,8 +27,8 @@ constexpr Duration kTimeToCatchUp = 15s;
 /// Nothing if the coordinator has every change that was acknowledged before this call, and the same records as others.
 std::optional<std::string> doubt_about(const Config& config, const CoordinatorRef& coordinator) {
   if (!commits(config, {coordinator})) {
-    const bool is_fourth = config.voter && config.voter->name == coordinator.name;
-    return fmt::format("the {} {} doesn't vote", is_fourth ? "voter" : "coordinator", coordinator.name);
+    const bool is_extra = config.voter && config.voter->name == coordinator.name;
+    return fmt::format("the {} {} doesn't vote", is_extra ? "voter" : "coordinator", coordinator.name);
   }
   const state::Finding copy = audit_copy(config, coordinator);
   if (copy.kind == state::Finding::sound) return std::nullopt;

@@ -11,7 +11,7 @@
 #include "base/file.h"
 #include "base/parallel.h"
 #include "launch/etcd_command.h"
-#include "launch/fourth_voter.h"
+#include "launch/extra_voter.h"
 #include "protocol/build.h"
 
 namespace loomsplit::launch {
@@ -166,14 +166,14 @@ Witness::Witness(const Config& config)
 
 /// One that can't be reached is never adopted, so a wrong host or a closed port changes nothing.
 void Witness::call_announced_voters() {
-  const auto call = [&](const FourthVoter& voter) {
+  const auto call = [&](const ExtraVoter& voter) {
     if (voter.name.empty() || voter.name == config_.name) return;
     const net::Address address{voter.host, voter.ports.at("keeper")};
     peers_.try_emplace(address, address, credentials_, kLimits);
   };
   const std::lock_guard lock(mutex_);
-  if (!state_.fourth.name.empty()) return call(state_.fourth);
-  for (const auto& [name, news] : heard_) call(news.first.fourth);
+  if (!state_.extra_voter.name.empty()) return call(state_.extra_voter);
+  for (const auto& [name, news] : heard_) call(news.first.extra_voter);
 }
 
 LogSummary Witness::read_log() {
@@ -200,7 +200,7 @@ void Witness::reload() {
     state.retention = to_seconds(make_policy(config_.settings).retention);
     state.admin_token_hash = absl::AsciiStrToLower(config_.api.admin_token_hash);
   }
-  if (config_.voter) state.fourth = configured_voter(config_);
+  if (config_.voter) state.extra_voter = configured_voter(config_);
   log_.reset();
   take_over(state, read_log());
   {
@@ -362,7 +362,7 @@ coordinator::CoordinatorsHealth Witness::coordinators_health() const {
     if (state.build != protocol::this_build()) troubles.push_back(who + " has another build");
     with_this_build += coordinates && state.build == protocol::this_build();
   }
-  if (const std::string& voter = self.fourth.name; !voter.empty()) {
+  if (const std::string& voter = self.extra_voter.name; !voter.empty()) {
     const Instant heard_at = all.contains(voter) ? all.at(voter).second : started_;
     if (Clock::now() - heard_at > kNewsHoldsFor) troubles.push_back(fmt::format("the voter {} doesn't answer", voter));
   }
@@ -435,9 +435,9 @@ std::vector<MemberState> Witness::exchange() {
     if (call != calls_.end() && comes_after(call->second, peer)) peer = call->second;
     state_.reached[peer.name] = peer.process;
     // A coordinator's configuration may name a voter that has never run.
-    const bool is_real = peer.fourth.name == peer.name || peer.voters.size() == 4;
-    const bool knows_better = state_.fourth.name.empty() ? is_real : state_.fourth.name == peer.name;
-    if (knows_better && !config_.voter) state_.fourth = peer.fourth;
+    const bool is_real = peer.extra_voter.name == peer.name || peer.voters.size() == 4;
+    const bool knows_better = state_.extra_voter.name.empty() ? is_real : state_.extra_voter.name == peer.name;
+    if (knows_better && !config_.voter) state_.extra_voter = peer.extra_voter;
   }
   return answers;
 }
@@ -503,12 +503,12 @@ void WitnessAsker::check_may_change() {
   if (!against_changes_.empty()) fail(ErrorKind::unavailable, "{}", against_changes_);
 }
 
-FourthVoter ask_for_voter(const Config& config) {
+ExtraVoter ask_for_voter(const Config& config) {
   if (config.voter || config.coordinators.size() != 3) return configured_voter(config);
   net::RpcClient keeper(config.own_voter()->at(&Ports::keeper), config.member_credentials().among_coordinators(),
                         kLimits);
   try {
-    return member_state_from_json(keeper.call(kOnlyAsking, kNewsHoldsFor)).fourth;
+    return member_state_from_json(keeper.call(kOnlyAsking, kNewsHoldsFor)).extra_voter;
   } catch (const Error& error) {
     if (error.kind() != ErrorKind::invalid) throw;
     return {};  // Release 0.3.0 doesn't know the question.
@@ -517,7 +517,7 @@ FourthVoter ask_for_voter(const Config& config) {
 
 std::vector<MemberState> ask_other_voters(const Config& config) {
   const net::Credentials credentials = config.member_credentials().among_coordinators();
-  const std::vector<CoordinatorRef> voters = with_voter(config, load(config, read_saved(config)).fourth).voters();
+  const std::vector<CoordinatorRef> voters = with_voter(config, load(config, read_saved(config)).extra_voter).voters();
   std::vector<MemberState> answers(voters.size());
   parallel_for(voters.size(), voters.size(), [&](size_t index) {
     if (voters[index].name == config.name) return;

@@ -103,7 +103,7 @@ class WitnessAsker {
 };
 
 /// As the keeper of that coordinator knows it. Throws `unavailable` if it is silent.
-FourthVoter ask_for_voter(const Config& config);
+ExtraVoter ask_for_voter(const Config& config);
 
 /// For a coordinator that is stopped: the states of those that answer. They are told nothing.
 std::vector<MemberState> ask_other_voters(const Config& config);

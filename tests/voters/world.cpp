@@ -239,7 +239,7 @@ Keepers::Verdict Keepers::decide(const View& view) {
   const StartDecision decision = launch::decide({.self = self,
                                                  .peers = peers,
                                                  .voters = view.size,
-                                                 .is_fourth = view.size == 4 && view.self == 3,
+                                                 .is_extra = view.size == 4 && view.self == 3,
                                                  .waited = true,
                                                  .others_commit = [&] { return view.others_commit; }});
   return known->second = {decision.action, static_cast<uint8_t>(std::max<uint64_t>(decision.term, 1) - 1)};

@@ -36,7 +36,7 @@ struct World {
 
 StartDecision::Action action(MemberState self, std::vector<MemberState> peers, World world = {}) {
   for (const MemberState& peer : peers) self.hear(peer);
-  return decide({self, peers, 3, /*is_fourth=*/false, self.name == "a", world.waited, world.keeps_crashing,
+  return decide({self, peers, 3, /*is_extra=*/false, self.name == "a", world.waited, world.keeps_crashing,
                  [&] { return world.majority_works; }, [] { return false; }, /*has_just_begun=*/!world.waited})
       .action;
 }
@@ -476,7 +476,7 @@ TEST(MemberState, EveryFlippedBitIsDamage) {
   }
 }
 
-TEST(FourthVoter, ThreeLetARecoveryThatStartsAtTheSameTimeBeHeardFirst) {
+TEST(ExtraVoter, ThreeLetARecoveryThatStartsAtTheSameTimeBeHeardFirst) {
   const MemberState a = member("a", 9), b = member("b", 9), c = member("c", 9);
   const auto verdict = [&](const std::vector<MemberState>& peers, bool has_just_begun) {
     const auto never = [] { return false; };
@@ -487,7 +487,7 @@ TEST(FourthVoter, ThreeLetARecoveryThatStartsAtTheSameTimeBeHeardFirst) {
   EXPECT_EQ(verdict({b, c}, false).action, StartDecision::resume);
 }
 
-TEST(FourthVoter, TheLongestLogStartsThoughTwoRunSinceALearnerMayRefuseThemItsVote) {
+TEST(ExtraVoter, TheLongestLogStartsThoughTwoRunSinceALearnerMayRefuseThemItsVote) {
   const MemberState self = member("a", 9);
   std::vector peers = {running(member("b", 9)), running(member("c", 9)), running(member("d", 9))};
   for (MemberState& peer : peers) peer.voters = {1, 2, 3, 4};
@@ -499,7 +499,7 @@ TEST(FourthVoter, TheLongestLogStartsThoughTwoRunSinceALearnerMayRefuseThemItsVo
   EXPECT_EQ(decide(now).action, StartDecision::wait);
 }
 
-TEST(FourthVoter, CoordinatorsRestartForItInTurn) {
+TEST(ExtraVoter, CoordinatorsRestartForItInTurn) {
   std::vector peers = {running(member("a", 9)), running(member("c", 9))};
   EXPECT_FALSE(may_restart_for_voter(member("b", 9), peers));
   peers[0].expects_voter = true;
@@ -508,16 +508,16 @@ TEST(FourthVoter, CoordinatorsRestartForItInTurn) {
   EXPECT_FALSE(may_restart_for_voter(member("b", 9), peers));
 }
 
-TEST(FourthVoter, JoinsOnlyWhereAllExpectItAndNoOther) {
+TEST(ExtraVoter, JoinsOnlyWhereAllExpectItAndNoOther) {
   std::vector peers = {running(member("a", 9)), running(member("b", 9)), running(member("c", 9))};
   const auto joins = [&](const std::string& name) {
     const MemberState self = blank(name);
-    return decide({.self = self, .peers = peers, .voters = 4, .is_fourth = true, .others_commit = [] { return true; }})
+    return decide({.self = self, .peers = peers, .voters = 4, .is_extra = true, .others_commit = [] { return true; }})
                .action == StartDecision::rejoin;
   };
   for (MemberState& peer : peers) {
     EXPECT_FALSE(joins("d"));
-    peer.fourth.name = "d";
+    peer.extra_voter.name = "d";
     peer.expects_voter = true;
   }
   EXPECT_TRUE(joins("d"));

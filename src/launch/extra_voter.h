@@ -10,9 +10,9 @@
 
 namespace loomsplit::launch {
 
-FourthVoter configured_voter(const Config& config);
+ExtraVoter configured_voter(const Config& config);
 
 /// The configuration with that voter, if there is one. An authority from before a change of keys is left out.
-Config with_voter(Config config, const FourthVoter& voter);
+Config with_voter(Config config, const ExtraVoter& voter);
 
 }  // namespace loomsplit::launch

@@ -1,4 +1,4 @@
-#include "launch/fourth_voter.h"
+#include "launch/extra_voter.h"
 
 #include <sys/mman.h>
 
@@ -6,15 +6,15 @@
 
 namespace loomsplit::launch {
 
-FourthVoter configured_voter(const Config& config) {
+ExtraVoter configured_voter(const Config& config) {
   if (!config.voter) return {};
-  FourthVoter voter{config.voter->name, config.voter->host};
+  ExtraVoter voter{config.voter->name, config.voter->host};
   for (const auto& [name, port] : kPorts) voter.ports[name] = config.voter->ports.*port;
   if (!config.voter_authority.empty()) voter.authority = read_file(config.voter_authority);
   return voter;
 }
 
-Config with_voter(Config config, const FourthVoter& voter) {
+Config with_voter(Config config, const ExtraVoter& voter) {
   if (voter.name.empty()) return config;
   config.voter = {voter.name, voter.host};
   for (const auto& [name, port] : kPorts) config.voter->ports.*port = voter.ports.at(name);

@@ -13,6 +13,7 @@
 #include "launch/init.h"
 #include "launch/local_cluster.h"
 #include "launch/machine.h"
+#include "launch/member_state.h"
 #include "launch/recovery.h"
 #include "launch/roles.h"
 #include "launch/upkeep.h"
@@ -110,16 +111,20 @@ void add_init(CLI::App& app) {
       ->type_name("RACK=HOST,...");
   CLI::Option* voter =
       init.add_option("--voter", options->voter,
-                      "A trusted machine that votes beside three coordinators (default: a storage node)")
+                      "A trusted machine that votes beside 3 or 5 coordinators (default: a storage node)")
           ->type_name("HOST[:PORT]");
-  init.add_flag("--no-voter", options->no_voter, "Let no storage node vote")->excludes(voter);
+  init.add_flag("--no-voter", options->no_voter,
+                "Do without, though a reverted snapshot can then lose confirmed changes")
+      ->excludes(voter);
   init.add_option("--workers-per-machine", options->workers_per_machine, "Default: one for each processor");
   add_s3(init, options->s3);
   add_settings(init, options->settings);
   init.callback([files, options] {
     const launch::Config cluster = launch::init_cluster(*files, *options);
-    if (cluster.voter)
-      fmt::print("{} is the fourth voter: it needs etcd, and is as trusted as a coordinator.\n", cluster.voter->name);
+    if (cluster.voter) {
+      fmt::print("{} is the {} voter: it needs etcd, and is as trusted as a coordinator.\n", cluster.voter->name,
+                 launch::ordinal_of_extra_voter(cluster.coordinators.size()));
+    }
     fmt::print(
         "Copy each folder in {} to its machine, and run there:\n"
         "  loomsplit node --config FOLDER/node.toml\n"
@@ -156,7 +161,7 @@ void add_add_machine(CLI::App& app) {
 void add_add_voter(CLI::App& app) {
   const auto files = std::make_shared<launch::ClusterFiles>();
   const auto machine = std::make_shared<std::string>();
-  CLI::App& add = add_command(app, "add-voter", "Give three coordinators a fourth voter, so that any three suffice");
+  CLI::App& add = add_command(app, "add-voter", "Give three coordinators a fourth voter, or five a sixth");
   add.add_option("dir", files->root, "What `loomsplit init` wrote")->required();
   add.add_option("machine", *machine, "HOST[:PORT] of a storage node, or of a new machine")->required();
   add.footer("A voter holds all records, so trust it as you do a coordinator. It can be replaced, but not removed.");

@@ -12,6 +12,7 @@ inline constexpr char kCollectionHolds[] = "keeper/holds/";
 /// What is known of all coordinators' machines, this one included, without etcd.
 struct CoordinatorsHealth {
   std::vector<std::string> troubles;  ///< For an operator, such as why one waits.
+  std::vector<std::string> advice;    ///< The same, but no cause of any failure.
   bool most_have_this_build = false;
   bool most_have_another_build = false;     ///< One and the same, as far as is known.
   bool may_be_replaced = false;             ///< By another machine of this one's name.
@@ -23,7 +24,7 @@ struct CoordinatorsHealth {
 
   void serialize(auto& archive) {
     archive(troubles, most_have_this_build, most_have_another_build, may_be_replaced, against_changes, waiting_stores,
-            awaits_stores, longest_retention, admin_token_is_disputed);
+            awaits_stores, longest_retention, admin_token_is_disputed, advice);
   }
 };
 

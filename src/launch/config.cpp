@@ -34,8 +34,7 @@ void validate_servers(const Config& config) {
   }
   if (const auto& voter = config.voter) {
     check_name(voter->name);
-    require(config.coordinators.size() == 3, "only three coordinators take a fourth voter, not {}",
-            config.coordinators.size());
+    require(config.coordinators.size() > 1, "only three coordinators, or five, take an extra voter");
     require(std::ranges::count(config.coordinators, voter->name, &CoordinatorRef::name) == 0,
             "{} is a coordinator, and votes already", voter->name);
     for (const auto port : kVotersPorts) addresses.push_back(voter->at(port));

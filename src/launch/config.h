@@ -82,6 +82,7 @@ struct Config {
   std::vector<CoordinatorRef> coordinators;
   std::vector<store::NodeRef> storage;  ///< Besides the coordinators.
   std::optional<CoordinatorRef> voter;  ///< See extra_voter.h.
+  bool no_voter = false;                ///< On a coordinator: the operator has declined one, so `health` asks for none.
   /// On a voter that was added later: its etcd's certificate, and the `widened` authority that allows it.
   std::filesystem::path voter_certificate, voter_authority;
   std::shared_ptr<const Descriptor> etcd_authority;  ///< Set by `with_voter`, to take the place of `tls.ca`.
@@ -99,7 +100,7 @@ struct Config {
 
   /// Null on a machine that isn't one.
   const CoordinatorRef* own_coordinator() const;
-  /// The coordinator or fourth voter that this machine is, or null.
+  /// The coordinator or extra voter that this machine is, or null.
   const CoordinatorRef* own_voter() const;
   std::vector<CoordinatorRef> voters() const;
   bool keeps_data() const { return own_voter() || own_storage_node(); }

@@ -125,6 +125,7 @@ Config read_top(Section top) {
   top.read("data", config.data);
   top.read("listen", config.listen);
   top.read("s3", config.s3);
+  top.read("no_voter", config.no_voter);
   top.section("credentials", [&](Section& section) {
     section.read("secret", config.secret);
     section.read("ca", config.tls.ca);
@@ -244,6 +245,7 @@ std::string config_text(const Config& config) {
   }
   top.insert("workers", write_workers(config.workers));
   if (config.own_coordinator()) {
+    if (config.no_voter) top.insert("no_voter", true);
     top.insert("api", texts({{"listen", config.api.listen},
                              {"admin_token_hash", config.api.admin_token_hash},
                              {"certificate", config.api.certificate},

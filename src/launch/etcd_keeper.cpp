@@ -404,8 +404,9 @@ void EtcdKeeper::watch() {
   }
   if (!etcd_) return;
   witness_.set_expects_voter(config_.voter && self.extra_voter == voter_ && has_opened_log_);
-  if (self.extra_voter != voter_ && may_restart_for_voter(self, peers)) {
-    spdlog::info("{}: restarting etcd, so that {} can join as the fourth voter", config_.name, self.extra_voter.name);
+  if (self.extra_voter != voter_ && may_restart_for_voter(self, peers, config_.coordinators.size())) {
+    spdlog::info("{}: restarting etcd, so that {} can join as the {} voter", config_.name, self.extra_voter.name,
+                 ordinal_of_extra_voter(config_.coordinators.size()));
     return stop_etcd();
   }
   finish_joining(self, peers);

@@ -43,7 +43,7 @@ class EtcdKeeper {
   bool may_leave(const state::Finding& finding);
   void check_seal();
   void condemn(const std::string& cause);
-  /// Leaves out a fourth voter that `config_` has yet to count.
+  /// Leaves out an extra voter that `config_` has yet to count.
   std::vector<MemberState> exchange();
   std::vector<MemberState> tick();
   void finish_joining(const MemberState& self, std::span<const MemberState> peers);

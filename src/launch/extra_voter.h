@@ -1,5 +1,6 @@
-// A fourth voter runs etcd and its keeper beside three coordinators, and never schedules. Their processes read and
-// write only through their own three members, any two of which meet every majority of four.
+// An extra voter runs etcd and its keeper beside three or five coordinators, and never schedules. It makes the voters
+// an even number, so that any two majorities share two of them, and one may forget. The coordinators' processes read
+// and write only through their own members, a majority of which meets every majority of the voters.
 //
 // One that is added to a running cluster is in no configuration but its own. It tells the coordinators' keepers, which
 // take its certificate's word, and keep the news in their `MemberState`.

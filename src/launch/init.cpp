@@ -8,6 +8,7 @@
 #include "base/file.h"
 #include "launch/certificates.h"
 #include "launch/config_file.h"
+#include "launch/member_state.h"
 #include "s3/account.h"
 
 namespace loomsplit::launch {
@@ -104,7 +105,7 @@ std::optional<CoordinatorRef> choose_voter(const InitOptions& options) {
     require_trusted(!computes(options.voter) || std::ranges::count(options.storage, options.voter) > 0, options.voter);
     return parse_voter(options.voter);
   }
-  if (options.no_voter || options.coordinators.size() != 3 || options.storage.empty()) return std::nullopt;
+  if (options.no_voter || options.coordinators.size() == 1 || options.storage.empty()) return std::nullopt;
   return parse_voter(*std::ranges::min_element(options.storage, {}, computes));
 }
 
@@ -116,7 +117,12 @@ Config describe_cluster(const InitOptions& options) {
     common.storage.push_back({machine.name, {machine.host, machine.port(Ports{}.store)}});
   }
   common.voter = choose_voter(options);
+  common.no_voter = options.no_voter && common.coordinators.size() > 1;
   validate(common);
+  require(common.voter || common.no_voter || common.coordinators.size() == 1,
+          "{} coordinators need a {} voter, or one that is reverted to a snapshot can lose confirmed changes. Name a "
+          "further trusted machine with --voter HOST, or accept that risk with --no-voter",
+          common.coordinators.size(), ordinal_of_extra_voter(common.coordinators.size()));
   return common;
 }
 
@@ -194,7 +200,10 @@ fs::path add_machine(const ClusterFiles& files, const std::string& text, bool sh
 fs::path add_voter(const ClusterFiles& files, const std::string& machine) {
   const Config common = read_common(files);
   const Descriptor lock = lock_directory(files.root);
-  if (common.voter) fail(ErrorKind::invalid, "the cluster has a fourth voter already: {}", common.voter->name);
+  if (common.voter) {
+    fail(ErrorKind::invalid, "the cluster has a {} voter already: {}",
+         ordinal_of_extra_voter(common.coordinators.size()), common.voter->name);
+  }
   const CoordinatorRef voter = parse_voter(machine);
   const Config config{.name = voter.name,
                       .coordinators = common.coordinators,

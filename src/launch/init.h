@@ -11,8 +11,8 @@ struct InitOptions {
   std::vector<std::string> storage;  ///< Besides the coordinators.
   std::vector<std::string> workers;
   std::vector<std::string> racks;  ///< Each is "RACK=MACHINE,...", with some of `workers`.
-  std::string voter;               ///< With three coordinators, by default a storage node.
-  bool no_voter = false;
+  std::string voter;               ///< See extra_voter.h. By default a storage node.
+  bool no_voter = false;           ///< Without it, three or five coordinators must have one.
   std::optional<uint32_t> workers_per_machine;
   Settings settings;
   std::filesystem::path s3;  ///< Each coordinator gets a copy.
@@ -36,7 +36,7 @@ Config init_cluster(const ClusterFiles& files, const InitOptions& options);
 std::filesystem::path add_machine(const ClusterFiles& files, const std::string& machine, bool shared,
                                   std::optional<uint32_t> workers, const std::string& rack = {});
 
-/// Makes a storage node or a new machine the fourth voter, and returns its folder. No other machine's changes.
+/// Makes a storage node or a new machine the extra voter, and returns its folder. No other machine's changes.
 std::filesystem::path add_voter(const ClusterFiles& files, const std::string& machine);
 
 }  // namespace loomsplit::launch

@@ -11,7 +11,7 @@ namespace loomsplit::launch {
 /// Tells whether so many of those that have this port have closed it that no scheduler is worth waiting for.
 std::function<bool()> desertion_check(const Config& config, uint16_t Ports::*port);
 
-/// For the fourth voter, whose etcd the others may need to record their last checkpoints. Ask again until it is true.
+/// For the extra voter, whose etcd the others may need to record their last checkpoints. Ask again until it is true.
 std::function<bool()> voters_leave_check(const Config& config);
 
 }  // namespace loomsplit::launch

@@ -137,7 +137,8 @@ PortReservation reserve_api_port(std::optional<uint16_t> first, size_t index) {
 Config lay_out(const LocalOptions& options, const fs::path& directory, std::vector<PortReservation>& ports) {
   const fs::path record = directory / kRecord;
   const bool exists = fs::exists(record);
-  Config config{.encrypt = false, .workers = options.workers, .settings = options.settings};
+  // A further voter on the same machine would go back with the others.
+  Config config{.encrypt = false, .no_voter = true, .workers = options.workers, .settings = options.settings};
   config.coordinators = exists ? read_config(record).coordinators : new_coordinators(options.coordinators.value_or(1));
   const size_t count = config.coordinators.size();
   require(options.coordinators.value_or(count) == count, "{} holds a cluster of {} coordinators, and that can't change",

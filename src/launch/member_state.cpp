@@ -20,10 +20,13 @@ size_t count(std::span<const MemberState> peers, auto predicate) { return std::r
 
 bool is_blank(const MemberState& state) { return state.founders.empty() && !state.has_log; }
 
+/// Coordinators are an odd number.
+bool include_an_extra_one(size_t voters) { return voters % 2 == 0; }
+
 bool all_answer(const Situation& now) { return now.peers.size() + 1 == now.voters; }
 
 std::string all_of_them(const Situation& now) {
-  return fmt::format("{} {}", now.voters, now.voters == 4 ? "voters" : "coordinators");
+  return fmt::format("{} {}", now.voters, include_an_extra_one(now.voters) ? "voters" : "coordinators");
 }
 
 bool others_work(const Situation& now, size_t at_least) {
@@ -86,7 +89,7 @@ std::optional<Founders> founders_to_start_with(const Situation& now) {
 }
 
 /// So many of a member's peers include one of every majority that it was part of. They are also a majority without it,
-/// unless four vote.
+/// unless there is an extra voter.
 size_t half(size_t voters) { return (voters + 1) / 2; }
 
 bool is_usable(const MemberState& self, const MemberState& peer) {
@@ -151,13 +154,19 @@ StartDecision resume_in_doubt(const Situation& now) {
   return decision;
 }
 
-/// Whether the same four have voted since this disk's last entry, and no member that counts three can win its vote.
+/// Whether the same even number have voted since this disk's last entry, and no member that counts one fewer can win
+/// its vote.
 bool may_forget(const Situation& now) {
   const MemberState& self = now.self;
   const auto agrees = [&](const MemberState& peer) {
     return vouches(self, peer) && is_fresh(self, peer) && peer.voters == self.voters && peer.joined_at <= self.log_end;
   };
-  return now.voters == 4 && self.voters.size() == 4 && count(now.peers, agrees) >= 2;
+  if (!include_an_extra_one(now.voters) || self.voters.size() != now.voters) return false;
+  const auto settles = [&](const MemberState& one) { return one.settled_voters == self.voters; };
+  // Otherwise only one may be missing. It is the last to have joined, which can't stand until it counts itself, or
+  // else that one's `joined_at` has been heard.
+  const bool is_settled = settles(self) || count(now.peers, settles) > 0;
+  return count(now.peers, agrees) >= (is_settled ? half(now.voters) : now.voters - 2);
 }
 
 /// Marks miss a rollback of a disk's last second or two. But if only the members with the longest logs start, and they
@@ -171,26 +180,26 @@ bool others_go_first(const Situation& now) {
     if (can_start(peer) && peer.learner == 0 && (peer.has_voted || is_longer)) ahead.push_back(&peer);
   }
   if (ahead.size() < half(now.voters)) return false;
-  if (now.voters != 4) return true;
+  if (!include_an_extra_one(now.voters)) return true;
   const auto has_no_more = [&](const MemberState& peer) {
     return is_fresh(self, peer) && peer.log_end <= self.log_end;
   };
-  if (count(now.peers, has_no_more) == 3) return false;
-  // Two are a majority until the fourth is promoted. If it has been, they need a third, and it is the safest choice.
+  if (count(now.peers, has_no_more) == now.voters - 1) return false;
+  // Half are a majority until the last is promoted. If it has been, they need one more, and it is the safest choice.
   if (self.learner != 0) return false;
   const auto is_joining = [&](const MemberState& peer) { return can_start(peer) && peer.learner != 0; };
-  const bool four_vote = std::ranges::max(ahead, {}, &MemberState::log_end)->voters.size() != 3;
-  return ahead.size() > 2 || !all_answer(now) || !four_vote || count(now.peers, is_joining) > 0;
+  const bool all_vote = std::ranges::max(ahead, {}, &MemberState::log_end)->voters.size() != now.voters - 1;
+  return ahead.size() > half(now.voters) || !all_answer(now) || !all_vote || count(now.peers, is_joining) > 0;
 }
 
 bool has_yet_to_expect_voter(const MemberState& peer) {
   return peer.has_voted && !peer.old && !peer.failing && !peer.expects_voter;
 }
 
-/// A coordinator that missed the fourth's promotion could make no majority with it, so all three must run.
+/// A coordinator that missed the extra voter's promotion could make no majority with it, so all must run.
 bool is_expected(const Situation& now) {
   const std::vector<MemberState> members = current_members(now.self, now.peers);
-  return members.size() == 3 && count(now.peers, has_yet_to_expect_voter) == 0;
+  return members.size() == now.voters - 1 && count(now.peers, has_yet_to_expect_voter) == 0;
 }
 
 StartDecision decide_without_usable_data(const Situation& now) {
@@ -211,8 +220,8 @@ StartDecision decide_without_usable_data(const Situation& now) {
   const std::string cause = now.self.has_log ? "this disk is out of date or damaged" : "this disk is empty";
   if (now.is_extra && count(now.peers, &MemberState::running) > 0 && !is_expected(now)) {
     return {StartDecision::wait, cause +
-                                     ", and it catches up once all three coordinators serve, and reach it. "
-                                     "Those of release 0.3.0 must be upgraded first"};
+                                     ", and it catches up once all coordinators serve, and reach it. "
+                                     "Upgrade any of an earlier release first"};
   }
   if (others_work(now, 1)) return rejoin(now, cause);
   if (const MemberState* rival = rival_of(now.self, now.peers); rival && now.self.has_log) return wait_for(*rival);
@@ -267,6 +276,11 @@ void MemberState::hear(const MemberState& witness) {
       marks[coordinator] = mark;
     }
   }
+}
+
+void MemberState::note_agreement(std::span<const MemberState> peers) {
+  const auto agrees = [&](const MemberState& peer) { return is_usable(*this, peer) && peer.voters == voters; };
+  if (count(peers, agrees) + 1 == voters.size()) settled_voters = voters;
 }
 
 std::string_view keeper_of(std::string_view process) { return process.substr(0, process.find('.')); }
@@ -348,14 +362,22 @@ std::string objection_to_changes(const MemberState& self, std::span<const Member
 }
 
 size_t counted_voters(const MemberState& self, size_t configured) {
-  return configured == 4 && self.voters.size() < 4 ? 3 : configured;
+  return include_an_extra_one(configured) && self.voters.size() < configured ? configured - 1 : configured;
 }
 
-bool may_restart_for_voter(const MemberState& self, std::span<const MemberState> peers) {
-  if (self.learner != 0 || self.recovering || self.shielded || fellow_voters(self, peers) < 2) return false;
+bool may_restart_for_voter(const MemberState& self, std::span<const MemberState> peers, size_t coordinators) {
+  if (self.learner != 0 || self.recovering || self.shielded || fellow_voters(self, peers) + 1 < coordinators)
+    return false;
   return std::ranges::none_of(peers, [&](const MemberState& peer) {
     return peer.name < self.name && peer.name != self.extra_voter.name && has_yet_to_expect_voter(peer);
   });
+}
+
+bool may_announce_itself(const MemberState& self, std::span<const MemberState> answers, size_t coordinators) {
+  if (!is_blank(self) || coordinators < MemberState().most_voters) return true;
+  const auto knows_it = [&](const MemberState& peer) { return peer.extra_voter.name == self.name; };
+  const auto allows_it = [&](const MemberState& peer) { return peer.most_voters > coordinators; };
+  return count(answers, knows_it) > 0 || count(answers, allows_it) == coordinators;
 }
 
 bool is_outnumbered(std::span<const std::string> heard, std::string_view own, size_t coordinators) {
@@ -375,8 +397,8 @@ StartDecision decide(const Situation& now) {
   const MemberState& self = now.self;
   for (const MemberState& peer : now.peers) {
     if (!now.is_extra || peer.extra_voter.name.empty() || peer.extra_voter.name == self.name) continue;
-    return {StartDecision::wait,
-            fmt::format("the cluster's fourth voter is {}, and it takes no fifth", peer.extra_voter.name)};
+    return {StartDecision::wait, fmt::format("the cluster's {} voter is {}, and it takes no other",
+                                             ordinal_of_extra_voter(now.voters - 1), peer.extra_voter.name)};
   }
   if (self.recovering && self.has_log) return decide_on_recovery(now);
   if (!self.has_log || is_superseded(self, now.peers, now.voters)) return decide_without_usable_data(now);

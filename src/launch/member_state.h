@@ -10,7 +10,7 @@
 // was seen to end may be working beyond a cut, however long that lasts.
 //
 // No machine vouches for its own disk, since its memory can go back too. Two things spare the wait. Of three, a peer
-// that saw its etcd end may vouch (acquaintance.h). And any two majorities of four voters share two members, so there
+// that saw its etcd end may vouch (acquaintance.h). And any two majorities of four or six share two members, so there
 // one may forget. tests/voters checks these rules, and journal/majorities.md has the loss that each prevents.
 #pragma once
 
@@ -29,6 +29,8 @@ namespace loomsplit::launch {
 /// Added to a mark when its member is replaced, to pass whatever a witness that is out of reach may have heard.
 constexpr uint64_t kRejoinLeap = uint64_t{1} << 20;
 
+constexpr size_t kMostVoters = 6;
+
 inline constexpr char kAllDataIsGone[] =
     "this cluster has run before, but no coordinator that answers has data. Are the disks mounted? To begin again with "
     "nothing, empty every storage node's data directory, and delete the .started file beside each coordinator's "
@@ -44,7 +46,10 @@ struct ExtraVoter {
   bool operator==(const ExtraVoter&) const = default;
 };
 
-/// What a coordinator, or the fourth voter, keeps beside its etcd data, and tells the others.
+/// What operators call the extra voter of so many coordinators.
+inline const char* ordinal_of_extra_voter(size_t coordinators) { return coordinators == 3 ? "fourth" : "sixth"; }
+
+/// What a coordinator, or the extra voter, keeps beside its etcd data, and tells the others.
 struct MemberState {
   std::string name;
   std::string disk;  ///< Random, and drawn anew for an empty disk.
@@ -58,8 +63,9 @@ struct MemberState {
   LogSeal seal;
   History history;
   int64_t worked_at = 0;  ///< When it last ran with a majority, in milliseconds by this machine's clock.
-  LogPosition joined_at;  ///< Among four: an entry from after its promotion was committed.
+  LogPosition joined_at;  ///< With an extra voter: an entry from after its promotion was committed.
   ExtraVoter extra_voter;
+  std::set<uint64_t> settled_voters;            ///< The latest `voters` that it has seen in the logs of all of them.
   std::map<std::string, std::string> builds;    ///< The others', as of their marks.
   std::map<std::string, int64_t> clock_leads;   ///< How far each other's clock was ahead, when last of this history.
   uint64_t worked_mark = 0;                     ///< Its own mark at `worked_at`.
@@ -77,12 +83,13 @@ struct MemberState {
   bool shielded = false;     ///< Its etcd defragments, so no other may. See quota_watch.h.
   int64_t now = 0;           ///< By the same clock as `worked_at`.
   Uptime uptime;
-  bool expects_voter = false;  ///< Its etcd serves, and would take a fourth voter for a peer.
+  bool expects_voter = false;  ///< Its etcd serves, and would take an extra voter for a peer.
   LogPosition log_end;         ///< These three are a `LogSummary`, read after the calls that `reached` tells of.
   uint64_t term = 0;
   std::set<uint64_t> voters;
   std::string build;
-  double retention = 0;  ///< These two are a coordinator's settings. Release 0.4.0 tells neither.
+  size_t most_voters = 4;  ///< That its rules allow. Up to release 0.4.1, none tells it.
+  double retention = 0;    ///< These two are a coordinator's settings. Release 0.4.0 tells neither.
   std::string admin_token_hash;
   /// Random. It tells apart two machines of one name, even with copies of one disk. What follows a dot is drawn anew
   /// whenever its etcd ends.
@@ -97,6 +104,8 @@ struct MemberState {
   uint64_t mark_of(const std::string& coordinator) const;
   /// Takes over the marks that a witness of the same history has for the others, and learns whether this disk is old.
   void hear(const MemberState& witness);
+  /// Sets `settled_voters`, if these answers show them.
+  void note_agreement(std::span<const MemberState> peers);
 };
 
 /// With a checksum, which later versions must keep as it is.
@@ -127,10 +136,13 @@ bool must_give_way(const MemberState& self, std::span<const MemberState> peers);
 /// Why a coordinator may acknowledge no change, or nothing.
 std::string objection_to_changes(const MemberState& self, std::span<const MemberState> peers);
 
-/// Of the `configured` ones, how many a majority is reckoned from: a fourth doesn't count while etcd lacks it.
+/// Of the `configured` ones, how many a majority is reckoned from: an extra one doesn't count while etcd lacks it.
 size_t counted_voters(const MemberState& self, size_t configured);
 /// Coordinators restart their etcd for an added voter in the order of their names, and only while all run.
-bool may_restart_for_voter(const MemberState& self, std::span<const MemberState> peers);
+bool may_restart_for_voter(const MemberState& self, std::span<const MemberState> peers, size_t coordinators);
+/// Whether an extra voter may make itself known to the coordinators, by their `answers`.
+/// The news spreads, and earlier releases would apply the rules of five to six.
+bool may_announce_itself(const MemberState& self, std::span<const MemberState> answers, size_t coordinators);
 
 /// Whether most coordinators have one and the same other build. `heard` has each one's last known build.
 bool is_outnumbered(std::span<const std::string> heard, std::string_view own, size_t coordinators);
@@ -138,7 +150,7 @@ bool is_outnumbered(std::span<const std::string> heard, std::string_view own, si
 struct Situation {
   const MemberState& self;             ///< Having heard `peers`.
   std::span<const MemberState> peers;  ///< Those that answer.
-  size_t voters = 0;                   ///< The coordinators, and the fourth voter if there is one.
+  size_t voters = 0;                   ///< The coordinators, and the extra voter if there is one.
   bool is_extra = false;
   bool proposer = false;  ///< Only one coordinator may name the founders.
   bool waited = false;    ///< Others that are starting at the same time have had their chance to object to a recovery.

@@ -16,10 +16,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(History, id, ancestors, marks_be
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExtraVoter, name, host, ports, authority)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberState, name, disk, founders, marks, old, learner, recovering, etcd, seal,
                                    history, worked_at, has_log, running, has_started, has_voted, failing, leaving,
-                                   shielded, now, log_end, build, process, reached, trouble, joined_at, extra_voter, builds,
-                                   expects_voter, term, voters, followed, trustee, vouched, clock_leads, retention,
-                                   admin_token_hash, worked_mark, went_on_without, rival_marks, is_stuck, worked_uptime,
-                                   uptime)
+                                   shielded, now, log_end, build, process, reached, trouble, joined_at, extra_voter,
+                                   builds, expects_voter, term, voters, followed, trustee, vouched, clock_leads,
+                                   retention, admin_token_hash, worked_mark, went_on_without, rival_marks, is_stuck,
+                                   worked_uptime, most_voters, settled_voters, uptime)
 
 namespace {
 

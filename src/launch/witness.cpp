@@ -70,6 +70,7 @@ MemberState lasting_part(MemberState state) {
   state.uptime = {};
   state.trouble.clear();
   state.build.clear();
+  state.most_voters = MemberState().most_voters;
   state.retention = 0;
   state.admin_token_hash.clear();
   state.process.clear();
@@ -244,6 +245,7 @@ MemberState Witness::state() const {
   MemberState state = state_;
   state.has_log = log;
   state.has_started = started;
+  state.most_voters = kMostVoters;
   read_clocks(state);
   state.followed.clear();
   state.vouched.clear();
@@ -365,6 +367,11 @@ coordinator::CoordinatorsHealth Witness::coordinators_health() const {
   if (const std::string& voter = self.extra_voter.name; !voter.empty()) {
     const Instant heard_at = all.contains(voter) ? all.at(voter).second : started_;
     if (Clock::now() - heard_at > kNewsHoldsFor) troubles.push_back(fmt::format("the voter {} doesn't answer", voter));
+  } else if (config_.coordinators.size() > 1 && !config_.no_voter) {
+    coordinators_health.advice.push_back(fmt::format(
+        "the cluster lacks a {} voter, so a coordinator that is reverted to a snapshot can lose confirmed changes: run "
+        "`loomsplit add-voter`, or to decline it, put `no_voter = true` at the top of each coordinator's node.toml",
+        ordinal_of_extra_voter(config_.coordinators.size())));
   }
   compare_settings(self, all, coordinators_health);
   std::vector<std::string> last_builds;
@@ -410,7 +417,7 @@ std::vector<MemberState> Witness::exchange() {
   const Instant asked_at = Clock::now();
   for (auto& [address, peer] : peers_) {
     // Release 0.3.0, which fails the question, would count a voter's build as a coordinator's.
-    const bool may_tell = config_.own_coordinator() || has_answered_.contains(address);
+    const bool may_tell = config_.own_coordinator() || (is_announced_ && has_answered_.contains(address));
     replies[address] = ask(peer, may_tell ? ByteView(request) : kOnlyAsking);
   }
   std::vector<MemberState> answers;
@@ -427,7 +434,9 @@ std::vector<MemberState> Witness::exchange() {
   const LogSummary log = read_log();
   const std::lock_guard lock(mutex_);
   has_called_ = true;
+  is_announced_ = is_announced_ || may_announce_itself(state_, answers, config_.coordinators.size());
   take_over(state_, log);
+  state_.note_agreement(answers);
   state_.reached.clear();
   for (MemberState& peer : answers) {
     // Others count on while a silent one is awaited, which would make their answers look like those of old disks.
@@ -435,7 +444,7 @@ std::vector<MemberState> Witness::exchange() {
     if (call != calls_.end() && comes_after(call->second, peer)) peer = call->second;
     state_.reached[peer.name] = peer.process;
     // A coordinator's configuration may name a voter that has never run.
-    const bool is_real = peer.extra_voter.name == peer.name || peer.voters.size() == 4;
+    const bool is_real = peer.extra_voter.name == peer.name || peer.voters.size() > config_.coordinators.size();
     const bool knows_better = state_.extra_voter.name.empty() ? is_real : state_.extra_voter.name == peer.name;
     if (knows_better && !config_.voter) state_.extra_voter = peer.extra_voter;
   }
@@ -504,7 +513,7 @@ void WitnessAsker::check_may_change() {
 }
 
 ExtraVoter ask_for_voter(const Config& config) {
-  if (config.voter || config.coordinators.size() != 3) return configured_voter(config);
+  if (config.voter || config.coordinators.size() == 1) return configured_voter(config);
   net::RpcClient keeper(config.own_voter()->at(&Ports::keeper), config.member_credentials().among_coordinators(),
                         kLimits);
   try {

@@ -47,7 +47,7 @@ class Witness {
   void note_work();
   void set_trouble(std::string trouble);
 
-  /// Tells all others, and returns the state of those that answer promptly. From those it learns of a fourth voter.
+  /// Tells all others, and returns the state of those that answer promptly. From those it learns of an extra voter.
   std::vector<MemberState> exchange();
   /// Also those that only call. A call may be stale, so it can be a reason to hold back, but never to go ahead.
   std::vector<MemberState> recently_heard() const;
@@ -68,6 +68,7 @@ class Witness {
   std::optional<LogReader> log_;
   mutable std::mutex mutex_;
   bool has_called_ = false;
+  bool is_announced_ = false;  ///< See `may_announce_itself`.
   std::optional<Instant> last_step_;
   MemberState state_;
   std::map<std::string, std::pair<MemberState, Instant>> heard_;

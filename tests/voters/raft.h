@@ -7,7 +7,7 @@
 
 namespace loomsplit::voters {
 
-constexpr int kMostMachines = 5, kLongestLog = 96;
+constexpr int kMostMachines = 6, kLongestLog = 96;
 
 /// Of machines, or of members' ids.
 using Set = uint16_t;

@@ -88,7 +88,7 @@ void expect_safe(const Bounds& bounds) {
 
 bool loses(const Bounds& bounds, Design design) { return !Search(bounds, std::move(design)).is_safe; }
 
-enum : uint8_t { A, B, C, D, E };
+enum : uint8_t { A, B, C, D, E, F };
 
 /// A's disk goes back, as it and `others` lose power.
 Steps outage(std::initializer_list<int> others = {}) {
@@ -149,17 +149,25 @@ TEST(Search, AMachineThatVouchesForItselfAfterAStopLosesAWrite) {
   EXPECT_TRUE(loses(three_with_a_stop(outage()), {.vouches_for_itself = &Standing::has_stopped}));
 }
 
-/// See journal/trustees.md. B is cut off, and C away.
-TEST(KnownIssue, AMachineThatGoesBackWithItsRunningEtcdLosesAWrite) {
-  World world(3, 3);
-  Keepers keepers({}, /*readings_lag=*/false);
-  const World snapshot = world;
-  for (const Step& step : Steps{{stand, C}, {send, C, A}, {write, C}, {send, C, A}}) keepers.take(world, step);
-  world.machines[A] = snapshot.machines[A];
-  world.raft.logs[A] = snapshot.raft.logs[A];
-  world.raft.memory[A] = snapshot.raft.memory[A];
-  for (const Step& step : Steps{{exchange, A, only(B)}, {stand, B}, {send, B, A}}) keepers.take(world, step);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(world.is_safe()), "is_safe");
+/// A goes back with its running etcd, while B leads. Then C stands, and any may be cut off at any time.
+Bounds a_follower_is_reverted(int voters) {
+  return {World(voters, voters), {{take_snapshot, A}, {stand, B}}, {{{revert, A}}, {{stand, C}}}, {{write, 1}}};
+}
+
+TEST(Search, ASnapshotOfARunningFollowerLosesNothingWithAnExtraVoter) {
+  for (const int voters : {4, 6}) EXPECT_FALSE(loses(a_follower_is_reverted(voters), {})) << voters;
+}
+
+/// No rule can mend that, so `init` asks for the voter. See journal/extra-voter.md.
+TEST(Search, ASnapshotOfARunningFollowerLosesAWriteWithoutAnExtraVoter) {
+  for (const int voters : {3, 5}) EXPECT_TRUE(loses(a_follower_is_reverted(voters), {})) << voters;
+}
+
+/// Unless another has been elected meanwhile, it leads on in its term until its keeper hears of a later mark.
+TEST(KnownIssue, ASnapshotOfARunningLeaderLosesAWriteBeforeAMarkExposesIt) {
+  const Bounds bounds{
+      World(4, 4), {{stand, A}, {send, A, B}, {send, A, C}, {take_snapshot, A}}, {{{revert, A}}}, {{write, 2}}};
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(loses(bounds, {})), "loses");
 }
 
 /// C's disk is lost as well.
@@ -263,6 +271,32 @@ TEST(Search, CountingAFourthAsSoonAsItIsPromotedLosesAWrite) {
 
 TEST(Search, ALearnersWordLosesAWrite) {
   EXPECT_TRUE(loses(a_fourth_joins(outage({C, D})), {[](MemberState& state) { state.learner = 0; }}));
+}
+
+/// D has the promotion, but doesn't know that it is committed. A's image knows, and lacks the write that follows.
+Bounds a_sixth_has_joined(const Steps& fault) {
+  Steps steps;
+  const auto spread = [&](const Step& step, std::initializer_list<int> followers) {
+    steps.push_back(step);
+    for (const int follower : followers) steps.push_back({send, B, follower});
+  };
+  spread({stand, B}, {A, C});
+  spread({write, B}, {A, C});
+  spread({start, F, 0b011111}, {F});
+  spread({write, B}, {A, C, D, E});
+  spread({promote, F, B}, {A, D, A, C, E, F});
+  spread({flush, A}, {});
+  spread({take_image, A}, {});
+  spread({write, B}, {A, C, F});
+  return {World(6, 5), steps, {fault, {{stand, D}}}, {}};
+}
+
+TEST(Search, FiveThatASixthJoinsLoseNothing) {
+  for (const Steps& fault : {outage(), outage({E})}) EXPECT_FALSE(loses(a_sixth_has_joined(fault), {}));
+}
+
+TEST(Search, GoingByThreeOfSixWhileOneCountsFiveLosesAWrite) {
+  EXPECT_TRUE(loses(a_sixth_has_joined(outage()), {[](MemberState& state) { state.settled_voters = state.voters; }}));
 }
 
 }  // namespace

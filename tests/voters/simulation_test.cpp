@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "sim/random.h"
 #include "voters/world.h"
@@ -18,6 +19,11 @@ class Simulation {
 
   Set all() const { return only(size_) - 1; }
   Set all_but_one() { return all() & ~only(any()); }
+  Set bare_majority() {
+    Set set = all();
+    while (std::popcount(set) > size_ / 2 + 1) set &= all_but_one();
+    return set;
+  }
   bool is_safe() const { return world_.is_safe(); }
   std::string story() const { return to_string(steps_) + to_string(world_); }
 
@@ -28,7 +34,7 @@ class Simulation {
     const double marking = random_.among({0.0, 0.0, 0.5});
     for (int round = 0; round < kRounds + 3; ++round) {
       if (round == imaged_at) take({take_image, victim});
-      work(random_.chance(0.3) ? all() : all_but_one() & (size_ == 5 ? all_but_one() : all()),
+      work(random_.chance(0.3) ? all() : all_but_one() & (size_ >= 5 ? all_but_one() : all()),
            random_.among({0.7, 1.0, 1.0}), marking);
       const bool fails = round == fails_at && fault;
       const double ending = random_.chance(fails ? 0.5 : 0.2) ? random_.among({0.3, 1.0}) : 0;
@@ -148,7 +154,7 @@ void expect_no_loss(int size, int founders) {
       cluster.suffer({stop, reboot, reboot}, fault);
       const bool heals = cluster.come_to_serve(cluster.all());
       ASSERT_TRUE(cluster.is_safe()) << "seed " << seed << ":" << cluster.story();
-      if (founders < size && disk == 0 && cluster.has_two_bad_disks()) break;  // The fourth's was still empty.
+      if (founders < size && disk == 0 && cluster.has_two_bad_disks()) break;  // The extra voter's was still empty.
       if (size == 3 && fault == empty && cluster.doubts_a_disk_beside_an_empty_one()) break;
       ASSERT_TRUE(heals) << "seed " << seed << ":" << cluster.story();
     }
@@ -159,6 +165,8 @@ TEST(Simulation, ThreeLoseNothingAndHeal) { expect_no_loss(3, 3); }
 TEST(Simulation, FourLoseNothingAndHeal) { expect_no_loss(4, 4); }
 TEST(Simulation, ThreeThatAFourthJoinsLoseNothingAndHeal) { expect_no_loss(4, 3); }
 TEST(Simulation, FiveLoseNothingAndHeal) { expect_no_loss(5, 5); }
+TEST(Simulation, SixLoseNothingAndHeal) { expect_no_loss(6, 6); }
+TEST(Simulation, FiveThatASixthJoinsLoseNothingAndHeal) { expect_no_loss(6, 5); }
 
 /// D has the longest log, and doesn't know that it may stand. B and C need a third vote, and A's could lose a write.
 TEST(KnownIssue, ADiskThatGoesBackAsAFourthIsPromotedStallsTheCluster) {
@@ -176,12 +184,13 @@ void expect_majority_to_serve(int size, const std::vector<Step::Kind>& endings) 
   for (uint64_t seed = 1; seed <= seeds(); ++seed) {
     Simulation cluster(size, size, seed);
     cluster.suffer(endings);
-    ASSERT_TRUE(cluster.come_to_serve(cluster.all_but_one())) << "seed " << seed << ":" << cluster.story();
+    ASSERT_TRUE(cluster.come_to_serve(cluster.bare_majority())) << "seed " << seed << ":" << cluster.story();
   }
 }
 
 TEST(Simulation, ThreeOfFourServeAfterRestarts) { expect_majority_to_serve(4, {stop}); }
 TEST(Simulation, ThreeOfFourServeAfterReboots) { expect_majority_to_serve(4, {stop, reboot, reboot}); }
+TEST(Simulation, FourOfSixServeAfterReboots) { expect_majority_to_serve(6, {stop, reboot, reboot}); }
 
 }  // namespace
 }  // namespace loomsplit::voters

@@ -29,11 +29,18 @@ Reading read_log(const World& world, int machine) {
   return {log.end(), log.term, world.raft.voters(log, log.applied)};
 }
 
+std::set<uint64_t> ids_in(Set members) {
+  std::set<uint64_t> ids;
+  for (; members != 0; members &= members - 1) ids.insert(std::countr_zero(members));
+  return ids;
+}
+
 MemberState state_of(const Standing& standing, int machine) {
   MemberState state{.name = name_of(machine),
                     .old = standing.old,
                     .learner = standing.learner,
                     .joined_at = unpacked(standing.joined_at),
+                    .settled_voters = ids_in(standing.settled_voters),
                     .has_log = standing.has_log,
                     .process = name_of(machine)};
   if (standing.has_log) state.founders = {{"any", "disk"}};
@@ -57,6 +64,22 @@ void hear(World& world, int machine, int witness) {
   for (int each = 0; each < kMostMachines; ++each) own.marks[each] = state.mark_of(name_of(each));
   own.old = state.old;
   if (own.old) world.raft.memory[machine] = {};
+}
+
+/// After an exchange with all. Only six voters depend on it, so fewer are spared the states.
+void note_agreement(World& world, int index) {
+  const Set voters = read_log(world, index).voters;
+  Set& settled = world.machines[index].standing.settled_voters;
+  if (world.raft.machines < 6 || settled == voters) return;
+  MemberState self;
+  std::vector<MemberState> peers;
+  for (int machine = 0; machine < world.raft.machines; ++machine) {
+    MemberState& state = (machine == index ? self : peers.emplace_back()) =
+        state_of(world.machines[machine].standing, machine);
+    state.voters = ids_in(read_log(world, machine).voters);
+  }
+  self.note_agreement(peers);
+  if (self.settled_voters == self.voters) settled = voters;
 }
 
 bool promote(World& world, int learner, int leader) {
@@ -91,6 +114,7 @@ World::World(int size, int founders) : next_member(founders) {
     raft.logs[machine].member = machine;
     raft.start(machine);
     machines[machine].members = only(machine);
+    machines[machine].standing.settled_voters = raft.founders;
   }
 }
 
@@ -101,14 +125,14 @@ uint64_t World::fingerprint() const {
   add(hash(bytes_of(raft.memory)));
   for (int machine = 0; machine < raft.machines; ++machine) add(raft.logs[machine].fingerprint());
   add(raft.acknowledged.fingerprint() + earlier_writes);
-  if (has_image) add(image_log.fingerprint() + hash(bytes_of(image_standing)));
+  if (has_image) add(image_log.fingerprint() + hash(bytes_of(image_standing)) + hash(bytes_of(image_memory)));
   return sum;
 }
 
 std::string to_string(std::span<const Step> steps) {
-  constexpr const char* kNames[Step::kinds] = {"stand",          "send",       "write",     "flush", "promote",
-                                               "finish_joining", "mark",       "exchange",  "start", "stop",
-                                               "reboot",         "take_image", "roll_back", "empty"};
+  constexpr const char* kNames[Step::kinds] = {
+      "stand", "send", "write",  "flush",      "promote",   "finish_joining", "mark",          "exchange",
+      "start", "stop", "reboot", "take_image", "roll_back", "empty",          "take_snapshot", "revert"};
   std::string text;
   for (const auto& [kind, machine, other] : steps) {
     const Set others = kind == Step::send || kind == Step::promote ? only(other) : other;
@@ -156,6 +180,15 @@ bool Keepers::take(World& world, const Step& step) {
       return true;
     case Step::start:
       return start(world, index, other);
+    case Step::revert:
+      if (!world.has_image) return false;
+      std::tie(machine.standing, raft.logs[index], raft.memory[index]) =
+          std::tie(world.image_standing, world.image_log, world.image_memory);
+      world.has_image = false;
+      return true;
+    case Step::take_snapshot:
+      world.image_memory = raft.memory[index];
+      [[fallthrough]];
     case Step::take_image:
       std::tie(world.image_standing, world.image_log) = std::tie(machine.standing, raft.logs[index]);
       return world.has_image = true;
@@ -201,6 +234,7 @@ void Keepers::exchange(World& world, int machine, Set answering) const {
     hear(world, peer, machine);
     hear(world, machine, peer);
   }
+  if ((answering | only(machine)) + 1 == only(world.raft.machines)) note_agreement(world, machine);
   if (!readings_lag_) return;
   world.machines[machine].reached = answering;
   world.machines[machine].reading = read_log(world, machine);
@@ -231,7 +265,7 @@ Keepers::Verdict Keepers::decide(const View& view) {
     state.running = state.has_voted = state.expects_voter = told.runs;
     state.log_end = unpacked(told.reading.end);
     state.term = told.reading.term + 1;  // etcd's begin at 1.
-    for (Set rest = told.reading.voters; rest != 0; rest &= rest - 1) state.voters.insert(std::countr_zero(rest));
+    state.voters = ids_in(told.reading.voters);
     if (told.has_reached_self) state.reached[name_of(view.self)] = name_of(view.self);
     if (told.vouches) state.vouched = {name_of(view.self)};
     design_.distort(state);
@@ -239,7 +273,7 @@ Keepers::Verdict Keepers::decide(const View& view) {
   const StartDecision decision = launch::decide({.self = self,
                                                  .peers = peers,
                                                  .voters = view.size,
-                                                 .is_extra = view.size == 4 && view.self == 3,
+                                                 .is_extra = view.size % 2 == 0 && view.self == view.size - 1,
                                                  .waited = true,
                                                  .others_commit = [&] { return view.others_commit; }});
   return known->second = {decision.action, static_cast<uint8_t>(std::max<uint64_t>(decision.term, 1) - 1)};

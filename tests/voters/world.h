@@ -14,6 +14,7 @@ struct Standing {
   bool has_log = true, old = false, learner = false;
   bool has_stopped = false;  ///< In good order, at its present mark.
   Position joined_at = 0;
+  Set settled_voters = 0;
   std::array<uint16_t, kMostMachines> marks{};
 };
 
@@ -50,6 +51,7 @@ struct World {
   bool an_old_disk_votes = false;
   Standing image_standing;
   Log image_log;
+  Memory image_memory;  ///< Only a snapshot has it.
 
   /// The first `founders` run. The rest have empty disks.
   World(int size, int founders);
@@ -73,6 +75,8 @@ struct Step {
     take_image,
     roll_back,
     empty,
+    take_snapshot,  ///< An image with etcd's memory.
+    revert,         ///< To the snapshot, with no new process.
     kinds
   };
   Kind kind;

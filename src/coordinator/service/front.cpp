@@ -269,6 +269,7 @@ Health Front::health() {
     }
     if (!report.withheld.empty())
       health.warnings.emplace_back("the site's store fails to give data in use: `loomsplit await-repair` says whose");
+    std::ranges::copy(coordinators.advice, std::back_inserter(health.warnings));
     if (health.ok) add_full_records(health);
   } catch (const Error& error) {
     health.problem = error.what();

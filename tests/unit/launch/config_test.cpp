@@ -82,6 +82,24 @@ TEST_F(Files, InitWritesEachMachinesRoles) {
   EXPECT_EQ(read_config(add_machine({folder}, "slurm", true, {})).name, "");
 }
 
+TEST_F(Files, InitAsksForTheExtraVoterUnlessItIsDeclined) {
+  for (InitOptions options :
+       {InitOptions{.coordinators = {"a", "b", "c"}}, InitOptions{.coordinators = {"a", "b", "c", "d", "e"}}}) {
+    const fs::path root = folder / std::to_string(options.coordinators.size());
+    EXPECT_THAT([&] { init_cluster({root}, options); },
+                fails_with("--voter HOST, or accept that risk with --no-voter"));
+    EXPECT_FALSE(fs::exists(root));
+
+    options.storage = {"s"};
+    EXPECT_EQ(init_cluster({root / "default"}, options).voters().size(), options.coordinators.size() + 1);
+    EXPECT_FALSE(read_config(root / "default/machines/a/node.toml").no_voter);
+
+    options.no_voter = true;
+    EXPECT_FALSE(init_cluster({root / "declined"}, options).voter);
+    EXPECT_TRUE(read_config(root / "declined/machines/a/node.toml").no_voter);
+  }
+}
+
 TEST_F(Files, InitKeepsSecretsPrivateAndOverwritesNothing) {
   EXPECT_THAT([&] { init_cluster({folder}, {.coordinators = {"a", "a", "b"}}); }, fails_with("twice"));
   EXPECT_THAT([&] { init_cluster({folder}, {.coordinators = {"a"}, .workers = {"../w"}}); }, fails_with("name"));

@@ -501,11 +501,40 @@ TEST(ExtraVoter, TheLongestLogStartsThoughTwoRunSinceALearnerMayRefuseThemItsVot
 
 TEST(ExtraVoter, CoordinatorsRestartForItInTurn) {
   std::vector peers = {running(member("a", 9)), running(member("c", 9))};
-  EXPECT_FALSE(may_restart_for_voter(member("b", 9), peers));
+  EXPECT_FALSE(may_restart_for_voter(member("b", 9), peers, 3));
   peers[0].expects_voter = true;
-  EXPECT_TRUE(may_restart_for_voter(member("b", 9), peers));
+  EXPECT_TRUE(may_restart_for_voter(member("b", 9), peers, 3));
   peers.pop_back();
-  EXPECT_FALSE(may_restart_for_voter(member("b", 9), peers));
+  EXPECT_FALSE(may_restart_for_voter(member("b", 9), peers, 3));
+}
+
+TEST(ExtraVoter, FiveRestartForItOnlyWhileAllRun) {
+  std::vector peers = {running(member("b", 9)), running(member("c", 9)), running(member("d", 9))};
+  EXPECT_FALSE(may_restart_for_voter(member("a", 9), peers, 5));
+  peers.push_back(running(member("e", 9)));
+  EXPECT_TRUE(may_restart_for_voter(member("a", 9), peers, 5));
+}
+
+TEST(ExtraVoter, ASixthAnnouncesItselfOnlyOnceNoCoordinatorHasAnEarlierRelease) {
+  std::vector<MemberState> answers;
+  EXPECT_TRUE(may_announce_itself(blank("d"), answers, 3));
+  for (const char* name : {"a", "b", "c", "d", "e"}) {
+    EXPECT_FALSE(may_announce_itself(blank("f"), answers, 5));
+    answers.push_back(running(member(name, 9)));
+    EXPECT_FALSE(may_announce_itself(blank("f"), answers, 5));
+    answers.back().most_voters = kMostVoters;
+  }
+  EXPECT_TRUE(may_announce_itself(blank("f"), answers, 5));
+  answers.resize(1);
+  EXPECT_TRUE(may_announce_itself(member("f", 9), answers, 5)) << "it has joined before";
+  answers[0].extra_voter.name = "f";
+  EXPECT_TRUE(may_announce_itself(blank("f"), answers, 5));
+}
+
+TEST(ExtraVoter, KeepsItsKeyInWhatIsStoredAndTold) {
+  const std::string text = to_json(MemberState{.extra_voter = {.name = "d"}});
+  EXPECT_NE(text.find(R"("fourth":{"authority":"","host":"","name":"d")"), std::string::npos);
+  EXPECT_EQ(member_state_from_json(text).extra_voter.name, "d");
 }
 
 TEST(ExtraVoter, JoinsOnlyWhereAllExpectItAndNoOther) {

@@ -14,5 +14,6 @@
 - **Fix, for Zarr.** Once one object of an array has matched its ETag, as `.zarray` does first, the server is known to make them so. Then a whole chunk whose ETag looks like an MD5 must match it, unless it is encrypted. Eight answers that don't count as an outage.
 - **Tests.** `test_a_chunk_of_a_zarr_store_must_match_its_etag` and `S3Client.EqualAnswersMustMatchAnEtagOnceASiblingHasMatchedItsOwn`.
 - **Cost.** A store can't be read over `http` if its `.zarray` has a true MD5 and a chunk a false one, as a server with a file system behind it might give. None was seen.
-- **Still open** for a part of an object, and for objects that were uploaded in parts or are encrypted: `tests/known_issues/test_damaged_ranges.py`. An object that was uploaded in parts has an ETag that depends on their sizes, and some servers make it up. A damaged answer then has the very bytes that a sound server would send for another object, so no client can tell.
-  For an `.npy` that was written in one piece, a worker could hash it all, in order. But no sibling shows that its ETag is an MD5, so a mismatch would prove nothing. Refusing `http` would end the only way to use many sites' servers.
+- **No check is possible** for a part of an object, or for objects that were uploaded in parts or are encrypted. An object that was uploaded in parts has an ETag that depends on their sizes, and some servers make it up. A damaged answer then has the very bytes that a sound server would send for another object, so no client can tell.
+  For an `.npy` that was written in one piece, a worker could hash it all, in order. But no sibling shows that its ETag is an MD5, so a mismatch would prove nothing.
+- **Fix, for the rest.** `http` beyond loopback [needs the operator's word](../trusting-an-s3-server.md#http). Tests: `tests/cluster/test_damaged_answers.py`.

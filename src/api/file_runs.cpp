@@ -65,6 +65,7 @@ class Completion {
   void describe_inputs() {
     std::vector<errand::Describe> tasks;
     for_each_input([&](Submission& /*submission*/, const std::string& /*name*/, const FileInput& input) {
+      errands_.notary.expect_checked(input.reference.path);
       if (tilings_.try_emplace(input.reference).second) tasks.push_back({input.reference});
     });
     for (size_t index = 0; const files::Tiling& tiling : errands_.run(tasks))

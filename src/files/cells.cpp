@@ -1,6 +1,7 @@
 #include "files/cells.h"
 
 #include <absl/strings/numbers.h>
+#include <xxhash.h>
 
 #include "base/codec.h"
 #include "base/parallel.h"
@@ -19,6 +20,11 @@ uint64_t own_bytes(const Cell& cell) {
   uint64_t bytes = 0;
   for (const Range& range : cell.own) bytes += range.bytes.size();
   return bytes;
+}
+
+/// It ends a piece's name, but for its size. So no damage on the way back gets into an output.
+std::string hash_in_name(ByteView contents) {
+  return fmt::format("-{:016x}.", XXH3_64bits(contents.data(), contents.size()));
 }
 
 }  // namespace
@@ -69,10 +75,12 @@ bool CellWriter::is_whole_after_sharing(Cell& cell) const {
   uint64_t bytes = own_bytes(cell);
   if (bytes == cell.end - cell.begin) return true;
   const s3::Object folder{draft_.bucket, fmt::format("{}pieces-{}/", draft_.key, cell.begin)};
-  const s3::Object own{draft_.bucket, fmt::format("{}{}.{}", folder.key, cell.own.front().offset, bytes)};
   Pieces pieces;
   for (const Range& range : cell.own) pieces.emplace_back(range.offset, range.bytes);
-  client_.put(own, codec::encode(std::exchange(pieces, {})));
+  const Bytes contents = codec::encode(std::exchange(pieces, {}));
+  const s3::Object own{draft_.bucket,
+                       fmt::format("{}{}{}{}", folder.key, cell.own.front().offset, hash_in_name(contents), bytes)};
+  client_.put(own, contents);
   for (const s3::Listed& other : client_.list(folder)) {
     uint64_t more = 0;
     if (other.key == own.key || !absl::SimpleAtoi(other.key.substr(other.key.rfind('.') + 1), &more)) continue;
@@ -90,8 +98,9 @@ Bytes CellWriter::join(const Cell& cell, uint64_t least_bytes) const {
   };
   for (const Range& range : cell.own) place(range.offset, range.bytes);
   parallel_for(cell.others.size(), threads_, [&](size_t index) {
-    for (const auto& piece : codec::decode<Pieces>(contents_of(client_, draft_.bucket, cell.others[index])))
-      place(piece.first, piece.second);
+    const Bytes contents = contents_of(client_, draft_.bucket, cell.others[index]);
+    expect_no_part_missing(cell.others[index].key.find(hash_in_name(contents)) != std::string::npos);
+    for (const auto& piece : codec::decode<Pieces>(contents)) place(piece.first, piece.second);
   });
   return joined;
 }

@@ -3,6 +3,7 @@
 #include <future>
 #include <thread>
 
+#include "s3/account.h"
 #include "s3/client.h"
 
 namespace loomsplit::files {
@@ -26,6 +27,8 @@ s3::Client client_from_environment(const Access& /*access*/) {
   require(!server.endpoints[0].empty() && !keys.access_key.empty() && !keys.secret_key.empty(),
           "this machine lacks AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID or AWS_SECRET_ACCESS_KEY: set them, or leave it to a "
           "cluster, as `client.file` does");
+  if (s3::is_unchecked(server) && first_set({"LOOMSPLIT_UNCHECKED_HTTP"}) != "1")
+    fail(ErrorKind::denied, "{}: use https, or set LOOMSPLIT_UNCHECKED_HTTP=1", s3::kHttpIsUnchecked);
   const auto link = std::make_shared<s3::Link>(server);
   return {link, s3::signing_with(link, keys)};
 }

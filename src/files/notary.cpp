@@ -5,7 +5,10 @@
 #include "base/codec.h"
 #include "base/sleep.h"
 #include "files/pass.h"
+#include "files/storage.h"
+#include "files/zarr_chunks.h"
 #include "net/rpc.h"
+#include "s3/examiner.h"
 #include "s3/lender.h"
 
 namespace loomsplit::files {
@@ -17,6 +20,8 @@ constexpr auto kReadableFor = std::chrono::hours(24);
 constexpr auto kUrlsLast = std::chrono::minutes(15);
 constexpr Duration kAskTimeEvery = std::chrono::minutes(10), kAskTimeAgainAfter = std::chrono::seconds(1);
 constexpr Duration kLongestAnswer = std::chrono::seconds(3);
+/// At a submission. Publishing waits for the rest.
+constexpr Duration kLongestExam = std::chrono::seconds(10);
 
 struct Question {
   Bytes pass;
@@ -36,6 +41,15 @@ void keep_time(const std::stop_token& stop, const std::shared_ptr<s3::Link>& lin
       pause = kAskTimeAgainAfter;
     }
   }
+}
+
+s3::Object scratch_beside(const Destination& output) {
+  return s3::parse_object(fmt::format("{}/{}/", folder_of(output.path), output.draft_name(0)));
+}
+
+bool bears_a_claim(const s3::Client& client, const std::string& path) {
+  const s3::Object object = s3::parse_object(path.ends_with(".zarr") ? path + "/" + kZarrMetadata : path);
+  return client.send({{"HEAD", object}}).headers.contains(kClaimHeader);
 }
 
 class Notaries {
@@ -80,14 +94,17 @@ struct Notary::Office {
   std::unique_ptr<s3::Lender> lender;
   Bytes key;  ///< Of passes.
   std::vector<std::string> own;
+  bool lacks_word_on_http = false;
+  std::unique_ptr<s3::Examiner> examiner =
+      std::make_unique<s3::Examiner>(s3::Client(link, sign), s3::Duties::publishing);
   std::jthread timekeeper{keep_time, link};
 };
 
 Notary::Notary(const s3::Account& account, std::vector<std::string> own) {
   const auto link = std::make_shared<s3::Link>(account.server);
-  office_ = std::make_shared<Office>(Office{link, s3::signing_with(link, account.keys),
-                                            std::make_unique<s3::Lender>(link, account, kUrlsLast),
-                                            s3::hmac(account.keys.secret_key, kHeading), std::move(own)});
+  office_ = std::make_shared<Office>(
+      Office{link, s3::signing_with(link, account.keys), std::make_unique<s3::Lender>(link, account, kUrlsLast),
+             s3::hmac(account.keys.secret_key, kHeading), std::move(own), s3::lacks_word_on_http(account)});
 }
 
 const Notary::Office& Notary::office() const {
@@ -96,6 +113,12 @@ const Notary::Office& Notary::office() const {
 }
 
 s3::Client Notary::client() const { return {office().link, office().sign}; }
+
+s3::Client Notary::publisher(const Destination& output, const std::stop_token& stop) const {
+  const auto sound_nodes = [&] { return office().examiner->sound_nodes(scratch_beside(output), stop); };
+  const Storage storage({}, {}, output.path, [] {});
+  return client().stopped_by(stop).only_at(naming("write", {output.path}, [&] { return storage.blame(sound_nodes); }));
+}
 
 void Notary::expect_not_own(const std::string& path) const {
   if (lies_in_any(path, office().own)) refuse_as_own();
@@ -118,14 +141,36 @@ void Notary::expect_writable(const Access& access, const std::string& path) cons
   });
 }
 
-void Notary::expect_safe_for_workers(const Destination& output) const {
+void Notary::expect_safe_to_write(const Destination& output, const std::stop_token& stop) const {
   const std::string draft = folder_of(output.path) + "/" + output.draft_name(0);
   try {
     naming("write", {output.path}, [&] { office().lender->expect_safe_to_write(s3::parse_object(draft)); });
   } catch (const Error& error) {
     // The run can wait for a server that takes no writes just now, and no write is signed until it has been tried.
     if (error.kind() != ErrorKind::unavailable) throw;
+    return;
   }
+  try {
+    naming("write", {output.path}, [&] { office().examiner->sound_nodes(scratch_beside(output), stop, kLongestExam); });
+  } catch (const Error& error) {
+    if (error.kind() == ErrorKind::invalid) throw;  // Likewise nothing is published until a node has passed.
+  }
+}
+
+void Notary::expect_checked(const std::string& path) const {
+  if (!is_on_s3(path) || !office().lacks_word_on_http) return;
+  naming("read", {path},
+         [] { fail(ErrorKind::denied, "{}: an admin must {}", s3::kHttpIsUnchecked, s3::kHowToAcceptHttp); });
+}
+
+void Notary::expect_checked_or_an_output(const std::string& path, const std::stop_token& stop) const {
+  if (!is_on_s3(path) || !office().lacks_word_on_http) return;
+  if (!naming("read", {path}, [&] { return bears_a_claim(client().stopped_by(stop), path); })) expect_checked(path);
+}
+
+std::optional<std::string> Notary::lacking_setting() const {
+  if (!office_ || !office_->lacks_word_on_http) return std::nullopt;
+  return fmt::format("inputs on S3 are refused, since {}: {}", s3::kHttpIsUnchecked, s3::kHowToAcceptHttp);
 }
 
 Bytes Notary::pass_to_read(const std::string& path) const { return pass_for({.inputs = {{0, {{path}}}}}, 0); }
@@ -148,13 +193,13 @@ Bytes Notary::pass_for(const WorkerFiles& files, uint32_t attempt) const {
 std::optional<Bytes> Notary::answer(ByteView message) const {
   if (!message.starts_with(kHeading)) return std::nullopt;
   const auto [sealed, request] = codec::decode<Question>(message.substr(kHeading.size()));
-  const auto& [link, sign, lender, key, own, timekeeper] = office();
-  if (!request) return codec::encode(link->server());
-  const Pass pass = Pass::unsealed(sealed, key);
+  const s3::Link& link = *office().link;
+  if (!request) return codec::encode(link.server());
+  const Pass pass = Pass::unsealed(sealed, office().key);
   if (!pass.covers(*request)) fail(ErrorKind::denied, "a worker uses only the objects that its orders name");
   expect_not_own(to_string(request->object));
-  pass.expect_current(*request, link->now());
-  return lender->sign(*request);
+  pass.expect_current(*request, link.now());
+  return office().lender->sign(*request);
 }
 
 Machine::Connect signing_at(const std::vector<net::Address>& addresses, const net::Credentials& credentials) {

@@ -20,8 +20,14 @@ class Notary {
   /// These throw unless the user may. They pass any path that isn't on S3, which only a worker can judge.
   void expect_readable(const Access& access, const std::string& path) const;
   void expect_writable(const Access& access, const std::string& path) const;
-  /// For an output on S3. See `s3::Lender`.
-  void expect_safe_for_workers(const Destination& output) const;
+  /// For a new run's output on S3. See `s3::Lender` and `s3::Examiner`.
+  void expect_safe_to_write(const Destination& output, const std::stop_token& stop) const;
+  /// For a new run's input. See `s3::is_unchecked`.
+  void expect_checked(const std::string& path) const;
+  /// The same, but it passes what a run has written, which must open after an upgrade.
+  void expect_checked_or_an_output(const std::string& path, const std::stop_token& stop) const;
+  /// For `health`.
+  std::optional<std::string> lacking_setting() const;
 
   /// For `Access::pass`, of paths that have been judged. Empty if none is on S3.
   Bytes pass_to_read(const std::string& path) const;
@@ -32,6 +38,8 @@ class Notary {
 
   /// With all that the keys allow.
   s3::Client client() const;
+  /// The same, but it uses only nodes that have shown that they replace nothing. Throws if one has shown otherwise.
+  s3::Client publisher(const Destination& output, const std::stop_token& stop) const;
 
  private:
   struct Office;

@@ -28,10 +28,10 @@ constexpr const char* kPublished = "published";
 constexpr const char* kNaming = "naming";
 /// In a draft: a try of that write may still land, though another has.
 constexpr const char* kNamingAgain = "naming-again";
+/// In a draft: it is written only to be dated.
+constexpr const char* kClock = "clock";
 /// How long a write that takes the name is valid, or a removal under that name.
 constexpr std::chrono::seconds kOnItsWayFor(45);
-/// The nodes of one server may have different clocks.
-constexpr std::chrono::seconds kMostSkew(15);
 constexpr std::string_view kListPrefix = "uploads-";
 
 struct Sent {
@@ -316,12 +316,22 @@ class ZarrDrafts final : public S3Drafts {
     return claim_in(client_.get(at(kZarrAttributes)).value_or("") + claim_header_of(at(kZarrMetadata)));
   }
 
-  bool is_recent(const s3::Listed& note) const { return client_.now() < note.modified + kOnItsWayFor + kMostSkew; }
+  /// By the clock that judges signatures, and never ahead of it. An answer's `Date` may be a balancer's.
+  s3::WallTime servers_time(uint32_t attempt) const {
+    client_.put(draft(attempt, kClock), kClock);
+    const std::vector<s3::Listed> listed = client_.list(draft(attempt, kClock));
+    if (listed.empty()) fail(ErrorKind::unavailable, "its draft was removed just now");
+    return listed.front().modified;
+  }
+
+  bool is_recent(uint32_t attempt, const s3::Listed& note) const {
+    return servers_time(attempt) < note.modified + kOnItsWayFor + s3::kMostSkew;
+  }
 
   bool is_naming_on_its_way(uint32_t attempt, const char* kind = kNaming) const {
-    for (; attempt > 0; --attempt) {
-      for (const s3::Listed& note : client_.list(draft(attempt, kind))) {
-        if (is_recent(note)) return true;
+    for (uint32_t each = attempt; each > 0; --each) {
+      for (const s3::Listed& note : client_.list(draft(each, kind))) {
+        if (is_recent(attempt, note)) return true;
       }
     }
     return false;
@@ -338,9 +348,10 @@ class ZarrDrafts final : public S3Drafts {
         fmt::format("{}/{}/removing-{}", folder_of(destination_.path), any_run.draft_name(kProbe), name));
   }
 
-  void expect_no_removal_on_its_way() const {
+  void expect_no_removal_on_its_way(uint32_t attempt) const {
     for (const s3::Listed& notice : client_.list(notice_of_removal())) {
-      if (is_recent(notice)) fail(ErrorKind::unavailable, "a half-made store is still being removed from there");
+      if (is_recent(attempt, notice))
+        fail(ErrorKind::unavailable, "a half-made store is still being removed from there");
       client_.remove({at("").bucket, notice.key});
     }
   }
@@ -360,7 +371,8 @@ class ZarrDrafts final : public S3Drafts {
   /// publisher waits until the notice has gone, which says that all were answered, or has outlived them.
   bool remove_own(uint32_t attempt, const std::string& claim, std::span<const s3::Object> objects) const {
     std::vector<std::function<void()>> removals;
-    for (const s3::Object& object : objects) removals.push_back(client_.prepare_removal(object, kOnItsWayFor));
+    const s3::Validity validity{servers_time(attempt), kOnItsWayFor};
+    for (const s3::Object& object : objects) removals.push_back(client_.prepare_removal(object, validity));
     const s3::Object notice = notice_of_removal(std::to_string(random_mark()));
     client_.put(notice, claim);
     const bool is_due = !has_a_later_draft(attempt) && !client_.find(at(kZarrMetadata)) &&
@@ -498,7 +510,8 @@ class ZarrDrafts final : public S3Drafts {
     const bool is_named = has_the_name(claim);
     if (may_be_named && (!is_named || is_naming_on_its_way(attempt, kNamingAgain))) wait_for_naming();
     if (is_named) return true;
-    const auto create = client_.prepare_creation(at(kZarrAttributes), attributes_of(claim), kOnItsWayFor);
+    const auto create =
+        client_.prepare_creation(at(kZarrAttributes), attributes_of(claim), {servers_time(attempt), kOnItsWayFor});
     client_.put(draft(attempt, kNaming), claim);
     // Nothing comes between the tries, so that a balancer gives them to different nodes.
     constexpr int kMostTries = 4;
@@ -562,7 +575,7 @@ class ZarrDrafts final : public S3Drafts {
   void publish_as(uint32_t attempt, const std::string& claim) const {
     if (is_published_by_any_build(attempt, claim)) return;
     const std::vector<UploadList::value_type> all = whole_chunks(attempt, claim);
-    expect_no_removal_on_its_way();
+    expect_no_removal_on_its_way(attempt);
     if (take_the_name(attempt, claim)) complete_store(attempt, claim, all);
   }
 

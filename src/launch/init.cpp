@@ -161,7 +161,8 @@ Config init_cluster(const ClusterFiles& files, const InitOptions& options) {
   Config common = describe_cluster(options);
   common.api.admin_token_hash = api::hash_token(token);
   const std::map<std::string, Config> machines = describe_machines(common, options);
-  if (!options.s3.empty()) s3::read_account(options.s3);
+  require(options.s3.empty() || !s3::lacks_word_on_http(s3::read_account(options.s3)), "{}: {}", s3::kHttpIsUnchecked,
+          s3::kHowToAcceptHttp);
 
   create_directories_durably(files.root);
   const Descriptor lock = lock_directory(files.root);

@@ -153,9 +153,11 @@ bool coordinate(const Config& config, bool is_local) {
   Registrar registrar(config, etcd, ask_witness);
   // They may know that this disk has been rolled back.
   if (etcd.floor && !config.storage.empty()) registrar.await_first_checks();
+  const files::Notary notary = notary_of(config);
   const auto coordinators_health = [&] {
     coordinator::CoordinatorsHealth health = ask_witness();
     registrar.report(health);
+    if (const std::optional<std::string> lack = notary.lacking_setting()) health.troubles.push_back(*lack);
     return health;
   };
   coordinator::Policy policy = make_policy(config.settings);
@@ -176,7 +178,7 @@ bool coordinate(const Config& config, bool is_local) {
        .sealing = [&] { return registrar.sealing(); },
        .compiler = {"/proc/self/exe", {program_invocation_name, kRoleCommand, "compiler"}},
        .black_box = Descriptor(STDIN_FILENO),
-       .notary = notary_of(config)});
+       .notary = notary});
   const api::Server server(api, coordinator);
   std::optional<QuotaWatch> quota_watch;  // One of several members has its keeper's.
   if (config.coordinators.size() == 1) quota_watch.emplace(config, QuotaWatch::Member::alone, rest_after({}));

@@ -55,8 +55,7 @@ std::map<std::string, std::string> condition_for(Replace replace) {
 /// TCP's checksum lets damage pass, and S3 has none for a range.
 class Readings {
  public:
-  explicit Readings(const Server& server)
-      : is_guarded_(std::ranges::all_of(server.endpoints, [](const auto& url) { return net::parse_url(url).tls; })) {}
+  explicit Readings(const Server& server) : is_guarded_(is_guarded(server)) {}
 
   bool confirm(ByteView bytes, const Version& version, EtagsAreChecksums* siblings = nullptr) {
     constexpr size_t kMost = 8;
@@ -95,8 +94,23 @@ class Readings {
 Sign signing_with(std::shared_ptr<const Link> link, Keys keys, std::chrono::seconds lifetime) {
   Signer signer(link->server(), std::move(keys));
   return [link = std::move(link), signer = std::move(signer), lifetime](const Request& request) {
-    return signer.sign(request, link->now(), lifetime);
+    const WallTime told = link->now(), own = WallTime::clock::now();
+    const auto apart = std::chrono::floor<std::chrono::seconds>(std::chrono::abs(told - own));
+    if (apart > std::chrono::days(1)) return signer.sign(request, told, lifetime);
+    return signer.sign(request, std::min(told, own), lifetime + apart);
   };
+}
+
+Client Client::stopped_by(const std::stop_token& stop) const {
+  Client copy = *this;
+  copy.patience_.stop = stop;
+  return copy;
+}
+
+Client Client::only_at(Nodes nodes) const {
+  Client copy = *this;
+  copy.patience_.only_at = std::move(nodes);
+  return copy;
 }
 
 /// The answer to a `HEAD` wouldn't say what is missing.
@@ -183,23 +197,28 @@ void Client::remove(const Object& object) const {
   if (Reply reply = send({{"DELETE", object}}); !is_absent(reply)) successful(std::move(reply));
 }
 
-Client Client::for_one_try(Request request, std::chrono::seconds lifetime) const {
-  request.query[kLifetimeField] = std::to_string(lifetime.count());
+Client Client::for_one_try(const Request& request) const {
   const auto once = [url = sign_(request), is_sent = false](const Request& /*request*/) mutable {
     if (std::exchange(is_sent, true)) fail(ErrorKind::unavailable, "the S3 server didn't answer a change");
     return url;
   };
-  return {link_, once, {.silence = patience_.silence, .retrying = {}, .stop = patience_.stop, .has_one_try = true}};
+  return {link_,
+          once,
+          {.silence = patience_.silence,
+           .retrying = {},
+           .stop = patience_.stop,
+           .has_one_try = true,
+           .only_at = patience_.only_at}};
 }
 
-std::function<void()> Client::prepare_removal(const Object& object, std::chrono::seconds lifetime) const {
-  return [object, client = for_one_try({"DELETE", object}, lifetime)] { client.remove(object); };
+std::function<void()> Client::prepare_removal(const Object& object, const Validity& validity) const {
+  return [object, client = for_one_try(limited({"DELETE", object}, validity))] { client.remove(object); };
 }
 
-std::function<bool()> Client::prepare_creation(const Object& object, Bytes bytes, std::chrono::seconds lifetime) const {
+std::function<bool()> Client::prepare_creation(const Object& object, Bytes bytes, const Validity& validity) const {
   Request request{"PUT", object, {}, condition_for(Replace::no)};
   request.headers[kChecksumHeader] = checksum_of(bytes);
-  return [object, bytes = std::move(bytes), client = for_one_try(request, lifetime)] {
+  return [object, bytes = std::move(bytes), client = for_one_try(limited(request, validity))] {
     return Client(client).put(object, bytes, Replace::no);  // Each copy has one try.
   };
 }

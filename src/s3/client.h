@@ -12,6 +12,9 @@ namespace loomsplit::s3 {
 constexpr uint64_t kLeastPartBytes = uint64_t{5} << 20, kMostPartBytes = uint64_t{5} << 30;
 constexpr uint32_t kMostParts = 10'000;
 
+/// The nodes of one server may have different clocks.
+constexpr std::chrono::seconds kMostSkew(15);
+
 struct Version {
   uint64_t bytes = 0;  ///< Of the whole object or part.
   std::string etag;    ///< With its quotes.
@@ -22,7 +25,7 @@ struct Version {
 struct Listed {
   std::string key;
   Version version;
-  WallTime modified;  ///< Compare it with `Link::now`.
+  WallTime modified;  ///< By the clock that judges signatures.
 };
 
 struct Page {
@@ -49,7 +52,8 @@ struct Changed : Error {
 /// Some servers make ETags that only look so.
 using EtagsAreChecksums = std::atomic<bool>;
 
-/// For a process that holds the keys.
+/// For a process that holds the keys. Either this machine's clock or the answers' `Date` may be wrong, so a signature
+/// is good for `lifetime` by both, unless they are over a day apart.
 Sign signing_with(std::shared_ptr<const Link> link, Keys keys,
                   std::chrono::seconds lifetime = std::chrono::minutes(15));
 
@@ -60,10 +64,11 @@ class Client {
   Client(std::shared_ptr<Link> link, Sign sign, Patience patience = {})
       : link_(std::move(link)), sign_(std::move(sign)), patience_(std::move(patience)) {}
 
-  Client stopped_by(const std::stop_token& stop) const {
-    return {link_, sign_, {patience_.silence, patience_.retrying, stop, patience_.lateness}};
-  }
+  Client with(Patience patience) const { return {link_, sign_, std::move(patience)}; }
+  Client stopped_by(const std::stop_token& stop) const;
+  Client only_at(Nodes nodes) const;
 
+  const Server& server() const { return link_->server(); }
   Instant last_transfer() const { return link_->last_transfer(); }
 
   // These four give nothing if there is no such object. They sign `{"GET", object}`, and past its end also "HEAD".
@@ -81,7 +86,7 @@ class Client {
   bool consists_of(const Object& object, const Parts& parts) const;
 
   /// False if it mustn't replace what is there, which may be the work of its own earlier try. Some servers replace all
-  /// the same.
+  /// the same: see `Examiner`.
   bool put(const Object& object, ByteView bytes, Replace replace = Replace::yes) const;
   /// It need not exist.
   void remove(const Object& object) const;
@@ -99,12 +104,10 @@ class Client {
   void abort(const Upload& upload) const;
   Parts list_parts(const Upload& upload, uint32_t page = kPageEntries) const;
 
-  /// Signs the removal now. The result sends it, only once, and the server refuses it once `lifetime` has passed.
-  std::function<void()> prepare_removal(const Object& object, std::chrono::seconds lifetime) const;
+  /// Signs the removal now. The result sends it, only once, and the server refuses it once that has expired.
+  std::function<void()> prepare_removal(const Object& object, const Validity& validity) const;
   /// The same for a `put` that replaces nothing. Each call is one try, and all expire together.
-  std::function<bool()> prepare_creation(const Object& object, Bytes bytes, std::chrono::seconds lifetime) const;
-
-  WallTime now() const { return link_->now(); }
+  std::function<bool()> prepare_creation(const Object& object, Bytes bytes, const Validity& validity) const;
 
   /// For any other operation.
   Reply send(const Call& call) const { return link_->send(call, sign_, patience_); }
@@ -115,7 +118,7 @@ class Client {
   std::optional<Version> read_once(const Object& object, uint64_t offset, std::span<char> out, const std::string& etag,
                                    bool& is_encrypted) const;
   /// A client that sends just that request, once. Its signature is made now.
-  Client for_one_try(Request request, std::chrono::seconds lifetime) const;
+  Client for_one_try(const Request& request) const;
 
   std::shared_ptr<Link> link_;
   Sign sign_;

@@ -71,14 +71,22 @@ Instant Link::last_transfer() const {
   return last;
 }
 
+std::vector<Link::Node*> Link::nodes_for(const Patience& patience) {
+  std::vector<Node*> nodes;
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    if (patience.only_at.empty() || patience.only_at.contains(index)) nodes.push_back(&nodes_[index]);
+  }
+  return nodes;
+}
+
 /// A knock finds a silent node much sooner than a call, whose answer may take time.
-Link::Node& Link::next_node(const std::stop_token& stop) {
+Link::Node& Link::next_node(const std::vector<Node*>& nodes, const std::stop_token& stop) {
   const size_t first = turn_++;
-  for (size_t step = 0; nodes_.size() > 1 && step < nodes_.size(); ++step) {
-    Node& node = nodes_[(first + step) % nodes_.size()];
+  for (size_t step = 0; nodes.size() > 1 && step < nodes.size(); ++step) {
+    Node& node = *nodes[(first + step) % nodes.size()];
     if (node.shunned_until.load() < Clock::now() && answers(node, stop)) return node;
   }
-  return nodes_[first % nodes_.size()];
+  return *nodes[first % nodes.size()];
 }
 
 bool Link::answers(Node& node, const std::stop_token& stop) {
@@ -146,17 +154,20 @@ Reply Link::send(Call call, const Sign& sign, const Patience& patience) {
   if (call.request.method == "PUT" && !call.request.headers.contains(kChecksumHeader))
     call.request.headers[kChecksumHeader] = checksum_of(call.body);
   const Instant deadline = Clock::now() + patience.retrying;
-  const auto is_shunned = [](const Node& node) { return Clock::now() < node.shunned_until.load(); };
-  size_t spare_tries = nodes_.size() - 1;
+  const auto is_shunned = [](const Node* node) { return Clock::now() < node->shunned_until.load(); };
+  const std::vector<Node*> nodes = nodes_for(patience);
+  size_t spare_tries = nodes.size() - 1;
   for (Duration most = kFirstPause;; most = std::min(2 * most, kLongestPause)) {
     Node* const proven = patience.has_one_try ? last_to_serve_.load() : nullptr;
-    Node& node = proven != nullptr && !is_shunned(*proven) ? *proven : next_node(patience.stop);
+    Node& node =
+        std::ranges::count(nodes, proven) > 0 && !is_shunned(proven) ? *proven : next_node(nodes, patience.stop);
     const Instant began = Clock::now();
     const bool is_hasty = patience.silence < patience.lateness && began >= node.late_until.load();
     try {
       Reply reply = try_once(node, call, sign, patience);
       if (reply.ok() && call.request.method != "GET" && call.request.method != "HEAD") last_to_serve_ = &node;
-      if (!may_pass(reply)) return reply;
+      const bool is_as_meant = call.is_meant_to_fail && (reply.status == 400 || reply.status == 403);
+      if (is_as_meant || !may_pass(reply)) return reply;
       const bool is_servers_own = (reply.status == 500 || reply.status == 503) && !reply.code.empty();
       if (reply.status / 100 == 4 || is_servers_own) throw TurnedAway(reply.error());
       throw reply.error();
@@ -167,7 +178,7 @@ Reply Link::send(Call call, const Sign& sign, const Patience& patience) {
       }
       std::random_device random;
       const Duration pause(std::uniform_int_distribution(most.count() / 2, most.count())(random));
-      const bool has_another_node = is_shunned(node) && !std::ranges::all_of(nodes_, is_shunned);
+      const bool has_another_node = is_shunned(&node) && !std::ranges::all_of(nodes, is_shunned);
       const bool may_try = Clock::now() + pause <= deadline || (has_another_node && spare_tries-- > 0);
       if (error.kind() != ErrorKind::unavailable || !may_try || !sleep_for(pause, patience.stop)) throw;
     }

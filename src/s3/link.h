@@ -3,12 +3,16 @@
 #include <atomic>
 #include <deque>
 #include <mutex>
+#include <set>
 
 #include "base/error.h"
 #include "net/http_client.h"
 #include "s3/signer.h"
 
 namespace loomsplit::s3 {
+
+/// Places in `Server::endpoints`.
+using Nodes = std::set<size_t>;
 
 struct Patience {
   Duration silence = std::chrono::seconds(20);   ///< A try ends once no byte has moved for so long.
@@ -18,13 +22,15 @@ struct Patience {
   Duration lateness = std::chrono::minutes(2);
   /// A call that has only one try goes on a new connection, to the node that last took a change.
   bool has_one_try = false;
+  Nodes only_at;  ///< Empty for all.
 };
 
 struct Call {
   Request request;
   net::HttpHeaders headers;  ///< Besides the signed ones.
   ByteView body;
-  std::span<char> into;  ///< See `net::HttpCall`.
+  std::span<char> into;           ///< See `net::HttpCall`.
+  bool is_meant_to_fail = false;  ///< A wrong checksum or an expired signature is then no reason to try again.
 };
 
 struct Reply : net::HttpReply {
@@ -48,7 +54,7 @@ class Link {
   explicit Link(Server server);
 
   const Server& server() const { return server_; }
-  /// By the server's clock, once that has answered. So a wrong clock here spoils no signature.
+  /// By the last answer's `Date`, if there has been one. A balancer may have written that, by a clock of its own.
   WallTime now() const;
 
   /// When bytes of a large body last moved, in any call.
@@ -68,7 +74,8 @@ class Link {
     std::atomic<Instant> shunned_until{}, late_until{}, answered_at{Instant::min()};
   };
 
-  Node& next_node(const std::stop_token& stop);
+  std::vector<Node*> nodes_for(const Patience& patience);
+  Node& next_node(const std::vector<Node*>& nodes, const std::stop_token& stop);
   bool answers(Node& node, const std::stop_token& stop);
   bool knock(Node& node, const std::stop_token& stop);
   Reply try_once(Node& node, const Call& call, const Sign& sign, const Patience& patience);

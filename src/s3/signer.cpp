@@ -8,6 +8,8 @@
 #include <openssl/md5.h>
 #include <openssl/sha.h>
 
+#include <algorithm>
+
 #include "base/error.h"
 #include "net/http_client.h"
 #include "net/openssl_guard.h"
@@ -16,6 +18,12 @@ namespace loomsplit::s3 {
 namespace {
 
 constexpr const char* kAlgorithm = "AWS4-HMAC-SHA256";
+constexpr const char* kTimeField = "X-Amz-Date";
+constexpr const char* kLifetimeField = "X-Amz-Expires";
+
+std::string text_of(WallTime time) {
+  return absl::FormatTime("%Y%m%dT%H%M%SZ", absl::FromChrono(time), absl::UTCTimeZone());
+}
 
 const unsigned char* bytes_of(ByteView text) { return reinterpret_cast<const unsigned char*>(text.data()); }
 
@@ -45,6 +53,16 @@ Bytes hmac(ByteView key, ByteView text) {
   });
 }
 
+Request limited(Request request, const Validity& validity) {
+  request.query[kTimeField] = text_of(validity.from);
+  request.query[kLifetimeField] = std::to_string(validity.lifetime.count());
+  return request;
+}
+
+bool is_guarded(const Server& server) {
+  return std::ranges::all_of(server.endpoints, [](const std::string& url) { return net::parse_url(url).tls; });
+}
+
 std::string host_of(const Server& server) {
   require(!server.endpoints.empty(), "an S3 server needs an endpoint");
   const net::Url url = net::parse_url(server.endpoints.front());
@@ -64,7 +82,7 @@ Signer::Signer(const Server& server, Keys keys)
 }
 
 std::string Signer::sign(const Request& request, WallTime from, std::chrono::seconds lifetime) const {
-  const std::string time = absl::FormatTime("%Y%m%dT%H%M%SZ", absl::FromChrono(from), absl::UTCTimeZone());
+  const std::string time = request.query.contains(kTimeField) ? request.query.at(kTimeField) : text_of(from);
   const std::vector<std::string> steps{time.substr(0, time.find('T')), region_, "s3", "aws4_request"};
   const std::string scope = absl::StrJoin(steps, "/");
 
@@ -78,7 +96,7 @@ std::string Signer::sign(const Request& request, WallTime from, std::chrono::sec
 
   std::map<std::string, std::string> encoded{{"X-Amz-Algorithm", kAlgorithm},
                                              {"X-Amz-Credential", net::url_encode(keys_.access_key + "/" + scope)},
-                                             {"X-Amz-Date", time},
+                                             {kTimeField, time},
                                              {"X-Amz-SignedHeaders", net::url_encode(names)}};
   if (!keys_.session_token.empty()) encoded["X-Amz-Security-Token"] = net::url_encode(keys_.session_token);
   for (const auto& [name, value] : request.query) encoded.emplace(net::url_encode(name), net::url_encode(value));

@@ -29,14 +29,21 @@ class Signer {
   Keys keys_;
 };
 
-/// In a request's query, it replaces the signer's `lifetime`.
-constexpr char kLifetimeField[] = "X-Amz-Expires";
+/// When a signature is good, by the server's clock.
+struct Validity {
+  WallTime from;
+  std::chrono::seconds lifetime;
+};
+/// A signer keeps to that, whatever times it is given itself.
+Request limited(Request request, const Validity& validity);
 
 constexpr char kChecksumHeader[] = "content-md5";
 /// That header's value. Of S3's checksums, only this one is checked by every server.
 std::string checksum_of(ByteView body);
 
 Bytes hmac(ByteView key, ByteView text);
+/// Whether all its endpoints have TLS.
+bool is_guarded(const Server& server);
 /// The `host` header of all its requests. Throws `invalid`.
 std::string host_of(const Server& server);
 /// "/BUCKET/KEY", encoded.

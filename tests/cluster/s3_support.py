@@ -88,6 +88,7 @@ class S3Server(S3Arrays):
         """For `--s3`."""
         keys = {"access_key": self.access_key, "secret_key": self.secret_key}
         settings = {"endpoints": endpoints or [self.endpoint], **keys}
+        settings |= {} if self.host.startswith("127.") else {"unchecked_http": True}
         file.write_text("".join(f"{name} = {json.dumps(value)}\n" for name, value in settings.items()))
         return file
 
@@ -98,6 +99,11 @@ class S3Server(S3Arrays):
     def __exit__(self, *_):
         self.kill()
         shutil.rmtree(self.folder / "data", ignore_errors=True)
+
+
+def is_a_probe(request):
+    """By which the cluster learns what the server does."""
+    return "loomsplit-probe" in request.path
 
 
 class _Relayed(http.server.BaseHTTPRequestHandler):

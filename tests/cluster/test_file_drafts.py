@@ -10,7 +10,7 @@ import pytest
 import requests
 import zarr
 from launch_support import eventually
-from s3_support import FaultyEndpoint
+from s3_support import FaultyEndpoint, is_a_probe
 
 import loomsplit as ls
 
@@ -122,6 +122,8 @@ def test_a_store_gets_its_name_though_each_first_try_is_turned_away(start, endpo
 
 def test_a_publisher_whose_chunks_are_gone_gives_the_name_back(start, endpoint, s3_server, bucket):
     def lose_the_chunks(request):
+        if is_a_probe(request):
+            return None
         if request.command == "POST" and "uploadId" in request.path and "/.z" not in request.path:
             return 404, "NoSuchUpload"
 

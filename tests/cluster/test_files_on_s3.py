@@ -18,7 +18,7 @@ import pytest
 import requests
 from file_support import noise, save, smooth, smoothing, submit_and_then
 from launch_support import admin_login, eventually, free_ports
-from s3_support import FaultyEndpoint
+from s3_support import FaultyEndpoint, is_a_probe
 
 import loomsplit as ls
 from bench.reference import digest
@@ -258,6 +258,8 @@ def test_a_store_that_is_cancelled_as_it_is_published_has_no_holes(cluster, site
     is_held, may_go_on, late_answers = threading.Event(), threading.Event(), []
 
     def hold_one_chunk(request):
+        if is_a_probe(request):
+            return
         if request.command == "POST" and "uploadId" in request.path and next(completions) == 1:
             request.answer = lambda status, headers, body: late_answers.append(status)
             is_held.set()

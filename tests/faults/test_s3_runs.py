@@ -8,7 +8,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from s3_support import FaultyEndpoint, S3Server
+from s3_support import FaultyEndpoint, S3Server, is_a_probe
 from test_file_runs import SHAPE, cut_off, graph, kill, pause
 from testbed import NETWORK, Cluster, isolated, wait_until, why_no_namespaces
 
@@ -34,7 +34,7 @@ class Hold:
         self.is_aim, self.first, self.sender, self.is_over = is_aim, threading.Lock(), None, threading.Event()
 
     def __call__(self, request):
-        if self.is_aim(request) and self.first.acquire(blocking=False):
+        if self.is_aim(request) and not is_a_probe(request) and self.first.acquire(blocking=False):
             self.sender = request.client_address[0]
             self.is_over.wait()
 

@@ -116,6 +116,7 @@ std::vector<typename Task::Answer> FileErrands::run(const std::vector<Task>& tas
     protocol::FileErrand errand{access, task, is_for_a_submission};
     if constexpr (requires { task.reference; }) {
       notary.expect_readable(access, task.reference.path);
+      notary.expect_checked_or_an_output(task.reference.path, stop);
       errand.access.pass = notary.pass_to_read(task.reference.path);
     } else if constexpr (requires { task.manifest; }) {
       errand.access.pass = notary.pass_to_read(task.manifest.reference.path);
@@ -174,9 +175,12 @@ void FileErrands::tend(errand::TendOutputs task) const {
   for (const auto& [name, destination] : here.outputs) notary.expect_writable(access, destination.path);
   if (task.step == Step::publish && !task.outputs.empty() && has_several_machines(*this))
     survey_folders(*this, {task.outputs, task.attempt});
-  here.carry_out({.s3 = [&](const files::Access&) { return notary.client().stopped_by(stop); }}, access, [] {});
-  if (task.step == Step::expect_room) {
-    for (const auto& [name, destination] : here.outputs) notary.expect_safe_for_workers(destination);
+  const bool publishes = task.step == Step::publish || task.step == Step::expect_publishable;
+  for (const auto& [name, destination] : std::exchange(here.outputs, {})) {
+    const s3::Client client = publishes ? notary.publisher(destination, stop) : notary.client().stopped_by(stop);
+    here.outputs = {{name, destination}};
+    here.carry_out({.s3 = [&](const files::Access&) -> const s3::Client& { return client; }}, access, [] {});
+    if (task.step == Step::expect_room) notary.expect_safe_to_write(destination, stop);
   }
   if (!task.outputs.empty()) run(std::vector{task});
 }

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include "base/file.h"
+#include "s3/examiner.h"
 #include "s3/lender.h"
 
 namespace loomsplit::store {
@@ -14,6 +15,8 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kLabel = "loomsplit site store 1\n";
 constexpr std::chrono::minutes kPassesLast{5};
+/// The next look learns the rest.
+constexpr std::chrono::seconds kLongestExam{2};
 
 /// If the location's group may write to it, then that group may add files and open those whose names it knows. It can
 /// neither list nor delete the others.
@@ -111,6 +114,7 @@ class Bucket : public Site::Place {
 
   void write_label(const std::string& path) override { client_.put(at(path), kLabel); }
   SitePass pass_to_write(const std::string& path, ByteView checksum) override {
+    if (!has_passed_) examine(path);
     return {link_->server(), lender_.sign({"PUT", at(path), {}, {{s3::kChecksumHeader, Bytes(checksum)}}})};
   }
   SitePass pass_to_read(const std::string& path) override { return {link_->server(), lender_.sign({"GET", at(path)})}; }
@@ -118,7 +122,12 @@ class Bucket : public Site::Place {
     try {
       lender_.expect_safe_to_write(at(path));
     } catch (const Error& error) {
-      if (error.kind() == ErrorKind::denied) return fmt::format("the site's store takes no new data: {}", error.what());
+      if (error.kind() == ErrorKind::denied) return refusal_for(error);
+    }
+    try {
+      examine(path);
+    } catch (const Error& error) {
+      if (error.kind() == ErrorKind::invalid) return refusal_for(error);
     }
     return std::nullopt;
   }
@@ -141,6 +150,21 @@ class Bucket : public Site::Place {
   void remove(const std::string& path) override { client_.remove(at(path)); }
 
  private:
+  /// A server that has passed stays in use until it shows a flaw.
+  void examine(const std::string& path) {
+    try {
+      examiner_.sound_nodes(at(path.substr(0, path.find('/') + 1)), {}, kLongestExam);
+      has_passed_ = true;
+    } catch (const Error& error) {
+      if (error.kind() == ErrorKind::invalid) has_passed_ = false;
+      throw;
+    }
+  }
+
+  static std::string refusal_for(const Error& error) {
+    return fmt::format("the site's store takes no new data: {}", error.what());
+  }
+
   s3::Object at(const std::string& path) const { return {root_.bucket, fs::path(root_.key) / path}; }
 
   const s3::Object root_;
@@ -148,6 +172,8 @@ class Bucket : public Site::Place {
   const s3::Sign sign_;
   const s3::Client client_;
   const s3::Lender lender_;
+  const s3::Examiner examiner_{client_, s3::Duties::keeping};
+  std::atomic<bool> has_passed_ = false;
 };
 
 }  // namespace

@@ -149,8 +149,8 @@ TEST(S3Client, AnOnlyTryGoesToANodeThatServes) {
   const Client client = client_of({broken.endpoint(), sound.endpoint()});
   for (int round = 0; round < 3; ++round) {
     client.put(kObject, "note");
-    EXPECT_TRUE(client.prepare_creation(kObject, "text", std::chrono::seconds(45))());
-    EXPECT_NO_THROW(client.prepare_removal(kObject, std::chrono::seconds(45))());
+    EXPECT_TRUE(client.prepare_creation(kObject, "text", {{}, std::chrono::seconds(45)})());
+    EXPECT_NO_THROW(client.prepare_removal(kObject, {{}, std::chrono::seconds(45)})());
   }
 }
 
@@ -158,7 +158,7 @@ TEST(S3Client, OnlyTheServersOwnErrorSaysThatATryIsOver) {
   const Scripted server({error(500, "InternalError"), error(503, "SlowDown"), {503}, error(504, "GatewayTimeout")});
   for (const bool is_over : {true, true, false, false}) {
     try {
-      client_of({server.endpoint()}).prepare_creation(kObject, "text", std::chrono::seconds(45))();
+      client_of({server.endpoint()}).prepare_creation(kObject, "text", {{}, std::chrono::seconds(45)})();
       ADD_FAILURE() << "it was refused";
     } catch (const Error& error) {
       EXPECT_EQ(dynamic_cast<const TurnedAway*>(&error) != nullptr, is_over) << error.what();

@@ -326,13 +326,6 @@ void Registrar::end_trial(size_t node) {
 void open_roster_after_recovery(const Config& config, state::Etcd& etcd) {
   Draft draft(etcd);
   if (!draft.entry) draft.roster.inherited = draft.roster.is_provisional = true;
-  // The cluster's id names its part of the site's store, so it must outlast a lost roster.
-  if (const store::Disk disk = store::examine_disk(store_directory(config));
-      !draft.entry && disk.kind == store::Disk::labelled) {
-    draft.roster.cluster = disk.label.cluster;
-    draft.roster.is_provisional = false;
-    draft.roster.has_site = !config.site_store.location.empty();
-  }
   for (const store::NodeRef& node : config.storage_nodes()) {
     const bool is_unseen = draft.roster.inherited && !draft.roster.places.contains(node.name);
     Place& place = draft.roster.places[node.name];

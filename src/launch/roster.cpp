@@ -44,7 +44,9 @@ bool is_foreign(const Roster& roster, const std::string& node, const store::Stan
     return has_place && (!roster.inherited || place->second.adopted) && !standing.is_accepted;
   }
   if (standing.disk.kind != Disk::labelled || standing.disk.label.cluster == roster.cluster) return false;
-  return !(has_place && place->second.recovered && (place->second.unseen || standing.is_accepted));
+  if (!has_place || !place->second.recovered) return true;
+  const bool awaits_renaming = place->second.unseen && place->second.store == standing.disk.label.store;
+  return !awaits_renaming && !standing.is_accepted;
 }
 
 /// The stores that have been given the provisional id are renamed in their turn. The others must bear this one.
@@ -112,9 +114,15 @@ void grant_tenure(Roster& roster, const std::string& node, const store::Tenancy&
 Judgement judge_store(Roster& roster, const std::string& node, const store::Standing& standing, size_t nodes,
                       const std::string& fresh_id) {
   const Disk& disk = standing.disk;
-  if (roster.is_provisional && disk.kind == Disk::labelled && disk.label.cluster != roster.cluster &&
-      standing.has_chunks)
+  if (roster.is_provisional && disk.kind == Disk::labelled && disk.label.cluster != roster.cluster) {
+    if (!standing.is_accepted) {
+      return {fmt::format(
+          "the recovered records lack the cluster's id, and its store bears {}. If the right disk is mounted, create "
+          "the file `store.accept` in its data directory",
+          disk.label.cluster)};
+    }
     take_back_id(roster, disk.label);
+  }
   const bool foreign = is_foreign(roster, node, standing);
   if (foreign && standing.has_chunks) {
     return {fmt::format(

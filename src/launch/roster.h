@@ -27,7 +27,7 @@ struct Place {
   bool recovered = false;  ///< The records may be older or newer than the store, and name another.
   bool given_up = false;   ///< An operator has declared its disk lost.
 
-  bool unseen = false;   ///< Before that, these records had seen no store here, so it may bear another cluster's name.
+  bool unseen = false;   ///< They have yet to see a store here that bears the cluster's id.
   bool adopted = false;  ///< The store that an earlier release made here has its label, so no other lacks one.
   bool seals = false;    ///< Its node has been seen with the key.
 
@@ -41,7 +41,7 @@ struct Roster {
   std::map<std::string, Place> places;  ///< By node.
   store::Tenants tenants;
   bool has_site = false;  ///< The site's store has been labelled, so one without the label is the wrong one.
-  /// A recovery has lost `cluster`, which names its part of the site's store. The first store with data brings it back.
+  /// A recovery has lost `cluster`, which names its part of the site's store. An accepted store brings it back.
   bool is_provisional = false;
 
   bool operator==(const Roster&) const = default;

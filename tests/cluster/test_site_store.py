@@ -254,6 +254,8 @@ def test_a_recovery_that_drops_the_list_of_stores_keeps_the_sites_data(tmp_path,
     database.write_bytes(data)
     assert "stores/roster" in tool("recover", coordinator, "--drop-damaged").stdout
     coordinator.start()
+    eventually(lambda: "lack the cluster's id" in (coordinator.data / "logs/coordinator.log").read_text())
+    (coordinator.data / "store.accept").touch()
     await_repair(coordinator)
     assert np.array_equal(client_of(coordinator).uploaded(upload.id).read(), array(1))
 

@@ -13,6 +13,11 @@ Standing labelled(std::string cluster, std::string store, uint64_t mark = 0) {
   return {.disk = {Disk::labelled, {std::move(cluster), std::move(store), mark}}, .has_chunks = true};
 }
 
+Standing accepted(Standing standing) {
+  standing.is_accepted = true;
+  return standing;
+}
+
 const Standing kUnlabelled{.disk = {Disk::unlabelled}, .has_chunks = true};
 
 class Stores : public testing::Test {
@@ -133,17 +138,19 @@ TEST_F(Stores, ARecoveryTakesEmptyDisksOnlyForThoseThatItGaveUp) {
 
 TEST_F(Stores, RecordsFromBeforeTheLabelsTakeTheStoresThatAreThere) {
   roster_ = {.cluster = "anew", .inherited = true, .places = {{"a", {.recovered = true, .unseen = true}}}};
+  EXPECT_THAT(settle("a", labelled("theirs", "a1")), HasSubstr("another cluster"));
   EXPECT_EQ(settle("a", labelled("ours", kInheritedStore, 5)), "");
   EXPECT_THAT(settle("a", labelled("theirs", "a1")), HasSubstr("another cluster"));
 }
 
-TEST_F(Stores, TheFirstStoreWithDataBringsBackAnIdThatARecoveryHasLost) {
+TEST_F(Stores, AnAcceptedStoreBringsBackAnIdThatARecoveryHasLost) {
   const Place open{.recovered = true, .given_up = true, .unseen = true};
   const Roster lost{.cluster = "anew", .inherited = true, .places = {{"a", open}, {"b", open}}, .is_provisional = true};
   roster_ = lost;
   EXPECT_EQ(settle("a", {}), "");
   EXPECT_TRUE(roster_.is_provisional);
-  EXPECT_EQ(settle("b", labelled("ours", "b1")), "");
+  EXPECT_EQ(settle("b", accepted(labelled("ours", "b1"))), "");
+  EXPECT_THAT(settle("a", labelled("theirs", "a7")), HasSubstr("another cluster"));
   EXPECT_EQ(settle("a", labelled("anew", roster_.places["a"].store)), "");
   EXPECT_EQ(roster_.cluster, "ours");
   EXPECT_THAT(settle("a", labelled("theirs", "a1")), HasSubstr("another cluster"));
@@ -153,11 +160,23 @@ TEST_F(Stores, TheFirstStoreWithDataBringsBackAnIdThatARecoveryHasLost) {
   EXPECT_FALSE(roster_.is_provisional);
 }
 
+TEST_F(Stores, NoIdIsTakenFromADiskThatNobodyAcceptedAndNoneIsWrittenOver) {
+  const Place open{.recovered = true, .given_up = true, .unseen = true};
+  const Roster lost{.cluster = "anew", .inherited = true, .places = {{"a", open}, {"b", open}}, .is_provisional = true};
+  roster_ = lost;
+  Standing theirs = labelled("theirs", "a7");
+  for (const bool has_chunks : {true, false}) {  // All its data may be in the site's store.
+    theirs.has_chunks = has_chunks;
+    EXPECT_THAT(settle("a", theirs), HasSubstr("store.accept"));
+    EXPECT_EQ(roster_, lost);
+  }
+}
+
 TEST_F(Stores, OnceARecoveryHasItsIdBackAnotherClustersDiskIsLeftAlone) {
   const Place open{.recovered = true, .unseen = true};
   roster_ = {.cluster = "anew", .inherited = true, .places = {{"a", open}, {"b", open}, {"c", open}}};
   roster_.is_provisional = true;
-  EXPECT_EQ(settle("a", labelled("ours", "a1")), "");
+  EXPECT_EQ(settle("a", accepted(labelled("ours", "a1"))), "");
   EXPECT_THAT(settle("b", labelled("theirs", "b7")), HasSubstr("another cluster"));
   EXPECT_EQ(settle("b", labelled("ours", "b1")), "");
   EXPECT_EQ(settle("c", labelled("ours", "c1")), "");

@@ -110,7 +110,7 @@ log has lost its end, it answers 503 until you recover.
 
 ## etcd's known bugs
 
-etcd's changelogs list these bugs in what recovery and replacement use. None is known to lose records. 3.5.26 and 3.6.6 have all the fixes, and 3.4's
+etcd's changelogs list these bugs in what recovery and replacement use. 3.5.26 and 3.6.6 have the fixes of all but the last, which `recover` avoids, and 3.4's
 changelog has only the first.
 
 | Fixed in | Bug | It touches |
@@ -120,5 +120,6 @@ changelog has only the first.
 | 3.5.22, 3.6.1 | `--force-new-cluster` can leave other members | `recover` |
 | 3.5.25, 3.6.6 | `--force-new-cluster` leaves a learner that is in a snapshot | `recover` during a replacement |
 | 3.6.4 | A restart fails as it replays a promotion | Replacement |
+| 3.5.36, 3.6.17, 3.7.4 | `--force-new-cluster` spoils a log that is behind its database | [`recover`, up to 0.4.1](bugs/recover_spoils_a_short_log.md) |
 
 3.5.28 also mends [stale reads](assumptions.md#etcd), and has the fixes for [defragmenting](defragmenting.md). 3.6 and 3.7 are accepted, and were checked only against their source.

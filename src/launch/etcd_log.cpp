@@ -14,6 +14,7 @@
 #include <set>
 
 #include "base/file.h"
+#include "launch/etcd_database.h"
 #include "state/transaction.h"
 
 namespace loomsplit::launch {
@@ -219,6 +220,17 @@ Members members_in_snapshot(const fs::path& log_folder, uint64_t up_to) {
   return {};
 }
 
+/// A database that a leader has sent is named INDEX.snap.db, and takes the other's place once the log has that index.
+uint64_t applied_by_database(const fs::path& log_folder, uint64_t log_end) {
+  const fs::path folder = log_folder.parent_path() / "snap";
+  const uint64_t applied = applied_index(folder / "db");
+  for (const std::string& name : files_in(folder, ".db")) {
+    const uint64_t index = std::strtoull(name.c_str(), nullptr, 16);
+    if (applied < index && index <= log_end) return applied_index(folder / name);
+  }
+  return applied;
+}
+
 /// A file is named SEQUENCE-INDEX.wal.
 uint64_t first_index_in(const std::string& name) { return std::strtoull(&name[name.find('-') + 1], nullptr, 16); }
 
@@ -358,13 +370,18 @@ void rewrite_log(const fs::path& folder) {
   if (fdatasync(log.get()) != 0) fail_on_file("sync", newest);
 }
 
-void commit_every_entry(const fs::path& folder, uint64_t blank_entries) {
+void commit_every_entry(const fs::path& folder) {
+  constexpr uint64_t kMostBlankEntries = 10'000'000;  // Far more than a file of the log holds.
   std::optional<Replay> log = whole_log(folder, /*newest_files=*/SIZE_MAX);
-  if (!log || (log->last.index <= log->commit && blank_entries == 0)) return;
+  if (!log) return;
+  const uint64_t applied = applied_by_database(folder, log->last.index);
+  if (std::max(log->last.index, applied) <= log->commit) return;
   log->commit = std::max(log->last.index, log->commit);
+  require(applied <= log->commit + kMostBlankEntries, "its database is damaged: it is at entry {}, and the log at {}",
+          applied, log->commit);
   if (log->last.term > log->term) std::tie(log->term, log->vote) = std::pair(log->last.term, 0);
   Bytes records;
-  for (uint64_t i = 0; i < blank_entries; ++i) {
+  while (log->commit < applied) {
     records += framed(entry_record, field(first, 0) + field(second, log->term) + field(third, ++log->commit), log->crc);
   }
   append(*log, records);

@@ -59,10 +59,11 @@ bool has_committed(const std::filesystem::path& folder, const LogStretch& stretc
 /// before it starts, this writes the newest file's records again, in place and durably.
 void rewrite_log(const std::filesystem::path& folder);
 
-/// A forced start drops the entries beyond the commit index on disk, which lags behind what was acknowledged. This
-/// raises it to the last whole entry. etcd must be stopped. A log that etcd would refuse as damaged is left as it is.
-/// `blank_entries` are appended first.
-void commit_every_entry(const std::filesystem::path& folder, uint64_t blank_entries = 0);
+/// Readies the log for a forced start, which drops the entries beyond the commit index on disk, though that lags behind
+/// what was acknowledged. So this raises it to the last whole entry. A log that ends before its database does is filled
+/// up with blank entries, since etcd would otherwise ignore new ones, refuse to start, or spoil the log, by its
+/// release. etcd must be stopped. A log that etcd would refuse as damaged is left as it is.
+void commit_every_entry(const std::filesystem::path& folder);
 
 /// Keeps the member from following a leader of an earlier term than `term`, and from voting until a later one. etcd
 /// must be stopped. A log that it would refuse as damaged is left as it is.

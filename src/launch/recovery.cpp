@@ -1,10 +1,13 @@
 #include "launch/recovery.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_join.h>
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <cstdio>
 #include <future>
 
 #include "api/users.h"
@@ -35,8 +38,10 @@ void check_owner(const fs::path& data) {
           data.string(), status.st_uid);
 }
 
-/// The same data under other ports and another authority, so that no machine that still runs can hear or reach it.
+/// A member in `folder`, under other ports and another authority, so that no machine that still runs can hear or reach
+/// it.
 Config in_isolation(Config config, const fs::path& folder, const Ports& ports) {
+  config.data = folder;
   config.listen.clear();
   config.voter.reset();
   config.coordinators = {{config.name, kLoopback, ports}};
@@ -47,23 +52,52 @@ Config in_isolation(Config config, const fs::path& folder, const Ports& ports) {
   return config;
 }
 
-/// etcd ignores new entries until its log is as long as its database remembers. So if it answers but takes no write, it
-/// is started again with a longer log.
-void start_until_it_commits(std::optional<Process>& etcd, const Command& command, const Config& config) {
-  constexpr uint64_t kBlankEntries = 10'000;
-  const Instant deadline = Clock::now() + kPatience;
-  rewrite_log(etcd_log_folder(config));
-  commit_every_entry(etcd_log_folder(config));
-  etcd.emplace(command);
-  for (bool answered = false; !commits(config, config.coordinators); answered = answers(config)) {
-    if (const std::optional<Exit>& exit = etcd->exit()) {
-      fail(ErrorKind::invalid, "etcd can't use {}. It {}", etcd_data(config).string(), exit->description);
+/// All that etcd keeps.
+fs::path member_folder(const Config& config) { return etcd_log_folder(config).parent_path(); }
+
+void copy_durably(const fs::path& from, const fs::path& to) {
+  create_directories_durably(to, 0700);
+  for (const fs::path& path : fs::directory_iterator(from)) {
+    const fs::path copy = to / path.filename();
+    if (fs::is_directory(path)) {
+      copy_durably(path, copy);
+    } else if (path.extension() != ".tmp") {  // Room that etcd has reserved for its log.
+      std::error_code error;
+      fs::copy_file(path, copy, error);
+      if (error) {
+        fail(kind_of_file_error(error.value()), "a recovery works on a copy, and can't copy {}: {}", path.string(),
+             error.message());
+      }
+      if (fsync(open_file(copy, O_RDONLY).get()) != 0) fail_on_file("sync", copy);
     }
-    if (Clock::now() > deadline) fail(ErrorKind::unavailable, "etcd didn't start on {}", etcd_data(config).string());
-    if (!answered) continue;
-    etcd.reset();
-    commit_every_entry(etcd_log_folder(config), kBlankEntries);
-    etcd.emplace(command);
+  }
+  sync_directory(to);
+}
+
+/// In one step, so that an interruption leaves one or the other.
+void exchange_durably(const fs::path& copy, const fs::path& original) {
+  if (renameat2(AT_FDCWD, copy.c_str(), AT_FDCWD, original.c_str(), RENAME_EXCHANGE) != 0) {
+    fail_on_file("exchange the recovered copy with", original);
+  }
+  sync_directory(original.parent_path());
+  sync_directory(copy.parent_path());
+}
+
+/// `config` is that of the original, for the errors.
+void start_until_it_commits(std::optional<Process>& etcd, const Command& command, const Config& alone,
+                            const Config& config) {
+  const std::string data = etcd_data(config).string();
+  try {
+    commit_every_entry(etcd_log_folder(alone));
+  } catch (const Error& error) {
+    fail(error.kind(), "etcd can't use {}: in a copy, {}", data, error.what());
+  }
+  etcd.emplace(command);
+  while (!commits(alone, alone.coordinators)) {
+    if (const std::optional<Exit>& exit = etcd->exit()) {
+      fail(ErrorKind::invalid, "etcd can't use {}. It {}", data, exit->description);
+    }
+    if (etcd->age() > kPatience) fail(ErrorKind::unavailable, "etcd didn't start on {}", data);
   }
 }
 
@@ -96,21 +130,41 @@ Recovery while_it_runs(Process& etcd, const std::function<Recovery(const std::st
   return result.get();
 }
 
-/// Throws if the data is unusable.
+/// Data that has dropped its fellow members must never resume among them. Nor may it outrank their disks before the
+/// recovery is on record.
+void keep_from_resuming(const Config& config) {
+  if (config.coordinators.size() == 1) return;
+  edit_member_state(config, [](MemberState& self) {
+    self.old = true;
+    self.recovering = false;
+  });
+}
+
+/// Works on a copy, which takes the data's place once it has proved usable. Throws otherwise.
 Recovery prepare_data(const EtcdProgram& program, const Config& config, bool drop_damaged) {
-  const fs::path scratch = config.data / "etcd" / "recovery";
+  const fs::path scratch = etcd_data(config) / "recovery";  // On the same file system.
+  fs::remove_all(scratch);
+  const absl::Cleanup remove_scratch = [&] {
+    std::error_code ignored;
+    fs::remove_all(scratch, ignored);
+  };
   const PortReservation clients({kLoopback, 0}), peers({kLoopback, 0});
   const Config alone = in_isolation(config, scratch, {.etcd = clients.port(), .etcd_peers = peers.port()});
-  Command command = etcd_command(program, alone, {.members = alone.coordinators}, scratch / "etcd.log");
+  copy_durably(member_folder(config), member_folder(alone));
+  const fs::path log = etcd_data(config).replace_filename("recovery.log");
+  Command command = etcd_command(program, alone, {.members = alone.coordinators}, log);
   command.arguments.push_back("--force-new-cluster");
   std::optional<Process> etcd;
-  start_until_it_commits(etcd, command, alone);
+  start_until_it_commits(etcd, command, alone, config);
   const Recovery found = while_it_runs(*etcd, std::bind_front(read_records, alone, drop_damaged));
   state::Etcd records(alone.etcd_options(alone.coordinators));
   if (config.coordinators.size() > 1) forbid_collection(config, records);
   coordinator::RecoveryGrace(records).begin();
   open_roster_after_recovery(config, records);
-  fs::remove_all(scratch);
+  etcd.reset();
+  keep_from_resuming(config);
+  exchange_durably(member_folder(alone), member_folder(config));
+  fs::remove(log);
   return found;
 }
 
@@ -137,12 +191,7 @@ Recovery recover(const Config& config, bool drop_damaged) {
     return found;
   }
 
-  // Data that has dropped its fellow members must never resume among them. Nor may it outrank their disks before it
-  // has proved usable.
-  edit_member_state(config, [](MemberState& self) {
-    self.old = true;
-    self.recovering = false;
-  });
+  if (differing_data(config)) keep_from_resuming(config);
   finish_going_back(config);
   const Recovery found = prepare_data(program, config, drop_damaged);
   const std::vector<MemberState> peers = ask_other_voters(config);

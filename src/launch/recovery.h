@@ -13,7 +13,7 @@ struct Recovery {
 };
 
 /// For a stopped coordinator. Its next start then rebuilds the cluster. It may be cut short, and done again.
-/// It fails on a damaged record, unless it may drop it.
+/// It fails on a damaged record, unless it may drop it. A failure leaves etcd's data as it was.
 Recovery recover(const Config& config, bool drop_damaged);
 
 /// Throws unless this is a coordinator that has data, is stopped, and belongs to this user.

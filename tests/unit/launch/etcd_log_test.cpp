@@ -1,5 +1,7 @@
 #include "launch/etcd_log.h"
 
+#include "base/file.h"
+#include "launch/etcd_database.h"
 #include "state/membership.h"
 #include "unit/net/helpers.h"
 #include "unit/state/etcd_server.h"
@@ -54,6 +56,34 @@ TEST(EtcdLog, ContinuesAnEarlierCopyButNotOneWithOtherEntriesOfTheSameTerms) {
   }
   EXPECT_TRUE(has_committed(server.log_folder(0), shared));
   EXPECT_FALSE(has_committed(server.log_folder(0), given_up));
+}
+
+TEST(EtcdLog, IsMadeAsLongAsItsDatabaseForAForcedStart) {
+  namespace fs = std::filesystem;
+  state::EtcdServer server(1, {"--backend-batch-limit=1"});
+  const fs::path log = server.log_folder(0), early = log.string() + ".early", database = log.parent_path() / "snap/db";
+  const auto write = [&] {
+    state::Etcd etcd(server.options());
+    for (int i = 0; i < 20; ++i) etcd.put("consistent_index", Bytes(8, '\x7f'), Clock::now() + kPatience);
+    server.kill();
+    return LogReader(log).catch_up().end.index;
+  };
+  const uint64_t early_end = write();
+  fs::copy(log, early);
+  server.start();
+  const uint64_t end = write(), applied = applied_index(database);
+  ASSERT_GT(applied, early_end);
+  ASSERT_LE(applied, end);
+  fs::remove_all(log);
+  fs::rename(early, log);
+  commit_every_entry(log);
+  EXPECT_EQ(LogReader(log).catch_up().end.index, applied);
+
+  Bytes damaged = read_file(database);
+  write_file_durably(database, damaged.replace(0, 100, 100, 'x'));
+  EXPECT_GT(applied_index(database), early_end) << "the second page serves as well";
+  write_file_durably(database, damaged.substr(0, 2 * getpagesize()));
+  EXPECT_THROW(applied_index(database), Error);
 }
 
 TEST(EtcdLog, AMemberThatAbstainsLeadsOnlyLaterTerms) {

@@ -32,7 +32,7 @@ Only the order of the command and the work tells them apart, and no counter on a
 | --- | --- | --- |
 | Never | Erases an acknowledged write | Holds |
 | Always | Holds | Is silently undone |
-| By ages, as now | Holds | Holds |
+| By ages, [up to 0.4.1](recovery-without-clocks.md) | Holds | Holds |
 
 The review's design escapes that by making `recover` wait for a majority of machines. But every release's steps, and so operators' scripts, start the others only once the recovered coordinator answers, and would hang.
 A generation could still replace the set of ancestors. That saves some 15 lines, but two recoveries from one backup get the same number, and a disk that missed a restore a higher one. So histories stay.

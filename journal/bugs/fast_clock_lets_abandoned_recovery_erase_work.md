@@ -16,5 +16,10 @@
 - **Tests.** `test_a_recovery_with_a_fast_clock_yields_to_those_that_were_not_stopped_for_it`, with and without a cut, and three of `History`. The model in `tests/voters` has no recoveries, so it checks neither rule.
 - **Cost.** Four keys in `standing.json`, which earlier releases ignore. `recover` takes 3 s longer if a machine is silent. A command that ran before the others had stopped must be repeated.
 - **Rejected.** Letting uptimes overrule the calendar, which would mend [the first command after a clock's correction](corrected_clock_blocks_every_recovery.md). A paused virtual machine's uptime may stand still, so its old command would look new, and win.
-- **Left:** a fast clock, others that work on beyond a cut, and a boot before they meet, all together. The disks and clocks are then those of a right command on an old backup, with the others switched off, which must win. So no rule can serve both.
-  `test_recovery_with_a_fast_clock_beyond_a_cut_outranks_later_work_after_a_boot` is expected to fail.
+
+## Beyond a cut, and after a boot
+
+- **Showed as** the same, with a fast clock, others that work on beyond a cut, and a boot before they meet.
+- **Cause.** Where no order of events was known, clocks still decided that work was earlier than the command.
+- **Fix.** [A recovery yields to all work that it hadn't heard of](../recovery-without-clocks.md). The uptimes and the command's date are gone. The same holds against another history, and between two recoveries.
+- **Tests.** `test_a_recovery_yields_to_unheard_work_that_every_clock_calls_earlier`, and in `History`: `ARecoveryYieldsToUnheardWorkOfAnyAgeOrHistory`, `InsistingGivesUpNoLaterWork` and `OfTwoRecoveriesTheOneWithUnheardWork`.

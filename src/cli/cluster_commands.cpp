@@ -227,7 +227,8 @@ void add_recover(CLI::App& app) {
                    "Give up the records whose checksums are wrong, instead of failing");
   recover.footer(
       "Stop all machines. Run this on the coordinator with the newest data, start it, and then start the others.\n"
-      "Whatever that coordinator hadn't received is lost, so use this only if the other disks are gone for good.");
+      "Whatever that coordinator hadn't received is lost, so use this only if the other disks are gone for good.\n"
+      "It gives way to a disk with newer work. If it then waits, stop all machines and run this again to insist.");
   recover.callback([arguments, drop_damaged] {
     const launch::Recovery found = launch::recover(arguments->load(), *drop_damaged);
     for (const std::string& key : found.dropped) fmt::print("Dropped the damaged record {}\n", key);

@@ -17,47 +17,9 @@ constexpr int64_t kStillWorkingMs = 5000;
 constexpr uint64_t kLastTicks = 2;
 
 int64_t idle_for(const MemberState& state) { return state.now - state.worked_at; }
-int64_t command_age(const MemberState& state) { return state.now - state.history.commanded_at; }
 
 bool descends_from(const MemberState& one, const MemberState& other) {
   return one.history.ancestors.contains(other.history.id);
-}
-
-/// By how the two clocks stood before the recovery. So it holds even if either has since lost time.
-bool is_dated_after_command(const MemberState& one, const MemberState& recovered) {
-  const auto lead = recovered.clock_leads.find(one.name);
-  return lead != recovered.clock_leads.end() &&
-         one.worked_at - lead->second > recovered.history.commanded_at + kMarginMs;
-}
-
-bool is_of_this_boot(const Uptime& moment, const MemberState& state) {
-  return !moment.boot.empty() && moment.boot == state.uptime.boot && moment.milliseconds <= state.uptime.milliseconds;
-}
-
-bool is_later_by_uptime(const MemberState& one, const MemberState& recovered) {
-  const Uptime &work = one.worked_uptime, &command = recovered.history.commanded_uptime;
-  return is_of_this_boot(work, one) && is_of_this_boot(command, recovered) &&
-         one.uptime.milliseconds - work.milliseconds + kMarginMs < recovered.uptime.milliseconds - command.milliseconds;
-}
-
-/// A date in the future tells nothing, so it counts against the recovery.
-bool worked_since_command(const MemberState& one, const MemberState& recovered) {
-  return command_age(recovered) < -kMarginMs || idle_for(one) + kMarginMs < command_age(recovered) ||
-         is_dated_after_command(one, recovered) || is_later_by_uptime(one, recovered);
-}
-
-uint64_t mark_in(const std::map<std::string, uint64_t>& marks, const MemberState& one) {
-  return marks.contains(one.name) ? marks.at(one.name) : 0;
-}
-
-uint64_t known_mark(const MemberState& one, const MemberState& recovered) {
-  return std::max(mark_in(recovered.history.marks_before, one), mark_in(recovered.history.overruled, one));
-}
-
-/// Needs no clock, but says nothing of a backup.
-bool stopped_with(const MemberState& one, const MemberState& recovered) {
-  const uint64_t known = known_mark(one, recovered);
-  return descends_from(recovered, one) && known > 0 && one.mark_of(one.name) <= known + kLastTicks;
 }
 
 /// An id is DATE-SOURCE, and DATE.START-SOURCE once it runs.
@@ -65,7 +27,38 @@ std::string date_of(const History& history) { return history.id.substr(0, histor
 std::string source_of(const History& history) { return history.id.substr(history.id.find('-') + 1); }
 std::string command_of(const History& history) { return date_of(history) + "-" + source_of(history); }
 
-/// All machines are stopped for a recovery, so all later work is of this kind. Only a clock could call it earlier.
+uint64_t mark_in(const std::map<std::string, uint64_t>& marks, const std::string& key) {
+  return marks.contains(key) ? marks.at(key) : 0;
+}
+
+/// Marks count only within one history.
+std::string rival_key(const std::string& name, const History& history) {
+  return history.id.empty() ? name : name + "@" + command_of(history);
+}
+
+uint64_t overruled_mark(const MemberState& one, const MemberState& recovered) {
+  return mark_in(recovered.history.overruled, rival_key(one.name, one.history));
+}
+
+uint64_t known_mark(const MemberState& one, const MemberState& recovered) {
+  return std::max(mark_in(recovered.history.marks_before, one.name), overruled_mark(one, recovered));
+}
+
+/// A disk that has only just joined, or is of an early release, has noted none.
+uint64_t last_work(const MemberState& one) { return one.worked_mark > 0 ? one.worked_mark : one.mark_of(one.name); }
+
+/// Whether the recovered disk had heard of what `name` did up to `mark`, in the history `id`.
+bool had_heard(const History& recovered, const std::string& id, const std::string& name, uint64_t mark) {
+  return recovered.ancestors.contains(id) && mark <= mark_in(recovered.marks_before, name) + kLastTicks;
+}
+
+/// Whenever it was done: an abandoned command and a restored backup leave the same disks.
+bool has_unheard_work(const MemberState& one, const MemberState& recovered) {
+  return !had_heard(recovered.history, one.history.id, one.name, last_work(one)) &&
+         last_work(one) > overruled_mark(one, recovered);
+}
+
+/// These two notice even the last ticks' work. All machines are stopped for a recovery, so later work is of this kind.
 bool went_on_without_source(const MemberState& one, const MemberState& recovered) {
   return one.went_on_without.contains(source_of(recovered.history)) && one.worked_mark > known_mark(one, recovered);
 }
@@ -75,7 +68,7 @@ bool outlasted_command(const MemberState& one, const MemberState& recovered) {
   return later != recovered.history.later_from.end() && one.worked_mark >= later->second;
 }
 
-bool is_later_without_clocks(const MemberState& one, const MemberState& recovered) {
+bool is_surely_later(const MemberState& one, const MemberState& recovered) {
   return went_on_without_source(one, recovered) || outlasted_command(one, recovered);
 }
 
@@ -84,8 +77,19 @@ bool overtakes(const MemberState& one, const MemberState& recovered) {
   const bool works = one.running && idle_for(one) < kStillWorkingMs;
   const bool is_sound = one.has_log && !one.old;
   const bool is_repeat = one.history.ancestors.contains(command_of(recovered.history));
-  return works || is_repeat || descends_from(one, recovered) || (is_sound && is_later_without_clocks(one, recovered)) ||
-         (worked_since_command(one, recovered) && !stopped_with(one, recovered));
+  return works || is_repeat || descends_from(one, recovered) || has_unheard_work(one, recovered) ||
+         (is_sound && is_surely_later(one, recovered));
+}
+
+/// Of two tentative recoveries: the one whose command knew of the other, or else whose disk has unheard work. Neither
+/// has taken work since, so otherwise it matters only that both reach the same verdict. Ids begin with the date.
+bool goes_ahead_of(const MemberState& one, const MemberState& other) {
+  if (descends_from(one, other) || descends_from(other, one)) return descends_from(one, other);
+  const auto rank = [](const History& own, const History& rival) {
+    return std::tuple(own.overruled.contains(rival_key(source_of(rival), rival)),
+                      !had_heard(rival, own.parent, source_of(own), own.last_work_before), own.id);
+  };
+  return rank(one.history, other.history) > rank(other.history, one.history);
 }
 
 /// By the middle one of the voters' clocks, which is the same one for all.
@@ -104,20 +108,24 @@ History recovered_from(const MemberState& self, std::span<const MemberState> pee
                // The marks of a recovery that has begun have leapt past work that it knows nothing of.
                .marks_before = self.history.tentative ? self.history.marks_before : self.marks,
                .tentative = true,
-               .commanded_at = self.now,
                .parent = self.history.tentative ? self.history.parent : self.history.id,
-               .commanded_uptime = self.uptime};
+               .last_work_before = self.history.tentative ? self.history.last_work_before : last_work(self)};
+  next.ancestors.insert(self.history.id);
+  if (self.history.tentative) {
+    next.overruled = self.history.overruled;
+    for (const auto& [rival, mark] : self.rival_marks) next.overruled[rival] = std::max(next.overruled[rival], mark);
+  }
   for (const MemberState& peer : peers) {
     // A majority can confirm a change, and crash before any disk notes that as work.
     const bool serves = peer.running && fellow_voters(peer, peers) > counted_voters(peer, voters) / 2;
-    if (peer.founders == self.founders) next.later_from[peer.name] = serves ? 0 : peer.worked_mark + 1;
+    if (peer.founders != self.founders) continue;
+    next.later_from[peer.name] = serves ? 0 : peer.worked_mark + 1;
+    if (!serves) next.overruled[rival_key(peer)] = last_work(peer);
   }
-  next.ancestors.insert(self.history.id);
-  if (!self.history.tentative) return next;
-  next.overruled = self.history.overruled;
-  for (const auto& [name, mark] : self.rival_marks) next.overruled[name] = std::max(next.overruled[name], mark);
   return next;
 }
+
+std::string rival_key(const MemberState& rival) { return rival_key(rival.name, rival.history); }
 
 History started_by(const MemberState& self) {
   History next = self.history;
@@ -126,12 +134,6 @@ History started_by(const MemberState& self) {
   next.id = fmt::format("{}.{:016x}{}-{}", date_of(next), ~static_cast<uint64_t>(self.now), keeper_of(self.process),
                         source_of(next));
   return next;
-}
-
-History joined_by(const MemberState& self, const MemberState& member) {
-  History history = member.history;
-  if (!history.id.empty()) history.commanded_at = self.now - command_age(member);
-  return history;
 }
 
 bool share_history(const MemberState& one, const MemberState& other) {
@@ -143,13 +145,13 @@ bool outranks(const MemberState& one, const MemberState& other) {
   if (!one.history.tentative) {
     if (other.history.tentative) return overtakes(one, other);
     if (descends_from(other, one)) return false;
+    // Clocks can only make a majority wait here, since a minority can't serve.
     return descends_from(one, other) || (idle_for(one) > -kMarginMs && idle_for(one) + kMarginMs < idle_for(other));
   }
   const bool is_usable = one.has_log && (one.recovering || !one.old);
   if (!is_usable) return false;
   if (!other.history.tentative) return !overtakes(other, one);
-  // Neither has taken work, so what matters is that both reach the same verdict. Ids begin with the date.
-  return descends_from(one, other) || (!descends_from(other, one) && one.history.id > other.history.id);
+  return goes_ahead_of(one, other);
 }
 
 bool would_lose_work(const MemberState& self, const MemberState& member) {
@@ -157,8 +159,7 @@ bool would_lose_work(const MemberState& self, const MemberState& member) {
   if (self.founders != member.founders || !descends_from(member, self)) return true;
   if (self.history.tentative) return false;
   if (self.history.id != member.history.parent) return true;  // Its marks can't be compared.
-  return self.worked_mark > mark_in(member.history.marks_before, self) + kLastTicks ||
-         is_later_without_clocks(self, member) || worked_since_command(self, member);
+  return !had_heard(member.history, self.history.id, self.name, last_work(self)) || is_surely_later(self, member);
 }
 
 }  // namespace loomsplit::launch

@@ -249,7 +249,7 @@ uint64_t MemberState::mark_of(const std::string& coordinator) const {
 void MemberState::hear(const MemberState& witness) {
   if (founders.empty() || founders != witness.founders) return;
   if (!share_history(*this, witness)) {
-    if (history.tentative && witness.name != name) rival_marks[witness.name] = witness.mark_of(witness.name);
+    if (history.tentative && witness.name != name) rival_marks[rival_key(witness)] = witness.mark_of(witness.name);
     return;
   }
   for (const auto& [other, its_build] : witness.builds) {

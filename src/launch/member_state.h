@@ -71,7 +71,6 @@ struct MemberState {
   uint64_t worked_mark = 0;                     ///< Its own mark at `worked_at`.
   std::set<std::string> went_on_without;        ///< The voters that it had by then not met since its machine's start.
   std::map<std::string, uint64_t> rival_marks;  ///< Those that its tentative recovery has heard from other histories.
-  Uptime worked_uptime;                         ///< The same moment as `worked_at`.
 
   bool has_log = false;  ///< These describe the moment.
   bool running = false;
@@ -82,7 +81,6 @@ struct MemberState {
   bool leaving = false;      ///< It is about to give up its damaged data, so no other may.
   bool shielded = false;     ///< Its etcd defragments, so no other may. See quota_watch.h.
   int64_t now = 0;           ///< By the same clock as `worked_at`.
-  Uptime uptime;
   bool expects_voter = false;  ///< Its etcd serves, and would take an extra voter for a peer.
   LogPosition log_end;         ///< These three are a `LogSummary`, read after the calls that `reached` tells of.
   uint64_t term = 0;

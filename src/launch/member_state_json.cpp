@@ -10,16 +10,15 @@ namespace loomsplit::launch {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogPosition, term, index)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogSeal, file, bytes, crc)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Uptime, boot, milliseconds)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(History, id, ancestors, marks_before, tentative, commanded_at,
-                                                overruled, parent, commanded_uptime, later_from)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(History, id, ancestors, marks_before, tentative, overruled, parent,
+                                                last_work_before, later_from)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExtraVoter, name, host, ports, authority)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberState, name, disk, founders, marks, old, learner, recovering, etcd, seal,
                                    history, worked_at, has_log, running, has_started, has_voted, failing, leaving,
                                    shielded, now, log_end, build, process, reached, trouble, joined_at, extra_voter,
                                    builds, expects_voter, term, voters, followed, trustee, vouched, clock_leads,
                                    retention, admin_token_hash, worked_mark, went_on_without, rival_marks, is_stuck,
-                                   worked_uptime, most_voters, settled_voters, uptime)
+                                   most_voters, settled_voters)
 
 namespace {
 
@@ -41,7 +40,7 @@ uint32_t checksum_of(const nlohmann::json& json) {
 std::string to_json(const MemberState& state) {
   nlohmann::json json = state;
   json["version"] = kVersion;
-  json["history"]["first_mark"] = 0;  // Release 0.3.0 requires the key.
+  json["history"].update({{"first_mark", 0}, {"commanded_at", 0}});  // Release 0.3.0 requires the keys.
   json[kExtraVoterKey] = json.at("extra_voter");
   json.erase("extra_voter");
   json["checksum"] = checksum_of(json);

@@ -4,7 +4,6 @@
 #include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
-#include <fstream>
 #include <future>
 
 #include "base/codec.h"
@@ -36,22 +35,6 @@ int64_t wall_time() {
   return std::chrono::floor<std::chrono::milliseconds>(std::chrono::system_clock::now()).time_since_epoch().count();
 }
 
-Uptime uptime() {
-  static const std::string boot = [] {
-    std::string id;
-    std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
-    return id;
-  }();
-  timespec time{};
-  clock_gettime(CLOCK_BOOTTIME, &time);
-  return {boot, time.tv_sec * 1000 + time.tv_nsec / 1'000'000};
-}
-
-void read_clocks(MemberState& state) {
-  state.now = wall_time();
-  state.uptime = uptime();
-}
-
 std::string random_id() { return absl::BytesToHexString(net::random_bytes(8)); }
 
 Bytes read_saved(const Config& config) {
@@ -67,7 +50,6 @@ MemberState lasting_part(MemberState state) {
   state.has_log = state.running = state.has_started = state.has_voted = state.failing = state.leaving = false;
   state.shielded = state.expects_voter = false;
   state.now = 0;
-  state.uptime = {};
   state.trouble.clear();
   state.build.clear();
   state.most_voters = MemberState().most_voters;
@@ -96,7 +78,7 @@ MemberState load(const Config& config, ByteView saved) {
           config.data.string(), state.name, config.name);
   // Release 0.2.0 noted neither the recovery's id nor its time.
   if (state.recovering && !state.history.tentative) {
-    read_clocks(state);
+    state.now = wall_time();
     state.history = recovered_from(state, {}, config.voters().size());
   }
   return lasting_part(std::move(state));
@@ -246,7 +228,7 @@ MemberState Witness::state() const {
   state.has_log = log;
   state.has_started = started;
   state.most_voters = kMostVoters;
-  read_clocks(state);
+  state.now = wall_time();
   state.followed.clear();
   state.vouched.clear();
   for (const auto& [peer, known] : acquaintances_) {
@@ -329,7 +311,6 @@ void Witness::set_expects_voter(bool expects) {
 void Witness::note_work() {
   const std::lock_guard lock(mutex_);
   state_.worked_at = wall_time();
-  state_.worked_uptime = uptime();
   state_.worked_mark = state_.mark_of(state_.name);
   state_.went_on_without.clear();
   for (const auto& [name, mark] : state_.marks) {
@@ -345,7 +326,7 @@ void Witness::set_trouble(std::string trouble) {
 coordinator::CoordinatorsHealth Witness::coordinators_health() const {
   const std::lock_guard lock(mutex_);
   MemberState self = state_;
-  read_clocks(self);
+  self.now = wall_time();
   auto all = heard_;
   all[self.name] = {self, Clock::now()};
   std::vector<MemberState> peers;
@@ -556,7 +537,7 @@ std::string disk_of(const Config& config) { return load(config, read_saved(confi
 void edit_member_state(const Config& config, const std::function<void(MemberState&)>& change) {
   const Bytes saved = read_saved(config);
   MemberState state = load(config, saved);
-  read_clocks(state);
+  state.now = wall_time();
   change(state);
   if (const Bytes text = to_json(lasting_part(state)); text != saved) write_state(config, text);
 }

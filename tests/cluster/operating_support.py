@@ -122,13 +122,31 @@ def back_up(site):
     site.wait_for_workers()
 
 
+def insist(site):
+    """The recovery gives way to the others' later records, and is then made again from what it has kept."""
+    first, *others = site.coordinators + site.storage
+    for machine in first, *others:
+        machine.start()
+    eventually(lambda: f"{first.host} had other records" in "".join(first.health()["warnings"]))
+    for machine in *others, first:
+        machine.stop()
+    shutil.move(first.data / "etcd/differed", first.data / "etcd/data")
+    assert "has 2 runs" in site.command("recover", "--config", first.folder / "node.toml")
+
+
 def restore(site, keep_the_others_etcd):
+    first, last = site.coordinators[0], site.coordinators[-1]
+    if keep_the_others_etcd:
+        first.stop()
+        mark = last.marks()[last.host]
+        eventually(lambda: last.marks()[last.host] >= mark + 6)
     site.stop()
-    first = site.coordinators[0]
     for machine in site.coordinators + site.storage:
         shutil.rmtree(machine.data / "store" if keep_the_others_etcd and machine is not first else machine.data)
         shutil.copytree(site.root / "backup" / machine.host, machine.data, dirs_exist_ok=True)
     assert "has 2 runs" in site.command("recover", "--config", first.folder / "node.toml")
+    if keep_the_others_etcd:
+        insist(site)
     first.start()
     eventually(first.health)
     for machine in site.everyone[1:]:

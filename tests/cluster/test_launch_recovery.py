@@ -6,6 +6,7 @@ import os
 import shutil
 import signal
 import subprocess
+import zlib
 from unittest import mock
 
 import numpy as np
@@ -319,6 +320,22 @@ def test_a_recovery_with_a_fast_clock_yields_to_those_that_were_not_stopped_for_
     assert all(machine.has("later") for machine in cluster)
 
 
+def test_a_recovery_yields_to_unheard_work_that_every_clock_calls_earlier(cluster):
+    """As does a command with a fast clock beyond a cut, after a boot."""
+    a, b, c = cluster
+    wait_for_ticks(a, 2)
+    a.kill()
+    b.put("unheard")
+    wait_for_ticks(b, 7)
+    kill(b, c)
+    with clock_off_by("+1h"):
+        recover(a)
+    with clock_off_by("+2h"):
+        start(*cluster)
+    eventually(lambda: any((machine.data / "etcd/differed").exists() for machine in cluster))
+    assert all(machine.has("unheard") for machine in cluster)
+
+
 def recover_too_early_with_a_fast_clock(a, b, c, hears_them):
     wait_for_ticks(a, 2)
     a.kill()
@@ -329,7 +346,7 @@ def recover_too_early_with_a_fast_clock(a, b, c, hears_them):
         recover(a)
     (a.folder / "node.toml").write_text(config)
     b.put("later")
-    wait_for_ticks(b, 5 if hears_them else 7)  # Uptimes are compared with a margin of 2 s.
+    wait_for_ticks(b, 5 if hears_them else 7)
     kill(b, c)
 
 
@@ -523,20 +540,70 @@ def test_the_only_coordinator_serves_nothing_after_its_log_has_lost_an_answer(tm
         eventually(only.health)
 
 
-def test_recover_mends_a_log_that_is_far_behind_its_database(tmp_path):
-    with machines(tmp_path, 1) as (only,):
-        only.start()
-        eventually(only.health)
-        only.put("the log ends here")
-        for number in range(200):
-            only.put(f"later {number}")
-        only.stop()
-        with open(next(only.data.glob(FILES["log"])), "r+b") as log:
-            log.seek((log.read(1 << 20).index(b"the log ends here") // SECTOR_BYTES + 1) * SECTOR_BYTES)
-            log.write(bytes(SECTOR_BYTES))
-        recover(only)
+def lose_the_end_of_the_log(machine):
+    machine.start()
+    eventually(machine.health)
+    machine.put("the log ends here")
+    for number in range(200):
+        machine.put(f"later {number}")
+    machine.stop()
+    with open(next(machine.data.glob(FILES["log"])), "r+b") as log:
+        log.seek((log.read(1 << 20).index(b"the log ends here") // SECTOR_BYTES + 1) * SECTOR_BYTES)
+        log.write(bytes(SECTOR_BYTES))
+
+
+@pytest.mark.parametrize("coordinators", [1, 3])
+def test_recover_mends_a_log_that_is_far_behind_its_database(tmp_path, coordinators):
+    with machines(tmp_path, coordinators) as (only, *lost):
+        start(*lost)
+        lose_the_end_of_the_log(only)
+        kill(*lost)
+        with etcd_after(tmp_path, f"echo >> {tmp_path}/starts"):
+            recover(only)
+        assert (tmp_path / "starts").read_text() == "\n", "later releases of etcd don't survive a start on that log"
         only.start()
         assert only.has("later 199")
+
+
+def etcd_after(folder, commands):
+    """Runs them before each start of etcd, with its data directory in $data."""
+    (folder / "etcd").write_text(f"""#!/bin/sh
+for flag; do case $flag in --data-dir=*) data=${{flag#*=}};; esac; done
+if [ "$data" ]; then {commands}; fi
+exec {ETCD} "$@"
+""")
+    (folder / "etcd").chmod(0o700)
+    return mock.patch.dict(os.environ, PATH=f"{folder}{os.pathsep}{os.environ['PATH']}")
+
+
+@pytest.mark.parametrize("ending", ["exit 1", "kill -9 $PPID; exit 1"])
+def test_a_recovery_that_fails_or_is_killed_leaves_the_data_as_it_was(tmp_path, ending):
+    def contents():
+        files = (only.data / "etcd/data/member").rglob("*")
+        return {path: zlib.crc32(path.read_bytes()) for path in files if path.is_file()}
+
+    with machines(tmp_path, 1) as (only,):
+        only.start()
+        only.put("first")
+        only.kill()
+        before = contents()
+        with etcd_after(tmp_path, f'for log in "$data"/member/wal/*.wal; do echo spoilt > "$log"; done; {ending}'):
+            assert tool("recover", only).returncode != 0
+        assert contents() == before
+        recover(only)
+        assert [path.name for path in (only.data / "etcd/data").iterdir()] == ["member"]
+        only.start()
+        assert only.has("first")
+
+
+def test_a_disk_whose_recovery_has_failed_still_votes(tmp_path, cluster):
+    a = cluster[0]
+    member = a.member_id()
+    kill(*cluster)
+    with etcd_after(tmp_path, "exit 1"):
+        assert "etcd can't use" in tool("recover", a).stderr
+    start(*cluster)
+    assert a.member_id() == member
 
 
 def cut_log_before_its_members(machine):

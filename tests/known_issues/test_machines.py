@@ -1,15 +1,12 @@
 """Restarting machines."""
 
 import contextlib
-import json
-import zlib
 
 import numpy as np
 import requests
 from issue_support import known_issue, reach
 from launch_support import API_PORT, PROGRAM, admin_login, kill, machines
 from test_launch_majorities import begin
-from test_launch_recovery import clock_off_by, recover_too_early_with_a_fast_clock, standing
 from testbed import run, wait_until
 
 import loomsplit as ls
@@ -59,26 +56,6 @@ def test_health_is_ok_on_a_recovered_coordinator_alone(tmp_path):
         with contextlib.suppress(ls.Unavailable):
             takes_uploads = bool(ls.connect(**login(tmp_path, [survivor])).upload(np.arange(20_000.0)))
         assert is_healthy == takes_uploads
-
-
-def date_the_command_before_this_boot(machine):
-    state = standing(machine)
-    del state["checksum"]
-    state["history"]["commanded_uptime"]["boot"] = "an earlier one"
-    state["checksum"] = zlib.crc32(json.dumps(state, sort_keys=True, separators=(",", ":")).encode())
-    (machine.data / "etcd/standing.json").write_text(json.dumps(state))
-
-
-@known_issue
-def test_recovery_with_a_fast_clock_beyond_a_cut_outranks_later_work_after_a_boot(tmp_path):
-    with machines(tmp_path, 3) as everyone:
-        a, b, c = begin(everyone)
-        recover_too_early_with_a_fast_clock(a, b, c, hears_them=False)
-        date_the_command_before_this_boot(a)
-        with clock_off_by("+2h"):  # That hour has passed.
-            start(everyone)
-        reach(lambda: any((machine.data / "etcd/differed").exists() for machine in everyone))
-        assert a.has("later")
 
 
 @known_issue

@@ -221,12 +221,12 @@ MemberState commanded(MemberState state, int64_t ago_ms, const std::vector<Membe
 }
 
 MemberState joined(MemberState state, const MemberState& source) {
-  state.history = joined_by(state, source);
+  state.history = source.history;
   state.history.tentative = false;
   return state;
 }
 
-TEST(History, ARecoveryOutranksOnlyWorkFromBeforeItsCommandWhateverTheClocksSay) {
+TEST(History, ARecoveryOutranksOnlyWorkThatItHadHeardOfWhateverTheClocksSay) {
   for (const int64_t clock : {50 * kHour, 100 * kHour, 150 * kHour}) {
     const MemberState self = commanded(idle(member("a", 9), 3 * kHour, clock), 2 * kHour);
     const MemberState stopped = idle(member("b", 9), 3 * kHour), went_on = idle(member("b", 99), kHour);
@@ -291,12 +291,42 @@ TEST(History, ACommandFromTheFutureOutranksOnlyDisksThatItsMarksShowToHaveStoppe
   EXPECT_EQ(action(self, {idle(member("b", 9), 3 * kHour), emptied("c")}), StartDecision::recover);
 }
 
-TEST(History, AnAbandonedRecoveryYieldsThoughItsClockHasStoodStill) {
-  MemberState self = idle(member("a", 9), 0, 50 * kHour);
-  self.hear(idle(member("b", 9), 0, 100 * kHour));
+TEST(History, ARecoveryYieldsToUnheardWorkOfAnyAgeOrHistoryUntilTheOperatorInsists) {
+  const MemberState another = started(commanded(idle(member("c", 1), 0), 0));
+  for (const int64_t age : {-kHour, int64_t{0}, 2 * kHour}) {
+    MemberState went_on = idle(member("b", 99), age), damaged = went_on;
+    damaged.old = true;
+    for (const MemberState& other : {went_on, damaged, joined(idle(member("b", 5), age), another)}) {
+      MemberState self = commanded(idle(member("a", 9), 3 * kHour), kHour);
+      EXPECT_TRUE(outranks(other, self));
+      EXPECT_FALSE(outranks(self, other));
+      self.hear(other);
+      EXPECT_TRUE(outranks(other, self));
+      self = member_state_from_json(to_json(commanded(self, 0)));
+      EXPECT_TRUE(outranks(self, other));
+      EXPECT_FALSE(outranks(other, self));
+      EXPECT_TRUE(would_lose_work(other, self));
+    }
+  }
+}
+
+TEST(History, InsistingGivesUpNoLaterWorkAndNoneOfAnotherHistory) {
+  MemberState self = commanded(idle(member("a", 9), 0), 0);
+  self.hear(idle(member("b", 99), kHour));
   self = commanded(self, 0);
-  EXPECT_TRUE(outranks(idle(member("b", 99), kHour, 102 * kHour), self));
-  EXPECT_TRUE(outranks(self, idle(member("b", 99), 2 * kHour, 102 * kHour)));
+  EXPECT_TRUE(outranks(idle(member("b", 100), kHour), self));
+  EXPECT_TRUE(outranks(joined(idle(member("b", 50), kHour), commanded(idle(member("c", 1), 0), 0)), self));
+}
+
+TEST(History, OfTwoRecoveriesTheOneWithUnheardWorkGoesAheadUntilTheOperatorInsists) {
+  MemberState abandoned = commanded(idle(member("a", 9), 0, 124 * kHour), 0);
+  const MemberState newer = member_state_from_json(to_json(commanded(idle(member("b", 99), 0), 0)));
+  EXPECT_TRUE(outranks(newer, abandoned));
+  EXPECT_FALSE(outranks(abandoned, newer));
+  abandoned.hear(newer);
+  abandoned = commanded(abandoned, 0);
+  EXPECT_TRUE(outranks(abandoned, newer));
+  EXPECT_FALSE(outranks(newer, abandoned));
 }
 
 TEST(History, ARecoveryYieldsToThoseThatWereStartedWithoutItUntilTheOperatorInsists) {
@@ -335,20 +365,6 @@ TEST(History, ARecoveryYieldsToAMinorityThatAnsweredItsCommandOnlyIfThatHasWorke
   EXPECT_FALSE(outranks(self, other));
 }
 
-TEST(History, UptimesShowWorkToBeLaterUntilEitherMachineBoots) {
-  MemberState source = idle(member("a", 9), 0), other = idle(member("b", 99), kHour);
-  source.uptime = {"a's boot", 500'000};
-  MemberState self = member_state_from_json(to_json(commanded(source, 0)));
-  self.uptime.milliseconds += 60'000;
-  other.uptime = {"b's boot", 100'000};
-  other.worked_uptime = {"b's boot", 30'000};
-  EXPECT_TRUE(outranks(self, other));
-  other.worked_uptime.milliseconds = 50'000;
-  EXPECT_TRUE(outranks(other, self));
-  other.uptime.boot = "b's next boot";
-  EXPECT_TRUE(outranks(self, other));
-}
-
 TEST(History, WorkThatARecoveredDiskNeverHeardOfIsKeptWhateverTheClocksSay) {
   const MemberState self = commanded(idle(member("a", 9), 2 * kHour), 0);
   MemberState other = idle(member("b", 99), kHour);
@@ -370,7 +386,8 @@ TEST(History, AnOperatorCanInsistAfterAFastClockWasSetRight) {
 
 TEST(History, NobodyWaitsForARecoveryThatOneOfItsFellowsHasOvertaken) {
   const MemberState recovered = commanded(idle(member("a", 9), 2 * kHour), kHour);
-  const MemberState noted = idle(member("b", 20), 0), not_yet = idle(member("c", 20), 2 * kHour);
+  MemberState noted = idle(member("b", 20), 0), not_yet = idle(member("c", 20), 2 * kHour);
+  not_yet.worked_mark = 9;
   EXPECT_EQ(action(recovered, {noted, not_yet}), StartDecision::wait);
   EXPECT_EQ(action(noted, {recovered, not_yet}), StartDecision::resume);
   EXPECT_EQ(action(not_yet, {recovered, noted}), StartDecision::resume);

@@ -18,6 +18,10 @@ def _levels():
     return [{"A": A, "P": P}, {"A": P.T @ A @ P}]
 
 
+def _later_modes(A):
+    return solvers.lobpcg(A, B[:, None] ** np.arange(3), largest=False)[1][:, 1:]
+
+
 PROGRAMS = {
     "cg": lambda A, b, levels: [
         solvers.cg(A, b, M=solvers.ilu(A, 6), variant=variant) for variant in ("classic", "single", "pipelined")
@@ -28,6 +32,7 @@ PROGRAMS = {
     "bicgstab": lambda A, b, levels: solvers.bicgstab(A, b, M=solvers.chebyshev(A)),
     "minres": lambda A, b, levels: solvers.minres(A, b, M=solvers.multigrid(levels)),
     "lobpcg": lambda A, b, levels: solvers.lobpcg(A, b[:, None] ** np.arange(3), M=solvers.ilu(A, 3), largest=False),
+    "lobpcg_misled": lambda A, b, levels: solvers.lobpcg(A, _later_modes(A), M=solvers.jacobi(A), largest=False),
     "shifted_ilu": lambda A, b, levels: solvers.cg(CUBED, b, M=solvers.ilu(CUBED, 4), maxiter=50, throw=False),
     "triangle": lambda A, b, levels: ls.solve_triangular(A, b, lower=True),
 }

@@ -323,7 +323,7 @@ def test_lobpcg_stays_converged_if_maxiter_cuts_the_extra_cycle_short():
     def solve(A, X, maxiter):
         return solvers.lobpcg(A, X, largest=False, maxiter=maxiter, throw=False, return_info=True)[2]
 
-    rng = np.random.default_rng(0)
+    rng = np.random.default_rng(2)  # From some starts, the first cycle already leaves only rounding.
     factor = rng.normal(size=(60, 40))
     inputs = {"A": factor @ factor.T, "X": rng.normal(size=(60, 3))}
     graph = ls.trace(solve, **inputs, maxiter=0)

@@ -1,6 +1,9 @@
 """Knyazev's LOBPCG, on an orthonormal basis as Duersch, Shao, Yang and Gu keep it.
 
 Shapes are static, so a direction that has become dependent stays in the basis as a column of zeros.
+
+The iteration never finds an eigenvector that its start is orthogonal to. So a result stands only if it came from noise,
+or if a check shows that nothing lies beyond it (journal/lobpcg-guesses.md).
 """
 
 from __future__ import annotations
@@ -14,11 +17,11 @@ import numpy as np
 
 from .. import random
 from .._base.dtypes import FLOAT64, INT64, expect_real
-from .._composed.decompositions import eigh
+from .._composed.decompositions import eigh, qr
 from .._composed.matrices import diag, diagonal
 from .._composed.products import matmul
 from .._operations.effects import check, log
-from .._operations.elementwise import abs, add_n, clip, isfinite, maximum, sign, sqrt, where
+from .._operations.elementwise import abs, add_n, clip, isfinite, maximum, multiply, sign, sqrt, where
 from .._operations.reductions import max, sort, sum
 from .._operations.shapes import arange, broadcast_to, concatenate, full, ones_like, stack, zeros, zeros_like
 from .._program.control import while_loop
@@ -26,6 +29,7 @@ from .._sparse.matrix import SparseMatrix
 from .._symbolic.array import Array, ArrayLike, asarray
 from ..errors import Invalid, InvalidType
 from ._amg import AlgebraicMultigrid
+from ._definiteness import is_definite
 from ._filtering import filtered
 from ._operators import Map, Matrix, Preconditioner, as_map, as_operator, definite, float_dtype, ratio
 from ._restarts import Info, scalar
@@ -39,6 +43,8 @@ _SHARE_OF_WIDTH = 1e-4  # With more, `float32` often stops while it passes the n
 _LEAST_SHARE = 1e-11  # Of an eigenvalue. One that many rows share has no width around it.
 _SHORTEST_REST = 64  # Iterations. In fewer, an eigenvalue may only be passing the next one.
 _LOOSE, _SETTLED = 0.1, 0.01  # As shares of an eigenvalue: a residual that doesn't pin it down, and a change that does.
+_ROUGH = 0.5  # Of the residual of noise. A guess with more would save less than the check of its result costs.
+_START_SEED, _CHECK_SEED = 0x10B9C6, 0x10B9C7  # Unlike any that a guess is likely to have been drawn with.
 
 
 class _Block(NamedTuple):
@@ -97,6 +103,16 @@ class _State(NamedTuple):
     past: _Past
 
 
+class _Found(NamedTuple):
+    """After the iteration from one start."""
+
+    values: Array
+    vectors: Array
+    residual: Array
+    converged: Array
+    iterations: Array
+
+
 def _within(pairs: _Pairs, floor: Array) -> Array:
     """For each, whether its residual is within the tolerance or the floor."""
     return (pairs.norms <= maximum(pairs.allowed, floor)) & isfinite(pairs.norms) & isfinite(floor)
@@ -148,10 +164,12 @@ class _Problem:
         self._B = None if B is None else _on_columns(B, "lobpcg's B")
         self._tolerance, self._eps = tolerance, float(np.finfo(like.dtype).eps)
         self._noise = random.uniform(random.key(0), (len(like), 1), like.dtype, -1, 1)
-        self._weights = 1 if B is None or tolerance is not None else _row_weights(B, self._noise)
+        self._units = 1 if B is None else _row_weights(B, self._noise)
+        self._weights = self._units if tolerance is None else 1
         probe = self._weights * self._noise
         self._row_sizes = abs(self._weights * (by_a := self._A(probe)))
-        self._quantiles = _quantiles(by_a, probe if self._B is None else self._B(probe))
+        self._probe = _Block(probe, by_a, None if self._B is None else self._B(probe))
+        self._quantiles = _quantiles(by_a, self._probe.weighted)
         self._has_preconditioner = M is not None
         self._constraints: list[_Block] = []
         if constraints is not None:
@@ -292,6 +310,53 @@ class _Problem:
         is_independent = ~(sum(block.plain * block.weighted, 0) < 0.5).any()
         return self._pairs(self._sign * values, block @ weights), is_independent
 
+    def is_rough(self, guess: _Pairs) -> Array:
+        """Whether its worst residual is hardly smaller than that of noise."""
+        scale = shrinker(self._probe.plain)
+        probe = self._probe.each(functools.partial(multiply, scale))
+        noise = self._pairs(sum(probe.plain * probe.by_a, 0) / sum(probe.plain * probe.weighted, 0), probe)
+        ours, theirs = (max(pairs.norms / self._size(pairs.vectors.weighted)) for pairs in (noise, guess))
+        return theirs > _ROUGH * ours
+
+    def noise_like(self, guess: Array) -> Array:
+        """It takes the guess's signs, so that another guess is another try."""
+        noise = random.uniform(random.key(_START_SEED), guess.shape, guess.dtype, -1, 1)
+        noise = where(guess < 0, -noise, noise)
+        is_wide = 2 * (guess.shape[1] + builtins.sum(y.plain.shape[1] for y in self._constraints)) > len(guess)
+        if is_wide:  # So many columns could be nearly dependent.
+            noise = qr(noise)[0]
+        return noise * self._units
+
+    def misses_none(self, pairs: _Pairs, rounding: Array, limit: Array) -> tuple[Array, Array]:
+        """Whether `limit` products show that no vector orthogonal to these beats the last by over its tolerance."""
+        blur = self.blur(pairs, rounding)
+        # The rest of a cluster of zeros must lie well above the bound, or rounding would stall the check.
+        of_zeros = where(self.is_zero(pairs, rounding, blur), rounding / self._eps**0.2, 0)
+        slack = self._allowed(pairs.values, pairs.vectors) + of_zeros
+        bound = (self._sign * pairs.values - slack / self._size(pairs.vectors.weighted) - _AIM * blur)[-1]
+        known = [*self._constraints, pairs.vectors]
+
+        def product(x: Array) -> Array:
+            shifted: Array = self._sign * self._A(x) - bound * (x if self._B is None else self._B(x))
+            return shifted
+
+        def confined(residual: Array) -> Array:
+            return residual - add_n([block.weighted @ (block.plain.T @ residual) for block in known])
+
+        def precondition(residual: Array) -> Array:
+            if not self._has_preconditioner and self._B is None:
+                return residual
+            x = self._M(residual)
+            for _ in range(2):  # M may make nearly all of it lie within them.
+                x = x - add_n([block.plain @ (block.weighted.T @ x) for block in known])
+            return x
+
+        noise = random.uniform(random.key(_CHECK_SEED), self._noise.shape, self._noise.dtype, -1, 1) / self._weights
+        return is_definite(product, precondition, confined, noise, self._size, limit)
+
+    def is_beyond(self, values: Array, others: Array) -> Array:
+        return self._sign * values[-1] < self._sign * others[-1]
+
     def filtered(self, matrix: Matrix, vectors: Array, limit: Array, name: str | None) -> tuple[Array, Array]:
         """For a plain problem. It also gives the passes, which count as iterations."""
         sizes = matrix.with_stored(abs(matrix.stored)) if isinstance(matrix, SparseMatrix) else abs(matrix)
@@ -365,19 +430,51 @@ def lobpcg(
     limit = scalar(10_000 if maxiter is None else maxiter, "maxiter", "i")
     first, is_independent = problem.refreshed(guess)
     check(is_independent, "lobpcg needs the columns of X, and of Y, to be linearly independent")
-    iterations, count = zeros((), INT64), guess.shape[1]
-    if not callable(A) and B is None and M is None and Y is None and _MANY <= count <= len(guess) // 4:
-        guess, iterations = problem.filtered(A, first.vectors.plain, limit, log)
-        better, is_independent = problem.refreshed(guess)
-        first = better.or_else(first, is_independent)
-    pairs, _, converged, iterations, *_ = _solve(problem, first, iterations, limit, log)
-    worst = where(isfinite(pairs.norms).all(), max(length(pairs.residuals, 0)), np.nan)
+    is_plain = not callable(A) and B is None and M is None and Y is None
+    to_filter = A if is_plain and _MANY <= guess.shape[1] <= len(guess) // 4 else None
+    values, vectors, worst, converged, iterations = _from_guess_or_noise(problem, first, to_filter, limit, log)
     if throw:
         check(converged | isfinite(worst), "lobpcg met a NaN or an infinity")
         check(converged | (iterations < limit), "lobpcg didn't converge in maxiter iterations")
         check(converged, "lobpcg didn't converge: its residual stopped falling before it reached the tolerance")
-    found = pairs.values, pairs.vectors.plain
-    return (*found, Info(iterations, worst, converged)) if return_info else found
+    return (values, vectors, Info(iterations, worst, converged)) if return_info else (values, vectors)
+
+
+def _from_guess_or_noise(
+    problem: _Problem, guess: _Pairs, to_filter: Matrix | None, limit: Array, name: str | None
+) -> _Found:
+    """Noise takes the place of a rough guess, and of one whose result fails the check."""
+    count, none, is_rough = len(guess.values), zeros((), INT64), problem.is_rough(guess)
+
+    def attempt(state: tuple[Array, Array, _Found]) -> tuple[Array, Array, _Found]:
+        _, is_first, old = state
+        is_noise = is_rough | ~is_first
+        first, is_independent = problem.refreshed(where(is_noise, problem.noise_like(old.vectors), old.vectors))
+        first = first._replace(norms=where(is_independent, first.norms, np.nan))
+        left, passes = limit - old.iterations, none
+        if to_filter is not None:
+            vectors, passes = problem.filtered(to_filter, first.vectors.plain, left, name)
+            better, is_independent = problem.refreshed(vectors)
+            first = better.or_else(first, is_independent)
+        pairs, rounding, converged, iterations, *_ = _solve(problem, first, passes, left, name)
+        # An iteration has a product for each vector. Half of those that are left are kept for a start from noise.
+        needs_check = converged & ~is_noise
+        products = where(needs_check, clip(left - iterations, 0, 2**40) * count // 2, 0)
+        is_complete, products = problem.misses_none(pairs, rounding, products)
+        is_doubted = needs_check & ~is_complete
+        worst = where(isfinite(pairs.norms).all(), max(length(pairs.residuals, 0)), np.nan)
+        is_kept = converged | is_first | problem.is_beyond(pairs.values, old.values)
+        kept = (where(is_kept, new, last) for new, last in zip((pairs.values, pairs.vectors.plain, worst), old))
+        iterations = old.iterations + iterations + (products + count - 1) // count
+        return is_doubted, full((), False), _Found._make([*kept, converged & ~is_doubted, iterations])
+
+    def is_due(state: tuple[Array, Array, _Found]) -> Array:
+        return state[0]
+
+    unsolved = _Found(guess.values, guess.vectors.plain, max(length(guess.residuals, 0)), full((), False), none)
+    start = full((), True), full((), True), unsolved
+    found: _Found = while_loop(is_due, attempt, start, name="lobpcg_starts")[2]
+    return found
 
 
 def _solve(problem: _Problem, first: _Pairs, iterations: Array, limit: Array, name: str | None) -> _State:

@@ -76,21 +76,3 @@ def test_a_sum_after_a_loop_that_drops_a_frames_labels_is_refused():
 
     inputs = {"frame": pd.DataFrame(np.eye(2))}
     assert ls.run_local(ls.trace(total, **inputs), inputs) == 2
-
-
-@pytest.mark.xfail(reason="a known issue, which depends on the processor", raises=AssertionError, strict=False)
-def test_a_value_on_a_bins_edge_may_move():
-    found, wanted = from_jax(lambda x: jnp.histogram(x, 10)[0], x=np.arange(-5, 26, dtype=np.float32))
-    np.testing.assert_array_equal(found["00"], wanted["00"])
-
-
-@pytest.mark.xfail(reason="a known issue, which depends on the processor", raises=AssertionError, strict=False)
-def test_a_zero_may_have_the_other_sign():
-    zeros = np.float32([0.0, -0.0] * 33)
-    found, wanted = from_tensorflow(lambda a, b: tf.maximum(a, b), a=zeros, b=-zeros)
-    np.testing.assert_array_equal(np.signbit(found["00"]), np.signbit(wanted["00"]))
-
-
-def test_tensorflows_log1p_is_missed_behind_a_reshape():
-    found, _ = from_tensorflow(lambda x: tf.math.log(tf.reshape(1 + x, [2])) / x, x=np.float32([1e-9, 3e-8]))
-    np.testing.assert_allclose(found["00"], 1, rtol=1e-3)

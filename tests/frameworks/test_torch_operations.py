@@ -34,8 +34,8 @@ max_pool2d_with_indices_backward min.reduction_no_dim min.reduction_with_dim min
 native_layer_norm ne neg permute polar pow prod reciprocal remainder repeat resize_ roll round rsqrt scalar_tensor
 scatter scatter_add scatter_reduce.amax scatter_reduce.amin scatter_reduce.mean scatter_reduce.prod scatter_reduce.sum
 searchsorted select select_scatter sigmoid sign signbit sin sinh slice slice_scatter softmax sort split_with_sizes sqrt
-squeeze.multiple std sub sum tan tanh to topk tril trunc unfold unsqueeze var var_mean view view_as_complex view_as_real
-where fft.fft fft.fftn fft.hfft fft.ifft2 fft.ihfft fft.irfftn fft.rfft fft.rfftn stft
+squeeze.multiple std std_mean sub sum tan tanh to topk tril trunc unfold unsqueeze var var_mean view view_as_complex
+view_as_real where fft.fft fft.fftn fft.hfft fft.ifft2 fft.ihfft fft.irfftn fft.rfft fft.rfftn stft
 """
 LAYERS = """
 adaptive_avg_pool1d adaptive_avg_pool2d adaptive_avg_pool3d avg_pool1d avg_pool2d avg_pool3d batch_norm conv1d conv2d
@@ -149,11 +149,6 @@ def test_an_axis_that_keeps_its_size_spreads_no_nan():
     x = torch.tensor([1, torch.nan, 2, 3, 4, 5])
     check(lambda x: F.interpolate(x.view(1, 1, 6), 6, mode="linear"), x=x)
     check(lambda x: F.interpolate(x.view(1, 1, 3, 1, 2), (3, 2, 2), mode="trilinear"), x=x)
-
-
-@pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
-def test_an_infinity_may_come_out_where_pytorch_has_nan():
-    check(lambda x: torch.var_mean(x), x=torch.tensor([torch.inf, 1, 2]))
 
 
 @pytest.mark.parametrize("name", ["add", "div", "eq", "floor_divide", "lt", "mul", "pow", "remainder", "where"])

@@ -47,6 +47,17 @@ def truncated_remainder(a: Array, b: Array) -> Array:
     return remainder if a.dtype.kind == "u" else ls.where(_rounded_down(a, b, remainder), remainder - b, remainder)
 
 
+def floor_remainder(a: Array, b: Array) -> Array:
+    """Python's `%`, but a zero has the sign of `a`."""
+    remainder = ls.mod(a, b)
+    return ls.where(remainder == 0, ls.copysign(remainder, a), remainder) if is_inexact(a.dtype) else remainder
+
+
+def relu(x: Array) -> Array:
+    """A zero keeps its sign, since a tie goes to the second operand."""
+    return ls.maximum(0, x)
+
+
 def rounded_once(function: Callable[..., Any]) -> Callable[..., Any]:
     """For any number of operands."""
     for_count = functools.cache(lambda count: _array.rounded_once(count)(function))

@@ -39,7 +39,9 @@ def _tridiagonal_solve(lower: Any, diagonal: Any, upper: Any, b: Any, **_: Any) 
         return (x, later[0]), x
 
     last, pivots = lax.scan(eliminate, advanced(rows[0]), rows[1:])
-    return lax.scan(substitute, (jnp.zeros_like(b[0]),) * 2, jnp.vstack([pivots, last]), reverse=True)[1]
+    pivots = jnp.vstack([pivots, last])
+    x = lax.scan(substitute, (jnp.zeros_like(b[0]),) * 2, pivots, reverse=True)[1]
+    return jnp.where((pivots[:, 0] == 0).any(), x * jnp.nan, x)  # As JAX does when LAPACK reports a zero pivot.
 
 
 def _reflector(a: Any, k: Any) -> Any:

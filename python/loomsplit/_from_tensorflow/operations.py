@@ -100,12 +100,6 @@ def _division(function: arithmetic.Combine) -> Rule:
     return Rule(divide, [1])
 
 
-def _floor_remainder(a: Array, b: Array) -> Array:
-    """A zero has the sign of `a`."""
-    remainder = ls.mod(a, b)
-    return ls.where(remainder == 0, ls.copysign(remainder, a), remainder) if is_inexact(a.dtype) else remainder
-
-
 def _reduction(function: Callable[[Array, Sequence[int]], Array]) -> Rule:
     def reduce(x: Array, axis: Operand, node: Node) -> Array:
         axes = sorted({one_axis(number, x.ndim) for number in np.ravel(static(axis))})
@@ -221,7 +215,7 @@ _ELEMENTWISE: dict[str, Callable[..., Array]] = {
     "Maximum": lambda a, b: ls.maximum(b, a), "Minimum": lambda a, b: ls.minimum(b, a),
     "ClipByValue": _clip,
     "Round": ls.round, "Rint": ls.round,
-    "Sigmoid": ls.sigmoid, "Relu": ls.relu, "Relu6": lambda x: ls.clip(x, 0, 6),
+    "Sigmoid": ls.sigmoid, "Relu": arithmetic.relu, "Relu6": lambda x: ls.clip(x, 0, 6),
     "Elu": lambda x: ls.where(x < 0, ls.expm1(x), x), "Softsign": lambda x: ls.divide(x, abs(x) + 1),
     "Selu": lambda x: ls.where(x < 0, gradients.SELU_DEPTH * ls.expm1(x), gradients.SELU_SCALE * x),
     "Softplus": lambda x: ls.logaddexp(x, 0.0), "Softmax": ls.softmax, "LogSoftmax": ls.log_softmax,
@@ -244,7 +238,7 @@ _RULES: dict[str, Rule] = {
     "Div": _division(arithmetic.truncated_divide),
     "TruncateDiv": _division(lambda a, b: ls.trunc(arithmetic.truncated_divide(a, b))),
     "FloorDiv": _division(lambda a, b: ls.floor(a / b) if is_inexact(a.dtype) else a // b),
-    "FloorMod": _division(_floor_remainder),
+    "FloorMod": _division(arithmetic.floor_remainder),
     "Mod": _division(arithmetic.truncated_remainder),
     "TruncateMod": _division(arithmetic.truncated_remainder),
     "Sum": _reduction(lambda x, axes: ls.sum(x, axes, x.dtype)),

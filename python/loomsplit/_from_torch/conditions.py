@@ -9,6 +9,7 @@ import torch
 from .rules import op_of
 
 _Conditions = Mapping[str, Callable[..., Any]]  # Of the arguments, by the message for a run that fails them.
+_GIVE_MEANS = "native_layer_norm", "native_group_norm"
 
 
 def _is_share(x: Any) -> Any:
@@ -22,6 +23,12 @@ _CONDITIONS: dict[str, _Conditions] = {
     }),
     **dict.fromkeys(["grid_sampler", "grid_sampler_2d", "grid_sampler_3d"], {
         "the grid has NaN or an infinity, on which kernels disagree": lambda x, grid, *_: grid.isfinite(),
+        # For a place outside the image, the spelling multiplies this pixel by zero.
+        "an image's first pixel is NaN or infinite; replace it first": lambda x, *_: x.flatten(2)[..., 0].isfinite(),
+    }),
+    # The mean is NaN or infinite by the infinity's place in the processor's vectors.
+    **dict.fromkeys(_GIVE_MEANS, {
+        "a norm that gives its mean met an infinity, on which kernels disagree": lambda x, *_: ~x.isinf(),
     }),
     **dict.fromkeys(["quantile", "nanquantile"], {"q must be from 0 to 1": lambda x, q, *_: _is_share(q)}),
     "binary_cross_entropy": {"input and target must be from 0 to 1": lambda x, y, *_: _is_share(x) & _is_share(y)},
@@ -35,8 +42,20 @@ def _check(name: str, *arguments: Any) -> None:
             torch.ops.aten._assert_async.msg(holds.all(), message)
 
 
+def _hides_its_mean(norm: Any) -> bool:
+    """Every result that uses it also uses the scale, as a gradient does. Beside an infinity the scale is NaN."""
+    if op_of(norm) not in _GIVE_MEANS:
+        return False
+    of_mean, of_scale = ({item for item in norm.users if item.args[1:] == (place,)} for place in (1, 2))
+    for node in norm.graph.nodes:
+        for reached in (of_mean, of_scale):
+            if not reached.isdisjoint(node.all_input_nodes):
+                reached.add(node)
+    return (of_mean - of_scale).isdisjoint(norm.graph.output_node().all_input_nodes)
+
+
 def add_conditions(module: Any) -> None:
-    for node in [x for x in module.graph.nodes if op_of(x) in _CONDITIONS]:
+    for node in [x for x in module.graph.nodes if op_of(x) in _CONDITIONS and not _hides_its_mean(x)]:
         with module.graph.inserting_before(node):
             check = module.graph.call_function(_check, (op_of(node), *node.args))
         check.meta = node.meta | {"val": None, "tensor_meta": None, "unbacked_bindings": None}

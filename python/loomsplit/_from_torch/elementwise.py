@@ -87,7 +87,13 @@ def _power(out: Result, a: Any, b: Any) -> Array:
 
 
 def _skipping_nan(function: arithmetic.Combine, a: Array, b: Array) -> Array:
-    return ls.where(ls.isnan(a), b, ls.where(ls.isnan(b), a, function(a, b)))
+    return ls.where(ls.isnan(a), b, ls.where(ls.isnan(b), a, function(b, a)))
+
+
+def _clamp(x: Array, low: Any = None, high: Any = None) -> Array:
+    """A zero keeps its sign at a bound of zero."""
+    x = x if low is None else ls.maximum(low, x)
+    return x if high is None else ls.minimum(high, x)
 
 
 def _elu(x: Array, alpha: float, scale: float, input_scale: float) -> Array:
@@ -122,19 +128,19 @@ _FUNCTIONS: dict[str, Callable[..., Any]] = {
     "reciprocal": lambda x: 1 / x, "log2": ls.log2, "log10": ls.log10, "exp2": lambda x: ls.power(2.0, x),
     "sign": lambda x: x if x.dtype == BOOL else ls.where(ls.isnan(x), 0, ls.sign(x)),
     "round": ls.round, "round.decimals": ls.round, "trunc": ls.trunc, "copysign": ls.copysign, "hypot": ls.hypot,
-    "maximum": ls.maximum, "minimum": ls.minimum, "clamp": ls.clip, "hardtanh": ls.clip,
+    "maximum": ls.maximum, "minimum": ls.minimum, "clamp": _clamp, "hardtanh": _clamp,
     "fmax": functools.partial(_skipping_nan, ls.maximum), "fmin": functools.partial(_skipping_nan, ls.minimum),
     "bitwise_and": ls.bitwise_and, "bitwise_or": ls.bitwise_or, "bitwise_xor": ls.bitwise_xor, "bitwise_not": ls.invert,
     **dict.fromkeys(["bitwise_left_shift", "__lshift__"], ls.left_shift),
     **dict.fromkeys(["bitwise_right_shift", "__rshift__"], ls.right_shift),
-    "erfinv": special.erf_inv, "sigmoid": ls.sigmoid, "relu": ls.relu, "gelu": ls.nn.gelu, "silu": ls.nn.silu,
-    "_conj": ls.conj, "_conj_physical": ls.conj,
+    "erfinv": special.erf_inv, "sigmoid": ls.sigmoid, "relu": arithmetic.relu, "gelu": ls.nn.gelu,
+    "silu": ls.nn.silu, "_conj": ls.conj, "_conj_physical": ls.conj,
 }
 _WITH_NUMBERS: dict[str, Callable[..., Array]] = {
     "elu": _elu, "leaky_relu": lambda x, slope: ls.where(x > 0, x, x * slope),
 }
 _DIVISIONS = {
-    "fmod": arithmetic.truncated_remainder, **dict.fromkeys(["remainder", "operator.mod"], ls.mod),
+    "fmod": arithmetic.truncated_remainder, "remainder": arithmetic.floor_remainder, "operator.mod": ls.mod,
     "operator.floordiv": ls.floor_divide,
 }
 _COMPARISONS = {

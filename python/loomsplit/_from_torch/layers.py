@@ -93,6 +93,12 @@ def _by_channel(x: Array, *vectors: Array | None) -> list[Any]:
     return [None if each is None else cast(each, x.dtype).reshape(len(each), *[1] * (x.ndim - 2)) for each in vectors]
 
 
+def _affine_by_channel(x: Array, weight: Array | None, bias: Array | None) -> Array:
+    if weight is not None:  # Most kernels multiply by it before they subtract the mean.
+        expect_no_doubt(ls.isinf(weight))
+    return affine(x, *_by_channel(x, weight, bias))
+
+
 @rule("native_layer_norm")
 def _layer_norm(
     out: Result, x: Array, shape: Sequence[int], weight: Array | None, bias: Array | None, eps: float
@@ -108,21 +114,21 @@ def _group_norm(
 ) -> list[Array]:
     grouped = x.reshape(rows, groups, channels // groups, *x.shape[2:])
     result, *statistics = standardized(grouped, range(2, grouped.ndim), eps)
-    result = result.reshape(x.shape)
-    return _as_declared(out, affine(result, *_by_channel(result, weight, bias)), *statistics)
+    return _as_declared(out, _affine_by_channel(result.reshape(x.shape), weight, bias), *statistics)
 
 
 @rule("_native_batch_norm_legit.no_stats")
 def _batch_norm(out: Result, x: Array, weight: Array | None, bias: Array | None, *settings: Any) -> list[Array]:
     result, *statistics = standardized(x, [0, *range(2, x.ndim)], settings[-1])
-    return _as_declared(out, affine(result, *_by_channel(result, weight, bias)), *statistics)
+    return _as_declared(out, _affine_by_channel(result, weight, bias), *statistics)
 
 
 @rule("_native_batch_norm_legit_no_training")
 def _trained_batch_norm(out: Result, x: Array, *arguments: Any) -> list[Array]:
-    weight, bias, mean, variance = _by_channel(x := _widened(x), *arguments[:4])
+    mean, variance = _by_channel(x := _widened(x), *arguments[2:4])
     unused = [ls.zeros(like.shape) for like in out.node.meta["val"][1:3]]
-    return _as_declared(out, affine((x - mean) * (1 / ls.sqrt(variance + arguments[-1])), weight, bias), *unused)
+    result = (x - mean) * (1 / ls.sqrt(variance + arguments[-1]))
+    return _as_declared(out, _affine_by_channel(result, *arguments[:2]), *unused)
 
 
 @rule("_native_batch_norm_legit_functional")

@@ -6,7 +6,7 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 from .._base.arguments import Shape, many_axes
-from .._base.dtypes import BOOL, INT32, INT64, kind_of
+from .._base.dtypes import BOOL, INT32, INT64, is_inexact, kind_of
 from .._dispatch import namespace as ls
 from .._foreign import arithmetic
 from .._symbolic.array import Array
@@ -57,10 +57,27 @@ def _product(out: Result, *arguments: Any) -> Array:
     return _reduce(multiply, out, *arguments)
 
 
+def _welfords_mean(x: Array, axes: Shape) -> Array:
+    """PyTorch updates it for each element, so any that follows an infinity makes it NaN."""
+    if x.dtype.kind == "c":
+        return arithmetic.from_parts(_welfords_mean(x.real, axes), _welfords_mean(x.imag, axes))
+    if not x.size:
+        return ls.mean(x, axes)
+    last = x[tuple(-1 if axis in axes else slice(None) for axis in range(x.ndim))]
+    return ls.where(ls.isinf(x).sum(axes) > ls.isinf(last), math.nan, ls.mean(x, axes))
+
+
 @rule("var.correction", "var_mean.correction")
 def _variance(out: Result, x: Array, dims: Dims, correction: Any, keepdim: bool) -> list[Array]:
-    results = ls.var(x, _axes(x, dims), ddof=1 if correction is None else correction), ls.mean(x, _axes(x, dims))
+    axes = _axes(x, dims)
+    results = ls.var(x, axes, ddof=1 if correction is None else correction), _welfords_mean(x, axes)
     return [result.reshape(out.shape) for result in results]
+
+
+@rule("std_mean.correction")
+def _deviation(out: Result, x: Array, dims: Dims, correction: Any, keepdim: bool) -> list[Array]:
+    variance, mean = _variance(out, cast(x, computed_in(x.dtype)), dims, correction, keepdim)
+    return [cast(ls.sqrt(variance), out.dtype), cast(mean, x.dtype)]
 
 
 def _running(function: arithmetic.Running, out: Result, x: Array, dim: int) -> Array:
@@ -77,7 +94,13 @@ def _running_extreme(combine: arithmetic.Combine, out: Result, x: Array, dim: in
     return [best.reshape(out.shape), arithmetic.running(ls.maximum, records, dim).reshape(out.shape)]
 
 
-rule("cumsum")(functools.partial(_running, arithmetic.running_sum))
+def _sums_from_zero(x: Array, axis: int) -> Array:
+    """So none is -0."""
+    sums: Array = arithmetic.running_sum(x, axis)
+    return sums + 0.0 if is_inexact(x.dtype) else sums
+
+
+rule("cumsum")(functools.partial(_running, _sums_from_zero))
 rule("cumprod")(functools.partial(_running, arithmetic.running_product))
 rule("cummax")(functools.partial(_running_extreme, ls.maximum))
 rule("cummin")(functools.partial(_running_extreme, ls.minimum))

@@ -193,4 +193,6 @@ def _linear(out: Result, x: Array, _: Any, align_corners: bool, factors: Sequenc
             low = np.clip(at.astype(INT64), 0, old - 1)
             share = _on_axis(np.clip(at - low.astype(real), 0, 1), x, axis)
             x = ls.take(x, low, axis) * (1 - share) + ls.take(x, np.minimum(low + 1, old - 1), axis) * share
+        else:  # The kernel takes all of an element, and then none of it.
+            x = ls.where(ls.isinf(x), np.nan, x)
     return cast(x, out.dtype)

@@ -29,11 +29,11 @@ Over 280 submissions of a small loop, the process grew by 0.6 MB each.
 - **The same modules.** A loop may import `lambda x: model(x)` for several models. If a variable has new modules in the places of its old ones, a copy of the function gets the old value. Setting the variable back for a while would race with other threads. Any other route to another module gives another program, which is refused.
 - **The same examples.** A cache may have grown since, so the graph keeps empty copies.
 - **No traces of the first.** Fake tensors in lazy caches would fail it, so `state.py` removes them. Its first version called `items()` on a lazy dict of Hugging Face's, which loaded every model's module.
-- **One at a time.** An export swaps a module's tensors for fakes, so reading weights takes the same lock.
+- **One at a time.** An export replaces parts of PyTorch, and reading weights takes the same lock.
 
 ## State between calls
 
 Each run is like a first call, and two exports agree on that. Refusing every assignment would refuse `nn.LSTM`, lazy tables and `self.last = y`.
 So if a call changes anything, the import exports one call, and then two in a row with different inputs. The last call's results, and the tensors and numbers that it leaves, must be computed alike. Then so are all later calls'. Comparing only results would pass a delay of two steps, and `if self.n > 10`. A log or a counter may differ if [a much later call doesn't read it](bugs/torch_history_list.md).
 
-The search for changes has limits. What lies beyond them isn't restored either, so a submission's export differs and is refused.
+The search for changes had limits, and [missed state beyond them](bugs/torch_limits_of_the_search.md).

@@ -7,7 +7,7 @@
 - **Test.** `test_isinstance_answers_as_in_an_eager_call`, in `tests/frameworks/test_torch_substitutions.py`.
 - **Cost.** None that a user sees.
 
-**Still open,** with tests in `test_torch_known_issues.py`:
+That left the following. [A rehearsal](../rehearsing.md) now refuses tests of `type(x)` and `x.__class__` (`test_torch_rehearsal.py`), and the others give a value of PyTorch's own.
 
 - `type(x)`. A stand-in for `type` was tried and undone: `type(cls) is type` and `{type: 2}[type(cls)]` can't both hold with it, so it gave new wrong values (`disguised_type_is_not_type`, by another independent tester, a model).
 - `x.__class__` and `torch.compiler.is_exporting()`. PyTorch and libraries ask these in order to be exportable at all.

@@ -13,8 +13,8 @@ Refusing every `len` would refuse a log that empties itself when it is full. Try
 
 An independent tester (a model) then showed, with `torch_length_in_a_set_is_missed`, that `len(log) in {30, 60}` and `len(log) * 32 == 960` were still accepted.
 
-`lengths.py` now follows products and quotients. Where a length is hashed or converted, or the code may read the whole list, it tries the 12 smallest whole numbers above 2 that this code has at hand. That costs up to 24 more exports. Refusing every such read would refuse a running mean of durations.
+[`lengths.py`](../alternatives/torch_lengths.py) then followed products and quotients. Where a length is hashed or converted, or the code may read the whole list, it tries the 12 smallest whole numbers above 2 that this code has at hand. That costs up to 24 more exports. Refusing every such read would refuse a running mean of durations.
 
 The first fix had a regression: a branch that printed a summary of the list at one length met unusable entries, and was refused. A branch that only prints is now skipped, and the entries can be read in the others.
 
-**Still open:** a length that is computed, or beyond those 12. No finite number of calls can cover every program. `test_torch_known_issues.py` has a case, and one of a logging function.
+That left lengths that were computed, or beyond those 12, so [logs became write-only](torch_limits_of_the_search.md). `test_torch_known_issues.py` has the case of a logging function.

@@ -7,4 +7,4 @@
 - **Test.** `test_another_thread_may_call_the_model_during_an_export`, in `tests/frameworks/test_torch_changes.py`.
 - **Cost.** None measured.
 
-Still open: `parameters()`, modules that store tensors, and PyTorch's global flags. Holding other threads up could deadlock on the user's locks, and so could exporting in a forked process. The deadlock wasn't reproduced, so that fake tensors in two threads caused it is an inference.
+[The tensors are no longer swapped](torch_load_from_another_thread.md). Still open: modules that store tensors, and PyTorch's global flags. Holding other threads up could deadlock on the user's locks, and so could exporting in a forked process. The deadlock wasn't reproduced, so that fake tensors in two threads caused it is an inference.

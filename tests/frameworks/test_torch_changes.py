@@ -303,7 +303,7 @@ def table(size):
     lambda m, x: x + (m.table if hasattr(m, "table") else m.set("table", torch.arange(3).sin())),
     lambda m, x: x + table(3),
     lambda m, x: x + m.set("state", m.state.to(x.dtype)),
-    lambda m, x: x if np.random.rand() < 2 else -x,
+    lambda m, x: (lambda draw: -x if m.n and draw < 0.1 else x)(np.random.rand()),
     lambda m, x: (m.set("took", time.time()), m.set("n", m.n + 1), x)[-1],
     with_history(lambda past: past[-1]),
 ])

@@ -44,14 +44,15 @@ class Model(torch.nn.Module):
     "if self.n % 100 == 0: print(f'call {self.n:d}', x.abs().max().item())",
     "if self.n > 50 and self.n % 10 == 0:\n    logging.debug('call %d', self.n)",
     "if not self.n % 100: self.logger.warning(f'call {self.n:5d} of {len(x)}')",
+    "if len(past) % 2 == 0: log.debug('call %s', x.sum())",
     "if self.n % 100: pass\nelse: log.warning('call %d', self.n)",
     "if self.n in (10, 20): log.info('early')\nelif self.n == 30: log.info('late')",
     "if len(past) == 50: past.clear()",
     "if len(past) > 50: del past[0]",
     "if len(past) == 50: print('call', np.mean([y.mean().item() for y in past]))",
     "if len(past) % 50 == 0: print(f'call {torch.stack(past).mean():.3f}')",
-    "if len(past) == 50: total = torch.stack(past).sum(); past.clear()",
-    "x = past[len(past) - 1]",
+    "if len(past) > 50: past.pop(0)",
+    "x = past[-1]",
     "x = torch.cond(x.sum() > 0, lambda y: y * len(y), lambda y: -y, (x,))",
 ])
 def test_a_count_that_changes_no_value_is_no_state(model_with, step, capsys, caplog):
@@ -68,6 +69,9 @@ def test_a_count_that_changes_no_value_is_no_state(model_with, step, capsys, cap
     "if self.n == 50 and self.info(): print('now')",
     "if (late := self.n > 50): print('late')\nx = x * late",
     "x = x + 1\nif self.n == 50: print(x.neg_())",
+    "if len(past) == 50: total = torch.stack(past).sum(); past.clear()",
+    "x = past[len(past) - 1]",
+    "past.append(-x)\nif len(past) == 50: del past[-1]\nx = past[-1]",
     "print = self.info\nif self.n == 50: print()",
     *(f"x = x * ({test})" for test in [
         "len(past) == 7", "7 != len(past)", "len(past) - 1 in (8, 9)", "5 < len(past) < 7", "len(past) % 11 == 5",
@@ -76,7 +80,7 @@ def test_a_count_that_changes_no_value_is_no_state(model_with, step, capsys, cap
         "sum(1 for _ in past) == 3", "len(past[:9]) == 6", "(not len(past) % 11)", "past.__len__() == 40",
     ]),
 ])
-def test_a_count_that_changes_a_value_is_refused(model_with, step):
+def test_a_count_that_may_change_a_value_is_refused(model_with, step):
     with pytest.raises(ls.Invalid, match="from call to call"):
         ls.from_torch(model_with(step), x=X)
 

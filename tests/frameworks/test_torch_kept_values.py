@@ -85,6 +85,38 @@ PLACES = [
     ("kept = {}", "kept[str(len(kept))] = 'call'; x = x * (len(kept) == 50)"),
     *((f"kept = collections.deque([], {most})", "kept.append(1); x = x * (len(kept) == 9)") for most in (None, 9, 99)),
     ("self.s, self.when = [], 30", "self.s.append('call'); x = x * (self.s.count('call') == self.when)"),
+    ("kept = []", "kept.append(x); x = x * (sum(1 for _ in kept) == int('30'))"),
+    ("self.s = []; self.t = (self.s,)", "self.s.append(1); x = x * (len(self.t[0]) == 50)"),
+    *((f"self.s = {start}", f"{place} += 1; x = x * bool({place} < 50)") for start, place in [
+        ("functools.reduce(lambda inner, _: [inner], range(40), [0])", "self.s" + "[0]" * 41),
+        ("[[0] for _ in range(3000)]", "self.s[-1][0]"),
+        ("np.zeros(3_000_000)", "self.s[-1]"),
+        ("np.ma.zeros(3)", "self.s[0]"),
+        ("(np.zeros(1),)", "self.s[0][0]"),
+        ("np.array([{0: 0}])", "self.s[0][0]"),
+        ("collections.namedtuple('S', 'n')([0])", "self.s.n[0]"),
+        ("types.MappingProxyType({0: [0]})", "self.s[0][0]"),
+        ("memoryview(bytearray(1))", "self.s[0]"),
+        ("__import__('ctypes').c_int()", "self.s.value"),
+        ("{nn.Identity(): 0}; next(iter(self.s)).n = 0", "next(iter(self.s)).n"),
+    ]),
+    ("self.s = collections.namedtuple('S', 'n')(iter([1] * 99 + [9]))", "x = x * next(self.s.n)"),
+    ("self.s = functools.partial(lambda it: next(it), iter([1] * 99 + [9]))", "x = x * self.s()"),
+    ("self.s = iter(torch.utils.data.DataLoader([1] * 99 + [9], collate_fn=sum))", "x = x * next(self.s)"),
+    ("self.s = np.array([1] * 99 + [9]).flat", "x = x * int(next(self.s))"),
+    ("self.s = __import__('io').StringIO('1' * 99 + '9')", "x = x * int(self.s.read(1))"),
+    ("self.s = __import__('contextvars').ContextVar('')", "self.s.set(n := self.s.get(0) + 1); x = x * (n < 50)"),
+    ("self.bias.n = 0", "self.bias.n += 1; x = x * (self.bias.n < 50)"),
+    ("self.s = ([2] + [1] * 50).pop", "x = x * self.s()"),
+    *((f"self.s = {start}", f"x = x * bool({draw} > 0)") for start, draw in [
+        ("np.random.PCG64(1)", "self.s.random_raw()"),
+        ("np.random.default_rng(1).random", "self.s()"),
+        ("(np.random.MT19937(1),)", "self.s[0].random_raw()"),
+        ("np.random.SeedSequence(1)", "self.s.spawn(1)[0].generate_state(1)[0]"),
+        ("type('Own', (__import__('random').Random,), {})(1)", "self.s.random()"),
+        ("np.random", "self.s.rand()"),
+        ("__import__('random').random", "self.s()"),
+    ]),
 ])
 def test_state_is_refused_whatever_and_wherever_it_is(start, step):
     with pytest.raises(ls.Invalid, match="from call to call"):
@@ -112,6 +144,7 @@ def test_state_is_refused_whatever_and_wherever_it_is(start, step):
     ("kept = collections.deque([], 9)", "kept.append(1.5); self.mean = np.mean(kept)"),
     ("kept = []", "kept.append(1.5); self.mean = sum(kept[-10:]) / len(kept)"),
     ("kept = {}", "kept[len(kept)] = 'call'"),
+    ("self.s = __import__('io').StringIO()", "print('call', file=self.s)"),
     ("self.s = bytearray()", "self.s.append(1)"),
     ("self.s = set()", "self.s.add(len(self.s)); self.size = len(self.s)"),
     ("self.s = np.zeros(5000)", "self.s[:-1] = self.s[1:]; self.s[-1] += 1; self.mean = self.s.mean()"),
@@ -229,6 +262,14 @@ def test_extra_state_must_keep_its_value(wrap):
     assert_agrees(ls.run_local(graph, {"x": X, **model.state_dict()}), model(X))
     with pytest.raises(ls.Invalid, match="doesn't read '_extra_state"):
         ls.run_local(graph, {"x": X, **model.state_dict(), "_extra_state": wrap(3.0)})
+
+
+def test_a_module_that_lies_deep_is_a_constant_whose_change_is_refused():
+    deep = [[[[[[[nn.Linear(3, 3)]]]]]]]
+    graph = check(lambda x: deep[0][0][0][0][0][0][0](x), x=X)
+    nn.init.zeros_(deep[0][0][0][0][0][0][0].bias)
+    with pytest.raises(ls.Invalid, match="has changed since the import"):
+        ls.run_local(graph, {"x": X})
 
 
 def test_a_sparse_buffer_is_refused_by_its_layout():

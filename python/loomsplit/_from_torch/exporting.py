@@ -4,8 +4,9 @@ import collections
 import contextlib
 import inspect
 import threading
+import types
 import warnings
-from collections.abc import Callable, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 import torch
@@ -22,17 +23,20 @@ from ..errors import Invalid, InvalidType
 from .aliases import refuse_writes_after_choices, separate_loops_operands
 from .autocast import keep_casts
 from .conditions import add_conditions
+from .holders import Place
 from .memory import (
     ShowingMemory, keep_strides_in_writes, layouts_that_matter, showing_questions_in_bodies, skip_idle_dropout,
 )
 from .numpy_memory import watching_numpy
 from .operations import decompositions
-from .state import Age, State
+from .rehearsal import Script, blank
+from .state import State
 from .substitutions import as_in_eager_mode, without_folding
 from .threads import apart_from_eager_loops, hidden_from_other_threads
+from .weights import FakeWeights, copy_of_tree, tensors_of
 
 _OTHER_INPUT = 113  # No state starts as this.
-# An export replaces its modules' tensors, and parts of PyTorch, for all threads.
+# An export replaces parts of PyTorch for all threads.
 EXPORTING = threading.RLock()
 
 
@@ -81,34 +85,46 @@ class Call(torch.nn.Module):  # type: ignore[misc]
         self.laid_out: set[str] = set()  # The inputs and weights whose strides matter.
         self.offsets_matter = False
         map_arguments(self._declare, examples)
-        self.state = state = State(callee, {self.public_name(path): x for path, x in self.named_modules() if path})
+        self.state = State(callee, {self.public_name(path): x for path, x in self.named_modules() if path})
         self.earlier_calls: int | None = None  # With a number, the state that the last call leaves is a result too.
-        self.age: Age | None = None  # With one, the last call finds the state aged.
+        self.unread: list[Place] | None = None  # With a list, the last call can read no note or log, nor these places.
         self.behind_caches: set[str] = set()  # The weights from which a filled cache may come.
-        results = []
+        self.holds_all_weights = False  # Then a run must have the values of the import.
+        self.script: Script | None = None  # With one, the export notes its calls for a rehearsal.
+        self.results: list[Any] = []  # A list, since a module would take a weight for its own.
+        self._program = types.SimpleNamespace(callee=callee, examples=examples, by_position=by_position)
 
-        def call(tensors: Any) -> Any:
-            arguments = _filled(examples, "", dict(zip(self.types, tensors)))
-            given, items = _leaves(arguments), list(arguments.items())
-            with state.noting_changes(), as_in_eager_mode(), ShowingMemory(), showing_questions_in_bodies(tensors):
-                result = _plain(callee(*(x for _, x in items[:by_position]), **dict(items[by_position:])))
-            _refuse_lost_changes(given, _leaves(arguments), result)
-            return result
+    def _run(self, tensors: Sequence[Any], weights: Mapping[str, Any]) -> Any:
+        program = self._program
+        arguments = _filled(program.examples, "", dict(zip(self.types, tensors)))
+        given, items = _leaves(arguments), list(arguments.items())
 
-        # Exporting would take tensors in attributes for weights, and undoes assignments to attributes.
-        def forward(*tensors: Any) -> tuple[Any, ...]:
-            with watching_numpy() as use:
-                for _ in range(self.earlier_calls or 0):
-                    call([torch.full_like(x, _OTHER_INPUT) for x in tensors])
-                with state.aged(self.age) if self.age else contextlib.nullcontext():
-                    result = call(tensors)
-                results.append(result if self.earlier_calls is None else (result, state.left_behind()))
-                outputs = flat_outputs(results[-1], Classes(), {})
-                use(flat := tuple(_as_output(name, x) for name, x in outputs.items() if name != STRUCTURE))
-            return flat
+        def call() -> Any:
+            positional, named = items[:program.by_position], items[program.by_position:]
+            with ShowingMemory():
+                return _plain(program.callee(*(x for _, x in positional), **dict(named)))
 
-        self.forward = forward
-        self.result: Callable[[], Any] = lambda: results[-1]
+        known = *tensors, *weights.values()
+        result = self.script.follow(call, known, lambda x: _leaves(x).items()) if self.script else call()
+        _refuse_lost_changes(given, _leaves(arguments), result)
+        return result
+
+    def _traced(self, tree: Any, weights: Mapping[str, Any], *tensors: Any) -> tuple[Any, ...]:
+        fakes, state = FakeWeights(weights, tensors_of(tree), self.public_name), self.state
+
+        def call(tensors: Sequence[Any]) -> Any:
+            with state.noting_changes(), as_in_eager_mode(), fakes, showing_questions_in_bodies(tensors):
+                return self._run(tensors, weights)
+
+        with watching_numpy() as use:
+            for _ in range(self.earlier_calls or 0):
+                call([torch.full_like(x, _OTHER_INPUT) for x in tensors])
+            with contextlib.nullcontext() if self.unread is None else state.aged(self.unread):
+                result = call(tensors)
+            self.results[:] = [result if self.earlier_calls is None else (result, state.left_behind())]
+            outputs = flat_outputs(self.results[0], Classes(), {})
+            use(flat := tuple(fakes.faked(_as_output(name, x)) for name, x in outputs.items() if name != STRUCTURE))
+        return flat
 
     def _declare(self, name: str, value: Any) -> None:
         if name in self.types or name in self.numbers:
@@ -130,7 +146,7 @@ class Call(torch.nn.Module):  # type: ignore[misc]
         return ".".join(filter(None, (self.owner_names[int(number)], rest)))
 
     def own_tensors(self) -> dict[str, Any]:
-        return dict([*self.named_parameters(remove_duplicate=False), *self.named_buffers(remove_duplicate=False)])
+        return tensors_of(self)
 
     def stand_in(self, name: str) -> Any:
         """A new tensor, since PyTorch would take two examples that are one tensor to be so always."""
@@ -145,17 +161,30 @@ class Call(torch.nn.Module):  # type: ignore[misc]
         tensors = {name: self.stand_in(name).new_empty(()).expand(like.shape) for name, like in self.types.items()}
         return dict(_filled(examples, "", tensors))
 
-    def exported(self) -> Any:
-        with apart_from_eager_loops(), hidden_from_other_threads(self):
-            return self._exported()
-
-    def _exported(self) -> Any:
+    @contextlib.contextmanager
+    def _apart(self) -> Iterator[threading.Event]:
         is_inference = any(x.is_inference() for x in self.parameters())  # Those can't be exported outside that mode.
-        with torch.inference_mode(is_inference), torch.no_grad(), warnings.catch_warnings():
+        with apart_from_eager_loops(), hidden_from_other_threads(self) as changed_by_others:
+            with torch.inference_mode(is_inference), torch.no_grad():
+                yield changed_by_others
+
+    def rehearse(self) -> None:
+        assert self.script
+        blanks = [blank(x.shape, x.dtype, x.device) for x in map(self.stand_in, self.types)]
+        with self._apart() as changed_by_others, self.state.restored(changed_by_others), self.script.rehearsing():
+            self._run(blanks, self.own_tensors())
+
+    def exported(self) -> Any:
+        weights = tensors_of(tree := copy_of_tree(self))
+
+        def forward(*tensors: Any) -> tuple[Any, ...]:
+            return self._traced(tree, weights, *tensors)
+
+        tree.forward = forward
+        with self._apart() as changed_by_others, warnings.catch_warnings():
             warnings.filterwarnings("ignore", category=FutureWarning, module="copyreg")  # From PyTorch's own use.
-            warnings.filterwarnings("ignore", "The tensor attributes? .* assigned during export")
-            with self.state.restored():
-                program = torch.export.export(self, tuple(map(self.stand_in, self.types)), strict=False)
+            with self.state.restored(changed_by_others):
+                program = torch.export.export(tree, tuple(map(self.stand_in, self.types)), strict=False)
             program.graph_module.apply(_refuse_unclear_resizing)
             program.graph_module.apply(skip_idle_dropout)
             program.graph_module.apply(refuse_writes_after_choices)

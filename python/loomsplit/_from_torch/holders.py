@@ -8,7 +8,9 @@ import gc
 import inspect
 import random
 import sys
+import threading
 import types
+import weakref
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, NamedTuple
 
@@ -20,11 +22,15 @@ from torch.utils import _pytree
 from .._nests.caches import is_cache, parts_of
 from .._nests.nest import child_name
 from .probes import Unread, is_iterator
-from .variables import SEARCHED_DEPTH, names_in, variables_of
+from .variables import ATOMS, names_in, variables_of
 
 ABSENT = object()
-_GENERATORS = np.random.Generator, np.random.RandomState, random.Random
+BLANK = "_is_loomsplits_blank"  # A rehearsal's tensors have this attribute.
+_GENERATORS = np.random.BitGenerator, np.random.Generator, np.random.RandomState, np.random.SeedSequence, random.Random
+_NEAR = 5
+_LONGEST_NAME = 400  # Along a linked list, they would grow without end.
 _CONTAINERS = dict, list, collections.deque
+_FROZEN = frozenset, set, tuple, types.MappingProxyType, *map(type, ({}.items(), {}.keys(), {}.values()))
 _LIBRARIES = {"logging", "loomsplit", "numpy", "torch"}  # Their own variables hold nothing of a model's.
 # Their objects may hold a model's tensors, but count only for themselves, and often in other threads.
 _TOOLS = sys.stdlib_module_names - {"argparse", "builtins", "collections", "functools", "types"} | {"tqdm"}
@@ -35,7 +41,7 @@ def leaves(value: Any) -> list[Any]:
 
 
 def has_fakes(value: Any) -> bool:
-    return any(isinstance(x, torch.Tensor) and is_fake(x) for x in leaves(value))
+    return any(isinstance(x, torch.Tensor) and (is_fake(x) or BLANK in vars(x)) for x in leaves(value))
 
 
 def has_unread(value: Any) -> bool:
@@ -113,10 +119,11 @@ class Holder:
     def is_the_models(self, key: Any) -> bool:
         return not self.is_a_tools and (self.used_keys is None or key in self.used_keys)
 
-    def restore(self, before: Mapping[Any, Any]) -> None:
-        """All of a module, and elsewhere only what would be left without data: other threads may change the rest."""
+    def restore(self, before: Mapping[Any, Any], changed_by_others: threading.Event) -> None:
+        """All of a module that no other thread has changed. Elsewhere, only what would be left without data."""
         changes = self.changes(before).items()
-        keys = [key for key, x in changes if self.is_a_modules or has_fakes(x) or has_unread(x)]
+        is_whole = self.is_a_modules and not changed_by_others.is_set()
+        keys = [key for key, x in changes if is_whole or has_fakes(x) or has_unread(x)]
         if keys and self.is_sequence():
             self.refill(before.values())
             return
@@ -130,32 +137,68 @@ Place = tuple[Holder, Any]  # With a key.
 class _Step(NamedTuple):
     name: str
     value: Any
-    depth: int = 0
     is_a_modules: bool = False
     is_a_tools: bool = False
     keeper: str = ""
+    depth: int = 0
+    is_in_a_library: bool = False  # Whether a library's code lies on the way.
 
 
-def _is_users_module(value: Any) -> bool:
+def _built_in_parts(value: Any) -> list[Any]:
+    """What it holds in places where nothing else can be put."""
+    kind = type(value)
+    if issubclass(kind, np.ndarray):
+        return list(value.flat) if value.dtype == object else []
+    if issubclass(kind, weakref.ref):
+        return [weakref.ref.__call__(value)]
+    if issubclass(kind, types.BuiltinMethodType | types.MethodWrapperType):
+        return [value.__self__]
+    if issubclass(kind, functools.partial):
+        return [*value.args, *value.keywords.values()]
+    if issubclass(kind, dict):
+        return [*dict.keys(value), value.default_factory if kind is collections.defaultdict else None]
+    return gc.get_referents(value) if issubclass(kind, _FROZEN) else []
+
+
+def _is_a_librarys_code(value: Any) -> bool:
+    if not issubclass(type(value), type | types.FunctionType):
+        return False
+    home = sys.modules.get(str(value.__module__))
+    return "-packages" in str(getattr(home, "__file__", "")) or _home_of(value) in sys.stdlib_module_names
+
+
+def is_users_module(value: Any) -> bool:
     if not issubclass(type(value), types.ModuleType) or "-packages" in str(vars(value).get("__file__")):
         return False
     return (home := value.__name__.partition(".")[0]) not in _LIBRARIES and home not in sys.stdlib_module_names
 
 
 class Reach:
-    """One search, from the modules and the callee."""
+    """One search, from the modules and the callee. It puts off what lies far within libraries' code."""
 
     def __init__(self, callee: Any, modules: Mapping[str, Any]) -> None:
         self.callee = callee
-        self.generators: dict[str, Any] = {}
+        self.generators: list[tuple[str, Any]] = []
+        self.fixed: dict[int, tuple[str, Any]] = {}  # By id, what is also held where it can't be replaced.
         self.caches: list[Any] = []
         self.code: set[types.CodeType] = set()
         self._holders: dict[int, Holder] = {}
-        pending, seen = collections.deque([*map(_Step, modules, modules.values()), _Step("", callee)]), {}
+        self._seen: dict[int, Any] = {}
+        self._far: list[_Step] = []
+        self._search([*map(_Step, modules, modules.values()), _Step("", callee)], _NEAR)
+
+    def finish(self) -> None:
+        """State may lie anywhere. Only guesses from names, as of what is a cache, would suffer from so much code."""
+        self._search(self._far, sys.maxsize)
+
+    def _search(self, starts: list[_Step], library_depth: int) -> None:
+        pending, self._far = collections.deque(starts), []
         while pending:
             step = pending.popleft()
-            if id(step.value) not in seen and step.depth <= SEARCHED_DEPTH and not inspect.ismodule(step.value):
-                seen[id(step.value)] = step.value
+            if step.is_in_a_library and step.depth > library_depth:
+                self._far.append(step)
+            elif id(step.value) not in self._seen and not issubclass(type(step.value), types.ModuleType):
+                self._seen[id(step.value)] = step.value
                 pending += self._visit(step)
         self.holders = list(self._holders.values())
 
@@ -170,10 +213,12 @@ class Reach:
             is_a_modules=is_module or (step.is_a_modules and issubclass(kind, (tuple, *_CONTAINERS))),
             is_a_tools=not is_module and (step.is_a_tools or _home_of(value) in _TOOLS),
             keeper=name if is_module else step.keeper,
+            is_in_a_library=step.is_in_a_library or _is_a_librarys_code(value),
         )
         parts: dict[Any, Any] = {}
-        if kind in _GENERATORS:
-            self.generators[name] = value
+        fixed = [part for part in _built_in_parts(value) if type(part) not in ATOMS]
+        if issubclass(kind, _GENERATORS):
+            self.generators.append((name, value))
         elif kind is functools._lru_cache_wrapper:
             self.caches.append(value)
         elif kind in (staticmethod, classmethod, property):
@@ -189,24 +234,30 @@ class Reach:
         elif issubclass(kind, _CONTAINERS):
             parts = variables_of(name, self._add(step, value).items())
         elif _home_of(value) in _LIBRARIES:
-            return
+            parts = variables_of(name, self._add(step, vars(value)).items()) if issubclass(kind, torch.Tensor) else {}
         elif isinstance(value, type):
             parts = self._add(step := step._replace(keeper=""), value).items()
         elif inspect.isfunction(value):
             parts = self._parts_of_function(step := step._replace(keeper=""))
+            fixed = [*(value.__defaults__ or ()), *(value.__kwdefaults__ or {}).values()]
         else:
             parts = variables_of(name, value) | {base.__name__: base for base in _users_classes(kind)}
             if isinstance(attributes := getattr(value, "__dict__", None), dict):
                 self._add(step, attributes)
             if _slots_of(value):
                 parts |= variables_of(name, self._add(step, value).items())
-        yield from (step._replace(name=str(key), value=part, depth=step.depth + 1) for key, part in parts.items())
+        self.fixed |= {} if step.is_a_tools else {id(part): (name, part) for part in fixed}
+        for key, part in *parts.items(), *((name, part) for part in fixed):
+            if type(part) not in ATOMS:
+                yield step._replace(name=str(key)[-_LONGEST_NAME:], value=part, depth=step.depth + 1)
 
     def _parts_of_function(self, step: _Step) -> dict[Any, Any]:
         function, used = step.value, set(names_in(step.value.__code__))
         self.code.add(function.__code__)
         parts = variables_of(step.name, function)
-        scopes = {"": function.__globals__} | {key: vars(x) for key, x in parts.items() if _is_users_module(x)}
+        scopes = {"": function.__globals__} | {key: vars(x) for key, x in parts.items() if is_users_module(x)}
+        if _home_of(function) in sys.stdlib_module_names:  # It may wrap the user's code, but names none.
+            parts, scopes = {key: x for key, x in parts.items() if key in function.__code__.co_freevars}, {}
         for name, scope in scopes.items():
             holder = self._add(step._replace(name=name), scope)
             holder.used_keys = (holder.used_keys or set()) | used

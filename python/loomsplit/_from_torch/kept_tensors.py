@@ -23,7 +23,7 @@ _FUNCTIONS = functools.partial, types.FunctionType, types.MethodType
 
 
 @functools.lru_cache(4096)
-def _written_by(code: types.CodeType) -> frozenset[str]:
+def written_by(code: types.CodeType) -> frozenset[str]:
     """The variables and attributes that it may write, and with a final dot the containers that it may fill."""
     steps, names = list(dis.get_instructions(code)), {*code.co_names, *code.co_freevars, code.co_name}
     found = {step.argval for step in steps if step.opname in _ASSIGNING}
@@ -31,18 +31,18 @@ def _written_by(code: types.CodeType) -> frozenset[str]:
     found |= names if "copy_" in names or "data" in found else set()
     if names & _FILLING or any(step.opname == "STORE_SUBSCR" for step in steps):
         found |= {f"{name}." for name in names}
-    return frozenset(found.union(*map(_written_by, filter(inspect.iscode, code.co_consts))))
+    return frozenset(found.union(*map(written_by, filter(inspect.iscode, code.co_consts))))
 
 
-def _storages_among(values: Any) -> Iterator[Any]:
+def storages_among(values: Any) -> Iterator[Any]:
     for x in values:
         if issubclass(type(x), tuple):
-            yield from _storages_among(x)
+            yield from storages_among(x)
         elif type(x) in (torch.Tensor, torch.nn.Parameter) and x.layout == torch.strided:
             yield torch.func.debug_unwrap(x).untyped_storage()
 
 
-def methods_in(reach: Reach) -> list[types.CodeType]:
+def _methods_in(reach: Reach) -> list[types.CodeType]:
     return [code for code in reach.code if not code.co_name.endswith(_CONSTRUCTORS)]
 
 
@@ -56,7 +56,7 @@ def _is_data(value: Any, kinds: Any) -> bool:
 
 
 def _written_with(reach: Reach, takers: set[str]) -> set[str]:
-    return set[str]().union(*(_written_by(code) for code in methods_in(reach) if not takers.isdisjoint(code.co_names)))
+    return set[str]().union(*(written_by(code) for code in _methods_in(reach) if not takers.isdisjoint(code.co_names)))
 
 
 def _lazy_properties(reach: Reach) -> set[str]:
@@ -83,14 +83,14 @@ def _reaches_weights(cache: Any) -> bool:
 
 def caches_in(reach: Reach) -> Iterator[tuple[Any, str]]:
     """The memory of each, and how the names of the weights that it may be computed from start."""
-    written = _lazy_properties(reach).union(*map(_written_by, methods_in(reach)))
+    written = _lazy_properties(reach).union(*map(written_by, _methods_in(reach)))
     for holder in reach.holders:
         way = filter(None, holder.name.removeprefix(holder.keeper).split("."))
         is_filled = any(name in written or f"{name}." in written for name in way)
         values = (x for key, x in holder.items().items() if is_filled or key in written)
-        yield from ((storage, holder.keeper and f"{holder.keeper}.") for storage in _storages_among(values))
+        yield from ((storage, holder.keeper and f"{holder.keeper}.") for storage in storages_among(values))
     for cache in filter(_reaches_weights, reach.caches):
-        yield from ((storage, "") for storage in _storages_among(leaves(gc.get_referents(cache))))
+        yield from ((storage, "") for storage in storages_among(leaves(gc.get_referents(cache))))
 
 
 def _has_memoized_numbers(reach: Reach) -> bool:
@@ -100,19 +100,17 @@ def _has_memoized_numbers(reach: Reach) -> bool:
     return any(cache.cache_info().currsize and _reaches_weights(cache) for cache in takers)
 
 
-def _called(reach: Reach) -> set[types.CodeType]:
-    """The methods that a call may run, as far as their names tell."""
+def called_from(reach: Reach, starts: set[types.CodeType], names: Iterable[str] = ()) -> set[types.CodeType]:
+    """What these may run, and the methods of these names, as far as names tell."""
     by_name = collections.defaultdict(set)
-    for method in methods_in(reach):
+    for method in _methods_in(reach):
         by_name[method.co_name].add(method)
     for holder in reach.holders:
         for key, x in holder.items().items():
             code = getattr(x, "__code__", None) if type(x) in _FUNCTIONS and type(key) is str else None
             if code and "-packages" not in code.co_filename:  # A library's wrappers would lead to all its methods.
                 by_name[key or holder.name].add(code)
-    hooks = (x for holder in reach.holders if holder.is_a_modules for x in holder.items().values())
-    starts = (getattr(x, "func", x) for x in (reach.callee, *hooks) if type(x) in _FUNCTIONS)
-    found = {x.__code__ for x in starts if hasattr(x, "__code__")} | by_name["forward"] | by_name["__call__"]
+    found = starts.union(*(by_name[name] for name in names))
     pending = list(found)
     while pending:
         caller = pending.pop()
@@ -122,11 +120,17 @@ def _called(reach: Reach) -> set[types.CodeType]:
     return found
 
 
+def _called(reach: Reach) -> set[types.CodeType]:
+    hooks = (x for holder in reach.holders if holder.is_a_modules for x in holder.items().values())
+    starts = (getattr(x, "func", x) for x in (reach.callee, *hooks) if type(x) in _FUNCTIONS)
+    return called_from(reach, {x.__code__ for x in starts if hasattr(x, "__code__")}, ("forward", "__call__"))
+
+
 def _assigned_by(code: types.CodeType) -> set[str]:
-    """As `_written_by`, without the texts of code that sets nothing by name."""
+    """As `written_by`, without the texts of code that sets nothing by name."""
     texts = set() if _SETTING & {*code.co_names} else {x for x in code.co_consts if isinstance(x, str)}
     stored = {step.argval for step in dis.get_instructions(code) if step.opname in _ASSIGNING}
-    return {*_written_by(code)} - texts | stored
+    return {*written_by(code)} - texts | stored
 
 
 def _names_of(place: Place) -> set[Any]:
@@ -137,7 +141,7 @@ def _names_of(place: Place) -> set[Any]:
 
 def possible_caches(reach: Reach, constants: Iterable[Any]) -> list[Place]:
     """Where a call may leave one of a program's constants, or numbers that it takes from a tensor."""
-    held, called, kinds = set(_storages_among(constants)), _called(reach), (int, float, np.ndarray, np.generic)
+    held, called, kinds = set(storages_among(constants)), _called(reach), (int, float, np.ndarray, np.generic)
     written = _lazy_properties(reach).union(*map(_assigned_by, called))
     taken = set[str]().union(*(_assigned_by(code) for code in called if _TAKERS & {*code.co_names}))
     found = []
@@ -145,7 +149,7 @@ def possible_caches(reach: Reach, constants: Iterable[Any]) -> list[Place]:
         for key, x in holder.items().items():
             if (names := _names_of((holder, key))) & written and holder.is_the_models(key):
                 is_taken = names & taken and not holder.is_sequence() and _is_data(x, kinds)
-                found += [(holder, key)] if is_taken or held & {*_storages_among([x])} else []
+                found += [(holder, key)] if is_taken or held & {*storages_among([x])} else []
     return found
 
 

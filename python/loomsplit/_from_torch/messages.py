@@ -23,6 +23,13 @@ _PURE_BUILTINS = {"abs", "float", "format", "int", "len", "max", "min", "repr", 
 _SUMMARIES = {*"abs detach dim format item join max mean min norm numel size std sum tolist".split()}
 
 
+class Log:
+    """Stands in for a container that the program can't read. So it makes no difference when that is trimmed."""
+
+    def clear(self) -> None:
+        raise NotImplementedError
+
+
 def _value_of(node: ast.expr, frame: types.FrameType) -> Any:
     """Of a name or its attribute, without running any code."""
     if isinstance(node, ast.Attribute):
@@ -38,7 +45,20 @@ def _is_summary(function: ast.expr, frame: types.FrameType) -> bool:
     return isinstance(_value_of(function.value, frame), torch.Tensor | str | None)
 
 
+def _trimmed(node: ast.AST, frame: types.FrameType) -> Log | None:
+    match node:
+        case (
+            ast.Delete(targets=[ast.Subscript(value=name)])
+            | ast.Call(func=ast.Attribute(value=name, attr="clear" | "pop" | "popleft"))
+        ) if isinstance(log := _value_of(name, frame), Log):
+            return log
+    return None
+
+
 def _is_harmless(node: ast.AST, frame: types.FrameType) -> bool:
+    if (log := _trimmed(node, frame)) is not None:
+        log.clear()  # What this call has added may be gone too.
+        return True
     if isinstance(node, ast.Call):
         function, known = _value_of(node.func, frame), (*_HARMLESS, *(frame.f_builtins[x] for x in _PURE_BUILTINS))
         return any(function is x for x in known) or _is_summary(node.func, frame)

@@ -16,13 +16,13 @@ from .._program.origin import Origin
 from ..errors import Invalid
 from .exporting import EXPORTING, Call, how_to_call
 from .holders import Place
+from .rehearsal import Differs, Script
 from .signature import converted
-from .state import Age, State
+from .state import State
 from .tables import with_computed_tables
 from .variables import anchored, owners_in
 
-_GREAT_AGE = 25_199  # The next is a multiple of the usual periods.
-_MOST_AGES, _MOST_ROUNDS = 64, 16
+_MOST_ROUNDS = 16
 _REMEDY = "import it again, or, to run the graph as it is, pass all its weights or load it from a file"
 
 
@@ -61,11 +61,27 @@ class _Model:
     def import_again(self, arguments: Mapping[str, Any], given: Collection[str]) -> Graph:
         with EXPORTING:
             call = self.call_with(arguments)
+            # The import has rehearsed. A change to the model may bring a new test, and so may another argument.
+            call.script = Script() if arguments is not self.examples or call.state.names_types() else None
             program, first = _exported(call), self.first_graph
             again = converted(call, program, self.place, describe_classes(arguments, is_import=False))[0]
+            if call.script:
+                self.rehearse(call, again, arguments)
             if _are_alike(first, again) or first._memory != again._memory:
                 return again
             return Graph(first._core, again._classes) if self.has_only_cached(call, program, given) else again
+
+    def rehearse(self, call: Call, graph: Graph, arguments: Mapping[str, Any]) -> None:
+        """Any one agreement will do. A first call may set things up, and a count may time a message."""
+        if (difference := _difference(call)) and (not call.state.changed or _difference(call)):
+            (later := self.call_with(arguments)).script = Script()
+            if not _are_alike(graph, converted(later, _exported(later), self.place, {})[0]) or _difference(later):
+                raise Invalid(
+                    f"the program takes another path with ordinary tensors than in an export ({difference}); use "
+                    "isinstance() in place of type() or __class__, and keep no state from call to call"
+                )
+        call.script = None
+        call.state.forget_reach()
 
     def has_only_cached(self, call: Call, program: Any, given: Collection[str]) -> bool:
         """Whether it is the first program, but for tables that one computes and the other holds."""
@@ -107,42 +123,30 @@ class _Model:
             raise Invalid(f"{self.describe_change()}, or the program differs from call to call; {_REMEDY}")
         return again
 
-    def after_calls(self, count: int, age: Age | None = None) -> tuple[Graph, State]:
+    def after_calls(self, count: int, unread: list[Place] | None = None) -> tuple[Graph, State]:
         """The result and the state that a call leaves, after that many with other inputs. It has no checks."""
         call = self.call_with(self.examples)
-        call.earlier_calls, call.age = count, age
+        call.earlier_calls, call.unread = count, unread
         program = _exported(call)
         program.graph.eliminate_dead_code(lambda node: node.op in ("placeholder", "output"))
         return converted(call, program, self.place, {})[0], call.state
 
-    def is_like_at_a_guess(self, first: Graph, age: Age) -> bool:
-        try:
-            return _are_alike(first, self.after_calls(2, age)[0])
-        except Invalid:  # That shows nothing: a summary of the log may need data.
-            return True
-
     def are_later_calls_like(self, first: Graph) -> bool:
-        """A much later one, with all unread that the notes reach, and those at which a log's length may matter."""
-        also: list[Place] = []
+        """A call that can read nothing that earlier ones have left stands for all later ones."""
+        unread: list[Place] = []
         for _ in range(_MOST_ROUNDS):
-            later, state = self.after_calls(2, Age(_GREAT_AGE, also))
-            if not _are_alike(first, later):
-                return False
+            later, state = self.after_calls(2, unread)
             if not state.reached:
-                break
-            also += state.reached
-        if state.reached or len(ages := sorted(state.turns.ages())) > _MOST_AGES:
-            return False
-        if not all(_are_alike(first, self.after_calls(2, Age(age, also, True))[0]) for age in ages):
-            return False
-        return all(self.is_like_at_a_guess(first, Age(age, also, True)) for age in state.guessed_ages())
+                return _are_alike(first, later)
+            unread += state.reached
+        return False
 
     def are_calls_alike(self) -> bool:
         (first, _), (second, state) = self.after_calls(0), self.after_calls(1)
-        if not _are_alike(first, second):
+        if state.is_unbounded or not _are_alike(first, second):
             return False
         try:
-            if (state.notes or state.logs) and not self.are_later_calls_like(first):
+            if (state.notes or state.logs or state.drawn) and not self.are_later_calls_like(first):
                 return False
             # Outside modules, what these calls have changed stays so.
             is_undone = not self.first_call.state.leaves_traces
@@ -165,20 +169,33 @@ def _exported(call: Call) -> Any:
         return call.exported()
 
 
+def _difference(call: Call) -> str | None:
+    try:
+        call.rehearse()
+    except Differs as difference:
+        return f"first at {difference}"
+    except Exception as error:  # The user's code may raise anything.
+        return f"{type(error).__name__}: {error}"
+    return None
+
+
 def import_program(callee: Any, examples: Mapping[str, Any]) -> Graph:
     with EXPORTING:
         with as_invalid("PyTorch can't export it", Exception):
             callee, examples, by_position = how_to_call(callee, examples)
             model = _Model(callee, examples, by_position)
         call, notes = model.first_call, describe_classes(model.examples, is_import=False)
+        call.script = Script()
         model.first_program = _exported(call)
         weights = map(call.public_name, call.own_tensors())
-        call.behind_caches = call.state.behind_caches(model.first_program.constants.values(), weights)
+        constants = model.first_program.constants.values()
+        call.behind_caches, call.holds_all_weights = call.state.behind_caches(call, constants, weights)
         graph, model.names = converted(call, model.first_program, model.place, notes)
         model.first_graph = Graph(graph._core)
         if graph._memory:
             expect_memory(graph._memory | {"written": []}, model.call_with(examples).examples)
         model.refuse_state()
+        model.rehearse(call, model.first_graph, model.examples)
     graph._source, graph._numbers = model, call.numbers
     graph._origin = Origin(callee, model.examples) if notes else None
     return graph

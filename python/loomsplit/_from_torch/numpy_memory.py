@@ -21,7 +21,7 @@ _CHANGED = "the program changes memory that a NumPy array and a tensor share bet
 
 
 @contextlib.contextmanager
-def _untraced() -> Iterator[None]:
+def untraced() -> Iterator[None]:
     with torch._C.DisableTorchFunction(), _disable_current_modes():
         yield
 
@@ -35,7 +35,7 @@ def _array_of(tensor: Any) -> NDArray | None:
     """All the bytes of its storage, if NumPy may have them too."""
     if (storage := _storage(tensor)) is None or storage.device.type != "cpu" or storage.resizable():
         return None
-    with _untraced():
+    with untraced():
         array: NDArray = torch.empty(0, dtype=torch.uint8, device="cpu").set_(storage).numpy()
     return array
 
@@ -74,7 +74,7 @@ class _Watch:
 
     def record(self, mode: Any, operation: Any, pre_dispatch: bool, arguments: Any, keywords: Any) -> Any:
         if operation is torch.ops.aten.lift_fresh.default and (array := _array_of(like := arguments[0])) is not None:
-            with _untraced():
+            with untraced():
                 storage = torch.from_numpy(exported := array.copy()).untyped_storage()
                 own = like.new_empty(0).set_(storage, like.storage_offset(), like.shape, like.stride())
             result = _RECORD(mode, operation, pre_dispatch, (own,), keywords)

@@ -2,6 +2,7 @@
 
 import functools
 import gc
+import io
 import itertools
 import operator
 import sys
@@ -10,7 +11,9 @@ import types
 from collections.abc import Iterator
 from typing import Any
 
-from .messages import quiet_answer
+from .messages import Log, quiet_answer
+
+_HOMES_OF_ITERATORS = "_collections", "_csv", "builtins", "itertools", "numpy", "torch"  # No search enters these.
 
 
 class Unread:
@@ -58,15 +61,65 @@ class _UnreadIterator(Unread):
         return Unread() if threading.get_ident() == self._exporter else self._real()
 
 
+class WriteOnly(Unread, Log):
+    """In place of a container that grows. A call can read only what it has added itself, from the end."""
+
+    def __init__(self) -> None:
+        self._added: list[Any] = []
+        self.append, self.extend = self._added.append, self._added.extend
+
+    def __getitem__(self, index: Any) -> Any:  # type: ignore[override]
+        return self._added[index] if type(index) is int and -len(self._added) <= index < 0 else Unread()
+
+    def __iadd__(self, entries: Any) -> "WriteOnly":
+        self.extend(entries)
+        return self
+
+    def __setitem__(self, *_: Any) -> None:
+        self.clear()
+
+    def clear(self, *_: Any) -> None:
+        self._added.clear()
+
+    def pop(self, *_: Any) -> Unread:
+        self.clear()
+        return Unread()
+
+    __delitem__ = appendleft = insert = clear
+    popleft = pop
+
+
+class UnreadDraws(Unread):
+    """In place of a random generator, or one of its methods. PyTorch and other threads get the real one."""
+
+    def __init__(self, real: Any) -> None:
+        self._real, self._exporter = real, threading.get_ident()
+
+    def _is_for_the_program(self) -> bool:
+        home = str(sys._getframe(2).f_globals.get("__name__")).partition(".")[0]
+        return threading.get_ident() == self._exporter and home not in ("loomsplit", "sympy", "torch")
+
+    def __getattr__(self, name: str) -> Any:
+        return UnreadDraws(getattr(self._real, name)) if self._is_for_the_program() else getattr(self._real, name)
+
+    def __call__(self, *arguments: Any, **keywords: Any) -> Any:
+        if not self._is_for_the_program():
+            return self._real(*arguments, **keywords)
+        if self._real.__name__ in ("shuffle", "setstate", "set_state") or "out" in keywords:
+            raise TypeError("the draw is no result")
+        return Unread()
+
+
 def is_iterator(value: Any) -> bool:
     """Or a tuple with one, or a function that advances one. Only one of the user's own class shows that it has."""
-    if type(value) is tuple:
+    if issubclass(type(value), tuple):
         return any(map(is_iterator, value))
     if type(value) is functools.partial:
-        return value.func is next
+        return value.func is next or is_iterator((value.func, *value.args, *value.keywords.values()))
     if issubclass(type(value), types.MethodWrapperType):
         return str(value.__name__) == "__next__"
-    return hasattr(type(value), "__next__") and type(value).__module__ in ("builtins", "itertools")
+    home = str(type(value).__module__).partition(".")[0]
+    return hasattr(type(value), "__next__") and home in _HOMES_OF_ITERATORS
 
 
 def one_round(value: Any) -> tuple[int, ...] | None:
@@ -81,7 +134,17 @@ def one_round(value: Any) -> tuple[int, ...] | None:
     return tuple(map(id, itertools.islice(value, sum(len(x) for x in parts if type(x) is list))))
 
 
+def _with_unread_iterators(value: Any) -> Any:
+    return unread(value) if is_iterator(value) else value
+
+
 def unread(value: Any) -> Any:
-    if type(value) is tuple and is_iterator(value):
-        return tuple(unread(x) if is_iterator(x) else x for x in value)
+    if issubclass(type(value), tuple) and is_iterator(value):
+        return tuple.__new__(type(value), map(_with_unread_iterators, value))
+    if type(value) is functools.partial and value.func is not next and is_iterator(value):
+        keywords = {name: _with_unread_iterators(x) for name, x in value.keywords.items()}
+        return functools.partial(*map(_with_unread_iterators, (value.func, *value.args)), **keywords)
+    if issubclass(type(value), io.IOBase):
+        vars(file := Unread()).update(write=value.write, writelines=value.writelines, flush=value.flush)
+        return file
     return _UnreadIterator(value) if is_iterator(value) else Unread()

@@ -6,17 +6,18 @@ import functools
 import math
 import operator
 import sys
-from collections.abc import Iterator, Mapping
-from typing import Any, cast
+from collections.abc import Iterator
+from typing import Any
 from unittest.mock import patch
 
 import torch
 from torch.fx.experimental.symbolic_shapes import has_static_value
 
 from ..errors import Invalid
-from .lengths import Turns, followed
+from .probes import Unread
 
-_PYTHONS_MAX, _PYTHONS_MIN, _PYTHONS_POW, _PYTHONS_ISINSTANCE, _PYTHONS_LEN = max, min, math.pow, isinstance, len
+_PYTHONS_MAX, _PYTHONS_MIN, _PYTHONS_POW, _PYTHONS_ISINSTANCE = max, min, math.pow, isinstance
+_PYTHONS_SUMMARIES: dict[str, Any] = {"len": len, "sum": sum}
 _TRACED = torch.Tensor, torch.SymInt, torch.SymFloat
 _LIKE_NUMBERS = {torch.SymBool: False, torch.SymInt: 0, torch.SymFloat: 0.0}
 _OPERATORS = "add", "sub", "mul", "truediv", "radd", "rsub", "rmul", "rtruediv", "eq", "ne", "lt", "le", "gt", "ge"
@@ -126,21 +127,18 @@ def pythons_functions() -> Iterator[None]:
             yield
 
 
-def watching_lengths(logs: Mapping[int, tuple[int, int]], turns: Turns) -> Any:
-    """Within it, `len` of these is followed. By its id, each has its age, and how many entries are only imagined."""
+def _summary(pythons: Any, values: Any, /, *more: Any, **keywords: Any) -> Any:
+    return Unread() if issubclass(type(values), Unread) else pythons(values, *more, **keywords)
 
-    def length(value: Any) -> int:
-        count = _PYTHONS_LEN(value)
-        if id(value) not in logs or not _is_called_by_the_program():
-            return count
-        age, imagined = logs[id(value)]
-        return cast(int, followed(count + imagined, turns, age))
 
-    return patch.object(builtins, "len", length) if logs else contextlib.nullcontext()
+def unread_summaries() -> Any:
+    """Within it, a log's length and sum may be noted, or time a message."""
+    summaries: dict[str, Any] = {name: functools.partial(_summary, x) for name, x in _PYTHONS_SUMMARIES.items()}
+    return patch.multiple(builtins, **summaries)
 
 
 @contextlib.contextmanager
 def pythons_functions_for_dynamo() -> Iterator[None]:
     """It knows the built-in ones by their identity."""
-    with _with_functions(_PYTHONS_MAX, _PYTHONS_MIN, _power_in_a_body), patch.object(builtins, "len", _PYTHONS_LEN):
+    with _with_functions(_PYTHONS_MAX, _PYTHONS_MIN, _power_in_a_body), patch.multiple(builtins, **_PYTHONS_SUMMARIES):
         yield

@@ -20,6 +20,7 @@ from ..errors import Invalid
 from .exporting import Call
 from .nodes import constant, inline
 from .overlaps import overlap
+from .weights import refuse_view_of
 
 
 def _expect_number(x: ls.Array, name: str, number: Any) -> list[ls.Array]:
@@ -74,10 +75,7 @@ class _Inputs:
             return weight[2]
         for names, other, _ in self.weights.values():
             if overlap(tensor, other):
-                raise Invalid(
-                    f"the program keeps a view of the weight {names[0]!r}, which wouldn't follow a run's weights; take "
-                    "the view inside forward()"
-                )
+                refuse_view_of(names[0])
         self.cached |= self.call.state.caches.get(tensor.untyped_storage(), set())
         return constant(tensor, self.statements, self.call.public_name(str(spec.target)))
 
@@ -132,12 +130,12 @@ def converted(call: Call, program: Any, place: str, notes: Notes) -> tuple[ls.Gr
         if value in needed:
             inputs.values[names[0]] = value, argument_type(names[0], tensor)
             weights += names
-        elif any(map(inputs.may_be_cached, names)):
+        if call.holds_all_weights or (value not in needed and any(map(inputs.may_be_cached, names))):
             fixed |= dict.fromkeys(names, tensor)
         other_names |= dict.fromkeys(names[1:], names[0]) if value in needed else dict.fromkeys(names)
     classes, memory = Classes(), inputs.memory(specs, program)
     digests = {name: digest for name, x in fixed.items() if (digest := digest_of_input(name, x))}
-    outputs = flat_outputs(call.result(), classes, notes, other_names, memory, digests, torch={"imported": True})
+    outputs = flat_outputs(call.results[0], classes, notes, other_names, memory, digests, torch={"imported": True})
     block.results += [Value(outputs[STRUCTURE])] if STRUCTURE in outputs else []
     graph = to_graph(block, inputs.values, list(outputs), "PyTorch")
     graph._classes.update(classes)

@@ -2,15 +2,21 @@
 
 import array
 import contextlib
+import contextvars
+import ctypes
 import dataclasses
+import functools
 import gc
+import io
+import mmap
 import pickle
 import random
-import sys
+import threading
+import types
 import weakref
 import zlib
-from collections.abc import Container, Hashable, Iterable, Iterator, Mapping, Sequence
-from typing import Any, NamedTuple, cast
+from collections.abc import Collection, Container, Hashable, Iterable, Iterator, Mapping, Sequence
+from typing import Any, cast
 
 import numpy as np
 import torch
@@ -19,17 +25,14 @@ from .._nests.nest import child_name
 from .disguises import disguised
 from .holders import ABSENT, Holder, Place, Reach, has_fakes, has_unread, leaves
 from .kept_tensors import caches_in, keepers_of_numbers, possible_caches, weights_near
-from .lengths import Turns, guessed_ages
-from .probes import Unread, is_iterator, one_round, unread
-from .python_numbers import watching_lengths
+from .loading import loading_may_renew
+from .probes import Unread, UnreadDraws, WriteOnly, is_iterator, one_round, unread
+from .python_numbers import unread_summaries
+from .variables import names_in
 
-_MOST_WATCHED_BYTES = 1 << 24
-
-
-class Age(NamedTuple):
-    entries: int  # In each log.
-    also: Sequence[Place] = ()  # What is unread besides the notes.
-    is_at_a_turn: bool = False  # Then a log's entries can be read, as for a message.
+_DYNAMOS_KEYS = "__", "_dynamo"
+_BUFFERS = array.array, bytearray, ctypes.Array, ctypes._SimpleCData, memoryview, mmap.mmap
+_SHARED_GENERATORS = {"numpy.random": (np.random, np.random.rand), "random": (random, random.random)}
 
 
 def _text(value: Any) -> str:
@@ -52,11 +55,31 @@ def _is_plain(value: Any) -> bool:
 
 def _content(value: Any) -> Hashable:
     """Of a value that changes in place. Otherwise None."""
-    if type(value) is np.ndarray and value.nbytes <= _MOST_WATCHED_BYTES:
-        return zlib.crc32(value.tobytes())
-    if type(value) in (array.array, bytearray) and len(value) <= _MOST_WATCHED_BYTES:
-        return len(value), zlib.crc32(value)
-    return (len(value), hash(frozenset(value))) if type(value) is set else one_round(value)
+    kind = type(value)
+    if issubclass(kind, np.ndarray) and value.flags.writeable:
+        flat = np.asarray(value).ravel("K")
+        return zlib.crc32(flat.tobytes() if flat.dtype.hasobject else flat.view(np.uint8).data)
+    if issubclass(kind, _BUFFERS):
+        with contextlib.suppress(ValueError), memoryview(value) as view:  # It may be closed.
+            return None if view.readonly else (view.nbytes, zlib.crc32(view if view.c_contiguous else bytes(view)))
+    if kind is contextvars.ContextVar:
+        return id(value.get(None))
+    if issubclass(kind, io.IOBase) and kind.__module__ == "_io":
+        try:
+            return int(value.tell()) if not value.closed and value.readable() and value.seekable() else None
+        except (OSError, ValueError):  # A text file that is being iterated tells no place, so it counts as changed.
+            return object()
+    return (len(value), hash(frozenset(value))) if issubclass(kind, set) else one_round(value)
+
+
+def _state_of(generator: Any) -> bytes:
+    if isinstance(generator, random.Random):
+        return pickle.dumps(random.Random.getstate(generator))
+    return pickle.dumps(generator)
+
+
+def _generator_in(value: Any) -> Any:
+    return value.__self__ if issubclass(type(value), types.MethodType | types.BuiltinMethodType) else value
 
 
 def _contents(holder: Holder, items: Mapping[Any, Any]) -> dict[Any, Hashable]:
@@ -73,58 +96,75 @@ class State:
         self.keepers_of_numbers: set[str] = set()
         self.notes: list[Place] = []  # The places of the plain values that the last call changed.
         self.logs: list[Holder] = []  # The containers to which it added those or, outside modules, tensors.
-        self.turns = Turns()
+        self.drawn: dict[int, Any] = {}  # By id, the generators that it advanced.
+        self.is_unbounded = False  # Whether something changed that has no stand-in, as an array in a tuple.
         self.reached: list[Place] = []  # Other places, in which the aged call left what it had from the notes.
         self._stand_ins: list[Unread] = []
         self._roots = callee, modules
         self._holders: list[Holder] = []
         self._first_items: list[dict[Any, Any]] = []
-        self._generators: dict[str, Any] = {}
+        self._generators: list[tuple[str, Any]] = []
+        self._fixed: dict[int, tuple[str, Any]] = {}
 
-    def _draws(self) -> dict[str, bytes]:
-        states = {"numpy.random": np.random.get_state(legacy=False), "random": random.getstate(), **self._generators}
-        return {name: pickle.dumps(state) for name, state in states.items()}
-
-    def behind_caches(self, constants: Iterable[Any], weights: Iterable[str]) -> set[str]:
-        """Those from which a cache may come that the export found filled, and left so."""
+    @functools.cached_property
+    def _reach(self) -> Reach:
         reach = Reach(*self._roots)
-        caches = [place for place in possible_caches(reach, constants) if _name_of(*place) not in self.changed]
-        return weights_near(reach, caches, weights) if caches else set()
-
-    @contextlib.contextmanager
-    def restored(self) -> Iterator[None]:
-        """Around an export, which leaves fake tensors behind, and copies in place of its modules' containers."""
-        reach = Reach(*self._roots)
-        self._holders, self._generators = reach.holders, reach.generators
-        before = [holder.items() for holder in self._holders]
         self.keepers_of_numbers = keepers_of_numbers(reach)
         for storage, start in caches_in(reach):
             self.caches.setdefault(storage, set()).add(start)
+        reach.finish()
+        return reach
+
+    def forget_reach(self) -> None:
+        vars(self).pop("_reach", None)
+
+    def names_types(self) -> bool:
+        return any(name in ("type", "__class__") for code in self._reach.code for name in names_in(code))
+
+    def behind_caches(self, root: Any, constants: Collection[Any], weights: Iterable[str]) -> tuple[set[str], bool]:
+        """Those from which a cache may come that the export found filled, and whether a load may renew any."""
+        reach = Reach(*self._roots)
+        caches = [place for place in possible_caches(reach, constants) if _name_of(*place) not in self.changed]
+        return weights_near(reach, caches, weights) if caches else set(), loading_may_renew(root, reach, constants)
+
+    @contextlib.contextmanager
+    def restored(self, changed_by_others: threading.Event) -> Iterator[None]:
+        """Around an export or a rehearsal, which leaves tensors without data behind."""
+        reach = self._reach
+        shared = [(name, _generator_in(method)) for name, (_, method) in _SHARED_GENERATORS.items()]
+        self._holders, self._generators, self._fixed = reach.holders, shared + reach.generators, reach.fixed
+        before = [holder.items() for holder in self._holders]
         try:
             yield
         finally:
             for holder, items in zip(self._holders, before):
-                holder.restore(items)
+                holder.restore(items, changed_by_others)
             for cache in reach.caches:
                 if has_fakes(gc.get_referents(cache)):
                     cache.cache_clear()
-            self._holders, self._first_items, self._stand_ins = [], [], []
+            self._holders, self._first_items, self._stand_ins, self._fixed = [], [], [], {}
+            if self.changed:
+                self.forget_reach()
 
     @contextlib.contextmanager
     def noting_changes(self) -> Iterator[None]:
         """Around a call within the export."""
-        before, draws = [holder.items() for holder in self._holders], self._draws()
+        before, draws = [holder.items() for holder in self._holders], [_state_of(x) for _, x in self._generators]
+        fixed = [(name, x, now) for name, x in self._fixed.values() if (now := _content(x)) is not None]
         contents = list(map(_contents, self._holders, before))
         self._first_items = self._first_items or before
         with disguised(self._holders):
             yield
-        self.changed |= {name: None for name, state in self._draws().items() if state != draws[name]}
-        self.notes, self.logs = [], []
+        drawn = [(name, x) for (name, x), state in zip(self._generators, draws) if _state_of(x) != state]
+        altered = [name for name, x, content in fixed if _content(x) != content]
+        self.changed |= dict.fromkeys([*(name for name, _ in drawn), *altered])
+        self.notes, self.logs, self.drawn = [], [], {id(x): x for _, x in drawn}
         for holder, items, earlier in zip(self._holders, before, contents):
             self._note_changes(holder, items, earlier)
+        self.is_unbounded |= bool(altered) or any(id(log.held) in self._fixed for log in self.logs)
 
     def _note_changes(self, holder: Holder, before: Mapping[Any, Any], contents: Mapping[Any, Hashable]) -> None:
-        changes = {key: x for key, x in holder.changes(before).items() if not str(key).startswith("__")}  # Dynamo's.
+        changes = {key: x for key, x in holder.changes(before).items() if not str(key).startswith(_DYNAMOS_KEYS)}
         in_place = [key for key, content in contents.items() if _content(before[key]) != content]
         keys = list(dict.fromkeys([*changes, *in_place]))
         self.changed |= {_name_of(holder, key): None for key in keys}
@@ -139,7 +179,7 @@ class State:
             new, old = changes.get(key), before.get(key, ABSENT)
             has_moved = id(new) in earlier and old is not ABSENT
             may_grow = key not in changes and type(old) in (array.array, bytearray, set)
-            if may_grow and len(old) > cast(tuple[int], contents[key])[0]:
+            if may_grow and cast(tuple[int], _content(old))[0] > cast(tuple[int], contents[key])[0]:
                 self.logs.append(dataclasses.replace(holder, name=_name_of(holder, key), held=old))
             elif key not in changes or (_text(new) != _text(old) if _is_plain(new) else has_moved):
                 self.notes.append((holder, key))
@@ -148,45 +188,51 @@ class State:
                 self.notes.append((holder, key))
                 self.changed[_name_of(holder, key)] = None
 
-    def _reached_by_unread(self, notes: Container[Place], logs: Container[Holder]) -> Iterator[Place]:
+    def _reached_by_unread(self, notes: Container[Place]) -> Iterator[Place]:
         """An entry that has moved within a sequence may reach any place in it."""
         held = {id(holder.held) for holder in self._holders}
-        for holder in (holder for holder in self._holders if holder not in logs):
+        for holder in self._holders:
             items = holder.items()
             keys = [key for key, x in items.items() if id(x) not in held and has_unread(x)]
             keys = [key for key in keys if (holder, key) not in notes]
             has_moved = holder.is_sequence() and any(holder.held[key] is x for key in keys for x in self._stand_ins)
             yield from ((holder, key) for key in (items if has_moved else keys) if holder.is_the_models(key))
 
-    @contextlib.contextmanager
-    def aged(self, age: Age) -> Iterator[None]:
-        """Around a call, which fails or computes something else if it depends on the notes or the logs."""
-        own = {id(holder.held): holder for holder in self._holders}
-        places = {*self.notes, *((own[id(other.held)], key) for other, key in age.also if id(other.held) in own)}
-        items = {holder: holder.items() for holder in {holder for holder, _ in places}}
-        notes = {(holder, key): items[holder][key] for holder, key in places if key in items[holder]}
-        logs = {log: log.items() for log in self.logs if log.is_sequence()}
-        sizes = {id(log.held): (age.entries, age.entries - len(log.held)) for log in self.logs}
-        self._stand_ins = list(map(unread, notes.values()))
-        for (holder, key), stand_in in zip(notes, self._stand_ins):
-            holder.put(key, stand_in)
-        for log in logs:
-            count, last = min(age.entries + 1, getattr(log.held, "maxlen", None) or sys.maxsize) - 1, log.held[-1]
-            log.refill([last if age.is_at_a_turn or _is_plain(last) else Unread()] * count)
-            sizes[id(log.held)] = count, 0
-        try:
-            with watching_lengths(sizes, self.turns):
-                yield
-            self.reached = [place for place in self._reached_by_unread(notes, logs) if place not in notes]
-        finally:
-            for (holder, key), value in notes.items():
-                with contextlib.suppress(IndexError):  # The call has shortened that list.
-                    holder.put(key, value)
-            for log, entries in logs.items():
-                log.refill([*entries.values(), *list(log.held)[sizes[id(log.held)][0]:]])
+    def _stand_ins_for(self, also: Sequence[Place]) -> dict[Place, Any]:
+        """A log or a generator is replaced wherever it is held."""
+        own, logs = {id(holder.held): holder for holder in self._holders}, {id(x.held): WriteOnly() for x in self.logs}
+        notes = {*self.notes, *((own[id(other.held)], key) for other, key in also if id(other.held) in own)}
+        shared = [Holder(name, vars(home), False, False, "") for name, (home, _) in _SHARED_GENERATORS.items()]
+        found: dict[Place, Any] = {}
+        for holder in (holder for holder in (*self._holders, *shared) if id(holder.held) not in logs):
+            for key, x in holder.items().items():
+                if id(x) in logs:
+                    found[holder, key] = logs[id(x)]
+                elif id(_generator_in(x)) in self.drawn:
+                    found[holder, key] = UnreadDraws(x)
+                elif (holder, key) in notes:
+                    found[holder, key] = unread(x)
+        return found
 
-    def guessed_ages(self) -> list[int]:
-        return guessed_ages(Reach(*self._roots), self.logs, self.turns) if self.logs else []
+    @contextlib.contextmanager
+    def aged(self, also: Sequence[Place]) -> Iterator[None]:
+        """Around a call, which fails or computes something else if it depends on the notes, logs or generators."""
+        stand_ins = self._stand_ins_for(also)
+        items = {holder: holder.items() for holder in {holder for holder, _ in stand_ins}}
+        sizes, self._stand_ins = [(log, len(log.held)) for log in self.logs], list(stand_ins.values())
+        for (holder, key), stand_in in stand_ins.items():
+            holder.put(key, stand_in)
+        try:
+            with unread_summaries():
+                yield
+            shared = {id(_generator_in(method)) for _, method in _SHARED_GENERATORS.values()}  # With other threads.
+            if self.drawn.keys() - shared or any(len(log.held) != size for log, size in sizes):
+                raise TypeError("a log or a generator is reached in another way")
+            self.reached = [place for place in self._reached_by_unread(stand_ins) if place not in stand_ins]
+        finally:
+            for holder, key in stand_ins:
+                with contextlib.suppress(IndexError):  # The call has shortened that list.
+                    holder.put(key, items[holder][key])
 
     def left_behind(self) -> list[Any]:
         """The tensors that the calls have stored, and the numbers beside them. Notes and logs are left to `aged`."""

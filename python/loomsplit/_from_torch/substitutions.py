@@ -1,7 +1,7 @@
 """Undoes what `torch.export` replaces while it calls a function, where that changes values.
 
-It has its own `max`, `min` and `math.pow`, puts proxies around modules, and takes a tensor of one element that was made
-from a literal for that number. See journal/exports-substitutions.md.
+It has its own `max`, `min` and `math.pow`, and takes a tensor of one element that was made from a literal for that
+number. See journal/exports-substitutions.md.
 """
 
 import contextlib
@@ -77,7 +77,6 @@ def as_in_eager_mode() -> Iterator[None]:
         pythons_functions(),
         patch.object(control_flow, "_hop_compile_and_call", _loop_or_branch),
         patch.object(proxy_tensor, "CONSTANT_NUMEL_LIMIT", -1),
-        patch.object(proxy_tensor._ModuleStackTracer, "getattr", proxy_tensor.PythonKeyTracer.getattr),
         _Corrections(),
     ):
         yield

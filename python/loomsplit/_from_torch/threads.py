@@ -1,20 +1,17 @@
-"""Lets other threads call modules during an export, which swaps tensors and traces calls for all threads."""
+"""Lets other threads call and load modules during an export, which traces calls for all threads."""
 
 import contextlib
-import sys
 import threading
-import time
 from collections.abc import Callable, Iterator
 from typing import Any
 from unittest.mock import patch
 
 import torch
-from torch._dynamo.variables import user_defined
 from torch._higher_order_ops import utils as control_flow
-from torch.fx import _symbolic_trace
 from torch.fx.experimental.proxy_tensor import _ModuleStackTracer
 
-_GET_ATTRIBUTE, _TRACE_CALL = torch.nn.Module.__getattr__, _ModuleStackTracer.call_module
+_TRACE_CALL = _ModuleStackTracer.call_module
+_CHANGERS = "__setattr__", "_apply", "_load_from_state_dict"
 _COMPILE_AND_CALL = control_flow._hop_compile_and_call
 # An eager loop or branch runs Dynamo, which saves and restores what an export replaces. So they take turns.
 _turns = threading.Condition()
@@ -57,27 +54,23 @@ def apart_from_eager_loops() -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def hidden_from_other_threads(root: Any) -> Iterator[None]:
-    exporter = threading.get_ident()
-    tensors = {id(module): dict([*module._buffers.items(), *module._parameters.items()]) for module in root.modules()}
+def hidden_from_other_threads(root: Any) -> Iterator[threading.Event]:
+    """Its event is set before another thread changes one of these modules."""
+    exporter, modules, changed = threading.get_ident(), set(map(id, root.modules())), threading.Event()
 
-    def get_attribute(module: Any, name: str) -> Any:
-        if not torch.compiler.is_dynamo_compiling() and threading.get_ident() != exporter:
-            if name in (own := tensors.get(id(module), {})):
-                return own[name]
-        return _GET_ATTRIBUTE(module, name)
+    def announced(change: Callable[..., Any]) -> Callable[..., Any]:
+        def method(module: Any, *arguments: Any, **keywords: Any) -> Any:
+            if not torch.compiler.is_dynamo_compiling() and threading.get_ident() != exporter and id(module) in modules:
+                changed.set()
+            return change(module, *arguments, **keywords)
+
+        return method
 
     def call(tracer: Any, module: Any, forward: Any, arguments: Any, keywords: Any) -> Any:
-        if threading.get_ident() != exporter:
+        if threading.get_ident() != exporter or id(module) in modules:
             return forward(*arguments, **keywords)
         return _TRACE_CALL(tracer, module, forward, arguments, keywords)
 
-    with (
-        patch.object(torch.nn.Module, "__getattr__", get_attribute),
-        patch.object(_symbolic_trace, "_orig_module_getattr", get_attribute),
-        patch.object(user_defined, "unpatched_nn_module_getattr", get_attribute),
-        patch.object(_ModuleStackTracer, "call_module", call),
-    ):
-        while any(frame.f_code is _GET_ATTRIBUTE.__code__ for frame in sys._current_frames().values()):
-            time.sleep(0.001)  # That look-up began earlier, and would find a fake tensor.
-        yield
+    changers: dict[str, Any] = {name: announced(getattr(torch.nn.Module, name)) for name in _CHANGERS}
+    with patch.multiple(torch.nn.Module, **changers), patch.object(_ModuleStackTracer, "call_module", call):
+        yield changed

@@ -4,7 +4,6 @@ import collections
 import contextlib
 import functools
 import inspect
-import itertools
 import types
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any
@@ -13,7 +12,9 @@ import torch
 
 from .._nests.nest import child_name, children
 
-SEARCHED_DEPTH, _SEARCHED_ITEMS = 5, 256
+# The tensors of a module that lies deeper are constants, so a run is refused once they have changed.
+_SEARCHED_DEPTH = 5
+ATOMS = {bool, bytes, complex, float, int, str, types.NoneType}
 
 
 def names_in(code: Any) -> Iterator[str]:
@@ -36,7 +37,7 @@ def variables_of(name: str, holder: Any) -> dict[Any, Any]:
     if isinstance(holder, type) or inspect.ismodule(holder):
         return {child_name(name, key): x for key, x in vars(holder).items() if issubclass(type(x), torch.nn.Module)}
     parts = children(holder) if type(holder) in (list, tuple, dict) else getattr(holder, "__dict__", {})
-    return {child_name(name, key): part for key, part in itertools.islice((parts or {}).items(), _SEARCHED_ITEMS)}
+    return {child_name(name, key): part for key, part in list((parts or {}).items()) if type(part) not in ATOMS}
 
 
 def owners_in(callee: Any) -> dict[str, Any]:
@@ -52,7 +53,7 @@ def owners_in(callee: Any) -> dict[str, Any]:
             while name in owners:
                 name += "_"
             owners[name] = holder
-        elif depth < SEARCHED_DEPTH:
+        elif depth < _SEARCHED_DEPTH:
             pending += [(str(key), part, depth + 1) for key, part in variables_of(name, holder).items()]
     return owners
 
@@ -84,7 +85,7 @@ def anchored(callee: Any, depth: int = 0) -> Callable[[], Any]:
     if isinstance(callee, functools.partial):
         inner = anchored(callee.func, depth + 1)
         return lambda: functools.partial(inner(), *callee.args, **callee.keywords)
-    if not inspect.isfunction(callee) or depth >= SEARCHED_DEPTH:
+    if not inspect.isfunction(callee) or depth >= _SEARCHED_DEPTH:
         return lambda: callee
     anchors = {
         key: (owners, _build(value), anchored(value, depth + 1))

@@ -114,7 +114,7 @@ class Graph:
 
     @functools.cached_property
     def _fixed(self) -> dict[str, str]:
-        """The digests of those unused names whose values may have gone into the program itself."""
+        """The digests of those names whose values may have gone into the program itself."""
         return note_in(self._core.constant_output(STRUCTURE), "fixed")
 
     @functools.cached_property
@@ -130,6 +130,12 @@ class Graph:
         renamed: dict[str, Any] = {}
         for name, array in arrays.items():
             if name in self._fixed and digest_of_input(name, array) != self._fixed[name]:
+                if self._other_names.get(name, name):
+                    raise Invalid(
+                        f"{name!r} must be an array with the value that it had at the import, since loading it may "
+                        "renew something that the model keeps. Empty the model's caches, or load this value into it, "
+                        "and import it again"
+                    )
                 raise Invalid(
                     f"the program doesn't read {name!r}, but may hold a cache or a copy of the value that it had at "
                     "the import. Load this value into the model, empty its caches and import it again; or, if it is "

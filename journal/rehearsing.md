@@ -1,0 +1,56 @@
+# PyTorch's value, or a refusal
+
+**Problem.** Release 0.4.1 knew of wrong values from `type(x)`, counted lists and caches, and later testing added state beyond the search's limits and a lost `load_state_dict`. Fixes for single cases had stopped shortening that list.
+
+## Code that can tell an export from a call
+
+The first four were measured on prototypes, against the suite of 0.4.1 and eleven new cases:
+
+| Option | Mends | Breaks |
+| --- | --- | --- |
+| [Three eager calls](alternatives/torch_eager_check.py), with other inputs and weights | 3 of 6 known cases, and 9 of the 11 | 1 of 475 tests. It needs valid examples, computes the whole job locally, and proves only the calls tried. |
+| Refuse any note or log that changes | The counted list | 41 of 243, with documented counters |
+| Hold all weights beside any cache | Both stale caches | 39 of 243 |
+| A first rehearsal, with write-only logs | 10 of the 11 | 7 of 750 |
+| **Today's rehearsal** | All 11 | 3 cases of the old suite, listed in [the bug](bugs/torch_limits_of_the_search.md) |
+
+The export notes each call into PyTorch. The program is called again with ordinary tensors that hold one element, and the notes answer each call. Any other call is refused, so nothing is computed.
+
+What the first rehearsal got wrong:
+
+- It took all under `torch.func` for the tracer's calls, but only if no frame of the export lay between. So `functional_call` and `vmap(module)` were refused.
+- All constants were equal, and so were all bodies of loops. Now constants are compared, and a body is known by its code and closure.
+- It ran an unknown call before refusing it, which could write to a real weight.
+- It ran once, so a first call's set-up, or a message at every second call, was refused. Now any one agreement will do.
+
+A submission rehearses too if the program's code names `type` or `__class__`, or if an argument is a model. Always doing so would call every function twice for each run.
+
+## Other threads
+
+| Option | Why not, or why |
+| --- | --- |
+| Swap the user's tensors, and hide that in `__getattr__` (0.4.1) | `load_state_dict` and `parameters()` read the dicts themselves. |
+| Call a copy of the modules | Hooks, closures and globals still name the originals, and `layer is self.last` changes. Not built. |
+| **Export a copy without code, and call the originals** | Chosen. A mode of the exporting thread gives PyTorch the fake for each weight. So `type(self.bias)` is right too, and `nn.LSTM` stores nothing. |
+
+A wrong guess: that this would mend the first script for the lost load. Its hook took the checkpoint in the exporting thread, where `state_dict()` gave fakes. So `detach` of a constant now gives real data.
+What a call stores in its module is still a fake until the export ends, so other threads can't call a module that fills a cache.
+
+## The search for state
+
+It has no limit now. Searching all of Hugging Face's code takes 0.18 s where five steps took 0.07 s. With so much code, the guess at caches from names held unused weights in three model tests, so that guess still sees only five steps into a library. A cache that it misses is of the kind below.
+The search for weights keeps five steps: a deeper module's tensors are constants, and a submission refuses a change to them. Sixteen rounds of following notes end in a refusal. `_foreign/` has no search with a limit.
+
+## Values that are PyTorch's own
+
+Each has a test that asks PyTorch, in `tests/frameworks/`.
+
+| Case | Who gives our value | Test |
+| --- | --- | --- |
+| A cache that was filled before the import, which no hook empties, in a run with other weights | The same model after `load_state_dict`, and `functional_call`. The old test compared with another model, whose cache was empty. | `test_a_cache_that_nothing_empties_stays_as_it_does_in_pytorch` |
+| A branch on `is_exporting()` | `torch.export.export(model).module()`. The code asks for that path, and libraries can't be exported without it. An eager call takes the other one. | `test_code_that_asks_whether_it_is_exported_gets_pytorchs_answer` |
+| A user's `ExportedProgram` with `min` for `max` | That program's own `module()`. The module that it came from imports with the eager value. | `test_an_exported_program_gives_what_pytorch_computes_with_it` |
+
+## Still unseen
+
+State on a disk, in compiled code, or in an object of the standard library that is no container shows only if the second call differs from the first. A test of a type within a loop's body is Dynamo's to answer, as in an eager call.

@@ -66,12 +66,12 @@ An independent search found four forms near these that a rule can tell, and they
 
 | Text | Rival | Settled by | Still read, since the rival has no writer or no index |
 | --- | --- | --- | --- |
-| A title with one cell fewer than the rows, and no header | Names beside an unnamed index | `skip`, `index`, a shape | Padded rows; one cell of several words above a blank line |
-| A title with still fewer, right above the rows | An index of several levels | The same | Padded rows; a blank line; fractions among the first columns, unless the first repeats from one row to the next |
-| A delimiter at the end of every row, and no header | An empty last column | `delimiter`, a shape | Some row lacks it; it is a space |
-| `x` above `7,5` and `2,25`, for a vector of floats | An unnamed index, and integers | `decimal`, or `delimiter` and `index` | No name; a cell such as `2,05` or `-0,5`; a whole part that repeats |
+| A title with one cell fewer than the rows, and no header | Names beside an unnamed index | `skip`, `index`, a shape | Padded rows; one cell of several words above a blank line; a line such as `Data:` or `>>>Begin<<<` |
+| A title with still fewer, right above the rows | An index of several levels | The same | Padded rows; such a line; a blank line; fractions among the first columns, unless the first repeats from one row to the next |
+| A delimiter at the end of every row, and no header | An empty last column | `delimiter`, a shape | Some row lacks it; it is a space; MATLAB's padded exponents and tabs |
+| `x` above `7,5` and `2,25`, for a vector of floats | An unnamed index, and integers | `decimal`, or `delimiter` and `index` | No name; a cell such as `2,05`, `-0,5` or `21` |
 
-The last column is a judgement. pandas can be made to write an unnamed index with repeats, or two levels of fractions that don't group, by `index_label=False`, and those are still misread when no shape rules it out (for decimal commas, even with one). They have the bytes of most columns with decimal commas, and of any titled matrix of floats, which must be read. `tests/known_issues/test_tables.py` has both.
+The last column is a judgement, which [a second reader](#a-second-readers-verdict) checked.
 
 On 5,000 ordinary and 5,000 twisted tables of fresh seeds, 0.4.1 gave the truth in 17,221 reads of the ordinary ones. Of those, 112 are now refused, each with an option that gives the truth: 48 for a last delimiter, 55 for decimal commas and 9 for titles. No read became wrong. Two stayed wrong, both of the first form below.
 Nine small tables were saved again in 335 ways, as people and spreadsheets do, and read through Python and the command line. Seven of 777 reads became refusals, all with no header and no shape: four had a spare delimiter, and three an empty last column, which 0.4.1 dropped. One file of each kind had the same bytes.
@@ -89,6 +89,23 @@ A reader is a function of the bytes and the options. Where two writers give the 
 | `1.5`, `2`, a blank line | `savetxt`, and an editor's last line | A last value that is missing | Every column with a blank line at its end |
 
 The second is a strict proof: any table of numbers can be read with its first row as names. The other three could be refused at the price in the last column, and `numpy.loadtxt` reads each as we do (the first with `skiprows=1`). In each the other meaning has another shape, so a run, whose graph knows the shape, gets the truth or a refusal: `test_a_table_with_the_bytes_of_another_is_not_misread`. Only a read with no shape is exposed.
+
+### A second reader's verdict
+
+Someone who wrote none of this read 36,420 files with and without a shape, under 0.4.1 and the new reader. They came from pandas with eleven kinds of index, and from imitations of R, MATLAB, Excel and instruments.
+
+| Form | Verdict |
+| --- | --- |
+| The four above | Agreed. Each has the bytes of a default call's table, and a shape rules out the other meaning. |
+| An unnamed index with repeats, before integers | **Mended.** `concat` and `explode` make such an index, and no shape exposes it, so a run took wrong values. A named column of decimal commas now needs `decimal` unless some cell, in any row, is no pair of integers. |
+| The same pairs below a name of several words and a blank line | **Mended,** for that reason. It was wrong even with a shape. |
+| Several unnamed levels with fractions among them | Agreed. Any matrix of three or more columns under a title is one such frame, so to refuse it is to refuse every titled matrix with no header. A shape rules it out. |
+| An unnamed index below a blank line, of several levels, or of fractions under a name of several words | Agreed. No program writes that blank line, and the bytes are the title that the manual of 0.4.1 asked for. A shape rules it out. |
+
+The first rules also refused two ordinary kinds of file, which read again: all that MATLAB's `save -ascii -tabs` writes, and rows below an instrument's `>>>>>Begin Spectral Data<<<<<` or `Counts:`. Their rivals need a column with such a name, or a padded `float_format` of exponents before an empty last column. Those are read as 0.4.1 read them, and a shape rules them out.
+
+Afterwards none of the 36,420 was misread with its shape. On 3,000 generated ordinary tables of fresh seeds, 60 of 10,245 right reads of 0.4.1 need an option, and none became wrong.
+The new refusals took the test's share of ordinary reads that need no option to 94.9%, under its 95%. The bar stayed, and a needless refusal went: a title such as `Results, 2024` above a printed table.
 
 ## Choices, and wrong guesses
 

@@ -133,6 +133,9 @@ class Grammar {
 
   bool is_like(const Row& row, const Row& last) const {
     const auto clashes = [&](size_t at) { return is_word(cells_.at(row, at)) && is_number(cells_.at(last, at)); };
+    // Such as "Results, 2024" above a printed header.
+    const bool is_above_names = &row != &last && is_indented((&row)[1]) && !is_indented(last);
+    if (is_spaced() && is_above_names && has(row.text, ", ") && !has(last.text, ',')) return false;
     return holds(row, is_number) &&
            (!holds(row, is_word) || (row.size == last.size && none_of(std::views::iota(size_t{0}, row.size), clashes)));
   }
@@ -293,23 +296,23 @@ class Grammar {
       return;
     }
     const size_t index = width_ - line.size;
-    if (!(index == 1 ? may_have_one_index(line) : may_have_levels(index))) return;
+    if (are_decimals() ? !are_pairs() : is_decorated(line) || !may_lack_index(line, index)) return;
     all.emplace_back(under(line, index, index)).doubt =
         fmt::format("line {0} may be a title, or a header with no name for the index; give skip={0} or index={1}",
                     line.line, index);
   }
 
-  bool may_have_one_index(const Heading& line) const {
-    if (is_sentence(line) && starts_after_gap()) return false;
-    const auto is_two_numbers = [&](const Row& row) {
+  /// Whether decimal commas may all part two integers. No shape tells those readings apart, so only the cells count.
+  bool are_pairs() const {
+    return all_of(rows_, [&](const Row& row) {
       const std::string_view second = cells_.at(row, 1);
       return cells_.at(row, 0) != "-0" && !(second.size() > 1 && second[0] == '0');
-    };
-    return !are_decimals() || (is_distinct(0) && all_of(sample_, is_two_numbers));
+    });
   }
 
-  /// The levels of an index are whole numbers or labels, or the first one groups the rows.
-  bool may_have_levels(size_t count) const {
+  /// Several levels of an index are whole numbers or labels, or the first one groups the rows.
+  bool may_lack_index(const Heading& line, size_t count) const {
+    if (count == 1) return !(is_sentence(line) && starts_after_gap());
     const auto is_key = [&](size_t at) { return all_in(at, is_whole) || (at == 0 && has_labels_); };
     const auto first = cells_.column(0, sample_);
     return !starts_after_gap() &&
@@ -510,7 +513,11 @@ class Grammar {
       return fmt::format("line {} may have an empty cell between two spaces; give delimiter=\"spaces\" if it has none",
                          rows_[0].line);
     }
-    if (!options_.delimiter && reading.header_line == 0 && !is_spaced() &&
+    // MATLAB pads its cells, and ends each with a tab.
+    const bool is_matlabs = delimiter_ == '\t' && all_of(sample_, [](const Row& row) {
+                              return is_indented(row) && has(row.text, 'e') && row.text.ends_with('\t');
+                            });
+    if (!options_.delimiter && reading.header_line == 0 && !is_spaced() && !is_matlabs &&
         all_of(rows_, [&](const Row& row) { return row.size > width_; })) {
       return fmt::format(
           "line {} may end in an empty cell or a spare delimiter; write nan for NaN, or give delimiter={} if it is "
@@ -619,6 +626,12 @@ class Grammar {
   /// It is the one name of one column, and would be several by another delimiter.
   static bool has_spare_delimiter(const Heading& line) {
     return line.size == 1 && !line.is_quoted && line.text.find_first_of("\t;|,") != line.text.npos;
+  }
+
+  /// As an instrument announces its rows, and as no column is named.
+  static bool is_decorated(const Heading& line) {
+    const std::string_view text = trimmed(line.text);
+    return text.ends_with(':') || (text.size() > 1 && text[0] == text[1] && has("<>=-*/%!", text[0]));
   }
 
   /// One cell of several words, besides a unit in brackets.

@@ -1,6 +1,7 @@
 """A table with several readings is refused, and the option that the refusal names settles it."""
 
 import collections
+import functools
 
 import generated_tables
 import numpy as np
@@ -143,9 +144,12 @@ def test_commas_that_no_format_of_decimals_writes_may_follow_an_index(file):
 
 
 def test_a_name_above_pairs_is_read_where_they_are_no_index_and_integers(file):
-    assert_settles(lambda **given: read_x(file("x\n7,5\n2,25\n"), **given), {"decimal": ","}, [7.5, 2.25])
-    assert read_x(file("x\n7,5\n2,25\n"), delimiter=",", index=1).tolist() == [5, 25]
-    for text, want in [("7,5\n2,05", [7.5, 2.05]), ("7,5\n-0,25", [7.5, -0.25]), ("7,5\n7,25", [7.5, 7.25])]:
+    for above, whole in [("x\n", 2), ("x\n", 7), ("wind speed\n\n", 2)]:
+        path = file(f"{above}7,5\n{whole},25\n")
+        assert_settles(functools.partial(read_x, path), {"decimal": ","}, [7.5, whole + 0.25])
+        assert read_x(path, delimiter=",", index=1).tolist() == [5, 25]
+    assert ls.read_array(file("x\n" + "7,5\n" * 200 + "7,05\n"), float, (201,))[-1] == 7.05
+    for text, want in [("7,5\n2,05", [7.5, 2.05]), ("7,5\n-0,25", [7.5, -0.25]), ("7,5\n7", [7.5, 7])]:
         assert read_x(file("x\n" + text)).tolist() == want
     assert read_x(file("7,5\n2,25\n")).tolist() == [7.5, 2.25]
 
@@ -170,18 +174,22 @@ def test_a_shape_settles_a_title_or_a_spare_delimiter(file, text):
     ("x,y,\n1.5,2,\n3.5,4,\n", [[1.5, 2], [3.5, 4]]),
     ("# x,y\n1.5,2,\n3.5,4,\n", [[1.5, 2], [3.5, 4]]),
     ("1.5,2,\n3.5,4\n", [[1.5, 2], [3.5, 4]]),
+    ("   1.5000000e+00\t  -2.0000000e+00\t\n   3.5000000e+00\t   4.0000000e+00\t\n", [[1.5, -2], [3.5, 4]]),
+    (">>>>>Begin Spectral Data<<<<<\n400.25\t726\n400.75\t12\n", [[400.25, 726], [400.75, 12]]),
+    ("Counts:\n4,7,1\n9,2,2\n", [[4, 7, 1], [9, 2, 2]]),
     ("1.5 2 \n3.5 4 \n", [[1.5, 2], [3.5, 4]]),
     ("x       t       \n743     825     \n74      1       \n", [[743, 825], [74, 1]]),
+    ("Results, 2024\n        x\nrow0  715\nrow1  991\n", [715, 991]),
     ("Output of 7 May\n        x\nrow0  715\nrow1  991\n", [715, 991]),
 ])
 def test_what_one_ordinary_writer_gives_needs_no_option(file, text, want):
     assert ls.read_array(file(text)).tolist() == want
 
 
-@pytest.mark.parametrize("form", [form for form in twin_tables.FORMS if form not in twin_tables.ORDINARY])
+@pytest.mark.parametrize("form", twin_tables.FORMS)
 def test_a_table_with_the_bytes_of_another_is_not_misread(tmp_path, form):
     assert twin_tables.is_right_or_refused(form, tmp_path / "table.txt", np.shape(twin_tables.FORMS[form][1]))
-    assert form in twin_tables.PLAIN or twin_tables.is_right_or_refused(form, tmp_path / "table.txt")
+    assert form in twin_tables.NEED_A_SHAPE or twin_tables.is_right_or_refused(form, tmp_path / "table.txt")
 
 
 def test_a_name_or_a_shape_shows_that_the_first_numbers_are_a_row(file):

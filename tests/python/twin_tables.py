@@ -40,12 +40,20 @@ FORMS = {
                               framed([7.5, 7.25], ["x"], sep=";", decimal=",")),
     "two indexes of fractions": (framed([1.5, 2.5], ["x"], FRACTIONS, index_label=False), [1.5, 2.5],
                                  saved([[0.5, 7.5, 1.5], [9.5, 0.25, 2.5]], delimiter=",", header="x")),
+    "an index below words and a gap": (
+        framed([726, 12], ["wind speed"], [0.25, 0.5], index_label=False).replace("d\n", "d\n\n"), [726, 12],
+        saved([[0.25, 726], [0.5, 12]], delimiter=",", header="wind speed\n")),
+    "an index below a name's colon": (framed([726, 12], ["my x:"], [0.25, 0.5], index_label=False), [726, 12],
+                                      saved([[0.25, 726], [0.5, 12]], delimiter=",", header="my x:")),
+    "an empty column after exponents": (framed([[1.5, None]] * 2, header=False, sep="\t", float_format="%16.7e"),
+                                        [[1.5, np.nan]] * 2, saved([1.5] * 2, fmt="%16.7e\t")),
 }
 # These are also plain tables, with no title, spare delimiter or decimal comma.
 PLAIN = ["a title above pandas' header", "a header of fractions", "an empty column between spaces",
          "an empty last cell"]
-# These are also ordinary tables, with decimal commas or a title.
-ORDINARY = ["an index with repeats", "two indexes of fractions"]
+# The others are also ordinary tables under a title, or MATLAB's.
+NEED_A_SHAPE = [*PLAIN, "two indexes of fractions", "an index below words and a gap", "an index below a name's colon",
+                "an empty column after exponents"]
 
 
 def is_right_or_refused(form, path, shape=None):

@@ -6,4 +6,4 @@
 - **Fix.** Receipts are gone. One running peer may vouch instead: see [trustees.md](../trustees.md).
 - **Tests.** `test_a_machine_that_goes_back_with_its_memory_does_not_vote`, `Search.AMachineThatVouchesForItselfAfterAStopLosesAWrite`, `acquaintance_test.cpp`.
 - **Cost.** With one of three away, a crash of another's supervisor, or a stop of both, now waits for the third. So does any restart with two of five away. A stop takes up to 0.7 s longer beside a silent peer.
-- **Left.** A snapshot of a machine whose etcd is running. That entry says why.
+- **Left.** [A snapshot of a machine whose etcd is running](snapshot_of_a_running_coordinator.md).

@@ -18,6 +18,11 @@ namespace {
 namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
+/// How a shell tells that its child ended by a signal.
+constexpr int kStatusOfSignals = 128;
+/// For a script to pass on its child's status.
+constexpr Duration kScriptsLastWords = 1s;
+
 std::string last_line(const fs::path& log) {
   constexpr std::streamoff kTailBytes = 1000;
   std::ifstream file(log, std::ios::ate);
@@ -51,8 +56,9 @@ Process::Process(const Command& command) : log_(command.log) {
   const Descriptor nothing = open_file("/dev/null", O_RDONLY), output = open_log(log_);
   const pid_t parent = getpid();
   const bool leads_group = command.avoids_terminal && has_terminal();
+  if (command.is_real_program) descendants_.emplace(command.is_real_program);
 
-  pid_ = fork();
+  real_pid_ = pid_ = fork();
   if (pid_ < 0) fail_on_file("start", command.arguments.front());
   if (pid_ > 0) return;
   // Other threads may have held locks at the fork, so only system calls may follow.
@@ -70,21 +76,40 @@ Process::Process(const Command& command) : log_(command.log) {
 
 Process::~Process() {
   if (exit_) return;
+  if (descendants_) {
+    kill(pid_, SIGSTOP);  // So that it starts no more.
+    descendants_->look_below(pid_);
+    descendants_->end_all();
+  }
   kill(pid_, SIGKILL);
   TEMP_FAILURE_RETRY(waitpid(pid_, nullptr, 0));
 }
 
+void Process::look_for_real_program() {
+  real_pid_ = descendants_->look_below(pid_);
+  if (!real_one_ended_ && descendants_->program_has_ended()) real_one_ended_ = Clock::now();
+  if (real_one_ended_ && Clock::now() > *real_one_ended_ + kScriptsLastWords) kill(pid_, SIGKILL);
+}
+
 const std::optional<Exit>& Process::exit() {
   int status = 0;
+  if (!exit_ && descendants_) look_for_real_program();
   if (exit_ || waitpid(pid_, &status, WNOHANG) != pid_) return exit_;
-  if (WIFSIGNALED(status))
-    return exit_ = Exit{WTERMSIG(status), fmt::format("ended by a signal: {}", strsignal(WTERMSIG(status)))};
+  if (descendants_) descendants_->end_all();
+  const int passed_on = real_pid_ == pid_ ? 0 : WEXITSTATUS(status) - kStatusOfSignals;
+  if (const int number = WIFSIGNALED(status) ? WTERMSIG(status) : passed_on; number > 0)
+    return exit_ = Exit{number, fmt::format("ended by a signal: {}", strsignal(number))};
   return exit_ = Exit{0, fmt::format("exited with status {}: {}", WEXITSTATUS(status), last_line(log_))};
 }
 
 void Process::ask_to_stop() {
   if (exit()) return;
-  kill(pid_, SIGTERM);
+  if (real_pid_ == pid_) {
+    kill(pid_, SIGTERM);
+  } else {
+    descendants_->signal_program(SIGTERM);
+    descendants_->signal_program(SIGCONT);
+  }
   kill(pid_, SIGCONT);
 }
 

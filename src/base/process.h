@@ -3,12 +3,15 @@
 
 #include <sys/types.h>
 
+#include <atomic>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "base/descendants.h"
 #include "base/file.h"
 #include "base/time.h"
 
@@ -23,6 +26,8 @@ struct Command {
   std::shared_ptr<const Descriptor> extra;  ///< It becomes `kExtraDescriptor`.
   /// If the parent has a terminal, the child gets a process group of its own, which the terminal's signals don't reach.
   bool avoids_terminal = false;
+  /// Set if `program` may be a script that runs the real one as its child. It tells the real one's process.
+  std::function<bool(pid_t)> is_real_program;
 };
 
 constexpr int kExtraDescriptor = 3;
@@ -42,14 +47,20 @@ class Process {
 
   /// Set once the process has ended. Never blocks.
   const std::optional<Exit>& exit();
-  pid_t id() const { return pid_; }
+  /// The real program's, once `exit` has come upon it. Any thread may ask.
+  pid_t id() const { return real_pid_; }
   void ask_to_stop();
   Duration age() const { return Clock::now() - started_; }
 
  private:
+  void look_for_real_program();
+
   std::filesystem::path log_;
   Instant started_ = Clock::now();
   pid_t pid_;
+  std::atomic<pid_t> real_pid_;
+  std::optional<Descendants> descendants_;
+  std::optional<Instant> real_one_ended_;
   std::optional<Exit> exit_;
 };
 

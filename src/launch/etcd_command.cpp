@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "launch/certificates.h"
+#include "launch/log_watch.h"
 
 namespace loomsplit::launch {
 namespace {
@@ -96,13 +97,15 @@ Command etcd_command(const EtcdProgram& etcd, const Config& config, const Initia
           /*inherit_environment=*/false,
           /*input=*/nullptr,
           config.etcd_authority,
-          /*avoids_terminal=*/true};
+          /*avoids_terminal=*/true,
+          /*is_real_program=*/[](pid_t id) { return place_of(id).has_value(); }};
 }
 
 Command with_peer_certificate(Command etcd, std::shared_ptr<const Descriptor> file) {
-  for (std::string& argument : etcd.arguments) {
-    if (argument.starts_with("--peer-cert-file=")) argument = "--peer-cert-file=/proc/self/fd/0";
-  }
+  std::erase_if(etcd.arguments, [](const std::string& argument) { return argument.starts_with("--peer-cert-file="); });
+  // Not /proc/self, since a script needn't pass its input on to its child.
+  etcd.arguments.front() = std::exchange(etcd.program, "/bin/sh");
+  etcd.arguments.insert(etcd.arguments.begin(), {"sh", "-c", R"(exec "$0" "$@" --peer-cert-file=/proc/$$/fd/0)"});
   etcd.input = std::move(file);
   return etcd;
 }

@@ -27,7 +27,7 @@ PeerGate::PeerGate(const Config& config, LogSummary judged)
 
 void PeerGate::start(std::optional<Process>& etcd, Command command) {
   etcd.emplace(with_peer_certificate(std::move(command), shown_));
-  thread_ = std::jthread([this, id = etcd->id()](const std::stop_token& stop) { open_once_read(id, stop); });
+  thread_ = std::jthread([this, &process = *etcd](const std::stop_token& stop) { open_once_read(process, stop); });
 }
 
 bool PeerGate::log_is_whole() const try {
@@ -38,10 +38,10 @@ bool PeerGate::log_is_whole() const try {
   return false;
 }
 
-void PeerGate::open_once_read(pid_t etcd, const std::stop_token& stop) {
+void PeerGate::open_once_read(const Process& etcd, const std::stop_token& stop) {
   for (Instant next_reading = Clock::now() + kRereadPeriod; sleep_for(kLookPeriod, stop);) {
     // In this order: a log that is whole now was so when etcd read it.
-    const bool is_read = place_of(etcd) >= LogPlace(judged_.file, judged_.bytes);
+    const bool is_read = place_of(etcd.id()) >= LogPlace(judged_.file, judged_.bytes);
     if (!is_read && Clock::now() < next_reading) continue;
     log_went_back_ = !log_is_whole();
     if (log_went_back_) return;

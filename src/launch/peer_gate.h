@@ -17,14 +17,14 @@ class PeerGate {
  public:
   PeerGate(const Config& config, LogSummary judged);
 
-  /// Starts etcd behind the gate, which a thread of its own then opens.
+  /// Starts etcd behind the gate, which a thread of its own then opens. The process must outlast the gate.
   void start(std::optional<Process>& etcd, Command command);
   /// If so, it stays shut.
   bool log_went_back() const { return log_went_back_; }
 
  private:
   bool log_is_whole() const;
-  void open_once_read(pid_t etcd, const std::stop_token& stop);
+  void open_once_read(const Process& etcd, const std::stop_token& stop);
 
   const std::filesystem::path folder_;
   const LogSummary judged_;

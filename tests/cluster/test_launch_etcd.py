@@ -4,9 +4,11 @@ import os
 import re
 import shutil
 import subprocess
+import sys
 
+import psutil
 import pytest
-from launch_support import API_PORT, admin_login, eventually, http, machines, run_program
+from launch_support import API_PORT, admin_login, alive, eventually, http, machines, run_program, start
 from operating_support import site_in_use
 
 import loomsplit as ls
@@ -116,3 +118,53 @@ def test_a_cluster_moves_to_the_next_series_one_machine_at_a_time(tmp_path, inst
         site.start()
         site.assert_nothing_is_lost()
         assert not any(machine.said("afresh") for machine in site.coordinators)
+
+
+SCRIPTS = {
+    "waits": f'#!/bin/sh\n{ETCD} "$@"\nexit\n',
+    "keeps its input": f'#!/bin/sh\n{ETCD} "$@" &\nwait $!\n',
+    "pipes and lingers": f'#!/bin/sh\n({ETCD} "$@"; exit) 2>&1 | /bin/cat\n[ "$1" = --version ] || /bin/sleep 600\n',
+    "python": f"#!{sys.executable}\nimport subprocess, sys\nsys.exit(subprocess.call([{ETCD!r}, *sys.argv[1:]]))\n",
+}
+
+
+@pytest.mark.parametrize("script, coordinators", [("waits", 1), *((script, 3) for script in SCRIPTS)])
+def test_etcd_is_followed_through_a_script_that_does_not_exec(tmp_path, monkeypatch, script, coordinators):
+    def etcd_of(machine):
+        below = psutil.Process(machine.process.pid).children(recursive=True)
+        (etcd,) = (each for each in alive(below) if each.exe() == os.path.realpath(ETCD))
+        seen.append(etcd)
+        return etcd
+
+    def assert_all_serve(key):
+        for machine in group:
+            machine.put(key)
+            assert machine.has("first")
+
+    (tmp_path / "etcd").write_text(SCRIPTS[script])
+    (tmp_path / "etcd").chmod(0o700)
+    monkeypatch.setenv("PATH", str(tmp_path), prepend=":")
+    seen = []
+    with machines(tmp_path / "cluster", coordinators, voter=0 if coordinators > 1 else None) as group:
+        start(*group)
+        assert_all_serve("first")
+        one = group[0]
+        for hits_the_script in False, True:
+            etcd = etcd_of(one)
+            (next(each for each in etcd.parents() if each in one.children()) if hits_the_script else etcd).kill()
+            eventually(lambda: not alive(seen))
+            assert_all_serve("after a crash")
+
+        etcd_of(one)
+        one.stop()
+        assert not alive(seen) and "received signal; shutting down" in (one.data / "logs/etcd.log").read_text()
+        one.start()
+        assert_all_serve("after a stop")
+
+        for machine in group:
+            etcd_of(machine)
+            machine.process.kill()
+            machine.process.wait()
+        eventually(lambda: not alive(seen))
+        start(*group)
+        assert_all_serve("after the supervisors' crashes")

@@ -80,6 +80,7 @@ def test_nothing_outlives_a_killed_supervisor(up):
     children = cluster.children()
     cluster.process.kill()
     eventually(lambda: not alive(children))
+    cluster.process.wait(60)  # Its children end with its first thread, and its lock with its last.
     up("--temporary")
     assert not cluster.dir.exists()
     assert neighbour.dir.exists()

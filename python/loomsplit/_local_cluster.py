@@ -18,7 +18,7 @@ from ._cluster.client import Client
 from .errors import Unavailable
 
 _START_SECONDS = 120.0
-_STOP_SECONDS = 150.0  # It stays for up to 2 minutes while checkpoints are stored.
+_STOP_SECONDS = 270.0  # Its workers, and then its coordinators, each stay for up to 2 minutes for checkpoints.
 
 # A cluster stops once the last copy of its pipe is closed, so a forked child must keep none.
 _lifelines: weakref.WeakSet[Any] = weakref.WeakSet()
@@ -45,7 +45,12 @@ def _stop(process: subprocess.Popen[bytes], messages: IO[bytes], owner: int) -> 
     except subprocess.TimeoutExpired:
         process.kill()
         process.wait()
-    messages.close()
+    except KeyboardInterrupt:
+        process.terminate()  # A second signal gives up the wait for checkpoints.
+        process.wait()
+        raise
+    finally:
+        messages.close()
 
 
 class LocalCluster(Client):
@@ -103,6 +108,6 @@ class LocalCluster(Client):
         return Client, (self.url,)
 
     def close(self) -> None:
-        """Stops all of the cluster's processes."""
+        """Stops all of the cluster's processes. With `dir`, it first waits for each run to reach a checkpoint."""
         super().close()
         self._stop()

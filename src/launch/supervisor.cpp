@@ -159,8 +159,7 @@ void Supervisor::give_head_starts() {
   }
   const Instant soon = Clock::now() + kBriefStop;
   const auto has_head_start = [](const Child& child) { return child.service.has_head_start; };
-  // A program that has started this one can't send a further signal, and mustn't hang as it ends.
-  if (await_ends(has_head_start, soon) || hurries_ || watch_input_) return;
+  if (await_ends(has_head_start, soon) || hurries_) return;
   spdlog::warn("waiting up to {} s for runs to reach a checkpoint. To give that up, press Ctrl-C again",
                to_seconds(kLongestLinger));
   await_ends(has_head_start, Instant::max());

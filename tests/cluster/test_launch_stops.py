@@ -11,7 +11,7 @@ import time
 
 import psutil
 import pytest
-from launch_support import API_PORT, PROGRAM, admin_login, eventually, kill, machines, paused, start
+from launch_support import API_PORT, PROGRAM, admin_login, eventually, kill, machines, paused, processes, start
 from launch_support import program_of_another_build
 from terminal_support import Terminal
 from testbed import Cluster, isolated, run, wait_until, why_no_namespaces
@@ -251,18 +251,56 @@ def slow_loop(trips, products):
     return ls.trace(lambda k: ls.fori_loop(0, trips, step, ls.ones((1000, 1000)) * k, name="slow").sum(), k=0.1)
 
 
-def test_a_local_cluster_waits_only_briefly_for_a_fresh_checkpoint(tmp_path):
+def begin_a_long_first_iteration(cluster, seconds):
+    """It takes that long on this machine as it is loaded now, and the run is too old to be simply begun again."""
+    product = min(cluster.submit(slow_loop(1, 4), {"k": k}).wait(120)["seconds"]["execute"] for k in (0.1, 0.2)) / 4
+    (worker,) = processes(cluster, "worker")
+    idle = worker.cpu_times().user
+    job = cluster.submit(slow_loop(1000, math.ceil(seconds / product)), {"k": 0.1}, checkpoint_every=1000)
+    eventually(lambda: worker.cpu_times().user > idle + 4, 120)  # The status's seconds include a slow start.
+    return job
+
+
+def test_closing_a_local_cluster_waits_for_a_long_first_iteration(tmp_path):
+    with ls.LocalCluster(workers=1, dir=tmp_path) as cluster:
+        job = begin_a_long_first_iteration(cluster, 12)
+    with ls.LocalCluster(workers=1, dir=tmp_path) as cluster:
+        job = cluster.run(job.id)
+        assert job.state("slow").iteration > 0
+        assert not job.status()["failures"]
+        job.cancel()
+
+
+def test_a_temporary_cluster_closes_without_waiting_for_an_iteration():
+    with ls.LocalCluster(workers=1) as cluster:
+        begin_an_iteration_of_minutes(cluster)
+        began = time.monotonic()
+    assert time.monotonic() - began < PROMPT_SECONDS
+
+
+def test_ctrl_c_ends_the_wait_of_a_local_cluster_that_is_closing(tmp_path, monkeypatch):
+    def interrupted(*_, **__):
+        eventually(lambda: "waiting up to" in (tmp_path / "logs/supervisor.log").read_text())
+        raise KeyboardInterrupt
+
+    cluster = ls.LocalCluster(workers=1, dir=tmp_path)
+    begin_an_iteration_of_minutes(cluster)
+    monkeypatch.setattr(subprocess.Popen, "communicate", interrupted)
+    began = time.monotonic()
+    with pytest.raises(KeyboardInterrupt):
+        cluster.close()
+    assert time.monotonic() - began < PROMPT_SECONDS and not psutil.pid_exists(cluster.pid)
+
+
+def begin_an_iteration_of_minutes(cluster):
     def long_step(_, x):
         for _ in range(300):
             x = ls.sin(x @ x)
         return x
 
     graph = ls.trace(lambda k: ls.fori_loop(0, 1000, long_step, ls.ones((2000, 2000)) * k), k=0.1)
-    with ls.LocalCluster(workers=1, dir=tmp_path) as cluster:
-        job = cluster.submit(graph, {"k": 0.1})
-        eventually(lambda: job.status()["seconds"]["execute"] > 4)
-        began = time.monotonic()
-    assert time.monotonic() - began < PROMPT_SECONDS
+    job = cluster.submit(graph, {"k": 0.1})
+    eventually(lambda: job.status()["seconds"]["execute"] > 4)
 
 
 ORDERS = list(itertools.permutations(["coordinators", "workers", "storage", "voter"]))

@@ -6,7 +6,6 @@ import time
 from issue_support import (Network, at_worst, churn, elusive_issue, iterating, iteration, known_issue, mixing, reach,
                            ring, traced)
 from launch_support import paused, processes
-from test_launch_stops import slow_loop
 from testbed import run, wait_until
 
 import loomsplit as ls
@@ -100,15 +99,3 @@ def test_only_worker_machine_holds_both_copies_of_a_quick_checkpoint(tmp_path):
     resumed = max((each["iteration"] for each in status["resumed_from"]), default=0)
     at_worst(status["state"] == "running" and all(e["iteration"] <= resumed for e in earlier if e["durable"]), status)
     assert resumed >= latest["iteration"]
-
-
-@known_issue
-def test_closing_a_local_cluster_waits_for_no_long_iteration(tmp_path):
-    with ls.LocalCluster(workers=1, dir=tmp_path) as cluster:
-        job = cluster.submit(slow_loop(1000, 1000), {"k": 0.1}, checkpoint_every=1000)  # 2 Tflop an iteration.
-        reach(lambda: job.status()["seconds"]["execute"] > 4, 120)  # A younger attempt isn't waited for.
-    with ls.LocalCluster(workers=1, dir=tmp_path) as cluster:
-        job = cluster.run(job.id)
-        status = reach(lambda: (seen := job.status())["attempts"] > 1 and seen.get("loops") and seen, 120)
-        at_worst(status["state"] == "running", status)
-        assert status["resumed_from"]

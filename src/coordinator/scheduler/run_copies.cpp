@@ -151,8 +151,10 @@ bool Run::saves_work_until(Instant since, std::optional<Instant>& deadline) {
     return false;
   if (age_then < Duration{} || is_saved_since(detail_->get(), age_then - protocol::kHeartbeatPeriod, under_way))
     return false;
-  if (!deadline)
-    deadline = now + kPatienceForAFreshOne + kIterationsToAFreshOne * in<phase::Working>()->stint->iteration();
+  // Nothing tells how long a first iteration takes, so until it ends, only the leaver's own limit ends this wait.
+  const Stint& stint = *in<phase::Working>()->stint;
+  if (!deadline || !stint.has_iterated())
+    deadline = now + kPatienceForAFreshOne + kIterationsToAFreshOne * stint.iteration();
   if (now >= *deadline) return false;
   checkpoints_->wish_for_fresh_one(kBetweenWishes);
   return true;

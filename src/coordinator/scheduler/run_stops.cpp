@@ -151,6 +151,8 @@ void Run::tend_stop() {
     }
     if (now < stopping->stop.deadline) return;
     if (!stopping->stop.is_voluntary()) return finish_stop();
+    // Nothing tells how long a first iteration takes, so only the stopping machine's own limit ends this wait.
+    if (stopping->has_notice && !stopping->stint->has_iterated()) return;
     // The deadline may have been set before this scheduler had timed an iteration.
     const Duration waited = now - stopping->stop.began;
     Duration step = attempt().was_adopted() ? mean_iteration(attempt(), waited) : Duration{};

@@ -13,6 +13,15 @@ class Leavers : public Moves {
     return *cluster_;
   }
 
+  World& start_a_long_first_iteration() {
+    cluster_ = &start(2);
+    run_ = cluster_->submit(heavy(2));
+    slowdown.assign(2, 1e4);
+    takes_checkpoints = false;
+    work(5s);
+    return *cluster_;
+  }
+
   /// Up to `limit`.
   Duration stay(Duration limit) {
     Duration stayed{};
@@ -54,6 +63,27 @@ TEST_F(Leavers, GiveUpOnARunThatTakesNoCheckpoint) {
   const Duration stayed = stay(1min);
   EXPECT_GE(stayed, 10s);
   EXPECT_LT(stayed, 15s);
+}
+
+TEST_F(Leavers, WaitForALongFirstIteration) {
+  World& world = start_a_long_first_iteration();
+  EXPECT_EQ(stay(110s), 110s);
+  world.checkpoint(run_, {kOuter, {}, 1});
+  EXPECT_LT(stay(1min), 3s);
+  EXPECT_TRUE(has_stored({kOuter, {}, 1}));
+}
+
+TEST_F(Leavers, ThatAreWorkersWaitForALongFirstIterationToo) {
+  World& world = start_a_long_first_iteration();
+  for (Duration stayed{}; stayed < 110s; stayed += 1s) {
+    world.say(0, protocol::MayILeave{});
+    ASSERT_TRUE(world.workers[0].is_needed) << to_seconds(stayed);
+    work(1s);
+  }
+  world.checkpoint(run_, {kOuter, {}, 1});
+  work(3s);
+  EXPECT_EQ(world.record(run_).moves.size(), 1);
+  EXPECT_TRUE(world.record(run_).failures.empty());
 }
 
 TEST_F(Leavers, WaitForARunThatLeavesAWorkerWhichIsToldToStopLater) {

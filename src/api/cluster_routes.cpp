@@ -1,13 +1,28 @@
 // The cluster as a whole: its workers, its users, and how it is doing.
 #include "api/change.h"
+#include "files/marker.h"
 #include "protocol/build.h"
 #include "reference/release.h"
 
 namespace loomsplit::api {
 namespace {
 
+/// Anyone may ask for `health`, and folders' names are for admins.
+void add_unmarked_folders(const Call& call, std::vector<std::string>& warnings) {
+  const std::vector<std::string> unmarked = call.services.markers.unmarked();
+  if (unmarked.empty()) return;
+  if (!call.is_from_an_admin()) {
+    return warnings.push_back(fmt::format(
+        "some users' folders take no outputs, since they lack the file {}: an admin's `loomsplit health` names them",
+        files::kMarkerName));
+  }
+  for (const std::string& folder : unmarked)
+    warnings.push_back("a folder takes no outputs until it has a marker: " + files::how_to_mark(folder));
+}
+
 net::HttpResponse health(const Call& call) {
-  const coordinator::Health health = call.services.runs.health();
+  coordinator::Health health = call.services.runs.health();
+  if (health.ok && health.workers > 0) add_unmarked_folders(call, health.warnings);
   Json body{{"ok", health.ok},           {"elected", health.elected},    {"scheduler", health.scheduler},
             {"workers", health.workers}, {"version", LOOMSPLIT_VERSION}, {"build", protocol::this_build()}};
   body["release"] = reference::this_release();

@@ -19,6 +19,20 @@ files::Access Folders::of(const std::string& user, const std::string& account) c
   return field<std::string>(record, "account") == account ? access_from(record) : files::Access{};
 }
 
+std::set<std::string> Folders::all_writable(const Users& users) const {
+  if (!has_tokens_) return {};
+  const std::vector<state::Entry> entries = etcd_.range(state::KeyRange::with_prefix(key_of("")));
+  if (entries.empty()) return {};
+  const std::set<std::string> accounts = users.accounts();
+  std::set<std::string> folders;
+  for (const state::Entry& entry : entries) {
+    const Json record = decode_record(entry.value);
+    if (accounts.contains(field<std::string>(record, "account")))
+      std::ranges::copy(access_from(record).writable, std::inserter(folders, folders.end()));
+  }
+  return folders;
+}
+
 coordinator::Write Folders::replacement(const std::string& user, const std::string& account,
                                         const files::Access& access) const {
   require(has_tokens_, "this cluster has no tokens: it serves only its owner, who may use any folder");

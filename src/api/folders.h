@@ -1,5 +1,8 @@
 #pragma once
 
+#include <set>
+
+#include "api/users.h"
 #include "coordinator/ticket.h"
 #include "files/manifest.h"
 #include "state/etcd.h"
@@ -14,6 +17,8 @@ class Folders {
   Folders(state::Etcd& etcd, bool has_tokens) : etcd_(etcd), has_tokens_(has_tokens) {}
 
   files::Access of(const std::string& user, const std::string& account) const;
+  /// Those of every present user.
+  std::set<std::string> all_writable(const Users& users) const;
   /// Throws `invalid`.
   coordinator::Write replacement(const std::string& user, const std::string& account,
                                  const files::Access& access) const;

@@ -19,6 +19,7 @@ struct Call {
   std::string name;                                      ///< What stood for the `{...}` in the route's path.
   mutable std::optional<coordinator::Lease> next_lease;  ///< Goes out with the answer, whatever that is.
   Instant arrived = Clock::now();
+  std::function<bool()> is_from_an_admin;  ///< For a route that is open to anyone, and so has no `caller`.
 
   /// Only a route that needs a user has one.
   Allowance& allowance() const { return *static_cast<Allowance*>(request.held.get()); }

@@ -145,6 +145,7 @@ struct Server::Parts {
                      [&owner] { return coordinator::seconds_of(owner.runs().renew({}).issued); }, kUploadRetention),
                  .graphs = GraphChecker(owner),
                  .folders = Folders(owner.etcd(), has_tokens),
+                 .markers = MarkerWatch(owner, services.folders, services.users),
                  .file_runs = FileRuns(owner, services.graphs)},
         http(http_options(options), [this](net::HttpRequest& request) { return *serve(request, Stage::whole); }) {}
 
@@ -185,15 +186,19 @@ struct Server::Parts {
     };
   }
 
+  bool is_from_an_admin(const net::HttpRequest& request) const {
+    try {
+      return identify(request).caller.admin;
+    } catch (const Error& error) {
+      spdlog::debug("names are withheld: {}", error.what());
+      return false;
+    }
+  }
+
   /// An account of the cluster's troubles may quote the key of a record, which names a user or an upload.
   void name_records_only_to_admins(const net::HttpRequest& request, net::HttpResponse& response) const {
     std::string hidden = without_record_names(response.body);
-    if (hidden == response.body) return;
-    try {
-      if (identify(request).caller.admin) return;
-    } catch (const Error& error) {
-      spdlog::debug("a record's name is withheld: {}", error.what());
-    }
+    if (hidden == response.body || is_from_an_admin(request)) return;
     response.body = std::move(hidden);
     add_body_digest(response.headers, response.body);
   }
@@ -201,7 +206,7 @@ struct Server::Parts {
   /// With only the headers at hand, it answers only to turn the request away.
   std::optional<net::HttpResponse> serve(net::HttpRequest& request, Stage stage) {
     const Instant start = Clock::now();
-    Call call{services, request};
+    Call call{.services = services, .request = request, .is_from_an_admin = [&] { return is_from_an_admin(request); }};
     std::string_view pattern = "other";
     net::HttpResponse response;
     try {

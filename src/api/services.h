@@ -5,6 +5,7 @@
 #include "api/folders.h"
 #include "api/graph_checker.h"
 #include "api/kept_bodies.h"
+#include "api/marker_watch.h"
 #include "api/recent.h"
 #include "api/request_metrics.h"
 #include "api/uploads.h"
@@ -23,6 +24,7 @@ struct Services {
   Uploads uploads;
   GraphChecker graphs;
   Folders folders;
+  MarkerWatch markers;
   FileRuns file_runs;
   RequestMetrics metrics;
   KeptBodies bodies;

@@ -113,6 +113,13 @@ std::string Users::account_of(const std::string& name) const {
   return identity_in(user->value).account;
 }
 
+std::set<std::string> Users::accounts() const {
+  std::set<std::string> accounts{std::string(kFirstAdmin)};
+  for (const state::Entry& entry : etcd_.range(state::KeyRange::with_prefix(user_key(""))))
+    accounts.insert(identity_in(entry.value).account);
+  return accounts;
+}
+
 void Users::expect_changeable(const std::string& name) const {
   require(!admin_token_hash_.empty(), "this cluster has no tokens: each client names its own user");
   validate_user_name(name);

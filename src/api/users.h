@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -41,6 +42,7 @@ class Users {
 
   /// Throws `not_found`.
   std::string account_of(const std::string& name) const;
+  std::set<std::string> accounts() const;
 
   /// Unless `replace`, it throws `refused` if the user has another token, or if the name is free but
   /// `has_data`: runs and uploads belong to a name, and a newcomer may happen to have that of a user who has left.

@@ -2,6 +2,7 @@
 #include "api/token.h"
 #include "cli/run_display.h"
 #include "cli/subcommand.h"
+#include "files/marker.h"
 
 namespace loomsplit::cli {
 namespace {
@@ -133,6 +134,12 @@ void user_folders(const Context& context, const Arguments& arguments) {
                   }
                   return format_table(rows);
                 });
+  // It makes no marker itself, since this machine may be the one that lacks the mount.
+  for (const std::string& folder : wanted.writable) {
+    std::error_code unknown;
+    if (!files::is_on_s3(folder) && !exists(std::filesystem::path(folder) / files::kMarkerName, unknown))
+      fmt::print(stderr, "Outputs need a marker: {}\n", files::how_to_mark(folder));
+  }
 }
 
 void add_limit_options(CLI::App& command, coordinator::UserLimits& limits) {

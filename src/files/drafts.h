@@ -16,8 +16,9 @@ struct Range {
 struct Sight {
   std::vector<uint64_t> landmarks;  ///< See `landmarks_of`.
   bool has_draft = false;
+  std::string doubt;  ///< See `doubt_about_mount`.
 
-  void serialize(auto& archive) { archive(landmarks, has_draft); }
+  void serialize(auto& archive) { archive(landmarks, has_draft, doubt); }
 };
 
 /// In the error of an output whose folder has none of its landmarks.

@@ -12,6 +12,7 @@
 #include "files/drafts.h"
 #include "files/gate.h"
 #include "files/landmarks.h"
+#include "files/marker.h"
 #include "files/permissions.h"
 #include "files/signature.h"
 #include "files/zarr_chunks.h"
@@ -179,10 +180,10 @@ class FolderDrafts final : public Drafts {
                Lane::Visit& visit)
       : visit_(visit),
         machine_(machine),
+        access_(access),
         destination_(destination),
         name_(fs::path(destination.path).filename()),
         cores_(cores),
-        is_private_(access.is_owner),
         folder_(Gate(machine, access).open_folder_to_write(folder_of(destination.path))) {}
 
   void expect_room() const override;
@@ -196,6 +197,7 @@ class FolderDrafts final : public Drafts {
 
  private:
   void expect_same_folder(ErrorKind otherwise) const;
+  void expect_marker(ErrorKind otherwise) const;
   Descriptor make_draft(uint32_t attempt) const;
   void try_to_discard(uint32_t attempt, bool may_go_on) const;
   void take_back_if_unsynced(uint32_t attempt, const std::string& build) const;
@@ -213,33 +215,32 @@ class FolderDrafts final : public Drafts {
 
   Lane::Visit& visit_;
   const Machine machine_;
+  const Access access_;
   const Destination destination_;
   const std::string name_;
   const size_t cores_;
-  const bool is_private_;
   Descriptor folder_;
 };
 
 void FolderDrafts::share(const Descriptor& made, mode_t most) const {
-  if (!is_private_) share_like(folder_, made, most);
+  if (!access_.is_owner) share_like(folder_, made, most);
 }
 
 /// An errand fails as `unavailable`, so that another machine gets it.
 void FolderDrafts::expect_same_folder(ErrorKind otherwise) const {
-  try {
-    expect_mounted(folder_);
-  } catch (const Error& error) {
-    throw Error(error.kind() == ErrorKind::unavailable ? error.kind() : otherwise, error.what());
-  }
   const std::vector<uint64_t>& known = destination_.landmarks;
   if (known.empty() || std::ranges::find_first_of(known, landmarks_of(machine_, folder_)) != known.end()) return;
   fail(otherwise, "{}: mend a machine that lacks a mount, and then resume it, which takes the folder as it is",
        kAnotherFolder);
 }
 
+void FolderDrafts::expect_marker(ErrorKind otherwise) const {
+  if (const std::string doubt = doubt_about_mount(access_, folder_); !doubt.empty()) throw Error(otherwise, doubt);
+}
+
 Sight FolderDrafts::look(uint32_t attempt) const {
-  expect_mounted(folder_);
-  return {landmarks_of(machine_, folder_), status_of(folder_, destination_.draft_name(attempt)).has_value()};
+  return {landmarks_of(machine_, folder_), status_of(folder_, destination_.draft_name(attempt)).has_value(),
+          doubt_about_mount(access_, folder_)};
 }
 
 Descriptor FolderDrafts::make_draft(uint32_t attempt) const {
@@ -250,7 +251,6 @@ Descriptor FolderDrafts::make_draft(uint32_t attempt) const {
 }
 
 void FolderDrafts::expect_room() const {
-  expect_mounted(folder_);
   if (status_of(folder_, name_)) refuse_to_replace();
   check_call(faccessat(folder_.get(), ".", W_OK, 0) == 0);
 }
@@ -302,6 +302,8 @@ void FolderDrafts::write_draft(uint32_t attempt, std::span<const Range> ranges, 
 void FolderDrafts::write(uint32_t attempt, const std::string& build, std::span<const Range> ranges,
                          const Check& check) const {
   expect_same_folder(ErrorKind::not_found);
+  // The folder of the submission needs its marker only for publishing, which can wait for it with no work lost.
+  if (destination_.landmarks.empty()) expect_marker(ErrorKind::not_found);
   // The folder may have no room for two drafts.
   for (uint32_t earlier = 1; earlier < attempt; ++earlier) {
     visit_.expect_caller();
@@ -374,6 +376,7 @@ Descriptor FolderDrafts::whole_draft(uint32_t attempt) const {
 
 void FolderDrafts::expect_publishable(uint32_t attempt, const std::string& build) const {
   expect_same_folder(ErrorKind::unavailable);
+  expect_marker(ErrorKind::unavailable);
   if (destination_.type.bytes() == 0) {
     for (uint32_t earlier = 1; earlier < attempt; ++earlier) take_back_if_unsynced(earlier, build);
     if (!is_published(attempt, build)) write(attempt, build, std::array{Range{}}, [] {});
@@ -411,6 +414,7 @@ bool FolderDrafts::give_name(uint32_t attempt, const Descriptor& draft) const {
 
 void FolderDrafts::publish(uint32_t attempt, const std::string& build) const {
   expect_same_folder(ErrorKind::unavailable);
+  expect_marker(ErrorKind::unavailable);
   // A second sync succeeds though the first has lost its changes, so this attempt gets no other try.
   const auto expect_synced = [](bool is_synced) {
     if (!is_synced) fail(ErrorKind::refused, "its storage failed to sync it, so it may not last: write it again");

@@ -12,8 +12,4 @@ namespace loomsplit::files {
 /// that: some file systems renumber their inodes, and a user may make a folder anew.
 std::vector<uint64_t> landmarks_of(const Machine& machine, const Descriptor& folder);
 
-/// Throws if the folder lies under a mount point of that table or of an enabled unit, and nothing is mounted there.
-void expect_mounted(const Descriptor& folder, const char* table = "/etc/fstab",
-                    const char* units = "/etc/systemd/system");
-
 }  // namespace loomsplit::files

@@ -1,5 +1,7 @@
 #include "files/manifest.h"
 
+#include <absl/strings/str_replace.h>
+
 #include <climits>
 #include <filesystem>
 #include <random>
@@ -67,6 +69,10 @@ std::string folder_to_list(const std::string& location) {
   const fs::path real = fs::weakly_canonical(path, unknown);
   require(unknown || real == path, "{} leads through a link to {}: list that, if you mean it", path, real.string());
   return path;
+}
+
+std::string shell_word(const std::string& path) {
+  return "'" + absl::StrReplaceAll(fs::absolute(path).string(), {{"'", "'\\''"}}) + "'";
 }
 
 std::string folder_of(const std::string& path) { return path.substr(0, std::max<size_t>(path.rfind('/'), 1)); }

@@ -34,6 +34,9 @@ std::string full_path(const std::string& location);
 /// The same for a folder of an `Access`, which counts only by its real path.
 std::string folder_to_list(const std::string& location);
 
+/// For a command that someone is to paste.
+std::string shell_word(const std::string& path);
+
 std::string folder_of(const std::string& path);
 /// As they are spelt. A folder lies in itself.
 bool lies_in_any(const std::string& path, const std::vector<std::string>& folders);

@@ -47,6 +47,8 @@ std::string past_first_link(const fs::path& path) {
 
 }  // namespace
 
+std::string mount_point_of(const std::string& path) { return mount_of(path).point; }
+
 std::string storage_name(const std::string& path) {
   if (!is_on_s3(path)) return name_of(mount_of(path));
   return "the bucket " + path.substr(0, path.find('/', std::string_view(s3::kScheme).size()));

@@ -8,7 +8,8 @@
 
 namespace loomsplit::files {
 
-/// By the path's spelling alone, so it never blocks. It is the subject of a sentence.
+/// These go by the path's spelling alone, so they never block. The name is the subject of a sentence.
+std::string mount_point_of(const std::string& path);
 std::string storage_name(const std::string& path);
 
 /// A worker's lanes: one for each mount and each user, since a mount may hang for only some files. Thread-safe.

@@ -22,6 +22,7 @@ from loomsplit.cluster import find_program
 PROGRAM = find_program()
 API_PORT, ETCD_PORT = 7070, 7074
 PORTS_PER_MACHINE = 120
+MARKER = ".mounted-for-loomsplit"
 
 
 def run_program(*arguments, program=PROGRAM, timeout=60, **options):
@@ -57,6 +58,12 @@ def admin_login(root, *addresses):
     """The arguments of `ls.connect` for the administrator of the cluster that `loomsplit init` wrote to `root`."""
     url = ",".join(f"https://{address}" for address in addresses)
     return {"url": url, "ca": root / "ca.pem", "token": (root / "admin/token").read_text().strip()}
+
+
+def marked(folder):
+    """As an admin leaves a folder that is to take outputs."""
+    (folder / MARKER).touch()
+    return folder
 
 
 @contextlib.contextmanager

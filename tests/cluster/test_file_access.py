@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 import requests
 import zarr
+from launch_support import marked
 
 import loomsplit as ls
 
@@ -23,7 +24,7 @@ def site(secure, add_user, tmp_path):
         np.save(tmp_path / folder / "x.npy", X)
     name, admin = tmp_path.name, ls.connect(**secure.admin)
     user = ls.connect(**add_user(name))
-    admin.set_folders(name, read=[tmp_path / "public"], write=tmp_path / "mine")
+    admin.set_folders(name, read=[tmp_path / "public"], write=marked(tmp_path / "mine"))
     return SimpleNamespace(name=name, admin=admin, user=user)
 
 
@@ -52,7 +53,7 @@ def test_files_are_off_until_an_admin_lists_folders(secure, add_user, cli, tmp_p
 def test_a_submission_is_judged_by_the_folders_at_its_end(secure, add_user, tmp_path, kept, status):
     login, admin = add_user(name := f"late-{kept}"), ls.connect(**secure.admin)
     (tmp_path / "mine").mkdir()
-    admin.set_folders(name, write=[tmp_path / "mine", tmp_path / "public"])
+    admin.set_folders(name, write=[marked(tmp_path / "mine"), tmp_path / "public"])
     headers = {"Authorization": f"Bearer {login['token']}"}
 
     def post(path, more, **body):

@@ -3,7 +3,7 @@
 import os
 
 import pytest
-from launch_support import API_PORT, PROGRAM, admin_login, eventually, machines, start
+from launch_support import API_PORT, MARKER, PROGRAM, admin_login, eventually, machines, marked, start
 from testbed import run
 
 import loomsplit as ls
@@ -17,12 +17,13 @@ def test_a_restored_run_knows_its_own_output(tmp_path):
     with machines(root := tmp_path / "cluster", 1, workers=1) as (coordinator, worker):
         start(coordinator, worker)
         (folder := tmp_path / "outputs").mkdir()
+        marked(folder)
         (client := ls.connect(**admin_login(root, f"{coordinator.host}:{API_PORT}"))).set_folders("admin", write=folder)
         graph = ls.trace(lambda k: {"x": ls.fori_loop(0, 30_000, lambda _, x: ls.sin(x), ls.ones(10**5) * k)}, k=1.0)
         job = client.submit(graph, {"k": 1.0}, outputs={"x": folder / "x.npy"})
         coordinator.copy_disk()
         job.wait(120)
-        eventually(lambda: len(list(folder.iterdir())) == 1)
+        eventually(lambda: sorted(os.listdir(folder)) == [MARKER, "x.npy"])
         worker.kill()
         coordinator.put_old_disk_back()
         run(PROGRAM, "recover", "--config", coordinator.folder / "node.toml")

@@ -3,6 +3,7 @@
 import time
 
 from injector import fault, kill_at_once, killed
+from launch_support import marked
 from s3_support import S3Server
 from site_support import SiteBucket, SiteFolder
 from testbed import NETWORK, Cluster, make_network, wait_until
@@ -39,7 +40,7 @@ def start_cluster(options, settings):
         site = SiteFolder(root / "site") if options.site == "folder" else SiteBucket(start_server("site", 9000))
     if options.files == "folder":
         (root / "files").mkdir()
-        place = ["--place", root / "files"]
+        place = ["--place", marked(root / "files")]
     elif options.files:
         server = start_server("files", 9001)
         account = ["--s3", server.write_account(root / "s3.toml")]

@@ -386,7 +386,7 @@ def main():
     parser.add_argument("--think", type=float, default=3, help="a client's mean pause between short runs, in seconds")
     parser.add_argument("--maps", action="store_true", help="a further client, whose programs have `ls.map`")
     parser.add_argument("--large", action="store_true", help="a further client, whose arrays have megabytes")
-    parser.add_argument("--place", help="a folder or s3://BUCKET, for a further client's inputs and outputs")
+    parser.add_argument("--place", help="a marked folder or s3://BUCKET, for a further client's inputs and outputs")
     parser.add_argument("--s3", metavar="FILE", help="that bucket's endpoint and keys, as `init` takes them")
     parser.add_argument("--any-load", action="store_true", help="the cores are busy, so wait for runs that advance")
     options = parser.parse_args()

@@ -3,6 +3,7 @@
 import functools
 import glob
 import itertools
+import os
 import random
 import shutil
 import signal
@@ -16,6 +17,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from launch_support import MARKER, marked
 from testbed import Cluster, isolated, wait_until, why_no_namespaces
 
 import loomsplit as ls
@@ -75,7 +77,7 @@ def campaign(root):
     cluster, shared, rng, is_over = Cluster(root, [2, 2, 2]), root / "shared", random.Random(1), threading.Event()
     outcomes, restarted = [], "succeeded after a restart"
     shared.mkdir()
-    cluster.admin.set_folders("admin", write=shared)
+    cluster.admin.set_folders("admin", write=marked(shared))
 
     def work(user):
         numbers, own = itertools.takewhile(lambda _: not is_over.is_set(), itertools.count()), random.Random(user)
@@ -110,7 +112,7 @@ def unshared_folder(root):
     cluster, shared = Cluster(root, [1, 1]), root / "shared"
     admin, (sound, bare) = cluster.admin, cluster.worker_machines
     shared.mkdir()
-    admin.set_folders("admin", write=shared)
+    admin.set_folders("admin", write=marked(shared))
 
     def submit(name, workers):
         return admin.submit(graph(), {"u": np.full(SHAPE, 0.3)}, outputs={"u": shared / name}, workers=workers)
@@ -137,7 +139,7 @@ def unshared_folder(root):
     assert not (shared / "spread.npy").exists()
     with pytest.raises(ls.Refused, match="not all workers share"):
         submit("late.npy", 1)
-    assert wait_until(lambda: not list(shared.iterdir()), 120)
+    assert wait_until(lambda: os.listdir(shared) == [MARKER], 120)
     restart(usual)
     assert wait_until(cluster.is_whole, 120)
     assert np.array_equal(*(run.resume().result(120)["u"].read() for run in (alone, spread)))
@@ -148,7 +150,8 @@ def unshared_folder(root):
 def test_outputs_are_whole_and_right_or_absent(tmp_path, scene):
     if reason := why_no_namespaces():
         pytest.skip(reason)
-    subprocess.run(isolated(sys.executable, __file__, scene.__name__, tmp_path), check=True)
+    environment = {**os.environ, "PYTHONPATH": os.pathsep.join(sys.path)}
+    subprocess.run(isolated(sys.executable, __file__, scene.__name__, tmp_path), env=environment, check=True)
 
 
 if __name__ == "__main__":

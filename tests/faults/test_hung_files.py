@@ -12,6 +12,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from launch_support import marked
 from s3_support import S3Server
 from stalling_mount import OPEN, READ, stalling
 from testbed import NETWORK, Cluster, hung, isolated, wait_until, why_no_namespaces
@@ -41,7 +42,7 @@ class User:
         self.folder.mkdir()
         np.save(self.folder / "x.npy", X)
         self.client = ls.connect(token=cluster.admin.add_user(name))
-        cluster.admin.set_folders(name, write=[self.folder, *more])
+        cluster.admin.set_folders(name, write=[marked(self.folder), *more])
 
     def submit(self, place, reads=True):
         x = self.client.file(f"{place}/x.npy") if reads else X
@@ -109,6 +110,7 @@ def check_outages(cluster, place, name, hanging_for):
 
 def folder(root):
     (place := root / "scratch").mkdir()
+    marked(place)
     np.save(place / "x.npy", X)
     check_outages(Cluster(root, [1, 1]), place, f"the file system at {place}", lambda on: hung(place, *mounts_of(on)))
 
@@ -134,6 +136,7 @@ def open_files(root):
     ada, bob = User(cluster, "ada", *places.values()), User(cluster, "bob")
     for last, place in places.items():
         place.mkdir()
+        marked(place)
         np.save(place / "x.npy", X)
         with contextlib.ExitStack() as faults:
             with held_in_the_queue(cluster):

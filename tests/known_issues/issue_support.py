@@ -14,6 +14,7 @@ import numpy as np
 import psutil
 import pytest
 import testbed
+from launch_support import marked
 from programs import each, stir
 from testbed import wait_until
 
@@ -70,7 +71,7 @@ class Network(testbed.Cluster):
 
     def user(self, name, *folders):
         client = ls.connect(token=self.admin.add_user(name))
-        self.admin.set_folders(name, write=list(folders))
+        self.admin.set_folders(name, write=list(map(marked, folders)))
         return client
 
     def pid(self, worker):

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import numpy as np
 import sample_program as program
-from launch_support import eventually
+from launch_support import eventually, marked
 from make_samples import pack, run
 from sample_clusters import COORDINATORS, VOTER, WORKERS, with_site_store
 
@@ -24,7 +24,7 @@ def fill(login, files):
     with ls.connect(**login) as admin:
         eventually(lambda: admin.health()["workers"] == 2)
         user = {"token": admin.add_user(program.USER)}
-        admin.set_folders(program.USER, write=[str(files)])
+        admin.set_folders(program.USER, write=[str(marked(files))])
         build = admin.health()["build"]
     with ls.connect(**{**login, **user}) as client:
         upload = client.upload(program.LARGE, keep_for=3650 * 24 * 3600)

@@ -65,17 +65,14 @@ bool has_several_machines(const FileErrands& errands) {
   return std::ranges::any_of(errands.desks, [&](const auto& desk) { return desk.machine != errands.desks[0].machine; });
 }
 
-/// Throws if the attempt's draft is there for one machine, and not for another. Gives all that they know the folders
-/// by.
-std::map<std::string, std::set<uint64_t>> survey_folders(const FileErrands& errands,
-                                                         const protocol::errand::Look& task) {
-  std::map<std::string, std::set<uint64_t>> landmarks;
+/// Throws if the attempt's draft is there for one machine, and not for another. Gives what each machine sees.
+auto survey_folders(const FileErrands& errands, const protocol::errand::Look& task) {
+  const auto by_machine = ask_each_machine(errands, task);
   std::map<std::string, std::map<bool, std::string>> witnesses;
-  for (const auto& [machine, sights] : ask_each_machine(errands, task)) {
+  for (const auto& [machine, sights] : by_machine) {
     for (const auto& [name, destination] : task.outputs) {
       const auto sight = sights.find(name);
       if (sight == sights.end()) continue;
-      landmarks[name].insert(sight->second.landmarks.begin(), sight->second.landmarks.end());
       witnesses[name][sight->second.has_draft] = machine;
       if (witnesses[name].size() == 1) continue;
       fail(ErrorKind::refused,
@@ -84,7 +81,7 @@ std::map<std::string, std::set<uint64_t>> survey_folders(const FileErrands& erra
            destination.path, witnesses[name][true], witnesses[name][false]);
     }
   }
-  return landmarks;
+  return by_machine;
 }
 
 void warn_of_a_left_probe(const Error& error) {
@@ -136,6 +133,7 @@ template std::vector<errand::HashTiles::Answer> FileErrands::run(const std::vect
 template std::vector<protocol::SealedBlob> FileErrands::run(const std::vector<errand::Copy>&, OnDone) const;
 template std::vector<std::monostate> FileErrands::run(const std::vector<errand::ExpectVersions>&, OnDone) const;
 template std::vector<files::Stamp> FileErrands::run(const std::vector<errand::StampBox>&, OnDone) const;
+template std::vector<errand::Look::Answer> FileErrands::run(const std::vector<errand::Look>&, OnDone) const;
 template std::vector<Bytes> FileErrands::run(const std::vector<errand::ReadBox>&, OnDone) const;
 
 std::vector<uint64_t> FileErrands::landmarks_for(const files::Destination& destination) const {
@@ -147,7 +145,13 @@ std::vector<uint64_t> FileErrands::landmarks_for(const files::Destination& desti
   std::set<uint64_t> landmarks;
   try {
     if (probes) tend({Step::lay_probe, look.outputs});
-    landmarks = survey_folders(*this, look)[""];
+    for (const auto& [machine, sights] : survey_folders(*this, look)) {
+      for (const auto& [name, sight] : sights) {
+        if (!sight.doubt.empty())
+          fail(ErrorKind::refused, "can't write {}: {} (on the machine {})", destination.path, sight.doubt, machine);
+        landmarks.insert(sight.landmarks.begin(), sight.landmarks.end());
+      }
+    }
   } catch (const Error&) {
     if (probes) clean_up_everywhere(*this, removal);
     throw;

@@ -28,7 +28,8 @@ struct FileErrands {
       const std::vector<Task>& tasks,
       const std::function<void(size_t, ByteView)>& on_done = [](size_t, ByteView) {}) const;
 
-  /// For `Destination::landmarks`. Throws unless all machines that have a folder at its path have the same.
+  /// For `Destination::landmarks`. Throws unless all machines that have a folder at its path have the same, with its
+  /// marker.
   std::vector<uint64_t> landmarks_for(const files::Destination& destination) const;
   /// It tends those on S3 itself, since no worker may complete an upload. It publishes none unless all can be.
   void tend(protocol::errand::TendOutputs task) const;

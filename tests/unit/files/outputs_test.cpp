@@ -16,6 +16,7 @@
 #include "base/file.h"
 #include "files/gate.h"
 #include "files/landmarks.h"
+#include "files/marker.h"
 
 namespace loomsplit::files {
 namespace {
@@ -254,6 +255,7 @@ TEST_P(OutputTest, ItGoesOnlyToTheFolderThatWasChecked) {
 
 TEST_P(OutputTest, ADraftHasItsFoldersPermissions) {
   fs::permissions(folder_, fs::perms{02770});
+  write_file_durably(folder_ / kMarkerName, "");
   const Destination destination{path_, {DType::uint8, {8}}, 1};
   Output({}, {.writable = {folder_}}, destination).write(1, "", std::array{Range{0, "1234"}}, [] {});
   EXPECT_EQ(fs::status(folder_ / destination.draft_name(1)).permissions(), fs::perms{02770});
@@ -281,25 +283,33 @@ TEST_P(NpyTest, NorIsOneThatAnEarlierAttemptCouldNotRemove) {
   EXPECT_TRUE(!fs::is_symlink(path_) && is_whole());
 }
 
-TEST_P(NpyTest, AMountPointWithNothingMountedIsRefused) {
-  const Descriptor folder(open(folder_.c_str(), O_RDONLY));
-  std::ofstream(path_) << "server:/lab " << folder_.string() << "/ nfs noauto 0 0\n/dev/a / ext4 defaults 0 1\n";
-  EXPECT_NO_THROW(expect_mounted(folder, path_.c_str()));
-  std::ofstream(path_) << "server:/lab " << folder_.string() << "/ nfs nofail 0 0\n/dev/a / ext4 defaults 0 1\n";
-  EXPECT_THROW(expect_mounted(folder, path_.c_str()), Error);
+TEST_P(NpyTest, ItAppearsOnlyOnceItsListedFolderIsMarked) {
+  const Access access{.writable = {folder_}};
+  Destination destination{path_, {DType::uint8, {8}}, 1};
+  const auto write = [&] { Output({}, access, destination).write(1, "", std::array{Range{0, "12345678"}}, [] {}); };
+  EXPECT_THROW(write(), Unusable);
+  destination.landmarks = output_.look(kProbe).landmarks;
+  write();
+  const Output output({}, access, destination);
+  EXPECT_THROW(output.expect_publishable(1, ""), Outage);
+  EXPECT_THROW(output.publish(1, ""), Outage);
+  EXPECT_FALSE(fs::exists(path_));
+  write_file_durably(folder_ / kMarkerName, "");
+  output.publish(1, "");
+  EXPECT_TRUE(is_whole());
 }
 
-TEST_P(NpyTest, SoIsOneOfAnEnabledMountUnit) {
-  const Descriptor folder(open(folder_.c_str(), O_RDONLY));
-  const fs::path units = folder_ / "units", wanted = units / "remote-fs.target.wants";
-  fs::create_directories(wanted);
-  fs::create_symlink("../gone.mount", wanted / "gone.mount");
-  std::ofstream(units / "lab.mount") << "[Mount]\nWhat=server:/lab\n Where = " << folder_.string() << "/\n";
-  EXPECT_NO_THROW(expect_mounted(folder, path_.c_str(), units.c_str()));
-  fs::create_symlink("../lab.mount", wanted / "lab.mount");
-  EXPECT_THROW(expect_mounted(folder, path_.c_str(), units.c_str()), Error);
-  std::ofstream(units / "lab.mount", std::ios::app) << "[Unit]\nConditionHost=another\n";
-  EXPECT_NO_THROW(expect_mounted(folder, path_.c_str(), units.c_str()));
+TEST_P(NpyTest, TheInnermostListedFoldersMarkerCounts) {
+  const fs::path inner = folder_ / "inner";
+  fs::create_directories(inner / "deep");
+  const auto doubt = [&](const Access& access) {
+    return Output({}, access, {inner / "deep" / GetParam()}).look(kProbe).doubt;
+  };
+  write_file_durably(folder_ / kMarkerName, "");
+  EXPECT_EQ(doubt({.writable = {folder_}}), "");
+  EXPECT_TRUE(doubt({.writable = {folder_, inner}}).ends_with(how_to_mark(inner)));
+  write_file_durably(inner / kMarkerName, "");
+  EXPECT_EQ(doubt({.writable = {folder_, inner}}), "");
 }
 
 TEST(Landmarks, OneMachinesOwnDiskIsNotAnothers) {

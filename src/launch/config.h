@@ -63,10 +63,10 @@ struct ApiConfig {
 /// three nodes. It is off, since only an admin can vouch for the store that holds the only copy. Turn it on where the
 /// nodes limit loading and saving. See journal/site-store.md.
 struct SiteStoreConfig {
-  std::string location;          ///< Empty if there is none.
-  std::filesystem::path s3;      ///< The file with its server and keys.
-  bool durable = false;          ///< The admin's word.
-  bool trusted_workers = false;  ///< See `store::SiteOptions`.
+  std::string location;                 ///< Empty if there is none.
+  std::filesystem::path s3;             ///< The file with its server and keys.
+  bool durable = false;                 ///< The admin's word.
+  std::optional<bool> trusted_workers;  ///< See `store::SiteOptions`.
 };
 
 struct Config {

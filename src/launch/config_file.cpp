@@ -140,7 +140,7 @@ Config read_top(Section top) {
     while (location.ends_with('/')) location.pop_back();
     section.read("s3", config.site_store.s3);
     section.read("durable", config.site_store.durable);
-    section.read("trusted_workers", config.site_store.trusted_workers);
+    config.site_store.trusted_workers = section.find<bool>("trusted_workers");
   });
   top.section("workers", [&](Section& section) { read_workers(section, config.workers); });
   top.section("api", [&](Section& section) {
@@ -240,7 +240,7 @@ std::string config_text(const Config& config) {
   if (const auto& [location, s3, durable, trusted_workers] = config.site_store; !location.empty()) {
     toml::table site = texts({{"location", location}, {"s3", s3}});
     site.insert("durable", durable);
-    if (trusted_workers) site.insert("trusted_workers", true);
+    if (trusted_workers) site.insert("trusted_workers", *trusted_workers);
     top.insert("site_store", site);
   }
   top.insert("workers", write_workers(config.workers));

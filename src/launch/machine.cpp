@@ -19,6 +19,7 @@
 #include "launch/store_probe.h"
 #include "s3/account.h"
 #include "state/revision_floor.h"
+#include "store/site/site.h"
 #include "worker/shared_chunks.h"
 
 namespace loomsplit::launch {
@@ -73,6 +74,13 @@ bool wait_for_empty_store(Supervisor& supervisor, const Config& config) {
     }
   }
   return false;
+}
+
+/// A machine that has served goes on without it, since data may be in the folder. `health` then asks for it.
+void require_word_on_workers_at_first_start(const Config& config) {
+  if (!config.keeps_data() || fs::exists(config.started_note) || has_log(config) || has_store(config)) return;
+  const std::shared_ptr<store::Site> site = config.open_site({});
+  require(!site || !site->lacks_word_on_workers(), "{}", store::kAskAboutWorkers);
 }
 
 /// For a lone coordinator. Returns false if it is told to stop first.
@@ -209,6 +217,7 @@ void start_machine(Supervisor& supervisor, Config config, const std::string& suf
 
 void run_node(Config config) {
   await_mounts_of_machine(config);
+  require_word_on_workers_at_first_start(config);
   const std::unique_ptr<Supervisor> owned = supervise(config);
   Supervisor& supervisor = *owned;
   const std::vector<PortReservation> ports = reserve_ports(config);

@@ -131,7 +131,11 @@ void Registrar::label_site() {
         site_trouble_ = fmt::format("the site's store isn't used until {} runs with [site_store]", *node);
         continue;
       }
-      if (!std::exchange(draft.roster.has_site, true)) trouble = site_->write_label();
+      if (!draft.roster.has_site && site_->lacks_word_on_workers()) {
+        trouble = fmt::format("the site's store isn't used, since {}", store::kAskAboutWorkers);
+      } else if (!std::exchange(draft.roster.has_site, true)) {
+        trouble = site_->write_label();
+      }
       is_done = !trouble && (!draft.is_changed() || draft.save());
     } catch (const std::exception& error) {
       spdlog::debug("can't tell whether the site's store is new: {}", error.what());

@@ -20,12 +20,16 @@ class _Site:
 
 
 class SiteFolder(_Site):
-    def __init__(self, location):
-        self.location, self.secrets = location, []
+    def __init__(self, location, word="trusted_workers = false"):
+        self.location, self.secrets, self.word = location, [], word
         location.mkdir(exist_ok=True)
 
     def more(self, _):
-        return ""
+        return self.word
+
+    def reword(self, config, word):
+        """The section is the file's last."""
+        config.write_text(re.sub("trusted_workers.*", "", config.read_text()) + word + "\n")
 
     def names(self):
         return [str(path) for path in self.location.rglob("*")]

@@ -236,11 +236,44 @@ exec unshare -m sh -c 'mount --bind {tmp_path}/boot /proc/sys/kernel/random/boot
     assert is_right(submit(client, 2), 2) and set(site.objects()) <= before
 
     coordinator.stop()
-    with open(coordinator.folder / "node.toml", "a") as file:
-        file.write("trusted_workers = true\n")
+    site.reword(coordinator.folder / "node.toml", "trusted_workers = true")
     coordinator.start()
     eventually(lambda: coordinator.health()["workers"] == 2)
     assert is_right(submit(client, 3), 3) and set(site.objects()) - before
+
+
+def test_a_folder_is_not_taken_into_use_without_a_word_on_the_workers(tmp_path, group):
+    coordinator, site = group[0], SiteFolder(tmp_path / "site", word="")
+    start(*group)
+    eventually(lambda: (coordinator.folder / "node.started").exists())
+    coordinator.stop()
+    site.configure(coordinator.folder / "node.toml")
+    coordinator.start()
+    wait_for_word(coordinator, "trusted_workers")
+    assert is_right(submit(client_of(coordinator), 1), 1) and not site.names()
+
+
+def test_a_folder_that_was_used_without_that_word_is_read_and_takes_nothing_new(tmp_path, group):
+    """LOOMSPLIT_OLD_BIN may name the program of a release that needed none."""
+    coordinator, config, old = group[0], group[0].folder / "node.toml", os.environ.get("LOOMSPLIT_OLD_BIN")
+    site = SiteFolder(tmp_path / "site", word="" if old else "trusted_workers = true")
+    site.configure(config)
+    for machine in group:
+        machine.start(old or PROGRAM)
+    eventually(lambda: site.is_labelled() and (coordinator.health() or {}).get("workers") == 2)
+    client = client_of(coordinator)
+    earlier, before = client.upload(array(0)), set(site.objects())
+    site.reword(config, "")
+    for machine in group:
+        machine.stop(), machine.start()
+    wait_for_word(coordinator, "trusted_workers")
+    assert np.array_equal(earlier.read(), array(0)) and bytes_on(coordinator) < SIZE
+    assert is_right(submit(client, 1), 1) and set(site.objects()) == before
+
+    site.reword(config, "trusted_workers = true")
+    coordinator.stop(), coordinator.start()
+    eventually(lambda: (health := coordinator.health()) and health["workers"] == 2 and not health["warnings"])
+    assert is_right(submit(client, 2), 2) and set(site.objects()) - before
 
 
 def test_a_recovery_that_drops_the_list_of_stores_keeps_the_sites_data(tmp_path, group):
@@ -262,6 +295,7 @@ def test_a_recovery_that_drops_the_list_of_stores_keeps_the_sites_data(tmp_path,
 
 @pytest.mark.parametrize("lines, cause", [
     ('location = "/data"', "durable = true"),
+    ('location = "/data"\ndurable = true', "trusted_workers"),
     ('location = "data"\ndurable = true', "absolute path"),
     ('location = "s3://bucket"\ndurable = true', "needs `s3`"),
     ('location = "s3://bucket"\ndurable = true\ns3 = "absent.toml"', "absent.toml"),

@@ -42,7 +42,7 @@ def write_cluster(folder):
         run("init", root, *machines, "--workers-per-machine", 2, "--rack", f"r1={WORKERS}")
         files.mkdir()
         (root / "large").mkdir()
-        with with_site_store(root) as login:
+        with with_site_store(root, "trusted_workers = true\n") as login:
             eventually(lambda: list(root.glob("large/**/LOOMSPLIT-STORE")))
             contents = fill(login, files)
         (folder / "site.json").write_text(json.dumps(contents, indent=2) + "\n")

@@ -36,12 +36,12 @@ def shared(folder, *more):
         yield admin_login(folder, *(f"{host}:{API_PORT}" for host in COORDINATORS))
 
 
-def with_site_store(folder):
+def with_site_store(folder, more=""):
     """The same with a fourth voter, and the site's store in its folder `large`, wherever that has moved."""
     for host in COORDINATORS:
         config = folder / "machines" / host / "node.toml"
         rest = config.read_text().partition("\n[site_store]")[0]
-        config.write_text(f'{rest}\n[site_store]\nlocation = "{folder / "large"}"\ndurable = true\n')
+        config.write_text(f'{rest}\n[site_store]\nlocation = "{folder / "large"}"\ndurable = true\n{more}')
     return shared(folder, VOTER)
 
 

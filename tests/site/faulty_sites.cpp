@@ -45,7 +45,7 @@ class Folder : public FaultySite {
   }
 
   SiteOptions options() const override {
-    return {.location = root_, .cluster = [] { return kCluster; }};
+    return {.location = root_, .cluster = [] { return kCluster; }, .trusts_workers = false};
   }
 
   void damage(const ChunkRef& chunk) override {

@@ -85,23 +85,23 @@ bool Site::probe(const Nonce& name, ProbeStep step) {
   return call(&Place::version, path).has_value();
 }
 
-bool Site::is_exposed() {
-  if (options_.account || options_.trusts_workers) return false;
-  return call(&Place::version, path_of(kWorkersMark)).has_value();
-}
+bool Site::has_seen_worker() { return call(&Place::version, path_of(kWorkersMark)).has_value(); }
+
+bool Site::is_exposed() { return lacks_word_on_workers() || (shuts_workers_out() && has_seen_worker()); }
 
 std::optional<std::string> Site::objection() {
+  if (lacks_word_on_workers()) return fmt::format("the site's store takes no new data, since {}", kAskAboutWorkers);
   const std::string mark = path_of(kWorkersMark);
   if (!is_exposed()) return place_->refusal_to_write(path_of("PROBE"));
   return fmt::format(
       "the site's folder takes no new data, since workers can read or spoil other runs' data there. If you trust them, "
-      "add `trusted_workers = true` to [site_store]. If not, take the folder from them, delete the file {}, and "
+      "set `trusted_workers = true` in [site_store]. If not, take the folder from them, delete the file {}, and "
       "restart a storage node",
       mark);
 }
 
 void Site::note_worker() {
-  if (options_.account || options_.trusts_workers || is_exposed()) return;
+  if (!shuts_workers_out() || has_seen_worker()) return;
   check_label();
   call(&Place::write_label, path_of(kWorkersMark));
 }

@@ -13,10 +13,15 @@ struct SiteOptions {
   std::optional<s3::Account> account;  ///< For the latter.
   /// Its id, which names its own part of the location. Empty while that isn't known.
   std::function<std::string()> cluster;
-  /// The admin's word that workers may reach other runs' objects. See `Site::is_exposed`.
-  bool trusts_workers = false;
+  /// The admin's word that workers may reach other runs' objects, or that none reaches the folder. See `is_exposed`.
+  std::optional<bool> trusts_workers;
   s3::Patience patience{.silence = std::chrono::seconds(10), .retrying = std::chrono::seconds(3), .lateness = {}};
 };
+
+/// For a folder about whose workers the admin has said nothing.
+constexpr char kAskAboutWorkers[] =
+    "workers that reach the site's folder can read or spoil other runs' data there. If you trust them, add "
+    "`trusted_workers = true` to [site_store]. If not, let none reach it, and add `trusted_workers = false`";
 
 /// The site's store, for those who hold its keys: storage nodes and coordinators. Blocking and thread-safe. Its
 /// failures are all `unavailable`.
@@ -37,10 +42,11 @@ class Site {
   /// Returns whether that probe is there afterwards.
   bool probe(const Nonce& name, ProbeStep step);
 
+  bool lacks_word_on_workers() const { return !options_.account && !options_.trusts_workers.has_value(); }
   /// Why it takes no new data, though it works.
   std::optional<std::string> objection();
-  /// Whether workers that aren't trusted are known to reach the folder. It can't keep them to their own runs: with the
-  /// nodes' account they can read any object, and with another they can change those that they wrote.
+  /// Whether workers that aren't trusted reach the folder, or may for all that the admin has said. It can't keep them to
+  /// their own runs: with the nodes' account they can read any object, and with another change those that they wrote.
   bool is_exposed();
   /// Durably, and for all nodes.
   void note_worker();
@@ -69,6 +75,8 @@ class Site {
 
  private:
   void expect_answer();
+  bool shuts_workers_out() const { return !options_.account && options_.trusts_workers != true; }
+  bool has_seen_worker();
   /// Gives what `work(place, path, moved)` does. See `SiteWay::go`.
   auto visit(const std::string& path, auto work, const std::stop_token& stop = {});
   /// The same for a method that takes just the path, unless the store is silent.

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/parallel.h"
+#include "files/manifest.h"
 #include "launch/config_file.h"
 #include "launch/etcd_upgrade.h"
 #include "launch/host.h"
@@ -91,10 +92,6 @@ void add_up(CLI::App& app) {
   });
 }
 
-std::string shell_word(const fs::path& path) {
-  return "'" + absl::StrReplaceAll(fs::absolute(path).string(), {{"'", "'\\''"}}) + "'";
-}
-
 void add_init(CLI::App& app) {
   const auto files = std::make_shared<launch::ClusterFiles>();
   const auto options = std::make_shared<launch::InitOptions>();
@@ -132,8 +129,8 @@ void add_init(CLI::App& app) {
         "  export LOOMSPLIT_URL={}\n"
         "  export LOOMSPLIT_CA={}\n"
         "  export LOOMSPLIT_TOKEN=$(cat {})\n",
-        files->machines().string(), files->admin().string(), cluster.url(), shell_word(files->ca()),
-        shell_word(files->admin_token()));
+        files->machines().string(), files->admin().string(), cluster.url(), files::shell_word(files->ca()),
+        files::shell_word(files->admin_token()));
   });
 }
 

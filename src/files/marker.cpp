@@ -18,7 +18,8 @@ std::optional<struct statx> status_of(const fs::path& path) {
 }
 
 bool is_listed(const fs::path& folder, const Access& access) {
-  return std::ranges::any_of(access.writable, [&](const fs::path& listed) { return (listed / "").lexically_normal() == folder / ""; });
+  return std::ranges::any_of(access.writable,
+                             [&](const fs::path& listed) { return (listed / "").lexically_normal() == folder / ""; });
 }
 
 }  // namespace

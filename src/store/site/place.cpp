@@ -109,8 +109,8 @@ class Bucket : public Site::Place {
         link_(link),
         sign_(s3::signing_with(link, keys, kPassesLast)),
         client_(link, sign_, options.patience),
-        lender_(link, {link->server(), keys, options.account->trusted_workers || options.trusts_workers == true}, kPassesLast) {
-  }
+        lender_(link, {link->server(), keys, options.account->trusted_workers || options.trusts_workers == true},
+                kPassesLast) {}
 
   void write_label(const std::string& path) override { client_.put(at(path), kLabel); }
   SitePass pass_to_write(const std::string& path, ByteView checksum) override {

@@ -45,8 +45,9 @@ class Site {
   bool lacks_word_on_workers() const { return !options_.account && !options_.trusts_workers.has_value(); }
   /// Why it takes no new data, though it works.
   std::optional<std::string> objection();
-  /// Whether workers that aren't trusted reach the folder, or may for all that the admin has said. It can't keep them to
-  /// their own runs: with the nodes' account they can read any object, and with another change those that they wrote.
+  /// Whether workers that aren't trusted reach the folder, or may for all that the admin has said. It can't keep them
+  /// to their own runs: with the nodes' account they can read any object, and with another change those that they
+  /// wrote.
   bool is_exposed();
   /// Durably, and for all nodes.
   void note_worker();

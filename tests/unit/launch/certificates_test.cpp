@@ -82,7 +82,8 @@ TEST_F(Certificates, LetOnlyCoordinatorsListAndRemoveChunks) {
 
 TEST_F(Certificates, KeepAWorkerFromVouchingForAnObjectOrOwningOne) {
   using namespace store;
-  const auto site = std::make_shared<Site>(SiteOptions{.location = scratch_.path(), .cluster = [] { return "ours"; }, .trusts_workers = false});
+  const auto site = std::make_shared<Site>(
+      SiteOptions{.location = scratch_.path(), .cluster = [] { return "ours"; }, .trusts_workers = false});
   ASSERT_EQ(site->write_label(), std::nullopt);
   const StoreNode node(
       {.address = {"127.0.0.1", 0}, .directory = scratch_.path() / "store", .credentials = machine("s"), .site = site});

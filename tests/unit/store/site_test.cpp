@@ -62,7 +62,8 @@ class SiteStore : public testing::Test {
     ASSERT_TRUE(eventually([&] { return !error_of([&] { Maintenance(client_).want_repair(node); }); }));
   }
   static std::shared_ptr<Site> site_at(const fs::path& location) {
-    return std::make_shared<Site>(SiteOptions{.location = location, .cluster = [] { return "ours"; }, .trusts_workers = false});
+    return std::make_shared<Site>(
+        SiteOptions{.location = location, .cluster = [] { return "ours"; }, .trusts_workers = false});
   }
 
   bool follows_recovery_ = false;
@@ -83,7 +84,8 @@ TEST(Proof, GivesTheChunkAtEveryLength) {
 TEST(SiteBucket, GivesNoPassThatCouldWriteOtherBytesLater) {
   Site site({.location = "s3://bucket",
              .account = s3::Account{{{"http://127.0.0.1:1"}}, {"name", "secret"}},
-             .cluster = [] { return "ours"; }, .trusts_workers = false});
+             .cluster = [] { return "ours"; },
+             .trusts_workers = false});
   EXPECT_EQ(error_of([&] { site.pass_to_write({}, ""); }), ErrorKind::invalid);
 }
 

@@ -18,7 +18,7 @@ Only the last was built. The others fell to these arguments.
 By Courant and Fischer, nothing was missed if `A - s B` is definite on the vectors orthogonal to the result, where `s` is the last eigenvalue less its tolerance. Conjugate gradients on noise show that, with the user's preconditioner: see `_definiteness.py`.
 If the check meets a negative curvature, or uses half of the iterations that are left, the solve starts again from noise. So a false alarm costs only time. The noise has fixed keys, so the bits don't depend on the workers.
 
-A random guess, the usual kind, would pay for the check and gain nothing. But a guess can look random and have a symmetry. So one whose residual is over half that of noise is replaced by noise, which needs no check.
+A random guess, the usual kind, would pay for the check and gain nothing. But a guess can look random and have a symmetry. So one whose residual is over half that of noise, and whose eigenvalues are no better than luck allows, is replaced by noise, which needs no check.
 
 ## Results
 
@@ -46,8 +46,25 @@ A plate of 10,000 rows in `float64`, whose stiffness goes 1.5, 1.5, 1.51, 1.7, 4
 
 The first column differs only by the luck of another start. A crossing costs about two solves. Where the filters apply, only a very good guess is now quicker than noise.
 
+An independent reader tried 1,122 more guesses, over scales, clusters, `B`, `M` and `Y`: 1,090 were right, 32 gave up after 1,500 iterations, and none was wrong. Sweeps in `scan` and `vmap` were right too.
+
+Random guesses converge as often as before. These are the same 320 problems of 256 rows, with at most 1,500 iterations. Most of those never accepted are beams in `float32`.
+
+| | Right | Right, but never accepted | Wrong, yet converged |
+| --- | --- | --- | --- |
+| 0.4.1 | 302 | 14 | 0 |
+| Rough by the residual alone | 305 | 11 | 0 |
+| Now | 303 | 13 | 0 |
+
+## What remains
+
+- A `tol` that noise already meets hides a lone eigenvalue, as it always did from a random guess. With one dip in 200,000 rows and `tol=1e-2`, a misleading guess fails its check, and the start from noise is accepted at once. Starting from the check's last direction might mend that.
+- Calls with `maxiter=1` that pass on their vectors stall if one step gains less than luck, as for the least eigenvalues of `diag(1 / i)`. With `maxiter=3` they didn't. Such short calls never report convergence, since the check doesn't fit.
+
 ## What failed
 
 - The check first took its factors from line searches and explicit conjugation, to bear preconditioners that vary. Beside a cluster of zeros it stalled, for 1,528 iterations where noise took 25. The textbook's factors took 36.
 - A wider margin for zeros, alone, didn't end that stall: one such case still took 1,121.
-- `test_lobpcg_stays_converged_if_maxiter_cuts_the_extra_cycle_short` needs a start that leads to an extra cycle, as 13 of 16 seeds did and 10 do now. It took another seed.
+- Judging a guess by its residual alone [threw good ones away](bugs/lobpcg_discards_a_good_guess.md).
+- `test_lobpcg_stays_converged_if_maxiter_cuts_the_extra_cycle_short` first took another seed, but from 12 random starts it gave the same results without the guard. Half of those fail it with no fault, as 2 did in 0.4.1:
+  the first cycle's residual isn't monotonic, so it can cross the limit twice. The test now builds a start whose extra cycle does harm, and fails without either half of the guard.

@@ -78,6 +78,26 @@ def test_a_good_guess_saves_iterations(A, count):
     assert solve(vectors)[2].iterations < 0.8 * from_noise.iterations
 
 
+@pytest.mark.parametrize("dtype", FLOATS)
+def test_a_guess_near_a_lone_eigenvector_is_kept_though_noise_has_a_smaller_residual(dtype):
+    A, X = sp.diags(np.r_[2, np.ones(99_999)], dtype=dtype, format="csr"), np.eye(100_000, 1)
+    X[1] = 0.1
+    assert solver(A, X, tol=1e-2)(X)[0] == pytest.approx(2, rel=1e-3)
+    assert solver(A, X, maxiter=0, throw=False)(X)[0] == pytest.approx(2, rel=1e-2)
+
+
+@pytest.mark.parametrize("maxiter", [1, 3])
+@pytest.mark.parametrize("largest", [False, True])
+def test_short_calls_that_pass_on_their_vectors_make_progress(largest, maxiter):
+    want = [100.0, 90.0] if largest else [1.0, 1.5]
+    A = sp.diags(np.r_[want, [80, 70, 60] if largest else [], np.linspace(2, 10, 5000)], format="csr")
+    X = noise(A.shape[0], 2)
+    solve = solver(A, X, largest=largest, maxiter=maxiter, throw=False)
+    for _ in range(120 // maxiter):
+        values, X, _ = solve(X)
+    np.testing.assert_allclose(values, want, rtol=1e-4)
+
+
 def test_a_result_that_maxiter_leaves_unchecked_has_not_converged():
     want, modes = np.linalg.eigh(plate(1).toarray())
     values, _, info = solver(plate(1), modes[:, 1:2], largest=False, maxiter=4, throw=False)(modes[:, 1:2])

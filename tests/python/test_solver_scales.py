@@ -8,6 +8,7 @@ from test_solvers import every_form, noise, poisson
 
 import loomsplit as ls
 from loomsplit import solvers
+from loomsplit.solvers import _lobpcg
 
 SIDE = 10
 GRID, SIZE = poisson(SIDE), SIDE**2
@@ -320,16 +321,19 @@ def test_lobpcg_leaves_a_zero_only_rounding(seed):
 
 
 def test_lobpcg_stays_converged_if_maxiter_cuts_the_extra_cycle_short():
-    def solve(A, X, maxiter):
-        return solvers.lobpcg(A, X, largest=False, maxiter=maxiter, throw=False, return_info=True)[2]
+    """The start has converged to a zero, and the next step of steepest descent makes its residual 50 times as large.
 
-    rng = np.random.default_rng(2)  # From some starts, the first cycle already leaves only rounding.
-    factor = rng.normal(size=(60, 40))
-    inputs = {"A": factor @ factor.T, "X": rng.normal(size=(60, 3))}
+    `lobpcg` would spend iterations on checking such a guess, so this calls the iteration itself.
+    """
+    def solve(A, X, maxiter):
+        problem = _lobpcg._Problem(A, None, None, None, 1, None, X)
+        end = _lobpcg._solve(problem, problem.refreshed(X)[0], ls.zeros((), "int64"), maxiter, None)
+        return end.converged, end.pairs.norms[0], end.iterations
+
+    inputs = {"A": np.diag([0, 1, 1e4]), "X": np.array([[1], [3e-12], [3e-18]])}
     graph = ls.trace(solve, **inputs, maxiter=0)
-    infos = [ls.run_local(graph, {**inputs, "maxiter": limit}) for limit in range(40, 100)]
-    residuals = [float(info.residual) for info in infos if info.converged]
-    assert [bool(info.converged) for info in infos] == sorted(bool(info.converged) for info in infos)
+    converged, residuals, iterations = zip(*(ls.run_local(graph, {**inputs, "maxiter": n}) for n in range(1, 13)))
+    assert all(converged) and iterations[:3] == (1, 2, 3)
     assert max(residuals) == residuals[0] > 100 * residuals[-1]
 
 

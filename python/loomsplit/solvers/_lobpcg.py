@@ -44,6 +44,7 @@ _LEAST_SHARE = 1e-11  # Of an eigenvalue. One that many rows share has no width 
 _SHORTEST_REST = 64  # Iterations. In fewer, an eigenvalue may only be passing the next one.
 _LOOSE, _SETTLED = 0.1, 0.01  # As shares of an eigenvalue: a residual that doesn't pin it down, and a change that does.
 _ROUGH = 0.5  # Of the residual of noise. A guess with more would save less than the check of its result costs.
+_LUCK = 4  # Two draws of noise seldom differ more in their eigenvalues, in units of a residual over the rows' root.
 _START_SEED, _CHECK_SEED = 0x10B9C6, 0x10B9C7  # Unlike any that a guess is likely to have been drawn with.
 
 
@@ -311,12 +312,17 @@ class _Problem:
         return self._pairs(self._sign * values, block @ weights), is_independent
 
     def is_rough(self, guess: _Pairs) -> Array:
-        """Whether its worst residual is hardly smaller than that of noise."""
+        """Whether its worst residual is hardly smaller than that of noise, and its eigenvalues are hardly better.
+
+        The residual alone can't tell: that of noise is tiny if few eigenvalues stand out from the rest.
+        """
         scale = shrinker(self._probe.plain)
         probe = self._probe.each(functools.partial(multiply, scale))
         noise = self._pairs(sum(probe.plain * probe.by_a, 0) / sum(probe.plain * probe.weighted, 0), probe)
         ours, theirs = (max(pairs.norms / self._size(pairs.vectors.weighted)) for pairs in (noise, guess))
-        return theirs > _ROUGH * ours
+        gain = self._sign * (noise.values[0] - guess.values.mean())
+        is_luck: Array = gain < min(_ROUGH, _LUCK / len(self._noise) ** 0.5) * ours
+        return (theirs > _ROUGH * ours) & is_luck
 
     def noise_like(self, guess: Array) -> Array:
         """It takes the guess's signs, so that another guess is another try."""

@@ -15,6 +15,20 @@ The guess was wrong for `var_mean`, norms, resizing, tridiagonal solves and seve
 
 With entries near the least normal number, 8 more solves differed from all five kernels. They agreed once no step was subnormal, and the manual says that subnormals are kept.
 
+## An independent reader agrees
+
+Someone who didn't write this reproduced each row's disagreement with programs of their own. They didn't repeat the surveys' counts.
+
+| Row | Seen |
+| --- | --- |
+| `log(1 + x) / x` behind a reshape | 0 eagerly and from XLA, and 1 from `tf.function` |
+| `jnp.histogram` | 3 of 8 ranges had other counts with XLA held to AVX |
+| `gelu` of infinity | NaN for 67 elements with oneDNN, and infinity for one element or without oneDNN |
+| Solves | For 8 of 16 systems, OpenBLAS's Haswell kernels gave NaN where four others gave infinities |
+| `tf.maximum` of +0 and -0 | 64 of one sign and 3 of the other, in one call |
+
+The reader also found a value with one answer, which is mended: PyTorch's `std` of very small or large `float32` numbers. Other reductions weren't tried at such scales.
+
 ## How the rest was searched
 
 - **PyTorch's infinities.** Infinities went into each float operand of samples of every listed operation, and of 28 more: 8,192 cases. Each that differed was run again with scalar, AVX2 and AVX-512 kernels, with and without oneDNN, and in three memory layouts.

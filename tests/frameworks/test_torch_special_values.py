@@ -39,6 +39,18 @@ def test_a_mean_beside_a_variance_is_nan_unless_the_infinity_comes_last(function
         lambda x: [function(y, dims) for y in (x, x.mT) for dims in (None, 0, 2, (0, 2))], ramp(2, 2, 3, dtype=dtype))
 
 
+@pytest.mark.parametrize("scale, dtype", [
+    *itertools.product([1e-25, 1e20], [torch.float32, torch.complex64]), (1e38, torch.float32),
+], ids=str)
+def test_squares_that_single_precision_cannot_hold_give_pytorchs_deviation(scale, dtype):
+    def spreads(x):
+        return x.std(0), *torch.std_mean(x, 0), *torch.var_mean(x[-1].repeat(4, 1), 0)
+
+    x = scale * (1 + ramp(4, 3, dtype=dtype) / 2)
+    for ours, theirs in zip(ls.run_local(ls.from_torch(spreads, x=x), {"x": x}), spreads(x), strict=True):
+        torch.testing.assert_close(as_tensor(ours), theirs, rtol=1e-5, atol=0)
+
+
 @DTYPES
 def test_norms_of_an_infinity(dtype):
     def norms(x):
@@ -99,6 +111,23 @@ def test_a_grid_spreads_no_infinity_from_the_first_pixel(mode):
         else:
             with pytest.raises(ls.RunFailed, match="first pixel"):
                 ls.run_local(graph, {"x": x})
+
+
+@pytest.mark.parametrize("align", [False, True])
+@pytest.mark.parametrize("mode", ["bilinear", "nearest", "bicubic"])
+def test_a_grid_that_keeps_from_the_edges_takes_a_masked_first_pixel(mode, align):
+    def sampled(x, grid):
+        return F.grid_sample(x, grid, mode, align_corners=align)
+
+    x = ramp(1, 2, 6, 9)
+    x[..., 0, 0] = torch.nan
+    graph = as_imported(ls.from_torch(sampled, x=x, grid=torch.zeros(1, 1, 1, 2)))
+    for place in torch.cartesian_prod(*[torch.tensor([-1.1, -0.87, -0.63, -0.45, 0.45, 0.63, 0.87, 1])] * 2):
+        inputs = {"x": x, "grid": place.reshape(1, 1, 1, 2)}
+        try:
+            assert_agrees(ls.run_local(graph, inputs), sampled(**inputs))
+        except ls.RunFailed as error:
+            assert "first pixel" in str(error) and place.abs().max() > (0.5 if mode == "bicubic" else 0.8)
 
 
 @DTYPES

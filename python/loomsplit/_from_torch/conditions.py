@@ -9,11 +9,22 @@ import torch
 from .rules import op_of
 
 _Conditions = Mapping[str, Callable[..., Any]]  # Of the arguments, by the message for a run that fails them.
+_BICUBIC = 2
 _GIVE_MEANS = "native_layer_norm", "native_group_norm"
 
 
 def _is_share(x: Any) -> Any:
     return (x >= 0) & (x <= 1)
+
+
+def _spreads_no_first_pixel(x: Any, grid: Any, mode: int, _: int, align_corners: bool) -> Any:
+    """For a neighbour outside the image, the spelling multiplies that pixel by zero."""
+    reach = 1.01 if mode == _BICUBIC else 0.01  # In pixels, with a margin for rounding.
+    is_inside = torch.stack([
+        place.double().abs() * (size - align_corners) < size - 1 - 2 * reach
+        for place, size in zip(grid.unbind(-1), reversed(x.shape))
+    ], -1)
+    return x.flatten(2)[..., 0].isfinite() | is_inside.flatten(1).all(1, keepdim=True)
 
 
 _CONDITIONS: dict[str, _Conditions] = {
@@ -23,8 +34,8 @@ _CONDITIONS: dict[str, _Conditions] = {
     }),
     **dict.fromkeys(["grid_sampler", "grid_sampler_2d", "grid_sampler_3d"], {
         "the grid has NaN or an infinity, on which kernels disagree": lambda x, grid, *_: grid.isfinite(),
-        # For a place outside the image, the spelling multiplies this pixel by zero.
-        "an image's first pixel is NaN or infinite; replace it first": lambda x, *_: x.flatten(2)[..., 0].isfinite(),
+        "an image's first pixel is NaN or infinite, and the grid reaches an edge; replace that pixel first":
+            _spreads_no_first_pixel,
     }),
     # The mean is NaN or infinite by the infinity's place in the processor's vectors.
     **dict.fromkeys(_GIVE_MEANS, {

@@ -6,7 +6,7 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 from .._base.arguments import Shape, many_axes
-from .._base.dtypes import BOOL, INT32, INT64, is_inexact, kind_of
+from .._base.dtypes import BOOL, FLOAT32, FLOAT64, INT32, INT64, is_inexact, kind_of
 from .._dispatch import namespace as ls
 from .._foreign import arithmetic
 from .._symbolic.array import Array
@@ -67,17 +67,16 @@ def _welfords_mean(x: Array, axes: Shape) -> Array:
     return ls.where(ls.isinf(x).sum(axes) > ls.isinf(last), math.nan, ls.mean(x, axes))
 
 
-@rule("var.correction", "var_mean.correction")
-def _variance(out: Result, x: Array, dims: Dims, correction: Any, keepdim: bool) -> list[Array]:
-    axes = _axes(x, dims)
-    results = ls.var(x, axes, ddof=1 if correction is None else correction), _welfords_mean(x, axes)
+def _spread(is_root: bool, out: Result, x: Array, dims: Dims, correction: Any, keepdim: bool) -> list[Array]:
+    """PyTorch keeps the squares of `float32` in `float64`, where they neither overflow nor vanish."""
+    axes, wide = _axes(x, dims), cast(x, FLOAT64 if x.dtype == FLOAT32 else computed_in(x.dtype))
+    variance = ls.var(wide, axes, ddof=1 if correction is None else correction)
+    results = cast(ls.sqrt(variance) if is_root else variance, out.dtype), cast(_welfords_mean(wide, axes), x.dtype)
     return [result.reshape(out.shape) for result in results]
 
 
-@rule("std_mean.correction")
-def _deviation(out: Result, x: Array, dims: Dims, correction: Any, keepdim: bool) -> list[Array]:
-    variance, mean = _variance(out, cast(x, computed_in(x.dtype)), dims, correction, keepdim)
-    return [cast(ls.sqrt(variance), out.dtype), cast(mean, x.dtype)]
+rule("var.correction", "var_mean.correction")(functools.partial(_spread, False))
+rule("std.correction", "std_mean.correction")(functools.partial(_spread, True))
 
 
 def _running(function: arithmetic.Running, out: Result, x: Array, dim: int) -> Array:

@@ -134,6 +134,14 @@ class Holder:
 Place = tuple[Holder, Any]  # With a key.
 
 
+class Fixed(NamedTuple):
+    """A value that is held, among other places, where nothing else can be put."""
+
+    name: str
+    value: Any
+    wholes: list[Any]  # Such as tuples.
+
+
 class _Step(NamedTuple):
     name: str
     value: Any
@@ -179,7 +187,7 @@ class Reach:
     def __init__(self, callee: Any, modules: Mapping[str, Any]) -> None:
         self.callee = callee
         self.generators: list[tuple[str, Any]] = []
-        self.fixed: dict[int, tuple[str, Any]] = {}  # By id, what is also held where it can't be replaced.
+        self.fixed: dict[int, Fixed] = {id(callee): Fixed("", callee, [None])}  # By the values' ids.
         self.caches: list[Any] = []
         self.code: set[types.CodeType] = set()
         self._holders: dict[int, Holder] = {}
@@ -239,14 +247,16 @@ class Reach:
             parts = self._add(step := step._replace(keeper=""), value).items()
         elif inspect.isfunction(value):
             parts = self._parts_of_function(step := step._replace(keeper=""))
-            fixed = [*(value.__defaults__ or ()), *(value.__kwdefaults__ or {}).values()]
+            fixed = [part for part in value.__defaults__ or () if type(part) not in ATOMS]
         else:
             parts = variables_of(name, value) | {base.__name__: base for base in _users_classes(kind)}
             if isinstance(attributes := getattr(value, "__dict__", None), dict):
                 self._add(step, attributes)
             if _slots_of(value):
                 parts |= variables_of(name, self._add(step, value).items())
-        self.fixed |= {} if step.is_a_tools else {id(part): (name, part) for part in fixed}
+        for part in () if step.is_a_tools else fixed:
+            whole = value.__defaults__ if inspect.isfunction(value) else value
+            self.fixed.setdefault(id(part), Fixed(name, part, [])).wholes.append(whole)
         for key, part in *parts.items(), *((name, part) for part in fixed):
             if type(part) not in ATOMS:
                 yield step._replace(name=str(key)[-_LONGEST_NAME:], value=part, depth=step.depth + 1)
@@ -265,7 +275,7 @@ class Reach:
         for key, cell in zip(function.__code__.co_freevars, function.__closure__ or ()):
             self._add(step._replace(name=key), cell)
         defaults = dict[Any, Any](enumerate(function.__defaults__ or ())) | (function.__kwdefaults__ or {})
-        if is_iterator(tuple(defaults.values())):
+        if any(is_iterator(x) or issubclass(type(x), (*_CONTAINERS, np.ndarray)) for x in defaults.values()):
             for held in function, function.__kwdefaults__ or {}:
                 self._add(step, held)
         own = defaults | self._add(step, vars(function)).items()

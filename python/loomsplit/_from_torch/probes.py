@@ -8,7 +8,7 @@ import operator
 import sys
 import threading
 import types
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from .messages import Log, quiet_answer
@@ -134,16 +134,20 @@ def one_round(value: Any) -> tuple[int, ...] | None:
     return tuple(map(id, itertools.islice(value, sum(len(x) for x in parts if type(x) is list))))
 
 
-def _with_unread_iterators(value: Any) -> Any:
-    return unread(value) if is_iterator(value) else value
+def rebuilt(whole: Any, new_part: Callable[[Any], Any]) -> Any:
+    """Like a tuple, a partial function or a container's method, with other parts. Otherwise None."""
+    if issubclass(type(whole), tuple):
+        return tuple.__new__(type(whole), map(new_part, whole))
+    if type(whole) is functools.partial:
+        keywords = {name: new_part(x) for name, x in whole.keywords.items()}
+        return functools.partial(*map(new_part, (whole.func, *whole.args)), **keywords)
+    return getattr(new_part(whole.__self__), whole.__name__, None) if type(whole) is types.BuiltinMethodType else None
 
 
 def unread(value: Any) -> Any:
-    if issubclass(type(value), tuple) and is_iterator(value):
-        return tuple.__new__(type(value), map(_with_unread_iterators, value))
-    if type(value) is functools.partial and value.func is not next and is_iterator(value):
-        keywords = {name: _with_unread_iterators(x) for name, x in value.keywords.items()}
-        return functools.partial(*map(_with_unread_iterators, (value.func, *value.args)), **keywords)
+    is_a_whole = issubclass(type(value), tuple) or (type(value) is functools.partial and value.func is not next)
+    if is_a_whole and is_iterator(value):
+        return rebuilt(value, lambda part: unread(part) if is_iterator(part) else part)
     if issubclass(type(value), io.IOBase):
         vars(file := Unread()).update(write=value.write, writelines=value.writelines, flush=value.flush)
         return file

@@ -23,10 +23,10 @@ import torch
 
 from .._nests.nest import child_name
 from .disguises import disguised
-from .holders import ABSENT, Holder, Place, Reach, has_fakes, has_unread, leaves
+from .holders import ABSENT, Fixed, Holder, Place, Reach, has_fakes, has_unread, leaves
 from .kept_tensors import caches_in, keepers_of_numbers, possible_caches, weights_near
 from .loading import loading_may_renew
-from .probes import Unread, UnreadDraws, WriteOnly, is_iterator, one_round, unread
+from .probes import Unread, UnreadDraws, WriteOnly, is_iterator, one_round, rebuilt, unread
 from .python_numbers import unread_summaries
 from .variables import names_in
 
@@ -104,7 +104,7 @@ class State:
         self._holders: list[Holder] = []
         self._first_items: list[dict[Any, Any]] = []
         self._generators: list[tuple[str, Any]] = []
-        self._fixed: dict[int, tuple[str, Any]] = {}
+        self._fixed: dict[int, Fixed] = {}
 
     @functools.cached_property
     def _reach(self) -> Reach:
@@ -150,7 +150,7 @@ class State:
     def noting_changes(self) -> Iterator[None]:
         """Around a call within the export."""
         before, draws = [holder.items() for holder in self._holders], [_state_of(x) for _, x in self._generators]
-        fixed = [(name, x, now) for name, x in self._fixed.values() if (now := _content(x)) is not None]
+        fixed = [(name, x, now) for name, x, _ in self._fixed.values() if (now := _content(x)) is not None]
         contents = list(map(_contents, self._holders, before))
         self._first_items = self._first_items or before
         with disguised(self._holders):
@@ -161,7 +161,7 @@ class State:
         self.notes, self.logs, self.drawn = [], [], {id(x): x for _, x in drawn}
         for holder, items, earlier in zip(self._holders, before, contents):
             self._note_changes(holder, items, earlier)
-        self.is_unbounded |= bool(altered) or any(id(log.held) in self._fixed for log in self.logs)
+        self.is_unbounded |= bool(altered)
 
     def _note_changes(self, holder: Holder, before: Mapping[Any, Any], contents: Mapping[Any, Hashable]) -> None:
         changes = {key: x for key, x in holder.changes(before).items() if not str(key).startswith(_DYNAMOS_KEYS)}
@@ -203,11 +203,16 @@ class State:
         own, logs = {id(holder.held): holder for holder in self._holders}, {id(x.held): WriteOnly() for x in self.logs}
         notes = {*self.notes, *((own[id(other.held)], key) for other, key in also if id(other.held) in own)}
         shared = [Holder(name, vars(home), False, False, "") for name, (home, _) in _SHARED_GENERATORS.items()]
+        wholes = [whole for log in logs.keys() & self._fixed.keys() for whole in self._fixed[log].wholes]
+        others = {id(whole): rebuilt(whole, lambda part: logs.get(id(part), part)) for whole in wholes}
+        if any(other is None or whole in self._fixed for whole, other in others.items()):
+            raise TypeError("a log is held where it can't be replaced")
+        others |= logs
         found: dict[Place, Any] = {}
         for holder in (holder for holder in (*self._holders, *shared) if id(holder.held) not in logs):
             for key, x in holder.items().items():
-                if id(x) in logs:
-                    found[holder, key] = logs[id(x)]
+                if id(x) in others:
+                    found[holder, key] = others[id(x)]
                 elif id(_generator_in(x)) in self.drawn:
                     found[holder, key] = UnreadDraws(x)
                 elif (holder, key) in notes:

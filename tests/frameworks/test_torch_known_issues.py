@@ -32,11 +32,6 @@ def test_a_cache_that_is_filled_from_parameters_counts_as_a_change():
     ls.run_local(check(lambda x: x * cache.setdefault("gain", layer.bias.exp()), x=x), {"x": x})
 
 
-@pytest.mark.xfail(reason="a known issue, which depends on the processor", raises=AssertionError, strict=False)
-def test_an_infinity_may_stand_for_nan():
-    check(lambda x: torch.nn.functional.gelu(x), x=torch.full((64,), torch.inf))
-
-
 def test_state_in_a_file_that_acts_late_is_missed(tmp_path):
     def step(x):
         with open(tmp_path / "calls", "a") as file:

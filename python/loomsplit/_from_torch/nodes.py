@@ -8,6 +8,7 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 import torch
+from torch.fx.experimental.symbolic_shapes import GuardOnDataDependentSymNode
 from torch.fx.node import map_aggregate, map_arg
 
 from .._base.conversion import to_numpy
@@ -112,7 +113,10 @@ class _Node:
             return _Operand(len(inputs) - 1)
 
         first = results[0] if results else result_of(self.node, None)
-        arguments = map_arg(function.prepare(*self.arguments()), operand)
+        try:
+            arguments = map_arg(function.prepare(*self.arguments()), operand)
+        except GuardOnDataDependentSymNode:
+            raise Unsupported(f"{kind} of an operand whose shape depends on the data") from None
         rule = Rule(functools.partial(_call, function.apply, first, arguments, len(results)))
         types = [result.declared for result in results]
         self.statements.append(

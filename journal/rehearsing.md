@@ -21,6 +21,7 @@ What the first rehearsal got wrong:
 - It took all under `torch.func` for the tracer's calls, but only if no frame of the export lay between. So `functional_call` and `vmap(module)` were refused.
 - All constants were equal, and so were all bodies of loops. Now constants are compared, and a body is known by its code and closure.
 - It ran an unknown call before refusing it, which could write to a real weight.
+- Its numbers from `item()` were made up, and failed the `assert` in Hugging Face's XLM. They now keep the export's bounds, and after an exception the export's own symbols are tried. A test of such a number's type in that program goes unseen.
 - It ran once, so a first call's set-up, or a message at every second call, was refused. Now any one agreement will do.
 
 A submission rehearses too if the program's code names `type` or `__class__`, or if an argument is a model. Always doing so would call every function twice for each run.

@@ -62,6 +62,8 @@ def test_a_refused_rehearsal_writes_to_no_weight():
     ("pass", "x = torch.vmap(lambda a, b: a * len(a) + b.sum() * len(b))(x[None], x[None, :2])"),
     ("pass", "x = x * sum(x.tolist()) * self.bias.tolist()[1]"),
     ("pass", "x = x * nn.Parameter(x)"),
+    ("pass", "assert x.argmax().item() == x.argmin().item() + 2; assert x.sum().item() > 2"),
+    ("pass", "n = x.argmax().item(); torch._check(n < 3); x = x if n < 3 else -x"),
     ("kept = False", "kept or (x + 1).sum(); kept = True"),
 ])
 def test_what_no_export_changes_is_imported(start, step):

@@ -175,6 +175,9 @@ def _difference(call: Call) -> str | None:
     except Differs as difference:
         return f"first at {difference}"
     except Exception as error:  # The user's code may raise anything.
+        if call.script and not call.script.keeps_symbols:  # It may have checked a number that was made up.
+            call.script.keeps_symbols = True
+            return _difference(call)
         return f"{type(error).__name__}: {error}"
     return None
 

@@ -76,6 +76,14 @@ def blank(shape: Iterable[int], dtype: Any, device: Any) -> Any:
     return tensor
 
 
+def _number_like(symbol: Any, count: int) -> bool | float:
+    """They differ, so that arithmetic on them doesn't fail. A path may depend on the bounds that the export knows."""
+    if type(symbol) is not torch.SymInt:
+        return True if type(symbol) is torch.SymBool else math.sqrt(count + 0.3) % 0.9
+    bounds = symbol.node.shape_env.bound_sympy(symbol.node.expr)
+    return int(sorted([bounds.lower, 11 + 2 * (count % 23), bounds.upper])[1])
+
+
 def _home_of(frame: Any) -> str:
     return str(frame.f_globals.get("__name__"))
 
@@ -112,6 +120,7 @@ class Script(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
         self._tensors: list[Any] = []
         self._numbers: dict[int, int] = {}  # Places among those, by id.
         self._symbols = 0
+        self.keeps_symbols = False  # Then computed numbers are the export's, which pass whatever it has asserted.
         self._next: int | None = None  # None while it records.
         self._is_inside = False
 
@@ -144,10 +153,9 @@ class Script(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
         return self._numbers[id(tensor)]
 
     def _answer(self, noted: Any) -> Any:
-        if type(noted) in _SYMBOLS:  # No path depends on it. These differ, so that arithmetic on them doesn't fail.
+        if type(noted) in _SYMBOLS and not self.keeps_symbols:
             self._symbols += 1
-            fraction = math.sqrt(self._symbols + 0.3) % 0.9
-            return dict(zip(_SYMBOLS, (11 + 2 * (self._symbols % 23), fraction, True)))[type(noted)]
+            return _number_like(noted, self._symbols)
         if not isinstance(noted, _Result):
             return noted
         if noted.number is None:

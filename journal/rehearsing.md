@@ -55,3 +55,16 @@ Each has a test that asks PyTorch, in `tests/frameworks/`.
 ## Still unseen
 
 State on a disk, in compiled code, or in an object of the standard library that is no container shows only if the second call differs from the first. A test of a type within a loop's body is Dynamo's to answer, as in an eager call.
+
+## Costs
+
+Seconds, one run each on a busy machine:
+
+| | 0.4.1 | Now |
+| --- | --- | --- |
+| Importing a small Llama in a loop, at two widths | 6.1, 9.9 | 7.9, 8.2 |
+| A submission's check of it | 3.9 | 4.1 |
+| Importing a function that closes over 50,000 dicts with a list each | 0.4 | 7.8 |
+| One that closes over an array of 512 MiB | 0.2 | 1.1 |
+
+Of 178 kinds of Hugging Face's causal models, 46 couldn't be made small. None of the others gave a wrong value, and the three that are refused were so before.

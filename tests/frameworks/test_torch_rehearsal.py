@@ -62,7 +62,7 @@ def test_a_refused_rehearsal_writes_to_no_weight():
     ("pass", "x = torch.vmap(lambda a, b: a * len(a) + b.sum() * len(b))(x[None], x[None, :2])"),
     ("pass", "x = x * sum(x.tolist()) * self.bias.tolist()[1]"),
     ("pass", "x = x * nn.Parameter(x)"),
-    ("pass", "assert x.argmax().item() == x.argmin().item() + 2; assert x.sum().item() > 2"),
+    ("pass", "a, b = x.argmax().item(), x.argmin().item(); torch._check(a > b); x = x * (1 / bool(a > b))"),
     ("pass", "n = x.argmax().item(); torch._check(n < 3); x = x if n < 3 else -x"),
     ("kept = False", "kept or (x + 1).sum(); kept = True"),
 ])

@@ -141,7 +141,8 @@ def rebuilt(whole: Any, new_part: Callable[[Any], Any]) -> Any:
     if type(whole) is functools.partial:
         keywords = {name: new_part(x) for name, x in whole.keywords.items()}
         return functools.partial(*map(new_part, (whole.func, *whole.args)), **keywords)
-    return getattr(new_part(whole.__self__), whole.__name__, None) if type(whole) is types.BuiltinMethodType else None
+    is_a_method = isinstance(whole, types.BuiltinMethodType)
+    return getattr(new_part(whole.__self__), whole.__name__, None) if is_a_method else None
 
 
 def unread(value: Any) -> Any:

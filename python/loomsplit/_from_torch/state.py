@@ -191,9 +191,13 @@ class State:
     def _reached_by_unread(self, notes: Container[Place]) -> Iterator[Place]:
         """An entry that has moved within a sequence may reach any place in it."""
         held = {id(holder.held) for holder in self._holders}
+
+        def is_reached(value: Any) -> bool:
+            return any(map(is_reached, value)) if type(value) is tuple else id(value) not in held and has_unread(value)
+
         for holder in self._holders:
             items = holder.items()
-            keys = [key for key, x in items.items() if id(x) not in held and has_unread(x)]
+            keys = [key for key, x in items.items() if is_reached(x)]
             keys = [key for key in keys if (holder, key) not in notes]
             has_moved = holder.is_sequence() and any(holder.held[key] is x for key in keys for x in self._stand_ins)
             yield from ((holder, key) for key in (items if has_moved else keys) if holder.is_the_models(key))

@@ -65,15 +65,27 @@ std::optional<fs::path> differing_data(const Config& config) {
   return std::nullopt;
 }
 
-void finish_going_back(const Config& config) {
+std::optional<fs::path> data_to_go_back_to(const Config& config) {
   const std::set<fs::path> moved = differing_in(etcd_data(config));
-  if (moved.empty()) return;
-  require(moved.size() == 1, "{} has several sets of records in it; leave only the one to go back to",
+  require(moved.size() <= 1, "{} has several sets of records in it; leave only the one to go back to",
           etcd_data(config).string());
+  return moved.empty() ? std::nullopt : std::optional(*moved.begin());
+}
+
+void finish_going_back(const Config& config) {
+  const std::optional<fs::path> moved = data_to_go_back_to(config);
+  if (!moved) return;
   // In this order, an interruption leaves either the same choice or no data, and never the other records.
   const fs::path replaced = etcd_data(config).replace_filename("replaced");
   make_it_the_replaced(etcd_data(config));
-  move_durably(replaced / moved.begin()->filename(), etcd_data(config));
+  move_durably(replaced / moved->filename(), etcd_data(config));
+}
+
+fs::path recovery_folder(const Config& config) { return etcd_data(config) / "recovery"; }
+
+void discard_unfinished_recovery(const Config& config) {
+  std::error_code ignored;
+  fs::remove_all(recovery_folder(config), ignored);
 }
 
 void forbid_collection(const Config& config, state::Etcd& etcd) { etcd.put(hold_key(config), ""); }

@@ -11,8 +11,15 @@ void set_aside_replaced(const Config& config);
 void set_aside_differing(const Config& config);
 /// The first such data that is still there.
 std::optional<std::filesystem::path> differing_data(const Config& config);
-/// `mv differed data` puts one folder inside the other. This gives it the other's place, as the operator meant.
+/// `mv differed data` puts one folder inside the other.
+std::optional<std::filesystem::path> data_to_go_back_to(const Config& config);
+/// Gives that the other's place, as the operator meant.
 void finish_going_back(const Config& config);
+
+/// Where `loomsplit recover` works on its copy, on the data's file system.
+std::filesystem::path recovery_folder(const Config& config);
+/// A command that was killed leaves that copy.
+void discard_unfinished_recovery(const Config& config);
 
 /// Nothing is collected from the store from now on, until this coordinator calls `allow_collection`.
 void forbid_collection(const Config& config, state::Etcd& etcd);

@@ -98,6 +98,7 @@ bool prepare_first_start(Supervisor& supervisor, const Config& config) {
 /// Returns false if it is told to stop first.
 bool start_etcd(Supervisor& supervisor, const Config& config, const std::string& name) {
   require_first_start_can_be_noted(config);
+  discard_unfinished_recovery(config);
   const EtcdProgram etcd = admit_etcd(config);
   const Command alone = etcd_command(etcd, config, {.members = config.coordinators}, supervisor.add_log(name));
   if (config.coordinators.size() > 1) {

@@ -29,6 +29,7 @@ namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
 constexpr char kLoopback[] = "127.0.0.1";
+constexpr char kMemberFolder[] = "member";  // All that etcd keeps.
 constexpr Duration kPatience = 5min;
 
 void check_owner(const fs::path& data) {
@@ -52,8 +53,21 @@ Config in_isolation(Config config, const fs::path& folder, const Ports& ports) {
   return config;
 }
 
-/// All that etcd keeps.
-fs::path member_folder(const Config& config) { return etcd_log_folder(config).parent_path(); }
+/// Not the room that etcd has reserved for its log.
+bool is_worth_copying(const fs::path& path) { return path.extension() != ".tmp"; }
+
+/// Neither the library's copy nor etcd would name a full disk as the cause.
+void require_room_to_copy(const fs::path& folder) {
+  constexpr uint64_t kMiB = 1 << 20;
+  uint64_t needed = 80 * kMiB;  // etcd reserves the next file of its log, and its database may grow.
+  for (const auto& entry : fs::recursive_directory_iterator(folder, fs::directory_options::follow_directory_symlink)) {
+    if (entry.is_regular_file() && is_worth_copying(entry.path())) needed += entry.file_size();
+  }
+  if (const uint64_t room = fs::space(folder).available; room < needed) {
+    fail(ErrorKind::refused, "a recovery works on a copy of {}, which needs {} MiB, and that disk has {} MiB free",
+         folder.string(), needed / kMiB + 1, room / kMiB);
+  }
+}
 
 void copy_durably(const fs::path& from, const fs::path& to) {
   create_directories_durably(to, 0700);
@@ -61,7 +75,7 @@ void copy_durably(const fs::path& from, const fs::path& to) {
     const fs::path copy = to / path.filename();
     if (fs::is_directory(path)) {
       copy_durably(path, copy);
-    } else if (path.extension() != ".tmp") {  // Room that etcd has reserved for its log.
+    } else if (is_worth_copying(path)) {
       std::error_code error;
       fs::copy_file(path, copy, error);
       if (error) {
@@ -75,18 +89,33 @@ void copy_durably(const fs::path& from, const fs::path& to) {
 }
 
 /// In one step, so that an interruption leaves one or the other.
-void exchange_durably(const fs::path& copy, const fs::path& original) {
+void exchange_durably(const Config& config, const fs::path& copy, const fs::path& original) {
+  // Data that has dropped its fellow members must never resume among them. Nor may it outrank their disks before the
+  // recovery is on record.
+  bool old = true, recovering = false;
+  const auto swap_standing = [&] {
+    if (config.coordinators.size() == 1) return;
+    edit_member_state(config, [&](MemberState& self) {
+      std::swap(self.old, old);
+      std::swap(self.recovering, recovering);
+    });
+  };
+  swap_standing();
   if (renameat2(AT_FDCWD, copy.c_str(), AT_FDCWD, original.c_str(), RENAME_EXCHANGE) != 0) {
-    fail_on_file("exchange the recovered copy with", original);
+    const int error = errno;
+    swap_standing();
+    fail(kind_of_file_error(error),
+         "can't exchange the recovered copy with {}: {}. If that file system can't exchange folders, as NFS can't, "
+         "recover a copy of {} on another with --dir, and put it in that folder's place",
+         original.string(), std::generic_category().message(error), config.data.string());
   }
   sync_directory(original.parent_path());
   sync_directory(copy.parent_path());
 }
 
-/// `config` is that of the original, for the errors.
+/// `data` is the original, for the errors.
 void start_until_it_commits(std::optional<Process>& etcd, const Command& command, const Config& alone,
-                            const Config& config) {
-  const std::string data = etcd_data(config).string();
+                            const std::string& data) {
   try {
     commit_every_entry(etcd_log_folder(alone));
   } catch (const Error& error) {
@@ -130,40 +159,27 @@ Recovery while_it_runs(Process& etcd, const std::function<Recovery(const std::st
   return result.get();
 }
 
-/// Data that has dropped its fellow members must never resume among them. Nor may it outrank their disks before the
-/// recovery is on record.
-void keep_from_resuming(const Config& config) {
-  if (config.coordinators.size() == 1) return;
-  edit_member_state(config, [](MemberState& self) {
-    self.old = true;
-    self.recovering = false;
-  });
-}
-
 /// Works on a copy, which takes the data's place once it has proved usable. Throws otherwise.
 Recovery prepare_data(const EtcdProgram& program, const Config& config, bool drop_damaged) {
-  const fs::path scratch = etcd_data(config) / "recovery";  // On the same file system.
-  fs::remove_all(scratch);
-  const absl::Cleanup remove_scratch = [&] {
-    std::error_code ignored;
-    fs::remove_all(scratch, ignored);
-  };
+  discard_unfinished_recovery(config);
+  const fs::path source = data_to_go_back_to(config).value_or(etcd_data(config)), scratch = recovery_folder(config);
+  require_room_to_copy(source / kMemberFolder);
+  const absl::Cleanup remove_scratch = [&] { discard_unfinished_recovery(config); };
   const PortReservation clients({kLoopback, 0}), peers({kLoopback, 0});
   const Config alone = in_isolation(config, scratch, {.etcd = clients.port(), .etcd_peers = peers.port()});
-  copy_durably(member_folder(config), member_folder(alone));
+  copy_durably(source / kMemberFolder, etcd_data(alone) / kMemberFolder);
   const fs::path log = etcd_data(config).replace_filename("recovery.log");
   Command command = etcd_command(program, alone, {.members = alone.coordinators}, log);
   command.arguments.push_back("--force-new-cluster");
   std::optional<Process> etcd;
-  start_until_it_commits(etcd, command, alone, config);
+  start_until_it_commits(etcd, command, alone, source.string());
   const Recovery found = while_it_runs(*etcd, std::bind_front(read_records, alone, drop_damaged));
   state::Etcd records(alone.etcd_options(alone.coordinators));
   if (config.coordinators.size() > 1) forbid_collection(config, records);
   coordinator::RecoveryGrace(records).begin();
   open_roster_after_recovery(config, records);
   etcd.reset();
-  keep_from_resuming(config);
-  exchange_durably(member_folder(alone), member_folder(config));
+  exchange_durably(config, etcd_data(alone) / kMemberFolder, source / kMemberFolder);
   fs::remove(log);
   return found;
 }
@@ -191,10 +207,9 @@ Recovery recover(const Config& config, bool drop_damaged) {
     return found;
   }
 
-  if (differing_data(config)) keep_from_resuming(config);
-  finish_going_back(config);
-  const Recovery found = prepare_data(program, config, drop_damaged);
   const std::vector<MemberState> peers = ask_other_voters(config);
+  const Recovery found = prepare_data(program, config, drop_damaged);
+  finish_going_back(config);
   edit_member_state(config, [&](MemberState& self) {
     self.history = recovered_from(self, peers, with_voter(config, self.extra_voter).voters().size());
     self.rival_marks.clear();

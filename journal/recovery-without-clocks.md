@@ -20,9 +20,26 @@ The last two are kept by name *and history*. By name alone, a mark that was give
 
 - Two tentative recoveries whose disks knew the same are ordered by date. Either choice has all the records.
 - A member that runs and has just worked makes a recovery yield, whatever its marks. That is an age on one clock, and only a further reason to yield.
-- Of two settled histories that know nothing of each other, the one that worked last stops the other's majority from starting. Without it that majority would always go on, so a wrong clock is no worse than no rule. It matters after a disk is rolled back across a recovery that another coordinator had missed.
+- Of two settled histories that know nothing of each other, the one that worked last stops the other's majority from starting. That is only a further reason to wait: [a bare majority waits anyway](bugs/rollback_across_a_restore_trusts_a_clock.md).
 
 **The two ticks.** Machines that stop together haven't saved each other's last marks, so those count as heard. A change in those seconds is given up like any that only the other disks held. If it came after the command, that is noticed only if the command heard a voter, or the others were started without that machine.
-Comparing logs instead would be exact, but only the longest log could then be recovered in one command, and a stop leaves it to chance which that is.
+Comparing logs instead would be exact, but only the longest log could then be recovered in one command, and a stop leaves it to chance which that is. So this [stays open](bugs/recovery_outranks_the_last_seconds.md).
 
 **Wrong guess.** I had rejected this rule because the machine that is stopped first can't then be recovered from while the others are whole. But whole others need no recovery. One test relied on it, a restore that leaves the others' records in place, and it now insists.
+
+## A second reader's check
+
+A model that wrote none of this ran recoveries of 3, 3+1, 5 and 5+1 voters, from a coordinator and from the extra voter, with and without insisting, and beside 0.4.1.
+It found [harmful failures of the command](bugs/failed_recover_condemns_its_disk.md), and [a needless yielding](bugs/recovery_yields_to_a_fresh_member.md).
+
+**Beside 0.4.1.** This build finishes a recovery that 0.4.1 commanded. But a coordinator of 0.4.1 reads the missing date as 0, and so counts even idle ticks as later work. The recovery can then wait until that one is upgraded.
+Giving it the date would end the wait, but let it give up unheard work by its clock, so the wait stays.
+
+| Changed test | Verdict |
+| --- | --- |
+| `test_a_backup_can_be_restored_twice[3-True]` | Its assertions on the data are the same, and it now also checks the yielding and the way back. It no longer shows that one command beats intact later records, a promise that was given up. |
+| The fast clock's | As strict: its work is earlier by every clock and uptime, which is the hardest case of the old one, and it asks all three machines. It fails with 0.4.1. |
+| Those that gained `store.accept` | They keep every assertion, and add refusals. |
+| `History`'s | The still clock's two outcomes are covered at every age, but for the win over earlier unheard work, which was given up. The uptimes' test went with its code. `NobodyWaitsForARecovery` only sets the mark that its date stood for. |
+
+The new tests of `History`, `Stores` and `EtcdLog` each failed with their rule taken out.

@@ -31,3 +31,6 @@ A fix must therefore add an input that doesn't go back, or drop (1).
 | An operator's word at each start | It drops (1): no unattended boot. |
 
 The last four were only reasoned about. The remedy is a second place that doesn't go back, which the manual names.
+
+**A second reader agrees,** a model that wrote none of this. The two runs give the program the same inputs, so no code tells them apart.
+The argument covers only its assumption. A cluster with a site's store, or with workers that keep running, has a copy that doesn't go back and isn't asked. That could narrow the case, but not close it.

@@ -281,6 +281,7 @@ void EtcdKeeper::rejoin(std::span<const MemberState> peers) {
     self = {.name = self.name,
             .disk = self.disk,
             .founders = member.founders,
+            .marks = member.marks,
             .learner = learner,
             .etcd = self.etcd,
             .history = member.history,

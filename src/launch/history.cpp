@@ -52,10 +52,21 @@ bool had_heard(const History& recovered, const std::string& id, const std::strin
   return recovered.ancestors.contains(id) && mark <= mark_in(recovered.marks_before, name) + kLastTicks;
 }
 
+/// A disk that joined afresh in those last ticks has a mark that has leapt. Its other marks then date what it copied.
+bool had_heard_of(const History& recovered, const MemberState& one) {
+  const auto is_heard_but_for_a_leap = [&](const auto& entry) {
+    const std::string& name = entry.first;
+    const uint64_t mark = name == one.name ? last_work(one) : entry.second;
+    const bool has_leapt = name != source_of(recovered) && mark >= mark_in(recovered.marks_before, name) + kRejoinLeap;
+    return had_heard(recovered, one.history.id, name, has_leapt ? mark - kRejoinLeap : mark);
+  };
+  return had_heard(recovered, one.history.id, one.name, last_work(one)) ||
+         (one.marks.size() > 1 && std::ranges::all_of(one.marks, is_heard_but_for_a_leap));
+}
+
 /// Whenever it was done: an abandoned command and a restored backup leave the same disks.
 bool has_unheard_work(const MemberState& one, const MemberState& recovered) {
-  return !had_heard(recovered.history, one.history.id, one.name, last_work(one)) &&
-         last_work(one) > overruled_mark(one, recovered);
+  return !had_heard_of(recovered.history, one) && last_work(one) > overruled_mark(one, recovered);
 }
 
 /// These two notice even the last ticks' work. All machines are stopped for a recovery, so later work is of this kind.
@@ -111,10 +122,8 @@ History recovered_from(const MemberState& self, std::span<const MemberState> pee
                .parent = self.history.tentative ? self.history.parent : self.history.id,
                .last_work_before = self.history.tentative ? self.history.last_work_before : last_work(self)};
   next.ancestors.insert(self.history.id);
-  if (self.history.tentative) {
-    next.overruled = self.history.overruled;
-    for (const auto& [rival, mark] : self.rival_marks) next.overruled[rival] = std::max(next.overruled[rival], mark);
-  }
+  if (self.history.tentative) next.overruled = self.history.overruled;
+  for (const auto& [rival, mark] : self.rival_marks) next.overruled[rival] = std::max(next.overruled[rival], mark);
   for (const MemberState& peer : peers) {
     // A majority can confirm a change, and crash before any disk notes that as work.
     const bool serves = peer.running && fellow_voters(peer, peers) > counted_voters(peer, voters) / 2;
@@ -140,6 +149,11 @@ bool share_history(const MemberState& one, const MemberState& other) {
   return one.founders == other.founders && one.history.id == other.history.id;
 }
 
+bool are_unrelated(const MemberState& one, const MemberState& other) {
+  return one.founders == other.founders && !share_history(one, other) && !one.history.tentative &&
+         !other.history.tentative && !descends_from(one, other) && !descends_from(other, one);
+}
+
 bool outranks(const MemberState& one, const MemberState& other) {
   if (one.founders != other.founders || share_history(one, other)) return false;
   if (!one.history.tentative) {
@@ -159,7 +173,7 @@ bool would_lose_work(const MemberState& self, const MemberState& member) {
   if (self.founders != member.founders || !descends_from(member, self)) return true;
   if (self.history.tentative) return false;
   if (self.history.id != member.history.parent) return true;  // Its marks can't be compared.
-  return !had_heard(member.history, self.history.id, self.name, last_work(self)) || is_surely_later(self, member);
+  return !had_heard_of(member.history, self) || is_surely_later(self, member);
 }
 
 }  // namespace loomsplit::launch

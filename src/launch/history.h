@@ -39,6 +39,9 @@ History started_by(const MemberState& self);
 std::string rival_key(const MemberState& rival);
 
 bool share_history(const MemberState& one, const MemberState& other);
+/// Whether majorities of one cluster have joined both histories, and neither knows of the other. Only clocks order
+/// them.
+bool are_unrelated(const MemberState& one, const MemberState& other);
 /// Whether the two hold different histories of one cluster, and `other`'s must give way. Perhaps neither must.
 bool outranks(const MemberState& one, const MemberState& other);
 /// Whether `self` may have changes that `member`'s history lacks, and that no operator has knowingly given up.

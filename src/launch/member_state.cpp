@@ -114,6 +114,15 @@ bool is_followed(const MemberState& self, std::span<const MemberState> peers) {
                [&](const MemberState& peer) { return vouches(self, peer) && peer.followed.contains(self.name); }) > 0;
 }
 
+/// A peer whose records are the cluster's if just one disk has gone back from them. It may as well have missed a
+/// restore, which leaves the same disks.
+const MemberState* possible_successor(const Situation& now) {
+  const size_t holders = 1 + count(now.peers, std::bind_front(share_history, std::cref(now.self)));
+  if (holders > half(now.voters) || is_followed(now.self, now.peers)) return nullptr;
+  const auto found = std::ranges::find_if(now.peers, std::bind_front(are_unrelated, std::cref(now.self)));
+  return found == now.peers.end() ? nullptr : &*found;
+}
+
 StartDecision wait_for_witnesses(const Situation& now) {
   if (!all_answer(now)) {
     return {StartDecision::wait,
@@ -249,7 +258,8 @@ uint64_t MemberState::mark_of(const std::string& coordinator) const {
 void MemberState::hear(const MemberState& witness) {
   if (founders.empty() || founders != witness.founders) return;
   if (!share_history(*this, witness)) {
-    if (history.tentative && witness.name != name) rival_marks[rival_key(witness)] = witness.mark_of(witness.name);
+    const bool may_be_insisted_on = history.tentative || are_unrelated(*this, witness);
+    if (may_be_insisted_on && witness.name != name) rival_marks[rival_key(witness)] = witness.mark_of(witness.name);
     return;
   }
   for (const auto& [other, its_build] : witness.builds) {
@@ -414,6 +424,13 @@ StartDecision decide(const Situation& now) {
   // A recovered coordinator may be starting too, and would have to yield to any work that is done first.
   if (now.has_just_begun && !all_answer(now) && fellow_voters(self, now.peers) == 0) {
     return {StartDecision::wait, "the others may be starting too"};
+  }
+  if (const MemberState* other = possible_successor(now)) {
+    return {StartDecision::wait,
+            fmt::format("{0} has the records of another recovery, and nothing shows which is the later. If it missed a "
+                        "restore, restart it with its `data/etcd` moved aside. If instead a disk here has gone back, "
+                        "stop all machines, and run `loomsplit recover` on {0}",
+                        other->name)};
   }
   const auto is_trustee = [&](const MemberState& peer) {
     return peer.running && vouches(self, peer) && peer.vouched.contains(self.process);

@@ -70,7 +70,7 @@ struct MemberState {
   std::map<std::string, int64_t> clock_leads;   ///< How far each other's clock was ahead, when last of this history.
   uint64_t worked_mark = 0;                     ///< Its own mark at `worked_at`.
   std::set<std::string> went_on_without;        ///< The voters that it had by then not met since its machine's start.
-  std::map<std::string, uint64_t> rival_marks;  ///< Those that its tentative recovery has heard from other histories.
+  std::map<std::string, uint64_t> rival_marks;  ///< Those heard from histories that a command here would overrule.
 
   bool has_log = false;  ///< These describe the moment.
   bool running = false;

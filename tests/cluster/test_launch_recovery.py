@@ -407,6 +407,36 @@ def test_a_machine_that_missed_a_restore_joins_it_and_keeps_its_records(cluster)
     assert (c.data / "etcd/differed").exists()
 
 
+def test_a_disk_that_goes_back_across_a_restore_makes_no_majority_with_one_that_missed_it(cluster):
+    a, b, c = cluster
+    kill(*cluster)
+    shutil.copytree(a.data, a.folder / "copy")
+    recover(a)
+    start(*cluster)
+    eventually(lambda: b.said("votes again") and c.said("votes again"))
+    eventually(lambda: not any(standing(machine)["history"]["tentative"] for machine in cluster))
+    kill(*cluster)
+    b.data.rename(b.folder / "copy")
+    a.put_old_disk_back()
+    recover(a)
+    start(a, b)
+    b.put("after the restore")
+    eventually(lambda: not standing(a)["history"]["tentative"])
+    assert a.has("after the restore")
+    kill(a, b)
+    b.put_old_disk_back()
+    with clock_off_by("+1h"):  # Its records look the older.
+        a.start()
+    start(b, c)
+    eventually(lambda: b.runs_etcd() or all(machine.said("of another recovery") for machine in (b, c)))
+    assert not b.runs_etcd()
+    eventually(lambda: len(standing(a)["rival_marks"]) == 2)
+    kill(*cluster)
+    recover(a)
+    start(*cluster)
+    assert all(machine.has("after the restore") for machine in cluster)
+
+
 def test_recover_keeps_the_last_write(tmp_path):
     """Only a later entry makes etcd save that the last one was committed."""
     with machines(tmp_path, 3) as group:
@@ -576,20 +606,20 @@ exec {ETCD} "$@"
     return mock.patch.dict(os.environ, PATH=f"{folder}{os.pathsep}{os.environ['PATH']}")
 
 
+def contents(folder):
+    return {path: zlib.crc32(path.read_bytes()) for path in folder.rglob("*") if path.is_file()}
+
+
 @pytest.mark.parametrize("ending", ["exit 1", "kill -9 $PPID; exit 1"])
 def test_a_recovery_that_fails_or_is_killed_leaves_the_data_as_it_was(tmp_path, ending):
-    def contents():
-        files = (only.data / "etcd/data/member").rglob("*")
-        return {path: zlib.crc32(path.read_bytes()) for path in files if path.is_file()}
-
     with machines(tmp_path, 1) as (only,):
         only.start()
         only.put("first")
         only.kill()
-        before = contents()
+        before = contents(only.data / "etcd/data/member")
         with etcd_after(tmp_path, f'for log in "$data"/member/wal/*.wal; do echo spoilt > "$log"; done; {ending}'):
             assert tool("recover", only).returncode != 0
-        assert contents() == before
+        assert contents(only.data / "etcd/data/member") == before
         recover(only)
         assert [path.name for path in (only.data / "etcd/data").iterdir()] == ["member"]
         only.start()
@@ -604,6 +634,50 @@ def test_a_disk_whose_recovery_has_failed_still_votes(tmp_path, cluster):
         assert "etcd can't use" in tool("recover", a).stderr
     start(*cluster)
     assert a.member_id() == member
+
+
+def test_a_recovery_that_cannot_exchange_its_copy_leaves_a_disk_that_votes(tmp_path, cluster):
+    a = cluster[0]
+    member, folder = a.member_id(), a.data / "etcd/data/member"
+    kill(*cluster)
+    with etcd_after(tmp_path, f"mv {folder} {tmp_path}/away"):
+        assert "with --dir" in tool("recover", a).stderr
+    (tmp_path / "away").rename(folder)
+    start(*cluster)
+    assert a.member_id() == member
+
+
+@pytest.mark.parametrize("kept", ["etcd/differed", "etcd/data/differed"])
+def test_a_recovery_that_fails_beside_kept_records_changes_nothing(tmp_path, cluster, kept):
+    a = cluster[0]
+    kill(*cluster)
+    shutil.copytree(a.data / "etcd/data/member", a.data / kept / "member")
+    before = contents(a.data / "etcd/data"), standing(a)
+    with etcd_after(tmp_path, "exit 1"):
+        assert "etcd can't use" in tool("recover", a).stderr
+    assert (contents(a.data / "etcd/data"), standing(a)) == before
+
+
+def test_a_recovery_names_the_room_that_it_lacks(tmp_path):
+    with machines(tmp_path, 1) as (only,), mounted(only, only.data, "-t", "tmpfs", "-o", "size=170m", "tmpfs"):
+        only.start()
+        only.put("first")
+        only.kill()
+        assert "MiB free" in tool("recover", only).stderr
+        subprocess.run(["mount", "-o", "remount,size=300m", only.data], check=True)
+        recover(only)
+
+
+def test_a_start_removes_the_copy_of_a_recovery_that_was_killed(tmp_path):
+    with machines(tmp_path, 1) as (only,):
+        only.start()
+        only.put("first")
+        only.kill()
+        with etcd_after(tmp_path, "kill -9 $PPID; exit 1"):
+            assert tool("recover", only).returncode == -signal.SIGKILL
+        only.start()
+        assert only.has("first")
+        assert [path.name for path in (only.data / "etcd/data").iterdir()] == ["member"]
 
 
 def cut_log_before_its_members(machine):

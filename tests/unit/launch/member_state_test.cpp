@@ -310,6 +310,21 @@ TEST(History, ARecoveryYieldsToUnheardWorkOfAnyAgeOrHistoryUntilTheOperatorInsis
   }
 }
 
+TEST(History, ADiskThatHadJustJoinedAfreshHoldsUnheardWorkOnlyIfItsPeersHadGoneOn) {
+  const MemberState self = commanded(idle(member("a", 9), kHour), 0);
+  const auto fresh = [](uint64_t peers_mark, uint64_t ticks) {
+    MemberState state = idle(member("b", peers_mark), kHour);
+    state.marks["b"] = 9 + kRejoinLeap + ticks;
+    return state;
+  };
+  EXPECT_TRUE(outranks(self, fresh(10, 1)));
+  EXPECT_FALSE(would_lose_work(fresh(10, 1), self));
+  for (const MemberState& later : {fresh(99, 1), fresh(10, 9)}) {
+    EXPECT_TRUE(outranks(later, self));
+    EXPECT_TRUE(would_lose_work(later, self));
+  }
+}
+
 TEST(History, InsistingGivesUpNoLaterWorkAndNoneOfAnotherHistory) {
   MemberState self = commanded(idle(member("a", 9), 0), 0);
   self.hear(idle(member("b", 99), kHour));
@@ -412,10 +427,39 @@ TEST(History, ADiskThatMissedARestoreCondemnsNobodyThoughItsMarksAndClockWereAhe
   const MemberState a = joined(idle(member("a", 20), 0), restore), b = joined(idle(member("b", 20), 0), restore);
   for (const int64_t idle_ms : {2 * kHour, -24 * kHour}) {
     const MemberState missed = joined(idle(member("c", uint64_t{1} << 40), idle_ms), earlier);
-    EXPECT_EQ(action(a, {b, missed}), StartDecision::resume);
+    EXPECT_FALSE(is_superseded(running(a), std::array{running(b), missed}, 3));
+    MemberState follower = running(b);
+    follower.followed = {"a"};
+    EXPECT_EQ(action(a, {follower, missed}), StartDecision::resume);
     EXPECT_EQ(action(missed, {running(a), running(b)}, {.majority_works = true}), StartDecision::rejoin);
     EXPECT_TRUE(would_lose_work(missed, a));
   }
+}
+
+TEST(History, ABareMajorityBesideAnUnrelatedHistoryWaitsWhateverTheClocksSayUntilTheOperatorChooses) {
+  const MemberState first = commanded(idle(member("a", 9), 0), 3 * kHour);
+  const MemberState second = commanded(idle(member("c", 9), 0), 2 * kHour);
+  const MemberState missed = joined(idle(member("a", 20), kHour), first);
+  const MemberState went_back = joined(idle(member("b", 20), kHour), first);
+  for (const int64_t seeming_age : {-kHour, int64_t{0}, 2 * kHour}) {
+    MemberState newest = joined(idle(member("c", 30), seeming_age), second);
+    EXPECT_EQ(action(missed, {went_back, newest}), StartDecision::wait);
+    EXPECT_EQ(action(went_back, {running(missed), newest}), StartDecision::wait);
+    for (const MemberState& other : {missed, went_back}) newest.hear(other);
+    newest = commanded(member_state_from_json(to_json(newest)), 0);
+    EXPECT_EQ(action(newest, {missed, went_back}), StartDecision::recover);
+    EXPECT_TRUE(would_lose_work(missed, newest));
+  }
+}
+
+TEST(History, ThreeOfFourGoOnBesideAnUnrelatedHistory) {
+  const MemberState restore = commanded(idle(member("a", 9), 0), kHour);
+  const auto restored = [&](const std::string& name) { return joined(idle(member(name, 20), 0), restore); };
+  const MemberState self = restored("a");
+  const std::array peers{restored("b"), restored("d"),
+                         joined(idle(member("c", 30), 2 * kHour), commanded(idle(member("c", 9), 0), 3 * kHour))};
+  const Situation now{.self = self, .peers = peers, .voters = 4, .others_commit = [] { return false; }};
+  EXPECT_EQ(decide(now).action, StartDecision::resume);
 }
 
 TEST(History, DisksThatWereRolledBackToBeforeARecoveryWait) {

@@ -20,7 +20,7 @@ constexpr auto kReadableFor = std::chrono::hours(24);
 constexpr auto kUrlsLast = std::chrono::minutes(15);
 constexpr Duration kAskTimeEvery = std::chrono::minutes(10), kAskTimeAgainAfter = std::chrono::seconds(1);
 constexpr Duration kLongestAnswer = std::chrono::seconds(3);
-/// At a submission. Publishing waits for the rest.
+/// For all submissions to one bucket. Publishing waits for the rest.
 constexpr Duration kLongestExam = std::chrono::seconds(10);
 
 struct Question {
@@ -150,11 +150,9 @@ void Notary::expect_safe_to_write(const Destination& output, const std::stop_tok
     if (error.kind() != ErrorKind::unavailable) throw;
     return;
   }
-  try {
-    naming("write", {output.path}, [&] { office().examiner->sound_nodes(scratch_beside(output), stop, kLongestExam); });
-  } catch (const Error& error) {
-    if (error.kind() == ErrorKind::invalid) throw;  // Likewise nothing is published until a node has passed.
-  }
+  // Likewise nothing is published until a node has passed.
+  naming("write", {output.path},
+         [&] { office().examiner->expect_no_flaw(scratch_beside(output), stop, kLongestExam); });
 }
 
 void Notary::expect_checked(const std::string& path) const {

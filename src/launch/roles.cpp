@@ -157,7 +157,8 @@ bool coordinate(const Config& config, bool is_local) {
   const auto coordinators_health = [&] {
     coordinator::CoordinatorsHealth health = ask_witness();
     registrar.report(health);
-    if (const std::optional<std::string> lack = notary.lacking_setting()) health.troubles.push_back(*lack);
+    if (const std::optional<std::string> lack = notary.lacking_setting())
+      health.troubles.push_back(fmt::format("coordinator {}: {}", config.name, *lack));
     return health;
   };
   coordinator::Policy policy = make_policy(config.settings);

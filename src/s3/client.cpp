@@ -95,6 +95,8 @@ Sign signing_with(std::shared_ptr<const Link> link, Keys keys, std::chrono::seco
   Signer signer(link->server(), std::move(keys));
   return [link = std::move(link), signer = std::move(signer), lifetime](const Request& request) {
     const WallTime told = link->now(), own = WallTime::clock::now();
+    if (const std::optional<WallTime> known = link->judges_time())
+      return signer.sign(request, std::clamp(*known, std::min(told, own), std::max(told, own)), lifetime);
     const auto apart = std::chrono::floor<std::chrono::seconds>(std::chrono::abs(told - own));
     if (apart > std::chrono::days(1)) return signer.sign(request, told, lifetime);
     return signer.sign(request, std::min(told, own), lifetime + apart);

@@ -52,8 +52,8 @@ struct Changed : Error {
 /// Some servers make ETags that only look so.
 using EtagsAreChecksums = std::atomic<bool>;
 
-/// For a process that holds the keys. Either this machine's clock or the answers' `Date` may be wrong, so a signature
-/// is good for `lifetime` by both, unless they are over a day apart.
+/// For a process that holds the keys. Either this machine's clock or the answers' `Date` may be wrong. So without
+/// `Link::judges_time`, a signature is good for `lifetime` by both, unless they are over a day apart.
 Sign signing_with(std::shared_ptr<const Link> link, Keys keys,
                   std::chrono::seconds lifetime = std::chrono::minutes(15));
 
@@ -69,6 +69,7 @@ class Client {
   Client only_at(Nodes nodes) const;
 
   const Server& server() const { return link_->server(); }
+  void note_write(WallTime modified, Instant answered) const { link_->note_write(modified, answered); }
   Instant last_transfer() const { return link_->last_transfer(); }
 
   // These four give nothing if there is no such object. They sign `{"GET", object}`, and past its end also "HEAD".

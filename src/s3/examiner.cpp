@@ -1,6 +1,5 @@
 #include "s3/examiner.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <random>
@@ -15,7 +14,9 @@ namespace {
 constexpr Duration kKnownFor = std::chrono::minutes(10), kPartlyKnownFor = std::chrono::minutes(1);
 /// For the other nodes, once one has passed.
 constexpr Duration kGrace = std::chrono::seconds(2);
-constexpr Duration kLongestRetrying = std::chrono::seconds(3), kLookEvery = std::chrono::milliseconds(2);
+/// For each request that cleans up while the process ends.
+constexpr Duration kLongestAtTheEnd = std::chrono::seconds(2);
+constexpr Duration kLookEvery = std::chrono::milliseconds(2);
 /// An endpoint may be a balancer, with unlike nodes behind it.
 constexpr size_t kRepeats = 4;
 constexpr ByteView kText = "probe";
@@ -27,9 +28,15 @@ void expect_heeded(bool has_replaced, std::string_view occasion) {
 }
 
 /// What stays is a few bytes, under a hidden name.
-void try_to_clean_up(const std::function<void()>& clean_up) {
+void try_to_clean_up(const Client& client, const std::stop_token& stop,
+                     const std::function<void(const Client&)>& clean_up) {
   try {
-    clean_up();
+    try {
+      clean_up(client.with({.stop = stop, .lateness = {}}));
+    } catch (const Error&) {
+      if (!stop.stop_requested()) throw;
+      clean_up(client.with({.silence = kLongestAtTheEnd, .retrying = kLongestAtTheEnd, .lateness = {}}));
+    }
   } catch (const Error& error) {
     spdlog::warn("a probe may be left on the S3 server: {}", error.what());
   }
@@ -50,9 +57,7 @@ WallTime examine_keeping(const Client& node, const Object& object) {
   return listed.front().modified;
 }
 
-void examine_completion(const Client& node, const Client& cleaner, const Object& object) {
-  const Upload upload = node.begin_upload(object);
-  const absl::Cleanup at_the_end = [&] { try_to_clean_up([&] { cleaner.abort(upload); }); };
+void examine_completion(const Client& node, const Upload& upload) {
   const Parts parts{{1, node.put_part(upload, 1, kText)}};
   for (size_t tries = 0; tries < kRepeats; ++tries) {
     try {
@@ -64,9 +69,10 @@ void examine_completion(const Client& node, const Client& cleaner, const Object&
   }
 }
 
-void examine_publishing(const Client& node, const Client& cleaner, const Object& object, WallTime written) {
+/// It leaves the upload to be aborted.
+void examine_publishing(const Client& node, const Object& object, WallTime written, std::optional<Upload>& upload) {
   for (size_t tries = 0; tries < kRepeats; ++tries) expect_heeded(node.put(object, kText, Replace::no), "on a PUT");
-  examine_completion(node, cleaner, object);
+  examine_completion(node, upload.emplace(node.begin_upload(object)));
   const std::chrono::seconds lifetime(1);
   expect(!is_carried_out(node, {limited({"GET", object}, {written - kMostSkew - lifetime, lifetime})}),
          "takes a signature that has expired, so a late request could spoil an output: is a node's clock slow?");
@@ -74,40 +80,58 @@ void examine_publishing(const Client& node, const Client& cleaner, const Object&
 
 }  // namespace
 
+bool Examiner::Exam::is_outdated() const {
+  return is_over && (passed.empty() || has_a_flaw() || Clock::now() > began + (failure ? kPartlyKnownFor : kKnownFor));
+}
+
 Nodes Examiner::sound_nodes(const Object& scratch, const std::stop_token& stop, Duration most) const {
   const std::shared_ptr<Exam> exam = current_exam(scratch);
-  const Instant deadline = Clock::now() + most;
+  try {
+    return await(*exam, stop, Clock::now() + most);
+  } catch (const Error& error) {
+    if (error.kind() != ErrorKind::denied || exam->scratch == scratch) throw;
+    fail(ErrorKind::unavailable, "the S3 server has refused a probe in another folder");
+  }
+}
+
+void Examiner::expect_no_flaw(const Object& scratch, const std::stop_token& stop, Duration most) const {
+  const std::shared_ptr<Exam> exam = current_exam(scratch);
+  try {
+    await(*exam, stop, exam->asked_since + most);
+  } catch (const Error& error) {
+    if (error.kind() == ErrorKind::invalid) throw;
+  }
+}
+
+Nodes Examiner::await(const Exam& exam, const std::stop_token& stop, Instant deadline) const {
   for (bool may_wait = true;; may_wait = sleep_for(kLookEvery, stop) && Clock::now() < deadline) {
     const std::lock_guard lock(mutex_);
-    const bool has_had_time = exam->is_over || !may_wait || Clock::now() > exam->began + kGrace;
-    const bool has_a_flaw = exam->failure && exam->failure->kind() == ErrorKind::invalid;
-    if (has_had_time && !has_a_flaw && !exam->passed.empty()) return exam->passed;
-    if (exam->is_over || (has_had_time && has_a_flaw)) throw Error(exam->failure.value());
+    const bool is_in_doubt = exam.earlier_flaw && !exam.has_verdict && !exam.has_a_flaw();
+    const bool has_had_time = exam.is_over || !may_wait || Clock::now() > exam.began + kGrace;
+    if (is_in_doubt && !may_wait && !stop.stop_requested()) throw Error(*exam.earlier_flaw);
+    if (has_had_time && !is_in_doubt) {
+      if (exam.has_a_flaw() || (exam.has_verdict && exam.passed.empty())) throw Error(exam.failure.value());
+      if (!exam.passed.empty()) return exam.passed;
+    }
     if (!may_wait) fail(ErrorKind::unavailable, "the S3 server has yet to answer a probe");
   }
 }
 
 std::shared_ptr<Examiner::Exam> Examiner::current_exam(const Object& scratch) const {
   const std::lock_guard lock(mutex_);
-  std::erase_if(exams_, [](const auto& entry) {
-    const Exam& exam = *entry.second;
-    if (!exam.is_over) return false;
-    if (exam.passed.empty() || (exam.failure && exam.failure->kind() == ErrorKind::invalid)) return true;
-    return Clock::now() > exam.began + (exam.failure ? kPartlyKnownFor : kKnownFor);
-  });
   std::shared_ptr<Exam>& exam = exams_[scratch.bucket];
-  if (!exam) {
-    exam = std::make_shared<Exam>();
-    exam->thread =
-        std::jthread([this, &own = *exam, scratch](const std::stop_token& stop) { hold(own, scratch, stop); });
-  }
+  if (exam && !exam->is_outdated()) return exam;
+  const std::shared_ptr<Exam> last = exam;
+  exam = std::make_shared<Exam>(scratch, last && last->has_a_flaw() ? last->failure : std::nullopt);
+  if (last && !last->has_a_flaw()) exam->asked_since = last->asked_since;
+  exam->thread = std::jthread([this, &own = *exam](const std::stop_token& stop) { hold(own, stop); });
   return exam;
 }
 
 void Examiner::noting_failure(Exam& exam, const std::function<void()>& work) const {
   const auto note = [&](const Error& error) {
     const std::lock_guard lock(mutex_);
-    if (!exam.failure || exam.failure->kind() != ErrorKind::invalid) exam.failure = error;
+    if (!exam.has_a_flaw()) exam.failure = error;
   };
   try {
     work();
@@ -118,17 +142,20 @@ void Examiner::noting_failure(Exam& exam, const std::function<void()>& work) con
   }
 }
 
-void Examiner::hold(Exam& exam, const Object& scratch, const std::stop_token& stop) const {
+void Examiner::hold(Exam& exam, const std::stop_token& stop) const {
   std::random_device random;
-  const Object object{scratch.bucket, fmt::format("{}loomsplit-probe-{:x}{:x}", scratch.key, random(), random())};
-  const Client any = client_.with({.retrying = kLongestRetrying, .stop = stop});
-  const Client cleaner = client_.with({.silence = kLongestRetrying, .retrying = kGrace, .lateness = {}});
+  const Object object{exam.scratch.bucket,
+                      fmt::format("{}loomsplit-probe-{:x}{:x}", exam.scratch.key, random(), random())};
+  const Client any = client_.with({.stop = stop});
+  std::optional<Instant> answered;
   const std::vector<std::string>& endpoints = client_.server().endpoints;
+  std::vector<std::optional<Upload>> uploads(endpoints.size());
   const auto examine = [&](size_t index) {
     const Client node = any.only_at({index});
     try {
       const WallTime written = examine_keeping(node, object);
-      if (duties_ == Duties::publishing) examine_publishing(node, cleaner, object, written);
+      node.note_write(written, answered.value());
+      if (duties_ == Duties::publishing) examine_publishing(node, object, written, uploads[index]);
     } catch (const Error& error) {
       if (error.kind() != ErrorKind::invalid) throw;
       fail(ErrorKind::invalid, "the S3 server at {} is unsafe to write to: {}", endpoints[index], error.what());
@@ -138,11 +165,19 @@ void Examiner::hold(Exam& exam, const Object& scratch, const std::stop_token& st
   };
   noting_failure(exam, [&] {
     any.put(object, kText);
+    answered = Clock::now();
     parallel_for(endpoints.size(), endpoints.size(),
                  [&](size_t index) { noting_failure(exam, [&] { examine(index); }); });
   });
-  try_to_clean_up([&] { cleaner.remove(object); });
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
+  exam.has_verdict = true;
+  const bool may_be_there = answered || exam.failure.value().kind() == ErrorKind::unavailable;
+  lock.unlock();
+  for (const std::optional<Upload>& upload : uploads) {
+    if (upload) try_to_clean_up(any, stop, [&](const Client& client) { client.abort(*upload); });
+  }
+  if (may_be_there) try_to_clean_up(any, stop, [&](const Client& client) { client.remove(object); });
+  lock.lock();
   exam.is_over = true;
 }
 

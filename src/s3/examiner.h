@@ -24,19 +24,31 @@ class Examiner {
   /// knows nothing after `most`.
   Nodes sound_nodes(const Object& scratch, const std::stop_token& stop = {},
                     Duration most = std::chrono::hours(1)) const;
+  /// Throws only `invalid`. All callers share `most`, which begins anew only once the bucket has shown a flaw.
+  void expect_no_flaw(const Object& scratch, const std::stop_token& stop, Duration most) const;
 
  private:
   /// It outlasts its callers, since a node may be slow or silent.
   struct Exam {
+    bool has_a_flaw() const { return failure && failure->kind() == ErrorKind::invalid; }
+    bool is_outdated() const;
+
+    const Object scratch;
+    /// Of the bucket's last exam, which may have ended while nobody waited. It stands until this one has a verdict.
+    const std::optional<Error> earlier_flaw;
     const Instant began = Clock::now();
+    /// When the bucket's first exam began, or the first after one with a flaw.
+    Instant asked_since = began;
     Nodes passed;
     std::optional<Error> failure;
-    bool is_over = false;
+    bool has_verdict = false;
+    bool is_over = false;  ///< It has also cleaned up.
     std::jthread thread;
   };
 
   std::shared_ptr<Exam> current_exam(const Object& scratch) const;
-  void hold(Exam& exam, const Object& scratch, const std::stop_token& stop) const;
+  Nodes await(const Exam& exam, const std::stop_token& stop, Instant deadline) const;
+  void hold(Exam& exam, const std::stop_token& stop) const;
   /// Notes the error of `work`, if it has one.
   void noting_failure(Exam& exam, const std::function<void()>& work) const;
 

@@ -16,6 +16,8 @@ constexpr Duration kFirstPause = std::chrono::milliseconds(25), kLongestPause = 
 constexpr Duration kShunnedFor = std::chrono::seconds(30), kLateFor = std::chrono::minutes(10);
 /// A node that hasn't answered for so long must first answer a knock, for which it has as long.
 constexpr Duration kKnockTime = std::chrono::seconds(2);
+/// A signer may never hear that its signatures are refused, as after the server's clock has been set.
+constexpr Duration kWriteTellsTimeFor = std::chrono::minutes(20);
 /// A server may be silent while it joins the parts of a large object.
 constexpr Duration kLongestJoining = std::chrono::minutes(2);
 
@@ -63,6 +65,17 @@ Link::Link(Server server) : server_(std::move(server)), host_(host_of(server_)),
 WallTime Link::now() const {
   const std::lock_guard lock(mutex_);
   return last_date_ ? last_date_->first + (Clock::now() - last_date_->second) : WallTime::clock::now();
+}
+
+std::optional<WallTime> Link::judges_time() const {
+  const std::lock_guard lock(mutex_);
+  if (!last_write_ || Clock::now() > last_write_->second + kWriteTellsTimeFor) return std::nullopt;
+  return last_write_->first + (Clock::now() - last_write_->second);
+}
+
+void Link::note_write(WallTime modified, Instant answered) {
+  const std::lock_guard lock(mutex_);
+  last_write_.emplace(modified, answered);
 }
 
 Instant Link::last_transfer() const {
@@ -145,6 +158,10 @@ Reply Link::try_once(Node& node, const Call& call, const Sign& sign, const Patie
       reply.code = document.fields.try_emplace("Code", "InternalError").first->second;
       reply.message = document.fields["Message"];
     }
+  }
+  if (is_out_of_date(reply) && !call.is_meant_to_fail) {
+    const std::lock_guard lock(mutex_);
+    last_write_.reset();
   }
   return reply;
 }

@@ -56,6 +56,11 @@ class Link {
   const Server& server() const { return server_; }
   /// By the last answer's `Date`, if there has been one. A balancer may have written that, by a clock of its own.
   WallTime now() const;
+  /// By the clock that judges signatures, if that has lately dated an object, and has refused no signature's time
+  /// since.
+  std::optional<WallTime> judges_time() const;
+  /// `modified` is of an object whose write had been answered at `answered`.
+  void note_write(WallTime modified, Instant answered);
 
   /// When bytes of a large body last moved, in any call.
   Instant last_transfer() const;
@@ -86,7 +91,7 @@ class Link {
   std::atomic<size_t> turn_;
   std::atomic<Node*> last_to_serve_ = nullptr;
   mutable std::mutex mutex_;
-  std::optional<std::pair<WallTime, Instant>> last_date_;
+  std::optional<std::pair<WallTime, Instant>> last_date_, last_write_;
 };
 
 }  // namespace loomsplit::s3

@@ -96,15 +96,22 @@ def test_an_upgraded_cluster_without_the_word_writes_and_opens_outputs(s3_server
         for machine in group:
             machine.start(old_program)
         eventually(lambda: (group[0].health() or {}).get("workers"))
-        client = ls.connect(**admin_login(tmp_path / "cluster", f"{group[0].host}:{API_PORT}"))
+        client = ls.connect(**(login := admin_login(tmp_path / "cluster", f"{group[0].host}:{API_PORT}")))
         client.set_folders("admin", write=folder)
 
-        def write(name):
-            run = client.submit(DOUBLE, {"x": X}, outputs=dict.fromkeys(DOUBLE.outputs, f"{folder}/{name}"))
+        DOUBLE.save(graph := tmp_path / "double.graph")
+        (output_name,) = DOUBLE.outputs
+
+        def write(name, program=PROGRAM):
+            """A cluster takes runs only from a client with its own arithmetic."""
+            flags = "-i", f"x={tmp_path}/x.npy", "--write", f"{output_name}={folder}/{name}"
+            done = run_program("submit", graph, *flags, *(f"--{k}={v}" for k, v in login.items()), program=program)
+            assert done.returncode == 0, done.stderr
+            run = client.run(int(done.stdout))
             assert run.wait(60)["state"] == "succeeded"
             return run
 
-        runs = [write("old.npy"), write("old.zarr")]
+        runs = [write("old.npy", old_program), write("old.zarr", old_program)]
         for machine in group:
             machine.stop(), machine.start()
         eventually(lambda: (health := group[0].health()) and health["workers"] and "unchecked_http" in str(health))

@@ -313,6 +313,8 @@ def test_nor_is_one_whose_publisher_fails_before_it_sees_that(cluster, site, s3_
 
 def test_a_run_that_waits_to_publish_says_why(cluster, site, s3_server, bucket):
     def refuse_to_complete(request):
+        if is_a_probe(request):
+            return None
         return (503, "ServiceUnavailable") if request.command == "POST" and "uploadId" in request.path else None
 
     site.endpoint.fault = refuse_to_complete

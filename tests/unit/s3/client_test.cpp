@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "net/http_server.h"
+#include "s3/examiner.h"
 
 namespace loomsplit::s3 {
 namespace {
@@ -207,6 +208,40 @@ TEST(S3Client, SignsByTheServersClock) {
   const Sign sign = signing_with(link, {"name", "secret"});
   Client(link, sign, kEndless).get(kObject);
   EXPECT_THAT(sign({"GET", kObject}), testing::HasSubstr("X-Amz-Date=20130524T"));
+}
+
+TEST(S3Client, SignsByAWritesTimeUntilThatIsRefused) {
+  const Scripted server({{200, {{"date", "Fri, 24 May 2013 00:00:00 GMT"}}},
+                         {403, {}, "<Error><Code>AccessDenied</Code><Message>It has expired</Message></Error>"},
+                         {200, {{"date", "Fri, 24 May 2013 00:00:00 GMT"}}}});
+  const auto link = std::make_shared<Link>(Server{{server.endpoint()}});
+  const Sign sign = signing_with(link, {"name", "secret"});
+  const Client client(link, sign, kEndless);
+  client.remove(kObject);
+  client.note_write(link->now() + std::chrono::days(1), Clock::now());
+  EXPECT_THAT(sign({"GET", kObject}), testing::HasSubstr("X-Amz-Date=20130525T"));
+  client.remove(kObject);
+  EXPECT_FALSE(link->judges_time());
+}
+
+TEST(S3Examiner, AClosedFolderDeniesNoOther) {
+  std::atomic<bool> may_answer = false;
+  const net::HttpServer server({.address = {"127.0.0.1", 0}}, [&](net::HttpRequest& request) {
+    may_answer.wait(false);
+    return request.path.find("closed") == std::string::npos ? error(507, "Full") : error(403, "AccessDenied");
+  });
+  const Examiner examiner(client_of({"http://" + to_string(server.address())}), Duties::publishing);
+  examiner.expect_no_flaw({"bucket", "closed/"}, {}, {});
+  const std::jthread opener([&] {
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    may_answer = true;
+    may_answer.notify_all();
+  });
+  EXPECT_THAT(
+      [&] {
+        examiner.sound_nodes({"bucket", "open/"});
+      },
+      Throws<Error>(Property(&Error::kind, testing::Ne(ErrorKind::denied))));
 }
 
 TEST(S3Client, NeedsAnEndpointAndKeys) {

@@ -16,6 +16,8 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [tracing-again.md](tracing-again.md) | Checking a model by tracing it again, in place of fingerprints; weak types; versions of JAX |
 | [exporting-again.md](exporting-again.md) | Checking a PyTorch model by exporting it again; state between calls; the cost |
 | [exports-substitutions.md](exports-substitutions.md) | What `torch.export` replaces, and how each replacement is undone |
+| [rehearsing.md](rehearsing.md) | PyTorch's value or a refusal: rehearsing, a copy of the module tree, and a search without limits |
+| [open-values.md](open-values.md) | Values on which a framework disagrees with itself |
 | [tracing-time.md](tracing-time.md) | Where the time of tracing went, what each change gained, and the roofline |
 | [special-values.md](special-values.md) | Where imports differed on NaN and infinities, and the checks that now fail there |
 | [edge-values.md](edge-values.md) | A search for wrong values against NumPy, SciPy, JAX and TensorFlow: what it found, and what it didn't |
@@ -81,6 +83,7 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [short-axes.md](short-axes.md) | Unrolling short axes, running chains in strips, and the limits by hand |
 | [solvers.md](solvers.md) | Ready solvers: GMRES with one pass over its basis, the default forms, and triangular sweeps |
 | [multigrid.md](multigrid.md) | Algebraic multigrid with static shapes, set up in the run |
+| [lobpcg-guesses.md](lobpcg-guesses.md) | How `lobpcg` finds what its guess lacks, and what that costs |
 | [dense-factors.md](dense-factors.md) | Cholesky, LU and QR in blocks, `eigh`, `svd`, and many eigenpairs |
 | [maps.md](maps.md) | A loop for each row, `vmap`, and calling a graph |
 | [updates-in-place.md](updates-in-place.md) | Indexed updates without a copy |
@@ -131,6 +134,7 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [moves.md](moves.md) | Reservations, setting long runs aside, and moving runs to quicker workers |
 | [grey-machines.md](grey-machines.md) | Leaving lossy, slow and flapping machines, but not noisy ones |
 | [leaving-machines.md](leaving-machines.md) | Timelines of a kill and of a notice, stand-ins for leaving machines, 22 s at risk, and what 64 links allow |
+| [recomputed-work.md](recomputed-work.md) | Three known issues that only cost work |
 | [one-restart.md](one-restart.md) | Keeping the plan and the ranks through a loss, using notice, and why a restart silenced sound workers |
 | [adoption.md](adoption.md) | Attempts that outlive their scheduler |
 | [handover.md](handover.md) | A scheduler that is cut from its workers, and repair that tells the truth |
@@ -151,6 +155,8 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [one-client.md](one-client.md) | One client for Python and the command line, its HTTP library, and a failed check's index |
 | [files-by-reference.md](files-by-reference.md) | Pinning, confining and publishing users' own files |
 | [files-on-s3.md](files-on-s3.md) | The same on S3: passes in place of keys, ETags, and uploads that only a coordinator completes |
+| [trusting-an-s3-server.md](trusting-an-s3-server.md) | Probing what an S3 server must do, `http`, and wrong clocks |
+| [marked-folders.md](marked-folders.md) | A marker in each folder that takes outputs |
 | [knowing-an-output.md](knowing-an-output.md) | Checksums that add up over any cuts, which tell a run's output from whatever else has its path |
 | [transfers.md](transfers.md) | What limits uploading, loading, storing and fetching |
 | [uploads.md](uploads.md) | Shared chunks for separate users |
@@ -160,6 +166,8 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [names-and-disks.md](names-and-disks.md) | Telling a replaced machine from an old disk |
 | [tenures.md](tenures.md) | Keeping a replaced store from counting as a copy |
 | [trustees.md](trustees.md) | A peer vouches for a disk, and no machine for its own |
+| [extra-voter.md](extra-voter.md) | Why `init` asks for a fourth or sixth voter, and snapshots of running coordinators |
+| [recovery-without-clocks.md](recovery-without-clocks.md) | Why a recovery yields to all work that it hadn't heard of |
 | [site-store.md](site-store.md) | Large chunks in a shared folder or an S3 bucket |
 | [lanes.md](lanes.md) | Calls to storage that may hang, and how workers leave them behind |
 | [judging-objects.md](judging-objects.md) | When an object in the site's store counts as a copy, and when another may go |

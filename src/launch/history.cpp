@@ -15,6 +15,8 @@ constexpr int64_t kMarginMs = 2000;
 constexpr int64_t kStillWorkingMs = 5000;
 /// Of machines that stop together, none has saved the others' last marks.
 constexpr uint64_t kLastTicks = 2;
+/// One follows its etcd's start, and one its promotion.
+constexpr uint64_t kEarlyTicksOfAJoin = 2;
 
 int64_t idle_for(const MemberState& state) { return state.now - state.worked_at; }
 
@@ -40,8 +42,13 @@ uint64_t overruled_mark(const MemberState& one, const MemberState& recovered) {
   return mark_in(recovered.history.overruled, rival_key(one.name, one.history));
 }
 
+/// How far the recovered disk knew `name` to have come in the history `id`.
+uint64_t heard_mark(const History& recovered, const std::string& id, const std::string& name) {
+  return mark_in(recovered.marks_since.contains(id) ? recovered.marks_since.at(id) : recovered.marks_before, name);
+}
+
 uint64_t known_mark(const MemberState& one, const MemberState& recovered) {
-  return std::max(mark_in(recovered.history.marks_before, one.name), overruled_mark(one, recovered));
+  return std::max(heard_mark(recovered.history, one.history.id, one.name), overruled_mark(one, recovered));
 }
 
 /// A disk that has only just joined, or is of an early release, has noted none.
@@ -49,19 +56,23 @@ uint64_t last_work(const MemberState& one) { return one.worked_mark > 0 ? one.wo
 
 /// Whether the recovered disk had heard of what `name` did up to `mark`, in the history `id`.
 bool had_heard(const History& recovered, const std::string& id, const std::string& name, uint64_t mark) {
-  return recovered.ancestors.contains(id) && mark <= mark_in(recovered.marks_before, name) + kLastTicks;
+  return recovered.ancestors.contains(id) && mark <= heard_mark(recovered, id, name) + kLastTicks;
 }
 
-/// A disk that joined afresh in those last ticks has a mark that has leapt. Its other marks then date what it copied.
+/// A disk that joined afresh in those last ticks has a mark that has leapt and hurried. Its other marks then date what
+/// it copied.
 bool had_heard_of(const History& recovered, const MemberState& one) {
-  const auto is_heard_but_for_a_leap = [&](const auto& entry) {
+  const auto is_heard_but_for_joining = [&](const auto& entry) {
     const std::string& name = entry.first;
     const uint64_t mark = name == one.name ? last_work(one) : entry.second;
-    const bool has_leapt = name != source_of(recovered) && mark >= mark_in(recovered.marks_before, name) + kRejoinLeap;
-    return had_heard(recovered, one.history.id, name, has_leapt ? mark - kRejoinLeap : mark);
+    uint64_t known = heard_mark(recovered, one.history.id, name);
+    if (name != source_of(recovered) && mark >= known + kRejoinLeap) known += kRejoinLeap;
+    if (name == one.name && one.worked_mark == 0) known += kEarlyTicksOfAJoin;
+    return mark <= known + kLastTicks;
   };
   return had_heard(recovered, one.history.id, one.name, last_work(one)) ||
-         (one.marks.size() > 1 && std::ranges::all_of(one.marks, is_heard_but_for_a_leap));
+         (recovered.ancestors.contains(one.history.id) && one.marks.size() > 1 &&
+          std::ranges::all_of(one.marks, is_heard_but_for_joining));
 }
 
 /// Whenever it was done: an abandoned command and a restored backup leave the same disks.
@@ -122,7 +133,11 @@ History recovered_from(const MemberState& self, std::span<const MemberState> pee
                .parent = self.history.tentative ? self.history.parent : self.history.id,
                .last_work_before = self.history.tentative ? self.history.last_work_before : last_work(self)};
   next.ancestors.insert(self.history.id);
-  if (self.history.tentative) next.overruled = self.history.overruled;
+  if (self.history.tentative) {
+    next.overruled = self.history.overruled;
+    next.marks_since = self.history.marks_since;
+    next.marks_since[self.history.id] = self.marks;
+  }
   for (const auto& [rival, mark] : self.rival_marks) next.overruled[rival] = std::max(next.overruled[rival], mark);
   for (const MemberState& peer : peers) {
     // A majority can confirm a change, and crash before any disk notes that as work.

@@ -26,6 +26,8 @@ struct History {
   std::map<std::string, uint64_t> overruled;  ///< Marks that the operator has knowingly given up, by `rival_key`.
   std::string parent;                         ///< The ancestor that `marks_before` is of.
   uint64_t last_work_before = 0;              ///< The recovered disk's own mark, when it last worked there.
+  /// Its marks in the recoveries since `parent`, by id. It took them for tentative, but the others may know better.
+  std::map<std::string, std::map<std::string, uint64_t>> marks_since;
   /// For each voter that answered the command, the least `worked_mark` that shows work after it.
   std::map<std::string, uint64_t> later_from;
 };

@@ -11,7 +11,7 @@ namespace loomsplit::launch {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogPosition, term, index)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogSeal, file, bytes, crc)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(History, id, ancestors, marks_before, tentative, overruled, parent,
-                                                last_work_before, later_from)
+                                                last_work_before, marks_since, later_from)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExtraVoter, name, host, ports, authority)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberState, name, disk, founders, marks, old, learner, recovering, etcd, seal,
                                    history, worked_at, has_log, running, has_started, has_voted, failing, leaving,

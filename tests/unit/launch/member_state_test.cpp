@@ -317,12 +317,26 @@ TEST(History, ADiskThatHadJustJoinedAfreshHoldsUnheardWorkOnlyIfItsPeersHadGoneO
     state.marks["b"] = 9 + kRejoinLeap + ticks;
     return state;
   };
-  EXPECT_TRUE(outranks(self, fresh(10, 1)));
+  EXPECT_TRUE(outranks(self, fresh(10, 4)));
   EXPECT_FALSE(would_lose_work(fresh(10, 1), self));
   for (const MemberState& later : {fresh(99, 1), fresh(10, 9)}) {
     EXPECT_TRUE(outranks(later, self));
     EXPECT_TRUE(would_lose_work(later, self));
   }
+}
+
+TEST(History, ARecoveryKnowsTheMarksOfTheLastOneThoughItNeverLearntThatAMajorityHadJoined) {
+  MemberState self = started(commanded(idle(member("a", 9), kHour), 0));
+  MemberState fellow = joined(idle(member("b", 9 + kRejoinLeap + 50), kHour), self);
+  self.marks = fellow.marks;
+  for (int command = 0; command < 2; ++command) {
+    ++self.now;
+    self = member_state_from_json(to_json(commanded(self, 0)));
+    EXPECT_TRUE(outranks(self, fellow));
+    EXPECT_TRUE(outranks(idle(member("c", 99), kHour), self));
+  }
+  fellow.marks["b"] += 9;
+  EXPECT_TRUE(outranks(fellow, self));
 }
 
 TEST(History, InsistingGivesUpNoLaterWorkAndNoneOfAnotherHistory) {

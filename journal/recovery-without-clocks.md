@@ -42,4 +42,4 @@ Giving it the date would end the wait, but let it give up unheard work by its cl
 | Those that gained `store.accept` | They keep every assertion, and add refusals. |
 | `History`'s | The still clock's two outcomes are covered at every age, but for the win over earlier unheard work, which was given up. The uptimes' test went with its code. `NobodyWaitsForARecovery` only sets the mark that its date stood for. |
 
-The new tests of `History`, `Stores` and `EtcdLog` each failed with their rule taken out.
+The new tests of `History`, `Stores` and `EtcdLog` each failed with their rule taken out. The tests of `test_launch_recovery.py` also passed under etcd 3.5.30.

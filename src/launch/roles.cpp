@@ -25,6 +25,7 @@
 #include "launch/start_note.h"
 #include "launch/store_probe.h"
 #include "launch/supervisor.h"
+#include "launch/voter_watch.h"
 #include "launch/witness.h"
 #include "state/revision_floor.h"
 #include "store/node.h"
@@ -134,8 +135,13 @@ bool coordinate(const Config& config, bool is_local) {
   const CoordinatorRef* self = config.own_coordinator();
   require(self != nullptr, "{} is not a coordinator", config.name);
   WitnessAsker witness(config);
-  state::EtcdOptions etcd = config.etcd_options(config.coordinators);
+  state::EtcdOptions etcd = config.etcd_options(config.voters());
   etcd.first_is_own = true;
+  std::optional<VoterWatch> voter_watch;
+  if (config.coordinators.size() > 1 && !config.voter) {
+    voter_watch.emplace(config, witness);
+    etcd.added_member = [&] { return voter_watch->client(); };
+  }
   api::ServerOptions api = api_options(config);
   if (config.coordinators.size() > 1) {
     api.check_may_change = [&] { witness.check_may_change(); };

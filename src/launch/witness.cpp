@@ -471,6 +471,8 @@ coordinator::CoordinatorsHealth WitnessAsker::ask() {
   }
 }
 
+MemberState WitnessAsker::state() { return member_state_from_json(witness_.call(kOnlyAsking, kAnswerTimeout / 2)); }
+
 std::unique_lock<std::mutex> WitnessAsker::await_news() {
   std::unique_lock lock(mutex_);
   if (!against_changes_.empty() || Clock::now() >= allowed_until_) {

@@ -87,6 +87,8 @@ class WitnessAsker {
 
   /// If the witness doesn't answer at once, nothing is known but its last reasons to stay out of the election.
   coordinator::CoordinatorsHealth ask();
+  /// Throws if the witness doesn't answer at once.
+  MemberState state();
   /// Throws `unavailable` unless the witness's latest word allows changes.
   void check_may_change();
   /// Throws `unavailable` unless most coordinators have this one's `admin_token_hash`.

@@ -195,7 +195,8 @@ Outcome Etcd::commit(const Transaction& transaction, Deadline deadline) {
 }
 
 /// Each member judges a transaction's conditions by its own copy, so a damaged one can report a write that the others
-/// never made. What it left behind shows which way they went.
+/// never made. So can a leader that was reverted to a snapshot, since followers confirm an entry by its index and term.
+/// What the write left behind shows which way they went.
 void Etcd::confirm(const Transaction& transaction, const Outcome& outcome, size_t member, Instant deadline) {
   const Entries implied = implied_by(transaction, outcome);
   // A failure that wrote nothing shows only in its conditions.
@@ -223,8 +224,9 @@ void Etcd::confirm(const Transaction& transaction, const Outcome& outcome, size_
     return std::ranges::all_of(implied, is_found) &&
            !(judge_conditions && std::ranges::all_of(transaction.when, holds));
   };
-  const std::optional<Json> opinion = gateway_->second_opinion(member, "/v3/kv/txn", request, deadline);
-  if ((opinion && bears_out(*opinion)) || bears_out(gateway_->read_confirmed("/v3/kv/txn", request, deadline))) return;
+  const auto opinions = gateway_->further_opinions(member, "/v3/kv/txn", request, deadline);
+  if (opinions && std::ranges::all_of(*opinions, bears_out)) return;
+  if (bears_out(gateway_->read_confirmed("/v3/kv/txn", request, deadline))) return;
   fail(ErrorKind::unavailable, "the one that answered differs from the others");
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <stop_token>
@@ -15,7 +16,8 @@
 
 namespace loomsplit::net {
 class Credentials;
-}
+class HttpClient;
+}  // namespace loomsplit::net
 
 namespace loomsplit::state {
 
@@ -37,6 +39,8 @@ struct EtcdOptions {
   std::shared_ptr<RevisionFloor> floor;                 ///< For a member that has no others.
   /// Then only the first member may say that fewer vote, as after a recovery. Another's may be one that is given up.
   bool first_is_own = false;
+  /// For a cluster that may gain one more voter. Null until it has, and never afterwards. Must be thread-safe.
+  std::function<std::shared_ptr<net::HttpClient>()> added_member;
 };
 
 struct DatabaseSize {
@@ -55,8 +59,9 @@ struct Page {
 /// have arrived is never sent twice. Throws `unavailable` at the deadline, `refused` when etcd is overloaded, and
 /// `invalid` for a request that is too large.
 ///
-/// No one member is trusted: a record counts only if a majority agrees on it, and a write's outcome if two do. A record
-/// whose checksum is wrong gives `unavailable`.
+/// No one member is trusted, not even the leader: a record or a write's outcome counts only if a majority agrees on it.
+/// Two majorities of an even number share two members, so one of those may forget. A record whose checksum is wrong
+/// gives `unavailable`.
 class Etcd {
  public:
   using Deadline = std::optional<Instant>;
@@ -77,7 +82,8 @@ class Etcd {
   /// Goes through all records, and gives the keys of those whose checksums are wrong.
   std::vector<Bytes> damaged_keys();
 
-  /// Durable on a majority once it returns. Throws `OutcomeUnknown` if the answer is lost.
+  /// Durable on a majority once it returns. Throws `OutcomeUnknown` if the answer is lost. One with no condition and no
+  /// read goes by one member's word, so that keepers can write beside damaged members. Confirm none such to a user.
   Outcome commit(const Transaction& transaction, Deadline deadline = {});
   Revision put(Bytes key, Bytes value, Deadline deadline = {});
 

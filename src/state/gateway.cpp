@@ -4,6 +4,7 @@
 #include <numeric>
 #include <thread>
 
+#include "base/parallel.h"
 #include "net/credentials.h"
 #include "state/ballot.h"
 #include "state/revision_floor.h"
@@ -51,15 +52,17 @@ Gateway::Gateway(const EtcdOptions& options)
   require(!options.endpoints.empty(), "no etcd endpoints are given");
   std::iota(order_.begin(), order_.end(), 0);
   for (const net::Address& address : options.endpoints) {
-    members_.emplace_back(net::HttpClientOptions{
+    auto client = std::make_shared<net::HttpClient>(net::HttpClientOptions{
         .address = address, .tls = options.credentials ? options.credentials->tls() : std::nullopt});
+    members_.push_back({.client = [client] { return client; }});
   }
+  if (options.added_member) members_.push_back({.client = options.added_member});
 }
 
 Json Gateway::read(const char* path, const Json& request, Instant deadline) { return poll(1, path, request, deadline); }
 
 Json Gateway::read_confirmed(const char* path, const Json& request, Instant deadline) {
-  return poll(members_.size() / 2 + 1, path, request, deadline);
+  return poll(order().size() / 2 + 1, path, request, deadline);
 }
 
 Json Gateway::poll(size_t needed, const char* path, const Json& request, Instant deadline) {
@@ -121,6 +124,7 @@ Duration Gateway::pause_for(size_t member) {
 
 std::vector<size_t> Gateway::order() {
   const std::lock_guard lock(mutex_);
+  if (order_.size() < members_.size() && members_.back().client()) order_.push_back(order_.size());
   return order_;
 }
 
@@ -139,11 +143,16 @@ Gateway::Written Gateway::write(const char* path, const Json& request, Instant d
   }
 }
 
-std::optional<Json> Gateway::second_opinion(size_t member, const char* path, const Json& request, Instant deadline) {
-  const std::vector<size_t> members = order();
+std::optional<std::vector<Json>> Gateway::further_opinions(size_t member, const char* path, const Json& request,
+                                                           Instant deadline) {
+  std::vector<size_t> others = order();
+  std::vector<Json> opinions(others.size() / 2);
+  std::erase(others, member);
   try {
     const Duration timeout = std::min(kHedgeAfter, (deadline - Clock::now()) / 2);
-    return call(members.at(members.front() == member ? 1 : 0), path, request, timeout, stop_);
+    parallel_for(opinions.size(), opinions.size(),
+                 [&](size_t index) { opinions[index] = call(others[index], path, request, timeout, stop_); });
+    return opinions;
   } catch (const Error&) {
     return std::nullopt;
   }
@@ -164,7 +173,7 @@ Json Gateway::call(size_t member, const char* path, const Json& request, Duratio
   const std::string body = request.dump();
   const Revision floor = floor_ ? floor_->current() : 0;
   try {
-    const net::HttpReply reply = members_[member].client.call(
+    const net::HttpReply reply = members_[member].client()->call(
         {.method = "POST", .target = path, .body = body, .timeout = timeout, .stop = std::move(stop)});
     Json answer = Json::parse(reply.body, nullptr, false);
     if (!answer.is_object()) fail(ErrorKind::unavailable, "status {}: {:.200}", reply.status, reply.body);

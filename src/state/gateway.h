@@ -1,7 +1,6 @@
 // Carries JSON requests to whichever etcd member answers. Private to this library.
 #pragma once
 
-#include <deque>
 #include <mutex>
 #include <nlohmann/json.hpp>
 #include <optional>
@@ -37,13 +36,13 @@ class Gateway {
   /// Sends the request once, to a member that was in touch with a majority a moment ago.
   Written write(const char* path, const Json& request, Instant deadline);
 
-  /// Asks one member other than `member`, once and briefly.
-  std::optional<Json> second_opinion(size_t member, const char* path, const Json& request, Instant deadline);
+  /// Asks as many others as make a majority with `member`, once and briefly. Gives nothing unless all of them answer.
+  std::optional<std::vector<Json>> further_opinions(size_t member, const char* path, const Json& request,
+                                                    Instant deadline);
 
  private:
   struct Member {
-    explicit Member(net::HttpClientOptions options) : client(std::move(options)) {}
-    net::HttpClient client;
+    std::function<std::shared_ptr<net::HttpClient>()> client;
     std::optional<Instant> answered_at;
     std::optional<Instant> failing_since;
     std::stop_source writes;  ///< Ends the wait of the writes that are in progress.
@@ -66,8 +65,8 @@ class Gateway {
   const std::shared_ptr<RevisionFloor> floor_;
   const bool first_is_own_;
   std::mutex mutex_;
-  std::deque<Member> members_;
-  std::vector<size_t> order_;  ///< In which to ask. Those that gave the last result come first.
+  std::vector<Member> members_;  ///< The last may have yet to be added, and is then not in `order_`.
+  std::vector<size_t> order_;    ///< In which to ask. Those that gave the last result come first.
   uint64_t raft_term_ = 0;
 };
 

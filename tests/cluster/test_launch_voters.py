@@ -2,9 +2,10 @@
 
 import json
 import os
+import re
 
 import pytest
-from launch_support import PROGRAM, Machine, eventually, kill, machines, run_program, start
+from launch_support import ETCD_PORT, PROGRAM, Machine, eventually, http, kill, machines, run_program, start
 from operating_support import site_in_use
 from test_launch_majorities import assert_served, begin
 
@@ -108,3 +109,28 @@ def test_health_asks_for_a_fourth_voter_unless_it_was_declined(tmp_path, decline
             forget_that_it_was_declined(*group)
         a, _, _ = begin(group)
         eventually(lambda: asks_for("fourth", a) != declined)
+
+
+def transactions_asked_of(machine):
+    """Only the coordinators' processes make any."""
+    folder = machine.folder
+    authority = next(folder.glob("voter-ca.pem"), folder / "ca.pem")
+    identity = folder / "certificate.pem", folder / "key.pem"
+    metrics = http("GET", f"https://{machine.host}:{ETCD_PORT}/metrics", cert=identity, verify=authority).text
+    return float(re.search(r'^grpc_server_started_total{grpc_method="Txn".*} (.*)', metrics, re.MULTILINE)[1])
+
+
+@pytest.mark.parametrize("is_added_later", [False, True])
+def test_the_voter_confirms_requests_in_place_of_an_absent_coordinator(tmp_path, is_added_later):
+    """Two of the three coordinators are too few: they may be a reverted leader and a follower that lags."""
+    with machines(tmp_path, 3, voter=int(not is_added_later)) as group:
+        a, b, away, *_ = begin(group)
+        if is_added_later:
+            assert run_program("add-voter", tmp_path, away.host + "0").returncode == 0
+            group.append(Machine(tmp_path, away.host + "0"))
+            group[-1].start()
+            eventually(lambda: group[-1].said("votes again"))
+        away.kill()
+        before = transactions_asked_of(group[-1])
+        eventually(lambda: transactions_asked_of(group[-1]) > before + 20, 30)
+        assert_served("first", a, b)

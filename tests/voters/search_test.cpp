@@ -163,8 +163,9 @@ TEST(Search, ASnapshotOfARunningFollowerLosesAWriteWithoutAnExtraVoter) {
   for (const int voters : {3, 5}) EXPECT_TRUE(loses(a_follower_is_reverted(voters), {})) << voters;
 }
 
-/// Unless another has been elected meanwhile, it leads on in its term until its keeper hears of a later mark.
-TEST(KnownIssue, ASnapshotOfARunningLeaderLosesAWriteBeforeAMarkExposesIt) {
+/// Unless another has been elected meanwhile, it leads on in its term until its keeper hears of a later mark. This
+/// model goes by Raft's word alone. Coordinators don't, so they lose nothing: see unit/state/snapshot_test.cpp.
+TEST(KnownIssue, ASnapshotOfARunningLeaderMakesTheLogsDiffer) {
   const Bounds bounds{
       World(4, 4), {{stand, A}, {send, A, B}, {send, A, C}, {take_snapshot, A}}, {{{revert, A}}}, {{write, 2}}};
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(loses(bounds, {})), "loses");

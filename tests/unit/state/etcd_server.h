@@ -91,9 +91,18 @@ class EtcdServer {
     start(member);
   }
 
+  /// Copies a killed member, and returns the copy's number. It has ports of its own, so it calls and is never called.
+  size_t add_twin(size_t member) {
+    std::filesystem::copy(directory_ / fmt::format("m{}", member), directory_ / fmt::format("m{}", members_.size()),
+                          std::filesystem::copy_options::recursive);
+    members_.push_back({reserve_port(), reserve_port()});
+    return members_.size() - 1;
+  }
+
   /// Starts a killed member again, with its data.
-  void start(size_t member = 0) {
+  void start(size_t member = 0, const std::vector<std::string>& flags = {}) {
     std::vector<std::string> arguments = command(member);
+    arguments.insert(arguments.end(), flags.begin(), flags.end());
     std::vector<char*> argv;
     for (std::string& argument : arguments) argv.push_back(argument.data());
     argv.push_back(nullptr);

@@ -42,15 +42,48 @@ Among four, the two that agree either include the newcomer, whose `joined_at` ru
 With it, the same search ends safe after 5,155,900 states, and 20,000 random histories each of six, and of five that a sixth joins, lose nothing and heal. A search in which all six reboot was stopped after 7 minutes, without a verdict.
 That history is now `Search.GoingByThreeOfSixWhileOneCountsFiveLosesAWrite`. The model reads the peers' logs for that note as they are, where a keeper gets a reading that may be a second old.
 
-## Left: a leader's snapshot
+## A leader's snapshot
 
 Majorities that share two voters don't stop a leader from using its term twice. Reverted, it still leads, unless the others have elected another meanwhile. It can answer from its shorter log, and give a new entry an old one's index and term, which a follower then confirms without having it.
 The model shows that with four voters in 11 states.
 
-By reasoning, a user sees it only in a narrow case. A second member confirms each read and write, so one must have lagged since before the snapshot. The others must have failed to elect for the whole of the revert.
-And the keeper ends that etcd as soon as it hears of a later mark, which takes about a second if the snapshot is older than that.
+**It is real.** No process could be copied, so `RevertedLeader` lets two copies of one disk win the same term under etcd 3.4.23, and pauses the first as the snapshot. With a follower that had lagged since then, the leader denied a confirmed record, and two of three coordinators agreed.
+A new write then reached only those two, though the other two had confirmed its entry. The window ends when the keeper hears of a later mark, in about a second. The scheduler's own memory is no further hole: each of its writes depends on the revision of the one before.
 
-| Option (by reasoning) | Why not |
+| Option (by reasoning, but the last) | Verdict |
 | --- | --- |
-| Confirm each read and write by a majority of all voters | It would close this. But every request would wait for a further member, and the coordinators' processes would have to learn of a voter that is added. Not built. |
 | Let leaderless members raise their term, without pre-votes | It relies on the revert being slow, and every healed cut would depose the leader. |
+| Let the keeper judge each new connection between members | It would keep the copies equal too, but puts a proxy in the path of every entry. |
+| Ask two members, but never the leader | No further request. But it needs the voter as well, and each client must know who led when. |
+| **A majority of all voters confirms each read, and each write that depends on a record** | Chosen. |
+
+A write is confirmed once three of four have applied it, and a read needs three equal answers. So the two share a member that wasn't reverted. Six are alike. A member that only has the entry in its log doesn't count, which is why writes need the majority too.
+Writes with no condition and no read stay unconfirmed. Only keepers and recoveries make them, and a keeper's must succeed beside damaged members.
+
+A voter that is added later is in no coordinator's configuration, so the process asks its keeper each second. It counts the voter only once its own log does, or three members would all have to answer while their etcds restart in turn.
+
+**Cost.** Each request goes to one more member, at the same time. These are a small run's milliseconds from submission to result, in five rounds of 100, with the two builds by turns. All machines of both clusters shared four cores of a busy machine, so the further request competed with the others. Separate machines weren't measured.
+
+| Voters | Medians before | After | 90th percentiles before | After |
+| --- | --- | --- | --- | --- |
+| 4 | 17.5 to 19.2 | 18.4 to 19.8 | 23 to 26 | 25 to 29 |
+| 6 | 27.3 to 29.6 | 31.2 to 34.8 | 47 to 53 | 51 to 59 |
+
+One coordinator, and three without a voter, ask what they did. Five without one confirm a write by three, where it was two.
+A coordinator's process must now reach three of four members, so with the voter away and another's record damaged, that record waits for the voter.
+
+**Left.** The copies still come to differ. By the audit's rules, one that differs alone takes the others' records. But if the reverted machine catches up from the follower that it misled, two stand against two. Those records, or all writes if the revisions differ, then wait for `recover`, which must use one of the other two disks. That wasn't run.
+
+## A second look at the changed tests
+
+By one who didn't write them.
+
+| Change | Verdict |
+| --- | --- |
+| `KnownIssue.AMachineThatGoesBack…` became two searches | As strict. The search of three finds that loss, and says so if it ever doesn't. The old history's exchange changed nothing, since no mark had moved. The same bounds lose with three and five, so the safety of four and six isn't empty. |
+| `bare_majority` for `all_but_one` | The same for four: one draw, and the same set. |
+| The exception to `heals` holds only "without a fourth or sixth voter" | A stronger promise, which no test showed for six. Now one of six crashes beside two empty disks, and they heal. |
+| `FiveThatASixthJoinsLoseNothing` | Weaker than its like for four: a design that never starts would have passed. It now demands a start. |
+
+Under a load of small runs, clusters of release 0.4.1 with three, four and five voters upgraded one machine at a time, and the odd ones then added their voter. No request failed, and `health` kept its status and exit code.
+A sixth also joined through kills and pauses, in three trials, and the keys were changed beside an added voter.

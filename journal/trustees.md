@@ -28,4 +28,4 @@ The disk either starts among the first three, and later ones learn the term, or 
 
 Such a machine doesn't start, so no rule of starting applies. Marks expose it within a second to any peer that heard it after the snapshot.
 To a peer that was cut off since before it, with the third away, its messages are those of a machine that was merely paused. Refusing that would stop three coordinators whenever a cut heals while another is down.
-Comparing monotonic clocks could tell most cases apart, but etcd votes before its keeper has called, so every isolated member would have to shut its gate. That wasn't built, and there was no hypervisor to try it on. With [an extra voter](extra-voter.md), every majority has another holder.
+Comparing monotonic clocks could tell most cases apart, but etcd votes before its keeper has called, so every isolated member would have to shut its gate. That wasn't built, and there was no hypervisor to try it on. With [an extra voter](extra-voter.md), every majority has another holder, and [a majority confirms each request](extra-voter.md#a-leaders-snapshot).

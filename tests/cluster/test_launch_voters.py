@@ -51,7 +51,8 @@ def test_six_serve_without_any_two_and_are_replaced_recovered_and_stopped(tmp_pa
             replaced.empty_disk()
             replaced.data.mkdir()
             (replaced.data / "store.accept").touch()
-        start(a, b)
+        c.kill()  # Of five, it would wait for `recover`.
+        start(a, b, c)
         eventually(lambda: a.said("votes again") and b.said("votes again"))
         site.await_repair()
 

@@ -293,7 +293,7 @@ Bounds a_sixth_has_joined(const Steps& fault) {
 }
 
 TEST(Search, FiveThatASixthJoinsLoseNothing) {
-  for (const Steps& fault : {outage(), outage({E})}) EXPECT_FALSE(loses(a_sixth_has_joined(fault), {}));
+  for (const Steps& fault : {outage(), outage({E})}) expect_safe(a_sixth_has_joined(fault));
 }
 
 TEST(Search, GoingByThreeOfSixWhileOneCountsFiveLosesAWrite) {

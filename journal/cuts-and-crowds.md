@@ -57,7 +57,7 @@ Two faults looked like a dead worker there. After a cut of 2 s, TCP's doubled pa
 | 4.5 s for every silent worker | Every pause and cut would be noticed late. |
 | Capping TCP's pauses | Only reasoned about. It needs Linux 6.15. |
 | Watching whether the scheduler's own heartbeats are confirmed again | It passed with scripted workers, and failed on real ones. I took them to be repeated at a steady pace, as thin streams are. Under BBR they double too, presumably since an idle connection never leaves its slow start. |
-| **That, and a knock at the worker's machine while the channel is stalled** | Chosen (`scheduler/silent_channel.h`). An answer gives 4.5 s, and workers wait as long. |
+| **That, and a knock at the worker's machine while the channel is stalled** | Chosen (`scheduler/fleet/silent_channel.h`). An answer gives 4.5 s, and workers wait as long. |
 
 The workers' longer wait had a cost that only seed 4956 showed. A worker that can send but hears nothing used to hang up after 3 s. Now it stayed, looked sound, and got the next attempt too, so recovery took over 5 s.
 Its heartbeats now say that it is deaf, and the scheduler then treats it as one that has been quiet: it gets no attempt, and a peer's complaint ends its present one.

@@ -1,4 +1,4 @@
-"""Checks that each folder of src/ includes only from itself and from the folders before it in CMakeLists.txt."""
+"""Checks that each folder of src/, and of the scheduler, includes only from itself and from the folders before it."""
 
 import re
 import sys
@@ -6,24 +6,26 @@ from collections.abc import Iterator
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
+SCHEDULER = ["records", "fleet", "plans", "checkpoints", "placement", "runs", "queue"]
 
 
-def findings() -> Iterator[str]:
-    order = re.findall(r"foreach\(folder ([^)]*)\)", (ROOT / "CMakeLists.txt").read_text())[0].split()
-    for folder in sorted((ROOT / "src").iterdir()):
+def findings(prefix: str, order: list[str]) -> Iterator[str]:
+    """Files that lie beside the folders come after them all."""
+    for folder in sorted(filter(Path.is_dir, (ROOT / "src" / prefix).iterdir())):
         if folder.name not in order:
-            yield f"src/{folder.name} is not listed in CMakeLists.txt"
+            yield f"{folder.relative_to(ROOT)} is not among {', '.join(order)}"
             continue
         allowed = order[: order.index(folder.name) + 1]
         for source in sorted([*folder.rglob("*.h"), *folder.rglob("*.cpp")]):
             for number, line in enumerate(source.read_text().splitlines(), 1):
-                include = re.match(r'#include "([^/"]+)/', line)
+                include = re.match(f'#include "{prefix}([^/"]+){"" if prefix else "/"}', line)
                 if include and include[1] not in allowed:
-                    yield f"{source.relative_to(ROOT)}:{number}: {folder.name}/ may not include from {include[1]}/"
+                    yield f"{source.relative_to(ROOT)}:{number}: {folder.name}/ may not include {include[1]}"
 
 
 def main() -> int:
-    found = list(findings())
+    libraries = re.findall(r"foreach\(folder ([^)]*)\)", (ROOT / "CMakeLists.txt").read_text())[0].split()
+    found = [*findings("", libraries), *findings("coordinator/scheduler/", SCHEDULER)]
     print(*found, f"includes: {len(found)} findings", sep="\n")
     return 1 if found else 0
 

@@ -10,7 +10,7 @@
 #include "api/stored_record.h"
 #include "base/shortage.h"
 #include "coordinator/coordinator.h"
-#include "coordinator/scheduler/leases.h"
+#include "coordinator/scheduler/records/leases.h"
 #include "coordinator/service/documents.h"
 #include "reference/release.h"
 

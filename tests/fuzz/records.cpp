@@ -1,6 +1,6 @@
 // Targets for what processes send each other and store. What is decoded must encode to something that decodes alike.
-#include "coordinator/scheduler/calls.h"
-#include "coordinator/scheduler/checkpoints.h"
+#include "coordinator/scheduler/checkpoints/checkpoints.h"
+#include "coordinator/scheduler/records/calls.h"
 #include "fuzz/targets.h"
 #include "protocol/encoding.h"
 #include "store/requests.h"

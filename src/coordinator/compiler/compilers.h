@@ -7,7 +7,7 @@
 #include "base/process.h"
 #include "coordinator/compiler/jobs.h"
 #include "coordinator/policy.h"
-#include "coordinator/scheduler/host.h"
+#include "coordinator/scheduler/records/host.h"
 
 namespace loomsplit::coordinator {
 

@@ -4,7 +4,7 @@
 #include <optional>
 #include <variant>
 
-#include "coordinator/scheduler/compiled.h"
+#include "coordinator/scheduler/records/compiled.h"
 #include "store/client.h"
 
 namespace loomsplit::coordinator::compiler {

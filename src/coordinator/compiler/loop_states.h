@@ -1,7 +1,7 @@
 // A run's checkpoints, in the terms of the graph that the user wrote.
 #pragma once
 
-#include "coordinator/scheduler/stored.h"
+#include "coordinator/scheduler/records/stored.h"
 
 namespace loomsplit::coordinator {
 

@@ -6,8 +6,8 @@
 #include <cmath>
 #include <ranges>
 
-#include "coordinator/scheduler/link_prober.h"
-#include "coordinator/scheduler/silent_heads.h"
+#include "coordinator/scheduler/fleet/link_prober.h"
+#include "coordinator/scheduler/queue/silent_heads.h"
 
 namespace loomsplit::coordinator {
 namespace {

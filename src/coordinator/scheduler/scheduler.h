@@ -5,12 +5,12 @@
 #include <map>
 #include <memory>
 
-#include "coordinator/scheduler/admission.h"
-#include "coordinator/scheduler/calls.h"
-#include "coordinator/scheduler/flood.h"
-#include "coordinator/scheduler/handover.h"
-#include "coordinator/scheduler/leases.h"
-#include "coordinator/scheduler/route_timer.h"
+#include "coordinator/scheduler/fleet/flood.h"
+#include "coordinator/scheduler/fleet/handover.h"
+#include "coordinator/scheduler/fleet/route_timer.h"
+#include "coordinator/scheduler/queue/admission.h"
+#include "coordinator/scheduler/records/calls.h"
+#include "coordinator/scheduler/records/leases.h"
 
 namespace loomsplit::coordinator {
 

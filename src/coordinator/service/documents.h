@@ -1,7 +1,7 @@
 // Runs' details, on their way to and from the store.
 #pragma once
 
-#include "coordinator/scheduler/calls.h"
+#include "coordinator/scheduler/records/calls.h"
 #include "store/client.h"
 
 namespace loomsplit::coordinator {

@@ -6,7 +6,7 @@
 
 #include "coordinator/compiler/compilers.h"
 #include "coordinator/policy.h"
-#include "coordinator/scheduler/calls.h"
+#include "coordinator/scheduler/records/calls.h"
 #include "files/notary.h"
 #include "net/channel.h"
 #include "state/election.h"

@@ -5,7 +5,7 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
-#include "coordinator/scheduler/effort.h"
+#include "coordinator/scheduler/plans/effort.h"
 
 namespace loomsplit::coordinator {
 namespace {

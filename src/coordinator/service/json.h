@@ -1,7 +1,7 @@
 // The scheduler's answers in the shapes that `RunService` promises.
 #pragma once
 
-#include "coordinator/scheduler/calls.h"
+#include "coordinator/scheduler/records/calls.h"
 
 namespace loomsplit::coordinator {
 

@@ -3,7 +3,7 @@
 #include <mutex>
 #include <thread>
 
-#include "coordinator/scheduler/handover.h"
+#include "coordinator/scheduler/fleet/handover.h"
 #include "coordinator/service/router.h"
 #include "store/node_watch.h"
 

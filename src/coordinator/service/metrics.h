@@ -1,6 +1,6 @@
 #pragma once
 
-#include "coordinator/scheduler/calls.h"
+#include "coordinator/scheduler/records/calls.h"
 #include "state/etcd.h"
 #include "store/maintenance.h"
 

@@ -2,7 +2,7 @@
 
 #include <stop_token>
 
-#include "coordinator/scheduler/stored.h"
+#include "coordinator/scheduler/records/stored.h"
 #include "state/etcd.h"
 
 namespace loomsplit::coordinator {

@@ -1,7 +1,7 @@
 #include "coordinator/service/stored_answers.h"
 
 #include "base/codec.h"
-#include "coordinator/scheduler/calls.h"
+#include "coordinator/scheduler/records/calls.h"
 
 namespace loomsplit::coordinator {
 namespace {

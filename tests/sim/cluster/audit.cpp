@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "coordinator/scheduler/checkpoints.h"
+#include "coordinator/scheduler/checkpoints/checkpoints.h"
 #include "graph/attributes.h"
 
 namespace loomsplit::sim::cluster {

@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "coordinator/scheduler/handover.h"
+#include "coordinator/scheduler/fleet/handover.h"
 #include "sim/cluster/stage.h"
 
 namespace loomsplit::sim::cluster {

@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "coordinator/scheduler/stored.h"
+#include "coordinator/scheduler/records/stored.h"
 #include "sim/cluster/wire.h"
 #include "store/excerpt.h"
 

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "coordinator/scheduler/effort.h"
-#include "coordinator/scheduler/layout.h"
+#include "coordinator/scheduler/plans/effort.h"
+#include "coordinator/scheduler/records/layout.h"
 
 namespace loomsplit::coordinator {
 namespace {

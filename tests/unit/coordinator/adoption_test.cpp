@@ -1,4 +1,4 @@
-#include "coordinator/scheduler/exposure.h"
+#include "coordinator/scheduler/checkpoints/exposure.h"
 #include "protocol/replay_buffer.h"
 #include "unit/coordinator/world.h"
 

@@ -1,4 +1,4 @@
-#include "coordinator/scheduler/compiled.h"
+#include "coordinator/scheduler/records/compiled.h"
 
 #include <gmock/gmock.h>
 

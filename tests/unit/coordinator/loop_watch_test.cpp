@@ -1,4 +1,4 @@
-#include "coordinator/scheduler/loop_watch.h"
+#include "coordinator/scheduler/runs/loop_watch.h"
 
 #include "unit/coordinator/world.h"
 

@@ -1,8 +1,8 @@
-#include "coordinator/scheduler/meaning.h"
+#include "coordinator/scheduler/records/meaning.h"
 
 #include <gtest/gtest.h>
 
-#include "coordinator/scheduler/compiled.h"
+#include "coordinator/scheduler/records/compiled.h"
 #include "graph/builder.h"
 #include "graph/prune.h"
 #include "partition/simplify/groups.h"

@@ -1,4 +1,4 @@
-#include "coordinator/scheduler/speeds.h"
+#include "coordinator/scheduler/fleet/speeds.h"
 
 #include <gtest/gtest.h>
 

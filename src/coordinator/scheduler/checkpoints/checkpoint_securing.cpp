@@ -1,0 +1,350 @@
+// When quick checkpoints go to the store, and for how long anyone waits for that.
+//
+// They must be durable while their run is parked, while they are weakened, while someone waits for them, and once the
+// last durable one is too old. Whatever the cause, they go in rounds, one at a time, so that writes never pile up.
+#include <algorithm>
+
+#include "coordinator/scheduler/checkpoints/checkpoint_keeper.h"
+
+namespace loomsplit::coordinator {
+namespace {
+
+using runtime::CheckpointName;
+
+constexpr Duration kFirstPause = std::chrono::milliseconds(500);
+constexpr uint32_t kMostDoublings = 4;
+/// A checkpoint that never fits fills the disks each time that it is tried.
+constexpr int kPauseAfterNoRoom = 20;
+constexpr int kRoundsInAWait = 60;
+/// Of `Policy::durable_within`.
+constexpr int kTriesInALimit = 10;
+/// Half of the time for which a stopping machine stays.
+constexpr Duration kLongestWaitForPartners = std::chrono::minutes(1);
+/// To get its workers and its plan.
+constexpr Duration kForARestart = std::chrono::seconds(15);
+/// Twice what a scheduler without a majority takes.
+constexpr Duration kToStandDown = std::chrono::seconds(10);
+
+bool stands_for(const CheckpointName& one, const CheckpointName& other) {
+  return one == other || supersedes(one, other);
+}
+
+}  // namespace
+
+/// The others are spare, or on their way to a first level.
+bool CheckpointKeeper::is_settled(const QuickCheckpoint& quick) const {
+  return quick.counts || !attempt_ || attempt_->paused_at || quick.attempt != attempt_->number;
+}
+
+/// Those that the store lacks, and could be given now.
+std::vector<QuickCheckpoint> CheckpointKeeper::unstored() const {
+  std::vector<QuickCheckpoint> found;
+  std::ranges::copy_if(detail().quick_checkpoints, std::back_inserter(found), [&](const QuickCheckpoint& quick) {
+    return is_settled(quick) && !covers(detail().checkpoints, quick.name) && find_holders(context_, run_, quick);
+  });
+  return found;
+}
+
+/// A weakened checkpoint is replaced by a fresh one, which gets as long as the store would take. Writing meanwhile
+/// would hold up both that and a restart (journal/keeping-up.md).
+Duration CheckpointKeeper::time_to_replace() const {
+  if (!budget_) return kWeakenedFor;
+  return std::max(kWeakenedFor, std::min(budget_->time_to_store(), attempt_ ? kLongestWaitForStore : kForARestart));
+}
+
+bool CheckpointKeeper::is_being_replaced(Instant since) const {
+  const auto is_fresh = [](const auto& entry) { return entry.second.level == Level::quick && entry.second.open; };
+  const Duration patience = time_to_replace();
+  return context_.now() - since <
+         (patience > kWeakenedFor && std::ranges::any_of(transfers_, is_fresh) ? 2 : 1) * patience;
+}
+
+bool CheckpointKeeper::needs_store() const {
+  return is_parked_() || (context_.now() - was_sound_ >= kWeakenedFor && !is_being_replaced(was_sound_));
+}
+
+void CheckpointKeeper::note_under_way(const UnderWay& under_way, Duration age) {
+  attempt_->under_way = under_way;
+  attempt_->age = age;
+  measure_unstored();
+  for (const auto& [loop, since] : under_way.since) {
+    if (budget_ && under_way.has_another_beside(loop)) budget_->note_under_way(loop);
+  }
+}
+
+void CheckpointKeeper::measure_unstored() {
+  const UnderWay& all = attempt_->under_way;
+  UnderWay storable{all.plan};
+  for (const QuickCheckpoint& quick : detail().quick_checkpoints) {
+    if (quick.is_spare || !is_only_in_memory(quick)) continue;
+    for (const auto& loop : all.since) {
+      if (all.plan->are_nested(quick.name.loop, loop.first)) storable.since.insert(loop);
+    }
+  }
+  attempt_->longest_unstored = longest_unstored(detail(), attempt_->age, all);
+  attempt_->longest_storable = longest_unstored(detail(), attempt_->age, storable);
+}
+
+/// It leaves out a loop that has nothing to store, since no write of the others' checkpoints would help that one.
+Duration CheckpointKeeper::durable_age() const {
+  return std::max(from_seconds(executed() - detail().durable_at), attempt_ ? attempt_->longest_storable : Duration{});
+}
+
+/// A loop takes no checkpoint while its last is open, so one that crawls to a distant partner goes to the store
+/// instead.
+void CheckpointKeeper::abandon_slow_partners() {
+  if (!attempt_ || !budget_ || attempt_->paused_at || context_.store_lacks_nodes || refused_at_ > stored_at_) return;
+  Duration patience = std::max(kLongestWaitForPartners, 2 * budget_->time_to_store());
+  if (overdue()) patience = std::min(patience, context_.policy.durable_within / kTriesInALimit);
+  const auto slow = std::ranges::find_if(transfers_, [&](const auto& entry) {
+    const Transfer& transfer = entry.second;
+    return transfer.level == Level::quick && transfer.open && !transfer.open->tried_a_level &&
+           !transfer.awaited.empty() && context_.now() - transfer.began > patience;
+  });
+  if (slow != transfers_.end()) fail(slow->first);
+}
+
+/// For how long a durable checkpoint has been due, whatever it costs.
+std::optional<Duration> CheckpointKeeper::overdue_at(Duration age) const {
+  const Duration limit = context_.policy.durable_within;
+  if (!attempt_ || !budget_ || attempt_->paused_at) return std::nullopt;
+  if (std::min(age, context_.now() - refused_at_) < limit / kTriesInALimit) return std::nullopt;
+  const Duration late = age - budget_->age_to_store_at(limit);
+  return late >= Duration{} ? std::optional(late) : std::nullopt;
+}
+
+/// A fresh checkpoint lasts longest. If none comes soon, those at hand will do.
+void CheckpointKeeper::renew_durable() {
+  if (!attempt_ || !overdue_at(std::max(durable_age(), attempt_->longest_unstored)) || has_transfers()) return;
+  const Duration limit = context_.policy.durable_within, between_tries = limit / kTriesInALimit;
+  if (overdue() >= between_tries / 2) begin_round();
+  const bool is_chosen_by_user = detail().submission->options.checkpoint_every || interval_ >= limit;
+  if (!is_chosen_by_user) wish_for_fresh_one(between_tries);
+}
+
+void CheckpointKeeper::wish_for_fresh_one(Duration until_next) {
+  if (has_transfers() || attempt_->paused_at || context_.now() < attempt_->next_wish) return;
+  attempt_->next_wish = context_.now() + until_next;
+  want_checkpoints();
+}
+
+bool CheckpointKeeper::outruns_store() const {
+  const Duration limit = context_.policy.durable_within;
+  if (!attempt_ || !budget_ || durable_age() <= limit) return false;
+  const auto is_long_write = [&](const auto& entry) {
+    return context_.now() - entry.second.began > limit / kTriesInALimit;
+  };
+  return refused_at_ > stored_at_ || !budget_->stores_within(limit) || std::ranges::any_of(transfers_, is_long_write);
+}
+
+bool CheckpointKeeper::has_earned_promotion() {
+  if (!attempt_ || !budget_ || attempt_->paused_at) return false;
+  if (overdue()) return true;
+  Duration cost{};
+  for (const QuickCheckpoint& quick : unstored()) cost += budget_->cost(quick.name.loop, Level::durable);
+  return budget_->may_promote(cost, context_.now());
+}
+
+void CheckpointKeeper::tend() {
+  const std::vector<QuickCheckpoint> due = unstored();
+  const Weakened weak = due.empty() ? Weakened() : weakened();
+  std::set<uint32_t> weak_attempts;
+  for (const QuickCheckpoint& quick : due) {
+    if (weak.contains(quick.name)) weak_attempts.insert(quick.attempt);
+  }
+  if (weak_attempts.empty()) was_sound_ = context_.now();
+  if (attempt_ && weak_attempts.contains(attempt_->number) && context_.now() - was_sound_ >= kWeakenedFor &&
+      !needs_store())
+    wish_for_fresh_one(time_to_replace());
+  if (!due.empty() || !is_parked_()) was_held_ = context_.now();
+  if (round_) continue_round();
+  if (!due.empty() && needs_store()) begin_round();
+}
+
+bool CheckpointKeeper::hasten(const Wait& wait) {
+  const Instant now = context_.now(), deadline = wait.since + wait.patience;
+  const Instant next = refused_at_ + wait.patience / kRoundsInAWait;
+  if (!round_ && now >= deadline && next >= deadline) return false;
+  if (!round_ && wait.takes_turns && is_another_runs_turn()) return true;
+  next_round_ = std::min(next_round_, next);
+  begin_round();
+  if (round_) round_->is_awaited = true;
+  return round_ || refused_at_ < deadline;
+}
+
+/// A machine that holds these checkpoints is storing another run's, which isn't much larger.
+bool CheckpointKeeper::is_another_runs_turn() const {
+  constexpr uint64_t kMuchLarger = 4;
+  if (failed_rounds_ > 0 || context_.store_lacks_nodes) return false;
+  std::map<std::string_view, uint64_t> own, others;
+  for (const auto& [name, worker] : context_.pool.holders()) {
+    for (const auto& [id, copy] : worker->copies) {
+      if (id.attempt.run != run_ && !(copy.spreading && copy.has_turn)) continue;
+      uint64_t& most = (id.attempt.run == run_ ? own : others)[worker->hello.machine];
+      most = std::max(most, copy.bytes);
+    }
+  }
+  return context_.now() < gives_way_until_ ||
+         std::ranges::any_of(others, [&](const auto& entry) { return entry.second <= kMuchLarger * own[entry.first]; });
+}
+
+void CheckpointKeeper::begin_round() {
+  if (round_ || context_.now() < next_round_) return;
+  std::set<CheckpointName> due;
+  for (const QuickCheckpoint& quick : unstored()) due.insert(quick.name);
+  if (due.empty()) return;
+  round_ = {context_.now(), std::move(due)};
+  continue_round();
+}
+
+/// The latest go together, since a restart reaches an inner loop's checkpoint only by way of those around it.
+void CheckpointKeeper::continue_round() {
+  const auto is_on_its_way = std::bind_front(&CheckpointKeeper::is_being_stored, this);
+  while (std::ranges::none_of(round_->tried, is_on_its_way)) {
+    std::vector<QuickCheckpoint> left = unstored();
+    std::erase_if(left, [&](const QuickCheckpoint& quick) { return !round_->untried.contains(quick.name); });
+    if (left.empty() || round_->found_no_room) return end_round();
+    for (const QuickCheckpoint& quick : left) {
+      if (std::ranges::any_of(left, [&](const auto& other) { return supersedes(other.name, quick.name); })) continue;
+      round_->untried.erase(quick.name);
+      round_->tried.insert(quick.name);
+      if (!is_being_stored(quick.name)) start(quick, Level::durable);
+    }
+  }
+}
+
+void CheckpointKeeper::end_round() {
+  const Round round = *std::exchange(round_, std::nullopt);
+  context_.touched.insert(run_);
+  context_.admission_due |= round.is_awaited;
+  if (context_.now() - round.began > kWeakenedFor) gives_way_until_ = context_.now() + kFirstPause;
+  if (std::ranges::all_of(round.tried, [&](const CheckpointName& name) { return covers(detail().checkpoints, name); }))
+    return;
+  refused_at_ = context_.now();
+  next_round_ = refused_at_ + std::max(kFirstPause * (1 << std::min(failed_rounds_++, kMostDoublings)),
+                                       (refused_at_ - round.began) * (round.found_no_room ? kPauseAfterNoRoom : 0));
+}
+
+/// It, or a later one, until that is on record.
+bool CheckpointKeeper::is_being_stored(const CheckpointName& name) const {
+  return std::ranges::any_of(transfers_, [&](const auto& entry) {
+    const Transfer& transfer = entry.second;
+    return transfer.level == Level::durable && stands_for(transfer.checkpoint.name, name) &&
+           (transfer.awaited.empty() || !covers(detail().checkpoints, name));
+  });
+}
+
+bool CheckpointKeeper::is_worth_waiting_for(const protocol::CopyId& id, const Wait& wait) {
+  const Duration waited = context_.now() - wait.since;
+  if (waited >= kLongestWaitForStore) return false;
+  if (covers(detail().checkpoints, id.name))
+    return is_being_stored(id.name) || (detail_->lacks_durable_one() && waited < wait.patience);
+  bool lacks_holders = false;
+  for (const QuickCheckpoint& quick : detail().quick_checkpoints) {
+    if (quick.is_given_up() || !stands_for(quick.name, id.name)) continue;
+    if (!is_settled(quick) && !is_in_transfer(copy_id(run_, quick, 0))) continue;
+    if (find_holders(context_, run_, quick)) return hasten(wait);
+    lacks_holders = true;
+  }
+  return lacks_holders && waited < wait.patience && context_.pool.is_unsettled(context_.now());
+}
+
+std::optional<bool> CheckpointKeeper::can_spare(const protocol::CopyId& id, Instant since) {
+  const auto does_instead = [&, weak = weakened(/*without_stopping=*/true)](const QuickCheckpoint& quick) {
+    return quick.counts && stands_for(quick.name, id.name) && !weak.contains(quick.name);
+  };
+  // A store that is quick enough is safer, as the others may be told to stop next.
+  if (is_parked_() || time_to_replace() == kWeakenedFor || covers(detail().checkpoints, id.name)) return false;
+  if (std::ranges::any_of(detail().quick_checkpoints, does_instead)) return true;
+  const auto stays = [](const Worker* worker) { return !worker->stopping_since; };
+  const bool has_partners = std::ranges::count_if(context_.pool.roster(context_.now())->workers, stays) > 1;
+  const Duration waited = context_.now() - since;
+  if (!has_partners || waited >= kLongestWaitForPartners || !is_being_replaced(since)) return false;
+  if (attempt_ && waited >= kWeakenedFor) wish_for_fresh_one(time_to_replace());
+  return std::nullopt;
+}
+
+std::optional<bool> CheckpointKeeper::has_secured_pause(Level level, bool must_leave) {
+  const Wait wait{attempt_->paused_at.value()};
+  if (context_.now() - wait.since >= kLongestWaitForStore) return false;
+  const CheckpointName& last = attempt_->last.value();
+  if (level == Level::durable && is_being_stored(last)) return std::nullopt;
+  bool has_last = covers(detail().checkpoints, last), is_on_its_way = is_being_stored(last);
+  for (const QuickCheckpoint& quick : latest_quick()) {
+    const protocol::CopyId id = copy_id(run_, quick, 0);
+    has_last |= stands_for(quick.name, last);
+    if (level == Level::quick) {
+      is_on_its_way |= is_in_transfer(id) && (!quick.counts || quick.name == last);
+    } else if (is_worth_waiting_for(id, wait)) {
+      is_on_its_way = true;
+    } else if (!covers(detail().checkpoints, quick.name)) {
+      return false;
+    }
+  }
+  if (is_on_its_way) return std::nullopt;
+  // If the store is down with most coordinators, this scheduler is about to go. The next would know neither the
+  // checkpoint nor, once that has ended, the attempt.
+  if (level == Level::quick && !detail_->trouble().empty() && context_.now() - wait.since < kToStandDown)
+    return std::nullopt;
+  return has_last && ((level == Level::quick && must_leave) || detail_->trouble().empty());
+}
+
+bool CheckpointKeeper::settle_unreachable(Instant since) {
+  const auto is_unreachable = [&](const QuickCheckpoint& quick) {
+    return find_holders(context_, run_, quick) &&
+           (unreachable_.contains(quick.name) || !find_sources(context_, run_, quick));
+  };
+  for (const QuickCheckpoint& quick : latest_quick()) {
+    if (is_unreachable(quick) && is_worth_waiting_for(copy_id(run_, quick, 0), {since})) return false;
+  }
+  for (QuickCheckpoint& quick : detail().quick_checkpoints) {
+    if (is_unreachable(quick)) give_up(quick, "its holders reached neither the run's new workers nor the store");
+  }
+  return true;
+}
+
+void CheckpointKeeper::note_drop(const protocol::CopyId& id, std::string_view reason) {
+  for (QuickCheckpoint& quick : detail().quick_checkpoints) {
+    if (is_copy_of(id, quick) && !find_holders(context_, run_, quick)) give_up(quick, reason);
+  }
+}
+
+/// It stays listed like one that is lost, until the next attempt counts the work that it has to redo.
+void CheckpointKeeper::give_up(QuickCheckpoint& quick, std::string_view reason) {
+  quick.keepers.clear();
+  const auto is_later = [&](const QuickCheckpoint& other) { return stands_for(other.name, quick.name); };
+  if (is_settled(quick) && !covers(detail().checkpoints, quick.name) && std::ranges::none_of(unstored(), is_later)) {
+    detail_->unlist_quick(quick.point.loop);
+    add_latest(context_.registry.edit(run_).given_up,
+               {quick.attempt, quick.point, std::string(reason), context_.host.date()});
+    context_.host.note(fmt::format("a checkpoint of run {} was given up: {}", run_, reason));
+    detail_->save();
+  }
+  for (const auto& [name, worker] : context_.pool.holders(run_)) {
+    drop_copies(context_, *worker, [&](const protocol::CopyId& id, const HeldCopy& /*copy*/) {
+      return id == copy_id(run_, quick, id.rank);
+    });
+  }
+}
+
+bool CheckpointKeeper::is_preserving() const {
+  return is_parked_() && context_.now() - was_held_ < kForgetLostAfter && has_unstored();
+}
+
+bool CheckpointKeeper::is_only_in_memory(const QuickCheckpoint& quick) const {
+  return !quick.is_given_up() && !covers(detail().checkpoints, quick.name);
+}
+
+bool CheckpointKeeper::has_unstored() const {
+  return std::ranges::any_of(detail().quick_checkpoints, std::bind_front(&CheckpointKeeper::is_only_in_memory, this));
+}
+
+void CheckpointKeeper::give_up_unstored(std::string_view reason) {
+  if (!has_unstored()) return;
+  for (QuickCheckpoint& quick : detail().quick_checkpoints) {
+    if (is_only_in_memory(quick)) give_up(quick, reason);
+  }
+  detail().quick_checkpoints.clear();
+}
+
+}  // namespace loomsplit::coordinator

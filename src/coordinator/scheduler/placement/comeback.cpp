@@ -1,0 +1,80 @@
+#include "coordinator/scheduler/placement/comeback.h"
+
+#include <algorithm>
+
+namespace loomsplit::coordinator {
+namespace {
+
+/// A supervisor starts a crashed worker again in about a third of this.
+constexpr Duration kForAReturn = std::chrono::milliseconds(400);
+
+bool was_lost(const Worker& worker, Instant since) { return !worker.connected() && worker.heard + kTick >= since; }
+
+}  // namespace
+
+void Comeback::note(const PlanPtr& plan, const std::vector<Team>& teams, bool is_makeshift) {
+  const bool is_strained = strain_of(*plan, teams) > 1;
+  if (!is_strained || !last_ || last_->plan != plan) last_ = Seating::of(plan, teams);
+  is_short_ = is_makeshift || is_strained || (full_ && plan->width() < full_->plan->width());
+  if (!is_short_ && !is_full(plan)) usable_when_full_ = usable();
+  if (!is_short_) full_ = last_;
+  crew_.clear();
+  for (const Worker* worker : crew_of(teams)) crew_.push_back(worker->hello.id);
+}
+
+std::optional<Lineup> Comeback::redeal(const std::optional<Seating>& seating, const Placement& placement,
+                                       size_t allowance) const {
+  std::optional<Lineup> lineup = seating ? coordinator::redeal(*seating, run_, placement) : std::nullopt;
+  if (!lineup) return std::nullopt;
+  const std::vector<Worker*> crew = crew_of(lineup->teams);
+  const bool serves = crew.size() <= allowance && 2 * crew.size() >= lineup->plan->width() &&
+                      context_.pool.can_post(lineup->plan->target, crew);
+  return serves ? lineup : std::nullopt;
+}
+
+std::optional<Lineup> Comeback::lineup(const Placement& placement, size_t allowance) const {
+  if (!last_ || !is_full(last_->plan)) {
+    if (auto full = redeal(full_, placement, allowance); full && full->strain == 1) return full;
+  }
+  return redeal(last_, placement, allowance);
+}
+
+std::vector<const Worker*> Comeback::last_crew() const {
+  std::vector<const Worker*> crew;
+  for (const protocol::WorkerId& id : crew_) {
+    if (const Worker* worker = context_.pool.find(id)) crew.push_back(worker);
+  }
+  return crew;
+}
+
+/// A process that has much memory keeps its connections for a while as it dies.
+std::vector<const Worker*> Comeback::doubted(Instant since) const {
+  const Instant now = context_.now();
+  std::vector<const Worker*> doubted;
+  if (now >= since + kLongestDoubt) return doubted;
+  std::set<const Machine*> struck;
+  for (const Worker* lost : last_crew()) {
+    if (!was_lost(*lost, since) || !struck.insert(lost->machine).second) continue;
+    std::ranges::copy_if(lost->machine->workers, std::back_inserter(doubted), [&](const Worker* worker) {
+      return worker->connected() && !worker->suspect(now) && worker->heard < since;
+    });
+  }
+  return doubted;
+}
+
+bool Comeback::expects_return(Instant since) {
+  const Instant now = context_.now();
+  const auto is_up = [&](const Worker* one) { return one->connected() && !one->suspect(now) && !one->is_leaving(); };
+  return now < since + kForAReturn && std::ranges::any_of(last_crew(), [&](const Worker* worker) {
+           return was_lost(*worker, since) && worker->hello.supervisor != 0 &&
+                  std::ranges::any_of(worker->machine->workers, is_up) &&
+                  awaited_.try_emplace(worker->hello.id, since).first->second == since;
+         });
+}
+
+void Comeback::append_chunks(std::vector<store::ChunkRef>& chunks) const {
+  if (last_) coordinator::append_chunks(last_->plan->annex, chunks);
+  if (full_) coordinator::append_chunks(full_->plan->annex, chunks);
+}
+
+}  // namespace loomsplit::coordinator

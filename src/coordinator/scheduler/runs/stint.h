@@ -1,0 +1,74 @@
+#pragma once
+
+#include <cmath>
+
+#include "coordinator/scheduler/placement/planner.h"
+#include "coordinator/scheduler/runs/attempt.h"
+#include "coordinator/scheduler/runs/stragglers.h"
+
+namespace loomsplit::coordinator {
+
+/// Measures an attempt while it executes under this scheduler, to tell whether it would do better elsewhere.
+class Stint {
+ public:
+  /// `requester` is stopped when the stint ends.
+  Stint(Context& context, Planner& planner, const Attempt& attempt, const Slots::Booking& booking, Requester requester)
+      : context_(context),
+        planner_(planner),
+        attempt_(attempt),
+        crew_(booking.workers()),
+        teams_(booking.teams()),
+        requester_(std::move(requester)) {}
+
+  Duration age() const { return context_.now() - began_; }
+  bool has_iterated() const { return iterations_ > 0; }
+  /// What an iteration of any loop took lately, or has taken so far.
+  Duration iteration() const { return std::max(iteration_, age() - counted_ - protocol::kHeartbeatPeriod); }
+
+  /// Takes in what the workers have said, and notes a machine that holds them up. Returns whether to weigh a move.
+  bool measure();
+  void forget_lap() { timer_ = {}; }
+  /// After a lap: why the run should move, or nothing. It has no `cost` if it would have to begin again.
+  std::string reason_to_move(Placement& placement, std::optional<Duration> cost);
+  /// After a lap: whether it should go back to the plan and the width that losses have cost it.
+  bool should_return(const Placement& placement, Duration cost) const;
+  bool is_strained() const { return strain_ > 1; }
+
+ private:
+  const RunRecord& record() const { return context_.registry.at(attempt_.id().run); }
+  const partition::PlacementOption& chosen() const { return attempt_.plan().placement.chosen; }
+  double hindrance() const;
+  void discount_strain(Lap& lap);
+  bool is_on_grey_machine() const;
+  double learn(const Lap& lap);
+  std::optional<Offer> best_offer(Placement& placement);
+  bool can_have(const Offer& offer, const Placement& placement);
+  bool should_begin_again(const partition::Prediction& better) const;
+  bool should_leave_makeshift(const partition::Prediction& better, Duration cost);
+  double time_ratio(const Offer& offer) const;
+  bool has_settled() const;
+
+  Context& context_;
+  Planner& planner_;
+  const Attempt& attempt_;
+  const std::vector<Worker*> crew_;
+  const std::vector<Team> teams_;
+  const std::vector<Worker*> heads_ = heads_of(teams_);
+  const double strain_ = strain_of(attempt_.plan(), teams_);
+  const std::optional<double> unstrained_iteration_ = planner_.corrections.iteration_of(chosen());
+  double slowed_by_strain_ = slowdown_by(strain_, attempt_.plan());  ///< As its best lap shows, once there is one.
+  double best_strained_iteration_ = HUGE_VAL;
+  const Requester requester_;
+  const Instant began_ = context_.now();
+  LapTimer timer_;
+  StragglerWatch stragglers_{context_.pool, attempt_.plan(), heads_};
+  uint64_t iterations_ = 0;      ///< Of every loop.
+  Duration counted_{};           ///< The age when that last grew.
+  Duration iteration_{};         ///< What each then took.
+  uint32_t promising_laps_ = 0;  ///< In a row, after which another placement looked better.
+  bool has_standby_ = false;     ///< A plan for the loss of a machine has been asked for.
+  Duration sound_until_{};       ///< The age when none of its machines was last grey.
+  Outlook outlook_;
+};
+
+}  // namespace loomsplit::coordinator

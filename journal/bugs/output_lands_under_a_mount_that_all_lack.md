@@ -4,4 +4,4 @@
 - **Cause.** Nothing on a bare mount point differs from an ordinary folder.
 - **Fix.** A listed folder takes outputs only while it has [a marker](../marked-folders.md).
 - **Test.** `tests/cluster/test_folder_markers.py`, and `NpyTest.ItAppearsOnlyOnceItsListedFolderIsMarked`.
-- **Left.** A local cluster lists no folders: `test_no_output_lands` in `tests/known_issues`.
+- **Left.** A local cluster lists no folders, so only `fstab` and units guard it: `test_no_output_lands` in `tests/known_issues`.

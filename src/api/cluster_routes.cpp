@@ -9,7 +9,7 @@ namespace {
 
 /// Anyone may ask for `health`, and folders' names are for admins.
 void add_unmarked_folders(const Call& call, std::vector<std::string>& warnings) {
-  const std::vector<std::string> unmarked = call.services.markers.unmarked();
+  const std::vector<std::string> unmarked = call.services.markers.unmarked(call.is_from_an_admin);
   if (unmarked.empty()) return;
   if (!call.is_from_an_admin()) {
     return warnings.push_back(fmt::format(

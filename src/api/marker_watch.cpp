@@ -9,13 +9,13 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kLongestWait = 250ms, kRestBetweenLooks = 1s;
+constexpr Duration kLongestWait = 250ms, kLongestFirstWait = 5s, kRestBetweenLooks = 1s;
 /// A look wakes automounts, and meets those that hang.
 constexpr Duration kMarkerIsTrustedFor = 10min;
 
 }  // namespace
 
-std::vector<std::string> MarkerWatch::unmarked() {
+std::vector<std::string> MarkerWatch::unmarked(const std::function<bool()>& is_patient) {
   std::unique_lock lock(mutex_);
   if (Clock::now() >= next_look_) {
     began_ = Clock::now();
@@ -33,7 +33,13 @@ std::vector<std::string> MarkerWatch::unmarked() {
       looked_.notify_all();
     });
   }
-  looked_.wait_until(lock, began_ + kLongestWait, [this] { return next_look_ != Instant::max(); });
+  const auto has_looked = [this] { return next_look_ != Instant::max(); };
+  if (looked_.wait_until(lock, began_ + kLongestWait, has_looked) || !first_result_due_) return unmarked_;
+  const Instant due = *first_result_due_;
+  lock.unlock();
+  const bool waits = Clock::now() < due && is_patient();
+  lock.lock();
+  if (waits) looked_.wait_until(lock, due, has_looked);
   return unmarked_;
 }
 
@@ -47,6 +53,7 @@ std::vector<std::string> MarkerWatch::look(const std::stop_token& stop) {
     access.writable.push_back(folder);
   }
   if (task.outputs.empty()) return {};
+  if (const std::lock_guard lock(mutex_); !first_result_due_) first_result_due_ = Clock::now() + kLongestFirstWait;
   coordinator::FileErrands errands = owner_.file_errands(access, stop);
   errands.is_for_a_submission = false;
   const auto sights = errands.run(std::vector{task}).front();

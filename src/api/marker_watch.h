@@ -17,8 +17,9 @@ class MarkerWatch {
   MarkerWatch(coordinator::Coordinator& owner, const Folders& folders, const Users& users)
       : owner_(owner), folders_(folders), users_(users) {}
 
-  /// It waits only a moment for a new look, and otherwise gives the last one's result.
-  std::vector<std::string> unmarked();
+  /// It waits only a moment for a new look, and otherwise gives the last one's result. The first has none before
+  /// it, so a patient caller waits some seconds for that.
+  std::vector<std::string> unmarked(const std::function<bool()>& is_patient);
 
  private:
   std::vector<std::string> look(const std::stop_token& stop);
@@ -31,6 +32,7 @@ class MarkerWatch {
   std::vector<std::string> unmarked_;
   std::condition_variable looked_;
   Instant began_, next_look_;  ///< The latter is `max` during a look.
+  std::optional<Instant> first_result_due_;
   std::jthread thread_;
 };
 

@@ -13,6 +13,7 @@
 #include "files/gate.h"
 #include "files/landmarks.h"
 #include "files/marker.h"
+#include "files/mount_tables.h"
 #include "files/permissions.h"
 #include "files/signature.h"
 #include "files/zarr_chunks.h"
@@ -228,6 +229,11 @@ void FolderDrafts::share(const Descriptor& made, mode_t most) const {
 
 /// An errand fails as `unavailable`, so that another machine gets it.
 void FolderDrafts::expect_same_folder(ErrorKind otherwise) const {
+  try {
+    expect_mounted(folder_);
+  } catch (const Error& error) {
+    throw Error(error.kind() == ErrorKind::unavailable ? error.kind() : otherwise, error.what());
+  }
   const std::vector<uint64_t>& known = destination_.landmarks;
   if (known.empty() || std::ranges::find_first_of(known, landmarks_of(machine_, folder_)) != known.end()) return;
   fail(otherwise, "{}: mend a machine that lacks a mount, and then resume it, which takes the folder as it is",
@@ -239,6 +245,7 @@ void FolderDrafts::expect_marker(ErrorKind otherwise) const {
 }
 
 Sight FolderDrafts::look(uint32_t attempt) const {
+  expect_mounted(folder_);
   return {landmarks_of(machine_, folder_), status_of(folder_, destination_.draft_name(attempt)).has_value(),
           doubt_about_mount(access_, folder_)};
 }
@@ -251,6 +258,7 @@ Descriptor FolderDrafts::make_draft(uint32_t attempt) const {
 }
 
 void FolderDrafts::expect_room() const {
+  expect_mounted(folder_);
   if (status_of(folder_, name_)) refuse_to_replace();
   check_call(faccessat(folder_.get(), ".", W_OK, 0) == 0);
 }

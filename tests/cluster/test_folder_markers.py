@@ -3,10 +3,12 @@
 import os
 import re
 import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
-from launch_support import API_PORT, MARKER, PROGRAM, admin_login, eventually, machines, marked, mounted, start
+from launch_support import API_PORT, MARKER, PROGRAM, admin_login, eventually, machines, marked, mounted, paused, start
 
 import loomsplit as ls
 
@@ -50,6 +52,17 @@ def test_a_folder_takes_outputs_once_the_command_that_is_named_has_marked_it(gro
     assert not cli("user", "folders", "admin", "--write", folder, **login).stderr
 
 
+def test_an_admins_first_health_waits_for_a_slow_look(group, tmp_path):
+    start(*group)
+    admin = ls.connect(**login_of(group[0]))
+    admin.set_folders("admin", write=tmp_path)
+    time.sleep(2)  # The rest after the look that found no folders.
+    with ThreadPoolExecutor() as pool, paused(group[1].children()):
+        health = pool.submit(admin.health)
+        time.sleep(0.4)
+    assert MARKER in str(health.result()["warnings"])
+
+
 def test_a_mount_that_every_machine_lacks_gets_no_output(group, tmp_path):
     start(*group)
     admin, point = ls.connect(**login_of(group[0])), marked(tmp_path) / "lab"
@@ -63,6 +76,37 @@ def test_a_mount_that_every_machine_lacks_gets_no_output(group, tmp_path):
     with pytest.raises(ls.Refused, match="may be a bare mount point"):
         submit(ls.connect(**login_of(group[0])), point / "u.npy")
     assert not os.listdir(point)
+
+
+def program_that_expects_a_mount(point):
+    """It alone sees an /etc/fstab that names that point."""
+    if subprocess.run(["unshare", "-m", "true"]).returncode != 0:
+        pytest.skip("this user can't mount")
+    point.mkdir()
+    (table := point.with_name("fstab")).write_text(f"server:/lab {point} nfs nofail 0 0\n")
+    script = f"""unshare -m sh -c 'mount --bind {table} /etc/fstab && exec "$@"' sh {PROGRAM} "$@"\n"""
+    (program := point.with_name("loomsplit")).write_text(f"#!/bin/sh\nexec {script}")
+    program.chmod(0o700)
+    return program
+
+
+def test_a_local_cluster_writes_nothing_under_a_bare_point_of_fstab(tmp_path, monkeypatch):
+    monkeypatch.setenv("LOOMSPLIT_BIN", str(program_that_expects_a_mount(point := tmp_path / "lab")))
+    with ls.LocalCluster(1) as cluster:
+        with pytest.raises(ls.NotFound, match="nothing is mounted on"):
+            submit(cluster, point / "u.npy")
+        assert not os.listdir(point) and submit(cluster, tmp_path / "u.npy").result(120)["u"][0] == 7
+
+
+def test_no_marker_vouches_for_a_bare_point_of_fstab(group, tmp_path):
+    group[0].start()
+    group[1].start(program_that_expects_a_mount(point := tmp_path / "lab"))
+    admin = ls.connect(**login_of(group[0]))
+    for listed in tmp_path, point:
+        admin.set_folders("admin", write=marked(listed))
+        with pytest.raises(ls.NotFound, match="nothing is mounted on"):
+            submit(admin, point / "u.npy")
+    assert os.listdir(point) == [MARKER]
 
 
 def test_a_cluster_whose_folders_have_no_markers_loses_nothing(group, tmp_path):

@@ -17,6 +17,7 @@
 #include "files/gate.h"
 #include "files/landmarks.h"
 #include "files/marker.h"
+#include "files/mount_tables.h"
 
 namespace loomsplit::files {
 namespace {
@@ -281,6 +282,27 @@ TEST_P(NpyTest, NorIsOneThatAnEarlierAttemptCouldNotRemove) {
   ASSERT_TRUE(fs::is_symlink(path_));
   output_.publish(2, "build");
   EXPECT_TRUE(!fs::is_symlink(path_) && is_whole());
+}
+
+TEST_P(NpyTest, AMountPointWithNothingMountedIsRefused) {
+  const Descriptor folder(open(folder_.c_str(), O_RDONLY));
+  std::ofstream(path_) << "server:/lab " << folder_.string() << "/ nfs noauto 0 0\n/dev/a / ext4 defaults 0 1\n";
+  EXPECT_NO_THROW(expect_mounted(folder, path_.c_str()));
+  std::ofstream(path_) << "server:/lab " << folder_.string() << "/ nfs nofail 0 0\n/dev/a / ext4 defaults 0 1\n";
+  EXPECT_THROW(expect_mounted(folder, path_.c_str()), Error);
+}
+
+TEST_P(NpyTest, SoIsOneOfAnEnabledMountUnit) {
+  const Descriptor folder(open(folder_.c_str(), O_RDONLY));
+  const fs::path units = folder_ / "units", wanted = units / "remote-fs.target.wants";
+  fs::create_directories(wanted);
+  fs::create_symlink("../gone.mount", wanted / "gone.mount");
+  std::ofstream(units / "lab.mount") << "[Mount]\nWhat=server:/lab\n Where = " << folder_.string() << "/\n";
+  EXPECT_NO_THROW(expect_mounted(folder, path_.c_str(), units.c_str()));
+  fs::create_symlink("../lab.mount", wanted / "lab.mount");
+  EXPECT_THROW(expect_mounted(folder, path_.c_str(), units.c_str()), Error);
+  std::ofstream(units / "lab.mount", std::ios::app) << "[Unit]\nConditionHost=another\n";
+  EXPECT_NO_THROW(expect_mounted(folder, path_.c_str(), units.c_str()));
 }
 
 TEST_P(NpyTest, ItAppearsOnlyOnceItsListedFolderIsMarked) {

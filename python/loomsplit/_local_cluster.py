@@ -6,6 +6,7 @@ import json
 import os
 import select
 import subprocess
+import sys
 import tempfile
 import weakref
 from pathlib import Path
@@ -19,6 +20,7 @@ from .errors import Unavailable
 
 _START_SECONDS = 120.0
 _STOP_SECONDS = 270.0  # Its workers, and then its coordinators, each stay for up to 2 minutes for checkpoints.
+_QUIET_SECONDS = 5.0
 
 # A cluster stops once the last copy of its pipe is closed, so a forked child must keep none.
 _lifelines: weakref.WeakSet[Any] = weakref.WeakSet()
@@ -36,12 +38,21 @@ def _flags(settings: dict[str, Any]) -> list[str]:
     return flags
 
 
-def _stop(process: subprocess.Popen[bytes], messages: IO[bytes], owner: int) -> None:
+def _await_end(process: subprocess.Popen[bytes], keeps_runs: bool) -> None:
+    try:
+        process.wait(_QUIET_SECONDS)
+    except subprocess.TimeoutExpired:
+        if keeps_runs:
+            print("The local cluster waits up to 2 minutes for checkpoints. Ctrl-C gives that up.", file=sys.stderr)
+        process.wait(_STOP_SECONDS)
+
+
+def _stop(process: subprocess.Popen[bytes], messages: IO[bytes], owner: int, keeps_runs: bool) -> None:
     if os.getpid() != owner:
         return  # A forked child is exiting, and the cluster is its parent's.
     process.terminate()
     try:
-        process.communicate(timeout=_STOP_SECONDS)
+        _await_end(process, keeps_runs)  # With its pipe open, since a cluster that is abandoned waits only briefly.
     except subprocess.TimeoutExpired:
         process.kill()
         process.wait()
@@ -50,7 +61,8 @@ def _stop(process: subprocess.Popen[bytes], messages: IO[bytes], owner: int) -> 
         process.wait()
         raise
     finally:
-        messages.close()
+        for file in filter(None, (process.stdin, process.stdout, messages)):
+            file.close()
 
 
 class LocalCluster(Client):
@@ -83,7 +95,7 @@ class LocalCluster(Client):
         )
         _lifelines.add(self._process.stdin)
         # It watches the process, which it also holds, so it waits for a call or the exit: runs outlive their client.
-        self._stop = weakref.finalize(self._process, _stop, self._process, self._messages, os.getpid())
+        self._stop = weakref.finalize(self._process, _stop, self._process, self._messages, os.getpid(), dir is not None)
         try:
             ready = self._wait_until_ready()
         except BaseException:

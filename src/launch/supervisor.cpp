@@ -134,7 +134,7 @@ void Supervisor::check_health() const {
 }
 
 void Supervisor::heed_signals(std::chrono::milliseconds wait) {
-  const bool watches_input = watch_input_ && !told_to_stop_at_;
+  const bool watches_input = watch_input_ && !is_abandoned_;
   pollfd sources[] = {{signals_.get(), POLLIN}, {watches_input ? STDIN_FILENO : -1, POLLIN}};
   poll(sources, std::size(sources), static_cast<int>(wait.count()));
   const Instant now = Clock::now();
@@ -149,7 +149,10 @@ void Supervisor::heed_signals(std::chrono::milliseconds wait) {
     }
   }
   char buffer[4096];
-  if (sources[1].revents && read(STDIN_FILENO, buffer, sizeof buffer) <= 0) told_to_stop_at_ = now;
+  if (sources[1].revents && read(STDIN_FILENO, buffer, sizeof buffer) <= 0) {
+    is_abandoned_ = true;
+    if (!told_to_stop_at_) told_to_stop_at_ = now;
+  }
 }
 
 void Supervisor::give_head_starts() {
@@ -159,10 +162,10 @@ void Supervisor::give_head_starts() {
   }
   const Instant soon = Clock::now() + kBriefStop;
   const auto has_head_start = [](const Child& child) { return child.service.has_head_start; };
-  if (await_ends(has_head_start, soon) || hurries_) return;
+  if (await_ends(has_head_start, soon) || hurries_ || is_abandoned_) return;
   spdlog::warn("waiting up to {} s for runs to reach a checkpoint. To give that up, press Ctrl-C again",
                to_seconds(kLongestLinger));
-  await_ends(has_head_start, Instant::max());
+  await_ends([&](const Child& child) { return has_head_start(child) && !is_abandoned_; }, Instant::max());
 }
 
 bool Supervisor::await_ends(const std::function<bool(const Child&)>& is_due, Instant deadline) {

@@ -75,6 +75,8 @@ class Supervisor {
   std::list<Child> children_;
   std::vector<std::unique_ptr<EtcdKeeper>> keepers_;
   bool watch_input_ = false;
+  /// The program that started it has gone, so nobody can end a long wait, and the next one may need the directory.
+  bool is_abandoned_ = false;
   std::function<bool()> keepers_may_leave_ = [] { return true; };
   std::optional<Instant> told_to_stop_at_;
   bool hurries_ = false;

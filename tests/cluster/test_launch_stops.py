@@ -11,7 +11,7 @@ import time
 
 import psutil
 import pytest
-from launch_support import API_PORT, PROGRAM, admin_login, eventually, kill, machines, paused, processes, start
+from launch_support import API_PORT, PROGRAM, admin_login, alive, eventually, kill, machines, paused, processes, start
 from launch_support import program_of_another_build
 from terminal_support import Terminal
 from testbed import Cluster, isolated, run, wait_until, why_no_namespaces
@@ -278,18 +278,27 @@ def test_a_temporary_cluster_closes_without_waiting_for_an_iteration():
     assert time.monotonic() - began < PROMPT_SECONDS
 
 
-def test_ctrl_c_ends_the_wait_of_a_local_cluster_that_is_closing(tmp_path, monkeypatch):
-    def interrupted(*_, **__):
-        eventually(lambda: "waiting up to" in (tmp_path / "logs/supervisor.log").read_text())
-        raise KeyboardInterrupt
+OWNER = """
+import sys, time, loomsplit as ls, test_launch_stops
+cluster = ls.LocalCluster(workers=1, dir=sys.argv[1])
+test_launch_stops.begin_an_iteration_of_minutes(cluster)
+print(cluster.pid, flush=True)
+"""
 
-    cluster = ls.LocalCluster(workers=1, dir=tmp_path)
-    begin_an_iteration_of_minutes(cluster)
-    monkeypatch.setattr(subprocess.Popen, "communicate", interrupted)
-    began = time.monotonic()
-    with pytest.raises(KeyboardInterrupt):
-        cluster.close()
-    assert time.monotonic() - began < PROMPT_SECONDS and not psutil.pid_exists(cluster.pid)
+
+@pytest.mark.parametrize("ending, number", [
+    ("with cluster: 1 / 0", signal.SIGINT), ("pass", signal.SIGKILL), ("time.sleep(600)", signal.SIGKILL),
+])
+def test_a_local_cluster_frees_its_dir_soon_after_ctrl_c_or_its_owners_death(tmp_path, ending, number):
+    environment = {**os.environ, "PYTHONPATH": os.pathsep.join(sys.path)}
+    command = [sys.executable, "-c", OWNER + ending, tmp_path]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, env=environment) as owner:
+        supervisor = psutil.Process(int(owner.stdout.readline()))
+        if "sleep" not in ending:
+            assert b"waits up to 2 minutes" in owner.stderr.readline()
+        owner.send_signal(number)
+        eventually(lambda: not alive([supervisor]), PROMPT_SECONDS)
+        assert (b"KeyboardInterrupt" in owner.stderr.read()) == (number == signal.SIGINT)
 
 
 def begin_an_iteration_of_minutes(cluster):

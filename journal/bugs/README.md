@@ -8,13 +8,13 @@ Each file has one bug, or several of one cause: who found it, how it showed, its
 
 | Kind | Scripts, or the case |
 | --- | --- |
-| Lost data | **A snapshot of a running etcd** ([design](../trustees.md); the test is in `tests/voters`), **[fast_clock_lets_abandoned_recovery_erase_work](fast_clock_lets_abandoned_recovery_erase_work.md)** (only beyond a cut, and after a boot), **a lone coordinator's rollback**, and **a mount that no machine has** |
-| Privacy | **A worker with the nodes' account in a site's folder**. That seals never expire was [only argued to be sound](workers_reach_others_objects.md). |
-| Lost work | A stop early in a long first iteration, **one worker machine**, **iterations of over 3 s as a `LocalCluster` closes**, and **[a worker's stop while the store and then the scheduler fail](stops_while_the_store_is_down.md)** |
-| Wrong values | **Tables with another's bytes**, **[code that detects the export, and a user's own `ExportedProgram`](torch_code_detects_the_export.md)**, **[a PyTorch list that turns at a computed length](torch_counts_of_calls.md)**, **[histograms' edges](jax_bins_and_pixels.md)**, **[a cache of a weight that is also read, and a reshaped sum's logarithm](imports_miss_more_spellings.md)**, and **[equal damage in two answers from S3](s3_reads_without_tls_go_unchecked.md)** without `https` |
-| Coordinators | **[third_does_not_vouch_after_a_backup](third_does_not_vouch_after_a_backup.md)** (no fix is possible), **two empty disks of five**, [the first disk with data after a recovery that has lost the cluster's id](recovery_takes_another_clusters_disk.md), and a first `recover` after a clock's correction |
+| Lost data | **[A snapshot of a running etcd](snapshot_of_a_running_coordinator.md)** where the extra voter was declined (the test is in `tests/voters`), **[a lone coordinator's rollback](lone_coordinator_serves_a_rolled_back_disk.md)**, **[a mount that nothing names](output_lands_under_a_mount_that_all_lack.md)**, **[the last seconds beyond a cut](recovery_outranks_the_last_seconds.md)**, and an S3 server that is replaced just after [its probe](../trusting-an-s3-server.md) |
+| Privacy | That seals never expire was [only argued to be sound](workers_reach_others_objects.md). |
+| Lost work | [Only recomputed](../recomputed-work.md): **one worker machine**, **[a worker's stop while the store and then the scheduler fail](stops_while_the_store_is_down.md)**, [a long iteration after quick ones](stop_gives_up_on_a_long_iteration.md), and [a killed Python](killed_python_leaves_its_dir_locked.md) |
+| Wrong values | **[Tables with another's bytes](table_guess_wins_over_a_rival.md)**, **[PyTorch state outside Python](../rehearsing.md)**, and [equal damage in two answers from S3](s3_reads_without_tls_go_unchecked.md) with `unchecked_http` |
+| Coordinators | **[third_does_not_vouch_after_a_backup](third_does_not_vouch_after_a_backup.md)** (no fix is possible), **two empty disks of five** without a sixth voter, **[logs that differ after a leader's snapshot](snapshot_of_a_running_coordinator.md)**, and [a script that leaves etcd behind](etcd_wrapper_never_restarts.md) |
 | The scheduler | [A takeover that needs the only copy](takeover_waits_for_paused_machine.md), and [a drain of a machine that is away](drain_forgets_absent_machine.md) |
-| PyTorch | **Other threads during an export**, **a cache that an eager call fills**, **[a counter that times a logging function of your own](torch_counts_of_calls.md)**, and extra state that holds a string |
+| PyTorch | **A stored fake tensor that other threads meet**, **a cache that an eager call fills**, **[a counter that times a logging function of your own](torch_counts_of_calls.md)**, and extra state that holds a string |
 | Figures | [`work_at_risk` and `planned_bytes`](figures_run_ahead_of_the_record.md) |
 | Refusals | [An unused weight beside what looks like a cache](imports_miss_more_spellings.md), and a large NumPy array that each call of a PyTorch model changes |
 | Memory | Several requests at a coordinator that is refused memory. The budget for reads leaves out files' metadata, runs that start meanwhile, and the store's traffic. |

@@ -21,7 +21,7 @@ What the first rehearsal got wrong:
 - It took all under `torch.func` for the tracer's calls, but only if no frame of the export lay between. So `functional_call` and `vmap(module)` were refused.
 - All constants were equal, and so were all bodies of loops. Now constants are compared, and a body is known by its code and closure.
 - It ran an unknown call before refusing it, which could write to a real weight.
-- Its numbers from `item()` were made up, and failed the `assert` in Hugging Face's XLM. They now keep the export's bounds, and after an exception the export's own symbols are tried. A test of such a number's type in that program goes unseen.
+- Its numbers from `item()` were made up, and failed the `assert` in Hugging Face's XLM. They now keep the export's bounds, and after an exception the export's own symbols are tried. That would hide a test of their type, so it isn't done if the user's own code names `type` or `__class__`.
 - It ran once, so a first call's set-up, or a message at every second call, was refused. Now any one agreement will do.
 
 A submission rehearses too if the program's code names `type` or `__class__`, or if an argument is a model. Always doing so would call every function twice for each run.
@@ -42,6 +42,13 @@ What a call stores in its module is still a fake until the export ends, so other
 It has no limit now. Searching all of Hugging Face's code takes 0.18 s where five steps took 0.07 s. With so much code, the guess at caches from names held unused weights in three model tests, so that guess still sees only five steps into a library. A cache that it misses is of the kind below.
 The search for weights keeps five steps: a deeper module's tensors are constants, and a submission refuses a change to them. Sixteen rounds of following notes end in a refusal. `_foreign/` has no search with a limit.
 
+An independent tester wrote 63 more programs with state or tests of a type, and [37 gave wrong values](bugs/torch_places_that_the_search_passed.md). Nine still do, and are listed below. Widening the search had two wrong turns:
+
+- Entering every `lru_cache` led through `typing`'s to all of SymPy, which an export changes. Importing a small Llama took 18 s, and XLM was refused. The standard library's caches and SymPy are left out.
+- The bases of libraries' classes led to a counter in `filelock`. Any iterator costs three more exports, so that import still took 15 s. Only the user's classes lead to their bases.
+
+A container of over 256 entries of plain data is watched as a whole, by copying and comparing its lists and dicts. If a call changes it, later exports search each entry. So that number decides only the speed.
+
 ## Values that are PyTorch's own
 
 Each has a test that asks PyTorch, in `tests/frameworks/`.
@@ -52,9 +59,18 @@ Each has a test that asks PyTorch, in `tests/frameworks/`.
 | A branch on `is_exporting()` | `torch.export.export(model).module()`. The code asks for that path, and libraries can't be exported without it. An eager call takes the other one. | `test_code_that_asks_whether_it_is_exported_gets_pytorchs_answer` |
 | A user's `ExportedProgram` with `min` for `max` | That program's own `module()`. The module that it came from imports with the eager value. | `test_an_exported_program_gives_what_pytorch_computes_with_it` |
 
+An independent reader (a model) agrees with all three. The first and third are what PyTorch computes with the very object that was passed. The second is the weakest, since no eager call gives it, and `is_compiling()` is true as well. But the code has asked, and the manual's way to keep statistics depends on the answer. So it keeps its line among the known issues.
+
 ## Still unseen
 
-State on a disk, in compiled code, or in an object of the standard library that is no container shows only if the second call differs from the first. A test of a type within a loop's body is Dynamo's to answer, as in an eager call.
+These show only if the second call differs from the first:
+
+- State on a disk, in compiled code, or in a tool's object, such as `os.environ`, a `multiprocessing.Value`, `SystemRandom` or a progress bar. Other threads change such objects, and logs are among them.
+- A count that is read only as a text, or under an `except Exception`. Messages need its text, and `logging` catches errors itself.
+- A count under a key that starts with `__`, as Dynamo's do, or in an object's `__class__`.
+
+Audit hooks were considered for files, and not built. They report an `open`, but not `tell`, `stat` or what compiled code does. So a counter that appends looks like a log, and a history that is read and rewritten looks like state.
+A test of a type within a loop's body is Dynamo's to answer, as in an eager call. A library's test of a computed number's type goes unseen if the program also asserts on such numbers.
 
 ## Costs
 
@@ -64,7 +80,9 @@ Seconds, one run each on a busy machine:
 | --- | --- | --- |
 | Importing a small Llama in a loop, at two widths | 6.1, 9.9 | 7.9, 8.2 |
 | A submission's check of it | 3.9 | 4.1 |
-| Importing a function that closes over 50,000 dicts with a list each | 0.4 | 7.8 |
+| Importing a function that closes over 50,000 dicts with a list each | 0.4 | 1.0, or 7.0 if each entry is searched |
+| One that closes over 50,000 dataclasses | 0.4 | 1.1, or 6.3 |
+| One that closes over a tokenizer | 0.4 | 0.8 |
 | One that closes over an array of 512 MiB | 0.2 | 1.1 |
 
 Of 178 kinds of Hugging Face's causal models, 46 couldn't be made small. None of the others gave a wrong value, and the three that are refused were so before.

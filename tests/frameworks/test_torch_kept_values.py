@@ -1,14 +1,17 @@
 """What a model keeps outside its parameters and buffers is followed, or refused."""
 
 import concurrent.futures
+import sys
 import types
 
+import numpy as np
 import pytest
 import torch
 from torch import nn
 from torch_support import assert_agrees, check
 
 import loomsplit as ls
+from loomsplit._from_torch.holders import Reach
 
 X = torch.arange(3.0)
 
@@ -112,6 +115,31 @@ PLACES = [
     ("self.s = __import__('contextvars').ContextVar('')", "self.s.set(n := self.s.get(0) + 1); x = x * (n < 50)"),
     ("self.bias.n = 0", "self.bias.n += 1; x = x * (self.bias.n < 50)"),
     ("self.s = ([2] + [1] * 50).pop", "x = x * self.s()"),
+    *((start, f"{place} += 1; x = x * bool({place} < 50)") for start, place in [
+        ("helper.inner = types.ModuleType('inner'); helper.inner.n = 0", "helper.inner.n"),
+        ("self.s = types.ModuleType('settings'); self.s.n = 0", "self.s.n"),
+        ("globals()['calls'] = 0", "globals()['calls']"),
+        ("self.s = functools.cache(lambda: [0]); self.s()", "self.s()[0]"),
+        ("self.s = functools.lru_cache(lambda: {0: 0})", "self.s()[0]"),
+        ("self.s = type('History', (dict,), {'n': 0})()", "self.s.n"),
+        ("self.s = type('History', (list,), {'__slots__': ['n']})(); self.s.n = 0", "self.s.n"),
+        ("self.s = type('Layer', (nn.Module,), {'__slots__': ['n']})(); self.s.n = 0", "self.s.n"),
+        ("self.s = type('Child', (type('Base', (), {'n': [0]}),), {})", "self.s.n[0]"),
+        ("self.s = type('Meta', (type,), {'n': [0]})('Own', (), {})", "self.s.n[0]"),
+        ("self.s = __import__('threading').local(); self.s.n = 0", "self.s.n"),
+        ("self.s = __import__('weakref').WeakKeyDictionary({self: 0})", "self.s[self]"),
+        ("self.s = __import__('contextvars').ContextVar(''); self.s.set([0])", "self.s.get()[0]"),
+        ("self.s = torch.optim.SGD([self.bias], 1)", "self.s.param_groups[0]['lr']"),
+        ("self.s = [{'n': (np.zeros(1),)} for _ in range(999)]", "self.s[-1]['n'][0][0]"),
+    ]),
+    ("self.s = None", "self.s = self.s or Slots(0); self.s.kept += 1; x = x * (self.s.kept < 50)"),
+    ("self.s = None", "self.s = self.s or np.random.default_rng(1); x = x * (self.s.random() < 0.99)"),
+    ("self.s = type('C', (), {'n': 0})()", "n = self.s.n; self.s = type(self.s)(); self.s.n = n + 1; x = x * (n < 9)"),
+    ("self.s = lambda n=0: n", "n = self.s(); self.s = lambda: n + 1; x = x * (n < 50)"),
+    ("kept = []", "kept.append(object()); x = x * (len(kept) < 50)"),
+    ("kept = dict.fromkeys(range(99))", "kept[k] = kept.pop(k := next(iter(kept))); x = x * (k < 50)"),
+    *((f"self.s = queue.{kind}(); [*map(self.s.put, [1] * 99)]", "x = x * self.s.get()")
+      for kind in ("Queue", "SimpleQueue")),
     *((f"self.s = {start}", f"x = x * bool({draw} > 0)") for start, draw in [
         ("np.random.PCG64(1)", "self.s.random_raw()"),
         ("np.random.default_rng(1).random", "self.s()"),
@@ -148,6 +176,14 @@ def test_state_is_refused_whatever_and_wherever_it_is(start, step):
     ("kept = collections.deque([], 9)", "kept.append(1.5); self.mean = np.mean(kept)"),
     ("kept = []", "kept.append(1.5); self.mean = sum(kept[-10:]) / len(kept)"),
     ("kept = {}", "kept[len(kept)] = 'call'"),
+    ("kept = []", "kept.append(object())"),
+    ("kept = None", "kept = kept or Slots(torch.ones(3).cos()); x = x * kept.kept"),
+    ("self.s = functools.cache(lambda: Slots(torch.ones(3).cos()))", "x = x * self.s().kept"),
+    ("self.s = type('Fresh', (), {'gain': 2})()", "x = x * self.s.gain; self.s = type(self.s)()"),
+    ("self.s = functools.cache(lambda: {'gain': 2})", "x = x * self.s()['gain']"),
+    ("self.s = None", "self.s = self.s or Slots(X.cos()); x = x * self.s.kept"),
+    ("self.s = collections.OrderedDict(a=2, b=3)", "self.s.move_to_end('a'); x = x * self.s['a']"),
+    ("kept = [{'n': [0]} for _ in range(999)]", "kept[-1]['n'][0] += 1; x = x * kept[0].setdefault('y', X.cos())"),
     ("self.s = __import__('io').StringIO()", "print('call', file=self.s)"),
     ("self.s = functools.partial(lambda log, y: log.append(y), [])", "self.s(1.5)"),
     ("self.s = lambda y, log=[], *, other=[]: log.append(y) or other.append(y)", "self.s(x)"),
@@ -277,6 +313,28 @@ def test_a_module_that_lies_deep_is_a_constant_whose_change_is_refused():
     nn.init.zeros_(deep[0][0][0][0][0][0][0].bias)
     with pytest.raises(ls.Invalid, match="has changed since the import"):
         ls.run_local(graph, {"x": X})
+
+
+def test_state_in_a_module_that_the_call_imports_is_refused(monkeypatch):
+    monkeypatch.setitem(sys.modules, "counts", types.ModuleType("counts"))
+    sys.modules["counts"].n = 0
+    with pytest.raises(ls.Invalid, match="'counts.n' from call to call"):
+        ls.from_torch(model_of("pass", "import counts; counts.n += 1; x = x * (counts.n < 50)"), x=X)
+
+
+def test_a_dataset_is_not_searched_entry_by_entry():
+    rows = [{"ids": [i], "pair": (X + i, np.ones(1))} for i in range(999)]
+    assert len(Reach(lambda: rows, {}, False).holders) < 9
+
+
+def test_pytorchs_own_generator_is_refused_by_name():
+    with pytest.raises(ls.Invalid, match="torch.Generator"):
+        ls.from_torch(model_of("self.s = torch.Generator()", "x = x * torch.rand(3, generator=self.s)"), x=X)
+
+
+def test_a_layer_that_a_call_makes_is_not_left_without_data():
+    ls.from_torch(model := model_of("kept = None", "kept = kept or nn.LayerNorm(3); x = kept(x)"), x=X)
+    assert type(model(X)) is torch.Tensor and model(X).isfinite().all()
 
 
 def test_a_sparse_buffer_is_refused_by_its_layout():

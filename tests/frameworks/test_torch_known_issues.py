@@ -4,7 +4,8 @@ import concurrent.futures
 
 import pytest
 import torch
-from torch_support import as_imported, check
+from test_torch_kept_values import X, model_of
+from torch_support import as_imported, as_tensor, check
 
 import loomsplit as ls
 
@@ -41,6 +42,28 @@ def test_state_in_a_file_that_acts_late_is_missed(tmp_path):
     graph = ls.from_torch(step, x=(x := torch.ones(1)))
     runs = [ls.run_local(as_imported(graph), {"x": x}).item() for _ in range(9)]
     assert runs == [step(x).item() for _ in range(9)]
+
+
+@pytest.mark.parametrize("start, step", [
+    ("self.s = __import__('multiprocessing').Value('i')", "self.s.value += 1; x = x * (self.s.value < 20)"),
+    ("self.n = 0", "self.n += 1; x = x * (str(self.n) != '20')"),
+    ("self.n = 0", "self.n += 1\n        try: x = x if self.n < 20 else -x\n        except Exception: pass"),
+], ids=["in the standard library", "as a text", "under except"])
+def test_a_count_that_acts_late_is_missed(start, step):
+    graph = ls.from_torch(model := model_of(start, step), x=X)
+    found = as_tensor(ls.run_local(graph, {"x": X, **model.state_dict()}))
+    assert all(torch.allclose(found, model(X)) for _ in range(30))
+
+
+def test_a_librarys_test_of_a_numbers_type_is_missed_beside_an_assertion():
+    def step(x):
+        a, b = x.argmax().item(), x.argmin().item()
+        torch._check(a > b)
+        assert a > b
+        return x * is_int(a)
+
+    is_int = eval(compile("lambda n: type(n) is int", "site-packages/library.py", "eval"))
+    check(step, x=X)
 
 
 def test_another_thread_meets_a_fake_that_the_call_has_stored():

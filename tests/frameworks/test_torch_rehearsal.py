@@ -12,12 +12,22 @@ import loomsplit as ls
 A, B = X + 1, X + 2
 
 
+def ordered(x):
+    a, b = x.argmax().item(), x.argmin().item()
+    torch._check(a > b)
+    assert a > b
+    return a
+
+
 @pytest.mark.parametrize("function", [
     lambda x: x * (type(x) is torch.Tensor),
     lambda x: x * {torch.Tensor: 2}.get((x + 1).__class__, 1),
     lambda x: x * ("Fake" in type(x).__name__),
     lambda x: x * hasattr(x, "fake_mode"),
     lambda x: x * (type(x.sum().item()) is float),
+    lambda x: x * (x.sum().item(), x.max().item())[::1 if type(x) is torch.Tensor else -1][0],
+    lambda x: x * (x.sum().item() + (type(x) is torch.Tensor)),
+    lambda x: x * (type(ordered(x)) is int),
     lambda x: x * (A if type(x) is torch.Tensor else B),
     lambda x: x * torch.from_numpy(np.full(3, type(x) is torch.Tensor)),
     lambda x: (x.sin(), x.cos())[type(x) is torch.Tensor],
@@ -62,6 +72,9 @@ def test_a_refused_rehearsal_writes_to_no_weight():
     ("pass", "x = torch.vmap(lambda a, b: a * len(a) + b.sum() * len(b))(x[None], x[None, :2])"),
     ("pass", "x = x * sum(x.tolist()) * self.bias.tolist()[1]"),
     ("pass", "x = x * nn.Parameter(x)"),
+    ("pass", "x = nn.LayerNorm(3)(x)"),
+    ("pass", "a, b = x.argmax().item(), x.sum().item(); x = x * (a // 2 + a % 3) + b**2 / (1 + abs(b))"),
+    ("pass", "a, b = x.argmax().item(), x.max().long().item(); torch._check(a == b); x = x * a + b"),
     ("pass", "a, b = x.argmax().item(), x.argmin().item(); torch._check(a > b); x = x * (1 / bool(a > b))"),
     ("pass", "n = x.argmax().item(); torch._check(n < 3); x = x if n < 3 else -x"),
     ("kept = False", "kept or (x + 1).sum(); kept = True"),

@@ -3,12 +3,13 @@
 import dis
 import inspect
 import types
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 import torch
 
-from .holders import Reach, is_users_module, leaves
+from .holders import Reach, leaves
+from .homes import is_users_module
 from .kept_tensors import called_from, storages_among, written_by
 from .variables import variables_of
 
@@ -36,13 +37,14 @@ def _only_edits_the_checkpoint(function: Any, has_module: bool) -> bool:
     return all(isinstance(x, types.ModuleType | str) and not is_users_module(x) for x in known)
 
 
-def loading_may_renew(root: Any, reach: Reach, constants: Iterable[Any]) -> bool:
+def loading_may_renew(root: Any, search: Callable[[], Reach], constants: Iterable[Any]) -> bool:
     """Whether the model holds one of the program's constants, or a value that such code may write."""
     loaders = [x for module in root.modules() for x in _loaders(module) if not _only_edits_the_checkpoint(*x)]
     if not loaders:
         return False
     if not all(inspect.isfunction(function) for function, _ in loaders):
         return True
+    reach = search()
     held, code = set(storages_among(constants)), called_from(reach, {x.__code__ for x, _ in loaders})
     named = {name.removesuffix(".") for x in code for name in (*written_by(x), *x.co_names, *x.co_freevars)}
     for holder in reach.holders:

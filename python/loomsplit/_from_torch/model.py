@@ -127,6 +127,7 @@ class _Model:
         """The result and the state that a call leaves, after that many with other inputs. It has no checks."""
         call = self.call_with(self.examples)
         call.earlier_calls, call.unread = count, unread
+        call.state.opens_datasets = self.first_call.state.has_changed_a_dataset
         program = _exported(call)
         program.graph.eliminate_dead_code(lambda node: node.op in ("placeholder", "output"))
         return converted(call, program, self.place, {})[0], call.state
@@ -175,7 +176,8 @@ def _difference(call: Call) -> str | None:
     except Differs as difference:
         return f"first at {difference}"
     except Exception as error:  # The user's code may raise anything.
-        if call.script and not call.script.keeps_symbols:  # It may have checked a number that was made up.
+        # It may have checked a number that was made up. The export's own pass, but hide a test of their type.
+        if call.script and not call.script.keeps_symbols and not call.state.asks_for_types():
             call.script.keeps_symbols = True
             return _difference(call)
         return f"{type(error).__name__}: {error}"

@@ -5,6 +5,7 @@ import gc
 import io
 import itertools
 import operator
+import queue
 import sys
 import threading
 import types
@@ -14,6 +15,7 @@ from typing import Any
 from .messages import Log, quiet_answer
 
 _HOMES_OF_ITERATORS = "_collections", "_csv", "builtins", "itertools", "numpy", "torch"  # No search enters these.
+_QUEUES = queue.Queue, queue.SimpleQueue
 
 
 class Unread:
@@ -110,14 +112,21 @@ class UnreadDraws(Unread):
         return Unread()
 
 
+class _UnreadQueue(UnreadDraws):
+    def __bool__(self, *_: Any) -> bool:
+        return True
+
+
 def is_iterator(value: Any) -> bool:
-    """Or a tuple with one, or a function that advances one. Only one of the user's own class shows that it has."""
+    """Or a queue, a tuple with one, or a function that advances one. Only the user's own shows that it has."""
     if issubclass(type(value), tuple):
         return any(map(is_iterator, value))
     if type(value) is functools.partial:
         return value.func is next or is_iterator((value.func, *value.args, *value.keywords.values()))
     if issubclass(type(value), types.MethodWrapperType):
         return str(value.__name__) == "__next__"
+    if issubclass(type(value), _QUEUES):
+        return True
     home = str(type(value).__module__).partition(".")[0]
     return hasattr(type(value), "__next__") and home in _HOMES_OF_ITERATORS
 
@@ -149,6 +158,8 @@ def unread(value: Any) -> Any:
     is_a_whole = issubclass(type(value), tuple) or (type(value) is functools.partial and value.func is not next)
     if is_a_whole and is_iterator(value):
         return rebuilt(value, lambda part: unread(part) if is_iterator(part) else part)
+    if issubclass(type(value), _QUEUES):
+        return _UnreadQueue(value)
     if issubclass(type(value), io.IOBase):
         vars(file := Unread()).update(write=value.write, writelines=value.writelines, flush=value.flush)
         return file

@@ -57,6 +57,22 @@ class _Constant:
 
 
 @dataclasses.dataclass
+class _Computed(_Anything):
+    """A number that the program has computed from those of `item()`. It equals the text of the rehearsal's."""
+
+    expression: Any
+    made_up: dict[Any, Any]
+
+    def __eq__(self, other: object) -> bool:
+        if type(other) is not str:
+            return True
+        try:
+            return math.isclose(float(self.expression.xreplace(self.made_up)), float(other), rel_tol=1e-6, abs_tol=1e-9)
+        except Exception:  # SymPy raises many kinds, as when not all of it was made up.
+            return True
+
+
+@dataclasses.dataclass
 class _Result:
     number: int | None  # None for a transform's.
     shape: list[int]
@@ -72,7 +88,7 @@ class _Entry(NamedTuple):
 
 def blank(shape: Iterable[int], dtype: Any, device: Any) -> Any:
     tensor = torch.full((), math.nan if dtype.is_floating_point else 0, dtype=dtype, device=device).expand(tuple(shape))
-    setattr(tensor, BLANK, True)
+    setattr(torch.func.debug_unwrap(tensor).untyped_storage(), BLANK, True)
     return tensor
 
 
@@ -120,6 +136,7 @@ class Script(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
         self._tensors: list[Any] = []
         self._numbers: dict[int, int] = {}  # Places among those, by id.
         self._symbols = 0
+        self._made_up: dict[Any, Any] = {}  # By the export's symbols.
         self.keeps_symbols = False  # Then computed numbers are the export's, which pass whatever it has asserted.
         self._next: int | None = None  # None while it records.
         self._is_inside = False
@@ -132,6 +149,8 @@ class Script(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
             if id(x) in self._literals:
                 return self._literals[id(x)][1]
             return _Anything() if is_fake(x) or torch.func.debug_unwrap(x) is not x else _Constant(x)
+        if kind in _SYMBOLS and self._next is None and not x.node.shape_env.replacements:  # Ours keep no equalities.
+            return _Computed(x.node.expr, self._made_up)
         if kind in _SYMBOLS or id(x) in within:
             return _Anything()
         if x is None or issubclass(kind, _PLAIN):
@@ -155,7 +174,7 @@ class Script(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
     def _answer(self, noted: Any) -> Any:
         if type(noted) in _SYMBOLS and not self.keeps_symbols:
             self._symbols += 1
-            return _number_like(noted, self._symbols)
+            return self._made_up.setdefault(noted.node.expr, _number_like(noted, self._symbols))
         if not isinstance(noted, _Result):
             return noted
         if noted.number is None:
@@ -164,14 +183,16 @@ class Script(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
             self._number(blank(noted.shape, noted.dtype, noted.device))
         return self._tensors[noted.number]
 
-    def _record(self, function: Any, described: Any, run: Callable[[], Any]) -> Any:
+    def _record(self, function: Any, described: Any, run: Callable[[], Any], given: Any) -> Any:
         result = run()
+        # A write returns its operand. If that came about unseen, as a new `Parameter` does, it stays unknown.
+        is_unknown = id(result) not in self._numbers and any(result is x for x in given)
         with torch._C.DisableTorchFunction():
-            entry = _Entry(function, described, _mapped(self._noted, result))
+            entry = _Entry(function, described, _mapped(lambda x: self._noted(x, not is_unknown), result))
         is_call = _has_tensors(result) or getattr(function, "__name__", "") in (*READERS, "__setitem__")
         if is_call:
             self._calls.append(entry)
-        elif not any(type(x) is _Anything for x in described[0]):  # Such a tensor answers for itself.
+        elif not any(isinstance(x, _Anything) for x in described[0]):  # Such a tensor answers for itself.
             self._questions[len(self._calls)].append(entry)
         return result
 
@@ -209,7 +230,7 @@ class Script(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
             if caller.startswith(_TRANSFORMS):
                 return self._for_a_transform(function, described, run)
             if self._next is None:
-                return self._record(function, described, run)
+                return self._record(function, described, run, (*arguments, *keywords.values()))
             return self._replay(self._next, function, described, run, keywords)
         finally:
             self._is_inside = False

@@ -71,6 +71,8 @@ class _Inputs:
         if spec.kind == InputKind.USER_INPUT:
             return self.values[self.placeholders[spec.arg.name]][0]
         tensor = tensors.get(spec.target, torch.empty(0))  # A token, which only orders effects, has none.
+        if isinstance(tensor, torch.Generator):
+            raise Invalid("the program draws from a torch.Generator, which a run can't; draw random numbers outside")
         if weight := self.weights.get(_identity(tensor)):
             return weight[2]
         for names, other, _ in self.weights.values():

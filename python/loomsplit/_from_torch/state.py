@@ -5,9 +5,11 @@ import contextlib
 import contextvars
 import ctypes
 import dataclasses
+import dis
 import functools
 import gc
 import io
+import itertools
 import mmap
 import pickle
 import random
@@ -22,8 +24,10 @@ import numpy as np
 import torch
 
 from .._nests.nest import child_name
+from .datasets import ATOMS, Dataset
 from .disguises import disguised
-from .holders import ABSENT, Fixed, Holder, Place, Reach, has_fakes, has_unread, leaves
+from .holders import ABSENT, Fixed, Holder, Place, Reach, has_fakes, has_unread, leads_to_fakes, leaves
+from .homes import is_installed, slots_of, users_classes
 from .kept_tensors import caches_in, keepers_of_numbers, possible_caches, weights_near
 from .loading import loading_may_renew
 from .probes import Unread, UnreadDraws, WriteOnly, is_iterator, one_round, rebuilt, unread
@@ -31,6 +35,7 @@ from .python_numbers import unread_summaries
 from .variables import names_in
 
 _DYNAMOS_KEYS = "__", "_dynamo"
+_DATACLASSES_METHODS = "__delattr__", "__eq__", "__ge__", "__gt__", "__le__", "__lt__", "__repr__", "__setattr__"
 _BUFFERS = array.array, bytearray, ctypes.Array, ctypes._SimpleCData, memoryview, mmap.mmap
 _SHARED_GENERATORS = {"numpy.random": (np.random, np.random.rand), "random": (random, random.random)}
 
@@ -48,9 +53,19 @@ def _name_of(holder: Holder, key: Any) -> str:
 
 def _is_plain(value: Any) -> bool:
     """Whether its text is all there is to it."""
-    if any(isinstance(x, torch.Tensor | torch.SymInt | torch.SymFloat | torch.SymBool) for x in leaves(value)):
-        return False
-    return " at 0x" not in _text(value)
+    return not _has_tensors(value) and " at 0x" not in _text(value)
+
+
+def _is_another(new: Any, old: Any, has_moved: bool) -> bool:
+    """One that is only made afresh has the same text, or else the same plain attributes."""
+    if _is_plain(new):
+        return _text(new) != _text(old)
+    if has_moved or _has_tensors(new):
+        return has_moved
+    if type(new) is not type(old) or not users_classes(type(new)) or slots_of(type(new)):
+        return True
+    ours, theirs = (getattr(x, "__dict__", x) for x in (new, old))
+    return not _is_plain(ours) or _text(ours) != _text(theirs)
 
 
 def _content(value: Any) -> Hashable:
@@ -83,7 +98,22 @@ def _generator_in(value: Any) -> Any:
 
 
 def _contents(holder: Holder, items: Mapping[Any, Any]) -> dict[Any, Hashable]:
-    return {key: now for key, x in items.items() if holder.is_the_models(key) and (now := _content(x)) is not None}
+    values = ((key, x) for key, x in items.items() if type(x) not in ATOMS and holder.is_the_models(key))
+    return {key: now for key, x in values if (now := _content(x)) is not None}
+
+
+def _has_tensors(value: Any) -> bool:
+    return any(isinstance(x, torch.Tensor | torch.SymInt | torch.SymFloat | torch.SymBool) for x in leaves(value))
+
+
+def _has_new_order(now: Mapping[Any, Any], before: Mapping[Any, Any]) -> bool:
+    return len(now) == len(before) and list(map(hash, now)) != list(map(hash, before))
+
+
+def _asks_for_types(code: types.CodeType) -> bool:
+    steps = {(step.opname, step.argval) for step in dis.get_instructions(code) if step.opcode in dis.hasname}
+    is_asked = ("LOAD_GLOBAL", "type") in steps or ("LOAD_ATTR", "__class__") in steps
+    return is_asked or any(_asks_for_types(x) for x in code.co_consts if isinstance(x, types.CodeType))
 
 
 class State:
@@ -99,6 +129,9 @@ class State:
         self.drawn: dict[int, Any] = {}  # By id, the generators that it advanced.
         self.is_unbounded = False  # Whether something changed that has no stand-in, as an array in a tuple.
         self.reached: list[Place] = []  # Other places, in which the aged call left what it had from the notes.
+        self.opens_datasets = False  # With it, their entries are searched one by one.
+        self.has_changed_a_dataset = False
+        self._datasets: list[tuple[Holder, Dataset]] = []
         self._stand_ins: list[Unread] = []
         self._roots = callee, modules
         self._holders: list[Holder] = []
@@ -108,7 +141,7 @@ class State:
 
     @functools.cached_property
     def _reach(self) -> Reach:
-        reach = Reach(*self._roots)
+        reach = Reach(*self._roots, self.opens_datasets)
         self.keepers_of_numbers = keepers_of_numbers(reach)
         for storage, start in caches_in(reach):
             self.caches.setdefault(storage, set()).add(start)
@@ -121,30 +154,52 @@ class State:
     def names_types(self) -> bool:
         return any(name in ("type", "__class__") for code in self._reach.code for name in names_in(code))
 
+    def asks_for_types(self) -> bool:
+        """Whether the user's own code does. Nearly every library would."""
+        own = (x for x in self._reach.code if not is_installed(x.co_filename))
+        return any(_asks_for_types(x) for x in own if x.co_name not in _DATACLASSES_METHODS)
+
     def behind_caches(self, root: Any, constants: Collection[Any], weights: Iterable[str]) -> tuple[set[str], bool]:
         """Those from which a cache may come that the export found filled, and whether a load may renew any."""
-        reach = Reach(*self._roots)
+        reach = Reach(*self._roots, self.has_changed_a_dataset)
         caches = [place for place in possible_caches(reach, constants) if _name_of(*place) not in self.changed]
-        return weights_near(reach, caches, weights) if caches else set(), loading_may_renew(root, reach, constants)
+        may_renew = loading_may_renew(root, lambda: Reach(*self._roots, True), constants)
+        return weights_near(reach, caches, weights) if caches else set(), may_renew
 
     @contextlib.contextmanager
     def restored(self, changed_by_others: threading.Event) -> Iterator[None]:
         """Around an export or a rehearsal, which leaves tensors without data behind."""
-        reach = self._reach
-        shared = [(name, _generator_in(method)) for name, (_, method) in _SHARED_GENERATORS.items()]
-        self._holders, self._generators, self._fixed = reach.holders, shared + reach.generators, reach.fixed
-        before = [holder.items() for holder in self._holders]
+        self._watch(reach := self._reach)
+        before, copies = [holder.items() for holder in self._holders], [x.copies() for _, x in self._datasets]
         try:
             yield
         finally:
             for holder, items in zip(self._holders, before):
                 holder.restore(items, changed_by_others)
+            for (holder, dataset), earlier in zip(self._datasets, copies):
+                for held, copy in dataset.changed_from(earlier):
+                    items = dataclasses.replace(holder, held=copy).items()
+                    dataclasses.replace(holder, held=held).restore(items, changed_by_others)
             for cache in reach.caches:
-                if has_fakes(gc.get_referents(cache)):
+                if leads_to_fakes(gc.get_referents(cache)):
                     cache.cache_clear()
-            self._holders, self._first_items, self._stand_ins, self._fixed = [], [], [], {}
+            self._holders, self._first_items, self._stand_ins, self._fixed, self._datasets = [], [], [], {}, []
             if self.changed:
                 self.forget_reach()
+
+    def _watch(self, reach: Reach) -> None:
+        shared = [(name, _generator_in(method)) for name, (_, method) in _SHARED_GENERATORS.items()]
+        self._holders, self._generators, self._fixed = reach.holders, shared + reach.generators, reach.fixed
+        self._datasets = reach.datasets
+
+    @contextlib.contextmanager
+    def _noting_datasets(self) -> Iterator[None]:
+        before = [(holder, x, x.copies(), list(map(_content, x.arrays))) for holder, x in self._datasets]
+        yield
+        for holder, dataset, copies, contents in before:
+            if dataset.changed_from(copies) or contents != list(map(_content, dataset.arrays)):
+                self.changed[holder.name] = None
+                self.has_changed_a_dataset = self.leaves_traces = self.is_unbounded = True
 
     @contextlib.contextmanager
     def noting_changes(self) -> Iterator[None]:
@@ -153,7 +208,7 @@ class State:
         fixed = [(name, x, now) for name, x, _ in self._fixed.values() if (now := _content(x)) is not None]
         contents = list(map(_contents, self._holders, before))
         self._first_items = self._first_items or before
-        with disguised(self._holders):
+        with disguised(self._holders), self._noting_datasets():
             yield
         drawn = [(name, x) for (name, x), state in zip(self._generators, draws) if _state_of(x) != state]
         altered = [name for name, x, content in fixed if _content(x) != content]
@@ -162,17 +217,23 @@ class State:
         for holder, items, earlier in zip(self._holders, before, contents):
             self._note_changes(holder, items, earlier)
         self.is_unbounded |= bool(altered)
+        # What a first call sets up may be where later ones count.
+        made = ((x, key, new) for x, items in zip(self._holders, before) for key, new in x.changes(items).items())
+        self._reach.extend([(x, _name_of(x, key), new) for x, key, new in made if x.is_the_models(key)])
+        self.changed |= dict.fromkeys(self._reach.newly_cached())
+        self._watch(self._reach)
 
     def _note_changes(self, holder: Holder, before: Mapping[Any, Any], contents: Mapping[Any, Hashable]) -> None:
         changes = {key: x for key, x in holder.changes(before).items() if not str(key).startswith(_DYNAMOS_KEYS)}
         in_place = [key for key, content in contents.items() if _content(before[key]) != content]
-        keys = list(dict.fromkeys([*changes, *in_place]))
+        has_turned = not changes and isinstance(holder.held, dict) and _has_new_order(holder.items(), before)
+        keys = list(dict.fromkeys([*changes, *in_place, *itertools.islice(before, has_turned)]))
         self.changed |= {_name_of(holder, key): None for key in keys}
         self.leaves_traces |= bool(in_place or (keys and not holder.is_a_modules))
         added = [x for key, x in changes.items() if key not in before]
-        if (holder.is_log() and has_fakes(added)) or (added and not holder.is_a_tools and _is_plain(added)):
+        if (holder.is_log() and has_fakes(added)) or ((added or has_turned) and not holder.is_a_tools):
             self.logs.append(holder)
-            if holder.is_sequence():
+            if holder.is_sequence() or has_turned:
                 return
         earlier = set(map(id, before.values())) if keys else set()
         for key in filter(holder.is_the_models, keys):
@@ -181,7 +242,7 @@ class State:
             may_grow = key not in changes and type(old) in (array.array, bytearray, set)
             if may_grow and cast(tuple[int], _content(old))[0] > cast(tuple[int], contents[key])[0]:
                 self.logs.append(dataclasses.replace(holder, name=_name_of(holder, key), held=old))
-            elif key not in changes or (_text(new) != _text(old) if _is_plain(new) else has_moved):
+            elif key not in changes or _is_another(new, old, has_moved):
                 self.notes.append((holder, key))
         for key, x in before.items():
             if is_iterator(x) and key not in contents and holder.is_the_models(key):
@@ -204,8 +265,8 @@ class State:
 
     def _stand_ins_for(self, also: Sequence[Place]) -> dict[Place, Any]:
         """A log or a generator is replaced wherever it is held."""
-        own, logs = {id(holder.held): holder for holder in self._holders}, {id(x.held): WriteOnly() for x in self.logs}
-        notes = {*self.notes, *((own[id(other.held)], key) for other, key in also if id(other.held) in own)}
+        own, logs = {x.identity(): x for x in self._holders}, {id(x.held): WriteOnly() for x in self.logs}
+        notes = {*self.notes, *((own[other.identity()], key) for other, key in also if other.identity() in own)}
         shared = [Holder(name, vars(home), False, False, "") for name, (home, _) in _SHARED_GENERATORS.items()]
         wholes = [whole for log in logs.keys() & self._fixed.keys() for whole in self._fixed[log].wholes]
         others = {id(whole): rebuilt(whole, lambda part: logs.get(id(part), part)) for whole in wholes}

@@ -11,10 +11,10 @@ from typing import Any
 import torch
 
 from .._nests.nest import child_name, children
+from .datasets import ATOMS, as_dataset
 
 # The tensors of a module that lies deeper are constants, so a run is refused once they have changed.
 _SEARCHED_DEPTH = 5
-ATOMS = {bool, bytes, complex, float, int, str, types.NoneType}
 
 
 def names_in(code: Any) -> Iterator[str]:
@@ -53,7 +53,7 @@ def owners_in(callee: Any) -> dict[str, Any]:
             while name in owners:
                 name += "_"
             owners[name] = holder
-        elif depth < _SEARCHED_DEPTH:
+        elif depth < _SEARCHED_DEPTH and not as_dataset(holder):
             pending += [(str(key), part, depth + 1) for key, part in variables_of(name, holder).items()]
     return owners
 

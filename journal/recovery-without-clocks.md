@@ -18,12 +18,11 @@ The last two are kept by name *and history*. By name alone, a mark that was give
 
 **Where clocks remain.** None of these can make a recovery win against unheard work.
 
-- Two tentative recoveries whose disks knew the same are ordered by date. Either choice has all the records.
+- Two tentative recoveries whose disks knew the same are ordered by date, unless one log has a change that the other lacks. Either choice has all the records.
 - A member that runs and has just worked makes a recovery yield, whatever its marks. That is an age on one clock, and only a further reason to yield.
 - Of two settled histories that know nothing of each other, the one that worked last stops the other's majority from starting. That is only a further reason to wait: [a bare majority waits anyway](bugs/rollback_across_a_restore_trusts_a_clock.md).
 
-**The two ticks.** Machines that stop together haven't saved each other's last marks, so those count as heard. A change in those seconds is given up like any that only the other disks held. If it came after the command, that is noticed only if the command heard a voter, or the others were started without that machine.
-Comparing logs instead would be exact, but only the longest log could then be recovered in one command, and a stop leaves it to chance which that is. So this [stays open](bugs/recovery_outranks_the_last_seconds.md).
+**The two ticks.** Machines that stop together haven't saved each other's last marks, so those count as heard. For changes in those seconds, [the logs are compared](bugs/recovery_outranks_the_last_seconds.md).
 
 **Wrong guess.** I had rejected this rule because the machine that is stopped first can't then be recovered from while the others are whole. But whole others need no recovery. One test relied on it, a restore that leaves the others' records in place, and it now insists.
 
@@ -43,3 +42,17 @@ Giving it the date would end the wait, but let it give up unheard work by its cl
 | `History`'s | The still clock's two outcomes are covered at every age, but for the win over earlier unheard work, which was given up. The uptimes' test went with its code. `NobodyWaitsForARecovery` only sets the mark that its date stood for. |
 
 The new tests of `History`, `Stores` and `EtcdLog` each failed with their rule taken out. The tests of `test_launch_recovery.py` also passed under etcd 3.5.30.
+
+## A third reader's check
+
+Another model read the second reader's own changes, and ran `voters_test`.
+
+- **A way out that led to another wait.** Beside an unrelated history, `health` advised restarting that coordinator without its `data/etcd`. But two of three that have stopped also wait beside an empty disk, as do three of five beside two. It now names the disk to recover from in either case, and `History.ABareMajority` checks both.
+- The allowances for a fresh member widened the last seconds from two ticks to four. The logs now cover those.
+- Only reasoned about: a disk that hasn't yet saved that its recovery is settled counts as no unrelated history. If the other member of that majority goes back within that tick, and the third missed the restore, the first change is only in `etcd/differed`, with its warning.
+
+| Changed test | Verdict |
+| --- | --- |
+| `History.ADiskThatMissedARestoreCondemnsNobody` | As strict about condemning, and about the disk that missed the restore. **Weaker** about starting: two of three no longer start cold beside it. That promise was given up on purpose, since a rollback leaves the same disks, and `History.ABareMajority` asserts the wait. |
+| `test_a_run_that_waits_to_publish_says_why` | As strict: the same refusals of the outputs' completions, assertions and limits. Without the skip it never got as far as publishing. |
+| `test_an_upgraded_cluster_without_the_word` | As strict: the same four outputs and assertions, and each is submitted by the cluster's own release. It no longer submits from this release's client to a cluster of 0.4.1, which refuses that. |

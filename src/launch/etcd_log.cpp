@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <boost/crc.hpp>
+#include <deque>
 #include <fstream>
 #include <map>
 #include <optional>
@@ -117,6 +118,47 @@ struct Change {
   bool founds = false;
 };
 
+/// The cluster writes these by itself, and makes them anew. A user's command comes with a record under another key.
+constexpr std::string_view kUpkeepKeys[] = {"election/",         "keeper/",          "stores/",   "scheduler/sequence",
+                                            "scheduler/cluster", "scheduler/usage/", "api/unused"};
+
+/// Whether `test` holds for one of the message's strings or messages, given its field's number. Up to number 15.
+bool any_field(ByteView message, auto test) {
+  while (!message.empty() && static_cast<uint8_t>(message.front()) < 0x80) {
+    const char tag = message.front();
+    if (tag % 8 == 0) {
+      take_field(message, tag);
+    } else if (test(tag / 8, take_bytes(message, tag))) {
+      return true;
+    }
+  }
+  return false;
+}
+
+/// Whether an entry's request may write another key than those.
+bool is_users_change(ByteView request) {
+  enum { key = 1 };                                                   // Of a put or a deletion.
+  enum { inner_put = 2, inner_deletion = 3, inner_transaction = 4 };  // Of an operation.
+  enum { then = 2, otherwise = 3 };                                   // Of a transaction.
+  enum { method = 2, put = 4, deletion = 5, transaction = 6 };        // Of a request.
+  const auto is_users_key = [](int number, ByteView bytes) {
+    return number == key && std::ranges::none_of(kUpkeepKeys, [&](auto prefix) { return bytes.starts_with(prefix); });
+  };
+  const auto is_users_write = [&](int number, ByteView write) {
+    return number == inner_transaction ||
+           ((number == inner_put || number == inner_deletion) && any_field(write, is_users_key));
+  };
+  const auto is_users_operation = [&](int number, ByteView operation) {
+    return (number == then || number == otherwise) && any_field(operation, is_users_write);
+  };
+  // Members announce themselves in an older form, whose other fields mean something else.
+  if (any_field(request, [](int number, ByteView) { return number == method; })) return false;
+  return any_field(request, [&](int number, ByteView body) {
+    if (number == transaction) return any_field(body, is_users_operation);
+    return (number == put || number == deletion) && any_field(body, is_users_key);
+  });
+}
+
 /// Each entry's checksum, by its index.
 using EntrySums = std::map<uint64_t, uint32_t>;
 
@@ -126,6 +168,9 @@ struct Replay {
   uint64_t term = 0, vote = 0, commit = 0;
   std::map<uint64_t, Change> changes;  ///< By index.
   std::optional<EntrySums> sums;       ///< If they are wanted.
+  /// From the last that is committed. What comes before the entries that were read counts as one.
+  std::deque<LogPosition> users_changes;
+  TermEnds term_ends;
   uint32_t crc = 0;
   fs::path file;
   size_t end = 0;  ///< Of the whole records in that file.
@@ -161,12 +206,16 @@ struct Replay {
       term = take_field(data, first);
       vote = take_field(data, second);
       commit = take_field(data, third);
+      while (users_changes.size() > 1 && users_changes[1].index <= commit) users_changes.pop_front();
     } else if (type == snapshot_record) {
       // One from a later leader voids the entries that were here.
       const uint64_t index = take_field(data, first);
       const LogPosition position{take_field(data, second), index};
-      if (sums && position > last) sums->clear();
-      last = std::max(last, position);
+      if (position <= last) return true;
+      if (sums) sums->clear();
+      last = position;
+      users_changes = {last};
+      term_ends = {{last.term, last.index}};
     }
     return true;
   }
@@ -180,10 +229,21 @@ struct Replay {
       sums->emplace(last.index, crc32(0, reinterpret_cast<const Bytef*>(whole.data()), whole.size()));
     }
     changes.erase(changes.lower_bound(last.index), changes.end());
-    if (type != kChangeOfMembers) return;
     ByteView change = take_bytes(entry, fourth_as_bytes);
+    note_last_entry(type == 0 && is_users_change(change));
+    if (type != kChangeOfMembers) return;
     take_field(change, first);
     changes[last.index] = {take_field(change, second), take_field(change, third), /*founds=*/last.term == 1};
+  }
+
+  /// It replaces any from its index on.
+  void note_last_entry(bool is_users) {
+    constexpr size_t kMostTerms = 32;
+    while (!users_changes.empty() && users_changes.back().index >= last.index) users_changes.pop_back();
+    if (is_users || users_changes.empty()) users_changes.push_back(last);
+    for (uint64_t& index : term_ends | std::views::values) index = std::min(index, last.index - 1);
+    term_ends[last.term] = last.index;
+    if (term_ends.size() > kMostTerms) term_ends.erase(term_ends.begin());
   }
 };
 
@@ -303,6 +363,11 @@ std::optional<uint32_t> crc_of(const Descriptor& log, uint64_t begin, uint64_t e
 
 }  // namespace
 
+bool lacks(const TermEnds& log, const LogPosition& entry) {
+  if (entry.index == 0 || (!log.empty() && entry.term < log.begin()->first)) return false;
+  return !log.contains(entry.term) || log.at(entry.term) < entry.index;
+}
+
 struct LogReader::Progress : Replay {
   uint64_t first_index = 0;
 };
@@ -328,7 +393,8 @@ LogSummary LogReader::catch_up() {
     if (index > members.index && index <= log.commit) members.apply(change);
   }
   if (members.index < log.first_index) members.voters.clear();
-  return {log.last, log.term, members.voters, log.file.filename(), log.end, log.crc};
+  const LogPosition last_change = log.users_changes.empty() ? LogPosition() : log.users_changes.back();
+  return {log.last, log.term, members.voters, log.file.filename(), log.end, log.crc, last_change, log.term_ends};
 }
 
 std::optional<LogStretch> last_entries(const fs::path& folder) {

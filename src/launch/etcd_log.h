@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -17,6 +18,13 @@ struct LogPosition {
   auto operator<=>(const LogPosition&) const = default;
 };
 
+/// The last index of each of a log's latest terms.
+using TermEnds = std::map<uint64_t, uint64_t>;
+
+/// Whether that log lacks an entry of another of the same history. One from before its terms is there, or was never
+/// committed.
+bool lacks(const TermEnds& log, const LogPosition& entry);
+
 /// What etcd would start with. It ends before a torn or damaged record.
 struct LogSummary {
   LogPosition end;
@@ -25,6 +33,8 @@ struct LogSummary {
   std::string file;           ///< The newest, with the length and the checksum of its records.
   uint64_t bytes = 0;
   uint32_t crc = 0;
+  LogPosition last_change;  ///< No later entry can have been confirmed to a user. Those are elections and the like.
+  TermEnds term_ends;
 };
 
 /// Reads each record once, also while etcd runs. Another log in that folder needs another reader.

@@ -80,6 +80,20 @@ bool has_unheard_work(const MemberState& one, const MemberState& recovered) {
   return !had_heard_of(recovered.history, one) && last_work(one) > overruled_mark(one, recovered);
 }
 
+bool lacks_change(const History& recovered, const std::string& id, const LogPosition& change) {
+  return recovered.logs_before.contains(id) && lacks(recovered.logs_before.at(id), change);
+}
+
+/// No disk can tell whether its last change was confirmed, so each counts.
+bool has_missed_change(const MemberState& one, const History& recovered) {
+  return one.has_log && lacks_change(recovered, one.history.id, one.last_change);
+}
+
+bool is_change_overruled(const MemberState& one, const History& recovered) {
+  const auto given_up = recovered.overruled_changes.find(rival_key(one.name, one.history));
+  return given_up != recovered.overruled_changes.end() && one.last_change == given_up->second;
+}
+
 /// These two notice even the last ticks' work. All machines are stopped for a recovery, so later work is of this kind.
 bool went_on_without_source(const MemberState& one, const MemberState& recovered) {
   return one.went_on_without.contains(source_of(recovered.history)) && one.worked_mark > known_mark(one, recovered);
@@ -100,15 +114,18 @@ bool overtakes(const MemberState& one, const MemberState& recovered) {
   const bool is_sound = one.has_log && !one.old;
   const bool is_repeat = one.history.ancestors.contains(command_of(recovered.history));
   return works || is_repeat || descends_from(one, recovered) || has_unheard_work(one, recovered) ||
+         (has_missed_change(one, recovered.history) && !is_change_overruled(one, recovered.history)) ||
          (is_sound && is_surely_later(one, recovered));
 }
 
-/// Of two tentative recoveries: the one whose command knew of the other, or else whose disk has unheard work. Neither
-/// has taken work since, so otherwise it matters only that both reach the same verdict. Ids begin with the date.
+/// Of two tentative recoveries: the one whose command knew of the other, or else whose disk has more changes, or else
+/// unheard work. Neither has taken work since, so otherwise it matters only that both reach the same verdict. Ids begin
+/// with the date.
 bool goes_ahead_of(const MemberState& one, const MemberState& other) {
   if (descends_from(one, other) || descends_from(other, one)) return descends_from(one, other);
   const auto rank = [](const History& own, const History& rival) {
     return std::tuple(own.overruled.contains(rival_key(source_of(rival), rival)),
+                      lacks_change(rival, own.parent, own.last_change_before),
                       !had_heard(rival, own.parent, source_of(own), own.last_work_before), own.id);
   };
   return rank(one.history, other.history) > rank(other.history, one.history);
@@ -124,20 +141,26 @@ int64_t common_date(const MemberState& self) {
 
 }  // namespace
 
-History recovered_from(const MemberState& self, std::span<const MemberState> peers, size_t voters) {
+History recovered_from(const MemberState& self, const LogSummary& log, std::span<const MemberState> peers,
+                       size_t voters) {
   History next{.id = fmt::format("{:016x}-{}", common_date(self), self.name),
                .ancestors = self.history.ancestors,
                // The marks of a recovery that has begun have leapt past work that it knows nothing of.
                .marks_before = self.history.tentative ? self.history.marks_before : self.marks,
                .tentative = true,
                .parent = self.history.tentative ? self.history.parent : self.history.id,
-               .last_work_before = self.history.tentative ? self.history.last_work_before : last_work(self)};
+               .last_work_before = self.history.tentative ? self.history.last_work_before : last_work(self),
+               .last_change_before = self.history.tentative ? self.history.last_change_before : log.last_change};
   next.ancestors.insert(self.history.id);
   if (self.history.tentative) {
     next.overruled = self.history.overruled;
     next.marks_since = self.history.marks_since;
     next.marks_since[self.history.id] = self.marks;
+    next.logs_before = self.history.logs_before;
+    next.overruled_changes = self.history.overruled_changes;
   }
+  if (!log.term_ends.empty()) next.logs_before[self.history.id] = log.term_ends;
+  for (const auto& [rival, change] : self.rival_changes) next.overruled_changes[rival] = change;
   for (const auto& [rival, mark] : self.rival_marks) next.overruled[rival] = std::max(next.overruled[rival], mark);
   for (const MemberState& peer : peers) {
     // A majority can confirm a change, and crash before any disk notes that as work.
@@ -188,7 +211,8 @@ bool would_lose_work(const MemberState& self, const MemberState& member) {
   if (self.founders != member.founders || !descends_from(member, self)) return true;
   if (self.history.tentative) return false;
   if (self.history.id != member.history.parent) return true;  // Its marks can't be compared.
-  return !had_heard_of(member.history, self) || is_surely_later(self, member);
+  return !had_heard_of(member.history, self) || has_missed_change(self, member.history) ||
+         is_surely_later(self, member);
 }
 
 }  // namespace loomsplit::launch

@@ -5,13 +5,16 @@
 //
 // No clock can show that a command came after some work. So a recovery gives way to all work that it hadn't heard of
 // by its command: through its disk's marks, from those that answered the command, or as a rival of an earlier command.
-// By the last, an operator can always insist. journal/recovery-without-clocks.md has the reasons.
+// Marks miss the last seconds, so it also gives way to any user's change that its log lacks, unless that was a rival's.
+// So an operator can always insist. journal/recovery-without-clocks.md has the reasons.
 #pragma once
 
 #include <map>
 #include <set>
 #include <span>
 #include <string>
+
+#include "launch/etcd_log.h"
 
 namespace loomsplit::launch {
 
@@ -30,10 +33,16 @@ struct History {
   std::map<std::string, std::map<std::string, uint64_t>> marks_since;
   /// For each voter that answered the command, the least `worked_mark` that shows work after it.
   std::map<std::string, uint64_t> later_from;
+  /// The recovered disk's log in `parent` and since, by id. Up to release 0.4.1, a command notes none.
+  std::map<std::string, TermEnds> logs_before;
+  LogPosition last_change_before;                        ///< Its `last_change` in `parent`.
+  std::map<std::string, LogPosition> overruled_changes;  ///< As `overruled`.
 };
 
 /// The history that a recovery from `self`'s disk begins, now. `peers` have just answered, of `voters` in all.
-History recovered_from(const MemberState& self, std::span<const MemberState> peers, size_t voters);
+/// `log` is from before the command wrote to it.
+History recovered_from(const MemberState& self, const LogSummary& log, std::span<const MemberState> peers,
+                       size_t voters);
 /// The history in which the recovery that `self` has been told to make begins to run. A disk that goes back to the
 /// command runs it again, and must then not pass for a member of the first.
 History started_by(const MemberState& self);

@@ -259,7 +259,9 @@ void MemberState::hear(const MemberState& witness) {
   if (founders.empty() || founders != witness.founders) return;
   if (!share_history(*this, witness)) {
     const bool may_be_insisted_on = history.tentative || are_unrelated(*this, witness);
-    if (may_be_insisted_on && witness.name != name) rival_marks[rival_key(witness)] = witness.mark_of(witness.name);
+    if (!may_be_insisted_on || witness.name == name) return;
+    rival_marks[rival_key(witness)] = witness.mark_of(witness.name);
+    rival_changes[rival_key(witness)] = witness.last_change;
     return;
   }
   for (const auto& [other, its_build] : witness.builds) {
@@ -274,6 +276,7 @@ void MemberState::hear(const MemberState& witness) {
   } else {
     for (const auto& [other, lead] : witness.clock_leads) clock_leads[other] = lead;
     for (const auto& [other, mark] : witness.rival_marks) rival_marks[other] = mark;
+    for (const auto& [other, change] : witness.rival_changes) rival_changes[other] = change;
   }
   history.tentative &= witness.history.tentative;
   // Others join a recovery only once it is recorded as done, so this disk has gone back to before that.
@@ -427,9 +430,9 @@ StartDecision decide(const Situation& now) {
   }
   if (const MemberState* other = possible_successor(now)) {
     return {StartDecision::wait,
-            fmt::format("{0} has the records of another recovery, and nothing shows which is the later. If it missed a "
-                        "restore, restart it with its `data/etcd` moved aside. If instead a disk here has gone back, "
-                        "stop all machines, and run `loomsplit recover` on {0}",
+            fmt::format("{0} has the records of another recovery, and nothing shows which is the later. Stop all "
+                        "machines. If {0} missed a restore, run `loomsplit recover` here. If instead a disk has gone "
+                        "back to before one, run it on {0}",
                         other->name)};
   }
   const auto is_trustee = [&](const MemberState& peer) {

@@ -71,6 +71,7 @@ struct MemberState {
   uint64_t worked_mark = 0;                     ///< Its own mark at `worked_at`.
   std::set<std::string> went_on_without;        ///< The voters that it had by then not met since its machine's start.
   std::map<std::string, uint64_t> rival_marks;  ///< Those heard from histories that a command here would overrule.
+  std::map<std::string, LogPosition> rival_changes;  ///< Their `last_change`.
 
   bool has_log = false;  ///< These describe the moment.
   bool running = false;
@@ -82,9 +83,10 @@ struct MemberState {
   bool shielded = false;     ///< Its etcd defragments, so no other may. See quota_watch.h.
   int64_t now = 0;           ///< By the same clock as `worked_at`.
   bool expects_voter = false;  ///< Its etcd serves, and would take an extra voter for a peer.
-  LogPosition log_end;         ///< These three are a `LogSummary`, read after the calls that `reached` tells of.
+  LogPosition log_end;         ///< These four are a `LogSummary`, read after the calls that `reached` tells of.
   uint64_t term = 0;
   std::set<uint64_t> voters;
+  LogPosition last_change;  ///< Up to release 0.4.1, none tells it.
   std::string build;
   size_t most_voters = 4;  ///< That its rules allow. Up to release 0.4.1, none tells it.
   double retention = 0;    ///< These two are a coordinator's settings. Release 0.4.0 tells neither.

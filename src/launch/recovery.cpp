@@ -208,11 +208,14 @@ Recovery recover(const Config& config, bool drop_damaged) {
   }
 
   const std::vector<MemberState> peers = ask_other_voters(config);
+  // Not that of records to go back to: the operator knowingly gives up what has replaced them.
+  const LogSummary log = LogReader(etcd_log_folder(config)).catch_up();
   const Recovery found = prepare_data(program, config, drop_damaged);
   finish_going_back(config);
   edit_member_state(config, [&](MemberState& self) {
-    self.history = recovered_from(self, peers, with_voter(config, self.extra_voter).voters().size());
+    self.history = recovered_from(self, log, peers, with_voter(config, self.extra_voter).voters().size());
     self.rival_marks.clear();
+    self.rival_changes.clear();
     self.recovering = true;
     self.seal = {};
     if (self.founders.empty()) self.founders[self.name] = self.disk;

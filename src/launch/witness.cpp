@@ -43,6 +43,7 @@ Bytes read_saved(const Config& config) {
 
 void take_over(MemberState& state, const LogSummary& log) {
   std::tie(state.log_end, state.term, state.voters) = std::tie(log.end, log.term, log.voters);
+  state.last_change = log.last_change;
 }
 
 /// Leaves out what describes the moment, so that a start needs no write, which a full disk would refuse.
@@ -79,7 +80,7 @@ MemberState load(const Config& config, ByteView saved) {
   // Release 0.2.0 noted neither the recovery's id nor its time.
   if (state.recovering && !state.history.tentative) {
     state.now = wall_time();
-    state.history = recovered_from(state, {}, config.voters().size());
+    state.history = recovered_from(state, {}, {}, config.voters().size());
   }
   return lasting_part(std::move(state));
 }

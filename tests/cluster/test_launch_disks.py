@@ -33,6 +33,7 @@ def cluster(tmp_path):
         start(*group)
         for machine in group:
             machine.put("first")
+        assert all(machine.has("first") for machine in group)  # So any disk can be recovered from.
         yield group
 
 

@@ -81,6 +81,7 @@ def test_an_older_series_keeps_its_data_and_says_why_it_cannot_join_a_recovery(t
         for machine in (first, second, third):
             machine.start()
         second.put("kept")
+        assert first.has("kept")
         for machine in (first, second, third):
             machine.kill()
         install(version=f"{series(+1)}.30")

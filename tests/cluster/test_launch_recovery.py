@@ -67,6 +67,7 @@ def cluster(tmp_path):
         start(*group)
         for machine in group:
             machine.put("first")
+        assert all(machine.has("first") for machine in group)  # So any disk can be recovered from.
         yield group
 
 
@@ -334,6 +335,44 @@ def test_a_recovery_yields_to_unheard_work_that_every_clock_calls_earlier(cluste
         start(*cluster)
     eventually(lambda: any((machine.data / "etcd/differed").exists() for machine in cluster))
     assert all(machine.has("unheard") for machine in cluster)
+
+
+def recover_beyond_a_cut_just_before_the_others_stop(a, b, c):
+    """Their keepers stand still, so that the command needn't follow the stop within a second."""
+    for machine in a, b, c:
+        eventually(machine.health)
+    wait_for_ticks(a, 2)
+    config = (a.folder / "node.toml").read_text()
+    with paused([psutil.Process(machine.process.pid) for machine in (b, c)]):
+        a.kill()
+        close_its_way_out(a)
+        recover(a)
+    b.put("after the command")
+    kill(b, c)
+    (a.folder / "node.toml").write_text(config)
+
+
+def test_a_recovery_beyond_a_cut_yields_to_the_others_last_seconds(cluster):
+    a, b, c = cluster
+    recover_beyond_a_cut_just_before_the_others_stop(a, b, c)
+    start(*cluster)
+    eventually(lambda: any(machine.said("votes again") for machine in cluster))
+    assert b.has("after the command")
+
+
+def test_only_a_second_command_gives_up_a_change_of_the_last_seconds(cluster):
+    a, b, c = cluster
+    recover_beyond_a_cut_just_before_the_others_stop(a, b, c)
+    c.empty_disk()
+    start(b, c, a)
+    eventually(lambda: a.said("has other records") or b.said("votes again"))
+    assert not b.said("votes again")
+    a.stop()
+    kill(b, c)
+    recover(a)
+    start(*cluster)
+    eventually(lambda: b.said("votes again"))
+    assert b.has("first") and (b.data / "etcd/differed").exists()
 
 
 def recover_too_early_with_a_fast_clock(a, b, c, hears_them):

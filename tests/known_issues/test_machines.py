@@ -3,12 +3,10 @@
 import contextlib
 
 import numpy as np
-import psutil
 import requests
-from issue_support import elusive_issue, known_issue, reach
-from launch_support import API_PORT, PROGRAM, admin_login, kill, machines, paused
+from issue_support import known_issue, reach
+from launch_support import API_PORT, PROGRAM, admin_login, kill, machines
 from test_launch_majorities import begin
-from test_launch_recovery import close_its_way_out, recover, wait_for_ticks
 from testbed import run, wait_until
 
 import loomsplit as ls
@@ -58,26 +56,6 @@ def test_health_is_ok_on_a_recovered_coordinator_alone(tmp_path):
         with contextlib.suppress(ls.Unavailable):
             takes_uploads = bool(ls.connect(**login(tmp_path, [survivor])).upload(np.arange(20_000.0)))
         assert is_healthy == takes_uploads
-
-
-@elusive_issue
-def test_recovery_beyond_a_cut_outranks_the_others_last_seconds(tmp_path):
-    """Their keepers stand still, so that the command needn't follow the stop within a second."""
-    with machines(tmp_path, 3) as everyone:
-        a, b, c = begin(everyone)
-        reach(lambda: all(map(health, everyone)))
-        wait_for_ticks(a, 2)
-        config = (a.folder / "node.toml").read_text()
-        with paused([psutil.Process(machine.process.pid) for machine in (b, c)]):
-            a.kill()
-            close_its_way_out(a)
-            recover(a)
-        b.put("after the command")
-        kill(b, c)
-        (a.folder / "node.toml").write_text(config)
-        start(everyone)
-        reach(lambda: any(machine.said("votes again") for machine in everyone))
-        assert b.has("after the command")
 
 
 @known_issue

@@ -32,6 +32,29 @@ TEST(EtcdLog, TellsTheVotersWithOrWithoutSnapshots) {
   }
 }
 
+TEST(EtcdLog, TellsUsersChangesFromUpkeep) {
+  using state::TransactionOp;
+  state::EtcdServer server;
+  const auto after = [&](const state::Transaction& transaction) {
+    state::Etcd(server.options()).commit(transaction, Clock::now() + kPatience);
+    return LogReader(server.log_folder(0)).catch_up();
+  };
+  const TransactionOp beat = TransactionOp::put("election/beat", "api/users/ada");
+  LogSummary before = after({.then = {beat}});
+  for (const TransactionOp& change : {TransactionOp::put("any", Bytes(300, 'x')), TransactionOp::erase("any")}) {
+    const LogSummary changed = after({.then = {beat, change}});
+    EXPECT_TRUE(lacks(before.term_ends, changed.last_change));
+    server.kill();
+    server.start();
+    state::Membership(server.options()).commit_idle_entry();
+    before = after({.when = {state::Compare::absent("none")}, .then = {beat, TransactionOp::get("any")}});
+    EXPECT_GT(before.end.term, changed.end.term);
+    EXPECT_EQ(before.last_change, changed.last_change);
+    EXPECT_FALSE(lacks(before.term_ends, changed.last_change));
+    EXPECT_TRUE(lacks(before.term_ends, {changed.end.term, before.end.index}));
+  }
+}
+
 TEST(EtcdLog, ContinuesAnEarlierCopyButNotOneWithOtherEntriesOfTheSameTerms) {
   const auto write = [](state::EtcdServer& server, const char* value) {
     state::Etcd etcd(server.options());

@@ -214,7 +214,8 @@ MemberState idle(MemberState state, int64_t for_ms, int64_t now = 100 * kHour) {
 /// After `loomsplit recover`, so long ago.
 MemberState commanded(MemberState state, int64_t ago_ms, const std::vector<MemberState>& answers = {}) {
   state.now -= ago_ms;
-  state.history = recovered_from(state, answers, 3);
+  const LogSummary log{.last_change = state.last_change, .term_ends = {{state.log_end.term, state.log_end.index}}};
+  state.history = recovered_from(state, log, answers, 3);
   state.now += ago_ms;
   state.recovering = state.old = true;
   return state;
@@ -238,6 +239,38 @@ TEST(History, ARecoveryOutranksOnlyWorkThatItHadHeardOfWhateverTheClocksSay) {
     EXPECT_TRUE(would_lose_work(went_on, self));
     EXPECT_TRUE(would_lose_work(self, went_on));
   }
+}
+
+/// It stopped together with the others. The log of "a" ends at {1, 19}.
+MemberState changed_at(const std::string& name, LogPosition change) {
+  MemberState state = idle(member(name, 9), kHour);
+  state.last_change = change;
+  state.log_end = std::max(state.log_end, change);
+  return state;
+}
+
+TEST(History, ARecoveryYieldsToEachChangeThatItsLogLacksUntilTheOperatorGivesUpThatOne) {
+  const MemberState a = changed_at("a", {1, 15});
+  MemberState longer = changed_at("b", {1, 15});
+  longer.log_end = {2, 30};
+  EXPECT_EQ(action(commanded(a, 0), {longer, emptied("c")}), StartDecision::recover);
+  EXPECT_FALSE(would_lose_work(longer, commanded(a, 0)));
+  for (const MemberState& b : {changed_at("b", {1, 20}), changed_at("b", {2, 17})}) {
+    EXPECT_TRUE(outranks(b, commanded(a, 0, {b}))) << "an answer to the command asks the operator nothing";
+    MemberState self = commanded(commanded(a, 0), 0);
+    EXPECT_EQ(action(self, {member_state_from_json(to_json(b)), emptied("c")}), StartDecision::wait);
+    self.hear(b);
+    self = member_state_from_json(to_json(commanded(member_state_from_json(to_json(self)), 0)));
+    EXPECT_EQ(action(self, {b, emptied("c")}), StartDecision::recover);
+    EXPECT_TRUE(would_lose_work(b, self));
+    EXPECT_TRUE(outranks(changed_at("b", {2, 21}), self));
+  }
+}
+
+TEST(History, OfTwoRecoveriesTheOneWithMoreChangesGoesAheadOfTheLater) {
+  const MemberState later = commanded(changed_at("a", {1, 15}), 0), fuller = commanded(changed_at("b", {1, 20}), 1000);
+  EXPECT_TRUE(outranks(fuller, later));
+  EXPECT_FALSE(outranks(later, fuller));
 }
 
 MemberState started(MemberState state) {
@@ -459,6 +492,10 @@ TEST(History, ABareMajorityBesideAnUnrelatedHistoryWaitsWhateverTheClocksSayUnti
     MemberState newest = joined(idle(member("c", 30), seeming_age), second);
     EXPECT_EQ(action(missed, {went_back, newest}), StartDecision::wait);
     EXPECT_EQ(action(went_back, {running(missed), newest}), StartDecision::wait);
+    EXPECT_EQ(action(missed, {went_back, emptied("c")}), StartDecision::wait) << "so that is no way out";
+    MemberState chosen = missed;
+    chosen.hear(newest);
+    EXPECT_EQ(action(commanded(chosen, 0), {went_back, newest}), StartDecision::recover);
     for (const MemberState& other : {missed, went_back}) newest.hear(other);
     newest = commanded(member_state_from_json(to_json(newest)), 0);
     EXPECT_EQ(action(newest, {missed, went_back}), StartDecision::recover);

@@ -8,7 +8,7 @@ Each file has one bug, or several of one cause: who found it, how it showed, its
 
 | Kind | Scripts, or the case |
 | --- | --- |
-| Lost data | **[A snapshot of a running etcd](snapshot_of_a_running_coordinator.md)** where the extra voter was declined (the test is in `tests/voters`), **[a lone coordinator's rollback](lone_coordinator_serves_a_rolled_back_disk.md)**, **[a mount that nothing names](output_lands_under_a_mount_that_all_lack.md)**, **[the last seconds beyond a cut](recovery_outranks_the_last_seconds.md)**, and an S3 server that is replaced just after [its probe](../trusting-an-s3-server.md) |
+| Lost data | **[A snapshot of a running etcd](snapshot_of_a_running_coordinator.md)** where the extra voter was declined (the test is in `tests/voters`), **[a lone coordinator's rollback](lone_coordinator_serves_a_rolled_back_disk.md)**, **[a mount that nothing names](output_lands_under_a_mount_that_all_lack.md)**, and an S3 server that is replaced just after [its probe](../trusting-an-s3-server.md) |
 | Privacy | That seals never expire was [only argued to be sound](workers_reach_others_objects.md). |
 | Lost work | [Only recomputed](../recomputed-work.md): **one worker machine**, **[a worker's stop while the store and then the scheduler fail](stops_while_the_store_is_down.md)**, [a long iteration after quick ones](stop_gives_up_on_a_long_iteration.md), and [a killed Python](killed_python_leaves_its_dir_locked.md) |
 | Wrong values | **[Tables with another's bytes](table_guess_wins_over_a_rival.md)**, **[PyTorch state outside Python](../rehearsing.md)**, and [equal damage in two answers from S3](s3_reads_without_tls_go_unchecked.md) with `unchecked_http` |

@@ -79,6 +79,16 @@ void Connection::replace_handlers(ChannelHandlers handlers) {
   if (handlers_) handlers_ = std::make_shared<ChannelHandlers>(std::move(handlers));
 }
 
+Stream Connection::take_stream() {
+  write();  // An acceptor's proof.
+  if (send_queue_.bytes() > 0) fail(ErrorKind::unavailable, "the handshake's last message can't be sent");
+  close();
+  stream_ready_ = false;
+  watch_.reset();
+  (std::lock_guard(mutex_), socket_ = -1);
+  return *std::exchange(stream_, std::nullopt);
+}
+
 bool Connection::send(Bytes message) {
   if (closing_) return false;
   if (message.size() > limits_.max_message_bytes) {

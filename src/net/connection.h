@@ -23,6 +23,8 @@ class Connection final : public Channel, public std::enable_shared_from_this<Con
 
   /// On the loop only. A callback may do this.
   void replace_handlers(ChannelHandlers handlers);
+  /// In `on_open` only, and only if neither side has sent a message. The channel then closes, without its socket.
+  Stream take_stream();
 
   bool send(Bytes message) override;
   void close() override;

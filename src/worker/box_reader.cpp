@@ -16,8 +16,6 @@ using runtime::BoxCopy;
 constexpr uint64_t kGapForACall = 64 << 10;
 /// Or than it takes to name another range in the same call.
 constexpr uint64_t kGapForARange = 16;
-/// All of a machine's workers read together. More would only queue in its link, ahead of their heartbeats.
-constexpr size_t kShelfCallsAtOnce = 2;
 
 /// Of a source's bytes.
 struct Stretch {
@@ -115,7 +113,8 @@ void read_boxes(std::span<const BoxCopy> copies, std::span<const store::Blob> so
   });
 }
 
-void read_boxes(std::span<const BoxCopy> copies, std::span<const uint64_t> sizes, const SourceReader& read) {
+void read_boxes(std::span<const BoxCopy> copies, std::span<const uint64_t> sizes, size_t calls,
+                const SourceReader& read) {
   std::vector<store::Blob> sources(sizes.size());
   for (size_t source = 0; source < sizes.size(); ++source) {
     for (uint64_t offset = 0; offset < sizes[source]; offset += store::kMaxChunkBytes) {
@@ -123,7 +122,7 @@ void read_boxes(std::span<const BoxCopy> copies, std::span<const uint64_t> sizes
     }
   }
   const std::vector<Visit> visits = list_visits(copies, sources);
-  parallel_for(visits.size(), kShelfCallsAtOnce, [&](size_t index) {
+  parallel_for(visits.size(), calls, [&](size_t index) {
     const Visit& visit = visits[index];
     for (const Stretch stretch : wanted_in(visit, kGapForACall)) {
       copy_through(visit, stretch, [&](std::span<char> window) { read(visit.source, stretch.begin, window); });

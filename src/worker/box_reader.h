@@ -24,7 +24,8 @@ void read_boxes(std::span<const runtime::BoxCopy> copies, std::span<const store:
 /// Fills `out`, from `offset` in the source.
 using SourceReader = std::function<void(uint32_t source, uint64_t offset, std::span<char> out)>;
 
-/// The same for sources of these sizes that aren't in the store.
-void read_boxes(std::span<const runtime::BoxCopy> copies, std::span<const uint64_t> sizes, const SourceReader& read);
+/// The same for sources of these sizes that aren't in the store, with so many calls at once.
+void read_boxes(std::span<const runtime::BoxCopy> copies, std::span<const uint64_t> sizes, size_t calls,
+                const SourceReader& read);
 
 }  // namespace loomsplit::worker

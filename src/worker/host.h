@@ -7,6 +7,7 @@
 #include <span>
 
 #include "cores/scoreboard.h"
+#include "net/bulk.h"
 #include "plan/checkpoint_limits.h"
 #include "protocol/replay_buffer.h"
 #include "transport/mesh.h"
@@ -25,9 +26,8 @@ using Job = std::function<void()>;
 struct Limits {
   size_t log_piece_bytes = protocol::kLogPieceBytes;  ///< Of a logged value, and of a batch of them. A multiple of 16.
   size_t log_window_bytes = 2 * log_piece_bytes;      ///< On their way to the scheduler. Heartbeats queue behind these.
-  /// Of one call to a shelf. More in flight is quicker, but stalls the run's own packets for longer than it saves.
-  uint64_t shelf_write_bytes = 128 << 10;
-  uint64_t shelf_read_bytes = 512 << 10;
+  uint64_t shelf_write_bytes = 128 << 10;  ///< In flight for each core, however much that delays the run's packets.
+  uint64_t shelf_read_bytes = 512 << 10;   ///< Of one call to a shelf.
   size_t resumes_loaded_first = plan::kResumesLoadedFirst;
 };
 
@@ -93,6 +93,8 @@ class Host {
   /// See `kill_sibling`.
   virtual bool kill_neighbour(const protocol::KillHead& /*order*/) { return false; }
 
+  /// Whether a job in the background may share its work among threads of its own.
+  virtual bool has_threads() const { return false; }
   /// One at a time, in order. They may wait for the compute thread, so heartbeats must not wait for them.
   virtual void in_turn(Job job) = 0;
   virtual void in_background(Chore chore, Job job) = 0;
@@ -129,8 +131,9 @@ class Host {
   /// `before_chunk` may throw, which ends the write.
   virtual store::Blob put_checkpoint(ByteView pieces, store::Claim claim,
                                      const std::function<void()>& before_chunk) = 0;
-  /// Gives what `Worker::serve_shelf` answers there.
-  virtual Bytes call_shelf(const protocol::ShelfPass& shelf, ByteView request) = 0;
+  /// Has `Worker::serve_shelf` answer there. See `net::BulkClient::call`.
+  virtual Duration call_shelf(const protocol::ShelfPass& shelf, const net::BulkRequest& request,
+                              const net::StillWanted& check) = 0;
 };
 
 }  // namespace loomsplit::worker

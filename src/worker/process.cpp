@@ -6,6 +6,7 @@
 //   name         leaves a cluster's only coordinator once its name has passed to another machine
 //   orders       starts and ends attempts, in the scheduler's order
 //   background   loads and stores
+//   stream       one at each end of a call to a shelf
 #include "worker/process.h"
 
 #include <malloc.h>
@@ -44,7 +45,6 @@ namespace {
 
 constexpr Duration kExpiryPeriod = std::chrono::minutes(1);
 constexpr Duration kNameLookPeriod = std::chrono::seconds(2);
-constexpr size_t kShelfThreads = 4;
 static_assert(2 * sizeof(transport::Ring) <= plan::kBytesANearPeer);
 
 template <class T>
@@ -113,13 +113,11 @@ class Process final : Host {
         inputs_(options.memory_bytes, of_each_worker(scoreboard_.bytes_in_use()), options.index),
         loader_(store_, inputs_, options.shared_chunks, machine_for_files(), &relay_),
         file_desk_(machine_for_files(), store_, options.listen.host, options.credentials),
-        shelves_(options.credentials),
+        shelves_(options.credentials, protocol::kSilenceTimeout),
         compute_(mesh_, scoreboard_, loader_.teams(), vitals_, *background_) {
     require(!options.coordinators.empty(), "a worker needs at least one coordinator");
-    shelf_server_.emplace(net::RpcServerOptions{.address = {options.listen.host, /*any port*/ 0},
-                                                .credentials = options.credentials,
-                                                .max_threads = kShelfThreads},
-                          [this](ByteView request) { return serve_shelf(request); });
+    shelf_server_.emplace(net::Address{options.listen.host, /*any port*/ 0}, options.credentials,
+                          std::bind_front(&Process::serve_shelf, this));
     worker_.emplace(
         static_cast<Host&>(*this),
         protocol::Hello{options.id, incarnation_, options.machine, getpid(), mesh_.address(), options.memory_bytes,
@@ -179,9 +177,9 @@ class Process final : Host {
     }
   }
 
-  Bytes serve_shelf(ByteView request) {
+  void serve_shelf(net::BulkCall& call) {
     if (!serving_) fail(ErrorKind::unavailable, "the worker is starting");
-    return worker_->serve_shelf(request);
+    worker_->serve_shelf(call);
   }
 
   Instant now() override { return Clock::now(); }
@@ -273,6 +271,7 @@ class Process final : Host {
     return kill_sibling(order.pid, order.only_if_paused);
   }
 
+  bool has_threads() const override { return true; }
   void in_turn(Job job) override { orders_->submit(std::move(job)); }
 
   void in_background(Chore chore, Job job) override {
@@ -364,8 +363,9 @@ class Process final : Host {
     return std::move(store_.put_all({&pieces, 1}, store::Grace::brief, claim, before_chunk).front());
   }
 
-  Bytes call_shelf(const protocol::ShelfPass& shelf, ByteView request) override {
-    return shelves_.call(shelf, request);
+  Duration call_shelf(const protocol::ShelfPass& shelf, const net::BulkRequest& request,
+                      const net::StillWanted& check) override {
+    return shelves_.call(shelf.address, shelf.holder, request, check);
   }
 
   const Options& options_;
@@ -381,7 +381,7 @@ class Process final : Host {
   SpareCopies spares_{inputs_};
   Loader loader_;
   FileDesk file_desk_;
-  ShelfClients shelves_;
+  net::BulkClient shelves_;
   Vitals vitals_;
   Watchdog watchdog_;
 
@@ -400,7 +400,7 @@ class Process final : Host {
   std::optional<Background> transfers_{std::in_place, 1024};
   std::optional<net::ThreadPool> orders_{1};
   std::optional<net::ThreadPool> roll_calls_{1};  ///< The background's threads may all be waiting for the store.
-  std::optional<net::RpcServer> shelf_server_;
+  std::optional<net::BulkServer> shelf_server_;
   std::optional<Worker> worker_;
   std::optional<RouteTrial> route_trial_;
   std::atomic<Instant> trial_expiry_ = Instant::max();

@@ -1,12 +1,12 @@
 #include "worker/shelf.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 
 #include "base/codec.h"
 #include "base/parallel.h"
-#include "net/rpc.h"
 #include "protocol/passes.h"
 
 namespace loomsplit::worker {
@@ -19,9 +19,11 @@ using Outcome = protocol::CopySpread::Outcome;
 
 /// Time beyond this is spent waiting for a disk or an answer, which costs a run nothing.
 constexpr double kSlowestBytesPerSecond = 2e6;
-constexpr uint32_t kMostSharesAtOnce = 16;
-/// So that a write's buffers are small beside the copy, and stay in a core's cache.
-constexpr uint64_t kFewestWrites = 64, kLargestWriteBytes = 1 << 20;
+constexpr uint32_t kMostSharesAtOnce = 16, kMostStreams = 32;
+/// So that the streams end together.
+constexpr uint64_t kFewestWrites = 64, kLargestWriteBytes = 4 << 20;
+/// Less isn't worth another thread.
+constexpr uint64_t kBytesOfAStream = 1 << 20;
 
 void copy_here(const runtime::BoxCopy& copy, ByteView box, uint32_t threads) {
   constexpr uint64_t kSliceBytes = 16 << 20;
@@ -34,7 +36,7 @@ void copy_here(const runtime::BoxCopy& copy, ByteView box, uint32_t threads) {
 
 }  // namespace
 
-/// A write is followed by its bytes, and a copy's writes come in order. A read is answered with them.
+/// A write carries its bytes, and the others follow the first in any order. A read is answered with them.
 struct Shelf::Call {
   ShelfUse use = ShelfUse::read;
   CopyId copy;
@@ -97,7 +99,7 @@ protocol::CopySpread Shelf::spread(const protocol::SpreadCopy& order) {
   const Instant start = host_.now();
   try {
     if (order.partner) {
-      send(*order.partner, order.copy, copy->view(), order.burst);
+      send(*order.partner, order.copy, *copy, order.burst);
     } else {
       result.blob = put(order.copy, order.claim, copy->view());
     }
@@ -121,33 +123,52 @@ store::Blob Shelf::put(const CopyId& id, store::Claim claim, ByteView bytes) {
   });
 }
 
-void Shelf::send(const protocol::ShelfPass& shelf, const CopyId& id, ByteView bytes, Duration burst) {
-  uint32_t team = 1;
-  if (const std::lock_guard lock(mutex_); entries_.contains(id)) team = entries_.at(id).team;
-  // As much is in flight as if each member sent its own share.
-  const uint64_t least = limits_.shelf_write_bytes * std::min(team, kMostSharesAtOnce);
-  const uint64_t most = std::max(least, std::min<uint64_t>(kLargestWriteBytes, bytes.size() / kFewestWrites));
-  Bytes message;
-  for (uint64_t offset = 0, at_once = least; offset < bytes.size();) {
-    require(find(id) != nullptr, "the checkpoint is no longer wanted");  // Its memory may be promised to a run.
-    const Instant start = host_.now();
-    message.clear();
-    message.append(codec::encode(Call{ShelfUse::write, id, offset, bytes.size(), shelf.seal, team}));
-    host_.call_shelf(shelf, message.append(bytes.substr(offset, at_once)));
-    offset += at_once;
-    // Each write also waits for a round trip, and for its turns on two busy cores (journal/keeping-up.md).
-    const Duration time = host_.now() - start;
-    at_once = std::clamp(time < burst / 2 ? 2 * at_once : time > burst ? at_once / 2 : at_once, least, most);
-  }
+net::StillWanted Shelf::while_kept(const CopyId& id, const CheckpointCopy& copy) {
+  return [this, &id, &copy] {
+    const std::lock_guard lock(mutex_);
+    const auto entry = entries_.find(id);
+    require(entry != entries_.end() && entry->second.copy.get() == &copy, "the checkpoint is no longer wanted");
+  };
 }
 
-void Shelf::fetch(const protocol::ShelfPass& shelf, const CopyId& id, uint64_t offset, std::span<char> out) {
+/// One for each core. A lone worker has two, so that the link is busy while one waits for its answer.
+uint32_t Shelf::streams_for(uint32_t team) const {
+  return host_.has_threads() ? std::clamp(team, 2U, kMostStreams) : 1;
+}
+
+/// Each stream waits for the answer to a write, so their size bounds the queue in which the run's own packets wait.
+void Shelf::send(const protocol::ShelfPass& shelf, const CopyId& id, const CheckpointCopy& copy, Duration burst) {
+  uint32_t team = 1;
+  if (const std::lock_guard lock(mutex_); entries_.contains(id)) team = entries_.at(id).team;
+  const ByteView bytes = copy.view();
+  const net::StillWanted check = while_kept(id, copy);
+  const uint64_t streams = std::min<uint64_t>(streams_for(team), 1 + bytes.size() / kBytesOfAStream);
+  const uint64_t least = limits_.shelf_write_bytes * std::min(team, kMostSharesAtOnce) / streams;
+  const uint64_t most = std::max(least, std::min<uint64_t>(kLargestWriteBytes, bytes.size() / kFewestWrites));
+  std::atomic<uint64_t> next = 0;
+  const auto write = [&](uint64_t size) {
+    const uint64_t offset = next.fetch_add(size);
+    if (offset >= bytes.size()) return Duration();
+    check();
+    const Bytes head = codec::encode(Call{ShelfUse::write, id, offset, bytes.size(), shelf.seal, team});
+    return host_.call_shelf(shelf, {.head = head, .payload = bytes.substr(offset, size)}, check);
+  };
+  write(least);  // It makes the room.
+  parallel_for(streams, streams, [&](size_t /*stream*/) {
+    const absl::Cleanup end_the_others = [&] { next = bytes.size(); };
+    // TCP tells of the queue some writes late, so the steps are small.
+    for (uint64_t size = least; next < bytes.size();)
+      size = std::clamp(write(size) < burst ? size + size / 8 : size - size / 8, least, most);
+  });
+}
+
+void Shelf::fetch(const protocol::ShelfPass& shelf, const CopyId& id, uint64_t offset, std::span<char> out,
+                  const net::StillWanted& check) {
   for (uint64_t done = 0; done < out.size(); done += limits_.shelf_read_bytes) {
+    check();
     const uint64_t bytes = std::min(limits_.shelf_read_bytes, out.size() - done);
-    const Bytes reply =
-        host_.call_shelf(shelf, codec::encode(Call{ShelfUse::read, id, offset + done, bytes, shelf.seal}));
-    require(reply.size() == bytes, "a worker sent the wrong amount of a checkpoint");
-    reply.copy(&out[done], bytes);
+    const Bytes head = codec::encode(Call{ShelfUse::read, id, offset + done, bytes, shelf.seal});
+    host_.call_shelf(shelf, {.head = head, .reply = out.subspan(done, bytes)}, check);
   }
 }
 
@@ -169,12 +190,14 @@ runtime::Resume Shelf::resume(const plan::WorkerPlan& plan, const protocol::Resu
     }
   }
   std::vector<std::atomic<size_t>> failed_shelves(point.held.size());
-  read_boxes(elsewhere, sizes, [&](uint32_t source, uint64_t offset, std::span<char> out) {
+  const net::StillWanted check = [&] {
     if (abandoned) fail(ErrorKind::unavailable, "the attempt has ended");
+  };
+  read_boxes(elsewhere, sizes, streams_for(plan.team), [&](uint32_t source, uint64_t offset, std::span<char> out) {
     const protocol::HeldPieces& part = point.held[source];
     for (size_t shelf = failed_shelves[source];; failed_shelves[source] = ++shelf) {
       try {
-        return fetch(part.shelves.at(shelf), part.copy, offset, out);
+        return fetch(part.shelves.at(shelf), part.copy, offset, out, check);
       } catch (const Error&) {
         if (shelf + 1 == part.shelves.size()) throw;
       }
@@ -183,28 +206,21 @@ runtime::Resume Shelf::resume(const plan::WorkerPlan& plan, const protocol::Resu
   return resume;
 }
 
-Bytes Shelf::serve(ByteView message) {
-  codec::Reader reader(message);
-  Call call;
-  reader.read(call);
+void Shelf::serve(net::BulkCall& incoming) {
+  const auto call = codec::decode<Call>(incoming.head());
   if (!is_sealed(call.seal, secret_, call.use, call.copy)) {
     fail(ErrorKind::denied, "the scheduler hasn't allowed this use of the checkpoint");
   }
-  if (call.use == ShelfUse::write) {
-    accept(call, message.substr(message.size() - reader.remaining()));
-    return {};
-  }
+  if (call.use == ShelfUse::write) return accept(call, incoming);
   const std::shared_ptr<const CheckpointCopy> copy = find(call.copy);
   if (!copy) fail(ErrorKind::not_found, "the worker no longer holds the checkpoint");
   require(call.offset <= copy->view().size(), "a read lies outside the checkpoint");
-  const ByteView wanted = copy->view().substr(call.offset, std::min(call.bytes, limits_.shelf_read_bytes));
-  Bytes reply;
-  reply.reserve(wanted.size() + net::kRoomAfterReply);
-  reply.append(wanted);
-  return reply;
+  incoming.reply(copy->view().substr(call.offset, std::min(call.bytes, limits_.shelf_read_bytes)),
+                 while_kept(call.copy, *copy));
 }
 
-void Shelf::accept(const Call& call, ByteView bytes) {
+void Shelf::accept(const Call& call, net::BulkCall& incoming) {
+  const uint64_t bytes = incoming.payload_bytes();
   std::shared_ptr<CheckpointCopy> copy = call.offset == 0 ? host_.allocate(call.bytes) : nullptr;
   std::unique_lock lock(mutex_);
   if (copy) {
@@ -214,19 +230,20 @@ void Shelf::accept(const Call& call, ByteView bytes) {
     announce(call.copy, entry->second);
   } else if (const auto entry = entries_.find(call.copy); entry != entries_.end()) {
     copy = entry->second.copy;
-    require(call.offset == entry->second.begun_bytes, "a write is out of order");
+    require(entry->second.missing_bytes > 0, "the worker has the checkpoint already");
   }
   require(copy != nullptr, "the checkpoint is no longer wanted");
   const std::span<char> whole = copy->span();
-  require(call.offset <= whole.size() && bytes.size() <= whole.size() - call.offset,
-          "a write lies outside the checkpoint");
-  entries_.at(call.copy).begun_bytes += bytes.size();
+  require(call.offset <= whole.size() && bytes <= whole.size() - call.offset, "a write lies outside the checkpoint");
+  const auto range = boost::icl::interval<uint64_t>::right_open(call.offset, call.offset + bytes);
+  require(!intersects(entries_.at(call.copy).begun, range), "another write has brought those bytes");
+  entries_.at(call.copy).begun.add(range);
   lock.unlock();
-  bytes.copy(whole.data() + call.offset, bytes.size());
+  incoming.receive(whole.subspan(call.offset, bytes), while_kept(call.copy, *copy));
   lock.lock();
   const auto entry = entries_.find(call.copy);
   require(entry != entries_.end() && entry->second.copy == copy, "the checkpoint is no longer wanted");
-  entry->second.missing_bytes -= bytes.size();
+  entry->second.missing_bytes -= bytes;
   if (entry->second.missing_bytes == 0) announce(call.copy, entry->second);
 }
 

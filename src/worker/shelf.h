@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/icl/interval_set.hpp>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -32,25 +33,30 @@ class Shelf {
   runtime::Resume resume(const plan::WorkerPlan& plan, const protocol::ResumePoint& point,
                          const std::atomic<bool>& abandoned);
   /// Answers another worker's call.
-  Bytes serve(ByteView message);
+  void serve(net::BulkCall& incoming);
 
  private:
   struct Entry {
     std::shared_ptr<CheckpointCopy> copy;
     uint64_t missing_bytes = 0;
-    uint32_t team = 1;         ///< See `CopyHeld`.
-    uint64_t begun_bytes = 0;  ///< Those that a write has taken on, so that no other is counted for them.
+    uint32_t team = 1;  ///< See `CopyHeld`.
+    /// The bytes that a write has taken on, so that no other is counted for them.
+    boost::icl::interval_set<uint64_t> begun;
     store::Claim stored_under = store::kNoClaim;  ///< By the latest write to the store.
   };
   struct Call;
 
   /// Null unless all of it is here.
   std::shared_ptr<const CheckpointCopy> find(const protocol::CopyId& id);
-  void accept(const Call& call, ByteView bytes);
+  /// Its memory may be promised to a run as soon as it is dropped.
+  net::StillWanted while_kept(const protocol::CopyId& id, const CheckpointCopy& copy);
+  uint32_t streams_for(uint32_t team) const;
+  void accept(const Call& call, net::BulkCall& incoming);
   void announce(const protocol::CopyId& id, const Entry& entry, bool just_taken = false);
   store::Blob put(const protocol::CopyId& id, store::Claim claim, ByteView bytes);
-  void send(const protocol::ShelfPass& shelf, const protocol::CopyId& id, ByteView bytes, Duration burst);
-  void fetch(const protocol::ShelfPass& shelf, const protocol::CopyId& id, uint64_t offset, std::span<char> out);
+  void send(const protocol::ShelfPass& shelf, const protocol::CopyId& id, const CheckpointCopy& copy, Duration burst);
+  void fetch(const protocol::ShelfPass& shelf, const protocol::CopyId& id, uint64_t offset, std::span<char> out,
+             const net::StillWanted& check);
 
   Host& host_;
   const store::Digest secret_;

@@ -23,7 +23,7 @@ class Worker {
   void receive(size_t coordinator, protocol::ToWorker message) { link_.receive(coordinator, std::move(message)); }
   void hear(size_t coordinator) { link_.hear(coordinator); }
   void closed(size_t coordinator, const Error& why) { link_.closed(coordinator, why); }
-  Bytes serve_shelf(ByteView request) { return shelf_.serve(request); }
+  void serve_shelf(net::BulkCall& call) { shelf_.serve(call); }
 
   /// For one that has been told to stop: ask again, from one thread, until it is true. Its copies and attempts wait
   /// `kLeaversPatience` for a lost scheduler, unless coordinators have stopped in order, and `is_deserted` says that

@@ -77,7 +77,8 @@ class Node final : worker::Host {
   std::vector<store::Blob> put(protocol::AttemptId attempt, std::span<const ByteView> values,
                                const std::atomic<bool>& abandoned) override;
   store::Blob put_checkpoint(ByteView pieces, store::Claim claim, const std::function<void()>& before_chunk) override;
-  Bytes call_shelf(const protocol::ShelfPass& shelf, ByteView request) override;
+  Duration call_shelf(const protocol::ShelfPass& shelf, const net::BulkRequest& request,
+                      const net::StillWanted& check) override;
 
   void tick_at(Instant due);
   void carry_out_orders();

@@ -1,5 +1,6 @@
 // A worker's background work. Each chore waits for as long as it would take, and is then done in an instant.
 #include "sim/checkpoints.h"
+#include "sim/cluster/direct_call.h"
 #include "sim/cluster/node.h"
 #include "sim/loads.h"
 #include "sim/seeded_team.h"
@@ -115,13 +116,16 @@ store::Blob Node::put_checkpoint(ByteView pieces, store::Claim claim, const std:
 }
 
 /// Reads come from several threads at once, so they change nothing.
-Bytes Node::call_shelf(const protocol::ShelfPass& shelf, ByteView request) {
+Duration Node::call_shelf(const protocol::ShelfPass& shelf, const net::BulkRequest& request,
+                          const net::StillWanted& /*check*/) {
   Node& other = *stage_.nodes[shelf.address.port];
   if (writing_ && stage_.requests_stray && stage_.random.chance(0.01)) fail(ErrorKind::unavailable, "it hung up");
   if (!other.alive() || other.paused() || !stage_.talk(party_, other.party_)) {
     fail(ErrorKind::unavailable, "the shelf doesn't answer");
   }
-  return other.worker_->serve_shelf(request);
+  DirectCall call(request);
+  other.worker_->serve_shelf(call);
+  return {};
 }
 
 }  // namespace loomsplit::sim::cluster

@@ -22,7 +22,7 @@ BY_PROMISE = {
     ],
     "true_state": [
         Mutant("half_a_copy_counts", WORKER + "shelf.cpp", {
-            "Entry{copy, call.bytes,": "Entry{copy, bytes.size(),"}, "cluster"),
+            "Entry{copy, call.bytes,": "Entry{copy, bytes,"}, "cluster"),
     ],
     "keeps_progress": [
         Mutant("replay_forgets_checkpoints", REPLAY, {"messages.emplace_back(part);": "{}"}, "cluster"),

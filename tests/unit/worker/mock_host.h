@@ -32,7 +32,7 @@ class MockHost : public Host {
   MOCK_METHOD(runtime::Resume, load_checkpoint, (const plan::WorkerPlan&, const protocol::ResumePoint&, const Flag&));
   MOCK_METHOD(std::vector<store::Blob>, put, (protocol::AttemptId, std::span<const ByteView>, const Flag&));
   MOCK_METHOD(store::Blob, put_checkpoint, (ByteView, store::Claim, const std::function<void()>&));
-  MOCK_METHOD(Bytes, call_shelf, (const protocol::ShelfPass&, ByteView));
+  MOCK_METHOD(Duration, call_shelf, (const protocol::ShelfPass&, const net::BulkRequest&, const net::StillWanted&));
   MOCK_METHOD(void, try_storage, (const files::Access&, const protocol::Storage&));
 };
 

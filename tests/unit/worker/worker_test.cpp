@@ -8,7 +8,7 @@
 #include "base/parallel.h"
 #include "graph/builder.h"
 #include "graph/prune.h"
-#include "net/rpc.h"
+#include "net/bulk.h"
 #include "unit/net/tunnel.h"
 #include "unit/worker/stage.h"
 
@@ -211,15 +211,14 @@ TEST_F(Workers, CountAPieceOfACopyOnceThoughTwoSendersWriteIt) {
   constexpr uint64_t kPiece = 4 << 20;
   add_workers(1);
   const Hello& keeper = lines_[0]->hello;
-  std::array<net::RpcClient, 2> senders{
-      {{keeper.shelf, credentials().towards(keeper.holder)}, {keeper.shelf, credentials().towards(keeper.holder)}}};
+  std::array<net::BulkClient, 2> senders{{{credentials(), kPatience}, {credentials(), kPatience}}};
   for (int64_t iteration = 0; iteration < 20; ++iteration) {
     const CopyId copy{{1, 1}, {.iteration = iteration}};
     const auto write = [&](size_t sender, uint64_t offset) {
       const Bytes call = codec::encode(ShelfUse::write) + codec::encode(copy) + codec::encode(offset) +
                          codec::encode(3 * kPiece) + codec::encode(pass_to(keeper, ShelfUse::write, copy).seal) +
                          codec::encode(/*team*/ uint32_t{1});
-      senders[sender].call(call + Bytes(kPiece, 'x'), kPatience);
+      senders[sender].call(keeper.shelf, keeper.holder, {call, Bytes(kPiece, 'x')});
     };
     write(0, 0);
     std::atomic<int> taken = 0;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <future>
 
 #include "files/outage.h"
 #include "store/unreadable.h"
@@ -114,18 +115,25 @@ bool Attempt::load(const protocol::StartAttempt& order, Luggage earlier) {
   }
   const plan::WorkerPlan& plan = runtime::plan_of(*plan_);
   runtime::Start start{.checkpoint_every = order.checkpoint_every, .cutoff = &cutoff_};
-  guarded(kStoreFailure, [&] { inputs_ = host_.load_inputs(plan, order, over_); });
+  const auto load_resumes = [&] {
+    for (const protocol::ResumePoint& point : order.resumes) {
+      if (over_) break;
+      const bool is_first = start.resumes.size() < resumes_loaded_first_;
+      if (!is_first) later_resumes_.emplace(point.name, point);
+      start.resumes.push_back(is_first ? load_resume(point) : runtime::Resume{.name = point.name, .loaded = false});
+    }
+  };
+  std::future<void> beside_inputs;
+  const Job has_room = [&] {
+    if (!order.resumes.empty()) beside_inputs = std::async(std::launch::async, load_resumes);
+  };
+  guarded(kStoreFailure, [&] { inputs_ = host_.load_inputs(plan, order, over_, has_room); });
   earlier = {};
   {
     const std::lock_guard lock(stats_mutex_);
     lease_ = inputs_.lease;
   }
-  for (const protocol::ResumePoint& point : order.resumes) {
-    if (over_) break;
-    const bool is_first = start.resumes.size() < resumes_loaded_first_;
-    if (!is_first) later_resumes_.emplace(point.name, point);
-    start.resumes.push_back(is_first ? load_resume(point) : runtime::Resume{.name = point.name, .loaded = false});
-  }
+  beside_inputs.valid() ? beside_inputs.get() : load_resumes();
   return !over_ && guarded(kInternalFailure, [&] {
     if (order.timeline) timeline_ = std::make_unique<Timeline>(plan.rank);
     start.inputs = inputs_.views;

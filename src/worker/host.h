@@ -113,8 +113,9 @@ class Host {
   // Only in the background: these block, and throw an `Error` if the store or the shelf fails. See `Loader`.
 
   virtual std::shared_ptr<const runtime::LinkedPlan> load_plan(const protocol::StartAttempt& order) = 0;
+  /// One that `has_threads` calls `has_room` once its caches have made room for the whole plan.
   virtual LoadedInputs load_inputs(const plan::WorkerPlan& plan, const protocol::StartAttempt& order,
-                                   const std::atomic<bool>& abandoned) = 0;
+                                   const std::atomic<bool>& abandoned, const Job& has_room) = 0;
   virtual runtime::Resume load_checkpoint(const plan::WorkerPlan& plan, const protocol::ResumePoint& point,
                                           const std::atomic<bool>& abandoned) = 0;
   virtual std::vector<store::Blob> put(protocol::AttemptId attempt, std::span<const ByteView> values,

@@ -172,7 +172,8 @@ std::shared_ptr<const runtime::LinkedPlan> Loader::plan(const protocol::StartAtt
 }
 
 LoadedInputs Loader::inputs(const plan::WorkerPlan& plan, const std::map<uint32_t, store::Excerpt>& arrays,
-                            const std::atomic<bool>& abandoned, const files::WorkerFiles& files) {
+                            const std::atomic<bool>& abandoned, const files::WorkerFiles& files,
+                            const std::function<void()>& has_room) {
   const std::vector<Extent> extents = merge_ranges(plan.inputs);
   std::vector<InputCache::Key> keys;
   for (const Extent& extent : extents) {
@@ -183,6 +184,7 @@ LoadedInputs Loader::inputs(const plan::WorkerPlan& plan, const std::map<uint32_
     keys.push_back(is_file ? key_of(file->second, extent, first) : key_of(arrays.at(extent.array), extent, first));
   }
   auto lease = std::make_unique<InputCache::Lease>(cache_, plan.memory.total(), std::move(keys), plan.team);
+  if (has_room) has_room();
   InputReader reader(store_, *shared_chunks_, abandoned, relay_);
   load_files(plan, machine_, files, extents, *lease, abandoned);
   load_cutouts(plan, arrays, extents, *lease, reader);

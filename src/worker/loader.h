@@ -49,7 +49,8 @@ class Loader {
   /// Also keeps the cache out of the plan's memory, for as long as the result lives. Throws soon after `abandoned` is
   /// set.
   LoadedInputs inputs(const plan::WorkerPlan& plan, const std::map<uint32_t, store::Excerpt>& arrays,
-                      const std::atomic<bool>& abandoned, const files::WorkerFiles& files = {});
+                      const std::atomic<bool>& abandoned, const files::WorkerFiles& files = {},
+                      const std::function<void()>& has_room = {});
 
   /// From the point's `parts`.
   runtime::Resume resume(const plan::WorkerPlan& plan, const protocol::ResumePoint& point,

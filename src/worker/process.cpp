@@ -333,9 +333,9 @@ class Process final : Host {
   }
 
   LoadedInputs load_inputs(const plan::WorkerPlan& plan, const protocol::StartAttempt& order,
-                           const std::atomic<bool>& abandoned) override {
+                           const std::atomic<bool>& abandoned, const Job& has_room) override {
     spares_.clear(/*keeping=*/true);
-    return loader_.inputs(plan, order.inputs, abandoned, order.files);
+    return loader_.inputs(plan, order.inputs, abandoned, order.files, has_room);
   }
 
   runtime::Resume load_checkpoint(const plan::WorkerPlan& plan, const protocol::ResumePoint& point,

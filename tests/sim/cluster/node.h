@@ -71,7 +71,7 @@ class Node final : worker::Host {
   Duration measure_round_trip(size_t /*coordinator*/) override { return {}; }
   std::shared_ptr<const runtime::LinkedPlan> load_plan(const protocol::StartAttempt& order) override;
   worker::LoadedInputs load_inputs(const plan::WorkerPlan& plan, const protocol::StartAttempt& order,
-                                   const std::atomic<bool>& abandoned) override;
+                                   const std::atomic<bool>& abandoned, const worker::Job& has_room) override;
   runtime::Resume load_checkpoint(const plan::WorkerPlan& plan, const protocol::ResumePoint& point,
                                   const std::atomic<bool>& abandoned) override;
   std::vector<store::Blob> put(protocol::AttemptId attempt, std::span<const ByteView> values,

@@ -67,7 +67,7 @@ std::shared_ptr<const runtime::LinkedPlan> Node::load_plan(const protocol::Start
 }
 
 worker::LoadedInputs Node::load_inputs(const plan::WorkerPlan& plan, const protocol::StartAttempt& order,
-                                       const std::atomic<bool>& /*abandoned*/) {
+                                       const std::atomic<bool>& /*abandoned*/, const worker::Job& /*has_room*/) {
   watch_loans(plan, order);
   need_store();
   worker::LoadedInputs inputs;

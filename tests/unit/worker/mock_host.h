@@ -28,7 +28,7 @@ class MockHost : public Host {
   MOCK_METHOD(WorkerHealth, check_health, ());
   MOCK_METHOD(Duration, measure_round_trip, (size_t));
   MOCK_METHOD(std::shared_ptr<const runtime::LinkedPlan>, load_plan, (const StartAttempt&));
-  MOCK_METHOD(LoadedInputs, load_inputs, (const plan::WorkerPlan&, const StartAttempt&, const Flag&));
+  MOCK_METHOD(LoadedInputs, load_inputs, (const plan::WorkerPlan&, const StartAttempt&, const Flag&, const Job&));
   MOCK_METHOD(runtime::Resume, load_checkpoint, (const plan::WorkerPlan&, const protocol::ResumePoint&, const Flag&));
   MOCK_METHOD(std::vector<store::Blob>, put, (protocol::AttemptId, std::span<const ByteView>, const Flag&));
   MOCK_METHOD(store::Blob, put_checkpoint, (ByteView, store::Claim, const std::function<void()>&));

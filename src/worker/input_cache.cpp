@@ -77,12 +77,21 @@ void InputCache::stop_using(Entries::iterator entry) {
   entry->second.idle_since = Clock::now();
 }
 
-uint64_t InputCache::room_of_a_head() const {
-  if (largest_team_ == 1) return 0;
+uint64_t InputCache::used_on_machine() const {
   uint64_t used = promised_bytes_;
   for (size_t place = 0; place < in_use_.size(); ++place) used += place == place_ ? 0 : in_use_[place].load();
+  return used;
+}
+
+bool InputCache::is_overdrawn() {
+  const std::lock_guard lock(mutex_);
+  return used_on_machine() > memory_bytes_ * std::max<size_t>(in_use_.size(), 1);
+}
+
+uint64_t InputCache::room_of_a_head() const {
+  if (largest_team_ == 1) return 0;
   const uint64_t all = memory_bytes_ * in_use_.size();
-  return std::min(memory_bytes_ / 2 * largest_team_, all - std::min(all, used));
+  return std::min(memory_bytes_ / 2 * largest_team_, all - std::min(all, used_on_machine()));
 }
 
 /// Frees under the lock, so that no attempt starts to use memory which is still to be given back.

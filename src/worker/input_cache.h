@@ -70,6 +70,8 @@ class InputCache {
 
   /// Whether it keeps inputs in its neighbours' memory. Then `expire` should be called often.
   bool borrows() const { return borrows_; }
+  /// Whether this worker's promises, with what its neighbours use, exceed the memory of them all.
+  bool is_overdrawn();
   /// Frees what has been idle for too long, or is in a neighbour's way, and returns whether there was any.
   bool expire(Instant now);
   /// Frees all idle inputs.
@@ -89,6 +91,7 @@ class InputCache {
 
   Buffer use(Entries::iterator entry);
   void stop_using(Entries::iterator entry);
+  uint64_t used_on_machine() const;
   uint64_t room_of_a_head() const;
   void make_room();
   void evict_oldest();

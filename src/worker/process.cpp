@@ -302,11 +302,20 @@ class Process final : Host {
   /// Once an attempt is gone, and again a heartbeat later, when the links have freed their buffers too.
   void return_memory() {
     const bool freed = attempt_freed_.exchange(false);
-    if (!std::exchange(just_freed_, freed) && !freed) return;
+    if (!std::exchange(just_freed_, freed) && !freed && !spares_await_restart_) return;
     background_->submit([this] {
-      spares_.clear(/*keeping=*/!worker_->attempts().empty());
+      tend_spares();
       malloc_trim(0);
     });
+  }
+
+  /// Between attempts, a team's lenders may be given other work.
+  void tend_spares() {
+    const std::optional<SpareCopies::Heir> heir = spares_.heir();
+    const bool is_idle = worker_->attempts().empty();
+    const bool stay = heir && worker_->serves_only(heir->run) && !(is_idle && inputs_.is_overdrawn());
+    spares_await_restart_ = stay && is_idle;
+    if (!stay) spares_.clear(/*keeping=*/!is_idle);
   }
 
   files::Machine machine_for_files() const {
@@ -334,7 +343,8 @@ class Process final : Host {
 
   LoadedInputs load_inputs(const plan::WorkerPlan& plan, const protocol::StartAttempt& order,
                            const std::atomic<bool>& abandoned, const Job& has_room) override {
-    spares_.clear(/*keeping=*/true);
+    const SpareCopies::Heir heir{order.attempt.run, order.plan_key};
+    spares_.pass_to(worker_->serves_only(heir.run) ? std::optional(heir) : std::nullopt);
     return loader_.inputs(plan, order.inputs, abandoned, order.files, has_room);
   }
 
@@ -385,7 +395,7 @@ class Process final : Host {
   Vitals vitals_;
   Watchdog watchdog_;
 
-  std::atomic<bool> attempt_freed_ = false;
+  std::atomic<bool> attempt_freed_ = false, spares_await_restart_ = false;
   bool just_freed_ = false;
   Instant next_expiry_ = Clock::now() + kExpiryPeriod;
   std::mutex tick_mutex_;

@@ -1,6 +1,7 @@
 #include "worker/spare_copies.h"
 
 #include <functional>
+#include <utility>
 
 namespace loomsplit::worker {
 
@@ -33,6 +34,18 @@ void SpareCopies::clear(bool keeping) {
   const std::lock_guard lock(mutex_);
   keeping_ = keeping;
   freed.swap(spares_);
+}
+
+void SpareCopies::pass_to(const std::optional<Heir>& heir) {
+  decltype(spares_) freed;
+  const std::lock_guard lock(mutex_);
+  keeping_ = true;
+  if (std::exchange(heir_, heir) != heir || !heir) freed.swap(spares_);
+}
+
+std::optional<SpareCopies::Heir> SpareCopies::heir() {
+  const std::lock_guard lock(mutex_);
+  return heir_;
 }
 
 }  // namespace loomsplit::worker

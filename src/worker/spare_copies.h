@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 
 #include "worker/copy.h"
 
@@ -12,14 +13,25 @@ namespace loomsplit::worker {
 /// them back slowed a run as much as sending them did (journal/checkpoint-costs.md). Thread-safe.
 ///
 /// The scheduler doesn't know of spares. So they go before more memory is taken, whether for a copy or an attempt.
-/// It must outlive its copies.
+/// A restart with the same plan takes no more than its last attempt did, so it inherits them. It must outlive its
+/// copies.
 class SpareCopies {
  public:
+  struct Heir {
+    uint64_t run = 0;
+    store::Digest plan_key{};
+
+    bool operator==(const Heir&) const = default;
+  };
+
   explicit SpareCopies(InputCache& cache) : cache_(cache) {}
 
   std::shared_ptr<CheckpointCopy> allocate(uint64_t bytes);
   /// Frees them all. Copies that are dropped later are kept only if `keeping`.
   void clear(bool keeping);
+  /// An attempt loads. Frees them all, unless the last to load was the same `heir`. One that shares the worker is none.
+  void pass_to(const std::optional<Heir>& heir);
+  std::optional<Heir> heir();
 
  private:
   void take_back(CheckpointCopy* copy) noexcept;
@@ -27,6 +39,7 @@ class SpareCopies {
   InputCache& cache_;
   std::mutex mutex_;
   bool keeping_ = false;
+  std::optional<Heir> heir_;
   std::multimap<uint64_t, std::unique_ptr<CheckpointCopy>> spares_;  ///< By capacity.
 };
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 
 namespace loomsplit::worker {
 
@@ -203,6 +204,14 @@ std::vector<std::shared_ptr<Attempt>> Worker::parts_of(const protocol::AttemptId
 Worker::Attempts Worker::attempts() {
   const std::lock_guard lock(mutex_);
   return attempts_;
+}
+
+bool Worker::serves_only(uint64_t run) {
+  std::set<uint64_t> runs;
+  const std::lock_guard lock(mutex_);
+  for (const auto& [id, attempt] : attempts_) runs.insert(id.run);
+  for (const LeftLuggage& left : left_luggage_) runs.insert(left.run);
+  return runs == std::set{run};
 }
 
 void Worker::end(const protocol::AttemptId& id) {

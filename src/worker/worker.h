@@ -32,6 +32,8 @@ class Worker {
 
   void end_all();
   Attempts attempts();
+  /// Whether it has an attempt of this run, or expects one at any moment, and has none of another.
+  bool serves_only(uint64_t run);
   std::vector<protocol::AttemptClaim> loans();
   bool holds_copies() { return !shelf_.is_empty(); }
 

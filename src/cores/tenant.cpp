@@ -47,15 +47,26 @@ void Tenant::become(Instant origin) {
   shifts_ = Shifts(origin);
 }
 
-void Tenant::end_work() {
+std::optional<cpu_set_t> Tenant::end_visit() {
   is_working_ = false;
-  if (!is_guest_) return;
-  std::unique_lock lock(moving_);
-  if (!is_guest_.exchange(false)) return;
-  const cpu_set_t home = home_;
-  lock.unlock();
+  if (!is_guest_) return std::nullopt;
+  const std::lock_guard lock(moving_);
+  return is_guest_.exchange(false) ? std::optional(home_) : std::nullopt;
+}
+
+bool Tenant::end_work_here() {
+  const std::optional<cpu_set_t> home = end_visit();
+  if (!home) return false;
+  core_ = sched_getcpu();
+  if (CPU_COUNT(&*home) > 1) sched_setaffinity(0, sizeof *home, &*home);
+  return true;
+}
+
+void Tenant::end_work() {
+  const std::optional<cpu_set_t> home = end_visit();
+  if (!home) return;
   go_away(/*long ago*/ {}, [&] {
-    if (home_core_ == kAnyCore) sched_setaffinity(0, sizeof home, &home);
+    if (home_core_ == kAnyCore) sched_setaffinity(0, sizeof *home, &*home);
     for (int core = kAnyCore; core != home_core_ && (core = home_core_) != kAnyCore;) bind_to(0, core);
   });
 }

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <ctime>
 #include <mutex>
+#include <optional>
 
 #include "cores/shifts.h"
 
@@ -24,7 +25,10 @@ class Tenant {
   void beat() { beats_.store(beats_.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed); }
   /// Whether it should end its work, to go home or to offer its core.
   bool should_leave() const { return is_guest_ || Clock::now() >= next_offer_; }
+  bool is_guest() const { return is_guest_; }
   void end_work();
+  /// The same, but a guest stays where it is. Gives whether it was one.
+  bool end_work_here();
 
   /// Reads the clock. The time since the last look tells whether the core is shared, unless the thread has `rested`.
   Instant look(bool rested);
@@ -62,6 +66,9 @@ class Tenant {
   void set_home(int core) { home_core_ = core; }
 
  private:
+  /// Ends its work. Gives the cores that it had before, if it was a guest.
+  std::optional<cpu_set_t> end_visit();
+
   std::atomic<pid_t> id_ = 0;
   std::atomic<clockid_t> clock_ = 0;
   std::atomic<int> core_ = kAnyCore, home_core_ = kAnyCore;

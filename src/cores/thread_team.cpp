@@ -17,7 +17,8 @@ ThreadTeam::ThreadTeam(uint32_t size, uint32_t most_threads)
     : origin_(next_tick(Clock::now(), kOfferEvery)),
       seats_(size),
       hands_(std::min(size, most_threads)),
-      roster_(size, hands_.size()) {
+      roster_(size, hands_.size()),
+      tiles_(size) {
   for (Hand& hand : hands_) {  // The threads can't report a lack of memory.
     hand.view.members.reserve(size);
     hand.view.keepers.reserve(size);
@@ -33,7 +34,8 @@ ThreadTeam::~ThreadTeam() { dismiss(); }
 void ThreadTeam::dismiss() {
   call_.is_dismissal = true;
   set_stride(1);
-  announce();
+  ++call_.number;
+  wake_sleepers();
   threads_.clear();
 }
 
@@ -83,10 +85,18 @@ void ThreadTeam::shed_memory() {
     madvise(rest, bytes - bytes % page, MADV_DONTNEED);
 }
 
-uint32_t ThreadTeam::announce() {
-  const uint32_t number = ++call_.number;
-  if (call_.sleepers > 0) call_.number.notify_all();
-  return number;
+void ThreadTeam::wake_sleepers() {
+  if (call_.sleepers == 0) return;
+  ++call_.bell;
+  call_.bell.notify_all();
+}
+
+/// Until a tile is free, or there is a call after the one with that `number`.
+void ThreadTeam::sleep(uint32_t thread, Instant now, uint32_t number) {
+  ++call_.sleepers;
+  const uint32_t bell = call_.bell;
+  if (call_.number == number && !tiles_.has_free()) hands_[thread].tenant.go_away(now, [&] { call_.bell.wait(bell); });
+  --call_.sleepers;
 }
 
 /// Gives whether it took any. It looks so often at a member that is blocked.
@@ -169,9 +179,7 @@ bool ThreadTeam::take_a_break(uint32_t thread, Instant now, Duration waited) {
     self.leave_core(now, [&] { stride_.wait(stride); });
   } else if (thread > 0 && (is_weary || call_.last_wanted == number) &&
              std::ranges::all_of(hands_[thread].view.members, has_finished) && !call_.is_dismissal) {
-    ++call_.sleepers;
-    self.go_away(now, [&] { call_.number.wait(number); });
-    --call_.sleepers;
+    sleep(thread, now, number);
   } else if (const std::optional<Instant> next_shift = self.shifts().off_until(now)) {
     roster_.mark_absent(thread);
     self.go_away(now, [&] { std::this_thread::sleep_until(*next_shift); });
@@ -192,6 +200,10 @@ void ThreadTeam::work(uint32_t thread, auto is_over) {
   const auto look = [&] { return self.look(std::exchange(has_slept, false) || awaits_network_ || stride_ > 1); };
   while (!is_over()) {
     self.beat();
+    if (!tiles_.is_done()) {
+      work_on_tiles(thread);
+      has_slept = true, since = Instant::max();
+    }
     // In a longer wait it seldom holds its member, so others can take that if a host stops this thread.
     const bool is_eager = patience <= kAbsence, has_moved = find_work(thread, is_eager);
     const Instant now = look();
@@ -215,13 +227,18 @@ void ThreadTeam::work(uint32_t thread, auto is_over) {
   }
 }
 
-void ThreadTeam::run(absl::FunctionRef<Step(uint32_t)> step) {
+void ThreadTeam::seat_caller() {
   hands_[0].tenant.become(origin_);
   if (call_.sleepers > 0 || sched_getcpu() != hands_[0].tenant.last_core()) spread_out(0);
+}
+
+void ThreadTeam::run(absl::FunctionRef<Step(uint32_t)> step) {
+  seat_caller();
   roster_.attend(0, hands_[0].view);
   call_.step.emplace(step);
   is_in_block_.store(true, std::memory_order_relaxed);
-  const uint32_t number = announce();
+  const uint32_t number = ++call_.number;
+  wake_sleepers();
   work(0, [&] {
     bool all = seats_[0].finished == number;
     for (const Seat& seat : std::span(seats_).first(all ? size() : 0)) all &= seat.finished == number;

@@ -28,6 +28,7 @@ class ThreadTeam final : public tape::Team {
   void release() override;
   void shed_memory() override;
   void run(absl::FunctionRef<Step(uint32_t)> step) override;
+  void run_tiles(tape::TileOrder& order, tape::TilePool::Work work) override;
   std::span<const pthread_t> threads() const override { return handles_; }
 
   /// Idle threads then sleep soon, to leave the network their cores.
@@ -46,7 +47,8 @@ class ThreadTeam final : public tape::Team {
   static constexpr uint32_t kNobody = UINT32_MAX;
 
   struct alignas(128) Call {
-    std::atomic<uint32_t> number = 0, sleepers = 0, last_wanted = 0;
+    std::atomic<uint32_t> number = 0, last_wanted = 0;  ///< Blocks in tiles have none.
+    std::atomic<uint32_t> sleepers = 0, bell = 0;
     std::optional<absl::FunctionRef<Step(uint32_t)>> step;
     std::atomic<bool> is_dismissal = false;
   };
@@ -62,7 +64,9 @@ class ThreadTeam final : public tape::Team {
     Roster::View view;
   };
 
-  uint32_t announce();
+  void seat_caller();
+  void wake_sleepers();
+  void sleep(uint32_t thread, Instant now, uint32_t number);
   void dismiss();
   void serve(uint32_t thread);
   Duration longest_poll(uint32_t thread) const;
@@ -71,6 +75,8 @@ class ThreadTeam final : public tape::Team {
   bool find_work(uint32_t thread, bool is_eager);
   bool help_others(uint32_t thread);
   bool take_steps(uint32_t thread, uint32_t member, int looks);
+  void work_on_tiles(uint32_t thread);
+  bool take_tile(uint32_t thread);
   void look_after_next(uint32_t thread, Instant now);
   void spread_out(uint32_t thread);
   bool make_room_for_caller();
@@ -86,6 +92,7 @@ class ThreadTeam final : public tape::Team {
   std::atomic<bool> awaits_network_ = false;
   std::atomic<uint32_t> stride_ = 1;
   Roster roster_;
+  tape::TilePool tiles_;
   alignas(128) std::atomic<bool> is_claimed_ = false, is_in_block_ = false;
   std::atomic<int32_t> long_claims_ = 0;              ///< That wait.
   std::atomic<Instant> long_since_ = Instant::max();  ///< If a long block has it.

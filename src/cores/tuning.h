@@ -29,6 +29,8 @@ constexpr Duration kTurn = std::chrono::milliseconds(50);
 constexpr Duration kLongestPoll = std::chrono::milliseconds(10);
 /// Across machines, all but one worker of each poll only through a quick network's round trip. A slow one needs cores.
 constexpr Duration kPollForNetwork = std::chrono::microseconds(200);
+/// So does that one, while its waits for the network last this long.
+constexpr Duration kLongWait = std::chrono::milliseconds(2);
 /// The scoreboard knows only workers, so a bound one yields this often for the machine's other threads.
 constexpr Duration kLongestSpin = std::chrono::microseconds(20);
 
@@ -50,6 +52,8 @@ constexpr Duration kLongestHold = std::chrono::milliseconds(2);
 constexpr Duration kAbsence = std::chrono::microseconds(50);
 /// After this long a wait, a thread does what another hasn't come to yet, wherever the rows are.
 constexpr Duration kWaitToHelp = std::chrono::microseconds(100);
+/// Tiles end within about this long of one another, so a longer wait is for a core that is gone, or for serial work.
+constexpr Duration kPollForATile = std::chrono::milliseconds(1);
 /// A team looks this often at what the machine's other teams want, and its own wish counts for so long.
 constexpr Duration kCountTeamsEvery = std::chrono::milliseconds(2), kWishLasts = std::chrono::milliseconds(30);
 

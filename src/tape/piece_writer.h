@@ -57,7 +57,13 @@ class PieceWriter {
   /// Work that is shared at all is shared widely, since another number of hands would move rows between the caches.
   Deal deal(int64_t things, int64_t work = INT64_MAX) const {
     const int64_t most = work < least_work_ ? 1 : work / divide_up(least_work_, kPiecesOfTheLeastWork);
-    return {things, std::max<int64_t>(std::min({things, members_, most}), 1), members_};
+    return {things, std::max<int64_t>(std::min({things, members_, most}), 1), members_ * out_.tiling.each};
+  }
+  /// With more hands, if the work has so many `bytes_to_tile`.
+  Deal in_tiles(Deal deal, int64_t bytes) const {
+    const int64_t each = deal.hands > 1 ? out_.tiling.each_of(bytes, members_) : 1;
+    if (each > 1) deal.hands = std::min(deal.things, each * members_);
+    return deal;
   }
 
   /// Some statement reads the totals of a loop with so many rows from this row on.

@@ -18,7 +18,7 @@ Program::Program(const Tape& tape, const Engine& engine)
   for (const Tape& inner : tape.inner) inner_.emplace_back(inner, engine.alone());
   interpreters_.reserve(tape.formulas.size());
   for (const Formula& formula : tape.formulas) interpreters_.emplace_back(formula, engine.isa);
-  if (engine.team) team_ = TeamProgram::make(cut_for_team(tape, engine.team->size(), engine.least_shared_work), engine);
+  if (engine.team) team_ = TeamProgram::of_block(tape, engine);
 }
 
 /// Runs `count` rows along `axis`, and leaves the pointers as it found them.

@@ -10,6 +10,7 @@
 #include "tape/machine_code.h"
 #include "tape/sweeps.h"
 #include "tape/team.h"
+#include "tape/tiling.h"
 
 namespace loomsplit::tape {
 
@@ -28,6 +29,7 @@ struct Engine {
   std::shared_ptr<Team> team;                 ///< It shares the work whenever it is free.
   int64_t least_shared_work = 16 << 10;  ///< See `cut_for_team`. This much takes about as long as a meeting of members.
   uint64_t most_team_bytes = UINT64_MAX;  ///< Work that would claim more isn't shared.
+  int64_t tile_bytes = kTileBytes;
 
   Engine alone() const { return {isa, generates_code, turn_bytes}; }
 };

@@ -8,6 +8,7 @@
 #include <span>
 
 #include "base/bytes.h"
+#include "tape/tile_pool.h"
 
 namespace loomsplit::tape {
 
@@ -30,6 +31,8 @@ class Team {
 
   /// Calls `step(member)` until it has given `last` for each. `step` doesn't throw.
   virtual void run(absl::FunctionRef<Step(uint32_t)> step) = 0;
+  /// Has any of its members do each leg, through a `TilePool`.
+  virtual void run_tiles(TileOrder& order, TilePool::Work work) = 0;
 
   /// Those on which it does that, beside the caller's.
   virtual std::span<const pthread_t> threads() const = 0;

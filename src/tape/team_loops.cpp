@@ -32,6 +32,8 @@ class LoopSharer {
     return planes * rows * lines * (formula.length + kColumnsTogether) * (std::ssize(formula.instructions) + 2);
   }
 
+  int64_t bytes_of(const Piece& box) const { return bytes_to_tile(formulas_[box.statement.target], box.rows.counts); }
+
   /// False unless the boxes' places along that axis are plain, and it divides well.
   bool by_outermost_axis(std::span<const Piece> boxes) {
     size_t axis = 0;
@@ -42,13 +44,14 @@ class LoopSharer {
     if (fraction <= 0) return false;
     const int64_t extent = std::llround(static_cast<double>(count_of(longest())) / fraction);
     const auto row_at = [&](double place) -> int64_t { return std::llround(place * static_cast<double>(extent)); };
-    int64_t work = 0;
+    int64_t work = 0, bytes = 0;
     for (const Piece& box : boxes) {
       if (row_at(box.statement.to) - row_at(box.statement.from) != count_of(box)) return false;
       work += work_of(box);
+      bytes += bytes_of(box);
     }
-    const Deal deal = writer_.deal(extent, work);
-    if (deal.gain() < kGoodEnough * static_cast<double>(writer_.deal(work, work).hands)) return false;
+    const Deal shares = writer_.deal(extent, work), deal = writer_.in_tiles(shares, bytes);
+    if (shares.gain() < kGoodEnough * static_cast<double>(writer_.deal(work, work).hands)) return false;
     const auto [planes, rows, lines] = longest().rows.counts;
     const int64_t reach =
         kElementsOfAWait * count_of(longest()) / (planes * rows * lines * formulas_[longest().statement.target].length);
@@ -74,6 +77,7 @@ class LoopSharer {
     std::vector<Deal> deals;
     for (const int64_t count : box.rows.counts) deals.push_back(writer_.deal(count, work_of(box)));
     deals.push_back(writer_.deal(std::max<int64_t>(length / granule, 1), work_of(box)));
+    for (Deal& deal : deals) deal = writer_.in_tiles(deal, bytes_of(box));
     const double best = std::ranges::max(deals, {}, &Deal::gain).gain();
     size_t axis = 0;
     while (deals[axis].gain() < kGoodEnough * best) ++axis;

@@ -165,7 +165,8 @@ class Router {
       stretches.join_if_many(touch, kMostStretchesATouch, [&](const auto& many) { return latest_of(many, members_); });
       stretches.for_each(touch, [&](Accesses& all, int64_t bytes) {
         end += bytes;
-        if (done > 0 && doer < members_) {  // Earlier periods only lead up to this one.
+        // Earlier periods only lead up to this one, and a tile has no cache of its own.
+        if (done > 0 && doer < members_ && !cut_.has_tiles()) {
           if (Accesses takers = takers_before(all, access); !takers.empty())
             note_miss(misses, {{buffers_[touch.buffer], end - bytes, end, touch.writes}, std::move(takers)});
         }
@@ -263,6 +264,31 @@ class Router {
 
 std::vector<Route> plan_routes(const TeamTape& cut, const Period& period, uint32_t members) {
   return Router(cut, period, members).run();
+}
+
+TileOrder order_tiles(const TeamTape& cut, std::span<const Route> routes) {
+  using Legs = std::vector<std::pair<uint32_t, uint32_t>>;  // Each by its tile and its place there.
+  TileOrder order{cut.tiling.each, cut.tape.runs_backwards, {{}}};
+  std::map<Legs, uint32_t> latches{{{}, 0}};
+  for (const Route& route : routes) order.tiles.emplace_back().awaiting.resize(route.legs.size());
+  for (uint32_t tile = 0; tile < routes.size(); ++tile) {
+    for (uint32_t leg = 0; leg < routes[tile].legs.size(); ++leg) {
+      Legs awaited;
+      if (leg > 0) awaited.emplace_back(tile, leg - 1);
+      for (const auto [other, turns] : routes[tile].legs[leg].waits) {
+        const std::vector<Leg>& theirs = routes[other].legs;
+        awaited.emplace_back(other, std::ranges::find(theirs, turns, &Leg::progress) - theirs.begin());
+      }
+      std::ranges::sort(awaited);
+      const auto [latch, is_new] = latches.try_emplace(awaited, order.latches.size());
+      if (is_new) {
+        order.latches.push_back({static_cast<uint32_t>(awaited.size())});
+        for (const auto& [other, place] : awaited) order.tiles[other].awaiting[place].push_back(latch->second);
+      }
+      order.latches[latch->second].tiles.push_back(tile);
+    }
+  }
+  return order;
 }
 
 }  // namespace loomsplit::tape

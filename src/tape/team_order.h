@@ -3,6 +3,7 @@
 
 #include "tape/sweeps.h"
 #include "tape/team_tape.h"
+#include "tape/tile_pool.h"
 
 namespace loomsplit::tape {
 
@@ -46,5 +47,8 @@ struct Period {
 /// that order if one writes bytes that the other touches. Every wait is for an earlier turn, so some member can always
 /// go on.
 std::vector<Route> plan_routes(const TeamTape& cut, const Period& period, uint32_t members);
+
+/// The same waits, for the routes of a block's tiles.
+TileOrder order_tiles(const TeamTape& cut, std::span<const Route> routes);
 
 }  // namespace loomsplit::tape

@@ -1,5 +1,6 @@
 // Work that is too small to share goes to the member that has its operands. If those are spread over the team, or
 // everyone has them, every member does it. So a total costs one meeting, and the scalars that follow it none.
+// Tiles are too many for that, and long beside a second meeting.
 //
 // Why the bits stay: no statement changes. A value moves only if each read of its bytes reads nothing else, and those
 // reads move with it.
@@ -120,7 +121,7 @@ class Placer {
     }
     const bool is_for_all = homes.empty() ? !reads_an_array && written <= std::max(made_here, TeamTape::kTinyBytes)
                                           : homes.size() >= std::min(kSpread, posted_.size());
-    if (is_for_all && all <= kMostBytesForAll) return TeamTape::kEveryone;
+    if (is_for_all && all <= kMostBytesForAll && !cut_.has_tiles()) return TeamTape::kEveryone;
     return homes.empty() ? 0 : std::ranges::max_element(homes, {}, [](const auto& home) { return home.second; })->first;
   }
 
@@ -193,7 +194,7 @@ class Placer {
 }  // namespace
 
 void PieceWriter::finish() {
-  Placer(*this, out_, members_).run();
+  Placer(*this, out_, members_ * out_.tiling.each).run();
   reserve_workspace(tape());
 }
 

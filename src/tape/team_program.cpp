@@ -38,15 +38,25 @@ std::unique_ptr<TeamProgram> TeamProgram::make(TeamTape cut, const Engine& engin
   return std::make_unique<TeamProgram>(std::move(cut), engine);
 }
 
+std::unique_ptr<TeamProgram> TeamProgram::of_block(const Tape& tape, const Engine& engine) {
+  const auto cut_in = [&](const Tiling& tiling) {
+    return make(cut_for_team(tape, engine.team->size(), engine.least_shared_work, tiling), engine);
+  };
+  const Tiling tiling = Tiling::of(tape, engine.team->size(), engine.tile_bytes);
+  std::unique_ptr<TeamProgram> program = cut_in(tiling);
+  return program || tiling.each == 1 ? std::move(program) : cut_in({});
+}
+
 TeamProgram::TeamProgram(TeamTape cut, const Engine& engine)
     : team_(engine.team),
       cut_(std::move(cut)),
       pieces_(cut_.tape, engine.alone()),
       period_(period_of(cut_, pieces_.turns_, engine.turn_bytes)),
-      routes_(plan_routes(cut_, period_, team_->size())),
+      routes_(plan_routes(cut_, period_, team_->size() * cut_.tiling.each)),
       rooms_(cut_.rooms(team_->size())),
-      boards_(team_->size()),
-      members_(team_->size()) {}
+      tiles_(cut_.has_tiles() ? order_tiles(cut_, routes_) : TileOrder()),
+      boards_(routes_.size()),
+      members_(routes_.size()) {}
 
 auto TeamProgram::run(char* const* buffers, char* scratch, const Terms& terms) -> std::optional<Result> {
   const auto [cutoff, is_long, most_rounds] = terms;
@@ -57,7 +67,11 @@ auto TeamProgram::run(char* const* buffers, char* scratch, const Terms& terms) -
   if (cutoff != nullptr) watch.emplace(*cutoff, team_->threads());
   maps_begun_.store(0, std::memory_order_relaxed);
   const Call call{buffers, scratch, memory, watch ? &*watch : nullptr, next_start_, most_rounds};
-  team_->run([this, call](uint32_t member) { return step(member, call); });
+  if (cut_.has_tiles()) {
+    team_->run_tiles(tiles_, [this, call](uint32_t tile, uint32_t member) { step_tile(tile, member, call); });
+  } else {
+    team_->run([this, call](uint32_t member) { return step(member, room_of(member, call), call); });
+  }
   if (is_troubled_) return sort_out_trouble();
   for (const auto [buffer, offset, bytes] : cut_.copies) {
     if (buffers[buffer] != nullptr) std::copy_n(room_of(0, call).own + offset, bytes, buffers[buffer]);
@@ -79,11 +93,20 @@ void TeamProgram::begin(const Room& room, const Call& call) {
   }
 }
 
-Team::Step TeamProgram::step(uint32_t member, const Call& call) {
+/// The pool has seen to its waits, so it isn't blocked. The legs of one that has given up pass undone.
+void TeamProgram::step_tile(uint32_t tile, uint32_t member, const Call& call) {
+  if (boards_[tile].turns.load(std::memory_order_relaxed) >= kGaveUp) return;
+  const auto bytes_of = [&](uint32_t room) { return rooms_[room + 1] - rooms_[room]; };
+  const uint32_t of_member = routes_.size() + member;
+  Room room = room_of(tile, call);
+  if (bytes_of(tile) <= bytes_of(of_member)) room.workspace = room_of(of_member, call).workspace;
+  step(tile, room, call);
+}
+
+Team::Step TeamProgram::step(uint32_t member, const Room& room, const Call& call) {
   const auto& [turns, legs] = routes_[member];
   Member& self = members_[member];
   Result& result = self.result;
-  const Room room = room_of(member, call);
   if (!self.has_begun) {
     result = {.rounds = legs.empty() ? 1 : 0};
     if (legs.empty()) return Team::Step::last;

@@ -23,6 +23,8 @@ class TeamProgram {
 
   /// Null if no part of the tape is worth sharing, or if that takes more memory than the engine has.
   static std::unique_ptr<TeamProgram> make(TeamTape cut, const Engine& engine);
+  /// In tiles, if those pay and fit.
+  static std::unique_ptr<TeamProgram> of_block(const Tape& tape, const Engine& engine);
 
   TeamProgram(TeamTape cut, const Engine& engine);
 
@@ -62,7 +64,8 @@ class TeamProgram {
 
   Room room_of(uint32_t member, const Call& call) const;
   void begin(const Room& room, const Call& call);
-  Team::Step step(uint32_t member, const Call& call);
+  Team::Step step(uint32_t member, const Room& room, const Call& call);
+  void step_tile(uint32_t tile, uint32_t member, const Call& call);
   void run_leg(std::span<const Turn> turns, uint32_t member, const Room& room, const Call& call);
   void stop_later_work(uint32_t member, const Call& call) const;
   Team::Step give_up(uint32_t member);
@@ -76,6 +79,7 @@ class TeamProgram {
   const std::vector<uint64_t> rooms_;
 
   // These belong to whoever has claimed the team.
+  TileOrder tiles_;
   std::vector<Board> boards_;
   std::vector<Member> members_;
   std::atomic<bool> is_troubled_ = false;

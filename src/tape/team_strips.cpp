@@ -12,7 +12,11 @@ using kernels::Share;
 class StripSharer {
  public:
   StripSharer(PieceWriter& writer, std::span<const Piece> runs)
-      : writer_(writer), runs_(runs), full_(runs[0]), deal_(writer.deal(full_strips() + std::ssize(runs) - 1)) {}
+      : writer_(writer),
+        runs_(runs),
+        full_(runs[0]),
+        deal_(writer.in_tiles(writer.deal(full_strips() + std::ssize(runs) - 1),
+                              bytes_to_tile(inner(full_), full_.rows))) {}
 
   void run() && {
     std::vector<Carried> carried = find_carried();

@@ -136,7 +136,8 @@ class Cutter {
       // Each member goes through all the operands.
       const Deal by_rows =
           writer_.deal(INT64_MAX, work_of(signature) / std::max<int64_t>(std::ssize(arguments) / 4, 1));
-      if (by_rows.hands > 1 && can_share_rows(signature)) return add_by_rows(call, arguments, by_rows);
+      if (by_rows.hands > 1 && can_share_rows(signature))
+        return add_by_rows(call, arguments, writer_.in_tiles(by_rows, bytes_to_tile(signature)));
     }
     writer_.add_call(TeamTape::kAnyone, call, signature, arguments);
   }
@@ -233,15 +234,26 @@ bool TeamTape::is_shared() const {
 
 uint64_t TeamTape::workspace_in_a_room() const { return cache_lines_of(own_bytes + own() * sizeof(char*)); }
 
-std::vector<uint64_t> TeamTape::rooms(uint32_t count) const {
+std::vector<uint64_t> TeamTape::rooms(uint32_t team) const {
+  const uint32_t count = team * tiling.each;
   std::vector<uint64_t> needs(count + 1);  // The last is for what everyone does.
   for (size_t piece = 0; piece < members.size(); ++piece) {
     uint64_t& need = needs[std::min(members[piece], count)];
     need = std::max(need, workspace_bytes(tape, tape.statements[piece]));
   }
+  const uint64_t of_everyone = needs.back();
+  needs.pop_back();
+  if (has_tiles()) {
+    // No more tiles than there are members keep a workspace, for what only they do.
+    std::vector<uint64_t> ranked = needs;
+    std::ranges::nth_element(ranked, ranked.begin() + team, std::greater());
+    std::ranges::replace_if(
+        needs, [&](uint64_t need) { return need <= ranked[team]; }, 0);
+    needs.resize(count + team, ranked[team]);
+  }
   std::vector<uint64_t> starts{memory_bytes};
-  for (uint32_t member = 0; member < count; ++member) {
-    const uint64_t bytes = workspace_in_a_room() + tape.workspace + std::max(needs[member], needs.back());
+  for (const uint64_t need : needs) {
+    const uint64_t bytes = workspace_in_a_room() + tape.workspace + std::max(need, of_everyone);
     starts.push_back(starts.back() + round_up(bytes, kApart) + kApart);
   }
   return starts;
@@ -252,10 +264,11 @@ void share_tape(PieceWriter& writer, const Tape& tape, std::vector<Location> bas
   Cutter(writer).add_tape(tape, std::move(bases), false);
 }
 
-TeamTape cut_for_team(const Tape& tape, uint32_t members, int64_t least_work) {
+TeamTape cut_for_team(const Tape& tape, uint32_t members, int64_t least_work, const Tiling& tiling) {
   ensure(members <= kernels::Share::kMostMembers, "a team can't have {} members", members);
   TeamTape cut{
       {.overwrites = tape.overwrites, .first_output = tape.first_output, .runs_backwards = tape.runs_backwards}};
+  cut.tiling = tiling;
   PieceWriter writer(cut, members, least_work);
   std::vector<Location> bases(std::max(cut.memory(), Location::kFirstBuffer));
   std::vector<int64_t> written(bases.size());

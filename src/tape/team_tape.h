@@ -2,9 +2,11 @@
 //
 // Why the bits stay: a loop is cut between its rows or leaves, and a call as strips would cut it. Each member has its
 // own accumulators, which are then merged. For scatters, see kernels/share.h.
+//
+// If shares are cut into tiles, each tile stands for a member here and in the order, whichever member takes it.
 #pragma once
 
-#include "tape/tape.h"
+#include "tape/tiling.h"
 
 namespace loomsplit::tape {
 
@@ -24,14 +26,17 @@ struct TeamTape {
   Tape tape;
   std::vector<uint32_t> members;  ///< For each statement.
   uint64_t memory_bytes = 0, own_bytes = 0;
+  Tiling tiling;
 
+  bool has_tiles() const { return tiling.each > 1; }
   bool is_shared() const;
 
   /// Neighbouring lines are fetched in pairs.
   static constexpr size_t kApart = 128;
   /// After the memory that a team shares, each member has its own memory, its list of buffers, and the workspace of
   /// its pieces. Gives where each one's starts, and then how much the team claims in all.
-  std::vector<uint64_t> rooms(uint32_t count) const;
+  /// With tiles, those have the first rooms, and most use the workspace of the member that takes them.
+  std::vector<uint64_t> rooms(uint32_t team) const;
   uint64_t workspace_in_a_room() const;
 
   // The tape has three more outputs: memory that the team shares, all its boards, and the running member's own memory.
@@ -58,7 +63,7 @@ struct TeamTape {
 };
 
 /// `least_work` is that of a statement that is shared, roughly in operations on elements.
-TeamTape cut_for_team(const Tape& tape, uint32_t members, int64_t least_work);
+TeamTape cut_for_team(const Tape& tape, uint32_t members, int64_t least_work, const Tiling& tiling = {});
 
 /// Leaves the loops that end a round to the next, if nothing in between needs them. They are then swept together with
 /// those that start it, which saves a pass over memory.

@@ -40,6 +40,7 @@ class Attempt : private Surroundings {
   void checkpoint_reached(plan::Rank rank, const runtime::CheckpointName& name) override;
   void emit(NodeId node, const Path& path, ByteView data) override;
   void stayed(int64_t rounds) override { coverage_.note(Feature::resident, rounds > 1); }
+  void stole_tiles() override { coverage_.note(Feature::stolen_tiles); }
   void block_started(plan::Rank rank, plan::FrameId frame, plan::TaskId task, const Path& path) override;
   void failed(const runtime::Fault& fault) override;
   void passed(plan::Rank rank, plan::Moment frontier) override;

@@ -64,7 +64,7 @@ void expect(bool ok, fmt::format_string<Args...> format, Args&&... args) {
   X(divided_state) X(divided_on_two_axes) X(long_sum_in_pieces) X(long_product_in_pieces) X(resumed_divided)     \
   X(known_indices) X(terms_picked) X(edges_sorted) X(tally_in_pieces) X(band) X(rows_in_rounds) X(terms_in_rounds) \
   X(rows_kept) X(one_term) X(owners_terms) X(regridded) X(matrix_spelt_out) \
-  X(hubs_in_batches) \
+  X(hubs_in_batches) X(stolen_tiles) \
   X(sorted_in_columns) X(changes_sent) X(resumed_changes) \
   X(relayed_rows) X(several_rounds) X(rounds_after_restart)
 

@@ -17,11 +17,12 @@ class SeededTeam final : public tape::Team {
  public:
   static constexpr uint32_t kLargest = 16;
 
-  SeededTeam(uint32_t size, uint64_t seed) : size_(size), random_(seed) {}
+  SeededTeam(uint32_t size, uint64_t seed) : size_(size), random_(seed), tiles_(size) {}
 
   uint32_t size() const override { return size_; }
   std::span<const pthread_t> threads() const override { return {}; }
   int64_t blocks() const { return blocks_; }
+  int64_t stolen_tiles() const { return stolen_tiles_; }
 
   char* claim(size_t bytes, bool /*is_long*/) override {
     memory_.reset(static_cast<char*>(std::aligned_alloc(64, bytes)));
@@ -45,10 +46,31 @@ class SeededTeam final : public tape::Team {
     }
   }
 
+  /// Some members never come, and others may hold a tile for long.
+  void run_tiles(tape::TileOrder& order, tape::TilePool::Work work) override {
+    ++blocks_;
+    std::array<std::optional<uint32_t>, kLargest> held;
+    const uint32_t first = random_.below(size_), present = random_.between(1, size_);
+    const double goes_on = random_.among({0.0, 0.7, 0.98});
+    tiles_.open(order, work);
+    for (uint32_t member = first; !tiles_.is_done();) {
+      if (!random_.chance(goes_on)) member = (first + random_.below(present)) % size_;
+      std::optional<uint32_t>& tile = held[member];
+      if (tile) {
+        if (!tiles_.do_leg(*tile, member).keeps_tile) tile.reset();
+      } else if ((tile = tiles_.take(member))) {
+        stolen_tiles_ += *tile / order.each != member ? 1 : 0;
+      } else {
+        ensure(std::ranges::any_of(held, &std::optional<uint32_t>::has_value), "the tiles wait for one another");
+      }
+    }
+  }
+
  private:
   uint32_t size_;
   Random random_;
-  int64_t blocks_ = 0;
+  tape::TilePool tiles_;
+  int64_t blocks_ = 0, stolen_tiles_ = 0;
   std::unique_ptr<char, decltype(&std::free)> memory_{nullptr, std::free};
 };
 

@@ -1,7 +1,6 @@
 #include "sim/worker.h"
 
 #include "sim/findings.h"
-#include "sim/seeded_team.h"
 
 namespace loomsplit::sim {
 
@@ -19,8 +18,9 @@ Worker::Worker(World& world, Surroundings& surroundings, const plan::WorkerPlan&
   Random of_team(clock_offset_.count() + rank_);
   tape::Engine engine;
   if (of_team.chance(plan.peers.empty() ? 0.7 : 0.3)) {
-    engine.team = std::make_shared<SeededTeam>(of_team.between(2, 5), clock_offset_.count());
+    engine.team = team_ = std::make_shared<SeededTeam>(of_team.between(2, 5), clock_offset_.count());
     engine.least_shared_work = of_team.among({1, 300});
+    engine.tile_bytes = of_team.among<int64_t>({1, 32, tape::kTileBytes});
   }
   const auto linked = runtime::link(plan::decode_worker_plan(plan::encode(plan)), engine);
   plan_ = &runtime::plan_of(*linked);
@@ -45,6 +45,7 @@ void Worker::wake() {
 void Worker::run() {
   awake_ = false;
   if (!listens()) return;
+  if (team_ && team_->stolen_tiles() > 0) surroundings_.stole_tiles();
   bool more = false;
   try {
     const ChargeTo charge(&heap_);

@@ -4,6 +4,7 @@
 
 #include "runtime/executor.h"
 #include "sim/heap.h"
+#include "sim/seeded_team.h"
 #include "sim/world.h"
 
 namespace loomsplit::sim {
@@ -19,6 +20,7 @@ class Surroundings {
   virtual void emit(NodeId node, const Path& path, ByteView data) = 0;
   virtual void block_started(plan::Rank rank, plan::FrameId frame, plan::TaskId task, const Path& path) = 0;
   virtual void stayed(int64_t rounds) = 0;
+  virtual void stole_tiles() = 0;
   virtual void failed(const runtime::Fault& fault) = 0;
   virtual void passed(plan::Rank rank, plan::Moment frontier) = 0;
 };
@@ -70,6 +72,7 @@ class Worker : public std::enable_shared_from_this<Worker>, private runtime::Hos
   bool finished_ = false;
   bool in_long_block_ = false;
   const plan::WorkerPlan* plan_ = nullptr;
+  std::shared_ptr<SeededTeam> team_;
   Path stay_;  ///< Where the latest began.
   kernels::Cutoff cutoff_;
   HeapAccount heap_;

@@ -89,6 +89,10 @@ BY_PROMISE = {
         Mutant("last_members_failure_counts", "tape/team_program.cpp", {
             "< moment_of(first)": "<= moment_of(first)"}, "arrays"),
         Mutant("members_ignore_earlier_rounds", "tape/team_order.cpp", {"return rounds;": "return 0;"}, "arrays"),
+        Mutant("tiles_overtake_their_neighbours", "tape/team_order.cpp", {
+            "std::ranges::find(theirs, turns, &Leg::progress) - theirs.begin()": "0"}, "arrays"),
+        Mutant("stolen_tile_stays_free", "tape/tile_pool.cpp", {
+            "fetch_and(~bit)": "fetch_and(owner == member ? ~bit : ~0U)"}, "arrays"),
         Mutant("values_move_from_under_wider_reads", "tape/team_places.cpp", {
             "values_[value].is_fixed = true": "values_[value].is_fixed = false"}, "arrays"),
         Mutant("a_stay_leaves_buffers_in_place", "runtime/frame_stays.cpp", {

@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <future>
+#include <numeric>
 
 #include "cores/affinity.h"
 #include "cores/tuning.h"
@@ -183,6 +184,63 @@ TEST(ThreadTeam, GoesOnWithoutAThreadThatIsStopped) {
   EXPECT_EQ(pass_round(team, 100), 300);
   is_stopped = false;
   EXPECT_NE(std::signal(SIGUSR2, before), SIG_ERR);
+}
+
+/// Each tile has two legs, and the second waits for all the first.
+tape::TileOrder two_passes(uint32_t members, uint32_t each) {
+  std::vector<uint32_t> all(size_t{members} * each);
+  std::iota(all.begin(), all.end(), 0);
+  return {each, false, {{0, all}, {members * each, all}}, {all.size(), tape::TileOrder::Tile{{{1}, {}}}}};
+}
+
+TEST(ThreadTeam, AThreadThatStandsStillCostsOnlyTheTileThatItHolds) {
+  constexpr uint32_t kEach = 8, kTiles = 3 * kEach;
+  ThreadTeam team(3);
+  tape::TileOrder order = two_passes(3, kEach);
+  for (uint32_t block = 0; block < 6; ++block) {
+    std::array<uint32_t, kTiles> legs{};
+    std::atomic<uint32_t> begun = 0, done = 0;
+    team.run_tiles(order, [&](uint32_t tile, uint32_t /*member*/) {
+      const uint32_t pass = legs[tile]++;
+      EXPECT_GE(done, pass * kTiles);
+      if (begun++ % kTiles == 0) {
+        while (done + 1 < (pass + 1) * kTiles) usleep(100);
+        std::this_thread::sleep_for(2 * kPollForATile);  // So the second pass has to wake the others.
+      }
+      ++done;
+    });
+    EXPECT_EQ(std::ranges::count(legs, 2), kTiles);
+    if (block % 2 == 0) team.rest();
+    if (block % 3 == 0) pass_round(team, 1);
+  }
+}
+
+TEST(ThreadTeam, TilesGiveTheBitsOfOneThreadAndServeAgainAfterTheyWereAbandoned) {
+  constexpr int64_t kRows = 512, kColumns = 256;
+  GraphBuilder builder;
+  const NodeId x = builder.input("x", {DType::float64, {kRows, kColumns}}), field = builder.op(Op::sin, {x});
+  const NodeId total = builder.op(Op::sum, {field}, {0, 1}), scaled = builder.op(Op::div, {field, total});
+  const tape::Tape tape = tape::lower(builder.finish(), {{field, total, scaled}, {x}, {scaled}, {false}});
+  ASSERT_EQ(tape::Tiling::of(tape, 4, 4096).each, 32);
+  std::vector<double> in(kRows * kColumns);
+  std::iota(in.begin(), in.end(), 0);
+  const auto outcome_of = [&](const tape::Program& program, bool is_abandoned) {
+    std::vector<double> out(in.size());
+    testing::GuardedBuffer scratch(testing::garbage(tape.scratch_bytes, 64));
+    Cutoff cutoff;
+    if (is_abandoned) cutoff.abandon();
+    const std::array buffers{reinterpret_cast<char*>(in.data()), reinterpret_cast<char*>(out.data())};
+    program.run(buffers.data(), scratch.data(), cutoff);
+    return out;
+  };
+  const std::vector<double> alone = outcome_of(tape::Program(tape), false);
+  for (const uint32_t threads : {4, 3}) {
+    const tape::Program program(tape, {.team = std::make_shared<ThreadTeam>(4, threads), .tile_bytes = 4096});
+    for (int run = 0; run < 10; ++run) {
+      ASSERT_TRUE(outcome_of(program, false) == alone);
+      EXPECT_THROW(outcome_of(program, true), Error);
+    }
+  }
 }
 
 TEST(ThreadTeam, AThreadThatStopsWithinAStepFinishesItOnAnothersCore) {

@@ -83,7 +83,7 @@ TEST(Fusion, RandomBlocksKeepTheKernelsBits) {
 TEST(Fusion, RandomBlocksKeepTheirBitsInATeam) {
   const char* wanted = std::getenv("LOOMSPLIT_TEST_BLOCKS");
   const int seeds = wanted ? std::stoi(wanted) : 600;
-  int64_t shared = 0;
+  int64_t shared = 0, tiled = 0;
   for (int seed = 0; seed < seeds && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     testing::Random random(seed);
@@ -97,12 +97,15 @@ TEST(Fusion, RandomBlocksKeepTheirBitsInATeam) {
       const Engine engine{.generates_code = !random.one_in(4),
                           .turn_bytes = random.pick({100, 1000, 30'000}),
                           .team = team,
-                          .least_shared_work = random.pick({1, 1000})};
+                          .least_shared_work = random.pick({1, 1000}),
+                          .tile_bytes = random.pick<int64_t>({8, 100, kTileBytes})};
       expect_values(graph, block, tape, engine, values, random);
       shared += team->blocks();
+      tiled += team->stolen_tiles() > 0 ? 1 : 0;
     }
   }
   EXPECT_GT(shared, seeds);
+  EXPECT_GT(tiled, seeds / 4);
 }
 
 class Lowered : public ::testing::Test {

@@ -65,6 +65,7 @@ struct Backwards final : Team {
   char* claim(size_t bytes, bool /*is_long*/) override { return bytes <= memory.size() ? memory.data() : nullptr; }
   void release() override {}
   std::span<const pthread_t> threads() const override { return {}; }
+  void run_tiles(TileOrder& /*order*/, TilePool::Work /*work*/) override { FAIL() << "a map has no tiles"; }
   void run(absl::FunctionRef<Step(uint32_t)> step) override {
     for (uint32_t member = kMembers - 1; finished.size() < kMembers; member = (member + kMembers - 1) % kMembers) {
       if (std::ranges::count(finished, member) == 0 && step(member) == Step::last) finished.push_back(member);

@@ -39,6 +39,7 @@ struct Prediction {
   bool divides_arrays = false;  ///< So a wider plan may be larger. Nor are these stored.
   uint32_t ranks = 1;
   double unshared = 0;  ///< How much of `executing` is work that only some of a team's members share.
+  double in_tiles = 0;  ///< And how much goes to whichever member is free. Only the compiler knows this.
   /// How much of `loading` and of `set_up` is a wait for the few storage nodes, which users' own files would avoid.
   double queueing_to_load = 0, queueing_to_store = 0;
 

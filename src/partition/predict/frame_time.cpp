@@ -221,6 +221,8 @@ class FrameModel {
     Load& load = time_.loads[hardware_.core_of(rank)];
     load.work += often * alone;
     load.unshared += often * (at_best * slowdown - alone / hardware_.team_of(rank));
+    load.in_tiles +=
+        often * slowdown * std::hypot(cost.in_tiles.nanoseconds / speed, cost.in_tiles.bytes * byte_times_[rank]);
     time_.meetings =
         std::max(time_.meetings, members_[rank].meetings += often * (cost.meetings + (cost.shared > 0 ? 1 : 0)));
     time_.hands[rank] = std::max(time_.hands[rank], cost.hands);

@@ -17,6 +17,7 @@ struct Load {
   double inner_waits = 0;  ///< An inner loop holds the core, idle. This is no part of the total.
   double work = 0;         ///< What `computing` would be with no team.
   double unshared = 0;     ///< What of `computing` a finer division might save.
+  double in_tiles = 0;     ///< What of `computing` goes to whichever member is free.
 
   double computing() const { return arithmetic + memory; }
   double total() const { return computing() + messages + inner_loops; }

@@ -157,6 +157,8 @@ Prediction predict(const plan::Plan& plan, const Target& workers) {
     prediction.work += kSecondsANanosecond * work;
     prediction.unshared +=
         kSecondsANanosecond * iterations[*frame] * std::ranges::max(time.loads, {}, &Load::unshared).unshared;
+    prediction.in_tiles +=
+        kSecondsANanosecond * iterations[*frame] * std::ranges::max(time.loads, {}, &Load::in_tiles).in_tiles;
     if (target.machine_count() == 1) prediction.hops += iterations[*frame] * time.meetings;
     const bool is_users = *frame != plan::kRootFrame && plan.loops[plan::loop_of(*frame)].is_users();
     if (is_users && work > most_work) std::tie(heaviest, most_work) = std::pair(*frame, work);

@@ -9,6 +9,7 @@
 #include "partition/predict/sharing.h"
 #include "partition/target.h"
 #include "tape/sweeps.h"
+#include "tape/tiling.h"
 
 namespace loomsplit::partition {
 namespace {
@@ -42,6 +43,7 @@ class Meter {
     const tape::Statement* first_of_loop = nullptr;
     for (const tape::Statement& statement : tape_.statements) {
       if (!statement.continues_loop) share(std::exchange(first_of_loop, &statement));
+      bytes_to_tile_ += tiling_.each > 1 ? bytes_to_tile(tape_, statement) : 0;
       arguments_ = rest.first(statement.arguments);
       rest = rest.subspan(statement.arguments);
       if (statement.kind == tape::Statement::Kind::call) {
@@ -77,6 +79,10 @@ class Meter {
     hands = std::min(hands, sharing.ways);
     cost_.longest.nanoseconds += effort.nanoseconds * sharing.cost / hands + sharing.nanoseconds;
     cost_.longest.bytes += effort.bytes * sharing.cost / hands;
+    if (tiling_.each_of(std::exchange(bytes_to_tile_, 0), team_) > 1 && hands == team_) {
+      cost_.in_tiles.nanoseconds += effort.nanoseconds / hands;
+      cost_.in_tiles.bytes += effort.bytes / hands;
+    }
     cost_.hands = std::max(cost_.hands, static_cast<uint32_t>(hands));
     cost_.shared += hands > 1 ? 1 : 0;
     cost_.meetings += std::exchange(was_shared_, hands > 1) && hands == 1 ? 1 : 0;
@@ -192,6 +198,8 @@ class Meter {
 
   const tape::Tape& tape_;
   uint32_t team_;
+  tape::Tiling tiling_ = tape::Tiling::of(tape_, team_);
+  int64_t bytes_to_tile_ = 0;  ///< Of the loop in hand.
   Effort dealt_;
   double ways_of_loop_ = 1;  ///< The longest axis of its boxes, where columns count by leaves.
   bool was_shared_ = false;

@@ -18,6 +18,8 @@ constexpr double kShortCompile = 0.25;
 constexpr double kDoubtADoubling = 0.12;
 /// The plan of one team has read no indices, and a sparse product may bring every core the whole vector.
 constexpr double kDoubtOfUnseenPatterns = 1;
+/// Out of the cache, cores get unequal bandwidth. Separate workers wait for the slowest, and tiles save this share.
+constexpr double kSavedByTiles = 0.15;
 
 bool are_few(const Target& workers) { return workers.machines.size() <= workers.few_workers; }
 
@@ -39,9 +41,12 @@ double doubt_of_one_team(const Graph& graph) {
   return std::ranges::any_of(graph.nodes, is_sparse) ? kDoubtOfUnseenPatterns : kDoubtADoubling;
 }
 
+/// Tiles' rows lose nothing by changing cores, but their patterns are as unseen.
 double doubted_seconds(const Graph& graph, const Prediction& time) {
   const double doubt = time.ranks == 1 ? doubt_of_one_team(graph) : kDoubtADoubling;
-  return time.executing + time.busiest * doubt * std::log2(std::max(1.0, 1.0 * time.workers / time.ranks));
+  const double doubted = time.busiest * doubt - time.in_tiles * std::min(doubt, kDoubtADoubling);
+  return time.executing - kSavedByTiles * time.in_tiles +
+         doubted * std::log2(std::max(1.0, 1.0 * time.workers / time.ranks));
 }
 
 /// Trips are guesses, so no gain is worth a longer wait for a second plan.

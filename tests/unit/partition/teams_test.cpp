@@ -48,7 +48,9 @@ TEST(Teams, ArePredictedToShareWork) {
 }
 
 TEST(Teams, AreChosenOnOneMachineOnlyIfTheyGain) {
-  EXPECT_THAT(teams_of(partition(repeating(Op::neg, 1 << 22), left_to_choose(4))), ElementsAre(1, 1, 1, 1));
+  EXPECT_THAT(teams_of(partition(repeating(Op::neg, 1 << 19), left_to_choose(4))), ElementsAre(1, 1, 1, 1));
+  // Its shares are large enough for tiles.
+  EXPECT_THAT(teams_of(partition(repeating(Op::neg, 1 << 22), left_to_choose(4))), ElementsAre(4));
   Strips b(64);
   const Graph sums = b.counted([&](const Values& x) {
     const NodeId norm = b.norm(x);

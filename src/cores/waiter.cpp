@@ -25,16 +25,18 @@ void Waiter::wait(Instant now, Instant deadline, const std::atomic<bool>& interr
     mesh_.sleep(deadline - last_look_);
     last_look_ = Clock::now();
   }
+  patience_.note_wait(last_look_ - now);
   scoreboard_.note_busy();
 }
 
 /// Returns whether the wait is over.
 bool Waiter::poll(Instant start, Instant deadline, const std::atomic<bool>& interrupt) {
+  const bool is_brief = leaves_core_ || (patience_.expects_long_waits() && !mesh_.uses_only_rings());
   while (true) {
     // A flag that nobody reads would cost every packet one more journey between cores.
     if (mesh_.uses_only_rings() && scoreboard_.shares_core()) scoreboard_.note_idle();
     if (mesh_.poll() || interrupt.load(std::memory_order_relaxed) || last_look_ >= deadline) return true;
-    if (last_look_ - start >= (leaves_core_ ? kPollForNetwork : kLongestPoll)) return false;
+    if (last_look_ - start >= (is_brief ? kPollForNetwork : kLongestPoll)) return false;
     const int core = sched_getcpu();
     give_way(core);
     const Instant before = std::exchange(last_look_, Clock::now());

@@ -4,6 +4,7 @@
 
 #include "base/time.h"
 #include "cores/affinity.h"
+#include "cores/patience.h"
 #include "cores/scoreboard.h"
 #include "transport/mesh.h"
 
@@ -39,6 +40,7 @@ class Waiter {
   transport::Mesh& mesh_;
   Scoreboard& scoreboard_;
   Affinity affinity_;
+  Patience patience_;
   bool leaves_core_ = false;
   uint64_t yields_ = 0;
   Instant last_look_;

@@ -18,6 +18,11 @@ install_completion(zsh zsh/vendor-completions _loomsplit)
 if(TARGET loomsplit_python)
   install(TARGETS loomsplit DESTINATION loomsplit_native COMPONENT wheel EXCLUDE_FROM_ALL)
   install(TARGETS loomsplit_python DESTINATION loomsplit COMPONENT wheel EXCLUDE_FROM_ALL)
+  # The binding carries these libraries' code.
+  foreach(library fmt xxhash)
+    install(FILES /usr/share/doc/lib${library}-dev/copyright DESTINATION loomsplit/licenses RENAME ${library}.txt
+            COMPONENT wheel EXCLUDE_FROM_ALL)
+  endforeach()
 endif()
 
 set(CPACK_GENERATOR DEB)

@@ -3,7 +3,7 @@
 - **Showed as** `undefined symbol: XXH3_128bits_dispatch` from `import loomsplit`, in any conda environment with xxhash. Beside the libgcc and libstdc++ of GCC 11, the import and the program failed too.
 - **Cause.** The loader goes by name. It takes a library that is already loaded, then one from the `RPATH` of conda's Python, then one from `LD_LIBRARY_PATH`.
 - **Fix, for the program.** Its own `RPATH` names the system's folder. That comes before `LD_LIBRARY_PATH`, and holds for the libraries' libraries. The variable still serves a machine that lacks one.
-- **Fix, for the binding.** A search path would not help against a loaded library, and would force Debian's older OpenSSL on conda's `ssl`. So it carries xxHash, fmt, libstdc++ and libgcc's arithmetic, and exports one symbol where it had 816.
+- **Fix, for the binding.** A search path would not help against a loaded library, and would force Debian's older OpenSSL on conda's `ssl`. So it carries xxHash, fmt, libstdc++ and libgcc's arithmetic, and exports one symbol where it had 816. The wheel has the notices of the first two, from Debian's packages.
 - **Tests.** `tests/python/test_shadowed_libraries.py`.
 
 | Still shared by the binding | Why |

@@ -47,6 +47,11 @@ def test_the_wheel_runs_tidewell_and_has_the_command(venv):
     assert run(venv / "bin/python", "-c", "import loomsplit; print(loomsplit.__version__)") == version
 
 
+def test_the_wheel_has_the_notices_of_the_libraries_that_it_carries(venv):
+    notices = {file.stem: file.read_text() for file in venv.glob("lib/*/*/loomsplit/licenses/*")}
+    assert "Permission is hereby granted" in notices["fmt"] and "Redistributions in binary form" in notices["xxhash"]
+
+
 def test_the_wheel_says_to_install_etcd(venv):
     script = "import loomsplit as ls; ls.LocalCluster(1)"
     assert "install etcd-server" in run(venv / "bin/python", "-c", script, env={"PATH": str(venv / "bin")}, code=1)

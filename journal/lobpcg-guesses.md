@@ -56,9 +56,22 @@ Random guesses converge as often as before. These are the same 320 problems of 2
 | Rough by the residual alone | 305 | 11 | 0 |
 | Now | 303 | 13 | 0 |
 
+## A `tol` that noise meets
+
+With one eigenvalue of 0.5 among 200,000 of 1, noise has a residual of 0.0013. These are the least eigenvalues that were reported:
+
+| `tol` | Ours, from either guess | SciPy 1.10, from a random guess | SciPy, from another eigenvector |
+| --- | --- | --- | --- |
+| 1e-2 | 1 | 1 | 1 |
+| 1e-3 | 0.5 | 1 | 1 |
+| 1e-4 | 0.5 | 0.5 | 1 |
+| Default | 0.5 | 1 | 1 |
+
+The first row is no wrong answer. The manual defines `tol` as a bound on each residual's norm, and that holds: the pair is exact for a matrix within `tol` of `A`. SciPy stops by the same rule and gives the same value, and the guess plays no part.
+Promising more would need the check after every start from noise, which costs a tenth to a half of a solve, for callers who asked for a rough answer. `test_a_tol_that_noise_meets_bounds_only_the_residual_as_in_scipy` asks SciPy.
+
 ## What remains
 
-- A `tol` that noise already meets hides a lone eigenvalue, as it always did from a random guess. With one dip in 200,000 rows and `tol=1e-2`, a misleading guess fails its check, and the start from noise is accepted at once. Starting from the check's last direction might mend that.
 - Calls with `maxiter=1` that pass on their vectors stall if one step gains less than luck, as for the least eigenvalues of `diag(1 / i)`. With `maxiter=3` they didn't. Such short calls never report convergence, since the check doesn't fit.
 
 ## What failed

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 import scipy.linalg
 import scipy.sparse as sp
+import scipy.sparse.linalg
 from numpy_oracle import FLOATS, run
 from test_solvers import noise
 
@@ -84,6 +85,16 @@ def test_a_guess_near_a_lone_eigenvector_is_kept_though_noise_has_a_smaller_resi
     X[1] = 0.1
     assert solver(A, X, tol=1e-2)(X)[0] == pytest.approx(2, rel=1e-3)
     assert solver(A, X, maxiter=0, throw=False)(X)[0] == pytest.approx(2, rel=1e-2)
+
+
+@pytest.mark.parametrize("guess", [noise(200_000, 1), np.eye(200_000, 1)], ids=["random", "misleading"])
+def test_a_tol_that_noise_meets_bounds_only_the_residual_as_in_scipy(guess):
+    A = sp.diags(np.r_[1, 0.5, np.ones(len(guess) - 2)], format="csr")
+    values, vectors, info = solver(A, guess, largest=False, tol=1e-2)(guess)
+    assert info.converged and np.linalg.norm(A @ vectors - values * vectors) <= 1e-2
+    assert values <= scipy.sparse.linalg.lobpcg(A, guess.copy(), largest=False, tol=1e-2)[0] + 1e-2
+    for tol in 1e-5, None:
+        assert solver(A, guess, largest=False, tol=tol)(guess)[0] == pytest.approx(0.5)
 
 
 @pytest.mark.parametrize("maxiter", [1, 3])

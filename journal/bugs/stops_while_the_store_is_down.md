@@ -21,4 +21,4 @@ Both were found by reading, by models, and then shown by unit tests, which fail 
 ## Two other suspicions from that reading
 
 - **`kill_silent_heads` kills no head after a long cut.** Its lenders are lost too, and their loans are forgotten with them: `Lending.AHeadIsSparedIfItsLendersAreBackFirst*`.
-- **`Stint::can_have`** can approve a wider offer because the present plan fits. If the wider plan then needs more than its estimate, the run comes back from its checkpoint, and `note_need` keeps that width from being offered again. That is one needless move and no lost work. That was only read. One of 2,600 further seeds of the simulator, 9000002394, does move to where it was, after an offer of fewer workers. Having `can_have` refuse a plan that is squeezed onto fewer workers didn't change that, so its cause is unknown, and it is open: `test_run_moves_to_where_it_was`.
+- **`Stint::can_have`** can approve a wider offer because the present plan fits. If the wider plan then needs more than its estimate, the run comes back from its checkpoint, and `note_need` keeps that width from being offered again. That is one needless move and no lost work. That was only read. One of 2,600 further seeds of the simulator, 9000002394, does move to where it was, after an offer of fewer workers. Having `can_have` refuse a plan that is squeezed onto fewer workers didn't change that, and it was [mended later](move_comes_back_to_the_same_workers.md).

@@ -90,11 +90,6 @@ def test_cut_in_one_direction_repeats_three_long_iterations():
 
 
 @elusive_issue
-def test_run_moves_to_where_it_was():
-    assert seed_passes(9000002394, "move: attempt 2 of run 1 moves to where it was")
-
-
-@elusive_issue
 def test_underestimated_operation_holds_its_worker():
     x = np.linspace(1, 2, 1500)
     with ls.LocalCluster(workers=1) as cluster:

@@ -17,7 +17,7 @@ add_test(NAME simulate_cluster_kept_plans COMMAND simulate --cluster --seeds 700
 add_test(NAME simulate_cluster_absence COMMAND simulate --cluster --seeds 8000000000..8000000100 --require-coverage)
 add_test(NAME simulate_cluster_reshuffles COMMAND simulate --cluster --seeds 9000000000..9000000400 --require-coverage)
 # Rare cases, which those seeds miss.
-foreach(seed 3325 8964 9256 15268 21067 56900 78297 90322 200131)
+foreach(seed 3325 8964 9256 15268 21067 56900 78297 90322 200131 9000002394)
   add_test(NAME simulate_cluster_${seed} COMMAND simulate --cluster --seeds ${seed})
 endforeach()
 

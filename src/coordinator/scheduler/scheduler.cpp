@@ -539,7 +539,7 @@ void Scheduler::admit() {
   std::vector<Run*> restarts;
   for (const auto& [id, run] : runs_) {
     run->proceed();
-    if (run->is_coming_back() && !run->awaits_storage()) restarts.push_back(run.get());
+    if ((run->is_coming_back() || run->is_moving()) && !run->awaits_storage()) restarts.push_back(run.get());
   }
   admission_.pass(std::move(restarts));
   const uint64_t bytes = context_.pool.known_bytes(context_.now());

@@ -36,8 +36,8 @@ BY_PROMISE = {
             "returning, member.worker}": "returning, worker}"}, unit=("coordinator_test", "Lending.*")),
         Mutant("teams_copies_take_no_room", FLEET + "room.cpp", {
             "worker->machine->holds_a_teams_copy()": "false"}, unit=("coordinator_test", "Lending.*")),
-        Mutant("teams_span_machines", PLACEMENT + "planner.cpp", {
-            " || !keeps_teams_whole(*plan, workers)": ""}, unit=("coordinator_test", "Teams.*")),
+        Mutant("teams_span_machines", PLACEMENT + "chooser_shapes.cpp", {
+            " && keeps_teams_whole(*plan, workers)": ""}, unit=("coordinator_test", "Teams.*")),
     ],
     "no_hang": [
         Mutant("ignore_stuck_workers", SCHEDULER + "scheduler.cpp", {
@@ -173,12 +173,17 @@ BY_PROMISE = {
             "return wait_again();": "return;"}, "cluster", seed=201),
         Mutant("move_to_slow_machine", PLACEMENT + "placement.cpp", {
             "std::ceil(worker->slowdown - 1)": "0"}, "cluster", seed=WITH_RESHUFFLES),
-        Mutant("return_to_an_outgrown_plan", RUNS + "stint.cpp", {
-            "planner_.kept_lineup(": "planner_.comeback.lineup(", ", /*bears_strain=*/false": "",
+        Mutant("return_to_an_outgrown_plan", PLACEMENT + "choice.cpp", {
+            "comeback.is_outgrown() &&": "false &&",
         }, unit=("coordinator_test", "Moves.ARunThatANewMachine*")),
         Mutant("drain_to_nowhere", RUNS + "run_drains.cpp", {
-            "sound(context_.pool, context_.pool.sound(context_.now(), id_)":
-            "sound(context_.pool, context_.pool.ordered()"}, "cluster", seed=WITH_RESHUFFLES),
+            "{context_.pool, context_.pool.sound(context_.now(), id_)":
+            "{context_.pool, context_.pool.ordered()"}, "cluster", seed=WITH_RESHUFFLES),
+        Mutant("move_holds_no_room", SCHEDULER + "scheduler.cpp", {
+            " || run->is_moving()": ""}, unit=("coordinator_test", "Room.*")),
+        Mutant("move_forgets_its_lineup", RUNS + "run_stops.cpp", {
+            "  add_latest(record.moves,": "  planner_->comeback.release();\n  add_latest(record.moves,",
+        }, unit=("coordinator_test", "Moves.ARunThatHasStopped*")),
         Mutant("keep_ranks_on_slow_machine", PLACEMENT + "lineup.cpp", {
             " * worker.slowdown": ""}, "cluster", seed=105),
     ],

@@ -466,6 +466,37 @@ TEST_F(Moves, ARunWidensWhenMachinesJoinUnlessItChoseItsWidth) {
   }
 }
 
+TEST_F(Moves, ARunThatHasStoppedToWidenNeedsNoCompilerThoughTheClusterChanges) {
+  World& world = start(9);
+  for (size_t i = 2; i < 9; ++i) world.crash(i);
+  const RunId run = world.submit(heavy(9));
+  work(10s);
+  takes_checkpoints = false;
+  for (size_t i = 2; i < 8; ++i) world.join(i);
+  work(8s);
+  world.hold_compiles = true;
+  world.join(8);
+  world.checkpoint(run, {kOuter, {}, 1});
+  EXPECT_THAT(world.crew(run), SizeIs(8));
+}
+
+TEST_F(Moves, AMoveIsCalledOffIfItsLineupLosesAWorker) {
+  World& world = start(8);
+  for (size_t i = 2; i < 8; ++i) world.crash(i);
+  const RunId run = world.submit(heavy(8));
+  work(10s);
+  takes_checkpoints = false;
+  for (size_t i = 2; i < 8; ++i) world.join(i);
+  work(8s);
+  world.crash(7);
+  world.checkpoint(run, {kOuter, {}, 1});
+  EXPECT_EQ(world.record(run).attempts, 1);
+  takes_checkpoints = true;
+  work(8s);
+  EXPECT_THAT(world.crew(run), SizeIs(7));
+  EXPECT_EQ(world.record(run).attempts, 2);
+}
+
 TEST_F(Moves, ARunWidensWhenAnotherEndsAndGoesBackIfThatIsSlower) {
   World& world = start(8, {}, 4);
   wait_a_worker = 0.01;
@@ -725,7 +756,7 @@ TEST_F(Moves, ADrainedRunWaitsOnlySoLongForTheCompiler) {
   world.ask(call::Drain{"m2/5"});
   world.ask(call::Drain{"m0/0"});
   work(1s);
-  EXPECT_FALSE(world.executing(run));
+  EXPECT_THAT(world.crew(run), ElementsAre(0, 1, 2, 3));
   work(1s);
   EXPECT_THAT(world.crew(run), testing::UnorderedElementsAre(1, 2, 3, 4));
   EXPECT_THAT(world.record(run).failures, IsEmpty());

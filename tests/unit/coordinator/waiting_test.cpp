@@ -85,7 +85,7 @@ TEST(Room, ARunStaysOnADrainedMachineWhileTheOthersAreFull) {
   EXPECT_THAT(world.workers[own].stopping, ElementsAre(run));
 }
 
-TEST(Room, ARunStaysOnADrainedMachineIfTheOthersFillUpBeforeItsCheckpoint) {
+TEST(Room, NoNewRunTakesWhatADrainedRunIsAboutToMoveTo) {
   World world(2, {}, /*per_machine=*/1);
   const Job job{.devices = 1, .bytes = kWorkerMemory * 3 / 4};
   const RunId run = world.submit(job);
@@ -94,7 +94,25 @@ TEST(Room, ARunStaysOnADrainedMachineIfTheOthersFillUpBeforeItsCheckpoint) {
   world.ask(call::Drain{world.workers[own].hello.machine});
   world.pass(1s);
   ASSERT_THAT(world.workers[own].stopping, ElementsAre(run));
-  ASSERT_TRUE(world.executing(world.submit(job)));
+  EXPECT_FALSE(world.executing(world.submit(job)));
+  EXPECT_TRUE(world.executing(world.submit({.devices = 1, .bytes = kWorkerMemory / 8, .user = "bob"})));
+  world.checkpoint(run, {kOuter, {}, 1});
+  EXPECT_THAT(world.crew(run), ElementsAre(1 - own));
+}
+
+TEST(Room, ARunStaysOnADrainedMachineIfTheOthersFillUpBeforeItsCheckpoint) {
+  World world(3, {}, /*per_machine=*/1);
+  const Job job{.devices = 1, .bytes = kWorkerMemory * 3 / 4};
+  const RunId run = world.submit(job), other = world.submit(job);
+  const size_t own = world.crew(run).at(0);
+  world.pass(5s);
+  world.ask(call::Drain{world.workers[own].hello.machine});
+  world.pass(1s);
+  ASSERT_THAT(world.workers[own].stopping, ElementsAre(run));
+  // A restart comes before a move.
+  world.crash(world.crew(other).at(0));
+  world.pass(1s);
+  ASSERT_TRUE(world.executing(other));
   world.checkpoint(run, {kOuter, {}, 1});
   EXPECT_THAT(world.crew(run), ElementsAre(own));
 }

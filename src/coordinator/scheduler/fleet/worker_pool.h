@@ -137,6 +137,7 @@ struct Worker {
   /// How many runs a new one would share it with.
   size_t load() const;
   uint64_t planned_bytes() const;
+  uint64_t bytes_of(RunId run) const { return assignments.contains(run) ? assignments.at(run).bytes : 0; }
   uint64_t free_bytes() const { return hello.memory_bytes - std::min(hello.memory_bytes, planned_bytes()); }
   std::string_view state() const;
   protocol::Peer as_peer(plan::Rank rank) const {

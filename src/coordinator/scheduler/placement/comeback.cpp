@@ -18,8 +18,31 @@ void Comeback::note(const PlanPtr& plan, const std::vector<Team>& teams, bool is
   is_short_ = is_makeshift || is_strained || (full_ && plan->width() < full_->plan->width());
   if (!is_short_ && !is_full(plan)) usable_when_full_ = usable();
   if (!is_short_) full_ = last_;
+  release();
   crew_.clear();
   for (const Worker* worker : crew_of(teams)) crew_.push_back(worker->hello.id);
+}
+
+void Comeback::reserve(const Lineup& lineup) {
+  reserved_ = Seating::of(lineup.plan, lineup.teams);
+  is_reserved_a_makeshift_ = lineup.is_makeshift;
+}
+
+std::optional<Lineup> Comeback::reserved_lineup(const Placement& placement, size_t allowance) const {
+  if (!reserved_) return std::nullopt;
+  Lineup lineup{.plan = reserved_->plan, .is_makeshift = is_reserved_a_makeshift_};
+  for (const Seating::Bench& bench : reserved_->ranks) {
+    Team& team = lineup.teams.emplace_back();
+    for (const protocol::WorkerId& id : bench.team) {
+      Worker* worker = team.emplace_back(context_.pool.find(id));
+      if (!placement.offers(worker) || worker->hello.machine != bench.machine) return std::nullopt;
+    }
+  }
+  lineup.strain = strain_of(*lineup.plan, lineup.teams);
+  const std::vector<Worker*> crew = crew_of(lineup.teams);
+  const bool serves = crew.size() <= allowance && context_.pool.can_post(lineup.plan->target, crew) &&
+                      will_have_room(lineup, run_, placement);
+  return serves ? std::optional(lineup) : std::nullopt;
 }
 
 std::optional<Lineup> Comeback::redeal(const std::optional<Seating>& seating, const Placement& placement,
@@ -74,6 +97,7 @@ bool Comeback::expects_return(Instant since) {
 
 void Comeback::append_chunks(std::vector<store::ChunkRef>& chunks) const {
   if (last_) coordinator::append_chunks(last_->plan->annex, chunks);
+  if (reserved_) coordinator::append_chunks(reserved_->plan->annex, chunks);
   if (full_) coordinator::append_chunks(full_->plan->annex, chunks);
 }
 

@@ -9,7 +9,7 @@ namespace loomsplit::coordinator {
 constexpr Duration kLongestDoubt = protocol::kHeartbeatPeriod + kTick;
 
 /// Remembers who ran a run's plans, so that it can come back with one of those: the last, or the full one that losses
-/// have made it leave.
+/// have made it leave. And who is to run the plan that it moves for.
 class Comeback {
  public:
   Comeback(PlacementContext& context, RunId run) : context_(context), run_(run) {}
@@ -18,7 +18,14 @@ class Comeback {
   void note(const PlanPtr& plan, const std::vector<Team>& teams, bool is_makeshift);
   void forget_last() { last_.reset(); }
   void forget_full() { full_.reset(); }
-  void forget() { last_ = full_ = std::nullopt; }
+  void forget() { last_ = full_ = reserved_ = std::nullopt; }
+
+  /// Before a move stops its attempt. It lasts until the next attempt, or until the move is called off.
+  void reserve(const Lineup& lineup);
+  void release() { reserved_.reset(); }
+  PlanPtr reserved_plan() const { return reserved_ ? reserved_->plan : nullptr; }
+  /// Exactly as it was reserved, if all its workers are there and will have the room.
+  std::optional<Lineup> reserved_lineup(const Placement& placement, size_t allowance) const;
 
   /// The full plan if it can have that with no strain, or else the last. It has no more workers than `allowance`.
   std::optional<Lineup> lineup(const Placement& placement, size_t allowance) const;
@@ -47,6 +54,8 @@ class Comeback {
   PlacementContext& context_;
   const RunId run_;
   std::optional<Seating> last_, full_;  ///< Each from before any strain, if there was such a time.
+  std::optional<Seating> reserved_;
+  bool is_reserved_a_makeshift_ = false;
   std::vector<protocol::WorkerId> crew_;
   size_t usable_when_full_ = 0;
   bool is_short_ = false;

@@ -51,9 +51,15 @@ std::map<const Worker*, Share> shares_of(const CompiledPlan& plan, const Ranks& 
 }
 
 uint64_t taken_bytes(const Worker& worker, RunId run, const Placement& placement) {
-  const auto own = worker.assignments.find(run);
-  return worker.planned_bytes() + placement.held_back_bytes(worker) -
-         (own == worker.assignments.end() ? 0 : own->second.bytes);
+  return worker.planned_bytes() + placement.held_back_bytes(worker) - worker.bytes_of(run);
+}
+
+/// An earlier attempt's memory is about to be free, unless the worker that has it is out of order.
+uint64_t coming_room(const Worker& worker, RunId run, const Placement& placement) {
+  uint64_t taken = taken_bytes(worker, run, placement);
+  for (const auto& [attempt, rest] : worker.leaving)
+    taken -= attempt.run == run && placement.offers(rest.user) ? rest.bytes : 0;
+  return worker.hello.memory_bytes - std::min(worker.hello.memory_bytes, taken);
 }
 
 /// Each rank takes the smallest workers that will do, on the first machine that has enough.
@@ -178,13 +184,7 @@ class Dealer {
     });
   }
 
-  /// An earlier attempt's memory is about to be free, unless the worker that has it is out of order.
-  uint64_t room_on(const Worker& worker) const {
-    uint64_t taken = taken_bytes(worker, run_, placement_);
-    for (const auto& [attempt, rest] : worker.leaving)
-      taken -= attempt.run == run_ && placement_.offers(rest.user) ? rest.bytes : 0;
-    return worker.hello.memory_bytes - std::min(worker.hello.memory_bytes, taken);
-  }
+  uint64_t room_on(const Worker& worker) const { return coming_room(worker, run_, placement_); }
 
   /// As planned, if there are enough workers. With fewer than ranks, all are 1.
   std::vector<size_t> team_sizes(const Ranks& ranks, size_t workers) const {
@@ -304,6 +304,20 @@ bool has_room(const Lineup& lineup, RunId run, const Placement& placement) {
   });
 }
 
+bool will_have_room(const Lineup& lineup, RunId run, const Placement& placement) {
+  return std::ranges::all_of(shares_of(*lineup.plan, all_ranks(*lineup.plan), lineup.teams), [&](const auto& entry) {
+    return entry.second.bytes <= coming_room(*entry.first, run, placement);
+  });
+}
+
+void hold_room_for(const Lineup& lineup, RunId run, Placement& placement) {
+  const auto shares = shares_of(*lineup.plan, all_ranks(*lineup.plan), lineup.teams);
+  for (Worker* worker : crew_of(lineup.teams)) {
+    const uint64_t needed = shares.at(worker).bytes, own = worker->bytes_of(run);
+    if (needed > own) placement.reserve_on({&worker, 1}, needed - own);
+  }
+}
+
 uint64_t room_for(RunId run, const Worker& worker, const Placement& placement) {
   return worker.hello.memory_bytes - std::min(worker.hello.memory_bytes, taken_bytes(worker, run, placement));
 }
@@ -316,6 +330,11 @@ Needs Needs::of(const CompiledPlan& plan) {
 
 size_t Needs::width() const {
   return std::transform_reduce(ranks.begin(), ranks.end(), size_t{0}, std::plus(), std::mem_fn(&Rank::team));
+}
+
+bool have_one_shape(const partition::Target& one, const partition::Target& other) {
+  return one.machines == other.machines && one.memory_bytes == other.memory_bytes && one.team == other.team &&
+         one.within_machine == other.within_machine;
 }
 
 std::vector<Team> seat(const Needs& needs, const Placement& placement, const WorkerPool& pool,

@@ -7,8 +7,9 @@ namespace loomsplit::coordinator {
 
 struct Lineup {
   PlanPtr plan;
-  std::vector<Team> teams;  ///< By rank.
-  double strain = 1;        ///< See `strain_of`. That of a `redeal` also counts slow machines and further runs.
+  std::vector<Team> teams;    ///< By rank.
+  double strain = 1;          ///< See `strain_of`. That of a `redeal` also counts slow machines and further runs.
+  bool is_makeshift = false;  ///< The run should move on as soon as a proper plan is compiled, if that pays.
 };
 
 /// Each rank takes the next few.
@@ -22,6 +23,10 @@ double slowdown_by(double strain, const CompiledPlan& plan);
 /// Whether the workers have the memory now, beside all but the run's own assignments.
 bool has_room(const Lineup& lineup, RunId run, const Placement& placement);
 
+/// The same, once they have freed what its earlier attempts had.
+bool will_have_room(const Lineup& lineup, RunId run, const Placement& placement);
+/// Keeps later runs from what it needs beyond the run's own assignments.
+void hold_room_for(const Lineup& lineup, RunId run, Placement& placement);
 /// What is free for it there, with its own assignment.
 uint64_t room_for(RunId run, const Worker& worker, const Placement& placement);
 
@@ -38,6 +43,9 @@ struct Needs {
   partition::Target target;
   std::vector<Rank> ranks;
 };
+
+/// Whether their plans would need the same.
+bool have_one_shape(const partition::Target& one, const partition::Target& other);
 
 using HasMemory = std::function<bool(const Worker&, uint64_t bytes)>;
 /// Whole teams, by rank, or none if they don't fit. A plan for one machine stays on one.

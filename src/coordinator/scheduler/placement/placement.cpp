@@ -24,31 +24,45 @@ Packing& next_machine(std::vector<Packing>& machines, size_t wanted) {
   });
 }
 
+uint64_t bytes_of(std::optional<RunId> run, const Worker& worker) { return run ? worker.bytes_of(*run) : 0; }
+
 /// Rank 0 usually gathers a run's sums, at a message for each machine. So runs that share machines start at
 /// different ones. `machines` are largest first, and stay so.
-void start_at_least_led(std::vector<Packing>& machines) {
+void start_at_least_led(std::vector<Packing>& machines, std::optional<RunId> apart_from) {
   const auto largest = std::ranges::equal_range(machines, machines.front().taken.size(), std::greater{},
                                                 [](const Packing& machine) { return machine.taken.size(); });
-  std::ranges::rotate(largest, std::ranges::min_element(largest, {}, [](const Packing& machine) {
-                        return std::ranges::count_if(machine.taken.front()->assignments, [](const auto& assignment) {
-                          return assignment.second.seat == 0;
-                        });
+  const auto leads = [&](const auto& entry) { return entry.second.seat == 0 && entry.first != apart_from; };
+  std::ranges::rotate(largest, std::ranges::min_element(largest, {}, [&](const Packing& machine) {
+                        return std::ranges::count_if(machine.taken.front()->assignments, leads);
                       }));
 }
 
-/// A machine that is three times slower is like one with two more runs.
-size_t burden(const Worker* worker) { return worker->load() + static_cast<size_t>(std::ceil(worker->slowdown - 1)); }
+/// How busy workers are. It is quick if they come machine by machine.
+class Scale {
+ public:
+  explicit Scale(std::optional<RunId> apart_from) : apart_from_(apart_from) {}
 
-/// The same of its machine's average worker.
-double mean_burden(const Worker* worker) {
-  const Machine& machine = *worker->machine;
-  return static_cast<double>(machine.assignments) / static_cast<double>(machine.workers.size()) + worker->slowdown - 1;
-}
+  size_t load(const Worker* worker) const { return worker->load() - (is_own(worker) ? 1 : 0); }
+  /// A machine that is three times slower is like one with two more runs.
+  size_t burden(const Worker* worker) const {
+    return load(worker) + static_cast<size_t>(std::ceil(worker->slowdown - 1));
+  }
+  /// The same of its machine's average worker.
+  double mean_burden(const Worker* worker) {
+    const Machine& machine = *worker->machine;
+    if (apart_from_ && std::exchange(latest_, &machine) != &machine)
+      own_in_latest_ = std::ranges::count_if(machine.workers, std::bind_front(&Scale::is_own, this));
+    return static_cast<double>(machine.assignments - own_in_latest_) / static_cast<double>(machine.workers.size()) +
+           worker->slowdown - 1;
+  }
 
-size_t burden_of_machine(const Worker* worker) {
-  constexpr double kSteps = 8;
-  return std::ceil(kSteps * mean_burden(worker));
-}
+ private:
+  bool is_own(const Worker* worker) const { return apart_from_ && worker->assignments.contains(*apart_from_); }
+
+  std::optional<RunId> apart_from_;
+  const Machine* latest_ = nullptr;
+  size_t own_in_latest_ = 0;
+};
 
 /// The load of the busiest of the `width` least busy, or the maximum if there are too few.
 size_t crowd_among(const std::vector<Worker*>& workers, size_t width, auto load_of) {
@@ -60,9 +74,13 @@ size_t crowd_among(const std::vector<Worker*>& workers, size_t width, auto load_
 }
 
 /// `candidates` are machine by machine, each in rank order, and at least `width` many.
-std::vector<Worker*> pack(const std::vector<Worker*>& candidates, size_t width) {
+std::vector<Worker*> pack(const std::vector<Worker*>& candidates, size_t width, std::optional<RunId> apart_from) {
+  constexpr double kSteps = 8;
+  Scale scale(apart_from);
   // The idle workers of many machines would make uneven teams, and need a plan of their own.
-  const auto weigh = width > partition::Target().few_workers ? burden_of_machine : burden;
+  const auto weigh = [&, by_machine = width > partition::Target().few_workers](const Worker* worker) {
+    return by_machine ? static_cast<size_t>(std::ceil(kSteps * scale.mean_burden(worker))) : scale.burden(worker);
+  };
   const size_t highest_load = crowd_among(candidates, width, weigh);
 
   std::vector<Packing> machines;
@@ -87,7 +105,7 @@ std::vector<Worker*> pack(const std::vector<Worker*>& candidates, size_t width) 
 
   // Largest first, so that equal shapes give equal targets, and share a plan.
   std::ranges::stable_sort(machines, std::greater{}, [](const Packing& machine) { return machine.taken.size(); });
-  start_at_least_led(machines);
+  start_at_least_led(machines, apart_from);
   std::vector<Worker*> chosen;
   for (const Packing& machine : machines) chosen.insert(chosen.end(), machine.taken.begin(), machine.taken.end());
   return chosen;
@@ -133,14 +151,15 @@ std::span<const Placement::Workers> Placement::groups(const Demand& demand) cons
   return demand.one_machine ? std::span(ground_->machines) : std::span(&ground_->workers, 1);
 }
 
-std::vector<Placement::Workers> Placement::likely_groups(const Demand& demand) const {
+std::vector<Placement::Workers> Placement::likely_groups(const Demand& demand, std::optional<RunId> apart_from) const {
   constexpr size_t kFewestLookedAt = 256;
   const size_t wanted = std::max(kFewestLookedAt, size_t{2} * demand.width);
   if (usable() <= std::max(kManyWorkers, wanted)) return {};
+  Scale scale(apart_from);
   std::vector<std::pair<double, const Workers*>> heap;
   for (const Workers& machine : ground_->machines) {
     if (!demand.one_machine || machine.size() >= demand.width)
-      heap.emplace_back(mean_burden(machine.front()), &machine);
+      heap.emplace_back(scale.mean_burden(machine.front()), &machine);
   }
   std::ranges::make_heap(heap, std::greater{});
   std::vector<Workers> likely;
@@ -163,12 +182,10 @@ size_t Placement::large_enough(const Demand& demand) const {
   return most;
 }
 
-size_t Placement::crowd(const Demand& demand, std::optional<RunId> apart_from) {
+size_t Placement::crowd(const Demand& demand, std::optional<RunId> apart_from) const {
   const auto [least, is_new] = crowds_.try_emplace({demand.width, demand.one_machine, apart_from}, SIZE_MAX);
   if (!is_new) return least->second;
-  const auto others = [&](const Worker* worker) {
-    return worker->load() - (apart_from ? worker->assignments.count(*apart_from) : 0);
-  };
+  const auto others = std::bind_front(&Scale::load, Scale(apart_from));
   const auto look_among = [&, &found = least->second](std::span<const Workers> some) {
     for (Workers group : some) {
       if (demand.width <= quick()) std::erase_if(group, [](const Worker* worker) { return worker->slowdown > 1; });
@@ -232,13 +249,15 @@ bool Placement::are_as_good_as_any(const Workers& workers, uint32_t machines, si
   return names.size() <= machines;
 }
 
-std::vector<Worker*> Placement::choose(const Demand& demand, SlotClass slot_class, const Workers& preferred) {
-  const auto is_roomy = [&](const Worker* worker) { return has_room(*worker, demand.bytes, slot_class); };
+std::vector<Worker*> Placement::pick(const Demand& demand, SlotClass slot_class, std::optional<RunId> apart_from,
+                                     const Workers& preferred) const {
+  const auto burden = std::bind_front(&Scale::burden, Scale(apart_from));
+  const auto is_roomy = [&](const Worker* worker) { return has_room(*worker, demand.bytes, slot_class, apart_from); };
   if (!preferred.empty() && std::ranges::all_of(preferred, is_roomy)) {
     crowds_.clear();
     return preferred;
   }
-  const auto refused = refused_.find({slot_class, demand.one_machine});
+  const auto refused = apart_from ? refused_.end() : refused_.find({slot_class, demand.one_machine});
   if (refused != refused_.end() && demand.width >= refused->second.width && demand.bytes >= refused->second.bytes) {
     return {};
   }
@@ -252,19 +271,20 @@ std::vector<Worker*> Placement::choose(const Demand& demand, SlotClass slot_clas
       best = std::move(with_room);
     }
   };
-  std::ranges::for_each(likely_groups(demand), look_among);
+  std::ranges::for_each(likely_groups(demand, apart_from), look_among);
   if (best.empty()) std::ranges::for_each(groups(demand), look_among);
   if (best.empty()) {
-    refused_[{slot_class, demand.one_machine}] = {static_cast<uint32_t>(most_with_room + 1), demand.bytes};
+    if (!apart_from)
+      refused_[{slot_class, demand.one_machine}] = {static_cast<uint32_t>(most_with_room + 1), demand.bytes};
     return {};
   }
   crowds_.clear();
   Workers clear;  // Of checkpoints that would have to go.
   std::ranges::copy_if(best, std::back_inserter(clear), [&](Worker* worker) {
-    return Room(*worker).used_bytes() + demand.bytes <= worker->hello.memory_bytes;
+    return Room(*worker).used_bytes() - bytes_of(apart_from, *worker) + demand.bytes <= worker->hello.memory_bytes;
   });
   const bool are_as_good = crowd_among(clear, demand.width, burden) == crowd_among(best, demand.width, burden);
-  return pack(are_as_good ? clear : best, demand.width);
+  return pack(are_as_good ? clear : best, demand.width, apart_from);
 }
 
 void Placement::reserve(const Demand& demand) {
@@ -300,22 +320,25 @@ uint64_t Placement::held_back_bytes(const Worker& worker) const {
   return reserved == reserved_.end() ? 0 : reserved->second.held_back_bytes;
 }
 
-bool Placement::has_room(const Worker& worker, uint64_t bytes, SlotClass slot_class) const {
+bool Placement::has_room(const Worker& worker, uint64_t bytes, SlotClass slot_class,
+                         std::optional<RunId> apart_from) const {
   const auto reserved = reserved_.find(&worker);
-  return has_room(worker, bytes, slot_class, reserved == reserved_.end() ? Reserved{} : reserved->second);
+  return fits(worker, bytes, slot_class, reserved == reserved_.end() ? Reserved{} : reserved->second,
+              bytes_of(apart_from, worker));
 }
 
-bool Placement::has_room(const Worker& worker, uint64_t bytes, SlotClass slot_class, const Reserved& reserved) const {
-  if (worker.planned_bytes() + reserved.held_back_bytes + bytes > worker.hello.memory_bytes) return false;
+bool Placement::fits(const Worker& worker, uint64_t bytes, SlotClass slot_class, const Reserved& reserved,
+                     uint64_t freed_bytes) const {
+  if (worker.planned_bytes() - freed_bytes + reserved.held_back_bytes + bytes > worker.hello.memory_bytes) return false;
   if (slot_class == SlotClass::express) return worker.slots_taken(true) == 0;
   return slot_class == SlotClass::restart || worker.slots_taken(false) + (reserved.slot ? 1 : 0) < runs_per_worker_;
 }
 
-std::string Placement::shortage(const Demand& demand, SlotClass slot_class) {
+std::string Placement::shortage(const Demand& demand, SlotClass slot_class) const {
   const auto [known, is_new] = shortages_.try_emplace({demand.width, demand.bytes, demand.one_machine, slot_class});
   if (!is_new) return known->second;
   const auto enough = [&](uint64_t bytes, SlotClass in) {
-    const auto would_do = [&](const Worker* worker) { return has_room(*worker, bytes, in, {}); };
+    const auto would_do = [&](const Worker* worker) { return fits(*worker, bytes, in, {}); };
     return std::ranges::any_of(
         groups(demand), [&](const Workers& group) { return std::ranges::count_if(group, would_do) >= demand.width; });
   };

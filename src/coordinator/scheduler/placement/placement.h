@@ -21,7 +21,7 @@ enum class SlotClass : uint8_t {
   restart,  ///< Needs no free slot: the run had one, and its place in the queue was long ago.
 };
 
-/// Lives for one pass over the queue.
+/// Lives for one pass over the queue. Workers are weighed as if the run that they are `apart_from` had left them.
 class Placement {
  public:
   /// `usable` is in rank order.
@@ -30,7 +30,7 @@ class Placement {
   Placement(std::shared_ptr<Ground> ground, const Policy& policy);
 
   // These are the `Ground`'s.
-  const std::shared_ptr<const partition::Target>& target(uint64_t least_memory = 0) {
+  const std::shared_ptr<const partition::Target>& target(uint64_t least_memory = 0) const {
     return ground_->target(least_memory);
   }
   size_t usable() const { return ground_->workers.size(); }
@@ -49,18 +49,19 @@ class Placement {
   /// How many workers would have the memory if they were idle. They are of one machine, if the demand says so.
   size_t large_enough(const Demand& demand) const;
   /// How many runs the busiest worker has, of the least busy that would do. It leaves slots and memory aside.
-  size_t crowd(const Demand& demand, std::optional<RunId> apart_from = {});
+  size_t crowd(const Demand& demand, std::optional<RunId> apart_from = {}) const;
   /// Whether they are usable and quick, are on no more machines than that, and have no more than a `crowd` of runs.
   bool are_as_good_as_any(const std::vector<Worker*>& workers, uint32_t machines, size_t crowd) const;
   /// The mean of the runs that had workers when the pass began, or 1.
   double usual_width() const { return usual_width_; }
 
-  bool has_room(const Worker& worker, uint64_t bytes, SlotClass slot_class) const;
+  bool has_room(const Worker& worker, uint64_t bytes, SlotClass slot_class, std::optional<RunId> apart_from = {}) const;
   /// In rank order, or none if too few have room. The least busy come first; among equals, the fewest machines.
   /// But it is the `preferred` workers, if there are some and they have room.
-  std::vector<Worker*> choose(const Demand& demand, SlotClass slot_class, const std::vector<Worker*>& preferred = {});
+  std::vector<Worker*> pick(const Demand& demand, SlotClass slot_class, std::optional<RunId> apart_from = {},
+                            const std::vector<Worker*>& preferred = {}) const;
   /// Once that has given none: why, in words.
-  std::string shortage(const Demand& demand, SlotClass slot_class);
+  std::string shortage(const Demand& demand, SlotClass slot_class) const;
 
   /// Of the runs that may go, the higher go first.
   using Ranking = std::map<RunId, double>;
@@ -84,19 +85,20 @@ class Placement {
   /// The sets within which a demand may be met.
   std::span<const Workers> groups(const Demand& demand) const;
   /// The same among the least busy machines of a large cluster. None, if that would save little.
-  std::vector<Workers> likely_groups(const Demand& demand) const;
+  std::vector<Workers> likely_groups(const Demand& demand, std::optional<RunId> apart_from = {}) const;
   std::optional<std::vector<RunId>> in_the_way(const Worker& worker, uint64_t bytes, const Ranking& may_go,
                                                bool express) const;
-  bool has_room(const Worker& worker, uint64_t bytes, SlotClass slot_class, const Reserved& reserved) const;
+  bool fits(const Worker& worker, uint64_t bytes, SlotClass slot_class, const Reserved& reserved,
+            uint64_t freed_bytes = 0) const;
 
   std::shared_ptr<Ground> ground_;
   uint32_t runs_per_worker_;
   double usual_width_ = 1;
   std::unordered_map<const Worker*, Reserved> reserved_;
   /// Room only shrinks during a pass, so thousands of waiting users cost a few scans.
-  std::map<std::pair<SlotClass, bool>, Demand> refused_;
-  std::map<std::tuple<uint32_t, uint64_t, bool, SlotClass>, std::string> shortages_;
-  std::map<std::tuple<uint32_t, bool, std::optional<RunId>>, size_t>
+  mutable std::map<std::pair<SlotClass, bool>, Demand> refused_;
+  mutable std::map<std::tuple<uint32_t, uint64_t, bool, SlotClass>, std::string> shortages_;
+  mutable std::map<std::tuple<uint32_t, bool, std::optional<RunId>>, size_t>
       crowds_;  ///< Counted again once workers have been chosen.
 };
 

@@ -1,6 +1,6 @@
-// Which plan a run should have, and on how many workers.
 #pragma once
 
+#include "coordinator/scheduler/placement/choice.h"
 #include "coordinator/scheduler/placement/comeback.h"
 
 namespace loomsplit::coordinator {
@@ -8,27 +8,6 @@ namespace loomsplit::coordinator {
 /// An attempt gets at least this long before it is moved or set aside.
 constexpr Duration kShortestStint = std::chrono::seconds(3);
 constexpr double kRestartSeconds = 0.5;
-
-struct Offer {
-  Demand demand;
-  const partition::Candidate* candidate = nullptr;
-  double iteration = 0;  ///< In seconds, beside the other runs, and corrected by what the run has measured.
-  size_t sharers = 0;
-  double slowdown = 1;           ///< By the slow machines that it can't do without.
-  std::vector<Worker*> holders;  ///< Workers that hold the run's inputs, if they are as good as any others.
-  PlanPtr plan;                  ///< If only this one will do, with its teams whole.
-};
-
-/// What a restart on some workers could have. With neither, the run fits nowhere among them.
-struct Prospect {
-  std::optional<Lineup> lineup;              ///< Of a plan that is compiled.
-  std::optional<partition::Target> missing;  ///< Its plan may fit, and would be better.
-};
-
-enum class Counting : uint8_t {
-  free_memory,  ///< With what the run has now.
-  all_memory,
-};
 
 /// How many times longer it takes on workers that have so many other runs.
 double crowding(const partition::Prediction& prediction, size_t sharers);
@@ -40,7 +19,7 @@ struct Outlook {
   ForecastPtr forecast;  ///< Null while they are being compiled.
 };
 
-/// Keeps what one run's plans, tries and attempts teach the next. It changes neither the run nor any worker's bookings.
+/// Keeps what one run's plans, tries and attempts teach the next. `choose` goes by it.
 class Planner {
  public:
   using Workers = std::vector<Worker*>;
@@ -55,36 +34,29 @@ class Planner {
   uint32_t widest(const Placement& placement) const;
 
   /// For a run that waits for workers. If its forecast is out of date, this drops it, and gives the next one's target.
-  std::optional<partition::Target> renew_forecast(Placement& placement);
+  std::optional<partition::Target> renew_forecast(const Placement& placement);
   void set_forecast(ForecastPtr forecast, bool was_awaited);
+  /// The run moves by what it says.
+  void set_outlook(const Outlook& outlook) { outlook_ = outlook; }
   const ForecastPtr& forecast() const { return outlook_.forecast; }
 
-  /// A candidate costs its own time, which grows with the runs whose workers it would share, and the time that it would
-  /// take from those and from the runs that wait. It is wider than `allowance` only if no other fits.
-  Offer best_offer(const Forecast& forecast, Placement& placement, bool has_workers,
-                   uint32_t allowance = partition::kMaxWorkers) const;
-  partition::Target target_on(const Workers& workers, const Forecast& forecast) const;
   /// No workers are large enough for its best offer. Returns whether it had a preference left to give up.
   bool lower_demands(const Demand& demand, const Placement& placement);
   /// Once it had none: whether workers that this scheduler has yet to meet might bring the memory.
   bool may_fit_with_strangers(const Demand& demand) const;
-  /// For a restart whose `best` workers are full: as many others as may have room now. It can move later.
-  Workers make_do(const Demand& best, Placement& placement, bool takes_any_width) const;
-  /// For a restart: a plan that is compiled already and nearly as good, with workers for it.
-  std::optional<Lineup> plan_at_hand(Placement& placement, size_t booked) const;
+  /// It moves to the tuned plan once that is compiled.
+  bool restarts_in_haste() const { return last_plan.is_slow_to_tune && !record().has_just_moved(); }
 
-  // These are in planner_prospects.cpp.
-
-  /// With which a restart keeps one of its plans. Nothing if it should have one for the workers that are there now.
-  std::optional<Lineup> kept_lineup(const Placement& placement, size_t allowance, bool bears_strain) const;
-  /// A restart falls back on this, so it neither fails nor waits for good where this has a lineup.
-  Prospect prospect(const Placement& placement, size_t allowance, Counting counting) const;
-  /// Compiles what a prospect was missing, unless it `is_trying`. It may call `then` before it returns.
-  void try_target(const partition::Target& target, const Requester& requester, std::function<void()> then);
+  // These are in planner_ahead.cpp.
+  /// Compiles it and learns what it needs, unless it `is_trying`. It may call `then` before it returns.
+  void try_out(const Compile& compile, const Requester& requester, std::function<void()> then);
   bool is_trying() const { return (trying_ && !trying_->stop_requested()) || context_.now() < next_try_; }
-
+  /// For workers that the run may soon be left with. Null until it has been requested and compiled.
+  ForecastPtr forecast_on(const Placement& placement, bool is_hasty) const;
+  void request_forecast(const Placement& placement, bool is_hasty, const Requester& requester,
+                        std::function<void()> then) const;
   /// While it executes: compiles what it would need to restart in `placement`, or after the loss of a machine.
-  void foresee_restart(Placement& placement, const std::stop_token& stop) const;
+  void foresee_restart(const Placement& placement, const std::stop_token& stop) const;
   void compile_standby(const CompiledPlan& own, const Workers& crew, const Requester& requester) const;
 
   /// What a plan for that many workers was found to need on each, or 0.
@@ -116,6 +88,8 @@ class Planner {
   uint32_t width_when_slowed = 0;
 
  private:
+  friend class Chooser;
+
   /// Its forecast leaves out the workers that have less, since no plan fits them.
   struct MemoryFloor {
     uint64_t bytes = 0;
@@ -123,11 +97,11 @@ class Planner {
   };
 
   const RunRecord& record() const { return context_.registry.at(run_); }
-  /// It moves to the tuned plan once that is compiled.
-  bool restarts_in_haste() const { return last_plan.is_slow_to_tune && !record().has_just_moved(); }
   bool keeps_forecast_for(uint32_t width) const;
-  bool is_worth_keeping(const Lineup& lineup) const;
-  partition::Target target_to_forecast(const partition::Target& cluster, uint32_t width) const;
+  /// What a plan of that shape was found to need, or null.
+  const Needs* tried(const partition::Target& target) const;
+  void compile_standby_on(const Placement& survivors, const Requester& requester) const;
+  partition::Target target_to_forecast(const partition::Target& cluster, uint32_t width, bool is_hasty) const;
   void start_search_again(MemoryFloor floor);
 
   PlacementContext& context_;
@@ -136,7 +110,7 @@ class Planner {
   const bool has_own_width_;
   Outlook outlook_;
   bool has_new_forecast_ = false;
-  std::vector<Needs> tried_;               ///< For prospects. One that couldn't be compiled has no ranks.
+  std::vector<Needs> tried_;               ///< One that couldn't be compiled has no ranks.
   std::optional<std::stop_token> trying_;  ///< The request for the next.
   Instant next_try_;
 

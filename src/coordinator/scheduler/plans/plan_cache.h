@@ -60,8 +60,14 @@ class OnceCache {
     return values;
   }
 
-  bool has(const Key& key) const {
-    return std::ranges::any_of(entries_, [&](const Entry& entry) { return entry.value && entry.key == key; });
+  /// Null unless it is there.
+  Pointer find(const Key& key) const {
+    const auto entry = std::ranges::find(entries_, key, &Entry::key);
+    return entry == entries_.end() ? nullptr : entry->value;
+  }
+  void note_use(const Pointer& value) {
+    const auto entry = std::ranges::find(entries_, value, &Entry::value);
+    if (entry != entries_.end()) entries_.splice(entries_.begin(), entries_, entry);
   }
 
   void for_each(const auto& visit) const {
@@ -145,7 +151,14 @@ class PlanCache {
   partition::Target forecast_like(const Source& source, const partition::Target& cluster) const;
   /// The same for a plan, whose machines may be of other speeds too.
   partition::Target plan_like(const Source& source, const partition::Target& target) const;
-  bool has_plan(const Source& source, const partition::Target& target) const { return plans_.has({source, target}); }
+  PlanPtr find_plan(const Source& source, const partition::Target& target) const {
+    return plans_.find({source, target});
+  }
+  ForecastPtr find_forecast(const Source& source, const partition::Target& cluster) const {
+    return forecasts_.find({source, cluster});
+  }
+  /// Of one that was found.
+  void note_use(const PlanPtr& plan) { plans_.note_use(plan); }
   std::vector<PlanPtr> plans_of(const Source& source) const {
     return plans_.find_all([&](const auto& key) { return key.first == source; });
   }

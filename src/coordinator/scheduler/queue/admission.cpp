@@ -78,14 +78,13 @@ Try Admission::try_run(Pass& pass, RunId id, Standing standing) {
 }
 
 void Admission::restart(Pass& pass, const std::vector<Run*>& restarts) {
-  const auto owed_to = [](const Run* run) { return run->restarting() ? run->record().workers : 0; };
-  for (const Run* run : restarts) pass.owed[run->record().user] += owed_to(run);
+  for (const Run* run : restarts) pass.owed[run->record().user] += run->workers_owed();
   std::vector<const Run*> unready;
   for (const Run* run : restarts) {
     uint32_t& owed = pass.owed[run->record().user];
-    owed -= owed_to(run);
+    owed -= run->workers_owed();
     const Try result = try_run(pass, run->record().id);
-    owed += std::max(owed_to(run), result.claim.demand.width);
+    owed += std::max(run->workers_owed(), result.claim.demand.width);
     if (result.lack == Lack::room) {
       pass.placement.reserve(restarts_claims_.emplace_back(result.claim).demand);
     } else {
@@ -175,15 +174,16 @@ void Admission::tick() {
   const auto is_about_to_stop = [&](const Run* run) { return run->tenure().told_to_stop_at > now - kStagnantAfter; };
   if (std::ranges::any_of(running, is_about_to_stop) || context_.pool.gathering()) return;
   if (due.empty() && claims_.empty() && restarts_claims_.empty()) return;
-  Placement placement = survey();
+  const Placement placement = survey();
   if (make_way(running, placement) || now < moved_ + kBetweenMoves) return;
   const auto moves = [&](Run* run) {
-    std::vector<Worker*> trusted = context_.pool.usable(now);
+    std::vector<Worker*> trusted = context_.pool.usable(now, run->record().id);
     const auto is_on_probation = [&](const Worker* worker) {
       return context_.pool.evidence().is_on_probation(worker->hello.machine, now) &&
              !worker->assignments.contains(run->record().id);
     };
-    if (std::erase_if(trusted, is_on_probation) == 0 || trusted.empty()) return run->move_if_better(placement);
+    if (!std::ranges::all_of(trusted, is_on_probation)) std::erase_if(trusted, is_on_probation);
+    if (trusted.size() == placement.usable()) return run->move_if_better(placement);
     Placement without(context_.pool, std::move(trusted), context_.policy);
     without.heed_reservations_of(placement);
     return run->move_if_better(without);
@@ -224,7 +224,7 @@ void Admission::foresee(const std::string& user, call::Foresee submission) {
     }
     const uint32_t width = std::min({(*graph)->most_workers, submission.workers.value_or(partition::kMaxWorkers),
                                      *context_.limits_of(requester.user).max_workers});
-    Placement placement = survey();
+    const Placement placement = survey();
     if (placement.usable() == 0) return;
     partition::Target target = partition::first_workers(*placement.target(), width);
     target.use_every_worker = submission.workers.has_value();

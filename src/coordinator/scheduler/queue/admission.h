@@ -16,7 +16,7 @@ class Admission {
  public:
   Admission(Context& context, std::function<Run&(RunId)> run) : context_(context), run_(std::move(run)) {}
 
-  /// `restarts` are the runs that are coming back.
+  /// `restarts` are the runs that are coming back, or moving.
   void pass(std::vector<Run*> restarts);
   /// Sets long runs aside for those that wait, and moves runs to quicker placements.
   void tick();

@@ -44,7 +44,7 @@ void Foresight::review(const std::vector<Run*>& running) {
   std::erase_if(survivors,
                 [&](const Worker* worker) { return is_failing(worker) || (cuts && cuts->keeps_out(worker->hello)); });
   if (survivors.empty()) return;
-  Placement placement(context_.pool, survivors, context_.policy);
+  const Placement placement(context_.pool, survivors, context_.policy);
   for (const Run* run : threatened) run->planner().foresee_restart(placement, stop);
 }
 

@@ -22,6 +22,8 @@ constexpr Duration kOverdue = std::chrono::seconds(10);
 /// The longest that a run is left to keep room from others.
 constexpr Duration kLongestTurn = std::chrono::minutes(1);
 constexpr Duration kRetryFetchAfter = std::chrono::seconds(1);
+/// For so long, a run that leaves a machine waits for its best plan. A makeshift costs a second move.
+constexpr Duration kCompileAwaitedByLeaver = std::chrono::milliseconds(1500);
 /// An adopted attempt that must stop gets this long for a last checkpoint.
 constexpr Duration kLastCheckpointAfterAdoption = std::chrono::seconds(2);
 
@@ -82,13 +84,17 @@ class Run {
   bool may_retire() const { return at_rest() && !deleted_at_ && !(detail_ && checkpoints_->is_preserving()); }
 
   // These are in run_starts.cpp.
-  Try try_to_start(Placement& placement, const Terms& terms);
+  Try try_to_start(const Placement& placement, const Terms& terms);
   /// It has lost its workers, needn't wait for its turn, and has yet to book the memory for its next attempt.
   bool is_coming_back() const;
   /// The same, and it has booked no workers either.
   bool restarting() const { return in<phase::Waiting>() && !record().takes_turns(); }
+  /// It has reserved a lineup, and has yet to book it.
+  bool is_moving() const;
   /// Meanwhile, this keeps later runs from the memory that it is likely to need.
   void hold_room(Placement& placement) const;
+  /// And its user's other runs from so many more workers.
+  uint32_t workers_owed() const;
   /// Once it has had workers.
   const Planner& planner() const { return planner_.value(); }
 
@@ -152,7 +158,7 @@ class Run {
   Tenure tenure() const;
   /// See `Stint::measure`.
   bool measure() { return in<phase::Executing>() && in<phase::Executing>()->stint->measure(); }
-  bool move_if_better(Placement& placement);
+  bool move_if_better(const Placement& placement);
   /// Whether it will leave a worker that is stopping at a checkpoint, if that stays until then.
   bool heeds_notice() const { return is_executing() && can_checkpoint() && !in<phase::Working>()->has_missed_notice; }
   /// It may heed a notice of that age, once its attempt has been adopted.
@@ -301,15 +307,15 @@ class Run {
 
   // These are in run_starts.cpp.
   bool may_hear_of_holders() const;
-  Try try_on(Placement& placement, const Terms& terms);
-  bool fetch_forecast(Placement& placement);
-  std::optional<Try> settle_too_large(Offer& offer, Placement& placement);
-  Try take(const Offer& offer, Placement& placement, const Terms& terms);
+  Try try_on(const Placement& placement, const Terms& terms);
+  Want want_to_start(const Placement& placement, const Terms& terms) const;
+  std::optional<Try> try_to_come_back(Want want, const Placement& placement);
+  bool fetch_forecast(const Placement& placement);
+  Try try_any_shape(Want want, const Demand& best, const Placement& placement, const Terms& terms);
+  Try take(Choice choice, Want want, const Placement& placement, const Terms& terms);
   bool is_held_up_by_compiler() const;
-  std::optional<Try> try_to_come_back(Placement& placement, uint32_t allowance);
-  bool restart_with_plan_at_hand(Placement& placement);
-  bool restart_by_prospect(const Placement& placement);
-  void restart_with(const Lineup& lineup, bool is_makeshift, const Placement& placement);
+  bool restart_in_a_hurry(const Placement& placement);
+  void start_with(const Lineup& lineup, SlotClass slot_class, const Placement& placement);
   void book(const std::vector<Worker*>& workers, SlotClass slot_class, const Placement& placement);
   void use_plan(const PlanPtr& plan, std::vector<Team> teams);
   void begin_attempt();
@@ -352,7 +358,10 @@ class Run {
   void move(phase::Stop::Purpose purpose, std::string reason);
   void leave(const protocol::WorkerId& worker, const std::string& cause);
   void heed_notice();
-  Prospect prospect_elsewhere() const;
+  Placement sound_workers() const;
+  Want want_elsewhere(const Placement& sound, bool is_hurried) const;
+  bool has_lineup_elsewhere() const;
+  std::optional<Lineup> prepare_to_leave();
   void leave_drained();
   std::vector<Worker*> workers_to_start_on() const;
   void fall_back_on_drained();

@@ -9,6 +9,8 @@ namespace {
 
 /// After a move that was called off, or a plan that didn't fit.
 constexpr Duration kLookAgainAfter = std::chrono::seconds(10);
+/// A compile that has ended is heeded at once.
+constexpr Duration kLookWhileCompiling = kCompileAwaitedByLeaver / 3;
 
 }  // namespace
 
@@ -28,10 +30,50 @@ void Run::heed_notice() {
   if (in<phase::Executing>()) leave((*stopping)->hello.id, "was stopped");
 }
 
-/// Other runs may keep their memory for longer than this one needs to finish.
-Prospect Run::prospect_elsewhere() const {
-  const Placement sound(context_.pool, context_.pool.sound(context_.now(), id_), context_.policy);
-  return planner_->prospect(sound, context_.allowance_of(record().user, crew().size()), Counting::free_memory);
+Placement Run::sound_workers() const {
+  return {context_.pool, context_.pool.sound(context_.now(), id_), context_.policy};
+}
+
+/// It takes only memory that is free, since other runs may keep theirs for longer than this one needs to finish.
+Want Run::want_elsewhere(const Placement& sound, bool is_hurried) const {
+  Want want{.most_workers = context_.allowance_of(record().user, crew().size()),
+            .has_workers = true,
+            .keeping = Keeping::strained,
+            .forecast = planner_->forecast_on(sound, /*is_hasty=*/false),
+            .is_hurried = is_hurried};
+  if (want.forecast || is_hurried) want.settling = Settling::anything;
+  return want;
+}
+
+bool Run::has_lineup_elsewhere() const {
+  const Placement sound = sound_workers();
+  return std::holds_alternative<Lineup>(choose(want_elsewhere(sound, /*is_hurried=*/true), *planner_, sound));
+}
+
+/// Nothing while it is being compiled, or if there is none. The run computes on meanwhile.
+std::optional<Lineup> Run::prepare_to_leave() {
+  phase::Working& working = *in<phase::Working>();
+  const Instant now = context_.now(), since = working.awaits_plan_since.value_or(now);
+  const Placement sound = sound_workers();
+  Choice choice = choose(want_elsewhere(sound, now - since >= kCompileAwaitedByLeaver), *planner_, sound);
+  const auto* compile = std::get_if<Compile>(&choice);
+  if (compile == nullptr && !lacks(choice, Shortfall::Of::forecast)) {
+    working.awaits_plan_since.reset();
+    working.stays_until = now + kLookAgainAfter;
+    auto* lineup = std::get_if<Lineup>(&choice);
+    return lineup ? std::optional(std::move(*lineup)) : std::nullopt;
+  }
+  working.awaits_plan_since = since;
+  working.next_look = now + kLookWhileCompiling;
+  // The compile outlasts this attempt if the next has to be a makeshift.
+  const Requester requester{record().user, foreseen_.token()};
+  const auto look_again = in_this_phase([this] {
+    in<phase::Working>()->next_look = {};
+    leave_drained();
+  });
+  compile ? planner_->try_out(*compile, requester, look_again)
+          : planner_->request_forecast(sound, /*is_hasty=*/false, requester, look_again);
+  return std::nullopt;
 }
 
 void Run::leave_drained() {
@@ -40,24 +82,22 @@ void Run::leave_drained() {
   if (auto* working = in<phase::Working>()) {
     working->drained_since =
         drained == crew().end() ? std::nullopt : std::optional(working->drained_since.value_or(context_.now()));
+    if (drained == crew().end()) working->awaits_plan_since.reset();
   }
   if (drained == crew().end() || context_.pool.sound(context_.now(), id_).empty()) return;
-  if (in<phase::Compiling>() && (record().attempts == 0 || prospect_elsewhere().lineup)) {
+  if (in<phase::Compiling>() && (record().attempts == 0 || has_lineup_elsewhere())) {
     falls_back_ = false;
     return wait_again();
   }
   if (!is_working() || may_hear_of_old_checkpoint()) return;
   const bool is_stuck = is_stuck_in_map(in<phase::Working>()->drained_since.value());
   if (!is_stuck && !(in<phase::Executing>() && can_checkpoint())) return;
-  if (context_.now() < in<phase::Working>()->stays_until || planner_->is_trying()) return;
-
-  const auto [lineup, missing] = prospect_elsewhere();
-  if (missing) return planner_->try_target(*missing, requester(), in_this_phase([this] { leave_drained(); }));
-  in<phase::Working>()->stays_until = context_.now() + kLookAgainAfter;
+  if (context_.now() < std::max(in<phase::Working>()->stays_until, in<phase::Working>()->next_look)) return;
+  const std::optional<Lineup> lineup = prepare_to_leave();
   if (!lineup) return;
+  planner_->comeback.reserve(*lineup);
   if (is_stuck) return cut_map_short(/*set_aside=*/false, fmt::format("worker {} was drained", (*drained)->hello.id));
   leave((*drained)->hello.id, "was drained");
-  if (auto* stopping = in<phase::Stopping>()) stopping->stop.bytes_elsewhere = lineup->plan->most_memory_bytes();
 }
 
 bool Run::may_fall_back_on(const Worker& worker) const {
@@ -84,9 +124,11 @@ std::vector<Worker*> Run::workers_to_start_on() const {
 /// Other machines may have been drained or filled since it was told to stop, and it can't go back to a drained one.
 bool Run::has_nowhere_to_go() const {
   if (in<phase::Working>()->has_notice) return false;
-  if (std::ranges::any_of(crew(), &Worker::drained)) return !prospect_elsewhere().lineup;
-  return in<phase::Stopping>()->stop.purpose == phase::Stop::Purpose::move &&
-         context_.pool.usable(context_.now()).empty();
+  if (std::ranges::any_of(crew(), &Worker::drained)) return !has_lineup_elsewhere();
+  if (in<phase::Stopping>()->stop.purpose != phase::Stop::Purpose::move) return false;
+  const Want want{.most_workers = context_.allowance_of(record().user, crew().size()), .keeping = Keeping::reserved};
+  const Placement usable(context_.pool, workers_to_start_on(), context_.policy);
+  return !std::holds_alternative<Lineup>(choose(want, *planner_, usable));
 }
 
 }  // namespace loomsplit::coordinator

@@ -58,8 +58,10 @@ struct Working : Attempting {
   std::optional<protocol::LogSaved> log_receipt;  ///< For the workers, once the log that it speaks of is saved.
   std::optional<Instant> hinders_collection_since;
   std::optional<Instant> drained_since;
-  bool has_notice = false;         ///< A worker is stopping, so any checkpoint is better than staying.
-  bool has_missed_notice = false;  ///< None came, or none could be saved.
+  std::optional<Instant> awaits_plan_since;  ///< The one that it would leave a drained worker for.
+  Instant next_look;                         ///< For a place to do so.
+  bool has_notice = false;                   ///< A worker is stopping, so any checkpoint is better than staying.
+  bool has_missed_notice = false;            ///< None came, or none could be saved.
 };
 
 struct Executing : Working {};
@@ -72,7 +74,6 @@ struct Stop {
   std::string reason;
   Instant began;
   Instant deadline;
-  uint64_t bytes_elsewhere = 0;      ///< What it needs on each worker, if a drain makes it move.
   std::optional<Instant> paused_at;  ///< It has its checkpoint, and keeps its workers until that is safe.
   std::optional<LoopId> awaited;     ///< The last checkpoint wouldn't do, as this loop had none.
 

@@ -9,26 +9,17 @@ namespace {
 /// A worker tells of its copies just after it has joined.
 constexpr Duration kForNewsOfCopies = std::chrono::milliseconds(500);
 
-/// See `Placement::choose`.
-std::vector<Worker*> choose(const Offer& offer, Placement& placement, const WorkerPool& pool, SlotClass slot_class,
-                            const std::vector<Worker*>& preferred = {}) {
-  if (!offer.plan) return placement.choose(offer.demand, slot_class, preferred);
-  return crew_of(seat(Needs::of(*offer.plan), placement, pool, [&](const Worker& worker, uint64_t bytes) {
-    return placement.has_room(worker, bytes, slot_class);
-  }));
-}
-
 }  // namespace
 
-Try Run::try_to_start(Placement& placement, const Terms& terms) {
+Try Run::try_to_start(const Placement& placement, const Terms& terms) {
   const InHand in_hand(context_.host, id_);
   std::optional<Placement> elsewhere;
   if (falls_back_ || !context_.pool.evidence().avoided_by(id_, context_.now()).empty()) {
     elsewhere.emplace(context_.pool, workers_to_start_on(), context_.policy);
     elsewhere->heed_reservations_of(placement);
   }
-  Placement& where = elsewhere ? *elsewhere : placement;
-  if (is_held_up_by_compiler() && !may_hear_of_holders() && restart_with_plan_at_hand(where)) return {Lack::nothing};
+  const Placement& where = elsewhere ? *elsewhere : placement;
+  if (is_held_up_by_compiler() && !may_hear_of_holders() && restart_in_a_hurry(where)) return {Lack::nothing};
   Try result = in<phase::Waiting>() && prepare() ? try_on(where, terms) : Try{};
   if (auto* waiting = in<phase::Waiting>(); waiting && !result.reason.empty()) waiting->reason = result.reason;
   if (where.usable() == 0 || result.lack == Lack::workers) fall_back_on_drained();
@@ -38,7 +29,7 @@ Try Run::try_to_start(Placement& placement, const Terms& terms) {
 /// Starting now would give up a quick checkpoint. It can be compiled meanwhile.
 bool Run::may_hear_of_holders() const { return context_.pool.gathering() && checkpoints_->lacks_holders(); }
 
-Try Run::try_on(Placement& placement, const Terms& terms) {
+Try Run::try_on(const Placement& placement, const Terms& terms) {
   if (context_.suspects.must_wait(id_, context_.now()))
     return {.reason = "its workers keep failing, and another of their runs is being tried without it"};
   const uint32_t widest = planner_->widest(placement);
@@ -46,51 +37,64 @@ Try Run::try_on(Placement& placement, const Terms& terms) {
   const bool may_get_more = restarting() ? context_.pool.misses_known_workers() : context_.pool.gathering();
   if (may_get_more && widest < planner_->wanted()) return {.reason = "workers are still joining"};
 
-  // A restart leaves its user's other restarts their workers if it can, but doesn't wait for them.
-  const uint32_t allowed = *context_.limits_of(record().user).max_workers, left = context_.allowance_of(record().user);
-  const uint32_t spare = left - std::min(left, terms.owed);
-  const uint32_t allowance = restarting() ? std::clamp(record().workers, spare, left) : allowed;
-  if (const std::optional<Try> result = try_to_come_back(placement, allowance)) return *result;
+  Want want = want_to_start(placement, terms);
+  if (const std::optional<Try> result = try_to_come_back(want, placement)) return *result;
   if (!fetch_forecast(placement)) return {};
   if (may_hear_of_holders()) return {.reason = "workers are still joining"};
-  Offer offer = planner_->best_offer(*planner_->forecast(), placement, /*has_workers=*/false, allowance);
-  if (restarting() && offer.demand.width > allowance && allowance >= std::max(1U, record().workers)) {
-    const Demand narrower{allowance, planner_->needed_bytes(allowance), offer.demand.one_machine};
-    if (placement.large_enough(narrower) >= allowance) offer = {narrower};
+  want.forecast = planner_->forecast();
+  Choice choice = choose(want, *planner_, placement);
+  if (!lacks(choice, Shortfall::Of::size)) return take(std::move(choice), want, placement, terms);
+  const Demand& best = std::get<Shortfall>(choice).demand;
+  if (!planner_->lower_demands(best, placement)) return try_any_shape(want, best, placement, terms);
+  context_.admission_due = true;
+  return {};
+}
+
+Want Run::want_to_start(const Placement& placement, const Terms& terms) const {
+  const uint32_t left = context_.allowance_of(record().user), spare = left - std::min(left, terms.owed);
+  Want want{.is_hasty = planner_->restarts_in_haste()};
+  if (!restarting()) {
+    want.most_workers = spare;
+    want.preferred_most = *context_.limits_of(record().user).max_workers;
+    want.slot_class = SlotClass::normal;
+    return want;
   }
-  const auto is_allowed = [&] { return offer.demand.width <= (restarting() ? left : spare); };
-  if (is_allowed() && placement.large_enough(offer.demand) < offer.demand.width) {
-    if (const std::optional<Try> result = settle_too_large(offer, placement)) return *result;
-  }
-  if (!is_allowed() && restarting() && was_drained_ && restart_by_prospect(placement)) return {Lack::nothing};
-  if (!is_allowed()) return {Lack::allowance, fmt::format("its user may use at most {} workers at once", allowed)};
-  return take(offer, placement, terms);
+  // A restart leaves its user's other restarts their workers if it can, but doesn't wait for them.
+  want.most_workers = left;
+  want.preferred_most = std::clamp(record().workers, spare, left);
+  const Instant now = context_.now();
+  const bool is_overdue = now - lacks_room_since_.value_or(was_drained_ ? lost_workers_at_ : now) >= kOverdue;
+  const bool takes_anything = is_overdue || (was_drained_ && !placement.is_freeing_memory());
+  want.settling = takes_anything ? Settling::anything : Settling::half_as_wide;
+  return want;
 }
 
 /// Nothing if it should have a plan that is made for the workers that are there now.
-std::optional<Try> Run::try_to_come_back(Placement& placement, uint32_t allowance) {
+std::optional<Try> Run::try_to_come_back(Want want, const Placement& placement) {
   Comeback& comeback = planner_->comeback;
   if (!restarting()) comeback.forget();
   if (!restarting() || may_hear_of_holders()) return std::nullopt;
-  const std::optional<Lineup> dealt = comeback.lineup(placement, allowance);
-  const bool is_whole = dealt && dealt->strain == 1;
   if (!comeback.doubted(lost_workers_at_).empty()) return Try{.reason = "more of its workers may have failed"};
-  if (!is_whole && comeback.expects_return(lost_workers_at_)) {
+  const bool has_chosen_to_move = record().has_just_moved() && !planner_->forced_moves.contains(record().attempts);
+  want.keeping = has_chosen_to_move ? Keeping::last_plan : Keeping::strained;
+  want.settling = Settling::never;
+  const Choice choice = choose(want, *planner_, placement);
+  const auto* lineup = std::get_if<Lineup>(&choice);
+  if ((lineup == nullptr || lineup->strain > 1) && comeback.expects_return(lost_workers_at_)) {
     planner_->foresee_restart(placement, foreseen_.token());
     return Try{.reason = "a worker is starting again"};
   }
-  const bool has_chosen_to_move = record().has_just_moved() && !planner_->forced_moves.contains(record().attempts);
-  const std::optional<Lineup> lineup = planner_->kept_lineup(placement, allowance, !has_chosen_to_move);
-  if (!lineup) return std::nullopt;
-  if (!has_room(*lineup, id_, placement)) {
-    if (context_.now() - lost_workers_at_ >= kOverdue) return std::nullopt;
-    return Try{.reason = "its workers are freeing its last attempt's memory"};
+  if (lineup != nullptr && has_room(*lineup, id_, placement)) {
+    start_with(*lineup, want.slot_class, placement);
+    return Try{Lack::nothing};
   }
-  restart_with(*lineup, planner_->last_plan.is_makeshift && !comeback.is_full(lineup->plan), placement);
-  return Try{Lack::nothing};
+  if (lineup != nullptr && context_.now() - lost_workers_at_ < kOverdue)
+    return Try{.reason = "its workers are freeing its last attempt's memory"};
+  comeback.release();
+  return std::nullopt;
 }
 
-bool Run::fetch_forecast(Placement& placement) {
+bool Run::fetch_forecast(const Placement& placement) {
   const std::optional<partition::Target> target = planner_->renew_forecast(placement);
   if (!target) return true;
   const auto keep = [this](const Result<ForecastPtr>& result) {
@@ -105,92 +109,92 @@ bool Run::fetch_forecast(Placement& placement) {
   return planner_->forecast() != nullptr;
 }
 
-/// Nothing if it has replaced the offer with one that fits.
-std::optional<Try> Run::settle_too_large(Offer& offer, Placement& placement) {
-  const Demand demand = offer.demand;
-  if (planner_->lower_demands(demand, placement)) {
-    context_.admission_due = true;
-    return Try{};
-  }
+/// No workers are large enough for the `best` of any forecast.
+Try Run::try_any_shape(Want want, const Demand& best, const Placement& placement, const Terms& terms) {
+  want.forecast = nullptr;
   // The plan that it had may have been made for other measurements of the links.
-  if (restarting() && (restart_with_plan_at_hand(placement) || restart_by_prospect(placement)))
-    return Try{Lack::nothing};
-  Prospect prospect = planner_->prospect(placement, planner_->wanted(), Counting::all_memory);
-  if (prospect.lineup) {
-    const PlanPtr& plan = prospect.lineup->plan;
-    offer = {.demand = {plan->width(), plan->most_memory_bytes(), plan->target.machine_count() == 1}, .plan = plan};
-    return std::nullopt;
+  want.is_hurried = restarting();
+  want.settling = Settling::anything;
+  Choice choice = choose(want, *planner_, placement);
+  if (!std::holds_alternative<Compile>(choice) && !lacks(choice, Shortfall::Of::size))
+    return take(std::move(choice), want, placement, terms);
+  if (lacks(choice, Shortfall::Of::size) && placement.usable() < context_.pool.all().size())
+    choice = choose(want, *planner_, {context_.pool, context_.pool.ordered(), context_.policy});
+  if (const auto* compile = std::get_if<Compile>(&choice)) {
+    planner_->try_out(*compile, requester(), [this] { context_.admission_due = true; });
+    return {.reason = "it is being compiled"};
   }
-  if (!prospect.missing && placement.usable() < context_.pool.all().size()) {
-    const Placement with_absent(context_.pool, context_.pool.ordered(), context_.policy);
-    prospect = planner_->prospect(with_absent, planner_->wanted(), Counting::all_memory);
-  }
-  if (prospect.missing && !prospect.lineup) {
-    planner_->try_target(*prospect.missing, requester(), [this] { context_.admission_due = true; });
-    return Try{.reason = "it is being compiled"};
-  }
+
   uint64_t largest = 0;
   for (const auto& [id, worker] : context_.pool.all()) largest = std::max(largest, worker.hello.memory_bytes);
   const std::string need = fmt::format(
       "it needs {} of memory on each of {} workers, even with windows of 1, and {} have that much (the largest has {})",
-      in_mebibytes(demand.bytes), demand.width, placement.large_enough(demand), in_mebibytes(largest));
-  if (prospect.lineup || planner_->may_fit_with_strangers(demand))
+      in_mebibytes(best.bytes), best.width, placement.large_enough(best), in_mebibytes(largest));
+  if (!lacks(choice, Shortfall::Of::size) || planner_->may_fit_with_strangers(best))
     return Try{Lack::workers, need + "; it waits for more workers"};
   end(RunState::failed, need, /*resumable=*/true);
   return Try{Lack::nothing};
 }
 
-Try Run::take(const Offer& offer, Placement& placement, const Terms& terms) {
-  const Instant now = context_.now();
-  const Demand& demand = offer.demand;
+Try Run::take(Choice choice, Want want, const Placement& placement, const Terms& terms) {
+  if (lacks(choice, Shortfall::Of::allowance)) {
+    return {Lack::allowance,
+            fmt::format("its user may use at most {} workers at once", *context_.limits_of(record().user).max_workers)};
+  }
   const auto has_a_loop = [](const partition::Candidate& candidate) { return !candidate.prediction.loop.empty(); };
-  Claim claim{id_, record().user, demand, lacks_room_since_.value_or(now)};
+  Claim claim{.run = id_, .user = record().user, .since = lacks_room_since_.value_or(context_.now())};
   claim.stays_put = !checkpoints_->is_on() && record().time_limit > to_seconds(kLongestTurn) &&
                     std::ranges::any_of(planner_->forecast()->candidates, has_a_loop);
-  claim.may_go_express = demand.width <= context_.policy.express_workers && context_.slots.held(claim.user) == 0;
+  claim.may_go_express = width_of(choice) <= context_.policy.express_workers && context_.slots.held(claim.user) == 0;
   if (terms.standing == Standing::passing_if_small && !claim.may_go_express)
     return {.reason = "another of its user's runs is ahead of it"};
 
-  const SlotClass usual = restarting() ? SlotClass::restart : SlotClass::normal;
-  SlotClass slot_class = usual;
-  std::vector<Worker*> workers = choose(offer, placement, context_.pool, usual, offer.holders);
-  if (workers.empty() && restarting()) {
-    lacks_room_since_ = claim.since;
-    const bool is_overdue = now - claim.since >= kOverdue;
-    if (!offer.plan) workers = planner_->make_do(demand, placement, is_overdue);
-    const bool takes_anything = is_overdue || (was_drained_ && !placement.is_freeing_memory());
-    if (workers.empty() && takes_anything && restart_by_prospect(placement)) return {Lack::nothing};
-  }
-  if (workers.empty() && claim.may_go_express)
-    workers = choose(offer, placement, context_.pool, slot_class = SlotClass::express);
-  if (workers.empty()) {
-    if (terms.standing == Standing::first) lacks_room_since_ = claim.since;
-    if (restarting()) {
-      claim.lost_workers_at = lost_workers_at_;
-    } else if (record().state == RunState::running) {
-      claim.since += std::min(from_seconds(record().seconds.execute), kLongestTurn);
+  const SlotClass usual = want.slot_class;
+  if (const auto* shortfall = std::get_if<Shortfall>(&choice)) {
+    claim.demand = shortfall->demand;
+    if (claim.may_go_express && usual == SlotClass::normal) {
+      want.slot_class = SlotClass::express;
+      choice = choose(want, *planner_, placement);
     }
-    return {Lack::room, placement.shortage(demand, usual), claim};
-  }
-  if (slot_class == SlotClass::normal && claim.stays_put && !terms.set_aside.empty()) {
+  } else if (usual == SlotClass::normal && claim.stays_put && !terms.set_aside.empty()) {
     Placement after_them = placement;
     for (const Claim& theirs : terms.set_aside) after_them.reserve(theirs.demand);
-    workers = choose(offer, after_them, context_.pool, slot_class);
-    if (workers.empty()) return {.reason = "it has no checkpoints, so runs that were set aside get the room first"};
+    choice = choose(want, *planner_, after_them);
+    if (std::holds_alternative<Shortfall>(choice))
+      return {.reason = "it has no checkpoints, so runs that were set aside get the room first"};
   }
-  book(workers, slot_class, placement);
-  const auto use = [this](const Result<PlanPtr>& result) {
-    const auto* problem = std::get_if<Problem>(&result);
-    if (problem != nullptr) return stumble(*problem, "compiling");
-    use_plan(std::get<PlanPtr>(result), teams_as_planned(*std::get<PlanPtr>(result), crew()));
-  };
-  if (offer.plan) {
-    use(offer.plan);
-  } else {
-    context_.plans.plan(planner_->source, planner_->target_on(workers, *planner_->forecast()), requester(),
-                        in_this_phase(use));
+
+  if (const auto* lineup = std::get_if<Lineup>(&choice)) {
+    start_with(*lineup, want.slot_class, placement);
+    return {Lack::nothing};
   }
-  return {Lack::nothing};
+  if (const auto* compile = std::get_if<Compile>(&choice)) {
+    book(compile->workers, want.slot_class, placement);
+    const auto use = [this](const Result<PlanPtr>& result) {
+      if (const auto* problem = std::get_if<Problem>(&result)) return stumble(*problem, "compiling");
+      use_plan(std::get<PlanPtr>(result), teams_as_planned(*std::get<PlanPtr>(result), crew()));
+    };
+    context_.plans.plan(planner_->source, compile->target, requester(), in_this_phase(use));
+    return {Lack::nothing};
+  }
+  if (restarting() || terms.standing == Standing::first) lacks_room_since_ = claim.since;
+  if (restarting()) {
+    claim.lost_workers_at = lost_workers_at_;
+  } else if (record().state == RunState::running) {
+    claim.since += std::min(from_seconds(record().seconds.execute), kLongestTurn);
+  }
+  return {Lack::room, placement.shortage(claim.demand, usual), claim};
+}
+
+bool Run::is_moving() const {
+  if (!planner_ || !planner_->comeback.reserved_plan() || record().state != RunState::running) return false;
+  return restarting() || (in<phase::Stopping>() && in<phase::Stopping>()->stop.purpose == phase::Stop::Purpose::move);
+}
+
+uint32_t Run::workers_owed() const {
+  if (!is_moving()) return restarting() ? record().workers : 0;
+  const uint32_t width = planner_->comeback.reserved_plan()->width();
+  return width - std::min<size_t>(width, crew().size());
 }
 
 bool Run::is_coming_back() const {
@@ -202,41 +206,36 @@ bool Run::is_coming_back() const {
 /// After a fault or a drain, for more than a moment.
 bool Run::is_held_up_by_compiler() const {
   constexpr Duration kMoment = std::chrono::milliseconds(300);
-  // A makeshift costs a second move. Any other move is for the sake of the plan that it waits for.
-  constexpr Duration kAfterDrain = std::chrono::milliseconds(1500);
   const auto* waiting = in<phase::Waiting>();
   const bool compiles = in<phase::Compiling>() || (waiting && waiting->awaited == phase::Preparing::Awaited::forecast);
   if (!compiles || !is_coming_back()) return false;
   const Duration waited = context_.now() - lost_workers_at_;
-  return record().has_just_moved() ? was_drained_ && waited >= kAfterDrain : waited >= kMoment;
+  // A move that it chose is for the sake of a better plan.
+  return record().has_just_moved() ? was_drained_ && waited >= kCompileAwaitedByLeaver : waited >= kMoment;
 }
 
-/// One that is made for other machines, or for fewer workers, is only a makeshift.
-bool Run::restart_with_plan_at_hand(Placement& placement) {
-  const std::optional<Lineup> lineup = planner_->plan_at_hand(placement, crew().size());
-  if (!lineup) return false;
+bool Run::restart_in_a_hurry(const Placement& placement) {
+  const Want want{.most_workers = context_.allowance_of(record().user, crew().size()),
+                  .has_workers = !crew().empty(),
+                  .is_hurried = true};
+  const Choice choice = choose(want, *planner_, placement);
+  if (!std::holds_alternative<Lineup>(choice)) return false;
   wait_again();
   planner_->foresee_restart(placement, foreseen_.token());
-  const std::vector<Worker*> workers = crew_of(lineup->teams);
-  const bool is_makeshift = context_.pool.target_for(workers).machines != lineup->plan->target.machines ||
-                            8 * workers.size() < size_t{7} * record().workers;
-  restart_with(*lineup, is_makeshift, placement);
+  start_with(std::get<Lineup>(choice), want.slot_class, placement);
   return true;
 }
 
-bool Run::restart_by_prospect(const Placement& placement) {
-  const auto lineup = planner_->prospect(placement, context_.allowance_of(record().user), Counting::free_memory).lineup;
-  if (lineup) restart_with(*lineup, /*is_makeshift=*/false, placement);
-  return lineup.has_value();
-}
-
-void Run::restart_with(const Lineup& lineup, bool is_makeshift, const Placement& placement) {
-  book(crew_of(lineup.teams), SlotClass::restart, placement);
-  in<phase::Compiling>()->is_makeshift = is_makeshift || strain_of(*lineup.plan, lineup.teams) > 1;
+void Run::start_with(const Lineup& lineup, SlotClass slot_class, const Placement& placement) {
+  context_.plans.note_use(lineup.plan);
+  book(crew_of(lineup.teams), slot_class, placement);
+  in<phase::Compiling>()->is_makeshift = lineup.is_makeshift || strain_of(*lineup.plan, lineup.teams) > 1;
   use_plan(lineup.plan, lineup.teams);
 }
 
 void Run::hold_room(Placement& placement) const {
+  if (const auto lineup = is_moving() ? planner_->comeback.reserved_lineup(placement, SIZE_MAX) : std::nullopt)
+    return hold_room_for(*lineup, id_, placement);
   // It may be waiting for workers that never come back.
   if (!is_coming_back() || context_.now() - lost_workers_at_ > kLongestTurn || placement.usable() == 0) return;
   const uint64_t had = std::max(1U, record().workers);

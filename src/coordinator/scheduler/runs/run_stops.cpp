@@ -82,18 +82,21 @@ Tenure Run::tenure() const {
   return tenure;
 }
 
-bool Run::move_if_better(Placement& placement) {
+bool Run::move_if_better(const Placement& placement) {
   const InHand in_hand(context_.host, id_);
   if (checkpoints_->is_on() ? !tenure().may_move : std::ranges::any_of(crew(), &Worker::is_leaving)) return false;
   const std::optional cost = cost_of_moving() + checkpoints_->time_to_carry();
   Stint& stint = *in<phase::Working>()->stint;
-  if (checkpoints_->is_on() && stint.should_return(placement, *cost)) {
+  if (const auto lineup = checkpoints_->is_on() ? stint.way_back(placement, *cost) : std::nullopt) {
+    planner_->comeback.reserve(*lineup);
     planner_->forced_moves.insert(record().attempts);
     move(Purpose::move, "there are workers again for those that it lost");
     return true;
   }
-  const std::string reason = stint.reason_to_move(placement, checkpoints_->is_on() ? cost : std::nullopt);
-  if (reason.empty()) return false;
+  const auto better = stint.better_place(placement, checkpoints_->is_on() ? cost : std::nullopt);
+  if (!better) return false;
+  const auto& [lineup, reason] = *better;
+  planner_->comeback.reserve(lineup);
   planner_->forced_moves.erase(record().attempts);
   checkpoints_->is_on() ? move(Purpose::move, reason) : record_move(/*set_aside=*/false, reason);
   return true;
@@ -106,6 +109,7 @@ void Run::move(Purpose purpose, std::string reason) {
 
 void Run::call_off_stop() {
   in<phase::Working>()->has_missed_notice = in<phase::Working>()->has_notice;
+  planner_->comeback.release();
   checkpoints_->end_pause();
   carry_on_in(phase::Executing{std::move(*in<phase::Working>())});
 }
@@ -134,8 +138,9 @@ void Run::begin_stop(Purpose purpose, std::string reason, Duration patience) {
 /// Partners will do only if the run goes on at once, and has the room to keep their copies.
 Level Run::level_to_leave() const {
   const phase::Stopping& stopping = *in<phase::Stopping>();
+  const PlanPtr next = planner_->comeback.reserved_plan();
   const bool stays_in_memory =
-      stopping.stop.purpose == Purpose::move && planner_->leaves_room_for_copies(stopping.stop.bytes_elsewhere);
+      stopping.stop.purpose == Purpose::move && planner_->leaves_room_for_copies(next ? next->most_memory_bytes() : 0);
   return stays_in_memory ? Level::quick : Level::durable;
 }
 

@@ -80,7 +80,8 @@ bool Stint::measure() {
   // It leaves as soon as a plan without that machine is ready.
   const bool is_leaving = is_on_grey_machine() && age() - sound_until_ < kShortestStint;
   if (is_leaving) planner_.width_when_slowed = crew_.size();
-  if (!lap) return (is_leaving || planner_.last_plan.is_makeshift) && has_iterated();
+  const bool has_new_plan = std::exchange(has_new_plan_, false);
+  if (!lap) return (is_leaving || has_new_plan || planner_.last_plan.is_makeshift) && has_iterated();
   if (attempt_.plan().target.is_hasty) return true;  // Its pace would be taken for the tuned plan's.
   const double slowed = learn(*lap);
   for (const auto& [machine, suspicion] : stragglers_.judge(*lap, slowed, context_.now())) {
@@ -92,10 +93,13 @@ bool Stint::measure() {
   return true;
 }
 
-/// Nothing while its candidates are being compiled, or if the run can't have the best.
-std::optional<Offer> Stint::best_offer(Placement& placement) {
+Want Stint::want_to_move() const {
+  return {.most_workers = context_.allowance_of(record().user, crew_.size()), .has_workers = true};
+}
+
+void Stint::renew_outlook(const Placement& placement) {
   const uint32_t widest = planner_.widest(placement);
-  if (widest == 0) return std::nullopt;
+  if (widest == 0) return;
   if (const auto& cluster = placement.target(); outlook_.cluster != cluster || outlook_.width != widest) {
     // The last one serves meanwhile, since timing a suspect's link changes the cluster's figures in each lap.
     outlook_ = {cluster, widest, outlook_.width == widest ? outlook_.forecast : nullptr};
@@ -109,31 +113,33 @@ std::optional<Offer> Stint::best_offer(Placement& placement) {
         outlook_.forecast = *forecast;
     });
   }
-  if (!outlook_.forecast) return std::nullopt;
-
-  Offer offer = planner_.best_offer(*outlook_.forecast, placement, /*has_workers=*/true);
-  Demand& demand = offer.demand;
-  demand.bytes = std::max(demand.bytes, offer.candidate->prediction.memory_bytes);
-  const bool keeps_its_width = planner_.chose_its_width() && !planner_.last_plan.is_makeshift && !is_on_grey_machine();
-  if ((keeps_its_width && demand.width < crew_.size()) ||
-      demand.width > context_.allowance_of(record().user, crew_.size()) || !offer.candidate->fits() ||
-      !placement.in_the_way(demand, {{record().id, 0}}))
-    return std::nullopt;
-  return offer;
 }
 
-/// An offer counts on the quickest and least busy workers, which may lack the room, or the size for its teams. Its
-/// memory may be only an estimate. The restart would then come back to where the run is.
-bool Stint::can_have(const Offer& offer, const Placement& placement) {
-  std::vector<Worker*> workers = placement.largest_first();
-  std::erase_if(workers, [&](const Worker* worker) {
-    return worker->slowdown > offer.slowdown || worker->load() - worker->assignments.count(record().id) > offer.sharers;
-  });
-  const Placement as_offered(context_.pool, std::move(workers), context_.policy);
-  if (!as_offered.in_the_way(offer.demand, {{record().id, 0}})) return false;
-  const auto [lineup, missing] = planner_.prospect(as_offered, offer.demand.width, Counting::free_memory);
-  if (missing && !lineup) planner_.try_target(*missing, requester_, [] {});
-  return lineup.has_value();
+/// It goes by the workers that were chosen, since the quickest and least busy may lack the room.
+std::optional<Stint::Offer> Stint::offer_of(const Choice& choice) const {
+  const auto* lineup = std::get_if<Lineup>(&choice);
+  const auto* compile = std::get_if<Compile>(&choice);
+  if (lineup == nullptr && (compile == nullptr || compile->expected == nullptr)) return std::nullopt;
+  Offer offer{lineup ? lineup->plan->placement.chosen.prediction : *compile->expected, width_of(choice),
+              (lineup ? lineup->plan->target : compile->target).machine_count()};
+  for (const Worker* worker : lineup ? crew_of(lineup->teams) : compile->workers) {
+    offer.sharers = std::max(offer.sharers, worker->load() - worker->assignments.count(record().id));
+    offer.slowdown = std::max(offer.slowdown, worker->slowdown);
+  }
+  // It may have got the width that it chose after it had begun to look for fewer workers.
+  const bool has_chosen = planner_.chose_its_width() || attempt_.plan().target.use_every_worker;
+  const bool keeps_its_width = has_chosen && !planner_.last_plan.is_makeshift && !is_on_grey_machine();
+  return keeps_its_width && offer.width < crew_.size() ? std::nullopt : std::optional(offer);
+}
+
+/// Plans for targets that differ may be the same.
+bool Stint::has_already(const Lineup& lineup) const {
+  const CompiledPlan& own = attempt_.plan();
+  const std::vector<Worker*> crew = crew_of(lineup.teams);
+  return lineup.plan->target.is_hasty == own.target.is_hasty && lineup.strain >= strain_ &&
+         std::ranges::equal(lineup.plan->ranks, own.ranks, {}, &RankPlan::key, &RankPlan::key) &&
+         crew.size() == crew_.size() &&
+         std::ranges::all_of(crew, [&](const Worker* worker) { return worker->assignments.contains(record().id); });
 }
 
 /// For a run that has a makeshift plan and no checkpoints. Its length may be only a guess, so a young one goes by pace.
@@ -158,9 +164,9 @@ bool Stint::should_leave_makeshift(const partition::Prediction& better, Duration
   return false;
 }
 
-bool Stint::should_return(const Placement& placement, Duration cost) const {
+std::optional<Lineup> Stint::way_back(const Placement& placement, Duration cost) const {
   const CompiledPlan* full = planner_.comeback.missed_plan();
-  if (full == nullptr) return false;
+  if (full == nullptr) return std::nullopt;
   const partition::PlacementOption& wanted = full->placement.chosen;
   double slowed = slowdown_by(full->width() / static_cast<double>(crew_.size()), *full);
   const auto own = planner_.corrections.iteration_of(chosen()), earlier = planner_.corrections.iteration_of(wanted);
@@ -172,27 +178,31 @@ bool Stint::should_return(const Placement& placement, Duration cost) const {
                                   to_seconds(context_.time_between_faults(wanted.machines).value_or(Duration::max())));
   partition::Prediction time = wanted.prediction;
   if (full == &attempt_.plan()) time.loading /= wanted.machines;
-  if (gain * lasting < kClearlyRepaid * seconds_to_move(time, cost)) return false;
-
-  const auto lineup =
-      planner_.kept_lineup(placement, context_.allowance_of(record().user, crew_.size()), /*bears_strain=*/false);
-  if (!lineup || lineup->plan.get() != full) return false;
+  if (gain * lasting < kClearlyRepaid * seconds_to_move(time, cost)) return std::nullopt;
+  Want want = want_to_move();
+  want.keeping = Keeping::full_plan;
+  const Choice choice = choose(want, planner_, placement);
+  const auto* lineup = std::get_if<Lineup>(&choice);
+  if (lineup == nullptr || has_already(*lineup)) return std::nullopt;
   const Roster sound(context_.pool.sound(context_.now(), record().id));
-  return std::ranges::all_of(crew_of(lineup->teams), std::bind_front(&Roster::contains, &sound));
+  const bool is_sound = std::ranges::all_of(crew_of(lineup->teams), std::bind_front(&Roster::contains, &sound));
+  return is_sound ? std::optional(*lineup) : std::nullopt;
 }
 
 /// Of its iteration with the offer to that now.
 double Stint::time_ratio(const Offer& offer) const {
   const double correction = planner_.correction(chosen().prediction, chosen().workers, chosen().machines);
-  const double predicted = offer.iteration / (correction * chosen().prediction.iteration * hindrance());
+  const double iteration = planner_.correction(offer.predicted, offer.width, offer.machines) * offer.slowdown *
+                           offer.predicted.iteration * crowding(offer.predicted, offer.sharers);
+  const double predicted = iteration / (correction * chosen().prediction.iteration * hindrance());
   const double alike = crowding(chosen().prediction, offer.sharers) * offer.slowdown / hindrance();
   // The placement without a slow machine is worth a try if it would gain with even shares, whatever is predicted.
-  if (offer.demand.width < planner_.width_when_slowed) {
-    return std::min(predicted, alike * planner_.width_when_slowed / offer.demand.width);
+  if (offer.width < planner_.width_when_slowed) {
+    return std::min(predicted, alike * planner_.width_when_slowed / offer.width);
   }
-  if (offer.demand.width != crew_.size()) return predicted;
+  if (offer.width != crew_.size()) return predicted;
   // At one width it has the same work. It saves its waits only if it is to leave the network behind.
-  const bool leaves_network = offer.demand.one_machine && chosen().machines > 1;
+  const bool leaves_network = offer.machines == 1 && chosen().machines > 1;
   return leaves_network ? std::max(predicted, alike * planner_.corrections.busy()) : alike;
 }
 
@@ -205,29 +215,48 @@ bool Stint::has_settled() const {
   return age() >= kShortestStint * (1 << recent);
 }
 
-std::string Stint::reason_to_move(Placement& placement, std::optional<Duration> cost) {
+std::optional<Stint::Destination> Stint::better_place(const Placement& placement, std::optional<Duration> cost) {
   const uint32_t promising_laps = std::exchange(promising_laps_, 0);
   const bool is_makeshift = planner_.last_plan.is_makeshift;
-  const std::optional<Offer> offer = cost || is_makeshift ? best_offer(placement) : std::nullopt;
-  if (!offer) return "";
-  const partition::Prediction& predicted = offer->candidate->prediction;
-  if (is_makeshift) {
+  if (!cost && !is_makeshift) return std::nullopt;
+  renew_outlook(placement);
+  Want want = want_to_move();
+  want.forecast = outlook_.forecast;
+  if (is_makeshift || is_strained()) want.keeping = Keeping::full_plan;
+  if (is_on_grey_machine() && !attempt_.plan().target.is_hasty) want.keeping = Keeping::last_plan;
+  Choice choice = choose(want, planner_, placement);
+  const std::optional<Offer> offer = offer_of(choice);
+  std::string reason = offer ? reason_to_move(*offer, cost, promising_laps) : "";
+  if (reason.empty()) return std::nullopt;
+  if (const auto* compile = std::get_if<Compile>(&choice)) {
+    planner_.try_out(*compile, requester_, [this] { has_new_plan_ = true; });
+    return std::nullopt;
+  }
+  auto& lineup = std::get<Lineup>(choice);
+  if (has_already(lineup)) return std::nullopt;
+  if (outlook_.forecast) planner_.set_outlook(outlook_);
+  return Destination{std::move(lineup), std::move(reason)};
+}
+
+/// Empty if there is none.
+std::string Stint::reason_to_move(const Offer& offer, std::optional<Duration> cost, uint32_t promising_laps) {
+  const partition::Prediction& predicted = offer.predicted;
+  if (planner_.last_plan.is_makeshift) {
     const bool moves = cost ? should_leave_makeshift(predicted, *cost) : should_begin_again(predicted);
     return moves ? "it restarted with a makeshift plan, and a better one is ready" : "";
   }
 
-  const double gain = 1 - time_ratio(*offer);
+  const double gain = 1 - time_ratio(offer);
   // Nobody knows how long it will go on. The best guess is as long again.
   const double seconds = seconds_to_move(predicted, cost.value());
-  const double least_gain = planner_.width_when_slowed > 0 && offer->slowdown == 1 ? kLeastGainFromLeaving : kLeastGain;
+  const double least_gain = planner_.width_when_slowed > 0 && offer.slowdown == 1 ? kLeastGainFromLeaving : kLeastGain;
   if (!(gain >= least_gain) || gain * record().seconds.execute < seconds) return "";
   promising_laps_ = promising_laps + 1;
   const Worker& slowest = **std::ranges::max_element(crew_, {}, &Worker::slowdown);
-  if ((slowest.slowdown == 1 && promising_laps_ < kLapsToBeSure) || !has_settled() || !can_have(*offer, placement))
-    return "";
+  if ((slowest.slowdown == 1 && promising_laps_ < kLapsToBeSure) || !has_settled()) return "";
   return slowest.slowdown > 1
              ? fmt::format("machine {} made it {:.1f} times slower", slowest.hello.machine, slowest.slowdown)
-             : fmt::format("it should be {:.1f} times quicker on {} workers", 1 / (1 - gain), offer->demand.width);
+             : fmt::format("it should be {:.1f} times quicker on {} workers", 1 / (1 - gain), offer.width);
 }
 
 }  // namespace loomsplit::coordinator

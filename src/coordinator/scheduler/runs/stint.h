@@ -28,21 +28,37 @@ class Stint {
   /// Takes in what the workers have said, and notes a machine that holds them up. Returns whether to weigh a move.
   bool measure();
   void forget_lap() { timer_ = {}; }
-  /// After a lap: why the run should move, or nothing. It has no `cost` if it would have to begin again.
-  std::string reason_to_move(Placement& placement, std::optional<Duration> cost);
-  /// After a lap: whether it should go back to the plan and the width that losses have cost it.
-  bool should_return(const Placement& placement, Duration cost) const;
+  struct Destination {
+    Lineup lineup;
+    std::string reason;
+  };
+  /// After a lap: where the run should go, once that is compiled. It has no `cost` if it would have to begin again.
+  std::optional<Destination> better_place(const Placement& placement, std::optional<Duration> cost);
+  /// After a lap: the plan and the width that losses have cost it, if it should go back to them.
+  std::optional<Lineup> way_back(const Placement& placement, Duration cost) const;
   bool is_strained() const { return strain_ > 1; }
 
  private:
+  /// What the run could expect of a choice.
+  struct Offer {
+    const partition::Prediction& predicted;
+    uint32_t width = 0;
+    uint32_t machines = 0;
+    size_t sharers = 0;
+    double slowdown = 1;  ///< By its slowest machine.
+  };
+
   const RunRecord& record() const { return context_.registry.at(attempt_.id().run); }
   const partition::PlacementOption& chosen() const { return attempt_.plan().placement.chosen; }
   double hindrance() const;
   void discount_strain(Lap& lap);
   bool is_on_grey_machine() const;
   double learn(const Lap& lap);
-  std::optional<Offer> best_offer(Placement& placement);
-  bool can_have(const Offer& offer, const Placement& placement);
+  Want want_to_move() const;
+  void renew_outlook(const Placement& placement);
+  std::optional<Offer> offer_of(const Choice& choice) const;
+  std::string reason_to_move(const Offer& offer, std::optional<Duration> cost, uint32_t promising_laps);
+  bool has_already(const Lineup& lineup) const;
   bool should_begin_again(const partition::Prediction& better) const;
   bool should_leave_makeshift(const partition::Prediction& better, Duration cost);
   double time_ratio(const Offer& offer) const;
@@ -67,6 +83,7 @@ class Stint {
   Duration iteration_{};         ///< What each then took.
   uint32_t promising_laps_ = 0;  ///< In a row, after which another placement looked better.
   bool has_standby_ = false;     ///< A plan for the loss of a machine has been asked for.
+  bool has_new_plan_ = false;    ///< One that it would move for has just been compiled.
   Duration sound_until_{};       ///< The age when none of its machines was last grey.
   Outlook outlook_;
 };

@@ -7,6 +7,7 @@
 #endif
 
 #include "base/codec.h"
+#include "base/pages.h"
 
 namespace loomsplit::files {
 namespace {
@@ -32,7 +33,6 @@ void expect_type(const Reader& reader, const Type& type) {
 
 /// All of it is about to be written, so this only saves page faults.
 void prefer_huge_pages(const Piece& piece) {
-  constexpr size_t kHugePageBytes = 2 << 20;
   void* start = piece.to;
   size_t bytes = piece.runs.count() * piece.runs.run_bytes();
   if (std::align(kHugePageBytes, kHugePageBytes, start, bytes) != nullptr)

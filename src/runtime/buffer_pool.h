@@ -5,6 +5,7 @@
 #include <deque>
 #include <memory>
 #include <new>
+#include <span>
 #include <vector>
 
 #include "base/bytes.h"
@@ -13,15 +14,13 @@
 namespace loomsplit::runtime {
 
 struct AlignedDelete {
-  void operator()(char* data) const {
-    give_back_pages({data, bytes});
-    ::operator delete[](data, std::align_val_t{64});
-  }
+  void operator()(char* data) const;
 
   uint64_t bytes = 0;
 };
 using AlignedBytes = std::unique_ptr<char[], AlignedDelete>;
 
+/// To a cache line. It is in huge pages if it fills one.
 AlignedBytes allocate_aligned(uint64_t bytes);
 
 /// Slots share a buffer instead of copying it. A block may overwrite one that only it can still read.
@@ -30,13 +29,16 @@ struct Buffer {
   uint32_t owners = 0;
   uint32_t size_class = 0;
   Buffer* next_free = nullptr;
-  AlignedBytes storage;
+  bool is_borrowed = false;
+  AlignedBytes storage;  ///< Unless it lies in the arena.
 };
 
 /// Hands out the last freed buffer first, so a loop touches only as many as it really has in flight.
 class BufferPool {
  public:
-  explicit BufferPool(const std::vector<uint64_t>& sizes) : sizes_(sizes), free_(sizes.size()) {}
+  /// Buffers lie end to end in an arena of `planned_bytes`, so that those of any size share huge pages, and all pages
+  /// together stay within the plan.
+  BufferPool(const std::vector<uint64_t>& sizes, uint64_t planned_bytes);
 
   Buffer* acquire(uint32_t size_class) {
     Buffer* buffer = free_[size_class];
@@ -62,7 +64,7 @@ class BufferPool {
   /// Someone else's memory. That owner never lets go, so it is neither overwritten nor reused.
   Buffer* borrow(ByteView data, uint32_t size_class) {
     return &buffers_.emplace_back(
-        Buffer{.data = const_cast<char*>(data.data()), .owners = 2, .size_class = size_class});
+        Buffer{.data = const_cast<char*>(data.data()), .owners = 2, .size_class = size_class, .is_borrowed = true});
   }
 
   /// Borrowed buffers may overlap, so their lender says how much memory they have.
@@ -70,7 +72,7 @@ class BufferPool {
 
   /// The buffer itself, or a copy if it is borrowed.
   Buffer* own(Buffer* buffer) {
-    if (buffer->storage) return buffer;
+    if (!buffer->is_borrowed) return buffer;
     Buffer* copy = acquire(buffer->size_class);
     std::copy_n(buffer->data, sizes_[buffer->size_class], copy->data);
     return copy;
@@ -80,18 +82,14 @@ class BufferPool {
   uint64_t bytes() const { return bytes_; }
 
  private:
-  Buffer* grow(uint32_t size_class) {
-    AlignedBytes storage = allocate_aligned(sizes_[size_class]);
-    bytes_ += sizes_[size_class];
-    char* data = storage.get();
-    return &buffers_.emplace_back(
-        Buffer{.data = data, .owners = 1, .size_class = size_class, .storage = std::move(storage)});
-  }
+  Buffer* grow(uint32_t size_class);
 
   const std::vector<uint64_t>& sizes_;
   std::vector<Buffer*> free_;
   std::deque<Buffer> buffers_;
   uint64_t bytes_ = 0;
+  AlignedBytes arena_;
+  std::span<char> unused_;  ///< Of the arena.
 };
 
 }  // namespace loomsplit::runtime

@@ -38,7 +38,7 @@ struct Context {
   const LinkedPlan& plan;
   Host& host;
   Start start;
-  BufferPool pool{plan.size_classes};
+  BufferPool pool{plan.size_classes, plan.plan.memory.slots};
   Outbox outbox{plan.plan, host};
   ReadyQueue ready;
   uint64_t scratch_bytes = std::max(plan.scratch_bytes, plan.plan.memory.scratch);

@@ -40,7 +40,8 @@ def make_parser() -> argparse.ArgumentParser:
     add("--workers", type=positive, help="workers, and MPI's ranks (default: one for each device)")
     add("--transport", choices=["auto", "tcp"], default="auto", help="of the local cluster, and of MPI")
     add("--url", help="use this cluster, with LOOMSPLIT_TOKEN and LOOMSPLIT_CA, and start none")
-    add("--peers", nargs="+", choices=["mpi", "tensorflow", "numpy"], default=[], help="these run on this machine")
+    add("--peers", nargs="+", choices=["mpi", "mpi-expert", "tensorflow", "numpy"], default=[],
+        help="these run on this machine")
     add("--tensorflow-python", default=sys.executable, metavar="PATH", help="a Python that has TensorFlow")
     add("--repeats", type=positive, default=3)
     add("--json", type=Path, metavar="FILE", help="also write all figures here")
@@ -67,6 +68,7 @@ def choose_problems(options: argparse.Namespace) -> list[Problem]:
 def measure(client: ls.Client, problem: Problem, options: argparse.Namespace) -> tables.Figures:
     available = {
         "mpi": runners.mpi(problem, options.workers, options.transport),
+        "mpi-expert": runners.mpi(problem, options.workers, options.transport, is_expert=True),
         "tensorflow": runners.tensorflow(problem, options.tensorflow_python),
         "numpy": runners.numpy(problem),
     }

@@ -5,7 +5,10 @@
 //
 // `devices` fixes the problem, as in workloads.py. It is folded onto the ranks, so every rank count solves the same
 // one. The algorithms are unchanged: two reductions in each CG iteration, one exchange in each sweep.
+// `expert=1` is for arrays far beyond the caches: it adds huge pages, prefetches, and stores that bypass the caches.
+#include <immintrin.h>
 #include <mpi.h>
+#include <sys/mman.h>
 
 #include <algorithm>
 #include <array>
@@ -15,6 +18,7 @@
 #include <cstdio>
 #include <cstdlib>
 #include <map>
+#include <memory>
 #include <string>
 #include <utility>
 #include <vector>
@@ -26,6 +30,7 @@ using Size = std::map<std::string, double>;
 constexpr int kWidth = 64;  // numbers on each device in nested and refine
 
 int rank, ranks;
+bool is_expert;
 
 struct Result {
   long iterations = 0, outer = 0;
@@ -78,8 +83,13 @@ class RowSum {
 // This rank's rows, zeroed and aligned, with ghost rows -1 and `rows`, and `gap` zeros between rows.
 class Strip {
  public:
-  Strip(int rows, int columns, int gap = 8)
-      : rows(rows), columns(columns), stride_(columns + gap), store_(size_t(rows + 2) * stride_ + 16) {
+  Strip(int rows, int columns, int gap = 8) : rows(rows), columns(columns), stride_(columns + gap) {
+    const size_t count = size_t(rows + 2) * stride_ + 16;
+    store_.reserve(count);
+    void* pages = store_.data();
+    if (size_t bytes = count * sizeof(double); is_expert && std::align(4096, 4096, pages, bytes))
+      madvise(pages, bytes, MADV_HUGEPAGE);
+    store_.resize(count);
     base_ = store_.data() + (-reinterpret_cast<uintptr_t>(store_.data()) % 64) / 8 + 8 + stride_;
   }
   Strip(const Strip&) = delete;
@@ -136,6 +146,15 @@ struct Solver {
 
   // Solves (centre - off * neighbours) x = r, where `diagonal` gives the centre, or 4 if it is null.
   long solve(const Strip* diagonal, double off, double rr, double goal, long limit) {
+    return is_expert ? solve<true>(diagonal, off, rr, goal, limit) : solve<false>(diagonal, off, rr, goal, limit);
+  }
+
+  template <bool kFar>
+  long solve(const Strip* diagonal, double off, double rr, double goal, long limit) {
+    constexpr auto load = [](double* row, int j) {
+      if (kFar && j % 8 == 0) __builtin_prefetch(row + j + 256, 0, 2);
+      return vec(row + j);
+    };
     const int rows = r.rows, columns = r.columns;
     x.clear();
     if (rr <= goal) return 0;
@@ -147,20 +166,22 @@ struct Solver {
       RowSum pq, next;
       for (int i = -1; i <= rows; ++i) {
         double *pi = p[i], *ri = r[i];
-        for (int j = 0; j < columns; j += 4) vec(pi + j) = vec(ri + j) + beta * vec(pi + j);
+        for (int j = 0; j < columns; j += 4) vec(pi + j) = load(ri, j) + beta * load(pi, j);
         if (i < 1) continue;
         double *above = p[i - 2], *row = p[i - 1], *qi = q[i - 1], *di = diagonal ? (*diagonal)[i - 1] : nullptr;
         pq.add(columns, [=](int j) {
           const Vec v = vec(row + j), sum = around(above, row, pi, j);
-          return v * (vec(qi + j) = di ? vec(di + j) * v - off * sum : 4.0 * v - sum);
+          const Vec product = di ? load(di, j) * v - off * sum : 4.0 * v - sum;
+          kFar ? _mm256_stream_pd(qi + j, product) : void(vec(qi + j) = product);
+          return v * product;
         });
       }
       const double alpha = rr / allSum(pq.total());
       auto update = [&](int i) {
         double *xi = x[i], *ri = r[i], *pi = p[i], *qi = q[i];
         next.add(columns, [=](int j) {
-          vec(xi + j) += alpha * vec(pi + j);
-          const Vec v = vec(ri + j) -= alpha * vec(qi + j);
+          vec(xi + j) = load(xi, j) + alpha * load(pi, j);
+          const Vec v = vec(ri + j) = load(ri, j) - alpha * load(qi, j);
           return v * v;
         });
       };
@@ -352,12 +373,13 @@ int main(int argc, char** argv) {
           "usage: mpi_peer tidewell|cg|nested|refine|barrier [size=value ...]");
   Size size = {{"devices", 64}, {"limit", 5000},      {"rows", 32},         {"columns", 128}, {"steps", 4},
                {"dt", 1000},    {"newton_limit", 50}, {"newton_tol", 1e-9}, {"cg_tol", 1e-6}, {"n", 1024},
-               {"tol", 1e-8},   {"sweeps", 50},       {"rounds", 124}};
+               {"tol", 1e-8},   {"sweeps", 50},       {"rounds", 124},      {"expert", 0}};
   for (int i = 2; i < argc; ++i) {
     const std::string word = argv[i], key = word.substr(0, word.find('='));
     require(key != word && size.contains(key), "unknown size");
     size[key] = std::atof(word.c_str() + key.size() + 1);
   }
+  is_expert = size.at("expert") != 0;
   Size warmUp = size;  // opens the connections, which MPI makes on first use
   warmUp["limit"] = 3, warmUp["steps"] = warmUp["newton_limit"] = 1;
   workloads.at(argv[1])(warmUp);

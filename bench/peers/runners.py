@@ -17,7 +17,11 @@ from .numpy_peer import Eager
 
 HERE = Path(__file__).resolve().parent
 TIMEOUT_SECONDS = 1800
-SUPPORTED = {"mpi": {"tidewell", "cg", "nested", "refine", "barrier"}, "tensorflow": set(MAIN)}
+SUPPORTED = {
+    "mpi": {"tidewell", "cg", "nested", "refine", "barrier"},
+    "mpi-expert": {"tidewell", "cg"},
+    "tensorflow": set(MAIN),
+}
 
 
 class PeerFailed(Exception):
@@ -75,8 +79,9 @@ def _mpirun(ranks: int, transport: str) -> list[str]:
 
 
 @contextmanager
-def mpi(problem: Problem, ranks: int, transport: str) -> Iterator[Peer]:
+def mpi(problem: Problem, ranks: int, transport: str, is_expert: bool = False) -> Iterator[Peer]:
     size = [f"{key}={value}" for key, value in problem.size.items() if key != "window"]
+    size.append(f"expert={int(is_expert)}")
     with tempfile.TemporaryDirectory() as folder:
         program = f"{folder}/mpi_peer"
         flags = ["-std=c++20", "-O3", "-mavx2", "-mfma", "-DOMPI_SKIP_MPICXX"]

@@ -14,7 +14,7 @@ class MachineCode {
   /// Runs rows along the last of the row axes, and leaves the arguments at the last. `strides` may be null for one.
   using Function = void (*)(char** arguments, const PerRowAxis* strides, int64_t rows);
 
-  MachineCode(std::span<const Formula> formulas, kernels::Isa isa);
+  MachineCode(const Tape& tape, kernels::Isa isa, int64_t cache_bytes);
 
   /// Null if the generator doesn't cover the formula or the processor, or the system allows no generated code.
   Function function(size_t formula) const { return functions_[formula]; }

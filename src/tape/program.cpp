@@ -11,7 +11,7 @@ namespace loomsplit::tape {
 Program::Program(const Tape& tape, const Engine& engine)
     : tape_(&tape),
       turns_(plan_turns(tape, engine.turn_bytes)),
-      code_(tape.formulas, engine.generates_code ? engine.isa : kernels::Isa::baseline) {
+      code_(tape, engine.generates_code ? engine.isa : kernels::Isa::baseline, engine.cache_bytes) {
   kernels_.reserve(tape.calls.size());
   for (const KernelCall& call : tape.calls)
     kernels_.push_back(call.share ? make_kernel(*call.share, engine.isa) : make_kernel(call.signature, engine.isa));

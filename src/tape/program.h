@@ -26,12 +26,13 @@ struct Engine {
   kernels::Isa isa = kernels::best_isa();
   bool generates_code = true;
   int64_t turn_bytes = kLargeArrayBytes / 8;  ///< See `plan_turns`.
+  int64_t cache_bytes = INT64_MAX;            ///< See `find_far_arguments`.
   std::shared_ptr<Team> team;                 ///< It shares the work whenever it is free.
   int64_t least_shared_work = 16 << 10;  ///< See `cut_for_team`. This much takes about as long as a meeting of members.
   uint64_t most_team_bytes = UINT64_MAX;  ///< Work that would claim more isn't shared.
   int64_t tile_bytes = kTileBytes;
 
-  Engine alone() const { return {isa, generates_code, turn_bytes}; }
+  Engine alone() const { return {isa, generates_code, turn_bytes, cache_bytes}; }
 };
 
 class TeamProgram;

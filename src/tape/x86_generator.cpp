@@ -45,15 +45,19 @@ bool has_short_offsets(const Formula& formula) {
 /// processor's registers instead, and go home only for a call.
 class Generator : X86Vectors {
  public:
-  Generator(const Formula& formula, uint8_t* buffer, kernels::Isa isa)
+  Generator(const Formula& formula, const FarArguments& far, uint8_t* buffer, kernels::Isa isa)
       : X86Vectors(buffer, kMostCodeBytes, isa == kernels::Isa::avx512, formula.widest_item()),
         formula_(formula),
+        far_(far),
         loops_(kernels::loops_for(isa)),
         reduced_(formula.instructions.back().out),
         calls_(std::ranges::count_if(formula.instructions, [&](const Instruction& step) { return needs_call(step); })),
         accumulators_(formula.reduces() ? kLaneBytes / size_of(reduced_) / width() : 0),
         chains_(count_chains()),
         stride_(std::max(chains_, accumulators_) * width()) {
+    for (const Instruction& step : formula_.instructions) {
+      if (can_bypass(step) && std::ranges::binary_search(far_.bypassing, step.store)) bypassing_.push_back(step.store);
+    }
     allocate_registers();
     if (calls_ == 0 && formula_.length > stride_) hold_arguments();
   }
@@ -64,7 +68,7 @@ class Generator : X86Vectors {
     if (has_frame()) {
       push(rbp);
       mov(rbp, rsp);
-      sub(rsp, saved_offset(accumulators_ + 2));
+      sub(rsp, room_offset(bypassing_.size()));
       and_(rsp, -64);
     }
     mov(r10, rsi);
@@ -79,6 +83,7 @@ class Generator : X86Vectors {
     jmp(next_row, T_NEAR);
     L(done);
     for (const auto& [index, pointer] : pointers_) mov(argument(index), pointer);
+    if (!bypassing_.empty()) sfence();  // Whoever is then told that the rows are done must find them.
     vzeroupper();
     if (has_frame()) leave();
     for (const auto& [index, pointer] : pointers_ | std::views::reverse) pop(pointer);
@@ -91,7 +96,12 @@ class Generator : X86Vectors {
   static constexpr int kInFrame = -1;
 
   bool needs_call(const Instruction& step) const { return has_kernel(step.op) && !covers(step); }
-  bool has_frame() const { return calls_ > 0 || std::ranges::count(physical_, kInFrame) > 0; }
+  bool can_bypass(const Instruction& step) const {
+    return step.store_step == 1 && fills_a_lane(step.out) &&
+           formula_.length * size_of(step.out) >= kLeastBypassingRowBytes;
+  }
+  bool uses_homes() const { return calls_ > 0 || std::ranges::count(physical_, kInFrame) > 0; }
+  bool has_frame() const { return uses_homes() || !bypassing_.empty(); }
   int free_registers() const { return registers() - kSpareRegisters - accumulators_; }
 
   /// A leaf must be a whole number of strides.
@@ -127,7 +137,7 @@ class Generator : X86Vectors {
     const auto hold = [&](int index) {
       if (!general.empty() && pointers_.emplace(index, general.back()).second) general.pop_back();
     };
-    int next_vector = has_frame() ? registers() : std::ranges::max(physical_) + chains_;
+    int next_vector = uses_homes() ? registers() : std::ranges::max(physical_) + chains_;
     for (const Instruction& step : formula_.instructions) {
       for (int index = step.operands[0]; step.op == Instruction::kLoad && index < step.operands[1]; ++index) {
         if (formula_.segments[index].step == 1) hold(formula_.segments[index].argument);
@@ -180,10 +190,12 @@ class Generator : X86Vectors {
   Vector accumulator(int index) const { return vector(kSpareRegisters + index); }
   int64_t whole_strides(int64_t columns) const { return round_up(columns, stride_); }
 
-  // After the homes come a call's narrow operands and result, the accumulators, and six general registers.
+  // After the homes come a call's narrow operands and result, the accumulators, six general registers, and the room
+  // of each store that bypasses the caches.
   Place home(int reg, int chain) const { return rsp + (reg * chains_ + chain) * vector_bytes(); }
   Place narrow_buffer(int index) const { return home(formula_.registers + index, 0); }
   int saved_offset(int index) const { return ((formula_.registers + 4) * chains_ + index) * vector_bytes(); }
+  int room_offset(int index) const { return saved_offset(accumulators_ + 2 + index * (chains_ + 1)); }
 
   /// Where an instruction finds or leaves a register's value, which `fetch` and `keep` bring from and to the frame.
   Vector value(int reg, int chain, int staging = 0) const {
@@ -230,11 +242,15 @@ class Generator : X86Vectors {
   }
 
   void fetch_ahead(int index, const Elements& row, int chains) {
-    constexpr int kLineBytes = 64, kAheadBytes = 1024;
+    constexpr int kLineBytes = 64, kAheadBytes = 1024, kFarAheadBytes = 2048;
     const int64_t spacing = row.step * size_of(row.dtype);
-    if (row.step == 0 || spacing > 4 * kLineBytes || !std::ranges::binary_search(formula_.streams, index)) return;
+    if (row.step == 0 || spacing > 4 * kLineBytes) return;
     const int bytes = chains * width() * spacing;
-    for (int at = 0; at < bytes; at += kLineBytes) prefetcht0(ptr[row.start + std::max(kAheadBytes, bytes) + at]);
+    if (std::ranges::binary_search(formula_.streams, index)) {
+      for (int at = 0; at < bytes; at += kLineBytes) prefetcht0(ptr[row.start + std::max(kAheadBytes, bytes) + at]);
+    } else if (row.step == 1 && std::ranges::binary_search(far_.fetched, index)) {
+      for (int at = 0; at < bytes; at += kLineBytes) prefetcht1(ptr[row.start + kFarAheadBytes + at]);
+    }
   }
 
   void emit_strides(int64_t begin, int64_t end) {
@@ -320,6 +336,7 @@ class Generator : X86Vectors {
   void emit_with_memory(const Instruction& step, int loaded, const Segment& segment, int64_t column, int chains) {
     const Vector uniform = uniform_of(step);
     const Elements row = locate(segment.argument, step.in, 1, column, segment.begin);
+    fetch_ahead(segment.argument, row, chains);
     const int other = step.operands[step.operands[0] == loaded ? 1 : 0];
     const bool wide = step.in == DType::float64;
     for (int chain = 0; chain < chains; ++chain) {
@@ -394,11 +411,24 @@ class Generator : X86Vectors {
 
   void emit_store(const Instruction& step, int64_t column, int chains) {
     const Elements row = locate(step.store, step.out, step.store_step, column);
-    fetch_ahead(step.store, row, chains);
-    for (int chain = 0; chain < chains; ++chain, column += width()) {
-      store(of_chain(row, chain), fetch(step.op == Instruction::kStore ? step.operands[0] : step.result, chain),
-            lanes_of(column, 0, formula_.length));
-    }
+    const auto stored = [&](int chain) {
+      return fetch(step.op == Instruction::kStore ? step.operands[0] : step.result, chain);
+    };
+    const size_t index = std::ranges::find(bypassing_, step.store) - bypassing_.begin();
+    const int past = index < bypassing_.size() ? std::min<int64_t>(chains, (formula_.length - column) / width()) : 0;
+    if (past == 0) fetch_ahead(step.store, row, chains);
+    for (int chain = past; chain < chains; ++chain)
+      store(of_chain(row, chain), stored(chain), lanes_of(column + chain * width(), 0, formula_.length));
+    if (past == 0) return;
+    const auto unless_first = [&](const Xbyak::Label& label) {
+      cmp(ecx, stride_begin_ - column);
+      jg(label, T_NEAR);
+    };
+    const auto unless_last = [&](const Xbyak::Label& label) {
+      cmp(ecx, stride_begin_ - column + formula_.length - (past + 1) * width());
+      jle(label, T_NEAR);
+    };
+    store_past_caches({row.start, past, rsp + room_offset(index), unless_first, unless_last}, stored);
   }
 
   /// Whether they start with the stores of all the components at a point: see `Instruction::kStore`.
@@ -438,9 +468,11 @@ class Generator : X86Vectors {
   }
 
   const Formula& formula_;
+  const FarArguments& far_;
   const kernels::Loops& loops_;
   const DType reduced_;
   const int calls_, accumulators_, chains_, stride_;
+  std::vector<uint16_t> bypassing_;       ///< Those of `far_` that can.
   std::vector<int> physical_;             ///< For each of the formula's registers, the processor's for its first chain.
   std::map<int, Xbyak::Reg64> pointers_;  ///< By argument.
   std::map<const Instruction*, Vector> uniforms_;
@@ -449,13 +481,13 @@ class Generator : X86Vectors {
 
 }  // namespace
 
-Bytes generate_x86(const Formula& formula, kernels::Isa isa) {
+Bytes generate_x86(const Formula& formula, const FarArguments& far, kernels::Isa isa) {
   // The kernels' loops take four times as many booleans at once.
   const int64_t lane_bytes = formula.widest_item();
   if (isa == kernels::Isa::baseline || lane_bytes < 4 || lane_bytes > 8 || !has_short_offsets(formula)) return {};
   const auto buffer = std::make_unique_for_overwrite<uint8_t[]>(kMostCodeBytes);
   try {
-    return Generator(formula, buffer.get(), isa).generate();
+    return Generator(formula, far, buffer.get(), isa).generate();
   } catch (const Xbyak::Error& error) {
     if (error != Xbyak::ERR_CODE_IS_TOO_BIG) throw;
     return {};
@@ -466,6 +498,6 @@ Bytes generate_x86(const Formula& formula, kernels::Isa isa) {
 
 #else
 
-loomsplit::Bytes loomsplit::tape::generate_x86(const Formula&, kernels::Isa) { return {}; }
+loomsplit::Bytes loomsplit::tape::generate_x86(const Formula&, const FarArguments&, kernels::Isa) { return {}; }
 
 #endif

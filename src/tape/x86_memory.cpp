@@ -231,6 +231,39 @@ void X86Vectors::store(const Elements& to, const Vector& from, LaneRange lanes) 
   store_each(to, is_boolean ? spare() : from, lanes);
 }
 
+/// Only aligned vectors can bypass the caches. Others are laid side by side in the room, and read from there with a
+/// shift, so each store starts with the end of the vector before. A row's first and last vectors are stored as usual.
+void X86Vectors::store_past_caches(const Run& to, absl::FunctionRef<Vector(int)> part) {
+  const int size = vector_bytes(), last = to.vectors - 1;
+  const auto store_shifted = [&](int index) {
+    vmovups(spare(), ptr[to.room + rdx + (index + 1) * size]);
+    vmovntps(ptr[rax + rdx + index * size], spare());
+  };
+  Xbyak::Label unaligned, within_row, begun, done;
+  lea(rax, ptr[to.start]);
+  mov(edx, eax);
+  and_(edx, size - 1);
+  jnz(unaligned, T_NEAR);
+  for (int index = 0; index <= last; ++index) vmovntps(ptr[rax + index * size], part(index));
+  jmp(done, T_NEAR);
+
+  L(unaligned);
+  neg(rdx);
+  for (int index = 0; index <= last; ++index) vmovaps(ptr[to.room + (index + 1) * size], part(index));
+  to.unless_first(within_row);
+  vmovups(ptr[rax], part(0));
+  jmp(begun, T_NEAR);
+  L(within_row);
+  store_shifted(0);
+  L(begun);
+  for (int index = 1; index <= last; ++index) store_shifted(index);
+  const Vector carried = part(last);
+  vmovaps(ptr[to.room], carried);
+  to.unless_last(done);
+  vmovups(ptr[rax + last * size], carried);
+  L(done);
+}
+
 }  // namespace loomsplit::tape
 
 #endif

@@ -48,6 +48,16 @@ class X86Vectors : public Xbyak::CodeGenerator {
   // Memory outside `lanes` is not touched. Loading the first lane of a vector spoils the others.
   void load(const Vector& to, const Elements& from, LaneRange lanes);
   void store(const Elements& to, const Vector& from, LaneRange lanes);
+  /// Whole vectors that go on along a row.
+  struct Run {
+    Place start;
+    int vectors = 0;
+    Place room;  ///< For one more vector than that. Its first lasts from one run to the next.
+    /// Each jumps to the label unless the run is the row's first, or its last.
+    absl::FunctionRef<void(const Xbyak::Label&)> unless_first, unless_last;
+  };
+  /// Stores that bypass the caches. Other threads see them in order only after a fence. Uses `rax` too.
+  void store_past_caches(const Run& to, absl::FunctionRef<Vector(int)> part);
   /// Whether `interleave` takes `step` whole vectors, which together fill the memory from `to` on.
   bool can_interleave(const Elements& to) const {
     return avx512_ && fills_a_lane(to.dtype) && to.step > 1 && to.step <= 4;

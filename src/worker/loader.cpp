@@ -11,6 +11,7 @@
 #include "base/parallel.h"
 #include "files/inputs.h"
 #include "runtime/buffer_pool.h"
+#include "tape/far_arrays.h"
 #include "worker/input_reader.h"
 
 namespace loomsplit::worker {
@@ -167,7 +168,9 @@ std::shared_ptr<const runtime::LinkedPlan> Loader::plan(const protocol::StartAtt
   Bytes fetched(order.stored_plan ? order.stored_plan->bytes : 0, '\0');
   if (order.stored_plan) store_.read(order.stored_plan->blob, order.stored_plan->skip, fetched);
   const Bytes& encoded = order.stored_plan ? fetched : order.plan;
-  linked = runtime::link(plan::decode_worker_plan(encoded), {.team = teams_.of(order.team)});
+  const tape::Engine engine{.cache_bytes = tape::cache_bytes_here(order.team, order.local_count),
+                            .team = teams_.of(order.team)};
+  linked = runtime::link(plan::decode_worker_plan(encoded), engine);
   return cache_.plans().insert(key, linked, kLinkedGrowth * encoded.size() + kPlanOverheadBytes);
 }
 

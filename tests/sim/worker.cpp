@@ -16,7 +16,7 @@ Worker::Worker(World& world, Surroundings& surroundings, const plan::WorkerPlan&
       clock_offset_(world.random().between(0, 1000) * 1s),
       keeps_listening_(world.random().chance(0.3)) {
   Random of_team(clock_offset_.count() + rank_);
-  tape::Engine engine;
+  tape::Engine engine{.cache_bytes = rank_ % 2 == 0 ? 0 : INT64_MAX};
   if (of_team.chance(plan.peers.empty() ? 0.7 : 0.3)) {
     engine.team = team_ = std::make_shared<SeededTeam>(of_team.between(2, 5), clock_offset_.count());
     engine.least_shared_work = of_team.among({1, 300});

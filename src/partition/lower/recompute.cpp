@@ -8,12 +8,12 @@
 #include "partition/common/cost.h"
 #include "partition/common/hardware.h"
 #include "partition/common/structure.h"
+#include "tape/far_arrays.h"
 
 namespace loomsplit::partition {
 namespace {
 
 constexpr size_t kMostOperations = 48;
-constexpr int64_t kTripsOfAStoredByte = 3;
 
 class Recomputer {
  public:
@@ -98,6 +98,13 @@ class Recomputer {
     });
   }
 
+  /// It is written, and read again. Unless the store bypasses the caches, its line is also read before it is written.
+  int64_t trips_of_a_stored_byte(const Node& node, int64_t bytes_read) const {
+    const int64_t team = target_.team_of(node.rank), item = size_of(node.type.dtype);
+    const int64_t cache = tape::most_cache_bytes(team, team * target_.workers_on(target_.machines[node.rank]));
+    return bytes_read >= cache && item >= 4 && node.type.shape.back() * item >= tape::kLeastBypassingRowBytes ? 2 : 3;
+  }
+
   /// A large array must outlive the reader anyway. Otherwise the value could have taken its place.
   bool pays(const Derivation& derivation, NodeId reader) const {
     const Node& node = graph_[derivation.value()];
@@ -105,7 +112,7 @@ class Recomputer {
     for (const NodeId id : derivation.boxes | std::views::keys)
       arrays.insert(graph_[id].operands.begin(), graph_[id].operands.end());
     std::erase_if(arrays, [&](NodeId id) { return derivation.repeats(id); });
-    int64_t saved = kTripsOfAStoredByte * node.type.bytes();
+    int64_t read = 0;
     for (const NodeId array : arrays) {
       const auto is_later = [&](NodeId other) {
         return are_neighbours(other, reader) && blocks_.keys[other] > blocks_.keys[reader];
@@ -114,8 +121,9 @@ class Recomputer {
       const bool is_small = 4 * graph_[array].type.bytes() < node.type.bytes();
       if (!is_small && !is_captured && !is_kept_[array] && std::ranges::none_of(readers_[array], is_later))
         return false;
-      saved -= graph_[array].type.bytes();
+      read += graph_[array].type.bytes();
     }
+    const int64_t saved = trips_of_a_stored_byte(node, read) * node.type.bytes() - read;
     double arithmetic = 0;
     for (const NodeId id : derivation.boxes | std::views::keys) {
       const Node& operation = graph_[id];

@@ -8,6 +8,7 @@
 #include "graph/text.h"
 #include "sim/seeded_team.h"
 #include "tape/program.h"
+#include "tape/x86_generator.h"
 #include "unit/tape/random_block.h"
 
 namespace loomsplit::tape {
@@ -77,6 +78,10 @@ TEST(Fusion, RandomBlocksKeepTheKernelsBits) {
     const Thresholds low{random.pick({2, 8, 40, 10'000}), random.pick({1, 500}), random.pick({16, 100, 1000})};
     tape = codec::decode<Tape>(codec::encode(lower(graph, block, low)));
     for (const kernels::Isa isa : kernels::supported_isas()) expect_values(graph, block, tape, {isa}, values, random);
+    // And all are far beyond the caches.
+    tape = lower(graph, block);
+    for (const kernels::Isa isa : kernels::supported_isas())
+      expect_values(graph, block, tape, {.isa = isa, .cache_bytes = 0}, values, random);
   }
 }
 
@@ -125,10 +130,11 @@ class Lowered : public ::testing::Test {
     return lower(graph_, block_);
   }
 
-  void expect_right(const Tape& tape) {
+  void expect_right(const Tape& tape, int64_t cache_bytes = INT64_MAX) {
     testing::Random random(1);
     const std::vector<Bytes> values = run_unfused(graph_, block_, random);
-    for (const kernels::Isa isa : kernels::supported_isas()) expect_values(graph_, block_, tape, {isa}, values, random);
+    for (const kernels::Isa isa : kernels::supported_isas())
+      expect_values(graph_, block_, tape, {.isa = isa, .cache_bytes = cache_bytes}, values, random);
   }
 
   GraphBuilder builder_;
@@ -147,7 +153,7 @@ TEST_F(Lowered, AlikeStencilsAreOneStepEachAndShareTheirCode) {
   EXPECT_EQ(tape.statements.size(), 5);
   ASSERT_EQ(tape.formulas.size(), 1);
   for (const kernels::Isa isa : kernels::supported_isas()) {
-    EXPECT_EQ(MachineCode(tape.formulas, isa).function(0) != nullptr, isa != kernels::Isa::baseline);
+    EXPECT_EQ(MachineCode(tape, isa, INT64_MAX).function(0) != nullptr, isa != kernels::Isa::baseline);
   }
   const Program program(tape);
   std::ifstream maps("/proc/self/maps");
@@ -183,6 +189,48 @@ TEST_F(Lowered, AStencilRunsJustBehindTheLoopThatFeedsIt) {
     }
     expect_right(tape);
   }
+}
+
+TEST_F(Lowered, OnlyFarStoresThatNoLoopNearbyReadsBypassTheCaches) {
+  constexpr int64_t kPoints = 100'000, kBytes = 8 * kPoints;
+  const auto smoothed = [&](NodeId x, int64_t count) {
+    return op(Op::add, {op(Op::slice, {x}, {0, 1, count}), op(Op::slice, {x}, {1, 1, count})});
+  };
+  const NodeId updated = op(Op::neg, {input({kPoints + 5})});
+  const NodeId reread = smoothed(input({kPoints + 2}), kPoints + 1), fresh = smoothed(reread, kPoints);
+  const Tape tape = finish({updated, reread, fresh});
+  ASSERT_EQ(tape.formulas.size(), 3);
+
+  const std::vector<FarArguments> far = find_far_arguments(tape, 2 * kBytes);
+  for (size_t index = 0; const Formula& formula : tape.formulas) {
+    EXPECT_EQ(far[index].bypassing.size(), formula.length == kPoints ? 1 : 0);
+    EXPECT_EQ(far[index].fetched.size(), 1);
+    const Bytes code = generate_x86(formula, far[index++], kernels::best_isa());
+    constexpr ByteView kFenceAndClearing = "\x0f\xae\xf8\xc5\xf8\x77";
+    EXPECT_EQ(code.find(kFenceAndClearing) != Bytes::npos, formula.length == kPoints && !code.empty());
+  }
+  for (const FarArguments& near : find_far_arguments(tape, 4 * kBytes))
+    EXPECT_TRUE(near.bypassing.empty() && near.fetched.empty());
+  expect_right(tape, 0);
+}
+
+TEST_F(Lowered, StoresBypassTheCachesAtAnyAlignment) {
+  constexpr int64_t kRows = 17;
+  std::vector<NodeId> outputs;
+  for (const DType dtype : {DType::float64, DType::float32}) {
+    for (const int64_t columns : {256, 257, 263, 272, 303, 383, 385, 1001}) {
+      const NodeId x = input({kRows, columns + 1}, dtype);
+      const NodeId left = op(Op::slice, {x}, {0, 1, kRows, 0, 1, columns});
+      const NodeId right = op(Op::slice, {x}, {0, 1, kRows, 1, 1, columns});
+      const NodeId sum = op(Op::add, {left, right}), product = op(Op::mul, {sum, right});
+      outputs.insert(outputs.end(), {sum, product, op(Op::sum, {product}, {1})});
+    }
+  }
+  const Tape tape = finish(outputs);
+  size_t bypassing = 0;
+  for (const FarArguments& far : find_far_arguments(tape, 0)) bypassing += far.bypassing.size();
+  EXPECT_GE(bypassing, 32);
+  expect_right(tape, 0);
 }
 
 TEST_F(Lowered, AFluxIsComputedOnBothSidesOfAPointAndNeverStored) {
@@ -262,7 +310,7 @@ TEST_F(Lowered, MasksCastsAndStridesGetMachineCode) {
   const Tape tape = finish({op(Op::less, {chosen, odd})});
   ASSERT_EQ(tape.statements.size(), 1);
   for (const kernels::Isa isa : kernels::supported_isas()) {
-    EXPECT_EQ(MachineCode(tape.formulas, isa).function(0) != nullptr, isa != kernels::Isa::baseline);
+    EXPECT_EQ(MachineCode(tape, isa, INT64_MAX).function(0) != nullptr, isa != kernels::Isa::baseline);
   }
   expect_right(tape);
 }

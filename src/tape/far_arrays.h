@@ -1,0 +1,26 @@
+// Loops over arrays that are far beyond the caches wait for memory, so their code treats it differently.
+#pragma once
+
+#include "tape/tape.h"
+
+namespace loomsplit::tape {
+
+/// A formula's arguments that are in no cache, ascending. They change no value.
+struct FarArguments {
+  std::vector<uint16_t> fetched;
+  /// Stores that bypass the caches. Their lines then needn't be read before they are written.
+  std::vector<uint16_t> bypassing;
+};
+
+/// One for each formula. Arrays are far if the loops that are swept together read at least `cache_bytes`: what they
+/// only write would then gain no room by being cached. See journal/far-arrays.md.
+std::vector<FarArguments> find_far_arguments(const Tape& tape, int64_t cache_bytes);
+
+/// The ends of a row share their lines with other rows, and go through the caches.
+constexpr int64_t kLeastBypassingRowBytes = 1024;
+
+/// What a team can count on if its run has `neighbours` cores of this machine in all, and at most on any machine.
+int64_t cache_bytes_here(int64_t team, int64_t neighbours);
+int64_t most_cache_bytes(int64_t team, int64_t neighbours);
+
+}  // namespace loomsplit::tape

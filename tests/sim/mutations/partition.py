@@ -88,6 +88,10 @@ BY_PROMISE = {
             "named[part] |= survey[part]": "named[part] &= survey[part]"}, "arrays"),
         Mutant("last_members_failure_counts", "tape/team_program.cpp", {
             "< moment_of(first)": "<= moment_of(first)"}, "arrays"),
+        Mutant("shifted_stores_lose_a_rows_end", "tape/x86_memory.cpp", {
+            "vmovups(ptr[rax + last * size], carried);": ""}, unit=("tape_test", "Lowered.StoresBypass*")),
+        Mutant("stores_past_the_caches_lack_a_fence", "tape/x86_generator.cpp", {
+            "sfence();": "nop();"}, unit=("tape_test", "Lowered.OnlyFarStores*")),
         Mutant("members_ignore_earlier_rounds", "tape/team_order.cpp", {"return rounds;": "return 0;"}, "arrays"),
         Mutant("tiles_overtake_their_neighbours", "tape/team_order.cpp", {
             "std::ranges::find(theirs, turns, &Leg::progress) - theirs.begin()": "0"}, "arrays"),

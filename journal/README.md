@@ -48,6 +48,7 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [rerolling.md](rerolling.md) | Batching the alike operations of an unrolled program |
 | [set-up.md](set-up.md) | A new graph's set-up, stage by stage: outlines, analyses side by side, and why rerolling stays late |
 | [passes.md](passes.md) | Fewer passes over large arrays: putting off, sweeping and recomputing |
+| [far-arrays.md](far-arrays.md) | Huge pages, streaming stores and prefetches for arrays far beyond the caches |
 | [indices.md](indices.md) | Gathers and scatters: counts in the plan, lists on the workers, and the order of sums into places |
 | [hubs.md](hubs.md) | Accurate sums where many terms go to one place |
 | [shifts.md](shifts.md) | Reading a stencil's coefficients and fluxes where they lie, against C++ by hand |

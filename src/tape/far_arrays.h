@@ -16,8 +16,12 @@ struct FarArguments {
 /// only write would then gain no room by being cached. See journal/far-arrays.md.
 std::vector<FarArguments> find_far_arguments(const Tape& tape, int64_t cache_bytes);
 
-/// The ends of a row share their lines with other rows, and go through the caches.
-constexpr int64_t kLeastBypassingRowBytes = 1024;
+/// The ends of a row that isn't aligned share their lines with other rows. They go through the caches, and cost as much
+/// as several KiB gain.
+constexpr int64_t kLeastUnalignedRowBytes = 8 << 10;
+constexpr bool may_bypass_caches(int64_t row_bytes) {
+  return row_bytes >= kLeastUnalignedRowBytes || (row_bytes >= 1024 && row_bytes % 64 == 0);
+}
 
 /// What a team can count on if its run has `neighbours` cores of this machine in all, and at most on any machine.
 int64_t cache_bytes_here(int64_t team, int64_t neighbours);

@@ -97,8 +97,7 @@ class Generator : X86Vectors {
 
   bool needs_call(const Instruction& step) const { return has_kernel(step.op) && !covers(step); }
   bool can_bypass(const Instruction& step) const {
-    return step.store_step == 1 && fills_a_lane(step.out) &&
-           formula_.length * size_of(step.out) >= kLeastBypassingRowBytes;
+    return step.store_step == 1 && fills_a_lane(step.out) && may_bypass_caches(formula_.length * size_of(step.out));
   }
   bool uses_homes() const { return calls_ > 0 || std::ranges::count(physical_, kInFrame) > 0; }
   bool has_frame() const { return uses_homes() || !bypassing_.empty(); }
@@ -428,7 +427,8 @@ class Generator : X86Vectors {
       cmp(ecx, stride_begin_ - column + formula_.length - (past + 1) * width());
       jle(label, T_NEAR);
     };
-    store_past_caches({row.start, past, rsp + room_offset(index), unless_first, unless_last}, stored);
+    const bool may_shift = formula_.length * size_of(step.out) >= kLeastUnalignedRowBytes;
+    store_past_caches({row.start, past, may_shift, rsp + room_offset(index), unless_first, unless_last}, stored);
   }
 
   /// Whether they start with the stores of all the components at a point: see `Instruction::kStore`.

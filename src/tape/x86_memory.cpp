@@ -248,6 +248,10 @@ void X86Vectors::store_past_caches(const Run& to, absl::FunctionRef<Vector(int)>
   jmp(done, T_NEAR);
 
   L(unaligned);
+  if (!to.may_shift) {
+    for (int index = 0; index <= last; ++index) vmovups(ptr[rax + index * size], part(index));
+    return L(done);
+  }
   neg(rdx);
   for (int index = 0; index <= last; ++index) vmovaps(ptr[to.room + (index + 1) * size], part(index));
   to.unless_first(within_row);

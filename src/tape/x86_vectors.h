@@ -52,7 +52,8 @@ class X86Vectors : public Xbyak::CodeGenerator {
   struct Run {
     Place start;
     int vectors = 0;
-    Place room;  ///< For one more vector than that. Its first lasts from one run to the next.
+    bool may_shift = false;  ///< Otherwise it is stored as usual unless it is aligned.
+    Place room;              ///< For one more vector than that. Its first lasts from one run to the next.
     /// Each jumps to the label unless the run is the row's first, or its last.
     absl::FunctionRef<void(const Xbyak::Label&)> unless_first, unless_last;
   };

@@ -102,7 +102,7 @@ class Recomputer {
   int64_t trips_of_a_stored_byte(const Node& node, int64_t bytes_read) const {
     const int64_t team = target_.team_of(node.rank), item = size_of(node.type.dtype);
     const int64_t cache = tape::most_cache_bytes(team, team * target_.workers_on(target_.machines[node.rank]));
-    return bytes_read >= cache && item >= 4 && node.type.shape.back() * item >= tape::kLeastBypassingRowBytes ? 2 : 3;
+    return bytes_read >= cache && item >= 4 && tape::may_bypass_caches(node.type.shape.back() * item) ? 2 : 3;
   }
 
   /// A large array must outlive the reader anyway. Otherwise the value could have taken its place.

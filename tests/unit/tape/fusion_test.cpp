@@ -218,12 +218,13 @@ TEST_F(Lowered, StoresBypassTheCachesAtAnyAlignment) {
   constexpr int64_t kRows = 17;
   std::vector<NodeId> outputs;
   for (const DType dtype : {DType::float64, DType::float32}) {
-    for (const int64_t columns : {256, 257, 263, 272, 303, 383, 385, 1001}) {
+    for (const int64_t columns : {272, 2048, 2049, 2055, 2064, 2095, 2175, 2177}) {
       const NodeId x = input({kRows, columns + 1}, dtype);
       const NodeId left = op(Op::slice, {x}, {0, 1, kRows, 0, 1, columns});
       const NodeId right = op(Op::slice, {x}, {0, 1, kRows, 1, 1, columns});
       const NodeId sum = op(Op::add, {left, right}), product = op(Op::mul, {sum, right});
-      outputs.insert(outputs.end(), {sum, product, op(Op::sum, {product}, {1})});
+      const NodeId framed = op(Op::pad, {op(Op::sub, {left, right}), input({}, dtype)}, {0, 0, 1, 2});
+      outputs.insert(outputs.end(), {sum, product, op(Op::sum, {product}, {1}), framed});
     }
   }
   const Tape tape = finish(outputs);

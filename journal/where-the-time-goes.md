@@ -64,3 +64,8 @@ Twice MPI's rate is 48 ms an iteration. That is below the 53 ms that even pieces
 - A first iteration that touches fresh memory takes up to six times as long, and the first run's work before the loop took 1.4 s where a later one's took 0.2.
 
 **What failed.** A timeline keeps 20,000 events a team, and the runs of 170 iterations passed that in all but the first column. I saw so only after giving the machines back, which is why three columns have the short run's figures.
+
+## With tiles, streaming stores and streamed checkpoints
+
+**The question, before the machines were started.** One machine can't imitate hosts that take cores away unseen, or 64 tunnels that are all full at once.
+Do tiles bring the slowest machine of an iteration nearer to the median one? Does a checkpoint of 384 MiB a machine now count in about the slowest link's bare time, and what does a loss cost?

@@ -44,7 +44,8 @@ def test_a_chunk_of_a_zarr_store_must_match_its_etag(s3_server, tmp_path):
 def test_no_damaged_piece_gets_into_an_output(s3_server, tmp_path):
     url, graph = f"s3://{s3_server.make_bucket()}/u.npy", ls.trace(lambda x: {"u": x[:, None] + x}, x=X[:2100])
     with FaultyEndpoint(s3_server, damaging(7, times=np.inf)) as endpoint:
-        with ls.LocalCluster(3, s3=s3_server.write_account(tmp_path / "s3.toml", endpoint.endpoint)) as cluster:
+        account = s3_server.write_account(tmp_path / "s3.toml", endpoint.endpoint)
+        with ls.LocalCluster(3, team=1, s3=account) as cluster:  # One team would read no pieces back.
             with pytest.raises(ls.RunFailed, match="parts of it were removed or changed"):
                 cluster.submit(graph, {"x": np.full(2100, 3.5)}, outputs={"u": url}, workers=3).result()
     assert s3_server.load(url) is None

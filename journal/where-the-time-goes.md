@@ -69,3 +69,61 @@ Twice MPI's rate is 48 ms an iteration. That is below the 53 ms that even pieces
 
 **The question, before the machines were started.** One machine can't imitate hosts that take cores away unseen, or 64 tunnels that are all full at once.
 Do tiles bring the slowest machine of an iteration nearer to the median one? Does a checkpoint of 384 MiB a machine now count in about the slowest link's bare time, and what does a loss cost?
+
+These were other machines, on more crowded hosts, so compare only within this section. The new build is `5243f8ab`. It ran first, then MPI, then 0.4.1, and then the new build again. All gave MPI's checksum.
+
+**The limit** is 32 ms an iteration: 17 for 48 bytes a point at these machines' 3,038 GB/s, and 15 for a sum, as timed on the earlier machines. That is 5.4 s for 170 iterations.
+
+| `--workers 256` | 0.4.1 | New |
+| --- | --- | --- |
+| 170 iterations, seconds from submit to result | 39.7 | 33.5, 29.7; 31.1 with no `--workers`; 23.3 with no checkpoints |
+| Iterations a second | 4.4 | 5.1, 5.7; 5.6; 7.7 |
+| Over MPI's 8.5; over its expert variant's 10.8 | 0.52; 0.41 | **0.60 to 0.67**; 0.47 to 0.53 |
+| The rows below are from one run of 60 iterations, which took | 12.5 s | 9.0 s, or 4.7 times its limit |
+| **Seconds until half, 90% and all had finished** | | |
+| Compiling and loading | 0.05, 0.06, 0.07 | 0.04, 0.05, 0.05 |
+| The work before the loop | 0.39, 0.41, 0.42 | 0.27, 0.27, 0.28 |
+| The loop | 12.13, 12.17, 12.19 | 8.75, 8.76, 8.80 |
+| The work after it | 12.15, 12.20, 12.22 | 8.76, 8.78, 8.82 |
+| **Percent of the loop, until 90% had finished: the median machine (least to most)** | | |
+| Computing | 26 (17-66) | 24 (17-67) |
+| Waiting for a sum or a decision | 67 (29-81) | 61 (30-78) |
+| Waiting for a halo | 4 (0-16) | 11 (0-32) |
+| Sending, receiving and choosing work | 0.7 (0.3-2.9) | 0.6 (0.4-2.7) |
+| **Milliseconds of an iteration: typical, and the slowest 1%** | | |
+| From one to the next | 191, 274 | 136, 241 |
+| The median machine computes | 49, 53 | 33, 48 |
+| That iteration's slowest machine computes | 149, 206 | 114, 241 |
+| Machines that were slowest at some time | 11 | 10 |
+| **By the kernel's counters: percent on the median and the worst machine** | | |
+| Disks were busy | 0, 1 | 0, 3 |
+| Cores were in the kernel, tunnels included | 10, 17 | 3, 8 |
+| The host took cores away | 4, 47 | 2, 46 |
+
+**The median machine gained 1.5 times, but the tail stayed.** The slowest machine still computes 3.5 times as long as the median one. We had guessed that its host takes one core, which tiles would cover.
+But the five that were slowest most often lost 39 to 46% of *all* their cores' time, and were idle for another 31 to 41%. So they lost two thirds of the time that they asked for, which explains the factor by itself. No dealing within a machine can mend that.
+This build also had a fault by which a team's threads could wait for a stopped fellow while tiles were free. What that cost here is unknown.
+
+**Checkpoints cost a quarter of the pace** (5.7 against 7.7), on links whose tunnels need the cores that those hosts take.
+
+`python -m bench.losses --workers 256 --points 4000000 --trips 900`, with a spare, and four cuts of power about a minute apart:
+
+| | |
+| --- | --- |
+| 384 MiB by bare TCP, with all sending: the median link, the 90th percentile and the slowest | 2.5, 4.7 and 12.4 s |
+| The first checkpoint counted after | **34 s,** or 2.7 times the slowest link's time. The aim is 1.3. |
+| Iterations a second: with no checkpoints; while that one was in flight; between the losses | 4.03; 2.94; 3.3 to 3.9 |
+| Work at risk | 34, 21, 16 and 18 s |
+| Iterating again after | 6.1, 4.4, 4.9 and 5.5 s, each time on 64 machines |
+| Back at its iteration after | 43, 29, 20 and 26 s |
+| Useful time at one loss in ten minutes, by the benchmark's reckoning: without the checkpoints' cost; with it | 96.6%; **59%** |
+| The result's digest | That of the undisturbed run. The benchmark's time limit cancelled the run near its end, so it was also resumed once. |
+
+Both shares are rough. The first takes the pace during a checkpoint for the undisturbed one, and the second rests on that one checkpoint. From the paces between losses and 30 s for a loss, it would be 78 to 92%. None is 95.
+Release 0.4.1 wasn't run through this on these machines.
+
+## What stands in the way
+
+1. **Machines that are slow as a whole,** for about 80 of 136 ms. A tenth of the machines lose 30% or more to their hosts, and they change within minutes. One spare can't replace six. They need smaller pieces, by measured speed, or to be left out: 32 machines were as quick as 64 in the first table.
+2. **Checkpoints' bytes on those same machines.** A checkpoint counts when its slowest link is done, and takes cores from the machines that set the pace. Fewer checkpoints, or replaying only a lost share, would avoid that.
+3. **The second sum, and the bytes that fused passes would save,** for about 15 ms each.

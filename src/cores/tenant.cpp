@@ -117,7 +117,7 @@ bool Tenant::has_stalled(Instant now) {
   return now - seen_alive_.load() >= kStall;
 }
 
-void Tenant::finish_here() {
+void Tenant::finish_here(absl::FunctionRef<bool()> has_work) {
   {
     const std::unique_lock lock(moving_, std::try_to_lock);
     if (!lock || is_guest_.exchange(true)) return;
@@ -125,7 +125,7 @@ void Tenant::finish_here() {
     if (!is_working_ || sched_getaffinity(id_, sizeof home_, &home_) != 0) return is_guest_.store(false);
     bind_to(id_, sched_getcpu());
   }
-  for (const Instant start = Clock::now(); is_guest_;)
+  for (const Instant start = Clock::now(); is_guest_ && !has_work();)
     Clock::now() - start < kLongGap ? std::this_thread::yield() : std::this_thread::sleep_for(kNapOfAMember);
 }
 

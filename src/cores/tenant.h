@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <sched.h>
 
 #include <atomic>
@@ -60,8 +61,8 @@ class Tenant {
   bool has_stalled(Instant now);
   bool was_crowded_since(Instant since) const { return last_crowded_.load() > since; }
   int last_core() const { return core_; }
-  /// If it is at work, lets it finish that on the caller's core.
-  void finish_here();
+  /// If it is at work, lets it finish that on the caller's core, until the caller `has_work` itself.
+  void finish_here(absl::FunctionRef<bool()> has_work);
   /// Where it returns to as a guest. The caller binds it there afterwards.
   void set_home(int core) { home_core_ = core; }
 

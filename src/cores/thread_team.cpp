@@ -156,7 +156,7 @@ void ThreadTeam::look_after_next(uint32_t thread, Instant now) {
     if (tenant.time_away(now) < kAbsence && !tenant.has_stalled(now)) {
       if (!tenant.is_working()) return;
     } else if (tenant.is_working()) {
-      return hands_[thread].tenant.go_away(now, [&] { tenant.finish_here(); });
+      return hands_[thread].tenant.go_away(now, [&] { tenant.finish_here([&] { return tiles_.has_free(); }); });
     } else {
       roster_.mark_absent(other);
     }

@@ -9,15 +9,15 @@
 namespace loomsplit::tape {
 
 /// A member's tiles are freed together, so that it doesn't go for others' while its own are on their way.
-TilePool::Progress TilePool::set_free(std::span<const uint32_t> latches, std::optional<uint32_t> held) {
+TilePool::Progress TilePool::set_free(std::span<const uint32_t> latches, std::optional<uint32_t> kept) {
   Progress progress;
   std::array<uint32_t, kernels::Share::kMostMembers> freed{};
   for (const uint32_t index : latches) {
     TileOrder::Latch& latch = order_->latches[index];
-    if ((held ? ++std::atomic_ref(latch.arrived) : 0) != latch.awaited) continue;
+    if (latch.awaited > 0 && ++std::atomic_ref(latch.arrived) != latch.awaited) continue;
     for (const uint32_t tile : latch.tiles) {
-      (tile == held ? progress.keeps_tile : progress.freed_others) = true;
-      if (tile != held) freed[tile / order_->each] |= 1U << mirrored(tile % order_->each);
+      (tile == kept ? progress.keeps_tile : progress.freed_others) = true;
+      if (tile != kept) freed[tile / order_->each] |= 1U << mirrored(tile % order_->each);
     }
   }
   for (size_t member = 0; member < free_.size(); ++member) {
@@ -53,10 +53,9 @@ std::optional<uint32_t> TilePool::take(uint32_t member) {
   }
 }
 
-TilePool::Progress TilePool::do_leg(uint32_t tile, uint32_t member) {
-  (*work_)(tile, member);
+TilePool::Progress TilePool::end_leg(uint32_t tile, bool may_keep) {
   auto& [awaiting, legs_done] = order_->tiles[tile];
-  const Progress progress = set_free(awaiting[legs_done++], tile);
+  const Progress progress = set_free(awaiting[legs_done++], may_keep ? std::optional(tile) : std::nullopt);
   --legs_left_;
   return progress;
 }

@@ -50,8 +50,9 @@ class TilePool {
   bool has_free() const;
   /// Its own next tile, or else the last of the member that has most left.
   std::optional<uint32_t> take(uint32_t member);
-  /// For the member that holds the tile.
-  Progress do_leg(uint32_t tile, uint32_t member);
+  /// These two are for the member that holds the tile.
+  void do_leg(uint32_t tile, uint32_t member) const { (*work_)(tile, member); }
+  Progress end_leg(uint32_t tile, bool may_keep);
 
  private:
   /// A bit for each of a member's tiles whose next leg can begin, in the order in which it takes them.
@@ -60,7 +61,7 @@ class TilePool {
   };
 
   uint32_t mirrored(uint32_t index) const { return order_->backwards ? order_->each - 1 - index : index; }
-  Progress set_free(std::span<const uint32_t> latches, std::optional<uint32_t> held);
+  Progress set_free(std::span<const uint32_t> latches, std::optional<uint32_t> kept);
 
   std::vector<Free> free_;
   TileOrder* order_ = nullptr;

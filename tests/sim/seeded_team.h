@@ -57,7 +57,8 @@ class SeededTeam final : public tape::Team {
       if (!random_.chance(goes_on)) member = (first + random_.below(present)) % size_;
       std::optional<uint32_t>& tile = held[member];
       if (tile) {
-        if (!tiles_.do_leg(*tile, member).keeps_tile) tile.reset();
+        tiles_.do_leg(*tile, member);
+        if (!tiles_.end_leg(*tile, /*may_keep=*/random_.chance(0.7)).keeps_tile) tile.reset();
       } else if ((tile = tiles_.take(member))) {
         stolen_tiles_ += *tile / order.each != member ? 1 : 0;
       } else {

@@ -55,6 +55,6 @@ A virtual EPYC reported 256 MiB of third cache and had 32, so a core counts on a
 ## Next
 
 - **A large CG still makes three passes,** at 88 bytes a point. Putting off its last loop to the next iteration would make that 80, for 1.1 at most. A stay does so, but can't be cut off and takes no tiles. Between machines the halo of `p` would have to be worked out from that of `r`, which is the compiler's job.
-- **Prefetches should be kept to long rows.** In short ones they cost up to 4%: 9.5 against 9.1 at 320³, and 8.7 against 8.5 with 131 columns. That last shape is 5% slower than before. In long rows they gain up to 2% with tiles.
+- **Prefetches should be kept to long rows.** In short ones they cost up to 4%: 9.5 against 9.1 at 320³, and 8.7 against 8.5 with 131 columns. That last shape is 5% slower than before. In long rows they gain up to 2% with tiles. [alternatives/prefetch-only-long-rows.patch](alternatives/prefetch-only-long-rows.patch) does so, but is untimed.
 - Strips, kernels, interleaved stores and narrow results never bypass the caches. Nor do short rows that aren't aligned, which would have to be joined first.
 - The slow first iteration on 64 machines is not explained. Those pieces were large enough to have huge pages already.

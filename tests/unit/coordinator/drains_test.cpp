@@ -20,6 +20,23 @@ TEST_F(Moves, ADrainMovesARunAtACheckpoint) {
   EXPECT_THAT(world.record(run).failures, IsEmpty());
 }
 
+TEST_F(Moves, ADrainThatIsUndoneBeforeTheCheckpointMovesNothing) {
+  World& world = start(4);
+  const RunId run = world.submit(heavy(4));
+  work(5s);
+  takes_checkpoints = false;
+  world.ask(call::Drain{"m0"});
+  work(1s);
+  world.ask(call::Drain{"m0", false});
+  work(1s);
+  world.checkpoint(run, {kOuter, {}, 1});
+  EXPECT_EQ(world.record(run).attempts, 1);
+  takes_checkpoints = true;
+  world.ask(call::Drain{"m0"});
+  work(2s);
+  EXPECT_THAT(world.crew(run), SizeIs(3));
+}
+
 TEST_F(Moves, ADrainedRunLeavesOutAWorkerThatIsTooSmall) {
   World& world = start(4);
   world.crash(2);

@@ -79,10 +79,14 @@ std::optional<Lineup> Run::prepare_to_leave() {
 void Run::leave_drained() {
   const bool has_drains = !context_.registry.cluster().drained.empty();
   const auto drained = has_drains ? std::ranges::find_if(crew(), &Worker::drained) : crew().end();
-  if (auto* working = in<phase::Working>()) {
-    working->drained_since =
-        drained == crew().end() ? std::nullopt : std::optional(working->drained_since.value_or(context_.now()));
-    if (drained == crew().end()) working->awaits_plan_since.reset();
+  if (auto* working = in<phase::Working>(); working && drained != crew().end()) {
+    working->drained_since = working->drained_since.value_or(context_.now());
+  } else if (working && std::exchange(working->drained_since, std::nullopt)) {
+    // The drain was undone, and the reserved lineup may be worse than the one that it has.
+    working->awaits_plan_since.reset();
+    if (!is_moving() || working->has_notice) return;
+    working->stays_until = {};
+    return call_off_stop();
   }
   if (drained == crew().end() || context_.pool.sound(context_.now(), id_).empty()) return;
   if (in<phase::Compiling>() && (record().attempts == 0 || has_lineup_elsewhere())) {

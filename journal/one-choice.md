@@ -61,11 +61,13 @@ All seeds together made 21,336 attempts and 34,052 compiles before, and 21,332 a
 - **A standby needs no compile if a plan of its shape is there.** That plan may be for links that have drifted since, which a restart takes only as a makeshift. Dozens of seeds showed the missing compile.
 - **A reserved lineup is always worth going to.** Four seeds undid a drain before its checkpoint, and the run went to other or fewer workers where it used to come back to its own. Such a move is now called off.
 - **Reserving mends the move to the same workers.** By itself it would have taken that run from the 4 workers that it had asked for to 2.
+- **A reservation can last as long as its stop.** A checkpoint may be hours away, and a drain stops again as soon as it is called off, so queued runs would have starved beside idle workers. A review found it. Room is now held for a minute, and again once the run has paused.
 - A move was weighed among workers that its restart would avoid for that run, so it would have been called off again and again. That was found by reading, and has no test.
 
 ## Next
 
 - **"Is it saved?" still has nine answers,** from `still_needs` to `take_from`, and "should it stop?" has seven. `SaveRequest` and `Goal` are not begun. The hash of the calls to `Host` is the gate for both: take it before and after each caller.
+- **Moves don't see each other's reservations.** The later of two is called off once the first has booked. By reading, both stop if both are secured before that, as they could before, and the later then waits for room. Nothing has shown it.
 - **`Run` still sees the whole context,** and so do the queue's parts.
 - **A forecast is kept in three ways:** by a waiting run, by a stint, and looked up for drains and silences. Only the first leaves out workers that are too small, so a move on uneven machines sees fewer plans than a restart does.
 - **An estimate can hide a move.** If the cheapest candidate was only estimated and its plan disappoints, the second cheapest isn't weighed. Seed 178 shows the first half of that. The forecast should learn from such a plan.

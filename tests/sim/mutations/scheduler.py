@@ -181,6 +181,11 @@ BY_PROMISE = {
             "{context_.pool, context_.pool.ordered()"}, "cluster", seed=WITH_RESHUFFLES),
         Mutant("move_holds_no_room", SCHEDULER + "scheduler.cpp", {
             " || run->is_moving()": ""}, unit=("coordinator_test", "Room.*")),
+        Mutant("move_holds_room_for_ever", RUNS + "run_starts.cpp", {
+            "return context_.now() - since <= kLongestTurn;": "return since < Instant::max();",
+        }, unit=("coordinator_test", "Room.*")),
+        Mutant("undone_drain_moves", RUNS + "run_drains.cpp", {
+            "return call_off_stop();": "return;"}, unit=("coordinator_test", "Moves.ADrainThatIsUndone*")),
         Mutant("move_forgets_its_lineup", RUNS + "run_stops.cpp", {
             "  add_latest(record.moves,": "  planner_->comeback.release();\n  add_latest(record.moves,",
         }, unit=("coordinator_test", "Moves.ARunThatHasStopped*")),

@@ -100,6 +100,23 @@ TEST(Room, NoNewRunTakesWhatADrainedRunIsAboutToMoveTo) {
   EXPECT_THAT(world.crew(run), ElementsAre(1 - own));
 }
 
+TEST(Room, AMoveWhoseCheckpointDoesNotComeHoldsItsRoomOnlyForATurn) {
+  World world(2, {}, /*per_machine=*/1);
+  Job job{.devices = 1, .bytes = kWorkerMemory * 3 / 4};
+  const RunId run = world.submit(job);
+  const std::vector<size_t> crew = world.crew(run);
+  world.pass(5s);
+  world.ask(call::Drain{world.workers[crew.at(0)].hello.machine});
+  world.pass(1s);
+  job.user = "bob";
+  const RunId later = world.submit(job);
+  ASSERT_FALSE(world.executing(later));
+  world.pass(kLongestTurn);
+  EXPECT_TRUE(world.executing(later));
+  world.checkpoint(run, {kOuter, {}, 1});
+  EXPECT_EQ(world.crew(run), crew);
+}
+
 TEST(Room, ARunStaysOnADrainedMachineIfTheOthersFillUpBeforeItsCheckpoint) {
   World world(3, {}, /*per_machine=*/1);
   const Job job{.devices = 1, .bytes = kWorkerMemory * 3 / 4};

@@ -84,7 +84,8 @@ void Run::leave_drained() {
   } else if (working && std::exchange(working->drained_since, std::nullopt)) {
     // The drain was undone, and the reserved lineup may be worse than the one that it has.
     working->awaits_plan_since.reset();
-    if (!is_moving() || working->has_notice) return;
+    const auto* stopping = in<phase::Stopping>();
+    if (stopping == nullptr || stopping->stop.purpose != phase::Stop::Purpose::move || stopping->has_notice) return;
     working->stays_until = {};
     return call_off_stop();
   }

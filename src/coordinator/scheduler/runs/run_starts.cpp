@@ -186,9 +186,14 @@ Try Run::take(Choice choice, Want want, const Placement& placement, const Terms&
   return {Lack::room, placement.shortage(claim.demand, usual), claim};
 }
 
+/// A checkpoint may be hours away, so room is held only for a turn, and again once the run has paused.
 bool Run::is_moving() const {
   if (!planner_ || !planner_->comeback.reserved_plan() || record().state != RunState::running) return false;
-  return restarting() || (in<phase::Stopping>() && in<phase::Stopping>()->stop.purpose == phase::Stop::Purpose::move);
+  if (restarting()) return context_.now() - lost_workers_at_ <= kLongestTurn;
+  const auto* stopping = in<phase::Stopping>();
+  if (stopping == nullptr || stopping->stop.purpose != phase::Stop::Purpose::move) return false;
+  const Instant since = stopping->stop.paused_at.value_or(stopping->drained_since.value_or(stopping->stop.began));
+  return context_.now() - since <= kLongestTurn;
 }
 
 uint32_t Run::workers_owed() const {

@@ -110,6 +110,7 @@ void Run::move(Purpose purpose, std::string reason) {
 void Run::call_off_stop() {
   in<phase::Working>()->has_missed_notice = in<phase::Working>()->has_notice;
   planner_->comeback.release();
+  context_.admission_due = true;
   checkpoints_->end_pause();
   carry_on_in(phase::Executing{std::move(*in<phase::Working>())});
 }

@@ -55,6 +55,7 @@ They were sorted by that call and the events around it, and 18 doubtful ones wer
 | 3 | A restart takes one other worker (546), a run starts 50 ms later, while another moves (9000000188), a run's seconds differ by 31 µs (9000000134) | Not traced |
 
 All seeds together made 21,336 attempts and 34,052 compiles before, and 21,332 and 34,055 after. Another 2,600 seeds from 9000000401 pass, of which one used to fail.
+In one run on a busy machine, `fleet_bench` took 0.24 cores when full, and 0.32 with small runs too. Both lie in [the earlier ranges](large-clusters.md). The two versions were not timed by turns.
 
 ## Wrong guesses
 

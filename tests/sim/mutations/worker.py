@@ -23,6 +23,13 @@ BY_PROMISE = {
     "true_state": [
         Mutant("half_a_copy_counts", WORKER + "shelf.cpp", {
             "Entry{copy, call.bytes,": "Entry{copy, bytes,"}, "cluster"),
+        Mutant("overlapping_writes_count", WORKER + "shelf.cpp", {
+            "!intersects(": "true || !intersects("}, unit=("worker_test", "ArrivingCopy.*")),
+        Mutant("earlier_try_counts", WORKER + "shelf.cpp", {
+            " && entry->second.copy == copy": ""}, unit=("worker_test", "ArrivingCopy.*")),
+        Mutant("write_counts_as_it_begins", WORKER + "shelf.cpp", {
+            "begun.add(range);": "begun.add(range);\n  entries_.at(call.copy).missing_bytes -= bytes;",
+            "  entry->second.missing_bytes -= bytes;": ""}, unit=("worker_test", "ArrivingCopy.*")),
     ],
     "keeps_progress": [
         Mutant("replay_forgets_checkpoints", REPLAY, {"messages.emplace_back(part);": "{}"}, "cluster"),

@@ -19,7 +19,7 @@ Each file has one bug, or several of one cause: who found it, how it showed, its
 | Refusals | [An unused weight beside what looks like a cache](imports_miss_more_spellings.md), and a large NumPy array that each call of a PyTorch model changes |
 | Memory | Several requests at a coordinator that is refused memory. The budget for reads leaves out files' metadata, runs that start meanwhile, and the store's traffic. |
 | Links | **[two_machines_blame_the_sound_one](two_machines_blame_the_sound_one.md)** (its test is in `tests/faults`), and **a cut of two workers' ports on lossy links** |
-| Drains and moves | **[A map whose rows all end late](finite_map_loses_all_its_work.md)**, and **[a move to the same workers](stops_while_the_store_is_down.md#two-other-suspicions-from-that-reading)** |
+| Drains and moves | **[A map whose rows all end late](finite_map_loses_all_its_work.md)**, and two moving runs that [reserve the same workers](../one-choice.md), which was only read |
 | Quota | **[Chunks that nothing names](ways_past_the_quota.md)**, and **a run that logs quickly** |
 | Files | **[A held call that lands after its run's end](late_attributes_take_the_path.md)**, and **half_made_store_stays_behind_a_balancer** |
 

@@ -4,7 +4,8 @@ import re
 import signal
 import time
 
-from issue_support import Network, churn, elusive_issue, failures, iterating, iteration, known_issue, reach, traced
+from issue_support import (Network, churn, elusive_issue, failures, heavy_issue, iterating, iteration, known_issue,
+                           reach, succeeds, traced)
 from testbed import run, wait_until
 
 import loomsplit as ls
@@ -28,6 +29,22 @@ def test_lossy_links_hide_a_cut_of_two_workers_ports(tmp_path):
     is_noticed = wait_until(lambda: failures(job), 5.5)
     reach(lambda: failures(job), 35)
     assert is_noticed
+
+
+@heavy_issue(300)
+def test_many_logs_on_one_slow_link_silence_a_worker(tmp_path):
+    def body(_, x):
+        ls.log("x", x)
+        return ls.sin(x)
+
+    cluster = Network(tmp_path, [32])
+    slow_down = "tc qdisc add dev eth0 root tbf rate 20mbit burst 64kb latency 50ms"
+    run(*cluster.worker_machines[0].inside(*slow_down.split()))
+    graph = ls.trace(lambda scale: ls.sum(ls.fori_loop(0, 4, body, ls.arange(2**17) * scale)), scale=1.0)
+    jobs = cluster.admin.sweep(graph, [{"scale": 1.0 + k} for k in range(32)], workers=1)
+    for job in jobs:
+        succeeds(job)
+    assert not failures(*jobs)
 
 
 @known_issue

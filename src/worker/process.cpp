@@ -343,7 +343,7 @@ class Process final : Host {
 
   LoadedInputs load_inputs(const plan::WorkerPlan& plan, const protocol::StartAttempt& order,
                            const std::atomic<bool>& abandoned, const Job& has_room) override {
-    const SpareCopies::Heir heir{order.attempt.run, order.plan_key};
+    const SpareCopies::Heir heir{order.attempt.run, order.plan_key, order.team};
     spares_.pass_to(worker_->serves_only(heir.run) ? std::optional(heir) : std::nullopt);
     return loader_.inputs(plan, order.inputs, abandoned, order.files, has_room);
   }

@@ -13,13 +13,14 @@ namespace loomsplit::worker {
 /// them back slowed a run as much as sending them did (journal/checkpoint-costs.md). Thread-safe.
 ///
 /// The scheduler doesn't know of spares. So they go before more memory is taken, whether for a copy or an attempt.
-/// A restart with the same plan takes no more than its last attempt did, so it inherits them. It must outlive its
-/// copies.
+/// A restart with the same plan and team takes no more than its last attempt did, so it inherits them. It must outlive
+/// its copies.
 class SpareCopies {
  public:
   struct Heir {
     uint64_t run = 0;
     store::Digest plan_key{};
+    uint32_t team = 1;  ///< Spares may lie in its lenders' memory.
 
     bool operator==(const Heir&) const = default;
   };

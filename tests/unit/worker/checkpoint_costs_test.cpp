@@ -53,7 +53,7 @@ TEST(SpareCopies, ServeTheNextOfTheirSizeAndGoBeforeMoreIsTaken) {
   EXPECT_FALSE(is_reused());
 }
 
-TEST(SpareCopies, PassOnlyToTheSameRunWithTheSamePlan) {
+TEST(SpareCopies, PassOnlyToTheSameRunWithTheSamePlanAndTeam) {
   constexpr uint64_t kBytes = 1 << 20;
   InputCache cache(100 * kBytes);
   SpareCopies spares(cache);
@@ -61,9 +61,10 @@ TEST(SpareCopies, PassOnlyToTheSameRunWithTheSamePlan) {
     spares.pass_to(heir);
     return std::exchange(spares.allocate(kBytes)->span()[0], 1) == 1;
   };
-  const SpareCopies::Heir first{1, {1}}, replanned{1, {2}}, other_run{2, {2}};
+  const SpareCopies::Heir first{1, {1}, 4}, strained{1, {1}, 2}, replanned{1, {2}, 2}, other_run{2, {2}, 2};
   EXPECT_FALSE(inherits(first));
   EXPECT_TRUE(inherits(first));
+  EXPECT_FALSE(inherits(strained));
   EXPECT_FALSE(inherits(replanned));
   EXPECT_FALSE(inherits(other_run));
   EXPECT_FALSE(inherits(std::nullopt) || inherits(std::nullopt));

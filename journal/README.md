@@ -108,7 +108,7 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [checkpoint-levels.md](checkpoint-levels.md) | Why checkpoints go to partners, how they are spaced, and what they still cost |
 | [securing.md](securing.md) | One rule for storing quick checkpoints, and a bound on every wait for them |
 | [keeping-up.md](keeping-up.md) | What a quick checkpoint and a restore cost against their limits, and how both levels keep up with faults |
-| [streams.md](streams.md) | How checkpoints travel on every core, what bounds their queue, and the rate of faults that a run assumes |
+| [streams.md](streams.md) | How checkpoints travel on every core, and what bounds their queue |
 | [upgrades.md](upgrades.md) | What a checkpoint means, and how another build proves that it means the same |
 | [racks.md](racks.md) | Partners in other racks, with an even load |
 | [transport.md](transport.md) | Rings, sockets and waiting, between workers |

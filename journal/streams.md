@@ -18,7 +18,7 @@ The streams take the next piece as they come free, so a slow one holds nothing u
 Each stream waits for the answer to its write, so the size of writes bounds the link's queue. They grow to 4 MiB while TCP's round trip exceeds its best by less than an eighth of an iteration, or 25 ms.
 The old rule went by a write's whole time. On busy cores that is mostly waiting for a turn, so it kept writes small though nothing queued.
 
-A restart reads on as many streams, while its inputs load. A restart with the same plan also inherits the spare copies, unless the worker has had other work meanwhile, or its neighbours need the memory.
+A restart reads on as many streams, while its inputs load. A restart with the same plan and team also inherits the spare copies, unless the worker has had other work meanwhile, or its neighbours need the memory.
 
 The protocol needed no version. A scheduler admits only workers of its own build, and only it gives passes, so two builds never share a shelf. In an upgrade, runs go on from durable checkpoints, as before.
 
@@ -43,7 +43,17 @@ Two machines of two cores ran CG with 192 MiB each, through [tunnels](alternativ
 
 Both settings keep the link about full, and differ in who gets it. With a loss in ten minutes, the shorter queue would lose about 2% less of a run's time, by Young's formula. But a cancel, a drain and the first checkpoint after a loss all wait for the transfer, and noisy links would keep it at its smallest writes.
 
-BENCH
+On an idle host, a loop with 2 GiB ran on four machines of four cores, with a spare, and lost one every 20 s for 80 s. The old version ran once, and the new one three times after it.
+
+| | Before | Streams |
+| --- | --- | --- |
+| Useful work | 14.4% | 74.7, 58.6, 65.6% |
+| From the second loss on | 8.1% | 87.0, 67.3, 73.8% |
+| Iterating after a loss, from a checkpoint | 2.7 to 3.5 s | 1.0 to 1.1 s |
+
+The pace without checkpoints, which these are shares of, varied from 10.3 to 12.2 iterations a second. The first loss comes after 10 s, before any checkpoint, and costs 12 s.
+
+**On 64 machines the aim is missed.** [There](where-the-time-goes.md) the first checkpoint counted after 34 s, where bare TCP took 12.4 s on the slowest link. The aim was 1.3 times that.
 
 The spare copies and the reads beside inputs weren't timed by themselves.
 
@@ -52,21 +62,11 @@ The spare copies and the reads beside inputs weren't timed by themselves.
 - **That BBR's pacing was half the cost.** With large writes, Reno on the route gave 1.19 s against 1.30.
 - **That a stream could choose Reno once it was open.** On loopback a GiB then took 2.8 to 3.0 processor seconds, against 2.3 to 2.4 with BBR and 2.2 to 2.3 with Reno from the start. The socket probably stays paced. Streams keep the system's choice.
 
-## A rate of faults before the first
-
-Young's interval applied only after a fault. Until then a checkpoint of 2 s came every 100 s or more, so the first loss was the dearest. A run now assumes that a machine lasts 10 hours, and at most one fault in 10 minutes. That counts as one fault, so the run's own calm time is added to it.
-The 10 hours are a guess at rented machines that can be taken back. The interval is never longer than before, and changes only where a checkpoint is dear for the run's width: from about 0.85 s on 60 machines, and from 7 s on four.
-
-These figures are reckoned, for 64 machines and a checkpoint of 2.5 s.
-
-| | Interval | Checkpoints' share | Work done twice, with a loss in 10 minutes |
-| --- | --- | --- | --- |
-| Before | 125 s | 2% | 10.4% |
-| At a run's start | 55 s | 4.6% | 4.6% |
-| After a calm hour | 125 s | 2% | |
-
 ## Next
 
+- **Find where the 34 s go.** Hosts took up to 59% of some cores there. A guess: late tunnels then look like a queue, and hold writes at their least, 512 KiB for a team of four. Log the slowest sender's sizes of writes and its time in queues.
+- **A shelf's threads have no useful bound.** It had four, and now has one for each call, up to 4,096. Where all ranks restore one owner's large piece, each brings 2 to 32 calls, with buffers that no plan counts. If a thread can't be made, the reader loses that holder.
+- **A run assumes no rate of faults before the first,** so its first loss is the dearest.
 - **Slow links can't give 95%.** That needs a checkpoint under 0.35 s, and on a link that the run also uses, it costs over a second with any queue. Only sending less helps, as by replaying just the lost share.
 - A restart's bytes still pass through a window of 4 MiB. Reading a whole run into its place needs `BoxRuns` to tell where that is.
 - Spare copies serve only their own size, so a restart on fewer machines still touches fresh pages.

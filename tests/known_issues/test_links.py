@@ -31,15 +31,28 @@ def test_lossy_links_hide_a_cut_of_two_workers_ports(tmp_path):
     assert is_noticed
 
 
+def behind_a_slow_link(root, workers, rate):
+    cluster = Network(root, [workers])
+    slow_down = f"tc qdisc add dev eth0 root tbf rate {rate} burst 64kb latency 50ms"
+    run(*cluster.worker_machines[0].inside(*slow_down.split()))
+    return cluster
+
+
+@heavy_issue(300)
+def test_large_outputs_on_one_slow_link_cost_an_attempt(tmp_path):
+    cluster = behind_a_slow_link(tmp_path, 8, "100mbit")
+    job = cluster.admin.submit(ls.trace(lambda x: ls.sin(ls.arange(1 << 25) * x), x=1.0), {"x": 1.0}, workers=8)
+    succeeds(job)
+    assert not failures(job)
+
+
 @heavy_issue(300)
 def test_many_logs_on_one_slow_link_silence_a_worker(tmp_path):
     def body(_, x):
         ls.log("x", x)
         return ls.sin(x)
 
-    cluster = Network(tmp_path, [32])
-    slow_down = "tc qdisc add dev eth0 root tbf rate 20mbit burst 64kb latency 50ms"
-    run(*cluster.worker_machines[0].inside(*slow_down.split()))
+    cluster = behind_a_slow_link(tmp_path, 32, "20mbit")
     graph = ls.trace(lambda scale: ls.sum(ls.fori_loop(0, 4, body, ls.arange(2**17) * scale)), scale=1.0)
     jobs = cluster.admin.sweep(graph, [{"scale": 1.0 + k} for k in range(32)], workers=1)
     for job in jobs:

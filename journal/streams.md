@@ -71,3 +71,6 @@ The spare copies and the reads beside inputs weren't timed by themselves.
 - A restart's bytes still pass through a window of 4 MiB. Reading a whole run into its place needs `BoxRuns` to tell where that is.
 - Spare copies serve only their own size, so a restart on fewer machines still touches fresh pages.
 - [Many logs on one slow link](bugs/many_logs_silence_a_worker.md) can still silence a worker, until each machine has one link to the scheduler.
+
+Two steps are written, but not adopted. [alternatives/retry-large-store-requests.patch](alternatives/retry-large-store-requests.patch) passes the store's unit tests, and has met no fault test.
+[alternatives/assumed-fault-rate.patch](alternatives/assumed-fault-rate.patch) is untested.

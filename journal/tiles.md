@@ -59,3 +59,5 @@ The slow machines lost 40 to 59% of all their cores' time to their hosts, which 
 - A block of over 50 ms runs on a thread of its own, and the compute thread then waits on its own core, to which nobody lends.
 - Dense products, scatters and maps have one piece for each member. A graph with sparse products is still doubted as one team, since that plan reads no indices.
 - Late loops can use tiles as they are, since a tile steps as a member does. `order_tiles` knows only one round, and each tile would do the statements that are for everyone.
+
+[alternatives/tiles-turn-about.patch](alternatives/tiles-turn-about.patch) aims at the linking and at those arrays. It passes the teams' unit tests, but is untimed.

@@ -17,8 +17,8 @@ Each file has one bug, or several of one cause: who found it, how it showed, its
 | PyTorch | **A stored fake tensor that other threads meet**, **a cache that an eager call fills**, **[a counter that times a logging function of your own](torch_counts_of_calls.md)**, and extra state that holds a string |
 | Figures | [`work_at_risk` and `planned_bytes`](figures_run_ahead_of_the_record.md) |
 | Refusals | [An unused weight beside what looks like a cache](imports_miss_more_spellings.md), and a large NumPy array that each call of a PyTorch model changes |
-| Memory | Several requests at a coordinator that is refused memory. The budget for reads leaves out files' metadata, runs that start meanwhile, and the store's traffic. |
-| Links | **[two_machines_blame_the_sound_one](two_machines_blame_the_sound_one.md)** (its test is in `tests/faults`), and **a cut of two workers' ports on lossy links** |
+| Memory | Several requests at a coordinator that is refused memory. The budget for reads leaves out files' metadata, runs that start meanwhile, and the store's traffic. No plan counts [a shelf's threads](../streams.md). |
+| Links | **[two_machines_blame_the_sound_one](two_machines_blame_the_sound_one.md)** (its test is in `tests/faults`), **a cut of two workers' ports on lossy links**, **[a starved connection to the store](starved_connection_fails_a_write.md)**, and **[many logs on one slow link](many_logs_silence_a_worker.md)** |
 | Drains and moves | **[A map whose rows all end late](finite_map_loses_all_its_work.md)**, and two moving runs that [reserve the same workers](../one-choice.md), which was only read |
 | Quota | **[Chunks that nothing names](ways_past_the_quota.md)**, and **a run that logs quickly** |
 | Files | **[A held call that lands after its run's end](late_attributes_take_the_path.md)**, and **half_made_store_stays_behind_a_balancer** |

@@ -77,11 +77,12 @@ class LoopSharer {
     std::vector<Deal> deals;
     for (const int64_t count : box.rows.counts) deals.push_back(writer_.deal(count, work_of(box)));
     deals.push_back(writer_.deal(std::max<int64_t>(length / granule, 1), work_of(box)));
-    for (Deal& deal : deals) deal = writer_.in_tiles(deal, bytes_of(box));
     const double best = std::ranges::max(deals, {}, &Deal::gain).gain();
     size_t axis = 0;
     while (deals[axis].gain() < kGoodEnough * best) ++axis;
-    const Deal deal = deals[axis];
+    // Tiles of an inner axis would each span the array, and planning their waits takes the square of their number.
+    const bool is_outermost = std::ranges::count(std::span(box.rows.counts).first(axis), 1) == static_cast<int>(axis);
+    const Deal deal = is_outermost ? writer_.in_tiles(deals[axis], bytes_of(box)) : deals[axis];
     for (int64_t hand = 0; hand < deal.hands; ++hand) {
       const int64_t first = deal.first(hand), end = deal.first(hand + 1);
       add(deal.member(hand),

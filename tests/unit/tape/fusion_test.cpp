@@ -8,6 +8,7 @@
 #include "graph/text.h"
 #include "sim/seeded_team.h"
 #include "tape/program.h"
+#include "tape/team_tape.h"
 #include "tape/x86_generator.h"
 #include "unit/tape/random_block.h"
 
@@ -189,6 +190,21 @@ TEST_F(Lowered, AStencilRunsJustBehindTheLoopThatFeedsIt) {
     }
     expect_right(tape);
   }
+}
+
+TEST_F(Lowered, OnlyAnOutermostAxisIsCutIntoTiles) {
+  constexpr uint32_t kMembers = 4;
+  constexpr int64_t kColumns = 4'000'000;
+  const auto smoothed = [&](int64_t rows) {
+    const NodeId x = input({rows, kColumns + 1});
+    return op(Op::add,
+              {op(Op::slice, {x}, {0, 1, rows, 0, 1, kColumns}), op(Op::slice, {x}, {0, 1, rows, 1, 1, kColumns})});
+  };
+  const Tape tape = finish({smoothed(1), smoothed(5)});
+  const TeamTape cut = cut_for_team(tape, kMembers, 1, Tiling::of(tape, kMembers));
+  const auto has_rows = [](const Statement& piece) { return piece.rows.has_value(); };
+  EXPECT_EQ(std::ranges::count_if(cut.tape.statements, has_rows), kMembers);
+  EXPECT_EQ(cut.tape.statements.size(), kMembers + kMembers * Tiling::kMostEach);
 }
 
 TEST_F(Lowered, OnlyFarStoresThatNoLoopNearbyReadsBypassTheCaches) {

@@ -21,7 +21,7 @@ What the first rehearsal got wrong:
 - It took all under `torch.func` for the tracer's calls, but only if no frame of the export lay between. So `functional_call` and `vmap(module)` were refused.
 - All constants were equal, and so were all bodies of loops. Now constants are compared, and a body is known by its code and closure.
 - It ran an unknown call before refusing it, which could write to a real weight.
-- Its numbers from `item()` were made up, and failed the `assert` in Hugging Face's XLM. They now keep the export's bounds, and after an exception the export's own symbols are tried. That would hide a test of their type, so it isn't done if the user's own code names `type` or `__class__`.
+- Its numbers from `item()` were made up, and failed the `assert` in Hugging Face's XLM. For a while the export's own symbols were tried after an exception, which hid a library's test of their type. Now a small search finds plain numbers that meet every `torch._check`, in three sizes. If none passes, the program is refused.
 - It ran once, so a first call's set-up, or a message at every second call, was refused. Now any one agreement will do.
 
 A submission rehearses too if the program's code names `type` or `__class__`, or if an argument is a model. Always doing so would call every function twice for each run.
@@ -42,7 +42,7 @@ What a call stores in its module is still a fake until the export ends, so other
 It has no limit now. Searching all of Hugging Face's code takes 0.18 s where five steps took 0.07 s. With so much code, the guess at caches from names held unused weights in three model tests, so that guess still sees only five steps into a library. A cache that it misses is of the kind below.
 The search for weights keeps five steps: a deeper module's tensors are constants, and a submission refuses a change to them. Sixteen rounds of following notes end in a refusal. `_foreign/` has no search with a limit.
 
-An independent tester wrote 63 more programs with state or tests of a type, and [37 gave wrong values](bugs/torch_places_that_the_search_passed.md). Nine still do, and are listed below. Widening the search had two wrong turns:
+An independent tester wrote 63 more programs with state or tests of a type, and [37 gave wrong values](bugs/torch_places_that_the_search_passed.md). The last nine led to the rules below. Widening the search had two wrong turns:
 
 - Entering every `lru_cache` led through `typing`'s to all of SymPy, which an export changes. Importing a small Llama took 18 s, and XLM was refused. The standard library's caches and SymPy are left out.
 - The bases of libraries' classes led to a counter in `filelock`. Any iterator costs three more exports, so that import still took 15 s. Only the user's classes lead to their bases.
@@ -61,16 +61,28 @@ Each has a test that asks PyTorch, in `tests/frameworks/`.
 
 An independent reader (a model) agrees with all three. The first and third are what PyTorch computes with the very object that was passed. The second is the weakest, since no eager call gives it, and `is_compiling()` is true as well. But the code has asked, and the manual's way to keep statistics depends on the answer. So it keeps its line among the known issues.
 
+## Reads that a stand-in's error didn't show
+
+The last export gives each count a stand-in, which raises when it is read. [Some reads passed that](bugs/torch_reads_that_passed_the_stand_in.md).
+
+| Read | Chosen | Not chosen |
+| --- | --- | --- |
+| Under `except` | A trace function notes each error in the program's frames. One that the real calls didn't have is a refusal. | Raising a `BaseException`, or noting uses in the stand-in: Python itself raises for `n >> 6` or `table[n]`, and NumPy and `logging` probe and catch harmlessly. |
+| As a text | The source must show that the text goes only to a message, through variables, results and the user's own functions. | A subclass of `str`: an f-string gives a plain one. Refusing every text: that is every message. |
+| A progress bar's `n` | For that call, the tool's class gives the program a stand-in for each public number that changed. | Replacing the bar, or the number in it: the bar compares its own numbers. |
+| `os.environ`, an object's class | Compared around each call. A change in every call is refused, and a set-up is not. | A stand-in: there is no place to put one. |
+
+A text that is kept in an attribute is refused though nothing may read it, since any code could.
+
 ## Still unseen
 
-These show only if the second call differs from the first:
+These show only if the second call differs from the first. Each has a test that is expected to fail.
 
-- State on a disk, in compiled code, or in a tool's object, such as `os.environ`, a `multiprocessing.Value`, `SystemRandom` or a progress bar. Other threads change such objects, and logs are among them.
-- A count that is read only as a text, or under an `except Exception`. Messages need its text, and `logging` catches errors itself.
-- A count under a key that starts with `__`, as Dynamo's do, or in an object's `__class__`.
+- **State on a disk, in compiled code, or behind a standard tool's method,** as in `Semaphore.acquire` or `SystemRandom`. The import sees only that a call went out and what came back. For any number of calls, a counter that acts later gives the same answers as a log, a lock or a pool that never does. So no test of finitely many calls tells them apart, and refusing them all would refuse every program that logs, locks or reads a file.
+  Audit hooks don't help. They report an `open`, but not `tell`, `stat` or what compiled code does.
+- **A count that is read only after a test of its type,** as in `type(n) is int and n > 20`. The stand-in fails that test and is never read. No object but a real `int` passes it, and a real one can't report its reads, so no stand-in can mend this. Comparing the paths of the real call and the stand-in's might, but those differ wherever a message is skipped or a replaced object has methods. That wasn't built.
 
-Audit hooks were considered for files, and not built. They report an `open`, but not `tell`, `stat` or what compiled code does. So a counter that appends looks like a log, and a history that is read and rewritten looks like state.
-A test of a type within a loop's body is Dynamo's to answer, as in an eager call. A library's test of a computed number's type goes unseen if the program also asserts on such numbers.
+A test of a type within a loop's body is Dynamo's to answer, as in an eager call.
 
 ## Costs
 

@@ -16,8 +16,9 @@ X = torch.arange(3.0)
 def model_with(tmp_path):
     def make(step):
         (path := tmp_path / "counting.py").write_text("""
-import logging, numpy as np, torch
-log, past = logging.getLogger("counting"), []
+import io, logging, numpy as np, torch, tqdm
+log, past, file = logging.getLogger("counting"), [], io.StringIO()
+bar = tqdm.tqdm(file=io.StringIO())
 
 class Model(torch.nn.Module):
     def __init__(self):
@@ -26,6 +27,15 @@ class Model(torch.nn.Module):
 
     def info(self):
         self.gain = 3
+
+    def label(self):
+        return f"step {self.n}"
+
+    def report(self, text, *more):
+        self.logger.debug(text.upper(), *more)
+
+    def obey(self, text):
+        self.gain = 2 + text.endswith("50")
 
     def forward(self, x):
         self.n += 1
@@ -53,6 +63,18 @@ class Model(torch.nn.Module):
     "if len(past) % 50 == 0: print(f'call {torch.stack(past).mean():.3f}')",
     "if len(past) > 50: past.pop(0)",
     "x = past[-1]",
+    "print('step', self.n, f'{self.n} of {len(x)}', 'step %s' % self.n, 'step {}'.format(self.n), sep=str(self.n))",
+    "logging.getLogger('other').error('step %s', self.n)",
+    "text = 'step ' + str(self.n)\ntext += f' of {len(past)}'\nlogging.getLogger('other').info(text)",
+    "print(', '.join(f'{key}={n}' for key, n in {'step': self.n}.items()))",
+    "self.report(f'step {self.n}'); print(self.label())",
+    "bar.update(); bar.set_description(f'step {self.n}'); bar.set_postfix(step=self.n); file.write(f'{bar.n}')",
+    "past.append(f'step {self.n}')",
+    "for _ in tqdm.trange(2, desc=f'step {self.n}', disable=True): bar.postfix = f'step {self.n}'",
+    "bar.update()\nif bar.n == 50: bar.close()",
+    "where = f'step {self.n}'\nassert x.dim(), where\nif not len(x): raise ValueError(where)",
+    "x = (lambda y: print(f'step {self.n}') or y)(x)",
+    "with torch.profiler.record_function(f'step {self.n}'): x = x + 1",
     "x = torch.cond(x.sum() > 0, lambda y: y * len(y), lambda y: -y, (x,))",
 ])
 def test_a_count_that_changes_no_value_is_no_state(model_with, step, capsys, caplog):
@@ -72,12 +94,23 @@ def test_a_count_that_changes_no_value_is_no_state(model_with, step, capsys, cap
     "if len(past) == 50: total = torch.stack(past).sum(); past.clear()",
     "x = past[len(past) - 1]",
     "past.append(-x)\nif len(past) == 50: del past[-1]\nx = past[-1]",
+    "text = str(self.n)\nprint(text)\nx = x * (text != '50')",
+    "self.obey(f'step {self.n}')",
+    "x = x * (self.label() != 'step 50')",
+    "self.text = str(self.n)\nx = x * (self.text != '50')",
+    "past.append(str(self.n))\nx = x * (past[-1] != '50')",
+    "print(x := x * (repr(self.n) != '50'))",
+    "texts = []\ntexts.append(f'{self.n}')\nx = x * ('50' not in texts)",
+    "try: x = x * (str(self.n) != '50')\nexcept Exception: pass",
+    "try: raise ValueError(str(self.n))\nexcept ValueError as error: x = x * (error.args != ('50',))",
     "print = self.info\nif self.n == 50: print()",
     *(f"x = x * ({test})" for test in [
         "len(past) == 7", "7 != len(past)", "len(past) - 1 in (8, 9)", "5 < len(past) < 7", "len(past) % 11 == 5",
         "len(past) // 10 == 4", "100 - len(past) == 4", "len(past) >= 30_000", "len(past) in {30, 60}",
         "{30: 2}.get(len(past), 1)", "len(past) * 32 == 960", "0.3 <= len(past) / 100 < 0.6", "float(len(past)) == 9",
         "sum(1 for _ in past) == 3", "len(past[:9]) == 6", "(not len(past) % 11)", "past.__len__() == 40",
+        "str(self.n) != '50'", "{'50': 2}.get(f'{self.n}', 1)", "'50' in '%s' % self.n", "str([self.n]) == '[50]'",
+        "any(str(n) == '50' for n in [self.n])", "'50' in map(str, [self.n])", "str(len(past)).endswith('50')",
     ]),
 ])
 def test_a_count_that_may_change_a_value_is_refused(model_with, step):

@@ -20,7 +20,15 @@ def model_of(start, step):
     """Each has classes and globals of its own."""
     scope = dict(globals(), helper=types.ModuleType("helper"))
     exec(f"""
-import collections, dataclasses, functools, itertools, queue, numpy as np
+import collections, contextlib, dataclasses, functools, io, itertools, queue, numpy as np, tqdm
+
+class Kind:
+    n = 2
+
+Kind.later = type("Later", (Kind,), {{}})
+
+def progress_bar():
+    return tqdm.tqdm(total=9, file=io.StringIO(), mininterval=0)
 
 @dataclasses.dataclass(slots=True)
 class Slots:
@@ -132,6 +140,20 @@ PLACES = [
         ("self.s = torch.optim.SGD([self.bias], 1)", "self.s.param_groups[0]['lr']"),
         ("self.s = [{'n': (np.zeros(1),)} for _ in range(999)]", "self.s[-1]['n'][0][0]"),
     ]),
+    *((start, f"{place} += 1; x = x * ({place} < 50)") for start, place in [
+        ("self.s = {'__calls': 0}", "self.s['__calls']"),
+        ("self.__calls__ = 0", "self.__calls__"),
+        ("globals()['__calls__'] = 0", "globals()['__calls__']"),
+        ("self.s = __import__('multiprocessing').Value('i')", "self.s.value"),
+        ("self.s = __import__('multiprocessing').Array('i', 2)", "self.s[1]"),
+    ]),
+    ("self.s = progress_bar()", "self.s.update(); x = x * (self.s.n < 50)"),
+    *((f"self.s = {start}", f"s = {place}; s.__class__ = type('C', (Kind,), {{'n': s.n + 1}}); x = x * (s.n < 50)")
+      for start, place in [("Kind()", "self.s"), ("[Kind() for _ in range(999)]", "self.s[-1]")]),
+    *(("self.n = 0", f"self.n += 1\n        try: x = {value}\n        except Exception: pass") for value in [
+        "x if self.n < 50 else -x", "x * {50: 2}[self.n]", "x * (1 + (self.n >> 6))",
+    ]),
+    ("self.n = 0", "self.n += 1\n        with contextlib.suppress(TypeError): x = x * (int(self.n) < 50)"),
     ("self.s = None", "self.s = self.s or Slots(0); self.s.kept += 1; x = x * (self.s.kept < 50)"),
     ("self.s = None", "self.s = self.s or np.random.default_rng(1); x = x * (self.s.random() < 0.99)"),
     ("self.s = type('C', (), {'n': 0})()", "n = self.s.n; self.s = type(self.s)(); self.s.n = n + 1; x = x * (n < 9)"),
@@ -162,6 +184,14 @@ def test_state_is_refused_whatever_and_wherever_it_is(start, step):
     ("kept = 0", "kept += 1; self.other.mean = 6 / kept"),
     ("self.sizes = np.zeros(9)", "self.sizes[len(x)] += 1"),
     ("pass", "x = x + self.table()"),
+    ("self.s = {'__calls': 0}", "self.s['__calls'] += 1"),
+    ("self.s = __import__('multiprocessing').Value('i')", "with self.s.get_lock(): self.s.value += 1"),
+    ("self.s = __import__('multiprocessing').Value('i', 2)", "x = x * self.s.value"),
+    ("self.s = progress_bar()", "self.s.update(); self.s.set_postfix(n=self.s.n); x = x * self.s.total"),
+    ("self.s = progress_bar()", "self.s.n += 1; self.s.refresh()"),
+    ("self.s = Kind()", "self.s.__class__ = Kind.later; x = x * self.s.n"),
+    ("self.n = 0", "self.n += 1\n        try: x = x * {}['gain']\n        except KeyError: pass"),
+    ("self.n = 0", "self.n += 1; x = torch.cond(x.sum() > 0, torch.sin, torch.cos, (x,))"),
     ("self.name = ''", "self.name += 'a'"),
     ("kept = queue.Queue(99)", "kept.put('call')"),
     ("self.batches = iter(range(9))", "x = x * next(self.batches) if self.batches and len(x) > 5 else x"),
@@ -320,6 +350,14 @@ def test_state_in_a_module_that_the_call_imports_is_refused(monkeypatch):
     sys.modules["counts"].n = 0
     with pytest.raises(ls.Invalid, match="'counts.n' from call to call"):
         ls.from_torch(model_of("pass", "import counts; counts.n += 1; x = x * (counts.n < 50)"), x=X)
+
+
+def test_a_count_in_the_environment_is_refused_but_a_setting_is_not(monkeypatch):
+    monkeypatch.setenv("CALLS", "0")
+    step = "import os; os.environ['CALLS'] = {}; x = x * (len(os.environ['CALLS']) < 50)"
+    check(model_of("pass", step.format("'1'")), x=X)
+    with pytest.raises(ls.Invalid, match="'os.environ' from call to call"):
+        ls.from_torch(model_of("pass", step.format("os.environ['CALLS'] + '1'")), x=X)
 
 
 def test_a_dataset_is_not_searched_entry_by_entry():

@@ -45,25 +45,13 @@ def test_state_in_a_file_that_acts_late_is_missed(tmp_path):
 
 
 @pytest.mark.parametrize("start, step", [
-    ("self.s = __import__('multiprocessing').Value('i')", "self.s.value += 1; x = x * (self.s.value < 20)"),
-    ("self.n = 0", "self.n += 1; x = x * (str(self.n) != '20')"),
-    ("self.n = 0", "self.n += 1\n        try: x = x if self.n < 20 else -x\n        except Exception: pass"),
-], ids=["in the standard library", "as a text", "under except"])
+    ("self.s = __import__('threading').Semaphore(20)", "x = x * self.s.acquire(False)"),
+    ("self.n = 0", "self.n += 1; x = x * (type(self.n) is not int or self.n < 20)"),
+], ids=["behind a tool's method", "behind a test of its type"])
 def test_a_count_that_acts_late_is_missed(start, step):
     graph = ls.from_torch(model := model_of(start, step), x=X)
     found = as_tensor(ls.run_local(graph, {"x": X, **model.state_dict()}))
     assert all(torch.allclose(found, model(X)) for _ in range(30))
-
-
-def test_a_librarys_test_of_a_numbers_type_is_missed_beside_an_assertion():
-    def step(x):
-        a, b = x.argmax().item(), x.argmin().item()
-        torch._check(a > b)
-        assert a > b
-        return x * is_int(a)
-
-    is_int = eval(compile("lambda n: type(n) is int", "site-packages/library.py", "eval"))
-    check(step, x=X)
 
 
 def test_another_thread_meets_a_fake_that_the_call_has_stored():

@@ -10,6 +10,7 @@ from torch_support import assert_agrees, check
 import loomsplit as ls
 
 A, B = X + 1, X + 2
+IN_A_LIBRARY = eval(compile("lambda n: type(n) is int", "site-packages/library.py", "eval"))
 
 
 def ordered(x):
@@ -28,6 +29,8 @@ def ordered(x):
     lambda x: x * (x.sum().item(), x.max().item())[::1 if type(x) is torch.Tensor else -1][0],
     lambda x: x * (x.sum().item() + (type(x) is torch.Tensor)),
     lambda x: x * (type(ordered(x)) is int),
+    lambda x: x * IN_A_LIBRARY(ordered(x)),
+    lambda x: x * hasattr(ordered(x), "to_bytes"),
     lambda x: x * (A if type(x) is torch.Tensor else B),
     lambda x: x * torch.from_numpy(np.full(3, type(x) is torch.Tensor)),
     lambda x: (x.sin(), x.cos())[type(x) is torch.Tensor],
@@ -77,6 +80,14 @@ def test_a_refused_rehearsal_writes_to_no_weight():
     ("pass", "a, b = x.argmax().item(), x.max().long().item(); torch._check(a == b); x = x * a + b"),
     ("pass", "a, b = x.argmax().item(), x.argmin().item(); torch._check(a > b); x = x * (1 / bool(a > b))"),
     ("pass", "n = x.argmax().item(); torch._check(n < 3); x = x if n < 3 else -x"),
+    *(("pass", f"a, b = {numbers}; torch._check({test}); assert {test}; x = x * a + b * (type(x) is not list)")
+      for numbers, tests in [
+          ("x.argmax().item(), x.argmin().item()", ["a > b", "a == b + 2", "a + 9 * b == 2", "(a + 6) % 8 == 0"]),
+          ("x.max().item(), x.min().item()", ["a > b", "a > b + 1.5", "a > 1.5", "b < 0.001"]),
+      ] for test in tests),
+    ("pass", "for _ in range(9): a, b = x.argmax().item(), x.argmin().item(); torch._check(a > b); assert a > b"),
+    ("pass", "x = x * (1 / ((x.argmax() * 100).item() // 100))"),
+    ("pass", "x = x * 2.0 ** x.argmax().item() * (x.sum() > 0).item()"),
     ("kept = False", "kept or (x + 1).sum(); kept = True"),
 ])
 def test_what_no_export_changes_is_imported(start, step):

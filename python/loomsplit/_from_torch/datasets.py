@@ -31,6 +31,7 @@ def _are_same(a: list[Any], b: list[Any]) -> bool:
 class Dataset:
     containers: list[Any] = dataclasses.field(default_factory=list)  # The lists and dicts within it.
     arrays: list[Any] = dataclasses.field(default_factory=list)
+    records: list[Any] = dataclasses.field(default_factory=list)
     classes: set[type] = dataclasses.field(default_factory=set)  # Their code is searched as usual.
 
     def copies(self) -> list[Any]:
@@ -69,6 +70,7 @@ def as_dataset(value: Any) -> Dataset | None:
             elif kind is dict or kind is list:
                 level.append(x)
             else:
+                found.records += [x] if kind in found.classes else []
                 level += [tuple.__getitem__(x, slice(None))] if issubclass(kind, tuple) else []
                 level += [vars(x)] if kind.__dictoffset__ else []
         if not all(type(x) in (dict, list, tuple) for x in level):  # An object may give anything as its `__dict__`.

@@ -22,6 +22,7 @@ from .._nests.outputs import STRUCTURE, flat_outputs
 from ..errors import Invalid, InvalidType
 from .aliases import refuse_writes_after_choices, separate_loops_operands
 from .autocast import keep_casts
+from .caught_errors import noting_errors
 from .conditions import add_conditions
 from .holders import Place
 from .memory import (
@@ -117,10 +118,17 @@ class Call(torch.nn.Module):  # type: ignore[misc]
                 return self._run(tensors, weights)
 
         with watching_numpy() as use:
-            for _ in range(self.earlier_calls or 0):
-                call([torch.full_like(x, _OTHER_INPUT) for x in tensors])
-            with contextlib.nullcontext() if self.unread is None else state.aged(self.unread):
-                result = call(tensors)
+            earlier = [[torch.full_like(x, _OTHER_INPUT) for x in tensors] for _ in range(self.earlier_calls or 0)]
+            if self.unread is None:
+                result = [call(inputs) for inputs in (*earlier, tensors)][-1]
+            else:
+                with noting_errors() as usual:
+                    for inputs in earlier:
+                        call(inputs)
+                with state.aged(self.unread), noting_errors() as errors:
+                    result = call(tensors)
+                if errors - usual:
+                    raise TypeError("the program has caught the error of a read")
             self.results[:] = [result if self.earlier_calls is None else (result, state.left_behind())]
             outputs = flat_outputs(self.results[0], Classes(), {})
             use(flat := tuple(fakes.faked(_as_output(name, x)) for name, x in outputs.items() if name != STRUCTURE))
@@ -168,10 +176,10 @@ class Call(torch.nn.Module):  # type: ignore[misc]
             with torch.inference_mode(is_inference), torch.no_grad():
                 yield changed_by_others
 
-    def rehearse(self) -> None:
+    def rehearse(self, scale: float) -> None:
         assert self.script
         blanks = [blank(x.shape, x.dtype, x.device) for x in map(self.stand_in, self.types)]
-        with self._apart() as changed_by_others, self.state.restored(changed_by_others), self.script.rehearsing():
+        with self._apart() as changed_by_others, self.state.restored(changed_by_others), self.script.rehearsing(scale):
             self._run(blanks, self.own_tensors())
 
     def exported(self) -> Any:

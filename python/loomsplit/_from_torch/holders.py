@@ -72,6 +72,11 @@ def _is_an_object(value: Any) -> bool:
     return bool(users_classes(type(value))) and not issubclass(type(value), type | types.ModuleType)
 
 
+def _is_a_tool(value: Any) -> bool:
+    """A `multiprocessing.Value` is only a lock around a number."""
+    return home_of(value) in _TOOLS and type(value).__module__ != "multiprocessing.sharedctypes"
+
+
 def has_unread(value: Any) -> bool:
     return any(issubclass(type(x), Unread) for x in leaves(value))
 
@@ -223,6 +228,8 @@ class Reach:
         self.generators: list[tuple[str, Any]] = []
         self.fixed: dict[int, Fixed] = {id(callee): Fixed("", callee, [None])}  # By the values' ids.
         self.caches: list[Any] = []
+        self.objects: list[tuple[str, Any]] = []  # Those that a call may give another class.
+        self.tools: list[Any] = []
         self.code: set[types.CodeType] = set()
         self._opens_datasets = opens_datasets
         self._holders: dict[tuple[int, bool], Holder] = {}
@@ -287,12 +294,13 @@ class Reach:
         is_module = issubclass(kind, torch.nn.Module)
         step = step._replace(
             is_a_modules=is_module or (step.is_a_modules and issubclass(kind, (tuple, *_CONTAINERS))),
-            is_a_tools=not is_module and (step.is_a_tools or home_of(value) in _TOOLS),
+            is_a_tools=not is_module and (step.is_a_tools or _is_a_tool(value)),
             keeper=name if is_module else step.keeper,
             is_in_a_library=step.is_in_a_library or is_a_librarys_code(value),
         )
         if not self._opens_datasets and (dataset := as_dataset(value)):
             self.datasets.append((self._add(step, [] if kind is tuple else value), dataset))
+            self.objects += [(name, x) for x in dataset.records]
             yield from (step._replace(name=x.__name__, value=x) for x in dataset.classes)
             return
         parts: dict[Any, Any] = {}
@@ -337,6 +345,8 @@ class Reach:
         parts = variables_of(name, value) | {base.__name__: base for base in users_classes(kind)}
         if isinstance(attributes := getattr(value, "__dict__", None), dict):
             self._add(step, attributes)
+            self.tools += [value] if _is_a_tool(value) else []
+        self.objects += [] if step.is_a_tools else [(name, value)]
         return parts | (variables_of(name, self._add(step, value, True).items()) if slots_of(kind) else {})
 
     def _parts_of_function(self, step: _Step) -> dict[Any, Any]:

@@ -2,16 +2,24 @@
 
 import inspect
 import sys
-import sysconfig
 import types
 from typing import Any
 
 LIBRARIES = {"logging", "loomsplit", "numpy", "sympy", "torch"}  # Their own variables hold nothing of a model's.
+_NOT_THE_PROGRAMS = LIBRARIES | sys.stdlib_module_names | {"mpmath", "tqdm"}
 
 
 def home_of(value: Any) -> str:
     home = value.__module__ if inspect.isfunction(value) or isinstance(value, type) else type(value).__module__
     return str(home).partition(".")[0]
+
+
+def home_of_frame(frame: types.FrameType) -> str:
+    return str(frame.f_globals.get("__name__")).partition(".")[0]
+
+
+def is_the_programs(frame: types.FrameType) -> bool:
+    return home_of_frame(frame) not in _NOT_THE_PROGRAMS
 
 
 def users_classes(kind: type) -> list[type]:
@@ -24,10 +32,6 @@ def slots_of(kind: type) -> dict[str, Any]:
         return {"defaults": vars(kind)["__defaults__"]}
     members = (item for base in users_classes(kind) if "__slots__" in vars(base) for item in vars(base).items())
     return {name: slot for name, slot in members if inspect.ismemberdescriptor(slot)}
-
-
-def is_installed(path: str) -> bool:
-    return "-packages" in path or path.startswith((sysconfig.get_path("stdlib"), "<frozen"))
 
 
 def is_a_librarys_code(value: Any) -> bool:

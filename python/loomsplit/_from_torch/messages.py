@@ -13,11 +13,13 @@ from typing import Any
 import numpy as np
 import torch
 
-_LEVELS = "debug", "info", "warning", "error", "critical", "log"
+from .homes import home_of
+
+LEVELS = "debug", "info", "warning", "error", "critical", "log"
 _HARMLESS = (
     print, warnings.warn, time.time, time.monotonic, time.perf_counter, statistics.mean, torch.cat, torch.stack,
     np.array, np.max, np.mean, np.median, np.min, np.std, np.sum,
-    *(getattr(home, level) for home in (logging, logging.Logger, logging.LoggerAdapter) for level in _LEVELS),
+    *(getattr(home, level) for home in (logging, logging.Logger, logging.LoggerAdapter) for level in LEVELS),
 )
 _PURE_BUILTINS = {"abs", "float", "format", "int", "len", "max", "min", "repr", "round", "str", "sum"}
 _SUMMARIES = {*"abs detach dim format item join max mean min norm numel size std sum tolist".split()}
@@ -30,10 +32,18 @@ class Log:
         raise NotImplementedError
 
 
-def _value_of(node: ast.expr, frame: types.FrameType) -> Any:
+def source_of(frame: Any) -> ast.Module:
+    """Of its whole file. It is empty if that isn't at hand."""
+    try:
+        return ast.parse("".join(linecache.getlines(frame.f_code.co_filename, frame.f_globals)))
+    except SyntaxError:
+        return ast.parse("")
+
+
+def value_of(node: ast.expr, frame: Any) -> Any:
     """Of a name or its attribute, without running any code."""
     if isinstance(node, ast.Attribute):
-        return inspect.getattr_static(_value_of(node.value, frame), node.attr, None)
+        return inspect.getattr_static(value_of(node.value, frame), node.attr, None)
     scopes = frame.f_locals, frame.f_globals, frame.f_builtins
     return next((x[node.id] for x in scopes if node.id in x), None) if isinstance(node, ast.Name) else None
 
@@ -42,7 +52,7 @@ def _is_summary(function: ast.expr, frame: types.FrameType) -> bool:
     """A method of a tensor or a string, or of what has no name yet, such as a log's entry."""
     if not isinstance(function, ast.Attribute) or function.attr not in _SUMMARIES:
         return False
-    return isinstance(_value_of(function.value, frame), torch.Tensor | str | None)
+    return isinstance(value_of(function.value, frame), torch.Tensor | str | None)
 
 
 def _trimmed(node: ast.AST, frame: types.FrameType) -> Log | None:
@@ -50,7 +60,7 @@ def _trimmed(node: ast.AST, frame: types.FrameType) -> Log | None:
         case (
             ast.Delete(targets=[ast.Subscript(value=name)])
             | ast.Call(func=ast.Attribute(value=name, attr="clear" | "pop" | "popleft"))
-        ) if isinstance(log := _value_of(name, frame), Log):
+        ) if isinstance(log := value_of(name, frame), Log):
             return log
     return None
 
@@ -60,8 +70,9 @@ def _is_harmless(node: ast.AST, frame: types.FrameType) -> bool:
         log.clear()  # What this call has added may be gone too.
         return True
     if isinstance(node, ast.Call):
-        function, known = _value_of(node.func, frame), (*_HARMLESS, *(frame.f_builtins[x] for x in _PURE_BUILTINS))
-        return any(function is x for x in known) or _is_summary(node.func, frame)
+        function, known = value_of(node.func, frame), (*_HARMLESS, *(frame.f_builtins[x] for x in _PURE_BUILTINS))
+        redraws = home_of(function) == "tqdm" and getattr(function, "__name__", "") in ("close", "refresh")
+        return redraws or any(function is x for x in known) or _is_summary(node.func, frame)
     if isinstance(node, ast.stmt):
         return isinstance(node, ast.If | ast.Expr | ast.Pass)
     return not isinstance(node, ast.NamedExpr | ast.Yield | ast.YieldFrom | ast.Await)
@@ -72,10 +83,7 @@ def quiet_answer(frame: types.FrameType) -> bool | None:
 
     Either answer is sound there. This one skips the message, in the usual spellings.
     """
-    try:
-        tree = ast.parse("".join(linecache.getlines(frame.f_code.co_filename, frame.f_globals)))
-    except SyntaxError:
-        return None
+    tree = source_of(frame)
     branches = (x for x in ast.walk(tree) if isinstance(x, ast.If) and x.lineno > frame.f_code.co_firstlineno)
     branch = next((x for x in branches if x.lineno <= frame.f_lineno <= (x.test.end_lineno or 0)), None)
     if not branch or not all(_is_harmless(node, frame) for node in ast.walk(branch)):

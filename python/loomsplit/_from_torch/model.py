@@ -16,6 +16,7 @@ from .._program.origin import Origin
 from ..errors import Invalid
 from .exporting import EXPORTING, Call, how_to_call
 from .holders import Place
+from .made_up import SCALES
 from .rehearsal import Differs, Script
 from .signature import converted
 from .state import State
@@ -147,7 +148,7 @@ class _Model:
         if state.is_unbounded or not _are_alike(first, second):
             return False
         try:
-            if (state.notes or state.logs or state.drawn) and not self.are_later_calls_like(first):
+            if (state.notes or state.logs or state.drawn or state.tallies) and not self.are_later_calls_like(first):
                 return False
             # Outside modules, what these calls have changed stays so.
             is_undone = not self.first_call.state.leaves_traces
@@ -171,17 +172,16 @@ def _exported(call: Call) -> Any:
 
 
 def _difference(call: Call) -> str | None:
-    try:
-        call.rehearse()
-    except Differs as difference:
-        return f"first at {difference}"
-    except Exception as error:  # The user's code may raise anything.
-        # It may have checked a number that was made up. The export's own pass, but hide a test of their type.
-        if call.script and not call.script.keeps_symbols and not call.state.asks_for_types():
-            call.script.keeps_symbols = True
-            return _difference(call)
-        return f"{type(error).__name__}: {error}"
-    return None
+    errors = []
+    for scale in SCALES:
+        try:
+            call.rehearse(scale)
+            return None
+        except Differs as difference:
+            return f"first at {difference}"
+        except Exception as error:  # The user's code may raise anything, also on a number that was made up.
+            errors.append(f"{type(error).__name__}: {error}")
+    return errors[0]
 
 
 def import_program(callee: Any, examples: Mapping[str, Any]) -> Graph:

@@ -1,5 +1,7 @@
 """Values that stand in for a model's notes, and show whether a call depends on them."""
 
+import contextlib
+import ctypes
 import functools
 import gc
 import io
@@ -9,13 +11,23 @@ import queue
 import sys
 import threading
 import types
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
+from unittest.mock import patch
 
+from torch.utils import _pytree
+
+from .homes import is_the_programs
 from .messages import Log, quiet_answer
+from .texts import is_for_a_message
 
 _HOMES_OF_ITERATORS = "_collections", "_csv", "builtins", "itertools", "numpy", "torch"  # No search enters these.
 _QUEUES = queue.Queue, queue.SimpleQueue
+_TEXT = "<unknown at 0x0>"  # Like that of any object with more to it than its text.
+
+
+def has_unread_text(value: Any) -> bool:
+    return any(type(x) is str and _TEXT in x for x in _pytree.tree_leaves(value))
 
 
 class Unread:
@@ -36,6 +48,11 @@ class Unread:
         """As to a set."""
 
     update = discard = add
+
+    def __repr__(self) -> str:
+        if not is_for_a_message(sys._getframe(1)):
+            raise TypeError("the value's text is read")
+        return _TEXT
 
     def _decide(self, *_: Any) -> bool:
         if (answer := quiet_answer(sys._getframe(1))) is None:
@@ -71,7 +88,10 @@ class WriteOnly(Unread, Log):
         self.append, self.extend = self._added.append, self._added.extend
 
     def __getitem__(self, index: Any) -> Any:  # type: ignore[override]
-        return self._added[index] if type(index) is int and -len(self._added) <= index < 0 else Unread()
+        if type(index) is not int or not -len(self._added) <= index < 0:
+            return Unread()
+        entry = self._added[index]
+        return Unread() if has_unread_text(entry) else entry
 
     def __iadd__(self, entries: Any) -> "WriteOnly":
         self.extend(entries)
@@ -163,4 +183,39 @@ def unread(value: Any) -> Any:
     if issubclass(type(value), io.IOBase):
         vars(file := Unread()).update(write=value.write, writelines=value.writelines, flush=value.flush)
         return file
+    if issubclass(type(value), ctypes._SimpleCData):
+        vars(cell := Unread()).update(value=Unread())
+        return cell
     return _UnreadIterator(value) if is_iterator(value) else Unread()
+
+
+class _Tally:
+    """In a tool's class. The tool itself, and other threads, get the real number."""
+
+    def __init__(self, key: str, tools: list[Any]) -> None:
+        self._key, self._tools, self._exporter = key, set(map(id, tools)), threading.get_ident()
+        self._default = [getattr(type(tools[0]), key)] if hasattr(type(tools[0]), key) else []
+
+    def __get__(self, tool: Any, _: Any = None) -> Any:
+        if id(tool) in self._tools and threading.get_ident() == self._exporter and is_the_programs(sys._getframe(1)):
+            return Unread()
+        if tool is not None and self._key in vars(tool):
+            return vars(tool)[self._key]
+        if not self._default:
+            raise AttributeError(self._key)
+        return self._default[0]
+
+    def __set__(self, tool: Any, value: Any) -> None:
+        if not issubclass(type(value), Unread):
+            vars(tool)[self._key] = value
+
+
+@contextlib.contextmanager
+def unread_tallies(tallies: Iterable[tuple[Any, str]]) -> Iterator[None]:
+    owners: dict[tuple[type, str], list[Any]] = {}
+    for tool, key in tallies:
+        owners.setdefault((type(tool), key), []).append(tool)
+    with contextlib.ExitStack() as patches:
+        for (kind, key), tools in owners.items():
+            patches.enter_context(patch.object(kind, key, _Tally(key, tools), create=True))
+        yield

@@ -24,6 +24,7 @@ from torch.utils import _pytree
 
 from . import numpy_memory, python_numbers
 from .holders import BLANK
+from .made_up import MadeUp
 from .python_numbers import pythons_functions
 from .threads import is_exporter
 from .weights import READERS, is_real
@@ -61,13 +62,14 @@ class _Computed(_Anything):
     """A number that the program has computed from those of `item()`. It equals the text of the rehearsal's."""
 
     expression: Any
-    made_up: dict[Any, Any]
+    made_up: MadeUp
 
     def __eq__(self, other: object) -> bool:
         if type(other) is not str:
             return True
         try:
-            return math.isclose(float(self.expression.xreplace(self.made_up)), float(other), rel_tol=1e-6, abs_tol=1e-9)
+            ours = float(self.expression.xreplace(self.made_up.values))
+            return math.isclose(ours, float(other), rel_tol=1e-6, abs_tol=1e-9)
         except Exception:  # SymPy raises many kinds, as when not all of it was made up.
             return True
 
@@ -90,14 +92,6 @@ def blank(shape: Iterable[int], dtype: Any, device: Any) -> Any:
     tensor = torch.full((), math.nan if dtype.is_floating_point else 0, dtype=dtype, device=device).expand(tuple(shape))
     setattr(torch.func.debug_unwrap(tensor).untyped_storage(), BLANK, True)
     return tensor
-
-
-def _number_like(symbol: Any, count: int) -> bool | float:
-    """They differ, so that arithmetic on them doesn't fail. A path may depend on the bounds that the export knows."""
-    if type(symbol) is not torch.SymInt:
-        return True if type(symbol) is torch.SymBool else math.sqrt(count + 0.3) % 0.9
-    bounds = symbol.node.shape_env.bound_sympy(symbol.node.expr)
-    return int(sorted([bounds.lower, 11 + 2 * (count % 23), bounds.upper])[1])
 
 
 def _home_of(frame: Any) -> str:
@@ -135,9 +129,7 @@ class Script(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
         self._literals: dict[int, tuple[Any, _Constant]] = {}  # By the id of the fake that was made from each.
         self._tensors: list[Any] = []
         self._numbers: dict[int, int] = {}  # Places among those, by id.
-        self._symbols = 0
-        self._made_up: dict[Any, Any] = {}  # By the export's symbols.
-        self.keeps_symbols = False  # Then computed numbers are the export's, which pass whatever it has asserted.
+        self._made_up = MadeUp()
         self._next: int | None = None  # None while it records.
         self._is_inside = False
 
@@ -172,9 +164,8 @@ class Script(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
         return self._numbers[id(tensor)]
 
     def _answer(self, noted: Any) -> Any:
-        if type(noted) in _SYMBOLS and not self.keeps_symbols:
-            self._symbols += 1
-            return self._made_up.setdefault(noted.node.expr, _number_like(noted, self._symbols))
+        if type(noted) in _SYMBOLS:
+            return self._made_up.like(noted)
         if not isinstance(noted, _Result):
             return noted
         if noted.number is None:
@@ -279,9 +270,10 @@ class Script(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
             self._tensors, self._numbers, self._literals = [], {}, {}
 
     @contextlib.contextmanager
-    def rehearsing(self) -> Iterator[None]:
+    def rehearsing(self, scale: float) -> Iterator[None]:
         """Code that asks PyTorch whether it is exporting wants the export's path. Nothing may check a blank's value."""
         self._next, self._unanswered = 0, {at: list(entries) for at, entries in self._transforms.items()}
+        self._made_up.start(scale)
         with (
             patch.multiple(torch.compiler, _is_compiling_flag=True, _is_exporting_flag=True),
             patch.object(python_numbers, "_traced_power", lambda *_: 1.0),

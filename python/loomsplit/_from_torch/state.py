@@ -5,12 +5,12 @@ import contextlib
 import contextvars
 import ctypes
 import dataclasses
-import dis
 import functools
 import gc
 import io
 import itertools
 import mmap
+import os
 import pickle
 import random
 import threading
@@ -27,15 +27,15 @@ from .._nests.nest import child_name
 from .datasets import ATOMS, Dataset
 from .disguises import disguised
 from .holders import ABSENT, Fixed, Holder, Place, Reach, has_fakes, has_unread, leads_to_fakes, leaves
-from .homes import is_installed, slots_of, users_classes
+from .homes import slots_of, users_classes
 from .kept_tensors import caches_in, keepers_of_numbers, possible_caches, weights_near
 from .loading import loading_may_renew
-from .probes import Unread, UnreadDraws, WriteOnly, is_iterator, one_round, rebuilt, unread
+from .probes import Unread, UnreadDraws, WriteOnly, is_iterator, one_round, rebuilt, unread, unread_tallies
 from .python_numbers import unread_summaries
 from .variables import names_in
 
-_DYNAMOS_KEYS = "__", "_dynamo"
-_DATACLASSES_METHODS = "__delattr__", "__eq__", "__ge__", "__gt__", "__le__", "__lt__", "__repr__", "__setattr__"
+_PYTHONS_KEYS = "__annotations__", "__slotnames__", "__warningregistry__", "_dynamo"
+_PYTORCHS_VARIABLES = "TORCH", "TRITON"
 _BUFFERS = array.array, bytearray, ctypes.Array, ctypes._SimpleCData, memoryview, mmap.mmap
 _SHARED_GENERATORS = {"numpy.random": (np.random, np.random.rand), "random": (random, random.random)}
 
@@ -110,10 +110,18 @@ def _has_new_order(now: Mapping[Any, Any], before: Mapping[Any, Any]) -> bool:
     return len(now) == len(before) and list(map(hash, now)) != list(map(hash, before))
 
 
-def _asks_for_types(code: types.CodeType) -> bool:
-    steps = {(step.opname, step.argval) for step in dis.get_instructions(code) if step.opcode in dis.hasname}
-    is_asked = ("LOAD_GLOBAL", "type") in steps or ("LOAD_ATTR", "__class__") in steps
-    return is_asked or any(_asks_for_types(x) for x in code.co_consts if isinstance(x, types.CodeType))
+def _is_bookkeeping(holder: Holder, key: Any) -> bool:
+    """Dynamo puts its own among a Python module's variables."""
+    return str(key).startswith(_PYTHONS_KEYS) or (str(key).startswith("__") and not holder.is_the_models(key))
+
+
+def _environment() -> dict[str, str]:
+    return {name: x for name, x in os.environ.items() if not name.startswith(_PYTORCHS_VARIABLES)}
+
+
+def _tallies_in(tool: Any) -> dict[str, float]:
+    """Such as a progress bar's `n`."""
+    return {key: x for key, x in list(vars(tool).items()) if type(x) in (int, float) and key[:1] != "_"}
 
 
 class State:
@@ -127,6 +135,7 @@ class State:
         self.notes: list[Place] = []  # The places of the plain values that the last call changed.
         self.logs: list[Holder] = []  # The containers to which it added those or, outside modules, tensors.
         self.drawn: dict[int, Any] = {}  # By id, the generators that it advanced.
+        self.tallies: list[tuple[Any, str]] = []  # The tools' numbers that it changed, with their names.
         self.is_unbounded = False  # Whether something changed that has no stand-in, as an array in a tuple.
         self.reached: list[Place] = []  # Other places, in which the aged call left what it had from the notes.
         self.opens_datasets = False  # With it, their entries are searched one by one.
@@ -153,11 +162,6 @@ class State:
 
     def names_types(self) -> bool:
         return any(name in ("type", "__class__") for code in self._reach.code for name in names_in(code))
-
-    def asks_for_types(self) -> bool:
-        """Whether the user's own code does. Nearly every library would."""
-        own = (x for x in self._reach.code if not is_installed(x.co_filename))
-        return any(_asks_for_types(x) for x in own if x.co_name not in _DATACLASSES_METHODS)
 
     def behind_caches(self, root: Any, constants: Collection[Any], weights: Iterable[str]) -> tuple[set[str], bool]:
         """Those from which a cache may come that the export found filled, and whether a load may renew any."""
@@ -202,13 +206,24 @@ class State:
                 self.has_changed_a_dataset = self.leaves_traces = self.is_unbounded = True
 
     @contextlib.contextmanager
+    def _noting_what_no_holder_has(self) -> Iterator[None]:
+        classes, environment = [(name, x, type(x)) for name, x in self._reach.objects], _environment()
+        tools = [(x, _tallies_in(x)) for x in self._reach.tools]
+        yield
+        names = [child_name(name, "__class__") for name, x, kind in classes if type(x) is not kind]
+        if names := names + ["os.environ"] * (_environment() != environment):
+            self.changed |= dict.fromkeys(names)
+            self.leaves_traces = self.is_unbounded = True
+        self.tallies = [(x, key) for x, old in tools for key, now in _tallies_in(x).items() if now != old.get(key)]
+
+    @contextlib.contextmanager
     def noting_changes(self) -> Iterator[None]:
         """Around a call within the export."""
         before, draws = [holder.items() for holder in self._holders], [_state_of(x) for _, x in self._generators]
         fixed = [(name, x, now) for name, x, _ in self._fixed.values() if (now := _content(x)) is not None]
         contents = list(map(_contents, self._holders, before))
         self._first_items = self._first_items or before
-        with disguised(self._holders), self._noting_datasets():
+        with disguised(self._holders), self._noting_datasets(), self._noting_what_no_holder_has():
             yield
         drawn = [(name, x) for (name, x), state in zip(self._generators, draws) if _state_of(x) != state]
         altered = [name for name, x, content in fixed if _content(x) != content]
@@ -224,7 +239,7 @@ class State:
         self._watch(self._reach)
 
     def _note_changes(self, holder: Holder, before: Mapping[Any, Any], contents: Mapping[Any, Hashable]) -> None:
-        changes = {key: x for key, x in holder.changes(before).items() if not str(key).startswith(_DYNAMOS_KEYS)}
+        changes = {key: x for key, x in holder.changes(before).items() if not _is_bookkeeping(holder, key)}
         in_place = [key for key, content in contents.items() if _content(before[key]) != content]
         has_turned = not changes and isinstance(holder.held, dict) and _has_new_order(holder.items(), before)
         keys = list(dict.fromkeys([*changes, *in_place, *itertools.islice(before, has_turned)]))
@@ -293,7 +308,7 @@ class State:
         for (holder, key), stand_in in stand_ins.items():
             holder.put(key, stand_in)
         try:
-            with unread_summaries():
+            with unread_summaries(), unread_tallies(self.tallies):
                 yield
             shared = {id(_generator_in(method)) for _, method in _SHARED_GENERATORS.values()}  # With other threads.
             if self.drawn.keys() - shared or any(len(log.held) != size for log, size in sizes):

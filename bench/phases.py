@@ -38,7 +38,7 @@ class Team:
             if event["cat"] == "wait":
                 ended_by = min(int(np.searchsorted(times, event["ts"])), len(times) - 1)
                 span.use = AWAITING_HALOS if times and arrivals[ended_by][1] >= SMALL_PACKET_BYTES else AWAITING_SUMS
-            elif not event["name"].startswith("root"):
+            elif not event["name"].startswith("outside loops"):
                 span.iteration = event["args"]["iteration"]
             self.spans.append(span)
         self.blocks = [span for span in self.spans if span.use == COMPUTING]

@@ -8,7 +8,10 @@ import { logsCard } from "./logs.js";
 import { outputsCard } from "./outputs.js";
 import { Partition } from "./partition.js";
 import { placementView } from "./placement.js";
+import { profileView } from "./profile.js";
 import { effortChart, LoopTable } from "./progress.js";
+
+const PROFILE_MS = 2000;
 
 const hasEnded = (status) => status.ended_at !== null;
 
@@ -67,6 +70,7 @@ function controls(session, id, onChange) {
 export function showRun(session, id) {
   const [heading, notice, stats] = [h("div.heading", h("h1", `Run ${id}`)), h("div.notices"), h("div.stats")];
   const [loopsBody, effortBody, historyBody, placementBody] = [h("div"), h("div"), h("div"), h("div")];
+  const profileBody = h("div");
   const loops = new LoopTable();
   const partition = new Partition(session.signal);
   const logs = logsCard(session, id);
@@ -76,7 +80,7 @@ export function showRun(session, id) {
     "div.columns",
     { hidden: "" },
     h("div.column", outputs.element, card("loops", "Loops", loopsBody), logs.element, card("effort", "Time spent computing", effortBody)),
-    h("div.column", card("history", "History", historyBody), card("placement", "Placement", placementBody), partition.element),
+    h("div.column", card("profile", "Where the time goes", profileBody), card("history", "History", historyBody), card("placement", "Placement", placementBody), partition.element),
   );
 
   function showStatus(status) {
@@ -94,6 +98,7 @@ export function showRun(session, id) {
 
   // The partition and the report change only with the attempt or the state, or as a stopped run takes its last checkpoint.
   let known = { stage: null };
+  let profiled = { stage: null };
   session.poll(500, async () => {
     const status = await session.get(`runs/${id}`);
     showStatus(status);
@@ -110,6 +115,10 @@ export function showRun(session, id) {
     update(effortBody, effortChart(status, known.layout));
     update(historyBody, historyView(status, known.report));
     update(loopsBody, loops.render(status, known.layout, known.report));
+    if (stage !== profiled.stage || (!hasEnded(status) && performance.now() > profiled.at + PROFILE_MS)) {
+      update(profileBody, profileView(await session.get(`runs/${id}/profile`)));
+      profiled = { stage, at: performance.now() };
+    }
     return !hasEnded(status) || status.resumable;
   });
   return [h("div.spread", heading, buttons.element), notice, stats, columns];

@@ -31,6 +31,10 @@ net::HttpResponse report(const Call& call) {
   return reply_with_text(call.services.runs.report(call.caller, run_of(call)));
 }
 
+net::HttpResponse profile(const Call& call) {
+  return reply_with_text(call.services.runs.profile(call.caller, run_of(call)));
+}
+
 net::HttpResponse partition(const Call& call) {
   return reply_with_text(call.services.runs.partition(call.caller, run_of(call)));
 }
@@ -152,6 +156,7 @@ constexpr HttpRoute kRoutes[] = {
     {"GET /v1/runs/{id}", Access::user, status},
     {"GET /v1/runs", Access::user, list},
     {"GET /v1/runs/{id}/report", Access::user, report},
+    {"GET /v1/runs/{id}/profile", Access::user, profile},
     {"GET /v1/runs/{id}/partition", Access::user, partition},
     {"GET /v1/queue", Access::user, queue},
     {"GET /v1/runs/{id}/outputs", Access::user, outputs},

@@ -4,6 +4,7 @@
 #include "arrays/npz.h"
 #include "base/file.h"
 #include "cli/interrupt_watch.h"
+#include "cli/profile_display.h"
 #include "cli/run_display.h"
 #include "cli/run_files.h"
 #include "cli/run_logs.h"
@@ -70,6 +71,10 @@ void report(const Context& context, const Arguments& arguments) {
   context.print(context.session.get(arguments.path("/report")), format_report);
 }
 
+void profile(const Context& context, const Arguments& arguments) {
+  context.print(context.session.get(arguments.path("/profile")), format_profile);
+}
+
 void timeline(const Context& context, const Arguments& arguments) {
   arrays::check_can_save(arguments.out);
   wait_for_run(context.session, arguments.run, std::nullopt, {});
@@ -133,6 +138,7 @@ void add_run_commands(CLI::App& app) {
   add("resume", "Carry on a cancelled or timed-out run from its checkpoints", resume)
       ->add_option("--time-limit", arguments->seconds, "A new limit, in seconds");
   add("report", "Show a run's times, trip counts, messages and memory", report);
+  add("profile", "Show where a run's time has gone, by loop, line and machine", profile);
   add("logs", "Print the values that a run has logged", logs)
       ->add_flag("-f,--follow", arguments->wait, "Keep printing until the run ends");
   add("timeline", "Save the trace of a run that was submitted with --timeline", timeline)

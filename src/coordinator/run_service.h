@@ -60,6 +60,9 @@ class RunService {
   /// peak_memory_bytes {id: bytes}. In any state.
   virtual JsonText report(const Caller& caller, RunId run) = 0;
 
+  /// Where the time of all its attempts has gone so far. In any state.
+  virtual JsonText profile(const Caller& caller, RunId run) = 0;
+
   /// Of the latest attempt, and empty before the first: {workers: [{id, operations}], loops: [{name, parent, leader,
   /// participants, links: [[from, to, bytes]]}], links (outside loops), links_left_out}
   virtual JsonText partition(const Caller& caller, RunId run) = 0;

@@ -15,6 +15,7 @@
 #include "plan/plan.h"
 #include "protocol/build.h"
 #include "protocol/common.h"
+#include "runtime/profile.h"
 #include "runtime/records.h"
 
 namespace loomsplit::protocol {
@@ -88,8 +89,11 @@ struct AttemptPulse {
   Stages stages;
   Duration map_stall{};          ///< For how long it has been in a map that may not end, and has finished no row.
   Duration longest_map_stall{};  ///< Of those that are over.
+  std::optional<runtime::Profile> profile;  ///< If there is a newer one.
 
-  void serialize(auto& archive) { archive(attempt, working, stats, effort, age, stages, map_stall, longest_map_stall); }
+  void serialize(auto& archive) {
+    archive(attempt, working, stats, effort, age, stages, map_stall, longest_map_stall, profile);
+  }
 };
 
 struct WorkerHeartbeat {
@@ -246,9 +250,10 @@ struct AttemptFinished {
   Effort effort;
   Stages stages;
   std::map<uint32_t, files::BlockChecksums> checksums;  ///< Of what it wrote to files, by the output's number.
+  runtime::Profile profile;
 
   void serialize(auto& archive) {
-    archive(attempt, outputs, stats, timeline, effort, stages, checksums);
+    archive(attempt, outputs, stats, timeline, effort, stages, checksums, profile);
     for (store::Blob& output : outputs) output.serialize_seals(archive);
     timeline.serialize_seals(archive);
   }

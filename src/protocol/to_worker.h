@@ -91,6 +91,13 @@ inline store::Digest key_of_linked(const store::Digest& plan_key, uint32_t team)
 }
 
 /// The worker starts at once. Peers' packets may reach it before this does.
+struct TimelineNames {
+  std::vector<std::string> loops;
+  std::vector<std::string> strings;  ///< See `Graph::strings`.
+
+  void serialize(auto& archive) { archive(loops, strings); }
+};
+
 struct StartAttempt {
   AttemptId attempt;
   store::Digest plan_key{};                   ///< Names the worker's plan, for its cache.
@@ -100,7 +107,7 @@ struct StartAttempt {
   std::map<uint32_t, store::Excerpt> inputs;  ///< By `ArrayRange::array`. Each covers what this worker reads.
   std::vector<ResumePoint> resumes;
   std::optional<Duration> checkpoint_every;
-  bool timeline = false;
+  std::optional<TimelineNames> timeline;
   uint32_t local_rank = 0;  ///< Among the attempt's `local_count` workers on this worker's machine, with lenders.
   uint32_t local_count = 1;
   bool logs = false;                     ///< Each worker keeps sending its frontier, for the log or for states.

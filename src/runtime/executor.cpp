@@ -5,6 +5,7 @@
 
 #include "base/rounding.h"
 #include "kernels/kernel.h"
+#include "runtime/profiler.h"
 #include "runtime/tracks.h"
 
 namespace loomsplit::runtime {
@@ -17,6 +18,7 @@ class Executor::Engine {
       context_.frames.push_back(std::make_unique<Tracks>(context_, frame));
     }
     root_ = &context_.frames.front()->track_of(0).start_root();
+    if (context_.start.times_statements) profiler_->time_statements(plan_->team ? plan_->team->size() : 1);
   }
   Engine(const Engine&) = delete;
   ~Engine() {
@@ -54,9 +56,11 @@ class Executor::Engine {
       const Duration cost = cost_of(*ready.task);
       passed_over_ = quick && context_.ready.has_slow() ? passed_over_ + cost : Duration::zero();
       if (quick) {
-        ready.frame->run(*ready.step, *ready.task);
+        run_at_once(ready);
       } else if (ready.frame->is_stay(*ready.task)) {
-        const FrameRunner::Stayed stayed = ready.frame->stay(*ready.step, budget);
+        FrameRunner::Stayed stayed;
+        profiled(profiler_ ? profiler_->stays(ready.frame->id()) : 0,
+                 [&] { stayed = ready.frame->stay(*ready.step, budget); });
         budget -= stayed.cost;
         tasks_ += stayed.tasks;
       } else {
@@ -66,6 +70,8 @@ class Executor::Engine {
       if (values_wait) unflushed_ += cost;
       first = false;
       ready.frame->note_task(++tasks_);
+      latest_frame_ = ready.frame;
+      if (profiler_ != nullptr) profiler_->count_task(ready.frame->id());
       advance_frames();
       if (long_block_ && !had_long_block) break;  // The caller has yet to start it.
     }
@@ -80,6 +86,7 @@ class Executor::Engine {
   bool long_block_may_not_end() const { return long_block_ && plan_->may_not_end(*long_block_->task); }
 
   void compute_long_block() {
+    const tape::Stopwatch::Use use(profiler_ ? profiler_->long_stopwatch() : nullptr, 0);
     long_failure_ =
         long_block_->frame->compute_block(*long_block_->task, *long_space_, context_.start.cutoff, /*is_long=*/true);
   }
@@ -88,6 +95,7 @@ class Executor::Engine {
     context_.space = *std::exchange(long_space_, std::nullopt);
     const ReadyTask block = *std::exchange(long_block_, std::nullopt);
     durations_[block.task] = context_.host.now() - long_block_began_;
+    if (profiler_ != nullptr) profiler_->end_long_block(context_.host.now());
     block.frame->note_task(tasks_);
     block.frame->end_block(*block.step, *block.task, long_failure_);
   }
@@ -151,6 +159,8 @@ class Executor::Engine {
     }
     return views;
   }
+
+  plan::FrameId current_frame() const { return latest_frame_ ? latest_frame_->innermost_entered() : plan::kRootFrame; }
 
   uint64_t peak_memory_bytes() const { return context_.pool.bytes() + plan_->scratch_bytes; }
 
@@ -239,9 +249,23 @@ class Executor::Engine {
     context_.start.cutoff->set_limit(block.frame->first_unwanted(*block.step));
   }
 
+  void profiled(Profiler::Subject subject, const auto& work) {
+    if (profiler_ == nullptr || !profiler_->is_due(subject)) [[likely]]
+      return work();
+    const tape::Stopwatch::Use use(profiler_->stopwatch(), 0);
+    const Instant began = context_.host.now();
+    work();
+    profiler_->record(subject, context_.host.now() - began);
+  }
+
+  void run_at_once(const ReadyTask& ready) {
+    const auto work = [&] { ready.frame->run(*ready.step, *ready.task); };
+    ready.task->kind == plan::TaskKind::compute ? profiled(Profiler::block(*ready.task), work) : work();
+  }
+
   void run_slow(const ReadyTask& ready) {
     const auto [frame, step, task] = ready;
-    if (!is_watched(*task)) return frame->run(*step, *task);
+    if (!is_watched(*task)) return run_at_once(ready);
     kernels::Cutoff* const cutoff = long_block_ ? nullptr : context_.start.cutoff;  // It serves one block at a time.
     if (cutoff != nullptr) limit_work(ready);
     frame->begin_block(*step, *task);
@@ -253,9 +277,12 @@ class Executor::Engine {
       long_space_ = std::exchange(context_.space, {plan_->max_block_buffers, rest});
       long_block_ = ready;
       long_block_began_ = began;
+      if (profiler_ != nullptr) profiler_->begin_long_block(*task, began);
       return;
     }
-    const std::optional<tape::Failure> failure = frame->compute_block(*task, context_.space, cutoff);
+    std::optional<tape::Failure> failure;
+    profiled(Profiler::block(*task),
+             [&] { failure = ready.frame->compute_block(*ready.task, context_.space, cutoff); });
     durations_[task] = context_.host.now() - began;
     frame->end_block(*step, *task, failure);
   }
@@ -284,6 +311,8 @@ class Executor::Engine {
 
   std::shared_ptr<const LinkedPlan> plan_;
   Context context_;
+  Profiler* const profiler_ = context_.start.profiler;
+  const FrameRunner* latest_frame_ = nullptr;
   std::map<uint32_t, Row> rows_;  ///< By their frame's index.
   Step* root_ = nullptr;
   Duration unflushed_{};                             ///< The work done since the oldest value in the outbox was made.
@@ -322,6 +351,7 @@ Reached Executor::describe(const CheckpointName& name) const { return engine_->d
 void Executor::want_checkpoints() { engine_->want_checkpoints(); }
 bool Executor::finished() const { return engine_->finished(); }
 std::vector<ByteView> Executor::outputs() { return engine_->outputs(); }
+plan::FrameId Executor::current_frame() const { return engine_->current_frame(); }
 Stats Executor::stats() const { return engine_->stats(); }
 uint64_t Executor::peak_memory_bytes() const { return engine_->peak_memory_bytes(); }
 

@@ -82,6 +82,8 @@ struct Reached {
   bool is_spare = false;  ///< Only the leader knows.
 };
 
+class Profiler;
+
 struct Start {
   std::vector<ByteView> inputs;  ///< For each of `WorkerPlan::inputs`, aligned to its dtype. They outlive the executor.
   std::vector<Resume> resumes;   ///< At most one for each instance.
@@ -91,6 +93,8 @@ struct Start {
   kernels::Cutoff* cutoff = nullptr;
   /// With a cutoff: a block that is likely to take this long is left to `compute_long_block`.
   Duration long_block = Duration::max();
+  Profiler* profiler = nullptr;
+  bool times_statements = false;  ///< For the profiler, by the real clock.
 };
 
 /// A plan with its tapes bound to this processor. Immutable, so that attempts can share it.
@@ -145,6 +149,8 @@ class Executor {
   /// Once finished: the bytes of each of `WorkerPlan::outputs`, with canonical NaNs. They last as long as the executor.
   std::vector<ByteView> outputs();
 
+  /// The innermost frame that is under way, among that of the latest task and those around it.
+  plan::FrameId current_frame() const;
   Stats stats() const;
   /// As in `stats`, but quick.
   uint64_t peak_memory_bytes() const;

@@ -102,6 +102,11 @@ class FrameRunner {
   bool send_riding_control() { return talking_ = control_.send_riders(context_.outbox); }
 
   const std::deque<Instance>& instances() const { return instances_; }
+  plan::FrameId id() const { return frame_.id; }
+  /// This one or, if it has no instance, the innermost around it that has.
+  plan::FrameId innermost_entered() const {
+    return instances_.empty() && id() != plan::kRootFrame ? parent().innermost_entered() : id();
+  }
   LoopStats stats() const;
   /// See `Stats::latest_tasks`.
   uint64_t latest_task() const { return latest_task_; }

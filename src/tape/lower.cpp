@@ -8,6 +8,7 @@
 #include "tape/grouping.h"
 #include "tape/interior.h"
 #include "tape/interpreter.h"
+#include "tape/lines.h"
 #include "tape/loop_writer.h"
 #include "tape/shifts.h"
 #include "tape/short_axes.h"
@@ -27,7 +28,12 @@ constexpr int64_t kShortestLargeRow = 128;
 
 class Lowering {
  public:
-  explicit Lowering(const Listing& listing) : listing_(listing), values_(listing), states_(listing.size()) {
+  Lowering(const Listing& listing, const Thresholds& thresholds, std::vector<Ingredient>& ingredients)
+      : listing_(listing),
+        thresholds_(thresholds),
+        ingredients_(ingredients),
+        values_(listing),
+        states_(listing.size()) {
     for (ValueId input = 0; listing.is_input(input); ++input)
       states_[input].storage = memory_.add_input(type_of(input).bytes(), listing.disposable[input]);
     for (const ValueId output : listing.outputs) states_[output].storage = memory_.add_output(type_of(output).bytes());
@@ -41,6 +47,7 @@ class Lowering {
 
   Tape finish() && {
     for (ValueId value = 0; value < listing_.size(); ++value) {
+      const size_t first_statement = tape_.statements.size();
       switch (values_[value].role) {
         case Role::given:
           embed_if_constant(value);
@@ -54,6 +61,7 @@ class Lowering {
         case Role::call:
           listing_[value].form == Form::strips ? add_strips(value) : add_call(value);
       }
+      if (tape_.statements.size() > first_statement) note_origin(value, first_statement);
     }
     reserve_workspace(tape_);
     std::move(memory_).place(tape_);
@@ -71,6 +79,19 @@ class Lowering {
   };
 
   const Type& type_of(ValueId value) const { return values_[value].node->type; }
+
+  void note_origin(ValueId value, size_t first_statement) {
+    const NodeId origin = listing_[value].id;
+    for (Statement& statement : std::span(tape_.statements).subspan(first_statement)) statement.origin = origin;
+    if (listing_[value].form == Form::strips) return;
+    if (values_[value].role != Role::fused) return ingredients_.push_back({origin, origin});
+    values_.for_each_member(value, [&](ValueId member) {
+      const Node& node = *values_[member].node;
+      // A loop's ending adds or moves what it has in registers.
+      const Op op = values_[member].ending == Ending::none ? node.op : Op::add;
+      ingredients_.push_back({origin, listing_[member].id, thresholds_.cost(op, node.type.dtype)});
+    });
+  }
 
   void embed_if_constant(ValueId value) {
     if (const auto bytes = listing_.constant(value)) states_[value].storage = memory_.add_constant(*bytes);
@@ -205,7 +226,8 @@ class Lowering {
       }
       ++result;
     }
-    for (const Listing& body : strips.bodies) tape_.inner.push_back(Lowering(body).finish_strip(strips));
+    for (const Listing& body : strips.bodies)
+      tape_.inner.push_back(Lowering(body, thresholds_, ingredients_).finish_strip(strips));
     for (const Location& buffer : buffers) memory_.read(buffer.base);
     for (size_t k = 0; k < strips.starts.size(); ++k) {
       const std::optional<uint32_t> input = tape_.inner[first_tape].overwrites[k];
@@ -386,6 +408,8 @@ class Lowering {
   }
 
   const Listing& listing_;
+  const Thresholds& thresholds_;
+  std::vector<Ingredient>& ingredients_;
   const Grouping values_;
   std::vector<State> states_;
   std::deque<View> views_;
@@ -423,7 +447,8 @@ std::optional<Tape> lower_in_strips(const KernelCall& call, int64_t count) {
                                   call.signature.attrs)};
   const std::optional<Listing> in_strips = cut_only_operation(listing, count);
   if (!in_strips) return std::nullopt;
-  Tape tape = Lowering(*in_strips).finish();
+  std::vector<Ingredient> ingredients;
+  Tape tape = Lowering(*in_strips, {}, ingredients).finish();
   for_each_call(tape, [&](KernelCall& part) { part.position = call.position; });
   return tape;
 }
@@ -434,7 +459,10 @@ Tape lower(const Graph& graph, const Block& block, const Thresholds& thresholds)
   const Listing& written = shifted ? *shifted : given;
   const std::optional<Listing> unrolled = unroll_short_axes(written, thresholds.unrolled_domain);
   const std::optional<Listing> in_strips = cut_into_strips(unrolled ? *unrolled : written, thresholds);
-  return Lowering(in_strips ? *in_strips : unrolled ? *unrolled : written).finish();
+  std::vector<Ingredient> ingredients;
+  Tape tape = Lowering(in_strips ? *in_strips : unrolled ? *unrolled : written, thresholds, ingredients).finish();
+  tape.lines = share_among_lines(graph, std::move(ingredients));
+  return tape;
 }
 
 }  // namespace loomsplit::tape

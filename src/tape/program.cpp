@@ -4,6 +4,7 @@
 #include <exception>
 
 #include "base/error.h"
+#include "tape/stopwatch.h"
 #include "tape/team_program.h"
 
 namespace loomsplit::tape {
@@ -92,8 +93,11 @@ void Program::run_statements(std::span<const Turn> turns, char* const* buffers, 
   char* const bases[] = {scratch, const_cast<char*>(reinterpret_cast<const char*>(tape_->constants.data()))};
   auto** pointers = reinterpret_cast<char**>(own);
   char* workspace = own + tape_->workspace;
+  Stopwatch::Lane* const lane = Stopwatch::lane();
   for (const Turn& turn : turns) {
     const Statement& statement = tape_->statements[turn.statement];
+    if (lane != nullptr && statement.kind != Statement::Kind::strips) [[unlikely]]
+      lane->begin_lap(statement.kind == Statement::Kind::call ? tape_->calls[statement.target].node : statement.origin);
     const Location* argument = &tape_->arguments[turn.first_argument];
     for (uint32_t k = 0, count = statement.arguments; k < count; ++k, ++argument) {
       const uint32_t base = argument->base;
@@ -115,6 +119,8 @@ void Program::run_statements(std::span<const Turn> turns, char* const* buffers, 
       outcome.in_strips = false;
     }
   }
+  if (lane != nullptr) [[unlikely]]
+    lane->begin_lap(kNoOrigin);
 }
 
 void Program::run_turns(std::span<const Turn> turns, char* const* buffers, char* scratch, char* own,

@@ -54,6 +54,8 @@ struct Rows {
   void serialize(auto& archive) { archive(counts, strides); }
 };
 
+constexpr NodeId kNoOrigin = UINT32_MAX;
+
 struct Statement {
   enum class Kind : uint8_t { call, formula, strips };
 
@@ -63,8 +65,18 @@ struct Statement {
   std::optional<uint32_t> rows;  ///< An index in `Tape::rows`, if there is more than one row.
   bool continues_loop = false;   ///< It does more of the fused loop or the strips of the statement before.
   float from = 0, to = 1;        ///< The part of that loop's outermost axis which it covers.
+  NodeId origin = kNoOrigin;     ///< Of a formula: the last node of its fused loop. A call's is its own node.
 
-  void serialize(auto& archive) { archive(kind, target, arguments, rows, continues_loop, from, to); }
+  void serialize(auto& archive) { archive(kind, target, arguments, rows, continues_loop, from, to, origin); }
+};
+
+/// A line's part in the time of the statements of one origin.
+struct LineShare {
+  NodeId origin = 0;
+  uint32_t source = 0;  ///< See `Node::source`.
+  float share = 0;
+
+  void serialize(auto& archive) { archive(origin, source, share); }
 };
 
 /// Plain data, the same for every processor: the partitioner makes it, and a worker turns it into a `Program`.
@@ -89,10 +101,11 @@ struct Tape {
 
   /// Large loops start from their last rows, which the block before has left in the cache.
   bool runs_backwards = false;
+  std::vector<LineShare> lines;  ///< By origin, with those of the inner tapes.
 
   void serialize(auto& archive) {
     archive(statements, arguments, calls, formulas, inner, rows, constants, workspace, scratch_bytes, overwrites,
-            first_output, runs_backwards);
+            first_output, runs_backwards, lines);
   }
 };
 
@@ -114,6 +127,8 @@ struct Thresholds {
   int64_t large_bytes = kLargeArrayBytes;
   int64_t strip_bytes = 64 << 10;  ///< Of the widest array: see strips.h.
   int64_t members = 1;             ///< Of the team that is likely to share the strips.
+  /// Of an element in a fused loop, for `Tape::lines`.
+  double (*cost)(Op, DType) = [](Op, DType) { return 1.0; };
 };
 
 /// Takes time in proportion to the block, not the graph. Safe to call from several threads.

@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "tape/stopwatch.h"
+
 namespace loomsplit::tape {
 namespace {
 
@@ -67,10 +69,17 @@ auto TeamProgram::run(char* const* buffers, char* scratch, const Terms& terms) -
   if (cutoff != nullptr) watch.emplace(*cutoff, team_->threads());
   maps_begun_.store(0, std::memory_order_relaxed);
   const Call call{buffers, scratch, memory, watch ? &*watch : nullptr, next_start_, most_rounds};
+  Stopwatch* const stopwatch = Stopwatch::in_use();
   if (cut_.has_tiles()) {
-    team_->run_tiles(tiles_, [this, call](uint32_t tile, uint32_t member) { step_tile(tile, member, call); });
+    team_->run_tiles(tiles_, [this, call, stopwatch](uint32_t tile, uint32_t member) {
+      const Stopwatch::Use use(stopwatch, member);
+      step_tile(tile, member, call);
+    });
   } else {
-    team_->run([this, call](uint32_t member) { return step(member, room_of(member, call), call); });
+    team_->run([this, call, stopwatch](uint32_t member) {
+      const Stopwatch::Use use(stopwatch, member);
+      return step(member, room_of(member, call), call);
+    });
   }
   if (is_troubled_) return sort_out_trouble();
   for (const auto [buffer, offset, bytes] : cut_.copies) {

@@ -18,6 +18,9 @@ using protocol::FailureKind;
 constexpr Duration kReportPeriod = 100ms;
 /// Every worker of a run that logs sends its frontier this often, and logged values wait for the last of them.
 constexpr Duration kFrontierPeriod = 250ms;
+/// A profile changes less as the attempt ages, and the scheduler reads one from each rank.
+constexpr Duration kLeastProfilePeriod = 200ms, kMostProfilePeriod = 5s;
+constexpr int kAgeOverProfilePeriod = 8;
 
 const AttemptFailed kInternalFailure{.kind = FailureKind::internal};
 const AttemptFailed kStoreFailure{.kind = FailureKind::store};
@@ -135,9 +138,10 @@ bool Attempt::load(const protocol::StartAttempt& order, Luggage earlier) {
   }
   beside_inputs.valid() ? beside_inputs.get() : load_resumes();
   return !over_ && guarded(kInternalFailure, [&] {
-    if (order.timeline) timeline_ = std::make_unique<Timeline>(plan.rank);
+    if (order.timeline) timeline_ = std::make_unique<Timeline>(plan, *order.timeline);
     start.inputs = inputs_.views;
     start.observer = timeline_.get();
+    start.profiler = &profiler_.emplace(plan);
     executor_ = attempt_host_->make_executor(plan_, std::move(start), *this);
     for (const auto& [loop, interval] : order.intervals) executor_->space_checkpoints(loop, interval);
     for (const auto& [loop, marks] : order.extra_marks) executor_->add_marks(loop, marks);
@@ -192,7 +196,8 @@ protocol::AttemptPulse Attempt::pulse() const {
           age(),
           effort_.stages(began_, now),
           now - map_stalled_since_.value_or(now),
-          longest_map_stall_};
+          longest_map_stall_,
+          std::exchange(untold_profile_, std::nullopt)};
 }
 
 void Attempt::tell_if_iterating_again() {
@@ -206,11 +211,13 @@ void Attempt::start() {
   if (failure_) executor_->skip_from(*failure_);
   if (wants_checkpoints_) executor_->want_checkpoints();
   effort_.start(host_.now());
+  profile_due_ = host_.now() + kLeastProfilePeriod;
   attempt_host_->start(*this);
 }
 
 void Attempt::run(Duration budget) {
   guarded(kInternalFailure, [&] {
+    profiler_->note_waiting(executor_->current_frame(), effort_.idle());
     if (long_block_ && long_block_->done()) {
       long_block_.reset();
       long_block_moves_ = false;
@@ -294,9 +301,17 @@ Duration Attempt::report() {
     runtime::Stats stats = executor_->stats();
     slowdown_->note(host_.now(), stats.tasks);
     const bool iterates = std::ranges::any_of(stats.loops, [](const auto& loop) { return loop.iterations > 0; });
+    std::optional<runtime::Profile> fresh;
+    if (const Instant now = host_.now(); now >= profile_due_ && !finished_) {
+      profile_due_ = now + std::clamp(age() / kAgeOverProfilePeriod, kLeastProfilePeriod, kMostProfilePeriod);
+      profiler_->note_waiting(executor_->current_frame(), effort_.idle_until(now));
+      const auto [computing, elapsed] = effort_.read(now);
+      fresh = profiler_->profile(computing, elapsed, this->now());
+    }
     {
       const std::lock_guard lock(stats_mutex_);
       stats_ = std::move(stats);
+      if (fresh) untold_profile_ = std::move(fresh);
     }
     if (id_.number == 1 || !iterates || std::exchange(has_iterated_, true)) return;
     owes_pulse_ = true;
@@ -373,7 +388,9 @@ void Attempt::save_piece(const runtime::CheckpointName& name, const StatePart& p
   checkpoint.pieces.push_back({part.position, part.box, checkpoint.bytes, data.size()});
   host_.copy(data, checkpoint.copy->span().subspan(checkpoint.bytes).data(), long_block_ ? 1 : team());
   checkpoint.bytes += data.size();
-  checkpoint.pause += host_.now() - start;
+  const Duration pause = host_.now() - start;
+  checkpoint.pause += pause;
+  profiler_->add_checkpoint(plan::frame_of(name.loop), pause);
 }
 
 void Attempt::checkpoint_reached(const runtime::CheckpointName& name) {
@@ -396,6 +413,7 @@ void Attempt::checkpoint_reached(const runtime::CheckpointName& name) {
 
 void Attempt::finish() {
   effort_.finish(host_.now());
+  final_effort_ = effort_.read(host_.now());
   storing_outputs_ = !failure_;
   if (failure_) {
     const std::lock_guard lock(stats_mutex_);
@@ -425,6 +443,7 @@ void Attempt::store_saves() {
 void Attempt::store_outputs() {
   guarded(kStoreFailure, [&] {
     protocol::AttemptFinished result{.attempt = id_, .stats = executor_->stats(), .effort = effort_.read(host_.now())};
+    result.profile = profiler_->profile(final_effort_.computing, final_effort_.elapsed, {});
     // In one write, so that nothing stored stays unnamed during another.
     std::vector<ByteView> values = executor_->outputs();
     result.checksums = host_.write_files(destinations_, id_.number, runtime::plan_of(*plan_), values, over_);

@@ -22,6 +22,7 @@
 
 #include "cores/local_rank.h"
 #include "protocol/save_queue.h"
+#include "runtime/profiler.h"
 #include "worker/attempt_line.h"
 #include "worker/effort_meter.h"
 #include "worker/log_thinner.h"
@@ -163,6 +164,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   kernels::Cutoff cutoff_;
   mutable std::mutex stats_mutex_;
   runtime::Stats stats_;
+  mutable std::optional<runtime::Profile> untold_profile_;
   std::weak_ptr<InputCache::Lease> lease_;  ///< Set under that mutex, and after `plan_`.
   EffortMeter effort_;
   const std::shared_ptr<SlowdownMeter> slowdown_ = std::make_shared<SlowdownMeter>();
@@ -171,6 +173,9 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   LoadedInputs inputs_;
   std::map<runtime::CheckpointName, protocol::ResumePoint> later_resumes_;
   std::unique_ptr<Timeline> timeline_;
+  std::optional<runtime::Profiler> profiler_;
+  Instant profile_due_;
+  protocol::Effort final_effort_;
   std::unique_ptr<runtime::Executor> executor_;
   uint64_t memory_bytes_ = 0;  ///< The most that the executor has held.
   std::unique_ptr<LongBlock> long_block_;

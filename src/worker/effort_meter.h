@@ -11,10 +11,24 @@ namespace loomsplit::worker {
 /// middle of a long kernel.
 class EffortMeter {
  public:
-  void start(Instant now) { started_.store(now, std::memory_order_relaxed); }
+  void start(Instant now) {
+    started_.store(now, std::memory_order_relaxed);
+    idle_since_ = now;
+  }
   void finish(Instant now) { finished_.store(now, std::memory_order_relaxed); }
-  void resume(Instant now) { add(1 - 2 * now.time_since_epoch().count()); }
-  void pause(Instant now) { add(2 * now.time_since_epoch().count() - 1); }
+  void resume(Instant now) {
+    add(1 - 2 * now.time_since_epoch().count());
+    idle_ = idle_until(now);
+    idle_since_.reset();
+  }
+  void pause(Instant now) {
+    add(2 * now.time_since_epoch().count() - 1);
+    idle_since_ = now;
+  }
+
+  /// For the compute thread: the time between slices. While it computes, that needs no clock.
+  Duration idle() const { return idle_; }
+  Duration idle_until(Instant now) const { return idle_ + std::max(now - idle_since_.value_or(now), Duration()); }
 
   /// Others wait for a frozen process as for one that computes. One thread calls it, each time that it wakes.
   void count_frozen(Duration time, Instant now) {
@@ -46,6 +60,8 @@ class EffortMeter {
   std::atomic<Duration::rep> word_ = 0;
   std::atomic<double> frozen_ = 0;
   double last_computing_ = 0;
+  Duration idle_{};
+  std::optional<Instant> idle_since_;
 };
 
 }  // namespace loomsplit::worker

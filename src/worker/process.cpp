@@ -67,6 +67,7 @@ class MeshAttemptHost final : public AttemptHost {
     const plan::WorkerPlan& part = runtime::plan_of(*plan);
     if (part.bulletin_members > 0) communicator_->open_bulletin(part.rank, part.bulletin_members);
     start.long_block = BlockThread::kShortest;
+    start.times_statements = true;
     return std::make_unique<runtime::Executor>(std::move(plan), std::move(start), attempt);
   }
   std::unique_ptr<LongBlock> compute_aside(Job block) override {

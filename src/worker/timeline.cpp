@@ -3,6 +3,9 @@
 #include <fmt/format.h>
 
 #include <iterator>
+#include <map>
+#include <nlohmann/json.hpp>
+#include <set>
 #include <utility>
 
 namespace loomsplit::worker {
@@ -16,8 +19,10 @@ std::string microseconds(Duration duration) {
 
 }  // namespace
 
-Timeline::Timeline(plan::Rank rank)
-    : rank_(rank), wall_offset_(std::chrono::system_clock::now().time_since_epoch() - Clock::now().time_since_epoch()) {
+Timeline::Timeline(const plan::WorkerPlan& plan, protocol::TimelineNames names)
+    : plan_(plan),
+      names_(std::move(names)),
+      wall_offset_(std::chrono::system_clock::now().time_since_epoch() - Clock::now().time_since_epoch()) {
   events_.reserve(kMaxEvents);
 }
 
@@ -58,19 +63,37 @@ void Timeline::record(Event event) {
   }
 }
 
+std::string Timeline::name_of(const Event& block) const {
+  constexpr size_t kMostNamed = 3;
+  const plan::Task& task = std::ranges::find(plan_.frames, block.frame, &plan::Frame::id)->tasks[block.subject];
+  std::set<uint32_t> sources;
+  for (const tape::LineShare& line : plan_.tapes[task.target].lines) sources.insert(line.source);
+  std::vector<std::string_view> lines;
+  for (const uint32_t source : sources) {
+    if (!names_.strings.at(source).empty())
+      lines.emplace_back(lines.size() < kMostNamed ? names_.strings[source].c_str() : "...");
+    if (lines.size() > kMostNamed) break;
+  }
+  const std::string loop =
+      block.frame == plan::kRootFrame ? "outside loops" : names_.loops.at(plan::loop_of(block.frame));
+  const std::string name = lines.empty() ? loop : fmt::format("{}: {}", loop, fmt::join(lines, ", "));
+  return nlohmann::json(name).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
 Bytes Timeline::render() const {
   Bytes text;
   const auto out = std::back_inserter(text);
   fmt::format_to(out, R"({{"ph":"M","name":"process_name","pid":{0},"args":{{"name":"worker {0}","left_out":{1}}}}},)",
-                 rank_, left_out_);
+                 plan_.rank, left_out_);
+  std::map<std::pair<plan::FrameId, plan::TaskId>, std::string> names;
   for (const Event& event : events_) {
-    fmt::format_to(out, "\n{{\"pid\":{},\"tid\":0,\"ts\":{},", rank_,
+    fmt::format_to(out, "\n{{\"pid\":{},\"tid\":0,\"ts\":{},", plan_.rank,
                    microseconds(event.start.time_since_epoch() + wall_offset_));
     if (event.kind == Kind::block) {
-      const std::string frame =
-          event.frame == plan::kRootFrame ? "root" : fmt::format("loop {}", plan::loop_of(event.frame));
-      fmt::format_to(out, R"("ph":"X","dur":{},"cat":"block","name":"{} block {}","args":{{"iteration":{}}}}},)",
-                     microseconds(event.length), frame, event.subject, event.detail);
+      const auto [name, is_new] = names.try_emplace({event.frame, event.subject});
+      if (is_new) name->second = name_of(event);
+      fmt::format_to(out, R"("ph":"X","dur":{},"cat":"block","name":{},"args":{{"block":{},"iteration":{}}}}},)",
+                     microseconds(event.length), name->second, event.subject, event.detail);
     } else if (event.kind == Kind::wait) {
       fmt::format_to(out, R"("ph":"X","dur":{},"cat":"wait","name":"wait"}},)", microseconds(event.length));
     } else {

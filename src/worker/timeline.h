@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "protocol/to_worker.h"
 #include "runtime/executor.h"
 
 namespace loomsplit::worker {
@@ -11,7 +12,8 @@ class Timeline final : public runtime::Observer {
  public:
   static constexpr size_t kMaxEvents = 20'000;
 
-  explicit Timeline(plan::Rank rank);
+  /// The plan must outlive it.
+  Timeline(const plan::WorkerPlan& plan, protocol::TimelineNames names);
 
   void block_started(plan::FrameId frame, plan::TaskId task, const Path& path) override;
   void block_ended() override;
@@ -39,8 +41,11 @@ class Timeline final : public runtime::Observer {
 
   void record(Event event);
   void end_span();
+  /// As a JSON string.
+  std::string name_of(const Event& block) const;
 
-  plan::Rank rank_;
+  const plan::WorkerPlan& plan_;
+  protocol::TimelineNames names_;
   Duration wall_offset_;
   std::vector<Event> events_;
   std::optional<Event> span_;        ///< The block or wait in progress.

@@ -73,6 +73,8 @@ def test_a_run_is_followed_through_a_restart_cancelled_and_resumed(browser, own_
     first = browser.find(".loops td:nth-child(4)").text
     browser.until(lambda: browser.find(".loops td:nth-child(4)").text != first)
     browser.find(".partition p", "on 3 workers")
+    browser.find(".profile td strong", "ring")
+    browser.find(".profile td", "test_web.py:")
 
     busiest = run.report()["workers"][2]
     browser.find(".effort strong.slowest", busiest)

@@ -89,6 +89,10 @@ class Run:
         """Attempts, workers, times, trip counts, messages and memory."""
         return dict(self._session.call("GET", f"{self._path}/report"))
 
+    def profile(self) -> dict[str, Any]:
+        """Where the time has gone so far: seconds by `loops`, by `lines` of the source, and by `machines`."""
+        return dict(self._session.call("GET", f"{self._path}/profile"))
+
     def logs(self, *, follow: bool = False, build: str | None = None) -> Iterator[LoggedValue]:
         """The values that the graph has logged so far or, with `follow`, until the run ends.
 

@@ -104,6 +104,7 @@ class Scheduler {
   std::monostate answer(const Caller& caller, const call::Erase& erase);
   RunPage answer(const Caller& caller, call::List& list);
   RunView answer(const Caller& caller, const call::Outline& outline);
+  call::Profile::Answer answer(const Caller& caller, const call::Profile& profile);
   QueueView answer(const Caller& caller, const call::Queue& queue);
   call::FileDesks::Answer answer(const Caller& /*caller*/, const call::FileDesks& /*desks*/) const {
     return context_.pool.file_desks();

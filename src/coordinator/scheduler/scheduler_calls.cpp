@@ -217,6 +217,12 @@ RunView Scheduler::answer(const Caller& caller, const call::Outline& outline) {
   return found;
 }
 
+call::Profile::Answer Scheduler::answer(const Caller& caller, const call::Profile& profile) {
+  call::Profile::Answer found{visible_run(caller, profile.run)};
+  if (const auto live = runs_.find(profile.run); live != runs_.end()) found.profile = live->second->profile();
+  return found;
+}
+
 QueueView Scheduler::answer(const Caller& caller, const call::Queue& /*queue*/) {
   constexpr size_t kShown = 100;
   std::vector<std::string> users = caller.admin ? context_.queue.waiting_users() : std::vector{caller.user};

@@ -5,6 +5,7 @@
 #include "coordinator/service/documents.h"
 #include "coordinator/service/json.h"
 #include "coordinator/service/metrics.h"
+#include "coordinator/service/profile_json.h"
 #include "store/digest.h"
 
 namespace loomsplit::coordinator {
@@ -83,6 +84,12 @@ JsonText Front::status(const Caller& caller, RunId run, Duration wait) {
 
 JsonText Front::report(const Caller& caller, RunId run) {
   return report_json(with_report(router_.call(caller, call::Watch{run})));
+}
+
+JsonText Front::profile(const Caller& caller, RunId run) {
+  auto [record, profile] = router_.call(caller, call::Profile{run});
+  if (!profile) profile = record.attempts > 0 ? read_detail(store_, record.detail).profile : Shared<RunProfile>();
+  return profile_json(record, **profile);
 }
 
 JsonText Front::partition(const Caller& caller, RunId run) {

@@ -27,6 +27,7 @@ class Front : public RunService {
   JsonText status(const Caller& caller, RunId run, Duration wait) override;
   void check_visible(const Caller& caller, RunId run) override { router_.call(caller, call::Watch{run}); }
   JsonText report(const Caller& caller, RunId run) override;
+  JsonText profile(const Caller& caller, RunId run) override;
   JsonText partition(const Caller& caller, RunId run) override;
   JsonText queue(const Caller& caller) override;
   Outputs outputs(const Caller& caller, RunId run) override;

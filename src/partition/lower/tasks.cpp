@@ -97,7 +97,8 @@ class Lowerer {
       for (const Operand input : task.inputs)
         block.disposable.push_back(!input.captured && lifetimes.is_last_read(id, input.index));
       task.target = worker_.plan.tapes.size();
-      worker_.plan.tapes.push_back(tape::lower(graph_, block, {.members = worker_.plan.team}));
+      worker_.plan.tapes.push_back(
+          tape::lower(graph_, block, {.members = worker_.plan.team, .cost = fused_nanoseconds}));
       const auto is_passed_over = [&](NodeId value) {
         const int64_t bytes = graph_[value].type.bytes();
         return bytes >= tape::kLargeArrayBytes && task.nanoseconds * kMostBytesANanosecond >= bytes;

@@ -359,7 +359,9 @@ TEST_F(Workers, LeaveOutAValueThatIsLargerThanTheWholeLog) {
 
 TEST_F(Workers, RecordABoundedTimeline) {
   add_workers(2);
-  start(plan_for(counting_graph(2)), {1, 1}, 25'000, [](StartAttempt& order) { order.timeline = true; });
+  start(plan_for(counting_graph(2)), {1, 1}, 25'000, [](StartAttempt& order) {
+    order.timeline = {{"count"}, {"", ""}};
+  });
   total();
   Bytes text = "[" + store_.read(results_[1].timeline);
   text.back() = ']';

@@ -297,6 +297,18 @@ struct Outline {
   void serialize(auto& archive) { archive(run); }
 };
 
+struct Profile {
+  struct Answer {
+    RunRecord record;
+    std::optional<Shared<RunProfile>> profile;  ///< If the scheduler has it at hand.
+
+    void serialize(auto& archive) { archive(record, profile); }
+  };
+  RunId run = 0;
+
+  void serialize(auto& archive) { archive(run); }
+};
+
 struct Queue {
   using Answer = QueueView;
 
@@ -363,7 +375,7 @@ struct Request {
   std::variant<call::Submit, call::Watch, call::Cancel, call::Resume, call::List, call::Workers, call::Drain,
                call::Limits, call::Count, call::FindRoots, call::Outline, call::Queue, call::Erase, call::Storage,
                call::ReportStorage, call::Recall, call::Renew, call::VoidLeases, call::Apply, call::Reach,
-               call::Foresee, call::FileDesks>
+               call::Foresee, call::FileDesks, call::Profile>
       call;
   std::optional<Ticket> ticket;  ///< With one, the reply is `Settled`.
 
@@ -372,7 +384,7 @@ struct Request {
 
 using Reply = std::variant<Problem, std::vector<Receipt>, RunView, RunPage, std::vector<WorkerView>, std::monostate,
                            UserLimits, Census, Roots, QueueView, uint64_t, Settled, Lease, JsonText,
-                           std::optional<Successor>, call::FileDesks::Answer>;
+                           std::optional<Successor>, call::FileDesks::Answer, call::Profile::Answer>;
 
 /// Checks the submission's options, and gives it an inline document. Throws `invalid`.
 NewRun make_new_run(Submission submission);

@@ -13,6 +13,7 @@
 #include "coordinator/records.h"
 #include "coordinator/scheduler/records/layout.h"
 #include "coordinator/scheduler/records/meaning.h"
+#include "coordinator/scheduler/records/run_profile.h"
 #include "coordinator/ticket.h"
 #include "coordinator/tiled_array.h"
 #include "partition/placement_report.h"
@@ -241,6 +242,8 @@ struct RunDetail {
   double durable_at = 0;  ///< The run's `Seconds::execute` when it had the state that the store holds.
   Meaning meaning;        ///< To `build`. Releases up to 0.3.0 left none.
   std::map<std::string, std::vector<files::Checksum>> checksums;  ///< Of the blocks of the `outputs` in files.
+  Shared<RunProfile> profile;  ///< Of the attempts that have ended, up to the one with the next number.
+  uint32_t profiled_attempt = 0;
 
   /// For a build with another `meaning`, in which the run starts from its beginning. What users may have read moves to
   /// `earlier_builds`.
@@ -248,6 +251,10 @@ struct RunDetail {
   /// Of both logs. Each only grows, so this tells which of two details has more.
   uint64_t entries() const { return log.entries + saved.entries; }
   void serialize(auto& archive) {
+    serialize_version_7(archive);
+    archive(profile, profiled_attempt);
+  }
+  void serialize_version_7(auto& archive) {
     serialize_version_5(archive);
     files::RunFiles files = submission->files;
     archive(files, report.lenders, durable_at, meaning, checksums);

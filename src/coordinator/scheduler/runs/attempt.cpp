@@ -219,7 +219,7 @@ void Attempt::send_start(plan::Rank rank, bool with_plan) {
   const RankPlan& part = plan_->ranks[rank];
   const Submission& submission = *detail_.submission;
   protocol::StartAttempt start{.attempt = members_[rank].part, .plan_key = part.key};
-  start.timeline = submission.options.timeline;
+  if (submission.options.timeline) start.timeline = {plan_->names.loops, plan_->names.strings};
   start.team = members_[rank].team.size();
   start.logs = !plan_->logged.empty() || (checkpoints_->every && !plan_->fallible.empty());
   start.saves = part.saves;
@@ -306,6 +306,7 @@ void Attempt::pulse(plan::Rank rank, const protocol::AttemptPulse& pulse) {
   member.effort.update(pulse.effort);
   member.stages = pulse.stages;
   member.map_stall = pulse.map_stall;
+  if (pulse.profile) member.profile = *pulse.profile;
   for (Worker* worker : member.team) worker->assignments.at(id_.run).computing = member.effort.recent_share();
 }
 
@@ -420,6 +421,7 @@ bool Attempt::finish(plan::Rank rank, protocol::AttemptFinished finished) {
   member.stats = std::move(finished.stats);
   member.effort.update(finished.effort);
   member.stages = finished.stages;
+  member.profile = std::move(finished.profile);
   member.finished = std::move(finished);
   advance_frontier(member, plan::end_of_run());
   last_work_ = context_.now();
@@ -564,6 +566,19 @@ Report Attempt::report(bool is_final) const {
     }
   });
   return report;
+}
+
+Shared<RunProfile> Attempt::profile() const {
+  if (detail_.profiled_attempt >= id_.number) return detail_.profile;  // It was taken over after it had been closed.
+  std::vector<RankProfile> ranks;
+  for (const Member& member : members_)
+    ranks.push_back({member.profile, member.worker->hello.machine, static_cast<uint32_t>(member.team.size()),
+                     member.finished.has_value()});
+  return Shared<RunProfile>::lazily([earlier = detail_.profile, plan = plan_, ranks = std::move(ranks)] {
+    RunProfile all = *earlier;
+    all.add(combine_profiles(*plan, ranks));
+    return all;
+  });
 }
 
 Reading Attempt::reading() const {

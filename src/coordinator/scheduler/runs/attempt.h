@@ -103,6 +103,8 @@ class Attempt {
   std::string whereabouts_of(const protocol::WorkerId& worker) const;
   /// Its counts include what it skips, once it has ended or made an iteration. Until then they show that it has not.
   Report report(bool is_final) const;
+  /// With that of the earlier attempts.
+  Shared<RunProfile> profile() const;
   Reading reading() const;
   /// Each worker's share of the whole attempt, where `report` gives its share of recent time.
   std::vector<float> computing_overall() const;
@@ -135,6 +137,7 @@ class Attempt {
     bool logs = false;
     Instant last_pulse;
     Duration map_stall{};
+    Shared<runtime::Profile> profile;
   };
   struct Complaint {
     plan::Rank reporter = 0;

@@ -146,6 +146,8 @@ void Run::close_attempt() {
   detail.report = attempt_report(/*is_final=*/true);
   detail.report.activity.computing = attempt().computing_overall();
   detail.layout = attempt().plan().layout;
+  detail.profile = attempt().profile();
+  detail.profiled_attempt = attempt().id().number;
   context_.holdings.note(planner_->holdings_key, crew(), context_.now());
   checkpoints_->end_attempt();
   context_.host.discard(std::move(in<phase::Attempting>()->attempt));
@@ -421,6 +423,11 @@ std::optional<RunLayout> Run::layout() const {
   if (in<phase::Attempting>()) return attempt().plan().layout;
   if (detail_) return detail_->get().layout;
   return record().state == RunState::running ? std::optional(RunLayout{}) : std::nullopt;
+}
+
+std::optional<Shared<RunProfile>> Run::profile() const {
+  if (in<phase::Attempting>()) return attempt().profile();
+  return detail_ ? std::optional(detail_->get().profile) : std::nullopt;
 }
 
 void Run::append_roots(Roots& roots) const {

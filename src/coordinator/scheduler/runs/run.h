@@ -211,6 +211,7 @@ class Run {
   void describe(RunView& view) const;
   /// Of the attempt that `describe` reports on.
   std::optional<RunLayout> layout() const;
+  std::optional<Shared<RunProfile>> profile() const;
   void append_roots(Roots& roots) const;
   /// The store is short of room, and frees none during a replay. If it `refuses_values`, of whichever run, the replay
   /// may wait for a turn that never comes, so the attempt ends.

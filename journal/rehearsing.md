@@ -74,13 +74,30 @@ The last export gives each count a stand-in, which raises when it is read. [Some
 
 A text that is kept in an attribute is refused though nothing may read it, since any code could.
 
+## Tests of a stand-in's type
+
+In `type(n) is int and n > 20` the stand-in failed the test and [was never read](bugs/torch_count_behind_a_test_of_its_type.md). So it was with `isinstance`, `hasattr`, `match`, `singledispatch`, and `next(batches) is None`.
+
+| Option | Why not, or why |
+| --- | --- |
+| Compare the paths of a real call and the stand-in's | `(0, n)[type(n) is int]` has no branch, and `next(batches) is None` takes the same path until the day that it doesn't. |
+| A real, large number | It proves only the number tried. |
+| Replace `type` among the program's variables | An alias passes that, `isinstance(x, type)` breaks, and `is` can't be replaced. |
+| Refuse every test | `if self.log is not None` and `n = 1 if n is None else n + 1` are ordinary. |
+| **Answer as the real value would, or count a read** | Chosen. |
+
+A stand-in knows the real value's class, also through arithmetic. It gives that as its `__class__`, which serves `isinstance`, `match` and `singledispatch`, and it lacks the attributes that the class lacks.
+An answer stands for all later calls only if the call leaves a value of the same class in that place, and in each place from which that was computed. What comes from an iterator or a log has no known class.
+
+`type(n)` and `is` run no code of the stand-in's, and a tracer can't see the stack. But it sees the counts of references: that of the stand-in's class rises across the instruction that calls `type`, under any name, and the stand-in's own falls across an `is`.
+Only `is None` is answered. Dynamo answers tests in a loop's body by itself, so a stand-in that it looks at counts as read. Only Python 3.11 was run; the rule for 3.14's borrowed references follows its documentation.
+
 ## Still unseen
 
 These show only if the second call differs from the first. Each has a test that is expected to fail.
 
 - **State on a disk, in compiled code, or behind a standard tool's method,** as in `Semaphore.acquire` or `SystemRandom`. The import sees only that a call went out and what came back. For any number of calls, a counter that acts later gives the same answers as a log, a lock or a pool that never does. So no test of finitely many calls tells them apart, and refusing them all would refuse every program that logs, locks or reads a file.
   Audit hooks don't help. They report an `open`, but not `tell`, `stat` or what compiled code does.
-- **A count that is read only after a test of its type,** as in `type(n) is int and n > 20`. The stand-in fails that test and is never read. No object but a real `int` passes it, and a real one can't report its reads, so no stand-in can mend this. Comparing the paths of the real call and the stand-in's might, but those differ wherever a message is skipped or a replaced object has methods. That wasn't built.
 
 A test of a type within a loop's body is Dynamo's to answer, as in an eager call.
 

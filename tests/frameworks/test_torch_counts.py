@@ -56,6 +56,7 @@ class Model(torch.nn.Module):
     "if not self.n % 100: self.logger.warning(f'call {self.n:5d} of {len(x)}')",
     "if len(past) % 2 == 0: log.debug('call %s', x.sum())",
     "if self.n % 100: pass\nelse: log.warning('call %d', self.n)",
+    "if type(self.n) is int and self.n % 100 == 0: print('call')",
     "if self.n in (10, 20): log.info('early')\nelif self.n == 30: log.info('late')",
     "if len(past) == 50: past.clear()",
     "if len(past) > 50: del past[0]",

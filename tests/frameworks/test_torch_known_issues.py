@@ -44,11 +44,8 @@ def test_state_in_a_file_that_acts_late_is_missed(tmp_path):
     assert runs == [step(x).item() for _ in range(9)]
 
 
-@pytest.mark.parametrize("start, step", [
-    ("self.s = __import__('threading').Semaphore(20)", "x = x * self.s.acquire(False)"),
-    ("self.n = 0", "self.n += 1; x = x * (type(self.n) is not int or self.n < 20)"),
-], ids=["behind a tool's method", "behind a test of its type"])
-def test_a_count_that_acts_late_is_missed(start, step):
+def test_a_count_behind_a_tools_method_that_acts_late_is_missed():
+    start, step = "self.s = __import__('threading').Semaphore(20)", "x = x * self.s.acquire(False)"
     graph = ls.from_torch(model := model_of(start, step), x=X)
     found = as_tensor(ls.run_local(graph, {"x": X, **model.state_dict()}))
     assert all(torch.allclose(found, model(X)) for _ in range(30))

@@ -22,7 +22,6 @@ from .._nests.outputs import STRUCTURE, flat_outputs
 from ..errors import Invalid, InvalidType
 from .aliases import refuse_writes_after_choices, separate_loops_operands
 from .autocast import keep_casts
-from .caught_errors import noting_errors
 from .conditions import add_conditions
 from .holders import Place
 from .memory import (
@@ -31,6 +30,7 @@ from .memory import (
 from .numpy_memory import watching_numpy
 from .operations import decompositions
 from .rehearsal import Script, blank
+from .silent_reads import noting_reads
 from .state import State
 from .substitutions import as_in_eager_mode, without_folding
 from .threads import apart_from_eager_loops, hidden_from_other_threads
@@ -122,10 +122,10 @@ class Call(torch.nn.Module):  # type: ignore[misc]
             if self.unread is None:
                 result = [call(inputs) for inputs in (*earlier, tensors)][-1]
             else:
-                with noting_errors() as usual:
+                with noting_reads() as usual:
                     for inputs in earlier:
                         call(inputs)
-                with state.aged(self.unread), noting_errors() as errors:
+                with state.aged(self.unread) as record, noting_reads(record) as errors:
                     result = call(tensors)
                 if errors - usual:
                     raise TypeError("the program has caught the error of a read")

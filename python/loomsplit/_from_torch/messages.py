@@ -21,7 +21,7 @@ _HARMLESS = (
     np.array, np.max, np.mean, np.median, np.min, np.std, np.sum,
     *(getattr(home, level) for home in (logging, logging.Logger, logging.LoggerAdapter) for level in LEVELS),
 )
-_PURE_BUILTINS = {"abs", "float", "format", "int", "len", "max", "min", "repr", "round", "str", "sum"}
+_PURE_BUILTINS = {*"abs callable float format hasattr int isinstance len max min repr round str sum type".split()}
 _SUMMARIES = {*"abs detach dim format item join max mean min norm numel size std sum tolist".split()}
 
 

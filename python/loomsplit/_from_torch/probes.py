@@ -18,6 +18,7 @@ from unittest.mock import patch
 from torch.utils import _pytree
 
 from .homes import is_the_programs
+from .kinds import Kinded, kind_of_arithmetic, sources_of
 from .messages import Log, quiet_answer
 from .texts import is_for_a_message
 
@@ -30,16 +31,27 @@ def has_unread_text(value: Any) -> bool:
     return any(type(x) is str and _TEXT in x for x in _pytree.tree_leaves(value))
 
 
-class Unread:
+def _arithmetic(least: type) -> Callable[..., "Unread"]:
+    """`least` is `object` if the result's type may depend on the values."""
+
+    def method(*operands: Any, **_: Any) -> Any:
+        kind = kind_of_arithmetic(operands, least)
+        return Unread()._of_kind(kind, () if kind is object else sources_of(*operands))
+
+    return method
+
+
+class Unread(Kinded):
     """In place of a value that a model may only note, compute other notes from, or use to time its messages."""
 
-    def __add__(self, *_: Any, **__: Any) -> "Unread":
-        return self
-
-    __radd__ = __sub__ = __rsub__ = __mul__ = __rmul__ = __truediv__ = __rtruediv__ = __add__
-    __floordiv__ = __rfloordiv__ = __mod__ = __pow__ = __rpow__ = __neg__ = __abs__ = __round__ = __getitem__ = __add__
-    max = mean = min = std = sum = __add__
+    __add__ = __radd__ = __sub__ = __rsub__ = __mul__ = __rmul__ = _arithmetic(int)
+    __floordiv__ = __rfloordiv__ = __mod__ = __neg__ = __abs__ = _arithmetic(int)
+    __truediv__ = __rtruediv__ = _arithmetic(float)
+    __pow__ = __rpow__ = __round__ = max = mean = min = std = sum = _arithmetic(object)
     __iter__ = __array_ufunc__ = None
+
+    def __getitem__(self, index: Any) -> Any:
+        return Unread()
 
     def __setitem__(self, index: Any, value: Any) -> None:
         """It stays unknown."""
@@ -87,7 +99,7 @@ class WriteOnly(Unread, Log):
         self._added: list[Any] = []
         self.append, self.extend = self._added.append, self._added.extend
 
-    def __getitem__(self, index: Any) -> Any:  # type: ignore[override]
+    def __getitem__(self, index: Any) -> Any:
         if type(index) is not int or not -len(self._added) <= index < 0:
             return Unread()
         entry = self._added[index]
@@ -178,6 +190,10 @@ def unread(value: Any) -> Any:
     is_a_whole = issubclass(type(value), tuple) or (type(value) is functools.partial and value.func is not next)
     if is_a_whole and is_iterator(value):
         return rebuilt(value, lambda part: unread(part) if is_iterator(part) else part)
+    return _stand_in_for(value)._of_kind(type(value))
+
+
+def _stand_in_for(value: Any) -> Unread:
     if issubclass(type(value), _QUEUES):
         return _UnreadQueue(value)
     if issubclass(type(value), io.IOBase):
@@ -198,7 +214,7 @@ class _Tally:
 
     def __get__(self, tool: Any, _: Any = None) -> Any:
         if id(tool) in self._tools and threading.get_ident() == self._exporter and is_the_programs(sys._getframe(1)):
-            return Unread()
+            return Unread()._of_kind(object, ())
         if tool is not None and self._key in vars(tool):
             return vars(tool)[self._key]
         if not self._default:

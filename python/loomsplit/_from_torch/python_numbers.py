@@ -14,10 +14,12 @@ import torch
 from torch.fx.experimental.symbolic_shapes import has_static_value
 
 from ..errors import Invalid
+from .homes import is_the_programs
+from .kinds import is_callable
 from .probes import Unread
 
 _PYTHONS_MAX, _PYTHONS_MIN, _PYTHONS_POW, _PYTHONS_ISINSTANCE = max, min, math.pow, isinstance
-_PYTHONS_SUMMARIES: dict[str, Any] = {"len": len, "sum": sum}
+_PYTHONS_SUMMARIES: dict[str, Any] = {"callable": callable, "len": len, "sum": sum}
 _TRACED = torch.Tensor, torch.SymInt, torch.SymFloat
 _LIKE_NUMBERS = {torch.SymBool: False, torch.SymInt: 0, torch.SymFloat: 0.0}
 _OPERATORS = "add", "sub", "mul", "truediv", "radd", "rsub", "rmul", "rtruediv", "eq", "ne", "lt", "le", "gt", "ge"
@@ -127,12 +129,16 @@ def pythons_functions() -> Iterator[None]:
             yield
 
 
-def _summary(pythons: Any, values: Any, /, *more: Any, **keywords: Any) -> Any:
-    return Unread() if issubclass(type(values), Unread) else pythons(values, *more, **keywords)
+def _summary(pythons: Any, value: Any, /, *more: Any, **keywords: Any) -> Any:
+    if not issubclass(type(value), Unread):
+        return pythons(value, *more, **keywords)
+    if pythons.__name__ in ("len", "sum"):
+        return Unread()._of_kind(int if pythons.__name__ == "len" else object, ())
+    return is_callable(value, frame) if is_the_programs(frame := sys._getframe(1)) else pythons(value)
 
 
 def unread_summaries() -> Any:
-    """Within it, a log's length and sum may be noted, or time a message."""
+    """Within it, a log's length and sum may be noted, or time a message. `callable` sees through a stand-in."""
     summaries: dict[str, Any] = {name: functools.partial(_summary, x) for name, x in _PYTHONS_SUMMARIES.items()}
     return patch.multiple(builtins, **summaries)
 

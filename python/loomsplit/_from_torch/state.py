@@ -29,6 +29,7 @@ from .disguises import disguised
 from .holders import ABSENT, Fixed, Holder, Place, Reach, has_fakes, has_unread, leads_to_fakes, leaves
 from .homes import slots_of, users_classes
 from .kept_tensors import caches_in, keepers_of_numbers, possible_caches, weights_near
+from .kinds import Kinded, Record, recording
 from .loading import loading_may_renew
 from .probes import Unread, UnreadDraws, WriteOnly, is_iterator, one_round, rebuilt, unread, unread_tallies
 from .python_numbers import unread_summaries
@@ -280,7 +281,8 @@ class State:
 
     def _stand_ins_for(self, also: Sequence[Place]) -> dict[Place, Any]:
         """A log or a generator is replaced wherever it is held."""
-        own, logs = {x.identity(): x for x in self._holders}, {id(x.held): WriteOnly() for x in self.logs}
+        own = {x.identity(): x for x in self._holders}
+        logs = {id(x.held): WriteOnly()._of_kind(type(x.held)) for x in self.logs}
         notes = {*self.notes, *((own[other.identity()], key) for other, key in also if other.identity() in own)}
         shared = [Holder(name, vars(home), False, False, "") for name, (home, _) in _SHARED_GENERATORS.items()]
         wholes = [whole for log in logs.keys() & self._fixed.keys() for whole in self._fixed[log].wholes]
@@ -294,14 +296,19 @@ class State:
                 if id(x) in others:
                     found[holder, key] = others[id(x)]
                 elif id(_generator_in(x)) in self.drawn:
-                    found[holder, key] = UnreadDraws(x)
+                    found[holder, key] = UnreadDraws(x)._of_kind(type(x))
                 elif (holder, key) in notes:
                     found[holder, key] = unread(x)
         return found
 
     @contextlib.contextmanager
-    def aged(self, also: Sequence[Place]) -> Iterator[None]:
+    def aged(self, also: Sequence[Place]) -> Iterator[Record]:
         """Around a call, which fails or computes something else if it depends on the notes, logs or generators."""
+        with recording() as record, self._with_stand_ins(also, record):
+            yield record
+
+    @contextlib.contextmanager
+    def _with_stand_ins(self, also: Sequence[Place], record: Record) -> Iterator[None]:
         stand_ins = self._stand_ins_for(also)
         items = {holder: holder.items() for holder in {holder for holder, _ in stand_ins}}
         sizes, self._stand_ins = [(log, len(log.held)) for log in self.logs], list(stand_ins.values())
@@ -313,6 +320,10 @@ class State:
             shared = {id(_generator_in(method)) for _, method in _SHARED_GENERATORS.values()}  # With other threads.
             if self.drawn.keys() - shared or any(len(log.held) != size for log, size in sizes):
                 raise TypeError("a log or a generator is reached in another way")
+            left = {holder: holder.items() for holder in items}
+            firsts = ((x, holder, key) for (holder, key), x in stand_ins.items() if issubclass(type(x), Kinded))
+            if not record.do_answers_hold((x, left[holder].get(key)) for x, holder, key in firsts):
+                raise TypeError("the program depends on a value's type or identity")
             self.reached = [place for place in self._reached_by_unread(stand_ins) if place not in stand_ins]
         finally:
             for holder, key in stand_ins:

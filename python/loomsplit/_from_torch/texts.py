@@ -49,7 +49,7 @@ class _Flow:
                 return True
             case ast.Call(func=function) if isinstance(part, ast.keyword) and part.arg in ("desc", "postfix"):
                 return home_of(value_of(function, self._frame)) == "tqdm"
-            case ast.Call() if isinstance(parent, ast.Raise):  # If it is caught, `noting_errors` sees the text.
+            case ast.Call() if isinstance(parent, ast.Raise):  # If it is caught, `noting_reads` sees the text.
                 return True
             case ast.Call(func=ast.Attribute(attr=name, value=receiver)):
                 is_carried = name in _FORMATTERS and isinstance(value_of(receiver, self._frame), str | None)

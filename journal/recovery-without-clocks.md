@@ -49,7 +49,7 @@ Another model read the second reader's own changes, and ran `voters_test`.
 
 - **A way out that led to another wait.** Beside an unrelated history, `health` advised restarting that coordinator without its `data/etcd`. But two of three that have stopped also wait beside an empty disk, as do three of five beside two. It now names the disk to recover from in either case, and `History.ABareMajority` checks both.
 - The allowances for a fresh member widened the last seconds from two ticks to four. The logs now cover those.
-- Only reasoned about: a disk that hasn't yet saved that its recovery is settled counts as no unrelated history. If the other member of that majority goes back within that tick, and the third missed the restore, the first change is only in `etcd/differed`, with its warning.
+- A disk that hadn't yet saved that its recovery was settled [could lose the first change](bugs/settled_recovery_was_on_one_disk.md). A fourth reader reproduced that, and [two ways to pass for having an entry](bugs/recovery_trusts_equal_terms.md).
 
 | Changed test | Verdict |
 | --- | --- |

@@ -7,7 +7,7 @@
   The command notes where each term ends in its own log. By Raft's matching of logs, that shows whether it has the entry, and so all before it. If not, the recovery yields. Only a repeated command gives up that very entry, and its holder then keeps `etcd/differed`.
 - **Tests.** `test_a_recovery_beyond_a_cut_yields_to_the_others_last_seconds`, `test_only_a_second_command_gives_up`, `History.ARecoveryYieldsToEachChange`, `History.OfTwoRecoveriesTheOneWithMore`, `EtcdLog.TellsUsersChangesFromUpkeep`.
 - **Cost.** No disk knows whether its last change was confirmed. So a recovery also yields to one that was under way at the stop, or to a run's progress. Three tests' setups now wait until the disk that they recover from has their last write.
-- **Limits.** Release 0.4.1 tells no such entry, and its command notes no log, so beside it only marks count. Equal terms and indices are taken for equal entries. That can be wrong if the recovered disk went back and led a term again, or if a `recover` was killed just between exchanging its copy and noting that.
+- **Limits.** Release 0.4.1 tells no such entry, and its command notes no log, so beside it only marks count. Equal terms and indices [weren't enough](recovery_trusts_equal_terms.md).
 
 | Option, only reasoned about | Why not |
 | --- | --- |

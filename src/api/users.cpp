@@ -73,8 +73,9 @@ std::map<Bytes, Bytes> marks_of_limits(const std::string& name) {
 }
 
 size_t suspend_tokens(state::Etcd& etcd) {
-  const std::vector<state::Entry> tokens = etcd.range(state::KeyRange::with_prefix(token_key("")));
-  for (const state::Entry& token : tokens) etcd.commit({.then = {TransactionOp::erase(token.key)}});
+  std::vector<Bytes> tokens;
+  for (const state::Entry& token : etcd.range(state::KeyRange::with_prefix(token_key("")))) tokens.push_back(token.key);
+  etcd.erase(tokens);
   return etcd.count(state::KeyRange::with_prefix(user_key("")));
 }
 

@@ -527,8 +527,9 @@ std::vector<MemberState> EtcdKeeper::tick() {
   if (works_with(peers)) {
     witness_.note_work();
     const MemberState own = witness_.state();
-    if (own.history.tentative && fellow_voters(own, peers) >= config_.voters().size() / 2) {
-      witness_.update([](MemberState& self) { self.history.tentative = false; });
+    const History next = settled(own, peers, config_.voters().size());
+    if (next.tentative != own.history.tentative || next.awaits_disks != own.history.awaits_disks) {
+      witness_.update([&](MemberState& self) { self.history = next; });
       peers = exchange();
     }
   }

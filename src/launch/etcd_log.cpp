@@ -162,6 +162,8 @@ bool is_users_change(ByteView request) {
 /// Each entry's checksum, by its index.
 using EntrySums = std::map<uint64_t, uint32_t>;
 
+uint32_t sum_of_entry(ByteView entry) { return crc32(0, reinterpret_cast<const Bytef*>(entry.data()), entry.size()); }
+
 /// Follows the records as etcd does when it starts.
 struct Replay {
   LogPosition last;
@@ -171,6 +173,7 @@ struct Replay {
   /// From the last that is committed. What comes before the entries that were read counts as one.
   std::deque<LogPosition> users_changes;
   TermEnds term_ends;
+  ChangeSums change_sums;
   uint32_t crc = 0;
   fs::path file;
   size_t end = 0;  ///< Of the whole records in that file.
@@ -216,6 +219,7 @@ struct Replay {
       last = position;
       users_changes = {last};
       term_ends = {{last.term, last.index}};
+      change_sums = {{last.index, 0}};
     }
     return true;
   }
@@ -226,19 +230,23 @@ struct Replay {
     last = {take_field(entry, second), take_field(entry, third)};
     if (sums) {
       sums->erase(sums->lower_bound(last.index), sums->end());
-      sums->emplace(last.index, crc32(0, reinterpret_cast<const Bytef*>(whole.data()), whole.size()));
+      sums->emplace(last.index, sum_of_entry(whole));
     }
     changes.erase(changes.lower_bound(last.index), changes.end());
     ByteView change = take_bytes(entry, fourth_as_bytes);
-    note_last_entry(type == 0 && is_users_change(change));
+    note_last_entry(whole, type == 0 && is_users_change(change));
     if (type != kChangeOfMembers) return;
     take_field(change, first);
     changes[last.index] = {take_field(change, second), take_field(change, third), /*founds=*/last.term == 1};
   }
 
   /// It replaces any from its index on.
-  void note_last_entry(bool is_users) {
-    constexpr size_t kMostTerms = 32;
+  void note_last_entry(ByteView entry, bool is_users) {
+    constexpr size_t kMostTerms = 32, kMostSums = 32;  // Keepers tell each other both, every second.
+    change_sums.erase(change_sums.lower_bound(last.index), change_sums.end());
+    if (change_sums.empty()) change_sums[last.index - 1] = 0;
+    if (is_users) change_sums[last.index] = sum_of_entry(entry);
+    if (change_sums.size() > kMostSums) change_sums.erase(change_sums.begin());
     while (!users_changes.empty() && users_changes.back().index >= last.index) users_changes.pop_back();
     if (is_users || users_changes.empty()) users_changes.push_back(last);
     for (uint64_t& index : term_ends | std::views::values) index = std::min(index, last.index - 1);
@@ -368,6 +376,13 @@ bool lacks(const TermEnds& log, const LogPosition& entry) {
   return !log.contains(entry.term) || log.at(entry.term) < entry.index;
 }
 
+bool contradicts(const ChangeSums& log, const ChangeSums& changes) {
+  return !log.empty() && std::ranges::any_of(changes, [&](const auto& change) {
+    const auto& [index, sum] = change;
+    return sum != 0 && index > log.begin()->first && (!log.contains(index) || log.at(index) != sum);
+  });
+}
+
 struct LogReader::Progress : Replay {
   uint64_t first_index = 0;
 };
@@ -394,7 +409,8 @@ LogSummary LogReader::catch_up() {
   }
   if (members.index < log.first_index) members.voters.clear();
   const LogPosition last_change = log.users_changes.empty() ? LogPosition() : log.users_changes.back();
-  return {log.last, log.term, members.voters, log.file.filename(), log.end, log.crc, last_change, log.term_ends};
+  return {log.last, log.term,    members.voters, log.file.filename(), log.end,
+          log.crc,  last_change, log.term_ends,  log.change_sums};
 }
 
 std::optional<LogStretch> last_entries(const fs::path& folder) {

@@ -25,6 +25,14 @@ using TermEnds = std::map<uint64_t, uint64_t>;
 /// committed.
 bool lacks(const TermEnds& log, const LogPosition& entry);
 
+/// The checksums of a log's latest entries that may be users' changes, by index. A first one of 0 only says that the
+/// list is whole from there on.
+using ChangeSums = std::map<uint64_t, uint32_t>;
+
+/// Whether that log has other entries in the place of some of another's `changes`. Equal terms don't rule that out: a
+/// disk that went back, or that a recovery has run on, can have used one again.
+bool contradicts(const ChangeSums& log, const ChangeSums& changes);
+
 /// What etcd would start with. It ends before a torn or damaged record.
 struct LogSummary {
   LogPosition end;
@@ -35,6 +43,7 @@ struct LogSummary {
   uint32_t crc = 0;
   LogPosition last_change;  ///< No later entry can have been confirmed to a user. Those are elections and the like.
   TermEnds term_ends;
+  ChangeSums change_sums;
 };
 
 /// Reads each record once, also while etcd runs. Another log in that folder needs another reader.

@@ -80,13 +80,18 @@ bool has_unheard_work(const MemberState& one, const MemberState& recovered) {
   return !had_heard_of(recovered.history, one) && last_work(one) > overruled_mark(one, recovered);
 }
 
-bool lacks_change(const History& recovered, const std::string& id, const LogPosition& change) {
-  return recovered.logs_before.contains(id) && lacks(recovered.logs_before.at(id), change);
+ChangeSums changes_in(const History& recovered, const std::string& id) {
+  return recovered.changes_before.contains(id) ? recovered.changes_before.at(id) : ChangeSums();
+}
+
+bool lacks_change(const History& recovered, const std::string& id, const LogPosition& last, const ChangeSums& latest) {
+  return (recovered.logs_before.contains(id) && lacks(recovered.logs_before.at(id), last)) ||
+         contradicts(changes_in(recovered, id), latest);
 }
 
 /// No disk can tell whether its last change was confirmed, so each counts.
 bool has_missed_change(const MemberState& one, const History& recovered) {
-  return one.has_log && lacks_change(recovered, one.history.id, one.last_change);
+  return one.has_log && lacks_change(recovered, one.history.id, one.last_change, one.change_sums);
 }
 
 bool is_change_overruled(const MemberState& one, const History& recovered) {
@@ -125,7 +130,7 @@ bool goes_ahead_of(const MemberState& one, const MemberState& other) {
   if (descends_from(one, other) || descends_from(other, one)) return descends_from(one, other);
   const auto rank = [](const History& own, const History& rival) {
     return std::tuple(own.overruled.contains(rival_key(source_of(rival), rival)),
-                      lacks_change(rival, own.parent, own.last_change_before),
+                      lacks_change(rival, own.parent, own.last_change_before, changes_in(own, own.parent)),
                       !had_heard(rival, own.parent, source_of(own), own.last_work_before), own.id);
   };
   return rank(one.history, other.history) > rank(other.history, one.history);
@@ -148,6 +153,7 @@ History recovered_from(const MemberState& self, const LogSummary& log, std::span
                // The marks of a recovery that has begun have leapt past work that it knows nothing of.
                .marks_before = self.history.tentative ? self.history.marks_before : self.marks,
                .tentative = true,
+               .awaits_disks = true,
                .parent = self.history.tentative ? self.history.parent : self.history.id,
                .last_work_before = self.history.tentative ? self.history.last_work_before : last_work(self),
                .last_change_before = self.history.tentative ? self.history.last_change_before : log.last_change};
@@ -157,9 +163,13 @@ History recovered_from(const MemberState& self, const LogSummary& log, std::span
     next.marks_since = self.history.marks_since;
     next.marks_since[self.history.id] = self.marks;
     next.logs_before = self.history.logs_before;
+    next.changes_before = self.history.changes_before;
     next.overruled_changes = self.history.overruled_changes;
   }
-  if (!log.term_ends.empty()) next.logs_before[self.history.id] = log.term_ends;
+  if (!log.term_ends.empty()) {
+    next.logs_before[self.history.id] = log.term_ends;
+    next.changes_before[self.history.id] = log.change_sums;
+  }
   for (const auto& [rival, change] : self.rival_changes) next.overruled_changes[rival] = change;
   for (const auto& [rival, mark] : self.rival_marks) next.overruled[rival] = std::max(next.overruled[rival], mark);
   for (const MemberState& peer : peers) {

@@ -1,7 +1,8 @@
 // Orders the histories into which recoveries divide a cluster's records. No I/O.
 //
 // A recovery is *tentative* until a majority of the coordinators has joined it. Until then it acknowledges no change
-// and collects nothing, so two recoveries can never both take work, and giving one up loses none.
+// and collects nothing, so two recoveries can never both take work, and giving one up loses none. Changes also wait
+// until a majority has *saved* that it is settled, or one rollback could make it tentative again.
 //
 // No clock can show that a command came after some work. So a recovery gives way to all work that it hadn't heard of
 // by its command: through its disk's marks, from those that answered the command, or as a rival of an earlier command.
@@ -26,6 +27,7 @@ struct History {
   std::set<std::string> ancestors;  ///< The ids that the recovered disk had before.
   std::map<std::string, uint64_t> marks_before;  ///< How far that disk knew each coordinator to have come.
   bool tentative = false;
+  bool awaits_disks = false;  ///< Until a majority has saved that it isn't tentative. Release 0.4.1 drops this.
   std::map<std::string, uint64_t> overruled;  ///< Marks that the operator has knowingly given up, by `rival_key`.
   std::string parent;                         ///< The ancestor that `marks_before` is of.
   uint64_t last_work_before = 0;              ///< The recovered disk's own mark, when it last worked there.
@@ -35,6 +37,7 @@ struct History {
   std::map<std::string, uint64_t> later_from;
   /// The recovered disk's log in `parent` and since, by id. Up to release 0.4.1, a command notes none.
   std::map<std::string, TermEnds> logs_before;
+  std::map<std::string, ChangeSums> changes_before;      ///< Likewise.
   LogPosition last_change_before;                        ///< Its `last_change` in `parent`.
   std::map<std::string, LogPosition> overruled_changes;  ///< As `overruled`.
 };

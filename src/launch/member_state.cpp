@@ -279,6 +279,7 @@ void MemberState::hear(const MemberState& witness) {
     for (const auto& [other, change] : witness.rival_changes) rival_changes[other] = change;
   }
   history.tentative &= witness.history.tentative;
+  history.awaits_disks &= witness.history.awaits_disks;
   // Others join a recovery only once it is recorded as done, so this disk has gone back to before that.
   if (witness.name != name && std::exchange(recovering, false)) old = true;
   for (const auto& [coordinator, mark] : witness.marks) {
@@ -335,6 +336,14 @@ size_t fellow_voters(const MemberState& self, std::span<const MemberState> peers
   });
 }
 
+History settled(const MemberState& self, std::span<const MemberState> peers, size_t voters) {
+  const auto has_saved_it = [&](const MemberState& peer) { return is_usable(self, peer) && peer.is_settled_on_disk; };
+  History next = self.history;
+  if (fellow_voters(self, peers) >= voters / 2) next.tentative = false;
+  if (!next.tentative && count(peers, has_saved_it) >= voters / 2) next.awaits_disks = false;
+  return next;
+}
+
 bool bears_its_name(const MemberState& self, std::span<const MemberState> peers) {
   int balance = 0;
   for (const MemberState& peer : peers) {
@@ -363,11 +372,12 @@ std::string objection_to_changes(const MemberState& self, std::span<const Member
   }
   if (may_be_replaced(self, peers)) return kNameLeadsElsewhere;
   if (is_blank(self) && count(peers, is_blank) == peers.size()) return "no coordinator that answers has any records";
+  const auto is_open = [](const MemberState& one) { return !one.history.tentative && !one.history.awaits_disks; };
   const auto is_being_tried = [&](const MemberState& one) {
     const auto settles = [&](const MemberState& other) {
-      return !other.history.tentative && (share_history(other, one) || outranks(other, one));
+      return is_open(other) && (share_history(other, one) || outranks(other, one));
     };
-    return one.history.tentative && (one.recovering || !one.old) && !settles(self) && count(peers, settles) == 0;
+    return !is_open(one) && (one.recovering || !one.old) && !settles(self) && count(peers, settles) == 0;
   };
   if (!is_being_tried(self) && count(peers, is_being_tried) == 0) return "";
   return "after a recovery, changes wait until a majority of the coordinators has joined. Start them, even with empty "

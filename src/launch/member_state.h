@@ -82,11 +82,13 @@ struct MemberState {
   bool leaving = false;      ///< It is about to give up its damaged data, so no other may.
   bool shielded = false;     ///< Its etcd defragments, so no other may. See quota_watch.h.
   int64_t now = 0;           ///< By the same clock as `worked_at`.
-  bool expects_voter = false;  ///< Its etcd serves, and would take an extra voter for a peer.
-  LogPosition log_end;         ///< These four are a `LogSummary`, read after the calls that `reached` tells of.
+  bool expects_voter = false;       ///< Its etcd serves, and would take an extra voter for a peer.
+  bool is_settled_on_disk = false;  ///< What it last saved has a history that isn't tentative.
+  LogPosition log_end;              ///< These five are a `LogSummary`, read after the calls that `reached` tells of.
   uint64_t term = 0;
   std::set<uint64_t> voters;
-  LogPosition last_change;  ///< Up to release 0.4.1, none tells it.
+  LogPosition last_change;  ///< Up to release 0.4.1, none tells these two.
+  ChangeSums change_sums;
   std::string build;
   size_t most_voters = 4;  ///< That its rules allow. Up to release 0.4.1, none tells it.
   double retention = 0;    ///< These two are a coordinator's settings. Release 0.4.0 tells neither.
@@ -126,6 +128,8 @@ bool is_informed(const MemberState& self, std::span<const MemberState> peers, si
 std::vector<MemberState> current_members(const MemberState& self, std::span<const MemberState> peers);
 /// How many of `peers` run as voters in the history of `self`.
 size_t fellow_voters(const MemberState& self, std::span<const MemberState> peers);
+/// `self`'s history after a tick beside these `peers`, of `voters` in all. It must be saved before it is told.
+History settled(const MemberState& self, std::span<const MemberState> peers, size_t voters);
 /// Whether the others' calls to its name lead to this very process. A replaced machine can still call them, and its
 /// disk looks like any that was rolled back. So only this entitles it to take the place of its name's member.
 bool bears_its_name(const MemberState& self, std::span<const MemberState> peers);

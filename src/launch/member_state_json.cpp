@@ -12,14 +12,15 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogPosition, term, index)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogSeal, file, bytes, crc)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(History, id, ancestors, marks_before, tentative, overruled, parent,
                                                 last_work_before, marks_since, later_from, logs_before,
-                                                last_change_before, overruled_changes)
+                                                last_change_before, overruled_changes, awaits_disks, changes_before)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExtraVoter, name, host, ports, authority)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberState, name, disk, founders, marks, old, learner, recovering, etcd, seal,
                                    history, worked_at, has_log, running, has_started, has_voted, failing, leaving,
                                    shielded, now, log_end, build, process, reached, trouble, joined_at, extra_voter,
                                    builds, expects_voter, term, voters, followed, trustee, vouched, clock_leads,
                                    retention, admin_token_hash, worked_mark, went_on_without, rival_marks, is_stuck,
-                                   most_voters, settled_voters, last_change, rival_changes)
+                                   most_voters, settled_voters, last_change, rival_changes, change_sums,
+                                   is_settled_on_disk)
 
 namespace {
 

@@ -140,7 +140,7 @@ Recovery read_records(const Config& config, bool drop_damaged, const std::stop_t
   require(drop_damaged || damaged.empty(),
           "{} records are damaged: {:.1000}. Use another disk or a backup, or give them up with --drop-damaged",
           damaged.size(), absl::StrJoin(found.dropped, ", "));
-  for (const Bytes& key : damaged) etcd.commit({.then = {state::TransactionOp::erase(key)}});
+  etcd.erase(damaged);  // At once, so that few entries follow the log's own. See `contradicts`.
   found.suspended_users = api::suspend_tokens(etcd);
   coordinator::RecordTable table(etcd, /*fence=*/{}, stop);
   found.runs = table.open().runs.size();

@@ -43,13 +43,13 @@ Bytes read_saved(const Config& config) {
 
 void take_over(MemberState& state, const LogSummary& log) {
   std::tie(state.log_end, state.term, state.voters) = std::tie(log.end, log.term, log.voters);
-  state.last_change = log.last_change;
+  std::tie(state.last_change, state.change_sums) = std::tie(log.last_change, log.change_sums);
 }
 
 /// Leaves out what describes the moment, so that a start needs no write, which a full disk would refuse.
 MemberState lasting_part(MemberState state) {
   state.has_log = state.running = state.has_started = state.has_voted = state.failing = state.leaving = false;
-  state.shielded = state.expects_voter = false;
+  state.shielded = state.expects_voter = state.is_settled_on_disk = false;
   state.now = 0;
   state.trouble.clear();
   state.build.clear();
@@ -259,6 +259,7 @@ void Witness::update(const std::function<void(MemberState&)>& change) {
   change(next);
   if (is_swapped()) fail(ErrorKind::unavailable, "{} has changed. Is the disk mounted?", state_file(config_).string());
   save(to_json(lasting_part(next)));
+  next.is_settled_on_disk = !next.history.tentative;
 
   // What was heard during the write must not be lost.
   const std::lock_guard lock(mutex_);
@@ -367,7 +368,7 @@ coordinator::CoordinatorsHealth Witness::coordinators_health() const {
   const bool is_starting = !has_called_ && heard_.empty();
   coordinators_health.may_be_replaced = is_starting || may_be_replaced(self, peers);
   coordinators_health.against_changes = is_starting ? kIsStarting : objection_to_changes(self, peers);
-  if (self.history.tentative && !coordinators_health.against_changes.empty()) {
+  if ((self.history.tentative || self.history.awaits_disks) && !coordinators_health.against_changes.empty()) {
     coordinators_health.troubles.push_back(coordinators_health.against_changes);
   }
   return coordinators_health;

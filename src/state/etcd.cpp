@@ -230,6 +230,15 @@ void Etcd::confirm(const Transaction& transaction, const Outcome& outcome, size_
   fail(ErrorKind::unavailable, "the one that answered differs from the others");
 }
 
+void Etcd::erase(const std::vector<Bytes>& keys) {
+  Transaction transaction;
+  for (const Bytes& key : keys) {
+    transaction.then.push_back(TransactionOp::erase(key));
+    const bool is_full = transaction.then.size() == max_transaction_operations;
+    if (is_full || &key == &keys.back()) commit(std::exchange(transaction, {}));
+  }
+}
+
 Revision Etcd::put(Bytes key, Bytes value, Deadline deadline) {
   return commit({.then = {TransactionOp::put(std::move(key), std::move(value))}}, deadline).revision;
 }

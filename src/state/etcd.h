@@ -85,6 +85,8 @@ class Etcd {
   /// Durable on a majority once it returns. Throws `OutcomeUnknown` if the answer is lost. One with no condition and no
   /// read goes by one member's word, so that keepers can write beside damaged members. Confirm none such to a user.
   Outcome commit(const Transaction& transaction, Deadline deadline = {});
+  /// In as few transactions as hold them, which no majority confirms.
+  void erase(const std::vector<Bytes>& keys);
   Revision put(Bytes key, Bytes value, Deadline deadline = {});
 
   /// Forgets the history before `revision`.

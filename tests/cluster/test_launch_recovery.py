@@ -253,10 +253,10 @@ def test_a_recovery_takes_no_change_and_collects_nothing_until_a_majority_has_jo
     eventually(lambda: not a.has(f"keeper/holds/{a.host}"))
 
 
-def ask_api(root, machine, method, path, token=None):
+def ask_api(root, machine, method, path, token=None, **options):
     login = admin_login(root, f"{machine.host}:{API_PORT}")
     return http(method, f"{login['url']}/v1/{path}", timeout=30, verify=login["ca"],
-                headers={"Authorization": f"Bearer {token or login['token']}"})
+                headers={"Authorization": f"Bearer {token or login['token']}"}, **options)
 
 
 def test_a_recovery_that_no_majority_has_joined_calls_no_token_wrong(tmp_path, cluster):
@@ -360,6 +360,25 @@ def test_a_recovery_beyond_a_cut_yields_to_the_others_last_seconds(cluster):
     assert b.has("after the command")
 
 
+def test_a_recovery_that_was_killed_and_repeated_yields_to_the_others_last_seconds(cluster):
+    """The first command's entries stay in the log, with the terms and indices that the others have used too."""
+    leader = cluster[0].etcd("maintenance/status")["leader"]
+    a, b, c = sorted(cluster, key=lambda machine: machine.member_id() != leader)
+    wait_for_ticks(a, 2)
+    with paused([psutil.Process(machine.process.pid) for machine in (b, c)]):
+        a.kill()
+        b.put("last")
+    kill(b, c)
+    just_past_the_exchange = standing(a) | {"old": True}
+    del just_past_the_exchange["checksum"], just_past_the_exchange["seal"]
+    recover(a)
+    (a.data / "etcd/standing.json").write_text(json.dumps(just_past_the_exchange))
+    recover(a)
+    start(*cluster)
+    eventually(lambda: any(machine.said("votes again") for machine in cluster))
+    assert b.has("last")
+
+
 def test_only_a_second_command_gives_up_a_change_of_the_last_seconds(cluster):
     a, b, c = cluster
     recover_beyond_a_cut_just_before_the_others_stop(a, b, c)
@@ -444,6 +463,44 @@ def test_a_machine_that_missed_a_restore_joins_it_and_keeps_its_records(cluster)
     c.start()
     assert c.has("after the restore")
     assert (c.data / "etcd/differed").exists()
+
+
+@contextlib.contextmanager
+def unable_to_save_its_standing(machine):
+    """No file can be renamed onto a mount point."""
+    file = machine.data / "etcd/standing.json"
+    if subprocess.run(["mount", "--bind", file, file]).returncode != 0:
+        pytest.skip("this user can't mount a file")
+    try:
+        yield
+    finally:
+        subprocess.run(["umount", "--lazy", file], check=True)
+
+
+def test_the_first_change_after_a_restore_outlasts_a_disk_that_goes_back_at_once(tmp_path, cluster):
+    a, b, c = cluster
+    a.kill()
+    wait_for_ticks(b, 5)
+    kill(b, c)
+    b.data.rename(b.folder / "copy")
+    recover(a)
+    a.start()
+    eventually(lambda: a.said("can now join"))
+    with unable_to_save_its_standing(a):
+        b.start()
+        eventually(lambda: b.said("votes again") and not standing(b)["history"]["tentative"])
+        reply = ask_api(tmp_path, b, "PUT", "users/ada", json={"token_hash": "0" * 64})
+        assert reply.status_code == 503 and "a majority of the coordinators" in reply.text
+    ls.connect(**admin_login(tmp_path, f"{a.host}:{API_PORT}")).add_user("ada")
+    kill(a, b)
+    b.put_old_disk_back()
+    start(*cluster)
+    eventually(lambda: b.runs_etcd() or c.said("has other records"))
+    assert not b.runs_etcd()
+    kill(*cluster)
+    recover(a)
+    start(*cluster)
+    assert all(machine.has("api/users/ada") for machine in cluster)
 
 
 def test_a_disk_that_goes_back_across_a_restore_makes_no_majority_with_one_that_missed_it(cluster):

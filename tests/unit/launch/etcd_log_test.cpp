@@ -67,7 +67,10 @@ TEST(EtcdLog, ContinuesAnEarlierCopyButNotOneWithOtherEntriesOfTheSameTerms) {
   const LogStretch shared = write(server, "shared");
   std::filesystem::copy(data, copy, std::filesystem::copy_options::recursive);
   server.start();
+  const ChangeSums shared_changes = LogReader(server.log_folder(0)).catch_up().change_sums;
   const LogStretch given_up = write(server, "one");
+  const LogSummary lost = LogReader(server.log_folder(0)).catch_up();
+  EXPECT_FALSE(contradicts(lost.change_sums, shared_changes));
   EXPECT_TRUE(has_committed(server.log_folder(0), shared));
 
   std::filesystem::remove_all(data);
@@ -77,6 +80,10 @@ TEST(EtcdLog, ContinuesAnEarlierCopyButNotOneWithOtherEntriesOfTheSameTerms) {
     server.start();
     write(server, "two");
   }
+  const LogSummary kept = LogReader(server.log_folder(0)).catch_up();
+  EXPECT_FALSE(lacks(kept.term_ends, lost.last_change)) << "so terms don't tell";
+  EXPECT_TRUE(contradicts(kept.change_sums, lost.change_sums));
+  EXPECT_FALSE(contradicts(kept.change_sums, shared_changes));
   EXPECT_TRUE(has_committed(server.log_folder(0), shared));
   EXPECT_FALSE(has_committed(server.log_folder(0), given_up));
 }

@@ -214,7 +214,9 @@ MemberState idle(MemberState state, int64_t for_ms, int64_t now = 100 * kHour) {
 /// After `loomsplit recover`, so long ago.
 MemberState commanded(MemberState state, int64_t ago_ms, const std::vector<MemberState>& answers = {}) {
   state.now -= ago_ms;
-  const LogSummary log{.last_change = state.last_change, .term_ends = {{state.log_end.term, state.log_end.index}}};
+  const LogSummary log{.last_change = state.last_change,
+                       .term_ends = {{state.log_end.term, state.log_end.index}},
+                       .change_sums = state.change_sums};
   state.history = recovered_from(state, log, answers, 3);
   state.now += ago_ms;
   state.recovering = state.old = true;
@@ -223,7 +225,7 @@ MemberState commanded(MemberState state, int64_t ago_ms, const std::vector<Membe
 
 MemberState joined(MemberState state, const MemberState& source) {
   state.history = source.history;
-  state.history.tentative = false;
+  state.history.tentative = state.history.awaits_disks = false;
   return state;
 }
 
@@ -271,6 +273,25 @@ TEST(History, OfTwoRecoveriesTheOneWithMoreChangesGoesAheadOfTheLater) {
   const MemberState later = commanded(changed_at("a", {1, 15}), 0), fuller = commanded(changed_at("b", {1, 20}), 1000);
   EXPECT_TRUE(outranks(fuller, later));
   EXPECT_FALSE(outranks(later, fuller));
+}
+
+TEST(History, ARecoveryYieldsToAChangeInWhosePlaceItsLogHasAnotherOfTheSameTerm) {
+  MemberState a = changed_at("a", {1, 17}), b = changed_at("b", {1, 16});
+  b.change_sums = {{9, 0}, {15, 1}, {16, 2}};
+  for (const ChangeSums& same : {ChangeSums{{15, 1}, {16, 2}, {17, 3}}, {{16, 0}, {17, 3}}}) {
+    a.change_sums = same;
+    EXPECT_TRUE(outranks(commanded(a, 0), b));
+    EXPECT_FALSE(would_lose_work(b, commanded(a, 0)));
+  }
+  for (const ChangeSums& other :
+       {ChangeSums{{15, 1}, {16, 7}, {17, 3}}, {{14, 0}, {17, 3}}, {{9, 0}, {15, 7}, {16, 2}}}) {
+    a.change_sums = other;
+    MemberState self = member_state_from_json(to_json(commanded(commanded(a, 0), 0)));
+    EXPECT_EQ(action(self, {member_state_from_json(to_json(b)), emptied("c")}), StartDecision::wait);
+    self.hear(b);
+    EXPECT_EQ(action(commanded(self, 0), {b, emptied("c")}), StartDecision::recover);
+    EXPECT_TRUE(would_lose_work(b, commanded(self, 0)));
+  }
 }
 
 MemberState started(MemberState state) {
@@ -533,6 +554,23 @@ TEST(History, ChangesWaitUntilARecoveryHasAMajority) {
   EXPECT_NE(objection_to_changes(before, std::array{source}), "");
   EXPECT_EQ(objection_to_changes(source, std::array{joined(before, source)}), "");
   EXPECT_EQ(objection_to_changes(running(idle(before, 0)), std::array{source}), "");
+}
+
+TEST(History, ChangesWaitUntilAMajorityHasSavedThatTheRecoveryIsSettled) {
+  MemberState source = started(commanded(idle(member("a", 9), kHour), 0)), fellow = running(member("b", 9));
+  fellow.history = source.history;
+  fellow.history = settled(fellow, std::array{source}, 3);
+  fellow.is_settled_on_disk = true;
+  source.hear(fellow);
+  ASSERT_FALSE(source.history.tentative);
+  fellow.history = settled(fellow, std::array{source}, 3);
+  for (const MemberState& self : {source, fellow, idle(member("c", 9), kHour)})
+    EXPECT_NE(objection_to_changes(self, std::array{source, fellow}), "") << self.name;
+  EXPECT_TRUE(settled(source, std::array{fellow}, 5).awaits_disks);
+
+  source.history = settled(source, std::array{fellow}, 3);
+  fellow.hear(member_state_from_json(to_json(source)));
+  EXPECT_EQ(objection_to_changes(fellow, {}), "");
 }
 
 TEST(History, ARecoveryThatIsOvertakenTakesNoChangeUntilItsEtcdHasEnded) {

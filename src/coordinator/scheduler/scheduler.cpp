@@ -253,7 +253,8 @@ bool Scheduler::still_needs(Worker& worker) {
   for (const protocol::CopyId& id : ids) is_needed |= is_storing(id.attempt.run);
   for (const protocol::CopyId& id : *worker.copies_when_stopped) {
     if (runs_.contains(id.attempt.run))
-      is_needed |= run(id.attempt.run).holds_up_worker(id, worker.stopping_since.value());
+      is_needed |=
+          run(id.attempt.run).holds_up_leaver({Asker::stopping_worker, worker.stopping_since.value(), id.name});
   }
   const auto heeds_notice = [&](RunId id) {
     return run(id).heeds_notice() || run(id).may_heed_notice(context_.now() - worker.stopping_since.value());
@@ -282,7 +283,8 @@ bool Scheduler::stores_before_leaving(uint64_t leaver) {
     }
   }
   std::erase_if(awaited, [&](const protocol::CopyId& id) {
-    return !runs_.contains(id.attempt.run) || !run(id.attempt.run).holds_up_leaver(id, since);
+    return !runs_.contains(id.attempt.run) ||
+           !run(id.attempt.run).holds_up_leaver({Asker::stopping_service, since, id.name});
   });
   return !is_listed || !awaited.empty();
 }
@@ -323,7 +325,8 @@ void Scheduler::tend_copies(Worker& worker) {
   }
   for (const protocol::CopyId& id : overdue)
     run(id.attempt.run)
-        .take_from(worker, id, {worker.was_in_use}, "its holders were drained, and the store didn't take it");
+        .take_from(worker, id, {Asker::room, worker.was_in_use, id.name},
+                   "its holders were drained, and the store didn't take it");
 }
 
 void Scheduler::tend_room(const Room& room) {
@@ -333,7 +336,7 @@ void Scheduler::tend_room(const Room& room) {
   };
   // An attempt that is leaving counts in full, and its last copy on top, though that is in its plan.
   if (!room.is_overfull() || room.is_being_freed() || std::ranges::any_of(room.workers(), awaits_a_start) ||
-      Run::make_room(context_, room, /*starting=*/0, {room.had_room()}))
+      Run::make_room(context_, room, /*starting=*/0, room.had_room()))
     room.had_room() = context_.now();
 }
 

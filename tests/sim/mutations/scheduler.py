@@ -44,8 +44,9 @@ BY_PROMISE = {
             "if (worker.stuck) return": "if (false) return"}, "cluster", seed=79),
         Mutant("forget_running_runs", SCHEDULER + "scheduler.cpp", {"run(id).inherit();": "{}"}, "cluster"),
         Mutant("ignore_complaints", RUNS + "attempt.cpp", {"now >= verdict_at_": "false"}, "cluster"),
-        Mutant("wait_for_the_store_for_ever", SECURING, {
-            "if (waited >= kLongestWaitForStore) return false;": ""}, unit=("coordinator_test", "HeldRoom.*")),
+        Mutant("wait_for_the_store_for_ever", CHECKPOINTS + "save_request.cpp", {
+            "if (waited_ >= kLongestWaitForStore) return {is_stored(name) ? yes : given_up};": "",
+        }, unit=("coordinator_test", "HeldRoom.*")),
         Mutant("guests_speak_as_their_hosts", SCHEDULER + "scheduler.cpp", {
             "deliver(ranks[berth],": "deliver(ranks[0],"}, "cluster", seed=WITH_KEPT_PLANS),
         Mutant("adopt_without_a_rank", ADOPTION, {

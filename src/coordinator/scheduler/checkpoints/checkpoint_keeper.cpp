@@ -105,7 +105,7 @@ CheckpointOrders CheckpointKeeper::begin_attempt(uint32_t number, PlanPtr plan, 
     orders.extra_marks[loop].spare_after = budget_->time_to_earn_a_spare(loop);
   }
   // Where the store is slow, a fresh checkpoint is the quickest way back to two copies.
-  const Weakened weak = time_to_replace() > kWeakenedFor ? weakened(/*without_stopping=*/true) : Weakened();
+  const Weakened weak = time_to_replace() > kWeakenedFor ? weakened(Holding::twice) : Weakened();
   for (const CheckpointName& name : weak) {
     const auto first = orders.intervals.find(name.loop);
     if (first != orders.intervals.end() && first->second > interval_ && !covers(detail().checkpoints, name))
@@ -163,15 +163,21 @@ bool CheckpointKeeper::lacks_holders() const {
   });
 }
 
-Weakened CheckpointKeeper::weakened(bool without_stopping) const {
+Holding CheckpointKeeper::holding_of(const QuickCheckpoint& quick) const {
+  const std::optional<Holders> holders = find_holders(context_, run_, quick);
+  if (!holders) return Holding::lost;
+  Holding least = Holding::twice;
+  for (const auto& [rank, workers] : *holders) {
+    if (std::ranges::count(workers, false, &Worker::drained) < 2) return Holding::once;
+    if (std::ranges::count(workers, false, &Worker::is_leaving) < 2) least = Holding::twice_but_stopping;
+  }
+  return least;
+}
+
+Weakened CheckpointKeeper::weakened(Holding least) const {
   Weakened weakened;
   for (const QuickCheckpoint& quick : detail().quick_checkpoints) {
-    const std::optional<Holders> holders = find_holders(context_, run_, quick);
-    const auto stays = [&](const Worker* worker) {
-      return !worker->drained && !(without_stopping && worker->stopping_since);
-    };
-    const auto is_thin = [&](const auto& rank) { return std::ranges::count_if(rank.second, stays) < 2; };
-    if (!holders || std::ranges::any_of(*holders, is_thin)) weakened.insert(quick.name);
+    if (holding_of(quick) < least) weakened.insert(quick.name);
   }
   return weakened;
 }
@@ -218,9 +224,7 @@ std::vector<Resumption> CheckpointKeeper::choose_resumes() {
     }
   }
   for (const Checkpoint& durable : resume_list(detail().checkpoints)) {
-    const auto is_as_new = [&](const QuickCheckpoint& quick) {
-      return quick.name == durable.name || supersedes(quick.name, durable.name);
-    };
+    const auto is_as_new = [&](const QuickCheckpoint& quick) { return stands_for(quick.name, durable.name); };
     if (std::ranges::none_of(latest, is_as_new))
       resumes.push_back({.name = durable.name, .parts = durable.parts, .inner = durable.provenance.inner});
   }

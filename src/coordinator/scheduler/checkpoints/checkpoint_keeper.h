@@ -2,7 +2,7 @@
 
 #include "coordinator/scheduler/checkpoints/checkpoint_budget.h"
 #include "coordinator/scheduler/checkpoints/copies.h"
-#include "coordinator/scheduler/checkpoints/exposure.h"
+#include "coordinator/scheduler/checkpoints/save_request.h"
 #include "coordinator/scheduler/records/calls.h"
 #include "coordinator/scheduler/records/detail_keeper.h"
 
@@ -23,18 +23,6 @@ struct CheckpointOrders {
   std::optional<Duration> every;
   std::map<LoopId, Duration> intervals;
   std::map<LoopId, runtime::ExtraMarks> extra_marks;
-};
-
-/// A checkpoint may do without a second copy for so long, since a restart loads first and a newer one may come.
-constexpr Duration kWeakenedFor = std::chrono::seconds(3);
-/// Nobody waits longer for a quick checkpoint, even if the store is taking it.
-constexpr Duration kLongestWaitForStore = std::chrono::minutes(10);
-
-/// Someone waits for quick checkpoints to be stored, until a try fails after their patience has run out.
-struct Wait {
-  Instant since;
-  Duration patience{};
-  bool takes_turns = false;  ///< With other runs, so that some are stored even if there is no time for all.
 };
 
 /// Takes one run's checkpoints from their workers' memory to partners or the store, records them, and frees the old
@@ -59,8 +47,8 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   bool has_transfers() const { return !transfers_.empty(); }
   /// Whether a quick checkpoint has pieces that no worker is known to hold.
   bool lacks_holders() const;
-  /// The quick checkpoints with a piece that fewer than two workers hold, beside those that are drained.
-  Weakened weakened(bool without_stopping = false) const;
+  /// The quick checkpoints that are held less safely than that.
+  Weakened weakened(Holding least = Holding::twice_but_stopping) const;
 
   /// For the attempt's state to reach its partners, and then other workers.
   Duration time_to_carry() const;
@@ -89,19 +77,12 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
 
   /// Has every loop take a checkpoint as soon as it can.
   void want_checkpoints();
-  /// The same, unless one is on its way, or the last wish is too recent.
-  void wish_for_fresh_one(Duration until_next);
   /// Halts the attempt at its last checkpoint, and sends that on its way to this level.
   void pause(Level level);
-  /// Whether the state of the pause is at that level. Nothing while it may yet get there.
-  /// One that `must_leave` makes do with a quick checkpoint that only this scheduler knows.
-  std::optional<bool> has_secured_pause(Level level, bool must_leave);
   void end_pause();
 
-  /// Asked again and again by whoever needs the copy gone, which hastens its way to the store.
-  bool is_worth_waiting_for(const protocol::CopyId& id, const Wait& wait);
-  /// Whether workers that stay hold that copy's checkpoint twice, or a later one. Nothing while they soon may.
-  std::optional<bool> can_spare(const protocol::CopyId& id, Instant since);
+  /// Whoever waits asks again and again, which hastens the work's way to safety.
+  Saved ask(const SaveRequest& request);
   /// One holder has dropped the copy. If no other has it, its checkpoint is given up for that reason.
   void note_drop(const protocol::CopyId& id, std::string_view reason);
   /// Whether the run is parked, and has checkpoints to store, or may have once their holders are back.
@@ -217,7 +198,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   bool is_settled(const QuickCheckpoint& quick) const;
   std::vector<QuickCheckpoint> unstored() const;
   Duration time_to_replace() const;
-  bool is_being_replaced(Instant since) const;
+  Duration wait_for_replacement() const;
   bool needs_store() const;
   bool is_only_in_memory(const QuickCheckpoint& quick) const;
   void measure_unstored();
@@ -227,7 +208,10 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   std::optional<Duration> overdue() const { return overdue_at(durable_age()); }
   void renew_durable();
   bool has_earned_promotion();
-  bool hasten(const Wait& wait);
+  /// Unless one is on its way, or the last wish is too recent.
+  void wish_for_fresh_one(Duration until_next);
+  Holding holding_of(const QuickCheckpoint& quick) const;
+  Whereabouts whereabouts_for(Asker asker) const;
   bool is_another_runs_turn() const;
   void begin_round();
   void continue_round();
@@ -269,8 +253,9 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   std::vector<store::Claim> replaced_;  ///< Of checkpoints that the run's durable record may still name.
   uint64_t transfers_begun_ = 0;
   std::set<runtime::CheckpointName> unreachable_;
-  std::set<runtime::CheckpointName> unrecorded_;  ///< Quick ones that count for this scheduler alone.
-  uint64_t unrecorded_after_ = 0;                 ///< So many writes of the detail. The next records them.
+  std::set<runtime::CheckpointName> unrecorded_;             ///< Quick ones that count for this scheduler alone.
+  std::vector<runtime::CheckpointName> unrecorded_durable_;  ///< While the detail lacks a durable one.
+  uint64_t unrecorded_after_ = 0;                            ///< So many writes of the detail. The next records them.
 
   Instant was_sound_ = context_.now();  ///< No unstored checkpoint was weakened.
   Instant was_held_ = was_sound_;       ///< The run wasn't parked, or an unstored checkpoint had its holders.

@@ -15,19 +15,12 @@ constexpr Duration kFirstPause = std::chrono::milliseconds(500);
 constexpr uint32_t kMostDoublings = 4;
 /// A checkpoint that never fits fills the disks each time that it is tried.
 constexpr int kPauseAfterNoRoom = 20;
-constexpr int kRoundsInAWait = 60;
 /// Of `Policy::durable_within`.
 constexpr int kTriesInALimit = 10;
-/// Half of the time for which a stopping machine stays.
-constexpr Duration kLongestWaitForPartners = std::chrono::minutes(1);
 /// To get its workers and its plan.
 constexpr Duration kForARestart = std::chrono::seconds(15);
-/// Twice what a scheduler without a majority takes.
-constexpr Duration kToStandDown = std::chrono::seconds(10);
-
-bool stands_for(const CheckpointName& one, const CheckpointName& other) {
-  return one == other || supersedes(one, other);
-}
+/// A loop that is entered after a wish for checkpoints needs another.
+constexpr Duration kBetweenWishes = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -52,15 +45,14 @@ Duration CheckpointKeeper::time_to_replace() const {
   return std::max(kWeakenedFor, std::min(budget_->time_to_store(), attempt_ ? kLongestWaitForStore : kForARestart));
 }
 
-bool CheckpointKeeper::is_being_replaced(Instant since) const {
+Duration CheckpointKeeper::wait_for_replacement() const {
   const auto is_fresh = [](const auto& entry) { return entry.second.level == Level::quick && entry.second.open; };
   const Duration patience = time_to_replace();
-  return context_.now() - since <
-         (patience > kWeakenedFor && std::ranges::any_of(transfers_, is_fresh) ? 2 : 1) * patience;
+  return (patience > kWeakenedFor && std::ranges::any_of(transfers_, is_fresh) ? 2 : 1) * patience;
 }
 
 bool CheckpointKeeper::needs_store() const {
-  return is_parked_() || (context_.now() - was_sound_ >= kWeakenedFor && !is_being_replaced(was_sound_));
+  return is_parked_() || context_.now() - was_sound_ >= wait_for_replacement();
 }
 
 void CheckpointKeeper::note_under_way(const UnderWay& under_way, Duration age) {
@@ -161,17 +153,6 @@ void CheckpointKeeper::tend() {
   if (!due.empty() && needs_store()) begin_round();
 }
 
-bool CheckpointKeeper::hasten(const Wait& wait) {
-  const Instant now = context_.now(), deadline = wait.since + wait.patience;
-  const Instant next = refused_at_ + wait.patience / kRoundsInAWait;
-  if (!round_ && now >= deadline && next >= deadline) return false;
-  if (!round_ && wait.takes_turns && is_another_runs_turn()) return true;
-  next_round_ = std::min(next_round_, next);
-  begin_round();
-  if (round_) round_->is_awaited = true;
-  return round_ || refused_at_ < deadline;
-}
-
 /// A machine that holds these checkpoints is storing another run's, which isn't much larger.
 bool CheckpointKeeper::is_another_runs_turn() const {
   constexpr uint64_t kMuchLarger = 4;
@@ -234,59 +215,48 @@ bool CheckpointKeeper::is_being_stored(const CheckpointName& name) const {
   });
 }
 
-bool CheckpointKeeper::is_worth_waiting_for(const protocol::CopyId& id, const Wait& wait) {
-  const Duration waited = context_.now() - wait.since;
-  if (waited >= kLongestWaitForStore) return false;
-  if (covers(detail().checkpoints, id.name))
-    return is_being_stored(id.name) || (detail_->lacks_durable_one() && waited < wait.patience);
-  bool lacks_holders = false;
+/// It leaves out what is costly to find, unless that asker needs it.
+Whereabouts CheckpointKeeper::whereabouts_for(Asker asker) const {
+  const SaveTerms terms = terms_of(asker);
+  Whereabouts at{.now = context_.now(), .detail = detail(), .cannot_record = !detail_->trouble().empty()};
+  const bool is_all_recorded = unrecorded_after_ != detail_->times_written();
   for (const QuickCheckpoint& quick : detail().quick_checkpoints) {
-    if (quick.is_given_up() || !stands_for(quick.name, id.name)) continue;
-    if (!is_settled(quick) && !is_in_transfer(copy_id(run_, quick, 0))) continue;
-    if (find_holders(context_, run_, quick)) return hasten(wait);
-    lacks_holders = true;
+    at.quick.push_back({quick, holding_of(quick), is_settled(quick), is_in_transfer(copy_id(run_, quick, 0)),
+                        quick.counts && (is_all_recorded || is_on_record(quick))});
   }
-  return lacks_holders && waited < wait.patience && context_.pool.is_unsettled(context_.now());
-}
-
-std::optional<bool> CheckpointKeeper::can_spare(const protocol::CopyId& id, Instant since) {
-  const auto does_instead = [&, weak = weakened(/*without_stopping=*/true)](const QuickCheckpoint& quick) {
-    return quick.counts && stands_for(quick.name, id.name) && !weak.contains(quick.name);
-  };
+  for (const auto& [claim, transfer] : transfers_) {
+    const CheckpointName& name = transfer.checkpoint.name;
+    if (transfer.level == Level::durable)
+      (transfer.awaited.empty() ? at.being_recorded : at.being_written).push_back(name);
+    for (Whereabouts::Quick& quick : at.quick)
+      quick.is_on_record &= !(transfer.level == Level::quick && quick.checkpoint.name == name);
+  }
+  if (detail_->lacks_durable_one()) at.unrecorded = unrecorded_durable_;
+  if (attempt_) at.paused_at = attempt_->last;
+  at.rounds = {round_.has_value(), terms.takes_turns && !round_ && is_another_runs_turn(), refused_at_};
+  at.may_hear_of_holders = terms.patience > Duration{} &&
+                           std::ranges::count(at.quick, Holding::lost, &Whereabouts::Quick::holding) > 0 &&
+                           context_.pool.is_unsettled(at.now);
   // A store that is quick enough is safer, as the others may be told to stop next.
-  if (is_parked_() || time_to_replace() == kWeakenedFor || covers(detail().checkpoints, id.name)) return false;
-  if (std::ranges::any_of(detail().quick_checkpoints, does_instead)) return true;
-  const auto stays = [](const Worker* worker) { return !worker->stopping_since; };
-  const bool has_partners = std::ranges::count_if(context_.pool.roster(context_.now())->workers, stays) > 1;
-  const Duration waited = context_.now() - since;
-  if (!has_partners || waited >= kLongestWaitForPartners || !is_being_replaced(since)) return false;
-  if (attempt_ && waited >= kWeakenedFor) wish_for_fresh_one(time_to_replace());
-  return std::nullopt;
+  if (terms.safety == Safety::outlasts_leavers && time_to_replace() > kWeakenedFor && !is_parked_() &&
+      !has_ended(context_.registry.at(run_).state)) {
+    const auto stays = [](const Worker* worker) { return !worker->stopping_since; };
+    const bool has_partners = std::ranges::count_if(context_.pool.roster(at.now)->workers, stays) > 1;
+    at.time_to_replace = has_partners ? std::min(kLongestWaitForPartners, wait_for_replacement()) : Duration{};
+  }
+  return at;
 }
 
-std::optional<bool> CheckpointKeeper::has_secured_pause(Level level, bool must_leave) {
-  const Wait wait{attempt_->paused_at.value()};
-  if (context_.now() - wait.since >= kLongestWaitForStore) return false;
-  const CheckpointName& last = attempt_->last.value();
-  if (level == Level::durable && is_being_stored(last)) return std::nullopt;
-  bool has_last = covers(detail().checkpoints, last), is_on_its_way = is_being_stored(last);
-  for (const QuickCheckpoint& quick : latest_quick()) {
-    const protocol::CopyId id = copy_id(run_, quick, 0);
-    has_last |= stands_for(quick.name, last);
-    if (level == Level::quick) {
-      is_on_its_way |= is_in_transfer(id) && (!quick.counts || quick.name == last);
-    } else if (is_worth_waiting_for(id, wait)) {
-      is_on_its_way = true;
-    } else if (!covers(detail().checkpoints, quick.name)) {
-      return false;
-    }
-  }
-  if (is_on_its_way) return std::nullopt;
-  // If the store is down with most coordinators, this scheduler is about to go. The next would know neither the
-  // checkpoint nor, once that has ended, the attempt.
-  if (level == Level::quick && !detail_->trouble().empty() && context_.now() - wait.since < kToStandDown)
-    return std::nullopt;
-  return has_last && ((level == Level::quick && must_leave) || detail_->trouble().empty());
+Saved CheckpointKeeper::ask(const SaveRequest& request) {
+  const auto [saved, step] = judge(request, whereabouts_for(request.asker));
+  if (step == Verdict::Step::take_fresh_one && attempt_)
+    wish_for_fresh_one(request.asker == Asker::stopping_worker ? time_to_replace() : kBetweenWishes);
+  if (step != Verdict::Step::store) return saved;
+  next_round_ = std::min(next_round_, refused_at_ + time_between_rounds(request.asker));
+  begin_round();
+  if (!round_) return judge(request, whereabouts_for(request.asker)).saved;  // It may have failed at once.
+  round_->is_awaited = true;
+  return saved;
 }
 
 bool CheckpointKeeper::settle_unreachable(Instant since) {
@@ -295,7 +265,7 @@ bool CheckpointKeeper::settle_unreachable(Instant since) {
            (unreachable_.contains(quick.name) || !find_sources(context_, run_, quick));
   };
   for (const QuickCheckpoint& quick : latest_quick()) {
-    if (is_unreachable(quick) && is_worth_waiting_for(copy_id(run_, quick, 0), {since})) return false;
+    if (is_unreachable(quick) && ask({Asker::restart, since, quick.name}) == Saved::not_yet) return false;
   }
   for (QuickCheckpoint& quick : detail().quick_checkpoints) {
     if (is_unreachable(quick)) give_up(quick, "its holders reached neither the run's new workers nor the store");

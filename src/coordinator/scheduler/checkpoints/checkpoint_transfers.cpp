@@ -297,6 +297,8 @@ void CheckpointKeeper::count(store::Claim claim, bool saved) {
     note(transfer, saved);
     if (!attempt_ || !attempt_->may_be_loading) forget_superseded(checkpoint.name, saved);
   } else {
+    if (!detail_->lacks_durable_one()) unrecorded_durable_.clear();
+    unrecorded_durable_.push_back(checkpoint.name);
     detail_->list_once_saved(note_of(transfer));
   }
   if (transfer.open) settle(checkpoint, transfer.level, *transfer.open);

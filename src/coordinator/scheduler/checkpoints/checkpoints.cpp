@@ -42,8 +42,7 @@ bool supersedes(const CheckpointName& newer, const CheckpointName& older) {
 }
 
 bool covers(const std::vector<Checkpoint>& checkpoints, const CheckpointName& name) {
-  return std::ranges::any_of(
-      checkpoints, [&](const Checkpoint& other) { return other.name == name || supersedes(other.name, name); });
+  return std::ranges::any_of(checkpoints, [&](const Checkpoint& other) { return stands_for(other.name, name); });
 }
 
 bool record_checkpoint(std::vector<Checkpoint>& checkpoints, Checkpoint checkpoint) {

@@ -48,6 +48,9 @@ class CheckpointLedger {
 bool same_instance(const runtime::CheckpointName& left, const runtime::CheckpointName& right);
 /// Whether resuming from `newer` skips the place of `older`.
 bool supersedes(const runtime::CheckpointName& newer, const runtime::CheckpointName& older);
+inline bool stands_for(const runtime::CheckpointName& one, const runtime::CheckpointName& other) {
+  return one == other || supersedes(one, other);
+}
 /// Whether one of `checkpoints` is that one, or supersedes it.
 bool covers(const std::vector<Checkpoint>& checkpoints, const runtime::CheckpointName& name);
 

@@ -118,14 +118,14 @@ class Run {
 
   // These are in run_copies.cpp.
   /// Drops copies until the rest fit beside the plans, those of a `starting` run last. Returns false while
-  /// one is waited for.
-  static bool make_room(Context& context, const Room& room, RunId starting, const Wait& wait);
+  /// one is waited for, as it has been `since` then.
+  static bool make_room(Context& context, const Room& room, RunId starting, Instant since);
   /// A holder no longer has it.
   void note_drop(const protocol::CopyId& id, std::string_view reason) {
     if (detail_) checkpoints_->note_drop(id, reason);
   }
   /// Returns false while the copy is waited for.
-  bool take_from(Worker& holder, const protocol::CopyId& id, const Wait& wait, std::string_view reason);
+  bool take_from(Worker& holder, const protocol::CopyId& id, const SaveRequest& request, std::string_view reason);
   /// It has its workers, and uses none of their memory yet.
   bool is_about_to_start() const { return in<phase::Compiling>() != nullptr; }
   /// Starts, or leaves its workers, if the checkpoints that this waits for are safe.
@@ -137,13 +137,11 @@ class Run {
   Unstored unstored() const;
   /// Whether it may have a checkpoint that isn't stored, on workers that are about to be heard from.
   bool awaits_holders() const;
-  /// See `CheckpointKeeper::is_worth_waiting_for`.
-  bool holds_up_leaver(const protocol::CopyId& id, Instant since);
+  /// For a worker or a service that is stopping.
+  bool holds_up_leaver(const SaveRequest& request);
   /// Has it save the work that it had done by then, and tells whether to wait for that. `deadline` is the asker's to
   /// keep, and empty at first.
   bool saves_work_until(Instant since, std::optional<Instant>& deadline);
-  /// As `holds_up_leaver`, for a worker, for whom other workers may stand in.
-  bool holds_up_worker(const protocol::CopyId& id, Instant since);
   bool cannot_store_checkpoint() const { return detail_ && checkpoints_->is_in_trouble(); }
   bool outruns_store() const { return detail_ && checkpoints_->outruns_store(); }
   /// It has failed for good so lately that its last scheduler may not have stored its checkpoints.
@@ -377,6 +375,7 @@ class Run {
   void let_go();
   void record_move(bool set_aside, const std::string& reason);
   Level level_to_leave() const;
+  Asker asker_of_stop() const;
 
   // These are in run_adoption.cpp.
   void await_claims(Setback if_given_up);

@@ -4,17 +4,10 @@
 namespace loomsplit::coordinator {
 namespace {
 
-/// A run waits this long for the memory of quick checkpoints that the store fails to take.
-constexpr Duration kPatienceForRoom = std::chrono::seconds(30);
 /// One that has failed for good has its checkpoints only to show, and its readers wait meanwhile.
 constexpr Duration kTriesForAFailedRun = std::chrono::seconds(10);
 /// Or else the run stays, and its checkpoints are stored after all.
 constexpr Duration kDeletionRepeatedWithin = std::chrono::seconds(30);
-/// A coordinator, storage node or voter that stops waits for so long, and so many iterations more.
-constexpr Duration kPatienceForAFreshOne = std::chrono::seconds(10);
-constexpr int kIterationsToAFreshOne = 3;
-/// A loop that is entered after a wish for checkpoints needs another.
-constexpr Duration kBetweenWishes = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -63,10 +56,10 @@ void Run::tend_checkpoints() {
     checkpoints_->give_up_unstored("the run had failed, and the store didn't take it");
 }
 
-bool Run::take_from(Worker& holder, const protocol::CopyId& id, const Wait& wait, std::string_view reason) {
+bool Run::take_from(Worker& holder, const protocol::CopyId& id, const SaveRequest& request, std::string_view reason) {
   if (!detail_ || in<phase::Adopting>()) {
-    if (context_.now() - wait.since < kPatienceForRoom) return false;
-  } else if (checkpoints_->is_worth_waiting_for(id, wait) || (in<phase::Attempting>() && attempt().may_read_copies())) {
+    if (context_.now() - request.since < terms_of(Asker::start).patience) return false;
+  } else if (checkpoints_->ask(request) == Saved::not_yet || (in<phase::Attempting>() && attempt().may_read_copies())) {
     return false;
   }
   drop_copies(context_, holder, [&](const protocol::CopyId& other, const HeldCopy& /*copy*/) { return other == id; });
@@ -74,9 +67,10 @@ bool Run::take_from(Worker& holder, const protocol::CopyId& id, const Wait& wait
   return true;
 }
 
-bool Run::make_room(Context& context, const Room& room, RunId starting, const Wait& wait) {
+bool Run::make_room(Context& context, const Room& room, RunId starting, Instant since) {
   if (!room.is_overfull()) return true;
-  if (room.is_being_freed() && context.now() - wait.since < wait.patience) return false;
+  const Asker asker = starting != 0 ? Asker::start : Asker::room;
+  if (room.is_being_freed() && context.now() - since < terms_of(asker).patience) return false;
   struct Held {
     Worker* holder;
     protocol::CopyId id;
@@ -101,7 +95,8 @@ bool Run::make_room(Context& context, const Room& room, RunId starting, const Wa
     if (!room.is_spare(copy) || needed <= memory_bytes) continue;
     needed -= copy.bytes;
     Run& owner = *context.find_run(id.attempt.run);
-    has_room &= owner.take_from(*holder, id, wait, "its memory was needed, and the store didn't take it");
+    has_room &=
+        owner.take_from(*holder, id, {asker, since, id.name}, "its memory was needed, and the store didn't take it");
   }
   return has_room;
 }
@@ -112,7 +107,7 @@ void Run::start_if_clear() {
   if (compiling == nullptr || !compiling->plan) return;
   bool is_clear = checkpoints_->settle_unreachable(compiling->planned_at);
   for (const Room& room : Room::around(compiling->booking.workers()))
-    is_clear &= make_room(context_, room, id_, {compiling->planned_at, kPatienceForRoom});
+    is_clear &= make_room(context_, room, id_, compiling->planned_at);
   // The copies that made room may have been the only ones within reach.
   is_clear = is_clear && checkpoints_->settle_unreachable(compiling->planned_at);
   if (is_clear && !checkpoints_->is_discarding()) begin_attempt();
@@ -129,11 +124,10 @@ bool Run::awaits_holders() const {
          context_.pool.is_unsettled(context_.now());
 }
 
-bool Run::holds_up_leaver(const protocol::CopyId& id, Instant since) {
+bool Run::holds_up_leaver(const SaveRequest& request) {
   if (!record().may_execute() && !may_have_left_copies(context_, record())) return false;
-  const Wait wait{since, protocol::kLeaversPatience, /*takes_turns=*/true};
-  if (!detail_) return has_new_copies_ && context_.now() - since < wait.patience;
-  return checkpoints_->is_worth_waiting_for(id, wait) ||
+  if (!detail_) return has_new_copies_ && context_.now() - request.since < terms_of(request.asker).patience;
+  return checkpoints_->ask(request) == Saved::not_yet ||
          (has_ended(record().state) && unstored() != Unstored::nothing) || awaits_holders();
 }
 
@@ -149,21 +143,15 @@ bool Run::saves_work_until(Instant since, std::optional<Instant>& deadline) {
   // It has only just begun, or is between loops, where it can take no checkpoint.
   if (under_way.since.empty() && !deadline && (age_then < kShortestStint || attempt().reading().all_iterations > 0))
     return false;
-  if (age_then < Duration{} || is_saved_since(detail_->get(), age_then - protocol::kHeartbeatPeriod, under_way))
-    return false;
+  if (age_then < Duration{}) return false;
   // Nothing tells how long a first iteration takes, so until it ends, only the leaver's own limit ends this wait.
   const Stint& stint = *in<phase::Working>()->stint;
-  if (!deadline || !stint.has_iterated())
-    deadline = now + kPatienceForAFreshOne + kIterationsToAFreshOne * stint.iteration();
-  if (now >= *deadline) return false;
-  checkpoints_->wish_for_fresh_one(kBetweenWishes);
-  return true;
-}
-
-bool Run::holds_up_worker(const protocol::CopyId& id, Instant since) {
-  const std::optional<bool> is_spare =
-      detail_ && !has_ended(record().state) ? checkpoints_->can_spare(id, since) : false;
-  return !is_spare || (!*is_spare && holds_up_leaver(id, since));
+  const SaveRequest::Until until{
+      age_then - protocol::kHeartbeatPeriod, under_way,
+      deadline && stint.has_iterated() ? *deadline : now + time_for_a_fresh_one(stint.iteration())};
+  const Saved saved = checkpoints_->ask({Asker::stopping_service, since, until});
+  if (saved != Saved::yes) deadline = until.deadline;
+  return saved == Saved::not_yet;
 }
 
 Unstored Run::unstored() const {

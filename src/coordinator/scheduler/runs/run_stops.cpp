@@ -11,10 +11,7 @@ using Purpose = phase::Stop::Purpose;
 
 /// An attempt works for at least this many times what a move costs.
 constexpr int kStintsAMove = 4;
-/// For a checkpoint that leaves nothing unsaved, on top of the iterations under way.
-constexpr Duration kPatience = std::chrono::seconds(10);
-constexpr int kIterationsAwaited = 3;
-/// A run at its time limit waits for one as long again, between `kPatience` and this.
+/// A run at its time limit waits for one as long again, between `kPatienceForAFreshOne` and this.
 constexpr Duration kMostOvertime = std::chrono::minutes(10);
 /// Outer iterations that took less than this together aren't waited for.
 constexpr Duration kNegligibleRedo = std::chrono::milliseconds(250);
@@ -42,7 +39,7 @@ bool Run::is_stuck_in_map(Instant awaited_since) const {
   const auto* stopping = in<phase::Stopping>();
   if (!is_executing() || is_paused() || (stopping && !stopping->stop.is_voluntary())) return false;
   const Duration stall = attempt().map_stall(), waited = std::min(stall, context_.now() - awaited_since);
-  if (waited < kLeastWaitForAMap || stall < kIterationsAwaited * planner_->longest_map_stall) return false;
+  if (waited < kLeastWaitForAMap || stall < kIterationsToAFreshOne * planner_->longest_map_stall) return false;
   const auto was_cut = [](const Move& move) { return move.reason.ends_with(kMapWasCutShort); };
   const auto cuts = std::max<uint32_t>(planner_->maps_cut_short, std::ranges::count_if(record().moves, was_cut));
   const WorkAtRisk at_risk = work_at_risk(detail_->get(), attempt().age().value_or(stall), checkpoints_->weakened(),
@@ -104,7 +101,7 @@ bool Run::move_if_better(const Placement& placement) {
 
 /// Ends the attempt at a checkpoint that leaves nothing unsaved, if one comes in time. This costs no strike.
 void Run::move(Purpose purpose, std::string reason) {
-  begin_stop(purpose, std::move(reason), kPatience + kIterationsAwaited * in<phase::Working>()->stint->iteration());
+  begin_stop(purpose, std::move(reason), time_for_a_fresh_one(in<phase::Working>()->stint->iteration()));
 }
 
 void Run::call_off_stop() {
@@ -124,7 +121,7 @@ void Run::reach_time_limit() {
   if (!can_checkpoint() || (!attempt().was_adopted() && attempt().reading().all_iterations == 0))
     return end(RunState::failed, std::move(error), /*resumable=*/true);
   if (!attempt().age()) return;
-  const Duration allowed = std::clamp(from_seconds(record.time_limit), kPatience, kMostOvertime);
+  const Duration allowed = std::clamp(from_seconds(record.time_limit), kPatienceForAFreshOne, kMostOvertime);
   const Duration used = from_seconds(record.seconds.execute - record.limit_from - record.time_limit);
   begin_stop(Purpose::time_limit, std::move(error), std::max(allowed - used, kLastCheckpointAfterAdoption));
 }
@@ -143,6 +140,11 @@ Level Run::level_to_leave() const {
   const bool stays_in_memory =
       stopping.stop.purpose == Purpose::move && planner_->leaves_room_for_copies(next ? next->most_memory_bytes() : 0);
   return stays_in_memory ? Level::quick : Level::durable;
+}
+
+Asker Run::asker_of_stop() const {
+  if (level_to_leave() == Level::durable) return Asker::move_by_store;
+  return must_leave() ? Asker::forced_move : Asker::move;
 }
 
 void Run::tend_stop() {
@@ -164,13 +166,13 @@ void Run::tend_stop() {
     Duration step = attempt().was_adopted() ? mean_iteration(attempt(), waited) : Duration{};
     // Or by a quick loop beside the one that is awaited.
     if (stopping->stop.awaited) step = std::max(step, attempt().step_of(*stopping->stop.awaited));
-    if (waited >= kPatience + kIterationsAwaited * step) call_off_stop();
+    if (waited >= time_for_a_fresh_one(step)) call_off_stop();
     return;
   }
-  const std::optional<bool> is_safe = checkpoints_->has_secured_pause(level_to_leave(), must_leave());
-  if (!is_safe) return;
+  const Saved saved = checkpoints_->ask({asker_of_stop(), *stopping->stop.paused_at, SaveRequest::Pause{}});
+  if (saved == Saved::not_yet) return;
   time_to_secure_ = now - *stopping->stop.paused_at;
-  if (*is_safe) return has_nowhere_to_go() ? call_off_stop() : finish_stop();
+  if (saved == Saved::yes) return has_nowhere_to_go() ? call_off_stop() : finish_stop();
   context_.host.note(fmt::format("run {} stays where it is, since its state can't be saved", id_));
   in<phase::Working>()->stays_until = now + kRetryAfter + kStintsAMove * time_to_secure_;
   in<phase::Working>()->stint->forget_lap();
@@ -184,7 +186,7 @@ bool Run::weigh_checkpoint(const CheckpointLedger::Gathered& gathered) {
   const auto* stopping = in<phase::Stopping>();
   // A long step after cheap ones gives no better checkpoint until it ends.
   const bool is_worth_it = stopping != nullptr && stopping->stop.is_voluntary() &&
-                           context_.now() - stopping->stop.began >= std::max(kPatience / 2, redo) &&
+                           context_.now() - stopping->stop.began >= std::max(kPatienceForAFreshOne / 2, redo) &&
                            gathered.span.to >= kStintsAMove * redo;
   if (redo > kNegligibleRedo && !is_worth_it && !is_reached_directly(detail, gathered.name) &&
       !is_reached_by_jumps(detail, gathered, kNegligibleRedo))

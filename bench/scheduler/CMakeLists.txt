@@ -4,5 +4,5 @@ target_link_libraries(scheduler_bench PRIVATE loomsplit_coordinator)
 add_dependencies(scheduler_bench loomsplit)
 target_compile_definitions(scheduler_bench PRIVATE LOOMSPLIT_PROGRAM="$<TARGET_FILE:loomsplit>")
 
-add_executable(fleet_bench EXCLUDE_FROM_ALL fleet_bench.cpp)
+add_executable(fleet_bench EXCLUDE_FROM_ALL fleet.cpp fleet_bench.cpp)
 target_link_libraries(fleet_bench PRIVATE loomsplit_coordinator)

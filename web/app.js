@@ -1,6 +1,7 @@
 // Chooses the view from the address, and handles signing in and trouble.
 
 import { NO_ANSWER, Session, token } from "./api.js";
+import { h, update } from "./dom.js";
 import { count, sentence } from "./format.js";
 import { showOverview } from "./overview.js";
 import { showRun } from "./run.js";
@@ -41,8 +42,9 @@ function open() {
   byId("sign-in").hidden = true;
   byId("sign-out").hidden = !token.get();
   session.poll(2000, async () => {
-    const { workers, scheduler } = await session.health();
+    const { workers, scheduler, warnings } = await session.health();
     byId("health").textContent = `${count(workers, "worker")} · scheduled by ${scheduler}`;
+    if (byId("warnings")) update(byId("warnings"), warnings.map((warning) => h("p.notice", sentence(warning))));
   });
   const run = location.hash.match(/^#\/runs\/(\d+)$/)?.[1];
   document.title = run ? `Run ${run} · Loomsplit` : "Loomsplit";

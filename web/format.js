@@ -34,6 +34,7 @@ export function date(secondsSince1970) {
 export function inputsText(run, isShown = () => true) {
   const shown = run.small_inputs.filter(isShown).map(({ name, value }) => `${name}=${value}`);
   const more = run.small_inputs_left_out + run.small_inputs.length - shown.length;
+  if (!shown.length && more > 0) return count(more, "input");
   return [...shown, ...(more > 0 ? [`and ${whole(more)} more`] : [])].join(" ");
 }
 
@@ -42,6 +43,9 @@ export const position = (path) => path.map(({ loop, iteration }) => `${loop} ${w
 
 /** The cluster makes up a key for a run that has none, and that one says nothing. */
 export const chosenKey = ({ key }) => (key ?? "").replace(/^[0-9a-f]{32}\/0$/, "");
+
+/** A run that has made way for others is still `running`, though it has no workers. */
+export const shownState = (run) => (run.set_aside ? "waiting" : run.state);
 
 /** Why there is nothing to show of a run's workers. */
 export function withoutAttempt({ attempts, state }) {

@@ -34,15 +34,24 @@ function eventsOf(status, place) {
   ].sort((a, b) => b[1] - a[1]);
 }
 
+const stepsOf = ({ path, loop, iteration }) => [...path, { loop, iteration }];
+
+/** Each loop of a nest has its own checkpoint. The innermost says where the run was. */
+function innermost(points) {
+  const places = points.map((point) => JSON.stringify(stepsOf(point)).slice(0, -1));
+  return points.filter((_, index) => !places.some((other) => other !== places[index] && other.startsWith(places[index])));
+}
+
 export function historyView(status, report) {
   const place = (point) => placeAmong(Object.keys(report.loops), point);
   const { resumed_from: resumed, attempts, work_at_risk: risk } = status;
   const events = eventsOf(status, place);
+  const redone = status.redone_seconds > 0 && ` That left ${duration(status.redone_seconds)} of work to do again.`;
   const item = ([kind, at, title, text]) => {
     return h(`li.${kind}`, h("span", h("strong", title), " ", text), h("time.muted", date(at)));
   };
   return [
-    resumed.length > 0 && h("p.verdict", `Attempt ${attempts} resumed from ${resumed.map(place).join(", and ")}.`),
+    resumed.length > 0 && h("p.verdict", `Attempt ${attempts} resumed from ${innermost(resumed).map(place).join(", and ")}.`, redone),
     risk && h("p.verdict", `Losing a worker would redo ${duration(risk.seconds)}, and losing all ${duration(risk.durable_seconds)}.`),
     events.length ? h("ol.events", events.map(item)) : empty("There has been no checkpoint and no restart."),
   ];

@@ -43,21 +43,38 @@ function workerTiles(workers) {
   ];
 }
 
+/** Those with the most workers come first. */
+function userTable(running, waiting) {
+  const users = new Map([...running, ...waiting].map(({ user }) => [user, { running: 0, workers: 0, waiting: 0 }]));
+  for (const run of running) {
+    users.get(run.user).running += 1;
+    users.get(run.user).workers += run.workers;
+  }
+  for (const run of waiting) users.get(run.user).waiting += 1;
+  if (!users.size) return empty("Nobody has a run.");
+  const row = ([user, own]) => [h("a", { href: `#/?${new URLSearchParams({ user })}` }, user), ...Object.values(own).map(whole)];
+  return table(["User", "Running", "Their workers", "Waiting"], [...users].sort((a, b) => b[1].workers - a[1].workers).map(row));
+}
+
 export function showOverview(session) {
-  const [stats, queueBody, workersBody] = [h("div.stats"), h("div"), h("div.scroll")];
+  const [stats, queueBody, usersBody, workersBody] = [h("div.stats"), h("div"), h("div"), h("div.scroll")];
   session.poll(1000, async () => {
-    const paths = ["queue", "workers", `runs?state=running&limit=${MOST_LISTED}`];
-    const [queue, { workers }, running] = await Promise.all(paths.map(session.get));
+    const paths = ["queue", "workers", ...["running", "queued"].map((state) => `runs?state=${state}&limit=${MOST_LISTED}`)];
+    const [queue, { workers }, begun, queued] = await Promise.all(paths.map(session.get));
+    const [running, aside] = [false, true].map((isAside) => begun.runs.filter((run) => run.set_aside === isAside));
     const connected = workers.filter((worker) => worker.state !== "lost");
     update(
       stats,
-      stat("Running", whole(running.runs.length) + (running.next ? "+" : "")),
+      stat("Running", whole(running.length) + (begun.next ? "+" : "")),
       stat("Waiting", whole(queue.total)),
       stat("Busy workers", `${whole(connected.filter((worker) => worker.runs).length)} of ${whole(connected.length)}`),
       stat("Machines", whole(new Set(connected.map((worker) => worker.host)).size)),
     );
     update(queueBody, queueTable(queue));
+    const partial = (begun.next || queued.next) && empty(`These are the latest ${whole(MOST_LISTED)} runs of each state.`);
+    update(usersBody, userTable(running, [...aside, ...queued.runs]), partial);
     update(workersBody, workerTiles(workers));
   });
-  return [stats, h("div.columns", card("queue", "Queue", queueBody), card("workers", "Workers", workersBody)), runsCard(session)];
+  const waits = h("div.column", card("queue", "Queue", queueBody), card("users", "Users", usersBody));
+  return [h("div.notices", { id: "warnings" }), stats, h("div.columns", waits, card("workers", "Workers", workersBody)), runsCard(session)];
 }

@@ -46,10 +46,16 @@ function totals(status, loop, { iteration, iterations, instances }) {
 export class LoopTable {
   #samples = [];
 
-  #rate(name) {
+  /** Lately, in iterations a second. */
+  rate(name) {
     const [first, last] = [this.#samples[0], this.#samples.at(-1)];
-    if (first === last) return "–";
-    const rate = (last.loops[name].iterations - first.loops[name].iterations) / (last.at - first.at);
+    if (first === last || !Object.hasOwn(last.loops, name)) return NaN;
+    return (last.loops[name].iterations - first.loops[name].iterations) / (last.at - first.at);
+  }
+
+  #rateCell(name) {
+    const rate = this.rate(name);
+    if (Number.isNaN(rate)) return "–";
     return rate < 10 ? rate.toFixed(1) : whole(rate);
   }
 
@@ -62,7 +68,7 @@ export class LoopTable {
     const note = status.resumable
       ? empty("These are the last counts that the workers sent. They may have gone further.")
       : overshoots && empty("Inner loops are counted until the workers stopped, a little past the failure.");
-    if (!loops.every(({ name }) => Object.hasOwn(status.loops ?? {}, name))) {
+    if (status.set_aside || !loops.every(({ name }) => Object.hasOwn(status.loops ?? {}, name))) {
       const rows = loops.map((loop) => {
         const { window, iteration, max_in_flight: inFlight, workers } = report.loops[loop.name];
         const counts = { iterations: 0, instances: 0, ...workers[layout.workers[loop.leader].id], iteration };
@@ -79,7 +85,7 @@ export class LoopTable {
     const rows = loops.map((loop) => {
       const live = status.loops[loop.name];
       const counts = totals(status, loop, live);
-      return [label(loop), bar(live), loop.depth > 0 ? whole(live.iteration) : counts[0], ...counts, this.#rate(loop.name)];
+      return [label(loop), bar(live), loop.depth > 0 ? whole(live.iteration) : counts[0], ...counts, this.#rateCell(loop.name)];
     });
     return [table(["Loop", "Progress", "At", "Iterations", "Instances", "Per second"], rows), note];
   }
@@ -101,6 +107,7 @@ function verdict({ computing, waiting_for: slowest, state }, layout) {
 export function effortChart(status, layout) {
   const workers = Object.entries(status.computing);
   const endedUnmeasured = status.state !== "running" && workers.every(([, share]) => share === 0);
+  if (status.set_aside) return empty("The run is set aside, and computes nothing.");
   if (!workers.length || endedUnmeasured) return empty(withoutAttempt(status));
   const wide = isWide(Object.keys(status.computing));
   const groups = [...Map.groupBy(workers, ([id]) => (wide ? machineOf(id) : id))];

@@ -1,8 +1,8 @@
 // The view of one run.
 
 import { NO_ANSWER } from "./api.js";
-import { badge, card, h, stat, update } from "./dom.js";
-import { chosenKey, date, duration, inputsText, sentence, whole } from "./format.js";
+import { badge, card, h, stat, table, update } from "./dom.js";
+import { chosenKey, date, duration, inputsText, sentence, shownState, whole } from "./format.js";
 import { historyView } from "./history.js";
 import { logsCard } from "./logs.js";
 import { outputsCard } from "./outputs.js";
@@ -17,7 +17,7 @@ const hasEnded = (status) => status.ended_at !== null;
 
 function notices(status) {
   const { queue, error, state } = status;
-  const place = state === "queued" && queue ? `Waiting at place ${queue.place}` : "Waiting";
+  const place = (state === "queued" || status.set_aside) && queue ? `Waiting at place ${queue.place}` : "Waiting";
   return [
     queue && h("p.notice", `${place}: ${queue.reason}.`),
     error && h(state === "failed" ? "p.notice.bad" : "p.notice", error),
@@ -67,6 +67,20 @@ function controls(session, id, onChange) {
   return { element: h("div.controls", refusal, cancel, resume), show };
 }
 
+/** The heading has room for only a few inputs, and for the ends of long paths. */
+function filesCard(session, id) {
+  const body = h("div");
+  const element = card("files", "Input files", body);
+  element.hidden = true;
+  session.poll(0, async () => {
+    const { files } = await session.get(`runs/${id}/files`);
+    update(body, table(["Input", "File"], files.map(({ name, file }) => [name, file])));
+    element.hidden = !files.length;
+    return false;
+  });
+  return element;
+}
+
 export function showRun(session, id) {
   const [heading, notice, stats] = [h("div.heading", h("h1", `Run ${id}`)), h("div.notices"), h("div.stats")];
   const [loopsBody, effortBody, historyBody, placementBody] = [h("div"), h("div"), h("div"), h("div")];
@@ -80,14 +94,14 @@ export function showRun(session, id) {
     "div.columns",
     { hidden: "" },
     h("div.column", outputs.element, card("loops", "Loops", loopsBody), logs.element, card("effort", "Time spent computing", effortBody)),
-    h("div.column", card("profile", "Where the time goes", profileBody), card("history", "History", historyBody), card("placement", "Placement", placementBody), partition.element),
+    h("div.column", card("profile", "Where the time goes", profileBody), card("history", "History", historyBody), card("placement", "Placement", placementBody), partition.element, filesCard(session, id)),
   );
 
   function showStatus(status) {
     const key = chosenKey(status);
     const facts = [status.user, `submitted ${date(status.submitted_at)}`, key && `key ${key}`, inputsText(status)];
     const about = h("span.muted", facts.filter(Boolean).join(" · "));
-    update(heading, h("h1", `Run ${id}`), badge(status.state), about);
+    update(heading, h("h1", `Run ${id}`), badge(shownState(status)), about);
     update(notice, notices(status));
     update(stats, figures(status));
     update(placementBody, placementView(status));

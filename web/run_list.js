@@ -1,7 +1,7 @@
 // The list of runs. Its filters and its page are in the address, so Back and links keep them.
 
 import { badge, card, empty, h, table, update } from "./dom.js";
-import { chosenKey, date, duration, inputsText } from "./format.js";
+import { chosenKey, date, duration, inputsText, shownState } from "./format.js";
 
 const PAGE = 50;
 const STATES = ["queued", "running", "succeeded", "failed", "cancelled"];
@@ -24,7 +24,7 @@ function runTable(runs) {
   if (!runs.length) return empty("There are no runs to show.");
   const rows = runs.map((run) => [
     runLink(run),
-    h("span", { title: run.error ?? "" }, badge(run.state)),
+    h("span", { title: run.error ?? "" }, badge(shownState(run))),
     run.user,
     chosenKey(run) || "–",
     inputsCell(run, runs),
@@ -69,7 +69,7 @@ export function runsCard(session) {
   const states = [h("option", { value: "" }, "All states"), STATES.map((state) => h("option", state))];
   const filters = h(
     "span.controls",
-    field("search", "Key, id, error or input=value"),
+    field("search", "Key, id, error, file or input=value"),
     field("user", "User"),
     filter("state", h("select", { "aria-label": "State" }, states)),
   );

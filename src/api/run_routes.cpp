@@ -39,6 +39,13 @@ net::HttpResponse partition(const Call& call) {
   return reply_with_text(call.services.runs.partition(call.caller, run_of(call)));
 }
 
+net::HttpResponse input_files(const Call& call) {
+  const auto [user, files] = call.services.runs.files_of(call.caller, run_of(call));
+  Json list = Json::array();
+  for (const auto& [name, input] : files.inputs) list.push_back({{"name", name}, {"file", to_string(input.reference)}});
+  return reply({{"files", std::move(list)}});
+}
+
 net::HttpResponse queue(const Call& call) { return reply_with_text(call.services.runs.queue(call.caller)); }
 
 auto result_key(const Call& call) { return std::tuple(call.account, call.caller.admin, run_of(call)); }
@@ -158,6 +165,7 @@ constexpr HttpRoute kRoutes[] = {
     {"GET /v1/runs/{id}/report", Access::user, report},
     {"GET /v1/runs/{id}/profile", Access::user, profile},
     {"GET /v1/runs/{id}/partition", Access::user, partition},
+    {"GET /v1/runs/{id}/files", Access::user, input_files},
     {"GET /v1/queue", Access::user, queue},
     {"GET /v1/runs/{id}/outputs", Access::user, outputs},
     {"GET /v1/runs/{id}/outputs/data", Access::user, output_data},

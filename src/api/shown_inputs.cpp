@@ -10,7 +10,7 @@ namespace {
 
 constexpr int64_t kMaxShownElements = 4;
 constexpr size_t kMaxShownBytes = 640;
-constexpr size_t kMaxSourceBytes = 200;
+constexpr size_t kMaxSourceBytes = 200, kLeastSourceBytes = 24;
 
 /// With no spaces, which part the words of a search.
 std::string format_elements(DType dtype, std::span<const int64_t> shape, ByteView data) {
@@ -23,11 +23,17 @@ std::string format_elements(DType dtype, std::span<const int64_t> shape, ByteVie
 }
 
 /// Paths mostly differ at their ends.
-std::string shortened(const std::string& text) {
-  if (text.size() <= kMaxSourceBytes) return text;
-  size_t from = text.size() - kMaxSourceBytes;
+std::string shortened(std::string_view text, size_t bytes) {
+  if (text.size() <= bytes) return std::string(text);
+  size_t from = text.size() - bytes;
   while ((text[from] & 0xC0) == 0x80) ++from;  // Within a character.
-  return "…" + text.substr(from);
+  return fmt::format("…{}", text.substr(from));
+}
+
+/// So that many files' names all fit, where their paths wouldn't.
+size_t fair_bytes(const std::string& name, size_t share) {
+  const size_t taken = name.size() + std::string_view("…").size();
+  return std::clamp(share - std::min(share, taken), kLeastSourceBytes, kMaxSourceBytes);
 }
 
 std::string source_of(const Json& input) {
@@ -68,7 +74,7 @@ std::string value_of(const coordinator::StoredArray& array, const std::map<store
 
 Sources sources_in(const Json& inputs) {
   Sources sources;
-  for (const auto& [name, input] : inputs.items()) sources[name] = shortened(source_of(input));
+  for (const auto& [name, input] : inputs.items()) sources[name] = source_of(input);
   return sources;
 }
 
@@ -77,12 +83,14 @@ void show_inputs(std::span<coordinator::Submission> runs, const std::map<store::
   const std::set<std::string> varying = names_that_vary(runs, sources);
   for (size_t index = 0; index < runs.size(); ++index) {
     coordinator::Submission& run = runs[index];
-    size_t room = kMaxShownBytes;
+    size_t room = kMaxShownBytes, sources_left = std::ranges::count_if(run.inputs, [&](const auto& input) {
+      return !source_of(sources, index, input.first).empty();
+    });
     for (const auto& [varies, by_value] : {std::pair(true, true), {true, false}, {false, true}, {false, false}}) {
       for (const auto& [name, array] : run.inputs) {
         const std::string_view source = source_of(sources, index, name);
         if (varying.contains(name) != varies || source.empty() != by_value) continue;
-        std::string text = by_value ? value_of(array, enclosed) : std::string(source);
+        std::string text = by_value ? value_of(array, enclosed) : shortened(source, fair_bytes(name, room / sources_left--));
         if (text.empty() || name.size() + text.size() > room) continue;
         room -= name.size() + text.size();
         run.small_inputs.emplace_back(name, std::move(text));

@@ -143,7 +143,7 @@ def test_anothers_run_looks_like_none_at_all(secure, add_user, job, tmp_path):
 
     def answers(run_id):
         requests = [("GET", end) for end in ("", "/report", "/outputs", "/outputs/data", "/logs", "/timeline")]
-        requests.append(("GET", "/profile"))
+        requests += [("GET", "/profile"), ("GET", "/files")]
         for method, end in [*requests, ("POST", "/cancel"), ("POST", "/resume")]:
             with pytest.raises(ls.NotFound) as failure:
                 other._session.call(method, f"/v1/runs/{run_id}{end}")

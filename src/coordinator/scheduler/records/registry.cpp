@@ -4,8 +4,10 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 #include <ranges>
 
@@ -18,6 +20,9 @@ constexpr size_t kMaxExpiredAtOnce = 256;
 
 constexpr size_t kPausesKept = 8;
 constexpr size_t kMaxPauseErrorBytes = 300;
+
+/// A sweep's 0.8 may be a few roundings off, also in `float32`.
+constexpr double kSameWithin = 3e-7;
 
 /// However they are spelled, as `1` and `1.0` or `true` and `True`.
 bool same_elements(const std::string& left, const std::string& right) {
@@ -32,15 +37,24 @@ bool same_elements(const std::string& left, const std::string& right) {
     // Large integers that differ may be the same `double`.
     return absl::EqualsIgnoreCase(one, other) ||
            (!(is_whole(one) && is_whole(other)) && absl::SimpleAtod(one, &first) && absl::SimpleAtod(other, &second) &&
-            first == second);
+            (first == second || std::abs(first / second - 1) < kSameWithin));
   });
+}
+
+/// By a part of its path, or as `input=file`. A long path has lost its start.
+bool names_source(std::string_view word, std::string_view name, std::string_view shown) {
+  if (word.find_first_not_of("0123456789") == std::string_view::npos) return false;  // That is a run's id.
+  if (absl::ConsumePrefix(&shown, "…") && word.ends_with(shown)) return true;
+  return absl::ConsumePrefix(&word, absl::StrCat(name, "=")) ? shown.ends_with(absl::StrCat("/", word))
+                                                             : absl::StrContains(shown, word);
 }
 
 bool mentions(const RunRecord& run, const std::string& word) {
   const auto is_input = [&](const auto& input) {
     const auto& [name, shown] = input;
     const bool is_source = shown.find_first_of("/:") != std::string::npos || shown.starts_with("…");
-    return !name.empty() && !is_source && word.starts_with(name + "=") &&
+    if (is_source) return names_source(word, name, shown);
+    return !name.empty() && word.starts_with(name + "=") &&
            same_elements(shown, word.substr(name.size() + 1));
   };
   return run.key.find(word) != std::string::npos || run.error.find(word) != std::string::npos ||

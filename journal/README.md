@@ -181,6 +181,7 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [operating.md](operating.md) | Rehearsing backup, restore, upgrade and replacement, and what a worker or a local user may do |
 | [packaging.md](packaging.md) | The wheel and the `.deb` |
 | [web.md](web.md) | Showing a run, and finding the worker that others wait for |
+| [profile.md](profile.md) | A profile by loop, line and machine that is always on |
 
 ## Tests, reviews and measurements
 

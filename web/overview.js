@@ -6,7 +6,7 @@ import { runLink, runsCard } from "./run_list.js";
 
 const MOST_LISTED = 1000;
 const MOST_TILES = 1024;
-const WORKER_STATES = ["busy", "idle", "draining", "drained", "lost"];
+const WORKER_STATES = ["busy", "idle", "avoided", "draining", "drained", "lost"];
 
 function queueTable({ runs, total }) {
   if (!total) return empty("No run is waiting.");
@@ -73,7 +73,8 @@ export function showOverview(session) {
     update(queueBody, queueTable(queue));
     const partial = (begun.next || queued.next) && empty(`These are the latest ${whole(MOST_LISTED)} runs of each state.`);
     update(usersBody, userTable(running, [...aside, ...queued.runs]), partial);
-    update(workersBody, workerTiles(workers));
+    const shown = (worker) => (worker.avoided && ["idle", "busy"].includes(worker.state) ? { ...worker, state: "avoided" } : worker);
+    update(workersBody, workerTiles(workers.map(shown)));
   });
   const waits = h("div.column", card("queue", "Queue", queueBody), card("users", "Users", usersBody));
   return [h("div.notices", { id: "warnings" }), stats, h("div.columns", waits, card("workers", "Workers", workersBody)), runsCard(session)];

@@ -20,9 +20,11 @@ function gatherNote({ line, operation, loop, bytes: size, by_every_worker: byAll
   return h("li", `${who} gathers ${bytes(size)} for ${operation}${line && ` at ${line}`}${loop ? `, in ${loop}` : ""}.`);
 }
 
-export function placementView(status) {
+/** `measured` is in the predictions' terms, or NaN. */
+export function placementView(status, measured) {
   const { placement } = status;
   if (!placement) return empty(withoutAttempt(status));
+  const timed = placement.loop ? `an iteration of ${placement.loop}` : "the run";
   const row = (option) => {
     const limit = option.fits === false ? "too little memory" : option.compiled === false ? "(estimated)" : option.limit;
     const name = option === placement ? h("strong.chosen", where(option)) : where(option);
@@ -31,7 +33,8 @@ export function placementView(status) {
   const options = [placement, ...placement.alternatives].sort((a, b) => a.workers - b.workers);
   return [
     h("p.verdict", h("strong", `${where(placement)}. `), reason(status)),
-    table(["Placement", placement.loop ? `An iteration of ${placement.loop}` : "The run", "Limited by"], options.map(row)),
+    table(["Placement", `Predicted for ${timed}`, "Limited by"], options.map(row)),
+    measured > 0 && measured < Infinity && h("p.measured", `Measured for ${timed}: `, h("strong", duration(measured))),
     placement.gathers.length > 0 && h("ul.muted", placement.gathers.map(gatherNote)),
   ];
 }

@@ -97,6 +97,19 @@ export function showRun(session, id) {
     h("div.column", card("profile", "Where the time goes", profileBody), card("history", "History", historyBody), card("placement", "Placement", placementBody), partition.element, filesCard(session, id)),
   );
 
+  // The partition and the report change only with the attempt or the state, or as a stopped run takes its last checkpoint.
+  let known = { stage: null };
+  let profiled = { stage: null };
+
+  /** What the placement predicts. An ended run's profile has all its attempts, so it serves only if there was one. */
+  function measured({ placement, attempts, state, seconds }) {
+    if (state === "running") return 1 / loops.rate(placement?.loop);
+    if (state !== "succeeded" || attempts > 1) return NaN;
+    if (!placement?.loop) return seconds.execute;
+    const counts = Object.values(known.report?.loops[placement.loop]?.workers ?? {})[0];
+    return profiled.loops?.find(({ name }) => name === placement.loop)?.seconds / counts?.iterations;
+  }
+
   function showStatus(status) {
     const key = chosenKey(status);
     const facts = [status.user, `submitted ${date(status.submitted_at)}`, key && `key ${key}`, inputsText(status)];
@@ -104,15 +117,12 @@ export function showRun(session, id) {
     update(heading, h("h1", `Run ${id}`), badge(shownState(status)), about);
     update(notice, notices(status));
     update(stats, figures(status));
-    update(placementBody, placementView(status));
+    update(placementBody, placementView(status, measured(status)));
     if (status.state === "succeeded") outputs.show();
     buttons.show(status);
     columns.hidden = false;
   }
 
-  // The partition and the report change only with the attempt or the state, or as a stopped run takes its last checkpoint.
-  let known = { stage: null };
-  let profiled = { stage: null };
   session.poll(500, async () => {
     const status = await session.get(`runs/${id}`);
     showStatus(status);
@@ -130,8 +140,10 @@ export function showRun(session, id) {
     update(historyBody, historyView(status, known.report));
     update(loopsBody, loops.render(status, known.layout, known.report));
     if (stage !== profiled.stage || (!hasEnded(status) && performance.now() > profiled.at + PROFILE_MS)) {
-      update(profileBody, profileView(await session.get(`runs/${id}/profile`)));
-      profiled = { stage, at: performance.now() };
+      const profile = await session.get(`runs/${id}/profile`);
+      profiled = { stage, at: performance.now(), loops: profile.loops };
+      update(profileBody, profileView(profile));
+      showStatus(status);
     }
     return !hasEnded(status) || status.resumable;
   });

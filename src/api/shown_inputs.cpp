@@ -83,14 +83,15 @@ void show_inputs(std::span<coordinator::Submission> runs, const std::map<store::
   const std::set<std::string> varying = names_that_vary(runs, sources);
   for (size_t index = 0; index < runs.size(); ++index) {
     coordinator::Submission& run = runs[index];
-    size_t room = kMaxShownBytes, sources_left = std::ranges::count_if(run.inputs, [&](const auto& input) {
-      return !source_of(sources, index, input.first).empty();
-    });
+    size_t room = kMaxShownBytes, sources_left = std::ranges::count_if(run.inputs, [&](const auto&input) {
+                                    return !source_of(sources, index, input.first).empty();
+                                  });
     for (const auto& [varies, by_value] : {std::pair(true, true), {true, false}, {false, true}, {false, false}}) {
       for (const auto& [name, array] : run.inputs) {
         const std::string_view source = source_of(sources, index, name);
         if (varying.contains(name) != varies || source.empty() != by_value) continue;
-        std::string text = by_value ? value_of(array, enclosed) : shortened(source, fair_bytes(name, room / sources_left--));
+        std::string text =
+            by_value ? value_of(array, enclosed) : shortened(source, fair_bytes(name, room / sources_left--));
         if (text.empty() || name.size() + text.size() > room) continue;
         room -= name.size() + text.size();
         run.small_inputs.emplace_back(name, std::move(text));

@@ -22,7 +22,8 @@ struct Arguments {
 std::string format_workers(const Json& workers) {
   Table rows{{"ID", "HOST", "PID", "STATE", "RUNS", "PLANNED", "MEMORY", "RACK"}};
   for (const Json& worker : workers) {
-    rows.push_back({cell(worker.at("id")), cell(worker.at("host")), cell(worker.at("pid")), cell(worker.at("state")),
+    const std::string state = cell(worker.at("state")) + (worker.value("avoided", false) ? ", avoided" : "");
+    rows.push_back({cell(worker.at("id")), cell(worker.at("host")), cell(worker.at("pid")), state,
                     cell(worker.at("runs")), format_bytes(worker.at("planned_bytes")),
                     format_bytes(worker.at("memory_bytes")), worker.value("rack", "")});
   }

@@ -107,7 +107,8 @@ struct RunQuery {
   std::optional<RunState> state;
   std::optional<RunId> before;  ///< The `next` of the previous page.
   uint32_t limit = 100;         ///< Capped at 1,000.
-  /// Each word must be the run's id, or a small input's `name=value`, or occur in its key or its error.
+  /// Each word must be the run's id, or a small input's `name=value`, or occur in its key, its error or an input's
+  /// path.
   std::string search;
   std::string key;  ///< If not empty, only the run of `user` that has it.
 

@@ -241,11 +241,13 @@ QueueView Scheduler::answer(const Caller& caller, const call::Queue& /*queue*/) 
 
 std::vector<WorkerView> Scheduler::answer(const Caller& /*caller*/, const call::Workers& /*workers*/) {
   std::vector<WorkerView> views;
+  const Evidence& evidence = context_.pool.evidence();
   for (Worker* worker : context_.pool.ordered()) {
     const protocol::Hello& hello = worker->hello;
     views.push_back({hello.id, hello.machine, hello.pid, net::to_string(hello.address), std::string(state_of(*worker)),
                      static_cast<uint32_t>(worker->assignments.size()), hello.memory_bytes,
-                     Room(*worker).used_bytes() + worker->room_left, hello.rack});
+                     Room(*worker).used_bytes() + worker->room_left, hello.rack,
+                     evidence.keeps_out(hello) || evidence.slowdown(hello.machine) > 1});
   }
   return views;
 }

@@ -29,13 +29,21 @@ Json summary(const RunRecord& run) {
     if (!name.empty() || !absl::SimpleAtoi(value, &left_out)) inputs.push_back({{"name", name}, {"value", value}});
   }
   const double total = run.transfers.upload + run.seconds.queued + run.seconds.compile + run.seconds.execute;
-  return {{"id", std::to_string(run.id)},      {"user", run.user},
-          {"state", name_of(run.state)},       {"priority", run.priority},
-          {"attempts", run.attempts},          {"workers", run.workers},
-          {"submitted_at", run.submitted_at},  {"ended_at", has_ended(run.state) ? Json(run.ended_at) : Json()},
-          {"error", or_null(run.error)},       {"key", or_null(run.key)},
-          {"small_inputs", std::move(inputs)}, {"executed_seconds", run.seconds.execute},
-          {"small_inputs_left_out", left_out}, {"total_seconds", total}};
+  return {{"id", std::to_string(run.id)},
+          {"user", run.user},
+          {"state", name_of(run.state)},
+          {"priority", run.priority},
+          {"attempts", run.attempts},
+          {"workers", run.workers},
+          {"submitted_at", run.submitted_at},
+          {"ended_at", has_ended(run.state) ? Json(run.ended_at) : Json()},
+          {"error", or_null(run.error)},
+          {"key", or_null(run.key)},
+          {"small_inputs", std::move(inputs)},
+          {"executed_seconds", run.seconds.execute},
+          {"small_inputs_left_out", left_out},
+          {"total_seconds", total},
+          {"set_aside", run.state == RunState::running && run.takes_turns()}};
 }
 
 Json seconds(const RunView& view) {
@@ -136,6 +144,7 @@ Json common(const RunView& view) {
   Json json = summary(view.record);
   json["seconds"] = seconds(view);
   json["resumable"] = view.record.resumable;
+  json["redone_seconds"] = view.record.to_redo;
   json["failures"] = Json::array();
   for (const Failure& failure : view.record.failures) {
     json["failures"].push_back({{"attempt", failure.attempt},
@@ -281,6 +290,7 @@ JsonText to_json(const std::vector<WorkerView>& workers) {
                     {"pid", worker.pid},
                     {"address", worker.address},
                     {"state", worker.state},
+                    {"avoided", worker.is_avoided},
                     {"runs", worker.runs},
                     {"memory_bytes", worker.memory_bytes},
                     {"planned_bytes", worker.planned_bytes}});

@@ -86,8 +86,11 @@ struct WorkerView {
   uint64_t memory_bytes = 0;
   uint64_t planned_bytes = 0;
   std::string rack;
+  bool is_avoided = false;
 
-  void serialize(auto& archive) { archive(id, machine, pid, address, state, runs, memory_bytes, planned_bytes, rack); }
+  void serialize(auto& archive) {
+    archive(id, machine, pid, address, state, runs, memory_bytes, planned_bytes, rack, is_avoided);
+  }
 };
 
 /// Since this scheduler was elected.

@@ -54,8 +54,7 @@ bool mentions(const RunRecord& run, const std::string& word) {
     const auto& [name, shown] = input;
     const bool is_source = shown.find_first_of("/:") != std::string::npos || shown.starts_with("…");
     if (is_source) return names_source(word, name, shown);
-    return !name.empty() && word.starts_with(name + "=") &&
-           same_elements(shown, word.substr(name.size() + 1));
+    return !name.empty() && word.starts_with(name + "=") && same_elements(shown, word.substr(name.size() + 1));
   };
   return run.key.find(word) != std::string::npos || run.error.find(word) != std::string::npos ||
          std::to_string(run.id) == word || std::ranges::any_of(run.small_inputs, is_input);

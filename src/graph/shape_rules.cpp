@@ -13,6 +13,7 @@
 #include "graph/limits.h"
 #include "graph/map_form.h"
 #include "graph/packed_matrix.h"
+#include "graph/rounding_rest.h"
 #include "graph/sum_order.h"
 #include "graph/window.h"
 
@@ -271,7 +272,7 @@ Type merge_sums(Types operands, const Attrs& attrs) {
 
 Type round_sum(Types operands, const Attrs& attrs) {
   expect_accumulators(*operands[0]);
-  Type result = cast(operands, attrs);
+  Type result = cast(operands, attrs == rounding_rest_attrs() ? Attrs{attrs[0]} : attrs);
   require(is_float(result.dtype) && !is_for_storage(result.dtype), "it can't give {}", name_of(result.dtype));
   result.shape.pop_back();
   return result;

@@ -1,6 +1,8 @@
 // Long float sums and their pieces: see graph/sum_order.h.
 #include <algorithm>
+#include <cmath>
 
+#include "graph/rounding_rest.h"
 #include "kernels/accumulator.h"
 #include "kernels/families.h"
 #include "kernels/walk.h"
@@ -91,6 +93,23 @@ void round_each(void* out, const Accumulator* sums, int64_t count) {
   std::transform(sums, sums + count, static_cast<T*>(out), rounded<T>);
 }
 
+/// Takes the rounded sum out of the bins, digit by digit. It has no digit below theirs, so that is exact.
+double rest_of(Accumulator sum) {
+  double left = rounded<double>(sum);
+  if (!std::isfinite(left)) return 0;
+  for (int bin = Accumulator::kBins - 1; bin >= 0; --bin) {
+    const int exponent = (static_cast<int>(sum.place) + bin) * Accumulator::kDigitBits + Accumulator::kLeastExponent;
+    const double digit = std::clamp(std::trunc(std::ldexp(left, -exponent)), -0x1p62, 0x1p62);
+    sum.bins[bin] -= static_cast<uint64_t>(static_cast<int64_t>(digit));
+    left -= std::ldexp(digit, exponent);
+  }
+  return rounded<double>(sum);
+}
+
+void round_rests(void* out, const Accumulator* sums, int64_t count) {
+  std::transform(sums, sums + count, static_cast<double*>(out), rest_of);
+}
+
 }  // namespace
 
 RoundLoop round_loop(DType dtype) {
@@ -140,7 +159,7 @@ KernelPtr make_merge_sums(const Signature& signature) {
 }
 
 KernelPtr make_round_sum(const Signature& signature) {
-  const RoundLoop round = round_loop(signature.result.dtype);
+  const RoundLoop round = signature.attrs == rounding_rest_attrs() ? round_rests : round_loop(signature.result.dtype);
   return kernel_from([round, count = signature.result.elements()](void* result, Operands in, void*) {
     round(result, static_cast<const Accumulator*>(in[0]), count);
   });

@@ -10,6 +10,7 @@
 #include "partition/common/cost.h"
 #include "partition/common/structure.h"
 #include "partition/expand/expand.h"
+#include "partition/forecast/forecasts.h"
 #include "partition/halos/halos.h"
 #include "partition/layout/column_sort.h"
 #include "partition/layout/divided_arrays.h"
@@ -160,11 +161,12 @@ plan::Plan compile(const Graph& source, const Target& target, const KnownInputs&
   size_t halo_nodes = 0;
   passes.run("deepen_halos", [&](Graph& graph) {
     const size_t before = graph.nodes.size();
-    if (workers > 1 && !target.is_hasty) deepen_halos(graph, target);
+    if (workers > 1 && !target.is_hasty) deepen_halos(graph, target, find_loops_to_forecast(graph, target));
     halo_nodes = std::max(graph.nodes.size(), before) - before;
   });
   passes.run("route_all_reduces", route_all_reduces, target);
   passes.run("reroll", reroll, target);
+  passes.run("forecast_sums", forecast_sums, target);
   passes.run("compute_halos_first", compute_halos_first, target);
   passes.run("rotate_loops", rotate_loops, target);
   passes.run("relay_exchanges", [&](Graph& graph) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "kernels/kernel.h"
 
 namespace loomsplit::sim {
 
@@ -22,7 +23,7 @@ bool holds(const SavedState& saved, const StatePart& part) {
 }
 
 /// Each value as one array, however it was cut.
-std::map<uint32_t, Bytes> whole_values(const SavedState& saved) {
+std::map<uint32_t, Bytes> whole_values(const SavedState& saved, const Graph& graph, LoopId loop) {
   std::map<uint32_t, Box> wholes;
   for (const runtime::SavedPiece& piece : saved.pieces) {
     Box& whole = wholes.try_emplace(piece.position, piece.box).first->second;
@@ -35,6 +36,15 @@ std::map<uint32_t, Bytes> whole_values(const SavedState& saved) {
     values[position].resize(wholes[position].elements() * element_bytes);
     BoxRuns(box, wholes[position], element_bytes)
         .copy(ByteView(saved.bytes).substr(offset), 0, values[position].data());
+  }
+  // A NaN's sign and payload may depend on the plan.
+  for (const NodeId param : graph.loops[loop].params) {
+    const StatePart part = part_of(graph[param]);
+    const DType dtype = graph[param].type.dtype;
+    for (uint32_t row = 0; row < part.rows; ++row) {
+      if (const auto value = values.find(part.row(row).position); value != values.end())
+        kernels::canonicalize_nans(dtype, value->second.data(), value->second.size() / size_of(dtype));
+    }
   }
   return values;
 }
@@ -110,7 +120,8 @@ bool CheckpointCollector::reach(plan::Rank rank, const CheckpointName& name) {
 
 void CheckpointCollector::commit(const CheckpointName& name, CheckpointStore& store) const {
   const SavedState& saved = partials_.at(name).saved;
-  expect(whole_values(store.emplace(name, saved).first->second) == whole_values(saved),
+  expect(whole_values(store.emplace(name, saved).first->second, plan_.graph, name.loop) ==
+             whole_values(saved, plan_.graph, name.loop),
          "checkpoint: two attempts disagree on the state of loop {} before iteration {}", name.loop, name.iteration);
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "graph/text.h"
+#include "partition/common/forecast_branches.h"
 #include "partition/common/relay.h"
 #include "partition/common/structure.h"
 
@@ -138,6 +139,30 @@ void note_relays(const Graph& graph, const partition::Target& target, Coverage& 
   });
 }
 
+bool is_forecast(const Graph& graph, const Loop& loop) {
+  return std::ranges::any_of(graph.regions[loop.body].nodes, [&](NodeId id) {
+    return graph[id].op == Op::branch && partition::ForecastBranch::of(graph[id]);
+  });
+}
+
+void note_forecast(const Graph& graph, const Loop& loop, Coverage& coverage) {
+  coverage.note(forecast);
+  std::set<Rank> foretelling;
+  const auto note = [&](NodeId id) {
+    const Node& node = graph[id];
+    if (node.op == Op::multiply_add) foretelling.insert(node.rank);
+    coverage.note(forecast_of_rows, node.op == Op::multiply_add && node.type.elements() > 1);
+    if (node.op != Op::result || node.type.bytes() <= partition::kTinyBytes) return;
+    const auto sources = partition::sources_of(graph, id);
+    if (graph[sources.front()].op != Op::param) return;
+    const bool has_arrived = graph[sources.back()].rank != node.rank;
+    coverage.note(forecast_holds_halos, has_arrived);
+    coverage.note(forecast_stores, !has_arrived && node.type.shape.size() > 1);
+  };
+  partition::for_each_node(graph, note, loop.body);
+  coverage.note(forecast_on_hubs, foretelling.size() > 1 && coverage.has(unpinned));
+}
+
 bool has_group(const Graph& graph, const Loop& loop) {
   const auto is_group = [&](NodeId id) {
     return graph[id].op == Op::loop && graph.loops[loop_id_of(graph[id])].is_group;
@@ -175,6 +200,7 @@ void note_plan(const plan::Plan& plan, const partition::Target& target, Coverage
     coverage.note(sixteen_workers, plan.loops[loop].participants.size() >= 16);
     coverage.note(spread_unpinned, coverage.has(unpinned) && plan.loops[loop].participants.size() > 1);
     coverage.note(rotated, is_rotated(plan.graph, plan.graph.loops[loop]));
+    if (is_forecast(plan.graph, plan.graph.loops[loop])) note_forecast(plan.graph, plan.graph.loops[loop], coverage);
     coverage.note(tracks, plan.loops[loop].tracks > 1);
     coverage.note(shrunk_window, plan.loops[loop].window < plan.graph.loops[loop].window);
   }
@@ -204,6 +230,7 @@ void note_instances(const plan::Plan& plan, const Truth& truth, Coverage& covera
   std::set<plan::FrameId> resumed_frames;
   for (LoopId loop = 0; loop < truth.instances.size(); ++loop) {
     const bool rotates = is_rotated(plan.graph, plan.graph.loops[loop]);
+    const bool forecasts = is_forecast(plan.graph, plan.graph.loops[loop]);
     for (const Instance& instance : truth.instances[loop]) {
       if (plan.loops[loop].is_rounds) {
         coverage.note(several_rounds, instance.trips > 1);
@@ -212,6 +239,8 @@ void note_instances(const plan::Plan& plan, const Truth& truth, Coverage& covera
       }
       coverage.note(rotated_without_trips, rotates && instance.trips == 0);
       coverage.note(resumed_rotated, rotates && instance.first > 0);
+      coverage.note(forecast_without_trips, forecasts && instance.trips == 0);
+      coverage.note(resumed_forecast, forecasts && instance.first > 0 && instance.first < instance.trips);
       coverage.note(three_deep, instance.path.size() == 2 && instance.trips > 0);
       coverage.note(zero_trips, instance.trips == 0);
       if (instance.first == 0) continue;

@@ -74,6 +74,10 @@ void expect(bool ok, fmt::format_string<Args...> format, Args&&... args) {
   X(refreshed_mirror) X(refreshed_on_two_axes) X(refreshed_in_inner_loop) X(mirror_leaves_loop)                      \
   X(resumed_after_refresh) X(resumed_between_refreshes) X(resumed_before_refresh) X(resumed_in_short_loop)
 
+#define LOOMSPLIT_SIM_FORECAST_FEATURES(X)                                                                           \
+  X(forecast) X(forecast_of_rows) X(forecast_on_hubs) X(forecast_holds_halos) X(forecast_stores) X(resumed_forecast) \
+  X(forecast_without_trips)
+
 #define LOOMSPLIT_SIM_CLUSTER_FEATURES(X)                                                                            \
   /* Faults, from `worker_crash` to `etcd_fails`. Those of the scheduler come last. */                               \
   X(worker_crash) X(worker_pause) X(worker_stuck) X(full_cut) X(one_way_cut) X(pair_cut) X(store_outage)             \
@@ -101,18 +105,21 @@ void expect(bool ok, fmt::format_string<Args...> format, Args&&... args) {
 enum class Feature {
   LOOMSPLIT_SIM_FEATURES(LOOMSPLIT_SIM_ENUMERATOR) LOOMSPLIT_SIM_ARRAY_FEATURES(LOOMSPLIT_SIM_ENUMERATOR)
       LOOMSPLIT_SIM_ROW_FEATURES(LOOMSPLIT_SIM_ENUMERATOR) LOOMSPLIT_SIM_HALO_FEATURES(LOOMSPLIT_SIM_ENUMERATOR)
-          LOOMSPLIT_SIM_CLUSTER_FEATURES(LOOMSPLIT_SIM_ENUMERATOR)
+          LOOMSPLIT_SIM_FORECAST_FEATURES(LOOMSPLIT_SIM_ENUMERATOR)
+              LOOMSPLIT_SIM_CLUSTER_FEATURES(LOOMSPLIT_SIM_ENUMERATOR)
 };
-constexpr std::string_view kFeatureNames[] = {LOOMSPLIT_SIM_FEATURES(LOOMSPLIT_SIM_NAME) LOOMSPLIT_SIM_ARRAY_FEATURES(
-    LOOMSPLIT_SIM_NAME) LOOMSPLIT_SIM_ROW_FEATURES(LOOMSPLIT_SIM_NAME) LOOMSPLIT_SIM_HALO_FEATURES(LOOMSPLIT_SIM_NAME)
-                                                  LOOMSPLIT_SIM_CLUSTER_FEATURES(LOOMSPLIT_SIM_NAME)};
+constexpr std::string_view kFeatureNames[] = {
+    LOOMSPLIT_SIM_FEATURES(LOOMSPLIT_SIM_NAME) LOOMSPLIT_SIM_ARRAY_FEATURES(LOOMSPLIT_SIM_NAME)
+        LOOMSPLIT_SIM_ROW_FEATURES(LOOMSPLIT_SIM_NAME) LOOMSPLIT_SIM_HALO_FEATURES(LOOMSPLIT_SIM_NAME)
+            LOOMSPLIT_SIM_FORECAST_FEATURES(LOOMSPLIT_SIM_NAME) LOOMSPLIT_SIM_CLUSTER_FEATURES(LOOMSPLIT_SIM_NAME)};
 
 /// What a seed simulates: pinned programs rich in control flow, programs over whole arrays, ones that mostly pass
-/// those on, unrolled ones, stencils, or a cluster.
-enum class Subject { loops, arrays, idle, rows, halos, cluster };
+/// those on, unrolled ones, stencils, descents, or a cluster.
+enum class Subject { loops, arrays, idle, rows, halos, forecasts, cluster };
 
 constexpr Subject subject_of(Feature feature) {
   if (feature >= Feature::worker_crash) return Subject::cluster;
+  if (feature >= Feature::forecast) return Subject::forecasts;
   if (feature >= Feature::refreshed_mirror) return Subject::halos;
   if (feature >= Feature::stacked_state) return Subject::rows;
   return feature >= Feature::divided_state ? Subject::arrays : Subject::loops;

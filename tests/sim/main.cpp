@@ -136,6 +136,8 @@ int main(int argc, char** argv) {
   app.add_flag_callback(
       "--halos", [&] { options.subject = Subject::halos; }, "Use stencil programs, whose halos get deepened");
   app.add_flag_callback(
+      "--forecasts", [&] { options.subject = Subject::forecasts; }, "Use solvers, whose sums get forecast");
+  app.add_flag_callback(
       "--cluster", [&] { options.subject = Subject::cluster; },
       "Simulate a cluster, with the real scheduler and workers, and faults");
   app.add_option_function<std::vector<std::string>>(

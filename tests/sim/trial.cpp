@@ -12,6 +12,7 @@
 #include "sim/arrays/author.h"
 #include "sim/attempt.h"
 #include "sim/coverage.h"
+#include "sim/descents.h"
 #include "sim/hazards.h"
 #include "sim/rows.h"
 #include "sim/stencils.h"
@@ -77,12 +78,13 @@ class Trial {
   void choose_program() {
     std::optional<Truth> truth;
     while (!truth || (truth->operations < 10 && subject_ != Subject::idle)) {
-      program_ = hazardous_                    ? generate_hazards(random_, endless_)
-                 : subject_ == Subject::arrays ? arrays::generate(random_)
-                 : subject_ == Subject::idle   ? arrays::generate_idle(random_)
-                 : subject_ == Subject::rows   ? generate_rows(random_)
-                 : subject_ == Subject::halos  ? generate_stencils(random_)
-                                               : generate(random_);
+      program_ = hazardous_                       ? generate_hazards(random_, endless_)
+                 : subject_ == Subject::arrays    ? arrays::generate(random_)
+                 : subject_ == Subject::idle      ? arrays::generate_idle(random_)
+                 : subject_ == Subject::rows      ? generate_rows(random_)
+                 : subject_ == Subject::halos     ? generate_stencils(random_)
+                 : subject_ == Subject::forecasts ? generate_descent(random_)
+                                                  : generate(random_);
       truth = find_truth(program_, hazardous_ ? kMaxHazardOperations : kMaxOperations);
     }
     truth_ = std::move(*truth);
@@ -142,6 +144,7 @@ class Trial {
     const partition::MachineSpeed cramped{.core_cache_bytes = 8, .shared_cache_bytes = 8, .core_bytes_a_ns = 1e-6};
     const bool has_passes = subject_ == Subject::rows || subject_ == Subject::halos || subject_ == Subject::arrays;
     if (has_passes && random_.chance(0.5)) target.speeds.assign(target.machine_count(), cramped);
+    if (subject_ == Subject::forecasts && random_.chance(0.7)) target.speeds.assign(target.machine_count(), cramped);
     // On such links, even a short row that settles is worth sending as its changes.
     if (has_passes && random_.chance(0.3)) target.between_machines = {.latency_us = 0.5, .byte_ns = 100};
     if (routes_.chance(0.4))

@@ -23,7 +23,12 @@ class Chooser {
   Chooser(const LoopSurvey& survey, const Participants& participants, const Target& target)
       : survey_(survey), participants_(participants), target_(target) {}
 
-  Copies run() && {
+  Copies run(std::span<const LoopId> with_one_sum) && {
+    if (std::ranges::count(with_one_sum, loop_id_of(survey_.graph()[survey_.loop().node])) > 0 &&
+        survey_.alternates_with_sums() && !broadcasts_a_field()) {
+      consider({.within_machines = true, .sends_products = true});
+      if (best_) return std::move(*best_);
+    }
     consider({.depth = 0});
     const auto is_field = [&](const auto& receipt) { return survey_.is_field(receipt.first.first); };
     if (std::ranges::none_of(best_->receipts(), is_field)) return std::move(*best_);
@@ -133,7 +138,8 @@ struct Choice {
 
 /// Rewriting a loop changes no node of another, except of its own short loops. So large ones can choose side by side.
 std::map<LoopId, Choice> choose_for_large_loops(const Graph& graph, std::vector<LoopId> loops,
-                                                const Participants& participants, const Target& target) {
+                                                const Participants& participants, const Target& target,
+                                                std::span<const LoopId> with_one_sum) {
   constexpr size_t kMostLoops = 8;  // Each survey has an entry for every node of the graph.
   const auto size_of = [&](LoopId loop) { return graph.regions[graph.loops[loop].body].nodes.size(); };
   std::erase_if(loops, [&](LoopId loop) { return size_of(loop) < kNodesAThread; });
@@ -144,7 +150,7 @@ std::map<LoopId, Choice> choose_for_large_loops(const Graph& graph, std::vector<
   parallel_for(loops.size(), loops.size(), [&](size_t index) {
     auto& [survey, copies] = choices.at(loops[index]);
     survey.emplace(graph).take(loops[index]);
-    copies = Chooser(*survey, participants, target).run();
+    copies = Chooser(*survey, participants, target).run(with_one_sum);
   });
   return choices;
 }
@@ -152,7 +158,7 @@ std::map<LoopId, Choice> choose_for_large_loops(const Graph& graph, std::vector<
 }  // namespace
 }  // namespace halos
 
-void deepen_halos(Graph& graph, const Target& target) {
+void deepen_halos(Graph& graph, const Target& target, std::span<const LoopId> with_one_sum) {
   auto listing = meanwhile(graph, [&] {
     std::vector<LoopId> inner_first;
     for_each_node(graph, [&](NodeId id) {
@@ -165,12 +171,13 @@ void deepen_halos(Graph& graph, const Target& target) {
   std::erase_if(loops, [&](LoopId loop) {
     return (graph.loops[loop].is_rounds && graph.loops[loop].window == 1) || participants.of_loop[loop].count() < 2;
   });
-  std::map<LoopId, halos::Choice> chosen = halos::choose_for_large_loops(graph, loops, participants, target);
+  std::map<LoopId, halos::Choice> chosen =
+      halos::choose_for_large_loops(graph, loops, participants, target, with_one_sum);
   halos::LoopSurvey survey(graph);
   const auto copies_for = [&](LoopId loop) {
     if (chosen.contains(loop)) return std::move(chosen[loop].copies).value();
     survey.take(loop);
-    return halos::Chooser(survey, participants, target).run();
+    return halos::Chooser(survey, participants, target).run(with_one_sum);
   };
   Editor editor(graph);
   std::vector<bool> is_done(graph.loops.size());

@@ -2,6 +2,8 @@
 // elementwise operations are copied as one, on their operands laid end to end, which changes no element.
 #pragma once
 
+#include <span>
+
 #include "graph/graph.h"
 #include "partition/target.h"
 
@@ -14,6 +16,8 @@ namespace loomsplit::partition {
 ///
 /// For each loop, `survey` finds the sums and exchanges, `copies` works out what each of several policies would
 /// repeat, `price` estimates its time, and `rewrite` carries out the quickest.
-void deepen_halos(Graph& graph, const Target& target);
+///
+/// The loops in `with_one_sum` are to have their second sums forecast, so all their halos leave beside the first.
+void deepen_halos(Graph& graph, const Target& target, std::span<const LoopId> with_one_sum);
 
 }  // namespace loomsplit::partition

@@ -8,6 +8,7 @@
 #include "partition/common/cost.h"
 #include "partition/common/earlier_reads.h"
 #include "partition/common/failures.h"
+#include "partition/common/forecast_branches.h"
 #include "partition/common/hardware.h"
 #include "partition/common/scales.h"
 #include "partition/common/structure.h"
@@ -63,6 +64,7 @@ class Cutter {
       if (target_.minimizes_memory() && has_kernel(graph_[id].op) && touches_an_array(graph_, graph_[id]))
         blocks_.keys[id].can_wait = false;
     }
+    for (const Branch& branch : graph_.branches) keep_in_one_pass(branch);
     spread_urgency();
     for (const Loop& loop : graph_.loops) put_off_updates(loop);
     put_off_mirrors(graph_, participants_, target_, blocks_.keys);
@@ -121,6 +123,18 @@ class Cutter {
   bool outweighs_a_wait(int64_t bytes, Rank rank) const {
     const double round_trip = target_.machine_count() > 1 ? 2 * hardware_.furthest(0).latency : 0;
     return static_cast<double>(bytes) * hardware_.memory_byte(rank) >= round_trip;
+  }
+
+  /// An update that nothing waits for stays in a forecast's pass, which others do wait for.
+  void keep_in_one_pass(const Branch& branch) {
+    if (!ForecastBranch::of(graph_[branch.node]) || participants_.of(graph_[branch.node]).count() < 2) return;
+    for (const RegionId arm : branch.arms) {
+      for (const NodeId result : graph_.regions[arm].results) {
+        const Node& node = graph_[result];
+        if (node.region == arm && is_large(result) && outweighs_a_wait(node.type.bytes(), node.rank))
+          blocks_.keys[result].can_wait = false;
+      }
+    }
   }
 
   /// An update that nothing waits for, such as `x += a * p`, moves to the last block that reads its operand anyway.

@@ -8,6 +8,7 @@
 
 #include "base/parallel.h"
 #include "partition/common/cost.h"
+#include "partition/common/forecast_branches.h"
 #include "partition/common/structure.h"
 #include "partition/common/trips.h"
 #include "partition/predict/tape_cost.h"
@@ -40,14 +41,11 @@ double sent_bytes(const plan::Slot& slot) {
   return static_cast<double>(slot.bytes) * (slot.is_parcel ? kParcelsFilling : 1);
 }
 
-/// How often a scope opens in an iteration. Without a period, each arm of a branch is taken to be as likely.
-double likelihood(const plan::Frame& frame, plan::ScopeId scope) {
-  for (const plan::BranchScopes& branch : frame.branches) {
-    if (branch.period == 1) continue;
-    if (scope == branch.arms[1]) return 1.0 / branch.period;
-    if (scope == branch.arms[0]) return 1 - 1.0 / branch.period;
-  }
-  return scope > plan::kBodyScope ? 0.5 : 1;
+/// How often a branch's true arm is taken. Each arm of a user's is taken to be as likely.
+double likelihood_of_true(const Graph& graph, const plan::BranchScopes& branch) {
+  if (branch.period > 1) return 1.0 / branch.period;
+  const auto forecast = ForecastBranch::of(graph[branch.node]);
+  return forecast ? static_cast<double>(forecast->percent_true) / 100 : 0.5;
 }
 
 class FrameModel {
@@ -105,6 +103,15 @@ class FrameModel {
     JobId go = 0, done = 0;
     double meetings = 0;
   };
+
+  /// How often a scope opens in an iteration.
+  double likelihood(const plan::Frame& frame, plan::ScopeId scope) const {
+    for (const plan::BranchScopes& branch : frame.branches) {
+      if (scope == branch.arms[1]) return likelihood_of_true(plan_.graph, branch);
+      if (scope == branch.arms[0]) return 1 - likelihood_of_true(plan_.graph, branch);
+    }
+    return 1;
+  }
 
   /// Returns the bytes that the worker goes through again and again: what it captures, and the most that its slots hold
   /// at once. A slot that is no longer read leaves its buffer, still in the cache, to the next.

@@ -29,4 +29,8 @@ void check_control(const plan::Plan& plan, const FrameIndex& index);
 /// The tasks of all workers together form no cycle.
 void check_order(const plan::Plan& plan, const FrameIndex& index);
 
+/// What was done on a guess is read only once the guess is known to be right, and so is in no checkpoint. Nothing in
+/// the arms of a forecast can fail or log.
+void check_forecasts(const Graph& graph);
+
 }  // namespace loomsplit::partition::rules

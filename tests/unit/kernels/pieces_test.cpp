@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "graph/box.h"
+#include "graph/rounding_rest.h"
 #include "graph/sum_order.h"
 #include "unit/kernels/arrays.h"
 
@@ -167,6 +168,26 @@ TEST_F(Pieces, RoundAsAWholeProductDoesHoweverItsLeavesDiffer) {
     const Array want = compute(Op::round_sum, {compute(Op::partial_matmul, {a, b}, {0})}, to_dtype);
     for (const Isa isa : supported_isas()) ASSERT_TRUE(testing::run(isa, Op::matmul, {a, b}) == want) << trial;
   }
+}
+
+TEST_F(Pieces, TellWhatRoundingLeavesOut) {
+  const auto rest_of = [&](std::initializer_list<double> leaves) {
+    const Array terms{{DType::float64, {std::ssize(leaves)}},
+                      {reinterpret_cast<const char*>(leaves.begin()), 8 * leaves.size()}};
+    const Array sums = compute(Op::partial_sum, {terms}, SumLeaves{.axes = {0}}.attrs());
+    double rest = 1;
+    std::ranges::copy(compute(Op::round_sum, {sums}, rounding_rest_attrs()).data, reinterpret_cast<char*>(&rest));
+    return rest;
+  };
+  for (const int exponent : {-900, -31, 0, 7, 29, 1000}) {
+    const double unit = std::ldexp(1, exponent);
+    EXPECT_EQ(rest_of({unit, 0x1.8p-60 * unit}), 0x1.8p-60 * unit);
+    EXPECT_EQ(rest_of({-3 * unit, 0x1p-70 * unit, unit}), 0x1p-70 * unit);
+    EXPECT_EQ(rest_of({unit, 0x1.8p-53 * unit}), -0x1p-54 * unit);
+    EXPECT_EQ(rest_of({unit, -unit}), 0);
+  }
+  EXPECT_EQ(rest_of({0x1p1023, 0x1p1023}), 0);
+  EXPECT_EQ(rest_of({NAN, 1}), 0);
 }
 
 TEST(Leaves, LetGridsBeCutBetweenAnyRows) {

@@ -10,8 +10,8 @@ namespace {
 
 constexpr size_t kWorkers = 16;
 
-/// Conjugate gradient on whole arrays, for a stencil down the columns.
-Graph conjugate_gradient(int64_t rows, int64_t columns, bool has_diagonal) {
+/// Conjugate gradient on whole arrays, for a stencil down the columns. An `abs` keeps its sums from being forecast.
+Graph conjugate_gradient(int64_t rows, int64_t columns, bool has_diagonal, bool has_abs) {
   GraphBuilder b;
   const auto dot = [&](NodeId one, NodeId other) { return b.op(Op::sum, {b.op(Op::mul, {one, other})}, {0, 1}); };
   const auto along = [&](NodeId from, NodeId scale, NodeId direction) {
@@ -27,7 +27,8 @@ Graph conjugate_gradient(int64_t rows, int64_t columns, bool has_diagonal) {
   const NodeId centre = has_diagonal ? b.op(Op::mul, {diagonal, p}) : b.op(Op::add, {p, p});
   const NodeId q = b.op(Op::sub, {centre, b.op(Op::add, {shifted(0), shifted(2)})});
   const NodeId alpha = b.op(Op::div, {square, dot(p, q)});
-  const NodeId new_x = along(x, alpha, p), new_r = along(r, b.op(Op::neg, {alpha}), q), new_square = dot(new_r, new_r);
+  const NodeId new_x = along(x, alpha, p), new_r = along(r, b.op(Op::neg, {alpha}), q);
+  const NodeId size = has_abs ? b.op(Op::abs, {new_r}) : new_r, new_square = dot(size, size);
   b.output("x", b.end_loop({new_x, new_r, along(new_r, b.op(Op::div, {new_square, square}), p), new_square})[0]);
   return prune(b.finish());
 }
@@ -43,9 +44,9 @@ struct Pass {
 };
 
 /// For each block of a worker in the middle, the large arrays that it takes and gives.
-std::vector<Pass> passes_of(int64_t rows, int64_t columns, bool has_diagonal = false) {
-  const plan::Plan plan =
-      partition(conjugate_gradient(rows, columns, has_diagonal), {.machines = std::vector<uint32_t>(kWorkers)});
+std::vector<Pass> passes_of(int64_t rows, int64_t columns, bool has_diagonal = false, bool has_abs = true) {
+  const plan::Plan plan = partition(conjugate_gradient(rows, columns, has_diagonal, has_abs),
+                                    {.machines = std::vector<uint32_t>(kWorkers)});
   const plan::WorkerPlan& worker = plan.workers[kWorkers / 2 + 1];
   const plan::Frame& frame = worker.frames.at(1);
   const auto is_large = [&](plan::SlotId slot) { return frame.slots[slot].bytes * kWorkers == rows * columns * 8UL; };
@@ -53,6 +54,8 @@ std::vector<Pass> passes_of(int64_t rows, int64_t columns, bool has_diagonal = f
   for (const plan::Task& task : frame.tasks) {
     // A quick block only cuts out a halo.
     if (task.kind != plan::TaskKind::compute || task.nanoseconds < rows * columns / kWorkers / 10) continue;
+    // Of a forecast's branches, only the second has work in its true arm, and that is the usual way.
+    if (!frame.branches.empty() && task.scope != frame.branches[1].arms[1]) continue;
     Pass pass{.backwards = worker.tapes[task.target].runs_backwards};
     for (const plan::Operand input : task.inputs) pass.loads += !input.captured && is_large(input.index);
     pass.stores = std::ranges::count_if(task.outputs, is_large);
@@ -66,6 +69,15 @@ TEST(MemoryPasses, OutOfCacheAnIterationTakesThreeAndStoresNoProduct) {
   for (const int64_t columns : {512, 4096})
     EXPECT_THAT(passes_of((1 << 24) / columns, columns),
                 ::testing::ElementsAre(Pass{1, 0, false}, Pass{2, 1, true}, Pass{3, 2, false}));
+}
+
+TEST(MemoryPasses, WithAForecastAnIterationTakesOne) {
+  for (const int64_t columns : {512, 4096}) {
+    const std::vector<Pass> passes = passes_of((1 << 24) / columns, columns, /*has_diagonal=*/true, /*has_abs=*/false);
+    ASSERT_EQ(passes.size(), 1);
+    EXPECT_EQ(passes[0].loads, 3);
+    EXPECT_EQ(passes[0].stores, 3);
+  }
 }
 
 TEST(MemoryPasses, AProductOfTwoArraysIsStoredOnlyIfItsStoresBypassTheCaches) {

@@ -1,0 +1,32 @@
+// The branches that forecast/forecasts.h puts in a loop's body, one of each kind and in this order.
+#pragma once
+
+#include <optional>
+
+#include "graph/graph.h"
+
+namespace loomsplit::partition {
+
+struct ForecastBranch {
+  enum class Kind : uint8_t {
+    primed,    ///< If true, the head's results are those that the last iteration left. If not, it runs the head.
+    trusting,  ///< Runs the middle. If true, it goes on to the tail and the next head, with the guesses.
+    right,     ///< If true, it keeps what was done with the guesses. If not, it runs the tail and the next head.
+  };
+
+  Kind kind = Kind::primed;
+  int64_t percent_true = 100;  ///< As expected.
+  size_t sure_results = 0;     ///< Those after so many may rest on a guess.
+
+  /// Nothing for any other branch.
+  static std::optional<ForecastBranch> of(const Node& branch) {
+    const Attrs& attrs = branch.attrs;
+    if (attrs.size() < 4) return std::nullopt;
+    return ForecastBranch{static_cast<Kind>(attrs[1]), attrs[2], static_cast<size_t>(attrs[3])};
+  }
+  Attrs attrs(int64_t branch_id) const {
+    return {branch_id, static_cast<int64_t>(kind), percent_true, static_cast<int64_t>(sure_results)};
+  }
+};
+
+}  // namespace loomsplit::partition

@@ -1,0 +1,47 @@
+#include "partition/forecast/forecasts.h"
+
+#include <ranges>
+
+#include "partition/common/structure.h"
+#include "partition/forecast/price.h"
+#include "partition/forecast/rewrite.h"
+
+namespace loomsplit::partition {
+namespace {
+
+/// Calls `visit(survey, schedule)` for each loop that gains by a forecast.
+void for_each_gaining_loop(const Graph& graph, const Target& target, bool halos_are_final, const auto& visit) {
+  if (target.minimizes_memory()) return;
+  std::vector<LoopId> loops;
+  for_each_node(graph, [&](NodeId id) {
+    if (graph[id].op == Op::loop) loops.push_back(loop_id_of(graph[id]));
+  });
+  if (loops.empty()) return;
+  const forecast::Pricer pricer(graph, target);
+  for (const LoopId loop : loops) {
+    if (!pricer.may_pay(graph.loops[loop])) continue;
+    std::optional<forecast::Survey> survey = forecast::Survey::of(graph, loop);
+    if (!survey) continue;
+    std::optional<forecast::Schedule> schedule = forecast::Schedule::of(*survey);
+    if (!schedule || (halos_are_final && schedule->has_exchange_within)) continue;
+    if (pricer.choose(*survey, *schedule)) visit(*survey, *schedule);
+  }
+}
+
+}  // namespace
+
+void forecast_sums(Graph& graph, const Target& target) {
+  for_each_gaining_loop(graph, target, true, [&](forecast::Survey& survey, const forecast::Schedule& schedule) {
+    forecast::rewrite(graph, survey, schedule);
+  });
+}
+
+std::vector<LoopId> find_loops_to_forecast(const Graph& graph, const Target& target) {
+  std::vector<LoopId> loops;
+  for_each_gaining_loop(graph, target, false, [&](const forecast::Survey& survey, const forecast::Schedule&) {
+    loops.push_back(survey.loop_id());
+  });
+  return loops;
+}
+
+}  // namespace loomsplit::partition

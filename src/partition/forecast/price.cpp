@@ -1,0 +1,191 @@
+#include "partition/forecast/price.h"
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+
+#include "graph/sum_order.h"
+#include "partition/common/cost.h"
+#include "partition/common/structure.h"
+#include "partition/common/trips.h"
+#include "partition/traffic/sum_route.h"
+
+namespace loomsplit::partition::forecast {
+namespace {
+
+/// A forecast must promise to save this share of an iteration.
+constexpr double kLeastGain = 0.1;
+/// In the caches, the one long pass takes so many times what the three short ones did.
+constexpr double kSlowdownInCache = 1.7;
+/// The new body has so many nodes for each of the old one's.
+constexpr double kGrowth = 4;
+
+/// What one worker does in a part of an iteration.
+struct Pass {
+  std::set<NodeId> read, written;
+  double nanoseconds = 0;  ///< Of arithmetic, on one core.
+  bool fuses = true;
+};
+
+Pass operator+(Pass one, const Pass& other) {
+  one.read.insert(other.read.begin(), other.read.end());
+  one.written.insert(other.written.begin(), other.written.end());
+  return {one.read, one.written, one.nanoseconds + other.nanoseconds, one.fuses && other.fuses};
+}
+
+/// A value that one part writes and another reads counts as the param that it becomes.
+class PassCounter {
+ public:
+  PassCounter(const Survey& survey, const Schedule& schedule, Rank rank) : survey_(survey), rank_(rank) {
+    for (const NodeId param : survey.loop().params) params_[survey.next_of(param)] = param;
+    for (const NodeId id : schedule.head) count(id, id < survey.graph().nodes.size() ? head : coefficients);
+    for (const NodeId id : survey.body().nodes) {
+      const Role role = survey.role_of(id);
+      if (schedule.head.contains(id) || role.kind == Kind::late) continue;
+      count(id, role.is(Kind::field, 2) ? tail : middle);
+    }
+    for (const NodeId id : schedule.from_middle) write(id, middle);
+    for (const NodeId id : schedule.from_tail) write(id, tail);
+    for (const NodeId id : schedule.from_middle) {
+      const auto is_read_by = [&](NodeId reader) {
+        return survey.role_of(reader).is(Kind::field, 2) && std::ranges::count(survey[reader].operands, id) > 0;
+      };
+      if (middle.written.contains(name_of(id)) && std::ranges::any_of(survey.body().nodes, is_read_by))
+        tail.read.insert(name_of(id));
+    }
+    for (const NodeId id : schedule.passed) passed += survey[id].rank == rank ? bytes_of(id) : 0;
+  }
+
+  double bytes_of(NodeId id) const { return static_cast<double>(survey_[id].type.bytes()); }
+  double bytes_of(const Pass& pass) const {
+    double bytes = 0;
+    for (const auto* arrays : {&pass.read, &pass.written}) {
+      for (const NodeId array : *arrays) bytes += bytes_of(array);
+    }
+    return bytes;
+  }
+
+  Pass head, coefficients, middle, tail;
+  double passed = 0;  ///< The bytes of the head's fields that the middle reads.
+
+ private:
+  NodeId name_of(NodeId id) const { return params_.contains(id) ? params_.at(id) : id; }
+
+  void write(NodeId id, Pass& pass) const {
+    if (survey_[id].rank == rank_ && survey_.role_of(id).is_array) pass.written.insert(name_of(id));
+  }
+
+  void count(NodeId id, Pass& pass) const {
+    const Node& node = survey_[id];
+    const bool is_sum = survey_.is_sum(id);
+    if (node.rank != rank_ || (survey_.role_of(id).kind != Kind::field && !is_sum)) return;
+    int64_t elements = node.type.elements();
+    for (const NodeId operand : node.operands) {
+      const Role role = survey_.role_of(operand);
+      if (role.is_array && !role.is_in_body()) pass.read.insert(operand);
+      if (is_sum) elements = survey_[operand].type.elements();
+    }
+    if (is_view(node)) return;
+    pass.fuses &= is_elementwise(node.op) || is_sum || elements < kFewElements;
+    pass.nanoseconds +=
+        fused_nanoseconds(is_elementwise(node.op) ? node.op : Op::add, node.type.dtype) * static_cast<double>(elements);
+  }
+
+  const Survey& survey_;
+  Rank rank_;
+  absl::flat_hash_map<NodeId, NodeId> params_;  ///< By their next values.
+};
+
+/// The rounding errors of many leaves mostly cancel. Those of sums that are rounded and then added up do so only
+/// slowly. The figures are in journal/forecast-sums.md.
+double expected_misses(const Survey& survey, const Schedule& schedule) {
+  double leaves = 0, totals = 0;
+  for (const NodeId id : survey.body().nodes) {
+    if (!survey.role_of(id).is(Kind::total, 2) || !survey.is_sum(id)) continue;
+    const Type& terms = survey[survey[id].operands[0]].type;
+    const int64_t row = std::clamp<int64_t>(terms.shape.empty() ? 1 : terms.shape.back(), 32, kLeafLength);
+    leaves += static_cast<double>(terms.elements()) / static_cast<double>(row);
+  }
+  for (const NodeId total : schedule.foretold) totals += static_cast<double>(survey[total].type.elements());
+  const bool has_tree =
+      schedule.guess_travels || totals > static_cast<double>(kMostNeighbours * schedule.guesses.size());
+  return std::min(1.0, (has_tree ? 0.2 : 0.03) + 2 / std::sqrt(leaves));
+}
+
+std::vector<double> state_bytes(const Graph& graph, const Loop& loop, size_t workers) {
+  std::vector<double> bytes(workers);
+  for (const NodeId param : loop.params) bytes[graph[param].rank] += static_cast<double>(graph[param].type.bytes());
+  return bytes;
+}
+
+Rank fullest(const std::vector<double>& bytes) { return std::ranges::max_element(bytes) - bytes.begin(); }
+
+}  // namespace
+
+/// Whether so much state on each worker of a machine is well beyond its caches.
+bool Pricer::is_far(Rank rank, double bytes) const {
+  const uint32_t machine = target_.machines[rank];
+  const MachineSpeed speed = target_.speed_of(machine);
+  const double ranks = target_.workers_on(machine);
+  return bytes * ranks >= speed.shared_cache_bytes + speed.core_cache_bytes * ranks * target_.team_of(rank);
+}
+
+/// Until all have a total, and until all have heard what the leader makes of it. Without a forecast, the tail hides
+/// the difference.
+std::pair<double, double> Pricer::waits_for_a_sum(const std::vector<double>& state) const {
+  RankSet holders;
+  std::set<uint32_t> machines;
+  for (Rank rank = 0; rank < state.size(); ++rank) {
+    if (state[rank] > 0) holders.set(rank), machines.insert(target_.machines[rank]);
+  }
+  if (machines.size() < 2) return {0, 0};
+  const SumRoute route = choose_sum_route(target_, fullest(state), holders, holders, 8 * kAccumulatorWords, 2);
+  double hops = route.hubs.size() < machines.size() ? 2 : 0;
+  for (size_t joined = 1; joined < route.hubs.size(); joined *= route.radix) ++hops;
+  const Hardware::Passage passage = hardware_.furthest(0);
+  const double hop = passage.flight() + 2 * passage.at_each_end;
+  return {hops * hop, (hops + (route.hubs.size() > 1 ? 1 : 0)) * hop};
+}
+
+bool Pricer::may_pay(const Loop& loop) const {
+  if (loop.is_rounds || loop.is_group) return false;
+  const std::vector<double> bytes = state_bytes(graph_, loop, hardware_.workers());
+  if (is_far(fullest(bytes), bytes[fullest(bytes)])) return true;
+  return target_.machine_count() > 1 && std::ranges::any_of(graph_.regions[loop.body].nodes,
+                                                            [&](NodeId id) { return graph_[id].op == Op::round_sum; });
+}
+
+bool Pricer::choose(const Survey& survey, Schedule& schedule) const {
+  const std::vector<double> state = state_bytes(graph_, survey.loop(), hardware_.workers());
+  const Rank rank = fullest(state);
+  const PassCounter parts(survey, schedule, rank);
+  const auto& [head, middle, tail] = std::tie(parts.head, parts.middle, parts.tail);
+  const Pass whole = head + parts.coefficients + middle + tail;
+  const bool saves_bytes = whole.fuses && is_far(rank, state[rank]);
+  const double byte =
+      saves_bytes ? hardware_.memory_byte(rank) : hardware_.byte_times(state)[rank] / hardware_.team_of(rank);
+  const double speed = hardware_.arithmetic_of(rank) * hardware_.team_of(rank);
+  const auto time_of = [&](const Pass& pass, double more_bytes = 0) {
+    return std::hypot(pass.nanoseconds / speed, byte * (parts.bytes_of(pass) + more_bytes));
+  };
+
+  const double storing = time_of(head, parts.passed) + time_of(middle, parts.passed);
+  double before = time_of(tail) + (head.fuses ? std::min(storing, time_of(head) + time_of(head + middle)) : storing);
+  const double with_stores = time_of(whole, 2 * parts.passed), without = time_of(whole + head);
+  schedule.stores_fields = !saves_bytes || with_stores < without;
+  schedule.misses = expected_misses(survey, schedule);
+  double after = (saves_bytes ? std::min(with_stores, without) : kSlowdownInCache * before);
+  double again = time_of(tail + head + parts.coefficients, schedule.stores_fields ? parts.passed : 0);
+
+  const auto [sum, decided_sum] = waits_for_a_sum(state);
+  before += 2 * sum;
+  after += decided_sum + (schedule.guess_travels ? sum : 0);
+  again += decided_sum;
+  // Each instance runs the head once more than it did.
+  const double compiling = kGrowth * kCompilingANode * static_cast<double>(survey.body().nodes.size());
+  after += again * (schedule.misses + 1 / expected_trips(graph_, survey.loop())) +
+           compiling / Repeats(graph_).of(survey.loop().body);
+  return after < (1 - kLeastGain) * before;
+}
+
+}  // namespace loomsplit::partition::forecast

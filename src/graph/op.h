@@ -93,8 +93,8 @@ enum class Op : uint8_t {
   partial_tally,  ///< The same for a piece that starts at a leaf. Gives accumulators.
   /// (targets, sources, weights, x) [rows] `segment_sum(x[sources] * weights, targets)`, with all indices in range.
   edge_product,
-  /// As `slot_product`, but in place of b it has int32 indices, and two arrays whose rows those count through.
-  picked_slot_product,
+  /// [its attributes..., an operation on slots] In place of b: int32 indices, and two arrays that those count through.
+  picked_slots,
   lean_matmul,  ///< (a, b, perhaps a counter) [see `LeanProduct`]
 
   check_row,  ///< (row, its first entry, its end) [entries, an operation] Fails in that one's name, as it would.
@@ -187,6 +187,15 @@ enum class Op : uint8_t {
   /// (counts[n], a[n, p, u, q], perhaps slots[n, u, v], b[n, u, q, v, r]) [slots] Gives [n, p, slots, r]. For so many of
   /// each row's u, it adds each product of two blocks to its slot, up to a slot that doesn't exist. With no slots, v is 1.
   slot_product,
+  // These too read only so many of a row's u. An *entry* is a column and then a block. A negative column ends a row.
+  /// (counts[n], a[n, p, u, q], first columns[n], entries b[n, u, v, 1 + q * r]) [slots] Gives the product's entries,
+  /// [n, slots, 1 + p * r]. If they are too many, the lightest are added to the first.
+  merge_rows,
+  /// (counts[n], entries[n, u, 1 + p * p], entries b[n, u, v, 1 + p * p]) [p] Gives [n, p, u, p]: the mean of each block
+  /// and the transpose of that in b which has the row's first column. It is zero if there is none.
+  mean_with_mirrors,
+  /// (counts[n], uint8 pulls[n, u], int32 b[n, u]) Of the positive b that pull at all, the greatest that pulls most, or 0.
+  strongest_link,
 
   map,  ///< (arrays with a row for each call..., arrays that all calls share...) [see `MapForm`]
 
@@ -231,8 +240,10 @@ constexpr bool is_compilers_own(Op op) {
 }
 constexpr bool is_fourier(Op op) { return op >= Op::fft && op <= Op::irfft; }
 constexpr bool has_slots(Op op) {
-  return (op >= Op::heaviest_columns && op <= Op::slot_product) || op == Op::picked_slot_product;
+  return (op >= Op::heaviest_columns && op <= Op::strongest_link) || op == Op::picked_slots;
 }
+/// Its last operand has a row of another matrix for each slot.
+constexpr bool reads_rows_by_slot(Op op) { return op >= Op::slot_product && op <= Op::strongest_link; }
 constexpr bool is_scatter(Op op) { return op >= Op::scatter && op <= Op::scatter_open; }
 /// Its result is its first operand with a part changed, so it is cheap only in place.
 constexpr bool is_indexed_update(Op op) {

@@ -13,6 +13,7 @@
 #include "graph/limits.h"
 #include "graph/map_form.h"
 #include "graph/packed_matrix.h"
+#include "graph/picked_slots.h"
 #include "graph/sum_order.h"
 #include "graph/window.h"
 
@@ -124,6 +125,21 @@ Type spectrum(Types operands, const Attrs& attrs, bool is_halved) {
 int64_t checked_slots(int64_t slots) {
   require(slots > 0 && slots <= limits::kMaxSlots, "a row can't have {} slots", slots);
   return slots;
+}
+
+int64_t checked_block(int64_t side) {
+  require(side > 0 && side <= 1024, "a block can't have a side of {}", side);
+  return side;
+}
+
+/// The shape of the last operand, which has a row of entries for each slot.
+const Shape& expect_entries(Types operands) {
+  const Shape& b = operands.back()->shape;
+  require(operands[1]->dtype == DType::float64 && operands.back()->dtype == DType::float64, "it needs float64 entries");
+  require(b.size() == 4 && b[3] > 1 && b[1] <= INT32_MAX / 4 / std::max<int64_t>(b[2], 1),
+          "each slot needs a row of entries");
+  require(*operands[0] == Type{DType::int32, {b[0]}}, "each row needs an int32 count");
+  return b;
 }
 
 }  // namespace
@@ -608,12 +624,41 @@ Type slot_product(Types operands, const Attrs& attrs) {
   const bool has_one_slot = operands.size() == 3 && b[3] == 1 && attrs[0] == 1;
   require(has_one_slot || (operands.size() == 4 && *operands[2] == Type{DType::uint8, {b[0], b[1], b[3]}}),
           "each two blocks need exactly one slot");
-  return picked_slot_product(operands, attrs);
+  return {DType::float64, {a[0], a[1], checked_slots(attrs[0]), b[4]}};
 }
 
-Type picked_slot_product(Types operands, const Attrs& attrs) {
-  const Shape& a = operands[1]->shape;
-  return {DType::float64, {a[0], a[1], checked_slots(attrs[0]), operands.back()->shape.back()}};
+Type merge_rows(Types operands, const Attrs& attrs) {
+  expect_attrs(attrs, 1);
+  const Shape &a = operands[1]->shape, &b = expect_entries(operands);
+  require(a.size() == 4 && a[0] == b[0] && a[2] == b[1] && a[3] > 0 && (b[3] - 1) % a[3] == 0,
+          "the factors don't fit together");
+  require(*operands[2] == *operands[0], "each row needs an int32 first column");
+  return {DType::float64, {a[0], checked_slots(attrs[0]), 1 + checked_block(a[1]) * checked_block((b[3] - 1) / a[3])}};
+}
+
+Type mean_with_mirrors(Types operands, const Attrs& attrs) {
+  expect_attrs(attrs, 1);
+  const Shape& b = expect_entries(operands);
+  const int64_t side = checked_block(attrs[0]);
+  require(b[1] > 0 && b[3] == 1 + side * side && operands[1]->shape == Shape{b[0], b[1], b[3]},
+          "both need entries with square blocks");
+  return {DType::float64, {b[0], side, b[1], side}};
+}
+
+Type strongest_link(Types operands, const Attrs& attrs) {
+  expect_attrs(attrs, 0);
+  const Shape& shape = operands[1]->shape;
+  require(shape.size() == 2 && operands[1]->dtype == DType::uint8 && *operands[2] == Type{DType::int32, shape},
+          "each slot needs a uint8 pull and an int32 number");
+  require(*operands[0] == Type{DType::int32, {shape[0]}}, "each row needs an int32 count");
+  return *operands[0];
+}
+
+Type picked_slots(Types operands, const Attrs& attrs) {
+  const Type rows = picked_rows(*operands.rbegin()[2], *operands.back());
+  std::vector<const Type*> unpicked(operands.begin(), operands.end() - 2);
+  unpicked.back() = &rows;
+  return infer_type(static_cast<Op>(attrs.back()), unpicked, {attrs.begin(), attrs.end() - 1});
 }
 
 Type map(Types operands, const Attrs& attrs) {

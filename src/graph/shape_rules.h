@@ -20,7 +20,8 @@ Rule mark_rows, list_rows, renumber, find_terms, entry_rows, sort_entries;
 Rule one_boolean, one_integer, nothing, as_first, as_stated, words, route;
 Rule sparse_diagonal, pack_pattern, pack_entries, interior_product, boundary_product;
 Rule ravel_index, scatter, lu, cholesky, solve_triangular, qr, lu_panel;
-Rule searchsorted, fft, rfft, irfft, heaviest_columns, find_slots, slot_product, picked_slot_product, map;
+Rule searchsorted, fft, rfft, irfft, heaviest_columns, find_slots, slot_product, merge_rows, mean_with_mirrors;
+Rule strongest_link, picked_slots, map;
 Rule block_pattern, block_factors, block_solve;
 
 }  // namespace loomsplit::shape_rules

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <numeric>
 
 #include "graph/attributes.h"
 #include "kernels/families.h"
@@ -70,6 +71,19 @@ void order_by(auto key_at, int64_t count, int64_t wanted, Entry* entries, OrderL
   sort_entries(entries, entries + count, count);
 }
 
+/// For integers with few different values. Returns false if they are too far apart.
+template <class T>
+bool order_by_counting(int64_t* __restrict order, std::span<const T> keys, int64_t* __restrict next) {
+  const auto [least, greatest] = std::ranges::minmax(keys);
+  const uint64_t first = key_of(least), range = key_of(greatest) - first;
+  if (range >= keys.size()) return false;
+  std::fill_n(next, range + 2, 0);
+  for (const T key : keys) ++next[key_of(key) - first + 1];
+  std::partial_sum(next, next + range + 1, next);
+  for (int64_t i = 0; const T key : keys) order[next[key_of(key) - first]++] = i++;
+  return true;
+}
+
 template <class T>
 KernelPtr make_sort(AroundAxis shape, bool gives_indices, OrderLoop order_few) {
   return kernel_from([=](void* result, Operands operands, void* workspace) {
@@ -78,6 +92,12 @@ KernelPtr make_sort(AroundAxis shape, bool gives_indices, OrderLoop order_few) {
     for (int64_t line = 0; line < outer * inner; ++line) {
       const int64_t first = line / inner * length * inner + line % inner;
       const T* in = static_cast<const T*>(operands[0]) + first;
+      if constexpr (std::is_same_v<T, int32_t> || std::is_same_v<T, int64_t>) {
+        if (gives_indices && inner == 1 && length > kMostKeysToOrder &&
+            order_by_counting(static_cast<int64_t*>(result) + first, std::span(in, length),
+                              static_cast<int64_t*>(workspace)))
+          continue;
+      }
       order_by([in, step = inner](int64_t i) { return key_of(in[i * step]); }, length, length, entries, order_few);
       if (gives_indices) {
         for (int64_t i = 0; i < length; ++i) static_cast<int64_t*>(result)[first + i * inner] = entries[i].index;

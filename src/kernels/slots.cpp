@@ -1,11 +1,11 @@
-// The rows of a product of sparse matrices, in a fixed number of slots: see journal/multigrid.md.
+// Sparse matrices whose rows have a fixed number of slots: see journal/multigrid.md. Only the graph files of releases
+// up to 0.4.1 hold `heaviest_columns` and `find_slots`.
 #include <algorithm>
 #include <bit>
 #include <cmath>
 
 #include "graph/limits.h"
-#include "kernels/families.h"
-#include "kernels/indices.h"
+#include "kernels/slot_rows.h"
 
 namespace loomsplit::kernels {
 namespace {
@@ -107,108 +107,70 @@ KernelPtr make_find_slots(const Signature& signature) {
   });
 }
 
-/// The letters are those of `Op::slot_product`.
-class SlotProduct {
- public:
-  explicit SlotProduct(const Signature& signature)
-      : a_(signature.operands[1].shape),
-        slots_(signature.result.shape[2]),
-        r_(signature.result.shape[3]),
-        v_(signature.operands.back().shape.rbegin()[1]),
-        picks_(signature.op == Op::picked_slot_product),
-        second_(signature.operands.size() - (picks_ ? 3 : 1)) {
-    if (picks_) own_ = signature.operands[second_ + 1].shape[0], all_ = own_ + signature.operands.back().shape[0];
-  }
-
-  void operator()(void* result, Operands in, void*) const {
-    auto* out = static_cast<double*>(result);
-    const bool is_scalar = a_[1] == 1 && a_[3] == 1 && r_ == 1;
-    if (second_ == 3) return is_scalar ? run<true, true>(out, in) : run<false, true>(out, in);
-    is_scalar ? run<true, false>(out, in) : run<false, false>(out, in);
-  }
-
- private:
-  // The processor doesn't see a stream in long rows that end early.
-  static constexpr int64_t kMostWithoutGaps = 8, kRowsAhead = 8;
-
-  template <class T>
-  [[gnu::always_inline]] static void prefetch(const T* first, int64_t count) {
-    for (int64_t k = 0; k < count; k += 64 / sizeof(T)) __builtin_prefetch(first + k);
-  }
-
-  template <bool kIsScalar, bool kHasSlots>
-  [[gnu::noinline]] void run(double* __restrict out, Operands in) const {
-    const int64_t rows = a_[0], u = a_[2], v = v_, slots = slots_, own = own_, last = all_ - 1;
-    const int64_t p = kIsScalar ? 1 : a_[1], q = kIsScalar ? 1 : a_[3], r = kIsScalar ? 1 : r_;
-    const auto* a = static_cast<const double*>(in[1]);
-    const auto* places = static_cast<const uint8_t*>(in[2]);
-    const auto* indices = picks_ ? static_cast<const int32_t*>(in[second_]) : nullptr;
-    const auto *first = static_cast<const double*>(in[second_ + (picks_ ? 1 : 0)]),
-               *more = static_cast<const double*>(in[second_ + (picks_ ? 2 : 0)]);
-    // An index is only wrong in a run that has already failed.
-    const auto blocks_at = [=](int64_t entry, int64_t size) {
-      if (indices == nullptr) return first + entry * size;
-      if (static_cast<uint64_t>(indices[entry]) < static_cast<uint64_t>(own)) return first + indices[entry] * size;
-      const int64_t index = std::clamp<int64_t>(from_either_end(indices[entry], own), 0, last);
-      return index < own ? first + index * size : more + (index - own) * size;
-    };
-    const auto count_of = [=, counts = static_cast<const int32_t*>(in[0])](int64_t row) {
-      return std::min<int64_t>(counts[row], u);
-    };
-    for (int64_t row = 0; row < rows; ++row) {
-      const int64_t count = count_of(row);
-      if (u > kMostWithoutGaps && row + kRowsAhead < rows) {
-        const int64_t entry = (row + kRowsAhead) * u, ahead = count_of(row + kRowsAhead);
-        prefetch(a + kRowsAhead * p * u * q, ahead * q);
-        if (indices != nullptr) prefetch(indices + entry, ahead);
-        if (kHasSlots) {
-          prefetch(places + entry * v, ahead * v);
-          for (int64_t k = 0, next = count_of(row + 2); k < next; ++k)
-            prefetch(blocks_at((row + 2) * u + k, q * v * r), std::min<int64_t>(q * v * r, 16));
-        }
-      }
-      for (int64_t i = 0; i < p; ++i, out += slots * r, a += u * q) {
-        if (!kHasSlots && r == 1) {
-          double sum = 0;
-          for (int64_t k = 0; k < count; ++k) {
-            const double* b = blocks_at(row * u + k, q);
-            for (int64_t j = 0; j < q; ++j) sum += a[k * q + j] * b[j];
-          }
-          *out = sum;
-          continue;
-        }
-        std::fill_n(out, slots * r, 0.0);
-        for (int64_t k = 0; k < count; ++k) {
-          const double* b = blocks_at(row * u + k, q * v * r);
-          for (int64_t term = 0; term < v; ++term) {
-            const int64_t slot = kHasSlots ? places[(row * u + k) * v + term] : 0;
-            if (slot >= slots) break;
-            for (int64_t j = 0; j < q; ++j) {
-              for (int64_t c = 0; c < r; ++c) out[slot * r + c] += a[k * q + j] * b[(j * v + term) * r + c];
-            }
-          }
+KernelPtr make_mean_with_mirrors(const Signature& signature) {
+  const Shape shape = unpicked(signature).operands.back().shape;
+  return kernel_from([rows = shape[0], u = shape[1], v = shape[2], entry = shape[3], p = signature.result.shape[1],
+                      all = SlotRows<double>(signature)](void* result, Operands in, void*) {
+    const auto b = all.in(in);
+    const auto* own = static_cast<const double*>(in[1]);
+    auto* __restrict out = static_cast<double*>(result);
+    std::fill_n(out, rows * p * u * p, 0.0);
+    for (int64_t row = 0; row < rows; ++row, own += u * entry, out += p * u * p) {
+      for (int64_t k = 0, count = used_slots(in[0], row, u); k < count; ++k) {
+        const double *mirror = b.at(row * u + k, v * entry), *const end = mirror + v * entry;
+        while (mirror < end && *mirror >= 0 && *mirror != *own) mirror += entry;
+        if (mirror == end || *mirror != *own) continue;
+        for (int64_t i = 0; i < p; ++i) {
+          for (int64_t j = 0; j < p; ++j)
+            out[(i * u + k) * p + j] = (own[k * entry + 1 + i * p + j] + mirror[1 + j * p + i]) / 2;
         }
       }
     }
-  }
+  });
+}
 
-  Shape a_;
-  int64_t slots_, r_, v_;
-  bool picks_;
-  size_t second_;  ///< The operand that is `b`, or its indices.
-  int64_t own_ = 0, all_ = 0;
-};
+KernelPtr make_strongest_link(const Signature& signature) {
+  const Shape& shape = signature.operands[1].shape;
+  return kernel_from(
+      [rows = shape[0], u = shape[1], all = SlotRows<int32_t>(signature)](void* result, Operands in, void*) {
+        const auto b = all.in(in);
+        const auto* const pulls = static_cast<const uint8_t*>(in[1]);
+        auto* __restrict const out = static_cast<int32_t*>(result);
+        for (int64_t row = 0; row < rows; ++row) {
+          uint64_t best = 0;
+          for (int64_t slot = row * u, end = slot + used_slots(in[0], row, u); slot < end; ++slot) {
+            const int32_t number = *b.at(slot, 1);
+            const uint64_t counts = -static_cast<uint64_t>((number > 0) & (pulls[slot] > 0));
+            best = std::max(best, (uint64_t{pulls[slot]} << 32 | static_cast<uint32_t>(number)) & counts);
+          }
+          out[row] = static_cast<int32_t>(best);
+        }
+      });
+}
 
 }  // namespace
 
 size_t slots_workspace(const Signature& signature) {
-  const bool hashes = signature.op == Op::heaviest_columns || signature.op == Op::find_slots;
-  return hashes ? ColumnSet::bytes_for(signature.operands[0].shape[1]) : 0;
+  const Op op = unpicked(signature).op;
+  if (op == Op::merge_rows) return merge_rows_workspace(signature);
+  return op == Op::heaviest_columns || op == Op::find_slots ? ColumnSet::bytes_for(signature.operands[0].shape[1]) : 0;
 }
 
 KernelPtr make_slots(const Signature& signature) {
-  if (signature.op == Op::heaviest_columns) return make_heaviest_columns(signature);
-  return signature.op == Op::find_slots ? make_find_slots(signature) : kernel_from(SlotProduct(signature));
+  switch (unpicked(signature).op) {
+    case Op::heaviest_columns:
+      return make_heaviest_columns(signature);
+    case Op::find_slots:
+      return make_find_slots(signature);
+    case Op::merge_rows:
+      return make_merge_rows(signature);
+    case Op::mean_with_mirrors:
+      return make_mean_with_mirrors(signature);
+    case Op::strongest_link:
+      return make_strongest_link(signature);
+    default:
+      return make_slot_product(signature);
+  }
 }
 
 }  // namespace loomsplit::kernels

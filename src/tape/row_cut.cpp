@@ -227,8 +227,11 @@ class Cutter {
       case Op::heaviest_columns:
       case Op::find_slots:
       case Op::slot_product:
+      case Op::merge_rows:
+      case Op::mean_with_mirrors:
+      case Op::strongest_link:
         return axis_ == 0 && cut_all();
-      case Op::picked_slot_product:
+      case Op::picked_slots:
         for (size_t k = 0; k + 2 < operands_.size(); ++k) cut(k);
         return axis_ == 0;
       case Op::map:

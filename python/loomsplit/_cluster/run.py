@@ -20,7 +20,7 @@ from .._base.dtypes import supported
 from .._base.lazy_array import Box, BoxReader, LazyArray
 from .._base.tracing import Classes
 from .._core import LAST_ANSWER_SECONDS, POLL_SECONDS, save_file
-from .._nests.outputs import STRUCTURE, nested_outputs
+from .._nests.outputs import STRUCTURE, nest_at, nested_outputs
 from ..errors import Invalid, NotFound
 from .output_files import file_of_output
 from .progress import is_shown, run_bar
@@ -81,9 +81,13 @@ class Run:
         pairs = sorted(zip(outputs, arrays), key=lambda pair: int(pair[0].get("position", 0)))  # 0.2.0 gives none.
         return nested_outputs({output["name"]: array for output, array in pairs}, self._classes)
 
-    def output(self, name: str) -> RunOutput:
-        """A handle that stands for this output in another run, with no download."""
-        return RunOutput(self, name)
+    def output(self, name: str) -> Any:
+        """A handle that stands for this output in another run, with no download. A nest gives a nest of handles."""
+        structure = self._classes.get(STRUCTURE)
+        if structure is None and self._has_succeeded and any(each["name"] == STRUCTURE for each in self._outputs()):
+            structure = RunOutput(self, STRUCTURE).read()
+        nest = None if structure is None else nest_at(name, structure, partial(RunOutput, self), self._classes)
+        return RunOutput(self, name) if nest is None else nest
 
     def report(self) -> dict[str, Any]:
         """Attempts, workers, times, trip counts, messages and memory."""

@@ -20,6 +20,7 @@ Notes = Mapping[str, Mapping[str, Any]]  # By path.
 
 # Their code reads no setting of the user's.
 _FRAMEWORKS = {"builtins", "collections", "copyreg", "equinox", "functools", "jax", "jaxlib", "numpy"}
+_OWN_RECORDS = "loomsplit.solvers."  # Nor does theirs.
 
 
 def _containers(name: str, nest: Any, is_import: bool) -> Iterator[tuple[str, Any]]:
@@ -40,7 +41,8 @@ def _describe(nest: Any, is_import: bool) -> dict[str, Any]:
     is_special = isinstance(nest, tuple | list | collections.defaultdict) and kind not in (tuple, list)
     if not (is_record(kind) or is_special) or hasattr(kind, STANDS_IN):
         return {}
-    return {"class": kind.__qualname__} | ({"fields": list(children(nest) or ())} if has_only_fields(kind) else {})
+    is_data = has_only_fields(kind) or kind.__module__.startswith(_OWN_RECORDS)
+    return {"class": kind.__qualname__} | ({"fields": list(children(nest) or ())} if is_data else {})
 
 
 def describe_classes(arguments: Mapping[str, Any], is_import: bool) -> Notes:

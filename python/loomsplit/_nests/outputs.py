@@ -221,6 +221,21 @@ def nested_outputs(outputs: Mapping[str, NDArray], classes: Classes) -> Any:
         return restore_nest(json.loads(classes.get(STRUCTURE, outputs[STRUCTURE]).tobytes()), outputs, classes)
 
 
+def nest_at(path: str, structure: NDArray, leaf: Callable[[str], Any], classes: Classes) -> Any:
+    """The part of a result that has this path, made of `leaf(name)`. It is `None` unless that part is a nest."""
+
+    def parts(name: str, part: Any) -> Iterator[tuple[str, Any]]:
+        yield name, part
+        for key, item in () if isinstance(part, str) else part.get("items", ()):
+            yield from parts(child_name(name, ast.literal_eval(key)), item)
+
+    with _read_as_structure():
+        found = list(parts("", json.loads(structure.tobytes())))
+        leaves = {part: leaf(part) for _, part in found if isinstance(part, str)}
+        nests = [part for name, part in found if name == path and not isinstance(part, str) and "items" in part]
+        return restore_nest(nests[0], leaves, classes) if nests and path not in leaves else None
+
+
 @contextlib.contextmanager
 def _read_as_structure() -> Iterator[None]:
     try:

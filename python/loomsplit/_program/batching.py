@@ -1,4 +1,4 @@
-"""How `vmap` does one operation for a whole batch, which lies along a new first axis."""
+"""How `vmap` does one operation for a whole batch, which lies along a new first axis, or else a new last one."""
 
 from __future__ import annotations
 
@@ -125,3 +125,33 @@ _RULES = {op: rule for names, rule in _FAMILIES.items() for op in names.split()}
 def batched(call: Call) -> Array | None:
     """`None` if no operation on whole arrays does it."""
     return _RULES[call.op](call) if call.op in _RULES else None
+
+
+def _last_as_columns(call: Call) -> Array | None:
+    *others, x = call.operands
+    if not call.batches_only(len(others)) or (call.op == "matmul" and x.ndim != 3):
+        return None
+    lead = {"spmv": 1, "spmv_transposed": 1, "block_solve": 2}.get(call.op, x.ndim - 2)
+    return call.add([*others, x.reshape(*x.shape[:lead], math.prod(x.shape[lead:]))]).reshape(call.shape)
+
+
+def _with_last_axis(call: Call) -> list[Array]:
+    return [x if is_batched or not x.ndim else x[..., None] for x, is_batched in zip(call.operands, call.is_batched)]
+
+
+_LAST_FAMILIES: dict[str, Callable[[Call], Array | None]] = {
+    " ".join(_OPERATIONS[:_OPERATIONS.index("add_n")]): lambda call: call.add(_with_last_axis(call)),
+    "sum max min any all take segment_sum": lambda call: call.add() if call.batches_only(0) else None,
+    "concatenate": lambda call: call.add() if all(call.is_batched) else None,
+    "reshape broadcast": lambda call: call.add(attrs=call.shape),
+    "transpose": lambda call: call.add(attrs=[*call.attrs, len(call.attrs)]),
+    "slice": lambda call: call.add(attrs=[*call.attrs, 0, 1, call.shape[-1]]),
+    "pad": lambda call: call.add(attrs=[*call.attrs, 0, 0]) if call.batches_only(0) else None,
+    "spmv spmv_transposed block_solve slot_product matmul": _last_as_columns,
+}
+_LAST_RULES = {op: rule for names, rule in _LAST_FAMILIES.items() for op in names.split()}
+
+
+def batched_last(call: Call) -> Array | None:
+    """With the batch along a last axis, as a sparse product wants it. `None` if it has to go to the front."""
+    return _LAST_RULES[call.op](call) if call.op in _LAST_RULES else None

@@ -42,7 +42,7 @@ class SparseArgument:
         self._origin.has_all_zeros = has_all_zeros if spares else None
         pattern = Pattern(indptr, indices, csr.shape, has_spares=spares > 0)
         pattern.like(lambda: Pattern(csr.indptr, csr.indices, csr.shape).example_cells())
-        data.trace.memo["indptr", pattern.key()] = csr.indptr
+        data.trace.memo["arrays", pattern.key()] = csr.indptr, csr.indices
         self.matrix = SparseMatrix(pattern, data, Listing.of(self._origin, format, places, repeats)).of_class(example)
 
     def descriptions(self) -> list[tuple[str, int, bool]]:

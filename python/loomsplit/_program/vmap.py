@@ -16,9 +16,9 @@ from .._operations.shapes import broadcast_to, zeros
 from .._symbolic.array import Array, add_node, asarray
 from ..errors import Invalid, InvalidType
 from . import maps
-from .batching import Call, batched
+from .batching import Call, batched, batched_last
 from .control import cond
-from .steps import Recording, Region, Replay, Step, arrays_at, nodes_of
+from .steps import Recording, Region, Replay, Step, arrays_at, nodes_of, real_parts
 
 # The first of the integer operands that can make the operation fail. Zeros there can't.
 _FIRST_RISKY = {"pow": 1, "ravel_index": 0, "take": 1, "take_along_axis": 1}
@@ -50,12 +50,10 @@ def _mark(region: Region, varying: set[int]) -> None:
             varying.update(step.values)
 
 
-def _by_member(mask: Array, x: Array, otherwise: Any) -> Array:
-    return where(mask.reshape(len(mask), *[1] * (x.ndim - 1)), x, otherwise)
-
-
 class _Batch(Replay):
     """All members take every step that any needs. Those that don't need it can't fail or prolong it."""
+
+    AXIS = 0
 
     def __init__(self, recording: Recording, size: int) -> None:
         super().__init__(lambda node: arrays_at([node])[0])
@@ -64,7 +62,14 @@ class _Batch(Replay):
         _mark(recording.region, self.varying)
 
     def spread(self, node: int, array: Array) -> Array:
-        return array if node in self.varying else broadcast_to(array, (self.size, *array.shape))
+        if node in self.varying:
+            return array
+        if self.AXIS == 0:
+            return broadcast_to(array, (self.size, *array.shape))
+        return broadcast_to(array[..., None], (*array.shape, self.size))
+
+    def _by_member(self, mask: Array, x: Array, otherwise: Any) -> Array:
+        return where(mask.reshape(len(mask), *[1] * (x.ndim - 1)) if self.AXIS == 0 else mask, x, otherwise)
 
     def _fitted(self, nodes: Sequence[int], arrays: Sequence[Array], targets: Sequence[int]) -> list[Array]:
         return [self.spread(node, x) if to in self.varying else x for node, x, to in zip(nodes, arrays, targets)]
@@ -84,14 +89,17 @@ class _Batch(Replay):
     def operation(self, step: Step, operands: list[Array]) -> list[Array]:
         is_batched = [node in self.varying for node in step.operands]
         if self.active is not None and step.op == "check" and is_batched[0]:
-            operands = [_by_member(self.active, operands[0], True)]
+            operands = [self._by_member(self.active, operands[0], True)]
         if step.op in ("check", "emit") or not any(is_batched):
             return super().operation(step, operands)
         for k in range(_FIRST_RISKY.get(step.op, len(operands)), len(operands)):
             if self.active is not None and is_batched[k] and operands[k].dtype.kind == "i":
-                operands[k] = _by_member(self.active, operands[k], 0)
+                operands[k] = self._by_member(self.active, operands[k], 0)
+        return [self._for_all(step, operands, is_batched)]
+
+    def _for_all(self, step: Step, operands: Sequence[Array], is_batched: Sequence[bool]) -> Array:
         result = batched(Call(step.op, operands, is_batched, step.attrs, (self.size, *step.type.shape)))
-        return [self._one_by_one(step, operands, is_batched) if result is None else result]
+        return self._one_by_one(step, operands, is_batched) if result is None else result
 
     def _one_by_one(self, step: Step, operands: Sequence[Array], is_batched: Sequence[bool]) -> Array:
         def of_member(own: dict[int, Array], is_active: Array | None) -> Any:
@@ -124,7 +132,7 @@ class _Batch(Replay):
         with self._only(going):
             self.values.update(zip(params, old))
             *new, still_going = carried(self.passed(body, params))
-        kept = [x if k in single else _by_member(going, x, old[k]) for k, x in enumerate(new)]
+        kept = [x if k in single else self._by_member(going, x, old[k]) for k, x in enumerate(new)]
         results = arrays_at(self.builder_at(step).end_loop(nodes_of([*kept, still_going])))
         return [results[len(params) + single.index(k) if k in single else k] for k in range(len(params))]
 
@@ -141,7 +149,23 @@ class _Batch(Replay):
 
         if_true = taken(step.regions[1], self._among_active(predicate[0]))
         if_false = taken(step.regions[0], self._among_active(~predicate[0]))
-        return [_by_member(predicate[0], *pair) for pair in zip(if_true, if_false)]
+        return [self._by_member(predicate[0], *pair) for pair in zip(if_true, if_false)]
+
+
+class _BatchOfColumns(_Batch):
+    AXIS = -1
+
+    def operation(self, step: Step, operands: list[Array]) -> list[Array]:
+        if step.op == "emit" and step.operands[0] in self.varying:
+            operands = [moveaxis(operands[0], -1, 0)]
+        return super().operation(step, operands)
+
+    def _for_all(self, step: Step, operands: Sequence[Array], is_batched: Sequence[bool]) -> Array:
+        result = batched_last(Call(step.op, operands, is_batched, step.attrs, (*step.type.shape, self.size)))
+        if result is not None:
+            return result
+        in_front = [moveaxis(x, -1, 0) if moves else x for x, moves in zip(operands, is_batched)]
+        return moveaxis(super()._for_all(step, in_front, is_batched), 0, -1)
 
 
 def _axes_of_leaves(axes: Any, nest: Any, what: str) -> list[int | None]:
@@ -192,3 +216,11 @@ def vmap(fn: Callable[..., Any], in_axes: Any = 0, out_axes: Any = 0) -> Callabl
         return recording.result(placed)
 
     return mapped
+
+
+def map_columns(fn: Callable[[list[Array]], Any], arrays: Sequence[Array]) -> Any:
+    """As `vmap` along the last axes. All values keep the batch there, so no sparse product transposes them."""
+    recording = Recording(fn, [moveaxis(x, -1, 0) for x in arrays])
+    batch = _BatchOfColumns(recording, arrays[0].shape[-1])
+    found = batch(recording.region, recording.params, real_parts(arrays))
+    return recording.result(map(batch.spread, recording.region.results, found))

@@ -23,7 +23,6 @@ class Factorization(enum.IntEnum):
 class Blocks(NamedTuple):
     """A pattern with a row for each block. The last block is filled up with rows of the identity."""
 
-    rows: int
     starts: Array
     columns: Array
     places: Array | None  # Of its entries among the matrix's. One block has them all.
@@ -31,10 +30,11 @@ class Blocks(NamedTuple):
     def of_entries(self, data: Array) -> Array:
         return data[None] if self.places is None else data.take(self.places.ravel()).reshape(self.places.shape)
 
-    def of_rows(self, x: Array, fill: int = 0) -> Array:
-        count = len(self.starts)
-        widths = [(0, count * self.rows - len(x))] + [(0, 0)] * (x.ndim - 1)
-        return (pad(x, widths, constant_values=fill) if widths[0][1] else x).reshape(count, self.rows, *x.shape[1:])
+
+def _in_blocks(x: Array, count: int, fill: int = 0) -> Array:
+    rows = -(-len(x) // count)
+    widths = [(0, count * rows - len(x))] + [(0, 0)] * (x.ndim - 1)
+    return (pad(x, widths, constant_values=fill) if widths[0][1] else x).reshape(count, rows, *x.shape[1:])
 
 
 def _room(pattern: Pattern, rows: int, count: int) -> int:
@@ -50,7 +50,7 @@ def _room(pattern: Pattern, rows: int, count: int) -> int:
 def _blocks(pattern: Pattern, rows: int) -> Blocks:
     size, (indptr, indices) = pattern.shape[0], pattern.sound_arrays()
     if (count := -(-size // rows)) == 1:
-        return Blocks(rows, indptr.astype(INT32)[None], indices.astype(INT32)[None], None)
+        return Blocks(indptr.astype(INT32)[None], indices.astype(INT32)[None], None)
     room, bounds = _room(pattern, rows, count), pad(indptr, (0, count * rows - size), constant_values=indptr[-1])
     first, end = bounds[:-1:rows, None], bounds[rows::rows, None]
     check(end - first <= room, f"a block has over {room} entries; trace the graph with this matrix")
@@ -59,17 +59,21 @@ def _blocks(pattern: Pattern, rows: int) -> Blocks:
     counted = arange(count * room).astype(indptr.dtype).reshape(count, room)
     places = minimum(counted + (first - (arange(count)[:, None] * room).astype(indptr.dtype)), clip(end - 1, 0))
     columns = indices.take(places.ravel()).reshape(count, room) - (arange(count)[:, None] * rows).astype(indices.dtype)
-    return Blocks(rows, starts.astype(INT32), clip(columns, -1, rows).astype(INT32), places)
+    return Blocks(starts.astype(INT32), clip(columns, -1, rows).astype(INT32), places)
 
 
-class Factors:
+class Factors(NamedTuple):
     """`L @ U` for each block."""
 
-    def __init__(self, matrix: SparseMatrix, diagonal: Array, blocks: int = 1,
-                 kind: Factorization = Factorization.GAUSS_SEIDEL, lower: bool | None = None) -> None:
+    pattern: Array
+    values: Array
+
+    @staticmethod
+    def of(matrix: SparseMatrix, diagonal: Array, blocks: int = 1, kind: Factorization = Factorization.GAUSS_SEIDEL,
+           lower: bool | None = None) -> "Factors":
         """`matrix` is stored by rows. If `lower` is given, only that triangle is read."""
         pattern, data, rows = matrix.pattern, matrix.stored, -(-matrix.shape[0] // blocks)
-        self._blocks = cut = once(("blocks", rows), lambda: _blocks(pattern, rows), pattern)
+        cut = once(("blocks", rows), lambda: _blocks(pattern, rows), pattern)
 
         def triangles() -> Array:
             columns = cut.columns
@@ -77,21 +81,21 @@ class Factors:
                 columns = where(cut.of_entries(pattern.is_below()) == lower, columns, -1)
             return apply("block_pattern", [cut.starts, columns])
 
-        def factors() -> Array:
-            operands = [self._pattern, cut.of_entries(data.astype(diagonal.dtype)), cut.of_rows(diagonal, 1)]
+        def values() -> Array:
+            operands = [own, cut.of_entries(data.astype(diagonal.dtype)), _in_blocks(diagonal, len(own), 1)]
             return apply("block_factors", operands, [int(kind)])
 
-        self._pattern = once(("triangles", rows, lower), triangles, pattern)
-        self._factors = hoisted(factors, self._pattern, data, diagonal)
+        own = once(("triangles", rows, lower), triangles, pattern)
+        return Factors(own, hoisted(values, own, data, diagonal))
 
-    def inverse_pivots(self) -> Array:
-        return self._factors[:, :self._blocks.rows]
+    def inverse_pivots(self, size: int) -> Array:
+        return self.values[:, :-(-size // len(self.values))]
 
     def solve(self, b: Array) -> Array:
         if b.dtype.kind == "c":
             return from_parts(*map(self.solve, parts(b)))
-        x = apply("block_solve", [self._pattern, self._factors, self._blocks.of_rows(b.astype(self._factors.dtype))])
-        return x.reshape(len(x) * self._blocks.rows, *b.shape[1:])[:len(b)].copy()
+        x = apply("block_solve", [*self, _in_blocks(b.astype(self.values.dtype), len(self.values))])
+        return x.reshape(x.shape[0] * x.shape[1], *b.shape[1:])[:len(b)].copy()
 
 
 def solve_sparse_triangle(matrix: SparseMatrix, b: Array, lower: bool | None, unit_diagonal: bool) -> Array:
@@ -111,4 +115,4 @@ def solve_sparse_triangle(matrix: SparseMatrix, b: Array, lower: bool | None, un
         return where(full((), unit_diagonal), 1, stored)
 
     pivots = hoisted(diagonal, data, asarray(pattern.indptr), asarray(pattern.indices))
-    return Factors(matrix, pivots, lower=lower).solve(b)
+    return Factors.of(matrix, pivots, lower=lower).solve(b)

@@ -66,12 +66,13 @@ class Pattern:
             raise Invalid("a sum of matrices with computed patterns has an unknown number of entries; use toarray()")
         return np.asarray(cells())
 
-    def example_lengths(self) -> NDArray:
-        """Of the rows. An argument's are at hand, without its cells."""
-        indptr = self.indptr if self.is_constant else current_trace().memo.get(("indptr", self.key()))
-        if indptr is None:
-            return np.bincount(self.example_cells() // self.shape[1], minlength=self.shape[0])
-        return np.diff(indptr)
+    def example_arrays(self) -> tuple[NDArray, NDArray]:
+        """`indptr` and `indices`. An argument's are at hand, without its cells."""
+        arrays = (self.indptr, self.indices) if self.is_constant else current_trace().memo.get(("arrays", self.key()))
+        if arrays is None:
+            rows, columns = np.divmod(self.example_cells(), self.shape[1])
+            arrays = np.cumsum(np.bincount(rows + 1, minlength=self.shape[0] + 1)), columns
+        return np.asarray(arrays[0]), np.asarray(arrays[1])
 
     def count(self) -> int:
         """Without the spares. Shapes are static, so a run fails unless it has as many as the examples gave."""

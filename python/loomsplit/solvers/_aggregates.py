@@ -3,7 +3,10 @@
 Shapes are static, so there is room for only so many. If there would be more, the roots are chosen further apart.
 """
 
+from collections.abc import Sequence
 from typing import Any, NamedTuple
+
+import numpy as np
 
 from .. import random
 from .._base.dtypes import INT32
@@ -11,9 +14,10 @@ from .._operations.elementwise import clip, equal, maximum, not_equal, where
 from .._operations.reductions import any, cumsum
 from .._operations.shapes import arange, full, zeros
 from .._program.control import fori_loop, while_loop
-from .._symbolic.array import Array, asarray
+from .._symbolic.array import Array, add_node, asarray
+from ._operators import ratio
+from ._slots import Slots
 
-_SHARES = 0.3, 0.03, 0.0  # Of a row's strongest link, what still counts as strong. Each is tried while it helps.
 _LEAST_GAIN = 0.95
 _FAR = 4  # Beyond so many links, somewhat weaker links are better than longer aggregates.
 _ROOT = 2**31 - 1  # Above the rank of any row that may yet become one. The others have 0.
@@ -23,65 +27,78 @@ _MOST_JOINS, _MOST_ATTEMPTS = 24, 64  # The compiler sees these, and so doesn't 
 class Aggregates(NamedTuple):
     groups: Array  # Each row's. One that is in none names a group nearby.
     is_member: Array
-    is_strong: Array  # For each slot, whether its row depends much on it.
+    share: Array  # Of a row's strongest link, what counts as strong.
+
+    def is_strong(self, links: Array) -> Array:
+        return (links > 0) & (links >= self.share * links.max(1, keepdims=True))
 
 
-def _roots(columns: Array, is_linked: Array, distance: Array) -> Array:
-    def spread(_: Array, ranks: Array) -> Array:
-        return maximum(ranks, where(is_linked, ranks.take(columns), 0).max(1))
+def strongest(matrix: Slots, is_asked: Array, pulls: Array, numbers: Array) -> Array:
+    """Among each row's neighbours whose number is positive, the greatest number of those that pull most. Or else 0."""
+    return add_node("strongest_link", [where(is_asked, matrix.counts, 0), pulls, numbers.take(matrix.columns)])
+
+
+def _roots(matrix: Slots, is_linked: Array, distance: Array) -> Array:
+    pulls = is_linked.astype(np.uint8)
+
+    def is_open(ranks: Array) -> Array:
+        return (ranks > 0) & (ranks < _ROOT)
 
     def decide(ranks: Array) -> Array:
+        def spread(step: Array, best: Array) -> Array:
+            is_asked = (best < _ROOT) & (is_open(ranks) | (step + 1 < distance))
+            return maximum(best, strongest(matrix, is_asked, pulls, best))
+
         best = fori_loop(0, distance, spread, ranks, name="amg_spread")
         return where((ranks > 0) & equal(ranks, best), _ROOT, where(equal(best, _ROOT), 0, ranks))
 
-    ranks = where(is_linked.any(1), (random.bits(random.key(0), len(columns)) & 2**30 - 1).astype(INT32) + 1, 0)
-    ranks = while_loop(lambda ranks: any((ranks > 0) & (ranks < _ROOT)), decide, ranks, name="amg_roots")
-    return equal(ranks, _ROOT)
+    ranks = where(is_linked.any(1), (random.bits(random.key(0), len(pulls)) & 2**30 - 1).astype(INT32) + 1, 0)
+    return equal(while_loop(lambda ranks: any(is_open(ranks)), decide, ranks, name="amg_roots"), _ROOT)
 
 
-def _joined(columns: Array, pulls: Array, groups: Array) -> Array:
-    """Each row without a group takes that of the neighbour which pulls most, until no more can."""
+def _joined(matrix: Slots, pulls: Array, numbers: Array) -> Array:
+    """Each row whose number is 0 takes that of the neighbour which pulls most, until no more can."""
 
     def join(state: Any) -> Any:
-        done, _, groups = state
-        near = groups.take(columns)
-        pull = where(near >= 0, pulls, 0)
-        chosen = where((pull > 0) & equal(pull, pull.max(1, keepdims=True)), near, -1).max(1)
-        joined = where(groups < 0, chosen, groups)
-        return done + 1, not_equal(joined, groups).any(), joined
+        done, _, numbers = state
+        found = strongest(matrix, equal(numbers, 0), pulls, numbers)
+        return done + 1, not_equal(found, 0).any(), numbers + found
 
     def goes_on(state: Any) -> Any:
         return (state[0] < _MOST_JOINS) & state[1]
 
-    return asarray(while_loop(goes_on, join, (full((), 0), full((), True), groups), name="amg_joins")[2])
+    return asarray(while_loop(goes_on, join, (full((), 0), full((), True), numbers), name="amg_joins")[2])
 
 
-def aggregate(columns: Array, links: Array, room: int) -> Aggregates:
-    """`links` has the strength of each slot, and 0 on the diagonal."""
-    strongest = links.max(1)
-    either = maximum(strongest[:, None], strongest.take(columns))
+def aggregate(matrix: Slots, links: Array, room: int, shares: Sequence[float]) -> Aggregates:
+    """`links` has the strength of each slot, and 0 on the diagonal. Each of the `shares` is tried while it helps."""
+    greatest = links.max(1)
+    either = maximum(greatest[:, None], greatest.take(matrix.columns))
+    # For each link, by how many of the shares it is strong for both its rows.
+    grades = asarray(sum(((links > 0) & (links >= share * either)).astype(INT32) for share in shares)).astype(np.uint8)
 
-    def is_mutual(share: Array) -> Array:
-        return (links > 0) & (links >= share * either)
+    def is_mutual(tried: Array) -> Array:
+        return grades.astype(INT32) >= (len(shares) - tried).astype(INT32)
 
     def attempt(state: Any) -> Any:
         done, _, tried, distance, before, _ = state
-        share = asarray(_SHARES)[tried]
-        count = (roots := _roots(columns, is_mutual(share), distance)).sum()
+        count = (roots := _roots(matrix, is_mutual(tried), distance)).sum()
         helps = equal(distance, 2) | ((count < _LEAST_GAIN * before) & ((tried > 0) | (distance < _FAR)))
         further = where(helps, distance + 1 + distance // 5, 2)
-        return done + 1, share, where(helps, tried, tried + 1), further, count, roots
+        return done + 1, tried, where(helps, tried, tried + 1), further, count, roots
 
     def has_too_many(state: Any) -> Any:
         done, _, tried, _, count, _ = state
-        return (count > room) & (tried < len(_SHARES)) & (done < _MOST_ATTEMPTS)
+        return (count > room) & (tried < len(shares)) & (done < _MOST_ATTEMPTS)
 
-    start = full((), 0), zeros(()), full((), 0), full((), 2), full((), room + 1), zeros(len(columns), bool)
-    _, share, _, _, count, roots = while_loop(has_too_many, attempt, start, name="amg_attempts")
-    number = cumsum(roots) - 1
-    is_strong, mutual = (links > 0) & (links >= share * strongest[:, None]), is_mutual(share)
+    start = full((), 0), full((), 0), full((), 0), full((), 2), full((), room + 1), zeros(len(links), bool)
+    _, tried, _, _, count, roots = while_loop(has_too_many, attempt, start, name="amg_attempts")
+    share, number, mutual = asarray(shares)[tried], cumsum(roots) - 1, is_mutual(tried)
     # The numbers are spread over the room, so that each worker gets its share of the next level.
-    groups = where(roots & (number < room), number * room // clip(count, 1, room), -1).astype(INT32)
-    groups = _joined(columns, where(where(mutual.any(1, keepdims=True), mutual, is_strong), links, 0), groups)
-    nearby = (arange(len(groups)) * room // len(groups)).astype(INT32)
-    return Aggregates(where(groups < 0, nearby, groups), groups >= 0, is_strong)
+    numbers = where(roots & (number < room), 1 + number * room // clip(count, 1, room), 0).astype(INT32)
+    is_strong = (links > 0) & (links >= share * greatest[:, None])
+    pulls = clip(links * ratio(254, greatest)[:, None], 0, 254).astype(INT32) + 1
+    pulls = where(where(mutual.any(1, keepdims=True), mutual, is_strong), pulls, 0).astype(np.uint8)
+    numbers = _joined(matrix, pulls, numbers)
+    nearby = (arange(len(numbers)) * room // len(numbers)).astype(INT32)
+    return Aggregates(where(numbers > 0, numbers - 1, nearby), numbers > 0, share)

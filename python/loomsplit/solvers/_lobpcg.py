@@ -28,10 +28,9 @@ from .._program.control import while_loop
 from .._sparse.matrix import SparseMatrix
 from .._symbolic.array import Array, ArrayLike, asarray
 from ..errors import Invalid, InvalidType
-from ._amg import AlgebraicMultigrid
 from ._definiteness import is_definite
 from ._filtering import filtered
-from ._operators import Map, Matrix, Preconditioner, as_map, as_operator, definite, float_dtype, ratio
+from ._operators import Map, Matrix, Need, Preconditioner, as_map, as_operator, float_dtype, meeting, ratio
 from ._restarts import Info, scalar
 from ._scales import length, shrinker
 
@@ -423,7 +422,7 @@ def lobpcg(
     """
     if A is None:
         raise InvalidType("lobpcg needs a matrix or a function, but A is None")
-    M = M._with_nullspace() if isinstance(M, AlgebraicMultigrid) else definite(M)
+    M = meeting(M, Need.NULLSPACE)
     A, B, M = (as_operator(x, "lobpcg") for x in (A, B, M))
     guess = asarray(X).astype(float_dtype(A, B, asarray(X)))
     expect_real(guess.dtype, "lobpcg")

@@ -1,5 +1,7 @@
 """What solvers take as `A` and `M`: a sparse or dense matrix, or a function of a vector."""
 
+import enum
+import functools
 from collections.abc import Callable
 from typing import Any, TypeAlias
 
@@ -15,32 +17,49 @@ Map: TypeAlias = Callable[[Array], Array]
 Matrix: TypeAlias = SparseMatrix | Array
 
 
+class Need(enum.Enum):
+    """What a solver needs of a preconditioner. One that has no such form gives its nearest."""
+
+    NOTHING = enum.auto()
+    DEFINITE = enum.auto()
+    POSITIVE = enum.auto()  # Definite and positive, even for an indefinite matrix.
+    NULLSPACE = enum.auto()  # Definite. It leads an eigensolver to the nullspace, which a linear solver keeps out of.
+
+
 class Preconditioner:
     """`M(r)`, or `M @ r`, is an approximate solution for the vector `r`, or for each column of a matrix."""
 
-    def __init__(
-        self, size: int, solve: Map, solve_definite: Map | None = None, solve_positive: Map | None = None
-    ) -> None:
-        self.shape, self._solve, self._solve_definite = (size, size), solve, solve_definite or solve
-        self._solve_positive = solve_positive or self._solve_definite
+    def __init__(self, size: int, solve: Map) -> None:
+        self._size, self._function = size, solve
+
+    @property
+    def shape(self) -> tuple[int, int]:
+        return self._size, self._size
+
+    def _solve(self, r: Array, need: Need) -> Array:
+        return self._function(r)
 
     def __call__(self, r: ArrayLike) -> Array:
         array = asarray(r)
         if array.ndim not in (1, 2) or len(array) != self.shape[0]:
             raise Invalid(f"a preconditioner of shape {self.shape} can't be applied to {array!r}")
-        return self._solve(array)
+        return self._solve(array, Need.NOTHING)
 
     __matmul__ = __call__
 
 
+def meeting(M: Any, need: Need) -> Any:
+    if not isinstance(M, Preconditioner):
+        return M
+    return Preconditioner(M.shape[0], functools.partial(M._solve, need=need))
+
+
 def definite(M: Any) -> Any:
-    """The form of a preconditioner that stays definite, if it has one."""
-    return Preconditioner(M.shape[0], M._solve_definite) if isinstance(M, Preconditioner) else M
+    return meeting(M, Need.DEFINITE)
 
 
 def positive(M: Any) -> Any:
-    """The form that is positive definite even for an indefinite matrix, if it has one."""
-    return Preconditioner(M.shape[0], M._solve_positive) if isinstance(M, Preconditioner) else M
+    return meeting(M, Need.POSITIVE)
 
 
 def square_matrix(value: Any, what: str) -> Matrix:

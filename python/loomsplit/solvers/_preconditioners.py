@@ -1,8 +1,8 @@
 """Preconditioners that need only the matrix. Each is set up where it is made, so make it before the loops."""
 
+import dataclasses
 import functools
 import math
-from collections.abc import Callable
 from typing import Any
 
 import numpy as np
@@ -21,9 +21,10 @@ from .._operations.shapes import ones, zeros, zeros_like
 from .._program.scan import scan
 from .._sparse.factors import Factorization, Factors
 from .._sparse.matrix import SparseMatrix, csr_matrix
-from .._symbolic.array import Array, ArrayLike, Made, asarray
+from .._sparse.pattern import Pattern
+from .._symbolic.array import Array, ArrayLike, asarray, hoisted
 from ..errors import Invalid
-from ._operators import Map, Matrix, Preconditioner, as_map, by_rows, float_dtype, inner, ratio, square_matrix
+from ._operators import Map, Matrix, Need, Preconditioner, as_map, by_rows, float_dtype, inner, ratio, square_matrix
 from ._scales import length
 
 _LANCZOS_STEPS = 10
@@ -129,31 +130,23 @@ def by_compressed_rows(matrix: Matrix) -> SparseMatrix:
     return csr_matrix((matrix.ravel(), np.tile(np.arange(size), size), np.arange(size + 1) * size), matrix.shape)
 
 
-def at_first_use(make: Callable[[], Made]) -> Callable[[], Made]:
-    """Traces `make` only if it is called, but then before the loops that have been opened since."""
-    trace = current_trace()
-    depth = trace.builder.depth()
-    made: Callable[[], Any] = functools.cache(lambda: trace.outside(depth, make))
-    return made
-
-
-def _factored(name: str, matrix: Matrix, diagonal: Array, blocks: int | None, kind: Factorization) -> Map:
-    size = len(diagonal)
+def _block_count(name: str, size: int, blocks: int | None) -> int:
     # A power of two, so that they go evenly into most widths: 2 from 40,000 rows, 8 from 640,000, 64 from 41 million.
     count = 1 << int(math.log2(size**0.5 / 100)) if blocks is None and size > 10_000 else blocks
     if (count := 1 if count is None else integer(count, "the number of blocks")) < 1:
         raise Invalid(f"{name} needs 1 block or more, but got {count}")
-    if not size:
-        return asarray
-    factors = Factors(by_compressed_rows(matrix), diagonal, count, kind)
+    return count
 
-    @at_first_use
-    def checked() -> Factors:
-        """A check would keep unused factors from being pruned."""
-        check(~isinf(factors.inverse_pivots()), f"{name} met a zero pivot; reorder the matrix, or give a shift")
-        return factors
 
-    return lambda r: checked().solve(r)
+def _sweep(name: str, factors: Factors, r: Array) -> Array:
+    """The pivots are checked only here, since a check keeps unused factors from being pruned."""
+
+    def check_pivots() -> None:
+        is_sound = ~isinf(factors.inverse_pivots(len(r))).any()
+        check(is_sound, f"{name} met a zero pivot; reorder the matrix, or give a shift")
+
+    hoisted(check_pivots, factors.values, key=("pivots", factors.values.node))
+    return factors.solve(r)
 
 
 def _positive(matrix: Matrix, diagonal: Array) -> tuple[SparseMatrix, Array]:
@@ -178,9 +171,52 @@ def ssor(A: Any, blocks: int | None = None, *, omega: ArrayLike = 1.0, shift: Ar
     weight = asarray(omega).astype(dtype)
     check((weight > 0) & (weight < 2), "ssor needs an omega between 0 and 2")
     diagonal = (_diagonal(matrix) + asarray(shift).astype(dtype)) / weight
-    solve = _factored("ssor", matrix, diagonal, blocks, Factorization.GAUSS_SEIDEL)
+    count = _block_count("ssor", len(diagonal), blocks)
+    if not len(diagonal):
+        return Preconditioner(0, asarray)
+    solve: Map = functools.partial(_sweep, "ssor", Factors.of(by_compressed_rows(matrix), diagonal, count))
     is_plain = isinstance(omega, int | float) and omega == 1
     return Preconditioner(matrix.shape[0], solve if is_plain else lambda r: (2 - weight) * solve(r))
+
+
+@dataclasses.dataclass(eq=False, repr=False)
+class OfMatrix(Preconditioner):
+    """A preconditioner that is a nest of arrays, among which are its matrix's."""
+
+    indptr: Array
+    indices: Array
+    data: Array
+
+    @staticmethod
+    def arrays_of(matrix: SparseMatrix) -> tuple[Array, Array, Array]:
+        return asarray(matrix.pattern.indptr).copy(), asarray(matrix.pattern.indices).copy(), matrix.stored.copy()
+
+    @property
+    def shape(self) -> tuple[int, int]:
+        return self.indptr.shape[0] - 1, self.indptr.shape[0] - 1
+
+    def _matrix(self) -> SparseMatrix:
+        return SparseMatrix(Pattern(self.indptr, self.indices, self.shape, has_spares=True), self.data)
+
+
+@dataclasses.dataclass(eq=False, repr=False)
+class IncompleteLU(OfMatrix):
+    """It comes from `ilu`."""
+
+    diagonal: Array
+    pattern: Array
+    plain: Array
+    definite: Array
+
+    def _of_positive_part(self) -> Factors:
+        return Factors.of(*_positive(self._matrix(), self.diagonal), len(self.pattern), Factorization.DEFINITE_ILU)
+
+    def _solve(self, r: Array, need: Need) -> Array:
+        if need is Need.POSITIVE:
+            factors = hoisted(self._of_positive_part, self.definite, key=("positive", self.definite.node))
+        else:
+            factors = Factors(self.pattern, self.plain if need is Need.NOTHING else self.definite)
+        return _sweep("ilu", factors, r)
 
 
 def ilu(A: Any, blocks: int | None = None, *, shift: ArrayLike = 0.0) -> Preconditioner:
@@ -192,7 +228,10 @@ def ilu(A: Any, blocks: int | None = None, *, shift: ArrayLike = 0.0) -> Precond
     matrix = square_matrix(A, "ilu")
     expect_real(matrix.dtype, "ilu")
     diagonal = _diagonal(matrix) + asarray(shift).astype(float_dtype(matrix))
+    count = _block_count("ilu", len(diagonal), blocks)
+    if not len(diagonal):
+        return Preconditioner(0, asarray)
+    rows = by_compressed_rows(matrix)
     plain, definite = (
-        _factored("ilu", matrix, diagonal, blocks, kind) for kind in (Factorization.ILU, Factorization.DEFINITE_ILU))
-    positive = at_first_use(lambda: _factored("ilu", *_positive(matrix, diagonal), blocks, Factorization.DEFINITE_ILU))
-    return Preconditioner(len(diagonal), plain, definite, lambda r: positive()(r))
+        Factors.of(rows, diagonal, count, kind) for kind in (Factorization.ILU, Factorization.DEFINITE_ILU))
+    return IncompleteLU(*OfMatrix.arrays_of(rows), diagonal, *plain, definite.values)

@@ -13,7 +13,7 @@ from .._operations.elementwise import abs, equal, isfinite, maximum, minimum, sq
 from .._operations.reductions import max, min
 from .._operations.shapes import ones, zeros, zeros_like
 from .._program.control import while_loop
-from .._program.vmap import vmap
+from .._program.vmap import map_columns
 from .._symbolic.array import Array, ArrayLike, asarray
 from ..errors import Invalid, InvalidType
 from ._operators import Map, as_map, as_operator, float_dtype, inner, ratio
@@ -145,10 +145,10 @@ def solve(
     if x0 is not None and (guess := asarray(x0)).shape != given.shape:
         raise Invalid(f"{name} needs an x0 of the shape of b, {given.shape}, but got {guess!r}")
     if not callable(A) and given.ndim == 2:
-        def of_column(b: Array, x0: Array | None) -> tuple[Array, Info]:
+        def of_column(b: Array, x0: Array | None = None) -> tuple[Array, Info]:
             return solve(method, name, A, b, x0, rtol, atol, maxiter, M, throw, log_name, outlives_breakdowns, fallback)
 
-        solved: tuple[Array, Info] = vmap(of_column, 1, (1, 0))(given, None if x0 is None else guess)
+        solved: tuple[Array, Info] = map_columns(lambda own: of_column(*own), [given] if x0 is None else [given, guess])
         return solved
     side, product = given.astype(float_dtype(A, given)), as_map(A, f"{name}'s A")
     real = real_dtype(side.dtype)

@@ -5,32 +5,55 @@ Where a row of a product has more entries than slots, the lightest are added to 
 
 from __future__ import annotations
 
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
-from .._base.dtypes import INT32, INT64
+from .._base.dtypes import FLOAT64, INT32, INT64
 from .._operations.elementwise import abs, clip, maximum, minimum, not_equal, where
 from .._operations.reductions import argsort, cumsum
-from .._operations.shapes import arange, broadcast_to, concatenate, full, zeros
-from .._program.control import while_loop
+from .._operations.shapes import arange, broadcast_to, concatenate, full, ones, zeros
 from .._symbolic.array import Array, add_node, apply
 
-_MOST_MERGES = 64  # The further runs of a very long row bring no columns of their own.
+_MOST_RUNS = 32  # A longer row of a transpose is estimated from so many.
 
 
 class Slots(NamedTuple):
-    """A matrix of small blocks. A row's first slot is its diagonal, or its own aggregate. Spare slots have zeros."""
+    """A matrix of small blocks. Spare slots have zeros, and name a column that is near.
+
+    As *entries*, it is one array [rows, slots, 1 + a block]: each has its column, or -1 if it is spare, and its block.
+    """
 
     columns: Array  # int32 [rows, slots]
     counts: Array  # Of the slots before a row's spare ones.
     blocks: Array  # [rows, a block's rows, slots, a block's columns]
 
+    @staticmethod
+    def of(entries: Array, height: int) -> Slots:
+        columns = entries[:, :, 0].astype(INT32)
+        blocks = entries[:, :, 1:].reshape(*columns.shape, height, -1).swapaxes(1, 2)
+        return Slots(where(columns < 0, columns[:, :1], columns), (columns >= 0).sum(1, INT32), blocks)
+
+    def entries(self) -> Array:
+        is_used = arange(self.columns.shape[1], dtype=INT32) < self.counts[:, None]
+        return entries_of(where(is_used, self.columns, -1), self.blocks.swapaxes(1, 2))
+
     def sizes(self) -> Array:
         return abs(self.blocks).max((1, 3))
 
     def __matmul__(self, x: Array) -> Array:
-        """`x` has a row for each column of blocks, as the result has for each row."""
-        picked = x[:, :, None, None].take(self.columns, 0)
-        return add_node("slot_product", [self.counts, self.blocks, picked], [1]).reshape(self.blocks.shape[:2])
+        """`x` is [columns of blocks, a block's columns, vectors], and the result is alike."""
+        picked = x[:, :, None].take(self.columns, 0)
+        return add_node("slot_product", [self.counts, self.blocks, picked], [1])[:, :, 0]
+
+    def merged(self, rows: Array, firsts: Array, slots: int) -> Array:
+        """The entries of a product. `rows` has the other factor's entries for each slot."""
+        return add_node("merge_rows", [self.counts, self.blocks, firsts, rows], [slots])
+
+    def times(self, entries: Array, firsts: Array, slots: int) -> Array:
+        return self.merged(entries.take(self.columns, 0), firsts, slots)
+
+
+def entries_of(columns: Array, blocks: Array) -> Array:
+    return concatenate([columns.astype(FLOAT64)[..., None], blocks.reshape(*columns.shape, -1)], -1)
 
 
 def summed(terms: Array, places: Array, count: int) -> Array:
@@ -38,77 +61,44 @@ def summed(terms: Array, places: Array, count: int) -> Array:
     return apply("segment_sum", [terms, places.astype(INT64)], [count])
 
 
-def heaviest(columns: Array, weights: Array, slots: int) -> tuple[Array, Array]:
-    """Each row's first column and its heaviest others, and their summed weights."""
-    both = apply("heaviest_columns", [columns.reshape(len(columns), -1), weights.reshape(len(columns), -1)], [slots])
-    return both[:, 0].astype(INT32), both[:, 1]
-
-
-def used_slots(columns: Array) -> Array:
-    return not_equal(columns, columns[:, :1]).sum(1, INT32) + 1
-
-
-class Product(NamedTuple):
-    """The pattern of a product, and the slot of each term."""
-
-    columns: Array
-    counts: Array
-    slots: Array
-
-    @staticmethod
-    def of(columns: Array, named: Array) -> Product:
-        return Product(columns, used_slots(columns), apply("find_slots", [columns, named]))
-
-    def __call__(self, a: Slots, blocks: Array) -> Slots:
-        operands = [a.counts, a.blocks, self.slots, blocks.take(a.columns, 0)]
-        return Slots(self.columns, self.counts, add_node("slot_product", operands, self.columns.shape[1:]))
-
-
-def terms_of(a: Slots, b: Slots) -> tuple[Array, Array]:
-    """Their columns and their sizes."""
-    return b.columns.take(a.columns, 0), a.sizes()[:, :, None] * b.sizes().take(a.columns, 0)
-
-
-class Transpose:
+class Transpose(NamedTuple):
     """A column may have any number of entries, so each is cut into runs of one length. A run is a row of slots."""
 
+    runs: Slots
+    owners: Array  # The column of each run.
+
+    def product(self, x: Array, count: int) -> Array:
+        return summed(self.runs @ x, self.owners, count)
+
+
+class Transposing:
     def __init__(self, matrix: Slots, count: int, length: int) -> None:
         is_used, columns, room = not_equal(matrix.sizes(), 0).ravel(), matrix.columns.ravel(), matrix.columns.size
-        order = argsort(where(is_used, columns, count))
-        self._lengths = summed(is_used.astype(INT64), columns, count)
-        ends = cumsum(self._lengths)
+        order = argsort(where(is_used, columns, count)).astype(INT32 if room < 2**31 else INT64)
+        lengths = summed(is_used.astype(INT32), columns, count).astype(INT64)
+        ends = cumsum(lengths)
         # Spare runs lie evenly among the others, so that each run is near the worker that has its entries.
-        starts, runs = ends - self._lengths, count + room // length
+        starts, runs = ends - lengths, count + room // length
         self._firsts = arange(count) + starts * room // (maximum(ends[-1], 1) * length)
-        self.owners = cumsum(zeros(runs, INT64).at[self._firsts].add(1)) - 1
-        places = (starts - self._firsts * length).take(self.owners)[:, None] + arange(runs * length).reshape(runs, -1)
-        stops = ends.take(self.owners)[:, None]
-        entries = order.take(clip(minimum(places, stops - 1), 0))
-        self._is_used, self._entries = places < stops, entries.astype(INT32 if room < 2**31 else INT64)
-        self._counts = self._is_used.sum(1, INT32)
-        self._rows = (entries // matrix.columns.shape[1]).astype(INT32)
+        self._counts = (lengths + length - 1) // length
+        owners = cumsum(zeros(runs, INT64).at[self._firsts].add(1)) - 1
+        firsts = (starts - self._firsts * length).take(owners) + arange(runs) * length
+        stops = ends.take(owners)
+        lanes, counts = arange(length, dtype=order.dtype), clip(stops - firsts, 0, length).astype(INT32)
+        firsts, lasts = (clip(x, 0, maximum(stops - 1, 0)).astype(order.dtype)[:, None] for x in (firsts, stops))
+        places = order.take(firsts + minimum(lanes, lasts - firsts))
+        _, height, slots, width = matrix.blocks.shape
+        blocks = matrix.blocks.transpose(0, 2, 3, 1).reshape(-1, width, height).take(places, 0)
+        blocks = where((lanes < counts[:, None])[:, :, None, None], blocks, 0).swapaxes(1, 2)
+        self.transpose = Transpose(Slots((places // slots).astype(INT32), counts, blocks), owners.astype(INT32))
 
-    def __call__(self, matrix: Slots) -> Slots:
-        _, height, _, width = matrix.blocks.shape
-        blocks = matrix.blocks.transpose(0, 2, 3, 1).reshape(-1, width, height).take(self._entries, 0)
-        return Slots(self._rows, self._counts, where(self._is_used[:, :, None, None], blocks, 0).transpose(0, 2, 1, 3))
-
-    def merged(self, columns: Array, weights: Array) -> Array:
-        """From each run's heaviest columns, those of each whole row. Its diagonal comes first."""
-        shape, length = (len(self._firsts), columns.shape[1]), self._rows.shape[1]
-        runs = (self._lengths.max() + length - 1) // length
-
-        def goes_on(state: Any) -> Any:
-            return (state[0] < runs) & (state[0] < _MOST_MERGES)
-
-        def merge(state: Any) -> Any:
-            run, so_far = state
-            has_more = run * length < self._lengths
-            rows = self._firsts + where(has_more, run, 0)
-            more = columns.take(rows, 0), where(has_more[:, None], weights.take(rows, 0), 0)
-            both = concatenate([so_far[0], more[0]], 1), concatenate([so_far[1], more[1]], 1)
-            return run + 1, heaviest(*both, shape[1])
-
-        start = broadcast_to(arange(shape[0], dtype=INT32)[:, None], shape), zeros(shape)
-        found: Array = while_loop(goes_on, merge, (full((), 0), start), name="amg_columns")[1][0]
-        return found
+    def times(self, entries: Array, slots: int) -> tuple[Array, Array]:
+        """The entries of a square product, whose diagonal comes first, and each row's sum of those that lack room."""
+        (runs, owners), count = self.transpose, len(self._firsts)
+        parts = runs.times(entries, full(len(owners), count, INT32), slots + 1)  # No other entry has that column.
+        used = minimum(self._counts, _MOST_RUNS).astype(INT32)
+        own = self._firsts.astype(INT32)[:, None] + minimum(arange(_MOST_RUNS, dtype=INT32), clip(used - 1, 0)[:, None])
+        weights = broadcast_to((self._counts / maximum(used, 1))[:, None, None, None], (count, 1, _MOST_RUNS, 1))
+        whole = Slots(own, used, weights).times(parts, full(count, count, INT32), slots + 1)
+        same = Slots(own[:, :1], ones(count, INT32), ones((count, 1, 1, 1)))
+        return same.merged(whole[:, None, 1:], arange(count, dtype=INT32), slots), whole[:, 0, 1:]

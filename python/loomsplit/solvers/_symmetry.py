@@ -1,43 +1,49 @@
 """Row i of a coarse matrix may keep an entry that row j had no room for. But `cg` and `minres` need symmetry."""
 
+import math
+
 from .. import random
 from .._base.dtypes import FLOAT64
-from .._operations.elementwise import abs, equal, not_equal, sqrt, where
-from .._operations.reductions import argmax
+from .._operations.elementwise import abs, equal, sqrt, where
 from .._operations.shapes import arange
-from .._symbolic.array import Array
-from ._operators import Map
-from ._slots import Slots, Transpose, summed
+from .._symbolic.array import Array, add_node
+from ._operators import Map, ratio
+from ._slots import Slots
 
 _ROUNDING = 1e-6  # A matrix that was assembled in `float32` still counts as symmetric.
+_LEAST_GAIN = 4
+_LEAST_DIAGONAL = 0.5  # Of what it would be if its row had room for all entries.
 
 
-def is_symmetric(product: Map, inverse_diagonal: Array) -> Array:
-    """Judged by two random vectors, in units of the diagonal."""
-    u, v = random.uniform(random.key(0), (2, *inverse_diagonal.shape), FLOAT64, -1, 1) * sqrt(abs(inverse_diagonal))
-    there, back = u * product(v), v * product(u)
-    return abs((there - back).sum()) <= _ROUNDING * sqrt((there * there).sum())
+def balance(product: Map, inverse_diagonal: Array) -> tuple[Array, Array]:
+    """Whether a matrix is symmetric, and a factor for each row.
 
-
-def symmetrized(matrix: Slots, is_wanted: Array) -> tuple[Map, Array]:
-    """The product with a symmetric matrix near this one, and its diagonal. Unless `is_wanted`, they are its own.
-
-    An entry and its mirror get their mean, and one without a mirror gets one. The diagonal restores each row's sum.
+    If it is far more symmetric over its diagonal, then its rows are in different units, and the factors undo those.
     """
-    (rows, modes, slots, _), columns = matrix.blocks.shape, matrix.columns
-    own = arange(rows, dtype=columns.dtype)[:, None]
-    names_us = equal(columns.take(columns, 0), own[:, :, None])
-    places = columns.astype(int) * slots + argmax(names_us, 2)
-    mirrors = matrix.blocks.transpose(0, 2, 3, 1).reshape(-1, modes, modes).take(places, 0).transpose(0, 2, 1, 3)
-    is_off, has_mirror = (is_wanted & not_equal(columns, own))[:, None, :, None], names_us.any(2)[:, None, :, None]
-    blocks = where(is_off & has_mirror, (matrix.blocks + mirrors) / 2, matrix.blocks)
+    sizes = abs(inverse_diagonal)
+    u, v = (random.uniform(random.key(seed), sizes.shape, FLOAT64, -1, 1) for seed in range(2))
 
-    lone = matrix._replace(blocks=where(is_off & ~has_mirror, matrix.blocks, 0))
-    transpose = Transpose(lone, rows, slots)
-    runs = transpose(lone)
-    lacking = (matrix.blocks - blocks).sum(2) - summed(runs.blocks.sum(2), transpose.owners, rows)
-    diagonal = blocks[:, :, 0] + lacking
+    def asymmetry(left: Array, right: Array) -> Array:
+        there, back = left * u * product(right * v), left * v * product(right * u)
+        return ratio(abs((there - back).sum()), sqrt((there * there).sum()))
+
+    root = sqrt(sizes)
+    own = asymmetry(root, root)
+    is_symmetric = own <= _ROUNDING
+    is_scaled = ~is_symmetric & (_LEAST_GAIN * asymmetry(sizes, sizes**0) < own)
+    return is_symmetric, where(is_scaled, sizes, 1)
+
+
+def symmetrized(entries: Array, lacking: Array, is_wanted: Array) -> Slots:
+    """An entry and its mirror get their mean, and one without a mirror goes. The diagonal restores each row's sum."""
+    modes = math.isqrt(lacking.shape[1])
+    matrix = Slots.of(entries, modes)
+    means = add_node("mean_with_mirrors", [matrix.counts, entries, entries.take(matrix.columns, 0)], [modes])
+    blocks = where(is_wanted, means, matrix.blocks)
+    before = blocks[:, :, 0]
+    diagonal = before + ((matrix.blocks - blocks).sum(2) + lacking.reshape(before.shape))
+    traces = [x.diagonal(0, 1, 2).sum(1)[:, None, None] for x in (before, diagonal)]
+    # A row that has lost much, as in a network, would otherwise be corrected far too strongly.
+    diagonal = where(ratio(traces[1], traces[0]) < _LEAST_DIAGONAL, _LEAST_DIAGONAL * before, diagonal)
     diagonal = where(is_wanted, (diagonal + diagonal.mT) / 2, diagonal)
-    is_first = equal(arange(slots), 0)[:, None]
-    rest = matrix._replace(blocks=where(is_first, diagonal[:, :, None], blocks))
-    return lambda x: rest @ x + summed(runs @ x, transpose.owners, rows), diagonal
+    return matrix._replace(blocks=where(equal(arange(means.shape[2]), 0)[:, None], diagonal[:, :, None], blocks))

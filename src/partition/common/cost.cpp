@@ -100,8 +100,14 @@ double estimate_nanoseconds(Op op, const Type& result, absl::FunctionRef<const T
     case Op::find_slots:
       return kStartingACall + elements + 2 * elements_of(1);
     case Op::slot_product:
-    case Op::picked_slot_product:  // Most slots are spare.
-      return kStartingACall + elements + (elements_of(1) + elements_of(2)) * static_cast<double>(result.shape[3]) / 4;
+    case Op::merge_rows:
+    case Op::mean_with_mirrors:
+    case Op::strongest_link:
+    case Op::picked_slots: {  // Most slots are spare.
+      const size_t rank = result.shape.size();
+      const auto terms = static_cast<double>(rank == 3 ? 8 : rank == 4 ? result.shape[3] : 1);
+      return kStartingACall + elements + elements_of(1) * terms / 2;
+    }
     case Op::map:  // Its trips are unknown, but nobody maps what is cheap.
       return kStartingACall + 50 * std::max(elements, elements_of(0));
     case Op::block_pattern:

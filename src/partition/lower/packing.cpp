@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <span>
+#include <utility>
 
 #include "graph/packed_matrix.h"
 #include "graph/validate.h"
@@ -21,7 +22,7 @@ class Packer {
 
   void run() {
     const LeanProducts lean(graph_);
-    if (std::ranges::count(graph_.nodes, Op::slot_product, &Node::op) > 0) pick_in_products();
+    if (std::ranges::any_of(graph_.nodes, reads_rows_by_slot, &Node::op)) pick_in_products();
     for_each_node(graph_, [&](NodeId id) { can_pack(graph_[id]) ? pack(id) : lean.choose(graph_, editor_, id); });
     editor_.finish();
   }
@@ -111,35 +112,44 @@ class Packer {
     editor_.replace(id, rows);
   }
 
-  /// A product of slots reads the rows that it needs where they lie, if nothing else reads their copies.
+  /// An operation on slots reads the rows that it needs where they lie, if nothing else reads their copies.
   void pick_in_products() {
     std::vector<uint32_t> reads(graph_.nodes.size());
     std::vector<NodeId> products;
     for_each_node(graph_, [&](NodeId id) {
       for (const NodeId operand : graph_[id].operands) ++reads[operand];
-      if (graph_[id].op == Op::slot_product) products.push_back(id);
+      if (reads_rows_by_slot(graph_[id].op)) products.push_back(id);
     });
     for (const Region& region : graph_.regions) {
       for (const NodeId result : region.results) ++reads[result];
     }
     for (const NamedValue& output : graph_.outputs) ++reads[output.node];
     for (const NodeId id : products) {
-      if (reads[graph_[id].operands.back()] == 1) pick_in(id);
+      NodeId rows = graph_[id].operands.back();
+      if (reads[rows] == 1 && graph_[rows].op == Op::reshape) rows = graph_[rows].operands[0];
+      if (reads[rows] == 1) pick_in(id, rows);
     }
   }
 
-  void pick_in(NodeId id) {
-    const NodeId rows = graph_[id].operands.back();
+  void pick_in(NodeId id, NodeId rows) {
     const Node lookup = graph_[rows];
     if ((lookup.op != Op::take && lookup.op != Op::pick) || lookup.attrs != Attrs{0} ||
         lookup.rank != graph_[id].rank || lookup.region != graph_[id].region)
       return;
-    const NodeId table = lookup.operands[0], indices = lookup.operands[1];
-    const int64_t size = graph_[table].type.shape[0];
-    if (graph_[indices].type.dtype != DType::int32 || graph_[indices].type.shape.size() != 2 || size == 0) return;
-    graph_[id].op = Op::picked_slot_product;
+    const NodeId indices = lookup.operands[1];
+    const int64_t size = graph_[lookup.operands[0]].type.shape[0];
+    const Shape wanted = graph_[graph_[id].operands.back()].type.shape;
+    if (graph_[indices].type != Type{DType::int32, {wanted[0], wanted[1]}} || size == 0) return;
+    const auto as_wanted = [&](NodeId table) {
+      Shape shape(wanted.begin() + 1, wanted.end());
+      shape[0] = graph_[table].type.shape[0];
+      return shape == graph_[table].type.shape ? table : add(id, lookup, Op::reshape, {table}, shape);
+    };
+    const NodeId own = as_wanted(lookup.operands[0]),
+                 more = lookup.operands.size() > 2 ? as_wanted(lookup.operands[2]) : own;
+    graph_[id].attrs.push_back(static_cast<int64_t>(std::exchange(graph_[id].op, Op::picked_slots)));
     graph_[id].operands.back() = indices;
-    graph_[id].operands.insert(graph_[id].operands.end(), {table, lookup.operands[lookup.operands.size() > 2 ? 2 : 0]});
+    graph_[id].operands.insert(graph_[id].operands.end(), {own, more});
     if (lookup.op == Op::pick) return;
     // What is left of it fails as it would have.
     const NodeId stray = outermost_loop(lookup, {&indices, 1})

@@ -26,7 +26,7 @@ double following(const Type& indices, const Type& table) {
 
 /// A product of slots reads one row of its tables for each index, so a strip of it reads little of them.
 double most_picked_bytes(const kernels::Signature& call, size_t operand) {
-  if (call.op != Op::picked_slot_product || operand + 2 < call.operands.size()) return HUGE_VAL;
+  if (call.op != Op::picked_slots || operand + 2 < call.operands.size()) return HUGE_VAL;
   const Type &indices = call.operands.rbegin()[2], &table = call.operands[operand];
   const int64_t row_bytes = table.bytes() / std::max<int64_t>(table.shape[0], 1);
   return static_cast<double>(indices.elements()) * static_cast<double>(row_bytes);

@@ -4,7 +4,9 @@ import numpy as np
 import scipy.sparse
 
 from cliffs import Row
-from loomsplit.solvers._slots import Product, Slots, heaviest, terms_of
+from loomsplit._symbolic.array import add_node
+from loomsplit.solvers._aggregates import strongest
+from loomsplit.solvers._slots import Slots
 
 N = 3 << 20
 
@@ -24,12 +26,24 @@ def _solver(name):
     return solve
 
 
-def _squared_in_slots(xp, x, i, A):
-    """As `amg` multiplies its levels."""
-    columns = (xp.arange(len(x) // 3)[:, None] + xp.arange(3)) % (len(x) // 3)
-    matrix = Slots(columns.astype(np.int32), xp.full(len(columns), 3, np.int32), x.reshape(-1, 1, 3, 1))
-    named, weights = terms_of(matrix, matrix)
-    return Product.of(heaviest(named, weights, 3)[0], named)(matrix, matrix.blocks).blocks
+def _in_slots(operation):
+    """As `amg` uses its levels. Their entries have the size of `x`."""
+
+    def apply(xp, x, i, A):
+        rows = len(x) // 6
+        columns = ((xp.arange(rows)[:, None] + xp.arange(3)) % rows).astype(np.int32)
+        entries = x.reshape(rows, 3, 2)
+        return operation(Slots(columns, xp.full(rows, 3, np.int32), entries[:, None, :, 1:]), entries)
+
+    return apply
+
+
+_ON_SLOTS = {
+    "product": lambda A, entries: A @ entries.reshape(-1, 1, 6),
+    "square": lambda A, entries: A.times(entries, A.columns[:, 0], 3),
+    "mirrors": lambda A, entries: add_node("mean_with_mirrors", [A.counts, entries, entries.take(A.columns, 0)], [1]),
+    "links": lambda A, entries: strongest(A, True, A.sizes().astype(np.uint8), entries[:, 0, 0].astype(np.int32)),
+}
 
 
 ROWS = [
@@ -42,7 +56,7 @@ ROWS = [
     _row("map", lambda xp, x, i, A: xp.map(lambda y: xp.while_loop(lambda z: z > 1, xp.log, y), x)),
     _row("interp", lambda xp, x, i, A: xp.interp(x, np.arange(9.0), np.arange(9.0) ** 2)),
     _row("tall qr", lambda xp, x, i, A: xp.linalg.qr(x.reshape(-1, 4)).Q),
-    _row("rows of slots", _squared_in_slots),
+    *(_row(f"{name} of slots", _in_slots(operation), n=3 * N) for name, operation in _ON_SLOTS.items()),
     Row("large lu", lambda xp, x, i: xp.linalg.lu_factor(x)[0], lambda n: (n, 520, 520), n=32, small_factor=True),
     _row("sparse triangle", lambda xp, x, i, A: xp.solve_triangular(A, x, lower=True), cliff="rows wait in turn"),
 ]

@@ -66,7 +66,13 @@ TEST_P(Numerics, SearchesAndSlots) {
   const Type a{DType::float64, {rows, block, u, block}}, b{DType::float64, {rows, u, block, v, block}};
   const Type counts{DType::int32, {rows}}, table{DType::float64, {size(), block, 1, v}};
   expect_one_result(Op::slot_product, {counts, a, {DType::uint8, {rows, u, v}}, b}, {slots});
-  expect_one_result(Op::picked_slot_product, {counts, a, {DType::int32, {rows, u}}, table, table}, {1});
+  const Type indices{DType::int32, {rows, u}}, entries{DType::float64, {size(), v, 1 + block * block}};
+  const auto number = [](Op op) { return static_cast<int64_t>(op); };
+  expect_one_result(Op::picked_slots, {counts, a, indices, table, table}, {1, number(Op::slot_product)});
+  expect_one_result(Op::picked_slots, {counts, a, counts, indices, entries, entries}, {slots, number(Op::merge_rows)});
+  const Type own{DType::float64, {rows, u, 1 + block * block}};
+  expect_one_result(Op::picked_slots, {counts, own, indices, entries, entries}, {block, number(Op::mean_with_mirrors)});
+  expect_one_result(Op::strongest_link, {counts, {DType::uint8, {rows, u}}, indices});
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Numerics, ::testing::Range(0, 24));

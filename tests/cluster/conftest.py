@@ -57,6 +57,21 @@ def add_user(secure, cli):
     return add
 
 
+@pytest.fixture(scope="module")
+def shared_browser():
+    from browser_support import open_browser  # Only some environments have Selenium.
+
+    with open_browser() as started:
+        yield started
+
+
+@pytest.fixture
+def browser(shared_browser):
+    yield shared_browser
+    shared_browser.get("about:blank")
+    shared_browser.errors()
+
+
 def _halve(x, trips):
     def body(_, parts):
         new = []

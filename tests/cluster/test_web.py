@@ -9,7 +9,6 @@ import threading
 import numpy as np
 import pytest
 import requests
-from browser_support import open_browser
 from launch_support import eventually, paused, processes
 from relay import Relay
 from selenium.webdriver import ActionChains
@@ -18,19 +17,6 @@ import loomsplit as ls
 
 MARKUP = "<img src=x onerror=alert(1)>"
 ENDLESS = 2**62
-
-
-@pytest.fixture(scope="module")
-def shared_browser():
-    with open_browser() as started:
-        yield started
-
-
-@pytest.fixture
-def browser(shared_browser):
-    yield shared_browser
-    shared_browser.get("about:blank")
-    shared_browser.errors()
 
 
 @pytest.fixture

@@ -1,20 +1,12 @@
 """What the page says of waiting runs, predictions, inputs and restarts is true."""
 
 import numpy as np
-import pytest
 import requests
-from browser_support import open_browser
 from launch_support import eventually
 
 import loomsplit as ls
 
 ENDLESS = 2**62
-
-
-@pytest.fixture
-def browser():
-    with open_browser() as opened:
-        yield opened
 
 
 def nested(x, trips):
@@ -103,7 +95,8 @@ def test_a_nested_run_resumes_from_one_place(browser, cluster):
 
         def resumes_from_several():
             run.cancel()
-            attempts = run.resume()["attempts"]
+            attempts = run.wait(60)["attempts"]
+            run.resume()
             eventually(lambda: any(taken["attempt"] > attempts for taken in run.status()["checkpoints"]), 120)
             return len(run.status()["resumed_from"]) > 1
 

@@ -4,7 +4,6 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
-#include <absl/strings/strip.h>
 
 #include <algorithm>
 #include <cmath>
@@ -42,11 +41,12 @@ bool same_elements(const std::string& left, const std::string& right) {
 }
 
 /// By a part of its path, or as `input=file`. A long path has lost its start.
-bool names_source(std::string_view word, std::string_view name, std::string_view shown) {
-  if (word.find_first_not_of("0123456789") == std::string_view::npos) return false;  // That is a run's id.
-  if (absl::ConsumePrefix(&shown, "…") && word.ends_with(shown)) return true;
-  return absl::ConsumePrefix(&word, absl::StrCat(name, "=")) ? shown.ends_with(absl::StrCat("/", word))
-                                                             : absl::StrContains(shown, word);
+bool names_source(const std::string& word, const std::string& name, const std::string& shown) {
+  constexpr std::string_view kCut = "…";
+  if (word.find_first_not_of("0123456789") == std::string::npos) return false;  // That is a run's id.
+  if (shown.starts_with(kCut) && word.ends_with(shown.substr(kCut.size()))) return true;
+  return word.starts_with(name + "=") ? shown.ends_with("/" + word.substr(name.size() + 1))
+                                      : absl::StrContains(shown, word);
 }
 
 bool mentions(const RunRecord& run, const std::string& word) {

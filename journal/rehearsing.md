@@ -92,12 +92,25 @@ An answer stands for all later calls only if the call leaves a value of the same
 `type(n)` and `is` run no code of the stand-in's, and a tracer can't see the stack. But it sees the counts of references: that of the stand-in's class rises across the instruction that calls `type`, under any name, and the stand-in's own falls across an `is`.
 Only `is None` is answered. Dynamo answers tests in a loop's body by itself, so a stand-in that it looks at counts as read. Only Python 3.11 was run; the rule for 3.14's borrowed references follows its documentation.
 
+## Tools, files and late errors
+
+A reader who hadn't written the above (a model) was asked whether state on a disk, in compiled code and behind a tool's method has no fix. [Two parts of it had one](bugs/torch_state_in_tools_files_and_texts.md).
+
+| State | Verdict |
+| --- | --- |
+| Behind a standard tool's method, as in `Semaphore.acquire`, `csv.DictReader` or a progress bar's `format_dict` | Mended. Such a tool is written in Python, so its attributes show that a call has changed it. The tracer then counts each answer that the program doesn't drop or print as a read. A lock that is released, or a pool that only its own threads change, stays as it was. |
+| A file that each call reads and changes | Mended for Python's `open`. A log is only written, a table is only read, and a scratch file is emptied first. |
+| An iterator's end, a full queue or a zero divisor, under `except` | Mended. The stand-in never raises, so its use counts as a read wherever the program may catch such an error. |
+| Any other state on a disk, and state in compiled code or in the settings of PyTorch, NumPy and `logging` | No fix. See below. |
+
 ## Still unseen
 
-These show only if the second call differs from the first. Each has a test that is expected to fail.
+These show only if the second call differs from the first. A file's `tell` and a SQLite table each have a test that is expected to fail.
 
-- **State on a disk, in compiled code, or behind a standard tool's method,** as in `Semaphore.acquire` or `SystemRandom`. The import sees only that a call went out and what came back. For any number of calls, a counter that acts later gives the same answers as a log, a lock or a pool that never does. So no test of finitely many calls tells them apart, and refusing them all would refuse every program that logs, locks or reads a file.
-  Audit hooks don't help. They report an `open`, but not `tell`, `stat` or what compiled code does.
+The import sees only that a call went out and what came back. For any number of calls, a counter that acts later gives the same answers as a query that never changes.
+So no test of finitely many calls tells them apart, and refusing them all would refuse every program that calls NumPy, a tokenizer or the file system. Audit hooks report an `open`, but not `tell`, `stat` or what compiled code does.
+The reader agrees. More entry points could be watched one by one, such as `os.stat`, but no list of them ends.
+A progress bar's count that is read as `vars(bar)["n"]` is missed too, since only its attribute has a stand-in.
 
 A test of a type within a loop's body is Dynamo's to answer, as in an eager call.
 

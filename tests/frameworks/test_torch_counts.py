@@ -17,7 +17,7 @@ def model_with(tmp_path):
     def make(step):
         (path := tmp_path / "counting.py").write_text("""
 import io, logging, numpy as np, torch, tqdm
-log, past, file = logging.getLogger("counting"), [], io.StringIO()
+log, past, sizes, file = logging.getLogger("counting"), [], [], io.StringIO()
 bar = tqdm.tqdm(file=io.StringIO())
 
 class Model(torch.nn.Module):
@@ -71,6 +71,9 @@ class Model(torch.nn.Module):
     "self.report(f'step {self.n}'); print(self.label())",
     "bar.update(); bar.set_description(f'step {self.n}'); bar.set_postfix(step=self.n); file.write(f'{bar.n}')",
     "past.append(f'step {self.n}')",
+    "print(f'step {self.n:05d}, {self.n / 9:.1%}', 'step %d, %.2f' % (self.n, self.n / 9), '{:d}'.format(self.n))",
+    "parts = ['step']\nparts.append(str(self.n))\nprint(' '.join(parts), bar, bar.format_dict['n']); bar.update()",
+    "sizes.append(len(x)); self.mean = np.array(sizes).mean(); self.rate = 1 / self.n",
     "for _ in tqdm.trange(2, desc=f'step {self.n}', disable=True): bar.postfix = f'step {self.n}'",
     "bar.update()\nif bar.n == 50: bar.close()",
     "where = f'step {self.n}'\nassert x.dim(), where\nif not len(x): raise ValueError(where)",
@@ -104,6 +107,11 @@ def test_a_count_that_changes_no_value_is_no_state(model_with, step, capsys, cap
     "texts = []\ntexts.append(f'{self.n}')\nx = x * ('50' not in texts)",
     "try: x = x * (str(self.n) != '50')\nexcept Exception: pass",
     "try: raise ValueError(str(self.n))\nexcept ValueError as error: x = x * (error.args != ('50',))",
+    "text = io.StringIO()\nprint(self.n, file=text)\nx = x * ('50' not in text.getvalue())",
+    "file.seek(0); file.write(str(self.n)); x = x * (file.getvalue() != '50')",
+    "bar.set_description(str(self.n)); x = x * ('50' not in bar.desc)",
+    "past.append('%d' % self.n)\nx = x * (past[-1] != '50')",
+    "try: 1 / (50 - self.n)\nexcept ZeroDivisionError: x = -x",
     "print = self.info\nif self.n == 50: print()",
     *(f"x = x * ({test})" for test in [
         "len(past) == 7", "7 != len(past)", "len(past) - 1 in (8, 9)", "5 < len(past) < 7", "len(past) % 11 == 5",
@@ -112,6 +120,8 @@ def test_a_count_that_changes_no_value_is_no_state(model_with, step, capsys, cap
         "sum(1 for _ in past) == 3", "len(past[:9]) == 6", "(not len(past) % 11)", "past.__len__() == 40",
         "str(self.n) != '50'", "{'50': 2}.get(f'{self.n}', 1)", "'50' in '%s' % self.n", "str([self.n]) == '[50]'",
         "any(str(n) == '50' for n in [self.n])", "'50' in map(str, [self.n])", "str(len(past)).endswith('50')",
+        "f'{self.n:d}' != '50'", "'%d' % self.n != '50'", "sizes.append(1) or np.size(sizes) < 50",
+        "np.array2string(np.array([self.n])) != '[50]'",
     ]),
 ])
 def test_a_count_that_may_change_a_value_is_refused(model_with, step):

@@ -1,6 +1,7 @@
 """What a model keeps outside its parameters and buffers is followed, or refused."""
 
 import concurrent.futures
+import contextlib
 import sys
 import types
 
@@ -148,12 +149,21 @@ PLACES = [
         ("self.s = __import__('multiprocessing').Array('i', 2)", "self.s[1]"),
     ]),
     ("self.s = progress_bar()", "self.s.update(); x = x * (self.s.n < 50)"),
+    ("self.s = progress_bar()", "self.s.update(); x = x * (self.s.format_dict['n'] < 50)"),
+    ("self.s = __import__('threading').Semaphore(20)", "x = x * self.s.acquire(False)"),
+    ("self.s = __import__('csv').DictReader(['k'] + ['1'] * 99 + ['9'])", "x = x * int(next(self.s)['k'])"),
+    ("import gzip; self.s = gzip.open(io.BytesIO(gzip.compress(b'1' * 99 + b'9')))", "x = x * int(self.s.read(1))"),
+    ("self.s = __import__('random').SystemRandom()", "x = x * (self.s.random() < 0.999999)"),
+    ("self.s = queue.Queue(); [*map(self.s.put, [1] * 99)]; self.s = self.s.get", "x = x * self.s()"),
     *((f"self.s = {start}", f"s = {place}; s.__class__ = type('C', (Kind,), {{'n': s.n + 1}}); x = x * (s.n < 50)")
       for start, place in [("Kind()", "self.s"), ("[Kind() for _ in range(999)]", "self.s[-1]")]),
     *(("self.n = 0", f"self.n += 1\n        try: x = {value}\n        except Exception: pass") for value in [
         "x if self.n < 50 else -x", "x * {50: 2}[self.n]", "x * (1 + (self.n >> 6))",
     ]),
     ("self.n = 0", "self.n += 1\n        with contextlib.suppress(TypeError): x = x * (int(self.n) < 50)"),
+    *((f"self.s = {start}", f"try: {step}\n        except{error}: x = -x") for start, step, error in [
+        ("iter(range(99))", "next(self.s)", " StopIteration"), ("queue.Queue(99)", "self.s.put_nowait(1)", ""),
+    ]),
     ("self.s = None", "self.s = self.s or Slots(0); self.s.kept += 1; x = x * (self.s.kept < 50)"),
     ("self.s = None", "self.s = self.s or np.random.default_rng(1); x = x * (self.s.random() < 0.99)"),
     ("self.s = type('C', (), {'n': 0})()", "n = self.s.n; self.s = type(self.s)(); self.s.n = n + 1; x = x * (n < 9)"),
@@ -189,6 +199,9 @@ def test_state_is_refused_whatever_and_wherever_it_is(start, step):
     ("self.s = __import__('multiprocessing').Value('i', 2)", "x = x * self.s.value"),
     ("self.s = progress_bar()", "self.s.update(); self.s.set_postfix(n=self.s.n); x = x * self.s.total"),
     ("self.s = progress_bar()", "self.s.n += 1; self.s.refresh()"),
+    ("self.s = __import__('threading').Semaphore(2)", "x = x * self.s.acquire(False); self.s.release()"),
+    ("self.s = __import__('threading').Semaphore(0)", "self.s.release()"),
+    ("self.s = concurrent.futures.ThreadPoolExecutor(1)", "x = x * self.s.submit(abs, -2).result()"),
     ("self.s = Kind()", "self.s.__class__ = Kind.later; x = x * self.s.n"),
     ("self.n = 0", "self.n += 1\n        try: x = x * {}['gain']\n        except KeyError: pass"),
     ("self.n = 0", "self.n += 1; x = torch.cond(x.sum() > 0, torch.sin, torch.cos, (x,))"),
@@ -358,6 +371,21 @@ def test_a_count_in_the_environment_is_refused_but_a_setting_is_not(monkeypatch)
     check(model_of("pass", step.format("'1'")), x=X)
     with pytest.raises(ls.Invalid, match="'os.environ' from call to call"):
         ls.from_torch(model_of("pass", step.format("os.environ['CALLS'] + '1'")), x=X)
+
+
+@pytest.mark.parametrize("step, is_state", [
+    ("n = int(self.p.read_text()); self.p.write_text(str(n + 1)); x = x * (n < 50)", True),
+    ("with open(self.p, 'a') as f: f.write('1')\n        x = x * (len(self.p.read_bytes()) < 50)", True),
+    ("n = int(self.p.read_text()); self.q.write_text(str(n + 1)); self.q.replace(self.p); x = x * (n < 50)", True),
+    ("with open(self.q, 'a') as f: f.write('call')\n        x = x * int(self.p.read_text())", False),
+    ("self.q.write_text('3'); x = x * int(self.q.read_text())", False),
+])
+def test_a_file_that_each_call_reads_and_changes_is_state(tmp_path, step, is_state):
+    model = model_of("pass", step)
+    model.p, model.q = tmp_path / "count", tmp_path / "other"
+    model.p.write_text("2")
+    with pytest.raises(ls.Invalid, match="count' from call to call") if is_state else contextlib.nullcontext():
+        check(model, x=X)
 
 
 def test_a_dataset_is_not_searched_entry_by_entry():

@@ -44,9 +44,10 @@ def test_state_in_a_file_that_acts_late_is_missed(tmp_path):
     assert runs == [step(x).item() for _ in range(9)]
 
 
-def test_a_count_behind_a_tools_method_that_acts_late_is_missed():
-    start, step = "self.s = __import__('threading').Semaphore(20)", "x = x * self.s.acquire(False)"
-    graph = ls.from_torch(model := model_of(start, step), x=X)
+def test_state_in_compiled_code_that_acts_late_is_missed():
+    start = "self.db = __import__('sqlite3').connect(':memory:'); self.db.execute('create table t(a)')"
+    model = model_of(start, "x = x * (self.db.execute('insert into t values (1)').lastrowid < 20)")
+    graph = ls.from_torch(model, x=X)
     found = as_tensor(ls.run_local(graph, {"x": X, **model.state_dict()}))
     assert all(torch.allclose(found, model(X)) for _ in range(30))
 

@@ -32,7 +32,7 @@ BLANK = "_is_loomsplits_blank"  # The memory of a rehearsal's tensors has this a
 _GENERATORS = np.random.BitGenerator, np.random.Generator, np.random.RandomState, np.random.SeedSequence, random.Random
 _NEAR = 5
 _LONGEST_NAME = 400  # Along a linked list, they would grow without end.
-_CONTAINERS = dict, list, collections.deque
+CONTAINERS = dict, list, collections.deque
 _FROZEN = frozenset, set, tuple, types.MappingProxyType, *map(type, ({}.items(), {}.keys(), {}.values()))
 _HELPERS = np.vectorize, torch.optim.Optimizer, torch.optim.lr_scheduler.LRScheduler  # Libraries' that are searched.
 _KEEPERS = {"_contextvars", "_thread", "argparse", "builtins", "collections", "functools", "types", "weakref"}
@@ -63,7 +63,7 @@ def leads_to_fakes(value: Any) -> bool:
         seen[id(x)] = x
         if issubclass(type(x), torch.Tensor) and has_fakes(x):
             return True
-        if issubclass(type(x), (tuple, *_CONTAINERS, types.SimpleNamespace, torch.nn.Module)) or _is_an_object(x):
+        if issubclass(type(x), (tuple, *CONTAINERS, types.SimpleNamespace, torch.nn.Module)) or _is_an_object(x):
             pending += gc.get_referents(x)
     return False
 
@@ -98,7 +98,7 @@ class Holder:
             return dict(zip([""], gc.get_referents(self.held)))
         if isinstance(self.held, type):
             return dict(vars(self.held))
-        if isinstance(self.held, _CONTAINERS) and not self.is_slots:
+        if isinstance(self.held, CONTAINERS) and not self.is_slots:
             # A subclass's own `items` may do anything, such as load modules.
             if isinstance(self.held, collections.OrderedDict):
                 return dict(collections.OrderedDict.items(self.held))
@@ -115,7 +115,7 @@ class Holder:
             held.cell_contents = None if value is ABSENT else value
         elif isinstance(held, type):
             type.__delattr__(held, key) if value is ABSENT else type.__setattr__(held, key, value)
-        elif isinstance(held, _CONTAINERS) and not self.is_slots:
+        elif isinstance(held, CONTAINERS) and not self.is_slots:
             held.__delitem__(key) if value is ABSENT else held.__setitem__(key, value)
         else:
             slot = slots_of(type(held))[key]
@@ -229,7 +229,7 @@ class Reach:
         self.fixed: dict[int, Fixed] = {id(callee): Fixed("", callee, [None])}  # By the values' ids.
         self.caches: list[Any] = []
         self.objects: list[tuple[str, Any]] = []  # Those that a call may give another class.
-        self.tools: list[Any] = []
+        self.tools: list[tuple[str, Any]] = []
         self.code: set[types.CodeType] = set()
         self._opens_datasets = opens_datasets
         self._holders: dict[tuple[int, bool], Holder] = {}
@@ -291,9 +291,11 @@ class Reach:
         if issubclass(kind, types.ModuleType):
             self._scopes += [_Step(name, value, depth=step.depth)] if is_users_module(value) else []
             return
+        if issubclass(kind, threading.Thread) and _is_a_tool(value):  # As tqdm's does, it notes things by itself.
+            return
         is_module = issubclass(kind, torch.nn.Module)
         step = step._replace(
-            is_a_modules=is_module or (step.is_a_modules and issubclass(kind, (tuple, *_CONTAINERS))),
+            is_a_modules=is_module or (step.is_a_modules and issubclass(kind, (tuple, *CONTAINERS))),
             is_a_tools=not is_module and (step.is_a_tools or _is_a_tool(value)),
             keeper=name if is_module else step.keeper,
             is_in_a_library=step.is_in_a_library or is_a_librarys_code(value),
@@ -320,7 +322,7 @@ class Reach:
                 if isinstance(held, dict):
                     self._add(step, held)
             parts = self._parts_of_object(step)
-        elif issubclass(kind, _CONTAINERS):
+        elif issubclass(kind, CONTAINERS):
             parts = variables_of(name, self._add(step, value).items())
             parts |= self._parts_of_object(step) if users_classes(kind) else {}
         elif home_of(value) in LIBRARIES and not issubclass(kind, _HELPERS):
@@ -345,7 +347,7 @@ class Reach:
         parts = variables_of(name, value) | {base.__name__: base for base in users_classes(kind)}
         if isinstance(attributes := getattr(value, "__dict__", None), dict):
             self._add(step, attributes)
-            self.tools += [value] if _is_a_tool(value) else []
+            self.tools += [(name, value)] if _is_a_tool(value) else []
         self.objects += [] if step.is_a_tools else [(name, value)]
         return parts | (variables_of(name, self._add(step, value, True).items()) if slots_of(kind) else {})
 
@@ -366,7 +368,7 @@ class Reach:
         for key, cell in zip(function.__code__.co_freevars, function.__closure__ or ()):
             self._add(step._replace(name=key), cell)
         defaults = dict[Any, Any](enumerate(function.__defaults__ or ())) | (function.__kwdefaults__ or {})
-        if any(is_iterator(x) or issubclass(type(x), (*_CONTAINERS, np.ndarray)) for x in defaults.values()):
+        if any(is_iterator(x) or issubclass(type(x), (*CONTAINERS, np.ndarray)) for x in defaults.values()):
             for held in function, function.__kwdefaults__ or {}:
                 self._add(step, held)
         own = defaults | self._add(step, vars(function)).items()

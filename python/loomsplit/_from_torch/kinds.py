@@ -16,7 +16,8 @@ _RELAYS = sys.stdlib_module_names - {"copy", "logging", "warnings"} | {"numpy"} 
 class Record:
     """Of one call with stand-ins."""
 
-    def __init__(self) -> None:
+    def __init__(self, busy_tools: set[int]) -> None:
+        self.busy_tools = busy_tools  # The ids of those that change from call to call.
         self.stand_ins: list[Kinded] = []  # All stay alive, so their counts of references follow only the program.
         self.is_read = False
         self.told: set[tuple[int, bool]] = set()  # A source's id, and whether its class was told, or only "not None".
@@ -50,8 +51,8 @@ _records: list[Record] = []
 
 
 @contextlib.contextmanager
-def recording() -> Iterator[Record]:
-    _records.append(Record())
+def recording(busy_tools: set[int]) -> Iterator[Record]:
+    _records.append(Record(busy_tools))
     try:
         yield _records[-1]
     finally:
@@ -69,18 +70,22 @@ def _asking_program(frame: Any) -> types.FrameType | None:
     return frame if _records else None
 
 
+def note_read(frame: types.FrameType) -> None:
+    if program := _asking_program(frame):
+        _records[-1].note_read(program)
+
+
 class _Compared(type):
     """For `type(x) == int`, or a table of types, wherever that is evaluated."""
 
     def __hash__(cls) -> int:
-        frame = sys._getframe(1)
-        if home_of_frame(frame) not in ("abc", "loomsplit", "numpy") and (program := _asking_program(frame)):
-            _records[-1].note_read(program)
+        if home_of_frame(frame := sys._getframe(1)) not in ("abc", "loomsplit", "numpy"):
+            note_read(frame)
         return id(cls)
 
     def __eq__(cls, other: object) -> bool:
-        if cls is not other and is_the_programs(frame := sys._getframe(1)) and _records:
-            _records[-1].note_read(frame)
+        if cls is not other and is_the_programs(frame := sys._getframe(1)):
+            note_read(frame)
         return cls is other
 
 
@@ -101,6 +106,8 @@ class Kinded(metaclass=_Compared):
     def __getattribute__(self, name: str) -> Any:
         own = super().__getattribute__
         if name in ("_kind", "_sources") or name.startswith("__array"):  # NumPy looks for its protocols in anything.
+            return own(name)
+        if name in ("max", "mean", "min", "std", "sum") and home_of_frame(sys._getframe(1)) == "numpy":
             return own(name)
         if not (frame := _asking_program(sys._getframe(1))):
             return own(name)

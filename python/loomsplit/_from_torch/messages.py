@@ -18,7 +18,7 @@ from .homes import home_of
 LEVELS = "debug", "info", "warning", "error", "critical", "log"
 _HARMLESS = (
     print, warnings.warn, time.time, time.monotonic, time.perf_counter, statistics.mean, torch.cat, torch.stack,
-    np.array, np.max, np.mean, np.median, np.min, np.std, np.sum,
+    logging.Logger.isEnabledFor, np.max, np.mean, np.median, np.min, np.std, np.sum,
     *(getattr(home, level) for home in (logging, logging.Logger, logging.LoggerAdapter) for level in LEVELS),
 )
 _PURE_BUILTINS = {*"abs callable float format hasattr int isinstance len max min repr round str sum type".split()}
@@ -71,6 +71,7 @@ def _is_harmless(node: ast.AST, frame: types.FrameType) -> bool:
         return True
     if isinstance(node, ast.Call):
         function, known = value_of(node.func, frame), (*_HARMLESS, *(frame.f_builtins[x] for x in _PURE_BUILTINS))
+        known += np.array, np.asarray  # These and the built-in ones may have been replaced.
         redraws = home_of(function) == "tqdm" and getattr(function, "__name__", "") in ("close", "refresh")
         return redraws or any(function is x for x in known) or _is_summary(node.func, frame)
     if isinstance(node, ast.stmt):

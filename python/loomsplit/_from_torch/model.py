@@ -148,7 +148,7 @@ class _Model:
         if state.is_unbounded or not _are_alike(first, second):
             return False
         try:
-            if (state.notes or state.logs or state.drawn or state.tallies) and not self.are_later_calls_like(first):
+            if (state.notes or state.logs or state.drawn or state.busy_tools) and not self.are_later_calls_like(first):
                 return False
             # Outside modules, what these calls have changed stays so.
             is_undone = not self.first_call.state.leaves_traces

@@ -1,40 +1,50 @@
 """Values that stand in for a model's notes, and show whether a call depends on them."""
 
-import contextlib
 import ctypes
 import functools
 import gc
 import io
 import itertools
+import math
 import operator
 import queue
+import random
 import sys
 import threading
 import types
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
-from unittest.mock import patch
 
 from torch.utils import _pytree
 
-from .homes import is_the_programs
-from .kinds import Kinded, kind_of_arithmetic, sources_of
+from .handlers import may_be_caught
+from .kinds import Kinded, kind_of_arithmetic, note_read, sources_of
 from .messages import Log, quiet_answer
-from .texts import is_for_a_message
+from .texts import is_for_a_message, is_formatted_for_a_message
 
 _HOMES_OF_ITERATORS = "_collections", "_csv", "builtins", "itertools", "numpy", "torch"  # No search enters these.
-_QUEUES = queue.Queue, queue.SimpleQueue
+_QUEUES = queue.Queue, queue.SimpleQueue, random.SystemRandom  # None shows that it has been drawn from.
 _TEXT = "<unknown at 0x0>"  # Like that of any object with more to it than its text.
+_NUMBER = 7_000_000_007  # For `%d`. A float is NaN.
 
 
 def has_unread_text(value: Any) -> bool:
-    return any(type(x) is str and _TEXT in x for x in _pytree.tree_leaves(value))
+    texts = (x for x in _pytree.tree_leaves(value) if type(x) is str)
+    return any(part in x for x in texts for part in (_TEXT, str(_NUMBER), "nan", "NAN"))
 
 
-def _arithmetic(least: type) -> Callable[..., "Unread"]:
+def _may_raise() -> None:
+    """The real value's method may, in a later call."""
+    if may_be_caught(caller := sys._getframe(2)):
+        note_read(caller)
+
+
+def _arithmetic(least: type, divisor: int | None = None) -> Callable[..., "Unread"]:
     """`least` is `object` if the result's type may depend on the values."""
 
     def method(*operands: Any, **_: Any) -> Any:
+        if divisor is not None and issubclass(type(operands[divisor]), Unread):
+            _may_raise()
         kind = kind_of_arithmetic(operands, least)
         return Unread()._of_kind(kind, () if kind is object else sources_of(*operands))
 
@@ -44,13 +54,14 @@ def _arithmetic(least: type) -> Callable[..., "Unread"]:
 class Unread(Kinded):
     """In place of a value that a model may only note, compute other notes from, or use to time its messages."""
 
-    __add__ = __radd__ = __sub__ = __rsub__ = __mul__ = __rmul__ = _arithmetic(int)
-    __floordiv__ = __rfloordiv__ = __mod__ = __neg__ = __abs__ = _arithmetic(int)
-    __truediv__ = __rtruediv__ = _arithmetic(float)
+    __add__ = __radd__ = __sub__ = __rsub__ = __mul__ = __rmul__ = __neg__ = __abs__ = _arithmetic(int)
+    __floordiv__ = __mod__ = _arithmetic(int, 1)
+    __rfloordiv__, __truediv__, __rtruediv__ = _arithmetic(int, 0), _arithmetic(float, 1), _arithmetic(float, 0)
     __pow__ = __rpow__ = __round__ = max = mean = min = std = sum = _arithmetic(object)
     __iter__ = __array_ufunc__ = None
 
     def __getitem__(self, index: Any) -> Any:
+        _may_raise()
         return Unread()
 
     def __setitem__(self, index: Any, value: Any) -> None:
@@ -61,13 +72,32 @@ class Unread(Kinded):
 
     update = discard = add
 
-    def __repr__(self) -> str:
+    def __repr__(self, *_: Any) -> str:
         if not is_for_a_message(sys._getframe(1)):
             raise TypeError("the value's text is read")
         return _TEXT
 
+    __format__ = __repr__
+
+    def __int__(self) -> int:
+        if not is_formatted_for_a_message(sys._getframe(1)):
+            raise TypeError("the value is read")
+        return _NUMBER
+
+    def __float__(self) -> float:
+        if not is_formatted_for_a_message(sys._getframe(1)):
+            raise TypeError("the value is read")
+        return math.nan
+
+    def __sizeof__(self) -> int:
+        note_read(sys._getframe(1))
+        return 0
+
+    __length_hint__ = __sizeof__
+
     def _decide(self, *_: Any) -> bool:
         if (answer := quiet_answer(sys._getframe(1))) is None:
+            note_read(sys._getframe(1))  # In another thread, the error wouldn't show.
             raise TypeError("the value is read")
         return answer
 
@@ -79,6 +109,7 @@ class _UnreadIterator(Unread):
         self._real, self._exporter = real, threading.get_ident()
 
     def __next__(self) -> Any:
+        _may_raise()
         return Unread() if threading.get_ident() == self._exporter else next(self._real)
 
     def __bool__(self, *_: Any) -> bool:
@@ -89,6 +120,7 @@ class _UnreadIterator(Unread):
         return answer if answer is None or threading.get_ident() != self._exporter else Unread()
 
     def __call__(self) -> Any:
+        _may_raise()
         return Unread() if threading.get_ident() == self._exporter else self._real()
 
 
@@ -101,6 +133,7 @@ class WriteOnly(Unread, Log):
 
     def __getitem__(self, index: Any) -> Any:
         if type(index) is not int or not -len(self._added) <= index < 0:
+            _may_raise()
             return Unread()
         entry = self._added[index]
         return Unread() if has_unread_text(entry) else entry
@@ -116,8 +149,12 @@ class WriteOnly(Unread, Log):
         self._added.clear()
 
     def pop(self, *_: Any) -> Unread:
+        _may_raise()
         self.clear()
         return Unread()
+
+    def __array__(self, *_: Any, **__: Any) -> Any:
+        raise TypeError("the log is read")  # NumPy would take it for one element.
 
     __delitem__ = appendleft = insert = clear
     popleft = pop
@@ -141,12 +178,19 @@ class UnreadDraws(Unread):
             return self._real(*arguments, **keywords)
         if self._real.__name__ in ("shuffle", "setstate", "set_state") or "out" in keywords:
             raise TypeError("the draw is no result")
+        if self._real.__name__ != "put" or arguments[1:] or keywords:  # A full queue makes a plain one wait.
+            _may_raise()
         return Unread()
 
 
 class _UnreadQueue(UnreadDraws):
     def __bool__(self, *_: Any) -> bool:
         return True
+
+
+def _is_a_queue(value: Any) -> bool:
+    """Or one of its methods."""
+    return issubclass(type(value.__self__ if issubclass(type(value), types.MethodType) else value), _QUEUES)
 
 
 def is_iterator(value: Any) -> bool:
@@ -157,7 +201,7 @@ def is_iterator(value: Any) -> bool:
         return value.func is next or is_iterator((value.func, *value.args, *value.keywords.values()))
     if issubclass(type(value), types.MethodWrapperType):
         return str(value.__name__) == "__next__"
-    if issubclass(type(value), _QUEUES):
+    if _is_a_queue(value):
         return True
     home = str(type(value).__module__).partition(".")[0]
     return hasattr(type(value), "__next__") and home in _HOMES_OF_ITERATORS
@@ -194,7 +238,7 @@ def unread(value: Any) -> Any:
 
 
 def _stand_in_for(value: Any) -> Unread:
-    if issubclass(type(value), _QUEUES):
+    if _is_a_queue(value):
         return _UnreadQueue(value)
     if issubclass(type(value), io.IOBase):
         vars(file := Unread()).update(write=value.write, writelines=value.writelines, flush=value.flush)
@@ -203,35 +247,3 @@ def _stand_in_for(value: Any) -> Unread:
         vars(cell := Unread()).update(value=Unread())
         return cell
     return _UnreadIterator(value) if is_iterator(value) else Unread()
-
-
-class _Tally:
-    """In a tool's class. The tool itself, and other threads, get the real number."""
-
-    def __init__(self, key: str, tools: list[Any]) -> None:
-        self._key, self._tools, self._exporter = key, set(map(id, tools)), threading.get_ident()
-        self._default = [getattr(type(tools[0]), key)] if hasattr(type(tools[0]), key) else []
-
-    def __get__(self, tool: Any, _: Any = None) -> Any:
-        if id(tool) in self._tools and threading.get_ident() == self._exporter and is_the_programs(sys._getframe(1)):
-            return Unread()._of_kind(object, ())
-        if tool is not None and self._key in vars(tool):
-            return vars(tool)[self._key]
-        if not self._default:
-            raise AttributeError(self._key)
-        return self._default[0]
-
-    def __set__(self, tool: Any, value: Any) -> None:
-        if not issubclass(type(value), Unread):
-            vars(tool)[self._key] = value
-
-
-@contextlib.contextmanager
-def unread_tallies(tallies: Iterable[tuple[Any, str]]) -> Iterator[None]:
-    owners: dict[tuple[type, str], list[Any]] = {}
-    for tool, key in tallies:
-        owners.setdefault((type(tool), key), []).append(tool)
-    with contextlib.ExitStack() as patches:
-        for (kind, key), tools in owners.items():
-            patches.enter_context(patch.object(kind, key, _Tally(key, tools), create=True))
-        yield

@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from typing import Any
 from unittest.mock import patch
 
+import numpy as np
 import torch
 from torch.fx.experimental.symbolic_shapes import has_static_value
 
@@ -20,6 +21,7 @@ from .probes import Unread
 
 _PYTHONS_MAX, _PYTHONS_MIN, _PYTHONS_POW, _PYTHONS_ISINSTANCE = max, min, math.pow, isinstance
 _PYTHONS_SUMMARIES: dict[str, Any] = {"callable": callable, "len": len, "sum": sum}
+_NUMPYS_SUMMARIES: dict[str, Any] = {"array": np.array, "asarray": np.asarray}
 _TRACED = torch.Tensor, torch.SymInt, torch.SymFloat
 _LIKE_NUMBERS = {torch.SymBool: False, torch.SymInt: 0, torch.SymFloat: 0.0}
 _OPERATORS = "add", "sub", "mul", "truediv", "radd", "rsub", "rmul", "rtruediv", "eq", "ne", "lt", "le", "gt", "ge"
@@ -129,22 +131,27 @@ def pythons_functions() -> Iterator[None]:
             yield
 
 
-def _summary(pythons: Any, value: Any, /, *more: Any, **keywords: Any) -> Any:
-    if not issubclass(type(value), Unread):
-        return pythons(value, *more, **keywords)
-    if pythons.__name__ in ("len", "sum"):
+def _summary(pythons: Any, /, *arguments: Any, **keywords: Any) -> Any:
+    if not arguments or not issubclass(type(value := arguments[0]), Unread):
+        return pythons(*arguments, **keywords)
+    if pythons.__name__ != "callable":
         return Unread()._of_kind(int if pythons.__name__ == "len" else object, ())
     return is_callable(value, frame) if is_the_programs(frame := sys._getframe(1)) else pythons(value)
 
 
-def unread_summaries() -> Any:
+@contextlib.contextmanager
+def unread_summaries() -> Iterator[None]:
     """Within it, a log's length and sum may be noted, or time a message. `callable` sees through a stand-in."""
-    summaries: dict[str, Any] = {name: functools.partial(_summary, x) for name, x in _PYTHONS_SUMMARIES.items()}
-    return patch.multiple(builtins, **summaries)
+    def wrapped(functions: dict[str, Any]) -> dict[str, Any]:
+        return {name: functools.partial(_summary, x) for name, x in functions.items()}
+
+    with patch.multiple(builtins, **wrapped(_PYTHONS_SUMMARIES)), patch.multiple(np, **wrapped(_NUMPYS_SUMMARIES)):
+        yield
 
 
 @contextlib.contextmanager
 def pythons_functions_for_dynamo() -> Iterator[None]:
     """It knows the built-in ones by their identity."""
     with _with_functions(_PYTHONS_MAX, _PYTHONS_MIN, _power_in_a_body), patch.multiple(builtins, **_PYTHONS_SUMMARIES):
-        yield
+        with patch.multiple(np, **_NUMPYS_SUMMARIES):
+            yield

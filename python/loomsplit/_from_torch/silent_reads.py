@@ -1,4 +1,4 @@
-"""Reads that a stand-in can't report: the program catches its error, or applies `is`, `type` or `match` to it."""
+"""Reads that no stand-in reports: under `except`, by `is`, `type` or `match`, or through a tool's method."""
 
 import contextlib
 import dis
@@ -11,6 +11,7 @@ from typing import Any
 from .homes import is_the_programs
 from .kinds import Kinded, Record
 from .probes import has_unread_text
+from .tools import is_a_method_of, is_answer_used
 
 _LOADING_ID = "LOAD_GLOBAL", "id"
 
@@ -102,11 +103,16 @@ def noting_reads(record: Record | None = None) -> Iterator[set[Any]]:
             errors.add((frame.f_code, frame.f_lasti, detail[0], has_unread_text(detail[1].args)))
         return within
 
+    def within_a_tool(frame: types.FrameType, event: str, answer: Any) -> Any:
+        if event == "return" and record and frame.f_back and is_answer_used(frame, answer):
+            record.note_read(frame.f_back)
+        return within_a_tool
+
     def on_call(frame: types.FrameType, *_: Any) -> Any:
         if operands:
             operands.forget()
         if not is_the_programs(frame):
-            return None
+            return within_a_tool if record and is_a_method_of(frame, record.busy_tools) else None
         frame.f_trace, frame.f_trace_opcodes = within, bool(operands)
         return within
 

@@ -26,13 +26,15 @@ import torch
 from .._nests.nest import child_name
 from .datasets import ATOMS, Dataset
 from .disguises import disguised
-from .holders import ABSENT, Fixed, Holder, Place, Reach, has_fakes, has_unread, leads_to_fakes, leaves
+from .files import noting_files
+from .holders import ABSENT, CONTAINERS, Fixed, Holder, Place, Reach, has_fakes, has_unread, leads_to_fakes, leaves
 from .homes import slots_of, users_classes
 from .kept_tensors import caches_in, keepers_of_numbers, possible_caches, weights_near
 from .kinds import Kinded, Record, recording
 from .loading import loading_may_renew
-from .probes import Unread, UnreadDraws, WriteOnly, is_iterator, one_round, rebuilt, unread, unread_tallies
+from .probes import Unread, UnreadDraws, WriteOnly, is_iterator, one_round, rebuilt, unread
 from .python_numbers import unread_summaries
+from .tools import tallies_in, unread_tallies
 from .variables import names_in
 
 _PYTHONS_KEYS = "__annotations__", "__slotnames__", "__warningregistry__", "_dynamo"
@@ -82,6 +84,8 @@ def _content(value: Any) -> Hashable:
         return id(value.get(None))
     if issubclass(kind, io.IOBase) and kind.__module__ == "_io":
         try:
+            if kind in (io.BytesIO, io.StringIO) and not value.closed:
+                return value.tell(), hash(value.getvalue())
             return int(value.tell()) if not value.closed and value.readable() and value.seekable() else None
         except (OSError, ValueError):  # A text file that is being iterated tells no place, so it counts as changed.
             return object()
@@ -120,9 +124,10 @@ def _environment() -> dict[str, str]:
     return {name: x for name, x in os.environ.items() if not name.startswith(_PYTORCHS_VARIABLES)}
 
 
-def _tallies_in(tool: Any) -> dict[str, float]:
-    """Such as a progress bar's `n`."""
-    return {key: x for key, x in list(vars(tool).items()) if type(x) in (int, float) and key[:1] != "_"}
+def _outline(tool: Any) -> list[Hashable]:
+    """It differs once the tool has counted, read on or kept something."""
+    parts = list(vars(tool).values())
+    return [x if type(x) in ATOMS else len(x) if type(x) in CONTAINERS else _content(x) for x in parts]
 
 
 class State:
@@ -137,6 +142,7 @@ class State:
         self.logs: list[Holder] = []  # The containers to which it added those or, outside modules, tensors.
         self.drawn: dict[int, Any] = {}  # By id, the generators that it advanced.
         self.tallies: list[tuple[Any, str]] = []  # The tools' numbers that it changed, with their names.
+        self.busy_tools: set[int] = set()  # The ids of the tools that it changed in any way.
         self.is_unbounded = False  # Whether something changed that has no stand-in, as an array in a tuple.
         self.reached: list[Place] = []  # Other places, in which the aged call left what it had from the notes.
         self.opens_datasets = False  # With it, their entries are searched one by one.
@@ -209,13 +215,21 @@ class State:
     @contextlib.contextmanager
     def _noting_what_no_holder_has(self) -> Iterator[None]:
         classes, environment = [(name, x, type(x)) for name, x in self._reach.objects], _environment()
-        tools = [(x, _tallies_in(x)) for x in self._reach.tools]
-        yield
+        with noting_files() as files:
+            yield
         names = [child_name(name, "__class__") for name, x, kind in classes if type(x) is not kind]
-        if names := names + ["os.environ"] * (_environment() != environment):
+        if names := names + files + ["os.environ"] * (_environment() != environment):
             self.changed |= dict.fromkeys(names)
             self.leaves_traces = self.is_unbounded = True
-        self.tallies = [(x, key) for x, old in tools for key, now in _tallies_in(x).items() if now != old.get(key)]
+
+    @contextlib.contextmanager
+    def _noting_tools(self) -> Iterator[None]:
+        tools = [(name, x, _outline(x), tallies_in(x)) for name, x in self._reach.tools]
+        yield
+        busy = [(name, x, tallies) for name, x, outline, tallies in tools if _outline(x) != outline]
+        self.changed |= {name: None for name, _, _ in busy}
+        self.busy_tools = {id(x) for _, x, _ in busy}
+        self.tallies = [(x, key) for _, x, old in busy for key, now in tallies_in(x).items() if now != old.get(key)]
 
     @contextlib.contextmanager
     def noting_changes(self) -> Iterator[None]:
@@ -224,7 +238,7 @@ class State:
         fixed = [(name, x, now) for name, x, _ in self._fixed.values() if (now := _content(x)) is not None]
         contents = list(map(_contents, self._holders, before))
         self._first_items = self._first_items or before
-        with disguised(self._holders), self._noting_datasets(), self._noting_what_no_holder_has():
+        with disguised(self._holders), self._noting_datasets(), self._noting_what_no_holder_has(), self._noting_tools():
             yield
         drawn = [(name, x) for (name, x), state in zip(self._generators, draws) if _state_of(x) != state]
         altered = [name for name, x, content in fixed if _content(x) != content]
@@ -304,7 +318,7 @@ class State:
     @contextlib.contextmanager
     def aged(self, also: Sequence[Place]) -> Iterator[Record]:
         """Around a call, which fails or computes something else if it depends on the notes, logs or generators."""
-        with recording() as record, self._with_stand_ins(also, record):
+        with recording(self.busy_tools) as record, self._with_stand_ins(also, record):
             yield record
 
     @contextlib.contextmanager

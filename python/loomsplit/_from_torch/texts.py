@@ -3,7 +3,10 @@
 import ast
 import builtins
 import inspect
+import io
 import itertools
+import json
+import queue
 import sys
 import types
 import warnings
@@ -16,8 +19,10 @@ _CARRIERS = (
     ast.JoinedStr, ast.FormattedValue, ast.Constant, ast.Name, ast.Tuple, ast.List, ast.Dict, ast.Starred, ast.keyword,
 )
 _FORMATTERS = {"center", "format", "join", "ljust", "lower", "rjust", "strip", "upper", "zfill"}
+_WRITERS = {"put", "write", "writelines", "writerow", "writerows"}
+_IN_MEMORY = io.BytesIO, io.StringIO, queue.Queue, queue.SimpleQueue
 _RELAYS = {"__format__", "__repr__", "__str__", "<dictcomp>", "<genexpr>", "<listcomp>"}
-_HOMES_THAT_RELAY = sys.stdlib_module_names - {"logging", "warnings"}
+_HOMES_THAT_RELAY = sys.stdlib_module_names - {"logging", "warnings"} | {"numpy"}
 
 
 def _node_at(frame: types.FrameType, tree: ast.AST) -> ast.AST | None:
@@ -41,8 +46,12 @@ class _Flow:
         """The text is the node's value, or that of its `part`."""
         parent = self._parents[node]
         match node:
-            case ast.Call() if part is None and self._has_returned:
+            case ast.Call() | ast.Attribute() if part is None and self._has_returned:
                 is_carried = True
+            case ast.Call() if self._may_be_read_back(node):
+                return False
+            case ast.Call(func=ast.Attribute(value=ast.Name(id=name), attr="append")) if self._is_own_list(name, node):
+                return self._is_only_shown(name, node)
             case ast.Call(func=function) if self._shows(function, isinstance(parent, ast.Expr | ast.withitem)):
                 return True
             case ast.Call(func=function) if part and self._only_passes_on(function):
@@ -51,6 +60,8 @@ class _Flow:
                 return home_of(value_of(function, self._frame)) == "tqdm"
             case ast.Call() if isinstance(parent, ast.Raise):  # If it is caught, `noting_reads` sees the text.
                 return True
+            case ast.Call(func=function) if value_of(function, self._frame) is json.dumps:
+                is_carried = True
             case ast.Call(func=ast.Attribute(attr=name, value=receiver)):
                 is_carried = name in _FORMATTERS and isinstance(value_of(receiver, self._frame), str | None)
             case ast.Call(func=function):
@@ -66,21 +77,42 @@ class _Flow:
             case ast.IfExp(test=test):
                 is_carried = part is not test
             case ast.Attribute(attr=name):
-                is_carried = name in _FORMATTERS
+                is_carried = name in _FORMATTERS or (name == "append" and isinstance(parent, ast.Call))
+            case ast.Subscript(slice=ast.Constant(value=str())):
+                is_carried = True
             case ast.BinOp(op=ast.Add() | ast.Mod()) | ast.GeneratorExp() | ast.ListComp():
                 is_carried = True
             case _:
                 is_carried = isinstance(node, _CARRIERS)
         return is_carried and self.ends_in_a_message(parent, node)
 
+    def _may_be_read_back(self, call: ast.Call) -> bool:
+        """A buffer that lasts from call to call has a stand-in, which can't be read."""
+        places = [x.value for x in call.keywords if x.arg == "file"]
+        places += [call.func.value] if isinstance(call.func, ast.Attribute) and call.func.attr in _WRITERS else []
+        files = (value_of(x, self._frame) for x in places)
+        return any(issubclass(type(x), _IN_MEMORY) and x is not sys.stdout and x is not sys.stderr for x in files)
+
+    def _function_around(self, node: ast.AST) -> ast.AST:
+        while not isinstance(node, ast.FunctionDef | ast.Module):
+            node = self._parents[node]
+        return node
+
+    def _is_own_list(self, variable: str, within: ast.AST) -> bool:
+        """Whether the function only ever gives that variable a new list."""
+        nodes = list(ast.walk(self._function_around(within)))
+        names = (x for x in nodes if isinstance(x, ast.Name) and x.id == variable and isinstance(x.ctx, ast.Store))
+        stores = [self._parents[x] for x in names]
+        are_new = (isinstance(x, ast.Assign) and len(x.targets) == 1 and isinstance(x.value, ast.List) for x in stores)
+        return bool(stores) and all(are_new) and not any(isinstance(x, ast.arg) and x.arg == variable for x in nodes)
+
     def _is_only_shown(self, variable: str, within: ast.AST) -> bool:
         code = self._frame.f_code
         if (code, variable) in self._followed:
             return True
         self._followed.add((code, variable))
-        while not isinstance(within, ast.FunctionDef | ast.Module):
-            within = self._parents[within]
-        reads = (x for x in ast.walk(within) if isinstance(x, ast.Name) and isinstance(x.ctx, ast.Load))
+        nodes = ast.walk(self._function_around(within))
+        reads = (x for x in nodes if isinstance(x, ast.Name) and isinstance(x.ctx, ast.Load))
         is_local = variable in code.co_varnames and variable not in code.co_cellvars
         return is_local and all(self.ends_in_a_message(x) for x in reads if x.id == variable)
 
@@ -99,7 +131,7 @@ class _Flow:
             return isinstance(receiver, Log)
         if function is print or function is warnings.warn or name in LEVELS or isinstance(receiver, Log):
             return True
-        return is_dropped and (is_a_librarys_code(function) or name in ("put", "write", "writelines"))
+        return is_dropped and (is_a_librarys_code(function) or name in _WRITERS)
 
     def _only_passes_on(self, callee: ast.expr) -> bool:
         function, name, receiver = self._resolved(callee)
@@ -128,3 +160,13 @@ def is_for_a_message(maker: types.FrameType, has_returned: bool = False) -> bool
     is_nested = maker.f_code.co_name[0] == "<" and maker.f_globals is frame.f_globals
     node = _node_at(maker if is_nested else frame, flow.tree)
     return node is not None and flow.ends_in_a_message(node)
+
+
+def is_formatted_for_a_message(frame: types.FrameType) -> bool:
+    """Whether it is asking for a number only to put it in a message with `%`."""
+    if not is_the_programs(frame):
+        return home_of_frame(frame) == "logging"
+    match _node_at(frame, source_of(frame)):
+        case ast.BinOp(left=ast.Constant(value=str()), op=ast.Mod()):
+            return is_for_a_message(frame)
+    return False

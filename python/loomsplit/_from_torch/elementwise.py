@@ -4,6 +4,8 @@ import functools
 from collections.abc import Callable
 from typing import Any
 
+from torch.utils import _pytree
+
 from .._base.dtypes import BOOL, FLOAT64, INT64, DType, expect_real, is_inexact, kind_of
 from .._dispatch import namespace as ls
 from .._foreign import arithmetic, special
@@ -157,6 +159,7 @@ _OF_OWN_DTYPE: dict[str, Callable[..., Array]] = {
     "operator.or_": ls.bitwise_or, "torch.sym_not": ls.logical_not,
     "torch.sym_max": functools.partial(_extreme, ls.maximum), "torch.sym_min": functools.partial(_extreme, ls.minimum),
     "operator.mul": functools.partial(_unbounded, ls.multiply), "operator.pow": functools.partial(_unbounded, ls.power),
+    "torch.sym_sum": lambda *terms: sum(_pytree.tree_leaves(terms), ls.asarray(0, INT64)),
     "torch.sym_ite": ls.where, "torch.sym_float": ls.asarray, "torch.sym_int": ls.trunc,
     "math.trunc": ls.trunc, "math.floor": ls.floor, "math.ceil": ls.ceil,
 }

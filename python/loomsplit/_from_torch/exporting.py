@@ -29,6 +29,7 @@ from .memory import (
 )
 from .numpy_memory import watching_numpy
 from .operations import decompositions
+from .picks import pad_picks
 from .rehearsal import Script, blank
 from .silent_reads import noting_reads
 from .state import State
@@ -211,7 +212,9 @@ class Call(torch.nn.Module):  # type: ignore[misc]
                 vars(inner).update(inner._buffers)
                 inner._buffers.clear()
             with without_folding():
-                return program.run_decompositions(dict(decompositions()))
+                program = program.run_decompositions(dict(decompositions()))
+            pad_picks(program.graph_module)
+            return program
 
 
 def _leaves(nest: Any) -> dict[str, Any]:

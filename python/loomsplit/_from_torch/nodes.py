@@ -17,7 +17,7 @@ from .._foreign.program import DEFAULT_WINDOW, Block, Branch, Loop, Op, Rule, St
 from .._foreign.scans import scan_loop
 from ..errors import Invalid
 from .operations import rule_for
-from .rules import Result, Unsupported, result_of
+from .rules import REFUSAL, Result, Unsupported, result_of
 
 _FRAME = re.compile(r'File "([^"<]+)", line (\d+)')
 _LIBRARIES = tuple(os.path.dirname(file) + os.sep for file in (torch.__file__, os.path.dirname(__file__)))
@@ -83,6 +83,8 @@ class _Node:
             "map_impl": lambda step, sequences, captured: self.scan(step, [], sequences, captured),
         }
         try:
+            if REFUSAL in self.node.meta:
+                raise Unsupported(self.node.meta[REFUSAL])
             if str(self.node.target) in readers and not self.node.kwargs:
                 return readers[str(self.node.target)](*self.node.args)
             return self.operation()

@@ -16,6 +16,7 @@ from ..errors import Invalid
 Function = TypeVar("Function", bound=Callable[..., Any])
 
 _NUMBERS = {bool: BOOL, torch.SymBool: BOOL, int: INT64, torch.SymInt: INT64, float: FLOAT64, torch.SymFloat: FLOAT64}
+REFUSAL = "loomsplit_refusal"  # With this in its `meta`, a node is unsupported.
 
 
 class Unsupported(Exception):

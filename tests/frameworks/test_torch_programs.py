@@ -198,7 +198,7 @@ def counting(total):
     (lambda x: x.add_(1) * 2, "changes the input 'x' in place"),
     (lambda x: x.nonzero(), "aten.nonzero"),
     (lambda x: x[x > 0], "shape depends on the data"),
-    (lambda x: x.flatten().scatter_add(0, x.long()[x > 0], x[x > 0]), "shape depends on the data"),
+    (lambda x: x.flatten().scatter_add(0, x.long()[x > 0], x[x > 0].cumsum(0)), "shape depends on the data"),
     (lambda x: x.to(torch.float8_e5m2).float(), "float8_e5m2"),
     (lambda x: (torch.special.airy_ai(x), torch.linalg.eigvals(x[:, :2])), "(?s)linalg_eig.*airy_ai"),
     (lambda x: x if x.sum() > 0 else -x, "PyTorch can't export it"),

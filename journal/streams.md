@@ -70,7 +70,6 @@ The spare copies and the reads beside inputs weren't timed by themselves.
 - **Slow links can't give 95%.** That needs a checkpoint under 0.35 s, and on a link that the run also uses, it costs over a second with any queue. Only sending less helps, as by replaying just the lost share.
 - A restart's bytes still pass through a window of 4 MiB. Reading a whole run into its place needs `BoxRuns` to tell where that is.
 - Spare copies serve only their own size, so a restart on fewer machines still touches fresh pages.
-- [Many logs on one slow link](bugs/many_logs_silence_a_worker.md) can still silence a worker, until each machine has one link to the scheduler.
 
 Two steps are written, but not adopted. [alternatives/retry-large-store-requests.patch](alternatives/retry-large-store-requests.patch) passes the store's unit tests, and has met no fault test.
 [alternatives/assumed-fault-rate.patch](alternatives/assumed-fault-rate.patch) is untested.

@@ -6,3 +6,6 @@ target_compile_definitions(scheduler_bench PRIVATE LOOMSPLIT_PROGRAM="$<TARGET_F
 
 add_executable(fleet_bench EXCLUDE_FROM_ALL fleet.cpp fleet_bench.cpp)
 target_link_libraries(fleet_bench PRIVATE loomsplit_coordinator)
+
+add_executable(stand_ins EXCLUDE_FROM_ALL stand_ins.cpp)
+target_link_libraries(stand_ins PRIVATE loomsplit_launch)

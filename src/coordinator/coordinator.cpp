@@ -4,6 +4,7 @@
 #include "coordinator/service/lookout.h"
 #include "coordinator/service/usher.h"
 #include "protocol/build.h"
+#include "protocol/link_server.h"
 
 namespace loomsplit::coordinator {
 namespace {
@@ -63,10 +64,13 @@ struct Coordinator::Parts {
         compilers(options.compiler, options.storage_nodes, options.credentials, options.policy, options.name),
         driver(policy_here(options), etcd, store, compilers, options.black_box, sealing, credentials, notary),
         workers(options.listen, options.credentials,
-                [this](const auto& channel) {
-                  std::optional<net::ChannelHandlers> handlers = driver.accept(channel);
-                  return handlers ? std::move(*handlers) : doorman.turn_away(channel);
-                }),
+                {.is_elected = [this] { return driver.elected(); },
+                 .accept =
+                     [this](const auto& channel) {
+                       std::optional<net::ChannelHandlers> handlers = driver.accept(channel);
+                       return handlers ? std::move(*handlers) : doorman.turn_away(channel);
+                     },
+                 .on_seekers = std::bind_front(&Doorman::hear, &doorman)}),
         peers({.address = options.peer_listen,
                .credentials = options.credentials.among_coordinators(),
                .max_threads = kMaxForwardedCalls},
@@ -100,7 +104,7 @@ struct Coordinator::Parts {
   Doorman doorman;
   Compilers compilers;
   Driver driver;
-  net::ChannelServer workers;
+  protocol::LinkServer workers;
   net::RpcServer peers;
   std::optional<state::Election> election;
   Router router;

@@ -20,6 +20,7 @@
 #include "s3/account.h"
 #include "state/revision_floor.h"
 #include "store/site/site.h"
+#include "worker/machine_link.h"
 #include "worker/shared_chunks.h"
 
 namespace loomsplit::launch {
@@ -184,7 +185,7 @@ void start_machine(Supervisor& supervisor, Config config, const std::string& suf
   const auto black_box = std::make_shared<const Descriptor>(coordinator::BlackBox::make_memory());
   const auto shared_chunks = std::make_shared<const Descriptor>(worker::SharedChunks::make_memory());
   std::random_device random;
-  const uint64_t id = std::uniform_int_distribution<uint64_t>()(random);
+  const uint64_t id = std::uniform_int_distribution<uint64_t>(1)(random);
   const auto service = [&](const std::string& role, const std::string& name, StopOrder order, uint32_t index = 0) {
     // Through /proc, a restarted child is the same version as its siblings, even if the file has been replaced.
     Command command{"/proc/self/exe",
@@ -209,9 +210,15 @@ void start_machine(Supervisor& supervisor, Config config, const std::string& suf
   } else if (config.own_voter()) {
     supervisor.hold_keepers_until(voters_leave_check(config));
   }
+  if (*config.workers.count == 0) return;
+  std::vector<net::Address> coordinators;
+  for (const CoordinatorRef& each : config.coordinators) coordinators.push_back(each.at(&Ports::workers));
+  const auto link = std::make_shared<worker::MachineLink>(config.name, coordinators, credentials);
+  link->listen(id);
   for (uint32_t index = 0; index < *config.workers.count; ++index) {
     Service working = service("worker", fmt::format("worker-{}", index), workers_first ? first : second, index);
     working.has_head_start = !workers_first && !config.is_temporary;  // For its runs to take fresh checkpoints.
+    working.needs = link;
     supervisor.start(std::move(working));
   }
 }

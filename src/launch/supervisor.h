@@ -24,6 +24,7 @@ struct Service {
   std::function<void()> meanwhile = [] {};       ///< Called often while it runs. Exceptions are ignored.
   std::function<void()> on_killed = [] {};       ///< By SIGKILL, which is no fault of its own.
   bool has_head_start = false;  ///< It is asked to stop before all others, who may not wait for its end.
+  std::shared_ptr<void> needs;  ///< It is kept until the process has ended for good.
 };
 
 /// Make one, on the main thread and before any other thread starts: it takes over the process's signals.

@@ -5,6 +5,7 @@
 #include <openssl/rand.h>
 
 #include "base/error.h"
+#include "net/local_user.h"
 #include "net/openssl_guard.h"
 
 namespace loomsplit::net {
@@ -41,7 +42,8 @@ Credentials Credentials::towards(const std::string& machine) const {
 
 void Credentials::check_may_listen(const Address& address) const {
   require(!secret_.empty(), "can't listen on {} without the cluster's secret", to_string(address));
-  require(tls_ || is_loopback(address), "can't listen on {} without TLS: it is beyond loopback", to_string(address));
+  require(tls_ || is_loopback(address) || is_within_machine(address),
+          "can't listen on {} without TLS: it is beyond loopback", to_string(address));
 }
 
 Bytes Credentials::proof(Side prover, ByteView connector_nonce, ByteView acceptor_nonce) const {

@@ -68,7 +68,17 @@ std::optional<uid_t> owner_of(Sought sought, int socket) {
 
 }  // namespace
 
-std::optional<uid_t> user_at_other_end(int socket) { return owner_of(Sought::other_end, socket); }
+std::optional<uid_t> user_at_other_end(int socket) {
+  int family = AF_UNSPEC;
+  socklen_t size = sizeof family;
+  ::getsockopt(socket, SOL_SOCKET, SO_DOMAIN, &family, &size);
+  if (family != AF_UNIX) return owner_of(Sought::other_end, socket);
+  ucred peer{};
+  size = sizeof peer;
+  if (::getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0)
+    fail_with_errno("ask the kernel whose connection this is");
+  return peer.uid;
+}
 
 std::optional<uid_t> user_who_serves(int socket) {
   const std::optional<uid_t> acceptor = user_at_other_end(socket);

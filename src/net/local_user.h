@@ -6,10 +6,15 @@
 #include <string_view>
 
 #include "base/error.h"
+#include "net/address.h"
 
 namespace loomsplit::net {
 
-/// The user who holds the other end of a TCP connection, by the kernel's word. Gives nothing if that end is closed or
+/// Names a Unix socket that has no file, and takes no port. A channel to it needs no TLS.
+inline Address within_machine(const std::string& name, uint16_t number) { return {"@" + name, number}; }
+inline bool is_within_machine(const Address& address) { return address.host.starts_with('@'); }
+
+/// The user who holds the other end of a connection, by the kernel's word. Gives nothing if that end is closed or
 /// on another machine. Throws `unavailable` if the kernel won't say.
 std::optional<uid_t> user_at_other_end(int socket);
 

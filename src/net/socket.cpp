@@ -3,6 +3,7 @@
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/un.h>
 
 #include <algorithm>
 #include <atomic>
@@ -15,6 +16,7 @@
 #include "base/error.h"
 #include "base/sleep.h"
 #include "base/system.h"
+#include "net/local_user.h"
 
 namespace loomsplit::net {
 namespace {
@@ -133,6 +135,7 @@ Address address_of(int fd, int (*get_name)(int, sockaddr*, socklen_t*)) {
   char host[NI_MAXHOST];
   char port[NI_MAXSERV];
   if (get_name(fd, reinterpret_cast<sockaddr*>(&endpoint.storage), &endpoint.size) != 0 ||
+      endpoint.storage.ss_family == AF_UNIX ||
       ::getnameinfo(raw(endpoint), endpoint.size, host, sizeof host, port, sizeof port,
                     NI_NUMERICHOST | NI_NUMERICSERV) != 0) {
     return {};
@@ -140,9 +143,20 @@ Address address_of(int fd, int (*get_name)(int, sockaddr*, socklen_t*)) {
   return {host, static_cast<uint16_t>(std::stoi(port))};
 }
 
+Endpoint unix_endpoint(const Address& address) {
+  const std::string name = to_string(address);
+  Endpoint endpoint{.size = static_cast<socklen_t>(offsetof(sockaddr_un, sun_path) + name.size())};
+  auto& named = reinterpret_cast<sockaddr_un&>(endpoint.storage);
+  require(name.size() <= sizeof named.sun_path, "the address {} is too long", name);
+  named.sun_family = AF_UNIX;
+  name.copy(&named.sun_path[1], name.size(), 1);  // A first byte of 0 says that it has no file.
+  return endpoint;
+}
+
 }  // namespace
 
 std::optional<Endpoint> resolve_at_once(const Address& address) {
+  if (is_within_machine(address)) return unix_endpoint(address);
   std::vector<Endpoint> found;
   if (look_up(address.host, AI_NUMERICHOST, found) != 0) return std::nullopt;
   return with_port(found.front(), address.port);
@@ -192,7 +206,7 @@ Listener listen_on(const Address& address) {
     const char* reason = std::strerror(errno);
     fail(ErrorKind::unavailable, "can't listen on {}: {}", to_string(address), reason);
   }
-  const uint16_t port = local_address(socket).port;
+  const uint16_t port = address.port != 0 ? address.port : local_address(socket).port;
   return {std::move(socket), {address.host, port}};
 }
 

@@ -1,8 +1,8 @@
-// A real worker's connections to coordinators.
+// A real worker's channel to a coordinator.
 #pragma once
 
 #include "net/channel.h"
-#include "worker/host.h"
+#include "worker/link_host.h"
 
 namespace loomsplit::worker {
 
@@ -17,9 +17,5 @@ class CoordinatorChannel final : public Channel {
  private:
   const std::shared_ptr<net::Channel> channel_;
 };
-
-/// The least time that it takes to open a connection: one round trip, which no busy thread at the other end delays.
-/// Zero if the address can't be found.
-Duration time_to_connect(const net::Address& address);
 
 }  // namespace loomsplit::worker

@@ -6,12 +6,12 @@
 #include <memory>
 #include <span>
 
-#include "cores/scoreboard.h"
 #include "net/bulk.h"
 #include "plan/checkpoint_limits.h"
 #include "protocol/replay_buffer.h"
 #include "transport/mesh.h"
 #include "worker/copy.h"
+#include "worker/link_host.h"
 #include "worker/loader.h"
 #include "worker/long_block.h"
 #include "worker/watchdog.h"
@@ -29,14 +29,6 @@ struct Limits {
   uint64_t shelf_write_bytes = 128 << 10;  ///< In flight for each core, however much that delays the run's packets.
   uint64_t shelf_read_bytes = 512 << 10;   ///< Of one call to a shelf.
   size_t resumes_loaded_first = plan::kResumesLoadedFirst;
-};
-
-/// A connection to a coordinator. Neither call blocks, and both do nothing once it has closed.
-class Channel {
- public:
-  virtual ~Channel() = default;
-  virtual void send(const protocol::ToScheduler& message) = 0;
-  virtual void close() = 0;
 };
 
 /// One attempt's peers and executor. See `transport::Communicator` for the rules.
@@ -67,20 +59,8 @@ struct WorkerHealth {
 };
 
 /// Any thread may call these, and none calls back before it returns. Jobs must not throw.
-class Host {
+class Host : public LinkHost {
  public:
-  virtual ~Host() = default;
-
-  virtual Instant now() = 0;
-  /// At most a period from now.
-  virtual Instant next_beat() { return now() + protocol::kHeartbeatPeriod; }
-
-  /// What it hears goes to `Worker::receive`. However it ends, `Worker::closed` follows, once.
-  virtual std::shared_ptr<Channel> call(size_t coordinator) = 0;
-  /// Those of the machine's workers, in memory that they share.
-  virtual std::span<cores::Contact> contacts() = 0;
-  /// Has `Worker::tick` called before it is due.
-  virtual void tick_soon() = 0;
   virtual std::shared_ptr<AttemptHost> open(const protocol::StartAttempt& order, transport::FailureHandler failed) = 0;
   /// Takes the place of any earlier trial. See `RouteTrial`.
   virtual void time_routes(const protocol::TimeRoutes& order, std::function<void(std::vector<double>)> done) = 0;
@@ -108,7 +88,6 @@ class Host {
 
   /// Once for each heartbeat.
   virtual WorkerHealth check_health() = 0;
-  virtual Duration measure_round_trip(size_t coordinator) = 0;
 
   // Only in the background: these block, and throw an `Error` if the store or the shelf fails. See `Loader`.
 

@@ -3,7 +3,6 @@
 //   compute      runs executors, and moves their packets
 //   long block   one for each attempt that is in a long block
 //   link         finds the scheduler, sends heartbeats, and watches the compute thread
-//   name         leaves a cluster's only coordinator once its name has passed to another machine
 //   orders       starts and ends attempts, in the scheduler's order
 //   background   loads and stores
 //   stream       one at each end of a call to a shelf
@@ -17,7 +16,6 @@
 #include <csignal>
 #include <cstdlib>
 
-#include "base/sleep.h"
 #include "base/system.h"
 #include "base/ticks.h"
 #include "files/launcher.h"
@@ -32,6 +30,7 @@
 #include "worker/file_writer.h"
 #include "worker/freeze_watch.h"
 #include "worker/input_reader.h"
+#include "worker/machine_link.h"
 #include "worker/reading_budget.h"
 #include "worker/roll_call.h"
 #include "worker/route_trial.h"
@@ -44,7 +43,6 @@ namespace loomsplit::worker {
 namespace {
 
 constexpr Duration kExpiryPeriod = std::chrono::minutes(1);
-constexpr Duration kNameLookPeriod = std::chrono::seconds(2);
 static_assert(2 * sizeof(transport::Ring) <= plan::kBytesANearPeer);
 
 template <class T>
@@ -116,6 +114,8 @@ class Process final : Host {
         shelves_(options.credentials, protocol::kSilenceTimeout),
         compute_(mesh_, scoreboard_, loader_.teams(), vitals_, *background_) {
     require(!options.coordinators.empty(), "a worker needs at least one coordinator");
+    if (options.supervisor == 0)
+      own_link_.emplace(options.machine, options.coordinators, options.credentials).listen(link_keeper_);
     shelf_server_.emplace(net::Address{options.listen.host, /*any port*/ 0}, options.credentials,
                           std::bind_front(&Process::serve_shelf, this));
     worker_.emplace(
@@ -150,21 +150,10 @@ class Process final : Host {
       stop.request_stop();
     }).detach();
     const std::jthread link(std::bind_front(&Process::keep_link, this));
-    std::jthread name;
-    if (options_.coordinators.size() == 1 && !net::resolve_at_once(options_.coordinators[0]))
-      name = std::jthread(std::bind_front(&Process::follow_name, this));
     compute_.run(stop.get_token());
   }
 
  private:
-  /// One of several is deposed by the others, but a lone one that has been replaced may never learn of it.
-  void follow_name(const std::stop_token& stop) {
-    while (sleep_for(kNameLookPeriod, stop)) {
-      const std::shared_ptr<net::Channel> channel = last_called_;
-      if (channel && channel->has_lost_its_name()) channel->close();
-    }
-  }
-
   void keep_link(const std::stop_token& stop) {
     for (FreezeWatch watch; !stop.stop_requested();) {
       const Instant next_tick = worker_->tick(), due = watch.next_wake(Clock::now(), next_tick);
@@ -187,17 +176,12 @@ class Process final : Host {
 
   std::shared_ptr<Channel> call(size_t coordinator) override {
     mesh_.doubt_links();  // Only a worker that misses its scheduler calls.
-    const auto on_message = [=, this](const Bytes& bytes) {
-      worker_->receive(coordinator, protocol::decode_to_worker(bytes));
-    };
-    const auto on_close = [=, this](const Error& why) { worker_->closed(coordinator, why); };
-    const auto on_transfer = [=, this](net::Direction direction) {
-      if (direction == net::Direction::in) worker_->hear(coordinator);
-    };
-    channels_[coordinator] =
-        net::Channel::connect(options_.coordinators[coordinator], options_.credentials,
-                              {.on_message = on_message, .on_close = on_close, .on_transfer = on_transfer});
-    last_called_ = channels_[coordinator];
+    channels_[coordinator] = call_through(
+        link_keeper_, coordinator, options_.credentials,
+        {.on_order = [=, this](ByteView order) { worker_->receive(coordinator, protocol::decode_to_worker(order)); },
+         .on_life = [=, this] { worker_->hear(coordinator); },
+         .on_round_trip = [=, this](Duration round_trip) { round_trips_[coordinator] = round_trip; },
+         .on_close = [=, this](const Error& why) { worker_->closed(coordinator, why); }});
     return std::make_shared<CoordinatorChannel>(channels_[coordinator]);
   }
 
@@ -333,9 +317,7 @@ class Process final : Host {
     });
   }
 
-  Duration measure_round_trip(size_t coordinator) override {
-    return time_to_connect(options_.coordinators[coordinator]);
-  }
+  Duration measure_round_trip(size_t coordinator) override { return round_trips_[coordinator]; }
 
   std::shared_ptr<const runtime::LinkedPlan> load_plan(const protocol::StartAttempt& order) override {
     return loader_.plan(order);
@@ -403,8 +385,10 @@ class Process final : Host {
   bool ticks_soon_ = false;
   std::atomic<bool> serving_ = false, is_ending_ = false;
 
+  const uint64_t link_keeper_ = options_.supervisor != 0 ? options_.supervisor : drawn_at_random<uint64_t>();
+  std::optional<MachineLink> own_link_;
+  std::vector<std::atomic<Duration>> round_trips_{options_.coordinators.size()};
   std::vector<std::shared_ptr<net::Channel>> channels_{options_.coordinators.size()};  ///< The latest to each.
-  std::atomic<std::shared_ptr<net::Channel>> last_called_;
   std::optional<Background> background_{std::in_place};
   /// An attempt takes at most two, so those whose storage hangs leave enough for the others.
   std::optional<Background> transfers_{std::in_place, 1024};

@@ -17,9 +17,9 @@ namespace loomsplit::worker {
 
 struct Options {
   protocol::WorkerId id;
-  std::string machine;  ///< The same for all workers of one machine.
-  std::string rack;     ///< For this and the next, see `protocol::Hello`.
-  uint64_t supervisor = 0;
+  std::string machine;      ///< The same for all workers of one machine.
+  std::string rack;         ///< For this and the next, see `protocol::Hello`.
+  uint64_t supervisor = 0;  ///< It has the machine's `MachineLink`. With 0, this process has one to itself.
   net::Credentials credentials;
   std::vector<net::Address> coordinators;     ///< Where each takes workers' channels.
   std::vector<store::NodeRef> storage_nodes;  ///< The same list on every member of the cluster.

@@ -5,7 +5,7 @@
 #include <mutex>
 #include <vector>
 
-#include "worker/host.h"
+#include "worker/link_host.h"
 
 namespace loomsplit::worker {
 
@@ -30,7 +30,7 @@ class SchedulerLink {
     std::function<protocol::WorkerHeartbeat()> heartbeat;
   };
 
-  SchedulerLink(Host& host, size_t coordinators, protocol::Hello hello, Handlers handlers)
+  SchedulerLink(LinkHost& host, size_t coordinators, protocol::Hello hello, Handlers handlers)
       : host_(host), hello_(std::move(hello)), handlers_(std::move(handlers)), coordinators_(coordinators) {}
 
   /// Returns when it is next due.
@@ -66,7 +66,7 @@ class SchedulerLink {
   void on_welcome(size_t index, const protocol::Welcome& welcome);
   void lose_scheduler(std::string_view why);
 
-  Host& host_;
+  LinkHost& host_;
   const protocol::Hello hello_;
   const Handlers handlers_;
 

@@ -6,13 +6,16 @@ import socket
 import subprocess
 import time
 
+import psutil
 import pytest
 import requests
 from launch_support import API_PORT, ETCD_PORT, PROGRAM, Machine, admin_login, alive, eventually, http, machines
-from launch_support import run_program
+from launch_support import paused, run_program
 from testbed import isolated, why_no_namespaces
 
 import loomsplit as ls
+
+WORKERS_PORT = 7071
 
 
 def test_machines_join_and_leave(tmp_path):
@@ -61,6 +64,25 @@ def test_workers_follow_a_new_scheduler(tmp_path, fault):
         old.send(fault)
         other = next(machine for machine in group if machine is not old)
         eventually(lambda: (health := other.health())["scheduler"] != old.host and health["workers"] == 2)
+
+
+def test_a_machine_has_one_link_and_is_lost_while_its_supervisor_is_paused(tmp_path, job):
+    def connections(process):
+        return [each for each in process.connections() if each.raddr == (coordinator.host, WORKERS_PORT)]
+
+    with machines(tmp_path, 1, workers=1) as (coordinator, worker):
+        client = ls.connect(**admin_login(tmp_path, f"{coordinator.host}:{API_PORT}"))
+        worker.flags = "--workers", "3"
+        coordinator.start(), worker.start()
+        eventually(lambda: coordinator.health()["workers"] == 3)
+        supervisor = psutil.Process(worker.process.pid)
+        eventually(lambda: len(connections(supervisor)) == 2)
+        assert not any(map(connections, worker.children()))
+        run = client.submit(job.graph, job.endless, workers=2)
+        eventually(lambda: run.status()["attempts"])
+        with paused([supervisor]):
+            eventually(lambda: coordinator.health()["workers"] == 0)
+        eventually(lambda: coordinator.health()["workers"] == 3 and run.report()["workers"])
 
 
 def test_a_second_machine_of_one_name_waits_until_the_first_has_gone(tmp_path, job):

@@ -4,8 +4,8 @@ import re
 import signal
 import time
 
-from issue_support import (Network, churn, elusive_issue, failures, heavy_issue, iterating, iteration, known_issue,
-                           reach, succeeds, traced)
+from issue_support import (Network, churn, elusive_issue, failures, heavy_issue, heavy_promise, iterating, iteration,
+                           known_issue, reach, succeeds, traced)
 from testbed import run, wait_until
 
 import loomsplit as ls
@@ -46,8 +46,8 @@ def test_large_outputs_on_one_slow_link_cost_an_attempt(tmp_path):
     assert not failures(job)
 
 
-@heavy_issue(300)
-def test_many_logs_on_one_slow_link_silence_a_worker(tmp_path):
+@heavy_promise(300)
+def test_many_logs_on_one_slow_link_silence_no_worker(tmp_path):
     def body(_, x):
         ls.log("x", x)
         return ls.sin(x)

@@ -17,6 +17,12 @@ net::ChannelHandlers Doorman::turn_away(const std::shared_ptr<net::Channel>& cha
   return {.on_message = on_message, .on_close = [](const Error&) {}};
 }
 
+void Doorman::hear(const std::string& machine, const std::vector<protocol::Seeker>& seekers) {
+  const Instant now = Clock::now();
+  const std::lock_guard lock(mutex_);
+  for (const protocol::Seeker& seeker : seekers) callers_.hear(seeker.id, machine, seeker.incarnation, now);
+}
+
 std::vector<StrandedWorker> Doorman::stranded() {
   const std::lock_guard lock(mutex_);
   return callers_.stranded(Clock::now());

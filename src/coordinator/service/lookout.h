@@ -5,6 +5,7 @@
 
 #include "coordinator/scheduler/fleet/handover.h"
 #include "coordinator/service/router.h"
+#include "protocol/links.h"
 #include "store/node_watch.h"
 
 namespace loomsplit::coordinator {
@@ -14,6 +15,7 @@ class Doorman {
  public:
   /// Notes who it is, and closes the channel.
   net::ChannelHandlers turn_away(const std::shared_ptr<net::Channel>& channel);
+  void hear(const std::string& machine, const std::vector<protocol::Seeker>& seekers);
   std::vector<StrandedWorker> stranded();
 
  private:

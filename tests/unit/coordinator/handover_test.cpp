@@ -24,6 +24,30 @@ TEST(Handover, WorkersThatWaitForTheirNamesakeAreNotCutOff) {
   }
 }
 
+TEST(Handover, WaitsForACrowdThatIsStillJoining) {
+  World world(1);
+  call::Reach rival{.name = "rival"};
+  for (size_t index = 0; index < 3 * kManyWorkers; ++index)
+    rival.stranded.push_back({fmt::format("z/{:04}", index), "z"});
+  const auto hands_over = [&](bool more_join) {
+    bool does = false;
+    for (int report = 0; report < 20; ++report, world.pass(kReachPeriod)) {
+      for (int count = 0; more_join && count < 30; ++count) {
+        FakeWorker next{.hello = world.workers[0].hello};
+        next.hello.id += std::to_string(world.workers.size());
+        world.workers.push_back(next);
+        world.join(world.workers.size() - 1);
+      }
+      world.ask(rival);
+      does |= world.ask(call::Reach{.name = "own", .elected = true}).has_value();
+    }
+    return does;
+  };
+  world.replace_scheduler();
+  EXPECT_FALSE(hands_over(/*more_join=*/true));
+  EXPECT_TRUE(hands_over(/*more_join=*/false));
+}
+
 TEST(Handover, RestsOnNoReportFromBeforeAPause) {
   World world(1);
   const call::Reach cut_off{.name = "own", .elected = true, .store_shortfall = 1};

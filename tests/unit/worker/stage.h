@@ -4,9 +4,9 @@
 #include <list>
 
 #include "base/sleep.h"
-#include "net/channel.h"
 #include "partition/partition.h"
 #include "protocol/encoding.h"
+#include "protocol/link_server.h"
 #include "protocol/passes.h"
 #include "store/node.h"
 #include "unit/net/helpers.h"
@@ -89,7 +89,11 @@ class FakeCoordinator {
     line->inbox.put(std::move(message));
   }
 
-  net::ChannelServer server_{{"127.0.0.1", 0}, credentials(), std::bind_front(&FakeCoordinator::accept, this)};
+  protocol::LinkServer server_{{"127.0.0.1", 0},
+                               credentials(),
+                               {.is_elected = [this] { return epoch != 0; },
+                                .accept = std::bind_front(&FakeCoordinator::accept, this),
+                                .on_seekers = [](const auto&...) {}}};
 };
 
 class Stage : public testing::Test {

@@ -31,6 +31,14 @@ void overlook_namesakes(std::vector<StrandedWorker>& stranded, WorkerPool& pool,
   std::erase_if(stranded, [&](const StrandedWorker& worker) { return machines.contains(worker.machine); });
 }
 
+/// A crowd takes seconds to join, and meanwhile calls all coordinators. A successor would have to begin again.
+bool are_joining(size_t crowd, WorkerPool& pool, Instant now) {
+  constexpr Duration kSlowestJoining = 60s;
+  const auto has_just_joined = [&](const Worker* worker) { return now - worker->joined < kListedFor; };
+  return std::cmp_greater_equal(std::ranges::count_if(pool.by_id(), has_just_joined) * (kSlowestJoining / kListedFor),
+                                crowd);
+}
+
 bool lists(const call::Reach& reach, const protocol::WorkerId& worker) {
   return std::ranges::binary_search(reach.stranded, worker, {}, &StrandedWorker::id);
 }
@@ -38,10 +46,13 @@ bool lists(const call::Reach& reach, const protocol::WorkerId& worker) {
 }  // namespace
 
 void Callers::hear(const protocol::Hello& hello, Instant now) {
-  if (hello.build != protocol::this_build()) return;
-  Calls& calls = calls_[hello.id];
-  if (calls.incarnation != hello.incarnation || now - calls.last > kFreshFor) {
-    calls = {.machine = hello.machine, .incarnation = hello.incarnation, .first = now};
+  if (hello.build == protocol::this_build()) hear(hello.id, hello.machine, hello.incarnation, now);
+}
+
+void Callers::hear(const protocol::WorkerId& id, const std::string& machine, uint64_t incarnation, Instant now) {
+  Calls& calls = calls_[id];
+  if (calls.incarnation != incarnation || now - calls.last > kFreshFor) {
+    calls = {.machine = machine, .incarnation = incarnation, .first = now};
   }
   calls.last = now;
 }
@@ -93,6 +104,7 @@ std::optional<std::string> Handover::advantage_of(const call::Reach& rival, Inst
 }
 
 std::optional<std::string> Handover::outnumbering(const call::Reach& rival, Instant now) const {
+  if (rival.stranded.size() > kManyWorkers && are_joining(rival.stranded.size(), pool_, now)) return std::nullopt;
   const auto has_just_joined = [&](const protocol::WorkerId& id) {
     const auto found = pool_.all().find(id);
     return found != pool_.all().end() && now - found->second.joined < kListedFor;

@@ -18,6 +18,7 @@ constexpr Duration kReachPeriod = std::chrono::milliseconds(250);
 class Callers {
  public:
   void hear(const protocol::Hello& hello, Instant now);
+  void hear(const protocol::WorkerId& id, const std::string& machine, uint64_t incarnation, Instant now);
   /// Leaves out those that have called only once, as any worker does when it starts.
   std::vector<StrandedWorker> stranded(Instant now);
 

@@ -1,0 +1,26 @@
+# One link for each machine
+
+## The problem
+
+Each worker had its own TLS channel, and dialled every coordinator five times a second while it had no scheduler. One thread accepts them, at about 1 ms each.
+So 65,536 workers needed over a minute, by estimate, and drop their attempts after 30 s. Many connections on one slow link also [silenced each other](bugs/many_logs_silence_a_worker.md).
+
+## The design
+
+The supervisor's event loop carries its workers' calls (`worker/machine_link.h`). The state machines of the worker and the scheduler still see one ordered channel for each worker, so the simulator's model of them holds.
+
+- **Two connections** (`net/trunk.h`). Heartbeats, and 4 KiB of each channel's other messages in half a second, take one, and the rest takes the other. The receiver puts each channel back in order. A message that comes early counts as a sign of life, as the bytes of a long one do.
+- **A cut of only the bulk connection** stops those signs after 1.5 s, so it is noticed after 4.5. Only workers that wait for it are affected.
+- **The machine searches.** It asks each coordinator five times a second over one connection, and names the workers that wait. Their calls go through only once that one is elected.
+- **A link that has been silent for 1.25 s gets no new calls,** since TCP may pause for as long as a cut lasted. A worker that hangs up and calls again thus gets a new connection, as before.
+- **To another build, a link's first message is a hello.** So an old scheduler refuses a new machine in the usual words, and a new one still takes an old worker's plain channel.
+
+| Option | Verdict |
+| --- | --- |
+| Heartbeats overtake other messages | Only reasoned about. A pulse could say "not working" while the result waits behind a neighbour's log, and the simulator would have to model the disorder. |
+| Turning calls away at once, as a coordinator does | Built first. It is 650,000 calls a second in all, which swamped the benchmark's cores: 5,504 of 65,536 had joined after 40 s. |
+| A standing link to every coordinator | Only reasoned about. It saves one handshake of two, which mostly falls in the election anyway. |
+| Batching all heartbeats of a machine, and deleting resting workers' notes | Only reasoned about. The scheduler would handle 262,000 heartbeats a second. |
+| Loopback TCP between worker and supervisor | It would pass the machine's firewall and use ports. A Unix socket with no file needs neither, and the kernel names the user at its other end. |
+
+Each worker also used to time its round trip to a new scheduler by three connections, which makes 196,608. The machine now does that once.

@@ -10,6 +10,8 @@ namespace loomsplit::api {
 namespace {
 
 constexpr size_t kMaxSearchBytes = 300;
+/// Of outputs that come with a status. More is quicker to download than to encode.
+constexpr uint64_t kMaxEnclosedBytes = 16 << 10;
 
 coordinator::RunId run_of(const Call& call) { return parse_run_id(call.name); }
 
@@ -21,10 +23,6 @@ net::HttpResponse list(const Call& call) {
   query.limit = static_cast<uint32_t>(std::min<uint64_t>(call.number("limit").value_or(query.limit), UINT32_MAX));
   require(query.limit > 0, "`limit` must be at least 1");
   return reply_with_text(call.services.runs.list(call.caller, query));
-}
-
-net::HttpResponse status(const Call& call) {
-  return reply_with_text(call.services.runs.status(call.caller, run_of(call), call.wait()));
 }
 
 net::HttpResponse report(const Call& call) {
@@ -62,9 +60,7 @@ Json file_json(const files::Destination& file) {
   return json;
 }
 
-net::HttpResponse outputs(const Call& call) {
-  const coordinator::Outputs arrays = call.services.runs.outputs(call.caller, run_of(call));
-  remember_result(call, arrays);
+Json listing_of(const Call& call, const coordinator::Outputs& arrays) {
   const auto destinations = call.services.destinations_among(arrays, call.caller, run_of(call));
   Json list = Json::array();
   for (const auto& [name, position] : positions_by_name(arrays)) {
@@ -73,7 +69,29 @@ net::HttpResponse outputs(const Call& call) {
     if (const auto file = destinations.find(std::string(name)); file != destinations.end())
       list.back().update(file_json(file->second));
   }
-  return reply({{"outputs", std::move(list)}});
+  return {{"outputs", std::move(list)}};
+}
+
+net::HttpResponse outputs(const Call& call) {
+  const coordinator::Outputs arrays = call.services.runs.outputs(call.caller, run_of(call));
+  remember_result(call, arrays);
+  return reply(listing_of(call, arrays));
+}
+
+/// Each further request would wait for a round of the scheduler's with etcd.
+net::HttpResponse status(const Call& call) {
+  coordinator::RunService& runs = call.services.runs;
+  if (call.number("result").value_or(0) == 0)
+    return reply_with_text(runs.status(call.caller, run_of(call), call.wait()));
+  auto [text, arrays] = runs.status_and_outputs(call.caller, run_of(call), call.wait());
+  if (!arrays) return reply_with_text(std::move(text));
+  Json result = listing_of(call, *arrays);
+  if (const auto all = remember_result(call, *arrays); all->bytes() <= kMaxEnclosedBytes) {
+    const auto read = [&] { return call.services.store.read(*all); };
+    result["data"] = absl::Base64Escape(call.allowance().in_turn(all->chunks.size(), all->bytes(), read));
+  }
+  text.insert(text.rfind('}'), R"(,"result":)" + reply(result).body);
+  return reply_with_text(std::move(text));
 }
 
 net::HttpResponse output_data(const Call& call) {

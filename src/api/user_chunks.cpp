@@ -112,18 +112,25 @@ void UserChunks::put_enclosed(const std::string& account, const std::map<ChunkRe
 
 std::map<ChunkRef, bool> UserChunks::read_receipts(const std::string& account, std::span<const ChunkRef> chunks) {
   const Bytes key = secret();
-  std::vector<ChunkRef> receipts;
+  std::map<ChunkRef, bool> found;
+  std::vector<ChunkRef> unknown, receipts;
   for (const ChunkRef& chunk : chunks) {
+    if (const std::optional<bool> booleans = receipts_.find({account, chunk})) {
+      found.emplace(chunk, *booleans);
+      continue;
+    }
+    unknown.push_back(chunk);
     for (const bool booleans : {false, true})
       receipts.push_back(store::chunk_of(receipt(key, account, chunk, booleans)));
   }
   const std::vector<ChunkRef> not_held = store_.missing(receipts, store::Grace::extended);
   const std::set<ChunkRef> absent(not_held.begin(), not_held.end());
 
-  std::map<ChunkRef, bool> found;
-  for (auto next = receipts.begin(); const ChunkRef& chunk : chunks) {
+  for (auto next = receipts.begin(); const ChunkRef& chunk : unknown) {
     for (const bool booleans : {false, true}) {
-      if (!absent.contains(*next++)) found.emplace(chunk, booleans);
+      if (absent.contains(*next++)) continue;
+      found.emplace(chunk, booleans);
+      if (!is_large(chunk)) receipts_.add({account, chunk}, booleans);
     }
   }
   return found;

@@ -45,7 +45,11 @@ struct NamedChunks {
 class UserChunks {
  public:
   UserChunks(store::Client& store, state::Etcd& etcd, Duration trusted_for = kRecently)
-      : store_(store), etcd_(etcd), sent_(trusted_for), held_(trusted_for) {}
+      : store_(store),
+        etcd_(etcd),
+        receipts_(kReceiptsTrustedLonger * trusted_for),
+        sent_(trusted_for),
+        held_(trusted_for) {}
 
   /// Returns once the pieces are durable, with their chunks in order.
   store::Blob put(const std::string& account, std::span<const ByteView> pieces);
@@ -70,6 +74,8 @@ class UserChunks {
 
  private:
   using UsersChunk = std::pair<std::string, store::ChunkRef>;
+  /// A receipt's grace is days, and is never hurried.
+  static constexpr int kReceiptsTrustedLonger = 150;
 
   Bytes secret();
   /// For those of the chunks that the user has a receipt for: whether they hold only 0 and 1.
@@ -79,6 +85,7 @@ class UserChunks {
   state::Etcd& etcd_;
   std::mutex mutex_;
   Bytes secret_;
+  Recent<UsersChunk, bool> receipts_;        ///< Of small chunks.
   Recent<UsersChunk, bool> sent_;            ///< In the store, with a receipt that says this.
   Recent<UsersChunk, std::monostate> held_;  ///< In the store.
 };

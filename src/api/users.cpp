@@ -10,6 +10,7 @@
 
 #include "api/stored_record.h"
 #include "api/token.h"
+#include "coordinator/user_records.h"
 #include "net/credentials.h"
 #include "store/digest.h"
 
@@ -23,10 +24,12 @@ using state::TransactionOp;
 constexpr size_t kMaxNameBytes = 64;
 constexpr size_t kAccountBytes = 16;
 constexpr Duration kTrustedFor = std::chrono::milliseconds(250);
+constexpr Duration kRememberedFor = std::chrono::minutes(5);
+constexpr size_t kVersionBytes = 16;
 
 // The same record lies under both keys. A user who has only the first is suspended.
-Bytes user_key(const std::string& name) { return "api/users/" + name; }
-Bytes token_key(const std::string& token_hash) { return "api/tokens/" + token_hash; }
+Bytes user_key(const std::string& name) { return coordinator::kUsersPrefix + name; }
+Bytes token_key(const std::string& token_hash) { return coordinator::kTokensPrefix + token_hash; }
 /// Tells a name's leftovers from limits that were set ahead for a new user.
 Bytes removal_key(const std::string& name) { return "api/removed/" + name; }
 /// The name's limits were set since its last removal.
@@ -76,11 +79,16 @@ size_t suspend_tokens(state::Etcd& etcd) {
   std::vector<Bytes> tokens;
   for (const state::Entry& token : etcd.range(state::KeyRange::with_prefix(token_key("")))) tokens.push_back(token.key);
   etcd.erase(tokens);
+  etcd.put(coordinator::kUsersVersionKey, net::random_bytes(kVersionBytes));
   return etcd.count(state::KeyRange::with_prefix(user_key("")));
 }
 
 Users::Users(state::Etcd& etcd, coordinator::RunService& runs, std::string admin_token_hash)
-    : etcd_(etcd), runs_(runs), admin_token_hash_(std::move(admin_token_hash)), trusted_(kTrustedFor) {}
+    : etcd_(etcd),
+      runs_(runs),
+      admin_token_hash_(std::move(admin_token_hash)),
+      version_(etcd, kTrustedFor),
+      trusted_(kRememberedFor) {}
 
 Identity Users::authenticate(const net::HttpHeaders& headers) const {
   if (admin_token_hash_.empty()) {
@@ -92,8 +100,9 @@ Identity Users::authenticate(const net::HttpHeaders& headers) const {
   // The time that comparing hashes takes says nothing useful about the token.
   const std::string hash = hash_token(bearer_token(headers));
   if (hash == admin_token_hash_) return {{std::string(kFirstAdmin), true}, std::string(kFirstAdmin)};
-  const Instant asked = Clock::now();
-  if (const auto known = trusted_.find(hash); known && asked < known->second) return known->first;
+  // The version comes first, so that a change during the reads below ends the trust in them.
+  const std::pair key(hash, version_.current());
+  if (std::optional<Identity> known = trusted_.find(key)) return *std::move(known);
   const auto entry = tokens_.get(token_key(hash));
   // Revoking finds a token through its user's record. If that was dropped as damaged, the token goes with it.
   const auto user = entry ? tokens_.get(user_key(identity_in(entry->value).caller.user)) : std::nullopt;
@@ -102,7 +111,7 @@ Identity Users::authenticate(const net::HttpHeaders& headers) const {
          "the token is wrong, or has been revoked. After a recovery, an admin must confirm or replace it");
   }
   Identity identity = identity_in(user->value);
-  trusted_.add(hash, {identity, asked + kTrustedFor});
+  trusted_.add(key, identity);
   return identity;
 }
 

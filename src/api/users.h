@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "api/recent.h"
+#include "api/users_version.h"
 #include "coordinator/run_service.h"
 #include "net/http.h"
 #include "state/shared_reads.h"
@@ -30,8 +31,9 @@ struct Identity {
   std::string account;
 };
 
-/// Who may use the cluster. Only tokens' hashes are stored. A token that etcd has confirmed is trusted for a moment,
-/// and revoking it waits that moment out, so a revocation counts on every coordinator once it is answered.
+/// Who may use the cluster. Only tokens' hashes are stored. A token that etcd has confirmed is trusted while the
+/// users' version stays the same. That may be a moment old, and revoking waits the moment out, so a revocation counts
+/// on every coordinator once it is answered.
 class Users {
  public:
   /// With no `admin_token_hash` there are no tokens, and a request names its own user.
@@ -69,7 +71,8 @@ class Users {
   coordinator::RunService& runs_;
   const std::string admin_token_hash_;
   mutable state::SharedReads tokens_{etcd_};
-  mutable Recent<std::string, std::pair<Identity, Instant>> trusted_;  ///< By hash, and until when.
+  mutable UsersVersion version_;
+  mutable Recent<std::pair<std::string, Bytes>, Identity> trusted_;  ///< By hash and version.
 };
 
 }  // namespace loomsplit::api

@@ -52,6 +52,9 @@ class RunService {
   ///   loops       while running: {name: {iteration, iterations, instances}}
   virtual JsonText status(const Caller& caller, RunId run, Duration wait) = 0;
 
+  /// With `outputs`, if it has succeeded.
+  virtual std::pair<JsonText, std::optional<Outputs>> status_and_outputs(const Caller& caller, RunId run,
+                                                                         Duration wait) = 0;
   /// Throws `not_found` unless the run is still there. It reads nothing from the store.
   virtual void check_visible(const Caller& caller, RunId run) = 0;
 

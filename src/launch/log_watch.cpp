@@ -5,6 +5,7 @@
 #include <sys/ioctl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <cstring>
 #include <fstream>
@@ -64,14 +65,18 @@ std::optional<uint64_t> writing_offset(const fs::path& link) {
   return info && (flags & O_ACCMODE) != O_RDONLY ? std::optional(offset) : std::nullopt;
 }
 
-}  // namespace
-
-std::optional<LogPlace> place_of(pid_t etcd) {
-  const auto [file, link] = newest_open_file(etcd);
+std::optional<LogPlace> place_in(const std::string& file, const fs::path& link) {
   const std::optional<uint64_t> offset = file.empty() ? std::nullopt : writing_offset(link);
   std::error_code gone;
   if (!offset || fs::read_symlink(link, gone).filename() != file) return std::nullopt;
   return LogPlace(file, *offset);
+}
+
+}  // namespace
+
+std::optional<LogPlace> place_of(pid_t etcd) {
+  const auto [file, link] = newest_open_file(etcd);
+  return place_in(file, link);
 }
 
 LogWatch::LogWatch(fs::path folder, const LogSummary& log)
@@ -87,16 +92,24 @@ int LogWatch::watch(const fs::path& file) const {
   return inotify_add_watch(events_.get(), file.c_str(), IN_CLOSE_WRITE);
 }
 
+bool LogWatch::has_moved_on() const {
+  std::error_code gone;
+  const auto is_newer = [&](const fs::path& path) { return path.extension() == ".wal" && path.filename() > file_; };
+  return !place_in(file_, link_) || std::ranges::any_of(fs::directory_iterator(folder_, gone), is_newer) || gone;
+}
+
 /// It forgets the writers whose work the new offset would show.
 void LogWatch::look_at(pid_t etcd) {
   if (!events_) return;
   const size_t earlier_events = waiting_bytes(events_);
-  const auto [file, link] = newest_open_file(etcd);
+  // A search goes through all of etcd's connections.
+  const auto [file, link] = has_moved_on() ? newest_open_file(etcd) : std::pair(file_, link_);
   if (file.empty() || file < file_) return;
   const int number = watch(link);
-  const std::optional<LogPlace> place = place_of(etcd);
-  if (number < 0 || !place || place->first != file) return;
+  const std::optional<LogPlace> place = place_in(file, link);
+  if (number < 0 || !place) return;
   std::tie(file_, bytes_) = *place;
+  link_ = link;
   watch_ = number;
   take(events_, earlier_events);
 }

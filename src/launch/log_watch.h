@@ -31,13 +31,15 @@ class LogWatch {
 
  private:
   int watch(const std::filesystem::path& file) const;
+  bool has_moved_on() const;
   bool shows_other_writes(ByteView events) const;
 
   const std::filesystem::path folder_;
   const Descriptor events_;
   std::string file_;  ///< The log has come at least this far.
   uint64_t bytes_;
-  int watch_;  ///< inotify's number for that file. A copy has another.
+  int watch_;                   ///< inotify's number for that file. A copy has another.
+  std::filesystem::path link_;  ///< In /proc, where etcd last had that file.
 };
 
 }  // namespace loomsplit::launch

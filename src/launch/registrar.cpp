@@ -15,7 +15,7 @@ namespace {
 using namespace std::chrono_literals;
 
 /// A node that has started serves nothing until it is noticed.
-constexpr Duration kLookEvery = 100ms;
+constexpr Duration kLookEvery = 100ms, kCalmLookEvery = 250ms;
 constexpr Duration kNextStepAfter = 5ms;
 /// For a node that serves, and hasn't changed. The records may have.
 constexpr Duration kCheckEvery = 1s;
@@ -256,7 +256,10 @@ void Registrar::watch(size_t node) {
       note_waiting(node, !standing.serves);
       store::Standing unmarked = standing;
       unmarked.disk.label.mark = 0;
-      if (codec::encode(unmarked) == last_seen && Clock::now() < next_check) continue;
+      if (codec::encode(unmarked) == last_seen && Clock::now() < next_check) {
+        if (standing.serves) rest = std::clamp(next_check - Clock::now(), kLookEvery, kCalmLookEvery);
+        continue;
+      }
       last_seen = codec::encode(unmarked);
       if (site_) note_site(node, ask_if_known<store::SiteReport>(node, store::SiteTroubleRequest{}));
       const Duration until_next = tend(node, standing);

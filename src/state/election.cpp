@@ -12,21 +12,15 @@ using namespace std::chrono_literals;
 constexpr int kRecordVersion = 1;
 constexpr Duration kPollPeriod = 100ms;
 constexpr Duration kBeatEvery = 500ms;
+/// While beats come. Each poll costs etcd about as much as a small run does.
+constexpr Duration kCalmPollPeriod = kBeatEvery / 2;
 /// A leader that can't confirm its place for this long stands down. With one etcd member nobody can be on the other
 /// side of a cut, so it then sits out a stall of four times this.
 constexpr Duration kStandDownAfter = 5s;
 
-constexpr const char* kLeaderKey = "election/leader";
 constexpr const char* kBeatKey = "election/beat";
 constexpr const char* kWonPrefix = "election/won/";
 constexpr Duration kCallTimeout = 1s;
-
-/// The epoch is the revision that wrote the record, so it needs no counter and survives a resignation.
-ElectedMember decode_leader(const Entry& entry) {
-  const auto record = nlohmann::json::parse(entry.value);
-  require(record.at("version") <= kRecordVersion, "the scheduler was elected by a newer version of Loomsplit");
-  return {static_cast<uint64_t>(entry.modified), record.at("name"), record.at("address"), record.value("build", "")};
-}
 
 Bytes encode_leader(const std::string& name, const std::string& address, const std::string& build) {
   return nlohmann::json{{"version", kRecordVersion}, {"name", name}, {"address", address}, {"build", build}}.dump();
@@ -40,10 +34,9 @@ class SilenceWatch {
   explicit SilenceWatch(const ElectionOptions& options) : options_(options) {}
 
   bool silent_for_too_long(Revision beat, Instant now) {
-    if (beat != beat_) unchanged_since_ = now;
     // While etcd was out of reach, or this machine stalled, the leader may have been unable to write as well.
-    if (now - last_poll_ > kBeatEvery + kPollPeriod) in_touch_since_ = now;
-    beat_ = beat;
+    if (now - last_poll_ > kBeatEvery + pause()) in_touch_since_ = now;
+    if (std::exchange(beat_, beat) != beat) unchanged_since_ = now;
     last_poll_ = now;
     const Duration silence = now - unchanged_since_;
     const bool had_a_chance = now - in_touch_since_ >= 2 * kBeatEvery;
@@ -51,6 +44,9 @@ class SilenceWatch {
     polls_ = silence >= options_.replace_after ? polls_ + 1 : 0;
     return polls_ > 0 && (had_a_chance || polls_ > kMostPolls);
   }
+
+  /// After the last poll.
+  Duration pause() const { return last_poll_ - unchanged_since_ < kBeatEvery ? kCalmPollPeriod : kPollPeriod; }
 
  private:
   static constexpr int kMostPolls = 12;
@@ -62,6 +58,13 @@ class SilenceWatch {
 };
 
 }  // namespace
+
+/// The epoch is the revision that wrote the record, so it needs no counter and survives a resignation.
+ElectedMember leader_in(const Entry& entry) {
+  const auto record = nlohmann::json::parse(entry.value);
+  require(record.at("version") <= kRecordVersion, "the scheduler was elected by a newer version of Loomsplit");
+  return {static_cast<uint64_t>(entry.modified), record.at("name"), record.at("address"), record.value("build", "")};
+}
 
 Election::Election(Etcd& etcd, ElectionOptions options) : etcd_(etcd), options_(std::move(options)) {
   require(!options_.name.empty(), "a candidate needs a name");
@@ -117,7 +120,7 @@ std::optional<Term> Election::follow() {
       const std::optional<Entry>& record = seen.reads.at(0);
       const Revision beat = modified(seen.reads.at(1));
       std::optional<ElectedMember> leader;
-      if (record) leader = decode_leader(*record);
+      if (record) leader = leader_in(*record);
       if (leader && leader->name == options_.name) leader.reset();
       if (watch.silent_for_too_long(beat, answered_at) || !leader ||
           (leader->build != options_.build && options_.most_have_this_build())) {
@@ -134,7 +137,7 @@ std::optional<Term> Election::follow() {
       if (Clock::now() - answered_at > patience()) publish(std::nullopt, std::nullopt);
       if (!std::exchange(warned, true)) spdlog::warn("can't tell who schedules: {}", error.what());
     }
-  } while (sleep_until(Clock::now() + kPollPeriod));
+  } while (sleep_until(Clock::now() + (leader() && !warned ? watch.pause() : kPollPeriod)));
   return std::nullopt;
 }
 

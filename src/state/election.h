@@ -27,6 +27,10 @@ struct ElectedMember {
   bool operator==(const ElectedMember&) const = default;
 };
 
+constexpr const char* kLeaderKey = "election/leader";
+/// The one that the record under that key names.
+ElectedMember leader_in(const Entry& entry);
+
 /// This process's time as the leader.
 struct Term {
   uint64_t epoch = 0;

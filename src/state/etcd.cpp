@@ -85,11 +85,13 @@ Outcome outcome_of(const Json& reply) {
 
 using Entries = std::map<Bytes, std::optional<Entry>>;
 
-/// What the keys of a transaction's steps hold just after it, if the outcome is true.
+/// What the keys that show a transaction's outcome hold just after it, if that is true.
 Entries implied_by(const Transaction& transaction, const Outcome& outcome) {
   Entries entries;
   size_t reads = 0;
+  const bool is_proved_by_one = transaction.proof && outcome.succeeded && outcome.reads.empty();
   for (const TransactionOp& step : outcome.succeeded ? transaction.then : transaction.otherwise) {
+    if (is_proved_by_one && step.key != transaction.proof) continue;
     if (step.kind == TransactionOp::Kind::get) entries.try_emplace(step.key, outcome.reads.at(reads++));
     if (step.kind == TransactionOp::Kind::put) entries[step.key] = Entry{step.key, step.value, outcome.revision};
     if (step.kind == TransactionOp::Kind::erase) entries[step.key] = std::nullopt;
@@ -205,11 +207,15 @@ void Etcd::confirm(const Transaction& transaction, const Outcome& outcome, size_
   if (judge_conditions) {
     for (const Compare& compare : transaction.when) found.try_emplace(compare.key);
   }
-  Json reads = Json::array();
-  for (const auto& [key, entry] : found) {
-    reads.push_back({{"request_range", {{"key", absl::Base64Escape(key)}, {"revision", outcome.revision}}}});
-  }
-  const Json request = {{"success", std::move(reads)}};
+  const auto request = [&](bool asks_no_leader) {
+    Json reads = Json::array();
+    for (const auto& [key, entry] : found) {
+      const Json range = {
+          {"key", absl::Base64Escape(key)}, {"revision", outcome.revision}, {"serializable", asks_no_leader}};
+      reads.push_back({{"request_range", range}});
+    }
+    return Json{{"success", std::move(reads)}};
+  };
 
   const auto holds = [&](const Compare& compare) {
     return found.at(compare.key).value_or(Entry{}).modified == compare.revision;
@@ -224,9 +230,11 @@ void Etcd::confirm(const Transaction& transaction, const Outcome& outcome, size_
     return std::ranges::all_of(implied, is_found) &&
            !(judge_conditions && std::ranges::all_of(transaction.when, holds));
   };
-  const auto opinions = gateway_->further_opinions(member, "/v3/kv/txn", request, deadline);
+  // A member that shows the proof needs no leader's word. One that has yet to come to that revision refuses.
+  const bool has_proof = transaction.proof && outcome.succeeded;
+  const auto opinions = gateway_->further_opinions(member, "/v3/kv/txn", request(has_proof), request(false), deadline);
   if (opinions && std::ranges::all_of(*opinions, bears_out)) return;
-  if (bears_out(gateway_->read_confirmed("/v3/kv/txn", request, deadline))) return;
+  if (bears_out(gateway_->read_confirmed("/v3/kv/txn", request(false), deadline))) return;
   fail(ErrorKind::unavailable, "the one that answered differs from the others");
 }
 

@@ -143,15 +143,18 @@ Gateway::Written Gateway::write(const char* path, const Json& request, Instant d
   }
 }
 
-std::optional<std::vector<Json>> Gateway::further_opinions(size_t member, const char* path, const Json& request,
-                                                           Instant deadline) {
+std::optional<std::vector<Json>> Gateway::further_opinions(size_t member, const char* path, const Json& quick,
+                                                           const Json& patient, Instant deadline) {
   std::vector<size_t> others = order();
   std::vector<Json> opinions(others.size() / 2);
   std::erase(others, member);
   try {
     const Duration timeout = std::min(kHedgeAfter, (deadline - Clock::now()) / 2);
-    parallel_for(opinions.size(), opinions.size(),
-                 [&](size_t index) { opinions[index] = call(others[index], path, request, timeout, stop_); });
+    parallel_for(opinions.size(), opinions.size(), [&](size_t index) {
+      std::variant<Json, Error> answer = answer_of(others[index], path, quick, Clock::now() + timeout, stop_);
+      opinions[index] =
+          answer.index() == 0 ? std::get<Json>(std::move(answer)) : call(others[index], path, patient, timeout, stop_);
+    });
     return opinions;
   } catch (const Error&) {
     return std::nullopt;

@@ -37,8 +37,9 @@ class Gateway {
   Written write(const char* path, const Json& request, Instant deadline);
 
   /// Asks as many others as make a majority with `member`, once and briefly. Gives nothing unless all of them answer.
-  std::optional<std::vector<Json>> further_opinions(size_t member, const char* path, const Json& request,
-                                                    Instant deadline);
+  /// One that refuses the `quick` request gets the `patient` one.
+  std::optional<std::vector<Json>> further_opinions(size_t member, const char* path, const Json& quick,
+                                                    const Json& patient, Instant deadline);
 
  private:
   struct Member {

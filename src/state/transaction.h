@@ -59,6 +59,8 @@ struct Transaction {
   std::vector<Compare> when;
   std::vector<TransactionOp> then;
   std::vector<TransactionOp> otherwise;
+  /// A key that `then` gives a value which no other transaction does. If it only writes, that alone shows its success.
+  std::optional<Bytes> proof;
 };
 
 struct Outcome {

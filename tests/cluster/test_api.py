@@ -1,5 +1,6 @@
 """The HTTP API itself, as a client that checks nothing would use it."""
 
+import base64
 import hashlib
 import http.client
 import json
@@ -50,6 +51,20 @@ def test_a_run_by_hand(api, job, cluster):
     path = f"/v1/runs/{run['id']}/outputs/data"
     assert api("GET", path) == (200, outputs["trips"].tobytes() + outputs["x"].tobytes())
     assert_error(api("GET", f"{path}?first=1&count={2**64 - 1}"), 400, "only")
+
+
+@pytest.mark.parametrize("size", [0, 2047, 2048])
+def test_a_small_result_comes_with_the_status_that_asks_for_it(api, cluster, size):
+    x = np.arange(size)
+    run = cluster.submit(ls.trace(lambda x: {"x": x + 1, "sum": ls.sum(x)}, x=x), {"x": x})
+    result = run.result()
+    assert result["sum"] == x.sum() and np.array_equal(result["x"], x + 1) and result["x"].flags.writeable
+    path = f"/v1/runs/{run.id}"
+    expected = api("GET", f"{path}/outputs")[1]
+    if size < 2048:
+        expected["data"] = base64.b64encode(x.sum().tobytes() + (x + 1).tobytes()).decode()
+    assert api("GET", f"{path}?result=1")[1]["result"] == expected
+    assert "result" not in api("GET", path)[1]
 
 
 def test_a_long_array_is_streamed_whole(api, cluster):

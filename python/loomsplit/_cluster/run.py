@@ -25,7 +25,7 @@ from ..errors import Invalid, NotFound
 from .output_files import file_of_output
 from .progress import is_shown, run_bar
 from .session import Json, Session, segment
-from .transfers import download, download_box
+from .transfers import download, download_box, unpack
 from .values import LoopState, SavedValues, list_saved, read_state
 
 _ENDED = ("succeeded", "failed", "cancelled")
@@ -55,6 +55,9 @@ class Run:
 
     def wait(self, timeout: float | None = None, *, progress: bool | None = None) -> dict[str, Any]:
         """Gives the status once the run has ended, however it did. After `timeout` seconds, raises `TimeoutError`."""
+        return self._wait(timeout, progress)
+
+    def _wait(self, timeout: float | None, progress: bool | None, **query: Any) -> dict[str, Any]:
         deadline = time.monotonic() + (math.inf if timeout is None else timeout)
         # A timeout of 0 only looks, and like `status` may need a new scheduler for that.
         last_answer = deadline + LAST_ANSWER_SECONDS if timeout and timeout > 0 else math.inf
@@ -62,7 +65,7 @@ class Run:
         with run_bar(self.id, progress) as show:
             while True:
                 wait = round(max(0.0, min(period, deadline - time.monotonic())), 3)
-                status: dict[str, Any] = json.loads(self._session.read(self._path, last_answer, wait=wait))
+                status: dict[str, Any] = json.loads(self._session.read(self._path, last_answer, wait=wait, **query))
                 if status["state"] in _ENDED:
                     self._has_succeeded = status["state"] == "succeeded"
                     return status
@@ -72,9 +75,15 @@ class Run:
 
     def result(self, timeout: float | None = None, *, progress: bool | None = None) -> Any:
         """Waits as `wait` does, and gives the outputs. Raises `RunFailed` if the run failed or was cancelled."""
+        # Release 0.4.1 sends no result with the status.
+        sent = {} if self._has_succeeded else self._wait(timeout, progress, result=1).get("result", {})
+        self._known_outputs = sent.get("outputs", self._known_outputs)
         outputs = self._outputs(timeout, progress)
         stored = [output for output in outputs if "file" not in output]
-        downloaded = iter(download(self._session, f"{self._path}/outputs/data", stored, progress=progress))
+        if "data" in sent:
+            downloaded = unpack(base64.b64decode(sent["data"]), stored)
+        else:
+            downloaded = iter(download(self._session, f"{self._path}/outputs/data", stored, progress=progress))
         arrays: list[Any] = [
             file_of_output(self._session, output) if "file" in output else next(downloaded) for output in outputs
         ]

@@ -115,6 +115,14 @@ def download(
     return arrays
 
 
+def unpack(data: bytes, described: Sequence[Json]) -> Iterator[NDArray[Any]]:
+    """As `download`, for arrays whose bytes are at hand, end to end."""
+    for each in described:
+        array = _empty(each)
+        _bytes_of(array)[:], data = data[: array.nbytes], data[array.nbytes :]
+        yield array
+
+
 def fill_box(
     shape: Sequence[int], sizes: Iterable[int], fetch: Callable[[int, int, int], NDArray[Any]], start: Sequence[int],
     out: NDArray[Any],

@@ -68,7 +68,18 @@ RunView Front::with_report(RunView view) {
 }
 
 JsonText Front::status(const Caller& caller, RunId run, Duration wait) {
+  return status_of(router_.call(caller, call::Watch{run, capped(wait)}));
+}
+
+std::pair<JsonText, std::optional<Outputs>> Front::status_and_outputs(const Caller& caller, RunId run, Duration wait) {
   RunView view = router_.call(caller, call::Watch{run, capped(wait)});
+  if (view.record.state != RunState::succeeded) return {status_of(std::move(view)), std::nullopt};
+  RunDetail detail = read_detail(store_, view.record.detail);
+  if (!view.report) view.report = std::move(detail.report);
+  return {status_json(view), std::move(detail.outputs)};
+}
+
+JsonText Front::status_of(RunView view) {
   try {
     return status_json(with_report(view));
   } catch (const Error& error) {

@@ -25,6 +25,8 @@ class Front : public RunService {
   void foresee(const Caller& caller, const Submission& submission) override;
   std::optional<std::vector<Receipt>> earlier_receipts(const Change& change) override;
   JsonText status(const Caller& caller, RunId run, Duration wait) override;
+  std::pair<JsonText, std::optional<Outputs>> status_and_outputs(const Caller& caller, RunId run,
+                                                                 Duration wait) override;
   void check_visible(const Caller& caller, RunId run) override { router_.call(caller, call::Watch{run}); }
   JsonText report(const Caller& caller, RunId run) override;
   JsonText partition(const Caller& caller, RunId run) override;
@@ -67,6 +69,7 @@ class Front : public RunService {
   void add_full_records(Health& health) const;
   bool has_just_recovered(const CoordinatorsHealth& coordinators);
   RunView with_report(RunView view);
+  JsonText status_of(RunView view);
   JsonText status_after(const Change& change, RunView answer);
   RunView settled_view(const Caller& caller, RunId run, bool awaits_checkpoint = false);
 

@@ -8,6 +8,7 @@
 #include "base/parallel.h"
 #include "base/sleep.h"
 #include "coordinator/service/stored_answers.h"
+#include "coordinator/user_records.h"
 #include "net/credentials.h"
 #include "store/digest.h"
 
@@ -37,7 +38,7 @@ constexpr RunId kLongestLeap = 1'000'000'000'000;
 Bytes key_of(RunId run) { return fmt::format("{}{:020}", kRunsPrefix, run); }
 Bytes key_of(const RequestId& request) { return kRequestsPrefix + store::to_hex(request); }
 
-static_assert(kMaxRequestsInCommit * (1 + kMaxKeysInWrite) + 2 <= state::max_transaction_operations);
+static_assert(kMaxRequestsInCommit * (1 + kMaxKeysInWrite) + 3 <= state::max_transaction_operations);
 
 size_t bytes_of(const TransactionOp& operation) { return operation.key.size() + operation.value.size(); }
 
@@ -58,6 +59,11 @@ Steps steps_of(const Changes& changes) {
   for (const auto& [key, value] : changes.writes) {
     steps.at_once.push_back(value ? TransactionOp::put(key, *value) : TransactionOp::erase(key));
   }
+  const auto is_about_a_user = [](const auto& write) {
+    return write.first.starts_with(kUsersPrefix) || write.first.starts_with(kTokensPrefix);
+  };
+  if (std::ranges::any_of(changes.writes, is_about_a_user))
+    steps.at_once.push_back(TransactionOp::put(kUsersVersionKey, net::random_bytes(kTokenBytes)));
   for (const RunRecord& run : changes.runs) {
     (named.contains(run.id) ? steps.at_once : steps.before)
         .push_back(TransactionOp::put(key_of(run.id), to_stored(run)));
@@ -185,8 +191,10 @@ void RecordTable::commit(const Changes& changes) {
 void RecordTable::write(std::vector<TransactionOp> operations) {
   const Bytes token = net::random_bytes(kTokenBytes);
   operations.push_back(TransactionOp::put(kSequenceKey, token));
-  state::Transaction transaction{
-      .when = fence_, .then = std::move(operations), .otherwise = {TransactionOp::get(kSequenceKey)}};
+  state::Transaction transaction{.when = fence_,
+                                 .then = std::move(operations),
+                                 .otherwise = {TransactionOp::get(kSequenceKey)},
+                                 .proof = kSequenceKey};
   transaction.when.push_back(Compare::modified_at(kSequenceKey, sequence_));
   Duration patience = kTryFor;
   const state::Outcome outcome = persist([&] {

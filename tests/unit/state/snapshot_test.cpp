@@ -73,6 +73,10 @@ TEST_F(RevertedLeader, FoolsTwoOfThreeButNoMajorityOfFour) {
   EXPECT_TRUE(through({B}).get("other"));
   EXPECT_FALSE(through({C}).get("other"));
   EXPECT_TRUE(through({C}).get("precious"));
+
+  Transaction proved = creation_of("proof");
+  proved.proof = "proof";
+  EXPECT_THROW(through({A, B, C, voter}).commit(proved, Clock::now() + 1s), OutcomeUnknown);
 }
 
 }  // namespace

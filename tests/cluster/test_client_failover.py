@@ -137,6 +137,8 @@ def test_the_log_of_a_run_that_has_ended_is_whole_even_if_it_is_stored_late(cli)
 
 def test_a_damaged_download_is_never_returned(cluster, run_job):
     def flip_a_bit(path, status, body):
+        if "result=1" in path:  # A small result comes with the status.
+            return re.sub(rb'"data":"(.)', lambda found: b'"data":"' + (b"B" if found[1] == b"A" else b"A"), body)
         return bytes([body[0] ^ 1]) + body[1:] if "/data" in path else body
 
     with proxy(cluster.url, flip_a_bit) as url:

@@ -80,10 +80,8 @@ class Run:
         self._known_outputs = sent.get("outputs", self._known_outputs)
         outputs = self._outputs(timeout, progress)
         stored = [output for output in outputs if "file" not in output]
-        if "data" in sent:
-            downloaded = unpack(base64.b64decode(sent["data"]), stored)
-        else:
-            downloaded = iter(download(self._session, f"{self._path}/outputs/data", stored, progress=progress))
+        enclosed = unpack(base64.b64decode(sent["data"]), stored) if "data" in sent else None
+        downloaded = iter(enclosed or download(self._session, f"{self._path}/outputs/data", stored, progress=progress))
         arrays: list[Any] = [
             file_of_output(self._session, output) if "file" in output else next(downloaded) for output in outputs
         ]

@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 import bisect
+import hashlib
+import io
 import itertools
 import json
 import math
@@ -115,12 +117,15 @@ def download(
     return arrays
 
 
-def unpack(data: bytes, described: Sequence[Json]) -> Iterator[NDArray[Any]]:
-    """As `download`, for arrays whose bytes are at hand, end to end."""
-    for each in described:
-        array = _empty(each)
-        _bytes_of(array)[:], data = data[: array.nbytes], data[array.nbytes :]
-        yield array
+def unpack(data: bytes, described: Sequence[Json]) -> list[NDArray[Any]] | None:
+    """As `download`, for chunks that are at hand, end to end. Gives `None` if one is damaged."""
+    source, arrays = io.BytesIO(data), [_empty(each) for each in described]
+    for array, each in zip(arrays, described):
+        pieces = [source.read(chunk["bytes"]) for chunk in each["chunks"]]
+        if [hashlib.sha256(piece).hexdigest() for piece in pieces] != [chunk["sha256"] for chunk in each["chunks"]]:
+            return None
+        _bytes_of(array)[:] = b"".join(pieces)
+    return arrays
 
 
 def fill_box(

@@ -41,13 +41,14 @@ Line connect(const Address& address, const Credentials& credentials, const std::
 std::optional<Error> exchange(BulkLine& line, const BulkRequest& request, const StillWanted& look_up) {
   const BulkRequestHeader asked{request.head.size(), request.payload.size()};
   line.write({view_of(asked), request.head, request.payload}, look_up);
-  BulkReplyHeader header;
-  line.read(bytes_of(header), look_up);
-  const bool fits = header.failed ? header.bytes <= asked.kMostHeadBytes : header.bytes == request.reply.size();
+  BulkReplyHeader header{.outcome = BulkReplyHeader::Outcome::queued};
+  while (header.outcome == BulkReplyHeader::Outcome::queued) line.read(bytes_of(header), look_up);
+  const bool has_failed = header.outcome != BulkReplyHeader::Outcome::done;
+  const bool fits = has_failed ? header.bytes <= asked.kMostHeadBytes : header.bytes == request.reply.size();
   require(fits, "it sent a reply of {} bytes, where {} were due", header.bytes, request.reply.size());
-  Bytes message(header.failed ? header.bytes : 0, '\0');
-  line.read(header.failed ? message : request.reply, look_up);
-  if (!header.failed) return std::nullopt;
+  Bytes message(has_failed ? header.bytes : 0, '\0');
+  line.read(has_failed ? message : request.reply, look_up);
+  if (!has_failed) return std::nullopt;
   return Error(static_cast<ErrorKind>(std::min(header.error_kind, static_cast<uint32_t>(ErrorKind::internal))),
                message);
 }

@@ -57,7 +57,9 @@ Duration BulkLine::time_in_queues() const {
   tcp_info info{};
   socklen_t size = sizeof info;
   ::getsockopt(fd(), IPPROTO_TCP, TCP_INFO, &info, &size);
-  return std::chrono::microseconds(info.tcpi_rtt - std::min(info.tcpi_rtt, info.tcpi_min_rtt));
+  // A queue delays every packet. A machine that is robbed of its cores delays some, and smaller writes won't help that.
+  const int64_t steady_us = int64_t{info.tcpi_rtt} - info.tcpi_rttvar - info.tcpi_min_rtt;
+  return std::chrono::microseconds(std::max<int64_t>(steady_us, 0));
 }
 
 void BulkLine::advance(const Transfer& transfer, const StillWanted& look_up) {
@@ -67,7 +69,8 @@ void BulkLine::advance(const Transfer& transfer, const StillWanted& look_up) {
   if (now < next_tick_) return;
   next_tick_ = now + kTick;
   const Traffic before = std::exchange(traffic_, traffic_of(fd()));
-  if (traffic_.delivered != before.delivered || traffic_.received_past_gaps != before.received_past_gaps)
+  if (traffic_.delivered != before.delivered || traffic_.received_past_gaps != before.received_past_gaps ||
+      traffic_.bytes_received != before.bytes_received)
     last_moved_ = now;
   if (now - last_moved_ > kLongestStandstill) fail(ErrorKind::unavailable, "the connection stands still");
   if (look_up) look_up();

@@ -14,8 +14,14 @@ struct BulkRequestHeader {
 };
 
 struct BulkReplyHeader {
+  enum class Outcome : uint32_t {
+    done,
+    failed,  ///< The bytes are an error's message.
+    queued,  ///< The call waits for a thread, and another header will follow.
+  };
+
   uint64_t bytes = 0;
-  uint32_t failed = 0;  ///< If not 0, the bytes are an error's message.
+  Outcome outcome = Outcome::done;
   uint32_t error_kind = 0;
 };
 
@@ -33,9 +39,12 @@ class BulkLine {
   void write(std::initializer_list<ByteView> parts, const StillWanted& look_up);
   void read(std::span<char> bytes, const StillWanted& look_up);
 
+  /// Doesn't block. After it has returned false, the line is of no use.
+  bool write_at_once(ByteView bytes) { return stream_.write_some(bytes).bytes == bytes.size(); }
+
   /// Between calls: whether the next has begun to arrive, or the other end has gone.
   bool stirs_within(std::chrono::milliseconds time) const;
-  /// By how much its recent round trips exceed its best.
+  /// By how much its recent round trips steadily exceed its best.
   Duration time_in_queues() const;
   Instant last_moved() const { return last_moved_; }
   int fd() const { return stream_.fd(); }

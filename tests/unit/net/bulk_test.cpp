@@ -113,5 +113,30 @@ TEST(BulkCalls, WaitForAServerThatIsBusyAndNotForOneThatIsSilent) {
   end.count_down();
 }
 
+TEST(BulkCalls, TakeTurnsForAFewThreadsWithoutSeemingSilent) {
+  constexpr int kThreads = 128, kLate = 20;
+  constexpr Duration kSilence = 1500ms;
+  std::atomic<int> served = 0;
+  std::latch end(1);
+  const BulkServer server(kAnyPort, kPlain, [&](BulkCall& call) {
+    ++served;
+    end.wait();
+    echo(call);
+  });
+  BulkClient first(kPlain, kPatience), reader(kPlain, kSilence), writer(kPlain, kSilence);
+  const Bytes large = random_bytes(16 << 20);
+  std::vector<std::jthread> callers;
+  const auto call = [&](BulkClient& client, ByteView payload) {
+    callers.emplace_back([&, payload] { EXPECT_NO_THROW(ask(client, server.address(), "", payload)); });
+  };
+  for (int count = 0; count < kThreads; ++count) call(first, "x");
+  EXPECT_TRUE(eventually([&] { return served == kThreads; }));
+  for (int count = 0; count < kLate; ++count) call(reader, "x");
+  call(writer, large);
+  std::this_thread::sleep_for(kSilence + 500ms);
+  EXPECT_EQ(served, kThreads);
+  end.count_down();
+}
+
 }  // namespace
 }  // namespace loomsplit::net

@@ -11,8 +11,6 @@ using namespace std::chrono_literals;
 using protocol::AttemptId;
 using protocol::CopyHeld;
 
-constexpr Duration kStep = 10ms;
-constexpr int64_t kStepsABeat = protocol::kHeartbeatPeriod / kStep;
 constexpr double kIterationSeconds = 0.05;
 constexpr int kStoredCopies = 3, kWritersANode = 4;
 /// As `SlowdownMeter` reports.
@@ -144,17 +142,17 @@ void Fleet::elect(Duration gap) {
 }
 
 void Fleet::step() {
-  now_ += kStep;
+  now_ += costs_.step;
   ++steps_;
   while (!timers_.empty() && timers_.begin()->first <= now_) timers_.extract(timers_.begin()).mapped()();
   const double busy = account_.all;
   for (auto& [id, progress] : attempts_) compute(id, progress);
   const auto has_begun = [](const auto& entry) { return entry.second.best > 0; };
   const double stalled =
-      to_seconds(kStep) * static_cast<double>(std::ranges::count_if(stories_, has_begun)) - (account_.all - busy);
+      to_seconds(costs_.step) * static_cast<double>(std::ranges::count_if(stories_, has_begun)) - (account_.all - busy);
   account_.stalled += stalled;
   account_.all += stalled;
-  for (size_t index = steps_ % kStepsABeat; index < workers_.size(); index += kStepsABeat) beat(index);
+  for (size_t index = steps_ % steps_a_beat_; index < workers_.size(); index += steps_a_beat_) beat(index);
   settle();
 }
 
@@ -183,7 +181,7 @@ void Fleet::say(size_t index, const protocol::ToScheduler& message) {
 
 void Fleet::beat(size_t index) {
   const Scripted& worker = workers_[index];
-  const int64_t beats = steps_ / kStepsABeat;
+  const int64_t beats = steps_ / steps_a_beat_;
   protocol::WorkerHeartbeat heartbeat{.round_trip_us = costs_.links.empty() ? 0.0 : 100.0};
   for (const auto& [id, part] : worker.parts) {
     const Progress* progress = find(id);
@@ -212,13 +210,13 @@ void Fleet::compute(const AttemptId& id, Progress& progress) {
   if (!progress.interval || progress.is_broken || progress.is_paused || now_ <= progress.loaded) return;
   Story& story = stories_[id.run];
   story.workers = std::max(story.workers, progress.plan->width());
-  const Duration pause = std::min(progress.owed_pause, kStep);
+  const Duration pause = std::min(progress.owed_pause, costs_.step);
   progress.owed_pause -= pause;
-  const double left = to_seconds(kStep - pause);
+  const double left = to_seconds(costs_.step - pause);
   const double quick = now_ <= story.spreads_until ? costs_.quick_share * left : 0;
   const double durable = now_ <= story.stores_until ? costs_.store_share * (left - quick) : 0;
   progress.work += (left - quick - durable) * progress.plan->width() / story.workers;
-  account_.all += to_seconds(kStep);
+  account_.all += to_seconds(costs_.step);
   account_.quick += to_seconds(pause) + quick;
   account_.durable += durable;
   account_.useful += std::max(0.0, progress.work - story.best);

@@ -19,6 +19,7 @@ struct Costs {
   double node_link = 0;
   Duration start{};  ///< Of an attempt, beside reading its checkpoint.
   Duration compile{};
+  Duration step = std::chrono::milliseconds(10);  ///< Of the clock.
 };
 
 class Fleet final : Host {
@@ -119,6 +120,7 @@ class Fleet final : Host {
 
   const uint32_t each_, team_;
   const Costs costs_;
+  const int64_t steps_a_beat_ = protocol::kHeartbeatPeriod / costs_.step;
   const CompiledPlan model_;
   std::vector<Scripted> workers_;
   std::vector<size_t> by_channel_{0};

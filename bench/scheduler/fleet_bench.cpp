@@ -57,7 +57,8 @@ Ordeal wide_run() {
                 .storage_nodes = 16,
                 .node_link = kLink,
                 .start = 2s,
-                .compile = 20s}};
+                .compile = 20s,
+                .step = 50ms}};
 }
 
 /// As in journal/where-the-time-goes.md: a share takes 2.5 s on the median link, 4.7 s at 90% and 12.4 s at the worst.
@@ -79,7 +80,8 @@ Ordeal uneven_machines() {
                 .store_share = 0.15,
                 .node_link = kShare / 2.5,
                 .start = 2s,
-                .compile = 2s}};
+                .compile = 2s,
+                .step = 100ms}};
 }
 
 /// Each fault comes somewhere in its period. The places are spread evenly, so that few faults give a fair mean.

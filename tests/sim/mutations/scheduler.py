@@ -71,6 +71,8 @@ BY_PROMISE = {
             "std::ranges::none_of(latest, is_as_new)": "false && is_as_new({})"}, "cluster"),
         Mutant("give_up_at_the_first_level", TRANSFERS, {
             "!std::exchange(open->tried_a_level, true)": "false"}, "cluster", seed=2404),
+        Mutant("mend_off_the_record", TRANSFERS, {
+            "detail_->save();  // The next scheduler": "// The next scheduler"}, unit=("coordinator_test", "Mending.*")),
         Mutant("release_before_recording", TRANSFERS, {
             "replaced_.push_back(old.claim);": "context_.host.release(old.claim);"}, "cluster"),
         Mutant("leave_without_notice", SCHEDULER + "scheduler.cpp", {
@@ -197,6 +199,8 @@ BY_PROMISE = {
         Mutant("groups_show_in_paths", RECORDS + "compiled.cpp", {
             "if (!loops.at(loop).is_group) ": ""}, "cluster", seed=185),
         Mutant("risk_restarts_on_adoption", RUNS + "attempt.cpp", {" - pulse.age": ""}, "cluster", seed=857),
+        Mutant("risk_counts_the_unrecorded", CHECKPOINTS + "save_request.cpp", {
+            "(quick.is_on_record ||": "(true ||"}, unit=("coordinator_test", "Levels.OneThatIsNotOnRecord*")),
         Mutant("failed_loop_is_under_way", RUNS + "attempt.cpp", {
             "if (fault_) std::erase_if": "if (0) std::erase_if"}, unit=("coordinator_test", "LaterLoop.*")),
     ],

@@ -259,7 +259,7 @@ TEST_F(Levels, TogetherTakeThreePercent) {
   EXPECT_THAT(world_.claims, IsEmpty());
 }
 
-TEST_F(Levels, ALittleMoreIsSpentToKeepFifteenSecondsAtRisk) {
+TEST_F(Levels, TakeOnlyTheirShareWhileFaultsAreRare) {
   submit();
   int iteration = 0;
   const auto steady_interval = [&](Duration cost) {
@@ -271,7 +271,7 @@ TEST_F(Levels, ALittleMoreIsSpentToKeepFifteenSecondsAtRisk) {
     }
     return to_seconds(leader().interval);
   };
-  EXPECT_NEAR(steady_interval(600ms), 13, 0.5);
+  EXPECT_NEAR(steady_interval(600ms), 30, 0.5);
   EXPECT_NEAR(steady_interval(2s), 100, 1);
 }
 
@@ -303,6 +303,70 @@ TEST_F(Levels, AreNotSpacedByWhatAnEarlierAttemptMeasured) {
   world_.crash(victim);
   world_.join(victim);
   for (const auto& [loop, interval] : world_.order(run_).intervals) EXPECT_LT(interval, 1min);
+}
+
+/// 64 machines and a spare, with checkpoints that cost 8 s.
+class WideRun : public testing::Test {
+ protected:
+  WideRun() {
+    world_.copy_bytes = 50 << 20;
+    world_.quick_cost = 8s;
+    world_.durable_cost = 10min;
+    run_ = world_.submit({.devices = 64});
+  }
+
+  double interval_after(int checkpoints) {
+    for (int round = 0; round < checkpoints; ++round) world_.checkpoint(run_, outer(++iteration_));
+    return to_seconds(world_.workers[world_.crew(run_).front()].interval);
+  }
+
+  World world_{65, {.durable_within = 1h}, /*per_machine=*/1};
+  RunId run_ = 0;
+  int iteration_ = 0;
+};
+
+TEST_F(WideRun, ExpectsFaultsBeforeTheFirstAndEverLessWhileNoneComes) {
+  EXPECT_NEAR(interval_after(1), std::sqrt(2 * 8 * 600), 2) << "its share alone would earn one in 400 s";
+  world_.pass(100s);
+  EXPECT_NEAR(interval_after(1), std::sqrt(2 * 8 * 700), 2);
+}
+
+TEST_F(WideRun, KeepsItsPriceThroughALoss) {
+  interval_after(2);
+  world_.quick_cost = 100s;  // As when a machine is about to fail.
+  interval_after(1);
+  world_.crash(world_.crew(run_).back());
+  world_.pass(1s);
+  const double first = to_seconds(world_.order(run_).intervals.at(kOuter));
+  EXPECT_NEAR(first * 2, std::sqrt(2 * 8 * 30), 1) << "half of the usual, after a failure";
+}
+
+TEST_F(Levels, OneThatIsNotOnRecordLeavesItsWorkAtRisk) {
+  submit();
+  world_.checkpoint(run_, outer(1));
+  world_.pass(5s);
+  world_.hold_saves = true;
+  world_.checkpoint(run_, outer(2));
+  EXPECT_NEAR(world_.view(run_).work_at_risk->any, 5, 0.2);
+  world_.store_down = true;
+  world_.hold_saves = false;
+  world_.pass(1s);
+  EXPECT_NEAR(world_.view(run_).work_at_risk->any, 6, 0.2);
+  world_.store_down = false;
+  world_.pass(1s);
+  EXPECT_NEAR(world_.view(run_).work_at_risk->any, 2, 0.2);
+}
+
+TEST_F(Levels, NorDoesADurableOne) {
+  run_ = world_.submit();
+  world_.checkpoint(run_, outer(1));
+  world_.pass(5s);
+  world_.hold_saves = true;
+  world_.checkpoint(run_, outer(2));
+  EXPECT_NEAR(world_.view(run_).work_at_risk->durable, 5, 0.2);
+  world_.hold_saves = false;
+  world_.settle();
+  EXPECT_NEAR(world_.view(run_).work_at_risk->durable, 0, 0.2);
 }
 
 TEST(FrequentFaults, ShortenIntervalsAlsoUnderTheNextScheduler) {
@@ -338,25 +402,25 @@ TEST_F(Levels, WorkThatIsDoneTwiceIsCounted) {
 
 TEST_F(Levels, NestedLoopsTogetherKeepFifteenSecondsAtRisk) {
   CheckpointBudget budget(2s, /*fixed=*/false, Instant());
-  budget.measure(kInner, Level::quick, 450ms);
+  budget.measure(kInner, Level::quick, 250ms);
   Instant now;
   for (int solve = 0; solve < 10; ++solve) {
-    budget.pay(Level::quick, 450ms, now += 13s);
-    budget.pay(Level::quick, 150ms, now += 7s);
+    budget.pay(Level::quick, 250ms, now += 13s);
+    budget.pay(Level::quick, 250ms, now += 7s);
     EXPECT_EQ(budget.interval(kInner, Level::quick, now), 13s);
   }
 }
 
 TEST_F(Levels, WhatOneCostBeyondItsPriceIsOwedAtFivePercent) {
   CheckpointBudget budget(2s, /*fixed=*/false, Instant());
-  budget.measure(kOuter, Level::quick, 400ms);
+  budget.measure(kOuter, Level::quick, 250ms);
   budget.pay(Level::quick, 800ms, Instant() + 13s);
   EXPECT_EQ(budget.interval(kOuter, Level::quick, Instant() + 13s), 13s);
 }
 
 TEST_F(Levels, ALinkThatSeemedSlowDoesNotPutOffTheFirst) {
   CheckpointBudget budget(2s, /*fixed=*/false, Instant());
-  budget.estimate(kOuter, 256 << 20, 128 << 20, /*byte_ns=*/20);
+  budget.estimate(kOuter, {256 << 20, 128 << 20}, /*byte_ns=*/20);
   EXPECT_LT(budget.interval(kOuter, Level::quick, Instant()), 14s);
 }
 

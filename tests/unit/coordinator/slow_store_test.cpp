@@ -147,10 +147,83 @@ TEST_F(SlowStore, AGivenIntervalIsKeptButItsCheckpointsAreStored) {
   EXPECT_FALSE(has_warned_);
 }
 
-TEST_F(SlowStore, ARestartReplacesAWeakenedCheckpointRatherThanStoreIt) {
-  submit();
+/// One of 15 machines has been lost, and the spare has taken its place.
+class Mending : public SlowStore {
+ protected:
+  Mending() {
+    submit({.devices = 15});
+    world_.copy_bytes = 100 << 20;
+    world_.pass(20s);
+    checkpoint();
+    world_.crash(world_.crew(run_).at(5));
+    for (FakeWorker& worker : world_.workers) worker.spreads = false;
+  }
+
+  void iterate() {
+    const protocol::AttemptId attempt = world_.order(run_).attempt;
+    for (FakeWorker& worker : world_.workers) worker.pulses[attempt] = {attempt, true, {.loops = {{kOuter, 0, 1}}}};
+    world_.pass(1s);
+  }
+  std::vector<protocol::SpreadCopy> orders() {
+    std::vector<protocol::SpreadCopy> all;
+    for (const FakeWorker& worker : world_.workers) std::ranges::copy(worker.unanswered, std::back_inserter(all));
+    return all;
+  }
+};
+
+TEST_F(Mending, CopiesOnlyThePiecesWithOneHolderOnceTheRunHasLoaded) {
+  world_.pass(3s);
+  EXPECT_THAT(orders(), IsEmpty());
+  iterate();
+  const auto is_to_a_partner = testing::Field(&protocol::SpreadCopy::partner, testing::Ne(std::nullopt));
+  EXPECT_THAT(orders(), ElementsAre(is_to_a_partner, is_to_a_partner));
+  EXPECT_GT(world_.view(run_).work_at_risk->any, 20);
+  world_.finish_writes();
+  world_.pass(10s);
+  EXPECT_THAT(orders(), IsEmpty());
+  EXPECT_THAT(leader().stopping, IsEmpty());
+  EXPECT_LT(world_.view(run_).work_at_risk->any, 15);
+}
+
+TEST_F(Mending, ServesTheNextSchedulerThoughTheFirstHoldersAreLost) {
+  world_.pass(3s);
+  iterate();
+  std::vector<size_t> senders;
+  for (size_t worker = 0; worker < world_.workers.size(); ++worker) {
+    if (!world_.workers[worker].unanswered.empty()) senders.push_back(worker);
+  }
+  world_.finish_writes();
+  world_.replace_scheduler();
+  world_.workers[senders.at(0)].copies.clear();
+  for (size_t worker = 0; worker < world_.workers.size(); ++worker) world_.join(worker);
+  world_.pass(3s);
+  EXPECT_THAT(world_.order(run_).resumes, testing::SizeIs(1));
+}
+
+TEST_F(Mending, GivesWayToAFreshCheckpointIfItFails) {
+  world_.pass(3s);
+  iterate();
+  world_.partners_refuse = true;
+  world_.finish_writes();
+  EXPECT_THAT(leader().stopping, ElementsAre(run_));
+}
+
+TEST_F(SlowStore, WritesMayQueueForAShareOfTheMeasuredIteration) {
+  submit({.devices = 4, .work_us = 1000, .options = {.workers = 4}});
+  const protocol::AttemptId attempt = world_.order(run_).attempt;
+  leader().spreads = false;
+  for (uint64_t iterations = 1; iterations < 10; ++iterations) {
+    leader().pulses[attempt] = {attempt, true, {.loops = {{kOuter, 0, iterations}}}};
+    world_.pass(kTick);
+  }
   checkpoint();
-  world_.crash(5);
+  EXPECT_EQ(leader().unanswered.at(0).burst, kTick / 8);
+}
+
+TEST_F(SlowStore, ANarrowRestartReplacesAWeakenedCheckpointRatherThanStoreIt) {
+  submit({.devices = 4});
+  checkpoint();
+  world_.crash(world_.crew(run_).at(2));
   const auto& intervals = world_.order(run_).intervals;
   EXPECT_TRUE(!intervals.contains(kOuter) || intervals.at(kOuter) <= 2s);
   world_.pass(5s);

@@ -10,11 +10,10 @@ constexpr double kShare = 0.03;
 /// Of that, where there are both levels.
 constexpr double kQuickShare = 0.02;
 
-/// With its transfer, this leaves 15 s at risk. A run may spend more than its share to keep to it, up to `kMostShare`.
+/// With its transfer, this leaves 15 s at risk. Loops that could each keep to it by themselves may together spend more
+/// than their share to do so, up to `kMostShare`.
 constexpr Duration kLongestUsualInterval = std::chrono::seconds(13);
 constexpr double kMostShare = 0.05;
-/// At which a cost beyond that is earned, so that large states are soon back at their share.
-constexpr double kExcessShare = 0.01;
 constexpr double kSpareShare = 0.005;
 /// A store that was too slow is left alone for as long as so many writes take. It may have had a bad moment.
 constexpr int kWritesBetweenTries = 10;
@@ -27,14 +26,11 @@ constexpr double kPauseNs = 0.2, kSendNs = 0.8, kStoreNs = 10, kAllStoreNs = 2;
 constexpr int kStoredCopies = 3;
 /// Of the time for which a link is busy.
 constexpr double kLostShareOfLink = 0.4;
+/// A checkpoint waits for its slowest link. So many machines are probed, and the slowest of 64 was four times as slow.
+constexpr double kProbedMachines = 4, kMostSlowerLink = 4;
 
 double share_of(Level level) { return level == Level::quick ? kQuickShare : kShare; }
 Duration time_to_earn(Duration cost, double share) { return from_seconds(to_seconds(cost) / share); }
-
-Duration least_time_to_earn(Duration cost) {
-  const Duration usual = std::min(cost, from_seconds(to_seconds(kLongestUsualInterval) * kMostShare));
-  return time_to_earn(usual, kMostShare) + time_to_earn(cost - usual, kExcessShare);
-}
 
 }  // namespace
 
@@ -42,14 +38,30 @@ void CheckpointBudget::Price::measure(Duration cost) {
   value = std::exchange(measured, true) ? (value + cost) / 2 : cost;
 }
 
-void CheckpointBudget::estimate(LoopId loop, uint64_t bytes, uint64_t most_on_a_machine, double byte_ns) {
+void CheckpointBudget::measure(LoopId loop, Level level, Duration cost) {
   Prices& prices = prices_[loop];
+  prices.spread(level).measure(cost);
+  if (level != Level::quick || prices.most_on_a_machine == 0) return;
+  const double ns = 1e9 * to_seconds(cost) / static_cast<double>(prices.most_on_a_machine);
+  if (const auto last = std::exchange(prices.last_quick_ns, ns)) prices.shown_quick_ns = std::min(*last, ns);
+}
+
+void CheckpointBudget::estimate(LoopId loop, const State& state, double byte_ns, bool follows_a_loss) {
+  const auto [bytes, most_on_a_machine, machines] = state;
+  Prices& prices = prices_[loop];
+  prices.most_on_a_machine = most_on_a_machine;
+  if (!follows_a_loss) prices.last_quick_ns = prices.shown_quick_ns = std::nullopt;
   const auto guess = [](double ns, uint64_t size) { return Price{from_seconds(ns * static_cast<double>(size) / 1e9)}; };
   prices.pause = guess(kPauseNs, most_on_a_machine);
-  // The link may have been timed in a busy moment, so it alone never puts the first one off beyond the usual interval.
-  const Duration affordable = from_seconds(to_seconds(kLongestUsualInterval) * kMostShare) - prices.pause.value;
-  prices.quick = {std::max(guess(kSendNs, most_on_a_machine).value,
-                           std::min(guess(kLostShareOfLink * byte_ns, most_on_a_machine).value, affordable))};
+  const double width = std::max(1.0, static_cast<double>(machines) / kProbedMachines);
+  const Price by_link =
+      guess(kLostShareOfLink * byte_ns * std::min(std::sqrt(width), kMostSlowerLink), most_on_a_machine);
+  // The link may have been timed in a busy moment, so it alone never puts a narrow run's first one off beyond the usual
+  // interval. A wide run expects faults, which bound that.
+  const Duration affordable =
+      from_seconds(to_seconds(kLongestUsualInterval) * kQuickShare * width) - prices.pause.value;
+  prices.quick = {std::max(guess(kSendNs, most_on_a_machine).value, std::min(by_link.value, affordable))};
+  if (prices.shown_quick_ns) prices.quick = guess(*prices.shown_quick_ns, most_on_a_machine);
   prices.durable = std::ranges::max(guess(std::max(kStoreNs, byte_ns), most_on_a_machine), guess(kAllStoreNs, bytes),
                                     {}, &Price::value);
   if (!prices.write.measured)
@@ -60,14 +72,13 @@ void CheckpointBudget::estimate(LoopId loop, uint64_t bytes, uint64_t most_on_a_
 double CheckpointBudget::promotions_share() const { return fixed_ ? kShare : kShare - kQuickShare; }
 
 bool CheckpointBudget::durable_is_cheap(LoopId loop) {
-  const auto& [pause, quick, durable, write, has_run] = prices_[loop];
+  const Price &quick = prices_[loop].quick, &durable = prices_[loop].durable;
   if (time_to_earn(durable.value, promotions_share()) <= interval_) return true;
   // It then needs no promotion, whose share it may spend.
   return durable.measured && quick.measured && durable.value <= quick.value * (fixed_ ? 1 : kShare / kQuickShare);
 }
 
 void CheckpointBudget::pay(Level level, Duration cost, Instant taken) {
-  // Not at `kExcessShare`, or one that cost a tenth of a second too much would put the next off by ten.
   paid_at_most_share_ = std::max(paid_at_most_share_ + time_to_earn(cost, kMostShare), taken);
   // What was spent beyond the usual share, to keep the work at risk down, isn't owed.
   const Instant most_owed = std::max(paid_at_most_share_, taken + kLongestUsualInterval);
@@ -87,8 +98,9 @@ Duration CheckpointBudget::interval(LoopId loop, Level level, Instant taken, std
 
 Duration CheckpointBudget::time_to_earn_one(LoopId loop, Level level, Duration owed, Duration owed_at_most_share) {
   const Duration price = prices_[loop].pause.value + cost(loop, level);
-  return std::min(owed + time_to_earn(price, share_of(level)),
-                  std::max(kLongestUsualInterval, owed_at_most_share + least_time_to_earn(price)));
+  const Duration alone = time_to_earn(price, share_of(level));
+  return std::min(owed + alone,
+                  std::max({kLongestUsualInterval, alone, owed_at_most_share + time_to_earn(price, kMostShare)}));
 }
 
 Duration CheckpointBudget::time_to_earn_a_spare(LoopId loop) {

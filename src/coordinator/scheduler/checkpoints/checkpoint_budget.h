@@ -8,8 +8,8 @@
 namespace loomsplit::coordinator {
 
 /// Spaces one run's checkpoints by what they cost, so that all its loops and both levels take 3% of its time. The run
-/// earns a checkpoint before it takes one, so a short run pays no more than that either. It pays up to 5% where
-/// that keeps the work at risk within 15 s.
+/// earns a checkpoint before it takes one, so a short run pays no more than that either. It pays more where faults
+/// would cost more. See journal/useful-time.md.
 class CheckpointBudget {
  public:
   /// If the interval is `fixed`, only the level is chosen. Otherwise it is the shortest while faults are rare.
@@ -17,10 +17,16 @@ class CheckpointBudget {
       : interval_(interval), fixed_(fixed), paid_until_(now), paid_at_most_share_(now), promotions_paid_until_(now) {}
 
   void begin_attempt(Instant now) { paid_until_ = paid_at_most_share_ = now; }
-  /// For each attempt, as what ended the last may have spoilt its measurements. `byte_ns` is for the way to a partner.
-  void estimate(LoopId loop, uint64_t bytes, uint64_t most_on_a_machine, double byte_ns);
+  struct State {
+    uint64_t bytes = 0;
+    uint64_t most_on_a_machine = 0;
+    size_t machines = 1;
+  };
+  /// For each attempt. `byte_ns` is for the way to a partner. One that `follows_a_loss` has much the same machines, and
+  /// keeps a price that two checkpoints have shown: what ended the last may have spoilt one measurement.
+  void estimate(LoopId loop, const State& state, double byte_ns, bool follows_a_loss = false);
   void measure_pause(LoopId loop, Duration pause) { prices_[loop].pause.measure(pause); }
-  void measure(LoopId loop, Level level, Duration cost) { prices_[loop].spread(level).measure(cost); }
+  void measure(LoopId loop, Level level, Duration cost);
   Duration cost(LoopId loop, Level level) { return prices_[loop].spread(level).value; }
 
   /// Whether every checkpoint of the loop can be durable: that costs next to nothing, or no more than quick ones did.
@@ -57,6 +63,8 @@ class CheckpointBudget {
   struct Prices {
     Price pause, quick, durable, write;
     bool has_run = false;
+    uint64_t most_on_a_machine = 0;
+    std::optional<double> last_quick_ns, shown_quick_ns;  ///< For each of those bytes. The second is the less of two.
 
     Price& spread(Level level) { return level == Level::quick ? quick : durable; }
   };

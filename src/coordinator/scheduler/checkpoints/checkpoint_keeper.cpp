@@ -11,6 +11,8 @@ using runtime::CheckpointName;
 
 constexpr uint32_t kMostHalvings = 10;
 constexpr Duration kLeastTimeToASecondFault = std::chrono::seconds(30);
+/// Before any fault, machines are taken to last as long as rented ones that can be taken back.
+constexpr Duration kAssumedLifeOfAMachine = std::chrono::hours(10), kLeastTimeToAFirstFault = std::chrono::minutes(10);
 /// Each checkpoint also costs the scheduler a write.
 constexpr Duration kShortestSavedLoop = std::chrono::milliseconds(50);
 
@@ -104,12 +106,17 @@ CheckpointOrders CheckpointKeeper::begin_attempt(uint32_t number, PlanPtr plan, 
     if (first != interval_) orders.intervals[loop] = first;
     orders.extra_marks[loop].spare_after = budget_->time_to_earn_a_spare(loop);
   }
-  // Where the store is slow, a fresh checkpoint is the quickest way back to two copies.
-  const Weakened weak = time_to_replace() > kWeakenedFor ? weakened(Holding::twice) : Weakened();
-  for (const CheckpointName& name : weak) {
-    const auto first = orders.intervals.find(name.loop);
-    if (first != orders.intervals.end() && first->second > interval_ && !covers(detail().checkpoints, name))
+  // Where the store is slow, partners are the quickest way back to two copies.
+  for (const QuickCheckpoint& quick : detail().quick_checkpoints) {
+    if (time_to_replace() <= kWeakenedFor || covers(detail().checkpoints, quick.name) ||
+        holding_of(quick) == Holding::twice)
+      continue;
+    const auto first = orders.intervals.find(quick.name.loop);
+    if (!lone_holders(quick).empty()) {
+      attempt_->to_mend.insert(quick.name);
+    } else if (first != orders.intervals.end() && first->second > interval_) {
       orders.intervals.erase(first);
+    }
   }
   for (const LoopId loop : followed_loops(*attempt_->plan)) {
     runtime::ExtraMarks& marks = orders.extra_marks[loop];
@@ -174,14 +181,6 @@ Holding CheckpointKeeper::holding_of(const QuickCheckpoint& quick) const {
   return least;
 }
 
-Weakened CheckpointKeeper::weakened(Holding least) const {
-  Weakened weakened;
-  for (const QuickCheckpoint& quick : detail().quick_checkpoints) {
-    if (holding_of(quick) < least) weakened.insert(quick.name);
-  }
-  return weakened;
-}
-
 /// Those that can be read now, and that no other checkpoint supersedes.
 std::vector<QuickCheckpoint> CheckpointKeeper::latest_quick() const {
   std::vector<QuickCheckpoint> held;
@@ -243,20 +242,25 @@ void CheckpointKeeper::estimate_costs(LoopId loop) {
     most = std::max(most, by_machine[worker.hello.machine] += state_bytes.at(loop));
   }
   attempt_->most_on_a_machine = std::max(attempt_->most_on_a_machine, most);
-  // A guess that is too high is never put right, since no checkpoint comes.
-  budget_->estimate(loop, bytes, most, context_.pool.least_byte_ns());
+  const auto& failures = context_.registry.at(run_).failures;
+  const bool follows_a_loss = !failures.empty() && failures.back().attempt + 1 == attempt_->number;
+  // A guess that is too high is put right late, since no checkpoint comes.
+  budget_->estimate(loop, {bytes, most, by_machine.size()}, context_.pool.least_byte_ns(), follows_a_loss);
 }
 
 Duration CheckpointKeeper::time_to_carry() const {
   return from_seconds(2e-9 * context_.pool.least_byte_ns() * static_cast<double>(attempt_->most_on_a_machine));
 }
 
-std::optional<Duration> CheckpointKeeper::time_between_faults() const {
-  const std::optional<Duration> lately = context_.time_between_faults(attempt_->plan->target.machine_count());
-  const auto is_a_workers = [](const Failure& failure) { return !failure.worker.empty(); };
-  if (lately || std::ranges::none_of(context_.registry.at(run_).failures, is_a_workers)) return lately;
+Duration CheckpointKeeper::time_between_faults() const {
+  const int64_t machines = attempt_->plan->target.machine_count();
+  if (const std::optional<Duration> lately = context_.time_between_faults(machines)) return *lately;
   // A first fault gives the cluster no rate, but the run can't wait for a second to take all its work again.
-  return std::max(from_seconds(executed()), kLeastTimeToASecondFault);
+  const auto is_a_workers = [](const Failure& failure) { return !failure.worker.empty(); };
+  if (std::ranges::any_of(context_.registry.at(run_).failures, is_a_workers))
+    return std::max(from_seconds(executed()), kLeastTimeToASecondFault);
+  // The assumption counts as one fault, so it fades as the run goes on without any.
+  return std::max(kAssumedLifeOfAMachine / machines, kLeastTimeToAFirstFault) + from_seconds(executed());
 }
 
 /// The old checkpoint stays until the new one is whole, and then goes, unless it is being stored or last on record.

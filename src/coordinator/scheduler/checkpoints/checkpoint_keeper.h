@@ -47,8 +47,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   bool has_transfers() const { return !transfers_.empty(); }
   /// Whether a quick checkpoint has pieces that no worker is known to hold.
   bool lacks_holders() const;
-  /// The quick checkpoints that are held less safely than that.
-  Weakened weakened(Holding least = Holding::twice_but_stopping) const;
+  WorkAtRisk work_at_risk(Duration age, const UnderWay& under_way) const;
 
   /// For the attempt's state to reach its partners, and then other workers.
   Duration time_to_carry() const;
@@ -73,6 +72,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   void hear(const Worker& sender, protocol::CopySpread spread);
   /// Loops may run side by side, and each needs its own durable checkpoints. `age` is the attempt's.
   void note_under_way(const UnderWay& under_way, Duration age);
+  void note_iteration(Duration time) { attempt_->iteration = time; }
   void tick();
 
   /// Has every loop take a checkpoint as soon as it can.
@@ -136,8 +136,10 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
     UnderWay under_way;  ///< It was last noted at this age.
     Duration age{};
     Duration longest_unstored{};
-    Duration longest_storable{};  ///< The same, of the loops that have a checkpoint to store.
-    bool may_be_loading = true;
+    Duration longest_storable{};                        ///< The same, of the loops that have a checkpoint to store.
+    std::optional<Duration> iteration;                  ///< What one took lately, once any has ended.
+    bool may_be_loading = true;                         ///< Some of its loops may still read their checkpoints.
+    std::set<runtime::CheckpointName> to_mend, mended;  ///< Each is tried once.
     Instant no_partners_until;
     Instant replaying_until;  ///< Its workers may yet say that any of its copies is planned.
   };
@@ -161,7 +163,8 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
     uint64_t bytes = 0;
     Duration cost{};
     Instant began;
-    double waves = 1;  ///< Of writers, each of which slows the whole run.
+    bool mends = false;  ///< It has only the pieces that a loss has left with one holder.
+    double waves = 1;    ///< Of writers, each of which slows the whole run.
   };
 
   /// One try to store the latest quick checkpoints, or else those before them.
@@ -182,7 +185,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   void keep_spare(QuickCheckpoint checkpoint);
   void send_settled(LoopId loop, std::optional<Duration> interval);
   void estimate_costs(LoopId loop);
-  std::optional<Duration> time_between_faults() const;
+  Duration time_between_faults() const;
   std::optional<std::vector<Worker*>> partners_for(const runtime::CheckpointName& name,
                                                    const std::vector<Sender>& senders);
   std::vector<Sender> senders_of(LoopId loop) const;
@@ -217,11 +220,17 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   void continue_round();
   void end_round();
   void tend();
+  void restore_second_copies(const std::vector<QuickCheckpoint>& weak);
   void give_up(QuickCheckpoint& quick, std::string_view reason);
   bool is_being_stored(const runtime::CheckpointName& name) const;
 
   /// Returns false if the checkpoint lacks a holder, or partners.
   bool start(const QuickCheckpoint& checkpoint, Level level, std::optional<Open> open = {});
+  /// Empty unless they are few enough to be cheaper than a fresh checkpoint, and no holder is leaving.
+  std::map<plan::Rank, Sender> lone_holders(const QuickCheckpoint& checkpoint) const;
+  void mend(const QuickCheckpoint& checkpoint);
+  store::Claim add_transfer(Transfer transfer);
+  void note_keepers(const Transfer& transfer);
   void send_to(Worker& keeper, store::Claim claim, plan::Rank rank, const Sender& sender);
   void ask(store::Claim claim, plan::Rank rank, Worker& sender, std::optional<protocol::ShelfPass> partner = {});
   /// Asks a holder that hasn't been asked, or else the transfer fails.
@@ -229,7 +238,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   void end_transfer(const Transfer& transfer);
   Transfer take_out(store::Claim claim);
   void fail(store::Claim claim);
-  /// Those that have only just begun, of checkpoints that this one supersedes.
+  /// Those that have only just begun or that mend, of checkpoints that this one supersedes.
   void call_off_transfers_before(const runtime::CheckpointName& newer);
   /// Those that are being recorded go on.
   void call_off(const std::function<bool(const Transfer&)>& goes);

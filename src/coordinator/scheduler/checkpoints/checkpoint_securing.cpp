@@ -38,7 +38,7 @@ std::vector<QuickCheckpoint> CheckpointKeeper::unstored() const {
   return found;
 }
 
-/// A weakened checkpoint is replaced by a fresh one, which gets as long as the store would take. Writing meanwhile
+/// A weakened checkpoint is mended or replaced, which gets as long as the store would take. Writing meanwhile
 /// would hold up both that and a restart (journal/keeping-up.md).
 Duration CheckpointKeeper::time_to_replace() const {
   if (!budget_) return kWeakenedFor;
@@ -46,7 +46,9 @@ Duration CheckpointKeeper::time_to_replace() const {
 }
 
 Duration CheckpointKeeper::wait_for_replacement() const {
-  const auto is_fresh = [](const auto& entry) { return entry.second.level == Level::quick && entry.second.open; };
+  const auto is_fresh = [](const auto& entry) {
+    return entry.second.level == Level::quick && (entry.second.open || entry.second.mends);
+  };
   const Duration patience = time_to_replace();
   return (patience > kWeakenedFor && std::ranges::any_of(transfers_, is_fresh) ? 2 : 1) * patience;
 }
@@ -137,17 +139,26 @@ bool CheckpointKeeper::has_earned_promotion() {
   return budget_->may_promote(cost, context_.now());
 }
 
+void CheckpointKeeper::restore_second_copies(const std::vector<QuickCheckpoint>& weak) {
+  bool wants_fresh_one = false;
+  for (const QuickCheckpoint& quick : weak) {
+    const bool is_due = quick.attempt == attempt_->number || attempt_->to_mend.contains(quick.name);
+    const bool is_replaced = std::ranges::any_of(detail().quick_checkpoints, [&](const QuickCheckpoint& other) {
+      return !other.is_spare && supersedes(other.name, quick.name);
+    });
+    if (is_due && !is_replaced && attempt_->iteration && attempt_->mended.insert(quick.name).second) mend(quick);
+    wants_fresh_one |= quick.attempt == attempt_->number || attempt_->mended.contains(quick.name);
+  }
+  if (wants_fresh_one) wish_for_fresh_one(time_to_replace());
+}
+
 void CheckpointKeeper::tend() {
   const std::vector<QuickCheckpoint> due = unstored();
-  const Weakened weak = due.empty() ? Weakened() : weakened();
-  std::set<uint32_t> weak_attempts;
-  for (const QuickCheckpoint& quick : due) {
-    if (weak.contains(quick.name)) weak_attempts.insert(quick.attempt);
-  }
-  if (weak_attempts.empty()) was_sound_ = context_.now();
-  if (attempt_ && weak_attempts.contains(attempt_->number) && context_.now() - was_sound_ >= kWeakenedFor &&
-      !needs_store())
-    wish_for_fresh_one(time_to_replace());
+  std::vector<QuickCheckpoint> weak;
+  std::ranges::copy_if(due, std::back_inserter(weak),
+                       [&](const QuickCheckpoint& quick) { return holding_of(quick) < Holding::twice_but_stopping; });
+  if (weak.empty()) was_sound_ = context_.now();
+  if (attempt_ && context_.now() - was_sound_ >= kWeakenedFor && !needs_store()) restore_second_copies(weak);
   if (!due.empty() || !is_parked_()) was_held_ = context_.now();
   if (round_) continue_round();
   if (!due.empty() && needs_store()) begin_round();
@@ -229,7 +240,7 @@ Whereabouts CheckpointKeeper::whereabouts_for(Asker asker) const {
     if (transfer.level == Level::durable)
       (transfer.awaited.empty() ? at.being_recorded : at.being_written).push_back(name);
     for (Whereabouts::Quick& quick : at.quick)
-      quick.is_on_record &= !(transfer.level == Level::quick && quick.checkpoint.name == name);
+      quick.is_on_record &= transfer.level != Level::quick || transfer.mends || quick.checkpoint.name != name;
   }
   if (detail_->lacks_durable_one()) at.unrecorded = unrecorded_durable_;
   if (attempt_) at.paused_at = attempt_->last;
@@ -257,6 +268,19 @@ Saved CheckpointKeeper::ask(const SaveRequest& request) {
   if (!round_) return judge(request, whereabouts_for(request.asker)).saved;  // It may have failed at once.
   round_->is_awaited = true;
   return saved;
+}
+
+WorkAtRisk CheckpointKeeper::work_at_risk(Duration age, const UnderWay& under_way) const {
+  const Whereabouts at = whereabouts_for(Asker::status);
+  Unsaved unsaved;
+  const auto weigh = [&](const CheckpointName& name) {
+    if (judge({Asker::status, at.now, name}, at).saved != Saved::yes) unsaved.any.insert(name);
+    if (judge({Asker::durable_status, at.now, name}, at).saved != Saved::yes) unsaved.durable.insert(name);
+  };
+  for (const QuickCheckpoint& quick : detail().quick_checkpoints) weigh(quick.name);
+  for (const Checkpoint& durable : detail().checkpoints) weigh(durable.name);
+  for (const CheckpointName& name : detail().exposure.inherited) weigh(name);
+  return coordinator::work_at_risk(detail(), age, unsaved, under_way);
 }
 
 bool CheckpointKeeper::settle_unreachable(Instant since) {

@@ -14,12 +14,17 @@ constexpr Duration kNoPartnersFor = std::chrono::minutes(1);
 constexpr Duration kJustBegun = std::chrono::milliseconds(250);
 /// Smaller copies count as a part of one.
 constexpr double kBytesOfAWholeWriter = 1 << 20;
+/// What fresh memory adds to the cost of a machine's copy, for each byte.
+constexpr double kFreshMemoryNs = 2;
+/// All ranks wait for those that send, so mending more than one in so many costs as much as a fresh checkpoint.
+constexpr size_t kRanksForAMendedOne = 3;
 /// Heartbeats and other runs share the link.
 constexpr Duration kLongestBurst = std::chrono::milliseconds(25);
 
 /// A small part of an iteration, which waits for the network a few times.
-Duration harmless_burst(const CompiledPlan& plan) {
-  return from_seconds(std::min(to_seconds(kLongestBurst), plan.placement.chosen.prediction.iteration / 8));
+Duration harmless_burst(const CompiledPlan& plan, std::optional<Duration> measured) {
+  const double iteration = measured ? to_seconds(*measured) : plan.placement.chosen.prediction.iteration;
+  return from_seconds(std::min(to_seconds(kLongestBurst), iteration / 8));
 }
 
 }  // namespace
@@ -44,13 +49,8 @@ bool CheckpointKeeper::start(const QuickCheckpoint& checkpoint, Level level, std
     partners = partners_for(checkpoint.name, staying = senders);
   if (level == Level::quick && !partners) return false;
 
-  // The date tells this scheduler's claims from another's.
-  const store::Digest unique =
-      store::digest_of(fmt::format("{} {} {}", run_, context_.host.date(), ++transfers_begun_));
-  store::Claim claim = store::kNoClaim;
-  std::memcpy(&claim, unique.data(), sizeof claim);
-  Transfer& transfer =
-      transfers_[claim] = {.checkpoint = checkpoint, .level = level, .open = open, .began = context_.now()};
+  const store::Claim claim = add_transfer({.checkpoint = checkpoint, .level = level, .open = open});
+  Transfer& transfer = transfers_.at(claim);
   double writers = 0, all_writers = 0;
   for (size_t index = 0; const auto& [rank, workers] : *holders) {
     if (partners) send_to(*(*partners)[index], claim, rank, senders[index]);
@@ -70,12 +70,56 @@ bool CheckpointKeeper::start(const QuickCheckpoint& checkpoint, Level level, std
       transfer.waves = all_writers / writers;
     }
   }
-  for (QuickCheckpoint& quick : detail().quick_checkpoints) {
-    if (quick.name == checkpoint.name && quick.attempt == checkpoint.attempt)
-      quick.keepers.insert(transfer.checkpoint.keepers.begin(), transfer.checkpoint.keepers.end());
-  }
+  note_keepers(transfer);
   if (transfer.awaited.empty()) record(claim);
   return true;
+}
+
+std::map<plan::Rank, Sender> CheckpointKeeper::lone_holders(const QuickCheckpoint& checkpoint) const {
+  const std::optional<Holders> holders = find_holders(context_, run_, checkpoint);
+  if (!holders || !checkpoint.counts) return {};
+  std::map<plan::Rank, Sender> lone;
+  for (const auto& [rank, workers] : *holders) {
+    if (std::ranges::any_of(workers, &Worker::is_leaving)) return {};
+    const HeldCopy& copy = workers.front()->copies.at(copy_id(run_, checkpoint, rank));
+    if (workers.size() == 1) lone[rank] = {workers.front(), copy.bytes, copy.team};
+  }
+  if (kRanksForAMendedOne * lone.size() > holders->size()) lone.clear();
+  return lone;
+}
+
+void CheckpointKeeper::mend(const QuickCheckpoint& checkpoint) {
+  const std::map<plan::Rank, Sender> lone = lone_holders(checkpoint);
+  if (lone.empty() || is_in_transfer(copy_id(run_, checkpoint, 0)) || attempt_->paused_at) return;
+  std::vector<Sender> senders;
+  for (const auto& [rank, sender] : lone) senders.push_back(sender);
+  const auto partners = choose_partners(context_, run_, senders, [](const protocol::CopyId& /*id*/) { return false; });
+  const auto are_apart = [](const Sender& one, const Worker* partner) {
+    return one.worker->machine != partner->machine;
+  };
+  if (!partners || !std::ranges::equal(senders, *partners, are_apart)) return;
+  const store::Claim claim = add_transfer({.checkpoint = checkpoint, .mends = true});
+  for (size_t index = 0; const auto& [rank, sender] : lone) send_to(*(*partners)[index++], claim, rank, sender);
+  note_keepers(transfers_.at(claim));
+}
+
+store::Claim CheckpointKeeper::add_transfer(Transfer transfer) {
+  // The date tells this scheduler's claims from another's.
+  const store::Digest unique =
+      store::digest_of(fmt::format("{} {} {}", run_, context_.host.date(), ++transfers_begun_));
+  store::Claim claim = store::kNoClaim;
+  std::memcpy(&claim, unique.data(), sizeof claim);
+  transfer.began = context_.now();
+  transfers_[claim] = std::move(transfer);
+  return claim;
+}
+
+void CheckpointKeeper::note_keepers(const Transfer& transfer) {
+  const QuickCheckpoint& sent = transfer.checkpoint;
+  for (QuickCheckpoint& quick : detail().quick_checkpoints) {
+    if (quick.name == sent.name && quick.attempt == sent.attempt)
+      quick.keepers.insert(sent.keepers.begin(), sent.keepers.end());
+  }
 }
 
 void CheckpointKeeper::send_to(Worker& keeper, store::Claim claim, plan::Rank rank, const Sender& sender) {
@@ -93,7 +137,8 @@ void CheckpointKeeper::ask(store::Claim claim, plan::Rank rank, Worker& sender,
   const protocol::CopyId id = copy_id(run_, transfer.checkpoint, rank);
   sender.copies.at(id).spreading = true;
   sender.copies.at(id).has_turn = !partner && !transfer.open && failed_rounds_ == 0;
-  const Duration burst = attempt_ && !attempt_->paused_at ? harmless_burst(*attempt_->plan) : kLongestBurst;
+  const Duration burst =
+      attempt_ && !attempt_->paused_at ? harmless_burst(*attempt_->plan, attempt_->iteration) : kLongestBurst;
   transfer.awaited[rank] = sender.channel;
   transfer.asked.emplace(rank, sender.channel);
   context_.host.send(sender.channel, protocol::SpreadCopy{id, claim, std::move(partner), burst});
@@ -123,10 +168,11 @@ void CheckpointKeeper::hear(const Worker& sender, protocol::CopySpread spread) {
     return;
   }
   transfer.awaited.erase(awaited);
-  // Half the cost of the first two is fresh memory, which later ones reuse.
-  const bool warms_up =
-      transfer.level == Level::quick && attempt_ && transfers_begun_ <= attempt_->earlier_transfers + 2;
-  transfer.cost = std::max(transfer.cost, from_seconds(to_seconds(spread.cost) * (warms_up ? 0.5 : transfer.waves)));
+  Duration cost = from_seconds(to_seconds(spread.cost) * transfer.waves);
+  // Up to half the cost of the first two is fresh memory, which later ones reuse.
+  if (transfer.level == Level::quick && attempt_ && transfers_begun_ <= attempt_->earlier_transfers + 2)
+    cost -= std::min(cost / 2, from_seconds(1e-9 * kFreshMemoryNs * static_cast<double>(attempt_->most_on_a_machine)));
+  transfer.cost = std::max(transfer.cost, cost);
   if (spread.outcome == no_room) {
     // The next one is worth more than a second to fall back on.
     keep_durable(resume_list(detail().checkpoints));
@@ -142,7 +188,10 @@ void CheckpointKeeper::hear(const Worker& sender, protocol::CopySpread spread) {
     transfer.later.pop_back();
     return hand_on(spread.claim, next);
   }
-  if (transfer.awaited.empty()) record(spread.claim);
+  if (!transfer.awaited.empty()) return;
+  if (!transfer.mends) return record(spread.claim);
+  detail_->save();  // The next scheduler heeds only the keepers on record.
+  end_transfer(take_out(spread.claim));
 }
 
 void CheckpointKeeper::tick() {
@@ -203,8 +252,9 @@ void CheckpointKeeper::end_transfer(const Transfer& transfer) {
 
 void CheckpointKeeper::call_off_transfers_before(const runtime::CheckpointName& newer) {
   call_off([&](const Transfer& transfer) {
-    return transfer.open && context_.now() - transfer.open->taken < kJustBegun && transfer.blobs.empty() &&
-           supersedes(newer, transfer.checkpoint.name);
+    const bool has_just_begun =
+        transfer.open && context_.now() - transfer.open->taken < kJustBegun && transfer.blobs.empty();
+    return (has_just_begun || transfer.mends) && supersedes(newer, transfer.checkpoint.name);
   });
 }
 

@@ -33,7 +33,7 @@ using Spans = std::map<CheckpointName, Span>;
 Spans spans_of(const RunDetail& detail, Least least, const Weakened& left_out = {}) {
   Spans spans;
   for (const CheckpointName& name : listed(detail, least)) {
-    if (left_out.contains(name) && std::ranges::count(detail.checkpoints, name, &Checkpoint::name) == 0) continue;
+    if (left_out.contains(name)) continue;
     if (const auto span = detail.exposure.spans.find(name); span != detail.exposure.spans.end()) spans.insert(*span);
   }
   return spans;
@@ -75,11 +75,15 @@ double only_in_memory(const RunDetail& detail) {
   return std::ranges::all_of(detail.exposure.inherited, is_durable) ? 0 : detail.exposure.inherited_seconds;
 }
 
-bool loses_earlier_work(const RunDetail& detail, const Weakened& weakened) {
+double unsaved_earlier_work(const RunDetail& detail, const Weakened& unsaved) {
+  const auto is_unsaved = [&](const CheckpointName& name) { return unsaved.contains(name); };
+  return std::ranges::any_of(detail.exposure.inherited, is_unsaved) ? detail.exposure.inherited_seconds : 0;
+}
+
+bool loses_earlier_work(const RunDetail& detail) {
   return std::ranges::any_of(detail.exposure.inherited, [&](const CheckpointName& inherited) {
     const auto holds_it = [&](const QuickCheckpoint& quick) {
-      return !weakened.contains(quick.name) &&
-             (quick.name == inherited || (quick.counts && supersedes(quick.name, inherited)));
+      return quick.name == inherited || (quick.counts && supersedes(quick.name, inherited));
     };
     return !covers(detail.checkpoints, inherited) && std::ranges::none_of(detail.quick_checkpoints, holds_it);
   });
@@ -105,7 +109,8 @@ void note_span(RunDetail& detail, const CheckpointName& name, Span span, const s
 double end_exposure(RunDetail& detail, Duration age, const UnderWay& under_way) {
   const double redone = to_seconds(uncovered(spans_of(detail, Least::taken), age, under_way));
   detail.exposure.earlier_seconds = only_in_memory(detail);
-  detail.exposure.inherited_seconds = work_at_risk(detail, age, {}, under_way).durable - redone;
+  detail.exposure.inherited_seconds =
+      to_seconds(uncovered(spans_of(detail, Least::durable), age, under_way)) + only_in_memory(detail) - redone;
   return redone;
 }
 
@@ -113,13 +118,15 @@ double skipped_seconds(const RunDetail& detail) {
   Duration last{};
   for (const auto& [name, span] : detail.exposure.spans) last = std::max(last, span.to);
   return to_seconds(last - uncovered(spans_of(detail, Least::taken), last)) +
-         (loses_earlier_work(detail, {}) ? 0 : detail.exposure.earlier_seconds);
+         (loses_earlier_work(detail) ? 0 : detail.exposure.earlier_seconds);
 }
 
-WorkAtRisk work_at_risk(const RunDetail& detail, Duration age, const Weakened& weakened, const UnderWay& under_way) {
-  return {to_seconds(uncovered(spans_of(detail, Least::quick, weakened), age, under_way)) +
-              (loses_earlier_work(detail, weakened) ? only_in_memory(detail) : 0),
-          to_seconds(uncovered(spans_of(detail, Least::durable), age, under_way)) + only_in_memory(detail)};
+WorkAtRisk work_at_risk(const RunDetail& detail, Duration age, const Unsaved& unsaved, const UnderWay& under_way) {
+  const auto seconds = [&](Least least, const Weakened& left_out) {
+    return to_seconds(uncovered(spans_of(detail, least, left_out), age, under_way)) +
+           unsaved_earlier_work(detail, left_out);
+  };
+  return {seconds(Least::quick, unsaved.any), seconds(Least::durable, unsaved.durable)};
 }
 
 Duration longest_unstored(const RunDetail& detail, Duration age, const UnderWay& under_way) {

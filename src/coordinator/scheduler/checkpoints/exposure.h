@@ -14,6 +14,11 @@ namespace loomsplit::coordinator {
 /// Quick checkpoints that one more fault could take, or that are lost already.
 using Weakened = std::set<runtime::CheckpointName>;
 
+/// The checkpoints that each figure of `WorkAtRisk` can't count on.
+struct Unsaved {
+  Weakened any, durable;
+};
+
 /// The loops that are under way, at any depth. If they run side by side, one's checkpoints don't cover another's work.
 struct UnderWay {
   const CompiledPlan* plan = nullptr;
@@ -34,8 +39,7 @@ double end_exposure(RunDetail& detail, Duration age, const UnderWay& under_way);
 
 /// The seconds of the attempt, and of earlier ones' in memory, that all checkpoints which have been taken skip.
 double skipped_seconds(const RunDetail& detail);
-/// By the checkpoints that count.
-WorkAtRisk work_at_risk(const RunDetail& detail, Duration age, const Weakened& weakened, const UnderWay& under_way);
+WorkAtRisk work_at_risk(const RunDetail& detail, Duration age, const Unsaved& unsaved, const UnderWay& under_way);
 /// The longest that a loop under way has gone without a durable checkpoint.
 Duration longest_unstored(const RunDetail& detail, Duration age, const UnderWay& under_way);
 /// Whether the loops that go on, or any if none is known to, have counting checkpoints from after that age, which a

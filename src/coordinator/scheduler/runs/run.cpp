@@ -385,7 +385,7 @@ void Run::describe(RunView& view) const {
     if (!loops.empty()) view.report->loops = std::move(loops);
   }
   if (const auto age = is_executing() ? attempt().age() : std::nullopt)
-    view.work_at_risk = work_at_risk(detail_->get(), *age, checkpoints_->weakened(), attempt().loops_under_way());
+    view.work_at_risk = checkpoints_->work_at_risk(*age, attempt().loops_under_way());
   view.unstored = unstored();
   if (std::string reason = reason_for_waiting(); !reason.empty()) view.waiting = Waiting{.reason = std::move(reason)};
 }

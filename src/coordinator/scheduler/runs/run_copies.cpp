@@ -51,6 +51,8 @@ void Run::tend_checkpoints() {
   if (!detail_) return;
   if (const auto age = is_working() && attempt().plan().users_loops() > 1 ? attempt().age() : std::nullopt)
     checkpoints_->note_under_way(attempt().loops_under_way(), *age);
+  if (is_working() && in<phase::Working>()->stint->has_iterated())
+    checkpoints_->note_iteration(in<phase::Working>()->stint->iteration());
   checkpoints_->tick();
   if (!record().may_execute() && !checkpoints_->is_preserving() && !checkpoints_->has_transfers())
     checkpoints_->give_up_unstored("the run had failed, and the store didn't take it");

@@ -42,8 +42,7 @@ bool Run::is_stuck_in_map(Instant awaited_since) const {
   if (waited < kLeastWaitForAMap || stall < kIterationsToAFreshOne * planner_->longest_map_stall) return false;
   const auto was_cut = [](const Move& move) { return move.reason.ends_with(kMapWasCutShort); };
   const auto cuts = std::max<uint32_t>(planner_->maps_cut_short, std::ranges::count_if(record().moves, was_cut));
-  const WorkAtRisk at_risk = work_at_risk(detail_->get(), attempt().age().value_or(stall), checkpoints_->weakened(),
-                                          attempt().loops_under_way());
+  const WorkAtRisk at_risk = checkpoints_->work_at_risk(attempt().age().value_or(stall), attempt().loops_under_way());
   const Duration lost = std::max(stall, from_seconds(at_risk.any));
   const Duration patience = std::clamp(lost - waited, kLeastWaitForAMap, kMostOvertime);
   return waited >= patience * (1 << std::min(cuts, kMostDoublings)) && kStintsAMove * stall >= lost;

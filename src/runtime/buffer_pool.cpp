@@ -1,6 +1,9 @@
 #include "runtime/buffer_pool.h"
 
 #include <sys/mman.h>
+#include <unistd.h>
+
+#include <utility>
 
 #include "base/rounding.h"
 
@@ -8,6 +11,16 @@ namespace loomsplit::runtime {
 namespace {
 
 constexpr uint64_t kLineBytes = 64;
+constexpr uint64_t kLeastHollowBytes = 256 << 10;
+/// A smaller pool keeps all its pages.
+constexpr uint64_t kRoomyBytes = 32 << 20;
+
+std::span<char> whole_pages_of(const Buffer& buffer, size_t bytes) {
+  const auto page = static_cast<size_t>(getpagesize());
+  void* first = buffer.data;
+  std::align(page, page, first, bytes);
+  return {static_cast<char*>(first), bytes / page * page};
+}
 
 }  // namespace
 
@@ -23,14 +36,38 @@ void AlignedDelete::operator()(char* data) const {
 }
 
 BufferPool::BufferPool(const std::vector<uint64_t>& sizes, uint64_t planned_bytes)
-    : sizes_(sizes), free_(sizes.size()) {
+    : sizes_(sizes), free_(sizes.size()), hollow_(sizes.size()) {
   if (planned_bytes < kHugePageBytes) return;
   arena_ = allocate_aligned(planned_bytes);
   unused_ = {arena_.get(), planned_bytes};
 }
 
+void BufferPool::hollow_out(uint64_t bytes) {
+  peak_ = std::max(peak_, bytes_);
+  // Pages are dear to get again, so only as many go as would make a new peak.
+  const uint64_t most = std::max(peak_, kRoomyBytes);
+  for (size_t other = 0; other < sizes_.size() && bytes_ + bytes > most; ++other) {
+    if (sizes_[other] < kLeastHollowBytes || hollow_[other].was_refilled) continue;
+    while (free_[other] != nullptr && bytes_ + bytes > most) {
+      Buffer* const buffer = std::exchange(free_[other], free_[other]->next_free);
+      buffer->next_free = std::exchange(hollow_[other].first, buffer);
+      const std::span<char> pages = whole_pages_of(*buffer, sizes_[other]);
+      madvise(pages.data(), pages.size(), MADV_DONTNEED);
+      bytes_ -= pages.size();
+    }
+  }
+}
+
 Buffer* BufferPool::grow(uint32_t size_class) {
   const uint64_t bytes = sizes_[size_class];
+  if (bytes >= kLeastHollowBytes) hollow_out(bytes);
+  if (Hollow& hollow = hollow_[size_class]; hollow.first != nullptr) {
+    Buffer* const buffer = std::exchange(hollow.first, hollow.first->next_free);
+    hollow.was_refilled = true;
+    buffer->owners = 1;
+    bytes_ += whole_pages_of(*buffer, bytes).size();
+    return buffer;
+  }
   Buffer buffer{.owners = 1, .size_class = size_class};
   if (arena_ && bytes <= unused_.size()) {
     buffer.data = unused_.data();

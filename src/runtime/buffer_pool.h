@@ -78,16 +78,25 @@ class BufferPool {
     return copy;
   }
 
-  /// The pool never shrinks, so this is also its peak.
-  uint64_t bytes() const { return bytes_; }
+  /// The most that it has held.
+  uint64_t bytes() const { return std::max(bytes_, peak_); }
 
  private:
+  /// The free buffers of one size that have given their pages back.
+  struct Hollow {
+    Buffer* first = nullptr;
+    bool was_refilled = false;  ///< Then a loop may be taking turns with this size, so it keeps its pages from now on.
+  };
+
   Buffer* grow(uint32_t size_class);
+  /// Work that is done once goes through many sizes, and would otherwise hold all of them to the end.
+  void hollow_out(uint64_t bytes);
 
   const std::vector<uint64_t>& sizes_;
   std::vector<Buffer*> free_;
+  std::vector<Hollow> hollow_;
   std::deque<Buffer> buffers_;
-  uint64_t bytes_ = 0;
+  uint64_t bytes_ = 0, peak_ = 0;
   AlignedBytes arena_;
   std::span<char> unused_;  ///< Of the arena.
 };

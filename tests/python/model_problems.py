@@ -18,8 +18,11 @@ def diffusion(conductivity, stretch=None, is_held=True):
     return total.tocsr().sorted_indices()
 
 
-def elasticity(shape, lame=1.5):
-    """A block of multilinear elements that is clamped at one end, and its rigid modes."""
+def elasticity(shape, lame=1.5, layers=1.0):
+    """A block of multilinear elements that is clamped at one end, and its rigid modes.
+
+    `layers` has the stiffness of each layer of elements along the last axis.
+    """
     rank = len(shape)
 
     def integral(axis, first, second):
@@ -27,8 +30,8 @@ def elasticity(shape, lame=1.5):
         own = {(0, 0): [[1 / 3, 1 / 6], [1 / 6, 1 / 3]], (1, 1): [[1, -1], [-1, 1]], (1, 0): [[-0.5, -0.5], [0.5, 0.5]],
                (0, 1): [[-0.5, 0.5], [-0.5, 0.5]]}[axis == first, axis == second]
         line = np.zeros((shape[axis] + (axis == 0),) * 2)
-        for i in range(len(line) - 1):
-            line[i:i + 2, i:i + 2] += own
+        for i, stiffness in enumerate(np.broadcast_to(layers if axis == rank - 1 else 1, len(line) - 1)):
+            line[i:i + 2, i:i + 2] += stiffness * np.array(own)
         return sp.csr_matrix(line[axis == 0:, axis == 0:])
 
     pairs = {

@@ -77,6 +77,71 @@ def test_elasticity_needs_its_rigid_modes(shape):
     assert run(solve, A, side(A), None)[1].iterations > 50
 
 
+def sandwich(contrast):
+    """Stiff skins around a soft core."""
+    return elasticity((20, 8, 11), layers=contrast ** abs(np.linspace(-1, 1, 10)))
+
+
+def by_fields(A, modes):
+    order = np.arange(len(modes)).reshape(-1, 3).T.ravel()
+    return A[order][:, order], modes[order]
+
+
+def without_zeros(A, modes):
+    return A.multiply(abs(A) > 1e-9).tocsr(), modes
+
+
+def in_other_units(A, modes):
+    units = np.tile([1, 1e3, 1e-2], len(modes) // 3)
+    return sp.diags(units) @ A @ sp.diags(units), modes / units[:, None]
+
+
+@pytest.mark.parametrize("written", [lambda *both: both, by_fields, without_zeros, in_other_units])
+def test_a_graded_beam_is_aggregated_by_whole_nodes(written):
+    A, modes = written(*sandwich(1000))
+    b = A @ (side(A) / np.sqrt(A.diagonal()))
+    expect_solved(A, b, run(lambda A, b, B: solvers.cg(A, b, rtol=1e-7, M=solvers.amg(A, B)), A, b, modes), 1e-7, 25)
+
+
+def test_update_follows_a_material_that_becomes_graded():
+    (even, modes), (graded, _) = sandwich(1), sandwich(1000)
+    both = even + 1j * graded  # So they have one pattern.
+    A, B = both.real.copy(), both.imag.copy()
+    solution = run(lambda A, B, b: solvers.cg(B, b, rtol=1e-7, M=solvers.amg(A, modes).update(B)), A, B, side(A))
+    expect_solved(B, side(A), solution, 1e-7, 35)
+
+
+@pytest.mark.parametrize("power", [0, 1])
+def test_rows_may_be_in_different_units(power):
+    """Either the equations alone, or also the unknowns."""
+    units = sp.diags(np.random.default_rng(0).choice([1, 1e3], 50).repeat(50))
+    line = sp.diags([-1.0, 2, -1], [-1, 0, 1], (50, 50))
+    A = sp.csr_matrix(units @ sp.kronsum(line, line) @ units.power(power))
+    b = units @ side(A)
+    expect_solved(A, b, run(lambda A, b: solvers.gmres(A, b, rtol=1e-8, M=solvers.amg(A)), A, b), 1e-8, 22)
+
+
+@pytest.mark.parametrize("solver", [solvers.cg, solvers.minres, solvers.gmres])
+@pytest.mark.parametrize("make", [solvers.amg, solvers.ilu])
+def test_a_preconditioner_is_one_run_s_output_and_another_s_input(make, solver):
+    b = side(SQUARE)
+    M = ls.run_local(ls.trace(lambda A: make(A), A=SQUARE), {"A": SQUARE})
+    inputs = {"A": SQUARE, "b": b, "M": M}
+    graph = ls.trace(lambda A, b, M: solver(A, b, M=M)[0], **inputs)
+    assert "merge_rows" not in str(graph) and (solver is solvers.minres or "block_factors" not in str(graph))
+    np.testing.assert_array_equal(ls.run_local(graph, inputs), run(lambda A, b: solver(A, b, M=make(A))[0], SQUARE, b))
+
+
+def test_a_loop_carries_a_preconditioner_that_was_an_input_and_updates_it():
+    def fn(A, b, M):
+        M = ls.fori_loop(0, 2, lambda i, M: M.update(A * (2.0 + i)), M)
+        return solvers.cg(3 * A, b, rtol=1e-7, M=M)
+
+    M = ls.run_local(ls.trace(lambda A: solvers.amg(A), A=SQUARE), {"A": SQUARE})
+    inputs = {"A": SQUARE, "b": side(SQUARE), "M": M}
+    expect_solved(3 * SQUARE, inputs["b"], ls.run_local(ls.trace(fn, **inputs), inputs), 1e-7, 18)
+
+
 def test_one_graph_serves_any_coefficients_on_its_mesh():
     A = diffusion(np.ones((60, 60)))
     graph = ls.trace(lambda A, b: solvers.cg(A, b, rtol=1e-6, M=solvers.amg(A)), A=A, b=side(A))

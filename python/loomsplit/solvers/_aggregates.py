@@ -11,7 +11,7 @@ import numpy as np
 from .. import random
 from .._base.dtypes import INT32
 from .._operations.elementwise import clip, equal, maximum, not_equal, where
-from .._operations.reductions import any, cumsum
+from .._operations.reductions import cumsum
 from .._operations.shapes import arange, full, zeros
 from .._program.control import fori_loop, while_loop
 from .._symbolic.array import Array, add_node, asarray
@@ -21,6 +21,7 @@ from ._slots import Slots
 _LEAST_GAIN = 0.95
 _FAR = 4  # Beyond so many links, somewhat weaker links are better than longer aggregates.
 _ROOT = 2**31 - 1  # Above the rank of any row that may yet become one. The others have 0.
+_ROUNDS = 5  # The few rows that might become roots later join their neighbours instead.
 _MOST_JOINS, _MOST_ATTEMPTS = 24, 64  # The compiler sees these, and so doesn't take the set-up for the main work.
 
 
@@ -33,27 +34,22 @@ class Aggregates(NamedTuple):
         return (links > 0) & (links >= self.share * links.max(1, keepdims=True))
 
 
-def strongest(matrix: Slots, is_asked: Array, pulls: Array, numbers: Array) -> Array:
+def strongest(matrix: Slots, pulls: Array, numbers: Array) -> Array:
     """Among each row's neighbours whose number is positive, the greatest number of those that pull most. Or else 0."""
-    return add_node("strongest_link", [where(is_asked, matrix.counts, 0), pulls, numbers.take(matrix.columns)])
+    return add_node("strongest_link", [matrix.counts, pulls, numbers.take(matrix.columns)])
 
 
-def _roots(matrix: Slots, is_linked: Array, distance: Array) -> Array:
+def _roots(matrix: Slots, is_linked: Array, ranks: Array, distance: Array) -> Array:
     pulls = is_linked.astype(np.uint8)
 
-    def is_open(ranks: Array) -> Array:
-        return (ranks > 0) & (ranks < _ROOT)
+    def spread(_: Array, best: Array) -> Array:
+        return maximum(best, strongest(matrix, pulls, best))
 
-    def decide(ranks: Array) -> Array:
-        def spread(step: Array, best: Array) -> Array:
-            is_asked = (best < _ROOT) & (is_open(ranks) | (step + 1 < distance))
-            return maximum(best, strongest(matrix, is_asked, pulls, best))
-
+    def decide(_: Array, ranks: Array) -> Array:
         best = fori_loop(0, distance, spread, ranks, name="amg_spread")
         return where((ranks > 0) & equal(ranks, best), _ROOT, where(equal(best, _ROOT), 0, ranks))
 
-    ranks = where(is_linked.any(1), (random.bits(random.key(0), len(pulls)) & 2**30 - 1).astype(INT32) + 1, 0)
-    return equal(while_loop(lambda ranks: any(is_open(ranks)), decide, ranks, name="amg_roots"), _ROOT)
+    return equal(fori_loop(0, _ROUNDS, decide, where(is_linked.any(1), ranks, 0), name="amg_roots"), _ROOT)
 
 
 def _joined(matrix: Slots, pulls: Array, numbers: Array) -> Array:
@@ -61,7 +57,7 @@ def _joined(matrix: Slots, pulls: Array, numbers: Array) -> Array:
 
     def join(state: Any) -> Any:
         done, _, numbers = state
-        found = strongest(matrix, equal(numbers, 0), pulls, numbers)
+        found = strongest(matrix._replace(counts=where(numbers > 0, 0, matrix.counts)), pulls, numbers)
         return done + 1, not_equal(found, 0).any(), numbers + found
 
     def goes_on(state: Any) -> Any:
@@ -77,12 +73,14 @@ def aggregate(matrix: Slots, links: Array, room: int, shares: Sequence[float]) -
     # For each link, by how many of the shares it is strong for both its rows.
     grades = asarray(sum(((links > 0) & (links >= share * either)).astype(INT32) for share in shares)).astype(np.uint8)
 
+    ranks = (random.bits(random.key(0), len(links)) & 2**30 - 1).astype(INT32) + 1
+
     def is_mutual(tried: Array) -> Array:
         return grades.astype(INT32) >= (len(shares) - tried).astype(INT32)
 
     def attempt(state: Any) -> Any:
         done, _, tried, distance, before, _ = state
-        count = (roots := _roots(matrix, is_mutual(tried), distance)).sum()
+        count = (roots := _roots(matrix, is_mutual(tried), ranks, distance)).sum()
         helps = equal(distance, 2) | ((count < _LEAST_GAIN * before) & ((tried > 0) | (distance < _FAR)))
         further = where(helps, distance + 1 + distance // 5, 2)
         return done + 1, tried, where(helps, tried, tried + 1), further, count, roots

@@ -18,17 +18,17 @@ from .._symbolic.array import Array, ArrayLike, asarray
 from ._aggregates import Aggregates, aggregate
 from ._operators import Map, ratio
 from ._preconditioners import greatest_eigenvalue
-from ._slots import Slots, Transpose, Transposing, entries_of, summed
+from ._slots import Slots, Transpose, Transposing, entries_of, even_rows, summed
 from ._symmetry import symmetrized
 
 MOST_COARSEST = 160
-_COARSENING = 6, 6  # Each level has room for so many times fewer unknowns.
+_COARSENING = 6  # Each level has room for so many times fewer unknowns.
 _DOMINANCE = 10  # A row whose diagonal outweighs the rest so many times is left to the smoother.
-_SHARES = 0.3, 0.03, 0.0
+_SHARES = 0.15, 0.03, 0.0
 _SHARES_OF_BLOCKS = 0.1, 0.0
-_DAMPING = 1.5
+_DAMPING = 1.6
 # The slots of the prolongation, of the matrix times that, of a run of the restriction, and of the coarse matrix.
-_SLOTS_AFTER_STENCIL, _SLOTS, _DEEP_SLOTS = (4, 16, 32, 32), (6, 24, 48, 48), (8, 32, 64, 64)
+_SLOTS_AFTER_STENCIL, _SLOTS, _DEEP_SLOTS = (3, 12, 24, 24), (4, 16, 32, 32), (6, 24, 48, 48)
 _SLOTS_OF_BLOCKS = 8, 32, 64, 64
 
 
@@ -148,7 +148,7 @@ class _Room(NamedTuple):
     @staticmethod
     def after(matrix: Slots, modes: int, depth: int) -> _Room:
         nodes, side, slots, _ = matrix.blocks.shape
-        rows = max(1, nodes * side // (_COARSENING[min(depth, len(_COARSENING) - 1)] * modes))
+        rows = even_rows(max(1, nodes * side // (_COARSENING * modes)))
         if modes > 1:
             first, half, run, coarse = _SLOTS_OF_BLOCKS
         elif depth > 1:

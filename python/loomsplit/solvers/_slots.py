@@ -5,14 +5,19 @@ Where a row of a product has more entries than slots, the lightest are added to 
 
 from __future__ import annotations
 
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
+from .._base.arguments import Shape
 from .._base.dtypes import FLOAT64, INT32, INT64
 from .._operations.elementwise import abs, clip, maximum, minimum, not_equal, where
+from .._operations.indexing import dynamic_slice, dynamic_update_slice
 from .._operations.reductions import argsort, cumsum
 from .._operations.shapes import arange, broadcast_to, concatenate, full, ones, zeros
-from .._symbolic.array import Array, add_node, apply
+from .._program.control import fori_loop
+from .._symbolic.array import Array, add_node, apply, asarray
 
+_TURNS, _STRETCH, _LEAST_GROUPS, _LARGE_TABLE = 16, 32, 12, 1 << 19
 _MOST_RUNS = 32  # A longer row of a transpose is estimated from so many.
 
 
@@ -49,7 +54,36 @@ class Slots(NamedTuple):
         return add_node("merge_rows", [self.counts, self.blocks, firsts, rows], [slots])
 
     def times(self, entries: Array, firsts: Array, slots: int) -> Array:
-        return self.merged(entries.take(self.columns, 0), firsts, slots)
+        def of_rows(columns: Array, counts: Array, blocks: Array, firsts: Array) -> Array:
+            return Slots(columns, counts, blocks).merged(entries.take(columns, 0), firsts, slots)
+
+        _, height, _, width = self.blocks.shape
+        return in_turns(of_rows, [*self, firsts], entries, (slots, 1 + height * (entries.shape[2] - 1) // width))
+
+
+def even_rows(count: int) -> int:
+    """A few more, if that lets `in_turns` divide them."""
+    return count if count < _LEAST_GROUPS * _TURNS * _STRETCH else count + -count % (_TURNS * _STRETCH)
+
+
+def in_turns(operation: Callable[..., Array], arrays: Sequence[Array], table: Array, shape: Shape) -> Array:
+    """Works row by row, and reads rows of a table. A worker needs room for all the rows that it might name at once.
+
+    So if the table is large, each turn takes only some stretches of rows, from everywhere.
+    """
+    rows = len(arrays[0])
+    groups, rest = divmod(rows, _TURNS * _STRETCH)
+    if rest or groups < _LEAST_GROUPS or table.size < _LARGE_TABLE:
+        return operation(*arrays)
+    stretches = [x.reshape(groups, _TURNS, _STRETCH, *x.shape[1:]) for x in arrays]
+
+    def step(turn: Array, so_far: Array) -> Array:
+        own = (dynamic_slice(x, [0, turn, *[0] * (x.ndim - 2)], (groups, 1, *x.shape[2:])) for x in stretches)
+        found = operation(*(x.reshape(-1, *x.shape[3:]) for x in own)).reshape(groups, 1, _STRETCH, *shape)
+        return dynamic_update_slice(so_far, found, [0, turn, *[0] * (so_far.ndim - 2)])
+
+    start = zeros((groups, _TURNS, _STRETCH, *shape))
+    return asarray(fori_loop(0, _TURNS, step, start, name="amg_turns", window=1)).reshape(rows, *shape)
 
 
 def entries_of(columns: Array, blocks: Array) -> Array:
@@ -78,7 +112,7 @@ class Transposing:
         lengths = summed(is_used.astype(INT32), columns, count).astype(INT64)
         ends = cumsum(lengths)
         # Spare runs lie evenly among the others, so that each run is near the worker that has its entries.
-        starts, runs = ends - lengths, count + room // length
+        starts, runs = ends - lengths, even_rows(count + room // length)
         self._firsts = arange(count) + starts * room // (maximum(ends[-1], 1) * length)
         self._counts = (lengths + length - 1) // length
         owners = cumsum(zeros(runs, INT64).at[self._firsts].add(1)) - 1

@@ -8,7 +8,7 @@ from .._operations.elementwise import abs, equal, sqrt, where
 from .._operations.shapes import arange
 from .._symbolic.array import Array, add_node
 from ._operators import Map, ratio
-from ._slots import Slots
+from ._slots import Slots, in_turns
 
 _ROUNDING = 1e-6  # A matrix that was assembled in `float32` still counts as symmetric.
 _LEAST_GAIN = 4
@@ -38,7 +38,11 @@ def symmetrized(entries: Array, lacking: Array, is_wanted: Array) -> Slots:
     """An entry and its mirror get their mean, and one without a mirror goes. The diagonal restores each row's sum."""
     modes = math.isqrt(lacking.shape[1])
     matrix = Slots.of(entries, modes)
-    means = add_node("mean_with_mirrors", [matrix.counts, entries, entries.take(matrix.columns, 0)], [modes])
+
+    def of_rows(columns: Array, counts: Array, own: Array) -> Array:
+        return add_node("mean_with_mirrors", [counts, own, entries.take(columns, 0)], [modes])
+
+    means = in_turns(of_rows, [matrix.columns, matrix.counts, entries], entries, matrix.blocks.shape[1:])
     blocks = where(is_wanted, means, matrix.blocks)
     before = blocks[:, :, 0]
     diagonal = before + ((matrix.blocks - blocks).sum(2) + lacking.reshape(before.shape))

@@ -165,19 +165,23 @@ std::optional<Pattern> Patterns::computed(const Node& node) const {
   const bool has_table = looks_up || (ScatterForm(graph_, node).merge && entries > pattern.size);
   const int64_t rows = has_table ? pattern.size : entries;
   const int64_t bytes = rows * ((looks_up ? first : node).type.bytes() / pattern.size);
-  const bool is_large = rows >= kLeastSaving * share && bytes > exchanged_bytes(target_);
+  // Many indices may name most of a table, and then an exchange saves nothing. A sparse matrix's name the same few.
+  const bool is_sparse = looks_up && std::ranges::any_of(graph_.nodes, has_slots, &Node::op);
+  const bool is_large = (rows >= kLeastSaving * share || is_sparse) && bytes > exchanged_bytes(target_);
   if (!looks_up) return is_large ? std::optional(pattern) : std::nullopt;
   const LinkCost& link = target_.between_machines;
   const double copying = target_.machine_count() > 1 ? link.byte_ns * static_cast<double>(bytes) : 0;
-  const double exchanging =
-      kHopsOfAnExchange * 1000 * link.latency_us + (kNearIndex + kFarIndex) * static_cast<double>(share);
+  // A loop that doesn't change the indices has its routes made once, and then only sends the rows.
+  const bool is_routed_once = loop_depth(graph_, indices.region) < loop_depth(graph_, node.region);
+  const double routing = is_routed_once ? 0 : (kNearIndex + kFarIndex) * static_cast<double>(share);
+  const double exchanging = kHopsOfAnExchange * 1000 * link.latency_us + routing;
   if (loop_depth(graph_, first.region) < loop_depth(graph_, node.region)) {
     // One copy serves the whole loop. But a short loop reads less than that, even if every row that it names crosses.
     const auto is_short = [&] {
       const double named = copying * static_cast<double>(share) / static_cast<double>(rows);
       return copying > repeats_within(graph_, node.region, first.region) * (exchanging + named);
     };
-    return is_large && (target_.minimizes_memory() || is_short()) ? std::optional(pattern) : std::nullopt;
+    return is_large && (target_.minimizes_memory() || is_sparse || is_short()) ? std::optional(pattern) : std::nullopt;
   }
   return is_large || copying > exchanging ? std::optional(pattern) : std::nullopt;
 }

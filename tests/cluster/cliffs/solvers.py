@@ -42,7 +42,7 @@ _ON_SLOTS = {
     "product": lambda A, entries: A @ entries.reshape(-1, 1, 6),
     "square": lambda A, entries: A.times(entries, A.columns[:, 0], 3),
     "mirrors": lambda A, entries: add_node("mean_with_mirrors", [A.counts, entries, entries.take(A.columns, 0)], [1]),
-    "links": lambda A, entries: strongest(A, True, A.sizes().astype(np.uint8), entries[:, 0, 0].astype(np.int32)),
+    "links": lambda A, entries: strongest(A, A.sizes().astype(np.uint8), entries[:, 0, 0].astype(np.int32)),
 }
 
 

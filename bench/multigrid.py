@@ -33,7 +33,8 @@ def main() -> None:
     arguments = parser.parse_args()
     widths, A = [int(width) for width in arguments.widths.split(",")], poisson(arguments.side)
     graph = ls.trace(solve, A=A)
-    with ls.connect(arguments.url) if arguments.url else ls.LocalCluster(max(widths), team=1, transport="tcp") as client:
+    url = arguments.url
+    with ls.connect(url) if url else ls.LocalCluster(max(widths), team=1, transport="tcp") as client:
         inputs = {f"A_{name}": client.upload(getattr(A, name)) for name in ("indptr", "indices", "data")}
         for width in widths:
             run = client.submit(graph, inputs, workers=width, progress=False)
@@ -41,7 +42,7 @@ def main() -> None:
             digest = hashlib.sha256(b"".join(each.tobytes() for each in result.values())).hexdigest()[:16]
             seconds = ", ".join(f"{phase} {report['seconds'][phase]:.1f} s" for phase in ("compile", "load", "execute"))
             peak = max(report["peak_memory_bytes"].values()) >> 20
-            print(f"{width} workers: {result['iterations']} iterations; {seconds}; peak {peak} MiB; {digest}", flush=True)
+            print(f"{width} workers: {result['iterations']} steps; {seconds}; peak {peak} MiB; {digest}", flush=True)
 
 
 if __name__ == "__main__":

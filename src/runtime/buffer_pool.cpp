@@ -6,12 +6,12 @@
 #include <utility>
 
 #include "base/rounding.h"
+#include "plan/hollow_buffers.h"
 
 namespace loomsplit::runtime {
 namespace {
 
 constexpr uint64_t kLineBytes = 64;
-constexpr uint64_t kLeastHollowBytes = 256 << 10;
 /// A smaller pool keeps all its pages.
 constexpr uint64_t kRoomyBytes = 32 << 20;
 
@@ -36,7 +36,7 @@ void AlignedDelete::operator()(char* data) const {
 }
 
 BufferPool::BufferPool(const std::vector<uint64_t>& sizes, uint64_t planned_bytes)
-    : sizes_(sizes), free_(sizes.size()), hollow_(sizes.size()) {
+    : sizes_(sizes), free_(sizes.size()), hollow_(sizes.size()), limit_(planned_bytes) {
   if (planned_bytes < kHugePageBytes) return;
   arena_ = allocate_aligned(planned_bytes);
   unused_ = {arena_.get(), planned_bytes};
@@ -44,10 +44,12 @@ BufferPool::BufferPool(const std::vector<uint64_t>& sizes, uint64_t planned_byte
 
 void BufferPool::hollow_out(uint64_t bytes) {
   peak_ = std::max(peak_, bytes_);
-  // Pages are dear to get again, so only as many go as would make a new peak.
-  const uint64_t most = std::max(peak_, kRoomyBytes);
+  // Pages are dear to get again, so only as many go as would make a new peak. At the plan's limit all go, and then
+  // the loop that is running gets back only its own.
+  const bool is_full = bytes_ + bytes > limit_;
+  const uint64_t most = is_full ? 0 : std::max(peak_, kRoomyBytes);
   for (size_t other = 0; other < sizes_.size() && bytes_ + bytes > most; ++other) {
-    if (sizes_[other] < kLeastHollowBytes || hollow_[other].was_refilled) continue;
+    if (sizes_[other] < plan::kLeastHollowBytes || (hollow_[other].was_refilled && !is_full)) continue;
     while (free_[other] != nullptr && bytes_ + bytes > most) {
       Buffer* const buffer = std::exchange(free_[other], free_[other]->next_free);
       buffer->next_free = std::exchange(hollow_[other].first, buffer);
@@ -60,7 +62,7 @@ void BufferPool::hollow_out(uint64_t bytes) {
 
 Buffer* BufferPool::grow(uint32_t size_class) {
   const uint64_t bytes = sizes_[size_class];
-  if (bytes >= kLeastHollowBytes) hollow_out(bytes);
+  if (bytes >= plan::kLeastHollowBytes || bytes_ + bytes > limit_) hollow_out(bytes);
   if (Hollow& hollow = hollow_[size_class]; hollow.first != nullptr) {
     Buffer* const buffer = std::exchange(hollow.first, hollow.first->next_free);
     hollow.was_refilled = true;

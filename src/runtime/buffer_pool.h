@@ -68,7 +68,7 @@ class BufferPool {
   }
 
   /// Borrowed buffers may overlap, so their lender says how much memory they have.
-  void count_borrowed(uint64_t bytes) { bytes_ += bytes; }
+  void count_borrowed(uint64_t bytes) { bytes_ += bytes, limit_ += bytes; }
 
   /// The buffer itself, or a copy if it is borrowed.
   Buffer* own(Buffer* buffer) {
@@ -89,14 +89,14 @@ class BufferPool {
   };
 
   Buffer* grow(uint32_t size_class);
-  /// Work that is done once goes through many sizes, and would otherwise hold all of them to the end.
+  /// Makes room for so many more: see plan/hollow_buffers.h.
   void hollow_out(uint64_t bytes);
 
   const std::vector<uint64_t>& sizes_;
   std::vector<Buffer*> free_;
   std::vector<Hollow> hollow_;
   std::deque<Buffer> buffers_;
-  uint64_t bytes_ = 0, peak_ = 0;
+  uint64_t limit_, bytes_ = 0, peak_ = 0;
   AlignedBytes arena_;
   std::span<char> unused_;  ///< Of the arena.
 };

@@ -178,35 +178,52 @@ void for_each_joined(const Sites& sites, const Edge& edge, auto&& visit) {
   }
 }
 
-void find_units(Sites& sites, const Dimension& dimension) {
-  std::vector<Dimension::Member> left{dimension.members[0]};
-  absl::flat_hash_set<SiteId> seen{left[0].site};
-  while (!left.empty()) {
-    const Dimension::Member at = left.back();
+using Members = std::vector<Dimension::Member>;
+
+/// Gives the dimension's families. Only computed indices lead from one to another, so their cuts needn't agree.
+std::vector<Members> find_units(Sites& sites, const Dimension& dimension) {
+  std::vector<Members> families;
+  std::vector<std::pair<Dimension::Member, double>> left, beyond{{dimension.members[0], 1}};
+  absl::flat_hash_set<SiteId> seen;
+  const auto reach = [&](Dimension::Member member, double unit) {
+    if (!seen.insert(member.site).second) return false;
+    left.emplace_back(member, sites.sites[member.site].measures[member.factor].unit = unit);
+    return true;
+  };
+  while (!left.empty() || !beyond.empty()) {
+    if (left.empty()) {
+      if (reach(beyond.back().first, beyond.back().second)) families.emplace_back();
+      beyond.pop_back();
+      continue;
+    }
+    const Dimension::Member at = families.back().emplace_back(left.back().first);
+    const double unit = left.back().second;
     left.pop_back();
     for (const uint32_t index : sites.sites[at.site].edges) {
       const Edge& edge = sites.edges[index];
       for_each_joined(sites, edge, [&](size_t axis, const Tie& tie) {
         const bool forwards = edge.from == at.site;
         const Dimension::Member next{forwards ? edge.to : edge.from, forwards ? tie.factor : axis};
-        if ((forwards ? axis : tie.factor) != at.factor || !seen.insert(next.site).second) return;
+        if ((forwards ? axis : tie.factor) != at.factor) return;
+        const Pattern* const pattern = sites.sites[edge.to].pattern;
+        if (tie.through == Tie::Through::targets && pattern != nullptr && pattern->is_computed())
+          return void(beyond.emplace_back(next, unit));
         const double scale = tie.through == Tie::Through::nothing ? std::abs(tie.scale) : 1;
-        sites.sites[next.site].measures[next.factor].unit =
-            sites.sites[at.site].measures[at.factor].unit * (forwards ? scale : 1 / scale);
-        left.push_back(next);
+        reach(next, unit * (forwards ? scale : 1 / scale));
       });
     }
   }
+  return families;
 }
 
 /// A row that is flattened to many terms needs fewer others to fill a leaf.
-void find_granules(Sites& sites, const Dimension& dimension) {
+void find_granules(Sites& sites, const Members& family) {
   std::set<std::pair<int64_t, double>> leaves;
-  for (const auto [site, factor] : dimension.members) {
+  for (const auto [site, factor] : family) {
     const int64_t leaf = sites.sites[site].factors[factor].granule;
     if (leaf > 1) leaves.emplace(leaf, sites.sites[site].measures[factor].unit);
   }
-  for (const auto [site, factor] : dimension.members) {
+  for (const auto [site, factor] : family) {
     Measure& measure = sites.sites[site].measures[factor];
     for (const auto& [leaf, unit] : leaves) {
       const int64_t terms = whole_ratio(measure.unit, unit).value_or(1);
@@ -283,8 +300,7 @@ Sites::Sites(const Graph& graph, Patterns& patterns, int64_t most_laps) {
   }
   for (Dimension& dimension : dimensions) {
     if (dimension.members.empty()) continue;
-    find_units(*this, dimension);
-    find_granules(*this, dimension);
+    for (const Members& family : find_units(*this, dimension)) find_granules(*this, family);
   }
   find_rows(graph, *this);
   find_laps(*this);

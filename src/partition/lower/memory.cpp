@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <ranges>
 
@@ -248,6 +249,16 @@ plan::Memory bound(const plan::Plan& plan, const plan::WorkerPlan& worker, const
   return memory;
 }
 
+/// Pages are dear to get again, so only a worker that is too full counts on sharing them.
+void share_pages(plan::WorkerPlan& worker, uint64_t room) {
+  if (worker.memory.total() <= room) return;
+  std::array<uint64_t, 2> peaks{};
+  for (const bool shares : {false, true}) {
+    for (const auto& [bytes, count] : peak_of_strands(worker, shares)) peaks[shares ? 1 : 0] += bytes * count;
+  }
+  worker.memory.slots -= peaks[0] - std::min(peaks[0], peaks[1]);
+}
+
 /// Returns the most that any worker needs.
 uint64_t apply_windows(plan::Plan& plan, const Target& target, uint64_t spare_bytes) {
   parallel_for(plan.workers.size(), threads_for(plan.graph.nodes.size(), kNodesAThread), [&](size_t rank) {
@@ -377,6 +388,7 @@ void plan_memory(plan::Plan& plan, const Target& target) {
                [&](size_t rank) { for_teams[rank] = TeamNeeds::of(plan.workers[rank]); });
   fit_windows(plan, target, std::ranges::max(for_teams | std::views::transform(&TeamNeeds::least)));
   for (plan::WorkerPlan& worker : plan.workers) {
+    share_pages(worker, target.memory_bytes - std::min(target.memory_bytes, for_teams[worker.rank].least));
     const uint64_t room = target.memory_bytes - std::min(target.memory_bytes, worker.memory.total());
     worker.memory.team = for_teams[worker.rank].within(room);
     add_side_scratch(worker, target);

@@ -4,9 +4,12 @@
 #include <ranges>
 #include <set>
 #include <span>
+#include <utility>
 #include <vector>
 
+#include "base/rounding.h"
 #include "partition/lower/lifetimes.h"
+#include "plan/hollow_buffers.h"
 
 namespace loomsplit::partition {
 namespace {
@@ -24,8 +27,10 @@ struct Walked {
 /// One step. Each filled slot counts as a buffer of its own, so sharing can only make the truth smaller.
 class Walk {
  public:
-  Walk(const plan::WorkerPlan& worker, const plan::Frame& frame, const std::map<plan::FrameId, Walked>& inner)
-      : worker_(worker),
+  Walk(const plan::WorkerPlan& worker, const plan::Frame& frame, const std::map<plan::FrameId, Walked>& inner,
+       bool shares_pages)
+      : shares_pages_(shares_pages && (frame.id == plan::kRootFrame || frame.is_group)),
+        worker_(worker),
         frame_(frame),
         inner_(inner),
         lifetimes_(frame),
@@ -81,7 +86,12 @@ class Walk {
     return results;
   }
 
-  void add(Key key, int64_t count) { peak_[key] = std::max(peak_[key], held_[key] += count); }
+  void add(Key key, int64_t count) {
+    if (shares_pages_ && key.second > plan::kLeastHollowBytes)
+      count *=
+          static_cast<int64_t>(divide_up(std::exchange(key.second, plan::kLeastHollowBytes), plan::kLeastHollowBytes));
+    peak_[key] = std::max(peak_[key], held_[key] += count);
+  }
   void add(SlotId slot, int64_t count) {
     if (frame_.slots[slot].ordered) add({strand_of_[slot], frame_.slots[slot].bytes}, count);
   }
@@ -145,9 +155,8 @@ class Walk {
       if (dies(id, slot)) empty(slot);
     }
     if (task.kind == TaskKind::enter) {
-      for (const auto& [bytes, count] : inner_.at(task.target).peak) {
-        add({*task.strand, bytes}, count);
-        add({*task.strand, bytes}, -count);
+      for (const int64_t sign : {1, -1}) {
+        for (const auto& [bytes, count] : inner_.at(task.target).peak) add({*task.strand, bytes}, sign * count);
       }
     }
     for (const SlotId slot : outputs) fill(slot);
@@ -159,6 +168,7 @@ class Walk {
     }
   }
 
+  bool shares_pages_;
   const plan::WorkerPlan& worker_;
   const plan::Frame& frame_;
   const std::map<plan::FrameId, Walked>& inner_;
@@ -171,11 +181,11 @@ class Walk {
 
 }  // namespace
 
-BufferCounts peak_of_strands(const plan::WorkerPlan& worker) {
+BufferCounts peak_of_strands(const plan::WorkerPlan& worker, bool shares_pages) {
   if (std::ranges::none_of(worker.frames, &plan::Frame::strands)) return {};
   std::map<plan::FrameId, Walked> walked;
   for (const plan::Frame& frame : worker.frames | std::views::reverse) {
-    walked.emplace(frame.id, Walked{&frame, Walk(worker, frame, walked).run()});
+    walked.emplace(frame.id, Walked{&frame, Walk(worker, frame, walked, shares_pages).run()});
   }
   return walked.at(plan::kRootFrame).peak;
 }

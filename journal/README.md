@@ -55,6 +55,7 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [shifts.md](shifts.md) | Reading a stencil's coefficients and fluxes where they lie, against C++ by hand |
 | [teams.md](teams.md) | Threads that share a block, with waits only where their bytes overlap |
 | [crowded-teams.md](crowded-teams.md) | A team beside busy programs: dealing out absent threads' work, and working in shifts |
+| [pipelines.md](pipelines.md) | Chains of stencils in one pass over memory, in tiles that repeat their rims, and several iterations at once |
 | [tiles.md](tiles.md) | Large blocks in tiles that any free member takes, so that no core waits for a slower one |
 | [main-job-again.md](main-job-again.md) | The main job against its roofline: idle chores, what gained nothing, and each step of set-up |
 | [main-job-by-the-microsecond.md](main-job-by-the-microsecond.md) | Each leg of a round and each step of set-up; fetching halos ahead, and longer stays |

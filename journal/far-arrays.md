@@ -50,11 +50,11 @@ A virtual EPYC reported 256 MiB of third cache and had 32, so a core counts on a
 - **Pricing every store at two trips** in `recompute.cpp` took `large_job` with 4 million points from 1.7 to 2.8, or 2.5 with streaming stores. The price is now two only where the stores will bypass the caches.
 - **Shifting rows that aren't aligned in registers** needs AVX-512. Without it only every fourth row streamed, for 10.2 against 11.0. They now pass through the stack, with either set.
 - **Streaming short rows that aren't aligned** took 700 x 300 x 131 from 19 to 26 on the Xeon. The likely cause is that lines at their ends get both kinds of store. Such rows must have 8 KiB.
+- **Prefetches in short rows** took 320³ from 8.9 to 9.3, and 131 columns from 8.2 to 8.5. They are now kept to rows of 8 KiB.
 - **Staggering buffers** by 20 KiB, and **huge pages for mapped inputs,** were within the noise.
 
 ## Next
 
-- **A large CG still makes three passes,** at 88 bytes a point. Putting off its last loop to the next iteration would make that 80, for 1.1 at most. A stay does so, but can't be cut off and takes no tiles. Between machines the halo of `p` would have to be worked out from that of `r`, which is the compiler's job.
-- **Prefetches should be kept to long rows.** In short ones they cost up to 4%: 9.5 against 9.1 at 320³, and 8.7 against 8.5 with 131 columns. That last shape is 5% slower than before. In long rows they gain up to 2% with tiles. [alternatives/prefetch-only-long-rows.patch](alternatives/prefetch-only-long-rows.patch) does so, but is untimed.
+- Fewer bytes are the subject of [pipelines.md](pipelines.md).
 - Strips, kernels, interleaved stores and narrow results never bypass the caches. Nor do short rows that aren't aligned, which would have to be joined first.
 - The slow first iteration on 64 machines is not explained. Those pieces were large enough to have huge pages already.

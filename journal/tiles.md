@@ -48,16 +48,15 @@ The slow machines lost 40 to 59% of all their cores' time to their hosts, which 
 
 - **I expected the heavy job to gain by a third on one machine,** as the prototype had on 8 contended cores. On 32 even ones it moves 105 GB/s either way, which is all that the memory gives.
 - **A thread that had lent its core waited on while tiles lay free,** which a test showed by hanging. And the caller's thread counted as at work while it lent its own core, so a third thread moved it.
+- **Linking took 0.5 s** for the whole-array job on 32 cores, since each turn went through every tile's reads of a scalar. Now only a statement's first and last turns do, and that job loads in 0.10 s.
+- **Turning about after each pass** was my guess for the arrays that nearly fit the shared cache. With it a quarter of the points took 6.46, 5.90 and 5.91, and without it 6.40, 6.66 and 5.78. So it is left as [a patch](alternatives/tiles-turn-about.patch).
 
 ## Next
 
 - **Machines that lose all their cores** need smaller pieces, or a spare.
-- **Linking takes up to 0.5 s** for the whole-array job on 32 cores, where separate workers took 0.01. Each turn goes through every tile's reads of a scalar. Only a statement's first and last turns need to.
-- **Arrays that nearly fit the shared cache may be a tenth slower** than on separate workers. My guess is that those go forwards and backwards by turns, which a block's passes in tiles don't.
 - **A host that stops a core within a tile** still holds up the next sum until that core is back, and so does one that stops the caller's at a block's end. The loss is at most the rest of one slice for each pass, where it was every slice.
   Doing the tile again needs results in second buffers, and a way to keep the first thread from writing once it is back. The slow ones of 64 machines were still idle for 16 to 40% of the time.
 - A block of over 50 ms runs on a thread of its own, and the compute thread then waits on its own core, to which nobody lends.
 - Dense products, scatters and maps have one piece for each member. A graph with sparse products is still doubted as one team, since that plan reads no indices.
 - Late loops can use tiles as they are, since a tile steps as a member does. `order_tiles` knows only one round, and each tile would do the statements that are for everyone.
 
-[alternatives/tiles-turn-about.patch](alternatives/tiles-turn-about.patch) aims at the linking and at those arrays. It passes the teams' unit tests, but is untimed.

@@ -188,6 +188,23 @@ struct Control {
   }
 };
 
+/// Iterations of a counted loop as one block, which goes through its arrays once: see tape/leaps.h.
+struct Leap {
+  uint32_t rounds = 0;
+  Task task;  ///< It reads params and captures, and its outputs are the params that change. None of it can fail.
+
+  void serialize(auto& archive) { archive(rounds, task); }
+};
+
+/// For a loop that lies within one worker. Its body and its condition are one block each.
+struct Leaps {
+  std::vector<Leap> choices;  ///< The longest first.
+  /// It has no output slots. Its tape gives the predicate after each round of the longest leap.
+  Task lookahead;
+
+  void serialize(auto& archive) { archive(choices, lookahead); }
+};
+
 struct Frame {
   FrameId id = kRootFrame;
   FrameId parent = kRootFrame;
@@ -204,10 +221,11 @@ struct Frame {
   Control control;
   bool is_rounds = false;  ///< See `Loop::is_rounds`.
   bool is_group = false;
+  Leaps leaps;
 
   void serialize(auto& archive) {
     archive(id, parent, window, tracks, depth, max_steps, scopes, strands, slots, tasks, branches, carried, control,
-            is_rounds, is_group);
+            is_rounds, is_group, leaps);
   }
 };
 

@@ -284,7 +284,10 @@ void FrameRunner::begin_block(Step& step, const plan::Task& task) {
   for (size_t output = 0; output < task.outputs.size(); ++output) {
     *buffers++ = (context_.space.outputs[output] = buffer_for_output(output))->data;
   }
-  if (Observer* observer = context_.start.observer) observer->block_started(frame_.id, id_of(task), path_of(step));
+  if (Observer* observer = context_.start.observer) {
+    leap_ != nullptr ? observer->stay_started(frame_.id, linked_.stay.target, path_of(step))
+                     : observer->block_started(frame_.id, id_of(task), path_of(step));
+  }
 }
 
 std::optional<tape::Failure> FrameRunner::compute_block(const plan::Task& task, const BlockSpace& space,
@@ -302,6 +305,8 @@ std::optional<tape::Failure> FrameRunner::compute_block(const plan::Task& task, 
 // A block that failed passes its values on like any other, since earlier operations may share a block with their
 // readers.
 void FrameRunner::end_block(Step& step, const plan::Task& task, const std::optional<tape::Failure>& failure) {
+  if (leap_ != nullptr) [[unlikely]]
+    return end_leap(step);
   if (Observer* observer = context_.start.observer) observer->block_ended();
   if (failure) report_failure(step, *failure);
   for (size_t output = 0; output < task.outputs.size(); ++output) {

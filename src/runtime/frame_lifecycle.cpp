@@ -57,7 +57,8 @@ void FrameRunner::advance() {
     if (at_gate_ == nullptr && !enter_instance()) break;
     if (verdict_) lead();
   } while (pass_gate());
-  if (leader_ && frame_.control.trips && at_gate_ == nullptr && !linked_.resident) foresee();
+  if (leader_ && frame_.control.trips && at_gate_ == nullptr && !linked_.resident && frame_.leaps.choices.empty())
+    foresee();
   if (!std::exchange(talking_, true)) context_.talking.push_back(this);
 }
 
@@ -138,7 +139,9 @@ void FrameRunner::lead() {
     if (std::ranges::count(context_.holding_exits, this) == 0) context_.holding_exits.push_back(this);
     return;
   }
-  if (*verdict_ && linked_.resident && may_stay()) {
+  if (*verdict_ && !frame_.leaps.choices.empty() && choose_leap()) {
+    context_.ready.push({this, at_gate_, &leap_->task});
+  } else if (*verdict_ && linked_.resident && may_stay()) {
     context_.ready.push({this, at_gate_, &linked_.stay});
   } else {
     control_.hear(leader_->decide(*verdict_, control_.progress(), context_.host.now()));

@@ -1,6 +1,7 @@
 // Runs one track of one frame on one worker. frame_dataflow.cpp has what happens within a step, and frame_lifecycle.cpp
 // how instances are entered, and steps gated and retired. frame_strands.cpp gives the tasks of strands their turns,
-// frame_stays.cpp leaves iterations to the team, and frame_order.cpp says where steps stand in program order.
+// frame_stays.cpp leaves iterations to the team, frame_leaps.cpp does several as one block, and frame_order.cpp says
+// where steps stand in program order.
 #pragma once
 
 #include <cstdint>
@@ -154,7 +155,11 @@ class FrameRunner {
   FrameRunner& parent() const;
   const plan::Task& entry_task() const { return parent().frame_.tasks[linked_.entry]; }
 
-  // Stays.
+  // Stays and leaps.
+  bool is_alone_at_gate(Instant now) const;
+  void advance_gate(Step& step, int64_t reached, int64_t rounds, Instant now);
+  bool choose_leap();
+  void end_leap(Step& step);
   bool may_stay();
   std::optional<tape::ResidentLoop::Stay> run_in_team(Step& step, int64_t most_rounds);
 
@@ -189,6 +194,8 @@ class FrameRunner {
   int64_t latest_iteration_ = 0;
   Duration pace_ = Duration::max();          ///< Of a resident loop's latest iterations.
   std::optional<Instant> left_to_tasks_at_;  ///< When the last iteration began, if it wasn't in a stay.
+  const plan::Leap* leap_ = nullptr;         ///< Queued or under way. The frame has no other task meanwhile.
+  bool goes_on_after_leap_ = false;
   bool awake_ = false;
   bool talking_ = false;
   uint64_t latest_task_ = 0;

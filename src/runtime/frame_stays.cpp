@@ -21,8 +21,8 @@ bool FrameRunner::may_stay() {
   const auto is_shared_array = [&](plan::SlotId slot) {
     return frame_.slots[slot].bytes > tape::TeamTape::kTinyBytes && at_gate_->slots[slot].buffer->owners > 1;
   };
-  if (pace_ <= kLongestIteration && steps_.size() == 1 && at_gate_->todo == 0 && !context_.failure &&
-      !leader_->is_mark_due(now) && std::ranges::none_of(linked_.resident->changed(), is_shared_array))
+  if (pace_ <= kLongestIteration && is_alone_at_gate(now) &&
+      std::ranges::none_of(linked_.resident->changed(), is_shared_array))
     return true;
   left_to_tasks_at_ = now;
   return false;
@@ -70,11 +70,8 @@ FrameRunner::Stayed FrameRunner::stay(Step& step, Duration budget) {
       if (const Buffer* buffer = step.slots[slot].buffer) std::fill_n(buffer->data, frame_.slots[slot].bytes, 0);
     }
   }
-  latest_iteration_ = step.tag.iteration = reached;
-  step.age = context_.steps_reached++;
   const Instant now = context_.host.now();
-  control_.finish_iterations(stay->rounds);
-  leader_->note_stay(stay->rounds, control_.progress(), now);
+  advance_gate(step, reached, stay->rounds, now);
   pace_ = (now - began) / stay->rounds;
   return {stay->rounds * std::max(pace_, expected), stay->rounds * frame_.tasks.size()};
 }

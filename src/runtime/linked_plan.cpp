@@ -192,6 +192,17 @@ void link_resident_loop(LinkedPlan& plan, LinkedFrame& linked, const tape::Engin
   if (linked.resident) plan.max_block_buffers = std::max<size_t>(plan.max_block_buffers, loop.values);
 }
 
+void link_leaps(LinkedPlan& plan, LinkedFrame& linked) {
+  const auto& [choices, lookahead] = linked.plan->leaps;
+  if (choices.empty()) return;
+  const size_t outputs = std::max<size_t>(choices.front().rounds, choices.front().task.outputs.size());
+  plan.max_block_buffers = std::max(plan.max_block_buffers, lookahead.inputs.size() + outputs);
+  const auto is_body = [](const plan::Task& task) {
+    return task.kind == TaskKind::compute && task.scope == plan::kBodyScope;
+  };
+  linked.stay.target = std::ranges::find_if(linked.plan->tasks, is_body) - linked.plan->tasks.begin();
+}
+
 }  // namespace
 
 LinkedPlan::LinkedPlan(plan::WorkerPlan worker_plan, const tape::Engine& engine)
@@ -229,6 +240,7 @@ LinkedPlan::LinkedPlan(plan::WorkerPlan worker_plan, const tape::Engine& engine)
     link_numbered_slots(linked);
     link_landmarks(linked);
     if (engine.team) link_resident_loop(*this, linked, engine);
+    link_leaps(*this, linked);
   }
   for (const tape::Tape& tape : plan.tapes) {
     programs.emplace_back(tape, engine);

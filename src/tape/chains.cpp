@@ -27,6 +27,7 @@ struct Link {
   std::set<ValueId> members, views;
   std::set<RowChain::Input> inputs;
   int64_t parts = 0, granule = 1, bulk = 1, widest_bytes = 0;
+  bool has_call = false;
   bool ends_a_sweep = false;  ///< It has a call, or rows too long to take turns by.
 
   void add(const Link& other) {
@@ -40,6 +41,7 @@ struct Link {
     granule = std::lcm(granule, other.granule);
     bulk = std::max(bulk, other.bulk);
     widest_bytes = std::max(widest_bytes, other.widest_bytes);
+    has_call |= other.has_call;
     ends_a_sweep |= other.ends_a_sweep;
   }
 };
@@ -114,8 +116,9 @@ class Finder {
     });
     if (!has_large && open_.empty()) return std::nullopt;
     const bool is_call = groups_[root].role == Role::call;
-    Link link{.ends_a_sweep =
-                  is_call || groups_[root].ending == Ending::reduction || listing_.type(root).shape.size() == 1};
+    Link link{
+        .has_call = is_call,
+        .ends_a_sweep = is_call || groups_[root].ending == Ending::reduction || listing_.type(root).shape.size() == 1};
     groups_.for_each_member(root, [&](ValueId member) {
       const std::optional<RowCut> cut = can_cut ? row_cut_of(listing_, axes_, member) : std::nullopt;
       can_cut = cut && add_reads(link, member, *cut, is_call);
@@ -182,7 +185,8 @@ class Finder {
     }
     Link all;
     for (size_t index = first; index <= last && index < open_.size(); ++index) all.add(open_[index]);
-    if (first < last && (all.ends_a_sweep || keeps_an_array_to_itself(all))) add_chain(all);
+    const bool is_left_to_pipelines = !all.has_call && all.widest_bytes >= thresholds_.far_bytes;
+    if (first < last && !is_left_to_pipelines && (all.ends_a_sweep || keeps_an_array_to_itself(all))) add_chain(all);
     open_.clear();
     open_sizes_ = {};
     kept_alive_ = 0;

@@ -11,6 +11,9 @@ namespace {
 
 /// A store bypasses the caches even though the loops around it read this share of its bytes, such as a halo's.
 constexpr int64_t kRereadShare = 8;
+constexpr int32_t kAheadBytes = 2048;
+/// In shorter rows, fetching ahead costs more than it gains.
+constexpr int64_t kLeastFetchedRowBytes = 8 << 10;
 
 int64_t bytes_of(const Touch& touch) { return touch.end - touch.begin; }
 
@@ -39,8 +42,10 @@ class Finder {
     }
     std::vector<FarArguments> far(votes_.size());
     for (size_t formula = 0; formula < far.size(); ++formula) {
+      const bool is_long =
+          tape_.formulas[formula].length * tape_.formulas[formula].widest_item() >= kLeastFetchedRowBytes;
       for (uint16_t argument = 0; const auto [fetched, bypassing] : votes_[formula]) {
-        if (fetched > 0) far[formula].fetched.push_back(argument);
+        if (fetched > 0 && is_long) far[formula].fetched[argument] = kAheadBytes;
         if (bypassing > 0) far[formula].bypassing.push_back(argument);
         ++argument;
       }

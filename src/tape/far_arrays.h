@@ -1,15 +1,21 @@
 // Loops over arrays that are far beyond the caches wait for memory, so their code treats it differently.
 #pragma once
 
+#include <map>
+
 #include "tape/tape.h"
 
 namespace loomsplit::tape {
 
 /// A formula's arguments that are in no cache, ascending. They change no value.
 struct FarArguments {
-  std::vector<uint16_t> fetched;
+  static constexpr int64_t kFurthestAhead = 1 << 30;
+
+  std::map<uint16_t, int32_t> fetched;  ///< So many bytes ahead.
   /// Stores that bypass the caches. Their lines then needn't be read before they are written.
   std::vector<uint16_t> bypassing;
+
+  bool operator==(const FarArguments&) const = default;
 };
 
 /// One for each formula. Arrays are far if the loops that are swept together read at least `cache_bytes`: what they

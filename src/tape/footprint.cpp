@@ -1,26 +1,18 @@
 #include "tape/footprint.h"
 
+#include "tape/columns.h"
+
 namespace loomsplit::tape {
 namespace {
 
 void extend(Touch& touch, int64_t reach) { (reach < 0 ? touch.begin : touch.end) += reach; }
 
 void note_row(const Formula& formula, std::vector<Touch>& touches) {
-  const auto note = [&](uint16_t argument, DType dtype, int64_t count, int64_t step, bool writes) {
-    const int64_t item = size_of(dtype);
-    touches[argument] = {.end = item, .writes = writes, .replaced = writes ? count * item : 0};
-    extend(touches[argument], (count - 1) * step * item);
-  };
-  for (const Instruction& step : formula.instructions) {
-    if (step.store != Instruction::kNone) note(step.store, step.out, formula.length, step.store_step, true);
-    if (step.uniform != Instruction::kNone) note(step.operands[step.uniform], step.dtype_of(step.uniform), 1, 0, false);
-    for (size_t index = step.operands[0]; step.op == Instruction::kLoad && index < step.operands[1]; ++index) {
-      const Segment& segment = formula.segments[index];
-      note(segment.argument, step.out, segment.end - segment.begin, segment.step, false);
-    }
-  }
-  if (formula.reduces())
-    note(formula.totals, formula.instructions.back().out, (formula.length - 1) / formula.leaf + 1, 1, true);
+  for_each_run(formula, [&](const Run& run) {
+    const int64_t item = size_of(run.dtype);
+    touches[run.argument] = {.end = item, .writes = run.writes, .replaced = run.writes ? run.count * item : 0};
+    extend(touches[run.argument], (run.count - 1) * run.step * item);
+  });
 }
 
 }  // namespace
@@ -35,6 +27,9 @@ std::vector<Touch> Footprints::touches_of(const Statement& statement) const {
     if (!call.share) touches[0].replaced = touches[0].end;
     for (size_t k = 0; const Type& operand : call.signature.operands) touches[++k].end = operand.bytes();
     touches.back().writes |= call.share && call.share->writes_last_operand();
+  } else if (statement.kind == Statement::Kind::pipeline) {
+    for (size_t k = 0; const Pipeline::Array& array : tape_.pipelines[statement.target].arrays)
+      touches[k++] = {.end = array.bytes, .writes = array.is_written};
   } else {
     const Tape& inner = tape_.inner[statement.target];
     for (Footprints footprints(inner); const Turn& turn : whole_turns(inner)) {

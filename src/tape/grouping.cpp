@@ -43,7 +43,7 @@ bool sums_trailing_runs(const Node& partial_sum, const Type& terms) {
 
 }  // namespace
 
-Grouping::Grouping(const Listing& listing) : listing_(listing) {
+Grouping::Grouping(const Listing& listing, bool joins_siblings) : listing_(listing) {
   values_.reserve(listing.size());
   for (ValueId value = 0; value < listing.size(); ++value) values_.push_back({&listing.node(value)});
   for (const ValueId output : listing.outputs) values_[output].stored = true;
@@ -58,7 +58,7 @@ Grouping::Grouping(const Listing& listing) : listing_(listing) {
          std::ranges::any_of(operands(value), [&](ValueId operand) { return values_[operand].has_random_bits; }));
   }
   form_groups();
-  join_siblings();
+  if (joins_siblings) join_siblings();
 }
 
 Role Grouping::role_of(ValueId value) const {

@@ -34,7 +34,8 @@ class Grouping {
   /// A group runs at its last member's place, so a long sum would otherwise hold all its terms at once.
   static constexpr uint32_t kMostKeptAlive = 8;
 
-  explicit Grouping(const Listing& listing);
+  /// In a pipeline, a loop that joined another would be done in that one's rim too.
+  explicit Grouping(const Listing& listing, bool joins_siblings = true);
 
   const Value& operator[](ValueId value) const { return values_[value]; }
   /// In order, ending with the root.

@@ -144,8 +144,10 @@ void Interpreter::run_long_row(Tile tile, char* workspace) const {
 }
 
 void Interpreter::run(char* const* arguments, const PerRowAxis* strides, int64_t rows, char* workspace) const {
+  const bool has_totals_apart =
+      formula_->reduces() && rows > 1 && strides[formula_->totals].back() != size_of(formula_->instructions.back().out);
   for (Tile tile{arguments, strides, 0, 1, 0, formula_->length}; tile.first_row < rows; tile.first_row += tile.rows) {
-    if (rows_in_tile_ == 0) {
+    if (rows_in_tile_ == 0 || has_totals_apart) {
       run_long_row(tile, workspace);
       continue;
     }

@@ -79,7 +79,7 @@ void LoopWriter::finish_border() {
 void LoopWriter::finish_placing(std::optional<StorageId> border) {
   note_reads_and_writes(border);
   write_boxes(0);
-  memory_.end_stage();
+  memory_.end_stage(tape_.statements.size());
 }
 
 /// A result may take the place of an array if it writes each element that the loop reads at that very point of the
@@ -176,6 +176,7 @@ void LoopWriter::write_step() {
   if (totals_) {
     Extents shape = shape_;
     shape[kLastAxis] = leaves_of(shape[kLastAxis], leaf_);
+    memory_.set_shape(*totals_, shape);
     formula_.totals = add_argument(View::dense(shape, *totals_).pieces[0], 0, terms_.back().dtype);
   }
   Statement& statement = tape_.statements.emplace_back(

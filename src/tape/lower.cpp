@@ -1,14 +1,18 @@
 #include <algorithm>
 #include <bit>
 #include <deque>
+#include <ranges>
 
 #include "base/error.h"
 #include "graph/attributes.h"
 #include "graph/sum_order.h"
+#include "tape/effort.h"
 #include "tape/grouping.h"
 #include "tape/interior.h"
 #include "tape/interpreter.h"
 #include "tape/loop_writer.h"
+#include "tape/pipeline_finder.h"
+#include "tape/pipeline_program.h"
 #include "tape/shifts.h"
 #include "tape/short_axes.h"
 #include "tape/strips.h"
@@ -24,10 +28,18 @@ constexpr uint32_t kMostUsesOfPieces = 32;
 constexpr int64_t kElementsOfABox = 512, kBoxesOfAnyLoop = 64, kMostBoxes = 256;
 
 constexpr int64_t kShortestLargeRow = 128;
+/// Loops that are to share a pipeline must have the same rows.
+constexpr int64_t kShortestRowOfAPipeline = 32;
+/// Pipelines take second buffers, so they must save more than the estimates may be out.
+constexpr double kMostEffortOfPipelines = 0.9;
 
 class Lowering {
  public:
-  explicit Lowering(const Listing& listing) : listing_(listing), values_(listing), states_(listing.size()) {
+  explicit Lowering(const Listing& listing, const Thresholds& thresholds = {})
+      : listing_(listing),
+        thresholds_(thresholds),
+        values_(listing, !thresholds.has_pipelines()),
+        states_(listing.size()) {
     for (ValueId input = 0; listing.is_input(input); ++input)
       states_[input].storage = memory_.add_input(type_of(input).bytes(), listing.disposable[input]);
     for (const ValueId output : listing.outputs) states_[output].storage = memory_.add_output(type_of(output).bytes());
@@ -55,6 +67,7 @@ class Lowering {
           listing_[value].form == Form::strips ? add_strips(value) : add_call(value);
       }
     }
+    if (thresholds_.has_pipelines()) form_pipelines(tape_, memory_, thresholds_);
     reserve_workspace(tape_);
     std::move(memory_).place(tape_);
     return std::move(tape_);
@@ -78,6 +91,7 @@ class Lowering {
 
   StorageId storage_for(ValueId value) {
     if (!states_[value].storage) states_[value].storage = memory_.add_temporary(type_of(value).bytes());
+    if (fits_a_view(type_of(value))) memory_.set_shape(*states_[value].storage, extents_of(type_of(value).shape));
     return *states_[value].storage;
   }
 
@@ -88,7 +102,8 @@ class Lowering {
 
   /// A large loop keeps its rows, by which it takes turns with others.
   void join_rows(const Type& result) {
-    loops_.join_rows(result.bytes() >= kLargeArrayBytes ? kShortestLargeRow : INT64_MAX);
+    const int64_t length = result.bytes() >= kLargeArrayBytes ? kShortestLargeRow : INT64_MAX;
+    loops_.join_rows(thresholds_.has_pipelines() ? kShortestRowOfAPipeline : length);
   }
   void finish_loop(const Type& result) {
     join_rows(result);
@@ -165,12 +180,12 @@ class Lowering {
                                       [&](StorageId id) { return std::ranges::binary_search(intact, id); }),
                        overwritable.end());
     memory_.write(result, std::move(overwritable));
-    memory_.end_stage();
     tape_.statements.push_back(
         {Statement::Kind::call, static_cast<uint32_t>(tape_.calls.size()), static_cast<uint32_t>(operands.size() + 1)});
     tape_.calls.push_back({listing_[value].id, std::move(signature), listing_[value].order});
     tape_.arguments.push_back({result});
     tape_.arguments.insert(tape_.arguments.end(), operands.begin(), operands.end());
+    memory_.end_stage(tape_.statements.size());
   }
 
   Location location_of(ValueId value) {
@@ -217,7 +232,6 @@ class Lowering {
                             std::ranges::count(buffers, buffers[*input].base, &Location::base) == 1;
       memory_.write(buffers[inputs + k].base, is_alone ? StorageIds{buffers[*input].base} : StorageIds{});
     }
-    memory_.end_stage();
     for (size_t index = first_tape; index < tape_.inner.size(); ++index) {
       tape_.statements.push_back({Statement::Kind::strips, static_cast<uint32_t>(index),
                                   static_cast<uint32_t>(buffers.size()), static_cast<uint32_t>(tape_.rows.size()),
@@ -229,6 +243,7 @@ class Lowering {
         buffers[k].offset += strips.full_strips * strips.advances[k];
       }
     }
+    memory_.end_stage(tape_.statements.size());
   }
 
   LoopWriter::TermId term_for(ValueId value) {
@@ -302,7 +317,8 @@ class Lowering {
     const Ending ending = values_[root].ending;
     if (ending == Ending::placement) return add_placement(root);
     const ValueId last = ending == Ending::none ? root : listing_.operands(root)[0];
-    if (ending == Ending::reduction && values_[last].root != root && !states_[last].view) return add_call(root);
+    const bool is_for_a_kernel = !states_[last].view && type_of(last).bytes() < thresholds_.far_bytes;
+    if (ending == Ending::reduction && values_[last].root != root && is_for_a_kernel) return add_call(root);
     begin_group(root, last);
     if (ending != Ending::reduction) return finish_loop(type_of(root));
     const Op op = listing_.node(root).op;
@@ -326,7 +342,7 @@ class Lowering {
     for (const Box& border : border_of(placement.box, type.shape)) {
       loops_.begin(extents_of(border.size));
       loops_.store(loops_.load(type.dtype, part_of(source, border)), part_of(whole, border));
-      loops_.join_rows();
+      if (!thresholds_.has_pipelines()) loops_.join_rows();
       loops_.finish_border();
     }
     collect_terms(root, part);
@@ -386,6 +402,7 @@ class Lowering {
   }
 
   const Listing& listing_;
+  const Thresholds thresholds_;
   const Grouping values_;
   std::vector<State> states_;
   std::deque<View> views_;
@@ -395,11 +412,21 @@ class Lowering {
   LoopWriter loops_{tape_, memory_};
 };
 
+Tape rewrite_and_lower(const Listing& given, const Thresholds& thresholds) {
+  const std::optional<Listing> shifted = compute_at_each_shift(given, thresholds.large_bytes);
+  const Listing& written = shifted ? *shifted : given;
+  const std::optional<Listing> unrolled = unroll_short_axes(written, thresholds.unrolled_domain);
+  const std::optional<Listing> in_strips = cut_into_strips(unrolled ? *unrolled : written, thresholds);
+  return Lowering(in_strips ? *in_strips : unrolled ? *unrolled : written, thresholds).finish();
+}
+
 }  // namespace
 
 uint64_t workspace_bytes(const Tape& tape, const Statement& statement) {
   if (statement.kind == Statement::Kind::formula) return Interpreter::workspace_bytes(tape.formulas[statement.target]);
   if (statement.kind == Statement::Kind::strips) return tape.inner[statement.target].scratch_bytes;
+  if (statement.kind == Statement::Kind::pipeline)
+    return PipelineProgram::workspace_bytes(tape.pipelines[statement.target]);
   const KernelCall& call = tape.calls[statement.target];
   return kernels::workspace_bytes(call.share ? call.share->whole : call.signature);
 }
@@ -428,13 +455,26 @@ std::optional<Tape> lower_in_strips(const KernelCall& call, int64_t count) {
   return tape;
 }
 
+std::optional<Tape> lower_in_pipelines(const Listing& listing, const Thresholds& thresholds) {
+  const auto is_far = [&](ValueId value) {
+    return is_elementwise(listing.node(value).op) && listing.type(value).bytes() >= thresholds.far_bytes;
+  };
+  if (std::ranges::none_of(std::views::iota(ValueId{0}, listing.size()), is_far)) return std::nullopt;
+  Tape tape = rewrite_and_lower(listing, thresholds);
+  return tape.pipelines.empty() ? std::nullopt : std::optional(std::move(tape));
+}
+
+Tape lower(const Listing& listing, const Thresholds& thresholds) {
+  Thresholds without_pipelines = thresholds;
+  without_pipelines.far_bytes = INT64_MAX;
+  Tape plain = rewrite_and_lower(listing, without_pipelines);
+  std::optional<Tape> other = lower_in_pipelines(listing, thresholds);
+  return std::move(
+      other && effort_of(*other, thresholds) < kMostEffortOfPipelines * effort_of(plain, thresholds) ? *other : plain);
+}
+
 Tape lower(const Graph& graph, const Block& block, const Thresholds& thresholds) {
-  const Listing given(graph, block);
-  const std::optional<Listing> shifted = compute_at_each_shift(given, thresholds.large_bytes);
-  const Listing& written = shifted ? *shifted : given;
-  const std::optional<Listing> unrolled = unroll_short_axes(written, thresholds.unrolled_domain);
-  const std::optional<Listing> in_strips = cut_into_strips(unrolled ? *unrolled : written, thresholds);
-  return Lowering(in_strips ? *in_strips : unrolled ? *unrolled : written).finish();
+  return lower(Listing(graph, block), thresholds);
 }
 
 }  // namespace loomsplit::tape

@@ -2,18 +2,17 @@
 
 #include <sys/mman.h>
 
-#include "tape/far_arrays.h"
 #include "tape/memory.h"
 #include "tape/x86_generator.h"
 
 namespace loomsplit::tape {
 
-MachineCode::MachineCode(const Tape& tape, kernels::Isa isa, int64_t cache_bytes) : functions_(tape.formulas.size()) {
-  const std::vector<FarArguments> far = find_far_arguments(tape, cache_bytes);
+MachineCode::MachineCode(std::span<const Formula> formulas, std::span<const FarArguments> far, kernels::Isa isa)
+    : functions_(formulas.size()) {
   Bytes code;
   std::vector<std::pair<size_t, size_t>> entries;
-  for (size_t index = 0; index < tape.formulas.size(); ++index) {
-    const Bytes function = generate_x86(tape.formulas[index], far[index], isa);
+  for (size_t index = 0; index < formulas.size(); ++index) {
+    const Bytes function = generate_x86(formulas[index], far[index], isa);
     if (function.empty()) continue;
     entries.emplace_back(index, code.size());
     code.resize(cache_lines_of(code.append(function).size()));

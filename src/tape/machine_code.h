@@ -4,7 +4,7 @@
 #include <span>
 
 #include "kernels/isa.h"
-#include "tape/tape.h"
+#include "tape/far_arrays.h"
 
 namespace loomsplit::tape {
 
@@ -14,7 +14,10 @@ class MachineCode {
   /// Runs rows along the last of the row axes, and leaves the arguments at the last. `strides` may be null for one.
   using Function = void (*)(char** arguments, const PerRowAxis* strides, int64_t rows);
 
-  MachineCode(const Tape& tape, kernels::Isa isa, int64_t cache_bytes);
+  MachineCode() = default;
+  MachineCode(std::span<const Formula> formulas, std::span<const FarArguments> far, kernels::Isa isa);
+  MachineCode(const Tape& tape, kernels::Isa isa, int64_t cache_bytes)
+      : MachineCode(tape.formulas, find_far_arguments(tape, cache_bytes), isa) {}
 
   /// Null if the generator doesn't cover the formula or the processor, or the system allows no generated code.
   Function function(size_t formula) const { return functions_[formula]; }

@@ -33,6 +33,15 @@ void MemoryPlanner::write(StorageId id, StorageIds overwritable) {
   writes_.push_back({stage_, id, std::move(overwritable)});
 }
 
+std::vector<MemoryPlanner::Stage> MemoryPlanner::take_stages() {
+  std::vector<Stage> stages;
+  for (const size_t end : std::exchange(stage_ends_, {})) stages.push_back({end});
+  for (Write& write : std::exchange(writes_, {})) stages[write.stage].writes.push_back(std::move(write));
+  for (Storage& storage : storages_) storage.last_stage = 0;
+  stage_ = 0;
+  return stages;
+}
+
 bool MemoryPlanner::is_worth_fetching(StorageId id, int64_t step) const {
   const Storage& storage = storages_[id];
   return step > 0 && std::max(storage.whole_bytes, step > 1 ? storage.bytes : 0) >= 2 * kLargeArrayBytes;

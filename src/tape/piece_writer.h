@@ -99,7 +99,8 @@ class PieceWriter {
     statement.arguments = piece.arguments.size();
     statement.continues_loop = std::exchange(continues_loop_, true);
     statement.rows.reset();
-    if (statement.kind == Statement::Kind::strips || piece.rows.counts != PerRowAxis{1, 1, 1}) {
+    if (statement.kind == Statement::Kind::strips || statement.kind == Statement::Kind::pipeline ||
+        piece.rows.counts != PerRowAxis{1, 1, 1}) {
       statement.rows = tape().rows.size();
       tape().rows.push_back(std::move(piece.rows));
     }
@@ -136,6 +137,7 @@ void share_tape(PieceWriter& writer, const Tape& tape, std::vector<Location> bas
 void find_seams(PieceWriter& writer, const Tape& tape);
 /// The boxes of one fused loop.
 void share_loop(PieceWriter& writer, std::span<const Piece> boxes);
+void share_pipeline(PieceWriter& writer, const Piece& whole);
 /// A chain's full strips, and its shorter last one if it has one.
 void share_strips(PieceWriter& writer, std::span<const Piece> runs);
 

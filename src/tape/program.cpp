@@ -16,6 +16,8 @@ Program::Program(const Tape& tape, const Engine& engine)
   for (const KernelCall& call : tape.calls)
     kernels_.push_back(call.share ? make_kernel(*call.share, engine.isa) : make_kernel(call.signature, engine.isa));
   for (const Tape& inner : tape.inner) inner_.emplace_back(inner, engine.alone());
+  for (const Pipeline& pipeline : tape.pipelines)
+    pipelines_.emplace_back(pipeline, engine.isa, engine.generates_code, engine.cache_bytes);
   interpreters_.reserve(tape.formulas.size());
   for (const Formula& formula : tape.formulas) interpreters_.emplace_back(formula, engine.isa);
   if (engine.team) team_ = TeamProgram::of_block(tape, engine);
@@ -85,6 +87,15 @@ void Program::run_call(const Statement& statement, char** pointers, char* worksp
   insist(perform, [&] { std::fill_n(pointers[0], call.signature.result.bytes(), 0); });
 }
 
+[[gnu::noinline]] void Program::run_pipeline(const Statement& statement, char** pointers, char* workspace,
+                                             const auto& perform) const {
+  const PipelineProgram& pipeline = pipelines_[statement.target];
+  for (int64_t left = tape_->rows[*statement.rows].counts.back(); left > 0; --left, pointers[0] += sizeof(int64_t)) {
+    PipelineProgram::Tile tile = pipeline.prepare(pointers, workspace);
+    insist(perform, [&] { pipeline.run(tile, workspace); });
+  }
+}
+
 /// `perform(position, work)` says whether it did the work.
 void Program::run_statements(std::span<const Turn> turns, char* const* buffers, char* scratch, char* own,
                              const auto& perform, Outcome& outcome) const {
@@ -104,6 +115,8 @@ void Program::run_statements(std::span<const Turn> turns, char* const* buffers, 
       insist(perform, [&] { run_formula(turn, pointers, workspace); });
     } else if (statement.kind == Statement::Kind::call) {
       run_call(statement, pointers, workspace, perform, outcome);
+    } else if (statement.kind == Statement::Kind::pipeline) {
+      run_pipeline(statement, pointers, workspace, perform);
     } else {
       const Rows& strips = tape_->rows[*statement.rows];
       const Program& inner = inner_[statement.target];

@@ -8,6 +8,7 @@
 #include "kernels/cutoff.h"
 #include "tape/interpreter.h"
 #include "tape/machine_code.h"
+#include "tape/pipeline_program.h"
 #include "tape/sweeps.h"
 #include "tape/team.h"
 #include "tape/tiling.h"
@@ -71,6 +72,7 @@ class Program {
                       Outcome& outcome) const;
   void run_call(const Statement& statement, char** pointers, char* workspace, const auto& perform,
                 Outcome& outcome) const;
+  void run_pipeline(const Statement& statement, char** pointers, char* workspace, const auto& perform) const;
   void run_formula(const Turn& turn, char** pointers, char* workspace) const;
   void run_rows(const Statement& statement, size_t axis, int64_t count, char** pointers, char* workspace) const;
 
@@ -78,6 +80,7 @@ class Program {
   std::vector<Turn> turns_;
   std::vector<std::unique_ptr<kernels::Kernel>> kernels_;  ///< One for each call.
   std::vector<Program> inner_;
+  std::vector<PipelineProgram> pipelines_;
   MachineCode code_;
   std::vector<Interpreter> interpreters_;  ///< One for each formula.
   std::shared_ptr<TeamProgram> team_;

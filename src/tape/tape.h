@@ -8,7 +8,7 @@
 
 #include "graph/graph.h"
 #include "kernels/share.h"
-#include "tape/formula.h"
+#include "tape/pipeline.h"
 
 namespace loomsplit::tape {
 
@@ -46,7 +46,7 @@ struct KernelCall {
 /// A number for each of the axes over which a formula is repeated, outermost first.
 using PerRowAxis = std::array<int64_t, 3>;
 
-/// A formula is applied to a box of rows, or an inner tape to strips along the last axis.
+/// A formula is applied to a box of rows. An inner tape's strips, or a pipeline's tiles, lie along the last axis.
 struct Rows {
   PerRowAxis counts{};
   std::vector<PerRowAxis> strides;  ///< For each argument, in bytes.
@@ -55,10 +55,10 @@ struct Rows {
 };
 
 struct Statement {
-  enum class Kind : uint8_t { call, formula, strips };
+  enum class Kind : uint8_t { call, formula, strips, pipeline };
 
   Kind kind = Kind::call;
-  uint32_t target = 0;           ///< An index in `Tape::calls`, `Tape::formulas` or `Tape::inner`.
+  uint32_t target = 0;           ///< An index in `Tape::calls`, `formulas`, `inner` or `pipelines`.
   uint32_t arguments = 0;        ///< How many of `Tape::arguments` it takes, after those of the statements before.
   std::optional<uint32_t> rows;  ///< An index in `Tape::rows`, if there is more than one row.
   bool continues_loop = false;   ///< It does more of the fused loop or the strips of the statement before.
@@ -74,6 +74,7 @@ struct Tape {
   std::vector<KernelCall> calls;
   std::vector<Formula> formulas;  ///< Alike statements share one.
   std::vector<Tape> inner;  ///< The arguments of its statement are the buffers of each, and the workspace its scratch.
+  std::vector<Pipeline> pipelines;
   std::vector<Rows> rows;
   std::vector<uint64_t> constants;  ///< In words, for their alignment.
 
@@ -91,8 +92,8 @@ struct Tape {
   bool runs_backwards = false;
 
   void serialize(auto& archive) {
-    archive(statements, arguments, calls, formulas, inner, rows, constants, workspace, scratch_bytes, overwrites,
-            first_output, runs_backwards);
+    archive(statements, arguments, calls, formulas, inner, pipelines, rows, constants, workspace, scratch_bytes,
+            overwrites, first_output, runs_backwards);
   }
 };
 
@@ -114,10 +115,19 @@ struct Thresholds {
   int64_t large_bytes = kLargeArrayBytes;
   int64_t strip_bytes = 64 << 10;  ///< Of the widest array: see strips.h.
   int64_t members = 1;             ///< Of the team that is likely to share the strips.
+  int64_t far_bytes = INT64_MAX;   ///< Loops over arrays of this size may be pipelines: see pipeline.h.
+  int64_t ring_bytes = 1 << 20;    ///< What a pipeline's tile should keep in the cache at most.
+  double bytes_a_nanosecond = 5;   ///< That each core gets from memory.
+
+  bool has_pipelines() const { return far_bytes != INT64_MAX; }
 };
 
 /// Takes time in proportion to the block, not the graph. Safe to call from several threads.
 Tape lower(const Graph& graph, const Block& block, const Thresholds& thresholds = {});
+class Listing;
+Tape lower(const Listing& listing, const Thresholds& thresholds = {});
+/// Whether they pay or not. Nothing if there are none.
+std::optional<Tape> lower_in_pipelines(const Listing& listing, const Thresholds& thresholds);
 /// One call as a tape of about so many strips, if it can be cut. Its inputs are the operands.
 std::optional<Tape> lower_in_strips(const KernelCall& call, int64_t count);
 

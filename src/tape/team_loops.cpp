@@ -2,6 +2,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "tape/columns.h"
 #include "tape/footprint.h"
 #include "tape/piece_writer.h"
 
@@ -93,27 +94,10 @@ class LoopSharer {
   }
 
   Piece columns_of(const Piece& box, int64_t first, int64_t end) {
-    const Formula& whole = formulas_[box.statement.target];
     Piece piece = box;
-    const auto skip = [&](uint16_t argument, int64_t elements, DType dtype) {
-      piece.arguments[argument] = box.arguments[argument] + elements * size_of(dtype);
-    };
-    Formula part = whole;
-    part.length = end - first;
-    part.segments.clear();
-    for (Instruction& step : part.instructions) {
-      if (step.store != Instruction::kNone) skip(step.store, first * step.store_step, step.out);
-      if (step.op != Instruction::kLoad) continue;
-      for (size_t index = std::exchange(step.operands[0], part.segments.size()); index < step.operands[1]; ++index) {
-        const Segment& segment = whole.segments[index];
-        const int64_t from = std::max(segment.begin, first), to = std::min(segment.end, end);
-        if (from >= to) continue;
-        skip(segment.argument, (from - segment.begin) * segment.step, step.out);
-        part.segments.push_back({from - first, to - first, to == from + 1 ? 0 : segment.step, segment.argument});
-      }
-      step.operands[1] = part.segments.size();
-    }
-    if (part.reduces()) skip(part.totals, first / part.leaf, part.instructions.back().out);
+    Formula part = tape::columns_of(formulas_[box.statement.target], first, end, [&](uint16_t argument, int64_t bytes) {
+      piece.arguments[argument] = box.arguments[argument] + bytes;
+    });
     piece.statement.target =
         std::find(formulas_.begin() + first_new_formula_, formulas_.end(), part) - formulas_.begin();
     if (piece.statement.target == formulas_.size()) formulas_.push_back(std::move(part));
@@ -156,5 +140,13 @@ void find_seams(PieceWriter& writer, const Tape& tape) {
 }
 
 void share_loop(PieceWriter& writer, std::span<const Piece> boxes) { LoopSharer(writer).run(boxes); }
+
+void share_pipeline(PieceWriter& writer, const Piece& whole) {
+  const Pipeline& pipeline = writer.tape().pipelines[whole.statement.target];
+  const Deal deal = writer.in_tiles(writer.deal(pipeline.tiles()), bytes_to_tile(pipeline));
+  writer.begin_loop();
+  for (int64_t hand = 0; hand < deal.hands; ++hand)
+    writer.add(deal.member(hand), whole.part(whole.rows.counts.size() - 1, deal.first(hand), deal.first(hand + 1)));
+}
 
 }  // namespace loomsplit::tape

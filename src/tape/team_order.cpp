@@ -27,11 +27,26 @@ struct Access {
 /// Those to some bytes that later ones may have to wait for.
 using Accesses = absl::InlinedVector<Access, 4>;
 
-/// Raises `needed`, which has a number of turns for each member.
-void add_access(Accesses& all, const Access& access, std::vector<int32_t>& needed) {
+/// A number of turns for each member, and then for everyone.
+struct Needs {
+  static constexpr int32_t kNone = INT32_MIN;
+
+  std::vector<int32_t> turns;
+  std::vector<uint32_t> members;  ///< That have one.
+
+  void raise(uint32_t member, int32_t least) {
+    if (turns[member] == kNone) members.push_back(member);
+    turns[member] = std::max(turns[member], least);
+  }
+  void clear() {
+    for (const uint32_t member : members) turns[member] = kNone;
+    members.clear();
+  }
+};
+
+void add_access(Accesses& all, const Access& access, Needs& needed) {
   for (const Access& earlier : all) {
-    if (earlier.loop != access.loop && (earlier.writes || access.writes))
-      needed[earlier.member] = std::max(needed[earlier.member], earlier.turns);
+    if (earlier.loop != access.loop && (earlier.writes || access.writes)) needed.raise(earlier.member, earlier.turns);
   }
   // A loop's pieces ignore one another, so each member's latest reads and writes are kept for two loops.
   const auto is_alike = [&](const Access& other) {
@@ -100,8 +115,9 @@ class Router {
       const int32_t start = period * static_cast<int32_t>(turns_.size());
       for (int32_t done = 0; const int32_t end : round_ends_) {
         roles_.push_back(buffers_);
+        const std::vector<bool> is_midway = find_midway(std::span(turns_).first(end).subspan(done));
         for (const int32_t first = done; done < end; ++done)
-          add(turns_[done], start + first + loops_[turns_[done].statement], start + done + 1);
+          add(turns_[done], start + first + loops_[turns_[done].statement], start + done + 1, is_midway[done - first]);
         for (auto& own : stops_) {
           if (!own.empty()) own.back().ends_round = true;
         }
@@ -151,14 +167,30 @@ class Router {
     return rounds;
   }
 
-  void add(const Turn& turn, int32_t loop, int32_t done) {
+  /// Those that are neither their statement's first turn nor its last.
+  std::vector<bool> find_midway(std::span<const Turn> round) const {
+    std::vector<bool> is_midway(round.size());
+    std::vector<size_t> firsts(loops_.size(), SIZE_MAX), lasts(loops_.size());
+    for (size_t at = 0; at < round.size(); ++at)
+      firsts[round[at].statement] = std::min(firsts[round[at].statement], lasts[round[at].statement] = at);
+    for (size_t at = 0; at < round.size(); ++at)
+      is_midway[at] = at != firsts[round[at].statement] && at != lasts[round[at].statement];
+    return is_midway;
+  }
+
+  bool is_in_every_turn(const Turn& turn, const Touch& touch) const {
+    const Rows& rows = cut_.tape.rows[*cut_.tape.statements[turn.statement].rows];
+    return rows.strides[touch.argument - turn.first_argument][turn.axis] == 0;
+  }
+
+  void add(const Turn& turn, int32_t loop, int32_t done, bool is_midway) {
     const uint32_t doer = std::min(cut_.members[turn.statement], members_);
-    needed_.assign(members_ + 1, INT32_MIN);
-    bool may_wait = false;
+    needed_.clear();
     std::vector<Miss> misses;
     footprints_.for_each(turn, [&](const Touch& touch) {
       if (!changing_.contains(touch.buffer)) return;
-      may_wait = true;
+      // The first turn has waited for those bytes, and others will wait for the last.
+      if (is_midway && is_in_every_turn(turn, touch)) return;
       const Access access{doer, loop, done, touch.writes};
       int64_t end = touch.begin;
       Stretches<Accesses>& stretches = changing_[buffers_[touch.buffer]];
@@ -173,12 +205,17 @@ class Router {
         add_access(all, access, needed_);
       });
     });
+    if (const int32_t of_everyone = needed_.turns.back(); of_everyone != Needs::kNone) {
+      for (uint32_t other = 0; other < members_; ++other) needed_.raise(other, of_everyone);
+    }
+    std::ranges::sort(needed_.members);
     for (uint32_t member = doer % members_; member < std::min(doer + 1, members_); ++member) {
       Stop& stop = stops_[member].emplace_back(Stop{done});
-      for (uint32_t other = 0; other < members_ && may_wait; ++other) {
-        const int32_t needed = std::max(needed_[other], needed_.back());
+      for (const uint32_t other : needed_.members) {
+        if (other == member || other == members_) continue;
+        const int32_t needed = needed_.turns[other];
         std::vector<News>& news = news_[member][other];
-        if (other == member || needed <= (news.empty() ? INT32_MIN : news.back().turns)) continue;
+        if (!news.empty() && needed <= news.back().turns) continue;
         stop.waits.push_back({other, needed});
         news.push_back({needed, stops_[member].size() - 1, roles_.size() - 1});
       }
@@ -250,7 +287,7 @@ class Router {
   std::vector<uint32_t> buffers_;  ///< For each `Location::base`, the buffer that has this role in the round.
   std::vector<int32_t> loops_;     ///< For each statement.
   std::map<uint32_t, Stretches<Accesses>> changing_;
-  std::vector<int32_t> needed_;
+  Needs needed_{std::vector(members_ + 1, Needs::kNone)};
   std::vector<std::vector<uint32_t>> roles_;  ///< `buffers_` in each round so far.
   /// By the member that waits, and the one that it waits for.
   std::vector<std::vector<std::vector<News>>> news_{members_, std::vector<std::vector<News>>(members_)};

@@ -50,6 +50,13 @@ class Cutter {
       }
       const bool is_formula = statement.kind == Statement::Kind::formula;
       if (statement.rows) piece.rows = tape.rows[*statement.rows];
+      if (statement.kind == Statement::Kind::pipeline) {
+        piece.statement.target = out.pipelines.size();
+        out.pipelines.push_back(tape.pipelines[statement.target]);
+        share_pipeline(writer_, piece);
+        leaves_.clear();
+        continue;
+      }
       piece.statement.target += is_formula ? first_formula : first_inner;
       loop.push_back(std::move(piece));
       if (&statement != &tape.statements.back() && tape.statements[turn.statement + 1].continues_loop) continue;

@@ -42,6 +42,7 @@ int64_t bytes_to_tile(const kernels::Signature& call) {
 
 int64_t bytes_to_tile(const Tape& tape, const Statement& statement) {
   if (statement.kind == Statement::Kind::call) return bytes_to_tile(tape.calls[statement.target].signature);
+  if (statement.kind == Statement::Kind::pipeline) return bytes_to_tile(tape.pipelines[statement.target]);
   if (statement.kind == Statement::Kind::strips)
     return bytes_to_tile(tape.inner[statement.target], tape.rows[*statement.rows]);
   return bytes_to_tile(tape.formulas[statement.target],

@@ -27,6 +27,8 @@ struct Tiling {
 int64_t bytes_to_tile(const Formula& formula, const PerRowAxis& rows);
 int64_t bytes_to_tile(const Tape& inner, const Rows& strips);
 int64_t bytes_to_tile(const kernels::Signature& call);
+/// Its tiles cost no more apart than together, so it counts by its work.
+inline int64_t bytes_to_tile(const Pipeline& pipeline) { return pipeline.effort; }
 int64_t bytes_to_tile(const Tape& tape, const Statement& statement);
 
 }  // namespace loomsplit::tape

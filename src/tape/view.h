@@ -11,7 +11,7 @@ namespace loomsplit::tape {
 /// Shapes are filled up in front with axes of size 1. Arrays of a higher rank are left to the kernels.
 constexpr size_t kViewRank = 4;
 constexpr size_t kLastAxis = kViewRank - 1;
-using Extents = std::array<int64_t, kViewRank>;
+static_assert(Extents().size() == kViewRank);
 
 inline bool fits_a_view(const Type& type) { return type.shape.size() <= kViewRank && type.elements() > 0; }
 

@@ -241,14 +241,14 @@ class Generator : X86Vectors {
   }
 
   void fetch_ahead(int index, const Elements& row, int chains) {
-    constexpr int kLineBytes = 64, kAheadBytes = 1024, kFarAheadBytes = 2048;
+    constexpr int kLineBytes = 64, kAheadBytes = 1024;
     const int64_t spacing = row.step * size_of(row.dtype);
     if (row.step == 0 || spacing > 4 * kLineBytes) return;
     const int bytes = chains * width() * spacing;
     if (std::ranges::binary_search(formula_.streams, index)) {
       for (int at = 0; at < bytes; at += kLineBytes) prefetcht0(ptr[row.start + std::max(kAheadBytes, bytes) + at]);
-    } else if (row.step == 1 && std::ranges::binary_search(far_.fetched, index)) {
-      for (int at = 0; at < bytes; at += kLineBytes) prefetcht1(ptr[row.start + kFarAheadBytes + at]);
+    } else if (const auto far = far_.fetched.find(index); row.step == 1 && far != far_.fetched.end()) {
+      for (int at = 0; at < bytes; at += kLineBytes) prefetcht1(ptr[row.start + far->second + at]);
     }
   }
 

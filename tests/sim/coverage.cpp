@@ -215,12 +215,14 @@ void note_plan(const plan::Plan& plan, const partition::Target& target, Coverage
   for (const plan::WorkerPlan& worker : plan.workers) {
     for (const plan::Frame& frame : worker.frames) {
       note_frame(frame, coverage);
+      coverage.note(leap, !frame.leaps.choices.empty());
       coverage.note(strand, frame.strands > 0);
       coverage.note(several_strands, frame.strands > 1);
     }
     for (const plan::ArrayRange& range : worker.inputs) coverage.note(sliced_input, range.offset > 0);
     for (const plan::ArrayRange& range : worker.outputs) coverage.note(output_in_parts, range.offset > 0);
     for (const tape::Tape& tape : worker.tapes) {
+      coverage.note(pipeline, !tape.pipelines.empty());
       for (const auto& input : tape.overwrites) coverage.note(overwrite, input.has_value());
     }
   }

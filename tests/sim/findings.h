@@ -72,6 +72,7 @@ void expect(bool ok, fmt::format_string<Args...> format, Args&&... args) {
 
 #define LOOMSPLIT_SIM_HALO_FEATURES(X)                                                                               \
   X(refreshed_mirror) X(refreshed_on_two_axes) X(refreshed_in_inner_loop) X(mirror_leaves_loop)                      \
+  X(pipeline) X(leap)                                                                                                \
   X(resumed_after_refresh) X(resumed_between_refreshes) X(resumed_before_refresh) X(resumed_in_short_loop)
 
 #define LOOMSPLIT_SIM_FORECAST_FEATURES(X)                                                                           \

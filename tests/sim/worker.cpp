@@ -132,20 +132,23 @@ void Worker::block_started(plan::FrameId frame, plan::TaskId task, const Path& p
 
 void Worker::stay_started(plan::FrameId /*frame*/, plan::TaskId /*body*/, const Path& path) {
   const ChargeTo nobody(nullptr);
-  stay_ = path;
+  stays_.push_back(path);
 }
 
 void Worker::stay_ended(int64_t rounds) {
-  const plan::Frame& frame = *std::ranges::find(plan_->frames, plan::frame_of(stay_.back().loop), &plan::Frame::id);
+  const ChargeTo nobody(nullptr);
+  Path stay = std::move(stays_.back());
+  stays_.pop_back();
+  const plan::Frame& frame = *std::ranges::find(plan_->frames, plan::frame_of(stay.back().loop), &plan::Frame::id);
   const auto report = [&](plan::ScopeId scope) {
     for (plan::TaskId id = 0; id < frame.tasks.size(); ++id) {
       if (frame.tasks[id].kind == plan::TaskKind::compute && frame.tasks[id].scope == scope)
-        block_started(frame.id, id, stay_);
+        block_started(frame.id, id, stay);
     }
   };
   for (int64_t round = 0; round < rounds; ++round) {
     report(plan::kBodyScope);
-    ++stay_.back().iteration;
+    ++stay.back().iteration;
     report(plan::kOpeningScope);
   }
   surroundings_.stayed(rounds);

@@ -73,7 +73,7 @@ class Worker : public std::enable_shared_from_this<Worker>, private runtime::Hos
   bool in_long_block_ = false;
   const plan::WorkerPlan* plan_ = nullptr;
   std::shared_ptr<SeededTeam> team_;
-  Path stay_;  ///< Where the latest began.
+  std::vector<Path> stays_;  ///< Where each that is under way began. Others may run beside a long leap.
   kernels::Cutoff cutoff_;
   HeapAccount heap_;
   std::unique_ptr<runtime::Executor> executor_;

@@ -10,6 +10,7 @@
 #include "base/parallel.h"
 #include "partition/common/scales.h"
 #include "partition/common/structure.h"
+#include "partition/lower/leaps.h"
 #include "partition/lower/overlap.h"
 #include "partition/lower/peaks.h"
 #include "partition/lower/strands.h"
@@ -344,6 +345,22 @@ void fit_windows(plan::Plan& plan, const Target& target, uint64_t beside) {
   narrow_windows(plan, target, spare_bytes, needed, room);
 }
 
+/// A full worker does without leaps.
+void add_room_for_leaps(plan::WorkerPlan& worker, const Target& target) {
+  for (plan::Frame& frame : worker.frames) {
+    plan::Memory memory = worker.memory;
+    for (const uint64_t bytes : buffers_for_leaps(frame, worker.tapes)) {
+      memory.slots += bytes * frame.tracks;
+      memory.tables += kBytesABuffer * frame.tracks;
+    }
+    if (memory.total() <= target.memory_bytes) {
+      worker.memory = memory;
+    } else {
+      frame.leaps = {};
+    }
+  }
+}
+
 /// A long block may take all the scratch, and the blocks that run beside it need some. A full worker does without.
 void add_side_scratch(plan::WorkerPlan& worker, const Target& target) {
   constexpr uint64_t kSideScratchBytes = 1 << 20;
@@ -379,6 +396,7 @@ void plan_memory(plan::Plan& plan, const Target& target) {
   for (plan::WorkerPlan& worker : plan.workers) {
     const uint64_t room = target.memory_bytes - std::min(target.memory_bytes, worker.memory.total());
     worker.memory.team = for_teams[worker.rank].within(room);
+    add_room_for_leaps(worker, target);
     add_side_scratch(worker, target);
   }
   add_overhead(plan, target);

@@ -11,6 +11,7 @@
 #include "partition/common/cost.h"
 #include "partition/common/scales.h"
 #include "partition/common/structure.h"
+#include "partition/lower/leaps.h"
 #include "partition/lower/lifetimes.h"
 #include "tape/sweeps.h"
 
@@ -49,12 +50,31 @@ std::vector<Share> deal(const Graph& graph, const Participants& participants, si
   return shares;
 }
 
+/// The arrays of a few loops then overflow the caches. Pipelines need second buffers.
+tape::Thresholds thresholds_for(const Target& target, Rank rank) {
+  constexpr double kArraysAtOnce = 2, kShareForRings = 0.75, kMostBytesOfACore = 8;
+  const uint32_t machine = target.machines[rank], team = target.team_of(rank);
+  const MachineSpeed speed = target.speed_of(machine);
+  const double cache = team * speed.core_cache_bytes + speed.shared_cache_bytes / target.workers_on(machine);
+  const double near_cache =
+      speed.core_cache_bytes + std::min(speed.shared_cache_bytes, MachineSpeed{}.core_cache_bytes);
+  return {.members = team,
+          .far_bytes = target.minimizes_memory() ? INT64_MAX : static_cast<int64_t>(cache / kArraysAtOnce),
+          .ring_bytes = static_cast<int64_t>(kShareForRings * near_cache),
+          .bytes_a_nanosecond = std::min({speed.core_bytes_a_ns, kMostBytesOfACore,
+                                          speed.machine_bytes_a_ns / (team * target.workers_on(machine))})};
+}
+
 class Lowerer {
  public:
   Lowerer(const Graph& graph, const Participants& participants, const Blocks& blocks, Share share, Rank rank,
-          uint32_t team)
-      : graph_(graph), participants_(participants), blocks_(blocks), share_(std::move(share)) {
-    worker_.plan.team = team;
+          const Target& target)
+      : graph_(graph),
+        participants_(participants),
+        blocks_(blocks),
+        share_(std::move(share)),
+        thresholds_(thresholds_for(target, rank)) {
+    worker_.plan.team = target.team_of(rank);
     worker_.plan.rank = rank;
   }
 
@@ -97,7 +117,7 @@ class Lowerer {
       for (const Operand input : task.inputs)
         block.disposable.push_back(!input.captured && lifetimes.is_last_read(id, input.index));
       task.target = worker_.plan.tapes.size();
-      worker_.plan.tapes.push_back(tape::lower(graph_, block, {.members = worker_.plan.team}));
+      worker_.plan.tapes.push_back(tape::lower(graph_, block, thresholds_));
       const auto is_passed_over = [&](NodeId value) {
         const int64_t bytes = graph_[value].type.bytes();
         return bytes >= tape::kLargeArrayBytes && task.nanoseconds * kMostBytesANanosecond >= bytes;
@@ -106,6 +126,8 @@ class Lowerer {
         worker_.plan.tapes.back().runs_backwards = std::exchange(backwards, !backwards);
     }
     std::vector<NodeId> captures = std::move(open_.back().captures);
+    if (frame().id != plan::kRootFrame && participants_.of_loop[plan::loop_of(frame().id)].count() == 1)
+      add_leaps(graph_, captures, thresholds_, frame(), worker_.plan.tapes);
     open_.pop_back();
     return captures;
   }
@@ -271,6 +293,7 @@ class Lowerer {
   const Participants& participants_;
   const Blocks& blocks_;
   Share share_;
+  const tape::Thresholds thresholds_;
   LoweredWorker worker_;
   std::vector<OpenFrame> open_;
   absl::flat_hash_map<RegionId, ScopeId> scope_of_;
@@ -300,7 +323,7 @@ std::vector<LoweredWorker> make_tasks(const Graph& graph, const Participants& pa
   std::vector<Share> shares = deal(graph, participants, workers);
   std::vector<LoweredWorker> lowered(workers);
   parallel_for(workers, threads_for(graph.nodes.size(), kNodesAThread), [&](size_t rank) {
-    lowered[rank] = Lowerer(graph, participants, blocks, std::move(shares[rank]), rank, target.team_of(rank)).run();
+    lowered[rank] = Lowerer(graph, participants, blocks, std::move(shares[rank]), rank, target).run();
   });
   copy_constants(graph, lowered);
   return lowered;

@@ -30,6 +30,8 @@ TeamNeeds TeamNeeds::of(const plan::WorkerPlan& worker) {
     const tape::TeamTape cut = cut_for_team(tape, worker.team, tape::Engine().least_shared_work);
     needs.each.insert(slack + claims.emplace_back(cut.is_shared() ? cut.rooms(worker.team).back() : 0));
     for (const tape::Tape& inner : tape.inner) of_strips = std::max(of_strips, inner.scratch_bytes * worker.team);
+    for (const tape::Pipeline& pipeline : tape.pipelines)
+      of_strips = std::max(of_strips, slack + pipeline.ring_bytes * worker.team);
     if (scatters(tape)) of_scatters = std::max(of_scatters, cut.memory_bytes);
   }
   needs.least = of_strips + of_scatters;

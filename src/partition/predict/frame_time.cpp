@@ -113,6 +113,19 @@ class FrameModel {
     return 1;
   }
 
+  /// By the shortest, since the loop may have few trips.
+  void count_leaps(const FramePart& part, TapeCost& body) const {
+    const auto& [rounds, task] = part->leaps.choices.back();
+    const TapeCost leap =
+        cost_of(plan_.workers[part.rank].tapes[task.target], task.inputs.size(), hardware_.team_of(part.rank));
+    const auto of_a_round = [count = rounds](const Effort& all) {
+      return Effort{all.nanoseconds / count, all.bytes / count};
+    };
+    static_cast<Effort&>(body) = of_a_round(leap);
+    body.longest = of_a_round(leap.longest);
+    body.in_tiles = of_a_round(leap.in_tiles);
+  }
+
   /// Returns the bytes that the worker goes through again and again: what it captures, and the most that its slots hold
   /// at once. A slot that is no longer read leaves its buffer, still in the cache, to the next.
   double enrol(const FramePart& part) {
@@ -134,6 +147,7 @@ class FrameModel {
       if (task.kind != TaskKind::compute) continue;
       const tape::Tape& tape = plan_.workers[part.rank].tapes[task.target];
       cost = cost_of(tape, task.inputs.size(), hardware_.team_of(part.rank));
+      if (task.scope == plan::kBodyScope && !part->leaps.choices.empty()) count_leaps(part, cost);
       changes[id] += static_cast<double>(tape.scratch_bytes) + cost.written_bytes;
       changes[id + 1] -= static_cast<double>(tape.scratch_bytes) + cost.written_bytes;
       for (size_t input = 0; input < task.inputs.size(); ++input) {

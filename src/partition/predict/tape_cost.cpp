@@ -52,6 +52,9 @@ class Meter {
       } else if (statement.kind == tape::Statement::Kind::strips) {
         swept_.clear();
         add_strips(tape_.inner[statement.target], tape_.rows[*statement.rows]);
+      } else if (statement.kind == tape::Statement::Kind::pipeline) {
+        swept_.clear();
+        add_pipeline(tape_.pipelines[statement.target]);
       } else {
         add_formula(tape_.formulas[statement.target], statement.rows ? &tape_.rows[*statement.rows] : nullptr);
       }
@@ -62,7 +65,8 @@ class Meter {
 
  private:
   Sharing sharing_for(const tape::Statement& statement) const {
-    if (statement.kind == tape::Statement::Kind::formula) return {ways_of_loop_};
+    if (statement.kind == tape::Statement::Kind::formula || statement.kind == tape::Statement::Kind::pipeline)
+      return {ways_of_loop_};
     return statement.kind == tape::Statement::Kind::call
                ? sharing_of(tape_.calls[statement.target], team_)
                : sharing_of_strips(tape_.inner[statement.target], tape_.rows[*statement.rows], team_);
@@ -145,6 +149,28 @@ class Meter {
     }
   }
 
+  void add_pipeline(const tape::Pipeline& pipeline) {
+    for (const tape::Pipeline::Step& step : pipeline.steps) {
+      double points = 1;
+      for (size_t axis = 0; axis < step.begin.size(); ++axis)
+        points *= static_cast<double>(step.end[axis] - step.begin[axis]);
+      cost_.nanoseconds += points * nanoseconds_an_element(step.formula);
+    }
+    for (size_t index = 0; const tape::Pipeline::Array& array : pipeline.arrays)
+      touch(arguments_[index++], static_cast<double>(array.bytes));
+    ways_of_loop_ = static_cast<double>(pipeline.tiles());
+  }
+
+  static double nanoseconds_an_element(const tape::Formula& formula) {
+    double nanoseconds = formula.reduces() ? fused_nanoseconds(Op::add, DType::float64) : 0;
+    for (const Instruction& instruction : formula.instructions) {
+      nanoseconds += fused_nanoseconds(instruction.op, instruction.in);
+      if (instruction.store != Instruction::kNone)
+        nanoseconds += fused_nanoseconds(Instruction::kLoad, instruction.out);
+    }
+    return nanoseconds;
+  }
+
   /// Over all the rows, of which those that lie at one place count once.
   static double distinct_rows(const tape::Rows* rows, size_t argument) {
     double count = 1;
@@ -155,7 +181,7 @@ class Meter {
   }
 
   void add_formula(const tape::Formula& formula, const tape::Rows* rows) {
-    double an_element = formula.reduces() ? fused_nanoseconds(Op::add, DType::float64) : 0;
+    const double an_element = nanoseconds_an_element(formula);
     // A stencil reads one array at several offsets, and memory delivers it once.
     std::vector<Location> streams;
     const auto stream = [&](size_t argument, int64_t columns, DType dtype) {
@@ -177,16 +203,13 @@ class Meter {
       touch(where, bytes);
     };
     for (const Instruction& instruction : formula.instructions) {
-      an_element += fused_nanoseconds(instruction.op, instruction.in);
       if (instruction.op == Instruction::kLoad) {
         for (size_t index = instruction.operands[0]; index < instruction.operands[1]; ++index) {
           const tape::Segment& segment = formula.segments[index];
           if (!segment.is_repeated()) stream(segment.argument, segment.end - segment.begin, instruction.out);
         }
       }
-      if (instruction.store == Instruction::kNone) continue;
-      an_element += fused_nanoseconds(Instruction::kLoad, instruction.out);
-      stream(instruction.store, formula.length, instruction.out);
+      if (instruction.store != Instruction::kNone) stream(instruction.store, formula.length, instruction.out);
     }
     const int64_t leaves = formula.length / std::max<int64_t>(formula.leaf, kLeafMultiple);
     ways_of_loop_ = std::max(

@@ -95,6 +95,14 @@ BY_PROMISE = {
         Mutant("members_ignore_earlier_rounds", "tape/team_order.cpp", {"return rounds;": "return 0;"}, "arrays"),
         Mutant("tiles_overtake_their_neighbours", "tape/team_order.cpp", {
             "std::ranges::find(theirs, turns, &Leg::progress) - theirs.begin()": "0"}, "arrays"),
+        Mutant("last_turns_reads_are_forgotten", "tape/team_order.cpp", {
+            " && at != lasts[round[at].statement]": ""}, unit=("tape_test", "Fusion.*InATeam:ResidentLoop.*")),
+        Mutant("rims_end_with_their_tiles", "tape/pipeline_draft.cpp", {
+            "of_reader.before[axis] - shift": "-shift"}, unit=("tape_test", "Pipelines.RandomStencils*")),
+        Mutant("pipeline_overwrites_what_rims_read", "tape/pipeline_draft.cpp", {
+            "&draft_.loops[other] != &loop": "other == SIZE_MAX"}, unit=("tape_test", "Pipelines.RandomStencils*")),
+        Mutant("leap_passes_the_exit", "runtime/frame_leaps.cpp", {
+            "predicates.begin() + 1": "predicates.begin() + 2"}, "halos"),
         Mutant("stolen_tile_stays_free", "tape/tile_pool.cpp", {
             "fetch_and(~bit)": "fetch_and(owner == member ? ~bit : ~0U)"}, "arrays"),
         Mutant("values_move_from_under_wider_reads", "tape/team_places.cpp", {

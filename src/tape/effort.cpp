@@ -1,0 +1,79 @@
+#include "tape/effort.h"
+
+#include "tape/stretches.h"
+
+namespace loomsplit::tape {
+namespace {
+
+constexpr double kOfAByteOfAnInstruction = 0.004, kOfARow = 4;
+
+class Meter {
+ public:
+  Meter(const Tape& tape, const Thresholds& thresholds) : tape_(tape), thresholds_(thresholds) {}
+
+  double run() && {
+    for (const Turn& turn : whole_turns(tape_)) {
+      const Statement& statement = tape_.statements[turn.statement];
+      const bool is_swept = statement.kind == Statement::Kind::formula;
+      if (!is_swept || !std::exchange(was_swept_, true)) sweep_.clear();
+      was_swept_ = is_swept;
+      if (statement.kind == Statement::Kind::pipeline) {
+        effort_ += static_cast<double>(tape_.pipelines[statement.target].effort);
+        continue;
+      }
+      effort_ += thresholds_.bytes_a_nanosecond * arithmetic_of(tape_, statement);
+      for (const bool writes : {false, true}) {
+        footprints_.for_each(turn, [&](const Touch& touch) {
+          if (touch.writes == writes) add(touch, is_swept);
+        });
+      }
+    }
+    return effort_;
+  }
+
+ private:
+  struct Bytes {
+    bool is_cached = false, is_written = false;
+  };
+
+  static double arithmetic_of(const Tape& tape, const Statement& statement) {
+    const auto [planes, rows, lines] = statement.rows ? tape.rows[*statement.rows].counts : PerRowAxis{1, 1, 1};
+    const auto count = static_cast<double>(planes * rows * lines);
+    if (statement.kind == Statement::Kind::formula) {
+      const Formula& formula = tape.formulas[statement.target];
+      return nanoseconds_of(formula, count, static_cast<double>(formula.length));
+    }
+    if (statement.kind != Statement::Kind::strips) return 0;
+    double of_a_strip = 0;
+    const Tape& inner = tape.inner[statement.target];
+    for (const Statement& part : inner.statements) of_a_strip += arithmetic_of(inner, part);
+    return count * of_a_strip;
+  }
+
+  /// A line is read before it is written, unless a loop's store bypasses the caches: see far_arrays.h.
+  void add(const Touch& touch, bool may_bypass) {
+    sweep_[touch.buffer].for_each(touch, [&](Bytes& bytes, int64_t count) {
+      if (touch.writes && !std::exchange(bytes.is_written, true)) effort_ += static_cast<double>(count);
+      if ((!touch.writes || !may_bypass) && !std::exchange(bytes.is_cached, true))
+        effort_ += static_cast<double>(count);
+    });
+  }
+
+  const Tape& tape_;
+  const Thresholds& thresholds_;
+  Footprints footprints_{tape_};
+  std::map<uint32_t, Stretches<Bytes>> sweep_;  ///< By buffer, for loops that take turns.
+  bool was_swept_ = false;
+  double effort_ = 0;
+};
+
+}  // namespace
+
+double nanoseconds_of(const Formula& formula, double rows, double columns) {
+  const auto bytes = static_cast<double>((std::ssize(formula.instructions) + 2) * formula.widest_item());
+  return rows * (kOfARow + kOfAByteOfAnInstruction * bytes * columns);
+}
+
+double effort_of(const Tape& tape, const Thresholds& thresholds) { return Meter(tape, thresholds).run(); }
+
+}  // namespace loomsplit::tape

@@ -1,0 +1,58 @@
+// A pipeline bound to this processor.
+#pragma once
+
+#include "tape/interpreter.h"
+#include "tape/machine_code.h"
+
+namespace loomsplit::tape {
+
+class PipelineProgram {
+ public:
+  /// Some planes of one step.
+  struct Job {
+    uint32_t formula = 0, first_pointer = 0, pointers = 0;
+    int64_t begin = 0, end = 0;  ///< The times at which it runs.
+    int64_t rows = 0;
+  };
+  /// Where an argument is at the job's next time.
+  struct Pointer {
+    char* first = nullptr;
+    int64_t stride = 0, plane = 0, planes = INT64_MAX;
+  };
+  struct Tile {
+    int64_t begin = INT64_MAX, end = 0;
+    std::vector<Job> jobs;
+    std::vector<Pointer> pointers;
+    std::vector<PerRowAxis> strides;  ///< Beside `pointers`.
+  };
+
+  static uint64_t workspace_bytes(const Pipeline& pipeline);
+
+  /// The pipeline must outlive it. For `cache_bytes` see `find_far_arguments`.
+  PipelineProgram(const Pipeline& pipeline, kernels::Isa isa, bool generates_code, int64_t cache_bytes);
+
+  /// `arguments` are those of its statement.
+  Tile prepare(char* const* arguments, char* workspace) const;
+  /// It allocates nothing, so it can be cut off.
+  void run(Tile& tile, char* workspace) const;
+
+ private:
+  /// The columns of a step that a column of tiles does.
+  struct Part {
+    uint32_t step = 0, formula = 0;
+    std::vector<int64_t> offsets;  ///< For each argument.
+  };
+
+  std::vector<FarArguments> cut_columns(int64_t cache_bytes);
+  void add_job(Tile& tile, const Part& part, const Point& corner, const Point& begin, const Point& end,
+               const Point& laps, char* const* arguments, char* rings) const;
+
+  const Pipeline* pipeline_;
+  std::vector<std::vector<Part>> columns_;
+  std::vector<Formula> formulas_;
+  MachineCode code_;
+  std::vector<Interpreter> interpreters_;
+  uint64_t pointer_bytes_;
+};
+
+}  // namespace loomsplit::tape

@@ -22,6 +22,7 @@ Profiler::Profiler(const plan::WorkerPlan& plan)
     for (const plan::Task& task : frame.tasks) {
       if (task.kind == plan::TaskKind::compute) frame_of_[block(task)] = frame.id;
     }
+    for (const plan::Leap& leap : frame.leaps.choices) frame_of_[block(leap.task)] = frame.id;
   }
 }
 

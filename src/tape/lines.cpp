@@ -4,20 +4,19 @@
 
 namespace loomsplit::tape {
 
-std::vector<LineShare> share_among_lines(const Graph& graph, std::vector<Ingredient> ingredients) {
-  std::ranges::sort(ingredients, {},
-                    [&](const Ingredient& one) { return std::tuple(one.origin, graph[one.node].source, one.cost); });
+void share_among_lines(std::vector<LineShare>& costs) {
+  std::ranges::sort(costs, {}, [](const LineShare& one) { return std::tuple(one.origin, one.source, one.share); });
   std::vector<LineShare> lines;
-  for (auto first = ingredients.begin(), end = first; first != ingredients.end(); first = end) {
-    double total = 0;
-    for (; end != ingredients.end() && end->origin == first->origin; ++end) total += end->cost;
-    for (const auto& [origin, node, cost] : std::ranges::subrange(first, end)) {
-      if (lines.empty() || lines.back().origin != origin || lines.back().source != graph[node].source)
-        lines.push_back({origin, graph[node].source});
-      lines.back().share += static_cast<float>(cost / total);
+  for (auto first = costs.begin(), end = first; first != costs.end(); first = end) {
+    float total = 0;
+    for (; end != costs.end() && end->origin == first->origin; ++end) total += end->share;
+    for (const auto& [origin, source, cost] : std::ranges::subrange(first, end)) {
+      if (lines.empty() || lines.back().origin != origin || lines.back().source != source)
+        lines.push_back({origin, source});
+      lines.back().share += cost / total;
     }
   }
-  return lines;
+  costs = std::move(lines);
 }
 
 std::span<const LineShare> lines_of(const Tape& tape, NodeId origin) {

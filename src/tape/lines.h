@@ -7,14 +7,8 @@
 
 namespace loomsplit::tape {
 
-/// An operation that the statements of one origin perform.
-struct Ingredient {
-  NodeId origin = 0, node = 0;
-  double cost = 1;
-};
-
-/// For `Tape::lines`. The operations of a fused loop can't be timed apart, so they share its time by their costs.
-std::vector<LineShare> share_among_lines(const Graph& graph, std::vector<Ingredient> ingredients);
+/// Turns operations' costs into `Tape::lines`. Those of a fused loop can't be timed apart, so they share its time.
+void share_among_lines(std::vector<LineShare>& costs);
 
 std::span<const LineShare> lines_of(const Tape& tape, NodeId origin);
 

@@ -170,7 +170,9 @@ class DescentAuthor {
     if (random_.chance(0.1))  // As Polak and Ribière have it.
       next.beta = op(Op::sub, {next.beta, op(Op::div, {dot(now.r, next_z), now.rz})});
     next.p = turns_first ? now.p : zip(Op::add, next_z, scaled(next.beta, now.p));
-    next.x = zip(Op::add, now.x, scaled(random_.chance(0.85) ? alpha : next.beta, now.p));
+    // The last is nearly zero, so its guess is wrong where that of beta is right.
+    const NodeId length = random_.chance(0.8) ? alpha : random_.chance(0.5) ? next.beta : dot(now.p, next.r);
+    next.x = zip(Op::add, now.x, scaled(length, now.p));
     const Field measured = random_.among({next.r, next.r, next.p, q});
     next.norm = random_.chance(0.5)   ? next.rz
                 : random_.chance(0.5) ? dot(measured, measured)

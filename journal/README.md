@@ -16,6 +16,7 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [tracing-again.md](tracing-again.md) | Checking a model by tracing it again, in place of fingerprints; weak types; versions of JAX |
 | [exporting-again.md](exporting-again.md) | Checking a PyTorch model by exporting it again; state between calls; the cost |
 | [exports-substitutions.md](exports-substitutions.md) | What `torch.export` replaces, and how each replacement is undone |
+| [picks.md](picks.md) | What a mask picks in PyTorch stays in its place, so PyTorch Geometric's layers import |
 | [rehearsing.md](rehearsing.md) | PyTorch's value or a refusal: rehearsing, a copy of the module tree, and a search without limits |
 | [open-values.md](open-values.md) | Values on which a framework disagrees with itself |
 | [tracing-time.md](tracing-time.md) | Where the time of tracing went, what each change gained, and the roofline |
@@ -54,6 +55,7 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [shifts.md](shifts.md) | Reading a stencil's coefficients and fluxes where they lie, against C++ by hand |
 | [teams.md](teams.md) | Threads that share a block, with waits only where their bytes overlap |
 | [crowded-teams.md](crowded-teams.md) | A team beside busy programs: dealing out absent threads' work, and working in shifts |
+| [pipelines.md](pipelines.md) | Chains of stencils in one pass over memory, in tiles that repeat their rims, and several iterations at once |
 | [tiles.md](tiles.md) | Large blocks in tiles that any free member takes, so that no core waits for a slower one |
 | [main-job-again.md](main-job-again.md) | The main job against its roofline: idle chores, what gained nothing, and each step of set-up |
 | [main-job-by-the-microsecond.md](main-job-by-the-microsecond.md) | Each leg of a round and each step of set-up; fetching halos ahead, and longer stays |
@@ -129,6 +131,7 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | --- | --- |
 | [scheduler.md](scheduler.md) | Durable answers, turns and restarts |
 | [lending.md](lending.md) | How a team's cores, memory and checkpoints are booked |
+| [machine-links.md](machine-links.md) | One link for each machine, and an election among 1,024 |
 | [large-clusters.md](large-clusters.md) | The scheduler with 65,536 workers, and why full links bench no machine |
 | [queue.md](queue.md) | One rule for the queue, one table of evidence against machines, and a smaller `Run` |
 | [placement.md](placement.md) | Predicting a run's time by playing its plan, and how far off that is |

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <ranges>
 
@@ -10,6 +11,7 @@
 #include "base/parallel.h"
 #include "partition/common/scales.h"
 #include "partition/common/structure.h"
+#include "partition/lower/leaps.h"
 #include "partition/lower/overlap.h"
 #include "partition/lower/peaks.h"
 #include "partition/lower/strands.h"
@@ -248,6 +250,16 @@ plan::Memory bound(const plan::Plan& plan, const plan::WorkerPlan& worker, const
   return memory;
 }
 
+/// Pages are dear to get again, so only a worker that is too full counts on sharing them.
+void share_pages(plan::WorkerPlan& worker, uint64_t room) {
+  if (worker.memory.total() <= room) return;
+  std::array<uint64_t, 2> peaks{};
+  for (const bool shares : {false, true}) {
+    for (const auto& [bytes, count] : peak_of_strands(worker, shares)) peaks[shares ? 1 : 0] += bytes * count;
+  }
+  worker.memory.slots -= peaks[0] - std::min(peaks[0], peaks[1]);
+}
+
 /// Returns the most that any worker needs.
 uint64_t apply_windows(plan::Plan& plan, const Target& target, uint64_t spare_bytes) {
   parallel_for(plan.workers.size(), threads_for(plan.graph.nodes.size(), kNodesAThread), [&](size_t rank) {
@@ -344,6 +356,22 @@ void fit_windows(plan::Plan& plan, const Target& target, uint64_t beside) {
   narrow_windows(plan, target, spare_bytes, needed, room);
 }
 
+/// A full worker does without leaps.
+void add_room_for_leaps(plan::WorkerPlan& worker, const Target& target) {
+  for (plan::Frame& frame : worker.frames) {
+    plan::Memory memory = worker.memory;
+    for (const uint64_t bytes : buffers_for_leaps(frame, worker.tapes)) {
+      memory.slots += bytes * frame.tracks;
+      memory.tables += kBytesABuffer * frame.tracks;
+    }
+    if (memory.total() <= target.memory_bytes) {
+      worker.memory = memory;
+    } else {
+      frame.leaps = {};
+    }
+  }
+}
+
 /// A long block may take all the scratch, and the blocks that run beside it need some. A full worker does without.
 void add_side_scratch(plan::WorkerPlan& worker, const Target& target) {
   constexpr uint64_t kSideScratchBytes = 1 << 20;
@@ -377,8 +405,10 @@ void plan_memory(plan::Plan& plan, const Target& target) {
                [&](size_t rank) { for_teams[rank] = TeamNeeds::of(plan.workers[rank]); });
   fit_windows(plan, target, std::ranges::max(for_teams | std::views::transform(&TeamNeeds::least)));
   for (plan::WorkerPlan& worker : plan.workers) {
+    share_pages(worker, target.memory_bytes - std::min(target.memory_bytes, for_teams[worker.rank].least));
     const uint64_t room = target.memory_bytes - std::min(target.memory_bytes, worker.memory.total());
     worker.memory.team = for_teams[worker.rank].within(room);
+    add_room_for_leaps(worker, target);
     add_side_scratch(worker, target);
   }
   add_overhead(plan, target);

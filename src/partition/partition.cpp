@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <future>
 #include <ranges>
 
 #include "base/error.h"
@@ -31,6 +32,7 @@
 #include "partition/lower/tasks.h"
 #include "partition/place/placement.h"
 #include "partition/predict/depths.h"
+#include "partition/predict/frame_time.h"
 #include "partition/predict/teams.h"
 #include "partition/reroll/reroll.h"
 #include "partition/simplify/canonicalize.h"
@@ -106,6 +108,38 @@ uint32_t most_workers(const Graph& graph) {
 
 namespace {
 
+/// The share of its memory that the fullest rank needs.
+double fullest(const plan::Plan& plan, const Target& target) {
+  return std::ranges::max(plan.workers | std::views::transform([&](const plan::WorkerPlan& worker) {
+                            return static_cast<double>(worker.memory.total()) /
+                                   static_cast<double>(target.memory_of(worker.rank));
+                          }));
+}
+
+/// The second must be quicker, and may not fit in memory less well.
+plan::Plan better_of(plan::Plan plain, plan::Plan other, const Target& target) {
+  const auto time_of = [&](const plan::Plan& plan) {
+    return time_frames(plan, FrameIndex(plan), Hardware(target))[plan::kRootFrame].instance();
+  };
+  const bool fits = fullest(other, target) <= std::max(1.0, fullest(plain, target));
+  return fits && time_of(other) < time_of(plain) ? std::move(other) : std::move(plain);
+}
+
+/// The last passes of tuning.
+plan::Plan finish(PassRunner&& passes, const Target& target) {
+  passes.run("compute_halos_first", compute_halos_first, target);
+  passes.run("rotate_loops", rotate_loops, target);
+  passes.run("relay_exchanges", [&](Graph& graph) {
+    relay_exchanges(graph, target);
+    send_changes(graph, target);
+  });
+  passes.run("choose_loads", choose_loads);
+  passes.run("shift_late", shift_late);
+  passes.run("choose_kernels", choose_kernels);
+
+  return lower(std::move(passes).finish(), target);
+}
+
 plan::Plan compile(const Graph& source, const Target& target, const KnownInputs& known, const PassWatcher& watcher) {
   const size_t workers = target.machines.size();
   require(workers <= kMaxRanks, "a run's workers form at most {} teams, not {}", kMaxRanks, workers);
@@ -166,31 +200,20 @@ plan::Plan compile(const Graph& source, const Target& target, const KnownInputs&
   });
   passes.run("route_all_reduces", route_all_reduces, target);
   passes.run("reroll", reroll, target);
-  passes.run("forecast_sums", forecast_sums, target);
-  passes.run("compute_halos_first", compute_halos_first, target);
-  passes.run("rotate_loops", rotate_loops, target);
-  passes.run("relay_exchanges", [&](Graph& graph) {
-    relay_exchanges(graph, target);
-    send_changes(graph, target);
-  });
-  passes.run("choose_loads", choose_loads);
-  passes.run("shift_late", shift_late);
-  passes.run("choose_kernels", choose_kernels);
+  std::optional<Graph> unforecast;
+  passes.run("forecast_sums", [&](Graph& graph) { unforecast = forecast_sums(graph, target); });
 
-  plan::Plan plan = lower(std::move(passes).finish(), target);
+  std::future<plan::Plan> plain;
+  if (unforecast)
+    plain = std::async(std::launch::async,
+                       [&] { return finish(PassRunner(source, *std::move(unforecast), workers), target); });
+  plan::Plan plan = finish(std::move(passes), target);
+  if (plain.valid()) plan = better_of(plain.get(), std::move(plan), target);
   outputs.rejoin(plan);
   plan.divided = std::move(divided);
   plan.halo_nodes = halo_nodes;
   verify(plan);
   return plan;
-}
-
-/// The share of its memory that the fullest rank needs.
-double fullest(const plan::Plan& plan, const Target& target) {
-  return std::ranges::max(plan.workers | std::views::transform([&](const plan::WorkerPlan& worker) {
-                            return static_cast<double>(worker.memory.total()) /
-                                   static_cast<double>(target.memory_of(worker.rank));
-                          }));
 }
 
 plan::Plan compile_to_fit(const Graph& source, const Target& target, const KnownInputs& known,

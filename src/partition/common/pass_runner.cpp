@@ -17,6 +17,11 @@ PassRunner::PassRunner(const Graph& source, size_t workers, PassWatcher watcher)
   graph_ = source;
 }
 
+PassRunner::PassRunner(const Graph& source, Graph placed, size_t workers)
+    : graph_(std::move(placed)), checker_(source, graph_, workers) {
+  require_ranks();
+}
+
 void PassRunner::run_and_check(std::string_view name, const std::function<void()>& pass) {
   try {
     pass();

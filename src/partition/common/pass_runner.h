@@ -15,6 +15,8 @@ using PassWatcher = std::function<void(std::string_view pass, const Graph& graph
 class PassRunner {
  public:
   PassRunner(const Graph& source, size_t workers, PassWatcher watcher = {});
+  /// Goes on from a graph that another has placed.
+  PassRunner(const Graph& source, Graph placed, size_t workers);
 
   /// Calls `pass(graph, arguments...)`.
   void run(std::string_view name, const auto& pass, const auto&... arguments) {

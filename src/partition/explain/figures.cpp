@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "partition/common/forecast_branches.h"
 #include "partition/common/frame_index.h"
 #include "partition/explain.h"
 
@@ -25,8 +26,15 @@ uint32_t period_of(const plan::Frame& frame, plan::ScopeId scope) {
   return branch == frame.branches.end() ? 1 : branch->period;
 }
 
+/// Whether an iteration whose forecast holds leaves the scope shut.
+bool is_detour(const Graph& graph, const plan::Frame& frame, plan::ScopeId scope) {
+  return std::ranges::any_of(frame.branches, [&](const plan::BranchScopes& branch) {
+    return branch.arms[0] == scope && ForecastBranch::of(graph[branch.node]);
+  });
+}
+
 /// The values that one task makes for one peer share a packet. A posted value is sent once, however many read it.
-void add_traffic(const plan::WorkerPlan& worker, const plan::Frame& frame, Traffic& traffic) {
+void add_traffic(const Graph& graph, const plan::WorkerPlan& worker, const plan::Frame& frame, Traffic& traffic) {
   std::vector<size_t> batch(frame.slots.size());
   for (size_t id = 0; id < batch.size(); ++id) batch[id] = frame.tasks.size() + id;
   for (size_t id = 0; id < frame.tasks.size(); ++id) {
@@ -35,6 +43,7 @@ void add_traffic(const plan::WorkerPlan& worker, const plan::Frame& frame, Traff
   absl::flat_hash_set<std::pair<size_t, plan::Rank>> packets;
   for (size_t id = 0; id < batch.size(); ++id) {
     const plan::Slot& slot = frame.slots[id];
+    if (is_detour(graph, frame, slot.scope)) continue;
     const auto add = [&](plan::Rank peer) {
       ++traffic.values;
       traffic.bytes += slot.bytes / period_of(frame, slot.scope);
@@ -56,7 +65,7 @@ void add_traffic(const plan::WorkerPlan& worker, const plan::Frame& frame, Traff
 
 Traffic traffic_of(const plan::Plan& plan, std::span<const FramePart> parts) {
   Traffic traffic;
-  for (const FramePart& part : parts) add_traffic(plan.workers[part.rank], *part.frame, traffic);
+  for (const FramePart& part : parts) add_traffic(plan.graph, plan.workers[part.rank], *part.frame, traffic);
   return traffic;
 }
 

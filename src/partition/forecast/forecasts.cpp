@@ -1,7 +1,5 @@
 #include "partition/forecast/forecasts.h"
 
-#include <ranges>
-
 #include "partition/common/structure.h"
 #include "partition/forecast/price.h"
 #include "partition/forecast/rewrite.h"
@@ -30,10 +28,13 @@ void for_each_gaining_loop(const Graph& graph, const Target& target, bool halos_
 
 }  // namespace
 
-void forecast_sums(Graph& graph, const Target& target) {
+std::optional<Graph> forecast_sums(Graph& graph, const Target& target) {
+  std::optional<Graph> before;
   for_each_gaining_loop(graph, target, true, [&](forecast::Survey& survey, const forecast::Schedule& schedule) {
+    if (!before) before = graph;
     forecast::rewrite(graph, survey, schedule);
   });
+  return before;
 }
 
 std::vector<LoopId> find_loops_to_forecast(const Graph& graph, const Target& target) {

@@ -2,6 +2,7 @@
 // the guess had the bits of the true value, and only operations that can't fail are moved or copied.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "graph/graph.h"
@@ -18,7 +19,9 @@ namespace loomsplit::partition {
 ///
 /// `survey` tells the three parts apart, `polynomials` drafts the guesses, `schedule` finds what passes between the
 /// parts, `price` says whether it pays, and `rewrite` makes the new body. See journal/forecast-sums.md.
-void forecast_sums(Graph& graph, const Target& target);
+///
+/// Returns the graph as it was, if it has changed. Only a plan can tell whether the one pass really fuses.
+std::optional<Graph> forecast_sums(Graph& graph, const Target& target);
 
 /// The loops in which that would pay, if all their halos left beside the first sums.
 std::vector<LoopId> find_loops_to_forecast(const Graph& graph, const Target& target);

@@ -39,7 +39,7 @@ std::optional<NodeId> Foreteller::foretell(NodeId total) {
   if (node.type.dtype != DType::float32 && node.type.dtype != DType::float64) return std::nullopt;
   const Polynomial sums = polynomial_of(node.op == Op::round_sum ? node.operands[0] : total);
   if (sums.empty() || unknowns_.empty()) return std::nullopt;
-  foretold_.push_back(total);
+  foretold_.insert(total);
   return evaluate(total, sums);
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "partition/forecast/equals.h"
 
 namespace loomsplit::partition::forecast {
@@ -13,7 +15,7 @@ class Foreteller {
   std::optional<NodeId> guess(NodeId value);
 
   /// The totals that are foretold, rather than worked out from other guesses.
-  const std::vector<NodeId>& foretold() const { return foretold_; }
+  const std::set<NodeId>& foretold() const { return foretold_; }
 
  private:
   /// `factor` times `coefficient`, times the unknown to the power of `degree`.
@@ -51,7 +53,7 @@ class Foreteller {
   Survey& survey_;
   Equals& equals_;
   std::vector<NodeId> unknowns_;  ///< Copies of one value.
-  std::vector<NodeId> foretold_;
+  std::set<NodeId> foretold_;
   absl::flat_hash_map<NodeId, Polynomial> polynomials_;
   absl::flat_hash_map<NodeId, std::optional<NodeId>> guesses_;
 };

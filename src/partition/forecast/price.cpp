@@ -46,13 +46,6 @@ class PassCounter {
     }
     for (const NodeId id : schedule.from_middle) write(id, middle);
     for (const NodeId id : schedule.from_tail) write(id, tail);
-    for (const NodeId id : schedule.from_middle) {
-      const auto is_read_by = [&](NodeId reader) {
-        return survey.role_of(reader).is(Kind::field, 2) && std::ranges::count(survey[reader].operands, id) > 0;
-      };
-      if (middle.written.contains(name_of(id)) && std::ranges::any_of(survey.body().nodes, is_read_by))
-        tail.read.insert(name_of(id));
-    }
     for (const NodeId id : schedule.passed) passed += survey[id].rank == rank ? bytes_of(id) : 0;
   }
 
@@ -83,6 +76,7 @@ class PassCounter {
     for (const NodeId operand : node.operands) {
       const Role role = survey_.role_of(operand);
       if (role.is_array && !role.is_in_body()) pass.read.insert(operand);
+      if (&pass == &tail && role.is(Kind::field, 1)) pass.read.insert(name_of(operand));
       if (is_sum) elements = survey_[operand].type.elements();
     }
     if (is_view(node)) return;

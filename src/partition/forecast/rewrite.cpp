@@ -1,7 +1,5 @@
 #include "partition/forecast/rewrite.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
 #include <functional>
 #include <ranges>
@@ -178,11 +176,14 @@ class Rewriter {
 
   /// Values of the types that `tail_and_head` gives. Nothing reads them.
   Values stand_ins(RegionId region) {
+    absl::flat_hash_map<NodeId, NodeId> becomes;
+    for (const NodeId param : params_) becomes[survey_.next_of(param)] = param;
     Values values;
     for (const NodeId value : schedule_.from_tail) {
-      const auto param = std::ranges::find(params_, value, [&](NodeId some) { return survey_.next_of(some); });
-      const bool fits = param != params_.end() && graph_[*param].rank == graph_[value].rank;
-      values.push_back(fits ? *param : zeros({graph_[value].rank, region, {}, source_}, Type(graph_[value].type)));
+      const auto param = becomes.find(value);
+      const bool fits = param != becomes.end() && graph_[param->second].rank == graph_[value].rank;
+      values.push_back(fits ? param->second
+                            : zeros({graph_[value].rank, region, {}, source_}, Type(graph_[value].type)));
     }
     for (const Holding& holding : held_) values.push_back(holdings_.at(holding));
     return values;
@@ -235,7 +236,7 @@ class Rewriter {
       if (!is_array && survey_.role_of(old).is_array) operand = at_hand(operand, node.rank);
     }
     // The head may need the same sum unrounded, as a coefficient.
-    if (std::ranges::count(schedule_.foretold, old) > 0) {
+    if (schedule_.foretold.contains(old)) {
       const auto shape_of = [&](NodeId id) { return graph_[id].type.shape; };
       if (const auto form = unrounded_form(node, shape_of(node.operands.front()), shape_of(node.operands.back()))) {
         Node partial = node;

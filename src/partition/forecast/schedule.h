@@ -25,7 +25,7 @@ struct Schedule {
   std::set<NodeId> from_middle, from_tail;  ///< What is read after each.
   std::map<NodeId, NodeId> guesses;         ///< For all that the tail and the next head need of the second sums.
   std::vector<NodeId> checked;              ///< If the guesses of these are right, so are all.
-  std::vector<NodeId> foretold;             ///< See `Foreteller::foretold`.
+  std::set<NodeId> foretold;                ///< See `Foreteller::foretold`.
   Rank judge = 0;                           ///< The worker that compares them.
 
   bool has_exchange_within = false;  ///< A halo would have to arrive in the midst of the one pass.

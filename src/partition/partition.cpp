@@ -116,13 +116,19 @@ double fullest(const plan::Plan& plan, const Target& target) {
                           }));
 }
 
-/// The second must be quicker, and may not fit in memory less well.
-plan::Plan better_of(plan::Plan plain, plan::Plan other, const Target& target) {
-  const auto time_of = [&](const plan::Plan& plan) {
-    return time_frames(plan, FrameIndex(plan), Hardware(target))[plan::kRootFrame].instance();
+/// A forecast must be quicker, and may not fit in memory less well.
+plan::Plan better_of(plan::Plan plain, plan::Plan forecast, const Target& target) {
+  const auto speedup_on = [&](const Target& some) {
+    const auto time_of = [&](const plan::Plan& plan) {
+      return time_frames(plan, FrameIndex(plan), Hardware(some))[plan::kRootFrame].instance();
+    };
+    return time_of(plain) / time_of(forecast);
   };
-  const bool fits = fullest(other, target) <= std::max(1.0, fullest(plain, target));
-  return fits && time_of(other) < time_of(plain) ? std::move(other) : std::move(plain);
+  // The prediction gives each of the leader's predicates a packet, though they share one. So links can hide a gain.
+  Target unlinked = target;
+  unlinked.between_machines = unlinked.within_machine = {.byte_ns = 0};
+  const bool fits = fullest(forecast, target) <= std::max(1.0, fullest(plain, target));
+  return fits && (speedup_on(target) > 1 || speedup_on(unlinked) > 1.1) ? std::move(forecast) : std::move(plain);
 }
 
 /// The last passes of tuning.
@@ -195,7 +201,7 @@ plan::Plan compile(const Graph& source, const Target& target, const KnownInputs&
   size_t halo_nodes = 0;
   passes.run("deepen_halos", [&](Graph& graph) {
     const size_t before = graph.nodes.size();
-    if (workers > 1 && !target.is_hasty) deepen_halos(graph, target, find_loops_to_forecast(graph, target));
+    if (workers > 1 && !target.is_hasty) deepen_halos(graph, target, gains_of_forecasts(graph, target));
     halo_nodes = std::max(graph.nodes.size(), before) - before;
   });
   passes.run("route_all_reduces", route_all_reduces, target);

@@ -7,8 +7,8 @@
 namespace loomsplit::partition {
 namespace {
 
-/// Calls `visit(survey, schedule)` for each loop that gains by a forecast.
-void for_each_gaining_loop(const Graph& graph, const Target& target, bool halos_are_final, const auto& visit) {
+/// Calls `visit(survey, schedule, gain)` for each loop that gains by a forecast.
+void for_each_gaining_loop(const Graph& graph, const Target& target, bool is_final, const auto& visit) {
   if (target.minimizes_memory()) return;
   std::vector<LoopId> loops;
   for_each_node(graph, [&](NodeId id) {
@@ -21,8 +21,8 @@ void for_each_gaining_loop(const Graph& graph, const Target& target, bool halos_
     std::optional<forecast::Survey> survey = forecast::Survey::of(graph, loop);
     if (!survey) continue;
     std::optional<forecast::Schedule> schedule = forecast::Schedule::of(*survey);
-    if (!schedule || (halos_are_final && schedule->has_exchange_within)) continue;
-    if (pricer.choose(*survey, *schedule)) visit(*survey, *schedule);
+    if (!schedule) continue;
+    if (const std::optional<double> gain = pricer.gain(*survey, *schedule, is_final)) visit(*survey, *schedule, *gain);
   }
 }
 
@@ -30,19 +30,19 @@ void for_each_gaining_loop(const Graph& graph, const Target& target, bool halos_
 
 std::optional<Graph> forecast_sums(Graph& graph, const Target& target) {
   std::optional<Graph> before;
-  for_each_gaining_loop(graph, target, true, [&](forecast::Survey& survey, const forecast::Schedule& schedule) {
+  for_each_gaining_loop(graph, target, true, [&](forecast::Survey& survey, const forecast::Schedule& schedule, double) {
     if (!before) before = graph;
     forecast::rewrite(graph, survey, schedule);
   });
   return before;
 }
 
-std::vector<LoopId> find_loops_to_forecast(const Graph& graph, const Target& target) {
-  std::vector<LoopId> loops;
-  for_each_gaining_loop(graph, target, false, [&](const forecast::Survey& survey, const forecast::Schedule&) {
-    loops.push_back(survey.loop_id());
-  });
-  return loops;
+std::map<LoopId, double> gains_of_forecasts(const Graph& graph, const Target& target) {
+  std::map<LoopId, double> gains;
+  for_each_gaining_loop(
+      graph, target, false,
+      [&](const forecast::Survey& survey, const forecast::Schedule&, double gain) { gains[survey.loop_id()] = gain; });
+  return gains;
 }
 
 }  // namespace loomsplit::partition

@@ -2,8 +2,8 @@
 // the guess had the bits of the true value, and only operations that can't fail are moved or copied.
 #pragma once
 
+#include <map>
 #include <optional>
-#include <vector>
 
 #include "graph/graph.h"
 #include "partition/target.h"
@@ -23,7 +23,7 @@ namespace loomsplit::partition {
 /// Returns the graph as it was, if it has changed. Only a plan can tell whether the one pass really fuses.
 std::optional<Graph> forecast_sums(Graph& graph, const Target& target);
 
-/// The loops in which that would pay, if all their halos left beside the first sums.
-std::vector<LoopId> find_loops_to_forecast(const Graph& graph, const Target& target);
+/// The nanoseconds that this would save an iteration of each loop, if all its halos left beside the first sums.
+std::map<LoopId, double> gains_of_forecasts(const Graph& graph, const Target& target);
 
 }  // namespace loomsplit::partition

@@ -15,8 +15,8 @@ namespace {
 
 /// A forecast must promise to save this share of an iteration.
 constexpr double kLeastGain = 0.1;
-/// In the caches, the one long pass takes so many times what the three short ones did.
-constexpr double kSlowdownInCache = 1.7;
+/// Where no trip to memory is saved, the added sums make the passes this many times as long.
+constexpr double kSlowdown = 1.4;
 /// The new body has so many nodes for each of the old one's.
 constexpr double kGrowth = 4;
 
@@ -149,13 +149,13 @@ bool Pricer::may_pay(const Loop& loop) const {
                                                             [&](NodeId id) { return graph_[id].op == Op::round_sum; });
 }
 
-bool Pricer::choose(const Survey& survey, Schedule& schedule) const {
+std::optional<double> Pricer::gain(const Survey& survey, Schedule& schedule, bool is_final) const {
   const std::vector<double> state = state_bytes(graph_, survey.loop(), hardware_.workers());
   const Rank rank = fullest(state);
   const PassCounter parts(survey, schedule, rank);
   const auto& [head, middle, tail] = std::tie(parts.head, parts.middle, parts.tail);
   const Pass whole = head + parts.coefficients + middle + tail;
-  const bool saves_bytes = whole.fuses && is_far(rank, state[rank]);
+  const bool saves_bytes = whole.fuses && !(is_final && schedule.has_exchange_within) && is_far(rank, state[rank]);
   const double byte =
       saves_bytes ? hardware_.memory_byte(rank) : hardware_.byte_times(state)[rank] / hardware_.team_of(rank);
   const double speed = hardware_.arithmetic_of(rank) * hardware_.team_of(rank);
@@ -168,7 +168,7 @@ bool Pricer::choose(const Survey& survey, Schedule& schedule) const {
   const double with_stores = time_of(whole, 2 * parts.passed), without = time_of(whole + head);
   schedule.stores_fields = !saves_bytes || with_stores < without;
   schedule.misses = expected_misses(survey, schedule);
-  double after = (saves_bytes ? std::min(with_stores, without) : kSlowdownInCache * before);
+  double after = (saves_bytes ? std::min(with_stores, without) : kSlowdown * before);
   double again = time_of(tail + head + parts.coefficients, schedule.stores_fields ? parts.passed : 0);
 
   const auto [sum, decided_sum] = waits_for_a_sum(state);
@@ -176,10 +176,10 @@ bool Pricer::choose(const Survey& survey, Schedule& schedule) const {
   after += decided_sum + (schedule.guess_travels ? sum : 0);
   again += decided_sum;
   // Each instance runs the head once more than it did.
-  const double compiling = kGrowth * kCompilingANode * static_cast<double>(survey.body().nodes.size());
+  const double compiling = is_final ? kGrowth * kCompilingANode * static_cast<double>(survey.body().nodes.size()) : 0;
   after += again * (schedule.misses + 1 / expected_trips(graph_, survey.loop())) +
            compiling / Repeats(graph_).of(survey.loop().body);
-  return after < (1 - kLeastGain) * before;
+  return after < (1 - kLeastGain) * before ? std::optional(before - after) : std::nullopt;
 }
 
 }  // namespace loomsplit::partition::forecast

@@ -14,8 +14,9 @@ class Pricer {
   /// A quick test, which most loops fail.
   bool may_pay(const Loop& loop) const;
 
-  /// Whether the schedule pays. It also settles its `stores_fields` and `misses`.
-  bool choose(const Survey& survey, Schedule& schedule) const;
+  /// The nanoseconds that the schedule saves an iteration, if it pays. This also settles its `stores_fields` and
+  /// `misses`. Until the loop is final, its halos may yet be moved, and its rows be stacked.
+  std::optional<double> gain(const Survey& survey, Schedule& schedule, bool is_final) const;
 
  private:
   bool is_far(Rank rank, double bytes) const;

@@ -28,7 +28,7 @@ struct Schedule {
   std::set<NodeId> foretold;                ///< See `Foreteller::foretold`.
   Rank judge = 0;                           ///< The worker that compares them.
 
-  bool has_exchange_within = false;  ///< A halo would have to arrive in the midst of the one pass.
+  bool has_exchange_within = false;  ///< A halo has to arrive in the midst of the pass, and so cuts it in two.
   bool guess_travels = false;        ///< It is itself a sum over workers.
   double misses = 0;                 ///< The share of guesses that the price expects to be wrong.
 };

@@ -4,6 +4,7 @@
 
 #include "graph/sum_order.h"
 #include "partition/common/copier.h"
+#include "partition/common/failures.h"
 #include "partition/common/structure.h"
 
 namespace loomsplit::partition::forecast {
@@ -26,7 +27,9 @@ std::optional<Survey> Survey::of(const Graph& graph, LoopId loop) {
   for (const NodeId id : survey.body().nodes) {
     const Node& node = graph[id];
     if (is_control(node) || is_part_of_exchange(node.op)) return std::nullopt;
-    const Role role = can_copy(graph, node) ? survey.derive_role(node) : Role{Kind::late};
+    // A whole sparse product can be repeated, though no box of one can.
+    const bool can_repeat = can_copy(graph, node) || (node.op == Op::spmv && !may_fail(graph, node));
+    const Role role = can_repeat ? survey.derive_role(node) : Role{Kind::late};
     if (role.depth > kLongestChain) return std::nullopt;
     has_second_sum |= role.is(Kind::total, 2);
     survey.roles_[id] = role;

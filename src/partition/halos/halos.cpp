@@ -23,26 +23,30 @@ class Chooser {
   Chooser(const LoopSurvey& survey, const Participants& participants, const Target& target)
       : survey_(survey), participants_(participants), target_(target) {}
 
-  Copies run(std::span<const LoopId> with_one_sum) && {
-    if (std::ranges::count(with_one_sum, loop_id_of(survey_.graph()[survey_.loop().node])) > 0 &&
-        survey_.alternates_with_sums() && !broadcasts_a_field()) {
+  Copies run(const ForecastGains& gains) && {
+    consider_usual();
+    const auto gain = gains.find(loop_id_of(survey_.graph()[survey_.loop().node]));
+    if (gain != gains.end() && survey_.alternates_with_sums() && !broadcasts_a_field()) {
+      least_ += gain->second / 2;  // The forecast may yet be dropped.
       consider({.within_machines = true, .sends_products = true});
-      if (best_) return std::move(*best_);
     }
-    consider({.depth = 0});
-    const auto is_field = [&](const auto& receipt) { return survey_.is_field(receipt.first.first); };
-    if (std::ranges::none_of(best_->receipts(), is_field)) return std::move(*best_);
-    const std::vector<uint32_t>& machines = target_.machines;
-    const auto [first, last] = std::ranges::minmax(machines);
-    if (first != last) consider_all(false);
-    if (last - first + 1 == machines.size()) return std::move(*best_);
-    CopyPolicy alike = best_->policy();
-    alike.within_machines = true;
-    alike.depth == 0 || alike.period > 1 ? consider_all(true) : void(consider(alike));
     return std::move(*best_);
   }
 
  private:
+  void consider_usual() {
+    consider({.depth = 0});
+    const auto is_field = [&](const auto& receipt) { return survey_.is_field(receipt.first.first); };
+    if (std::ranges::none_of(best_->receipts(), is_field)) return;
+    const std::vector<uint32_t>& machines = target_.machines;
+    const auto [first, last] = std::ranges::minmax(machines);
+    if (first != last) consider_all(false);
+    if (last - first + 1 == machines.size()) return;
+    CopyPolicy alike = best_->policy();
+    alike.within_machines = true;
+    alike.depth == 0 || alike.period > 1 ? consider_all(true) : void(consider(alike));
+  }
+
   /// Returns its price, if it has one.
   std::optional<double> consider(const CopyPolicy& policy) {
     Copies copies(survey_, participants_, target_, policy);
@@ -139,7 +143,7 @@ struct Choice {
 /// Rewriting a loop changes no node of another, except of its own short loops. So large ones can choose side by side.
 std::map<LoopId, Choice> choose_for_large_loops(const Graph& graph, std::vector<LoopId> loops,
                                                 const Participants& participants, const Target& target,
-                                                std::span<const LoopId> with_one_sum) {
+                                                const ForecastGains& gains) {
   constexpr size_t kMostLoops = 8;  // Each survey has an entry for every node of the graph.
   const auto size_of = [&](LoopId loop) { return graph.regions[graph.loops[loop].body].nodes.size(); };
   std::erase_if(loops, [&](LoopId loop) { return size_of(loop) < kNodesAThread; });
@@ -150,7 +154,7 @@ std::map<LoopId, Choice> choose_for_large_loops(const Graph& graph, std::vector<
   parallel_for(loops.size(), loops.size(), [&](size_t index) {
     auto& [survey, copies] = choices.at(loops[index]);
     survey.emplace(graph).take(loops[index]);
-    copies = Chooser(*survey, participants, target).run(with_one_sum);
+    copies = Chooser(*survey, participants, target).run(gains);
   });
   return choices;
 }
@@ -158,7 +162,7 @@ std::map<LoopId, Choice> choose_for_large_loops(const Graph& graph, std::vector<
 }  // namespace
 }  // namespace halos
 
-void deepen_halos(Graph& graph, const Target& target, std::span<const LoopId> with_one_sum) {
+void deepen_halos(Graph& graph, const Target& target, const ForecastGains& gains) {
   auto listing = meanwhile(graph, [&] {
     std::vector<LoopId> inner_first;
     for_each_node(graph, [&](NodeId id) {
@@ -171,13 +175,12 @@ void deepen_halos(Graph& graph, const Target& target, std::span<const LoopId> wi
   std::erase_if(loops, [&](LoopId loop) {
     return (graph.loops[loop].is_rounds && graph.loops[loop].window == 1) || participants.of_loop[loop].count() < 2;
   });
-  std::map<LoopId, halos::Choice> chosen =
-      halos::choose_for_large_loops(graph, loops, participants, target, with_one_sum);
+  std::map<LoopId, halos::Choice> chosen = halos::choose_for_large_loops(graph, loops, participants, target, gains);
   halos::LoopSurvey survey(graph);
   const auto copies_for = [&](LoopId loop) {
     if (chosen.contains(loop)) return std::move(chosen[loop].copies).value();
     survey.take(loop);
-    return halos::Chooser(survey, participants, target).run(with_one_sum);
+    return halos::Chooser(survey, participants, target).run(gains);
   };
   Editor editor(graph);
   std::vector<bool> is_done(graph.loops.size());

@@ -2,12 +2,15 @@
 // elementwise operations are copied as one, on their operands laid end to end, which changes no element.
 #pragma once
 
-#include <span>
+#include <map>
 
 #include "graph/graph.h"
 #include "partition/target.h"
 
 namespace loomsplit::partition {
+
+/// By loop, the nanoseconds that a forecast saves an iteration, provided that all halos leave beside the first sums.
+using ForecastGains = std::map<LoopId, double>;
 
 /// Trades messages for repeated work. A worker that reads a box of a neighbour's array works that box out itself, from
 /// a larger box of an earlier array. So several exchanges become one, which travels beside a global sum if there is one
@@ -16,8 +19,6 @@ namespace loomsplit::partition {
 ///
 /// For each loop, `survey` finds the sums and exchanges, `copies` works out what each of several policies would
 /// repeat, `price` estimates its time, and `rewrite` carries out the quickest.
-///
-/// The loops in `with_one_sum` are to have their second sums forecast, so all their halos leave beside the first.
-void deepen_halos(Graph& graph, const Target& target, std::span<const LoopId> with_one_sum);
+void deepen_halos(Graph& graph, const Target& target, const ForecastGains& gains);
 
 }  // namespace loomsplit::partition

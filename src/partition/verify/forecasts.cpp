@@ -60,9 +60,16 @@ class ForecastChecker {
     return std::ranges::count(primed_, param) > 0;
   }
 
+  /// A packed product fails only if the `spmv` of its pattern would.
+  Node as_written(const Node& node) const {
+    if (node.op != Op::interior_product && node.op != Op::boundary_product) return node;
+    const Node& pattern = graph_[node.operands[node.op == Op::interior_product ? 0 : 1]];
+    return {.op = Op::spmv, .type = node.type, .operands = pattern.operands};
+  }
+
   void visit_operation(NodeId id) {
     const Node& node = graph_[id];
-    const bool reports = !has_kernel(node.op) || may_fail(graph_, node);
+    const bool reports = !has_kernel(node.op) || may_fail(graph_, as_written(node));
     expect(!reports || is_directly_in(node, loop_), id, "may fail or log in an arm");
     for (const NodeId operand : node.operands) {
       if (!is_doubted(operand)) continue;

@@ -140,9 +140,8 @@ void note_relays(const Graph& graph, const partition::Target& target, Coverage& 
 }
 
 bool is_forecast(const Graph& graph, const Loop& loop) {
-  return std::ranges::any_of(graph.regions[loop.body].nodes, [&](NodeId id) {
-    return graph[id].op == Op::branch && partition::ForecastBranch::of(graph[id]);
-  });
+  return std::ranges::any_of(graph.regions[loop.body].nodes,
+                             [&](NodeId id) { return partition::ForecastBranch::of(graph[id]).has_value(); });
 }
 
 void note_forecast(const Graph& graph, const Loop& loop, Coverage& coverage) {

@@ -18,10 +18,10 @@ struct ForecastBranch {
   int64_t percent_true = 100;  ///< As expected.
   size_t sure_results = 0;     ///< Those after so many may rest on a guess.
 
-  /// Nothing for any other branch.
-  static std::optional<ForecastBranch> of(const Node& branch) {
-    const Attrs& attrs = branch.attrs;
-    if (attrs.size() < 4) return std::nullopt;
+  /// Nothing for any other node.
+  static std::optional<ForecastBranch> of(const Node& node) {
+    const Attrs& attrs = node.attrs;
+    if (node.op != Op::branch || attrs.size() < 4) return std::nullopt;
     return ForecastBranch{static_cast<Kind>(attrs[1]), attrs[2], static_cast<size_t>(attrs[3])};
   }
   Attrs attrs(int64_t branch_id) const {

@@ -125,13 +125,13 @@ class Cutter {
     return static_cast<double>(bytes) * hardware_.memory_byte(rank) >= round_trip;
   }
 
-  /// An update that nothing waits for stays in a forecast's pass, which others do wait for.
+  /// Others wait for some of a forecast's pass, so all of it is urgent. Only an update may leave, to fill a long wait.
   void keep_in_one_pass(const Branch& branch) {
     if (!ForecastBranch::of(graph_[branch.node]) || participants_.of(graph_[branch.node]).count() < 2) return;
     for (const RegionId arm : branch.arms) {
       for (const NodeId result : graph_.regions[arm].results) {
         const Node& node = graph_[result];
-        if (node.region == arm && is_large(result) && outweighs_a_wait(node.type.bytes(), node.rank))
+        if (node.region == arm && (!is_large(result) || outweighs_a_wait(node.type.bytes(), node.rank)))
           blocks_.keys[result].can_wait = false;
       }
     }

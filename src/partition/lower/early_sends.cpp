@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "partition/common/cost.h"
+#include "partition/common/forecast_branches.h"
 #include "partition/common/hardware.h"
 #include "partition/common/scales.h"
 #include "partition/common/structure.h"
@@ -93,6 +94,11 @@ void split_off_early_sends(const Graph& graph, const Outline& outline, const Par
   absl::flat_hash_set<NodeId> sent;
   for (const NodeId id : participants.remote_readers | std::views::keys)
     sent.insert(graph[id].op == Op::param ? sources_of(graph, id).front() : id);
+  // The terms of a forecast's sums travel together.
+  absl::erase_if(sent, [&](NodeId id) {
+    const Node& node = graph[id];
+    return is_tiny(node) && node.region != kRootRegion && ForecastBranch::of(graph[graph.regions[node.region].owner]);
+  });
   if (spans_machines) {
     for (const NodeId halo : find_unhurried(outline, participants, target, keys)) sent.erase(halo);
   }

@@ -54,7 +54,7 @@ class ForecastChecker {
   bool is_for_forecast(NodeId param) {
     for (const NodeId id : graph_.regions[loop_.body].nodes) {
       if (!primed_.empty()) break;
-      const auto form = graph_[id].op == Op::branch ? ForecastBranch::of(graph_[id]) : std::nullopt;
+      const auto form = ForecastBranch::of(graph_[id]);
       if (form && form->kind == Kind::primed) primed_ = graph_.regions[branch_at(graph_, id).arms[1]].results;
     }
     return std::ranges::count(primed_, param) > 0;

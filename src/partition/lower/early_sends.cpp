@@ -17,6 +17,8 @@ namespace {
 
 /// A shorter block isn't worth a task, and perhaps a packet, of its own.
 constexpr double kLongBlockNanoseconds = 10'000;
+/// A scalar behind so much work is a term of a sum. Hurrying it would only cut its rows off from the others'.
+constexpr double kLongPassNanoseconds = 100'000;
 
 struct Block {
   std::vector<NodeId> nodes;
@@ -126,7 +128,8 @@ void split_off_early_sends(const Graph& graph, const Outline& outline, const Par
       const bool is_awaited = is_long || (spans_machines && is_tiny(graph[id]));
       if (is_awaited && sent.contains(id) && (is_quick || is_a_rim(id))) keys[id].is_bulk = false;
       // The decision is then made in time to ride on the packets that are about to leave.
-      if (is_quick && deciding[id]) keys[id].is_data = keys[id].is_bulk = false;
+      if (is_quick && deciding[id] && leading_work[id] < kLongPassNanoseconds)
+        keys[id].is_data = keys[id].is_bulk = false;
       if (keys[id].is_bulk) continue;
       for (const NodeId operand : graph[id].operands) {
         if (block_of[operand] != &block) continue;

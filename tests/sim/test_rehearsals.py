@@ -6,6 +6,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import scipy.sparse
 
 import loomsplit as ls
 from loomsplit.cluster import find_program
@@ -44,6 +45,22 @@ def test_one_sum_carries_the_halos_and_the_control(variant, tmp_path):
     graph = solving(ls.solvers.cg, (1024, 128), variant=variant)
     counts = an_iteration(graph, tmp_path, "--machines 64 --workers 64 --route 16 16")
     assert counts["hops"] < 3.1 and counts["control"] <= 2
+
+
+@pytest.mark.parametrize(("route", "hops"), [("16 16", 3), ("4 4", 5)])
+@pytest.mark.parametrize("is_sparse", [False, True])
+def test_classic_cg_waits_for_one_sum_where_forecasts_hold(is_sparse, route, hops, tmp_path):
+    """Its two sums would take four hops through a star, and six through hubs."""
+    def around(u):
+        wide = ls.pad(u, 1)
+        return 4.001 * u - (wide[1:-1, :-2] + wide[1:-1, 2:] + wide[:-2, 1:-1] + wide[2:, 1:-1])
+
+    def fn(trips):
+        b = ls.random.uniform(ls.random.key(0 * trips), (1 << 19,) if is_sparse else (1024, 512)) - 0.5
+        A = scipy.sparse.diags([-1, 2.1, -1], [-9, 0, 9], (b.size, b.size), "csr") if is_sparse else around
+        return ls.solvers.cg(A, b, rtol=0, maxiter=trips, throw=False)[0].sum()
+
+    assert an_iteration(ls.trace(fn, trips=1), tmp_path, f"--machines 16 --workers 16 --route {route}")["hops"] < hops
 
 
 def test_workers_with_nothing_for_each_other_send_no_packets(tmp_path):

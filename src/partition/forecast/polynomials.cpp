@@ -5,6 +5,7 @@
 
 #include "graph/attributes.h"
 #include "graph/rounding_rest.h"
+#include "graph/sum_order.h"
 
 namespace loomsplit::partition::forecast {
 namespace {
@@ -12,6 +13,8 @@ namespace {
 /// Each term costs the head a sum, and each unit of its factor costs the guess an addition.
 constexpr size_t kMostTerms = 6;
 constexpr int kGreatestFactor = 8, kHighestDegree = 4;
+
+bool is_real(DType dtype) { return dtype == DType::float32 || dtype == DType::float64; }
 
 }  // namespace
 
@@ -25,6 +28,8 @@ std::optional<NodeId> Foreteller::guess(NodeId value) {
 /// What follows the first rounding is repeated as it is, so it rounds as the true value does.
 std::optional<NodeId> Foreteller::draft_guess(NodeId value) {
   Node node = survey_[value];
+  // The bits of these can't be compared.
+  if (is_complex(node.type.dtype) || is_for_storage(node.type.dtype)) return std::nullopt;
   if (node.op == Op::round_sum || survey_.is_sum(value)) return foretell(value);
   for (NodeId& operand : node.operands) {
     const std::optional<NodeId> guessed = guess(operand);
@@ -36,9 +41,13 @@ std::optional<NodeId> Foreteller::draft_guess(NodeId value) {
 
 std::optional<NodeId> Foreteller::foretell(NodeId total) {
   const Node node = survey_[total];
-  if (node.type.dtype != DType::float32 && node.type.dtype != DType::float64) return std::nullopt;
+  if (!is_real(node.type.dtype)) return std::nullopt;
   const Polynomial sums = polynomial_of(node.op == Op::round_sum ? node.operands[0] : total);
-  if (sums.empty() || unknowns_.empty()) return std::nullopt;
+  const auto is_a_sum = [&](const Term& term) {
+    const Type& type = survey_[term.coefficient.value_or(total)].type;
+    return term.coefficient && (type == node.type || type == accumulators_for(node.type.shape));
+  };
+  if (sums.empty() || unknowns_.empty() || !std::ranges::all_of(sums, is_a_sum)) return std::nullopt;
   foretold_.insert(total);
   return evaluate(total, sums);
 }
@@ -56,9 +65,9 @@ Foreteller::Polynomial Foreteller::expand(NodeId value) {
   if (role.level == 0) return role.kind == Kind::condition ? Polynomial() : Polynomial{{.coefficient = value}};
   if (role.level == 1 && !role.is_array) return as_unknown(value);
   const Node node = survey_[value];
-  const auto [op, attrs] =
-      unrounded_form(node, survey_[node.operands.front()].type.shape, survey_[node.operands.back()].type.shape)
-          .value_or(std::pair(node.op, node.attrs));
+  const auto unrounded =
+      unrounded_form(node, survey_[node.operands.front()].type.shape, survey_[node.operands.back()].type.shape);
+  const auto [op, attrs] = unrounded && survey_.is_sum(value) ? *unrounded : std::pair(node.op, node.attrs);
   switch (op) {
     case Op::neg:
     case Op::add:
@@ -88,7 +97,7 @@ Foreteller::Polynomial Foreteller::expand(NodeId value) {
 
 Foreteller::Polynomial Foreteller::as_unknown(NodeId value) {
   const Type& type = survey_[value].type;
-  if (type.elements() != 1 || (type.dtype != DType::float32 && type.dtype != DType::float64)) return {};
+  if (type.elements() != 1 || !is_real(type.dtype)) return {};
   if (!unknowns_.empty() && equals_.number_of(value) != equals_.number_of(unknowns_[0])) return {};
   unknowns_.push_back(value);
   return {{.degree = 1}};

@@ -35,7 +35,9 @@ Graph descent(int64_t rows, int64_t columns, std::optional<Op> bend = {}, double
   for (const auto& [down, right] : {std::pair{0, 1}, {2, 1}, {1, 0}, {1, 2}})
     q = g.op(Op::sub, {q, g.op(Op::slice, {wide}, {down, 1, rows, right, 1, columns})});
   const NodeId alpha = g.op(Op::div, {square, dot(p, q)}), left = step(Op::sub, r, alpha, q);
-  const NodeId next = dot(left, bend ? g.op(*bend, {left}) : left);
+  const NodeId ones = g.op(Op::broadcast, {g.op(Op::max, {b}, {0, 1})}, {columns, columns});
+  const NodeId bent = bend == Op::matmul ? g.op(*bend, {left, ones}) : bend ? g.op(*bend, {left}) : left;
+  const NodeId next = dot(left, bent);
   const NodeId turned = step(Op::add, left, g.op(Op::div, {next, square}), p);
   g.output("x", g.end_loop(
                     {step(Op::add, x, alpha, p), left, turned, next, g.op(Op::add, {count, g.scalar(int64_t{1})})})[0]);
@@ -130,6 +132,9 @@ TEST(Forecasts, NeedAPolynomial) {
   EXPECT_TRUE(forecasts(descent(4096, 4096, Op::neg), Target()));
   EXPECT_FALSE(forecasts(descent(4096, 4096, Op::abs), Target()));
 }
+
+/// It is linear, but each coefficient would need a product of its own.
+TEST(Forecasts, DoNotPayBehindADenseProduct) { EXPECT_FALSE(forecasts(descent(4096, 4096, Op::matmul), Target())); }
 
 TEST(Forecasts, NeedManyLeaves) { EXPECT_FALSE(forecasts(descent(4, 600), kWithoutCaches)); }
 

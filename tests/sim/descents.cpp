@@ -21,8 +21,10 @@ class DescentAuthor {
       : random_(random), dtype_(random.chance(0.2) ? DType::float32 : DType::float64) {
     program_.devices = random_.between(2, 6);
     if (random_.chance(0.3)) {
-      parts_ = program_.devices * random_.among({1, 4});
-      shape_ = random_.chance(0.2) ? Shape{2112} : Shape{divide_up<int64_t>(96, parts_), 32};
+      const bool has_rows = random_.chance(0.7);
+      if (has_rows) program_.devices = 2;
+      parts_ = program_.devices * (has_rows ? 10 : 1);
+      shape_ = has_rows ? Shape{1, random_.among({1536, 2112})} : Shape{divide_up<int64_t>(96, parts_), 32};
       return;
     }
     const std::vector<Shape> shapes{{random_.between(70, 130), random_.between(32, 40)}, {12, 8, 32}, {30'000}};

@@ -144,7 +144,11 @@ class Trial {
     const partition::MachineSpeed cramped{.core_cache_bytes = 8, .shared_cache_bytes = 8, .core_bytes_a_ns = 1e-6};
     const bool has_passes = subject_ == Subject::rows || subject_ == Subject::halos || subject_ == Subject::arrays;
     if (has_passes && random_.chance(0.5)) target.speeds.assign(target.machine_count(), cramped);
-    if (subject_ == Subject::forecasts && random_.chance(0.7)) target.speeds.assign(target.machine_count(), cramped);
+    if (subject_ == Subject::forecasts && random_.chance(0.8)) {
+      partition::MachineSpeed speed = cramped;
+      speed.core_cache_bytes = random_.among({8, 8 << 10, 64 << 10, 128 << 10});  // With some, the pass is a pipeline.
+      target.speeds.assign(target.machine_count(), speed);
+    }
     // On such links, even a short row that settles is worth sending as its changes.
     if (has_passes && random_.chance(0.3)) target.between_machines = {.latency_us = 0.5, .byte_ns = 100};
     if (routes_.chance(0.4))

@@ -51,7 +51,8 @@ Hops an iteration in `rehearse`, over 100 iterations with their misses:
 
 So it is not quite half. The leader's `go` used to travel during the tail. Now all wait for it, and for the predicate beside it, which costs a hop wherever the leader isn't the only hub.
 
-TIMES
+On 32 idle virtual EPYC cores, the one pass written by hand as a loop's body took 17.5 to 18 ms for the heavy main job's 33 million points, and the three passes 25.7. Both are the bus's limit.
+Four busy cores aren't bound by the bus, and gained nothing on `large_job`: 37 to 40 ms against 37 to 38. Four network namespaces of one core took 30 to 38 against 37 to 39.
 
 ## What went wrong
 

@@ -21,10 +21,10 @@ class DescentAuthor {
       : random_(random), dtype_(random.chance(0.2) ? DType::float32 : DType::float64) {
     program_.devices = random_.between(2, 6);
     if (random_.chance(0.3)) {
-      const bool has_rows = random_.chance(0.7);
-      if (has_rows) program_.devices = 2;
-      parts_ = program_.devices * (has_rows ? 10 : 1);
-      shape_ = has_rows ? Shape{1, random_.among({1536, 2112})} : Shape{divide_up<int64_t>(96, parts_), 32};
+      has_rows_ = random_.chance(0.7);
+      if (has_rows_) program_.devices = 2;
+      parts_ = program_.devices * (has_rows_ ? 20 : 1);
+      shape_ = has_rows_ ? Shape{random_.among({1024, 2112})} : Shape{divide_up<int64_t>(96, parts_), 32};
       return;
     }
     const std::vector<Shape> shapes{{random_.between(70, 130), random_.between(32, 40)}, {12, 8, 32}, {30'000}};
@@ -99,9 +99,12 @@ class DescentAuthor {
   /// A diagonal, less each element's neighbours. An operator that isn't fused makes the partitioner store its result.
   Field apply(const Field& p, bool fuses) {
     return each([&](int64_t k) {
-      NodeId q = op(Op::mul, {op(Op::add, {weights_[k], real(2.0 * std::ssize(shape_) - 1)}), p[k]});
+      NodeId q = op(Op::mul, {op(Op::add, {weights_[k], real(has_rows_ ? 3 : 2.0 * std::ssize(shape_) - 1)}), p[k]});
+      for (const int64_t beside : {k - 1, k + 1}) {
+        if (has_rows_ && beside >= 0 && beside < parts_) q = op(Op::sub, {q, p[beside]});
+      }
       for (size_t axis = 0; axis < shape_.size(); ++axis) {
-        const bool has_before = axis == 0 && k > 0, has_after = axis == 0 && k + 1 < parts_;
+        const bool is_cut = axis == 0 && !has_rows_, has_before = is_cut && k > 0, has_after = is_cut && k + 1 < parts_;
         Operands strips{p[k]};
         if (has_before) strips.insert(strips.begin(), rows(p[k - 1], 0, shape_[0] - 1, 1));
         if (has_after) strips.push_back(rows(p[k + 1], 0, 0, 1));
@@ -197,7 +200,8 @@ class DescentAuthor {
   GraphBuilder builder_;
   Program program_;
   int64_t parts_ = 1;
-  Shape shape_;  ///< Of each part.
+  bool has_rows_ = false;  ///< Each part is one row of a grid.
+  Shape shape_;            ///< Of each part.
   Field weights_;
   NodeId trips_ = 0;
 };

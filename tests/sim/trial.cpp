@@ -128,7 +128,8 @@ class Trial {
   partition::Target random_target() {
     partition::Target target{.within_machine = random_link(random_), .between_machines = random_link(random_)};
     const int most = random_.chance(0.15) ? kMaxWorkers : program_.devices;
-    const int workers = random_.chance(0.55) ? program_.devices : random_.between(1, most);
+    const bool is_alone = subject_ == Subject::forecasts && random_.chance(0.3);
+    const int workers = is_alone ? 1 : random_.chance(0.55) ? program_.devices : random_.between(1, most);
     const double new_machine = random_.among({0.0, 0.3, 1.0});
     for (int rank = 1; rank < workers; ++rank) {
       target.machines.push_back(target.machines.back() + random_.chance(new_machine));
@@ -145,8 +146,11 @@ class Trial {
     const bool has_passes = subject_ == Subject::rows || subject_ == Subject::halos || subject_ == Subject::arrays;
     if (has_passes && random_.chance(0.5)) target.speeds.assign(target.machine_count(), cramped);
     if (subject_ == Subject::forecasts && random_.chance(0.8)) {
-      partition::MachineSpeed speed = cramped;
-      speed.core_cache_bytes = random_.among({8, 8 << 10, 64 << 10, 128 << 10});  // With some, the pass is a pipeline.
+      // With the larger caches, a pass becomes a pipeline.
+      const double cache = random_.among({8, 24 << 10, 32 << 10});
+      const partition::MachineSpeed speed{
+          .core_cache_bytes = cache, .shared_cache_bytes = 8, .core_bytes_a_ns = is_alone ? 0.1 : 1e-3};
+      target.spare_bytes = 30000;
       target.speeds.assign(target.machine_count(), speed);
     }
     // On such links, even a short row that settles is worth sending as its changes.

@@ -15,12 +15,13 @@ FORECAST = "partition/forecast/"
 
 BY_PROMISE = {
     "exact": [
-        Mutant("wrong_guess_is_kept", FORECAST + "rewrite.cpp", {"{trusting, right}": "{trusting, trusting}"}, "forecasts"),
+        Mutant("wrong_guess_is_kept", FORECAST + "rewrite.cpp", {
+            "{trusting, right}": "{trusting, trusting}"}, "forecasts"),
         Mutant("stand_ins_are_kept", FORECAST + "rewrite.cpp", {"{trusting, right}": "{right, right}"}, "forecasts"),
         Mutant("one_guess_is_checked", FORECAST + "rewrite.cpp", {
             "all = all ? judged(Op::bit_and, {*all, same}) : same;": "all = same;"}, "forecasts"),
         Mutant("head_runs_only_at_the_start", FORECAST + "rewrite.cpp", {
-            "add_priming(primed, carried);": "add_priming(copier_.constant(DType::boolean, 1), carried);"}, "forecasts"),
+            "add_priming(primed,": "add_priming(copier_.constant(DType::boolean, 1),"}, "forecasts"),
         Mutant("mirror_refreshed_late", HALOS + "rewrite.cpp", {
             "copies_.policy().period}": "copies_.policy().period + 1}"}, "halos"),
         Mutant("mirror_refreshed_with_old_state", HALOS + "rewrite.cpp", {

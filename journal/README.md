@@ -164,6 +164,7 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [knowing-an-output.md](knowing-an-output.md) | Checksums that add up over any cuts, which tell a run's output from whatever else has its path |
 | [transfers.md](transfers.md) | What limits uploading, loading, storing and fetching |
 | [uploads.md](uploads.md) | Shared chunks for separate users |
+| [small-runs.md](small-runs.md) | What a small run costs the coordinators, and what was shared or left out |
 | [etcd.md](etcd.md) | The election, and disks that come back empty or old |
 | [defragmenting.md](defragmenting.md) | Defragmenting etcd without risking its data |
 | [majorities.md](majorities.md) | Serving with a majority: receipts, a fourth voter, and their model |

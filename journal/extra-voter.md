@@ -69,7 +69,7 @@ A voter that is added later is in no coordinator's configuration, so the process
 | 4 | 17.5 to 19.2 | 18.4 to 19.8 | 23 to 26 | 25 to 29 |
 | 6 | 27.3 to 29.6 | 31.2 to 34.8 | 47 to 53 | 51 to 59 |
 
-One coordinator, and three without a voter, ask what they did. Five without one confirm a write by three, where it was two.
+[That has since been won back](small-runs.md). One coordinator, and three without a voter, ask what they did. Five without one confirm a write by three, where it was two.
 A coordinator's process must now reach three of four members, so with the voter away and another's record damaged, that record waits for the voter.
 
 **Left.** The copies still come to differ. By the audit's rules, one that differs alone takes the others' records. But if the reverted machine catches up from the follower that it misled, two stand against two. Those records, or all writes if the revisions differ, then wait for `recover`, which must use one of the other two disks. That wasn't run.

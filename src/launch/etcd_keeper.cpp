@@ -546,7 +546,7 @@ bool EtcdKeeper::works_with(std::span<const MemberState> peers) const {
 /// `loomsplit recover` forbids it too, which this ends once a majority has joined.
 void EtcdKeeper::tend_collection(std::span<const MemberState> peers) {
   const bool forbid = differing_data(config_).has_value();
-  if (forbids_collection_ == forbid || !works_with(peers) || witness_.state().history.tentative) return;
+  if (forbids_collection_ == forbid || !works_with(peers) || !witness_.state().history.takes_changes()) return;
   state::Etcd etcd(keeper_options(config_, {*config_.own_voter()}));
   forbid ? forbid_collection(config_, etcd) : allow_collection(config_, etcd);
   forbids_collection_ = forbid;

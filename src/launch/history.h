@@ -40,6 +40,8 @@ struct History {
   std::map<std::string, ChangeSums> changes_before;      ///< Likewise.
   LogPosition last_change_before;                        ///< Its `last_change` in `parent`.
   std::map<std::string, LogPosition> overruled_changes;  ///< As `overruled`.
+
+  bool takes_changes() const { return !tentative && !awaits_disks; }
 };
 
 /// The history that a recovery from `self`'s disk begins, now. `peers` have just answered, of `voters` in all.

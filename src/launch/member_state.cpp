@@ -372,12 +372,11 @@ std::string objection_to_changes(const MemberState& self, std::span<const Member
   }
   if (may_be_replaced(self, peers)) return kNameLeadsElsewhere;
   if (is_blank(self) && count(peers, is_blank) == peers.size()) return "no coordinator that answers has any records";
-  const auto is_open = [](const MemberState& one) { return !one.history.tentative && !one.history.awaits_disks; };
   const auto is_being_tried = [&](const MemberState& one) {
     const auto settles = [&](const MemberState& other) {
-      return is_open(other) && (share_history(other, one) || outranks(other, one));
+      return other.history.takes_changes() && (share_history(other, one) || outranks(other, one));
     };
-    return !is_open(one) && (one.recovering || !one.old) && !settles(self) && count(peers, settles) == 0;
+    return !one.history.takes_changes() && (one.recovering || !one.old) && !settles(self) && count(peers, settles) == 0;
   };
   if (!is_being_tried(self) && count(peers, is_being_tried) == 0) return "";
   return "after a recovery, changes wait until a majority of the coordinators has joined. Start them, even with empty "

@@ -368,7 +368,7 @@ coordinator::CoordinatorsHealth Witness::coordinators_health() const {
   const bool is_starting = !has_called_ && heard_.empty();
   coordinators_health.may_be_replaced = is_starting || may_be_replaced(self, peers);
   coordinators_health.against_changes = is_starting ? kIsStarting : objection_to_changes(self, peers);
-  if ((self.history.tentative || self.history.awaits_disks) && !coordinators_health.against_changes.empty()) {
+  if (!self.history.takes_changes() && !coordinators_health.against_changes.empty()) {
     coordinators_health.troubles.push_back(coordinators_health.against_changes);
   }
   return coordinators_health;

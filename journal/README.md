@@ -64,6 +64,7 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [uneven-machines.md](uneven-machines.md) | Cuts by cores and by the model of processor, and tiles that were priced wrongly |
 | [bundles.md](bundles.md) | Exchanges among all as one value a worker, long repeats, and claims against use |
 | [partners.md](partners.md) | No packets between workers that have nothing for each other, and messages that cross once |
+| [forecast-sums.md](forecast-sums.md) | Foretelling a sum to the last bit, so that CG makes one pass and waits once |
 | [sums-beside-halos.md](sums-beside-halos.md) | Hiding a Krylov method's halos behind all its sums, and control with one sum |
 | [rounds.md](rounds.md) | Computed indices, in rounds |
 | [relays.md](relays.md) | Known indices between machines |
@@ -167,6 +168,7 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [knowing-an-output.md](knowing-an-output.md) | Checksums that add up over any cuts, which tell a run's output from whatever else has its path |
 | [transfers.md](transfers.md) | What limits uploading, loading, storing and fetching |
 | [uploads.md](uploads.md) | Shared chunks for separate users |
+| [small-runs.md](small-runs.md) | What a small run costs the coordinators, and what was shared or left out |
 | [etcd.md](etcd.md) | The election, and disks that come back empty or old |
 | [defragmenting.md](defragmenting.md) | Defragmenting etcd without risking its data |
 | [majorities.md](majorities.md) | Serving with a majority: receipts, a fourth voter, and their model |

@@ -68,8 +68,6 @@ In one run on a busy machine, `fleet_bench` took 0.24 cores when full, and 0.32 
 ## Next
 
 - **"Is it saved?" still has nine answers,** from `still_needs` to `take_from`, and "should it stop?" has seven. `SaveRequest` and `Goal` are not begun. The hash of the calls to `Host` is the gate for both: take it before and after each caller.
-- **Moves don't see each other's reservations.** The later of two is called off once the first has booked. By reading, both stop if both are secured before that, as they could before, and the later then waits for room. Nothing has shown it.
 - **`Run` still sees the whole context,** and so do the queue's parts.
 - **A forecast is kept in three ways:** by a waiting run, by a stint, and looked up for drains and silences. Only the first leaves out workers that are too small, so a move on uneven machines sees fewer plans than a restart does.
 - **An estimate can hide a move.** If the cheapest candidate was only estimated and its plan disappoints, the second cheapest isn't weighed. Seed 178 shows the first half of that. The forecast should learn from such a plan.
-- **Spares, processors and `team=`** each need one field of `Want`. A spare machine is then a test in `Placement::has_room`, and a team's size a part of `Chooser::target_on`.

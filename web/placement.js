@@ -23,12 +23,14 @@ function gatherNote({ line, operation, loop, bytes: size, by_every_worker: byAll
 export function placementView(status) {
   const { placement } = status;
   if (!placement) return empty(withoutAttempt(status));
+  const options = [placement, ...placement.alternatives].sort((a, b) => a.workers - b.workers);
   const row = (option) => {
     const limit = option.fits === false ? "too little memory" : option.compiled === false ? "(estimated)" : option.limit;
-    const name = option === placement ? h("strong.chosen", where(option)) : where(option);
+    const hasTwin = options.some((other) => other !== option && other.workers === option.workers);
+    const label = where(option) + (!hasTwin ? "" : option.team > 1 ? `, in teams of ${option.team}` : ", separately");
+    const name = option === placement ? h("strong.chosen", label) : label;
     return [name, duration(option.iteration_seconds), limit];
   };
-  const options = [placement, ...placement.alternatives].sort((a, b) => a.workers - b.workers);
   return [
     h("p.verdict", h("strong", `${where(placement)}. `), reason(status)),
     table(["Placement", placement.loop ? `An iteration of ${placement.loop}` : "The run", "Limited by"], options.map(row)),

@@ -18,7 +18,7 @@ _MAIN_JOB = {"workload": "tidewell", "devices": 64, "small": False, "size": {}}
 _TRAFFIC = {"users": 3000, "clients": 300}
 # Each scenario's options, with their defaults.
 SCENARIOS: dict[Scenario, dict[str, Any]] = {
-    throughput.day: {"workers": 64, **_MAIN_JOB, "runs": 2000, "inputs": 50, "clients": 16},
+    throughput.day: {"workers": 64, **_MAIN_JOB, "runs": 2000, "inputs": 50, "clients": 16, "width": 0},
     many_users.burst: {"workers": 64, "runs": 1000, "clients": 16, "collectors": 32, "trips": 1000, "seconds": 10.0},
     many_users.mixed: {"workers": 256, **_TRAFFIC, "runs": 20_000, "trips": 50, "sample_every": 2.0},
     many_users.steady: {

@@ -38,8 +38,8 @@ def _timed(cluster: Cluster, job: Job, clients: int, seconds: float) -> tuple[Pl
 
 def day(cluster: Cluster, options: Namespace, figures: Figures) -> None:
     """A day's runs of the main job, from 300 users, over a few different inputs."""
-    program, meter = _chosen(options, options.devices), Meter(cluster)
-    jobs = [Job(index % 300, program, [index % options.inputs]) for index in range(options.runs)]
+    program, meter, width = _chosen(options, options.devices), Meter(cluster), options.width or None
+    jobs = [Job(index % 300, program, [index % options.inputs], workers=width) for index in range(options.runs)]
     played = play(cluster, jobs, options.clients, meanwhile=meter)
     figures.check(f"{program.graph.num_ops} operations, {options.inputs} inputs", played)
     figures.require(meter["attempts"] >= options.runs == len(played.accepted), "not every run was executed")

@@ -34,7 +34,8 @@ coordinator::RunOptions options_from(const Json& body) {
                                         .checkpoint_every = optional_field<double>(body, "checkpoint_every"),
                                         .time_limit = optional_field<double>(body, "time_limit"),
                                         .priority = optional_field<int32_t>(body, "priority").value_or(0),
-                                        .timeline = optional_field<bool>(body, "timeline").value_or(false)};
+                                        .timeline = optional_field<bool>(body, "timeline").value_or(false),
+                                        .team = optional_field<uint32_t>(body, "team")};
   require(options.workers != 0u, "`workers` must be at least 1");
   require(options.checkpoint_every.value_or(0) >= 0, "`checkpoint_every` can't be negative");
   require(options.time_limit.value_or(1) > 0, "`time_limit` must be more than 0");
@@ -368,8 +369,8 @@ std::vector<coordinator::Receipt> submit_once(const Call& call, const Json& body
 
 net::HttpResponse submit(const Call& call) {
   const Json body = call.body();
-  allow_only(body, {"graph", "graph_identity", "inputs", "workers", "checkpoint_every", "time_limit", "priority",
-                    "timeline", "key", "outputs"});
+  allow_only(body, {"graph", "graph_identity", "inputs", "workers", "team", "checkpoint_every", "time_limit",
+                    "priority", "timeline", "key", "outputs"});
   const auto [run, problem] = submit_once(call, body, [&](Batch& batch) { batch.add_run(body, Json::object()); }).at(0);
   if (problem) throw Error(problem->kind, problem->message);
   return reply({{"id", std::to_string(run)}});
@@ -377,8 +378,8 @@ net::HttpResponse submit(const Call& call) {
 
 Json sweep_in(const Call& call) {
   Json body = call.body();
-  allow_only(body, {"graph", "graph_identity", "inputs", "workers", "checkpoint_every", "time_limit", "priority",
-                    "timeline", "runs"});
+  allow_only(body, {"graph", "graph_identity", "inputs", "workers", "team", "checkpoint_every", "time_limit",
+                    "priority", "timeline", "runs"});
   const Json& runs = list_field(body, "runs");
   require(!runs.empty() && runs.size() <= coordinator::kMaxBatch, "a request has 1 to {} runs", coordinator::kMaxBatch);
   return body;

@@ -32,6 +32,7 @@ void add_arguments(CLI::App& command, Arguments& arguments) {
   arguments.tables.add_to(command);
   coordinator::RunOptions& options = arguments.options;
   command.add_option("--workers", options.workers, "The workers to use; by default, the quickest number");
+  command.add_option("--team", options.team, "The most workers of a team; by default, the cluster chooses");
   command.add_option("--checkpoint-every", options.checkpoint_every, "Seconds between checkpoints; 0 turns them off");
   command.add_option("--time-limit", options.time_limit, "Seconds of running, after which the run is stopped");
   command.add_option("--priority", options.priority, "Of your own runs, a higher one goes first");
@@ -70,6 +71,7 @@ std::string submit(client::Session& session, const Arguments& arguments, const G
             {"priority", options.priority},
             {"timeline", options.timeline},
             {"key", api::or_null(arguments.key)}};
+  if (options.team) body["team"] = *options.team;
   if (!arguments.file_outputs.empty()) body["outputs"] = parse_file_outputs(arguments.file_outputs);
   for (const auto& [name, array] : inputs.arrays) body["inputs"][name] = upload.add(array);
   for (const Json& handle : inputs.handles) {

@@ -14,7 +14,8 @@ struct Policy {
   uint32_t expected_workers = 0;
 
   /// Runs that may share a worker, so that one computes while another waits for the network. 0 chooses by
-  /// whether the workers are on several machines.
+  /// whether the workers are on several machines, and has runs wait for cores that others have claimed. Any other
+  /// number admits them by slots alone, which is for comparing the two. See journal/admission.md.
   uint32_t runs_per_worker = 0;
   /// A user with nothing running may start a run of up to this many workers in an extra slot. 0 turns that off.
   uint32_t express_workers = 8;

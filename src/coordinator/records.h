@@ -53,6 +53,7 @@ struct RunOptions {
   /// Shows whom each block waits for, as in journal/sums-beside-halos.md. It costs time and space, so it is for
   /// finding out why a run is slow.
   bool timeline = false;
+  std::optional<uint32_t> team;  ///< The most workers of a team. It is stored at the end of the run's detail.
 
   void serialize(auto& archive) { archive(workers, checkpoint_every, time_limit, priority, timeline); }
 };

@@ -20,6 +20,8 @@ constexpr Duration kLately = std::chrono::milliseconds(3);
 /// Once this many attempts with this much memory are active, more would push their values out of the core's cache.
 constexpr size_t kEnoughAttempts = 3;
 constexpr uint64_t kEnoughBytes = 1 << 20;
+/// An attempt with this much overflows that cache by itself, and lives in the shared one. It has its turn alone.
+constexpr uint64_t kBulkyBytes = 2 << 20;
 /// The others then wait for a turn, which is long beside the time that it takes to fill the cache again.
 constexpr Duration kTurn = std::chrono::milliseconds(50);
 

@@ -209,14 +209,26 @@ plan::Plan compile_to_fit(const Graph& source, const Target& target, const Known
   return plan;
 }
 
+plan::Plan partition_in_best_teams(const Graph& source, const Target& target, const KnownInputs& known,
+                                   const PassWatcher& watcher, std::optional<PlacementOption>& runner_up) {
+  const size_t workers = target.machines.size();
+  require(workers >= 1 && workers <= kMaxWorkers, "a run uses 1 to {} workers, not {}", kMaxWorkers, workers);
+  if (const std::optional<Graph> grouped = group_loops(source))
+    return partition_in_best_teams(*grouped, target, known, watcher, runner_up);
+  const auto compile = [&](uint32_t team) { return compile_to_fit(source, in_teams(target, team), known, watcher); };
+  return with_best_teams(source, target, compile, runner_up);
+}
+
 }  // namespace
 
 plan::Plan partition(const Graph& source, const Target& target, const KnownInputs& known, const PassWatcher& watcher) {
-  const size_t workers = target.machines.size();
-  require(workers >= 1 && workers <= kMaxWorkers, "a run uses 1 to {} workers, not {}", kMaxWorkers, workers);
-  if (const std::optional<Graph> grouped = group_loops(source)) return partition(*grouped, target, known, watcher);
-  return with_best_teams(source, target,
-                         [&](uint32_t team) { return compile_to_fit(source, in_teams(target, team), known, watcher); });
+  std::optional<PlacementOption> runner_up;
+  return partition_in_best_teams(source, target, known, watcher, runner_up);
+}
+
+plan::Plan partition_weighing_teams(const Graph& source, const Target& target, const KnownInputs& known,
+                                    std::optional<PlacementOption>& runner_up) {
+  return partition_in_best_teams(source, target, known, {}, runner_up);
 }
 
 }  // namespace loomsplit::partition

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "partition/candidates.h"
+#include "partition/known_inputs.h"
 
 namespace loomsplit::partition {
 
@@ -14,6 +15,7 @@ struct PlacementOption {
   Prediction prediction;
   bool compiled = true;
   bool fits = true;
+  uint32_t team = 0;  ///< The workers of its largest, if that is known.
 
   void serialize(auto& archive) { archive(workers, machines, prediction, compiled, fits); }
 };
@@ -37,9 +39,18 @@ struct PlacementReport {
 
   void add_alternatives(std::span<const Candidate> candidates);
   void serialize(auto& archive) { archive(chosen, requested, alternatives, gathers); }
+  /// They are stored after the rest.
+  void serialize_teams(auto& archive) {
+    archive(chosen.team);
+    for (PlacementOption& option : alternatives) archive(option.team);
+  }
 };
 
 /// With no alternatives yet.
 PlacementReport report_placement(const plan::Plan& plan, const Target& target, const Prediction& prediction);
+
+/// As `partition`. If it has weighed a plan with teams of another size, that becomes the `runner_up`.
+plan::Plan partition_weighing_teams(const Graph& source, const Target& target, const KnownInputs& known,
+                                    std::optional<PlacementOption>& runner_up);
 
 }  // namespace loomsplit::partition

@@ -26,7 +26,8 @@ def test_a_light_run_gets_one_worker_unless_it_asks_for_more(cluster, job):
     run = cluster.submit(job.graph, job.inputs, workers=4)
     job.check(run.result())
     placement = run.status()["placement"]
-    assert (placement["workers"], placement["requested"], placement["alternatives"]) == (2, True, [])
+    assert (placement["workers"], placement["requested"]) == (2, True)
+    assert all(each["workers"] == 2 and each["team"] != placement["team"] for each in placement["alternatives"])
 
 
 def test_status_and_explain_name_the_line_and_bytes_of_a_gather(cluster, cli, tmp_path):

@@ -30,6 +30,25 @@ def test_solvers_keep_their_bits(teams, name):
         assert all(got[key].tobytes() == expected[key].tobytes() for key in expected)
 
 
+def test_a_run_chooses_its_teams_or_shows_the_sizes_that_were_weighed():
+    inputs = {"x": np.arange(1 << 18, dtype=np.float64)}
+    graph = ls.trace(lambda x: {"x": ls.fori_loop(0, 20, lambda _, x: ls.sin(x) + x.sum(), x)}, **inputs)
+    expected = ls.run_local(graph, inputs)["x"].tobytes()
+    with ls.LocalCluster(workers=2) as cluster:
+        for team, sizes in (1, [1, 1]), (2, [2]), (128, [2]):
+            run = cluster.submit(graph, inputs, workers=2, team=team, key=f"team {team}")
+            assert run.result(60)["x"].tobytes() == expected
+            assert [len(each) for each in run.report()["teams"]] == sizes
+            assert (run.status()["placement"]["team"], run.status()["placement"]["alternatives"]) == (sizes[0], [])
+        placement = cluster.submit(graph, inputs, workers=2).wait(60)["placement"]
+        assert sorted(each["team"] for each in [placement, *placement["alternatives"]]) == [1, 2]
+        for team in 0, 129:
+            with pytest.raises(ls.LoomsplitError, match="team must be from 1 to 128"):
+                cluster.submit(graph, inputs, team=team)
+        with pytest.raises(ls.LoomsplitError, match="key"):
+            cluster.submit(graph, inputs, workers=2, team=2, key="team 1")
+
+
 def test_the_first_index_out_of_range_fails_the_run(teams):
     inputs = {"x": np.ones(1000), "at": np.zeros(300_000, np.int64)}
     inputs["at"][[199_000, 201_000]] = 1001, 1002

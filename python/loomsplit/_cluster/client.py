@@ -60,6 +60,7 @@ class Client:
         *,
         outputs: Outputs | None = None,
         workers: int | None = None,
+        team: int | None = None,
         checkpoint_every: float | None = None,
         time_limit: float | None = None,
         key: str | None = None,
@@ -71,12 +72,13 @@ class Client:
 
         The run gets the quickest number of workers, or at most `workers`. Times are in seconds, and `None` takes the
         cluster's default. The same `key` gives the same run. Of one user's runs, a higher `priority` goes first.
+        `team` is the most workers of a machine that share one rank's work; by default the cluster chooses.
         `outputs` names those that the workers write to new files, with a path that ends in .npy or .zarr.
         """
         upload = Upload(self._session, progress)
         with refusing():
             arrays, graph, classes = as_graph(graph)._checked({} if inputs is None else inputs)
-            body = request_for(upload, graph, workers, checkpoint_every, time_limit, priority, timeline)
+            body = request_for(upload, graph, workers, team, checkpoint_every, time_limit, priority, timeline)
             body["inputs"] = describe_inputs(upload, arrays)
             body["key"] = checked_key(key)
             body |= describe_outputs(outputs)
@@ -91,6 +93,7 @@ class Client:
         shared: Inputs | None = None,
         outputs: Outputs | None = None,
         workers: int | None = None,
+        team: int | None = None,
         checkpoint_every: float | None = None,
         time_limit: float | None = None,
         key: str | None = None,
@@ -106,7 +109,7 @@ class Client:
         upload = Upload(self._session, progress)
         with refusing():
             arrays, graph, classes = checked_cases(self._session, as_graph(graph), shared or {}, cases)
-            body = request_for(upload, graph, workers, checkpoint_every, time_limit, priority, False)
+            body = request_for(upload, graph, workers, team, checkpoint_every, time_limit, priority, False)
             body["inputs"], runs = describe_sweep(upload, arrays, key, outputs)
             self._session.check_release()
             receipts = post_sweep(upload, body, runs)

@@ -64,19 +64,23 @@ def request_for(
     upload: Upload,
     graph: Graph,
     workers: int | None,
+    team: int | None,
     checkpoint_every: float | None,
     time_limit: float | None,
     priority: int,
     timeline: bool,
 ) -> Json:
-    return {
+    body = {
         "graph": upload.add_graph(graph),
         "workers": workers,
         "checkpoint_every": checkpoint_every,
         "time_limit": time_limit,
         "priority": priority,
         "timeline": timeline,
-    } | ({"graph_identity": graph._identity} if graph._identity else {})
+    }
+    if team is not None:
+        body["team"] = team
+    return body | ({"graph_identity": graph._identity} if graph._identity else {})
 
 
 def describe_inputs(upload: Upload, inputs: Inputs, skip: Iterable[str] = ()) -> Json:

@@ -91,7 +91,8 @@ RunId Scheduler::accept(const std::string& user, NewRun submission, NewChunks& a
                              .small_inputs = std::move(submission.small_inputs),
                              .transfers = {.upload = submission.upload_seconds}});
   context_.queue.add(record);
-  if (context_.queue.head(user) == record.id) context_.admission_due = true;
+  // It may be short enough to pass one that waits for cores.
+  if (context_.queue.head(user) == record.id || context_.slots.claimants() > 0) context_.admission_due = true;
   ++context_.counters.submitted;
   return record.id;
 }

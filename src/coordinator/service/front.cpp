@@ -49,6 +49,7 @@ std::vector<Receipt> Front::submit_batch(const Change& change, std::vector<Submi
 }
 
 void Front::foresee(const Caller& caller, const Submission& submission) {
+  if (submission.options.team) return;  // The plans would be for the teams that the cluster chooses.
   call::Foresee foresee{submission.graph, {}, submission.options.workers};
   for (const auto& [name, array] : submission.inputs) {
     if (!is_inexact(array.type.dtype)) foresee.inputs[name] = array.blob;

@@ -107,6 +107,7 @@ Json activity(const Report& report) {
 Json option_of(const partition::PlacementOption& option) {
   return {{"workers", option.workers},
           {"machines", option.machines},
+          {"team", option.team > 0 ? Json(option.team) : Json()},
           {"iteration_seconds", option.prediction.iteration},
           {"limit", name_of(option.prediction.limit)}};
 }

@@ -15,6 +15,8 @@ namespace {
 constexpr double kShareForTheEnds = 0.05;
 /// A plan that is made for several machines saves up to this share of the hops of one that isn't.
 constexpr double kHopsSaved = 0.5;
+/// From so many on, one machine is worth less than `kCloseEnough`. See journal/spares.md.
+constexpr uint32_t kFewestMachinesWithASpare = 16, kMachinesASpare = 64;
 
 bool spans_machines(const Candidate& candidate) { return candidate.target.machine_count() > 1; }
 
@@ -26,6 +28,14 @@ uint32_t cores_of(const Target& target) {
   return cores;
 }
 
+/// The width that leaves a few machines to stand in for lost or slow ones. It is 0 if there are too few machines, or if
+/// a power of two does so.
+uint32_t width_with_spares(const Target& cluster) {
+  const uint32_t machines = cluster.machine_count(), used = machines - std::max(1U, machines / kMachinesASpare);
+  if (machines < kFewestMachinesWithASpare || std::bit_floor(machines - 1) >= used) return 0;
+  return std::ranges::lower_bound(cluster.machines, used) - cluster.machines.begin();
+}
+
 /// Powers of two on the first machine, all its cores, all its workers, and then two machines, four, and so on.
 std::set<uint32_t> list_widths(const Target& cluster) {
   const uint32_t on_first = cluster.workers_on(0);
@@ -34,6 +44,7 @@ std::set<uint32_t> list_widths(const Target& cluster) {
   for (uint32_t machines = 2; machines < cluster.machine_count(); machines *= 2) {
     widths.insert(std::ranges::lower_bound(cluster.machines, machines) - cluster.machines.begin());
   }
+  if (const uint32_t width = width_with_spares(cluster)) widths.insert(width);
   widths.insert(cluster.machines.size());
   return widths;
 }
@@ -119,15 +130,18 @@ std::vector<size_t> CandidateSearch::next() const {
   const Candidate& best = candidates_[chosen];
   if (!best.compiled) return {chosen};
   const double time = best.prediction.total();
+  const uint32_t with_spares = width_with_spares(candidates_.back().target);
+  const size_t next_narrower = chosen - (chosen > 0 && candidates_[chosen - 1].width() == with_spares ? 2 : 1);
   std::vector<size_t> round;
   for (size_t index = 0; index < candidates_.size(); ++index) {
     const Candidate& other = candidates_[index];
     if (other.compiled) continue;
     const double compiling = seconds_to_compile(other, candidates_, most_nodes_);
-    const bool is_end = index == 0 || (index + 1 == candidates_.size() && spans_machines(other));
+    const bool is_end = index == 0 || (index + 1 == candidates_.size() && spans_machines(other)) ||
+                        (other.width() == with_spares && index + 1 == chosen);
     // A wider one is estimated hopefully as it is.
     const double hope = (other.prediction.total() - compiling) / kDoubt + compiling;
-    const bool may_win = index + 1 == chosen && other.fits() && hope < time;
+    const bool may_win = index == next_narrower && other.fits() && hope < time;
     // A plan that gathers needs more on each of many workers than on one, so any width may be the one that fits.
     if (!best.fits() || may_win || (is_end && compiling < kShareForTheEnds * time)) round.push_back(index);
   }
@@ -188,6 +202,13 @@ void CandidateSearch::estimate_the_rest() {
       candidate.prediction.loading /= links_to_store(candidate);
     }
   }
+  // Its cuts may be far worse than those for all machines, so it is never chosen on an estimate.
+  const auto sparing = std::ranges::find(candidates_, width_with_spares(candidates_.back().target), &Candidate::width);
+  if (sparing == candidates_.end() || sparing->compiled) return;
+  Prediction& guess = sparing->prediction = candidates_.back().prediction;
+  for (double* time : {&guess.iteration, &guess.set_up, &guess.loading, &guess.executing, &guess.busiest})
+    *time *= kCloseEnough * kCloseEnough;
+  guess.workers = sparing->width();
 }
 
 size_t cheapest(std::span<const double> costs) {

@@ -80,7 +80,8 @@ uint32_t largest_team(const Target& workers) {
   return workers.machine_count() == 1 ? kLargestTeam : std::clamp(least, kCloseTeam, kLargestTeam);
 }
 
-plan::Plan with_best_teams(const Graph& graph, const Target& workers, absl::FunctionRef<plan::Plan(uint32_t)> compile) {
+plan::Plan with_best_teams(const Graph& graph, const Target& workers, absl::FunctionRef<plan::Plan(uint32_t)> compile,
+                           std::optional<PlacementOption>& runner_up) {
   if (workers.team || largest_team(workers) == 1 || workers.machines.size() == workers.machine_count())
     return compile(largest_team(workers));
   const double compiling = seconds_to_compile(graph, workers);
@@ -100,7 +101,17 @@ plan::Plan with_best_teams(const Graph& graph, const Target& workers, absl::Func
     const uint64_t lacking = one.memory_bytes - std::min(one.memory_bytes, workers.memory_bytes);
     return std::tuple(-static_cast<double>(lacking), used, -doubted_seconds(graph, one));
   };
-  return merit(predict(second, unasked)) < merit(time) ? std::move(first) : std::move(second);
+  Prediction other = predict(second, unasked);
+  if (!(merit(other) < merit(time))) {
+    std::swap(first, second);
+    other = time;
+  }
+  runner_up = {.workers = static_cast<uint32_t>(workers.machines.size()),
+               .machines = workers.machine_count(),
+               .prediction = other,
+               .fits = other.memory_bytes <= workers.memory_bytes,
+               .team = second.largest_team()};
+  return first;
 }
 
 }  // namespace loomsplit::partition

@@ -3,7 +3,7 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "partition/prediction.h"
+#include "partition/placement_report.h"
 
 namespace loomsplit::partition {
 
@@ -14,7 +14,8 @@ constexpr uint32_t kLargestTeam = 32;
 uint32_t largest_team(const Target& workers);
 
 /// Calls `compile` with the most workers of a team, once or twice and perhaps on two threads. Gives the quicker plan
-/// that fits, or else the smaller.
-plan::Plan with_best_teams(const Graph& graph, const Target& workers, absl::FunctionRef<plan::Plan(uint32_t)> compile);
+/// that fits, or else the smaller, and describes the other as the `runner_up`.
+plan::Plan with_best_teams(const Graph& graph, const Target& workers, absl::FunctionRef<plan::Plan(uint32_t)> compile,
+                           std::optional<PlacementOption>& runner_up);
 
 }  // namespace loomsplit::partition

@@ -89,7 +89,8 @@ struct Stage {
   std::map<protocol::AttemptId, Crew> crews;
   std::string slow_machine;
   bool work_divides = false;  ///< A timed job is as many times quicker as it has workers, and is predicted to be.
-  uint64_t stops = 0;         ///< How often a worker was asked for a last checkpoint.
+  std::optional<double> predicted_work;  ///< In place of the compiler's figure, by which all these programs are short.
+  uint64_t stops = 0;                    ///< How often a worker was asked for a last checkpoint.
   std::map<coordinator::RunId, runtime::CheckpointName> last_taken;
   bool requests_stray = false;
   uint64_t requests = 0;  ///< Numbers them.

@@ -233,6 +233,7 @@ void Term::compile(Source source, partition::Target target, Requester requester,
       partition::Prediction& time = plan.placement.chosen.prediction;
       time.iteration = time.executing = time.busiest = 1.0 / static_cast<double>(target.machines.size());
     }
+    if (stage_.predicted_work) plan.placement.chosen.prediction.work = *stage_.predicted_work;
     add_ballast(stage_, plan);
     stage_.compiled.push_back(target);
     using Answer = Result<CompiledPlan>;

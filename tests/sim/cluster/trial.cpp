@@ -25,6 +25,8 @@ constexpr uint64_t kFirstRefusal = 1'000'000'000;
 constexpr uint64_t kFirstWithTeams = 2'000'000'000;
 /// In the million before those, machines name their racks.
 constexpr uint64_t kFirstWithRacks = kFirstWithTeams - 1'000'000;
+/// From here on, runs claim cores.
+constexpr uint64_t kFirstWithClaims = 3'000'000'000;
 /// From here on, new plans are slow to come, so restarts keep theirs.
 constexpr uint64_t kFirstWithKeptPlans = 7'000'000'000;
 /// From here on, workers are long without a scheduler, or are told to stop without one.
@@ -52,6 +54,8 @@ class Trial {
         seed_ % 2 == 0 ? long_absence() : notice_in_an_election();
       } else if (seed_ >= kFirstWithKeptPlans) {
         with_kept_plans();
+      } else if (seed_ >= kFirstWithClaims) {
+        with_claims();
       } else if (seed_ >= kFirstWithTeams) {
         with_teams();
       } else if (seed_ >= kFirstWithRacks) {
@@ -144,6 +148,14 @@ class Trial {
       cluster.inflict(fault, victim, other, up_to(random_.among<Duration>({500ms, 4s, 10s})));
     }
     finish(cluster);
+  }
+
+  void with_claims() {
+    stage_.policy = coordinator::Policy{};
+    stage_.work_divides = true;
+    stage_.predicted_work = 1;
+    stage_.team = random_.between(1, 2);
+    storm();
   }
 
   void with_teams() {
@@ -933,6 +945,7 @@ bool is_expected(Feature feature, uint64_t seed) {
     return feature >= uneven_teams || among({shrunk_team, notice_given, resumed_by_user});
   if (seed >= kFirstWithAbsence) return among({let_go, notice_given, adopted, restarted_quick});
   if (seed >= kFirstWithKeptPlans) return among({shrunk_team, guest_rank, notice_given, adopted_resumed});
+  if (seed >= kFirstWithClaims) return feature <= etcd_fails;
   if (seed >= kFirstWithTeams) return feature <= etcd_fails || among({lent, adopted, restarted_quick, saved_on_cancel});
   if (seed >= kFirstWithRacks) return among({rack_lost, struck_while_spreading, restarted_quick});
   if (seed >= kFirstRefusal) return among({piece_not_saved, cancelled, adopted, restarted_quick});

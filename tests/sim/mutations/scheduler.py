@@ -178,8 +178,8 @@ BY_PROMISE = {
             "comeback.is_outgrown() &&": "false &&",
         }, unit=("coordinator_test", "Moves.ARunThatANewMachine*")),
         Mutant("drain_to_nowhere", RUNS + "run_drains.cpp", {
-            "{context_.pool, context_.pool.sound(context_.now(), id_)":
-            "{context_.pool, context_.pool.ordered()"}, "cluster", seed=WITH_RESHUFFLES),
+            "(context_.pool, context_.pool.sound(context_.now(), id_)":
+            "(context_.pool, context_.pool.ordered()"}, "cluster", seed=WITH_RESHUFFLES),
         Mutant("move_holds_no_room", SCHEDULER + "scheduler.cpp", {
             " || run->is_moving()": ""}, unit=("coordinator_test", "Room.*")),
         Mutant("move_holds_room_for_ever", RUNS + "run_starts.cpp", {

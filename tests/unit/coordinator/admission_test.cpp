@@ -29,6 +29,19 @@ TEST(Width, IsTheDevicesCappedByTheOptionTheUserAndTheCluster) {
   EXPECT_THAT(world.view(world.submit({.user = "bob"})).waiting->reason, HasSubstr("at most 5 workers"));
 }
 
+TEST(Width, ARunsSizeOfTeamOutlastsTheSchedulerAndYieldsToTheClusters) {
+  for (const uint32_t forced : {0, 1}) {
+    World world(4, {.team = forced});
+    world.submit({.devices = 4, .options = {.team = 2}});
+    world.replace_scheduler();
+    world.compiled.clear();
+    for (size_t worker = 0; worker < 3; ++worker) world.join(worker);
+    world.pass(5s);
+    ASSERT_FALSE(world.compiled.empty());
+    for (const partition::Target& target : world.compiled) EXPECT_EQ(target.team, forced == 0 ? 2 : 1);
+  }
+}
+
 TEST(Width, WaitsForWorkersThatAreStillJoining) {
   World world(4);
   const RunId run = world.submit({.devices = 4});

@@ -85,6 +85,16 @@ TEST(RunQueue, PassesOnTheTurnOfRunsThatAreHeldUp) {
   EXPECT_NE(bench.queue.choose(choice.look_again).share, nullptr);
 }
 
+TEST(RunQueue, GivesBulkyRunsTheirTurnsAloneOnceTheyHaveOutlastedOne) {
+  Bench bench;
+  bench.add(4, {.bytes = kBulkyBytes});
+  EXPECT_THAT(bench.play(1ms), SizeIs(4));
+  bench.play(5 * kTurn - 1ms);
+  for (int turn = 0; turn < 20; ++turn) EXPECT_THAT(bench.play(kTurn), SizeIs(1));
+  bench.add(1, {.bytes = 1000});
+  for (int turn = 0; turn < 20; ++turn) EXPECT_THAT(bench.play(kTurn), testing::ElementsAre(testing::Lt(4), 4));
+}
+
 TEST(RunQueue, RestsNoRunThatIsSmallOrSpansMachines) {
   for (const Job job : {Job{.bytes = 1000}, Job{.spans = true}}) {
     Bench bench;

@@ -15,6 +15,8 @@ constexpr size_t kMostOutByChance = 2;
 constexpr uint32_t kLeastLaps = 3, kLeastLapses = 2, kAlwaysEnoughLapses = 5, kTimesTheOthers = 3;
 /// However noisy the others are, a machine that is slow for a minute stands out.
 constexpr uint32_t kMostCounted = 10;
+/// Among many machines, several are often slow together.
+constexpr size_t kMostAlikeCounted = 4;
 constexpr Duration kOneFadesIn = std::chrono::seconds(30);
 constexpr int kSpansOnProbation = 4;
 /// Noticing it, doing unsaved work again, and moving back.
@@ -89,7 +91,12 @@ bool Evidence::weigh_grey(const Charge& charge, uint32_t count, uint32_t least, 
     if (other != charge && kTimesTheOthers * its.faded_count(now) > count) ++alike;
   }
   if (suspected > std::max<size_t>(machines / 2, 1)) least *= kTimesTheOthers;
-  if (alike > few_of(machines) || count < least * alike || slowdown < kLeastSlowdown) return false;
+  if (charge.fault != Fault::slow) {
+    least *= alike;
+  } else if (!spells_last(machines, now)) {
+    least *= std::min(alike, kMostAlikeCounted);
+  }
+  if (alike > few_of(machines) || count < least || slowdown < kLeastSlowdown) return false;
   finding.slowdown = slowdown;
   finding.hold(!finding.holds(now), now);
   return true;
@@ -102,7 +109,14 @@ bool Evidence::note_slow(const std::string& machine, WorkerIds workers, Straggli
   slow.workers.merge(workers);
   if (!weigh_grey(charge, straggling.laps, kLeastLaps, straggling.slowdown, machines, now)) return false;
   slow.on_probation_until = now + std::min(kSpansOnProbation * slow.span, kLongestSitOut);
+  if (machines >= kManyMachines) slow.until = slow.on_probation_until;
   return true;
+}
+
+bool Evidence::spells_last(size_t machines, Instant now) const {
+  const auto is_slow = [&](const auto& entry) { return entry.first.fault == Fault::slow && entry.second.holds(now); };
+  return machines >= kManyMachines && findings_.contains(kAllRuns) &&
+         std::ranges::any_of(findings_.at(kAllRuns), is_slow);
 }
 
 void Evidence::note_lapse(const std::string& machine, Duration lasted, bool was_lost, size_t machines, Instant now) {

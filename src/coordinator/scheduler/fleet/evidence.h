@@ -26,6 +26,10 @@ constexpr size_t few_of(size_t machines) { return std::max<size_t>(machines / 4,
 /// sound one stands out by chance, and the sooner another takes its place. See journal/grey-machines.md.
 constexpr double price_of_leaving(size_t machines) { return std::min(0.25 * static_cast<double>(machines), 30.0); }
 
+/// Among so many, a run loses little by doing without one, and some are slow nearly all the time. See
+/// journal/spares.md.
+constexpr size_t kManyMachines = 16;
+
 /// A machine that has stood out in an attempt's latest laps.
 struct Straggling {
   bool loses_packets = false;  ///< Such machines are compared only with each other.
@@ -60,6 +64,8 @@ class Evidence {
   /// It is back after it was out of reach for that long.
   void note_lapse(const std::string& machine, Duration lasted, bool was_lost, size_t machines, Instant now);
   bool was_slow(const std::string& machine) const { return verdict_.on_probation_until.contains(machine); }
+  /// Whether there are many `machines`, and a slow spell of one has proved to last. The next then needs less proof.
+  bool spells_last(size_t machines, Instant now) const;
   /// Only a run shows whether a machine is still slow. So new runs try it again well before any moves back to it.
   bool is_on_probation(const std::string& machine, Instant now) const {
     return was_slow(machine) && now < verdict_.on_probation_until.at(machine);

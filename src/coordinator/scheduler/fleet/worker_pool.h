@@ -37,6 +37,15 @@ inline std::string in_mebibytes(uint64_t bytes) {
 
 struct Worker;
 
+/// It keeps other runs with claims from a worker for a while. See placement/cores.h.
+struct CoreClaim {
+  double share = 0;    ///< Of the worker's core.
+  double seconds = 0;  ///< That the run should take.
+  Instant since;
+  Instant until = Instant::min();  ///< A run that is still there by then is taken to stay.
+  const std::string* user = nullptr;
+};
+
 struct Assignment {
   uint32_t seat = 0;  ///< Among the run's workers.
   uint64_t bytes = 0;
@@ -44,6 +53,7 @@ struct Assignment {
   uint64_t held_back_bytes = 0;   ///< Reserved for a run that was ahead of this one.
   double computing = 0;           ///< Its share of the worker's recent time.
   std::vector<plan::Rank> ranks;  ///< By berth, once there is a plan. A team's workers have the same one.
+  CoreClaim cores;
 };
 
 /// An attempt that has ended, and that its worker has yet to let go of.

@@ -37,6 +37,8 @@ struct Want {
   bool is_hasty = false;    ///< A plan that has yet to be compiled needn't be tuned.
   bool is_hurried = false;  ///< It has waited for the compiler, and would rather have a compiled plan that is worse.
   Settling settling = Settling::never;
+  /// If it waits for cores that others have claimed. Each candidate has its own share.
+  std::optional<CoreNeed> cores;
 };
 
 /// That plan is needed first, or what it needs must be learnt.

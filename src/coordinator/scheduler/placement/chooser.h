@@ -34,6 +34,9 @@ class Chooser {
   // These are in chooser_offers.cpp.
   Choice best() const;
   Offer cheapest() const;
+  double others_waiting() const;
+  double company() const;
+  double seconds_with(const Offer& offer, uint32_t machines, size_t crowd) const;
   Workers fewer_than(const Demand& best) const;
   partition::Target target_on(const Workers& workers) const;
 

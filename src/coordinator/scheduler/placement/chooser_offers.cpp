@@ -10,6 +10,7 @@ namespace {
 constexpr double kRoundTripsNotMinded = 50;
 /// A queue may be gone long before a run ends, so a longer one counts for no more.
 constexpr double kMostWaitingAWorker = 4;
+constexpr double kLeastCompany = 0.25, kNewcomers = 4;
 constexpr double kNever = std::numeric_limits<double>::infinity();
 /// Noticing it, restarting, and doing the unsaved work again.
 constexpr double kSecondsLostToAFault = 5;
@@ -19,6 +20,25 @@ constexpr double kSecondsWorthOwnCuts = 2;
 double interruption(PlacementContext& context, uint32_t machines) {
   const std::optional<Duration> between = context.time_between_faults(machines);
   return between ? 1 + kSecondsLostToAFault / to_seconds(*between) : 1;
+}
+
+/// How many times longer it takes while all of its machine's other cores have runs like it. Their data may fit the
+/// caches only if few run at once. Timings can't show that, since any width is slow beside runs that overflow them.
+double crowding_of_caches(const Forecast& forecast, uint32_t width) {
+  constexpr double kBearableOverflow = 2, kSlowdown = 2;
+  double bytes = kNever;
+  const partition::Target* machine = nullptr;
+  for (const partition::Candidate& candidate : forecast.candidates) {
+    if (candidate.target.machine_count() > 1) continue;
+    machine = &candidate.target;
+    if (candidate.compiled)
+      bytes = std::min(bytes, static_cast<double>(candidate.prediction.memory_bytes) * candidate.width());
+  }
+  if (machine == nullptr) return 1;
+  const partition::MachineSpeed speed = machine->speed_of(0);
+  const double cores = std::min(speed.cores, machine->workers_on(0));
+  const double caches = speed.shared_cache_bytes + cores * speed.core_cache_bytes;
+  return bytes <= caches && bytes * cores / width > kBearableOverflow * caches ? kSlowdown : 1;
 }
 
 }  // namespace
@@ -43,7 +63,11 @@ Choice Chooser::best() const {
     workers = fewer_than(demand);
     offer.expected = nullptr;
   }
-  if (workers.empty()) return Shortfall{Shortfall::Of::room, demand};
+  if (workers.empty()) {
+    // Cores come free soon, so none are held for a run that also lacks something else.
+    if (demand.cores.share > 0 && !placement_.has_room_for(demand, want_.slot_class)) demand.cores = {};
+    return Shortfall{Shortfall::Of::room, demand};
+  }
   partition::Target target = target_on(workers);
   if (const PlanPtr plan = context_.plans.find_plan(planner_.source, target)) {
     Lineup lineup{plan, teams_as_planned(*plan, workers)};
@@ -54,11 +78,54 @@ Choice Chooser::best() const {
   return Compile{std::move(target), std::move(workers), offer.expected};
 }
 
-/// A candidate costs its own time, which grows with the runs whose workers it would share, and the time that it would
-/// take from those and from the runs that wait.
+double Chooser::others_waiting() const {
+  return static_cast<double>(context_.queue.size() - (context_.queue.contains(record_) ? 1 : 0));
+}
+
+/// How many other runs want cores now, or have lately. It is 0 on a cluster that is as good as idle.
+double Chooser::company() const {
+  const Slots& slots = context_.slots;
+  const auto others = static_cast<double>(slots.claimants() - (slots.has_claim(record_.id) ? 1 : 0));
+  // Where each run takes all the cores, there is no claim between two of them.
+  const bool is_busy = others > 0 || (others_waiting() > 1 && context_.timings.find(planner_.source.graph.chunks));
+  const double company = std::max(is_busy ? others + others_waiting() : 0, slots.usual_company());
+  return company < kLeastCompany ? 0 : company;
+}
+
+/// Its own time, which grows with the `crowd` whose workers it would share, and what it would take from other runs.
+double Chooser::seconds_with(const Offer& offer, uint32_t machines, size_t crowd) const {
+  const partition::Prediction& time = *offer.expected;
+  const uint32_t width = offer.demand.width;
+  const double others = company(), sharers = static_cast<double>(crowd),
+               cores = static_cast<double>(placement_.cores());
+  double correction = planner_.correction(time, width, machines);
+  if (const auto timed = others > 0 ? planner_.timed_seconds(time, width, machines) : std::nullopt)
+    correction = time.executing > 0 ? *timed / time.executing : correction;
+  if (width > placement_.quick()) correction *= placement_.slowdown();
+  if (others > 1) correction *= crowding_of_caches(*want_.forecast, width);
+
+  // A second of all cores delays the whole company, and those who come before the cluster is next idle.
+  const double delayed =
+      std::max(others_waiting() / static_cast<double>(placement_.usable()), others * (1 + others) / cores);
+  const double price = std::min(delayed, kMostWaitingAWorker);
+  // What it leaves of an even share of the cores, with room for a few more runs, nobody needs.
+  const double charged = others > 0 ? std::max<double>(width, cores / (kNewcomers + others)) : width;
+  const double held = offer.demand.cores.share > 0 ? offer.demand.cores.share * time.executing : time.busiest;
+  const double harm = sharers / placement_.usual_width() * width * time.busiest + price * charged * held;
+  const double seconds = correction * (time.executing + sharers * time.busiest + harm);
+  if (offer.demand.cores.share == 0) return seconds;
+  // The cores that are free stay idle while it waits for the rest. Those behind it then get them together.
+  const auto free = static_cast<double>(std::min<size_t>(placement_.with_cores(offer.demand), width));
+  if (free == width) return seconds;
+  const Slots& slots = context_.slots;
+  const double claimed = static_cast<double>(slots.claimants()) * placement_.usual_width();
+  const double wait = slots.claimed_seconds() * width / std::max<double>(width, claimed);
+  // Claims go by fewer trips than predictions do.
+  const double scale = correction * time.executing / planner_.claim_for(time, width, machines).seconds;
+  return seconds + scale * wait * (1 + price * free / (1 + others_waiting()));
+}
+
 Chooser::Offer Chooser::cheapest() const {
-  const auto workers = static_cast<double>(placement_.usable());
-  const auto waiting = static_cast<double>(context_.queue.size() - (context_.queue.contains(record_) ? 1 : 0));
   const size_t most = std::min<size_t>(placement_.usable(), *context_.limits_of(record_.user).max_workers);
   std::vector<Offer> offers;
   std::vector<double> costs, costs_if_allowed, costs_if_nothing_is_lost;
@@ -72,12 +139,10 @@ Chooser::Offer Chooser::cheapest() const {
     if (placement_.large_enough(demand) < width) demand.one_machine = false;
     const bool fits = candidate.fits() && placement_.large_enough(demand) >= width;
 
+    if (const double share = want_.cores ? planner_.claim_for(time, width, machines).share : 0; share > 0)
+      (demand.cores = *want_.cores).share = share;
+
     const size_t crowd = placement_.crowd(demand, apart_from_);
-    const auto sharers = static_cast<double>(crowd);
-    const double harm =
-        (sharers / placement_.usual_width() + std::min(waiting / workers, kMostWaitingAWorker)) * width * time.busiest;
-    const double slowdown = width > placement_.quick() ? placement_.slowdown() : 1;
-    const double correction = planner_.correction(time, width, machines) * slowdown;
     Workers holders = context_.holdings.holders(planner_.holdings_key, width, context_.pool, context_.now());
     if (!placement_.are_as_good_as_any(holders, machines, crowd)) holders.clear();
     const double loading =
@@ -85,7 +150,7 @@ Chooser::Offer Chooser::cheapest() const {
     offers.push_back({demand, &time, std::move(holders)});
     // What it measured beside a slow machine says little against the same placement without that one.
     const bool is_much_narrower = 2 * width <= planner_.width_when_slowed;
-    const double cost = time.set_up + loading + correction * (time.executing + sharers * time.busiest + harm);
+    const double cost = time.set_up + loading + seconds_with(offers.back(), machines, crowd);
     costs.push_back(fits && !is_much_narrower ? cost * interruption(context_, machines) : kNever);
     costs_if_allowed.push_back(width <= want_.preferred_most ? costs.back() : kNever);
     const bool keeps_copies = planner_.leaves_room_for_copies(std::max(demand.bytes, time.memory_bytes));
@@ -115,8 +180,7 @@ Chooser::Workers Chooser::fewer_than(const Demand& best) const {
 partition::Target Chooser::target_on(const Workers& workers) const {
   const PlanCache& plans = context_.plans;
   const Source& source = planner_.source;
-  partition::Target target = partition::first_workers(context_.pool.target_for(workers), workers.size());
-  target.use_every_worker = planner_.chose_its_width();
+  partition::Target target = planner_.target_among(context_.pool.target_for(workers), workers.size());
   // A plan that is compiled for machines of other speeds serves, unless its cuts would cost more than another does.
   const auto reuse = [&](const partition::Candidate& candidate) {
     const partition::Target& compiled = candidate.target;

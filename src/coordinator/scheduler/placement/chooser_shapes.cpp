@@ -64,7 +64,7 @@ Chooser::Shapes Chooser::search_shapes(size_t most_workers, Counting counting) c
     uint64_t least_needed = UINT64_MAX;
     Workers workers(large.begin(), large.begin() + static_cast<ptrdiff_t>(std::min(large.size(), widest)));
     for (; !workers.empty() && !missing; narrow(workers)) {
-      partition::Target target = partition::first_workers(context_.pool.target_for(workers), workers.size());
+      partition::Target target = planner_.target_among(context_.pool.target_for(workers), workers.size());
       target.use_every_worker = planner_.has_own_width_;
       for (const PlanPtr& plan : compiled) {
         if (have_one_shape(plan->target, target) && (lineup = if_allowed(plan))) return shapes;
@@ -96,6 +96,10 @@ Chooser::Shapes Chooser::search_shapes(size_t most_workers, Counting counting) c
 /// The widest first, and then tuned ones.
 std::vector<PlanPtr> Chooser::compiled_plans() const {
   std::vector<PlanPtr> plans = context_.plans.plans_of(planner_.source);
+  std::erase_if(plans, [&](const PlanPtr& plan) {
+    const bool run_has_a_say = context_.policy.team == 0 && plan->target.within_machine == partition::kSharedMemory;
+    return run_has_a_say && plan->target.team != planner_.team_;
+  });
   if (const PlanPtr last = planner_.comeback.last_plan(); last && std::ranges::count(plans, last) == 0)
     plans.push_back(last);
   std::ranges::stable_sort(plans, std::greater{},

@@ -26,6 +26,12 @@ void Comeback::note(const PlanPtr& plan, const std::vector<Team>& teams, bool is
 void Comeback::reserve(const Lineup& lineup) {
   reserved_ = Seating::of(lineup.plan, lineup.teams);
   is_reserved_a_makeshift_ = lineup.is_makeshift;
+  context_.movers.insert(run_);
+}
+
+void Comeback::release() {
+  if (reserved_) context_.movers.erase(run_);
+  reserved_.reset();
 }
 
 std::optional<Lineup> Comeback::reserved_lineup(const Placement& placement, size_t allowance) const {

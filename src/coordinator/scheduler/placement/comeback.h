@@ -13,16 +13,21 @@ constexpr Duration kLongestDoubt = protocol::kHeartbeatPeriod + kTick;
 class Comeback {
  public:
   Comeback(PlacementContext& context, RunId run) : context_(context), run_(run) {}
+  Comeback(const Comeback&) = delete;
+  ~Comeback() { release(); }
 
   /// An attempt begins.
   void note(const PlanPtr& plan, const std::vector<Team>& teams, bool is_makeshift);
   void forget_last() { last_.reset(); }
   void forget_full() { full_.reset(); }
-  void forget() { last_ = full_ = reserved_ = std::nullopt; }
+  void forget() {
+    last_ = full_ = std::nullopt;
+    release();
+  }
 
   /// Before a move stops its attempt. It lasts until the next attempt, or until the move is called off.
   void reserve(const Lineup& lineup);
-  void release() { reserved_.reset(); }
+  void release();
   PlanPtr reserved_plan() const { return reserved_ ? reserved_->plan : nullptr; }
   /// Exactly as it was reserved, if all its workers are there and will have the room.
   std::optional<Lineup> reserved_lineup(const Placement& placement, size_t allowance) const;

@@ -6,6 +6,7 @@
 #include "coordinator/scheduler/placement/slots.h"
 #include "coordinator/scheduler/plans/pace.h"
 #include "coordinator/scheduler/plans/plan_cache.h"
+#include "coordinator/scheduler/plans/timings.h"
 
 namespace loomsplit::coordinator {
 
@@ -22,7 +23,9 @@ struct PlacementContext : FleetContext {
   PlanCache plans{host, policy.plan_cache_bytes};
   /// By user and graph, as of the latest lap. Its size counts the chunks too.
   LruCache<std::pair<std::string, std::vector<store::ChunkRef>>, Corrections> experience{20'000};
+  LruCache<std::vector<store::ChunkRef>, Timings> timings{20'000};  ///< By graph.
   Holdings holdings;
+  std::set<RunId> movers;  ///< Those that have reserved a lineup.
 };
 
 }  // namespace loomsplit::coordinator

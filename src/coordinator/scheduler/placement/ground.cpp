@@ -11,6 +11,7 @@ Ground::Ground(WorkerPool& pool, RosterPtr usable) : roster(std::move(usable)), 
   for (const auto& [speed, machine] : by_speed) {
     workers.insert(workers.end(), machine->begin(), machine->end());
     machines.push_back(*machine);
+    cores += std::min<size_t>(machine->size(), machine->front()->hello.speed.cores);
   }
   for (const Worker* worker : workers) {
     slowdown = std::max(slowdown, worker->slowdown);

@@ -27,6 +27,7 @@ class Ground {
   Workers workers;
   uint64_t total_bytes = 0, least_bytes = UINT64_MAX, most_bytes = 0;  ///< Of the workers' memory.
   size_t quick = 0;
+  size_t cores = 0;  ///< That the workers can keep busy.
   double slowdown = 1;
 
  private:

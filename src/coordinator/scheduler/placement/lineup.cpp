@@ -117,7 +117,7 @@ class Dealer {
     return found == house.workers.end() ? nullptr : *found;
   }
 
-  size_t other_runs(const Worker* worker) const { return worker->load() - worker->assignments.count(run_); }
+  size_t other_runs(const Worker* worker) const { return placement_.staying_beside(run_, *worker); }
 
   /// Gives the ranks that are left without a house.
   Ranks seat_survivors() {

@@ -183,9 +183,13 @@ size_t Placement::large_enough(const Demand& demand) const {
 }
 
 size_t Placement::crowd(const Demand& demand, std::optional<RunId> apart_from) const {
-  const auto [least, is_new] = crowds_.try_emplace({demand.width, demand.one_machine, apart_from}, SIZE_MAX);
+  const bool needs_cores = demand.cores.share > 0;
+  const auto [least, is_new] =
+      crowds_.try_emplace({demand.width, demand.one_machine, needs_cores, apart_from}, SIZE_MAX);
   if (!is_new) return least->second;
-  const auto others = std::bind_front(&Scale::load, Scale(apart_from));
+  const auto others = [&, scale = Scale(apart_from)](const Worker* worker) {
+    return needs_cores ? claims_.value().staying_on(*worker) : scale.load(worker);
+  };
   const auto look_among = [&, &found = least->second](std::span<const Workers> some) {
     for (Workers group : some) {
       if (demand.width <= quick()) std::erase_if(group, [](const Worker* worker) { return worker->slowdown > 1; });
@@ -253,19 +257,29 @@ std::vector<Worker*> Placement::pick(const Demand& demand, SlotClass slot_class,
                                      const Workers& preferred) const {
   const auto burden = std::bind_front(&Scale::burden, Scale(apart_from));
   const auto is_roomy = [&](const Worker* worker) { return has_room(*worker, demand.bytes, slot_class, apart_from); };
-  if (!preferred.empty() && std::ranges::all_of(preferred, is_roomy)) {
+  const auto with_room_among = [&](const Workers& group) {
+    Workers with_room;
+    std::ranges::copy_if(group, std::back_inserter(with_room), is_roomy);
+    keep_with_cores(with_room, demand.cores);
+    return with_room;
+  };
+  const auto forget_counts = [&] {
     crowds_.clear();
+    with_cores_.clear();
+  };
+  if (!preferred.empty() && with_room_among(preferred) == preferred) {
+    forget_counts();
     return preferred;
   }
-  const auto refused = apart_from ? refused_.end() : refused_.find({slot_class, demand.one_machine});
+  const std::tuple kind(slot_class, demand.one_machine, demand.cores);
+  const auto refused = apart_from ? refused_.end() : refused_.find(kind);
   if (refused != refused_.end() && demand.width >= refused->second.width && demand.bytes >= refused->second.bytes) {
     return {};
   }
   Workers best;
   size_t most_with_room = 0;
   const auto look_among = [&](const Workers& group) {
-    Workers with_room;
-    std::ranges::copy_if(group, std::back_inserter(with_room), is_roomy);
+    Workers with_room = with_room_among(group);
     most_with_room = std::max(most_with_room, with_room.size());
     if (crowd_among(with_room, demand.width, burden) < crowd_among(best, demand.width, burden)) {
       best = std::move(with_room);
@@ -274,11 +288,10 @@ std::vector<Worker*> Placement::pick(const Demand& demand, SlotClass slot_class,
   std::ranges::for_each(likely_groups(demand, apart_from), look_among);
   if (best.empty()) std::ranges::for_each(groups(demand), look_among);
   if (best.empty()) {
-    if (!apart_from)
-      refused_[{slot_class, demand.one_machine}] = {static_cast<uint32_t>(most_with_room + 1), demand.bytes};
+    if (!apart_from) refused_[kind] = {static_cast<uint32_t>(most_with_room + 1), demand.bytes};
     return {};
   }
-  crowds_.clear();
+  forget_counts();
   Workers clear;  // Of checkpoints that would have to go.
   std::ranges::copy_if(best, std::back_inserter(clear), [&](Worker* worker) {
     return Room(*worker).used_bytes() - bytes_of(apart_from, *worker) + demand.bytes <= worker->hello.memory_bytes;
@@ -287,9 +300,26 @@ std::vector<Worker*> Placement::pick(const Demand& demand, SlotClass slot_class,
   return pack(are_as_good ? clear : best, demand.width, apart_from);
 }
 
+void Placement::keep_with_cores(Workers& workers, const CoreNeed& need) const {
+  if (need.share == 0) return;
+  claims_.value().keep_unclaimed(
+      workers, need, [&](const Worker& one) { return reserved_.contains(&one) && reserved_.at(&one).core; });
+}
+
+size_t Placement::with_cores(const Demand& demand) const {
+  const auto [most, is_new] = with_cores_.try_emplace({demand.one_machine, demand.cores});
+  for (Workers group : is_new ? groups(demand) : std::span<const Workers>()) {
+    keep_with_cores(group, demand.cores);
+    most->second = std::max(most->second, group.size());
+  }
+  return most->second;
+}
+
 void Placement::reserve(const Demand& demand) {
   const auto distance = [&](const Worker* worker) {
-    return std::pair(!has_room(*worker, demand.bytes, SlotClass::normal), worker->slots_taken(false));
+    return std::tuple(!has_room(*worker, demand.bytes, SlotClass::normal),
+                      demand.cores.share > 0 ? claims_.value().on(*worker, demand.cores) : 0,
+                      worker->slots_taken(false));
   };
   Workers best;
   for (Workers nearest : groups(demand)) {
@@ -300,6 +330,8 @@ void Placement::reserve(const Demand& demand) {
     if (best.empty() || distance(nearest.back()) < distance(best.back())) best = std::move(nearest);
   }
   reserve_on(best, demand.bytes);
+  for (const Worker* worker : best) reserved_[worker].core |= demand.cores.share > 0;
+  with_cores_.clear();
 }
 
 void Placement::reserve_on(std::span<Worker* const> workers, uint64_t bytes) {
@@ -334,22 +366,24 @@ bool Placement::fits(const Worker& worker, uint64_t bytes, SlotClass slot_class,
   return slot_class == SlotClass::restart || worker.slots_taken(false) + (reserved.slot ? 1 : 0) < runs_per_worker_;
 }
 
+bool Placement::has_room_for(const Demand& demand, SlotClass slot_class) const {
+  const auto [known, is_new] = has_room_for_.try_emplace({demand.width, demand.bytes, demand.one_machine, slot_class});
+  const auto would_do = [&](const Worker* worker) { return fits(*worker, demand.bytes, slot_class, {}); };
+  const auto has_enough = [&](const Workers& group) { return std::ranges::count_if(group, would_do) >= demand.width; };
+  if (is_new) known->second = std::ranges::any_of(groups(demand), has_enough);
+  return known->second;
+}
+
 std::string Placement::shortage(const Demand& demand, SlotClass slot_class) const {
-  const auto [known, is_new] = shortages_.try_emplace({demand.width, demand.bytes, demand.one_machine, slot_class});
-  if (!is_new) return known->second;
-  const auto enough = [&](uint64_t bytes, SlotClass in) {
-    const auto would_do = [&](const Worker* worker) { return fits(*worker, bytes, in, {}); };
-    return std::ranges::any_of(
-        groups(demand), [&](const Workers& group) { return std::ranges::count_if(group, would_do) >= demand.width; });
-  };
-  if (enough(demand.bytes, slot_class))
-    return known->second = "the room that it needs is reserved for a run that is ahead of it";
-  const bool memory = enough(demand.bytes, SlotClass::restart), slots = enough(0, slot_class);
+  if (demand.cores.share > 0) return fmt::format("it needs {} free core{}", demand.width, demand.width == 1 ? "" : "s");
+  if (has_room_for(demand, slot_class)) return "the room that it needs is reserved for a run that is ahead of it";
+  const bool memory = has_room_for(demand, SlotClass::restart);
+  const bool slots = has_room_for({demand.width, 0, demand.one_machine}, slot_class);
   const std::string need = memory == slots ? "a free slot and " + in_mebibytes(demand.bytes)
                            : memory        ? "a free slot"
                                            : in_mebibytes(demand.bytes) + " of free memory";
-  return known->second = fmt::format("it needs {} on {} worker{}{}", need, demand.width, demand.width == 1 ? "" : "s",
-                                     demand.one_machine && demand.width > 1 ? " of one machine" : "");
+  return fmt::format("it needs {} on {} worker{}{}", need, demand.width, demand.width == 1 ? "" : "s",
+                     demand.one_machine && demand.width > 1 ? " of one machine" : "");
 }
 
 }  // namespace loomsplit::coordinator

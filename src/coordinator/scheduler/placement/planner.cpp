@@ -26,6 +26,12 @@ LeastNeed least_need(const Forecast& forecast, const Demand& demand) {
   return least;
 }
 
+/// Of a predicted run. The compiler guesses many trips where it can't tell, and most runs end far sooner.
+double likely_share(const partition::Prediction& predicted) {
+  constexpr double kLikelyIterations = 5000;
+  return predicted.executing > 0 ? std::min(1.0, kLikelyIterations * predicted.iteration / predicted.executing) : 1;
+}
+
 }  // namespace
 
 double crowding(const partition::Prediction& prediction, size_t sharers) {
@@ -39,9 +45,17 @@ Planner::Planner(PlacementContext& context, RunId run, const Submission& submiss
       context_(context),
       run_(run),
       most_workers_(std::min(graph.most_workers, submission.options.workers.value_or(partition::kMaxWorkers))),
-      has_own_width_(submission.options.workers.has_value()) {
+      has_own_width_(submission.options.workers.has_value()),
+      team_(submission.options.team) {
   const auto earlier = context.experience.find({record().user, source.graph.chunks});
   if (earlier && context.now() - earlier->latest() < kRememberedBetweenRuns) corrections = *earlier;
+}
+
+partition::Target Planner::target_among(const partition::Target& workers, size_t width) const {
+  partition::Target target = partition::first_workers(workers, width);
+  target.use_every_worker = chose_its_width();
+  if (!target.team) target.team = team_;
+  return target;
 }
 
 uint32_t Planner::widest(const Placement& placement) const {
@@ -85,8 +99,7 @@ void Planner::set_forecast(ForecastPtr forecast, bool was_awaited) {
 }
 
 partition::Target Planner::target_to_forecast(const partition::Target& cluster, uint32_t width, bool is_hasty) const {
-  partition::Target target = partition::first_workers(cluster, width);
-  target.use_every_worker = chose_its_width();
+  partition::Target target = target_among(cluster, width);
   if (is_hasty) {
     target = context_.plans.plan_like(source, target);
     target.is_hasty = !target.use_every_worker || !context_.plans.find_plan(source, target);
@@ -134,6 +147,41 @@ double Planner::correction(const partition::Prediction& predicted, uint32_t work
   const Duration memory =
       record().seconds.execute < to_seconds(kRememberedInARun) ? kRememberedBetweenRuns : kRememberedInARun;
   return corrections.of(predicted, workers, machines, context_.now() - memory);
+}
+
+std::optional<double> Planner::timed_seconds(const partition::Prediction& predicted, uint32_t workers,
+                                             uint32_t machines) const {
+  const auto timings = context_.timings.find(source.graph.chunks);
+  return timings ? timings->seconds(predicted, workers, machines, context_.now()) : std::nullopt;
+}
+
+double Planner::work_of(const partition::Prediction& predicted) const {
+  const auto timings = context_.timings.find(source.graph.chunks);
+  return timings ? timings->work() : predicted.work * likely_share(predicted);
+}
+
+CoreClaim Planner::claim_for(const partition::Prediction& predicted, uint32_t workers, uint32_t machines) const {
+  const std::optional<double> timed = timed_seconds(predicted, workers, machines);
+  const double guess = correction(predicted, workers, machines) * predicted.executing * likely_share(predicted);
+  // Within a machine, workers poll while they wait. A run that has gone on for long will probably go on for as long.
+  CoreClaim claim =
+      coordinator::claim_for(std::max(timed.value_or(guess), record().seconds.execute), work_of(predicted),
+                             machines == 1 ? 1 : busy_share(predicted), context_.now());
+  constexpr Duration kLongestOnAGuess = std::chrono::seconds(8);
+  if (!timed) claim.until = std::min(claim.until, claim.since + kLongestOnAGuess);
+  return claim;
+}
+
+bool Planner::is_short() const {
+  return forecast() && coordinator::is_short(work_of(forecast()->candidates.front().prediction));
+}
+
+void Planner::note_timing(const partition::PlacementOption& placement, const Timings::Run& run) const {
+  const auto earlier = context_.timings.find(source.graph.chunks);
+  const auto timings = std::make_shared<Timings>(earlier ? *earlier : Timings());
+  timings->note(placement, run, context_.now());
+  context_.timings.erase(source.graph.chunks);
+  context_.timings.insert(source.graph.chunks, timings, 1 + source.graph.chunks.size());
 }
 
 }  // namespace loomsplit::coordinator

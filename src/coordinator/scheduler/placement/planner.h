@@ -29,6 +29,8 @@ class Planner {
   /// The most workers that the run could use, and may have.
   uint32_t wanted() const { return std::min(most_workers_, *context_.limits_of(record().user).max_workers); }
   bool chose_its_width() const { return has_own_width_ && !tries_fewer_workers_; }
+  /// The first so many of those workers, with the run's own wishes. A size of team that is set already stands.
+  partition::Target target_among(const partition::Target& workers, size_t width) const;
   /// The workers that candidates are drawn from. Slow machines are left out if that gains, though a run that
   /// chose its width begins with it.
   uint32_t widest(const Placement& placement) const;
@@ -69,6 +71,14 @@ class Planner {
   bool leaves_room_for_copies(uint64_t planned_bytes) const;
   /// What to multiply that placement's predicted time by.
   double correction(const partition::Prediction& predicted, uint32_t workers, uint32_t machines) const;
+  /// What that placement should take, by the graph's latest runs if there are any.
+  std::optional<double> timed_seconds(const partition::Prediction& predicted, uint32_t workers,
+                                      uint32_t machines) const;
+  CoreClaim claim_for(const partition::Prediction& predicted, uint32_t workers, uint32_t machines) const;
+  /// Whether it has a forecast, and by that never needs cores.
+  bool is_short() const;
+  /// It has succeeded in its first attempt.
+  void note_timing(const partition::PlacementOption& placement, const Timings::Run& run) const;
 
   struct LastPlan {
     std::optional<uint64_t> bytes;  ///< On each worker.
@@ -97,6 +107,7 @@ class Planner {
   };
 
   const RunRecord& record() const { return context_.registry.at(run_); }
+  double work_of(const partition::Prediction& predicted) const;
   bool keeps_forecast_for(uint32_t width) const;
   /// What a plan of that shape was found to need, or null.
   const Needs* tried(const partition::Target& target) const;
@@ -108,6 +119,7 @@ class Planner {
   const RunId run_;
   const uint32_t most_workers_;
   const bool has_own_width_;
+  const std::optional<uint32_t> team_;
   Outlook outlook_;
   bool has_new_forecast_ = false;
   std::vector<Needs> tried_;               ///< One that couldn't be compiled has no ranks.

@@ -98,7 +98,7 @@ void Planner::compile_standby_on(const Placement& survivors, const Requester& re
   if (const auto* lineup = std::get_if<Lineup>(&choice)) {
     // That plan may be hasty, or made for other measurements of the links.
     const Workers crew = crew_of(lineup->teams);
-    target = partition::first_workers(context_.pool.target_for(crew), crew.size());
+    target = target_among(context_.pool.target_for(crew), crew.size());
   } else {
     target = std::get<Compile>(choice).target;
   }

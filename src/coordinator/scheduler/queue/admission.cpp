@@ -39,7 +39,9 @@ void Admission::pass(std::vector<Run*> restarts) {
 Placement Admission::survey() {
   const RosterPtr roster = context_.pool.roster(context_.now());
   if (!ground_ || ground_->roster != roster) ground_ = std::make_shared<Ground>(context_.pool, roster);
-  return {ground_, context_.policy};
+  Placement placement(ground_, context_.policy);
+  if (context_.policy.runs_per_worker == 0) placement.heed(Claims(context_));
+  return placement;
 }
 
 bool Admission::is_queued(RunId id) const {
@@ -123,6 +125,7 @@ bool Admission::take_turn(Pass& pass, const Turn& turn) {
   Head& head = heads_[turn.user];
   if (head.run != turn.head || result.lack == Lack::nothing || result.lack == Lack::allowance) head = {turn.head, now};
   if (result.lack == Lack::room) head.width = result.claim.demand.width;
+  head.lacks_cores = result.lack == Lack::room && result.claim.demand.cores.share > 0;
   if (result.lack == Lack::workers && now - head.since >= kOverdue) {
     for (const RunId id : context_.queue.behind_head(turn.user, /*looks_far=*/true)) {
       if (result.lack == Lack::workers) result = try_run(pass, id);
@@ -138,7 +141,13 @@ bool Admission::take_turn(Pass& pass, const Turn& turn) {
 }
 
 /// A user's later runs can't delay their first if that has the reservation, or if they are small enough to go express.
+/// Nor can short ones, if it lacks only cores.
 void Admission::let_pass(Pass& pass, const std::string& user, const Head& head) {
+  if (head.lacks_cores) {
+    for (const RunId id : context_.queue.behind_head(user, /*looks_far=*/true))
+      try_run(pass, id, Standing::passing_if_short);
+    return;
+  }
   const bool is_reserved = head.run == reserved_.run;
   const auto may_pass = [&] {
     return is_reserved || (context_.now() - head.since >= kSmallRunsPassAfter && context_.slots.held(user) == 0);
@@ -158,6 +167,7 @@ void Admission::tick() {
   if (now < next_review_) return;
   next_review_ = now + kReviewEvery;
   context_.admission_due = true;  // So whatever time alone ends needs no timer of its own.
+  context_.slots.review_claims();
   std::erase_if(foreseen_, [&](const auto& entry) { return now >= entry.second.second; });
   kill_silent_heads(context_, restarts_claims_, claims_);
 
@@ -183,9 +193,13 @@ void Admission::tick() {
              !worker->assignments.contains(run->record().id);
     };
     if (!std::ranges::all_of(trusted, is_on_probation)) std::erase_if(trusted, is_on_probation);
-    if (trusted.size() == placement.usable()) return run->move_if_better(placement);
+    const std::set<const Worker*> taken = run->taken_by_other_moves(placement);
+    std::erase_if(trusted, [&](const Worker* worker) { return taken.contains(worker); });
+    if (context_.movers.empty() && trusted.size() == placement.usable()) return run->move_if_better(placement);
+    Placement held = placement;
+    run->heed_other_moves(held);
     Placement without(context_.pool, std::move(trusted), context_.policy);
-    without.heed_reservations_of(placement);
+    without.heed_reservations_of(held);
     return run->move_if_better(without);
   };
   if (std::ranges::any_of(due, moves)) moved_ = now;

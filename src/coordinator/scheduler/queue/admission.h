@@ -36,6 +36,7 @@ class Admission {
     RunId run = 0;
     Instant since;       ///< Of its reservation, or else of its wait.
     uint32_t width = 0;  ///< If it lacks only room.
+    bool lacks_cores = false;
   };
   struct Pass {
     Placement placement;

@@ -5,9 +5,6 @@
 
 namespace loomsplit::coordinator {
 
-/// While runs are short, room comes by itself sooner than this.
-constexpr Duration kStagnantAfter = std::chrono::seconds(2);
-
 /// Makes room for the first of `waiting` that has a right to it, and returns that one, or null. The very first has the
 /// reservation. Another may pass it if it waits for old runs that won't make way.
 const Claim* set_aside_for_one(Context& context, const std::vector<Claim>& waiting, const std::vector<Run*>& running,

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "kernels/share.h"
 #include "store/digest.h"
 
 namespace loomsplit::coordinator {
@@ -15,6 +16,7 @@ constexpr size_t kHalf = sizeof(store::Digest) / 2;
 /// An input from a file counts by its values, and an output by its path.
 store::Digest digest_of(const Submission& submission) {
   Bytes bytes = codec::encode(submission);
+  if (submission.options.team) codec::Writer{bytes}(*submission.options.team);
   for (const auto& [name, manifest] : submission.files.inputs)
     codec::Writer{bytes}(name, manifest.tiling, manifest.hashes);
   for (const auto& [name, destination] : submission.files.outputs) codec::Writer{bytes}(name, destination.path);
@@ -49,6 +51,8 @@ NewRun make_new_run(Submission submission) {
   const double interval = options.checkpoint_every.value_or(0);
   require(submission.key.size() <= kMaxKeyBytes, "a key may have at most {} bytes", kMaxKeyBytes);
   require(options.workers != 0U, "workers must be at least 1");
+  require(options.team != 0U && options.team <= kernels::Share::kMostMembers, "team must be from 1 to {}",
+          kernels::Share::kMostMembers);
   require(interval >= 0 && interval <= kMaxSeconds, "checkpoint_every must be from 0 (off) to {} seconds, not {}",
           kMaxSeconds, interval);
   check_time_limit(options.time_limit);

@@ -255,7 +255,8 @@ CompiledPlan compile_graph(const Graph& graph, const store::Blob& file, const st
     source.indices[input] = data.blob;
     known[input] = data.bytes;
   }
-  plan::Plan plan = partition::partition(graph, target, known);
+  std::optional<partition::PlacementOption> runner_up;
+  plan::Plan plan = partition::partition_weighing_teams(graph, target, known, runner_up);
   CompiledPlan compiled{.source = std::move(source), .names = PlanNames::of(plan.graph), .loops = plan.loops};
   compiled.order = plan::ProgramOrder(plan.graph);
   compiled.fallible = fallible_positions(plan.graph, compiled.order);
@@ -265,6 +266,7 @@ CompiledPlan compile_graph(const Graph& graph, const store::Blob& file, const st
   compiled.target = target;
   compiled.is_slow_to_tune = plan.halo_nodes > kHaloNodesWorthAWait;
   compiled.placement = partition::report_placement(plan, target, partition::predict(plan, target));
+  if (runner_up) compiled.placement.alternatives.push_back(*std::move(runner_up));
   compiled.ranks.resize(plan.workers.size());
   parallel_for(plan.workers.size(), threads_for(plan.graph.nodes.size(), kNodesAThread),
                [&](size_t rank) { compiled.ranks[rank] = make_rank(std::exchange(plan.workers[rank], {})); });

@@ -147,6 +147,7 @@ struct CompiledPlan {
     auto& [a, b, c, d, e, f, g, h, i, j, k, l, m, n, o] = *this;
     archive(a, b, c, d, e, f, g, h, i, j, k, l, m, n, o);
     placement.chosen.prediction.serialize_unstored(archive);
+    placement.serialize_teams(archive);
   }
 };
 

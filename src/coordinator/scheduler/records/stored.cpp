@@ -14,7 +14,7 @@ constexpr uint8_t kFormatVersion<ClusterRecord> = 2;
 template <>
 constexpr uint8_t kFormatVersion<RunRecord> = 6;
 template <>
-constexpr uint8_t kFormatVersion<RunDetail> = 7;
+constexpr uint8_t kFormatVersion<RunDetail> = 8;
 
 /// A record as an earlier version stored it.
 template <class T, int kVersion>
@@ -26,8 +26,9 @@ struct Earlier {
     if constexpr (kVersion == 3) value.serialize_version_3(archive);
     if constexpr (kVersion == 4) value.serialize_version_4(archive);
     if constexpr (kVersion == 5) value.serialize_version_5(archive);
+    if constexpr (kVersion == 7) value.serialize_version_7(archive);
   }
-  static_assert(1 <= kVersion && kVersion <= 5);
+  static_assert((1 <= kVersion && kVersion <= 5) || kVersion == 7);
 };
 
 /// In version 1 a checkpoint's pieces were whole values, and had no boxes. Only the build that saved them reads them.
@@ -113,6 +114,13 @@ void RunDetail::adopt(files::RunFiles files) {
   submission = std::move(whole);
 }
 
+void RunDetail::adopt_team(std::optional<uint32_t> team) {
+  if (team == submission->options.team) return;
+  Submission whole = *submission;
+  whole.options.team = team;
+  submission = std::move(whole);
+}
+
 void RunDetail::pass_to(const std::string& next_build) {
   if (build == next_build) return;
   if (log.size() + saved.size() > 0) {
@@ -149,6 +157,7 @@ T from_stored(ByteView bytes) {
     if (version == 4) return codec::decode<Earlier<T, 4>>(bytes.substr(1)).value;
     if (version == 5) return codec::decode<Earlier<T, 5>>(bytes.substr(1)).value;
     if (version == 6) return upgrade(codec::decode<DetailVersion6>(bytes.substr(1)));
+    if (version == 7) return codec::decode<Earlier<T, 7>>(bytes.substr(1)).value;
   }
   if constexpr (std::same_as<T, RunRecord>) {
     if (version == 1) return codec::decode<Earlier<T, 1>>(bytes.substr(1)).value;

@@ -248,6 +248,13 @@ struct RunDetail {
   /// Of both logs. Each only grows, so this tells which of two details has more.
   uint64_t entries() const { return log.entries + saved.entries; }
   void serialize(auto& archive) {
+    serialize_version_7(archive);
+    std::optional<uint32_t> team = submission->options.team;
+    archive(team);
+    adopt_team(team);
+    report.placement.serialize_teams(archive);
+  }
+  void serialize_version_7(auto& archive) {
     serialize_version_5(archive);
     files::RunFiles files = submission->files;
     archive(files, report.lenders, durable_at, meaning, checksums);
@@ -255,6 +262,7 @@ struct RunDetail {
   }
   /// Those that were stored apart from the submission.
   void adopt(files::RunFiles files);
+  void adopt_team(std::optional<uint32_t> team);
   void serialize_version_5(auto& archive) {
     serialize_version_4(archive);
     for (EarlyValues* early : {&early_values, &early_saves}) archive(early->segments, early->overflow);

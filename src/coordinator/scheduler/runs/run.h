@@ -19,6 +19,8 @@ constexpr Duration kWorkerWait = std::chrono::minutes(5);
 constexpr Duration kLongestOutage = std::chrono::hours(1);
 /// A run that has waited for so long gets, or gives, a turn out of order.
 constexpr Duration kOverdue = std::chrono::seconds(10);
+/// While runs are short, room comes by itself sooner than this.
+constexpr Duration kStagnantAfter = std::chrono::seconds(2);
 /// The longest that a run is left to keep room from others.
 constexpr Duration kLongestTurn = std::chrono::minutes(1);
 constexpr Duration kRetryFetchAfter = std::chrono::seconds(1);
@@ -55,7 +57,7 @@ struct Try {
 };
 
 /// Among its user's runs. Only the first one's wait for room counts.
-enum class Standing : uint8_t { first, passing, passing_if_small };
+enum class Standing : uint8_t { first, passing, passing_if_small, passing_if_short };
 
 /// What the other waiting runs leave to one.
 struct Terms {
@@ -95,6 +97,10 @@ class Run {
   void hold_room(Placement& placement) const;
   /// And its user's other runs from so many more workers.
   uint32_t workers_owed() const;
+  /// Holds the room of all other runs that are moving.
+  void heed_other_moves(Placement& placement) const;
+  /// The workers that those are about to add to theirs.
+  std::set<const Worker*> taken_by_other_moves(const Placement& placement) const;
   /// Once it has had workers.
   const Planner& planner() const { return planner_.value(); }
 
@@ -305,6 +311,7 @@ class Run {
 
   // These are in run_starts.cpp.
   bool may_hear_of_holders() const;
+  std::vector<const Run*> other_movers() const;
   Try try_on(const Placement& placement, const Terms& terms);
   Want want_to_start(const Placement& placement, const Terms& terms) const;
   std::optional<Try> try_to_come_back(Want want, const Placement& placement);
@@ -314,7 +321,10 @@ class Run {
   bool is_held_up_by_compiler() const;
   bool restart_in_a_hurry(const Placement& placement);
   void start_with(const Lineup& lineup, SlotClass slot_class, const Placement& placement);
+  Choice choose_ahead_of_others(Choice choice, Want& want, const Claim& claim, const Placement& placement) const;
   void book(const std::vector<Worker*>& workers, SlotClass slot_class, const Placement& placement);
+  void claim_cores(const partition::Prediction& predicted, uint32_t machines);
+  void note_timing() const;
   void use_plan(const PlanPtr& plan, std::vector<Team> teams);
   void begin_attempt();
   void note_plan(const PlanPtr& plan, const std::vector<Team>& teams, bool is_makeshift);

@@ -31,7 +31,9 @@ void Run::heed_notice() {
 }
 
 Placement Run::sound_workers() const {
-  return {context_.pool, context_.pool.sound(context_.now(), id_), context_.policy};
+  Placement sound(context_.pool, context_.pool.sound(context_.now(), id_), context_.policy);
+  heed_other_moves(sound);
+  return sound;
 }
 
 /// It takes only memory that is free, since other runs may keep theirs for longer than this one needs to finish.

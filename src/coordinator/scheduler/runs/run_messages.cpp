@@ -101,6 +101,7 @@ void Run::receive(plan::Rank rank, protocol::AttemptFinished finished) {
     return end(RunState::failed, fmt::format("internal error: {}", error.what()), /*resumable=*/false);
   }
   note_progress(Duration::max());
+  note_timing();
   store_outcome(RunState::succeeded, "");
 }
 

@@ -8,6 +8,7 @@ namespace {
 
 /// A worker tells of its copies just after it has joined.
 constexpr Duration kForNewsOfCopies = std::chrono::milliseconds(500);
+constexpr std::string_view kBehindOwn = "another of its user's runs is ahead of it";
 
 }  // namespace
 
@@ -41,6 +42,7 @@ Try Run::try_on(const Placement& placement, const Terms& terms) {
   if (const std::optional<Try> result = try_to_come_back(want, placement)) return *result;
   if (!fetch_forecast(placement)) return {};
   if (may_hear_of_holders()) return {.reason = "workers are still joining"};
+  if (terms.standing == Standing::passing_if_short && !planner_->is_short()) return {.reason = std::string(kBehindOwn)};
   want.forecast = planner_->forecast();
   Choice choice = choose(want, *planner_, placement);
   if (!lacks(choice, Shortfall::Of::size)) return take(std::move(choice), want, placement, terms);
@@ -57,6 +59,10 @@ Want Run::want_to_start(const Placement& placement, const Terms& terms) const {
     want.most_workers = spare;
     want.preferred_most = *context_.limits_of(record().user).max_workers;
     want.slot_class = SlotClass::normal;
+    // Behind a long queue, everyone's share is less than a run.
+    const bool has_a_share = context_.queue.size() <= 2 * context_.slots.claimants();
+    if (placement.heeds_claims())
+      want.cores = {.is_users_only = has_a_share && context_.slots.held(record().user) == 0};
     return want;
   }
   // A restart leaves its user's other restarts their workers if it can, but doesn't wait for them.
@@ -146,16 +152,12 @@ Try Run::take(Choice choice, Want want, const Placement& placement, const Terms&
   claim.stays_put = !checkpoints_->is_on() && record().time_limit > to_seconds(kLongestTurn) &&
                     std::ranges::any_of(planner_->forecast()->candidates, has_a_loop);
   claim.may_go_express = width_of(choice) <= context_.policy.express_workers && context_.slots.held(claim.user) == 0;
-  if (terms.standing == Standing::passing_if_small && !claim.may_go_express)
-    return {.reason = "another of its user's runs is ahead of it"};
+  if (terms.standing == Standing::passing_if_small && !claim.may_go_express) return {.reason = std::string(kBehindOwn)};
 
   const SlotClass usual = want.slot_class;
   if (const auto* shortfall = std::get_if<Shortfall>(&choice)) {
     claim.demand = shortfall->demand;
-    if (claim.may_go_express && usual == SlotClass::normal) {
-      want.slot_class = SlotClass::express;
-      choice = choose(want, *planner_, placement);
-    }
+    if (usual == SlotClass::normal) choice = choose_ahead_of_others(std::move(choice), want, claim, placement);
   } else if (usual == SlotClass::normal && claim.stays_put && !terms.set_aside.empty()) {
     Placement after_them = placement;
     for (const Claim& theirs : terms.set_aside) after_them.reserve(theirs.demand);
@@ -170,6 +172,7 @@ Try Run::take(Choice choice, Want want, const Placement& placement, const Terms&
   }
   if (const auto* compile = std::get_if<Compile>(&choice)) {
     book(compile->workers, want.slot_class, placement);
+    if (compile->expected != nullptr) claim_cores(*compile->expected, compile->target.machine_count());
     const auto use = [this](const Result<PlanPtr>& result) {
       if (const auto* problem = std::get_if<Problem>(&result)) return stumble(*problem, "compiling");
       use_plan(std::get<PlanPtr>(result), teams_as_planned(*std::get<PlanPtr>(result), crew()));
@@ -184,6 +187,21 @@ Try Run::take(Choice choice, Want want, const Placement& placement, const Terms&
     claim.since += std::min(from_seconds(record().seconds.execute), kLongestTurn);
   }
   return {Lack::room, placement.shortage(claim.demand, usual), claim};
+}
+
+/// For a queued run that lacks room. It shares the cores of users who hold more than its own would, and those of sweeps
+/// if its user holds nothing. Among equals it waits its turn, since sharing would only make both late.
+Choice Run::choose_ahead_of_others(Choice choice, Want& want, const Claim& claim, const Placement& placement) const {
+  if (claim.demand.cores.share > 0 && context_.now() - claim.since >= kStagnantAfter) {
+    const uint32_t would_hold = context_.slots.held(claim.user) + claim.demand.width;
+    want.cores.value().yields_up_to = would_hold / *context_.limits_of(claim.user).share;
+    want.cores->passes_sweeps = context_.slots.held(claim.user) == 0;
+    choice = choose(want, *planner_, placement);
+  }
+  if (!claim.may_go_express || !std::holds_alternative<Shortfall>(choice)) return choice;
+  want.slot_class = SlotClass::express;
+  if (want.cores) want.cores->passes_sweeps = true;
+  return choose(want, *planner_, placement);
 }
 
 /// A checkpoint may be hours away, so room is held only for a turn, and again once the run has paused.
@@ -253,6 +271,29 @@ void Run::hold_room(Placement& placement) const {
   placement.reserve({std::min<uint32_t>(width, placement.large_enough({width, bytes})), bytes});
 }
 
+std::vector<const Run*> Run::other_movers() const {
+  std::vector<const Run*> movers;
+  for (const RunId id : context_.movers) {
+    if (const Run* run = context_.find_run(id); id != id_ && run != nullptr && run->is_moving()) movers.push_back(run);
+  }
+  return movers;
+}
+
+void Run::heed_other_moves(Placement& placement) const {
+  for (const Run* run : other_movers()) run->hold_room(placement);
+}
+
+std::set<const Worker*> Run::taken_by_other_moves(const Placement& placement) const {
+  std::set<const Worker*> taken;
+  for (const Run* run : other_movers()) {
+    const std::optional<Lineup> lineup = run->planner_->comeback.reserved_lineup(placement, SIZE_MAX);
+    for (const Worker* worker : lineup ? crew_of(lineup->teams) : std::vector<Worker*>()) {
+      if (!worker->assignments.contains(run->id_) && !worker->assignments.contains(id_)) taken.insert(worker);
+    }
+  }
+  return taken;
+}
+
 void Run::book(const std::vector<Worker*>& workers, SlotClass slot_class, const Placement& placement) {
   Slots::Booking booking(context_.slots, record(), workers.size());
   for (uint32_t seat = 0; Worker * worker : workers) {
@@ -264,6 +305,23 @@ void Run::book(const std::vector<Worker*>& workers, SlotClass slot_class, const 
   count_time();
   context_.registry.seconds(id_).queued = record().queued_by(context_.host.date());
   enter(phase::Compiling{std::move(booking)});
+}
+
+void Run::claim_cores(const partition::Prediction& predicted, uint32_t machines) {
+  if (context_.policy.runs_per_worker > 0) return;
+  in<phase::Compiling>()->booking.claim_cores(planner_->claim_for(predicted, crew().size(), machines));
+}
+
+void Run::note_timing() const {
+  if (record().attempts > 1 || attempt().was_adopted() || context_.policy.runs_per_worker > 0) return;
+  const auto is_shared = [&](const Worker* worker) {
+    return worker->slowdown > 1 || std::ranges::any_of(worker->assignments, [&](const auto& entry) {
+             return entry.first != id_ && (entry.second.cores.share > 0 || context_.now() >= entry.second.cores.until);
+           });
+  };
+  planner_->note_timing(attempt().plan().placement.chosen,
+                        {to_seconds(stint()), attempt().computed_seconds(), attempt().reading().all_iterations,
+                         std::ranges::none_of(crew(), is_shared)});
 }
 
 void Run::use_plan(const PlanPtr& plan, std::vector<Team> teams) {
@@ -286,6 +344,7 @@ void Run::use_plan(const PlanPtr& plan, std::vector<Team> teams) {
     account_for_attempt(from_seconds(record().seconds.execute - *from));
   note_redone(checkpoints_->forget_lost());
   lacks_room_since_.reset();
+  claim_cores(plan->placement.chosen.prediction, plan->target.machine_count());
   in<phase::Compiling>()->plan = plan;
   in<phase::Compiling>()->planned_at = context_.now();
   start_if_clear();

@@ -103,8 +103,7 @@ void Stint::renew_outlook(const Placement& placement) {
   if (const auto& cluster = placement.target(); outlook_.cluster != cluster || outlook_.width != widest) {
     // The last one serves meanwhile, since timing a suspect's link changes the cluster's figures in each lap.
     outlook_ = {cluster, widest, outlook_.width == widest ? outlook_.forecast : nullptr};
-    partition::Target target = partition::first_workers(*cluster, widest);
-    target.use_every_worker = planner_.chose_its_width();
+    partition::Target target = planner_.target_among(*cluster, widest);
     // Its compile may outlast a drift.
     if (planner_.last_plan.is_makeshift) target = context_.plans.forecast_like(planner_.source, target);
     context_.plans.forecast(planner_.source, target, requester_, [=, this, stop = requester_.stop](const auto& result) {
@@ -116,14 +115,17 @@ void Stint::renew_outlook(const Placement& placement) {
 }
 
 /// It goes by the workers that were chosen, since the quickest and least busy may lack the room.
-std::optional<Stint::Offer> Stint::offer_of(const Choice& choice) const {
+std::optional<Stint::Offer> Stint::offer_of(const Choice& choice, const Placement& placement) const {
   const auto* lineup = std::get_if<Lineup>(&choice);
   const auto* compile = std::get_if<Compile>(&choice);
   if (lineup == nullptr && (compile == nullptr || compile->expected == nullptr)) return std::nullopt;
   Offer offer{lineup ? lineup->plan->placement.chosen.prediction : *compile->expected, width_of(choice),
               (lineup ? lineup->plan->target : compile->target).machine_count()};
   for (const Worker* worker : lineup ? crew_of(lineup->teams) : compile->workers) {
-    offer.sharers = std::max(offer.sharers, worker->load() - worker->assignments.count(record().id));
+    // Only a run that has to leave takes a worker back from those that have borrowed it.
+    offer.sharers =
+        std::max(offer.sharers, is_on_grey_machine() ? placement.staying_beside(record().id, *worker)
+                                                     : worker->load() - worker->assignments.count(record().id));
     offer.slowdown = std::max(offer.slowdown, worker->slowdown);
   }
   // It may have got the width that it chose after it had begun to look for fewer workers.
@@ -206,8 +208,10 @@ double Stint::time_ratio(const Offer& offer) const {
   return leaves_network ? std::max(predicted, alike * planner_.corrections.busy()) : alike;
 }
 
-/// Each recent move of its own accord doubles the time until the next.
+/// Each recent move of its own accord doubles the time until the next, unless slow machines are known to come and go.
 bool Stint::has_settled() const {
+  if (is_on_grey_machine() && context_.pool.evidence().spells_last(context_.pool.machines().size(), context_.now()))
+    return age() >= kShortestStint;
   const auto recent = std::ranges::count_if(record().moves, [&](const Move& move) {
     return !move.set_aside && !planner_.forced_moves.contains(move.attempt) &&
            context_.host.date() - move.date < kRecentSeconds;
@@ -225,7 +229,7 @@ std::optional<Stint::Destination> Stint::better_place(const Placement& placement
   if (is_makeshift || is_strained()) want.keeping = Keeping::full_plan;
   if (is_on_grey_machine() && !attempt_.plan().target.is_hasty) want.keeping = Keeping::last_plan;
   Choice choice = choose(want, planner_, placement);
-  const std::optional<Offer> offer = offer_of(choice);
+  const std::optional<Offer> offer = offer_of(choice, placement);
   std::string reason = offer ? reason_to_move(*offer, cost, promising_laps) : "";
   if (reason.empty()) return std::nullopt;
   if (const auto* compile = std::get_if<Compile>(&choice)) {

@@ -56,7 +56,7 @@ class Stint {
   double learn(const Lap& lap);
   Want want_to_move() const;
   void renew_outlook(const Placement& placement);
-  std::optional<Offer> offer_of(const Choice& choice) const;
+  std::optional<Offer> offer_of(const Choice& choice, const Placement& placement) const;
   std::string reason_to_move(const Offer& offer, std::optional<Duration> cost, uint32_t promising_laps);
   bool has_already(const Lineup& lineup) const;
   bool should_begin_again(const partition::Prediction& better) const;

@@ -24,6 +24,8 @@ constexpr double kLeastOfACore = 0.01;
 constexpr double kExtraForAPlainLap = 0.5, kForgivenALap = 0.5;
 /// No move is worth this share of a run's time.
 constexpr double kTolerated = 0.1;
+/// Of the `price_of_leaving`, where slow spells are known to last.
+constexpr double kPriceOnceSpellsLast = 0.2;
 constexpr size_t kFewestUsualLaps = 5, kUsualLaps = 15;
 constexpr size_t kMostSlowLinks = 2;
 constexpr Duration kGuessRememberedFor = std::chrono::minutes(10);
@@ -108,8 +110,10 @@ StragglerWatch::Slowdowns StragglerWatch::by_computing(const Figures& figures, d
     if (slowed >= kSlowed && busy >= kExplained * (1 - 1 / slowed) &&
         ratio >= kStandsOut * at_best_.at(machine)[computing]) {
       suspects[machine] = {Sign::computing, slowed * pool_.evidence().slowdown(machine)};
-    } else if (!is_uneven() && busy >= kFlatOut && ratio >= stands_out_from_the_start(machine)) {
-      suspects[machine] = {Sign::computing, 1 / (1 - busy + busy / ratio)};
+    } else if (const double slowdown = 1 / (1 - busy + busy / ratio); !is_uneven() &&
+                                                                      (busy >= kFlatOut || slowdown >= kSlowed) &&
+                                                                      ratio >= stands_out_from_the_start(machine)) {
+      suspects[machine] = {Sign::computing, slowdown};
     }
   }
   return suspects;
@@ -283,7 +287,9 @@ void StragglerWatch::keep_dossiers(Slowdowns& suspects, const Lap& lap) {
   for (auto& [machine, dossier] : dossiers_) {
     const auto suspect = suspects.find(machine);
     const double slowdown = suspect == suspects.end() ? 1 : suspect->second.slowdown;
-    const double share = (1 - 1 / slowdown - kTolerated) / (slowdown > 1 ? culprits : 1);
+    // Those that compute for longer are known by name, and one move leaves them all.
+    const bool shares_blame = slowdown > 1 && suspect->second.sign != Sign::computing;
+    const double share = (1 - 1 / slowdown - kTolerated) / (shares_blame ? culprits : 1);
     dossier.lost = std::max(0.0, dossier.lost + share * lap.seconds);
     // One lap in which noise hides it doesn't clear a suspect.
     dossier.laps = std::max(0.0, dossier.laps + (slowdown > 1 ? 1 : -kForgivenALap));
@@ -298,9 +304,12 @@ StragglerWatch::Slowdowns StragglerWatch::judge(const Lap& lap, double slowed, I
   const std::set<std::string> lossy = lossy_machines(now);
   Slowdowns suspects = is_alone ? suspects_alone(lossy, lap, slowed) : suspects_among_others(lossy, lap, slowed);
   keep_dossiers(suspects, lap);
-  const double price = price_of_leaving(dossiers_.size());
+  // Once the costliest is found slow, the others need less proof, and can go with it.
+  std::vector<std::pair<std::string, Suspicion>> costliest_first(suspects.begin(), suspects.end());
+  std::ranges::stable_sort(costliest_first, std::greater{},
+                           [&](const auto& one) { return dossiers_.at(one.first).lost; });
   Slowdowns found;
-  for (const auto& [machine, suspicion] : suspects) {
+  for (const auto& [machine, suspicion] : costliest_first) {
     Dossier& dossier = dossiers_.at(machine);
     const auto [sign, slowdown] = suspicion;
     if (const double known = pool_.evidence().slowdown(machine); known > 1 && slowdown < kSlowedByLosses * known) {
@@ -311,6 +320,8 @@ StragglerWatch::Slowdowns StragglerWatch::judge(const Lap& lap, double slowed, I
     for (const Worker* worker : pool_.workers_of(machine)) workers.insert(worker->hello.id);
     if (is_alone && sign == Sign::losses && std::min(slowed, slowdown) >= kStandsOut)
       dossier.laps += kExtraForAPlainLap;
+    const bool is_cheaper = sign == Sign::computing && pool_.evidence().spells_last(pool_.machines().size(), now);
+    const double price = price_of_leaving(dossiers_.size()) * (is_cheaper ? kPriceOnceSpellsLast : 1);
     const Straggling straggling{sign == Sign::losses, static_cast<uint32_t>(dossier.laps),
                                 dossier.lost >= price ? slowdown : 1};
     if (!pool_.evidence().note_slow(machine, std::move(workers), straggling, pool_.machines().size(), now)) continue;

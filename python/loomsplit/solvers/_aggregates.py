@@ -30,9 +30,6 @@ class Aggregates(NamedTuple):
     is_member: Array
     share: Array  # Of a row's strongest link, what counts as strong.
 
-    def is_strong(self, links: Array) -> Array:
-        return (links > 0) & (links >= self.share * links.max(1, keepdims=True))
-
 
 def strongest(matrix: Slots, pulls: Array, numbers: Array) -> Array:
     """Among each row's neighbours whose number is positive, the greatest number of those that pull most. Or else 0."""

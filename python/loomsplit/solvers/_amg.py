@@ -26,7 +26,6 @@ from ._scales import limits, shrinker
 from ._symmetry import balance
 
 _MOST_MODES = 16
-_DEGREE, _COARSE_DEGREE = 1, 1  # Of the smoothers.
 _ANNULLED = 1e-3  # Of its diagonal's term, what a row may leave of a mode.
 
 
@@ -67,7 +66,7 @@ class AlgebraicMultigrid(OfMatrix):
         else:
             matrix, diagonal, bound = self.levels[depth]
             inverse = hoisted(lambda: diagonal.inverse(kind), *diagonal, asarray(kind.sign))
-            smooth = polynomial(matrix.__matmul__, lambda r: times(inverse, r), _COARSE_DEGREE, bound, None)
+            smooth = polynomial(matrix.__matmul__, lambda r: times(inverse, r), 1, bound, None)
             size, solve = len(inverse), v_cycle(matrix.__matmul__, smooth, self._descent(depth + 1, kind))
         return lambda r: prolongation @ solve(restriction.product(r, size))
 
@@ -77,7 +76,7 @@ class AlgebraicMultigrid(OfMatrix):
         kind = Kind(0 if need is Need.NOTHING else self.sign, need is Need.NULLSPACE)
         if self.transfers:
             product, descend = _product(self._matrix()), self._descent(0, kind)
-            smooth = polynomial(product, lambda r: times(self.inverse, r), _DEGREE, self.bound, None)
+            smooth = polynomial(product, lambda r: times(self.inverse, r), 1, self.bound, None)
             cycle = v_cycle(product, smooth, lambda r: descend(times(self.factors, r)))
         else:
             cycle = _dense_product(hoisted(lambda: self.coarsest.inverse(kind), *self.coarsest, asarray(kind.sign)))

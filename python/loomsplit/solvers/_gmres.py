@@ -149,4 +149,4 @@ def gmres(
     start = choose({"classic": _classic, "single": _single}, variant, "gmres")
     method = functools.partial(_gmres, start=start, restart=length)
     fallback = functools.partial(method, start=_single) if start is _classic else None  # For where its basis decays.
-    return solve(method, "gmres", A, b, x0, rtol, atol, maxiter, M, throw, log, fallback=fallback)
+    return solve(method, "gmres", A, b, x0, rtol, atol, maxiter, M, throw, log, fallback=fallback, keeps_a_basis=True)

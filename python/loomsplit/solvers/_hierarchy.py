@@ -24,12 +24,13 @@ from ._symmetry import symmetrized
 MOST_COARSEST = 160
 _COARSENING = 6  # Each level has room for so many times fewer unknowns.
 _DOMINANCE = 10  # A row whose diagonal outweighs the rest so many times is left to the smoother.
-_SHARES = 0.15, 0.03, 0.0
-_SHARES_OF_BLOCKS = 0.1, 0.0
+_SHARES, _SHARES_OF_BLOCKS = (0.15, 0.03, 0.0), (0.4, 0.1, 0.0)  # Of a row's strongest link, what counts as strong.
+_SMOOTHED_BLOCKS = 0.5  # Of that share, what still does for the prolongation.
 _DAMPING = 1.6
-# The slots of the prolongation, of the matrix times that, of a run of the restriction, and of the coarse matrix.
-_SLOTS_AFTER_STENCIL, _SLOTS, _DEEP_SLOTS = (3, 12, 24, 24), (4, 16, 32, 32), (6, 24, 48, 48)
-_SLOTS_OF_BLOCKS = 8, 32, 64, 64
+# Slots, in the order of `_Room`. What a block loses costs far more iterations than what a number does.
+_SLOTS_BY_DEPTH = (3, 12, 24, 24), (4, 16, 32, 32), (6, 24, 48, 48)
+_SLOTS_OF_BLOCKS = 8, 32, 64, 80
+_MOST_IN_A_STENCIL = 9  # A finest level with longer rows starts with the second of those.
 
 
 class Kind(NamedTuple):
@@ -149,12 +150,8 @@ class _Room(NamedTuple):
     def after(matrix: Slots, modes: int, depth: int) -> _Room:
         nodes, side, slots, _ = matrix.blocks.shape
         rows = even_rows(max(1, nodes * side // (_COARSENING * modes)))
-        if modes > 1:
-            first, half, run, coarse = _SLOTS_OF_BLOCKS
-        elif depth > 1:
-            first, half, run, coarse = _DEEP_SLOTS
-        else:
-            first, half, run, coarse = _SLOTS_AFTER_STENCIL if slots <= 9 else _SLOTS
+        index = min(depth or int(slots > _MOST_IN_A_STENCIL), len(_SLOTS_BY_DEPTH) - 1)
+        first, half, run, coarse = _SLOTS_OF_BLOCKS if modes > 1 else _SLOTS_BY_DEPTH[index]
         return _Room(rows, min(first, rows), min(half, rows), run, min(coarse, rows))
 
 
@@ -184,8 +181,9 @@ def coarsened(
         shares = _SHARES if count == 1 else _SHARES_OF_BLOCKS if modes.shape[1] > 1 else (0.0,)
         aggregates = kept[len(levels)] if kept else aggregate(matrix, links, room.rows, shares)
         basis = where(aggregates.is_member[:, None, None], modes, 0)
-        prolongation = _prolongation(
-            matrix, inverse * (_DAMPING / bound), basis, aggregates, aggregates.is_strong(links), room.prolongation)
+        least = aggregates.share * (1 if count == 1 else _SMOOTHED_BLOCKS) * links.max(1, keepdims=True)
+        is_strong, damped = (links > 0) & (links >= least), inverse * (_DAMPING / bound)
+        prolongation = _prolongation(matrix, damped, basis, aggregates, is_strong, room.prolongation)
         transposing = Transposing(prolongation, room.rows, room.run)
         half = matrix.times(prolongation.entries(), aggregates.groups, room.half)
         matrix = symmetrized(*transposing.times(half, room.coarse), is_symmetric)

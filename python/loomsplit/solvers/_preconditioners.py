@@ -27,7 +27,6 @@ from ..errors import Invalid
 from ._operators import Map, Matrix, Need, Preconditioner, as_map, by_rows, float_dtype, inner, ratio, square_matrix
 from ._scales import length
 
-_SPAN = 2.5
 _LANCZOS_STEPS = 10
 _MARGIN = 1.1  # Those steps come within a few percent of the greatest eigenvalue, from below.
 
@@ -68,7 +67,7 @@ def greatest_eigenvalue(product: Map, like: Array) -> Array:
 def polynomial(product: Map, scale: Map, degree: int, upper: Array, lower: Array | None) -> Map:
     """Chebyshev's iteration from zero."""
     # A higher degree can afford to cover more of the spectrum.
-    lower = upper / (1 + _SPAN * (degree + 1) ** 2) if lower is None else lower
+    lower = upper / (1 + 2.5 * (degree + 1) ** 2) if lower is None else lower
     centre, radius = (upper + lower) / 2, (upper - lower) / 2
     first, weights, rho = 1 / centre, [], radius / centre
     for _ in range(degree):

@@ -7,12 +7,13 @@ import functools
 from collections.abc import Callable, Mapping
 from typing import Any, NamedTuple, TypeAlias
 
-from .._base.dtypes import FLOAT64, INT64, real_dtype
+from .._base.dtypes import FLOAT64, INT64, DType, real_dtype
 from .._operations.effects import check, log
 from .._operations.elementwise import abs, equal, isfinite, maximum, minimum, sqrt, where
 from .._operations.reductions import max, min
 from .._operations.shapes import ones, zeros, zeros_like
 from .._program.control import while_loop
+from .._program.scan import scan
 from .._program.vmap import map_columns
 from .._symbolic.array import Array, ArrayLike, asarray
 from ..errors import Invalid, InvalidType
@@ -21,6 +22,7 @@ from ._scales import halves, limits, shrinker
 
 _NEEDS = {"cg": "A must be symmetric and definite", "minres": "A must be symmetric"}
 _LEEWAY = 16  # How far two measurements of a residual may differ by rounding.
+_MOST_FOR_BASES = 4096  # Beyond so many rows, one basis at a time is quicker than one for each column at once.
 _MOST_SETBACKS = 3  # A residual may rise for a while, though the error falls.
 
 
@@ -105,22 +107,28 @@ def scalar(value: ArrayLike, what: str, kinds: str = "if") -> Array:
     return array
 
 
-def _expect_convergence(
-    name: str, state: _State, converged: Array, only_rounds: Array, limit: Array, maxiter: ArrayLike
-) -> None:
-    def expect(condition: Array, failure: str) -> None:
-        check(converged | condition, f"{name} {failure}")
+def _verdicts(state: _State, converged: Array, only_rounds: Array, limit: Array) -> list[Array]:
+    """One that is false names a cause, in the order of `_expect_convergence`."""
+    progress = state.progress
+    conditions = isfinite(state.size), ~only_rounds, ~progress.is_stuck, progress.iterations < limit, converged
+    return [converged | condition for condition in conditions]
 
+
+def _expect_convergence(name: str, dtype: DType, maxiter: ArrayLike, verdicts: list[Array]) -> None:
     needs = _NEEDS.get(name, "A must not be singular")
     advice = f"{needs}, and may need a better M; throw=False gives the last x and its residual"
     given = f" ({maxiter:,})" if isinstance(maxiter, int) else ""
-    expect(isfinite(state.size), "met a NaN or an infinity")
-    expect(~only_rounds, f"didn't converge: only the rounding of b's greatest elements in {state.x.dtype} is left, "
-           "so the tolerance is too fine; raise atol, or divide a penalty's rows by it and use gmres or bicgstab")
-    expect(~state.progress.is_stuck, f"broke down: {advice}")
-    expect(state.progress.iterations < limit, f"didn't converge in maxiter iterations{given}: {advice}")
-    expect(converged, f"didn't converge: its residual stopped falling above the tolerance, which may be too fine for "
-           f"{state.x.dtype}; {advice}")
+    failures = (
+        "met a NaN or an infinity",
+        f"didn't converge: only the rounding of b's greatest elements in {dtype} is left, "
+        "so the tolerance is too fine; raise atol, or divide a penalty's rows by it and use gmres or bicgstab",
+        f"broke down: {advice}",
+        f"didn't converge in maxiter iterations{given}: {advice}",
+        "didn't converge: its residual stopped falling above the tolerance, which may be too fine for "
+        f"{dtype}; {advice}",
+    )
+    for verdict, failure in zip(verdicts, failures):
+        check(verdict, f"{name} {failure}")
 
 
 def _near_one(M: Map | None, r: Array) -> tuple[Map, Array]:
@@ -135,7 +143,7 @@ def _near_one(M: Map | None, r: Array) -> tuple[Map, Array]:
 def solve(
     method: Method, name: str, A: Any, b: ArrayLike, x0: ArrayLike | None, rtol: ArrayLike, atol: ArrayLike,
     maxiter: ArrayLike | None, M: Any, throw: bool, log_name: str | None, outlives_breakdowns: bool = False,
-    fallback: Method | None = None,
+    fallback: Method | None = None, keeps_a_basis: bool = False,
 ) -> tuple[Array, Info]:
     if A is None:
         raise InvalidType(f"{name} needs a matrix or a function, but A is None")
@@ -144,15 +152,34 @@ def solve(
         raise Invalid(f"{name} needs a vector b of shape {A.shape[:1]}, or such columns, but got {given!r}")
     if x0 is not None and (guess := asarray(x0)).shape != given.shape:
         raise Invalid(f"{name} needs an x0 of the shape of b, {given.shape}, but got {guess!r}")
-    if not callable(A) and given.ndim == 2:
-        def of_column(b: Array, x0: Array | None = None) -> tuple[Array, Info]:
-            return solve(method, name, A, b, x0, rtol, atol, maxiter, M, throw, log_name, outlives_breakdowns, fallback)
+    has_columns = not callable(A) and given.ndim == 2
+    size = len(given) if has_columns else given.size
+    maxiter = builtins.max(10 * size, 10_000) if maxiter is None else maxiter
 
-        solved: tuple[Array, Info] = map_columns(lambda own: of_column(*own), [given] if x0 is None else [given, guess])
-        return solved
+    def of_one(own: list[Array]) -> tuple[Array, Info, list[Array]]:
+        start = own[1] if x0 is not None else None
+        return _solve(method, name, A, own[0], start, rtol, atol, maxiter, M, log_name, outlives_breakdowns, fallback)
+
+    sides = [given] if x0 is None else [given, guess]
+    if not has_columns:
+        x, info, verdicts = of_one(sides)
+    elif keeps_a_basis and log_name is None and size > _MOST_FOR_BASES and given.size:
+        _, (x, info, verdicts) = scan(lambda _, own: (None, of_one(own)), None, [each.T for each in sides],
+                                      name=f"{name}_columns")
+        x = x.T
+    else:
+        x, info, verdicts = map_columns(of_one, sides)
+    if throw:
+        _expect_convergence(name, x.dtype, maxiter, verdicts)
+    return x, info
+
+
+def _solve(
+    method: Method, name: str, A: Any, given: Array, x0: Array | None, rtol: ArrayLike, atol: ArrayLike,
+    maxiter: ArrayLike, M: Any, log_name: str | None, outlives_breakdowns: bool, fallback: Method | None,
+) -> tuple[Array, Info, list[Array]]:
     side, product = given.astype(float_dtype(A, given)), as_map(A, f"{name}'s A")
     real = real_dtype(side.dtype)
-    maxiter = builtins.max(10 * side.size, 10_000) if maxiter is None else maxiter
     limit = scalar(maxiter, "maxiter", "i").astype(INT64)
     # Sizes are in float64. Their unit has the digits of b's greatest element, and is near 1 unless they would overflow.
     greatest = max(abs(side)) if side.size else zeros((), real)
@@ -171,7 +198,7 @@ def solve(
     size_of_b = size
     tolerance = maximum(scalar(rtol, "rtol").astype(FLOAT64) * size, scalar(atol, "atol").astype(FLOAT64) / unit)
     if x0 is not None:
-        x = where(equal(size, 0), 0, guess.astype(x.dtype))
+        x = where(equal(size, 0), 0, x0.astype(x.dtype))
         r, size = measured(side - product(x))
     near_one = functools.partial(_near_one, None if M is None else as_map(M, f"{name}'s M"))
     first_m, first_factor = near_one(r)
@@ -229,6 +256,5 @@ def solve(
     is_subnormal = end.size * unit <= tiny * side.size**0.5
     has_decayed = is_subnormal & (largest < tiny / eps) & (end.progress.iterations < limit)
     converged = ((end.size <= tolerance) | has_decayed) & isfinite(end.size)
-    if throw:
-        _expect_convergence(name, end, converged, again <= tolerance, limit, maxiter)
-    return end.x, Info(end.progress.iterations, (end.size * unit).astype(real), converged)
+    info = Info(end.progress.iterations, (end.size * unit).astype(real), converged)
+    return end.x, info, _verdicts(end, converged, again <= tolerance, limit)

@@ -17,7 +17,8 @@ from .._operations.shapes import arange, broadcast_to, concatenate, full, ones, 
 from .._program.control import fori_loop
 from .._symbolic.array import Array, add_node, apply, asarray
 
-_TURNS, _STRETCH, _LEAST_GROUPS, _LARGE_TABLE = 16, 32, 12, 1 << 19
+_TURNS, _STRETCH = 16, 32  # A turn takes so many rows from each group of rows.
+_LEAST_GROUPS, _LARGE_TABLE = 12, 1 << 19
 _MOST_RUNS = 32  # A longer row of a transpose is estimated from so many.
 
 
@@ -69,7 +70,8 @@ def even_rows(count: int) -> int:
 def in_turns(operation: Callable[..., Array], arrays: Sequence[Array], table: Array, shape: Shape) -> Array:
     """Works row by row, and reads rows of a table. A worker needs room for all the rows that it might name at once.
 
-    So if the table is large, each turn takes only some stretches of rows, from everywhere.
+    So if the table is large, each turn takes only some stretches of rows, from everywhere. A row of the result has
+    the `shape`.
     """
     rows = len(arrays[0])
     groups, rest = divmod(rows, _TURNS * _STRETCH)

@@ -43,6 +43,26 @@ def test_any_width_gives_the_same_bits(cluster, fn, shape):
         np.testing.assert_equal(cluster.submit(graph, inputs, workers=workers).result(), want)
 
 
+def test_separate_workers_divide_multigrid_and_take_it_from_an_earlier_run():
+    """It is large enough for the products to go in turns."""
+    line = sp.diags([-1.0, 2.0, -1.0], [-1, 0, 1], (48, 48))
+    inputs = {"A": sp.kronsum(sp.kronsum(line, line), line, "csr"), "b": np.ones(48**3)}
+
+    def solve(A, b, M=None):
+        M = M or ls.solvers.amg(A)
+        return {"x": ls.solvers.cg(A, b, M=M)[0]}
+
+    graph = ls.trace(solve, **inputs)
+    with ls.LocalCluster(workers=4, team=1) as cluster:
+        runs = [cluster.submit(graph, inputs, workers=workers) for workers in (1, 4)]
+        inputs["M"] = cluster.submit(ls.trace(lambda A, b: {"M": ls.solvers.amg(A)}, **inputs), inputs).output("M")
+        runs.append(cluster.submit(ls.trace(solve, **inputs), inputs))
+        for run in runs[1:]:
+            np.testing.assert_equal(run.result(), runs[0].result())
+        alone, divided = (max(run.report()["peak_memory_bytes"].values()) for run in runs[:2])
+    assert "amg_turns" in str(graph) and divided < 0.45 * alone
+
+
 def test_a_map_fails_alike_on_any_width(cluster):
     def lookups(k):
         return ls.arange(9)[k // 1000] + ls.arange(5)[k % 1000]

@@ -64,6 +64,18 @@ def test_multigrids_set_up_is_not_taken_for_the_main_loop(tmp_path):
     assert explain(ls.trace(fn, **inputs), inputs, 2, tmp_path)["placement"]["loop"] == "cg"
 
 
+def test_a_plan_that_is_too_large_claims_only_what_it_holds_at_once(tmp_path):
+    def fn(x):
+        for rows in range(1 << 20, 1 << 19, -1 << 16):
+            x = ls.while_loop(lambda x: x.max() > 1, lambda x: x / 2, x[:rows] * x.sum())
+        return x
+
+    inputs = {"x": np.ones(1 << 20)}
+    roomy, tight = (explain(ls.trace(fn, **inputs), inputs, 1, tmp_path, *options)["workers"][0]
+                    for options in ([], ["--memory", "16MiB"]))
+    assert tight["array_bytes"] < 0.7 * roomy["array_bytes"]
+
+
 def test_known_indices_among_all_have_no_list_for_each_pair(tmp_path):
     def fn(sources, targets):
         def step(_, x):

@@ -256,6 +256,14 @@ def test_each_right_side_is_solved_to_its_own_tolerance(name, M, dtype):
         run(lambda A, b: solver(A.toarray(), b, maxiter=2), A, b[:, 2:4])
 
 
+def test_gmres_takes_long_columns_in_turn():
+    A = diffusion(np.ones((67, 67)))
+    b = side(A, 3) * [0, 1, 1e9]
+    expect_solved(A, b, run(lambda A, b: solvers.gmres(A, b, 0 * b, M=solvers.amg(A)), A, b), 1e-5, 15)
+    with pytest.raises(ls.RunFailed, match=r"didn't converge in maxiter.*index \[1\]"):
+        run(lambda A, b: solvers.gmres(A, b, maxiter=2), A, b)
+
+
 @pytest.mark.parametrize("scale, largest, dtype, is_held", [
     (1, False, float, True), (1e-30, True, float, True), (-1e9, True, np.float32, True), (1, False, float, False),
 ])

@@ -25,7 +25,6 @@ MOST_COARSEST = 160
 _COARSENING = 6  # Each level has room for so many times fewer unknowns.
 _DOMINANCE = 10  # A row whose diagonal outweighs the rest so many times is left to the smoother.
 _SHARES, _SHARES_OF_BLOCKS = (0.15, 0.03, 0.0), (0.4, 0.1, 0.0)  # Of a row's strongest link, what counts as strong.
-_SMOOTHED_BLOCKS = 0.5  # Of that share, what still does for the prolongation.
 _DAMPING = 1.6
 # Slots, in the order of `_Room`. What a block loses costs far more iterations than what a number does.
 _SLOTS_BY_DEPTH = (3, 12, 24, 24), (4, 16, 32, 32), (6, 24, 48, 48)
@@ -181,7 +180,7 @@ def coarsened(
         shares = _SHARES if count == 1 else _SHARES_OF_BLOCKS if modes.shape[1] > 1 else (0.0,)
         aggregates = kept[len(levels)] if kept else aggregate(matrix, links, room.rows, shares)
         basis = where(aggregates.is_member[:, None, None], modes, 0)
-        least = aggregates.share * (1 if count == 1 else _SMOOTHED_BLOCKS) * links.max(1, keepdims=True)
+        least = aggregates.share * links.max(1, keepdims=True)
         is_strong, damped = (links > 0) & (links >= least), inverse * (_DAMPING / bound)
         prolongation = _prolongation(matrix, damped, basis, aggregates, is_strong, room.prolongation)
         transposing = Transposing(prolongation, room.rows, room.run)

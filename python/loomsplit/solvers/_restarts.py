@@ -154,11 +154,11 @@ def solve(
         raise Invalid(f"{name} needs an x0 of the shape of b, {given.shape}, but got {guess!r}")
     has_columns = not callable(A) and given.ndim == 2
     size = len(given) if has_columns else given.size
-    maxiter = builtins.max(10 * size, 10_000) if maxiter is None else maxiter
+    most = builtins.max(10 * size, 10_000) if maxiter is None else maxiter
 
     def of_one(own: list[Array]) -> tuple[Array, Info, list[Array]]:
         start = own[1] if x0 is not None else None
-        return _solve(method, name, A, own[0], start, rtol, atol, maxiter, M, log_name, outlives_breakdowns, fallback)
+        return _solve(method, name, A, own[0], start, rtol, atol, most, M, log_name, outlives_breakdowns, fallback)
 
     sides = [given] if x0 is None else [given, guess]
     if not has_columns:
@@ -170,7 +170,7 @@ def solve(
     else:
         x, info, verdicts = map_columns(of_one, sides)
     if throw:
-        _expect_convergence(name, x.dtype, maxiter, verdicts)
+        _expect_convergence(name, x.dtype, most, verdicts)
     return x, info
 
 

@@ -67,6 +67,7 @@ Fetching each array's next plane gained nothing on a full bus: 17.6 without it.
 ## Wrong guesses
 
 - **I took the second cache for the limit.** Rings that spill into the third cost little, and in 3D small tiles cost much more in rims.
+- **Fetching from other steps** was to keep memory busy while a core computes, which matters where few cores share a bus. On four cores of a busy machine the products took 7.6 to 8.7 ns a point, against 6.4 to 7.7. Leaving out the steps that stream their results gave 7.4 to 7.7, against 5.8 to 7.3. That one is [kept](alternatives/fetches-in-other-steps.patch).
 - A long concatenation writes one array in several stages, and the interpreter took rows' totals to be adjacent. The random tests found both.
 
 ## Next
@@ -74,4 +75,5 @@ Fetching each array's next plane gained nothing on a full bus: 17.6 without it.
 - **Loops that test a residual** could leap too, and go back if a predicate turns out false, since the old state is intact. So could bodies with a check.
 - **Between machines there are no leaps.** A body with deep halos has a branch, but the rounds between two refreshes could be one.
 - Rows of under 32 elements, strides, a fourth axis, and sums whose leaves span rows all end a pipeline. Packed sparse products could join.
+- **With few cores on a bus,** a core reads, computes and writes by turns. There the products spend two fifths of their time in the first step, a third in copying results out, and an eighth on `x`.
 - Moving `x` only in every other iteration would take CG from 56 bytes to 48.

@@ -1,11 +1,14 @@
 #include "tape/effort.h"
 
+#include "tape/element_times.h"
 #include "tape/stretches.h"
 
 namespace loomsplit::tape {
 namespace {
 
-constexpr double kOfAByteOfAnInstruction = 0.004, kOfARow = 4;
+constexpr double kOfARow = 4;
+/// For each byte of a column, since the operands aren't in the nearest cache.
+constexpr double kOfAFartherByte = 0.012;
 
 class Meter {
  public:
@@ -70,8 +73,9 @@ class Meter {
 }  // namespace
 
 double nanoseconds_of(const Formula& formula, double rows, double columns) {
-  const auto bytes = static_cast<double>((std::ssize(formula.instructions) + 2) * formula.widest_item());
-  return rows * (kOfARow + kOfAByteOfAnInstruction * bytes * columns);
+  const double of_a_column =
+      nanoseconds_a_column(formula) + kOfAFartherByte * static_cast<double>(formula.widest_item());
+  return rows * (kOfARow + of_a_column * columns);
 }
 
 double effort_of(const Tape& tape, const Thresholds& thresholds) { return Meter(tape, thresholds).run(); }

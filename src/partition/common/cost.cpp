@@ -5,55 +5,21 @@
 
 #include "graph/sum_order.h"
 #include "partition/common/structure.h"
+#include "tape/element_times.h"
 
 namespace loomsplit::partition {
 namespace {
 
-constexpr double kLightElement = 0.12;
+using tape::kLightElement;
+using tape::nanoseconds_an_element;
+using tape::width_of;
+
 constexpr double kMultiplyAdd = 0.02;
 /// Moving an element of a matrix into place for a product.
 constexpr double kPackedElement = 0.05;
 constexpr double kTransposedElement = 0.8;
 /// Between that of a stencil and that of a mesh.
 constexpr double kPackedEntry = 0.25;
-constexpr double kFusedElement = 0.025;
-constexpr double kFusedDivision = 0.3;
-
-double nanoseconds_an_element(Op op) {
-  switch (op) {
-    case Op::exp:
-    case Op::log:
-    case Op::log2:
-    case Op::log10:
-      return 1.6;
-    case Op::log1p:
-    case Op::expm1:
-    case Op::threefry:
-    case Op::tanh:
-    case Op::sin:
-    case Op::cos:
-      return 2.3;
-    case Op::pow:
-    case Op::floor_div:
-    case Op::mod:
-    case Op::tan:
-    case Op::asin:
-    case Op::acos:
-    case Op::atan:
-    case Op::atan2:
-    case Op::cbrt:
-      return 4;
-    case Op::erf:
-    case Op::erfc:
-    case Op::lgamma:
-      return 12;
-    default:
-      return is_elementwise(op) || is_reduction(op) || is_movement(op) || op == Op::reorder ? kLightElement : 1;
-  }
-}
-
-/// A vector holds twice as many of the narrow dtypes.
-double width_of(DType dtype) { return size_of(dtype) == 8 ? 1 : 0.5; }
 
 }  // namespace
 
@@ -176,11 +142,7 @@ double estimate_nanoseconds(const Graph& graph, NodeId id) {
   return estimate_nanoseconds(node.op, node.type, operand, node.operands.size());
 }
 
-double fused_nanoseconds(Op op, DType dtype) {
-  const double width = width_of(dtype);
-  if (op == Op::div || op == Op::sqrt) return width * kFusedDivision;
-  return width * (is_light(op) || !has_kernel(op) ? kFusedElement : nanoseconds_an_element(op));
-}
+double fused_nanoseconds(Op op, DType dtype) { return tape::nanoseconds_in_a_loop(op, dtype); }
 
 std::vector<RegionWork> measure_regions(const Graph& graph) {
   std::vector<RegionWork> regions(graph.regions.size());

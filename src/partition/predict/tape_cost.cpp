@@ -8,6 +8,7 @@
 #include "partition/common/cost.h"
 #include "partition/predict/sharing.h"
 #include "partition/target.h"
+#include "tape/element_times.h"
 #include "tape/sweeps.h"
 #include "tape/tiling.h"
 
@@ -154,21 +155,11 @@ class Meter {
       double points = 1;
       for (size_t axis = 0; axis < step.begin.size(); ++axis)
         points *= static_cast<double>(step.end[axis] - step.begin[axis]);
-      cost_.nanoseconds += points * nanoseconds_an_element(step.formula);
+      cost_.nanoseconds += points * tape::nanoseconds_a_column(step.formula);
     }
     for (size_t index = 0; const tape::Pipeline::Array& array : pipeline.arrays)
       touch(arguments_[index++], static_cast<double>(array.bytes));
     ways_of_loop_ = static_cast<double>(pipeline.tiles());
-  }
-
-  static double nanoseconds_an_element(const tape::Formula& formula) {
-    double nanoseconds = formula.reduces() ? fused_nanoseconds(Op::add, DType::float64) : 0;
-    for (const Instruction& instruction : formula.instructions) {
-      nanoseconds += fused_nanoseconds(instruction.op, instruction.in);
-      if (instruction.store != Instruction::kNone)
-        nanoseconds += fused_nanoseconds(Instruction::kLoad, instruction.out);
-    }
-    return nanoseconds;
   }
 
   /// Over all the rows, of which those that lie at one place count once.
@@ -181,7 +172,7 @@ class Meter {
   }
 
   void add_formula(const tape::Formula& formula, const tape::Rows* rows) {
-    const double an_element = nanoseconds_an_element(formula);
+    const double an_element = tape::nanoseconds_a_column(formula);
     // A stencil reads one array at several offsets, and memory delivers it once.
     std::vector<Location> streams;
     const auto stream = [&](size_t argument, int64_t columns, DType dtype) {

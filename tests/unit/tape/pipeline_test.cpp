@@ -234,6 +234,17 @@ TEST(Pipelines, TwoProductsAndTheirSumsAreOnePassThatStoresOnlyResults) {
   EXPECT_THAT(std::span(tape.overwrites).first(3), ::testing::ElementsAre(0, std::nullopt, std::nullopt));
 }
 
+TEST(Pipelines, RimsAreNotRepeatedWhereArithmeticTakesTheTime) {
+  for (const Op op : {Op::neg, Op::erf}) {
+    Stencils s;
+    NodeId x = s.input({DType::float64, {320, 320, 320}});
+    for (int sweep = 0; sweep < 3; ++sweep) x = s.op(op, {s.around(x)});
+    s.block.outputs = {x};
+    EXPECT_EQ(lower(s.finish(), s.block, {.members = 32, .far_bytes = 16 << 20}).pipelines.size(),
+              op == Op::neg ? 1 : 0);
+  }
+}
+
 TEST(Pipelines, LoopsThatWouldSaveNothingStayAsTheyAre) {
   const Type grid{DType::float64, {2048, 16384}};
   Stencils s;

@@ -147,7 +147,7 @@ TEST(Search, LoadsUsersFilesOverMoreLinksThanTheStoreHas) {
   cluster.between_machines = {.latency_us = 15'000, .message_us = 10, .byte_ns = 4.5};
   cluster.stored_byte_ns = 4.5;
   EXPECT_LE(search(graph, cluster).chosen.target.machine_count(), 8);
-  EXPECT_EQ(search(graph, cluster, /*uses_files=*/true).chosen.target.machine_count(), 16);
+  EXPECT_EQ(search(graph, cluster, /*uses_files=*/true).chosen.target.machine_count(), 15);  // And a spare.
 }
 
 TEST(Search, KeepsAShortRunNarrow) {

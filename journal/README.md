@@ -16,6 +16,7 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [tracing-again.md](tracing-again.md) | Checking a model by tracing it again, in place of fingerprints; weak types; versions of JAX |
 | [exporting-again.md](exporting-again.md) | Checking a PyTorch model by exporting it again; state between calls; the cost |
 | [exports-substitutions.md](exports-substitutions.md) | What `torch.export` replaces, and how each replacement is undone |
+| [import-time.md](import-time.md) | A PyTorch import exports once, and decomposes each distinct operation once; what is left |
 | [picks.md](picks.md) | What a mask picks in PyTorch stays in its place, so PyTorch Geometric's layers import |
 | [rehearsing.md](rehearsing.md) | PyTorch's value or a refusal: rehearsing, a copy of the module tree, and a search without limits |
 | [open-values.md](open-values.md) | Values on which a framework disagrees with itself |

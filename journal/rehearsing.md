@@ -105,7 +105,7 @@ A reader who hadn't written the above (a model) was asked whether state on a dis
 
 ## Still unseen
 
-These show only if the second call differs from the first. A file's `tell` and a SQLite table each have a test that is expected to fail.
+These show only if the second call differs from the first. A file's `tell`, a SQLite table, a logger's level and `vars(bar)` each have a test that is expected to fail.
 
 The import sees only that a call went out and what came back. For any number of calls, a counter that acts later gives the same answers as a query that never changes.
 So no test of finitely many calls tells them apart, and refusing them all would refuse every program that calls NumPy, a tokenizer or the file system. Audit hooks report an `open`, but not `tell`, `stat` or what compiled code does.

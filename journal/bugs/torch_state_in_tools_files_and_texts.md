@@ -1,6 +1,6 @@
 # State in a tool, a file or a buffer was missed, and a formatted count was refused
 
-- **Found by** an independent tester (a model), with 96 programs. Fifteen gave wrong values. Tools and files were a known issue.
+- **Found by** an independent tester (a model), with about 100 programs. Fifteen gave wrong values, and two of those [stay open](../rehearsing.md#still-unseen). Tools and files were a known issue.
 - **Symptom.** Each run repeated the first call if the program used a semaphore's answer, rewrote a count in a file, read a count's text back from a `StringIO`, a queue or a progress bar, took `np.size` of a log, or caught an iterator's end.
   And `f"{n:05d}"`, `"%d" % n`, `json.dumps` or a list of parts in a message was refused, though the manual allows it.
 - **Cause.** Tools and files had no stand-ins. Any `write` or `put` passed for a message. A stand-in never raises, NumPy took it for one element, and it had no format.

@@ -3,6 +3,7 @@
 import concurrent.futures
 import dataclasses
 import functools
+import io
 import pickle
 import random
 import threading
@@ -11,6 +12,7 @@ import time
 import numpy as np
 import pytest
 import torch
+import tqdm
 from torch import nn
 from torch_support import assert_agrees, check
 
@@ -71,6 +73,26 @@ def test_another_program_is_refused(change):
     OTHERS[change](model)
     with pytest.raises(ls.Invalid, match="has changed since the import|'body.0.bias'"):
         ls.run_local(graph, {"x": X})
+
+
+@pytest.mark.parametrize("change", OTHERS)
+def test_the_weights_of_another_program_are_refused(change):
+    graph = ls.from_torch(model := Net(), x=X)
+    OTHERS[change](model)
+    with pytest.raises(ls.Invalid, match="has changed since the import"):
+        graph.weights
+
+
+def test_an_import_exports_once_beside_tqdms_thread_and_its_weights_need_none(monkeypatch):
+    def step(x):
+        bar.monitor.woken += 1  # As that thread does, every few seconds.
+        return model(x)
+
+    exports, export, model, bar = [], torch.export.export, Net(), tqdm.tqdm(file=io.StringIO())
+    monkeypatch.setattr(torch.export, "export", lambda *given, **named: exports.append(1) or export(*given, **named))
+    graph = ls.from_torch(step, x=X)
+    FOLLOWED["values"](model)
+    assert np.array_equal(graph.weights["model.body.0.weight"], model.body[0].weight.detach()) and len(exports) == 1
 
 
 @pytest.mark.parametrize("seed", range(9))

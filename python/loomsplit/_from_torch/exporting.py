@@ -8,8 +8,11 @@ import types
 import warnings
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
+from unittest.mock import patch
 
 import torch
+from torch.export._trace import DEFAULT_EXPORT_DYNAMO_CONFIG
+from torch.fx._lazy_graph_module import _use_lazy_graph_module
 from torch.utils import _pytree
 
 from .._base.dtypes import PYTHON_SCALARS, ArrayType, name_of
@@ -31,6 +34,7 @@ from .numpy_memory import watching_numpy
 from .operations import decompositions
 from .picks import pad_picks
 from .rehearsal import Script, blank
+from .repeats import decompose_repeats
 from .silent_reads import noting_reads
 from .state import State
 from .substitutions import as_in_eager_mode, without_folding
@@ -71,6 +75,13 @@ def _refuse_unclear_resizing(module: Any) -> None:
             for old, new, factor in zip(node.args[0].meta["val"].shape[2:], node.meta["val"].shape[2:], node.args[-1]):
                 if (new == old or (new == 2 * old and "nearest" in name)) and factor != new / old:
                     raise Invalid(f"PyTorch's kernels disagree on scaling {old} elements by {factor}; give the size")
+
+
+@contextlib.contextmanager
+def _without_needless_work() -> Iterator[None]:
+    """An export traces a loop's body with a symbol for each size, and writes Python for graphs that are only read."""
+    with patch.object(DEFAULT_EXPORT_DYNAMO_CONFIG, "assume_static_by_default", True), _use_lazy_graph_module(True):
+        yield
 
 
 class Call(torch.nn.Module):  # type: ignore[misc]
@@ -190,7 +201,7 @@ class Call(torch.nn.Module):  # type: ignore[misc]
             return self._traced(tree, weights, *tensors)
 
         tree.forward = forward
-        with self._apart() as changed_by_others, warnings.catch_warnings():
+        with self._apart() as changed_by_others, warnings.catch_warnings(), _without_needless_work():
             warnings.filterwarnings("ignore", category=FutureWarning, module="copyreg")  # From PyTorch's own use.
             with self.state.restored(changed_by_others):
                 program = torch.export.export(tree, tuple(map(self.stand_in, self.types)), strict=False)
@@ -212,7 +223,8 @@ class Call(torch.nn.Module):  # type: ignore[misc]
                 vars(inner).update(inner._buffers)
                 inner._buffers.clear()
             with without_folding():
-                program = program.run_decompositions(dict(decompositions()))
+                if not decompose_repeats(program.graph_module, decompositions()):
+                    program = program.run_decompositions(dict(decompositions()))
             pad_picks(program.graph_module)
             return program
 

@@ -81,6 +81,10 @@ def skip_idle_dropout(module: Any) -> None:
     module.recompile()
 
 
+def sees_memory(node: Any) -> bool:
+    return op_of(node) in _SEE_MEMORY
+
+
 def _has(node: Any, name: str) -> bool:
     return any(each.name == name and value is not None for each, value in arguments_of(node))
 
@@ -142,7 +146,9 @@ def keep_strides_in_writes(module: Any) -> None:
             node.replace_input_with(target, draft)
             with graph.inserting_after(node):
                 written = graph.call_function(aten.copy_.default, (target, draft))
-            draft.meta = written.meta = node.meta | {"val": target.meta["val"], "unbacked_bindings": None}
+            written.meta = node.meta | {"val": target.meta["val"], "unbacked_bindings": None}
+            draft.meta = written.meta | {"val": target.meta["val"].clone()}
+            node.meta |= {"val": draft.meta["val"]} if results == [node] else {}
             for result in results:
                 result.replace_all_uses_with(written)
     module.recompile()
@@ -207,7 +213,7 @@ def layouts_that_matter(graph: Any) -> tuple[set[str], bool]:
                 raise Invalid(doubt)
             if reads_what_it_writes(node, target):
                 raise Invalid(f"{node.target} writes to memory that it also reads; give it {_CLONE} of that operand")
-        readers = [x for x in (node, *inner) if op_of(x) in _SEE_MEMORY]
+        readers = [x for x in (node, *inner) if sees_memory(x)]
         if unknown.intersection(operands) and any(x.numel() for reader in readers for x in _tensors(reader)):
             raise Invalid(_unknown_layout(readers[0]))
         # Within a loop or branch, an export hides `contiguous()`. So any write there counts.

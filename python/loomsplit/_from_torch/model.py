@@ -19,6 +19,7 @@ from .holders import Place
 from .made_up import SCALES
 from .rehearsal import Differs, Script
 from .signature import converted
+from .snapshot import Snapshot
 from .state import State
 from .tables import with_computed_tables
 from .variables import anchored, owners_in
@@ -49,6 +50,7 @@ class _Model:
         self.names: Collection[str] = ()
         self.first_program: Any = None
         self.first_graph: Graph
+        self.snapshot: Snapshot
 
     def call_with(self, arguments: Mapping[str, Any]) -> Call:
         return Call(self.callee(), arguments, self.by_position, self.owners)
@@ -58,6 +60,10 @@ class _Model:
             state = self.first_call.state_dict(keep_vars=True) | self.first_call.own_tensors()
         tensors = {self.first_call.public_name(path): x for path, x in state.items() if isinstance(x, torch.Tensor)}
         return {name: tensors[name] for name in self.names if name in tensors and not tensors[name].is_meta}
+
+    def looks_unchanged(self) -> bool:
+        with EXPORTING:
+            return self.snapshot.is_current()
 
     def import_again(self, arguments: Mapping[str, Any], given: Collection[str]) -> Graph:
         with EXPORTING:
@@ -82,7 +88,6 @@ class _Model:
                     "isinstance() in place of type() or __class__, and keep no state from call to call"
                 )
         call.script = None
-        call.state.forget_reach()
 
     def has_only_cached(self, call: Call, program: Any, given: Collection[str]) -> bool:
         """Whether it is the first program, but for tables that one computes and the other holds."""
@@ -201,6 +206,8 @@ def import_program(callee: Any, examples: Mapping[str, Any]) -> Graph:
             expect_memory(graph._memory | {"written": []}, model.call_with(examples).examples)
         model.refuse_state()
         model.rehearse(call, model.first_graph, model.examples)
+        model.snapshot = Snapshot(call.state.whole_reach(), [*model.weights().values(), *call.parameters()])
+        call.state.forget_reach()
     graph._source, graph._numbers = model, call.numbers
     graph._origin = Origin(callee, model.examples) if notes else None
     return graph

@@ -2,21 +2,15 @@
 
 import array
 import contextlib
-import contextvars
-import ctypes
 import dataclasses
 import functools
 import gc
-import io
 import itertools
-import mmap
-import os
 import pickle
 import random
 import threading
 import types
 import weakref
-import zlib
 from collections.abc import Collection, Container, Hashable, Iterable, Iterator, Mapping, Sequence
 from typing import Any, cast
 
@@ -24,6 +18,7 @@ import numpy as np
 import torch
 
 from .._nests.nest import child_name
+from .contents import content_of, environment_now
 from .datasets import ATOMS, Dataset
 from .disguises import disguised
 from .files import noting_files
@@ -32,14 +27,12 @@ from .homes import slots_of, users_classes
 from .kept_tensors import caches_in, keepers_of_numbers, possible_caches, weights_near
 from .kinds import Kinded, Record, recording
 from .loading import loading_may_renew
-from .probes import Unread, UnreadDraws, WriteOnly, is_iterator, one_round, rebuilt, unread
+from .probes import Unread, UnreadDraws, WriteOnly, is_iterator, rebuilt, unread
 from .python_numbers import unread_summaries
 from .tools import tallies_in, unread_tallies
 from .variables import names_in
 
 _PYTHONS_KEYS = "__annotations__", "__slotnames__", "__warningregistry__", "_dynamo"
-_PYTORCHS_VARIABLES = "TORCH", "TRITON"
-_BUFFERS = array.array, bytearray, ctypes.Array, ctypes._SimpleCData, memoryview, mmap.mmap
 _SHARED_GENERATORS = {"numpy.random": (np.random, np.random.rand), "random": (random, random.random)}
 
 
@@ -71,27 +64,6 @@ def _is_another(new: Any, old: Any, has_moved: bool) -> bool:
     return not _is_plain(ours) or _text(ours) != _text(theirs)
 
 
-def _content(value: Any) -> Hashable:
-    """Of a value that changes in place. Otherwise None."""
-    kind = type(value)
-    if issubclass(kind, np.ndarray) and value.flags.writeable:
-        flat = np.asarray(value).ravel("K")
-        return zlib.crc32(flat.tobytes() if flat.dtype.hasobject else flat.view(np.uint8).data)
-    if issubclass(kind, _BUFFERS):
-        with contextlib.suppress(ValueError), memoryview(value) as view:  # It may be closed.
-            return None if view.readonly else (view.nbytes, zlib.crc32(view if view.c_contiguous else bytes(view)))
-    if kind is contextvars.ContextVar:
-        return id(value.get(None))
-    if issubclass(kind, io.IOBase) and kind.__module__ == "_io":
-        try:
-            if kind in (io.BytesIO, io.StringIO) and not value.closed:
-                return value.tell(), hash(value.getvalue())
-            return int(value.tell()) if not value.closed and value.readable() and value.seekable() else None
-        except (OSError, ValueError):  # A text file that is being iterated tells no place, so it counts as changed.
-            return object()
-    return (len(value), hash(frozenset(value))) if issubclass(kind, set) else one_round(value)
-
-
 def _state_of(generator: Any) -> bytes:
     if isinstance(generator, random.Random):
         return pickle.dumps(random.Random.getstate(generator))
@@ -104,7 +76,7 @@ def _generator_in(value: Any) -> Any:
 
 def _contents(holder: Holder, items: Mapping[Any, Any]) -> dict[Any, Hashable]:
     values = ((key, x) for key, x in items.items() if type(x) not in ATOMS and holder.is_the_models(key))
-    return {key: now for key, x in values if (now := _content(x)) is not None}
+    return {key: now for key, x in values if (now := content_of(x)) is not None}
 
 
 def _has_tensors(value: Any) -> bool:
@@ -120,14 +92,10 @@ def _is_bookkeeping(holder: Holder, key: Any) -> bool:
     return str(key).startswith(_PYTHONS_KEYS) or (str(key).startswith("__") and not holder.is_the_models(key))
 
 
-def _environment() -> dict[str, str]:
-    return {name: x for name, x in os.environ.items() if not name.startswith(_PYTORCHS_VARIABLES)}
-
-
 def _outline(tool: Any) -> list[Hashable]:
     """It differs once the tool has counted, read on or kept something."""
     parts = list(vars(tool).values())
-    return [x if type(x) in ATOMS else len(x) if type(x) in CONTAINERS else _content(x) for x in parts]
+    return [x if type(x) in ATOMS else len(x) if type(x) in CONTAINERS else content_of(x) for x in parts]
 
 
 class State:
@@ -163,6 +131,9 @@ class State:
             self.caches.setdefault(storage, set()).add(start)
         reach.finish()
         return reach
+
+    def whole_reach(self) -> Reach:
+        return self._reach
 
     def forget_reach(self) -> None:
         vars(self).pop("_reach", None)
@@ -205,20 +176,20 @@ class State:
 
     @contextlib.contextmanager
     def _noting_datasets(self) -> Iterator[None]:
-        before = [(holder, x, x.copies(), list(map(_content, x.arrays))) for holder, x in self._datasets]
+        before = [(holder, x, x.copies(), list(map(content_of, x.arrays))) for holder, x in self._datasets]
         yield
         for holder, dataset, copies, contents in before:
-            if dataset.changed_from(copies) or contents != list(map(_content, dataset.arrays)):
+            if dataset.changed_from(copies) or contents != list(map(content_of, dataset.arrays)):
                 self.changed[holder.name] = None
                 self.has_changed_a_dataset = self.leaves_traces = self.is_unbounded = True
 
     @contextlib.contextmanager
     def _noting_what_no_holder_has(self) -> Iterator[None]:
-        classes, environment = [(name, x, type(x)) for name, x in self._reach.objects], _environment()
+        classes, environment = [(name, x, type(x)) for name, x in self._reach.objects], environment_now()
         with noting_files() as files:
             yield
         names = [child_name(name, "__class__") for name, x, kind in classes if type(x) is not kind]
-        if names := names + files + ["os.environ"] * (_environment() != environment):
+        if names := names + files + ["os.environ"] * (environment_now() != environment):
             self.changed |= dict.fromkeys(names)
             self.leaves_traces = self.is_unbounded = True
 
@@ -235,13 +206,13 @@ class State:
     def noting_changes(self) -> Iterator[None]:
         """Around a call within the export."""
         before, draws = [holder.items() for holder in self._holders], [_state_of(x) for _, x in self._generators]
-        fixed = [(name, x, now) for name, x, _ in self._fixed.values() if (now := _content(x)) is not None]
+        fixed = [(name, x, now) for name, x, _ in self._fixed.values() if (now := content_of(x)) is not None]
         contents = list(map(_contents, self._holders, before))
         self._first_items = self._first_items or before
         with disguised(self._holders), self._noting_datasets(), self._noting_what_no_holder_has(), self._noting_tools():
             yield
         drawn = [(name, x) for (name, x), state in zip(self._generators, draws) if _state_of(x) != state]
-        altered = [name for name, x, content in fixed if _content(x) != content]
+        altered = [name for name, x, content in fixed if content_of(x) != content]
         self.changed |= dict.fromkeys([*(name for name, _ in drawn), *altered])
         self.notes, self.logs, self.drawn = [], [], {id(x): x for _, x in drawn}
         for holder, items, earlier in zip(self._holders, before, contents):
@@ -255,7 +226,7 @@ class State:
 
     def _note_changes(self, holder: Holder, before: Mapping[Any, Any], contents: Mapping[Any, Hashable]) -> None:
         changes = {key: x for key, x in holder.changes(before).items() if not _is_bookkeeping(holder, key)}
-        in_place = [key for key, content in contents.items() if _content(before[key]) != content]
+        in_place = [key for key, content in contents.items() if content_of(before[key]) != content]
         has_turned = not changes and isinstance(holder.held, dict) and _has_new_order(holder.items(), before)
         keys = list(dict.fromkeys([*changes, *in_place, *itertools.islice(before, has_turned)]))
         self.changed |= {_name_of(holder, key): None for key in keys}
@@ -270,7 +241,7 @@ class State:
             new, old = changes.get(key), before.get(key, ABSENT)
             has_moved = id(new) in earlier and old is not ABSENT
             may_grow = key not in changes and type(old) in (array.array, bytearray, set)
-            if may_grow and cast(tuple[int], _content(old))[0] > cast(tuple[int], contents[key])[0]:
+            if may_grow and cast(tuple[int], content_of(old))[0] > cast(tuple[int], contents[key])[0]:
                 self.logs.append(dataclasses.replace(holder, name=_name_of(holder, key), held=old))
             elif key not in changes or _is_another(new, old, has_moved):
                 self.notes.append((holder, key))

@@ -74,7 +74,9 @@ class Graph:
     def weights(self) -> dict[str, NDArray]:
         """The inputs that a run may leave out: an imported module's tensors, as they are now. No file holds them."""
         weights = self._with_weights({}, {})
-        self._as_of_now({}, {}, {})
+        # A run that passes these gets the imported program. One that leaves any out is checked in full.
+        if not (self._source and self._source.looks_unchanged()):
+            self._as_of_now({}, {}, {})
         return weights
 
     def _current_weights(self) -> Mapping[str, Any]:
@@ -308,7 +310,8 @@ class Graph:
 
     def __reduce__(self) -> tuple[Callable[[bytes], "Graph"], tuple[bytes], dict[str, Any]]:
         origin = self._origin.pickled() if isinstance(self._origin, Origin) else self._origin
-        state = {"_origin": origin, "_weights": self.weights, "_numbers": self._numbers}
+        state = {"_origin": origin, "_weights": self._with_weights({}, {}), "_numbers": self._numbers}
+        self._as_of_now({}, {}, {})
         return Graph.from_bytes, (self.to_bytes(),), {name: part for name, part in state.items() if part}
 
     def __str__(self) -> str:

@@ -19,6 +19,9 @@ class Source(Protocol[Graph]):
     def weights(self) -> dict[str, Any]:
         """As they are now. They share the model's memory."""
 
+    def looks_unchanged(self) -> bool:
+        """Whether all that its variables reach is as at the import, but for the weights' values. It is quick."""
+
     def describe_change(self) -> str:
         """For an error, once a change has shown."""
 

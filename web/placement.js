@@ -25,12 +25,14 @@ export function placementView(status, measured) {
   const { placement } = status;
   if (!placement) return empty(withoutAttempt(status));
   const timed = placement.loop ? `an iteration of ${placement.loop}` : "the run";
+  const options = [placement, ...placement.alternatives].sort((a, b) => a.workers - b.workers);
   const row = (option) => {
     const limit = option.fits === false ? "too little memory" : option.compiled === false ? "(estimated)" : option.limit;
-    const name = option === placement ? h("strong.chosen", where(option)) : where(option);
+    const hasTwin = options.some((other) => other !== option && other.workers === option.workers);
+    const label = where(option) + (!hasTwin ? "" : option.team > 1 ? `, in teams of ${option.team}` : ", separately");
+    const name = option === placement ? h("strong.chosen", label) : label;
     return [name, duration(option.iteration_seconds), limit];
   };
-  const options = [placement, ...placement.alternatives].sort((a, b) => a.workers - b.workers);
   return [
     h("p.verdict", h("strong", `${where(placement)}. `), reason(status)),
     table(["Placement", `Predicted for ${timed}`, "Limited by"], options.map(row)),

@@ -253,6 +253,10 @@ struct RunDetail {
   void serialize(auto& archive) {
     serialize_version_7(archive);
     archive(profile, profiled_attempt);
+    std::optional<uint32_t> team = submission->options.team;
+    archive(team);
+    adopt_team(team);
+    report.placement.serialize_teams(archive);
   }
   void serialize_version_7(auto& archive) {
     serialize_version_5(archive);
@@ -262,6 +266,7 @@ struct RunDetail {
   }
   /// Those that were stored apart from the submission.
   void adopt(files::RunFiles files);
+  void adopt_team(std::optional<uint32_t> team);
   void serialize_version_5(auto& archive) {
     serialize_version_4(archive);
     for (EarlyValues* early : {&early_values, &early_saves}) archive(early->segments, early->overflow);

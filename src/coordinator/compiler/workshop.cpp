@@ -118,8 +118,11 @@ class Workshop {
 
   CompiledPlan carry_out(const Compile& job) {
     read_indices(job.indices);
-    return compile_graph(graph_->pruned(), graph_->blob(), indices_, job.target,
-                         std::bind_front(&Workshop::put_annex, this));
+    const Instant began = Clock::now();
+    CompiledPlan plan = compile_graph(graph_->pruned(), graph_->blob(), indices_, job.target,
+                                      std::bind_front(&Workshop::put_annex, this));
+    plan.seconds_to_compile = to_seconds(Clock::now() - began);
+    return plan;
   }
 
   ListStates::Answer carry_out(const ListStates& job) {

@@ -35,12 +35,17 @@ void store_large_documents(store::Client& store, std::vector<NewRun>& runs) {
   }
 }
 
+ReadDocument reader_of(store::Client& store) {
+  return [&store](const Document& document) {
+    announce(kCopiesOfADetail * document.bytes);
+    Bytes text(document.bytes, '\0');
+    store.read(document.blob, document.offset, text);
+    return text;
+  };
+}
+
 RunDetail read_detail(store::Client& store, const Document& document) {
-  if (document.is_inline()) return from_stored<RunDetail>(document.text);
-  announce(kCopiesOfADetail * document.bytes);
-  Bytes text(document.bytes, '\0');
-  store.read(document.blob, document.offset, text);
-  return from_stored<RunDetail>(text);
+  return open_detail(document, reader_of(store));
 }
 
 std::vector<LogEntry> read_log(store::Client& store, Log log, uint64_t from) {

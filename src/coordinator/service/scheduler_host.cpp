@@ -206,12 +206,13 @@ void SchedulerHost::try_chunk(const store::ChunkRef& chunk, const Done<std::mono
 void SchedulerHost::load_detail(Document document, Done<RunDetail> done) {
   offload<RunDetail>(
       resources_.for_store,
-      [this, document = std::move(document)] {
-        RunDetail detail = read_detail(resources_.store, document);
-        read_early_values(detail, [this](const store::Blob& blob) { return resources_.store.read(blob); });
-        return detail;
-      },
+      [this, document = std::move(document)] { return read_whole_detail(document, reader_of(resources_.store)); },
       std::move(done));
+}
+
+void SchedulerHost::load_plan(const store::Blob& blob, const Done<PlanPtr>& done) {
+  offload<PlanPtr>(
+      resources_.for_store, [this, blob] { return decode_plan(resources_.store.read(blob)); }, done);
 }
 
 template <class T>

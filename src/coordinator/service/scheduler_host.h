@@ -77,6 +77,7 @@ class SchedulerHost : public Host, public std::enable_shared_from_this<Scheduler
   void release(store::Claim claim) override;
   void try_chunk(const store::ChunkRef& chunk, const Done<std::monostate>& done) override;
   void load_detail(Document document, Done<RunDetail> done) override;
+  void load_plan(const store::Blob& blob, const Done<PlanPtr>& done) override;
   void survey(store::Blob graph, Requester requester, Done<SurveyPtr> done) override;
   void compile(Source source, partition::Target target, Requester requester, Done<PlanPtr> done) override;
   void tend_outputs(const std::vector<protocol::FileDesk>& desks, const files::Access& access,

@@ -204,11 +204,21 @@ void Term::release(store::Claim claim) {
 void Term::load_detail(Document document, Done<RunDetail> done) {
   use_store<RunDetail>(
       [=, this] {
-        RunDetail detail = stage_.store.read(document);
-        read_early_values(detail, [this](const store::Blob& blob) { return stage_.store.read(blob); });
-        return detail;
+        return read_whole_detail(document, [this](const Document& part) {
+          return stage_.store.read(part.blob).substr(part.offset, part.bytes);
+        });
       },
       std::move(done));
+}
+
+void Term::load_plan(const store::Blob& blob, const Done<PlanPtr>& done) {
+  // Only the scheduler that stored it kept it from being collected.
+  use_store<PlanPtr>(
+      [=, this] { return stage_.store.was_collected(blob) ? nullptr : decode_plan(stage_.store.read(blob)); },
+      [done](const Result<PlanPtr>& result) {
+        const auto* plan = std::get_if<PlanPtr>(&result);
+        done(plan != nullptr && *plan == nullptr ? Problem{ErrorKind::not_found, "it was collected"} : result);
+      });
 }
 
 void Term::survey(store::Blob graph, Requester /*requester*/, Done<SurveyPtr> done) {
@@ -233,6 +243,7 @@ void Term::compile(Source source, partition::Target target, Requester requester,
       partition::Prediction& time = plan.placement.chosen.prediction;
       time.iteration = time.executing = time.busiest = 1.0 / static_cast<double>(target.machines.size());
     }
+    plan.seconds_to_compile = source.graph.chunks.at(0).digest[1] % 2;  // And some count as slow to compile.
     add_ballast(stage_, plan);
     stage_.compiled.push_back(target);
     using Answer = Result<CompiledPlan>;

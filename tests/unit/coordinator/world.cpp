@@ -249,6 +249,7 @@ void World::spread(ChannelId channel, const protocol::SpreadCopy& order) {
   } else {
     result.cost = durable_cost;
     result.blob = blob_of(fmt::format("piece {} at {}", order.copy.rank, order.copy.name.iteration));
+    result.blob.chunks.resize(chunks_a_copy, result.blob.chunks[0]);
     claims.insert(order.claim);
   }
   scheduler_->receive(channel, std::move(result));
@@ -385,15 +386,23 @@ void World::save(std::function<Bytes()> encode, Done<store::Blob> done) {
     const Bytes bytes = encode();
     if (store_down) return done(kStoreDown);
     blobs_[store::digest_of(bytes)] = bytes;
+    saved_bytes.push_back(bytes.size());
     done(blob_of(bytes));
   });
 }
 
 RunDetail World::detail_of(const Document& document) const {
-  const auto read = [this](const store::Blob& blob) { return blobs_.at(blob.chunks.at(0).digest); };
-  auto detail = from_stored<RunDetail>(document.is_inline() ? document.text : read(document.blob));
-  read_early_values(detail, read);
-  return detail;
+  return read_whole_detail(document, [this](const Document& part) { return blobs_.at(part.blob.chunks.at(0).digest); });
+}
+
+Document World::put(const Bytes& text) {
+  blobs_[store::digest_of(text)] = text;
+  return Document::whole(blob_of(text));
+}
+
+void World::load_plan(const store::Blob& blob, const Done<PlanPtr>& done) {
+  others_.emplace_back(
+      [=, this] { done(result_of([&] { return decode_plan(blobs_.at(blob.chunks.at(0).digest)); })); });
 }
 
 void World::load_detail(Document document, Done<RunDetail> done) {
@@ -430,6 +439,7 @@ void World::compile(Source source, partition::Target target, Requester requester
     }
     if (job.loops_are_side_by_side) plan->layout.loops[kInner].parent = plan::kRootFrame;
     plan->is_slow_to_tune = job.is_slow_to_tune && !target.is_hasty;
+    plan->seconds_to_compile = job.seconds_to_compile;
     plan->source = source;
     if (compiler_confused) plan->source.indices[0] = blob_of("another run's indices");
     plan->target = target;

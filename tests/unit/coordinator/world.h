@@ -42,6 +42,7 @@ struct Job {
   uint32_t rounds_from = UINT32_MAX;  ///< A plan with so many ranks also has the compiler's loop `kRounds`.
   bool loops_are_side_by_side = false;
   bool is_undivided = false;  ///< Each team takes all its `bytes`.
+  double seconds_to_compile = 0;
 };
 
 struct FakeWorker {
@@ -112,6 +113,7 @@ class World : public Host {
   RunId submit(const Job& job = {});
   RunView view(RunId run) { return ask(call::Watch{run}); }
   RunRecord record(RunId run) { return view(run).record; }
+  Document put(const Bytes& text);
   RunDetail durable_detail(RunId run) { return detail_of(records.at(run).detail); }
 
   /// The workers that execute the run, by rank, without their lenders. One may have several ranks.
@@ -136,7 +138,8 @@ class World : public Host {
   std::vector<Requester> requesters;  ///< Of those.
   std::set<RunId> fatal_runs;         ///< For the next scheduler.
   size_t commits = 0;
-  double round_trip_us = 0;  ///< What heartbeats report.
+  std::vector<size_t> saved_bytes;  ///< Of each write to the store.
+  double round_trip_us = 0;         ///< What heartbeats report.
   bool hold_commits = false;
   bool hold_compiles = false;
   bool hold_saves = false;
@@ -154,7 +157,8 @@ class World : public Host {
   bool store_slow = false;  ///< Checkpoints get there only with `finish_writes`.
   bool store_full = false;  ///< For checkpoints.
   uint64_t copy_bytes = 1;  ///< Of each worker's pieces of a checkpoint.
-  Duration entered{};       ///< When, in its attempt, a checkpoint's instance began.
+  size_t chunks_a_copy = 1;
+  Duration entered{};  ///< When, in its attempt, a checkpoint's instance began.
   Duration quick_cost{}, durable_cost{};
   std::set<store::Claim> claims;  ///< Those that have chunks in the store.
   bool compiler_broken = false;
@@ -170,6 +174,7 @@ class World : public Host {
   void save(std::function<Bytes()> encode, Done<store::Blob> done) override;
   void try_chunk(const store::ChunkRef& chunk, const Done<std::monostate>& done) override;
   void load_detail(Document document, Done<RunDetail> done) override;
+  void load_plan(const store::Blob& blob, const Done<PlanPtr>& done) override;
   void survey(store::Blob graph, Requester requester, Done<SurveyPtr> done) override;
   void compile(Source source, partition::Target target, Requester requester, Done<PlanPtr> done) override;
   void release(store::Claim claim) override { claims.erase(claim); }

@@ -26,6 +26,16 @@ std::vector<ToScheduler> reports_naming(const store::Blob& blob) {
           Logged{.values = {stored_piece(1, {}, blob)}}, ChunksStored{.chunks = blob}};
 }
 
+/// Storage nodes of other releases check them.
+TEST(SealedBlobs, SealsArePlainHmacsHoweverKeysAlternate) {
+  const store::ChunkRef chunk{{1}, 5};
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_EQ(store::seal_of("key", chunk), 13847217664509675537U);
+    EXPECT_EQ(store::seal_of("key", chunk), 13847217664509675537U);
+    EXPECT_EQ(store::seal_of("other", chunk), 17312881669080425473U);
+  }
+}
+
 TEST(SealedBlobs, AnOrderBringsTheSealsOfAllThatItNames) {
   const store::Blob blob = blob_with_seal_of("");
   ToWorker order = StartAttempt{.stored_plan = store::Excerpt::whole(blob),

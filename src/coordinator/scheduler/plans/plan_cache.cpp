@@ -1,6 +1,18 @@
 #include "coordinator/scheduler/plans/plan_cache.h"
 
 namespace loomsplit::coordinator {
+namespace {
+
+/// Compiling a quicker one again adds little to an election.
+constexpr double kSecondsWorthStoring = 0.5;
+constexpr Duration kStoreAgainAfter = std::chrono::seconds(10);
+
+/// One worker divides nothing, so its indices needn't be read.
+Source needed_for(const Source& source, const partition::Target& target) {
+  return {source.graph, target.machines.size() == 1 ? IndexInputs() : source.indices};
+}
+
+}  // namespace
 
 bool has_only_drifted(const partition::Target& before, const partition::Target& now) {
   // A run that goes on for some seconds is compiled for the links as they are, and moves if that pays.
@@ -41,8 +53,7 @@ void PlanCache::survey(const store::Blob& graph, const Requester& requester, Don
 
 void PlanCache::plan(const Source& source, const partition::Target& target, const Requester& requester,
                      Done<PlanPtr> done) {
-  // One worker divides nothing, so its indices needn't be read.
-  const Source needed{source.graph, target.machines.size() == 1 ? IndexInputs() : source.indices};
+  const Source needed = needed_for(source, target);
   const auto check = [this, needed, done = std::move(done)](const Result<PlanPtr>& result) {
     const auto* plan = std::get_if<PlanPtr>(&result);
     if (plan == nullptr || (*plan)->source == needed) return done(result);
@@ -76,6 +87,7 @@ void PlanCache::abandon_unwanted() {
   forecasts_.abandon_unwanted();
   plans_.abandon_unwanted();
   surveys_.abandon_unwanted();
+  std::erase_if(stored_, [](const auto& entry) { return entry.first.expired(); });
 }
 
 void PlanCache::advance(const std::shared_ptr<Search>& search) {
@@ -100,12 +112,41 @@ void PlanCache::advance(const std::shared_ptr<Search>& search) {
   }
 }
 
+store::Blob PlanCache::stored_form(const PlanPtr& plan) {
+  if (plan->seconds_to_compile < kSecondsWorthStoring) return {};
+  StoredForm& form = stored_[plan];
+  if (!form.blob.chunks.empty() || host_.now() < form.next_try) return form.blob;
+  form.next_try = Instant::max();
+  host_.save([plan] { return encode_plan(*plan); },
+             [this, plan](const Result<store::Blob>& result) {
+               const auto* blob = std::get_if<store::Blob>(&result);
+               stored_[plan] = {blob != nullptr ? *blob : store::Blob(), host_.now() + kStoreAgainAfter};
+             });
+  return {};
+}
+
+void PlanCache::load(const Source& source, const store::Blob& blob, const Requester& requester,
+                     std::function<void()> done) {
+  host_.load_plan(blob, [=, this, done = std::move(done)](const Result<PlanPtr>& result) {
+    if (requester.stop.stop_requested()) return;
+    const auto* plan = std::get_if<PlanPtr>(&result);
+    if (plan != nullptr && (*plan)->source == needed_for(source, (*plan)->target)) {
+      stored_[*plan] = {blob};
+      plans_.get(
+          {source, (*plan)->target}, requester, [](const Result<PlanPtr>& /*kept*/) {},
+          [&](const Requester& /*shared*/, const Done<PlanPtr>& made) { made(*plan); });
+    }
+    done();
+  });
+}
+
 void PlanCache::doubt(const PlanPtr& plan) {
   if (!plan->annex.chunks.empty()) plans_.forget(plan);
 }
 
 void PlanCache::append_chunks(std::vector<store::ChunkRef>& chunks) const {
   plans_.for_each([&](const CompiledPlan& plan) { coordinator::append_chunks(plan.annex, chunks); });
+  for (const auto& [plan, form] : stored_) coordinator::append_chunks(form.blob, chunks);
 }
 
 }  // namespace loomsplit::coordinator

@@ -164,6 +164,11 @@ class PlanCache {
   }
   void abandon_unwanted();
 
+  /// Begins to store a plan that was slow to compile. Empty until then, and kept for as long as the plan is.
+  store::Blob stored_form(const PlanPtr& plan);
+  /// Takes in the plan that an earlier scheduler stored there. If that fails, `plan` compiles it as usual.
+  void load(const Source& source, const store::Blob& blob, const Requester& requester, std::function<void()> done);
+
   /// Its annex may be lost, and compiling again replaces that.
   void doubt(const PlanPtr& plan);
   void append_chunks(std::vector<store::ChunkRef>& chunks) const;
@@ -173,6 +178,11 @@ class PlanCache {
  private:
   static constexpr uint64_t kSmallBudget = 16 << 20;
 
+  struct StoredForm {
+    store::Blob blob;
+    Instant next_try;
+  };
+
   struct Search;
   void advance(const std::shared_ptr<Search>& search);
 
@@ -180,6 +190,7 @@ class PlanCache {
   OnceCache<store::Blob, SurveyPtr> surveys_;
   OnceCache<std::pair<Source, partition::Target>, PlanPtr> plans_;
   OnceCache<std::pair<Source, partition::Target>, ForecastPtr> forecasts_;
+  std::map<std::weak_ptr<const CompiledPlan>, StoredForm, std::owner_less<>> stored_;
   uint64_t compiles_ = 0;
 };
 

@@ -124,6 +124,7 @@ struct CompiledPlan {
   bool is_slow_to_tune = false;          ///< A hasty plan would have been compiled much sooner.
   std::vector<plan::Position> fallible;  ///< Of the root frame's operations and loops that can fail, in order.
   store::Digest meaning{};               ///< See `digest_names`.
+  double seconds_to_compile = 0;
 
   /// How many there are. Their groups follow them, and then the rounds of exchanges, which take no checkpoints.
   size_t users_loops() const {
@@ -144,14 +145,18 @@ struct CompiledPlan {
   /// Whether anything that can fail may lie between that moment and the checkpoint's instance.
   bool may_fail_between(const plan::Moment& moment, const runtime::CheckpointName& checkpoint) const;
   void serialize(auto& archive) {
-    auto& [a, b, c, d, e, f, g, h, i, j, k, l, m, n, o] = *this;
-    archive(a, b, c, d, e, f, g, h, i, j, k, l, m, n, o);
+    auto& [a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p] = *this;
+    archive(a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p);
     placement.chosen.prediction.serialize_unstored(archive);
   }
 };
 
 using SurveyPtr = std::shared_ptr<const GraphSurvey>;
 using PlanPtr = std::shared_ptr<const CompiledPlan>;
+
+/// For the store. Only the same build can decode it, and any other throws `invalid`.
+Bytes encode_plan(const CompiledPlan& plan);
+PlanPtr decode_plan(ByteView bytes);
 
 /// A run's plans go to its workers through the store if they take more than this together. Heartbeats queue behind
 /// whatever the scheduler sends.

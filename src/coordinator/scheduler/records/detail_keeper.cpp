@@ -8,6 +8,8 @@ namespace {
 /// The log's tail is written again with each save, until it is this large.
 constexpr uint64_t kMaxTailBytes = 128 << 10;
 constexpr uint64_t kMaxSegmentBytes = 2 << 20;
+/// What never changes is written with each save too, unless it takes more than this.
+constexpr uint64_t kMaxRepeatedBytes = 64 << 10;
 constexpr Duration kBetweenLazySaves = std::chrono::milliseconds(500);
 
 /// The first entries, up to a full segment.
@@ -23,6 +25,21 @@ Front front_of(const std::deque<LogEntry>& tail) {
   return front;
 }
 
+uint64_t stored_bytes(const std::vector<protocol::SavedPieces>& parts) {
+  constexpr uint64_t kBytesAnItem = 40;
+  uint64_t items = 0;
+  for (const protocol::SavedPieces& part : parts) items += part.blob.chunks.size() + part.pieces.size();
+  return kBytesAnItem * items;
+}
+
+RunDetail without_what_is_stored_apart(RunDetail detail) {
+  if (detail.submitted.bytes > 0) detail.submission = {};
+  for (Checkpoint& checkpoint : detail.checkpoints) {
+    if (!checkpoint.stored_parts.chunks.empty()) checkpoint.parts = {};
+  }
+  return detail;
+}
+
 }  // namespace
 
 void add_note(std::vector<CheckpointNote>& notes, CheckpointNote note) {
@@ -31,6 +48,14 @@ void add_note(std::vector<CheckpointNote>& notes, CheckpointNote note) {
   if (notes.size() <= kNotesKept) return;
   const bool first_is_last_durable = notes[0].durable && std::ranges::count(notes, true, &CheckpointNote::durable) == 1;
   notes.erase(notes.begin() + (first_is_last_durable ? 1 : 0));
+}
+
+DetailKeeper::DetailKeeper(RecordsContext& context, RunId run, RunDetail detail)
+    : context_(context), run_(run), detail_(std::move(detail)), saves_written_(detail_.saved.entries) {
+  // Before any attempt, a detail has little but the submission.
+  const RunRecord& record = context_.registry.at(run_);
+  if (record.attempts == 0 && record.detail.bytes > kMaxRepeatedBytes && detail_.submitted.bytes == 0)
+    detail_.submitted = record.detail;
 }
 
 void DetailKeeper::stop_expecting(store::Claim claim) {
@@ -91,7 +116,23 @@ void DetailKeeper::seal_or_write(uint64_t bytes) {
       if (blob.chunks.empty()) return write_segment(*early, values);
     }
   }
+  for (const Checkpoint& checkpoint : detail_.checkpoints) {
+    if (checkpoint.stored_parts.chunks.empty() && stored_bytes(*checkpoint.parts) > kMaxRepeatedBytes)
+      return write_parts(checkpoint.parts);
+  }
   write_detail();
+}
+
+void DetailKeeper::write_parts(const Shared<std::vector<protocol::SavedPieces>>& parts) {
+  context_.host.save([parts] { return to_stored(*parts); },
+                     [this, self = shared_from_this(), parts](const Result<store::Blob>& result) {
+                       const auto* blob = std::get_if<store::Blob>(&result);
+                       if (blob == nullptr) return finish(result, std::exchange(waiting_, {}));
+                       for (Checkpoint& checkpoint : detail_.checkpoints) {
+                         if (&*checkpoint.parts == &*parts) checkpoint.stored_parts = *blob;
+                       }
+                       seal_or_write(kMaxSegmentBytes - 1);
+                     });
 }
 
 void DetailKeeper::write_segment(EarlyValues& early, const Shared<std::vector<EarlyValue>>& values) {
@@ -135,7 +176,7 @@ void DetailKeeper::seal_segment(Log& log, size_t entries) {
 
 void DetailKeeper::write_detail() {
   changed_ = false;
-  RunDetail detail = detail_;
+  RunDetail detail = without_what_is_stored_apart(detail_);
   for (const CheckpointNote& note : unlisted_) add_note(detail.report.activity.checkpoints, note);
   for (const auto& [claim, note] : expected_) add_note(detail.report.activity.checkpoints, note);
   context_.host.save([detail = std::move(detail)] { return to_stored(detail); },

@@ -12,8 +12,7 @@ void add_note(std::vector<CheckpointNote>& notes, CheckpointNote note);
 /// Holds a run's detail in memory, and writes it behind: first to the store, and then its name into the run's record.
 class DetailKeeper : public std::enable_shared_from_this<DetailKeeper> {
  public:
-  DetailKeeper(RecordsContext& context, RunId run, RunDetail detail)
-      : context_(context), run_(run), detail_(std::move(detail)), saves_written_(detail_.saved.entries) {}
+  DetailKeeper(RecordsContext& context, RunId run, RunDetail detail);
 
   RunDetail& get() { return detail_; }
   const RunDetail& get() const { return detail_; }
@@ -60,6 +59,7 @@ class DetailKeeper : public std::enable_shared_from_this<DetailKeeper> {
   void seal_or_write(uint64_t bytes);
   void seal_segment(Log& log, size_t entries);
   void write_segment(EarlyValues& early, const Shared<std::vector<EarlyValue>>& values);
+  void write_parts(const Shared<std::vector<protocol::SavedPieces>>& parts);
   void write_detail();
   void finish(const Result<store::Blob>& result, const Waiting& waiting);
 

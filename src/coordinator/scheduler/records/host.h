@@ -53,9 +53,12 @@ class Host {
   virtual void try_chunk(const store::ChunkRef& /*chunk*/, const Done<std::monostate>& /*done*/) {
     fail(ErrorKind::internal, "this world's workers name no chunks");
   }
-  /// The document is not inline.
-  /// With `read_early_values`.
+  /// By `read_whole_detail`. The document is not inline.
   virtual void load_detail(Document document, Done<RunDetail> done) = 0;
+  /// By `decode_plan`.
+  virtual void load_plan(const store::Blob& /*blob*/, const Done<PlanPtr>& /*done*/) {
+    fail(ErrorKind::internal, "this world's plans are never stored");
+  }
   /// These two call `survey_graph` and `compile_graph`, where no graph can harm the scheduler. They needn't call `done`
   /// once the request is stopped.
   virtual void survey(store::Blob graph, Requester requester, Done<SurveyPtr> done) = 0;

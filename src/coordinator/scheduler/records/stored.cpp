@@ -14,7 +14,7 @@ constexpr uint8_t kFormatVersion<ClusterRecord> = 2;
 template <>
 constexpr uint8_t kFormatVersion<RunRecord> = 6;
 template <>
-constexpr uint8_t kFormatVersion<RunDetail> = 7;
+constexpr uint8_t kFormatVersion<RunDetail> = 8;
 
 /// A record as an earlier version stored it.
 template <class T, int kVersion>
@@ -26,8 +26,9 @@ struct Earlier {
     if constexpr (kVersion == 3) value.serialize_version_3(archive);
     if constexpr (kVersion == 4) value.serialize_version_4(archive);
     if constexpr (kVersion == 5) value.serialize_version_5(archive);
+    if constexpr (kVersion == 7) value.serialize_version_7(archive);
   }
-  static_assert(1 <= kVersion && kVersion <= 5);
+  static_assert((1 <= kVersion && kVersion <= 5) || kVersion == 7);
 };
 
 /// In version 1 a checkpoint's pieces were whole values, and had no boxes. Only the build that saved them reads them.
@@ -149,6 +150,7 @@ T from_stored(ByteView bytes) {
     if (version == 4) return codec::decode<Earlier<T, 4>>(bytes.substr(1)).value;
     if (version == 5) return codec::decode<Earlier<T, 5>>(bytes.substr(1)).value;
     if (version == 6) return upgrade(codec::decode<DetailVersion6>(bytes.substr(1)));
+    if (version == 7) return codec::decode<Earlier<T, 7>>(bytes.substr(1)).value;
   }
   if constexpr (std::same_as<T, RunRecord>) {
     if (version == 1) return codec::decode<Earlier<T, 1>>(bytes.substr(1)).value;
@@ -169,6 +171,7 @@ template Bytes to_stored(const UsageRecord&);
 template Bytes to_stored(const RunDetail&);
 template Bytes to_stored(const std::vector<LogEntry>&);
 template Bytes to_stored(const std::vector<EarlyValue>&);
+template Bytes to_stored(const std::vector<protocol::SavedPieces>&);
 template Bytes to_stored(const std::vector<StoredTile>&);
 template RunRecord from_stored(ByteView);
 template ClusterRecord from_stored(ByteView);
@@ -183,10 +186,30 @@ void append_tile_chunks(ByteView data, std::vector<store::ChunkRef>& chunks) {
   for (const StoredTile& tile : tiles_in(data)) append_chunks(tile.blob, chunks);
 }
 
-void read_early_values(RunDetail& detail, const ReadBlob& read) {
-  for (EarlyValues* early : {&detail.early_values, &detail.early_saves}) {
-    for (auto& [values, blob] : early->segments) values = from_stored<std::vector<EarlyValue>>(read(blob));
+RunDetail open_detail(const Document& document, const ReadDocument& read) {
+  auto detail = from_stored<RunDetail>(document.is_inline() ? document.text : read(document));
+  if (detail.submitted.bytes > 0) {
+    detail.submission = Shared<Submission>::lazily(
+        [read, first = detail.submitted] { return *from_stored<RunDetail>(read(first)).submission; });
   }
+  using Parts = std::vector<protocol::SavedPieces>;
+  for (Checkpoint& checkpoint : detail.checkpoints) {
+    if (checkpoint.stored_parts.chunks.empty()) continue;
+    checkpoint.parts = Shared<Parts>::lazily(
+        [read, parts = Document::whole(checkpoint.stored_parts)] { return from_stored<Parts>(read(parts)); });
+  }
+  return detail;
+}
+
+RunDetail read_whole_detail(const Document& document, const ReadDocument& read) {
+  RunDetail detail = open_detail(document, read);
+  std::ignore = *detail.submission;
+  for (const Checkpoint& checkpoint : detail.checkpoints) std::ignore = *checkpoint.parts;
+  for (EarlyValues* early : {&detail.early_values, &detail.early_saves}) {
+    for (auto& [values, blob] : early->segments)
+      values = from_stored<std::vector<EarlyValue>>(read(Document::whole(blob)));
+  }
+  return detail;
 }
 
 void append_sealed_chunks(const RunDetail& detail, const ReadBlob& read, std::vector<store::ChunkRef>& chunks) {
@@ -220,6 +243,8 @@ void append_chunks(const RunDetail& detail, bool may_execute, std::vector<store:
 void append_made_chunks(const RunDetail& detail, bool may_execute, std::vector<store::ChunkRef>& chunks) {
   for (const auto& [name, array] : detail.outputs) append_chunks(array.blob, chunks);
   append_chunks(detail.timeline, chunks);
+  append_chunks(detail.submitted.blob, chunks);
+  for (const Checkpoint& checkpoint : detail.checkpoints) append_chunks(checkpoint.stored_parts, chunks);
   for_each_build(detail, [&](const Log& log, const Log& saved) {
     for (const LogSegment& segment : log.segments) append_chunks(segment.blob, chunks);
     for (const LogSegment& segment : saved.segments) append_chunks(segment.blob, chunks);

@@ -36,7 +36,8 @@ struct Checkpoint {
   runtime::CheckpointName name;
   Shared<std::vector<protocol::SavedPieces>> parts;
   store::Claim claim = store::kNoClaim;
-  Provenance provenance;  ///< It is stored at the end of the detail.
+  Provenance provenance;     ///< These two are stored at the end of the detail.
+  store::Blob stored_parts;  ///< If they are large, they are written once, and left out of the stored detail.
 
   void serialize(auto& archive) { archive(name, parts, claim); }
 };
@@ -108,7 +109,7 @@ struct EarlyValue {
 /// The values of one log that no attempt computes again. Most are in segments, so that each is written once.
 struct EarlyValues {
   struct Segment {
-    Shared<std::vector<EarlyValue>> values;  ///< See `read_early_values`.
+    Shared<std::vector<EarlyValue>> values;  ///< See `read_whole_detail`.
     store::Blob blob;                        ///< A detail is written only once all its segments are.
 
     void serialize(auto& archive) { archive(blob); }
@@ -220,6 +221,28 @@ struct Report {
   }
 };
 
+/// An encoded `RunDetail`: here if it is that of a small submission, or else a range of a blob that a batch shares.
+struct Document {
+  Bytes text;
+  store::Blob blob;
+  uint64_t offset = 0;
+  uint64_t bytes = 0;
+
+  static Document whole(const store::Blob& blob) { return {.blob = blob, .bytes = blob.bytes()}; }
+  bool is_inline() const { return !text.empty(); }
+  bool operator==(const Document&) const = default;
+  void serialize(auto& archive) { archive(text, blob, offset, bytes); }
+};
+
+/// Spares the next scheduler the compile, if it adopts that attempt. Only the present scheduler keeps it in the store.
+struct StoredPlan {
+  uint32_t attempt = 0;
+  store::Blob blob;
+
+  bool operator==(const StoredPlan&) const = default;
+  void serialize(auto& archive) { archive(attempt, blob); }
+};
+
 /// The part of a run whose size has no small bound. It is replaced as a whole, so its parts always fit together.
 struct RunDetail {
   Shared<Submission> submission;
@@ -241,6 +264,9 @@ struct RunDetail {
   double durable_at = 0;  ///< The run's `Seconds::execute` when it had the state that the store holds.
   Meaning meaning;        ///< To `build`. Releases up to 0.3.0 left none.
   std::map<std::string, std::vector<files::Checksum>> checksums;  ///< Of the blocks of the `outputs` in files.
+  /// The run's first detail, if `submission` is large. Later ones then leave that out.
+  Document submitted;
+  StoredPlan plan;
 
   /// For a build with another `meaning`, in which the run starts from its beginning. What users may have read moves to
   /// `earlier_builds`.
@@ -248,6 +274,11 @@ struct RunDetail {
   /// Of both logs. Each only grows, so this tells which of two details has more.
   uint64_t entries() const { return log.entries + saved.entries; }
   void serialize(auto& archive) {
+    serialize_version_7(archive);
+    archive(submitted, plan);
+    for (Checkpoint& durable : checkpoints) archive(durable.stored_parts);
+  }
+  void serialize_version_7(auto& archive) {
     serialize_version_5(archive);
     files::RunFiles files = submission->files;
     archive(files, report.lenders, durable_at, meaning, checksums);
@@ -274,19 +305,6 @@ struct RunDetail {
     archive(submission, checkpoints, log, report, outputs, timeline, layout, build, early_values.recent,
             quick_checkpoints, saved, early_saves.recent, keeps_state);
   }
-};
-
-/// An encoded `RunDetail`: here if it is that of a small submission, or else a range of a blob that a batch shares.
-struct Document {
-  Bytes text;
-  store::Blob blob;
-  uint64_t offset = 0;
-  uint64_t bytes = 0;
-
-  static Document whole(const store::Blob& blob) { return {.blob = blob, .bytes = blob.bytes()}; }
-  bool is_inline() const { return !text.empty(); }
-  bool operator==(const Document&) const = default;
-  void serialize(auto& archive) { archive(text, blob, offset, bytes); }
 };
 
 struct Failure {
@@ -490,8 +508,8 @@ struct Changes {
   std::map<std::string, uint64_t> usage;  ///< The record of a user who has nothing is erased.
 };
 
-/// For the records above, `RunDetail`, and vectors of `LogEntry`, `EarlyValue` or `StoredTile`. The first byte is the
-/// format's version.
+/// For the records above, `RunDetail`, and vectors of `LogEntry`, `EarlyValue`, `SavedPieces` or `StoredTile`. The
+/// first byte is the format's version.
 template <class T>
 Bytes to_stored(const T& value);
 template <class T>
@@ -500,8 +518,11 @@ T from_stored(ByteView bytes);
 std::vector<StoredTile> tiles_in(ByteView data);
 void append_tile_chunks(ByteView data, std::vector<store::ChunkRef>& chunks);
 using ReadBlob = std::function<Bytes(const store::Blob&)>;
-/// Fills in the segments of early values, which only an attempt needs.
-void read_early_values(RunDetail& detail, const ReadBlob& read);
+using ReadDocument = std::function<Bytes(const Document&)>;
+/// A large submission, or a checkpoint's large parts, are read when they are first looked at, which may throw.
+RunDetail open_detail(const Document& document, const ReadDocument& read);
+/// With those, and with the segments of early values, which only an attempt needs.
+RunDetail read_whole_detail(const Document& document, const ReadDocument& read);
 /// Those of the saved values in full segments, which the functions below can't see.
 void append_sealed_chunks(const RunDetail& detail, const ReadBlob& read, std::vector<store::ChunkRef>& chunks);
 void append_chunks(const store::Blob& blob, std::vector<store::ChunkRef>& chunks);

@@ -3,7 +3,8 @@
 // checkpoint part that isn't durable, before anything that vouches for it:
 // - Only the last attempt on record is adopted, and not once its end is on record (`Run::inherit`). That of a cancelled
 //   run ends with `RunRecord::crew`.
-// - Each claim names the plan that compiling gives again, checkpoints that the record covers, and no more saved values
+// - Each claim names the plan that was stored or is compiled again, checkpoints that the record covers, and no more
+// saved values
 //   than the record has (`Adoption::fits`). So moments mean the same to both sides, and the log has no gap.
 // - A worker tells of an attempt only the scheduler that started or adopted it (`AttemptLine`), so no scheduler hears
 //   the end of a stream without its beginning.

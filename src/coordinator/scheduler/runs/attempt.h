@@ -33,6 +33,7 @@ class Attempt {
 
   const protocol::AttemptId& id() const { return id_; }
   const CompiledPlan& plan() const { return *plan_; }
+  const PlanPtr& shared_plan() const { return plan_; }
 
   /// Once the attempt's number is durable. No worker hears of it before, since another scheduler could use it again.
   void start();

@@ -265,6 +265,7 @@ void Run::tick() {
   if (!(restarting() || in<phase::Adopting>()) || context_.pool.connected() > 0) workers_seen_ = now;
   if (in<phase::Working>()) acknowledge_log();
   if (in<phase::Working>()) save_time();
+  if (in<phase::Executing>()) leave_plan_for_successor();
 
   if (const std::optional<Setback> setback = in<phase::Working>() ? attempt().judge() : std::nullopt) {
     set_back(*setback);

@@ -379,6 +379,8 @@ class Run {
 
   // These are in run_adoption.cpp.
   void await_claims(Setback if_given_up);
+  void leave_plan_for_successor();
+  bool fetch_stored_plan();
   void adopt(const PlanPtr& plan);
 
   Context& context_;

@@ -6,6 +6,8 @@ namespace {
 
 /// A run that has ended waits this long for its attempt to be adopted.
 constexpr Duration kLongestLastAdoption = std::chrono::seconds(10);
+/// Shorter attempts pay for no write.
+constexpr Duration kPlanStoredAfter = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -68,8 +70,8 @@ void Run::pursue_adoption(bool stranded) {
     if (adoption.age() > kLongestLastAdoption || (detail_ && !checkpoints_->is_on())) return let_go();
     if (!adoption.has_claims()) return;  // Its detail may be another build's, which must stay as it is.
   }
-  if (!prepare() || !adoption.is_whole()) return;
-  // Compiling gives the same plan again, so none is stored.
+  if (!prepare() || !fetch_stored_plan() || !adoption.is_whole()) return;
+  // If none was stored, compiling gives the same plan again.
   await(phase::Preparing::Awaited::plan, "");
   context_.plans.plan(planner_->source, adoption.charter().target.value_or(partition::Target{}), requester(),
                       in_this_phase([this, &adoption](const Result<PlanPtr>& result) {
@@ -77,6 +79,21 @@ void Run::pursue_adoption(bool stranded) {
                         if (const auto* problem = std::get_if<Problem>(&result)) return stumble(*problem, "compiling");
                         if (adoption.is_whole()) adopt(std::get<PlanPtr>(result));
                       }));
+}
+
+void Run::leave_plan_for_successor() {
+  if (stint() < kPlanStoredAfter) return;
+  const StoredPlan plan{record().attempts, context_.plans.stored_form(attempt().shared_plan())};
+  if (!plan.blob.chunks.empty() && std::exchange(detail_->get().plan, plan) != plan) detail_->save();
+}
+
+/// Returns false while it is being read. A restart can use it too, if the attempt turns out to be lost.
+bool Run::fetch_stored_plan() {
+  const StoredPlan& plan = detail_->get().plan;
+  if (plan.attempt != record().attempts || std::exchange(in<phase::Adopting>()->has_sought_plan, true)) return true;
+  await(phase::Preparing::Awaited::plan, "");
+  context_.plans.load(planner_->source, plan.blob, requester(), in_this_phase([this] { end_fetch(); }));
+  return false;
 }
 
 void Run::adopt(const PlanPtr& plan) {

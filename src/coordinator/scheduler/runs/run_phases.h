@@ -32,6 +32,7 @@ struct Waiting : Preparing {};
 /// For the workers of an attempt that has lost its scheduler.
 struct Adopting : Preparing {
   std::unique_ptr<Adoption> adoption;
+  bool has_sought_plan = false;  ///< In the store.
 };
 
 /// It has workers, and waits for their plan. Then it may wait while the checkpoints that it pushes out are stored.

@@ -14,6 +14,8 @@ constexpr size_t kQuickBytes = 4 << 10;
 constexpr Duration kQuickPeriod = 500ms;
 /// After this, a channel whose bulk doesn't move shows no more life, so that a cut of just that connection is noticed.
 constexpr Duration kPatienceWithBulk = 1500ms;
+/// In an election, many bulk connections wait for their handshakes.
+constexpr Duration kForBulkToOpen = ChannelLimits().handshake_timeout;
 /// Longer than between two heartbeats.
 constexpr Duration kQuickIsLate = 750ms;
 constexpr Duration kForLastWords = 200ms;
@@ -128,7 +130,9 @@ class Trunk::Line final : public Channel, public std::enable_shared_from_this<Li
     require(early_.try_emplace(label.number, label.kind, std::move(payload)).second, "it sent a message twice");
     trunk_->early_bytes_ += bytes;
     require(trunk_->early_bytes_ <= kMostWaitingBytes, "too many of its messages wait for earlier ones");
-    if (now - std::max(behind_since_, trunk_->bulk_moved_) <= kPatienceWithBulk) return note_transfer(Direction::in);
+    const bool may_be_opening = trunk_->bulk_moved_ == Instant() && now - trunk_->began_ < kForBulkToOpen;
+    if (may_be_opening || now - std::max(behind_since_, trunk_->bulk_moved_) <= kPatienceWithBulk)
+      return note_transfer(Direction::in);
     trunk_->bulk_missed_ = now;
   }
 

@@ -71,7 +71,8 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
   std::unordered_map<uint32_t, std::shared_ptr<Line>> lines_;
   uint32_t last_line_ = 0;
   size_t early_bytes_ = 0;
-  Instant last_heard_ = Clock::now();
+  const Instant began_ = Clock::now();
+  Instant last_heard_ = began_;
   Instant bulk_moved_;
   Instant bulk_missed_;                 ///< When a channel last waited for it in vain.
   std::optional<loop::Timer> closing_;  ///< One connection has closed, and the other may still bring last words.

@@ -21,10 +21,15 @@ using Lane = net::Trunk::Lane;
 
 /// As often as a worker calls.
 constexpr Duration kAskPeriod = 200ms;
-/// After a cut, TCP may pause for as long again. So a link that has been silent for this long gets no new calls.
+/// A link that has been silent for this long is asked again before it gets a call.
 constexpr Duration kFreshFor = protocol::kHeartbeatPeriod * 5 / 2;
-/// A worker hangs up on a call that has had no answer for `kSilenceTimeout`, so it had better make an old one anew.
-constexpr Duration kOldCall = 2 * kAskPeriod;
+constexpr Duration kUnusedFor = 5s;
+/// For an answer, while packets pass. Dialling again would only add to a busy coordinator's work.
+constexpr Duration kLongestWait = 10s;
+/// A worker hangs up on a call of which it hears nothing for `kSilenceTimeout`.
+constexpr Duration kReassureEvery = protocol::kSilenceTimeout / 2;
+/// Its claims may have changed since, so it has to be made anew.
+constexpr Duration kOldCall = 1s;
 constexpr Duration kTimersSlack = 1ms;
 constexpr Duration kNameLookPeriod = 2s;
 constexpr Duration kForLastWords = 250ms;
@@ -74,7 +79,7 @@ Duration time_to_connect(const net::Address& address) {
 /// The way to one coordinator. It is used on the event loop only, but for the two atomic members.
 class MachineLink::Route : public std::enable_shared_from_this<Route> {
  public:
-  /// `connected` is shared by the machine's routes. It has the incarnation of each call that has been put through.
+  /// `connected` is shared by the machine's routes. It has the incarnation of each call that a scheduler has answered.
   Route(std::string machine, net::Address address, net::Credentials credentials,
         std::shared_ptr<std::multiset<uint64_t>> connected)
       : machine_(std::move(machine)),
@@ -87,11 +92,10 @@ class MachineLink::Route : public std::enable_shared_from_this<Route> {
     ++open_calls;
     const auto on_message = [self = shared_from_this(), call](Bytes message) { self->hear(call, std::move(message)); };
     const auto on_close = [self = shared_from_this(), call](const Error& /*why*/) {
-      std::erase(self->waiting_, call);
+      std::erase(call->onward ? self->unanswered_ : self->waiting_, call);
       --self->open_calls;
-      if (!call->onward) return;
-      call->onward->close();
-      self->connected_->erase(self->connected_->find(call->seeker.incarnation));
+      if (call->onward) call->onward->close();
+      if (call->is_answered) self->connected_->erase(self->connected_->find(call->seeker.incarnation));
     };
     return {.on_message = on_message, .on_close = on_close};
   }
@@ -115,26 +119,29 @@ class MachineLink::Route : public std::enable_shared_from_this<Route> {
     Instant began = Clock::now();
     protocol::Seeker seeker;
     bool is_named = false;  ///< To the coordinator.
+    bool is_answered = false;
     std::vector<Bytes> unsent;
     std::shared_ptr<net::Channel> onward;
+    Instant reassured = began;
   };
 
   struct Link {
     Bytes token = net::random_bytes(kTokenBytes);
     std::shared_ptr<net::Channel> quick, bulk;
     std::shared_ptr<net::Trunk> trunk;
-    std::optional<Instant> awaited_since;  ///< For an answer or, after a yes, until it is complete.
+    std::optional<Instant> awaited_since;  ///< For an answer or, after a yes, for `round_trip`.
     bool has_answered = false;
     bool is_elected = false;
-    bool is_bulk_open = false;
     std::optional<Duration> round_trip;
 
-    bool is_complete() const { return is_bulk_open && round_trip; }
-    bool is_stale(Instant now) const {
-      if (awaited_since) return now - *awaited_since > protocol::kSilenceTimeout;
-      return now - trunk->last_heard() > kFreshFor;
+    bool has_failed(Instant now) const {
+      const Duration waited = now - awaited_since.value_or(now);
+      return waited > kLongestWait || (waited > protocol::kSilenceTimeout && trunk->is_stalled());
     }
-    bool is_sound(Instant now) const { return !is_stale(now) && !trunk->is_stalled(); }
+    bool takes_calls(Instant now) const {
+      return is_elected && now - trunk->last_heard() <= kFreshFor && !trunk->is_stalled();
+    }
+    bool is_unused(Instant now) const { return !awaited_since && now - trunk->last_heard() > kUnusedFor; }
   };
 
   void hear(const std::shared_ptr<Call>& call, Bytes message) {
@@ -154,10 +161,11 @@ class MachineLink::Route : public std::enable_shared_from_this<Route> {
     if (is_stopped_ || waiting_.empty()) return;
     const Instant now = Clock::now();
     if (current_ && current_->awaited_since) return;
-    if (current_ && current_->is_elected && current_->is_sound(now)) return put_through(*current_);
+    if (current_ && current_->takes_calls(now)) return put_through(*current_);
     if (now < asked_at_ + kAskPeriod) return look_in(asked_at_ + kAskPeriod - now);
     asked_at_ = now;
-    if (current_ && !current_->is_sound(now)) current_ = nullptr;
+    // After a cut, TCP may pause for as long again.
+    if (current_ && current_->trunk->is_stalled()) current_ = nullptr;
     std::vector<protocol::Seeker> seekers;
     for (const std::shared_ptr<Call>& call : waiting_) {
       seekers.push_back(call->seeker);
@@ -181,10 +189,25 @@ class MachineLink::Route : public std::enable_shared_from_this<Route> {
     const Instant now = Clock::now();
     if (!links_.empty()) look_in(protocol::kHeartbeatPeriod / 2);
     for (const std::shared_ptr<Link>& link : std::vector(links_)) {
-      if (link == current_ && link->is_stale(now) && link->awaited_since) give_up(*link, silence());
-      if (link->trunk->is_idle() && (link != current_ || link->is_stale(now))) link->trunk->close(silence());
+      if (link == current_ && link->has_failed(now)) give_up(*link, silence());
+      if (link->trunk->is_idle() && (link != current_ || link->is_unused(now))) link->trunk->close(silence());
     }
+    reassure(now);
     advance();
+  }
+
+  /// A scheduler takes seconds to welcome a large cluster, and would take a worker that hung up for one that crashed.
+  void reassure(Instant now) {
+    std::erase_if(unanswered_, [&](const std::shared_ptr<Call>& call) {
+      return call->is_answered || now - call->began > kLongestWait || call->onward->traffic().is_stalled;
+    });
+    for (const auto* calls : {&waiting_, &unanswered_}) {
+      for (const std::shared_ptr<Call>& call : *calls) {
+        if (now < call->reassured + kReassureEvery) continue;
+        call->reassured = now;
+        tell(*call->worker, Word::life);
+      }
+    }
   }
 
   Error silence() const { return {ErrorKind::unavailable, fmt::format("{}: it doesn't answer", to_string(address_))}; }
@@ -231,17 +254,11 @@ class MachineLink::Route : public std::enable_shared_from_this<Route> {
   }
 
   void complete(const std::shared_ptr<Link>& link) {
-    const auto self = shared_from_this();
-    net::ChannelHandlers handlers = link->trunk->handlers_for(Lane::bulk);
-    handlers.on_open = [self, link] {
-      link->is_bulk_open = true;
-      self->serve_if_complete(*link);
-    };
-    link->bulk = net::Channel::connect(address_, credentials_, std::move(handlers), net::Trunk::limits());
+    link->bulk =
+        net::Channel::connect(address_, credentials_, link->trunk->handlers_for(Lane::bulk), net::Trunk::limits());
     link->bulk->send(protocol::encode(protocol::LinkOpening{machine_, link->token, /*is_bulk=*/true}));
     link->trunk->attach_bulk(link->bulk);
-    link->awaited_since = Clock::now();
-    std::thread([self, link] {
+    std::thread([self = shared_from_this(), link] {
       net::loop::post([self, link, round_trip = time_to_connect(self->address_)] {
         link->round_trip = round_trip;
         self->serve_if_complete(*link);
@@ -250,7 +267,7 @@ class MachineLink::Route : public std::enable_shared_from_this<Route> {
   }
 
   void serve_if_complete(Link& link) {
-    if (&link != current_.get() || !link.is_elected || !link.is_complete()) return;
+    if (&link != current_.get() || !link.is_elected || !link.round_trip) return;
     link.awaited_since.reset();
     put_through(link);
   }
@@ -262,16 +279,19 @@ class MachineLink::Route : public std::enable_shared_from_this<Route> {
         turn_away(*worker, Error(ErrorKind::unavailable, "it has been elected meanwhile"));
         continue;
       }
-      connected_->insert(call->seeker.incarnation);
+      const auto on_message = [self = shared_from_this(), call](Bytes order) {
+        if (!std::exchange(call->is_answered, true)) self->connected_->insert(call->seeker.incarnation);
+        tell(*call->worker, Word::order, std::move(order));
+      };
       tell(*worker, Word::round_trip, codec::encode(link.round_trip.value()));
       const auto on_transfer = [worker](net::Direction direction) {
         if (direction == net::Direction::in) tell(*worker, Word::life);
       };
-      call->onward =
-          link.trunk->open({.on_message = [worker](Bytes order) { tell(*worker, Word::order, std::move(order)); },
-                            .on_close = [worker](const Error& why) { turn_away(*worker, why); },
-                            .on_transfer = on_transfer});
+      call->onward = link.trunk->open({.on_message = on_message,
+                                       .on_close = [worker](const Error& why) { turn_away(*worker, why); },
+                                       .on_transfer = on_transfer});
       for (Bytes& message : std::exchange(call->unsent, {})) call->onward->send(std::move(message));
+      unanswered_.push_back(call);
     }
   }
 
@@ -298,6 +318,7 @@ class MachineLink::Route : public std::enable_shared_from_this<Route> {
   const net::Credentials credentials_;
   const std::shared_ptr<std::multiset<uint64_t>> connected_;
   std::vector<std::shared_ptr<Call>> waiting_;
+  std::vector<std::shared_ptr<Call>> unanswered_;  ///< They have been put through.
   std::vector<std::shared_ptr<Link>> links_;
   std::shared_ptr<Link> current_;  ///< Among those, the one that takes new calls.
   Instant asked_at_ = Instant::min();

@@ -115,7 +115,7 @@ Instant SchedulerLink::search(Instant now) {
     Coordinator& coordinator = coordinators_[index];
     if (index == scheduler_) continue;
     if (coordinator.channel) {
-      if (now - coordinator.called > kSilenceTimeout) hang_up(coordinator);
+      if (now - coordinator.heard > kSilenceTimeout) hang_up(coordinator);
     } else if (now >= coordinator.called + kCallPeriod) {
       call(index, now);
     } else {
@@ -127,7 +127,7 @@ Instant SchedulerLink::search(Instant now) {
 
 void SchedulerLink::call(size_t index, Instant now) {
   Coordinator& coordinator = coordinators_[index];
-  coordinator.called = now;
+  coordinator.heard = coordinator.called = now;
   coordinator.closing = false;
   coordinator.channel = host_.call(index);
   protocol::Hello hello = hello_;
@@ -162,6 +162,7 @@ void SchedulerLink::receive(size_t coordinator, protocol::ToWorker message) {
 void SchedulerLink::hear(size_t coordinator) {
   const std::lock_guard lock(mutex_);
   if (coordinator == scheduler_) silent_periods_ = 0;
+  coordinators_[coordinator].heard = host_.now();
 }
 
 void SchedulerLink::on_welcome(size_t index, const protocol::Welcome& welcome) {

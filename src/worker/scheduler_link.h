@@ -44,7 +44,7 @@ class SchedulerLink {
   /// The last scheduler that answered can't be joined.
   bool meets_another_build();
   void receive(size_t coordinator, protocol::ToWorker message);
-  /// A part of a message has come.
+  /// A part of a message has come, or word that an answer will.
   void hear(size_t coordinator);
   void closed(size_t coordinator, const Error& why);
 
@@ -52,6 +52,7 @@ class SchedulerLink {
   struct Coordinator {
     std::shared_ptr<Channel> channel;  ///< Until it has closed.
     Instant called = Instant::min();
+    Instant heard = Instant::min();  ///< Since then, or else the same.
     bool closing = false;
     bool denial_logged = false;
   };

@@ -17,6 +17,8 @@ namespace {
 constexpr size_t kPublicationsAtOnce = 32, kSweepsAtOnce = 16;
 /// The scheduler asks again, with the workers that it has by then.
 constexpr Duration kPatienceWithADesk = std::chrono::seconds(4);
+/// In one turn. A large cluster takes seconds to join, and heartbeats mustn't wait for that, either way.
+constexpr Duration kGreetingTime = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -32,14 +34,35 @@ void SchedulerHost::run(const Policy& policy) {
   Scheduler scheduler(*this, policy, epoch_, std::move(snapshot));
   while (!stop_.stop_requested()) {
     scheduler.set_retention(std::max(policy.retention, resources_.least_retention.load()));
-    for (const Event& event : mailbox_.take(kTick, stop_.get_token())) {
+    const std::vector<Event> events = mailbox_.take(hellos_.empty() ? kTick : Duration{}, stop_.get_token());
+    greets_until_ = Clock::now() + kGreetingTime;
+    for (const Event& event : events) {
       resources_.turn_began = Clock::now();
       event(scheduler);
     }
+    greet_some(scheduler);
     resources_.turn_began = Clock::now();
     scheduler.advance();
     knocker_.forget_old(Clock::now());
     hold(0);
+  }
+}
+
+void SchedulerHost::receive(Scheduler& scheduler, ChannelId channel, protocol::ToScheduler message) {
+  if (std::holds_alternative<protocol::Hello>(message) && (!hellos_.empty() || Clock::now() > greets_until_)) {
+    hellos_.emplace_back(channel, std::move(message));
+  } else {
+    scheduler.receive(channel, std::move(message));
+  }
+}
+
+void SchedulerHost::greet_some(Scheduler& scheduler) {
+  for (const Instant end = Clock::now() + kGreetingTime; !hellos_.empty() && Clock::now() < end; hellos_.pop_front()) {
+    auto& [channel, hello] = hellos_.front();
+    std::unique_lock lock(channels_mutex_);
+    const bool is_open = channels_.contains(channel);
+    lock.unlock();
+    if (is_open) scheduler.receive(channel, std::move(hello));
   }
 }
 
@@ -76,8 +99,8 @@ net::ChannelHandlers SchedulerHost::accept(const std::shared_ptr<net::Channel>& 
     protocol::ToScheduler decoded =
         protocol::unless_forged(protocol::decode_to_scheduler(bytes), self->resources_.sealing());
     if (const auto* hello = std::get_if<protocol::Hello>(&decoded)) check_identity(*hello, holder);
-    Event event = [id, message = std::move(decoded)](Scheduler& scheduler) mutable {
-      scheduler.receive(id, std::move(message));
+    Event event = [host = self.get(), id, message = std::move(decoded)](Scheduler& scheduler) mutable {
+      host->receive(scheduler, id, std::move(message));
     };
     if (!self->mailbox_.post(std::move(event), bytes.size()))
       fail(ErrorKind::unavailable, "the scheduler isn't listening");

@@ -91,6 +91,8 @@ class SchedulerHost : public Host, public std::enable_shared_from_this<Scheduler
   void offload(net::ThreadPool& pool, std::function<T()> work, Done<T> done);
   template <class T>
   Done<T> by_mail(Done<std::shared_ptr<const T>> done);
+  void receive(Scheduler& scheduler, ChannelId channel, protocol::ToScheduler message);
+  void greet_some(Scheduler& scheduler);
   void serve_file_queue(const FileQueue::Key& key);
   void transmit(ChannelId channel, const protocol::ToWorker& message);
   void close(ChannelId channel);
@@ -101,6 +103,8 @@ class SchedulerHost : public Host, public std::enable_shared_from_this<Scheduler
   std::stop_source stop_;
   RecordTable records_;
   Mailbox<Event> mailbox_;
+  Instant greets_until_;
+  std::deque<std::pair<ChannelId, protocol::ToScheduler>> hellos_;  ///< Those that came after that.
   std::function<void()> after_commit_;
   std::map<FileQueue::Key, FileQueue> file_queues_;
 

@@ -129,6 +129,9 @@ TEST_F(Trunks, ASenderHearsThatItsBulkIsOnItsWayUntilItHasCome) {
 }
 
 TEST_F(Trunks, HeartbeatsHideNoCutOfTheBulkConnectionAndBulkNoSilentSender) {
+  near_.ends[1].channel->send(kLarge);
+  pass(near_, Lane::bulk);
+  far_.ends[1].news();
   near_.ends[0].channel->send(kLarge);
   near_.ends[0].channel->send("beat");
   pass(near_, Lane::quick);

@@ -49,7 +49,7 @@ struct Call {
                                   [this](ByteView order) {
                                     welcomes.put(std::get<protocol::Welcome>(protocol::decode_to_worker(order)));
                                   },
-                              .on_life = [] {},
+                              .on_life = [this] { ++signs_of_life; },
                               .on_round_trip = [this](Duration time) { round_trip = time; },
                               .on_close = [this](const Error& why) { closed.put(why.kind()); }})) {
     channel->send(protocol::encode(protocol::Hello{.id = id, .incarnation = std::hash<std::string>()(id)}));
@@ -59,6 +59,7 @@ struct Call {
   Mailbox<protocol::Welcome> welcomes;
   Mailbox<ErrorKind> closed;
   std::atomic<Duration> round_trip{};
+  std::atomic<int> signs_of_life = 0;
   std::shared_ptr<net::Channel> channel;
 };
 
@@ -93,6 +94,7 @@ TEST_F(MachineLinks, AsksOverOneConnectionAndNamesOnlyItsOwnWorkers) {
   for (int place = 0; place < 20; ++place) calls.emplace_back(supervisor_, 0, fmt::format("m/{}", place));
   ASSERT_TRUE(eventually([&] { return first_.seekers().size() >= 20 && first_.questions >= 3; }));
   EXPECT_FALSE(first_.seekers().contains("other/0"));
+  EXPECT_TRUE(eventually([&] { return calls.back().signs_of_life > 0; }));
   EXPECT_EQ(first_.calls, 0);
   EXPECT_LT(first_.tunnel.accepted, 5);
 }
@@ -115,13 +117,20 @@ TEST_F(MachineLinks, KeepsNoCallOfAWorkerThatHasFoundItsScheduler) {
   EXPECT_EQ(in_vain.closed.take(), ErrorKind::unavailable);
 }
 
-TEST_F(MachineLinks, DialsAgainInPlaceOfALinkThatHasFallenSilent) {
+TEST_F(MachineLinks, WaitsForASlowCoordinatorOnTheSameLink) {
   start({first_.tunnel.address()});
   first_.is_elected = true;
   const std::unique_ptr<Call> old = join(0, "m/0");
-  first_.tunnel.stalled = first_.tunnel.accepted.load();
+  old->welcomes.take();
+  first_.tunnel.stalled = SIZE_MAX;
   std::this_thread::sleep_for(1400ms);
-  EXPECT_EQ(join(0, "m/1")->welcomes.take().epoch, 7);
+  const size_t connections = first_.tunnel.accepted;
+  const Call waiting(supervisor_, 0, "m/1");
+  std::this_thread::sleep_for(300ms);
+  EXPECT_EQ(waiting.round_trip.load(), Duration{});
+  first_.tunnel.stalled = 0;
+  EXPECT_EQ(join(0, "m/2")->welcomes.take().epoch, 7);
+  EXPECT_EQ(first_.tunnel.accepted, connections);
 }
 
 TEST_F(MachineLinks, PassesOnTheAnswerOfAnotherBuildsScheduler) {

@@ -30,6 +30,8 @@ class ChannelServer::Impl {
 
  private:
   void add(Descriptor socket) {
+    // A knock, or the timing of a round trip. Thousands of those would crowd out real callers.
+    if (char first = 0; ::recv(socket.get(), &first, 1, MSG_PEEK) == 0) return;
     if (strangers_.size() >= kMaxHandshakes) connections_.at(*strangers_.begin())->close_and_wait();
     const uint64_t id = next_id_++;
     ChannelHandlers handlers{.on_close =

@@ -130,6 +130,7 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [scheduler.md](scheduler.md) | Durable answers, turns and restarts |
 | [lending.md](lending.md) | How a team's cores, memory and checkpoints are booked |
 | [machine-links.md](machine-links.md) | One link for each machine, and an election among 1,024 |
+| [written-once.md](written-once.md) | Plans, submissions and seals that aren't made again |
 | [large-clusters.md](large-clusters.md) | The scheduler with 65,536 workers, and why full links bench no machine |
 | [queue.md](queue.md) | One rule for the queue, one table of evidence against machines, and a smaller `Run` |
 | [placement.md](placement.md) | Predicting a run's time by playing its plan, and how far off that is |

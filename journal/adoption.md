@@ -11,7 +11,7 @@ Only the last was built. The others were reasoned about.
 | --- | --- |
 | Store each attempt's plan and workers before it starts | One more durable write in every run's start, for a rare event. |
 | Keep a standby scheduler in step | A second protocol among coordinators, and workers must still repeat what was on its way. |
-| Workers claim their parts when they join, and the scheduler compiles the plan again | Chosen. No stored format changes. |
+| Workers claim their parts when they join, and the scheduler compiles the plan again | Chosen. No stored format changes. Slow plans were [stored later](written-once.md). |
 
 An attempt's number is durable and used once, and each rank goes to one process. So a claim for every rank proves that the
 attempt is whole. Rank 0 keeps the compile's target, so that no other worker's traffic grows with the width. Each worker's

@@ -12,7 +12,8 @@ The supervisor's event loop carries its workers' calls (`worker/machine_link.h`)
 - **Two connections** (`net/trunk.h`). Heartbeats, and 4 KiB of each channel's other messages in half a second, take one, and the rest takes the other. The receiver puts each channel back in order. A message that comes early counts as a sign of life, as the bytes of a long one do.
 - **A cut of only the bulk connection** stops those signs after 1.5 s, so it is noticed after 4.5. Only workers that wait for it are affected.
 - **The machine searches.** It asks each coordinator five times a second over one connection, and names the workers that wait. Their calls go through only once that one is elected.
-- **A link that has been silent for 1.25 s gets no new calls,** since TCP may pause for as long as a cut lasted. A worker that hangs up and calls again thus gets a new connection, as before.
+- **A link on which TCP repeats itself gets no new calls,** since it may pause for as long as a cut lasted. A worker that hangs up and calls again thus gets a new connection, as before.
+- **A waiting hello goes stale.** One that is a second old, or older than its worker's last welcome, is turned away and made anew. I missed the second case until a test's new scheduler got no claims.
 - **To another build, a link's first message is a hello.** So an old scheduler refuses a new machine in the usual words, and a new one still takes an old worker's plain channel.
 
 | Option | Verdict |
@@ -24,3 +25,16 @@ The supervisor's event loop carries its workers' calls (`worker/machine_link.h`)
 | Loopback TCP between worker and supervisor | It would pass the machine's firewall and use ports. A Unix socket with no file needs neither, and the kernel names the user at its other end. |
 
 Each worker also used to time its round trip to a new scheduler by three connections, which makes 196,608. The machine now does that once.
+
+## A crowd is its own fault
+
+The first version that passed the fault tests still collapsed with 65,536 workers on four busy cores. Every timeout that suits one worker made more work. These came in three steps, so they weren't timed alone.
+
+| Step | Change | All back after |
+| --- | --- | --- |
+| 0 | A link that is silent for 1.25 s, or unanswered for 3, is dialled again. Calls wait for the bulk connection. | 10.6 s once, and once never, with [handovers](bugs/crowd_hands_the_scheduler_on.md) |
+| 1 | While packets pass, it waits 10 s on the same link. Calls go through before the bulk connection is open. | 10.6 s, and a worker that hung up on its slow welcome cost the attempt |
+| 2 | The link tells workers that their calls are alive. The scheduler's thread takes hellos for at most 100 ms at a time, after other messages. | 10.1 s |
+| 3 | A connection that has already closed gets no handshake. The 3,072 that time round trips had pushed real ones out of the server's 2,048 places, which I inferred and didn't count. | 5.4 and 5.6 s |
+
+MEASURED

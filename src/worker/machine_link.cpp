@@ -79,13 +79,19 @@ Duration time_to_connect(const net::Address& address) {
 /// The way to one coordinator. It is used on the event loop only, but for the two atomic members.
 class MachineLink::Route : public std::enable_shared_from_this<Route> {
  public:
-  /// `connected` is shared by the machine's routes. It has the incarnation of each call that a scheduler has answered.
-  Route(std::string machine, net::Address address, net::Credentials credentials,
-        std::shared_ptr<std::multiset<uint64_t>> connected)
+  /// What a machine's routes know of each other.
+  struct Common {
+    std::vector<Route*> routes;
+    std::multiset<uint64_t> connected;  ///< The incarnation of each call that a scheduler has answered.
+  };
+
+  Route(std::string machine, net::Address address, net::Credentials credentials, std::shared_ptr<Common> common)
       : machine_(std::move(machine)),
         address_(std::move(address)),
         credentials_(std::move(credentials)),
-        connected_(std::move(connected)) {}
+        common_(std::move(common)) {
+    common_->routes.push_back(this);
+  }
 
   net::ChannelHandlers carry(const std::shared_ptr<net::Channel>& worker) {
     const auto call = std::make_shared<Call>(worker);
@@ -95,7 +101,7 @@ class MachineLink::Route : public std::enable_shared_from_this<Route> {
       std::erase(call->onward ? self->unanswered_ : self->waiting_, call);
       --self->open_calls;
       if (call->onward) call->onward->close();
-      if (call->is_answered) self->connected_->erase(self->connected_->find(call->seeker.incarnation));
+      if (call->is_answered) self->common_->connected.erase(self->common_->connected.find(call->seeker.incarnation));
     };
     return {.on_message = on_message, .on_close = on_close};
   }
@@ -120,6 +126,7 @@ class MachineLink::Route : public std::enable_shared_from_this<Route> {
     protocol::Seeker seeker;
     bool is_named = false;  ///< To the coordinator.
     bool is_answered = false;
+    bool is_outdated = false;  ///< Its worker has had a scheduler since, and may have attempts that it doesn't claim.
     std::vector<Bytes> unsent;
     std::shared_ptr<net::Channel> onward;
     Instant reassured = began;
@@ -275,12 +282,12 @@ class MachineLink::Route : public std::enable_shared_from_this<Route> {
   void put_through(Link& link) {
     for (const std::shared_ptr<Call>& call : std::exchange(waiting_, {})) {
       const std::shared_ptr<net::Channel> worker = call->worker;
-      if (Clock::now() - call->began > kOldCall) {
+      if (call->is_outdated || Clock::now() - call->began > kOldCall) {
         turn_away(*worker, Error(ErrorKind::unavailable, "it has been elected meanwhile"));
         continue;
       }
       const auto on_message = [self = shared_from_this(), call](Bytes order) {
-        if (!std::exchange(call->is_answered, true)) self->connected_->insert(call->seeker.incarnation);
+        if (!std::exchange(call->is_answered, true)) self->note_answer(call->seeker.incarnation);
         tell(*call->worker, Word::order, std::move(order));
       };
       tell(*worker, Word::round_trip, codec::encode(link.round_trip.value()));
@@ -295,6 +302,14 @@ class MachineLink::Route : public std::enable_shared_from_this<Route> {
     }
   }
 
+  void note_answer(uint64_t incarnation) {
+    common_->connected.insert(incarnation);
+    for (const Route* route : common_->routes) {
+      for (const std::shared_ptr<Call>& call : route->waiting_)
+        call->is_outdated |= call->seeker.incarnation == incarnation;
+    }
+  }
+
   /// Channels that it already carries go on, for as long as their workers have patience.
   void give_up(const Link& link, const Error& why) {
     if (&link != current_.get()) return;
@@ -306,7 +321,7 @@ class MachineLink::Route : public std::enable_shared_from_this<Route> {
   void note_refusal(const Error& why) {
     std::erase_if(waiting_, [&](const std::shared_ptr<Call>& call) {
       const bool is_over =
-          why.kind() == ErrorKind::denied || (call->is_named && connected_->contains(call->seeker.incarnation));
+          why.kind() == ErrorKind::denied || (call->is_named && common_->connected.contains(call->seeker.incarnation));
       if (is_over) turn_away(*call->worker, why);
       return is_over;
     });
@@ -316,7 +331,7 @@ class MachineLink::Route : public std::enable_shared_from_this<Route> {
   const std::string machine_;
   const net::Address address_;
   const net::Credentials credentials_;
-  const std::shared_ptr<std::multiset<uint64_t>> connected_;
+  const std::shared_ptr<Common> common_;
   std::vector<std::shared_ptr<Call>> waiting_;
   std::vector<std::shared_ptr<Call>> unanswered_;  ///< They have been put through.
   std::vector<std::shared_ptr<Link>> links_;
@@ -330,9 +345,9 @@ class MachineLink::Route : public std::enable_shared_from_this<Route> {
 MachineLink::MachineLink(const std::string& machine, const std::vector<net::Address>& coordinators,
                          const net::Credentials& credentials)
     : credentials_(without_tls(credentials)) {
-  const auto connected = std::make_shared<std::multiset<uint64_t>>();
+  const auto common = std::make_shared<Route::Common>();
   for (const net::Address& address : coordinators)
-    routes_.push_back(std::make_shared<Route>(machine, address, credentials, connected));
+    routes_.push_back(std::make_shared<Route>(machine, address, credentials, common));
   if (coordinators.size() == 1 && !net::resolve_at_once(coordinators[0]))
     name_watch_ = std::jthread(std::bind_front(&MachineLink::follow_name, this));
 }

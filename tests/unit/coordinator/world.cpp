@@ -402,7 +402,7 @@ Document World::put(const Bytes& text) {
 
 void World::load_plan(const store::Blob& blob, const Done<PlanPtr>& done) {
   others_.emplace_back(
-      [=, this] { done(result_of([&] { return decode_plan(blobs_.at(blob.chunks.at(0).digest)); })); });
+      [=, this] { done(coordinator::result_of([&] { return decode_plan(blobs_.at(blob.chunks.at(0).digest)); })); });
 }
 
 void World::load_detail(Document document, Done<RunDetail> done) {

@@ -17,8 +17,12 @@ constexpr size_t kSmallBytes = 10'000, kManyChunks = 5'000;
 void change_scheduler(World& world, RunId run) {
   for (FakeWorker& worker : world.workers)
     worker.hello.claims = {protocol::ReplayBuffer(worker.attempts.at(run)).claim()};
+  const std::vector<FakeWorker> before = world.workers;
   world.replace_scheduler();
-  for (size_t index = 0; index < world.workers.size(); ++index) world.join(index);
+  for (size_t index = 0; index < world.workers.size(); ++index) {
+    world.join(index);
+    world.workers[index].attempts = before[index].attempts;
+  }
   world.pass(1s);
   EXPECT_EQ(world.ask(call::Count{}).counters.attempts_adopted, 1);
 }

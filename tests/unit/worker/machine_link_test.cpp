@@ -117,6 +117,18 @@ TEST_F(MachineLinks, KeepsNoCallOfAWorkerThatHasFoundItsScheduler) {
   EXPECT_EQ(in_vain.closed.take(), ErrorKind::unavailable);
 }
 
+TEST_F(MachineLinks, PutsNoHelloThroughThatIsOlderThanItsWorkersLastScheduler) {
+  start({first_.server.address(), second_.tunnel.address()});
+  first_.is_elected = second_.is_elected = true;
+  second_.tunnel.stalled = SIZE_MAX;
+  Call outdated(supervisor_, 1, "m/0");
+  ASSERT_TRUE(eventually([&] { return second_.tunnel.accepted > 0; }));
+  join(0, "m/0")->welcomes.take();
+  second_.tunnel.stalled = 0;
+  EXPECT_EQ(outdated.closed.take(), ErrorKind::unavailable);
+  EXPECT_EQ(second_.calls, 0);
+}
+
 TEST_F(MachineLinks, WaitsForASlowCoordinatorOnTheSameLink) {
   start({first_.tunnel.address()});
   first_.is_elected = true;

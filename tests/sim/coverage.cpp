@@ -140,9 +140,8 @@ void note_relays(const Graph& graph, const partition::Target& target, Coverage& 
 }
 
 bool is_forecast(const Graph& graph, const Loop& loop) {
-  return std::ranges::any_of(graph.regions[loop.body].nodes, [&](NodeId id) {
-    return graph[id].op == Op::branch && partition::ForecastBranch::of(graph[id]);
-  });
+  return std::ranges::any_of(graph.regions[loop.body].nodes,
+                             [&](NodeId id) { return partition::ForecastBranch::of(graph[id]).has_value(); });
 }
 
 void note_forecast(const Graph& graph, const Loop& loop, Coverage& coverage) {
@@ -215,12 +214,14 @@ void note_plan(const plan::Plan& plan, const partition::Target& target, Coverage
   for (const plan::WorkerPlan& worker : plan.workers) {
     for (const plan::Frame& frame : worker.frames) {
       note_frame(frame, coverage);
+      coverage.note(leap, !frame.leaps.choices.empty());
       coverage.note(strand, frame.strands > 0);
       coverage.note(several_strands, frame.strands > 1);
     }
     for (const plan::ArrayRange& range : worker.inputs) coverage.note(sliced_input, range.offset > 0);
     for (const plan::ArrayRange& range : worker.outputs) coverage.note(output_in_parts, range.offset > 0);
     for (const tape::Tape& tape : worker.tapes) {
+      coverage.note(pipeline, !tape.pipelines.empty());
       for (const auto& input : tape.overwrites) coverage.note(overwrite, input.has_value());
     }
   }

@@ -25,10 +25,10 @@ struct Schedule {
   std::set<NodeId> from_middle, from_tail;  ///< What is read after each.
   std::map<NodeId, NodeId> guesses;         ///< For all that the tail and the next head need of the second sums.
   std::vector<NodeId> checked;              ///< If the guesses of these are right, so are all.
-  std::vector<NodeId> foretold;             ///< See `Foreteller::foretold`.
+  std::set<NodeId> foretold;                ///< See `Foreteller::foretold`.
   Rank judge = 0;                           ///< The worker that compares them.
 
-  bool has_exchange_within = false;  ///< A halo would have to arrive in the midst of the one pass.
+  bool has_exchange_within = false;  ///< A halo has to arrive in the midst of the pass, and so cuts it in two.
   bool guess_travels = false;        ///< It is itself a sum over workers.
   double misses = 0;                 ///< The share of guesses that the price expects to be wrong.
 };

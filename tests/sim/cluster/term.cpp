@@ -244,6 +244,7 @@ void Term::compile(Source source, partition::Target target, Requester requester,
       time.iteration = time.executing = time.busiest = 1.0 / static_cast<double>(target.machines.size());
     }
     plan.seconds_to_compile = source.graph.chunks.at(0).digest[1] % 2;  // And some count as slow to compile.
+    if (stage_.predicted_work) plan.placement.chosen.prediction.work = *stage_.predicted_work;
     add_ballast(stage_, plan);
     stage_.compiled.push_back(target);
     using Answer = Result<CompiledPlan>;

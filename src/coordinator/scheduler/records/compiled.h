@@ -148,6 +148,7 @@ struct CompiledPlan {
     auto& [a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p] = *this;
     archive(a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p);
     placement.chosen.prediction.serialize_unstored(archive);
+    placement.serialize_teams(archive);
   }
 };
 

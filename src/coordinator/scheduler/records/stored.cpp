@@ -114,6 +114,13 @@ void RunDetail::adopt(files::RunFiles files) {
   submission = std::move(whole);
 }
 
+void RunDetail::adopt_team(std::optional<uint32_t> team) {
+  if (team == submission->options.team) return;
+  Submission whole = *submission;
+  whole.options.team = team;
+  submission = std::move(whole);
+}
+
 void RunDetail::pass_to(const std::string& next_build) {
   if (build == next_build) return;
   if (log.size() + saved.size() > 0) {

@@ -1,5 +1,7 @@
 # Multigrid that the run sets up
 
+[multigrid-divided.md](multigrid-divided.md) has since replaced its products, its symmetry and its aggregates of blocks.
+
 ## The problem
 
 PyAMG ran in the client, for 6 s a million rows. Its levels were inputs, so they couldn't follow a Jacobian, and another coefficient field on the same mesh gave other shapes, which a graph refuses.

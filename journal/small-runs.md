@@ -2,7 +2,7 @@
 
 **Problem.** A loop of three steps on 128 numbers cost three coordinators 35 ms of processor time at saturation, and 1 ms on its worker.
 
-All figures here are from a machine that others kept busy, so they are a guide, and only those taken by turns compare. Three coordinators shared two cores. The workers and the clients shared a third.
+Unless they say quiet, figures are from a machine that others kept busy, so they are a guide, and only those taken by turns compare. Three coordinators shared two cores. The workers and the clients shared a third.
 48 callers each submitted a run with a new input and checked its result, as 300 Zipf users with tokens. The counts come from etcd's and the API's metrics.
 
 ## What one run did
@@ -35,7 +35,17 @@ A token was trusted for 250 ms, which helps a burst but not a user who calls onc
 | Before | 40 | 47.6 | 17.2 | 13.8 | 13.5 | 2.9 |
 | Now | 106 | 17.8 | 4.1 | 7.6 | 5.3 | 0.7 |
 
-That is one run of each, and **misses the target of 12 ms**. Costs that don't grow with the rate, such as heartbeats and handshakes, weigh more on two cores than on the three that gave 35.
+That is one run of each. On a quiet machine the coordinators had three cores, and each of four workers one. These are their processor ms a run, in three turns, with every answer checked.
+
+| Quiet | Before | Now |
+| --- | --- | --- |
+| A new cluster's second 10 s, with one core for the clients | 22.9, 20.2, 21.3 | 11.9, 12.6, 11.9 |
+| Runs a second then | 120, 134, 129 | 239, 220, 237 |
+| With three cores, and so up to three times the connections | 22.1, 23.3, 22.8 | 11.8, 13.4, 13.9 |
+| Its first 10 s, with one core | 25.2, 34.0, 27.8 | 18.7, 21.4, 17.6 |
+| With three | 23.7, 34.9, 31.6 | 21.3, 24.3, 19.6 |
+
+So a warm cluster is about at the target of 12 ms, with the store 5.3, the coordinator 3.7 and etcd 2.7. **A new one misses it.** Each user then also connects, uploads the graph and has a token read, but I didn't profile that stage.
 
 A lone caller's milliseconds from submission to result, with all machines on three cores. Each cell has two rounds' medians of 150, by turns.
 

@@ -46,6 +46,20 @@ TEST_F(Leavers, HaveAFreshCheckpointStoredWhileTheRunGoesOn) {
   EXPECT_EQ(stay(1min), 0s) << "it is let go for good";
 }
 
+TEST(ALeaver, WaitsForALoopInWhichOnlyTheLeaderHasToldOfAnIteration) {
+  for (const uint64_t finished_instances : {0, 1}) {
+    World world(2);
+    const RunId run = world.submit();
+    FakeWorker& leader = world.workers[world.crew(run).at(0)];
+    const protocol::AttemptId attempt = world.order(run).attempt;
+    leader.pulses[attempt] = {attempt, true, {.loops = {{kOuter, finished_instances, 1}}}};
+    world.pass(1s);
+    const bool is_in_the_loop = finished_instances == 0;
+    EXPECT_EQ(world.ask(call::Count{1}).is_storing, is_in_the_loop);
+    EXPECT_EQ(leader.stopping.contains(run), is_in_the_loop);
+  }
+}
+
 TEST_F(Leavers, WaitForTheLoopAroundAnInnerCheckpoint) {
   World& world = start_a_run();
   takes_checkpoints = false;

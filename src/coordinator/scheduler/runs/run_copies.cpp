@@ -9,6 +9,14 @@ constexpr Duration kTriesForAFailedRun = std::chrono::seconds(10);
 /// Or else the run stays, and its checkpoints are stored after all.
 constexpr Duration kDeletionRepeatedWithin = std::chrono::seconds(30);
 
+/// A loop is under way only once all its workers have told of an iteration, but the status shows the leader's at once.
+bool has_just_entered_a_loop(const Attempt& attempt) {
+  const auto is_in_its_first_instance = [](const LoopReport& loop) {
+    return loop.leader.iterations > 0 && loop.leader.instances == 0;
+  };
+  return std::ranges::any_of(*attempt.report(/*is_final=*/false).loops, is_in_its_first_instance);
+}
+
 }  // namespace
 
 void Run::receive(const Worker& sender, protocol::CopySpread spread) {
@@ -143,7 +151,8 @@ bool Run::saves_work_until(Instant since, std::optional<Instant>& deadline) {
   const Duration age_then = *attempt().age() - (now - since);
   const UnderWay under_way = attempt().loops_under_way();
   // It has only just begun, or is between loops, where it can take no checkpoint.
-  if (under_way.since.empty() && !deadline && (age_then < kShortestStint || attempt().reading().all_iterations > 0))
+  if (under_way.since.empty() && !deadline && (age_then < kShortestStint || attempt().reading().all_iterations > 0) &&
+      !has_just_entered_a_loop(attempt()))
     return false;
   if (age_then < Duration{}) return false;
   // Nothing tells how long a first iteration takes, so until it ends, only the leaver's own limit ends this wait.

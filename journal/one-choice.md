@@ -67,7 +67,7 @@ In one run on a busy machine, `fleet_bench` took 0.24 cores when full, and 0.32 
 
 ## Next
 
-- **"Is it saved?" still has nine answers,** from `still_needs` to `take_from`, and "should it stop?" has seven. `SaveRequest` and `Goal` are not begun. The hash of the calls to `Host` is the gate for both: take it before and after each caller.
+- **"Should it stop?" still has seven answers.** "Is it saved?" [has one now](one-answer.md).
 - **Moves don't see each other's reservations.** The later of two is called off once the first has booked. By reading, both stop if both are secured before that, as they could before, and the later then waits for room. Nothing has shown it.
 - **`Run` still sees the whole context,** and so do the queue's parts.
 - **A forecast is kept in three ways:** by a waiting run, by a stint, and looked up for drains and silences. Only the first leaves out workers that are too small, so a move on uneven machines sees fewer plans than a restart does.

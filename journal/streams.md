@@ -64,13 +64,8 @@ The spare copies and the reads beside inputs weren't timed by themselves.
 
 ## Next
 
-- **Find where the 34 s go.** Hosts took up to 59% of some cores there. A guess: late tunnels then look like a queue, and hold writes at their least, 512 KiB for a team of four. Log the slowest sender's sizes of writes and its time in queues.
-- **A shelf's threads have no useful bound.** It had four, and now has one for each call, up to 4,096. Where all ranks restore one owner's large piece, each brings 2 to 32 calls, with buffers that no plan counts. If a thread can't be made, the reader loses that holder.
-- **A run assumes no rate of faults before the first,** so its first loss is the dearest.
+- [useful-time.md](useful-time.md) has where the 34 s went, and a rate of faults before the first.
 - **Slow links can't give 95%.** That needs a checkpoint under 0.35 s, and on a link that the run also uses, it costs over a second with any queue. Only sending less helps, as by replaying just the lost share.
 - A restart's bytes still pass through a window of 4 MiB. Reading a whole run into its place needs `BoxRuns` to tell where that is.
 - Spare copies serve only their own size, so a restart on fewer machines still touches fresh pages.
 - [Many logs on one slow link](bugs/many_logs_silence_a_worker.md) can still silence a worker, until each machine has one link to the scheduler.
-
-Two steps are written, but not adopted. [alternatives/retry-large-store-requests.patch](alternatives/retry-large-store-requests.patch) passes the store's unit tests, and has met no fault test.
-[alternatives/assumed-fault-rate.patch](alternatives/assumed-fault-rate.patch) is untested.

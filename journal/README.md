@@ -16,6 +16,7 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [tracing-again.md](tracing-again.md) | Checking a model by tracing it again, in place of fingerprints; weak types; versions of JAX |
 | [exporting-again.md](exporting-again.md) | Checking a PyTorch model by exporting it again; state between calls; the cost |
 | [exports-substitutions.md](exports-substitutions.md) | What `torch.export` replaces, and how each replacement is undone |
+| [picks.md](picks.md) | What a mask picks in PyTorch stays in its place, so PyTorch Geometric's layers import |
 | [rehearsing.md](rehearsing.md) | PyTorch's value or a refusal: rehearsing, a copy of the module tree, and a search without limits |
 | [open-values.md](open-values.md) | Values on which a framework disagrees with itself |
 | [tracing-time.md](tracing-time.md) | Where the time of tracing went, what each change gained, and the roofline |
@@ -54,6 +55,7 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [shifts.md](shifts.md) | Reading a stencil's coefficients and fluxes where they lie, against C++ by hand |
 | [teams.md](teams.md) | Threads that share a block, with waits only where their bytes overlap |
 | [crowded-teams.md](crowded-teams.md) | A team beside busy programs: dealing out absent threads' work, and working in shifts |
+| [pipelines.md](pipelines.md) | Chains of stencils in one pass over memory, in tiles that repeat their rims, and several iterations at once |
 | [tiles.md](tiles.md) | Large blocks in tiles that any free member takes, so that no core waits for a slower one |
 | [main-job-again.md](main-job-again.md) | The main job against its roofline: idle chores, what gained nothing, and each step of set-up |
 | [main-job-by-the-microsecond.md](main-job-by-the-microsecond.md) | Each leg of a round and each step of set-up; fetching halos ahead, and longer stays |
@@ -62,6 +64,7 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [uneven-machines.md](uneven-machines.md) | Cuts by cores and by the model of processor, and tiles that were priced wrongly |
 | [bundles.md](bundles.md) | Exchanges among all as one value a worker, long repeats, and claims against use |
 | [partners.md](partners.md) | No packets between workers that have nothing for each other, and messages that cross once |
+| [forecast-sums.md](forecast-sums.md) | Foretelling a sum to the last bit, so that CG makes one pass and waits once |
 | [sums-beside-halos.md](sums-beside-halos.md) | Hiding a Krylov method's halos behind all its sums, and control with one sum |
 | [rounds.md](rounds.md) | Computed indices, in rounds |
 | [relays.md](relays.md) | Known indices between machines |
@@ -130,6 +133,7 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | --- | --- |
 | [scheduler.md](scheduler.md) | Durable answers, turns and restarts |
 | [lending.md](lending.md) | How a team's cores, memory and checkpoints are booked |
+| [machine-links.md](machine-links.md) | One link for each machine, and an election among 1,024 |
 | [large-clusters.md](large-clusters.md) | The scheduler with 65,536 workers, and why full links bench no machine |
 | [queue.md](queue.md) | One rule for the queue, one table of evidence against machines, and a smaller `Run` |
 | [placement.md](placement.md) | Predicting a run's time by playing its plan, and how far off that is |
@@ -141,6 +145,8 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [leaving-machines.md](leaving-machines.md) | Timelines of a kill and of a notice, stand-ins for leaving machines, 22 s at risk, and what 64 links allow |
 | [recomputed-work.md](recomputed-work.md) | Three known issues that only cost work |
 | [one-restart.md](one-restart.md) | Keeping the plan and the ranks through a loss, using notice, and why a restart silenced sound workers |
+| [admission.md](admission.md) | Runs claim cores and wait for them; a busy cluster's widths go by timings and caches |
+| [spares.md](spares.md) | A spare by default, and leaving slow machines that come and go |
 | [one-choice.md](one-choice.md) | The scheduler's layers, one answer to "where next?", and moves that reserve their workers |
 | [adoption.md](adoption.md) | Attempts that outlive their scheduler |
 | [handover.md](handover.md) | A scheduler that is cut from its workers, and repair that tells the truth |
@@ -166,6 +172,7 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [knowing-an-output.md](knowing-an-output.md) | Checksums that add up over any cuts, which tell a run's output from whatever else has its path |
 | [transfers.md](transfers.md) | What limits uploading, loading, storing and fetching |
 | [uploads.md](uploads.md) | Shared chunks for separate users |
+| [small-runs.md](small-runs.md) | What a small run costs the coordinators, and what was shared or left out |
 | [etcd.md](etcd.md) | The election, and disks that come back empty or old |
 | [defragmenting.md](defragmenting.md) | Defragmenting etcd without risking its data |
 | [majorities.md](majorities.md) | Serving with a majority: receipts, a fourth voter, and their model |

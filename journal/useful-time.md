@@ -44,6 +44,7 @@ For `wide`, *C* = 0.2 s gives 2.6%, and *L* + *R* = 8 s gives 1.3%. For `uneven`
 | The same, if copies take 1.3 times their bare time | | 76.3% | 6.5, 9.4, 1.5 and 6.3% |
 | And if storing cost nothing; 40 losses | | 84.7% | 6.5, 0, 1.5 and 7.3% |
 | `wide`, 6 losses and 2 elections | 96.0% | **95.4%** | 1.0, 0.3, 1.0 and 2.3% |
+| The same, losing what tunnels did: 40% while copying, and 15% while storing | | 92.0% | 2.3, 1.1, 1.0 and 3.7% |
 
 The scheduler took 0.03 to 0.05 cores in `wide`, with 130 machines, and 0.18 in two minutes with 1,024. No election cost an attempt. Six losses leave about half a point of chance in its figures.
 

@@ -68,7 +68,7 @@ class BufferPool {
   }
 
   /// Borrowed buffers may overlap, so their lender says how much memory they have.
-  void count_borrowed(uint64_t bytes) { bytes_ += bytes; }
+  void count_borrowed(uint64_t bytes) { bytes_ += bytes, limit_ += bytes; }
 
   /// The buffer itself, or a copy if it is borrowed.
   Buffer* own(Buffer* buffer) {
@@ -78,16 +78,25 @@ class BufferPool {
     return copy;
   }
 
-  /// The pool never shrinks, so this is also its peak.
-  uint64_t bytes() const { return bytes_; }
+  /// The most that it has held.
+  uint64_t bytes() const { return std::max(bytes_, peak_); }
 
  private:
+  /// The free buffers of one size that have given their pages back.
+  struct Hollow {
+    Buffer* first = nullptr;
+    bool was_refilled = false;  ///< Then a loop may be taking turns with this size, so it keeps its pages from now on.
+  };
+
   Buffer* grow(uint32_t size_class);
+  /// Makes room for so many more: see plan/hollow_buffers.h.
+  void hollow_out(uint64_t bytes);
 
   const std::vector<uint64_t>& sizes_;
   std::vector<Buffer*> free_;
+  std::vector<Hollow> hollow_;
   std::deque<Buffer> buffers_;
-  uint64_t bytes_ = 0;
+  uint64_t limit_, bytes_ = 0, peak_ = 0;
   AlignedBytes arena_;
   std::span<char> unused_;  ///< Of the arena.
 };

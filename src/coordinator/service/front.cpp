@@ -49,6 +49,7 @@ std::vector<Receipt> Front::submit_batch(const Change& change, std::vector<Submi
 }
 
 void Front::foresee(const Caller& caller, const Submission& submission) {
+  if (submission.options.team) return;  // The plans would be for the teams that the cluster chooses.
   call::Foresee foresee{submission.graph, {}, submission.options.workers};
   for (const auto& [name, array] : submission.inputs) {
     if (!is_inexact(array.type.dtype)) foresee.inputs[name] = array.blob;
@@ -68,7 +69,18 @@ RunView Front::with_report(RunView view) {
 }
 
 JsonText Front::status(const Caller& caller, RunId run, Duration wait) {
+  return status_of(router_.call(caller, call::Watch{run, capped(wait)}));
+}
+
+std::pair<JsonText, std::optional<Outputs>> Front::status_and_outputs(const Caller& caller, RunId run, Duration wait) {
   RunView view = router_.call(caller, call::Watch{run, capped(wait)});
+  if (view.record.state != RunState::succeeded) return {status_of(std::move(view)), std::nullopt};
+  RunDetail detail = read_detail(store_, view.record.detail);
+  if (!view.report) view.report = std::move(detail.report);
+  return {status_json(view), std::move(detail.outputs)};
+}
+
+JsonText Front::status_of(RunView view) {
   try {
     return status_json(with_report(view));
   } catch (const Error& error) {

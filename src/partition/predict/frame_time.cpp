@@ -8,6 +8,7 @@
 
 #include "base/parallel.h"
 #include "partition/common/cost.h"
+#include "partition/common/forecast_branches.h"
 #include "partition/common/structure.h"
 #include "partition/common/trips.h"
 #include "partition/predict/tape_cost.h"
@@ -40,14 +41,11 @@ double sent_bytes(const plan::Slot& slot) {
   return static_cast<double>(slot.bytes) * (slot.is_parcel ? kParcelsFilling : 1);
 }
 
-/// How often a scope opens in an iteration. Without a period, each arm of a branch is taken to be as likely.
-double likelihood(const plan::Frame& frame, plan::ScopeId scope) {
-  for (const plan::BranchScopes& branch : frame.branches) {
-    if (branch.period == 1) continue;
-    if (scope == branch.arms[1]) return 1.0 / branch.period;
-    if (scope == branch.arms[0]) return 1 - 1.0 / branch.period;
-  }
-  return scope > plan::kBodyScope ? 0.5 : 1;
+/// How often a branch's true arm is taken. Each arm of a user's is taken to be as likely.
+double likelihood_of_true(const Graph& graph, const plan::BranchScopes& branch) {
+  if (branch.period > 1) return 1.0 / branch.period;
+  const auto forecast = ForecastBranch::of(graph[branch.node]);
+  return forecast ? static_cast<double>(forecast->percent_true) / 100 : 0.5;
 }
 
 class FrameModel {
@@ -106,6 +104,28 @@ class FrameModel {
     double meetings = 0;
   };
 
+  /// How often a scope opens in an iteration.
+  double likelihood(const plan::Frame& frame, plan::ScopeId scope) const {
+    for (const plan::BranchScopes& branch : frame.branches) {
+      if (scope == branch.arms[1]) return likelihood_of_true(plan_.graph, branch);
+      if (scope == branch.arms[0]) return 1 - likelihood_of_true(plan_.graph, branch);
+    }
+    return 1;
+  }
+
+  /// By the shortest, since the loop may have few trips.
+  void count_leaps(const FramePart& part, TapeCost& body) const {
+    const auto& [rounds, task] = part->leaps.choices.back();
+    const TapeCost leap =
+        cost_of(plan_.workers[part.rank].tapes[task.target], task.inputs.size(), hardware_.team_of(part.rank));
+    const auto of_a_round = [count = rounds](const Effort& all) {
+      return Effort{all.nanoseconds / count, all.bytes / count};
+    };
+    static_cast<Effort&>(body) = of_a_round(leap);
+    body.longest = of_a_round(leap.longest);
+    body.in_tiles = of_a_round(leap.in_tiles);
+  }
+
   /// Returns the bytes that the worker goes through again and again: what it captures, and the most that its slots hold
   /// at once. A slot that is no longer read leaves its buffer, still in the cache, to the next.
   double enrol(const FramePart& part) {
@@ -127,6 +147,7 @@ class FrameModel {
       if (task.kind != TaskKind::compute) continue;
       const tape::Tape& tape = plan_.workers[part.rank].tapes[task.target];
       cost = cost_of(tape, task.inputs.size(), hardware_.team_of(part.rank));
+      if (task.scope == plan::kBodyScope && !part->leaps.choices.empty()) count_leaps(part, cost);
       changes[id] += static_cast<double>(tape.scratch_bytes) + cost.written_bytes;
       changes[id + 1] -= static_cast<double>(tape.scratch_bytes) + cost.written_bytes;
       for (size_t input = 0; input < task.inputs.size(); ++input) {

@@ -11,9 +11,17 @@ RULES = "graph/layout_rules.cpp"
 COPIER = "partition/common/copier.cpp"
 GROUPS = "partition/simplify/groups.cpp"
 HALOS = "partition/halos/"
+FORECAST = "partition/forecast/"
 
 BY_PROMISE = {
     "exact": [
+        Mutant("wrong_guess_is_kept", FORECAST + "rewrite.cpp", {
+            "{trusting, right}": "{trusting, trusting}"}, "forecasts"),
+        Mutant("stand_ins_are_kept", FORECAST + "rewrite.cpp", {"{trusting, right}": "{right, right}"}, "forecasts"),
+        Mutant("one_guess_is_checked", FORECAST + "rewrite.cpp", {
+            "all = all ? judged(Op::bit_and, {*all, same}) : same;": "all = same;"}, "forecasts"),
+        Mutant("head_runs_only_at_the_start", FORECAST + "rewrite.cpp", {
+            "add_priming(primed,": "add_priming(copier_.constant(DType::boolean, 1),"}, "forecasts"),
         Mutant("mirror_refreshed_late", HALOS + "rewrite.cpp", {
             "copies_.policy().period}": "copies_.policy().period + 1}"}, "halos"),
         Mutant("mirror_refreshed_with_old_state", HALOS + "rewrite.cpp", {
@@ -95,6 +103,14 @@ BY_PROMISE = {
         Mutant("members_ignore_earlier_rounds", "tape/team_order.cpp", {"return rounds;": "return 0;"}, "arrays"),
         Mutant("tiles_overtake_their_neighbours", "tape/team_order.cpp", {
             "std::ranges::find(theirs, turns, &Leg::progress) - theirs.begin()": "0"}, "arrays"),
+        Mutant("last_turns_reads_are_forgotten", "tape/team_order.cpp", {
+            " && at != lasts[round[at].statement]": ""}, unit=("tape_test", "Fusion.*InATeam:ResidentLoop.*")),
+        Mutant("rims_end_with_their_tiles", "tape/pipeline_draft.cpp", {
+            "of_reader.before[axis] - shift": "-shift"}, unit=("tape_test", "Pipelines.RandomStencils*")),
+        Mutant("pipeline_overwrites_what_rims_read", "tape/pipeline_draft.cpp", {
+            "&draft_.loops[other] != &loop": "other == SIZE_MAX"}, unit=("tape_test", "Pipelines.RandomStencils*")),
+        Mutant("leap_passes_the_exit", "runtime/frame_leaps.cpp", {
+            "predicates.begin() + 1": "predicates.begin() + 2"}, "halos"),
         Mutant("stolen_tile_stays_free", "tape/tile_pool.cpp", {
             "fetch_and(~bit)": "fetch_and(owner == member ? ~bit : ~0U)"}, "arrays"),
         Mutant("values_move_from_under_wider_reads", "tape/team_places.cpp", {

@@ -95,11 +95,13 @@ The proof must show that a replayed rank sends the same bytes, and that logs and
 
 - [Trying a large request to the store again](alternatives/retry-large-store-requests.patch). Its [bug](bugs/starved_connection_fails_a_write.md) didn't show in six more tries without it, so no gain could be seen. Its cost is sure: a cut in a large transfer would take 8 s to fail it, not 4.
 - Going by Young's interval alone. A checkpoint of 10 ms on one machine would come every 27 s, and gain half a percent. Crashes, stops and lack of memory aren't in the assumed rate.
-SETUP
+- [Saving costly work before the loop](alternatives/saved-set-up.patch), as a [group](groups.md) around operations that take ten minutes of one core by estimate, and 50 ns for each byte that they give. With far lower bounds it kept the bits in 1,800 simulated programs, of which two in seven are grouped eagerly. It has met no real run.
+  A new group changes what checkpoints mean, so just the largest runs would lose theirs in an upgrade. It also puts a loop's edge and a copy's room into plans that nobody has timed. So **that work is still done again** after a loss.
 
 ## Next
 
 - Run `bench.losses` on 64 machines again, and put the measured stretch and share into `fleet_bench uneven`.
 - `SlowdownMeter` never reports under 20% of a transfer's time, which is 2.5 times the true price in `wide`. The first guess also ignores how many cores send.
+- Give the group of a set-up a meaning of its own, so that older checkpoints stay. Then time its plans, and adopt it.
 - A move pauses until every piece has a second copy. With a reserved lineup of the same plan, the newcomer could read from the leaver, and the last checkpoint that counts would cover a fault meanwhile.
 - A checkpoint that the store is already taking isn't mended. In one simulated election that fell together with a loss, none was mended either, and the store took it. That wasn't traced.

@@ -72,7 +72,8 @@ BY_PROMISE = {
         Mutant("give_up_at_the_first_level", TRANSFERS, {
             "!std::exchange(open->tried_a_level, true)": "false"}, "cluster", seed=2404),
         Mutant("mend_off_the_record", TRANSFERS, {
-            "detail_->save();  // The next scheduler": "// The next scheduler"}, unit=("coordinator_test", "Mending.*")),
+            "detail_->save();  // The next scheduler": "// The next scheduler",
+        }, unit=("coordinator_test", "Mending.*")),
         Mutant("release_before_recording", TRANSFERS, {
             "replaced_.push_back(old.claim);": "context_.host.release(old.claim);"}, "cluster"),
         Mutant("leave_without_notice", SCHEDULER + "scheduler.cpp", {

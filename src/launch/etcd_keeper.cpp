@@ -527,8 +527,9 @@ std::vector<MemberState> EtcdKeeper::tick() {
   if (works_with(peers)) {
     witness_.note_work();
     const MemberState own = witness_.state();
-    if (own.history.tentative && fellow_voters(own, peers) >= config_.voters().size() / 2) {
-      witness_.update([](MemberState& self) { self.history.tentative = false; });
+    const History next = settled(own, peers, config_.voters().size());
+    if (next.tentative != own.history.tentative || next.awaits_disks != own.history.awaits_disks) {
+      witness_.update([&](MemberState& self) { self.history = next; });
       peers = exchange();
     }
   }
@@ -545,7 +546,7 @@ bool EtcdKeeper::works_with(std::span<const MemberState> peers) const {
 /// `loomsplit recover` forbids it too, which this ends once a majority has joined.
 void EtcdKeeper::tend_collection(std::span<const MemberState> peers) {
   const bool forbid = differing_data(config_).has_value();
-  if (forbids_collection_ == forbid || !works_with(peers) || witness_.state().history.tentative) return;
+  if (forbids_collection_ == forbid || !works_with(peers) || !witness_.state().history.takes_changes()) return;
   state::Etcd etcd(keeper_options(config_, {*config_.own_voter()}));
   forbid ? forbid_collection(config_, etcd) : allow_collection(config_, etcd);
   forbids_collection_ = forbid;

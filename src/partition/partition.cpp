@@ -4,12 +4,14 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <future>
 #include <ranges>
 
 #include "base/error.h"
 #include "partition/common/cost.h"
 #include "partition/common/structure.h"
 #include "partition/expand/expand.h"
+#include "partition/forecast/forecasts.h"
 #include "partition/halos/halos.h"
 #include "partition/layout/column_sort.h"
 #include "partition/layout/divided_arrays.h"
@@ -30,6 +32,7 @@
 #include "partition/lower/tasks.h"
 #include "partition/place/placement.h"
 #include "partition/predict/depths.h"
+#include "partition/predict/frame_time.h"
 #include "partition/predict/teams.h"
 #include "partition/reroll/reroll.h"
 #include "partition/simplify/canonicalize.h"
@@ -105,6 +108,44 @@ uint32_t most_workers(const Graph& graph) {
 
 namespace {
 
+/// The share of its memory that the fullest rank needs.
+double fullest(const plan::Plan& plan, const Target& target) {
+  return std::ranges::max(plan.workers | std::views::transform([&](const plan::WorkerPlan& worker) {
+                            return static_cast<double>(worker.memory.total()) /
+                                   static_cast<double>(target.memory_of(worker.rank));
+                          }));
+}
+
+/// A forecast must be quicker, and may not fit in memory less well.
+plan::Plan better_of(plan::Plan plain, plan::Plan forecast, const Target& target) {
+  const auto speedup_on = [&](const Target& some) {
+    const auto time_of = [&](const plan::Plan& plan) {
+      return time_frames(plan, FrameIndex(plan), Hardware(some))[plan::kRootFrame].instance();
+    };
+    return time_of(plain) / time_of(forecast);
+  };
+  // The prediction gives each of the leader's predicates a packet, though they share one. So links can hide a gain.
+  Target unlinked = target;
+  unlinked.between_machines = unlinked.within_machine = {.byte_ns = 0};
+  const bool fits = fullest(forecast, target) <= std::max(1.0, fullest(plain, target));
+  return fits && (speedup_on(target) > 1 || speedup_on(unlinked) > 1.1) ? std::move(forecast) : std::move(plain);
+}
+
+/// The last passes of tuning.
+plan::Plan finish(PassRunner&& passes, const Target& target) {
+  passes.run("compute_halos_first", compute_halos_first, target);
+  passes.run("rotate_loops", rotate_loops, target);
+  passes.run("relay_exchanges", [&](Graph& graph) {
+    relay_exchanges(graph, target);
+    send_changes(graph, target);
+  });
+  passes.run("choose_loads", choose_loads);
+  passes.run("shift_late", shift_late);
+  passes.run("choose_kernels", choose_kernels);
+
+  return lower(std::move(passes).finish(), target);
+}
+
 plan::Plan compile(const Graph& source, const Target& target, const KnownInputs& known, const PassWatcher& watcher) {
   const size_t workers = target.machines.size();
   require(workers <= kMaxRanks, "a run's workers form at most {} teams, not {}", kMaxRanks, workers);
@@ -160,35 +201,25 @@ plan::Plan compile(const Graph& source, const Target& target, const KnownInputs&
   size_t halo_nodes = 0;
   passes.run("deepen_halos", [&](Graph& graph) {
     const size_t before = graph.nodes.size();
-    if (workers > 1 && !target.is_hasty) deepen_halos(graph, target);
+    if (workers > 1 && !target.is_hasty) deepen_halos(graph, target, gains_of_forecasts(graph, target));
     halo_nodes = std::max(graph.nodes.size(), before) - before;
   });
   passes.run("route_all_reduces", route_all_reduces, target);
   passes.run("reroll", reroll, target);
-  passes.run("compute_halos_first", compute_halos_first, target);
-  passes.run("rotate_loops", rotate_loops, target);
-  passes.run("relay_exchanges", [&](Graph& graph) {
-    relay_exchanges(graph, target);
-    send_changes(graph, target);
-  });
-  passes.run("choose_loads", choose_loads);
-  passes.run("shift_late", shift_late);
-  passes.run("choose_kernels", choose_kernels);
+  std::optional<Graph> unforecast;
+  passes.run("forecast_sums", [&](Graph& graph) { unforecast = forecast_sums(graph, target); });
 
-  plan::Plan plan = lower(std::move(passes).finish(), target);
+  std::future<plan::Plan> plain;
+  if (unforecast)
+    plain = std::async(std::launch::async,
+                       [&] { return finish(PassRunner(source, *std::move(unforecast), workers), target); });
+  plan::Plan plan = finish(std::move(passes), target);
+  if (plain.valid()) plan = better_of(plain.get(), std::move(plan), target);
   outputs.rejoin(plan);
   plan.divided = std::move(divided);
   plan.halo_nodes = halo_nodes;
   verify(plan);
   return plan;
-}
-
-/// The share of its memory that the fullest rank needs.
-double fullest(const plan::Plan& plan, const Target& target) {
-  return std::ranges::max(plan.workers | std::views::transform([&](const plan::WorkerPlan& worker) {
-                            return static_cast<double>(worker.memory.total()) /
-                                   static_cast<double>(target.memory_of(worker.rank));
-                          }));
 }
 
 plan::Plan compile_to_fit(const Graph& source, const Target& target, const KnownInputs& known,
@@ -209,14 +240,26 @@ plan::Plan compile_to_fit(const Graph& source, const Target& target, const Known
   return plan;
 }
 
+plan::Plan partition_in_best_teams(const Graph& source, const Target& target, const KnownInputs& known,
+                                   const PassWatcher& watcher, std::optional<PlacementOption>& runner_up) {
+  const size_t workers = target.machines.size();
+  require(workers >= 1 && workers <= kMaxWorkers, "a run uses 1 to {} workers, not {}", kMaxWorkers, workers);
+  if (const std::optional<Graph> grouped = group_loops(source))
+    return partition_in_best_teams(*grouped, target, known, watcher, runner_up);
+  const auto compile = [&](uint32_t team) { return compile_to_fit(source, in_teams(target, team), known, watcher); };
+  return with_best_teams(source, target, compile, runner_up);
+}
+
 }  // namespace
 
 plan::Plan partition(const Graph& source, const Target& target, const KnownInputs& known, const PassWatcher& watcher) {
-  const size_t workers = target.machines.size();
-  require(workers >= 1 && workers <= kMaxWorkers, "a run uses 1 to {} workers, not {}", kMaxWorkers, workers);
-  if (const std::optional<Graph> grouped = group_loops(source)) return partition(*grouped, target, known, watcher);
-  return with_best_teams(source, target,
-                         [&](uint32_t team) { return compile_to_fit(source, in_teams(target, team), known, watcher); });
+  std::optional<PlacementOption> runner_up;
+  return partition_in_best_teams(source, target, known, watcher, runner_up);
+}
+
+plan::Plan partition_weighing_teams(const Graph& source, const Target& target, const KnownInputs& known,
+                                    std::optional<PlacementOption>& runner_up) {
+  return partition_in_best_teams(source, target, known, {}, runner_up);
 }
 
 }  // namespace loomsplit::partition

@@ -45,9 +45,11 @@ def test_state_in_a_file_that_acts_late_is_missed(tmp_path):
 
 
 @pytest.mark.parametrize("start, step", [
-    ("self.s = __import__('threading').Semaphore(20)", "x = x * self.s.acquire(False)"),
-    ("self.n = 0", "self.n += 1; x = x * (type(self.n) is not int or self.n < 20)"),
-], ids=["behind a tool's method", "behind a test of its type"])
+    ("self.db = __import__('sqlite3').connect(':memory:'); self.db.execute('create table t(a)')",
+     "x = x * (self.db.execute('insert into t values (1)').lastrowid < 20)"),
+    ("self.s = __import__('logging').Logger('')", "self.s.setLevel(self.s.level + 1); x = x * (self.s.level < 20)"),
+    ("self.s = progress_bar()", "self.s.update(); x = x * (vars(self.s)['n'] < 20)"),
+], ids=["in compiled code", "in a library's settings", "among a tool's variables"])
 def test_a_count_that_acts_late_is_missed(start, step):
     graph = ls.from_torch(model := model_of(start, step), x=X)
     found = as_tensor(ls.run_local(graph, {"x": X, **model.state_dict()}))

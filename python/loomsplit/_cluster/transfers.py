@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 import bisect
+import hashlib
+import io
 import itertools
 import json
 import math
@@ -112,6 +114,17 @@ def download(
     arrays = [_empty(each) for each in described]
     destinations = [(_bytes_of(array), json.dumps(each["chunks"])) for array, each in zip(arrays, described)]
     _finish_with_bar(session.core.download_chunks(path, first, destinations), "download", progress)
+    return arrays
+
+
+def unpack(data: bytes, described: Sequence[Json]) -> list[NDArray[Any]] | None:
+    """As `download`, for chunks that are at hand, end to end. Gives `None` if one is damaged."""
+    source, arrays = io.BytesIO(data), [_empty(each) for each in described]
+    for array, each in zip(arrays, described):
+        pieces = [source.read(chunk["bytes"]) for chunk in each["chunks"]]
+        if [hashlib.sha256(piece).hexdigest() for piece in pieces] != [chunk["sha256"] for chunk in each["chunks"]]:
+            return None
+        _bytes_of(array)[:] = b"".join(pieces)
     return arrays
 
 

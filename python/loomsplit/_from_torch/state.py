@@ -2,21 +2,15 @@
 
 import array
 import contextlib
-import contextvars
-import ctypes
 import dataclasses
 import functools
 import gc
-import io
 import itertools
-import mmap
-import os
 import pickle
 import random
 import threading
 import types
 import weakref
-import zlib
 from collections.abc import Collection, Container, Hashable, Iterable, Iterator, Mapping, Sequence
 from typing import Any, cast
 
@@ -24,19 +18,21 @@ import numpy as np
 import torch
 
 from .._nests.nest import child_name
+from .contents import content_of, environment_now
 from .datasets import ATOMS, Dataset
 from .disguises import disguised
-from .holders import ABSENT, Fixed, Holder, Place, Reach, has_fakes, has_unread, leads_to_fakes, leaves
+from .files import noting_files
+from .holders import ABSENT, CONTAINERS, Fixed, Holder, Place, Reach, has_fakes, has_unread, leads_to_fakes, leaves
 from .homes import slots_of, users_classes
 from .kept_tensors import caches_in, keepers_of_numbers, possible_caches, weights_near
+from .kinds import Kinded, Record, recording
 from .loading import loading_may_renew
-from .probes import Unread, UnreadDraws, WriteOnly, is_iterator, one_round, rebuilt, unread, unread_tallies
+from .probes import Unread, UnreadDraws, WriteOnly, is_iterator, rebuilt, unread
 from .python_numbers import unread_summaries
+from .tools import tallies_in, unread_tallies
 from .variables import names_in
 
 _PYTHONS_KEYS = "__annotations__", "__slotnames__", "__warningregistry__", "_dynamo"
-_PYTORCHS_VARIABLES = "TORCH", "TRITON"
-_BUFFERS = array.array, bytearray, ctypes.Array, ctypes._SimpleCData, memoryview, mmap.mmap
 _SHARED_GENERATORS = {"numpy.random": (np.random, np.random.rand), "random": (random, random.random)}
 
 
@@ -68,25 +64,6 @@ def _is_another(new: Any, old: Any, has_moved: bool) -> bool:
     return not _is_plain(ours) or _text(ours) != _text(theirs)
 
 
-def _content(value: Any) -> Hashable:
-    """Of a value that changes in place. Otherwise None."""
-    kind = type(value)
-    if issubclass(kind, np.ndarray) and value.flags.writeable:
-        flat = np.asarray(value).ravel("K")
-        return zlib.crc32(flat.tobytes() if flat.dtype.hasobject else flat.view(np.uint8).data)
-    if issubclass(kind, _BUFFERS):
-        with contextlib.suppress(ValueError), memoryview(value) as view:  # It may be closed.
-            return None if view.readonly else (view.nbytes, zlib.crc32(view if view.c_contiguous else bytes(view)))
-    if kind is contextvars.ContextVar:
-        return id(value.get(None))
-    if issubclass(kind, io.IOBase) and kind.__module__ == "_io":
-        try:
-            return int(value.tell()) if not value.closed and value.readable() and value.seekable() else None
-        except (OSError, ValueError):  # A text file that is being iterated tells no place, so it counts as changed.
-            return object()
-    return (len(value), hash(frozenset(value))) if issubclass(kind, set) else one_round(value)
-
-
 def _state_of(generator: Any) -> bytes:
     if isinstance(generator, random.Random):
         return pickle.dumps(random.Random.getstate(generator))
@@ -99,7 +76,7 @@ def _generator_in(value: Any) -> Any:
 
 def _contents(holder: Holder, items: Mapping[Any, Any]) -> dict[Any, Hashable]:
     values = ((key, x) for key, x in items.items() if type(x) not in ATOMS and holder.is_the_models(key))
-    return {key: now for key, x in values if (now := _content(x)) is not None}
+    return {key: now for key, x in values if (now := content_of(x)) is not None}
 
 
 def _has_tensors(value: Any) -> bool:
@@ -115,13 +92,10 @@ def _is_bookkeeping(holder: Holder, key: Any) -> bool:
     return str(key).startswith(_PYTHONS_KEYS) or (str(key).startswith("__") and not holder.is_the_models(key))
 
 
-def _environment() -> dict[str, str]:
-    return {name: x for name, x in os.environ.items() if not name.startswith(_PYTORCHS_VARIABLES)}
-
-
-def _tallies_in(tool: Any) -> dict[str, float]:
-    """Such as a progress bar's `n`."""
-    return {key: x for key, x in list(vars(tool).items()) if type(x) in (int, float) and key[:1] != "_"}
+def _outline(tool: Any) -> list[Hashable]:
+    """It differs once the tool has counted, read on or kept something."""
+    parts = list(vars(tool).values())
+    return [x if type(x) in ATOMS else len(x) if type(x) in CONTAINERS else content_of(x) for x in parts]
 
 
 class State:
@@ -136,6 +110,7 @@ class State:
         self.logs: list[Holder] = []  # The containers to which it added those or, outside modules, tensors.
         self.drawn: dict[int, Any] = {}  # By id, the generators that it advanced.
         self.tallies: list[tuple[Any, str]] = []  # The tools' numbers that it changed, with their names.
+        self.busy_tools: set[int] = set()  # The ids of the tools that it changed in any way.
         self.is_unbounded = False  # Whether something changed that has no stand-in, as an array in a tuple.
         self.reached: list[Place] = []  # Other places, in which the aged call left what it had from the notes.
         self.opens_datasets = False  # With it, their entries are searched one by one.
@@ -156,6 +131,9 @@ class State:
             self.caches.setdefault(storage, set()).add(start)
         reach.finish()
         return reach
+
+    def whole_reach(self) -> Reach:
+        return self._reach
 
     def forget_reach(self) -> None:
         vars(self).pop("_reach", None)
@@ -198,35 +176,43 @@ class State:
 
     @contextlib.contextmanager
     def _noting_datasets(self) -> Iterator[None]:
-        before = [(holder, x, x.copies(), list(map(_content, x.arrays))) for holder, x in self._datasets]
+        before = [(holder, x, x.copies(), list(map(content_of, x.arrays))) for holder, x in self._datasets]
         yield
         for holder, dataset, copies, contents in before:
-            if dataset.changed_from(copies) or contents != list(map(_content, dataset.arrays)):
+            if dataset.changed_from(copies) or contents != list(map(content_of, dataset.arrays)):
                 self.changed[holder.name] = None
                 self.has_changed_a_dataset = self.leaves_traces = self.is_unbounded = True
 
     @contextlib.contextmanager
     def _noting_what_no_holder_has(self) -> Iterator[None]:
-        classes, environment = [(name, x, type(x)) for name, x in self._reach.objects], _environment()
-        tools = [(x, _tallies_in(x)) for x in self._reach.tools]
-        yield
+        classes, environment = [(name, x, type(x)) for name, x in self._reach.objects], environment_now()
+        with noting_files() as files:
+            yield
         names = [child_name(name, "__class__") for name, x, kind in classes if type(x) is not kind]
-        if names := names + ["os.environ"] * (_environment() != environment):
+        if names := names + files + ["os.environ"] * (environment_now() != environment):
             self.changed |= dict.fromkeys(names)
             self.leaves_traces = self.is_unbounded = True
-        self.tallies = [(x, key) for x, old in tools for key, now in _tallies_in(x).items() if now != old.get(key)]
+
+    @contextlib.contextmanager
+    def _noting_tools(self) -> Iterator[None]:
+        tools = [(name, x, _outline(x), tallies_in(x)) for name, x in self._reach.tools]
+        yield
+        busy = [(name, x, tallies) for name, x, outline, tallies in tools if _outline(x) != outline]
+        self.changed |= {name: None for name, _, _ in busy}
+        self.busy_tools = {id(x) for _, x, _ in busy}
+        self.tallies = [(x, key) for _, x, old in busy for key, now in tallies_in(x).items() if now != old.get(key)]
 
     @contextlib.contextmanager
     def noting_changes(self) -> Iterator[None]:
         """Around a call within the export."""
         before, draws = [holder.items() for holder in self._holders], [_state_of(x) for _, x in self._generators]
-        fixed = [(name, x, now) for name, x, _ in self._fixed.values() if (now := _content(x)) is not None]
+        fixed = [(name, x, now) for name, x, _ in self._fixed.values() if (now := content_of(x)) is not None]
         contents = list(map(_contents, self._holders, before))
         self._first_items = self._first_items or before
-        with disguised(self._holders), self._noting_datasets(), self._noting_what_no_holder_has():
+        with disguised(self._holders), self._noting_datasets(), self._noting_what_no_holder_has(), self._noting_tools():
             yield
         drawn = [(name, x) for (name, x), state in zip(self._generators, draws) if _state_of(x) != state]
-        altered = [name for name, x, content in fixed if _content(x) != content]
+        altered = [name for name, x, content in fixed if content_of(x) != content]
         self.changed |= dict.fromkeys([*(name for name, _ in drawn), *altered])
         self.notes, self.logs, self.drawn = [], [], {id(x): x for _, x in drawn}
         for holder, items, earlier in zip(self._holders, before, contents):
@@ -240,7 +226,7 @@ class State:
 
     def _note_changes(self, holder: Holder, before: Mapping[Any, Any], contents: Mapping[Any, Hashable]) -> None:
         changes = {key: x for key, x in holder.changes(before).items() if not _is_bookkeeping(holder, key)}
-        in_place = [key for key, content in contents.items() if _content(before[key]) != content]
+        in_place = [key for key, content in contents.items() if content_of(before[key]) != content]
         has_turned = not changes and isinstance(holder.held, dict) and _has_new_order(holder.items(), before)
         keys = list(dict.fromkeys([*changes, *in_place, *itertools.islice(before, has_turned)]))
         self.changed |= {_name_of(holder, key): None for key in keys}
@@ -255,7 +241,7 @@ class State:
             new, old = changes.get(key), before.get(key, ABSENT)
             has_moved = id(new) in earlier and old is not ABSENT
             may_grow = key not in changes and type(old) in (array.array, bytearray, set)
-            if may_grow and cast(tuple[int], _content(old))[0] > cast(tuple[int], contents[key])[0]:
+            if may_grow and cast(tuple[int], content_of(old))[0] > cast(tuple[int], contents[key])[0]:
                 self.logs.append(dataclasses.replace(holder, name=_name_of(holder, key), held=old))
             elif key not in changes or _is_another(new, old, has_moved):
                 self.notes.append((holder, key))
@@ -280,7 +266,8 @@ class State:
 
     def _stand_ins_for(self, also: Sequence[Place]) -> dict[Place, Any]:
         """A log or a generator is replaced wherever it is held."""
-        own, logs = {x.identity(): x for x in self._holders}, {id(x.held): WriteOnly() for x in self.logs}
+        own = {x.identity(): x for x in self._holders}
+        logs = {id(x.held): WriteOnly()._of_kind(type(x.held)) for x in self.logs}
         notes = {*self.notes, *((own[other.identity()], key) for other, key in also if other.identity() in own)}
         shared = [Holder(name, vars(home), False, False, "") for name, (home, _) in _SHARED_GENERATORS.items()]
         wholes = [whole for log in logs.keys() & self._fixed.keys() for whole in self._fixed[log].wholes]
@@ -294,14 +281,19 @@ class State:
                 if id(x) in others:
                     found[holder, key] = others[id(x)]
                 elif id(_generator_in(x)) in self.drawn:
-                    found[holder, key] = UnreadDraws(x)
+                    found[holder, key] = UnreadDraws(x)._of_kind(type(x))
                 elif (holder, key) in notes:
                     found[holder, key] = unread(x)
         return found
 
     @contextlib.contextmanager
-    def aged(self, also: Sequence[Place]) -> Iterator[None]:
+    def aged(self, also: Sequence[Place]) -> Iterator[Record]:
         """Around a call, which fails or computes something else if it depends on the notes, logs or generators."""
+        with recording(self.busy_tools) as record, self._with_stand_ins(also, record):
+            yield record
+
+    @contextlib.contextmanager
+    def _with_stand_ins(self, also: Sequence[Place], record: Record) -> Iterator[None]:
         stand_ins = self._stand_ins_for(also)
         items = {holder: holder.items() for holder in {holder for holder, _ in stand_ins}}
         sizes, self._stand_ins = [(log, len(log.held)) for log in self.logs], list(stand_ins.values())
@@ -313,6 +305,10 @@ class State:
             shared = {id(_generator_in(method)) for _, method in _SHARED_GENERATORS.values()}  # With other threads.
             if self.drawn.keys() - shared or any(len(log.held) != size for log, size in sizes):
                 raise TypeError("a log or a generator is reached in another way")
+            left = {holder: holder.items() for holder in items}
+            firsts = ((x, holder, key) for (holder, key), x in stand_ins.items() if issubclass(type(x), Kinded))
+            if not record.do_answers_hold((x, left[holder].get(key)) for x, holder, key in firsts):
+                raise TypeError("the program depends on a value's type or identity")
             self.reached = [place for place in self._reached_by_unread(stand_ins) if place not in stand_ins]
         finally:
             for holder, key in stand_ins:

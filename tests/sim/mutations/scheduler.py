@@ -44,8 +44,9 @@ BY_PROMISE = {
             "if (worker.stuck) return": "if (false) return"}, "cluster", seed=79),
         Mutant("forget_running_runs", SCHEDULER + "scheduler.cpp", {"run(id).inherit();": "{}"}, "cluster"),
         Mutant("ignore_complaints", RUNS + "attempt.cpp", {"now >= verdict_at_": "false"}, "cluster"),
-        Mutant("wait_for_the_store_for_ever", SECURING, {
-            "if (waited >= kLongestWaitForStore) return false;": ""}, unit=("coordinator_test", "HeldRoom.*")),
+        Mutant("wait_for_the_store_for_ever", CHECKPOINTS + "save_request.cpp", {
+            "if (waited_ >= kLongestWaitForStore) return {is_stored(name) ? yes : given_up};": "",
+        }, unit=("coordinator_test", "HeldRoom.*")),
         Mutant("guests_speak_as_their_hosts", SCHEDULER + "scheduler.cpp", {
             "deliver(ranks[berth],": "deliver(ranks[0],"}, "cluster", seed=WITH_KEPT_PLANS),
         Mutant("adopt_without_a_rank", ADOPTION, {
@@ -70,6 +71,9 @@ BY_PROMISE = {
             "std::ranges::none_of(latest, is_as_new)": "false && is_as_new({})"}, "cluster"),
         Mutant("give_up_at_the_first_level", TRANSFERS, {
             "!std::exchange(open->tried_a_level, true)": "false"}, "cluster", seed=2404),
+        Mutant("mend_off_the_record", TRANSFERS, {
+            "detail_->save();  // The next scheduler": "// The next scheduler",
+        }, unit=("coordinator_test", "Mending.*")),
         Mutant("release_before_recording", TRANSFERS, {
             "replaced_.push_back(old.claim);": "context_.host.release(old.claim);"}, "cluster"),
         Mutant("leave_without_notice", SCHEDULER + "scheduler.cpp", {
@@ -177,8 +181,8 @@ BY_PROMISE = {
             "comeback.is_outgrown() &&": "false &&",
         }, unit=("coordinator_test", "Moves.ARunThatANewMachine*")),
         Mutant("drain_to_nowhere", RUNS + "run_drains.cpp", {
-            "{context_.pool, context_.pool.sound(context_.now(), id_)":
-            "{context_.pool, context_.pool.ordered()"}, "cluster", seed=WITH_RESHUFFLES),
+            "(context_.pool, context_.pool.sound(context_.now(), id_)":
+            "(context_.pool, context_.pool.ordered()"}, "cluster", seed=WITH_RESHUFFLES),
         Mutant("move_holds_no_room", SCHEDULER + "scheduler.cpp", {
             " || run->is_moving()": ""}, unit=("coordinator_test", "Room.*")),
         Mutant("move_holds_room_for_ever", RUNS + "run_starts.cpp", {
@@ -196,6 +200,8 @@ BY_PROMISE = {
         Mutant("groups_show_in_paths", RECORDS + "compiled.cpp", {
             "if (!loops.at(loop).is_group) ": ""}, "cluster", seed=185),
         Mutant("risk_restarts_on_adoption", RUNS + "attempt.cpp", {" - pulse.age": ""}, "cluster", seed=857),
+        Mutant("risk_counts_the_unrecorded", CHECKPOINTS + "save_request.cpp", {
+            "(quick.is_on_record ||": "(true ||"}, unit=("coordinator_test", "Levels.OneThatIsNotOnRecord*")),
         Mutant("failed_loop_is_under_way", RUNS + "attempt.cpp", {
             "if (fault_) std::erase_if": "if (0) std::erase_if"}, unit=("coordinator_test", "LaterLoop.*")),
     ],

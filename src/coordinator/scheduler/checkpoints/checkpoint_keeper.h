@@ -2,7 +2,7 @@
 
 #include "coordinator/scheduler/checkpoints/checkpoint_budget.h"
 #include "coordinator/scheduler/checkpoints/copies.h"
-#include "coordinator/scheduler/checkpoints/exposure.h"
+#include "coordinator/scheduler/checkpoints/save_request.h"
 #include "coordinator/scheduler/records/calls.h"
 #include "coordinator/scheduler/records/detail_keeper.h"
 
@@ -23,18 +23,6 @@ struct CheckpointOrders {
   std::optional<Duration> every;
   std::map<LoopId, Duration> intervals;
   std::map<LoopId, runtime::ExtraMarks> extra_marks;
-};
-
-/// A checkpoint may do without a second copy for so long, since a restart loads first and a newer one may come.
-constexpr Duration kWeakenedFor = std::chrono::seconds(3);
-/// Nobody waits longer for a quick checkpoint, even if the store is taking it.
-constexpr Duration kLongestWaitForStore = std::chrono::minutes(10);
-
-/// Someone waits for quick checkpoints to be stored, until a try fails after their patience has run out.
-struct Wait {
-  Instant since;
-  Duration patience{};
-  bool takes_turns = false;  ///< With other runs, so that some are stored even if there is no time for all.
 };
 
 /// Takes one run's checkpoints from their workers' memory to partners or the store, records them, and frees the old
@@ -59,8 +47,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   bool has_transfers() const { return !transfers_.empty(); }
   /// Whether a quick checkpoint has pieces that no worker is known to hold.
   bool lacks_holders() const;
-  /// The quick checkpoints with a piece that fewer than two workers hold, beside those that are drained.
-  Weakened weakened(bool without_stopping = false) const;
+  WorkAtRisk work_at_risk(Duration age, const UnderWay& under_way) const;
 
   /// For the attempt's state to reach its partners, and then other workers.
   Duration time_to_carry() const;
@@ -85,23 +72,17 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   void hear(const Worker& sender, protocol::CopySpread spread);
   /// Loops may run side by side, and each needs its own durable checkpoints. `age` is the attempt's.
   void note_under_way(const UnderWay& under_way, Duration age);
+  void note_iteration(Duration time) { attempt_->iteration = time; }
   void tick();
 
   /// Has every loop take a checkpoint as soon as it can.
   void want_checkpoints();
-  /// The same, unless one is on its way, or the last wish is too recent.
-  void wish_for_fresh_one(Duration until_next);
   /// Halts the attempt at its last checkpoint, and sends that on its way to this level.
   void pause(Level level);
-  /// Whether the state of the pause is at that level. Nothing while it may yet get there.
-  /// One that `must_leave` makes do with a quick checkpoint that only this scheduler knows.
-  std::optional<bool> has_secured_pause(Level level, bool must_leave);
   void end_pause();
 
-  /// Asked again and again by whoever needs the copy gone, which hastens its way to the store.
-  bool is_worth_waiting_for(const protocol::CopyId& id, const Wait& wait);
-  /// Whether workers that stay hold that copy's checkpoint twice, or a later one. Nothing while they soon may.
-  std::optional<bool> can_spare(const protocol::CopyId& id, Instant since);
+  /// Whoever waits asks again and again, which hastens the work's way to safety.
+  Saved ask(const SaveRequest& request);
   /// One holder has dropped the copy. If no other has it, its checkpoint is given up for that reason.
   void note_drop(const protocol::CopyId& id, std::string_view reason);
   /// Whether the run is parked, and has checkpoints to store, or may have once their holders are back.
@@ -155,8 +136,10 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
     UnderWay under_way;  ///< It was last noted at this age.
     Duration age{};
     Duration longest_unstored{};
-    Duration longest_storable{};  ///< The same, of the loops that have a checkpoint to store.
-    bool may_be_loading = true;
+    Duration longest_storable{};                        ///< The same, of the loops that have a checkpoint to store.
+    std::optional<Duration> iteration;                  ///< What one took lately, once any has ended.
+    bool may_be_loading = true;                         ///< Some of its loops may still read their checkpoints.
+    std::set<runtime::CheckpointName> to_mend, mended;  ///< Each is tried once.
     Instant no_partners_until;
     Instant replaying_until;  ///< Its workers may yet say that any of its copies is planned.
   };
@@ -180,7 +163,8 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
     uint64_t bytes = 0;
     Duration cost{};
     Instant began;
-    double waves = 1;  ///< Of writers, each of which slows the whole run.
+    bool mends = false;  ///< It has only the pieces that a loss has left with one holder.
+    double waves = 1;    ///< Of writers, each of which slows the whole run.
   };
 
   /// One try to store the latest quick checkpoints, or else those before them.
@@ -201,7 +185,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   void keep_spare(QuickCheckpoint checkpoint);
   void send_settled(LoopId loop, std::optional<Duration> interval);
   void estimate_costs(LoopId loop);
-  std::optional<Duration> time_between_faults() const;
+  Duration time_between_faults() const;
   std::optional<std::vector<Worker*>> partners_for(const runtime::CheckpointName& name,
                                                    const std::vector<Sender>& senders);
   std::vector<Sender> senders_of(LoopId loop) const;
@@ -217,7 +201,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   bool is_settled(const QuickCheckpoint& quick) const;
   std::vector<QuickCheckpoint> unstored() const;
   Duration time_to_replace() const;
-  bool is_being_replaced(Instant since) const;
+  Duration wait_for_replacement() const;
   bool needs_store() const;
   bool is_only_in_memory(const QuickCheckpoint& quick) const;
   void measure_unstored();
@@ -227,17 +211,26 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   std::optional<Duration> overdue() const { return overdue_at(durable_age()); }
   void renew_durable();
   bool has_earned_promotion();
-  bool hasten(const Wait& wait);
+  /// Unless one is on its way, or the last wish is too recent.
+  void wish_for_fresh_one(Duration until_next);
+  Holding holding_of(const QuickCheckpoint& quick) const;
+  Whereabouts whereabouts_for(Asker asker) const;
   bool is_another_runs_turn() const;
   void begin_round();
   void continue_round();
   void end_round();
   void tend();
+  void restore_second_copies(const std::vector<QuickCheckpoint>& weak);
   void give_up(QuickCheckpoint& quick, std::string_view reason);
   bool is_being_stored(const runtime::CheckpointName& name) const;
 
   /// Returns false if the checkpoint lacks a holder, or partners.
   bool start(const QuickCheckpoint& checkpoint, Level level, std::optional<Open> open = {});
+  /// Empty unless they are few enough to be cheaper than a fresh checkpoint, and no holder is leaving.
+  std::map<plan::Rank, Sender> lone_holders(const QuickCheckpoint& checkpoint) const;
+  void mend(const QuickCheckpoint& checkpoint);
+  store::Claim add_transfer(Transfer transfer);
+  void note_keepers(const Transfer& transfer);
   void send_to(Worker& keeper, store::Claim claim, plan::Rank rank, const Sender& sender);
   void ask(store::Claim claim, plan::Rank rank, Worker& sender, std::optional<protocol::ShelfPass> partner = {});
   /// Asks a holder that hasn't been asked, or else the transfer fails.
@@ -245,7 +238,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   void end_transfer(const Transfer& transfer);
   Transfer take_out(store::Claim claim);
   void fail(store::Claim claim);
-  /// Those that have only just begun, of checkpoints that this one supersedes.
+  /// Those that have only just begun or that mend, of checkpoints that this one supersedes.
   void call_off_transfers_before(const runtime::CheckpointName& newer);
   /// Those that are being recorded go on.
   void call_off(const std::function<bool(const Transfer&)>& goes);
@@ -269,8 +262,9 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   std::vector<store::Claim> replaced_;  ///< Of checkpoints that the run's durable record may still name.
   uint64_t transfers_begun_ = 0;
   std::set<runtime::CheckpointName> unreachable_;
-  std::set<runtime::CheckpointName> unrecorded_;  ///< Quick ones that count for this scheduler alone.
-  uint64_t unrecorded_after_ = 0;                 ///< So many writes of the detail. The next records them.
+  std::set<runtime::CheckpointName> unrecorded_;             ///< Quick ones that count for this scheduler alone.
+  std::vector<runtime::CheckpointName> unrecorded_durable_;  ///< While the detail lacks a durable one.
+  uint64_t unrecorded_after_ = 0;                            ///< So many writes of the detail. The next records them.
 
   Instant was_sound_ = context_.now();  ///< No unstored checkpoint was weakened.
   Instant was_held_ = was_sound_;       ///< The run wasn't parked, or an unstored checkpoint had its holders.

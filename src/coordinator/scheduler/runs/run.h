@@ -19,6 +19,8 @@ constexpr Duration kWorkerWait = std::chrono::minutes(5);
 constexpr Duration kLongestOutage = std::chrono::hours(1);
 /// A run that has waited for so long gets, or gives, a turn out of order.
 constexpr Duration kOverdue = std::chrono::seconds(10);
+/// While runs are short, room comes by itself sooner than this.
+constexpr Duration kStagnantAfter = std::chrono::seconds(2);
 /// The longest that a run is left to keep room from others.
 constexpr Duration kLongestTurn = std::chrono::minutes(1);
 constexpr Duration kRetryFetchAfter = std::chrono::seconds(1);
@@ -55,7 +57,7 @@ struct Try {
 };
 
 /// Among its user's runs. Only the first one's wait for room counts.
-enum class Standing : uint8_t { first, passing, passing_if_small };
+enum class Standing : uint8_t { first, passing, passing_if_small, passing_if_short };
 
 /// What the other waiting runs leave to one.
 struct Terms {
@@ -95,6 +97,10 @@ class Run {
   void hold_room(Placement& placement) const;
   /// And its user's other runs from so many more workers.
   uint32_t workers_owed() const;
+  /// Holds the room of all other runs that are moving.
+  void heed_other_moves(Placement& placement) const;
+  /// The workers that those are about to add to theirs.
+  std::set<const Worker*> taken_by_other_moves(const Placement& placement) const;
   /// Once it has had workers.
   const Planner& planner() const { return planner_.value(); }
 
@@ -118,14 +124,14 @@ class Run {
 
   // These are in run_copies.cpp.
   /// Drops copies until the rest fit beside the plans, those of a `starting` run last. Returns false while
-  /// one is waited for.
-  static bool make_room(Context& context, const Room& room, RunId starting, const Wait& wait);
+  /// one is waited for, as it has been `since` then.
+  static bool make_room(Context& context, const Room& room, RunId starting, Instant since);
   /// A holder no longer has it.
   void note_drop(const protocol::CopyId& id, std::string_view reason) {
     if (detail_) checkpoints_->note_drop(id, reason);
   }
   /// Returns false while the copy is waited for.
-  bool take_from(Worker& holder, const protocol::CopyId& id, const Wait& wait, std::string_view reason);
+  bool take_from(Worker& holder, const protocol::CopyId& id, const SaveRequest& request, std::string_view reason);
   /// It has its workers, and uses none of their memory yet.
   bool is_about_to_start() const { return in<phase::Compiling>() != nullptr; }
   /// Starts, or leaves its workers, if the checkpoints that this waits for are safe.
@@ -137,13 +143,11 @@ class Run {
   Unstored unstored() const;
   /// Whether it may have a checkpoint that isn't stored, on workers that are about to be heard from.
   bool awaits_holders() const;
-  /// See `CheckpointKeeper::is_worth_waiting_for`.
-  bool holds_up_leaver(const protocol::CopyId& id, Instant since);
+  /// For a worker or a service that is stopping.
+  bool holds_up_leaver(const SaveRequest& request);
   /// Has it save the work that it had done by then, and tells whether to wait for that. `deadline` is the asker's to
   /// keep, and empty at first.
   bool saves_work_until(Instant since, std::optional<Instant>& deadline);
-  /// As `holds_up_leaver`, for a worker, for whom other workers may stand in.
-  bool holds_up_worker(const protocol::CopyId& id, Instant since);
   bool cannot_store_checkpoint() const { return detail_ && checkpoints_->is_in_trouble(); }
   bool outruns_store() const { return detail_ && checkpoints_->outruns_store(); }
   /// It has failed for good so lately that its last scheduler may not have stored its checkpoints.
@@ -307,6 +311,7 @@ class Run {
 
   // These are in run_starts.cpp.
   bool may_hear_of_holders() const;
+  std::vector<const Run*> other_movers() const;
   Try try_on(const Placement& placement, const Terms& terms);
   Want want_to_start(const Placement& placement, const Terms& terms) const;
   std::optional<Try> try_to_come_back(Want want, const Placement& placement);
@@ -316,7 +321,10 @@ class Run {
   bool is_held_up_by_compiler() const;
   bool restart_in_a_hurry(const Placement& placement);
   void start_with(const Lineup& lineup, SlotClass slot_class, const Placement& placement);
+  Choice choose_ahead_of_others(Choice choice, Want& want, const Claim& claim, const Placement& placement) const;
   void book(const std::vector<Worker*>& workers, SlotClass slot_class, const Placement& placement);
+  void claim_cores(const partition::Prediction& predicted, uint32_t machines);
+  void note_timing() const;
   void use_plan(const PlanPtr& plan, std::vector<Team> teams);
   void begin_attempt();
   void note_plan(const PlanPtr& plan, const std::vector<Team>& teams, bool is_makeshift);
@@ -377,6 +385,7 @@ class Run {
   void let_go();
   void record_move(bool set_aside, const std::string& reason);
   Level level_to_leave() const;
+  Asker asker_of_stop() const;
 
   // These are in run_adoption.cpp.
   void await_claims(Setback if_given_up);

@@ -87,7 +87,7 @@ TEST_F(Spares, TwoMovesDoNotReserveTheSameOne) {
   work(10s);
   takes_checkpoints = false;
   for (const RunId run : {first, second}) slowdown[world.crew(run).at(1)] = 5;
-  work(14s);
+  work(18s);
   for (const RunId run : {first, second}) world.checkpoint(run, {kOuter, {}, 1000});
   takes_checkpoints = true;
   work(1s);

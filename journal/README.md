@@ -89,6 +89,7 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [short-axes.md](short-axes.md) | Unrolling short axes, running chains in strips, and the limits by hand |
 | [solvers.md](solvers.md) | Ready solvers: GMRES with one pass over its basis, the default forms, and triangular sweeps |
 | [multigrid.md](multigrid.md) | Algebraic multigrid with static shapes, set up in the run |
+| [multigrid-divided.md](multigrid-divided.md) | Multigrid on separate workers: products in one pass and in turns, whole nodes, pages shared between sizes, and a set-up that is kept |
 | [lobpcg-guesses.md](lobpcg-guesses.md) | How `lobpcg` finds what its guess lacks, and what that costs |
 | [dense-factors.md](dense-factors.md) | Cholesky, LU and QR in blocks, `eigh`, `svd`, and many eigenpairs |
 | [maps.md](maps.md) | A loop for each row, `vmap`, and calling a graph |
@@ -118,6 +119,8 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [transport.md](transport.md) | Rings, sockets and waiting, between workers |
 | [handshakes.md](handshakes.md) | Why a crowd's handshakes and a slow put failed on a busy machine, and what a handshake costs |
 | [cuts-and-crowds.md](cuts-and-crowds.md) | How a worker tells a cut from a link whose queues are full |
+| [useful-time.md](useful-time.md) | When wide runs take checkpoints, what a loss copies, and what slow links would need |
+| [one-answer.md](one-answer.md) | One answer to "is it saved?" |
 | [moving-streams.md](moving-streams.md) | How a link leaves a stalled connection without losing a byte |
 | [slow-links.md](slow-links.md) | Waiting, nudges, large packets and control, where each packet costs processor time |
 | [cores.md](cores.md) | 64 workers on 32 cores: binding, yielding, the radix, and the gap that is left |

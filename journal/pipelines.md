@@ -68,6 +68,7 @@ Fetching each array's next plane gained nothing on a full bus: 17.6 without it.
 
 - **I took the second cache for the limit.** Rings that spill into the third cost little, and in 3D small tiles cost much more in rims.
 - **Fetching from other steps** was to keep memory busy while a core computes, which matters where few cores share a bus. On four cores of a busy machine the products took 7.6 to 8.7 ns a point, against 6.4 to 7.7. Leaving out the steps that stream their results gave 7.4 to 7.7, against 5.8 to 7.3. That one is [kept](alternatives/fetches-in-other-steps.patch).
+- **I priced a plain sweep as if it stayed in the cache, however many loops it had.** So 150 unrolled steps on 4,096² got no pipelines. Now eight loops count as one pass. On four cores of a busy machine those steps load in 0.03 s, from 3.2, and run in 0.5, from 1.0.
 - A long concatenation writes one array in several stages, and the interpreter took rows' totals to be adjacent. The random tests found both.
 
 ## Next

@@ -54,6 +54,7 @@ The slow machines lost 40 to 59% of all their cores' time to their hosts, which 
 ## Next
 
 - **Machines that lose all their cores** need smaller pieces, or a spare.
+- **A block of very many large loops** is still slow to link, unless they become [pipelines](pipelines.md).
 - **A host that stops a core within a tile** still holds up the next sum until that core is back, and so does one that stops the caller's at a block's end. The loss is at most the rest of one slice for each pass, where it was every slice.
   Doing the tile again needs results in second buffers, and a way to keep the first thread from writing once it is back. The slow ones of 64 machines were still idle for 16 to 40% of the time.
 - A block of over 50 ms runs on a thread of its own, and the compute thread then waits on its own core, to which nobody lends.

@@ -2,6 +2,7 @@
 
 #include "tape/element_times.h"
 #include "tape/stretches.h"
+#include "tape/tiling.h"
 
 namespace loomsplit::tape {
 namespace {
@@ -9,6 +10,8 @@ namespace {
 constexpr double kOfARow = 4;
 /// For each byte of a column, since the operands aren't in the nearest cache.
 constexpr double kOfAFartherByte = 0.012;
+/// Each loop of a sweep lags some whole rows behind the last, so a longer one outgrows the cache.
+constexpr int kMostLoopsInTheCache = 8;
 
 class Meter {
  public:
@@ -18,7 +21,9 @@ class Meter {
     for (const Turn& turn : whole_turns(tape_)) {
       const Statement& statement = tape_.statements[turn.statement];
       const bool is_swept = statement.kind == Statement::Kind::formula;
-      if (!is_swept || !std::exchange(was_swept_, true)) sweep_.clear();
+      if (!is_swept || !std::exchange(was_swept_, true) ||
+          (is_large_loop(statement) && ++loops_ > kMostLoopsInTheCache))
+        sweep_.clear(), loops_ = 0;
       was_swept_ = is_swept;
       if (statement.kind == Statement::Kind::pipeline) {
         effort_ += static_cast<double>(tape_.pipelines[statement.target].effort);
@@ -38,6 +43,10 @@ class Meter {
   struct Bytes {
     bool is_cached = false, is_written = false;
   };
+
+  bool is_large_loop(const Statement& statement) const {
+    return 2 * bytes_to_tile(tape_, statement) > thresholds_.far_bytes;
+  }
 
   static double arithmetic_of(const Tape& tape, const Statement& statement) {
     const auto [planes, rows, lines] = statement.rows ? tape.rows[*statement.rows].counts : PerRowAxis{1, 1, 1};
@@ -67,6 +76,7 @@ class Meter {
   Footprints footprints_{tape_};
   std::map<uint32_t, Stretches<Bytes>> sweep_;  ///< By buffer, for loops that take turns.
   bool was_swept_ = false;
+  int loops_ = 0;
   double effort_ = 0;
 };
 

@@ -245,6 +245,16 @@ TEST(Pipelines, RimsAreNotRepeatedWhereArithmeticTakesTheTime) {
   }
 }
 
+TEST(Pipelines, AVeryLongChainIsSeveralPipelines) {
+  Stencils s;
+  NodeId x = s.input({DType::float64, {4096, 4096}});
+  for (int sweep = 0; sweep < 150; ++sweep) x = s.around(x);
+  s.block.outputs = {x};
+  const Tape tape = lower(s.finish(), s.block, {.members = 4, .far_bytes = 16 << 20});
+  EXPECT_GT(tape.pipelines.size(), 5);
+  EXPECT_LT(tape.statements.size(), 20);
+}
+
 TEST(Pipelines, LoopsThatWouldSaveNothingStayAsTheyAre) {
   const Type grid{DType::float64, {2048, 16384}};
   Stencils s;

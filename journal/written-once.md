@@ -35,6 +35,7 @@ The last needs no memory or bound, and also serves the checks of seals by the sc
 
 ## Next
 
+- The simulator's plans all count as quick to compile. [alternatives/simulate-stored-plans.patch](alternatives/simulate-stored-plans.patch) stores half of them. Seeds 1 to 300 pass with it, and the others weren't run.
 - A quick checkpoint's pieces, one entry for each rank and value, are in each detail. They are new each time.
 - A run that began under an earlier release goes on writing its submission.
 - A restart after an election uses the stored plan only if that was read before the adoption was given up.

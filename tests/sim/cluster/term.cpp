@@ -211,16 +211,6 @@ void Term::load_detail(Document document, Done<RunDetail> done) {
       std::move(done));
 }
 
-void Term::load_plan(const store::Blob& blob, const Done<PlanPtr>& done) {
-  // Only the scheduler that stored it kept it from being collected.
-  use_store<PlanPtr>(
-      [=, this] { return stage_.store.was_collected(blob) ? nullptr : decode_plan(stage_.store.read(blob)); },
-      [done](const Result<PlanPtr>& result) {
-        const auto* plan = std::get_if<PlanPtr>(&result);
-        done(plan != nullptr && *plan == nullptr ? Problem{ErrorKind::not_found, "it was collected"} : result);
-      });
-}
-
 void Term::survey(store::Blob graph, Requester /*requester*/, Done<SurveyPtr> done) {
   use_store<SurveyPtr>(
       [=, this] { return std::make_shared<GraphSurvey>(survey_graph(prune(load_graph(stage_.store.read(graph))))); },
@@ -243,7 +233,6 @@ void Term::compile(Source source, partition::Target target, Requester requester,
       partition::Prediction& time = plan.placement.chosen.prediction;
       time.iteration = time.executing = time.busiest = 1.0 / static_cast<double>(target.machines.size());
     }
-    plan.seconds_to_compile = source.graph.chunks.at(0).digest[1] % 2;  // And some count as slow to compile.
     if (stage_.predicted_work) plan.placement.chosen.prediction.work = *stage_.predicted_work;
     add_ballast(stage_, plan);
     stage_.compiled.push_back(target);

@@ -44,7 +44,6 @@ class Term : private coordinator::Host {
   void save(std::function<Bytes()> encode, coordinator::Done<store::Blob> done) override;
   void release(store::Claim claim) override;
   void load_detail(coordinator::Document document, coordinator::Done<coordinator::RunDetail> done) override;
-  void load_plan(const store::Blob& blob, const coordinator::Done<coordinator::PlanPtr>& done) override;
   void survey(store::Blob graph, coordinator::Requester requester,
               coordinator::Done<coordinator::SurveyPtr> done) override;
   void compile(coordinator::Source source, partition::Target target, coordinator::Requester requester,

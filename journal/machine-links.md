@@ -37,4 +37,3 @@ The first version that passed the fault tests still collapsed with 65,536 worker
 | 2 | The link tells workers that their calls are alive. The scheduler's thread takes hellos for at most 100 ms at a time, after other messages. | 10.1 s |
 | 3 | A connection that has already closed gets no handshake. The 3,072 that time round trips had pushed real ones out of the server's 2,048 places, which I inferred and didn't count. | 5.4 and 5.6 s |
 
-MEASURED

@@ -204,9 +204,9 @@ void Term::release(store::Claim claim) {
 void Term::load_detail(Document document, Done<RunDetail> done) {
   use_store<RunDetail>(
       [=, this] {
-        RunDetail detail = stage_.store.read(document);
-        read_early_values(detail, [this](const store::Blob& blob) { return stage_.store.read(blob); });
-        return detail;
+        return read_whole_detail(document, [this](const Document& part) {
+          return stage_.store.read(part.blob).substr(part.offset, part.bytes);
+        });
       },
       std::move(done));
 }

@@ -45,13 +45,13 @@ Release 0.4.1 makes 4.1 to 4.5. Three times that needs 2.4 core seconds, which n
 
 ## Measured
 
-The first three rows are from namespaces on a host with two to four times as much to do as it had cores. Each is one play. The parts weren't timed apart.
+The first three rows are from namespaces on a host with one to four times as much to do as it had cores. Each figure is one play, and the first after the change lacks the rule for caches. The parts weren't timed apart.
 
 | | Before | After | Aim |
 | --- | --- | --- | --- |
-| Main jobs a second at saturation on four cores, and each core's share of a lone worker's rate | 0.25; 15% | 1.59; 68% | 75% |
-| At 1.1 main jobs and 15 tiny runs a second: main jobs' p50; tiny runs' p99 | 28 to 45 s; 0.4 s, on another day | 2.2 s; 0.64 s | 2.5 s; 0.5 s |
-| Tiny runs' p99 while a worker machine dies; the scheduler | 4 to 37 s; 21 to 26 s | 1.4 s; 5.2 s | 5 s; 8 s |
+| Main jobs a second at saturation on four cores, and each core's share of a lone worker's rate | 0.25, 0.40; 15, 13% | 1.59, 2.54, 1.99; 68, 79, 77% | 75% |
+| At 1.1 main jobs and 15 tiny runs a second: main jobs' p50; tiny runs' p99 | 28 to 45 s; 0.4 s, on another day | 2.2, 2.2 s; 0.64, 0.58 s | 2.5 s; 0.5 s |
+| Tiny runs' p99 while a worker machine dies; the scheduler | 4 to 37 s; 21 to 26 s | 1.4, 0.7 s; 5.2, 5.8 s | 5 s; 8 s |
 | `day` on 32 quiet cores, by turns with 0.4.1, without the rule for caches | 4.3, 4.1, 4.5 | 5.1, 5.1, 3.8 | 13 |
 | A lone main job executes for | 0.163, 0.167, 0.151 s | 0.165, 0.156, 0.154 s | No slower |
 

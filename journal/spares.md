@@ -28,7 +28,9 @@ A restart used to count a tiny run on the spare as halving its pace there. Only 
 ## Measured
 
 These are scripted workers around the real scheduler (`spares_test.cpp`), where a move costs no time. There are 64 machines, of which six are slow, and one of those changes every 30 s.
-Under the old rules the run never moves, and is held up for all of ten minutes. Now it is held up for 224 s, makes 28 moves, and ends on 52 machines. Nothing has run on real machines or in namespaces.
+Under the old rules the run never moves, and is held up for all of ten minutes. Now it is held up for 224 s, makes 28 moves, and ends on 52 machines. That hasn't run on real machines or in namespaces.
+
+In namespaces, a long run took 19 of 20 machines of one worker. When one was killed, the next attempt had the spare after 0.09 s, with no compile. That is one play.
 
 ## Next
 

@@ -121,16 +121,16 @@ std::optional<Stint::Offer> Stint::offer_of(const Choice& choice, const Placemen
   if (lineup == nullptr && (compile == nullptr || compile->expected == nullptr)) return std::nullopt;
   Offer offer{lineup ? lineup->plan->placement.chosen.prediction : *compile->expected, width_of(choice),
               (lineup ? lineup->plan->target : compile->target).machine_count()};
+  const bool is_slowed = is_on_grey_machine();
   for (const Worker* worker : lineup ? crew_of(lineup->teams) : compile->workers) {
     // Only a run that has to leave takes a worker back from those that have borrowed it.
-    offer.sharers =
-        std::max(offer.sharers, is_on_grey_machine() ? placement.staying_beside(record().id, *worker)
-                                                     : worker->load() - worker->assignments.count(record().id));
+    offer.sharers = std::max(offer.sharers, is_slowed ? placement.staying_beside(record().id, *worker)
+                                                      : worker->load() - worker->assignments.count(record().id));
     offer.slowdown = std::max(offer.slowdown, worker->slowdown);
   }
   // It may have got the width that it chose after it had begun to look for fewer workers.
   const bool has_chosen = planner_.chose_its_width() || attempt_.plan().target.use_every_worker;
-  const bool keeps_its_width = has_chosen && !planner_.last_plan.is_makeshift && !is_on_grey_machine();
+  const bool keeps_its_width = has_chosen && !planner_.last_plan.is_makeshift && !is_slowed;
   return keeps_its_width && offer.width < crew_.size() ? std::nullopt : std::optional(offer);
 }
 

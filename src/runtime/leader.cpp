@@ -36,6 +36,12 @@ double longest_iteration(const LinkedPlan& plan, const plan::Frame& frame) {
   return seconds;
 }
 
+/// With no halos to refresh, a branch has a period only so that arrays can lag: see partition/forecast/lag.h.
+uint32_t period_of_whole_states(const plan::Frame& frame) {
+  if (is_shared(frame) || frame.branches.empty()) return 1;
+  return std::ranges::max(frame.branches, {}, &plan::BranchScopes::period).period;
+}
+
 }  // namespace
 
 // A released iteration can't be marked, and the pace of the last ones doesn't tell how long the next will take.
@@ -51,6 +57,7 @@ Leader::Leader(const plan::Frame& frame, Marking& marking, uint32_t most_ahead)
       most_limit_(std::clamp(most_ahead, least_limit_, window_)),
       reserve_(frame.control.reserve),
       is_group_(frame.is_group),
+      whole_every_(period_of_whole_states(frame)),
       marking_(marking),
       decision_{.frame = frame.id},
       limit_(marking.every ? least_limit_ : window_) {}
@@ -168,6 +175,7 @@ bool Leader::is_mark_due(Instant now) const {
 
 void Leader::mark_if_due(bool exits, Instant now) {
   if (!marking_.may_open() || decision_.released == saved_iteration_) return;
+  if (!exits && decision_.released % whole_every_ != 0) return;
   const Duration unsaved = unsaved_work(now);
   if (is_mark_due(now) || (exits && saves_exit(unsaved))) return mark(/*is_spare=*/false, now);
   if (!exits && !is_group_ && wants_spare(unsaved, now)) mark(/*is_spare=*/true, now);

@@ -85,6 +85,7 @@ class Leader {
   uint32_t most_limit_;
   uint32_t reserve_;
   bool is_group_;
+  uint32_t whole_every_;  ///< Only after so many iterations, and at the exit, is the state that of the program.
   Marking& marking_;
   wire::Decision decision_;
   std::optional<uint64_t> begun_;  ///< The instance that `decision_` is about.

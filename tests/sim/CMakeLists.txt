@@ -8,7 +8,7 @@ add_test(NAME simulate_arrays COMMAND simulate --arrays --seeds 1..2000 --requir
 add_test(NAME simulate_idle COMMAND simulate --idle --seeds 1..1500)
 add_test(NAME simulate_rows COMMAND simulate --rows --seeds 1..1000 --require-coverage)
 add_test(NAME simulate_halos COMMAND simulate --halos --seeds 1..600 --require-coverage)
-add_test(NAME simulate_forecasts COMMAND simulate --forecasts --seeds 1..300 --require-coverage)
+add_test(NAME simulate_forecasts COMMAND simulate --forecasts --seeds 1..600 --require-coverage)
 # Two fifths of these are random storms.
 add_test(NAME simulate_cluster COMMAND simulate --cluster --seeds 1..5400 --require-coverage)
 add_test(NAME simulate_cluster_refusals COMMAND simulate --cluster --seeds 1000000000..1000000400 --require-coverage)

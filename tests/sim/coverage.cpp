@@ -78,6 +78,7 @@ int64_t divided_axes(const plan::Frame& frame) {
 /// Of the refreshes of the frame's mirrors, or 1.
 uint32_t period_of(const plan::Frame& frame) {
   uint32_t period = 1;
+  if (frame.control.leads() && frame.control.decisions_to.empty()) return period;
   for (const plan::BranchScopes& branch : frame.branches) period = std::max(period, branch.period);
   return period;
 }
@@ -144,13 +145,22 @@ bool is_forecast(const Graph& graph, const Loop& loop) {
                              [&](NodeId id) { return partition::ForecastBranch::of(graph[id]).has_value(); });
 }
 
+bool has_lag(const Graph& graph, const Loop& loop) {
+  return std::ranges::any_of(graph.regions[loop.body].nodes, [&](NodeId id) {
+    return partition::ForecastBranch::of(graph[id]) && partition::branch_at(graph, id).period > 1;
+  });
+}
+
 void note_forecast(const Graph& graph, const Loop& loop, Coverage& coverage) {
   coverage.note(forecast);
+  const bool lags = has_lag(graph, loop);
+  coverage.note(lag, lags);
   std::set<Rank> foretelling;
   const auto note = [&](NodeId id) {
     const Node& node = graph[id];
     if (node.op == Op::multiply_add) foretelling.insert(node.rank);
     coverage.note(forecast_of_rows, node.op == Op::multiply_add && node.type.elements() > 1);
+    coverage.note(lag_of_rows, lags && node.op == Op::multiply_add && node.type.elements() > 1);
     if (node.op != Op::result || node.type.bytes() <= partition::kTinyBytes) return;
     const auto sources = partition::sources_of(graph, id);
     if (graph[sources.front()].op != Op::param) return;
@@ -242,6 +252,9 @@ void note_instances(const plan::Plan& plan, const Truth& truth, Coverage& covera
       coverage.note(resumed_rotated, rotates && instance.first > 0);
       coverage.note(forecast_without_trips, forecasts && instance.trips == 0);
       coverage.note(resumed_forecast, forecasts && instance.first > 0 && instance.first < instance.trips);
+      const bool lags = forecasts && has_lag(plan.graph, plan.graph.loops[loop]) && instance.first < instance.trips;
+      coverage.note(lag_resumed_when_odd, lags && instance.first % 2 == 1);
+      coverage.note(lag_ends_when_odd, lags && instance.trips % 2 == 1);
       coverage.note(three_deep, instance.path.size() == 2 && instance.trips > 0);
       coverage.note(zero_trips, instance.trips == 0);
       if (instance.first == 0) continue;

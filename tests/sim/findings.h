@@ -77,7 +77,7 @@ void expect(bool ok, fmt::format_string<Args...> format, Args&&... args) {
 
 #define LOOMSPLIT_SIM_FORECAST_FEATURES(X)                                                                           \
   X(forecast) X(forecast_of_rows) X(forecast_on_hubs) X(forecast_holds_halos) X(forecast_stores) X(resumed_forecast) \
-  X(forecast_without_trips)
+  X(forecast_without_trips) X(lag) X(lag_of_rows) X(lag_resumed_when_odd) X(lag_ends_when_odd)
 
 #define LOOMSPLIT_SIM_CLUSTER_FEATURES(X)                                                                            \
   /* Faults, from `worker_crash` to `etcd_fails`. Those of the scheduler come last. */                               \

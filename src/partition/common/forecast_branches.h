@@ -1,4 +1,5 @@
-// The branches that forecast/forecasts.h puts in a loop's body, one of each kind and in this order.
+// The branches that forecast/forecasts.h puts in a loop's body. It has one of each of the first three kinds, in this
+// order.
 #pragma once
 
 #include <optional>
@@ -12,6 +13,10 @@ struct ForecastBranch {
     primed,    ///< If true, the head's results are those that the last iteration left. If not, it runs the head.
     trusting,  ///< Runs the middle. If true, it goes on to the tail and the next head, with the guesses.
     right,     ///< If true, it keeps what was done with the guesses. If not, it runs the tail and the next head.
+    // With these, arrays lag: see forecast/lag.h.
+    odd,      ///< Its period is 2.
+    lagging,  ///< Within an arm of the second or third. If true, it leaves those arrays as they were.
+    ending,   ///< If true, they catch up at once, since there is no next iteration.
   };
 
   Kind kind = Kind::primed;

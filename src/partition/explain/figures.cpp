@@ -130,7 +130,7 @@ LoopFigures loop_figures(const plan::Plan& plan, LoopId loop, std::span<const Fr
   for (const FramePart& part : parts) {
     figures.participants.push_back(participant_figures(part));
     for (const plan::BranchScopes& branch : part->branches) {
-      figures.halo_period = std::max(figures.halo_period, branch.period);
+      if (parts.size() > 1) figures.halo_period = std::max(figures.halo_period, branch.period);
     }
     figures.blocks += figures.participants.back().blocks;
     std::ranges::for_each(part->control.decisions_to, count_edge);

@@ -18,7 +18,8 @@ namespace loomsplit::partition {
 /// and the next iteration's head can join the middle, and are done again only if the guess was wrong.
 ///
 /// `survey` tells the three parts apart, `polynomials` drafts the guesses, `schedule` finds what passes between the
-/// parts, `price` says whether it pays, and `rewrite` makes the new body. See journal/forecast-sums.md.
+/// parts, `lag` what needn't be stored each time, `price` says whether it pays, and `rewrite` makes the new body. See
+/// journal/forecast-sums.md.
 ///
 /// Returns the graph as it was, if it has changed. Only a plan can tell whether the one pass really fuses.
 std::optional<Graph> forecast_sums(Graph& graph, const Target& target);

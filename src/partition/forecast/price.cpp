@@ -17,6 +17,8 @@ namespace {
 constexpr double kLeastGain = 0.1;
 /// Where no trip to memory is saved, the added sums make the passes this many times as long.
 constexpr double kSlowdown = 1.4;
+/// Only every other iteration can be saved while arrays lag, so a cancel may wait this much longer.
+constexpr double kLongestLag = 2e8;
 /// The new body has so many nodes for each of the old one's.
 constexpr double kGrowth = 4;
 
@@ -170,6 +172,9 @@ std::optional<double> Pricer::gain(const Survey& survey, Schedule& schedule, boo
   schedule.misses = expected_misses(survey, schedule);
   double after = (saves_bytes ? std::min(with_stores, without) : kSlowdown * before);
   double again = time_of(tail + head + parts.coefficients, schedule.stores_fields ? parts.passed : 0);
+
+  if (is_final && !schedule.stores_fields && after < kLongestLag)
+    schedule.lag = Lag::of(survey, schedule.head, schedule.from_tail);
 
   const auto [sum, decided_sum] = waits_for_a_sum(state);
   before += 2 * sum;

@@ -14,7 +14,7 @@ class Pricer {
   /// A quick test, which most loops fail.
   bool may_pay(const Loop& loop) const;
 
-  /// The nanoseconds that the schedule saves an iteration, if it pays. This also settles its `stores_fields` and
+  /// The nanoseconds that the schedule saves an iteration, if it pays. This also settles its `stores_fields`, `lag` and
   /// `misses`. Until the loop is final, its halos may yet be moved, and its rows be stacked.
   std::optional<double> gain(const Survey& survey, Schedule& schedule, bool is_final) const;
 

@@ -52,6 +52,8 @@ class Rewriter {
     Values carried;
     for (const auto& [value, rank] : held_) carried.push_back(add_param(Type(graph_[value].type), rank));
 
+    if (schedule_.lag) begin_lag(trusting);
+
     add_scalars(0);
     add_priming(primed, carried);
     add_scalars(1);
@@ -59,6 +61,7 @@ class Rewriter {
     add_scalars(2);
     const NodeId right = compare();
     const Values next_held = add_check(judged(Op::bit_and, {trusting, right}), ahead);
+    if (schedule_.lag) end_lag();
     for (const NodeId id : old) {
       if (survey_.role_of(id).kind == Kind::late) in_body(id);
     }
@@ -83,30 +86,32 @@ class Rewriter {
 
   void add_priming(NodeId primed, const Values& carried) {
     const RegionId first = add_arms();
-    const Values results = add_branch({ForecastBranch::Kind::primed, 100, held_.size()}, primed, first,
+    const Values results = add_branch(body_, {ForecastBranch::Kind::primed, 100, held_.size()}, primed, first,
                                       {head_in(first, [](NodeId param) { return param; }), carried}, ranks_of_held());
     for (size_t index = 0; index < held_.size(); ++index) holdings_[held_[index]] = results[index];
   }
 
   /// Gives what `tail_and_head` does, unchecked.
   Values add_pass(NodeId trusting) {
-    const RegionId plain = add_arms();
-    std::array<Values, 2> arms;
-    for (const bool runs_ahead : {false, true}) {
-      Copies middle{plain + (runs_ahead ? 1 : 0), std::bind_front(&Rewriter::before_middle, this)};
-      Values& results = arms[runs_ahead ? 1 : 0];
-      for (const NodeId value : schedule_.from_middle) results.push_back(copy(middle, value, graph_[value].rank));
+    std::vector<Rank> ranks = ranks_of(schedule_.from_middle);
+    std::ranges::copy(ranks_ahead(), std::back_inserter(ranks));
+    const auto pass_in = [&](RegionId region, bool lags, bool runs_ahead) {
+      Copies middle{region, [&](NodeId value, Rank reader) { return before_middle(value, reader, region, lags); }};
+      Values results = results_of(middle, schedule_.from_middle, lags);
       const auto guessed = [&](NodeId value, Rank reader) {
         const auto guess = schedule_.guesses.find(value);
         return guess != schedule_.guesses.end() ? in_body(guess->second) : copy(middle, value, reader);
       };
-      std::ranges::copy(runs_ahead ? tail_and_head(middle.region, guessed) : stand_ins(plain),
+      std::ranges::copy(runs_ahead ? tail_and_head(region, guessed, lags) : stand_ins(region),
                         std::back_inserter(results));
-    }
-    std::vector<Rank> ranks = ranks_of(schedule_.from_middle);
-    std::ranges::copy(ranks_ahead(), std::back_inserter(ranks));
+      return results;
+    };
+    const RegionId plain = add_arms();
+    const std::array arms{pass_in(plain, false, false), by_lag(plain + 1, ranks, [&](RegionId region, bool lags) {
+                            return pass_in(region, lags, true);
+                          })};
     const size_t sure = schedule_.from_middle.size();
-    const Values results = add_branch({ForecastBranch::Kind::trusting, 100, sure}, trusting, plain, arms, ranks);
+    const Values results = add_branch(body_, {ForecastBranch::Kind::trusting, 100, sure}, trusting, plain, arms, ranks);
     for (size_t index = 0; const NodeId value : schedule_.from_middle) in_body_[value] = results[index++];
     return {results.begin() + static_cast<ptrdiff_t>(sure), results.end()};
   }
@@ -114,14 +119,17 @@ class Rewriter {
   /// Gives the next values of what is held.
   Values add_check(NodeId keeps, const Values& ahead) {
     const RegionId again = add_arms();
-    Copies known{again, [&](NodeId value, Rank reader) -> std::optional<NodeId> {
-                   const bool is_at_hand = !survey_.role_of(value).is_array || schedule_.from_middle.contains(value);
-                   if (holdings_.contains({value, reader})) return holdings_[{value, reader}];
-                   return is_at_hand ? in_body(value) : before_middle(value, reader);
-                 }};
-    const Values redone = tail_and_head(again, [&](NodeId value, Rank reader) { return copy(known, value, reader); });
+    const Values redone = by_lag(again, ranks_ahead(), [&](RegionId region, bool lags) {
+      Copies known{region, [&](NodeId value, Rank reader) -> std::optional<NodeId> {
+                     const bool is_at_hand = !survey_.role_of(value).is_array || schedule_.from_middle.contains(value);
+                     if (holdings_.contains({value, reader})) return holdings_[{value, reader}];
+                     return is_at_hand ? in_body(value) : before_middle(value, reader, region, lags);
+                   }};
+      return tail_and_head(
+          region, [&](NodeId value, Rank reader) { return copy(known, value, reader); }, lags);
+    });
     const ForecastBranch form{ForecastBranch::Kind::right, std::lround(100 * (1 - schedule_.misses)), ahead.size()};
-    const Values results = add_branch(form, keeps, again, {redone, ahead}, ranks_ahead());
+    const Values results = add_branch(body_, form, keeps, again, {redone, ahead}, ranks_ahead());
     for (size_t index = 0; const NodeId value : schedule_.from_tail) in_body_[value] = results[index++];
     return {results.begin() + std::ssize(schedule_.from_tail), results.end()};
   }
@@ -144,7 +152,79 @@ class Rewriter {
     return all.value();
   }
 
+  // Arrays that lag. They do so only from an even iteration to the next, and the leader marks no odd one.
+
+  void begin_lag(NodeId trusting) {
+    const auto truth = [&](bool value) { return copier_.constant(DType::boolean, value ? 1 : 0); };
+    const NodeId is_even = add_branch(body_, {ForecastBranch::Kind::odd, 50, 1}, truth(true), add_arms(),
+                                      {Values{truth(true)}, Values{truth(false)}}, {schedule_.judge})[0];
+    graph_.branches.back().period = 2;
+    lags_ = judged(Op::bit_and, {trusting, is_even});
+    has_lagged_ = add_param({DType::boolean, {}}, schedule_.judge);
+    for (const NodeId scalar : schedule_.lag->scalars)
+      earlier_scalars_[scalar] = add_param(Type(graph_[scalar].type), schedule_.judge);
+  }
+
+  /// Gives `make(region, lags)`, for whichever holds in this iteration.
+  Values by_lag(RegionId region, const std::vector<Rank>& ranks, const std::function<Values(RegionId, bool)>& make) {
+    if (!schedule_.lag) return make(region, false);
+    const RegionId first = add_arms();
+    const std::array arms{make(first, false), make(first + 1, true)};
+    return add_branch(region, {ForecastBranch::Kind::lagging, 50, ranks.size()}, lags_, first, arms, ranks);
+  }
+
+  /// The true value of a param that may have lagged.
+  NodeId caught_up(NodeId param, RegionId region) {
+    const Lag& lag = schedule_.lag.value();
+    Copies update{region, [&](NodeId value, Rank) -> std::optional<NodeId> {
+                    if (lag.current.contains(value)) return lag.current.at(value);
+                    if (lag.scalars.contains(value)) return earlier_scalars_.at(value);
+                    return survey_.role_of(value).kind == Kind::field ? std::nullopt : std::optional(value);
+                  }};
+    const NodeId updated = copy(update, survey_.next_of(param), schedule_.judge);
+    Node chosen = graph_[updated];
+    chosen.op = Op::where, chosen.operands = {has_lagged_, updated, param}, chosen.attrs = {};
+    return add_once(region, std::move(chosen));
+  }
+
+  /// The body tests the next condition itself, so that a loop's last state is always whole.
+  void end_lag() {
+    const Lag& lag = schedule_.lag.value();
+    Copies test{body_, [&](NodeId value, Rank) -> std::optional<NodeId> {
+                  const Kind kind = survey_.role_of(value).kind;
+                  if (kind == Kind::condition) return std::nullopt;
+                  return kind == Kind::param ? in_body(survey_.next_of(value)) : value;
+                }};
+    const NodeId goes_on = copy(test, predicate_of(graph_, survey_.loop()), schedule_.judge);
+    const RegionId first = add_arms();
+    Copies update{first + 1, [&](NodeId value, Rank) -> std::optional<NodeId> {
+                    const Role role = survey_.role_of(value);
+                    if (role.kind == Kind::field && !lag.current.contains(value)) return std::nullopt;
+                    return in_body(role.kind == Kind::param && role.is_array ? survey_.next_of(value) : value);
+                  }};
+    std::array<Values, 2> arms;
+    for (const NodeId next : lag.lagging | std::views::keys) {
+      arms[0].push_back(in_body(next));
+      arms[1].push_back(copy(update, next, schedule_.judge));
+    }
+    const NodeId ends = judged(Op::bit_and, {lags_, judged(Op::bit_not, {goes_on})});
+    const Values results = add_branch(body_, {ForecastBranch::Kind::ending, 0, arms[0].size()}, ends, first, arms,
+                                      std::vector<Rank>(arms[0].size(), schedule_.judge));
+    for (size_t index = 0; const NodeId next : lag.lagging | std::views::keys) in_body_[next] = results[index++];
+    for (const NodeId scalar : lag.scalars) copier_.carry(earlier_scalars_.at(scalar), in_body(scalar));
+    copier_.carry(has_lagged_, lags_);
+  }
+
   // The parts of an iteration.
+
+  Values results_of(Copies& copies, const std::set<NodeId>& values, bool lags) {
+    Values results;
+    for (const NodeId value : values) {
+      const bool stays = lags && schedule_.lag->lagging.contains(value);
+      results.push_back(stays ? schedule_.lag->lagging.at(value) : copy(copies, value, graph_[value].rank));
+    }
+    return results;
+  }
 
   /// Gives what is held, for the state that `state(param)` gives.
   Values head_in(RegionId region, const std::function<NodeId(NodeId)>& state) {
@@ -162,13 +242,12 @@ class Rewriter {
   }
 
   /// Gives the tail's results, and then the next head's. `earlier(value, reader)` gives all else.
-  Values tail_and_head(RegionId region, const std::function<NodeId(NodeId, Rank)>& earlier) {
+  Values tail_and_head(RegionId region, const std::function<NodeId(NodeId, Rank)>& earlier, bool lags) {
     Copies tail{region, [&](NodeId value, Rank reader) {
                   return survey_.role_of(value).is(Kind::field, 2) ? std::nullopt
                                                                    : std::optional(earlier(value, reader));
                 }};
-    Values results;
-    for (const NodeId value : schedule_.from_tail) results.push_back(copy(tail, value, graph_[value].rank));
+    Values results = results_of(tail, schedule_.from_tail, lags);
     const auto next_state = [&](NodeId param) { return copy(tail, survey_.next_of(param), graph_[param].rank); };
     std::ranges::copy(head_in(region, next_state), std::back_inserter(results));
     return results;
@@ -189,11 +268,14 @@ class Rewriter {
     return values;
   }
 
-  std::optional<NodeId> before_middle(NodeId value, Rank reader) {
+  /// An iteration that `lags` is even, so its state is whole.
+  std::optional<NodeId> before_middle(NodeId value, Rank reader, RegionId region, bool lags) {
     if (const auto held = holdings_.find({value, reader}); held != holdings_.end()) return held->second;
     const Role role = survey_.role_of(value);
     if (role.kind == Kind::field || role.is(Kind::total, 2)) return std::nullopt;
-    return in_body(value);
+    const bool may_be_behind =
+        schedule_.lag && !lags && role.kind == Kind::param && schedule_.lag->lagging.contains(survey_.next_of(value));
+    return may_be_behind ? caught_up(value, region) : in_body(value);
   }
 
   /// A halo that was cut from a field would have all of that stored. So it is worked out by itself.
@@ -247,7 +329,18 @@ class Rewriter {
         node.operands = {add_once(copies.region, std::move(partial))};
       }
     }
-    return copies.made[old] = add_once(copies.region, std::move(node));
+    const NodeId made = add_once(copies.region, std::move(node));
+    return copies.made[old] = schedule_.lag && survey_.role_of(old).is_array && is_row_of_stack(made)
+                                  ? halo_apart(made, copies.region)
+                                  : made;
+  }
+
+  /// As the rows at a stack's two ends read it. With a lag, the stack isn't stored.
+  bool is_row_of_stack(NodeId id) const {
+    const Node& row = graph_[id];
+    if (row.op != Op::reshape || graph_[row.operands[0]].op != Op::slice) return false;
+    const Node& stack = graph_[graph_[row.operands[0]].operands[0]];
+    return stack.region == row.region && kLeastSaving * row.type.elements() <= stack.type.elements();
   }
 
   NodeId add_once(RegionId region, Node node) {
@@ -272,29 +365,29 @@ class Rewriter {
     return graph_.regions.size() - 2;
   }
 
-  Values add_branch(const ForecastBranch& form, NodeId predicate, RegionId first, const std::array<Values, 2>& arms,
-                    const std::vector<Rank>& ranks) {
+  Values add_branch(RegionId region, const ForecastBranch& form, NodeId predicate, RegionId first,
+                    const std::array<Values, 2>& arms, const std::vector<Rank>& ranks) {
     const Type nothing = graph_[survey_.loop().node].type;
-    const NodeId branch = editor_.append(body_, {Op::branch,
-                                                 kUnplaced,
-                                                 kUnpinned,
-                                                 body_,
-                                                 source_,
-                                                 nothing,
-                                                 {predicate},
-                                                 form.attrs(std::ssize(graph_.branches))});
+    const NodeId branch = editor_.append(region, {Op::branch,
+                                                  kUnplaced,
+                                                  kUnpinned,
+                                                  region,
+                                                  source_,
+                                                  nothing,
+                                                  {predicate},
+                                                  form.attrs(std::ssize(graph_.branches))});
     graph_.branches.push_back({branch, {first, first + 1}});
     for (const RegionId side : {0, 1}) graph_.regions[first + side] = {.results = arms[side], .owner = branch};
     Values results;
     for (const NodeId value : arms[0]) {
-      results.push_back(editor_.append(body_, {Op::result,
-                                               ranks[results.size()],
-                                               kUnpinned,
-                                               body_,
-                                               source_,
-                                               graph_[value].type,
-                                               {branch},
-                                               {std::ssize(results)}}));
+      results.push_back(editor_.append(region, {Op::result,
+                                                ranks[results.size()],
+                                                kUnpinned,
+                                                region,
+                                                source_,
+                                                graph_[value].type,
+                                                {branch},
+                                                {std::ssize(results)}}));
     }
     return results;
   }
@@ -341,6 +434,8 @@ class Rewriter {
   absl::flat_hash_map<Holding, NodeId> holdings_;  ///< The results of the first branch.
   absl::flat_hash_map<NodeId, NodeId> in_body_;    ///< What stands for an old node, outside the arms.
   absl::flat_hash_map<std::pair<RegionId, OperationKey>, NodeId> added_;
+  NodeId lags_ = 0, has_lagged_ = 0;  ///< Whether this iteration leaves arrays behind, and whether the last did.
+  absl::flat_hash_map<NodeId, NodeId> earlier_scalars_;
 };
 
 }  // namespace

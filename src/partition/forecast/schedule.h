@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "partition/forecast/survey.h"
+#include "partition/forecast/lag.h"
 
 namespace loomsplit::partition::forecast {
 
@@ -21,6 +21,7 @@ struct Schedule {
   /// The head's other fields that the rest reads. They are held too if `stores_fields`, and otherwise made again.
   std::set<NodeId> passed;
   bool stores_fields = false;
+  std::optional<Lag> lag;
 
   std::set<NodeId> from_middle, from_tail;  ///< What is read after each.
   std::map<NodeId, NodeId> guesses;         ///< For all that the tail and the next head need of the second sums.

@@ -43,7 +43,8 @@ class ForecastChecker {
     if (node.op == Op::param) {
       if (part_of(node).rows == 0 && is_for_forecast(id)) vouched_by_[id] = Kind::primed;
     } else if (node.op == Op::branch) {
-      if (const auto form = ForecastBranch::of(node)) branches_.push_back(form->kind);
+      if (const auto form = ForecastBranch::of(node); form && form->kind <= Kind::right)
+        branches_.push_back(form->kind);
     } else if (node.op == Op::result) {
       visit_result(id);
     } else {
@@ -98,11 +99,16 @@ class ForecastChecker {
 
 }  // namespace
 
-void check_forecasts(const Graph& graph) {
+void check_forecasts(const plan::Plan& plan) {
+  const Graph& graph = plan.graph;
   for (const Branch& branch : graph.branches) {
     const auto form = ForecastBranch::of(graph[branch.node]);
-    if (!form || form->kind != Kind::trusting) continue;
-    ForecastChecker(graph, loop_at(graph, graph.regions[graph[branch.node].region].owner)).run();
+    if (!form) continue;
+    const LoopId loop = plan::loop_of(frame_of_region(graph, graph[branch.node].region));
+    if (form->kind == Kind::trusting) ForecastChecker(graph, graph.loops[loop]).run();
+    // Only then does the leader leave the odd iterations unmarked.
+    ensure(form->kind != Kind::odd || (branch.period == 2 && plan.loops[loop].participants.size() == 1),
+           "the plan could save loop '{}' while its arrays lag", graph.loops[loop].name);
   }
 }
 

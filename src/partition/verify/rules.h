@@ -31,6 +31,6 @@ void check_order(const plan::Plan& plan, const FrameIndex& index);
 
 /// What was done on a guess is read only once the guess is known to be right, and so is in no checkpoint. Nothing in
 /// the arms of a forecast can fail or log.
-void check_forecasts(const Graph& graph);
+void check_forecasts(const plan::Plan& plan);
 
 }  // namespace loomsplit::partition::rules

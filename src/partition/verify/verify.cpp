@@ -53,7 +53,7 @@ void verify(const plan::Plan& plan) {
   rules::check_messages(plan, index);
   rules::check_control(plan, index);
   rules::check_order(plan, index);
-  rules::check_forecasts(plan.graph);
+  rules::check_forecasts(plan);
   check_outputs(plan);
 }
 

@@ -17,6 +17,9 @@ namespace {
 constexpr double kLeastGain = 0.1;
 /// Where no trip to memory is saved, the added sums make the passes this many times as long.
 constexpr double kSlowdown = 1.4;
+/// Long reads against a short burst; the one pass's arithmetic against a short loop's; and all of a core's part in it
+/// where tiles have rims along two axes. The figures are in journal/forecast-sums.md.
+constexpr double kSlowdownOfAStream = 1.4, kSlowdownOfAChain = 3, kSlowdownInDepth = 1.5;
 /// Only every other iteration can be saved while arrays lag, so a cancel may wait this much longer.
 constexpr double kLongestLag = 2e8;
 /// The new body has so many nodes for each of the old one's.
@@ -48,7 +51,11 @@ class PassCounter {
     }
     for (const NodeId id : schedule.from_middle) write(id, middle);
     for (const NodeId id : schedule.from_tail) write(id, tail);
-    for (const NodeId id : schedule.passed) passed += survey[id].rank == rank ? bytes_of(id) : 0;
+    for (const NodeId id : schedule.passed) {
+      passed += survey[id].rank == rank ? bytes_of(id) : 0;
+      has_depth |=
+          std::ranges::count_if(survey[id].type.shape, [](int64_t extent) { return extent > kLeastSaving; }) > 2;
+    }
   }
 
   double bytes_of(NodeId id) const { return static_cast<double>(survey_[id].type.bytes()); }
@@ -61,7 +68,8 @@ class PassCounter {
   }
 
   Pass head, coefficients, middle, tail;
-  double passed = 0;  ///< The bytes of the head's fields that the middle reads.
+  double passed = 0;       ///< The bytes of the head's fields that the middle reads.
+  bool has_depth = false;  ///< One of those has three long axes.
 
  private:
   NodeId name_of(NodeId id) const { return params_.contains(id) ? params_.at(id) : id; }
@@ -158,8 +166,12 @@ std::optional<double> Pricer::gain(const Survey& survey, Schedule& schedule, boo
   const auto& [head, middle, tail] = std::tie(parts.head, parts.middle, parts.tail);
   const Pass whole = head + parts.coefficients + middle + tail;
   const bool saves_bytes = whole.fuses && !(is_final && schedule.has_exchange_within) && is_far(rank, state[rank]);
-  const double byte =
-      saves_bytes ? hardware_.memory_byte(rank) : hardware_.byte_times(state)[rank] / hardware_.team_of(rank);
+  const MachineSpeed machine = target_.speed_of(target_.machines[rank]);
+  const double byte_of_a_core = kSlowdownOfAStream / machine.core_bytes_a_ns / hardware_.team_of(rank);
+  const double byte_of_the_bus =
+      kSlowdownOfAStream * target_.workers_on(target_.machines[rank]) / machine.machine_bytes_a_ns;
+  const double byte = saves_bytes ? std::max(byte_of_a_core, byte_of_the_bus)
+                                  : hardware_.byte_times(state)[rank] / hardware_.team_of(rank);
   const double speed = hardware_.arithmetic_of(rank) * hardware_.team_of(rank);
   const auto time_of = [&](const Pass& pass, double more_bytes = 0) {
     return std::hypot(pass.nanoseconds / speed, byte * (parts.bytes_of(pass) + more_bytes));
@@ -167,14 +179,27 @@ std::optional<double> Pricer::gain(const Survey& survey, Schedule& schedule, boo
 
   const double storing = time_of(head, parts.passed) + time_of(middle, parts.passed);
   double before = time_of(tail) + (head.fuses ? std::min(storing, time_of(head) + time_of(head + middle)) : storing);
-  const double with_stores = time_of(whole, 2 * parts.passed), without = time_of(whole + head);
-  schedule.stores_fields = !saves_bytes || with_stores < without;
-  schedule.misses = expected_misses(survey, schedule);
-  double after = (saves_bytes ? std::min(with_stores, without) : kSlowdown * before);
-  double again = time_of(tail + head + parts.coefficients, schedule.stores_fields ? parts.passed : 0);
-
-  if (is_final && !schedule.stores_fields && after < kLongestLag)
+  // A few cores can't fill the bus, and in the one pass a core computes and waits for memory by turns.
+  const auto one_pass = [&](const Pass& pass, double more_bytes) {
+    const double by_turns =
+        (parts.bytes_of(pass) + more_bytes) * byte_of_a_core + kSlowdownOfAChain * pass.nanoseconds / speed;
+    return std::max(time_of(pass, more_bytes), by_turns * (parts.has_depth ? kSlowdownInDepth : 1));
+  };
+  schedule.stores_fields = !saves_bytes || one_pass(whole, 2 * parts.passed) < one_pass(whole + head, 0);
+  if (!schedule.stores_fields && before < kLongestLag)
     schedule.lag = Lag::of(survey, schedule.head, schedule.from_tail);
+  double unmoved = 0;  // In every other iteration.
+  if (schedule.lag) {
+    for (const NodeId param : schedule.lag->lagging | std::views::values)
+      unmoved += parts.bytes_of(param) * (schedule.head.contains(param) ? 1 : 2);
+  }
+  double after = kSlowdown * before;
+  if (saves_bytes)
+    after = schedule.stores_fields ? one_pass(whole, 2 * parts.passed) : one_pass(whole + head, -unmoved / 2);
+  const Pass redone = tail + head + parts.coefficients;
+  const double stored_again = schedule.stores_fields ? parts.passed : 0;
+  double again = saves_bytes ? one_pass(redone, stored_again) : time_of(redone, stored_again);
+  schedule.misses = expected_misses(survey, schedule);
 
   const auto [sum, decided_sum] = waits_for_a_sum(state);
   before += 2 * sum;

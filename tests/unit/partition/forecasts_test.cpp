@@ -56,7 +56,9 @@ bool forecasts(const Graph& graph, const Target& target) {
   return find_branch(partition(graph, target).graph, Kind::trusting) != nullptr;
 }
 
-const Target kWithoutCaches{.speeds = {{.core_cache_bytes = 8, .shared_cache_bytes = 8}}};
+/// One core fills their buses.
+const Target kWithSlowBus{.speeds = {{.machine_bytes_a_ns = 5}}};
+const Target kWithoutCaches{.speeds = {{.core_cache_bytes = 8, .shared_cache_bytes = 8, .machine_bytes_a_ns = 5}}};
 
 /// The reference wants a result for each param, also for those that the pass has added.
 Graph with_all_results(Graph graph) {
@@ -115,8 +117,12 @@ TEST(Forecasts, AreGivenUpWhileTheyMiss) {
 }
 
 TEST(Forecasts, PayBeyondTheCaches) {
-  EXPECT_TRUE(forecasts(descent(4096, 4096), Target()));
-  EXPECT_FALSE(forecasts(descent(1024, 1024), Target()));
+  EXPECT_TRUE(forecasts(descent(4096, 4096), kWithSlowBus));
+  EXPECT_FALSE(forecasts(descent(1024, 1024), kWithSlowBus));
+}
+
+TEST(Forecasts, DoNotPayWhereACoreCannotFillTheBus) {
+  EXPECT_FALSE(forecasts(descent(4096, 4096), {.speeds = {{.core_bytes_a_ns = 60}}}));
 }
 
 TEST(Forecasts, PayWhereASumWaitsForOtherMachines) {
@@ -129,16 +135,18 @@ TEST(Forecasts, PayWhereASumWaitsForOtherMachines) {
 }
 
 TEST(Forecasts, NeedAPolynomial) {
-  EXPECT_TRUE(forecasts(descent(4096, 4096, Op::neg), Target()));
-  EXPECT_FALSE(forecasts(descent(4096, 4096, Op::abs), Target()));
+  EXPECT_TRUE(forecasts(descent(4096, 4096, Op::neg), kWithSlowBus));
+  EXPECT_FALSE(forecasts(descent(4096, 4096, Op::abs), kWithSlowBus));
 }
 
 /// It is linear, but each coefficient would need a product of its own.
-TEST(Forecasts, DoNotPayBehindADenseProduct) { EXPECT_FALSE(forecasts(descent(4096, 4096, Op::matmul), Target())); }
+TEST(Forecasts, DoNotPayBehindADenseProduct) { EXPECT_FALSE(forecasts(descent(4096, 4096, Op::matmul), kWithSlowBus)); }
 
 TEST(Forecasts, NeedManyLeaves) { EXPECT_FALSE(forecasts(descent(4, 600), kWithoutCaches)); }
 
-TEST(Forecasts, GiveWayToMemory) { EXPECT_FALSE(forecasts(descent(4096, 4096), {.spare_bytes = 0})); }
+TEST(Forecasts, GiveWayToMemory) {
+  EXPECT_FALSE(forecasts(descent(4096, 4096), {.spare_bytes = 0, .speeds = kWithSlowBus.speeds}));
+}
 
 class ForecastsVerified : public ::testing::Test {
  protected:
@@ -147,7 +155,7 @@ class ForecastsVerified : public ::testing::Test {
   }
   Region& arm(Kind kind, size_t side) { return graph.regions[find_branch(graph, kind)->arms[side]]; }
 
-  plan::Plan plan = partition(descent(4096, 4096), Target());
+  plan::Plan plan = partition(descent(4096, 4096), kWithSlowBus);
   Graph& graph = plan.graph;
 };
 

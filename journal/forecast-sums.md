@@ -14,7 +14,7 @@ and the errors of many leaves mostly cancel, so that guess is mostly right to th
 
 | Question | Chosen | Rejected, and why |
 | --- | --- | --- |
-| What is carried | The user's state, and the next head's sums beside it | The old direction and `beta`, as in the prototype. A miss then costs 24 bytes and not 32, and `x` can move in every other iteration, for 48. But no gate has the user's state, so checkpoints would need a pass of their own. |
+| What is carried | The user's state, and the next head's sums beside it | The old direction and `beta`, as in the prototype, for 48 bytes. No gate then has the user's state, so checkpoints would need a pass of their own. [A lag](#arrays-that-lag) saves more. |
 | Where the pass runs | After sums are routed and rows stacked | Before: the main job's 2,048 rows would go through three branches, and `reroll` and `deepen_halos` stop at a branch. The price is `equals`, which must tell that the hubs' copies of a scalar are one value. |
 | A miss | The tail and the next head in one pass | The tail alone, with the head left to the next iteration: one copy of the head less, but 48 bytes. |
 | Giving up | An arm with only the middle. Guesses are still compared, so they resume by themselves. | The old body as the arm. It has 88 bytes, where the rotated one has 80. |
@@ -54,6 +54,19 @@ So it is not quite half. The leader's `go` used to travel during the tail. Now a
 On 32 idle virtual EPYC cores, the one pass written by hand as a loop's body took 17.5 to 18 ms for the heavy main job's 33 million points, and the three passes 25.7. Both are the bus's limit.
 Four busy cores aren't bound by the bus, and gained nothing on `large_job`: 37 to 40 ms against 37 to 38. Four network namespaces of one core took 30 to 38 against 37 to 39.
 
+## Arrays that lag
+
+On one worker an even iteration stores neither `x` nor `p`, and the next catches up as it reads them. That is 32 and 56 bytes, or 44 on average. The leader marks only even iterations, and the body catches up before an exit.
+On four busy cores the heavy main job took 59 ms with it and 75 without, and `large_job` 52 and 70, in one run each. It hasn't been timed on 32.
+
+## When it pays
+
+Only where the bus is the limit. In the one pass a core computes and waits for memory by turns, so on those four cores the plain plans took 47 and 57 ms, and 3D CG 38 to 62 against 94 to 100. The price's figures for a core come from those runs.
+
+On 32 idle cores the first price and prediction chose no forecast at all: 25.6 to 26.3 ms for the main job, as without the pass. A machine's bandwidth is measured in bursts of 2 MiB a thread, and with 500 GB/s or more the compiler does just that, though the bus has 110.
+That is the likely cause, but the measured figure wasn't recorded. The pass now believes at most 8 GB/s a core. With 6 million points a forced forecast lost there, 3.8 to 4.7 ms against 2.9 to 3.3, so the state must be five times the caches.
+**The gain with those two rules hasn't been timed.**
+
 ## What went wrong
 
 - **By itself it loses.** Before tapes could run a chain of stencils as one pass, the heavy main job took 65 to 91 ms on four busy cores, against 42. Both products went through scratch memory.
@@ -65,7 +78,7 @@ Four busy cores aren't bound by the bus, and gained nothing on `large_job`: 37 t
 
 ## Next
 
-- `x` in every other iteration needs a leader that marks only those iterations for checkpoints.
+- Measure the bus with long reads, for all the passes. Let arrays lag on several workers.
 - The hop of `go`. Each hub could tell the predicates by itself, but only the leader may decide.
 - Loops with three sums, as BiCGStab has, and polynomials in two scalars or in one for each column.
 - A preconditioner that is a stencil or a product, and a renumbered matrix, whose terms are put back in order before each sum.

@@ -124,11 +124,12 @@ plan::Plan better_of(plan::Plan plain, plan::Plan forecast, const Target& target
     };
     return time_of(plain) / time_of(forecast);
   };
+  const Target sustained = with_sustained_buses(target);
   // The prediction gives each of the leader's predicates a packet, though they share one. So links can hide a gain.
-  Target unlinked = target;
+  Target unlinked = sustained;
   unlinked.between_machines = unlinked.within_machine = {.byte_ns = 0};
   const bool fits = fullest(forecast, target) <= std::max(1.0, fullest(plain, target));
-  return fits && (speedup_on(target) > 1 || speedup_on(unlinked) > 1.1) ? std::move(forecast) : std::move(plain);
+  return fits && (speedup_on(sustained) > 1 || speedup_on(unlinked) > 1.1) ? std::move(forecast) : std::move(plain);
 }
 
 /// The last passes of tuning.

@@ -147,7 +147,7 @@ class Trial {
     if (has_passes && random_.chance(0.5)) target.speeds.assign(target.machine_count(), cramped);
     if (subject_ == Subject::forecasts && random_.chance(0.8)) {
       // With the larger caches, a pass becomes a pipeline.
-      const double cache = random_.among({8, 24 << 10, 32 << 10});
+      const double cache = random_.among({8, 16 << 10, 24 << 10});
       const partition::MachineSpeed speed{
           .core_cache_bytes = cache, .shared_cache_bytes = 8, .core_bytes_a_ns = is_alone ? 0.1 : 1e-3};
       target.spare_bytes = 30000;

@@ -15,7 +15,8 @@ void for_each_gaining_loop(const Graph& graph, const Target& target, bool is_fin
     if (graph[id].op == Op::loop) loops.push_back(loop_id_of(graph[id]));
   });
   if (loops.empty()) return;
-  const forecast::Pricer pricer(graph, target);
+  const Target sustained = with_sustained_buses(target);
+  const forecast::Pricer pricer(graph, sustained);
   for (const LoopId loop : loops) {
     if (!pricer.may_pay(graph.loops[loop])) continue;
     std::optional<forecast::Survey> survey = forecast::Survey::of(graph, loop);
@@ -27,6 +28,13 @@ void for_each_gaining_loop(const Graph& graph, const Target& target, bool is_fin
 }
 
 }  // namespace
+
+Target with_sustained_buses(Target target) {
+  constexpr double kOfAFewCores = 160, kOfACore = 8;
+  for (MachineSpeed& speed : target.speeds)
+    speed.machine_bytes_a_ns = std::min(speed.machine_bytes_a_ns, std::max(kOfAFewCores, kOfACore * speed.cores));
+  return target;
+}
 
 std::optional<Graph> forecast_sums(Graph& graph, const Target& target) {
   std::optional<Graph> before;

@@ -27,4 +27,7 @@ std::optional<Graph> forecast_sums(Graph& graph, const Target& target);
 /// The nanoseconds that this would save an iteration of each loop, if all its halos left beside the first sums.
 std::map<LoopId, double> gains_of_forecasts(const Graph& graph, const Target& target);
 
+/// A machine's bandwidth is measured in bursts that are too short to fill the bus of many cores. This bounds it.
+Target with_sustained_buses(Target target);
+
 }  // namespace loomsplit::partition

@@ -20,6 +20,8 @@ constexpr double kSlowdown = 1.4;
 /// Long reads against a short burst; the one pass's arithmetic against a short loop's; and all of a core's part in it
 /// where tiles have rims along two axes. The figures are in journal/forecast-sums.md.
 constexpr double kSlowdownOfAStream = 1.4, kSlowdownOfAChain = 3, kSlowdownInDepth = 1.5;
+/// A large processor has several shared caches, of which a machine's speeds tell of one.
+constexpr double kFarBeyond = 5;
 /// Only every other iteration can be saved while arrays lag, so a cancel may wait this much longer.
 constexpr double kLongestLag = 2e8;
 /// The new body has so many nodes for each of the old one's.
@@ -131,7 +133,8 @@ bool Pricer::is_far(Rank rank, double bytes) const {
   const uint32_t machine = target_.machines[rank];
   const MachineSpeed speed = target_.speed_of(machine);
   const double ranks = target_.workers_on(machine);
-  return bytes * ranks >= speed.shared_cache_bytes + speed.core_cache_bytes * ranks * target_.team_of(rank);
+  const double caches = speed.shared_cache_bytes + speed.core_cache_bytes * ranks * target_.team_of(rank);
+  return bytes * ranks >= kFarBeyond * caches;
 }
 
 /// Until all have a total, and until all have heard what the leader makes of it. Without a forecast, the tail hides

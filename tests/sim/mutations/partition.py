@@ -20,9 +20,10 @@ BY_PROMISE = {
         Mutant("stand_ins_are_kept", FORECAST + "rewrite.cpp", {"{trusting, right}": "{right, right}"}, "forecasts"),
         Mutant("arrays_lag_at_the_exit", FORECAST + "rewrite.cpp", {
             "judged(Op::bit_not, {goes_on})": "judged(Op::bit_not, {lags_})"}, "forecasts"),
-        Mutant("lagging_arrays_are_saved", "runtime/leader.cpp", {"whole_every_ != 0": "whole_every_ > 1"}, "forecasts"),
+        Mutant("lagging_arrays_are_saved", "runtime/leader.cpp", {
+            "whole_every_ != 0": "whole_every_ > 1"}, "forecasts"),
         Mutant("one_guess_is_checked", FORECAST + "rewrite.cpp", {
-            "all = all ? judged(Op::bit_and, {*all, same}) : same;": "all = same;"}, "forecasts"),
+            "all = all ? judged(Op::bit_and, {*all, same}) : same;": "all = all ? *all : same;"}, "forecasts"),
         Mutant("head_runs_only_at_the_start", FORECAST + "rewrite.cpp", {
             "add_priming(primed,": "add_priming(copier_.constant(DType::boolean, 1),"}, "forecasts"),
         Mutant("mirror_refreshed_late", HALOS + "rewrite.cpp", {

@@ -125,6 +125,14 @@ TEST(Forecasts, DoNotPayWhereACoreCannotFillTheBus) {
   EXPECT_FALSE(forecasts(descent(4096, 4096), {.speeds = {{.core_bytes_a_ns = 60}}}));
 }
 
+TEST(Forecasts, PayOnManyCoresWhateverABurstShows) {
+  const Target target{.machines = std::vector<uint32_t>(32),
+                      .speeds = {{.cores = 32, .arithmetic = 0.5, .machine_bytes_a_ns = 700}},
+                      .team = 32};
+  EXPECT_TRUE(forecasts(descent(2048, 16384), target));
+  EXPECT_FALSE(forecasts(descent(2048, 3000), target));
+}
+
 TEST(Forecasts, PayWhereASumWaitsForOtherMachines) {
   Target target = distant_machines(8);
   target.routes[8] = {.machines_a_hub = 8, .radix = 8};

@@ -18,12 +18,16 @@ namespace loomsplit::partition {
 /// and the next iteration's head can join the middle, and are done again only if the guess was wrong.
 ///
 /// `survey` tells the three parts apart, `polynomials` drafts the guesses, `schedule` finds what passes between the
-/// parts, `price` says whether it pays, and `rewrite` makes the new body. See journal/forecast-sums.md.
+/// parts, `lag` what needn't be stored each time, `price` says whether it pays, and `rewrite` makes the new body. See
+/// journal/forecast-sums.md.
 ///
 /// Returns the graph as it was, if it has changed. Only a plan can tell whether the one pass really fuses.
 std::optional<Graph> forecast_sums(Graph& graph, const Target& target);
 
 /// The nanoseconds that this would save an iteration of each loop, if all its halos left beside the first sums.
 std::map<LoopId, double> gains_of_forecasts(const Graph& graph, const Target& target);
+
+/// A machine's bandwidth is measured in bursts that are too short to fill the bus of many cores. This bounds it.
+Target with_sustained_buses(Target target);
 
 }  // namespace loomsplit::partition

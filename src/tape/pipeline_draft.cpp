@@ -339,7 +339,9 @@ class Finisher {
   /// A loop that stores straight to memory has no rim, so it may replace an array that no other loop reads.
   void add_writes(const Draft::Loop& loop) {
     const auto goes_to_memory = [&](const MemoryPlanner::Write& write) {
-      return std::ranges::any_of(loop.boxes[0].uses, [&](const Draft::Use& use) {
+      // A placement's border comes first, and stores none of the loop's other results.
+      auto uses = loop.boxes | std::views::transform(&Draft::Box::uses) | std::views::join;
+      return std::ranges::any_of(uses, [&](const Draft::Use& use) {
         return use.writes && use.at.base == write.storage && !is_in_a_ring(use);
       });
     };

@@ -216,6 +216,18 @@ TEST(Pipelines, RandomBlocksKeepTheKernelsBits) {
   EXPECT_GT(piped, 40);
 }
 
+TEST(Pipelines, APlacementsLoopStoresItsOtherResults) {
+  const Type grid{DType::float64, {20, 64}};
+  Stencils s;
+  const NodeId x = s.around(s.input(grid));
+  const NodeId sum = s.op(Op::add, {s.part(x, 0, 0, 19), s.part(x, 0, 1, 19)});
+  const NodeId placed = s.op(Op::dynamic_update_slice, {x, s.op(Op::neg, {sum}), s.index(0), s.index(0)});
+  s.block.outputs = {placed, s.op(Op::transpose, {sum}, {1, 0})};
+  const Graph graph = s.finish();
+  const Tape tape = lower_in_pipelines(Listing(graph, s.block), {.far_bytes = 1}).value();
+  expect_values_on_any_engine(graph, s.block, tape, 1);
+}
+
 TEST(Pipelines, TwoProductsAndTheirSumsAreOnePassThatStoresOnlyResults) {
   const Type grid{DType::float64, {2048, 16384}};
   Stencils s;

@@ -152,6 +152,7 @@ def main() -> None:
     parser.add_argument("--folder", type=Path, help="an empty one, in which the cluster's logs are left")
     parser.add_argument("--stand-ins", type=Path, default=Path(find_program()).resolve().with_name("stand_ins"))
     args = parser.parse_args()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))  # So that the cluster ends too.
     with ExitStack() as stack:
         root = args.folder or Path(stack.enter_context(tempfile.TemporaryDirectory()))
         sys.exit(0 if measure(stack, root, args) else 1)

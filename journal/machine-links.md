@@ -37,3 +37,24 @@ The first version that passed the fault tests still collapsed with 65,536 worker
 | 2 | The link tells workers that their calls are alive. The scheduler's thread takes hellos for at most 100 ms at a time, after other messages. | 10.1 s |
 | 3 | A connection that has already closed gets no handshake. The 3,072 that time round trips had pushed real ones out of the server's 2,048 places, which I inferred and didn't count. | 5.4 and 5.6 s |
 
+## Measured
+
+All figures are from four cores of a busy machine, which three coordinators, their etcd and all stand-ins shared. So they are only a guide.
+
+| `bench.elections`: 1,024 machines of 64, and a run of 8,192 | Three kills in one run |
+| --- | --- |
+| The first worker is back, which is the election | 3.0, 3.4 and 3.4 s |
+| All are back | 4.6, 5.9 and 5.2 s |
+| The run is adopted, from [its stored plan](written-once.md), with no restart | 4.7, 5.9 and 5.5 s |
+| The scheduler's process in between, with no checkpoints | 0.56, 0.33 and 0.30 cores |
+
+With `--direct`, where each worker dials as before, 16 of only 4,096 had joined after 20 s, in one run. Both ends of those handshakes shared the cores, so real machines would do better.
+
+The extra hop's cost was lost in the noise. In three turns on a local cluster of four, a tiny run's median was 27, 36 and 45 ms before, and 24, 74 and 40 after. The main job's was 0.89, 0.85 and 0.73 s, and then 0.70, 0.76 and 0.69.
+
+## Next
+
+- Time the extra hop on a quiet machine, and the election on real ones. `--pause` hasn't been run.
+- A paused supervisor now cuts off all its workers, and one machine's large messages wait for each other.
+- The other coordinators still list each calling worker, four times a second. Lists by machine would be 64 times as short.
+- Only unit tests cut the bulk connection alone. No test shows that hellos wait for heartbeats, or that closed connections get no handshake, but for this benchmark.

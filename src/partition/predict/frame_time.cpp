@@ -48,13 +48,14 @@ double likelihood_of_true(const Graph& graph, const plan::BranchScopes& branch) 
   return forecast ? static_cast<double>(forecast->percent_true) / 100 : 0.5;
 }
 
-/// The body's scope, unless the branch is a forecast's within another.
-plan::ScopeId forecast_arm_around(const Graph& graph, const plan::Frame& frame, const plan::BranchScopes& branch) {
-  if (!ForecastBranch::of(graph[branch.node])) return plan::kBodyScope;
+/// Nothing, unless the branch is a forecast's within another.
+std::optional<plan::ScopeId> forecast_arm_around(const Graph& graph, const plan::Frame& frame,
+                                                 const plan::BranchScopes& branch) {
+  if (!ForecastBranch::of(graph[branch.node])) return std::nullopt;
   const RegionId region = graph[branch.node].region;
   const auto outer = std::ranges::find(frame.branches, graph.regions[region].owner, &plan::BranchScopes::node);
-  return outer == frame.branches.end() ? plan::kBodyScope
-                                       : outer->arms[branch_at(graph, outer->node).arms[1] == region ? 1 : 0];
+  if (outer == frame.branches.end()) return std::nullopt;
+  return outer->arms[branch_at(graph, outer->node).arms[1] == region ? 1 : 0];
 }
 
 class FrameModel {
@@ -118,8 +119,8 @@ class FrameModel {
     for (const plan::BranchScopes& branch : frame.branches) {
       if (scope != branch.arms[0] && scope != branch.arms[1]) continue;
       const double if_true = likelihood_of_true(plan_.graph, branch);
-      return (scope == branch.arms[1] ? if_true : 1 - if_true) *
-             likelihood(frame, forecast_arm_around(plan_.graph, frame, branch));
+      const std::optional<plan::ScopeId> around = forecast_arm_around(plan_.graph, frame, branch);
+      return (scope == branch.arms[1] ? if_true : 1 - if_true) * (around ? likelihood(frame, *around) : 1);
     }
     return 1;
   }

@@ -243,6 +243,23 @@ TEST_F(Moves, ARunThatWasSetAsideStillWaitsUnderTheNextScheduler) {
   EXPECT_THAT(world.record(old).failures, IsEmpty());
 }
 
+TEST_F(Moves, AUsersStreamOfUrgentRunsDoesNotShieldTheirLongOne) {
+  World& world = start(1);
+  Job large{.devices = 1, .bytes = 600 << 20};
+  world.submit(large);
+  world.submit(large);
+  work(12s);
+  large.user = "bob";
+  const RunId bobs = world.submit(large);
+  for (int second = 0; second < 4; ++second) {
+    const RunId urgent = world.submit({.devices = 1, .options = {.priority = 5}});
+    work(1s);
+    ASSERT_TRUE(world.executing(urgent));
+    world.finish(urgent);
+  }
+  EXPECT_TRUE(world.executing(bobs));
+}
+
 TEST_F(Moves, NoRunMakesWayForItsOwnUserOrWithoutCheckpoints) {
   World& world = start(2, exclusive(), 2);
   const RunId own = world.submit({.devices = 1, .user = "bob"});

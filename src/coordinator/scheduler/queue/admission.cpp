@@ -134,7 +134,8 @@ bool Admission::take_turn(Pass& pass, const Turn& turn) {
   if (result.lack != Lack::room) return result.lack == Lack::nothing;
   const Claim& claim = claims_.emplace_back(result.claim);
   if (now >= claim.since && !std::exchange(pass.has_reserved, true)) {
-    reserved_ = {claim.run, claim.run == reserved_.run ? reserved_.since : now, claim.demand.width};
+    // The queue is no less stagnant for a reservation that goes back and forth.
+    reserved_ = {claim.run, is_queued(reserved_.run) ? reserved_.since : now, claim.demand.width};
     pass.placement.reserve(claim.demand);
   }
   return false;

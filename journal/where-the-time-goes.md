@@ -127,3 +127,8 @@ Release 0.4.1 wasn't run through this on these machines.
 1. **Machines that are slow as a whole,** for about 80 of 136 ms. A tenth of the machines lose 30% or more to their hosts, and they change within minutes. One spare can't replace six. They need smaller pieces, by measured speed, or to be left out: 32 machines were as quick as 64 in the first table.
 2. **Checkpoints' bytes on those same machines.** A checkpoint counts when its slowest link is done, and takes cores from the machines that set the pace. Fewer checkpoints, or replaying only a lost share, would avoid that.
 3. **The second sum, and the bytes that fused passes would save,** for about 15 ms each.
+
+## With pipelines, forecasts and checkpoints spaced by useful time
+
+**The question, before the machines were started.** On one machine the heavy job now makes one pass. Four cores aren't bound by their bus, so does that pay on 64 such machines, and does the compiler choose it there?
+Does one sum an iteration shorten the wait for the slowest machine? Do a short run's checkpoints now cost nothing, and do larger writes bring a checkpoint near the slowest link's bare time, on real tunnels?

@@ -122,13 +122,74 @@ This build also had a fault by which a team's threads could wait for a stopped f
 Both shares are rough. The first takes the pace during a checkpoint for the undisturbed one, and the second rests on that one checkpoint. From the paces between losses and 30 s for a loss, it would be 78 to 92%. None is 95.
 Release 0.4.1 wasn't run through this on these machines.
 
-## What stands in the way
-
-1. **Machines that are slow as a whole,** for about 80 of 136 ms. A tenth of the machines lose 30% or more to their hosts, and they change within minutes. One spare can't replace six. They need smaller pieces, by measured speed, or to be left out: 32 machines were as quick as 64 in the first table.
-2. **Checkpoints' bytes on those same machines.** A checkpoint counts when its slowest link is done, and takes cores from the machines that set the pace. Fewer checkpoints, or replaying only a lost share, would avoid that.
-3. **The second sum, and the bytes that fused passes would save,** for about 15 ms each.
-
 ## With pipelines, forecasts and checkpoints spaced by useful time
 
 **The question, before the machines were started.** On one machine the heavy job now makes one pass. Four cores aren't bound by their bus, so does that pay on 64 such machines, and does the compiler choose it there?
 Does one sum an iteration shorten the wait for the slowest machine? Do a short run's checkpoints now cost nothing, and do larger writes bring a checkpoint near the slowest link's bare time, on real tunnels?
+
+These were other machines again, and the build was `38c89fa6`. Release 0.4.1 wasn't run on them. All runs gave MPI's checksum. **The limit** is about 32 ms an iteration, by the earlier machines' figures.
+
+| 170 iterations | Seconds from submit to result | Iterations a second | Over MPI's 9.0, from one run |
+| --- | --- | --- | --- |
+| `--workers 256`, three runs | 25.0, 22.0, 25.7 | 7.3, 7.9, 7.3 | **0.81 to 0.88** |
+| By default, which took the same 64 machines | 24.2 | 7.1 | 0.78 |
+| On 48 machines, with the 17 that the last run waited for most drained by hand | 18.2 | 10.0 | 1.11 |
+
+| One run of 60 iterations, with a timeline, which took 10.1 s | |
+| --- | --- |
+| **Seconds until half, 90% and all had finished** | |
+| Compiling and loading | 0.07, 0.08, 0.08 |
+| The work before the loop | 0.23, 0.24, 0.25 |
+| The loop | 9.74, 9.76, 9.78 |
+| The work after it | 9.76, 9.77, 9.81 |
+| **Percent of the loop: the median machine (least to most)** | |
+| Computing | 22 (15-59) |
+| Waiting for a sum or a decision | 63 (35-78) |
+| Waiting for a halo | 12 (0-29) |
+| Sending, receiving and choosing work | 0.6 (0.3-3.7) |
+| **Milliseconds of an iteration: typical, and the slowest 1%** | |
+| From one to the next | 154, 222 |
+| The median machine computes | 34, 41 |
+| That iteration's slowest machine computes | 113, 153 |
+| Machines that were slowest at some time | 14 |
+
+**The gain is that a short run takes no checkpoint.** The median machine computes as long as before. By the profile's lines it still makes three passes, so the price seems to have declined the forecast for four cores; I didn't read the plan.
+That price knows the median machine, and not that each sum waits for the slowest. The slowest few stayed the same over two runs, and leaving them out gained 1.4, but a run of 25 s ends before the scheduler has judged them. `health` named none after six such runs.
+
+`python -m bench.losses --workers 256 --points 4000000 --trips 900`, with four cuts of power a minute apart, twice. Both runs had the undisturbed digest.
+
+| | The machines come back | They stay away |
+| --- | --- | --- |
+| Faults that the scheduler had seen before | Four | None |
+| 384 MiB by bare TCP, a few minutes before: the median link and the slowest | 2.6 and 6.8 s | The same |
+| A checkpoint counted after | **8.8 and 8.7 s,** or 1.3 times that | None had in the first 64 s |
+| It cost | 3.4 and 3.3 s, or 15% at that rate of faults | |
+| Work at risk | 22, 2, 27 and 6 s | All of the first 64 s |
+| Iterating again after | 6.5, 8.3, 4.4 and 6.7 s | Its restarts loaded for 49 s in all |
+| Back at its iteration after | 28, 13, 32 and 14 s | 207 s, after all four |
+| Useful time, as it ran | 74% | 45% |
+| At one loss in ten minutes, by the benchmark's reckoning: without the checkpoints' cost; with it | 96.1%; **81%** | |
+
+The second column came first, and by my mistake: the cuts emptied those machines' unsynced configuration. So after the spare, three losses each needed a narrower plan.
+
+**Also found.** Seven of the eight losses [cost two attempts](bugs/restart_takes_the_lost_machine_again.md). And `work_at_risk` once said 232 s, where no loss cost over 27; I didn't find why.
+
+## On one machine
+
+The heavy main job on 32 idle EPYC cores, with checkpoints on, beside Open MPI at its best. Each figure is the median of three turns, with their range. The new build is `09046f4a`, with the profile in it.
+
+| | 0.4.1 | New |
+| --- | --- | --- |
+| Seconds from submit to result | 11.1 (11.0-11.3) | **6.87** (6.86-6.90) |
+| Milliseconds an iteration | 30.5 (30.0-30.6) | 18.1 (18.0-18.3) |
+| Its rate over MPI's | 0.99 (0.98-1.04) | **1.70** (1.66-1.73) |
+| The small job: a new graph | 0.307 (0.304-0.318) | 0.298 (0.293-0.304) |
+| A seen one | 0.197 (0.195-0.202) | 0.193 (0.183-0.205) |
+
+With tiles and streaming stores alone, at `bd835c37`, the heavy job made 1.18 (1.12-1.24) on a noisier host, where 0.4.1 made 0.98. The aim of 2 needs 15 ms.
+
+## What stands in the way
+
+1. **Machines that are slow as a whole,** for about 80 of 150 ms. They must be left out, or get smaller pieces, within a run of 25 s. Each run's profile names them.
+2. **Two sums and three passes on small machines.** The one pass is bound by four cores' arithmetic, and its price leaves out that a sum waits for the slowest machine.
+3. **Checkpoints on slow links** take a sixth of the time when faults are frequent. Only replaying a lost share would avoid that.

@@ -54,11 +54,17 @@
 namespace loomsplit::partition {
 namespace {
 
-plan::Plan lower(Graph graph, const Target& target) {
+/// Pipelines and forecasts save passes over memory, but take more of it.
+struct Fusion {
+  bool is_allowed = true;
+  bool has_shaped_plan = false;
+};
+
+plan::Plan lower(Graph graph, const Target& target, const Fusion& fusion) {
   const Participants participants = find_participants(graph);
   Blocks blocks = cut_blocks(graph, participants, target);
   recompute_large_values(graph, blocks, target);
-  std::vector<LoweredWorker> workers = make_tasks(graph, participants, blocks, target);
+  std::vector<LoweredWorker> workers = make_tasks(graph, participants, blocks, target, fusion.is_allowed);
   add_routes(graph, participants, target, workers);
   add_bundles(graph, workers);
   add_control(graph, participants, blocks, target, workers);
@@ -133,7 +139,7 @@ plan::Plan better_of(plan::Plan plain, plan::Plan forecast, const Target& target
 }
 
 /// The last passes of tuning.
-plan::Plan finish(PassRunner&& passes, const Target& target) {
+plan::Plan finish(PassRunner&& passes, const Target& target, const Fusion& fusion) {
   passes.run("compute_halos_first", compute_halos_first, target);
   passes.run("rotate_loops", rotate_loops, target);
   passes.run("relay_exchanges", [&](Graph& graph) {
@@ -144,10 +150,11 @@ plan::Plan finish(PassRunner&& passes, const Target& target) {
   passes.run("shift_late", shift_late);
   passes.run("choose_kernels", choose_kernels);
 
-  return lower(std::move(passes).finish(), target);
+  return lower(std::move(passes).finish(), target, fusion);
 }
 
-plan::Plan compile(const Graph& source, const Target& target, const KnownInputs& known, const PassWatcher& watcher) {
+plan::Plan compile(const Graph& source, const Target& target, const KnownInputs& known, const PassWatcher& watcher,
+                   Fusion& fusion) {
   const size_t workers = target.machines.size();
   require(workers <= kMaxRanks, "a run's workers form at most {} teams, not {}", kMaxRanks, workers);
 
@@ -202,20 +209,28 @@ plan::Plan compile(const Graph& source, const Target& target, const KnownInputs&
   size_t halo_nodes = 0;
   passes.run("deepen_halos", [&](Graph& graph) {
     const size_t before = graph.nodes.size();
-    if (workers > 1 && !target.is_hasty) deepen_halos(graph, target, gains_of_forecasts(graph, target));
+    if (workers == 1 || target.is_hasty) return;
+    const auto gains = fusion.is_allowed ? gains_of_forecasts(graph, target) : std::map<LoopId, double>();
+    fusion.has_shaped_plan = !gains.empty();
+    deepen_halos(graph, target, gains);
     halo_nodes = std::max(graph.nodes.size(), before) - before;
   });
   passes.run("route_all_reduces", route_all_reduces, target);
   passes.run("reroll", reroll, target);
   std::optional<Graph> unforecast;
-  passes.run("forecast_sums", [&](Graph& graph) { unforecast = forecast_sums(graph, target); });
+  passes.run("forecast_sums", [&](Graph& graph) {
+    if (fusion.is_allowed) unforecast = forecast_sums(graph, target);
+  });
 
   std::future<plan::Plan> plain;
   if (unforecast)
     plain = std::async(std::launch::async,
-                       [&] { return finish(PassRunner(source, *std::move(unforecast), workers), target); });
-  plan::Plan plan = finish(std::move(passes), target);
+                       [&] { return finish(PassRunner(source, *std::move(unforecast), workers), target, fusion); });
+  plan::Plan plan = finish(std::move(passes), target, fusion);
   if (plain.valid()) plan = better_of(plain.get(), std::move(plan), target);
+  for (const plan::WorkerPlan& worker : plan.workers)
+    fusion.has_shaped_plan |=
+        std::ranges::any_of(worker.tapes, [](const auto& tape) { return !tape.pipelines.empty(); });
   outputs.rejoin(plan);
   plan.divided = std::move(divided);
   plan.halo_nodes = halo_nodes;
@@ -225,13 +240,16 @@ plan::Plan compile(const Graph& source, const Target& target, const KnownInputs&
 
 plan::Plan compile_to_fit(const Graph& source, const Target& target, const KnownInputs& known,
                           const PassWatcher& watcher) {
-  plan::Plan plan = compile(source, target, known, watcher);
+  Fusion fusion{.is_allowed = !target.minimizes_memory()};
+  plan::Plan plan = compile(source, target, known, watcher, fusion);
   if (target.minimizes_memory()) return plan;
+  fusion.is_allowed = false;
   const auto shrink_with = [&](const Target& other) {
     if (fullest(plan, target) <= 1) return;
-    plan::Plan smaller = compile(source, other, known, watcher);
+    plan::Plan smaller = compile(source, other, known, watcher, fusion);
     if (fullest(smaller, target) < fullest(plan, target)) plan = std::move(smaller);
   };
+  if (fusion.has_shaped_plan) shrink_with(target);
   Target low_memory = target;
   low_memory.spare_bytes = 0;
   shrink_with(low_memory);

@@ -51,7 +51,7 @@ std::vector<Share> deal(const Graph& graph, const Participants& participants, si
 }
 
 /// The arrays of a few loops then overflow the caches. Pipelines need second buffers.
-tape::Thresholds thresholds_for(const Target& target, Rank rank) {
+tape::Thresholds thresholds_for(const Target& target, Rank rank, bool allows_pipelines) {
   constexpr double kArraysAtOnce = 2, kShareForRings = 0.75, kMostBytesOfACore = 8;
   const uint32_t machine = target.machines[rank], team = target.team_of(rank);
   const MachineSpeed speed = target.speed_of(machine);
@@ -59,7 +59,7 @@ tape::Thresholds thresholds_for(const Target& target, Rank rank) {
   const double near_cache =
       speed.core_cache_bytes + std::min(speed.shared_cache_bytes, MachineSpeed{}.core_cache_bytes);
   return {.members = team,
-          .far_bytes = target.minimizes_memory() ? INT64_MAX : static_cast<int64_t>(cache / kArraysAtOnce),
+          .far_bytes = allows_pipelines ? static_cast<int64_t>(cache / kArraysAtOnce) : INT64_MAX,
           .ring_bytes = static_cast<int64_t>(kShareForRings * near_cache),
           .bytes_a_nanosecond = std::min({speed.core_bytes_a_ns, kMostBytesOfACore,
                                           speed.machine_bytes_a_ns / (team * target.workers_on(machine))}),
@@ -69,12 +69,12 @@ tape::Thresholds thresholds_for(const Target& target, Rank rank) {
 class Lowerer {
  public:
   Lowerer(const Graph& graph, const Participants& participants, const Blocks& blocks, Share share, Rank rank,
-          const Target& target)
+          const Target& target, bool allows_pipelines)
       : graph_(graph),
         participants_(participants),
         blocks_(blocks),
         share_(std::move(share)),
-        thresholds_(thresholds_for(target, rank)) {
+        thresholds_(thresholds_for(target, rank, allows_pipelines)) {
     worker_.plan.team = target.team_of(rank);
     worker_.plan.rank = rank;
   }
@@ -319,12 +319,12 @@ void copy_constants(const Graph& graph, std::vector<LoweredWorker>& workers) {
 }  // namespace
 
 std::vector<LoweredWorker> make_tasks(const Graph& graph, const Participants& participants, const Blocks& blocks,
-                                      const Target& target) {
+                                      const Target& target, bool allows_pipelines) {
   const size_t workers = target.machines.size();
   std::vector<Share> shares = deal(graph, participants, workers);
   std::vector<LoweredWorker> lowered(workers);
   parallel_for(workers, threads_for(graph.nodes.size(), kNodesAThread), [&](size_t rank) {
-    lowered[rank] = Lowerer(graph, participants, blocks, std::move(shares[rank]), rank, target).run();
+    lowered[rank] = Lowerer(graph, participants, blocks, std::move(shares[rank]), rank, target, allows_pipelines).run();
   });
   copy_constants(graph, lowered);
   return lowered;

@@ -22,6 +22,6 @@ struct LoweredWorker {
 
 /// Gives each worker a task for each of its blocks, loops, branches and logs, and a slot for each value between them.
 std::vector<LoweredWorker> make_tasks(const Graph& graph, const Participants& participants, const Blocks& blocks,
-                                      const Target& target);
+                                      const Target& target, bool allows_pipelines);
 
 }  // namespace loomsplit::partition

@@ -1,5 +1,7 @@
 #include "api/users_version.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "coordinator/user_records.h"
 #include "net/credentials.h"
 #include "protocol/build.h"
@@ -10,9 +12,18 @@ namespace loomsplit::api {
 Bytes UsersVersion::current() {
   using state::TransactionOp;
   const Instant asked = Clock::now(), deadline = asked + etcd_.options().timeout;
-  const std::unique_lock lock(mutex_, deadline);
-  if (!lock) fail(ErrorKind::unavailable, "no majority of the coordinators answered in time");
-  if (asked < trusted_until_) return version_;
+  {
+    std::unique_lock lock(mutex_);
+    if (!read_ended_.wait_until(lock, deadline, [&] { return !is_reading_; }))
+      fail(ErrorKind::unavailable, "no majority of the coordinators answered in time");
+    if (asked < trusted_until_) return version_;
+    is_reading_ = true;
+  }
+  const absl::Cleanup end_read = [&] {
+    const std::lock_guard lock(mutex_);
+    is_reading_ = false;
+    read_ended_.notify_all();
+  };
   const Instant began = Clock::now();
   const state::Outcome found = etcd_.commit(
       {.then = {TransactionOp::get(coordinator::kUsersVersionKey), TransactionOp::get(state::kLeaderKey)}}, deadline);

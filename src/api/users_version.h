@@ -1,5 +1,6 @@
 #pragma once
 
+#include <condition_variable>
 #include <mutex>
 
 #include "state/etcd.h"
@@ -17,7 +18,10 @@ class UsersVersion {
  private:
   state::Etcd& etcd_;
   const Duration trusted_for_;
-  std::timed_mutex mutex_;
+  /// The thread sanitizer can't follow a `timed_mutex`.
+  std::mutex mutex_;
+  std::condition_variable read_ended_;
+  bool is_reading_ = false;
   Bytes version_;
   Instant trusted_until_;
 };

@@ -185,7 +185,9 @@ TEST_F(Trunks, RefusesFramesThatNoTrunkSends) {
   const Bytes opening = near_.quick->frames.at(0);
   pass(near_, Lane::quick);
   const auto give = [](const Half& half, const Bytes& frame) {
-    return error_of([&] { loop::run_and_wait([&] { half.trunk->handlers_for(Lane::quick).on_message(frame); }); });
+    std::optional<ErrorKind> kind;
+    loop::run_and_wait([&] { kind = error_of([&] { half.trunk->handlers_for(Lane::quick).on_message(frame); }); });
+    return kind;
   };
   EXPECT_EQ(give(far_, "short"), ErrorKind::invalid);
   EXPECT_EQ(give(far_, opening), ErrorKind::invalid);
